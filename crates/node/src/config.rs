@@ -1,0 +1,61 @@
+//! What a node is told when it starts.
+
+use std::time::Duration;
+
+use tally_types::{Member, NodeId};
+
+/// A node's settings.
+#[derive(Clone, Debug)]
+pub struct Config {
+    /// This node.
+    pub member: Member,
+    /// Nodes to ask for the way to the directory.
+    pub seeds: Vec<NodeId>,
+    /// Beyond this uncertainty the node refuses to serve. The same on every node.
+    pub epsilon_limit: Duration,
+    /// Counts this node's votes in full, though no leader has confirmed its disk. It brings a
+    /// range back with a bare majority, and can lose commits if the disk is an old copy.
+    pub trust_disk: bool,
+    /// The sizes of things.
+    pub limits: Limits,
+    /// Seeds the jitter of timers.
+    pub seed: u64,
+}
+
+impl Config {
+    /// The usual settings.
+    pub fn new(member: Member, seeds: Vec<NodeId>, seed: u64) -> Self {
+        let epsilon_limit = Duration::from_millis(500);
+        Self { member, seeds, epsilon_limit, trust_disk: false, limits: Limits::default(), seed }
+    }
+}
+
+/// Bounds on memory and disk. The simulator shrinks them, to reach the paths behind them.
+#[derive(Clone, Copy, Debug)]
+pub struct Limits {
+    /// Rows that the node's leaseholders keep in memory, together.
+    pub cached_rows: usize,
+    /// Commits that the node coordinates at once, not counting those in commit wait.
+    pub open_commits: usize,
+    /// Log kept for replicas that are behind, over all ranges. Beyond it they need snapshots.
+    pub log_bytes: u64,
+    /// The size of one piece of a snapshot.
+    pub chunk_bytes: usize,
+    /// How fast the node sends snapshots, in bytes per second.
+    pub snapshot_rate: u64,
+    /// The engine is flushed after this much has been applied, which bounds the work of a restart.
+    pub flush_bytes: u64,
+}
+
+impl Default for Limits {
+    fn default() -> Self {
+        Self {
+            cached_rows: 4_000_000,
+            open_commits: 8192,
+            log_bytes: 2 << 30,
+            chunk_bytes: 1 << 20,
+            snapshot_rate: 128 << 20,
+            flush_bytes: 256 << 20,
+        }
+    }
+}

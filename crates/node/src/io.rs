@@ -1,0 +1,119 @@
+//! The node's contract with whatever drives it: the server, or the simulator.
+
+use std::time::Duration;
+
+use tally_storage::{Answer, LogWrite, Query, Write};
+use tally_types::{Call, Member, NodeId, RangeId, Reply, Uptime};
+
+use crate::Frame;
+
+/// Names a connection of a client or a gateway. The driver chooses it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct ClientId(pub u64);
+
+/// Something that happened.
+#[derive(Debug)]
+pub enum Input {
+    /// A frame from another node. Frames may be lost, repeated, delayed and reordered.
+    Frame(Frame),
+    /// Calls from a client, already checked against what that client may ask.
+    Calls(ClientId, Vec<Call>),
+    /// Every [`LogBatch`] up to this number is written, and synced if it asked to be.
+    Logged(u64),
+    /// Every [`EngineBatch`] up to this number is visible to queries.
+    Written(u64),
+    /// Every [`EngineBatch`] up to this number would survive a crash.
+    Flushed(u64),
+    /// Answers to queries, by number.
+    Answers(Vec<(u64, Answer)>),
+    /// The connection to a node broke or was refused. Only a hint.
+    Disconnected(NodeId),
+    /// Hand every lease away and take no more, so that the process can stop unnoticed.
+    Drain,
+}
+
+/// Changes to the log. Write batches in order; several may share one sync.
+#[derive(Debug)]
+pub struct LogBatch {
+    /// Comes back in [`Input::Logged`].
+    pub number: u64,
+    /// The changes.
+    pub writes: Vec<(RangeId, LogWrite)>,
+    /// Whether they must be synced first.
+    pub sync: bool,
+}
+
+/// Changes to the engine. Write batches in order, each in a call of its own.
+#[derive(Debug)]
+pub struct EngineBatch {
+    /// Comes back in [`Input::Written`].
+    pub number: u64,
+    /// The changes.
+    pub writes: Vec<Write>,
+    /// Whether to flush afterwards and report [`Input::Flushed`]. Later batches need not wait.
+    pub flush: bool,
+}
+
+/// What the driver must do. All of it may start at once and in any order: the node itself holds
+/// back whatever must wait for the disk, and stops taking work when the disk falls behind.
+#[derive(Debug, Default)]
+pub struct Output {
+    /// Frames for other nodes. Drop them if the node cannot be reached or its queue is full.
+    pub frames: Vec<(NodeId, Frame)>,
+    /// Replies for clients.
+    pub replies: Vec<(ClientId, Vec<Reply>)>,
+    /// For the log.
+    pub log: Option<LogBatch>,
+    /// For the engine.
+    pub engine: Vec<EngineBatch>,
+    /// Queries for the engine, by number.
+    pub queries: Vec<(u64, Query)>,
+    /// The cluster's members, when they have changed.
+    pub members: Option<Vec<Member>>,
+    /// When to poll again if nothing happens first.
+    pub wake_at: Uptime,
+}
+
+/// How a node is doing.
+#[derive(Clone, Debug, Default)]
+pub struct Status {
+    /// Its clock is usable, it has reached the directory, and all its replicas have caught up.
+    pub ready: bool,
+    /// Whether it would take a lease.
+    pub fit: bool,
+    /// How many replicas it holds.
+    pub replicas: usize,
+    /// How many of them no leader has confirmed since the node started.
+    pub unconfirmed: usize,
+    /// How many ranges it leads.
+    pub leases: usize,
+    /// Replies waiting for their timestamp to pass.
+    pub gated: usize,
+    /// The age of its oldest safe time.
+    pub safe_time_lag: Duration,
+    /// What it has done since it started.
+    pub counters: Counters,
+}
+
+/// Running totals.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Counters {
+    /// Commit requests taken.
+    pub commits: u64,
+    /// Read requests taken.
+    pub reads: u64,
+    /// Calls sent elsewhere.
+    pub redirects: u64,
+    /// Calls refused for overload.
+    pub overloads: u64,
+    /// Look-ups answered as the directory.
+    pub lookups: u64,
+    /// Leases that ended without a hand-over.
+    pub leases_lost: u64,
+    /// Splits applied.
+    pub splits: u64,
+    /// Merges applied.
+    pub merges: u64,
+    /// Snapshots installed.
+    pub snapshots: u64,
+}

@@ -1,0 +1,143 @@
+//! The engine: rows, their histories, records, and each range's applied state.
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use tally_types::{
+    Head, Key, Position, RangeId, Record, ScanKind, Scanned, Size, Span, Timestamp, Version, wire,
+};
+
+use crate::Result;
+
+/// One blind write. The leaseholder has done all the reading, so that followers need do none.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Change {
+    /// Adds a version, newer than all others of this row, and makes it the row's head.
+    Version(Key, Version),
+    /// Adds a transaction's record.
+    Record(Key, Record),
+}
+
+impl Change {
+    /// Adds this change to the contents of a [`Write::Changes`].
+    pub fn append_to(&self, encoded: &mut Vec<u8>) {
+        wire::append(self, encoded);
+    }
+
+    /// Reads the contents of a [`Write::Changes`].
+    pub fn decode_all(mut encoded: &[u8]) -> impl Iterator<Item = Result<Change>> {
+        std::iter::from_fn(move || {
+            (!encoded.is_empty()).then(|| {
+                wire::take(&mut encoded).inspect_err(|_| encoded = &[]).map_err(Into::into)
+            })
+        })
+    }
+}
+
+/// Names a pinned view or a staging area. Neither survives a restart.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct Handle(pub u64);
+
+/// One step of a batch.
+#[derive(Clone, Debug, PartialEq)]
+pub enum Write {
+    /// Encoded [`Change`]s, just as they lay in a log entry.
+    Changes(Bytes),
+    /// Saves a range's applied state, or with `None` forgets the range.
+    State(RangeId, Option<Bytes>),
+    /// Removes every head, version and record in a span.
+    Clear(Span),
+    /// Adds a chunk from [`Query::Export`], into a span that was cleared.
+    Import(Bytes),
+    /// Keeps a view of the data as of the end of this batch, for [`Query::Export`].
+    Pin(Handle),
+    /// Drops a pinned view or a staging area, if it exists.
+    Release(Handle),
+    /// Replaces a span's data with the chunks staged under `staged`, and saves the range's state.
+    /// Always alone in its batch. A crash may leave the range as it was, as it should be, or
+    /// forgotten, but never with a state that does not match its data.
+    Install {
+        /// The range.
+        range: RangeId,
+        /// Its state.
+        state: Bytes,
+        /// What to clear first. It covers the chunks, and all that the range held before.
+        clear: Span,
+        /// The staging area, which is used up. It may be empty.
+        staged: Handle,
+    },
+}
+
+/// Work for the engine that can be done on any thread, in any order.
+#[derive(Clone, Debug, PartialEq)]
+#[allow(missing_docs, reason = "each variant's comment covers its fields")]
+pub enum Query {
+    /// A row's newest version. Answered with `Head`.
+    Head(Key),
+    /// A transaction's record. Answered with `Record`.
+    Record(Key),
+    /// A row as of `at`, from its history alone, since its head may be in another range.
+    /// Answered with `Head`.
+    HeadAt { key: Key, at: Timestamp },
+    /// Up to `limit` of a row's versions, newest first, from `at` down to but not including
+    /// `above`. Answered with `History`.
+    History { key: Key, at: Timestamp, above: Timestamp, limit: u32 },
+    /// Goes over the rows for which `span.contains_at(key, at)`, as they were at `at`. That can
+    /// include the row whose history the span starts in. Answered with `Scanned`.
+    Scan { span: Span, at: Timestamp, kind: ScanKind },
+    /// Estimates a span's size, cheaply. Answered with `Size`.
+    Measure(Span),
+    /// Reads about `max_bytes` of a span from a pinned view, from the start or from where the last
+    /// chunk ended. Answered with `Chunk`, or with `Failed` if the view is gone.
+    Export { view: Handle, span: Span, resume: Option<Bytes>, max_bytes: usize },
+    /// Sets an exported chunk aside for [`Write::Install`]. Chunks come one at a time, in order.
+    /// Answered with `Staged`, or with `Failed` if the chunk's checksum is wrong.
+    Stage { area: Handle, chunk: Bytes },
+}
+
+impl Query {
+    /// Whether it may take long, and so must not hold up the look-ups that commits wait for.
+    pub fn is_bulk(&self) -> bool {
+        !matches!(
+            self,
+            Self::Head(_) | Self::Record(_) | Self::HeadAt { .. } | Self::History { .. }
+        )
+    }
+}
+
+/// The answer to a [`Query`].
+#[derive(Clone, Debug, PartialEq)]
+#[allow(missing_docs, reason = "each variant's comment covers its fields")]
+pub enum Answer {
+    /// The default head if there is none.
+    Head(Head),
+    /// The record, if there is one.
+    Record(Option<Record>),
+    /// Newest first.
+    History(Vec<Version>),
+    /// `next` is where to go on from, if the scan stopped before the span's end.
+    Scanned { result: Scanned, next: Option<Position> },
+    /// The estimate.
+    Size(Size),
+    /// A checksummed chunk in the engine's own format, and where to resume unless it is the last.
+    Chunk { chunk: Bytes, resume: Option<Bytes> },
+    /// The chunk is set aside.
+    Staged,
+    /// The query could not be done, through no fault of the disk.
+    Failed,
+}
+
+/// The engine. One thread writes and another flushes, while many may query.
+pub trait Engine: Send + Sync {
+    /// Makes a batch visible to queries. After a crash the engine holds a prefix of the batches,
+    /// each one whole. Batches are written in order, and so are the steps of each.
+    fn write(&self, batch: &[Write]) -> Result<()>;
+
+    /// Makes every batch that was written before this call survive a crash.
+    fn flush(&self) -> Result<()>;
+
+    /// Answers a query from the batches written so far.
+    fn query(&self, query: &Query) -> Result<Answer>;
+
+    /// Every range's saved state.
+    fn recover(&self) -> Result<Vec<(RangeId, Bytes)>>;
+}

@@ -1,0 +1,56 @@
+//! The consensus log that all of a node's ranges share.
+
+pub use raft::eraftpb::{Entry, HardState};
+use serde::{Deserialize, Serialize};
+use tally_types::RangeId;
+
+use crate::Result;
+
+/// Names one entry of one range's log.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LogPoint {
+    /// The entry's index.
+    pub index: u64,
+    /// The term in which it was proposed.
+    pub term: u64,
+}
+
+/// One change to one range's log.
+#[derive(Clone, Debug, PartialEq)]
+pub enum LogWrite {
+    /// Adds consecutive entries, in place of any at or after the first one's index.
+    Append(Vec<Entry>),
+    /// Replaces the term, vote and commit index.
+    HardState(HardState),
+    /// Drops the entries up to and including this one, which becomes the base.
+    Truncate(LogPoint),
+    /// Drops every entry, and makes this the base. The hard state stays.
+    Reset(LogPoint),
+}
+
+/// One range's log, as found after a restart.
+#[derive(Clone, Debug, Default, PartialEq)]
+pub struct StoredLog {
+    /// The last one written.
+    pub hard_state: HardState,
+    /// The entry just before the first one kept.
+    pub base: LogPoint,
+    /// The first kept entry of each term, in order.
+    pub terms: Vec<LogPoint>,
+    /// The index of the last entry, or of the base if there is none.
+    pub last_index: u64,
+}
+
+/// The log. One thread writes, while another may read.
+pub trait Log: Send + Sync {
+    /// Makes the changes, in order. After a crash the log holds a prefix of all the changes ever
+    /// made, which includes every call that returned with `sync` set.
+    fn write(&self, writes: &[(RangeId, LogWrite)], sync: bool) -> Result<()>;
+
+    /// Reads entries that are present, from `from` up to but not including `to`. Stops early once
+    /// it has `max_bytes`, but returns at least one.
+    fn read(&self, range: RangeId, from: u64, to: u64, max_bytes: usize) -> Result<Vec<Entry>>;
+
+    /// Describes every range's log.
+    fn recover(&self) -> Result<Vec<(RangeId, StoredLog)>>;
+}

@@ -1,0 +1,149 @@
+//! Nodes, and what they and operators say to the directory.
+
+use std::{fmt, sync::Arc, time::Duration};
+
+use serde::{Deserialize, Serialize};
+
+use crate::{Descriptor, Position, RangeId, RangeStatus, Route};
+
+/// Names a node, from 1 to [`NodeId::LIMIT`] - 1. A node keeps its id when its disk is replaced.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct NodeId(pub u16);
+
+impl NodeId {
+    /// Commit timestamps are unique because their low bits name the node that chose them.
+    pub const LIMIT: u16 = 1024;
+}
+
+impl fmt::Display for NodeId {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        self.0.fmt(f)
+    }
+}
+
+/// A node, as it describes itself.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Member {
+    /// Its id.
+    pub id: NodeId,
+    /// Its zone, counted from 1.
+    pub zone: u16,
+    /// Its processor cores, so that placement can put heavy ranges on large machines.
+    pub cores: u16,
+    /// Where other nodes reach it.
+    pub peer: String,
+    /// Where gRPC clients reach it.
+    pub grpc: String,
+    /// Where HTTP clients reach it.
+    pub http: String,
+}
+
+/// What an operator wants of a node.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Duty {
+    /// Hold replicas and leases.
+    #[default]
+    Serve,
+    /// Give up every replica, to leave for good.
+    Decommission,
+}
+
+/// A node's opinion of itself.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Health {
+    /// Its clock's uncertainty.
+    pub epsilon: Duration,
+    /// Whether it should hold leases. A node that is draining, has only just started, or has a
+    /// poor clock or a slow disk says no, and hands its leases away by itself.
+    pub fit: bool,
+}
+
+/// What each node tells the directory every second, and at once when a range of its changes.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Report {
+    /// Who reports.
+    pub member: Member,
+    /// How it is.
+    pub health: Health,
+    /// The ranges whose lease it holds.
+    pub leases: Vec<RangeStatus>,
+    /// Replicas that have heard from no leader for a while, and may have been left behind.
+    pub strays: Vec<Arc<Descriptor>>,
+    /// The digest from the last [`Briefing`], or zero.
+    pub members_digest: u64,
+}
+
+/// The directory's answer to a [`Report`].
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Briefing {
+    /// A digest of the list of members.
+    pub members_digest: u64,
+    /// That list, unless the report showed that the node has it.
+    pub members: Option<Vec<Member>>,
+    /// The newest known route for the start of each stray.
+    pub routes: Vec<Route>,
+}
+
+/// A node, as the directory sees it.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct NodeStatus {
+    /// The node.
+    pub member: Member,
+    /// What an operator wants of it.
+    pub duty: Duty,
+    /// From its last report; `None` if it has stopped reporting.
+    pub health: Option<Health>,
+    /// How many replicas it holds.
+    pub replicas: u32,
+    /// How many leases it holds.
+    pub leases: u32,
+    /// The size of its replicas.
+    pub bytes: u64,
+    /// The traffic on its leases, as in [`Load::rate`](crate::Load::rate).
+    pub load: f64,
+}
+
+/// A request that the directory's leaseholder answers.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum DirectoryRequest {
+    /// Routes in key order, beginning with the one that holds `from`. Answered with `Routes`.
+    Lookup {
+        /// The first position wanted.
+        from: Position,
+        /// How many routes at most.
+        limit: u32,
+    },
+    /// Answered with `Ranges`: every range, as last reported.
+    Ranges,
+    /// Answered with `Nodes`.
+    Nodes,
+    /// Answered with `Briefing`.
+    Report(Box<Report>),
+    /// An operator's order. Answered with `Routes`, once done.
+    Order(Order),
+}
+
+/// What an operator can ask for. Placement then leaves the range alone for a minute.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Order {
+    /// Have a pinned range start here.
+    Split(Position),
+    /// Move a replica.
+    Move {
+        /// The range.
+        range: RangeId,
+        /// A node that holds it.
+        from: NodeId,
+        /// A node that does not.
+        to: NodeId,
+    },
+    /// Hand a lease over.
+    Lease {
+        /// The range.
+        range: RangeId,
+        /// One of its voters.
+        to: NodeId,
+    },
+    /// Change a node's duty. Answered once it is recorded; `Nodes` shows the progress.
+    Assign(NodeId, Duty),
+}

@@ -1,0 +1,100 @@
+//! Keys, and the places between them where ranges can be cut.
+
+use std::cmp::Ordering;
+
+use serde::{Deserialize, Serialize};
+
+use crate::{SmallBytes, Timestamp};
+
+/// The name of a row or a record.
+///
+/// The first byte says whose key it is: [`DIRECTORY_PREFIX`], or a schema's own prefix below
+/// `0xff`. A row's key must not be a prefix of any other key, since storage appends timestamps.
+pub type Key = SmallBytes<32>;
+
+/// The first byte of the directory's keys.
+pub const DIRECTORY_PREFIX: u8 = 0;
+
+/// A place in the key space: a key, and a moment in its history.
+///
+/// Positions sort by key and then *newest first*. A range can therefore end in the middle of one
+/// row's history, which is how a hot row's past splits off behind it. Such a cut always lies just
+/// below a version, so the version that a read at `at` sees is in the range that holds the position.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Position {
+    /// The key.
+    pub key: Key,
+    /// [`Timestamp::MAX`] for the key itself, with its newest version.
+    pub at: Timestamp,
+}
+
+impl Position {
+    /// The place where `key` begins.
+    pub fn of(key: Key) -> Self {
+        Self { key, at: Timestamp::MAX }
+    }
+
+    /// The start of the key space, which is also the start of the directory's range.
+    pub fn first() -> Self {
+        Self::of(Key::default())
+    }
+
+    /// The end of the key space. No key lies at or beyond it.
+    pub fn last() -> Self {
+        Self::of(Key::new(&[0xff]))
+    }
+
+    /// Compares with a position that need not be built first.
+    pub fn cmp_to(&self, key: &[u8], at: Timestamp) -> Ordering {
+        (*self.key).cmp(key).then(at.cmp(&self.at))
+    }
+}
+
+impl Ord for Position {
+    fn cmp(&self, other: &Self) -> Ordering {
+        self.cmp_to(&other.key, other.at)
+    }
+}
+
+impl PartialOrd for Position {
+    fn partial_cmp(&self, other: &Self) -> Option<Ordering> {
+        Some(self.cmp(other))
+    }
+}
+
+/// The positions from `start` up to, but not including, `end`.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Span {
+    /// Inclusive.
+    pub start: Position,
+    /// Exclusive.
+    pub end: Position,
+}
+
+impl Span {
+    /// Every key that starts with the byte `prefix`, which must be below `0xff`.
+    pub fn of_prefix(prefix: u8) -> Self {
+        let [start, end] = [prefix, prefix + 1].map(|byte| Position::of(Key::new(&[byte])));
+        Self { start, end }
+    }
+
+    /// Whether `position` is inside.
+    pub fn contains(&self, position: &Position) -> bool {
+        self.contains_at(&position.key, position.at)
+    }
+
+    /// Whether `key` itself is inside: its record, or its row's newest version.
+    pub fn contains_key(&self, key: &[u8]) -> bool {
+        self.contains_at(key, Timestamp::MAX)
+    }
+
+    /// Whether this span answers for `key` at the timestamp `at`.
+    pub fn contains_at(&self, key: &[u8], at: Timestamp) -> bool {
+        self.start.cmp_to(key, at).is_le() && self.end.cmp_to(key, at).is_gt()
+    }
+
+    /// Whether any position is inside both.
+    pub fn overlaps(&self, other: &Span) -> bool {
+        self.start < other.end && other.start < self.end
+    }
+}

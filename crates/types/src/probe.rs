@@ -1,0 +1,77 @@
+//! Hooks by which the simulator shows that its tests can fail, and counts the rare paths it took.
+//!
+//! Without the `probes` feature they compile to nothing. With it their state is per thread, and
+//! no bug is on until a test plants it.
+
+/// A mistake that the protocol code can be told to make.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Bug {
+    /// Commits are acknowledged before their timestamp has passed.
+    NoCommitWait,
+    /// Reads are answered before the versions that they saw have passed.
+    ReadSkipsGate,
+    /// A leader serves after its lease has ended.
+    ServePastLease,
+    /// A replica counts entries as durable before the log has synced them.
+    AckBeforeSync,
+    /// A range takes keys that lie beyond its end, and does not check its bounds at apply.
+    NoBoundsCheck,
+    /// Recovery aborts on a missing prepare while the old coordinator can still count it.
+    UnfencedRecovery,
+    /// A new leaseholder forgets the timestamps that the last one served.
+    ForgottenFloor,
+    /// A debit spends credits that have not committed.
+    DebitCountsPendingCredits,
+    /// A restarted node trusts its disk, however old it is.
+    OldDiskVotes,
+}
+
+#[cfg(feature = "probes")]
+mod hooks {
+    use std::{
+        cell::{Cell, RefCell},
+        collections::BTreeMap,
+    };
+
+    use super::Bug;
+
+    thread_local! {
+        static PLANTED: Cell<Option<Bug>> = const { Cell::new(None) };
+        static REACHED: RefCell<BTreeMap<&'static str, u64>> = RefCell::default();
+    }
+
+    /// Switches one bug on for this thread, or all of them off.
+    pub fn plant(bug: Option<Bug>) {
+        PLANTED.set(bug);
+    }
+
+    /// Whether the code should make this mistake.
+    pub fn planted(bug: Bug) -> bool {
+        PLANTED.get() == Some(bug)
+    }
+
+    /// Notes that a rare path was taken.
+    pub fn reached(path: &'static str) {
+        REACHED.with_borrow_mut(|counts| *counts.entry(path).or_default() += 1);
+    }
+
+    /// How often this thread took each rare path since the last call.
+    pub fn take_reached() -> BTreeMap<&'static str, u64> {
+        REACHED.take()
+    }
+}
+
+#[cfg(not(feature = "probes"))]
+mod hooks {
+    /// Whether the code should make this mistake: never, in this build.
+    #[inline(always)]
+    pub fn planted(_: super::Bug) -> bool {
+        false
+    }
+
+    /// Notes that a rare path was taken, in builds that count.
+    #[inline(always)]
+    pub fn reached(_: &'static str) {}
+}
+
+pub use hooks::*;

@@ -1,0 +1,131 @@
+//! What a range is, where it lives, and how it can be told to change.
+
+use std::{fmt, sync::Arc};
+
+use serde::{Deserialize, Serialize};
+
+use crate::{Key, NodeId, Position, Span, Timestamp};
+
+/// Names a range. A range keeps its id and its start for life, and ids are never reused.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct RangeId(pub u64);
+
+impl RangeId {
+    /// The range that holds the directory. It moves like any other, but never splits or merges.
+    pub const DIRECTORY: Self = Self(1);
+    /// The range that holds all other keys when a cluster is founded. Later ids are higher.
+    pub const FIRST_DATA: Self = Self(2);
+}
+
+impl fmt::Display for RangeId {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        self.0.fmt(f)
+    }
+}
+
+/// A range's bounds and members, as agreed in its own log.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Descriptor {
+    /// The range.
+    pub id: RangeId,
+    /// Rises with every change. Of two descriptors that overlap, the higher is the newer, even
+    /// when they describe different ranges.
+    pub generation: u64,
+    /// The positions that it holds.
+    pub span: Span,
+    /// The nodes that vote, in order.
+    pub voters: Vec<NodeId>,
+    /// The previous voters during joint consensus, when both sets need a majority; else empty.
+    pub outgoing: Vec<NodeId>,
+    /// The nodes that receive the log but do not vote.
+    pub learners: Vec<NodeId>,
+    /// An operator asked for a range to start here, so it never merges into its left neighbour.
+    pub pinned: bool,
+}
+
+impl Descriptor {
+    /// Every node that holds a replica, once each.
+    pub fn members(&self) -> impl Iterator<Item = NodeId> {
+        let leaving = self.outgoing.iter().filter(|node| !self.voters.contains(node));
+        self.voters.iter().chain(leaving).chain(&self.learners).copied()
+    }
+}
+
+/// Where to send a range's requests. Only ever a hint: the range checks for itself.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Route {
+    /// The range.
+    pub descriptor: Arc<Descriptor>,
+    /// The consensus term that `leader` speaks of. Hand-overs raise it, but not the generation.
+    pub term: u64,
+    /// The leader in that term, if known.
+    pub leader: Option<NodeId>,
+}
+
+/// What a leaseholder says about its range.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct RangeStatus {
+    /// Its bounds, members and leader.
+    pub route: Route,
+    /// The end of the lease, as renewed so far.
+    pub lease_expires: Timestamp,
+    /// How much it stores; `None` until measured with its present bounds.
+    pub size: Option<Size>,
+    /// How busy it is; `None` until watched for long enough under this lease.
+    pub load: Option<Load>,
+}
+
+/// An estimate of a range's stored data.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Size {
+    /// Bytes on one replica.
+    pub bytes: u64,
+    /// A valid place to split that leaves about half on each side, maybe inside a row's history.
+    pub middle: Option<Position>,
+}
+
+/// A range's traffic over the last second or so.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Load {
+    /// Operations on rows per second. A read counts as a quarter of a write.
+    pub rate: f64,
+    /// A key with about half of the traffic below it.
+    pub middle: Option<Key>,
+    /// The busiest key, and its share of the traffic, from 0 to 1.
+    pub hottest: Option<(Key, f64)>,
+}
+
+/// A change that a leaseholder is asked to make. Each names an end state, so it can be repeated;
+/// the answer is [`Response::Routes`](crate::Response::Routes), once that state is reached.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Reshape {
+    /// Have a range start at the request's position.
+    Split {
+        /// An unused id for the range on the right.
+        id: RangeId,
+        /// Whether to pin it.
+        pinned: bool,
+    },
+    /// Hand this range's data to its left neighbour, and end. The data travels in one log entry,
+    /// so the range must be under [`MERGE_LIMIT`], but the two need not share any nodes.
+    Merge(RangeId),
+    /// Add a voter, remove one, or swap one for another in a single step.
+    Move {
+        /// The range.
+        range: RangeId,
+        /// The node that gives up its replica.
+        from: Option<NodeId>,
+        /// The node that gains one.
+        to: Option<NodeId>,
+    },
+    /// Hand the lease to a voter.
+    Lease {
+        /// The range.
+        range: RangeId,
+        /// The new leaseholder.
+        to: NodeId,
+    },
+}
+
+/// The largest range, in bytes, that agrees to merge into its neighbour.
+pub const MERGE_LIMIT: u64 = 4 << 20;

@@ -1,0 +1,230 @@
+//! Everything that can be asked of a node, and what it answers.
+//!
+//! Clients, gateways and the nodes themselves all use these messages, and the same router.
+
+use std::{sync::Arc, time::Duration};
+
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    Attempt, Briefing, DirectoryRequest, Head, Interval, Key, NodeStatus, Op, Position,
+    RangeStatus, Record, Refusal, Reshape, Route, Span, Timestamp, Transaction, Value, Verdict,
+    Version, Vote,
+};
+
+/// A request, numbered by its sender.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Call {
+    /// Comes back in the [`Reply`].
+    pub id: u64,
+    /// What is asked.
+    pub request: Request,
+}
+
+/// The answer to a [`Call`]. Replies come in any order, and a node that fails may send none.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Reply {
+    /// The call's id.
+    pub id: u64,
+    /// The answer.
+    pub result: Result<Response, Rejection>,
+}
+
+/// Which moment a read is of.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum When {
+    /// A timestamp that the leaseholder picks, above every commit acknowledged so far.
+    Now,
+    /// This timestamp. Any replica answers if its safe time has reached it.
+    At(Timestamp),
+    /// The replica's safe time if that is at most this old; otherwise as [`When::Now`].
+    Within(Duration),
+}
+
+/// What can be asked. Every request is safe to send again.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[allow(missing_docs, reason = "each variant's comment covers its fields")]
+pub enum Request {
+    /// Runs a transaction unless its id has a record. Answered with `Record`, the old or the new.
+    Commit(Arc<Transaction>),
+    /// Looks up a transaction's id, after any attempt under way has ended. Answered with `Record`.
+    Find(Key),
+    /// One put or delete, with no record. Answered with `Written`. If a repeated write is refused,
+    /// its own first copy may be the reason.
+    Write(Op),
+    /// Reads one row. Answered with `Row`.
+    Read { key: Key, when: When },
+    /// Reads up to `limit` of a row's versions, newest first. Answered with `History`.
+    History { key: Key, when: When, limit: u32 },
+    /// Goes over as much of `span` as one range holds. Any replica answers, with `Scanned`, once
+    /// its safe time has reached `at`, which takes a few tenths of a second from the present.
+    Scan { span: Box<Span>, at: Timestamp, kind: ScanKind },
+    /// Asks the leaseholder about the range at this position. Answered with `Ranges`.
+    Describe(Position),
+    /// Reads the clock of a node that holds a lease. Answered with `Clock`.
+    Clock(Position),
+    /// Asks the directory.
+    Directory(Box<DirectoryRequest>),
+    /// Answered at once, with `Done`, by whichever node gets it.
+    Ping,
+
+    // Only nodes may send the rest.
+    /// Reserves one operation of the transaction `id`. Answered with `Vote`.
+    Prepare { id: Key, attempt: Attempt, op: Op },
+    /// Asks whether a row holds an attempt's intent, without making one. Answered with `Vote`.
+    Probe { key: Key, attempt: Attempt },
+    /// Tells a row how an attempt ended. Never answered: a row that misses it inquires.
+    Resolve { key: Key, attempt: Attempt, verdict: Verdict },
+    /// Asks the coordinator how an attempt ended. Answered with `Verdict`, once it has.
+    Inquire { id: Key, attempt: Attempt },
+    /// Changes the range at this position.
+    Reshape { position: Position, change: Box<Reshape> },
+    /// Gives a frozen range's encoded remains to the range at this position, if that ends where
+    /// the frozen one starts. Answered with `Routes`.
+    Absorb { position: Position, remains: Arc<Value> },
+}
+
+impl Request {
+    /// The key and moment that decide which range the request goes to.
+    pub fn target(&self) -> (&[u8], Timestamp) {
+        match self {
+            Self::Read { key, when: When::At(at) }
+            | Self::History { key, when: When::At(at), .. } => (key, *at),
+            Self::Commit(transaction) => (&transaction.id, Timestamp::MAX),
+            Self::Write(op) | Self::Prepare { op, .. } => (&op.key, Timestamp::MAX),
+            Self::Find(key)
+            | Self::Read { key, .. }
+            | Self::History { key, .. }
+            | Self::Probe { key, .. }
+            | Self::Resolve { key, .. }
+            | Self::Inquire { id: key, .. } => (key, Timestamp::MAX),
+            Self::Scan { span, .. } => (&span.start.key, span.start.at),
+            Self::Describe(position)
+            | Self::Clock(position)
+            | Self::Reshape { position, .. }
+            | Self::Absorb { position, .. } => (&position.key, position.at),
+            Self::Directory(_) | Self::Ping => (&[], Timestamp::MAX),
+        }
+    }
+
+    /// Whether a lost answer leaves the sender unsure that nothing changed.
+    pub fn may_write(&self) -> bool {
+        match self {
+            Self::Commit(_) | Self::Write(_) | Self::Prepare { .. } => true,
+            Self::Reshape { .. } | Self::Absorb { .. } => true,
+            Self::Directory(request) => matches!(**request, DirectoryRequest::Order(_)),
+            _ => false,
+        }
+    }
+
+    /// Whether a replica without the lease may be able to answer.
+    pub fn suits_follower(&self) -> bool {
+        match self {
+            Self::Read { when, .. } | Self::History { when, .. } => *when != When::Now,
+            _ => matches!(self, Self::Scan { .. }),
+        }
+    }
+}
+
+/// What a scan computes, next to the data.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum ScanKind {
+    /// Counts rows and sums their counters, grouped by value.
+    Sum,
+    /// Returns up to this many rows.
+    Rows(u32),
+    /// Hashes every version and record up to the timestamp, to compare replicas.
+    Checksum,
+}
+
+/// The result of a scan, one variant per [`ScanKind`].
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Scanned {
+    /// In order of value.
+    Sums(Vec<Sum>),
+    /// In order of key; only rows that existed at the timestamp.
+    Rows(Vec<(Key, Head)>),
+    /// The same on every replica.
+    Checksum(u64),
+}
+
+/// The rows that share one value.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Sum {
+    /// The value.
+    pub value: Value,
+    /// How many rows have it.
+    pub rows: u64,
+    /// The sum of their counters.
+    pub total: i128,
+}
+
+/// What a node answers. Each [`Request`] says which it gets.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[allow(missing_docs, reason = "each variant's comment covers its fields")]
+pub enum Response {
+    /// A transaction's record. Only `Find` can get `None`.
+    Record(Option<Record>),
+    /// A lone write was done, or refused, at this timestamp.
+    Written { timestamp: Timestamp, refusal: Option<Refusal> },
+    /// A row as of `at`.
+    Row { at: Timestamp, head: Head },
+    /// A row's versions as of `at`. If there may be older ones, ask again at `next`.
+    History { at: Timestamp, versions: Vec<Version>, next: Option<Timestamp> },
+    /// A scan's result. If it stopped short of the span's end, ask again from `next`.
+    Scanned { result: Scanned, next: Option<Box<Position>> },
+    /// A clock reading.
+    Clock(Interval),
+    /// Routes, in key order.
+    Routes(Vec<Route>),
+    /// Ranges, in key order.
+    Ranges(Vec<RangeStatus>),
+    /// Nodes, in order of id.
+    Nodes(Vec<NodeStatus>),
+    /// The answer to a report.
+    Briefing(Box<Briefing>),
+    /// A row's vote.
+    Vote(Vote),
+    /// An attempt's fate.
+    Verdict(Verdict),
+    /// Nothing to tell.
+    Done,
+}
+
+/// Why one node did not answer one call. Except for `Interrupted`, the call changed nothing.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Rejection {
+    /// Ask elsewhere. These are the node's best routes for the position and its neighbours, or
+    /// else for the directory. They may be older than the caller's, and there may be none.
+    Redirect(Vec<Route>),
+    /// The range changed hands or shape with the call under way. It may yet take effect.
+    Interrupted(Vec<Route>),
+    /// This is the right node, but it cannot answer yet: no lease, or a prepare left in doubt.
+    Unavailable,
+    /// The node's clock is beyond its limit.
+    ClockUncertain,
+    /// The node has too much to do.
+    Overloaded,
+    /// The request can never succeed, for this reason.
+    Invalid(String),
+}
+
+/// Why a request failed for good, after whatever retries its deadline allowed.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Failure {
+    /// It changed nothing, and never will.
+    #[error("no leaseholder could serve the request before its deadline")]
+    Unavailable,
+    /// It changed nothing, and never will.
+    #[error("clock uncertainty is beyond its limit")]
+    ClockUncertain,
+    /// It changed nothing, and never will.
+    #[error("the cluster is overloaded")]
+    Overloaded,
+    /// It changed nothing, and never will.
+    #[error("{0}")]
+    Invalid(String),
+    /// It may have taken effect, or may yet. Send it again unchanged.
+    #[error("the outcome is unknown; send the request again unchanged")]
+    OutcomeUnknown,
+}
