@@ -1,0 +1,273 @@
+//! A node's settings, from flags, the environment and a TOML file, in that order of precedence.
+
+use std::{fmt, fs, net::SocketAddr, path::PathBuf, str::FromStr, time::Duration};
+
+use anyhow::{Context, bail, ensure};
+use clap::{ArgMatches, Args, Command, FromArgMatches, error::ErrorKind, parser::ValueSource};
+use serde::{Deserialize, Serialize};
+use tally_types::{Member, NodeId};
+
+use crate::Faults;
+
+/// A node's settings. In a TOML file they have the flags' names, with `_` for `-`.
+#[derive(Args, Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[command(about = None, long_about = None)]
+#[serde(default, deny_unknown_fields)]
+pub struct Config {
+    /// The cluster's name. Nodes refuse peers and data that have another.
+    #[arg(long, env = "TALLYDB_CLUSTER", default_value = "", hide_default_value = true)]
+    pub cluster: String,
+    /// This node's id, from 1 to 1023. It stays the same when the disk is replaced.
+    #[arg(long, env = "TALLYDB_ID", default_value_t = 0, hide_default_value = true)]
+    pub id: u16,
+    /// This node's zone, counted from 1.
+    #[arg(long, env = "TALLYDB_ZONE", default_value_t = 1)]
+    pub zone: u16,
+    /// Where the node keeps its data.
+    #[arg(long, env = "TALLYDB_DATA_DIR", default_value = "tallydb-data")]
+    pub data_dir: PathBuf,
+
+    /// Where to listen for other nodes.
+    #[arg(long, env = "TALLYDB_PEER_LISTEN", default_value = "127.0.0.1:7400")]
+    pub peer_listen: SocketAddr,
+    /// Where to listen for gRPC.
+    #[arg(long, env = "TALLYDB_GRPC_LISTEN", default_value = "127.0.0.1:7401")]
+    pub grpc_listen: SocketAddr,
+    /// Where to listen for HTTP.
+    #[arg(long, env = "TALLYDB_HTTP_LISTEN", default_value = "127.0.0.1:7402")]
+    pub http_listen: SocketAddr,
+    /// The HOST:PORT at which other nodes reach this one, if not the one it listens on.
+    #[arg(long, env = "TALLYDB_PEER_ADVERTISE")]
+    pub peer_advertise: Option<String>,
+    /// The same for gRPC clients.
+    #[arg(long, env = "TALLYDB_GRPC_ADVERTISE")]
+    pub grpc_advertise: Option<String>,
+    /// The same for HTTP clients.
+    #[arg(long, env = "TALLYDB_HTTP_ADVERTISE")]
+    pub http_advertise: Option<String>,
+    /// Some nodes of the cluster, as ID=HOST:PORT of their peer ports.
+    #[arg(long, env = "TALLYDB_SEEDS", value_delimiter = ',')]
+    pub seeds: Vec<Seed>,
+    /// Time servers, as HOST:PORT. Three or more can outvote one that lies.
+    #[arg(long, env = "TALLYDB_TIME_SERVERS", value_delimiter = ',')]
+    pub time_servers: Vec<String>,
+
+    /// The memory to aim for, in MiB.
+    #[arg(long, env = "TALLYDB_MEMORY_MIB", default_value_t = 4096)]
+    pub memory_mib: usize,
+    /// The processor cores to size thread pools for [default: all].
+    #[arg(long, env = "TALLYDB_CORES")]
+    pub cores: Option<u16>,
+    /// Beyond this clock uncertainty the node refuses to serve. The same on every node.
+    #[arg(long, env = "TALLYDB_EPSILON_LIMIT", default_value = "500ms")]
+    #[arg(value_parser = humantime::parse_duration)]
+    #[serde(with = "humantime_serde")]
+    pub epsilon_limit: Duration,
+    /// How long a request over HTTP or gRPC may take. Audits and moves get longer.
+    #[arg(long, env = "TALLYDB_REQUEST_TIMEOUT", default_value = "5s")]
+    #[arg(value_parser = humantime::parse_duration)]
+    #[serde(with = "humantime_serde")]
+    pub request_timeout: Duration,
+    /// Count this node's votes in full before a leader has confirmed its disk. This brings a range
+    /// back with a bare majority, and can lose commits if the disk is an old copy.
+    #[arg(long, env = "TALLYDB_TRUST_DISK")]
+    pub trust_disk: bool,
+
+    /// Let anyone who reaches the HTTP port inject faults. Never for a real cluster.
+    #[arg(long, env = "TALLYDB_LAB")]
+    pub lab: bool,
+    /// The faults that a lab's node starts with. Only in the file.
+    #[arg(skip)]
+    pub faults: Faults,
+}
+
+impl Default for Config {
+    /// The flags' defaults, whatever the environment holds.
+    fn default() -> Self {
+        let command = Self::augment_args(Command::new("")).mut_args(|arg| arg.env(None));
+        Self::from_arg_matches(&command.get_matches_from([""])).expect("every flag has a default")
+    }
+}
+
+impl Config {
+    /// Checks the settings against each other.
+    pub fn validate(&self) -> anyhow::Result<()> {
+        let ids = 1..NodeId::LIMIT;
+        ensure!(
+            (1..=128).contains(&self.cluster.len()),
+            "`cluster` needs a name of 1 to 128 bytes"
+        );
+        ensure!(ids.contains(&self.id), "`id` must be from 1 to {}", ids.end - 1);
+        ensure!(self.zone > 0, "`zone` counts from 1");
+        ensure!(self.cores != Some(0), "`cores` must be at least 1");
+        ensure!(self.memory_mib >= 64, "`memory_mib` must be at least 64");
+        ensure!(!self.seeds.is_empty(), "`seeds` must name at least one node");
+        ensure!(!self.time_servers.is_empty(), "`time_servers` must name at least one server");
+        ensure!(self.lab || self.faults == Faults::default(), "`faults` needs `lab`");
+        for (index, seed) in self.seeds.iter().enumerate() {
+            ensure!(ids.contains(&seed.id.0), "seed {seed} has an id out of range");
+            let repeated = self.seeds[..index].iter().any(|other| other.id == seed.id);
+            ensure!(!repeated, "`seeds` names node {} twice", seed.id);
+        }
+        for (port, listen, advertise) in [
+            ("peer", self.peer_listen, &self.peer_advertise),
+            ("grpc", self.grpc_listen, &self.grpc_advertise),
+            ("http", self.http_listen, &self.http_advertise),
+        ] {
+            if advertise.is_none() && (listen.ip().is_unspecified() || listen.port() == 0) {
+                bail!("nobody can connect to {listen}, so `{port}_advertise` is needed");
+            }
+        }
+        Ok(())
+    }
+
+    /// This node, as it describes itself to the others.
+    pub fn member(&self) -> Member {
+        let address = |advertise: &Option<String>, listen: SocketAddr| {
+            advertise.clone().unwrap_or_else(|| listen.to_string())
+        };
+        let all_cores = || std::thread::available_parallelism().map_or(1, |n| n.get() as u16);
+        Member {
+            id: NodeId(self.id),
+            zone: self.zone,
+            cores: self.cores.unwrap_or_else(all_cores),
+            peer: address(&self.peer_advertise, self.peer_listen),
+            grpc: address(&self.grpc_advertise, self.grpc_listen),
+            http: address(&self.http_advertise, self.http_listen),
+        }
+    }
+
+    /// The contents of a file that gives these settings.
+    pub fn to_toml(&self) -> String {
+        toml::to_string(self).expect("settings are plain data")
+    }
+}
+
+/// The flags of [`Config`] and `--config FILE`, merged. Flatten it into a command.
+#[derive(Clone, Debug)]
+pub struct ConfigArgs(pub Config);
+
+const FILE: &str = "config";
+
+impl ConfigArgs {
+    fn merge(flags: &Config, file: &str, matches: &ArgMatches) -> anyhow::Result<Config> {
+        let mut merged = toml::Table::try_from(toml::from_str::<Config>(file)?)?;
+        for (name, value) in toml::Table::try_from(flags)? {
+            let is_flag = matches.ids().any(|id| id == name.as_str());
+            if is_flag && matches.value_source(&name) != Some(ValueSource::DefaultValue) {
+                merged.insert(name, value);
+            }
+        }
+        Ok(merged.try_into()?)
+    }
+}
+
+impl FromArgMatches for ConfigArgs {
+    fn from_arg_matches(matches: &ArgMatches) -> Result<Self, clap::Error> {
+        let flags = Config::from_arg_matches(matches)?;
+        let Some(path) = matches.get_one::<PathBuf>(FILE) else { return Ok(Self(flags)) };
+        fs::read_to_string(path)
+            .map_err(anyhow::Error::from)
+            .and_then(|file| Self::merge(&flags, &file, matches))
+            .with_context(|| format!("cannot use {}", path.display()))
+            .map(Self)
+            .map_err(|error| clap::Error::raw(ErrorKind::InvalidValue, format!("{error:#}")))
+    }
+
+    fn update_from_arg_matches(&mut self, matches: &ArgMatches) -> Result<(), clap::Error> {
+        Self::from_arg_matches(matches).map(|merged| *self = merged)
+    }
+}
+
+impl Args for ConfigArgs {
+    fn augment_args(command: Command) -> Command {
+        let file = clap::Arg::new(FILE)
+            .long(FILE)
+            .env("TALLYDB_CONFIG")
+            .value_name("FILE")
+            .value_parser(clap::value_parser!(PathBuf))
+            .help("A TOML file of these settings. Flags and the environment override it");
+        Config::augment_args(command.arg(file))
+    }
+
+    fn augment_args_for_update(command: Command) -> Command {
+        Self::augment_args(command)
+    }
+}
+
+/// A node to make first contact with, written `ID=HOST:PORT`.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(into = "String", try_from = "String")]
+pub struct Seed {
+    /// The node.
+    pub id: NodeId,
+    /// Its peer port.
+    pub address: String,
+}
+
+impl FromStr for Seed {
+    type Err = String;
+
+    fn from_str(text: &str) -> Result<Self, String> {
+        let parse = || {
+            let (id, address) = text.split_once('=')?;
+            address.rsplit_once(':')?.1.parse::<u16>().ok()?;
+            Some(Self { id: NodeId(id.parse().ok()?), address: address.to_owned() })
+        };
+        parse().ok_or_else(|| format!("`{text}` is not ID=HOST:PORT"))
+    }
+}
+
+impl TryFrom<String> for Seed {
+    type Error = String;
+
+    fn try_from(text: String) -> Result<Self, String> {
+        text.parse()
+    }
+}
+
+impl fmt::Display for Seed {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        write!(f, "{}={}", self.id, self.address)
+    }
+}
+
+impl From<Seed> for String {
+    fn from(seed: Seed) -> Self {
+        seed.to_string()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn merged(file: &str, flags: &[&str]) -> anyhow::Result<Config> {
+        let command = ConfigArgs::augment_args(Command::new("start")).no_binary_name(true);
+        let matches = command.try_get_matches_from(flags)?;
+        ConfigArgs::merge(&Config::from_arg_matches(&matches)?, file, &matches)
+    }
+
+    #[test]
+    fn flags_override_the_file_and_the_file_overrides_defaults() {
+        let file = "id = 3\nzone = 2\nseeds = ['1=one:7400']\nepsilon_limit = '1s'\nlab = true";
+        let config = merged(file, &["--zone", "1", "--cores", "2"]).unwrap();
+        assert_eq!((config.id, config.zone, config.cores), (3, 1, Some(2)));
+        assert_eq!(config.seeds, [Seed { id: NodeId(1), address: "one:7400".into() }]);
+        assert_eq!((config.epsilon_limit, config.lab), (Duration::from_secs(1), true));
+        assert_eq!(merged(&config.to_toml(), &[]).unwrap(), config);
+    }
+
+    #[test]
+    fn a_misspelt_setting_is_an_error() {
+        assert!(merged("zome = 2", &[]).unwrap_err().to_string().contains("zome"));
+    }
+
+    #[test]
+    fn faults_are_refused_outside_a_lab() {
+        let file = "cluster = 'a'\nid = 1\nseeds = ['1=a:1']\ntime_servers = ['t:1']\n\
+                    faults.disk.full = true";
+        assert!(merged(file, &[]).unwrap().validate().is_err());
+        merged(file, &["--lab"]).unwrap().validate().unwrap();
+    }
+}
