@@ -1,0 +1,175 @@
+//! The handle that a node reads, and the threads that keep it fed.
+
+use std::{
+    io,
+    net::{IpAddr, Ipv4Addr, Ipv6Addr, ToSocketAddrs, UdpSocket},
+    sync::Arc,
+    thread,
+    time::Duration,
+};
+
+use parking_lot::RwLock;
+use serde::{Deserialize, Serialize};
+use tally_types::{Interval, NodeId, Now};
+
+use crate::{
+    Drift, Reference, Sample, Tracker,
+    packet::{self, Answer, Question},
+    uptime,
+};
+
+/// How long to wait for one answer.
+const PATIENCE: Duration = Duration::from_millis(250);
+
+/// Where a clock gets its time.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Config {
+    /// Time servers, as `host:port`. A majority of them must agree.
+    pub servers: Vec<String>,
+    /// The pause between questions to each server.
+    #[serde(with = "humantime_serde")]
+    pub poll: Duration,
+    /// See [`Drift::max_ppm`].
+    pub max_drift_ppm: u32,
+    /// See [`Drift::silence_ppm`].
+    pub silence_ppm: u32,
+}
+
+impl Default for Config {
+    fn default() -> Self {
+        let Drift { max_ppm: max_drift_ppm, silence_ppm } = Drift::USUAL;
+        Self { servers: Vec::new(), poll: Duration::from_millis(50), max_drift_ppm, silence_ppm }
+    }
+}
+
+/// An interval clock. Clones share one state, and its threads end when the last is dropped.
+#[derive(Clone, Debug)]
+pub struct Clock {
+    tracker: Arc<RwLock<Tracker>>,
+}
+
+impl Clock {
+    /// Starts asking the time servers on behalf of `node`. There is no interval until most answer.
+    pub fn start(node: NodeId, config: &Config) -> io::Result<Self> {
+        let mut servers = config.servers.clone();
+        servers.sort();
+        servers.dedup();
+        if servers.is_empty() {
+            return Err(io::Error::new(io::ErrorKind::InvalidInput, "no time servers are given"));
+        }
+        let drift = Drift { max_ppm: config.max_drift_ppm, silence_ppm: config.silence_ppm };
+        let clock = Self::unfed(servers.len(), drift);
+        for (index, address) in servers.into_iter().enumerate() {
+            let mut link = Link { node, address: address.clone(), socket: None };
+            clock.feed(index, address, config.poll, move || link.ask())?;
+        }
+        Ok(clock)
+    }
+
+    /// A clock that needs no servers and reaches `epsilon` to each side of `reference`.
+    /// It is true only among processes of one machine, such as those of a test.
+    pub fn local(reference: Reference, epsilon: Duration) -> Self {
+        let clock = Self::unfed(1, Drift { max_ppm: 0, silence_ppm: 0 });
+        let at = uptime();
+        let interval = Interval::around(reference.boot + Duration::from_nanos(at.0), epsilon);
+        clock.tracker.write().record(0, Sample { sent: at, received: at, interval }, at);
+        clock
+    }
+
+    /// Reads both clocks, without a system call.
+    pub fn now(&self) -> Now {
+        // Uptime is read under the lock, so that the next bound starts above this reading.
+        let tracker = self.tracker.read();
+        let uptime = uptime();
+        Now { uptime, interval: tracker.interval(uptime) }
+    }
+
+    /// Blocks until there is an interval, or for `timeout`. Returns the last reading either way.
+    pub fn wait(&self, timeout: Duration) -> Now {
+        let deadline = uptime() + timeout;
+        loop {
+            let now = self.now();
+            if now.interval.is_some() || now.uptime >= deadline {
+                return now;
+            }
+            thread::sleep(Duration::from_millis(2));
+        }
+    }
+
+    pub(crate) fn unfed(sources: usize, drift: Drift) -> Self {
+        Self { tracker: Arc::new(RwLock::new(Tracker::new(sources, drift))) }
+    }
+
+    /// Gives a source a thread of its own, so that a slow one delays no other.
+    pub(crate) fn feed(
+        &self,
+        index: usize,
+        name: String,
+        pause: Duration,
+        mut ask: impl FnMut() -> io::Result<Sample> + Send + 'static,
+    ) -> io::Result<()> {
+        let tracker = Arc::downgrade(&self.tracker);
+        let mut answering = true;
+        let poll = move || {
+            loop {
+                let result = ask();
+                let Some(tracker) = tracker.upgrade() else { return };
+                match &result {
+                    Ok(_) if !answering => tracing::info!(name, "a time source is back"),
+                    Err(error) if answering => tracing::warn!(name, %error, "a time source failed"),
+                    _ => {}
+                }
+                answering = result.is_ok();
+                if let Ok(sample) = result {
+                    let mut tracker = tracker.write();
+                    tracker.record(index, sample, uptime());
+                }
+                drop(tracker);
+                thread::sleep(pause);
+            }
+        };
+        thread::Builder::new().name("clock".into()).spawn(poll).map(drop)
+    }
+}
+
+/// The way to one time server.
+struct Link {
+    node: NodeId,
+    address: String,
+    /// Dropped on any failure, so that the name is looked up again.
+    socket: Option<UdpSocket>,
+}
+
+impl Link {
+    fn ask(&mut self) -> io::Result<Sample> {
+        let socket = self.socket.take().map_or_else(|| self.connect(), Ok)?;
+        let nonce = rand::random();
+        let question = Question { nonce, node: self.node }.encode();
+        let sent = uptime();
+        socket.send(&question)?;
+        let mut buffer = [0; packet::SIZE + 1];
+        while uptime() < sent + PATIENCE {
+            let length = socket.recv(&mut buffer)?;
+            let received = uptime();
+            if let Some(answer) = Answer::decode(&buffer[..length]).filter(|it| it.nonce == nonce) {
+                self.socket = Some(socket);
+                return Ok(Sample { sent, received, interval: answer.interval });
+            }
+        }
+        Err(io::ErrorKind::TimedOut.into())
+    }
+
+    fn connect(&self) -> io::Result<UdpSocket> {
+        let server = self.address.to_socket_addrs()?.next().ok_or(io::ErrorKind::NotFound)?;
+        let any: IpAddr = if server.is_ipv4() {
+            Ipv4Addr::UNSPECIFIED.into()
+        } else {
+            Ipv6Addr::UNSPECIFIED.into()
+        };
+        let socket = UdpSocket::bind((any, 0))?;
+        socket.connect(server)?;
+        socket.set_read_timeout(Some(PATIENCE))?;
+        Ok(socket)
+    }
+}

@@ -1,0 +1,39 @@
+//! The interval clock: `now()` gives `[earliest, latest]` around true time, or nothing.
+//!
+//! ```text
+//! chrony, or a reference ──▶ TimeServer ══ UDP ══▶ Tracker ──▶ Clock::now()
+//!        (Source)            (+ Faults, in a lab)  (one per node)
+//! ```
+//!
+//! A node asks several [`TimeServer`]s for their interval. The [`Tracker`] allows for each
+//! answer's time in transit, and keeps only the ends that a majority of servers vouch for, so a
+//! minority can lie or fall silent. Between answers the interval advances on the machine's
+//! [`uptime`] and widens by the most that its oscillator can drift. A node never reads its own
+//! wall clock.
+//!
+//! [`Tracker`] and [`Fault`] do no I/O, so a simulator can drive them.
+//!
+//! `earliest` never goes backwards, unless the servers come to deny a time that they had said was
+//! past. Then they have lied, and the clock follows their correction.
+//!
+//! What is assumed: a majority of the servers tell the truth, and uptime runs within
+//! [`Drift::max_ppm`] of true time. A time daemon that slews the machine's clock slews uptime
+//! too, so limit it (chrony: `maxslewrate 100`). Leap seconds must be smeared upstream.
+//!
+//! What is left out: answers carry a nonce but no signature. The limit on ε, and comparing one
+//! node's interval with its peers', belong to the node.
+
+mod chrony;
+mod clock;
+mod fault;
+mod packet;
+mod server;
+mod system;
+mod tracker;
+
+pub use chrony::Chrony;
+pub use clock::{Clock, Config};
+pub use fault::{Fault, Faults};
+pub use server::{Source, TimeServer};
+pub use system::{Reference, uptime};
+pub use tracker::{Drift, Sample, Tracker};

@@ -1,0 +1,120 @@
+//! The time server: answers each question with its source's interval, or not at all.
+
+use std::{
+    convert::Infallible,
+    fs, io,
+    net::{SocketAddr, ToSocketAddrs, UdpSocket},
+    path::PathBuf,
+    time::Duration,
+};
+
+use tally_types::{Interval, NodeId, Uptime};
+
+use crate::{
+    Clock, Fault, Faults, Reference,
+    packet::{self, Answer, Question},
+    uptime,
+};
+
+/// How often a lab's file of faults is read again.
+const RELOAD: Duration = Duration::from_millis(10);
+
+/// Where a time server gets its own time.
+#[derive(Clone, Debug)]
+pub enum Source {
+    /// This machine defines true time. Servers on other machines must follow this one.
+    Reference(Reference),
+    /// A clock fed by [`Chrony`](crate::Chrony), or by other time servers.
+    Clock(Clock),
+}
+
+impl Source {
+    fn read(&self) -> Option<Interval> {
+        match self {
+            Self::Reference(reference) => Some(Interval::around(reference.now(), Duration::ZERO)),
+            Self::Clock(clock) => clock.now().interval,
+        }
+    }
+}
+
+/// A time server, bound to its port.
+#[derive(Debug)]
+pub struct TimeServer {
+    socket: UdpSocket,
+    source: Source,
+    uncertainty: Duration,
+    faults: Option<FaultFile>,
+}
+
+impl TimeServer {
+    /// Binds a server that claims its source's ε, or `uncertainty` if that is more.
+    pub fn bind(
+        address: impl ToSocketAddrs,
+        source: Source,
+        uncertainty: Duration,
+    ) -> io::Result<Self> {
+        Ok(Self { socket: UdpSocket::bind(address)?, source, uncertainty, faults: None })
+    }
+
+    /// Applies the [`Faults`] in this JSON file, and follows changes to it.
+    pub fn with_faults(self, path: PathBuf) -> io::Result<Self> {
+        let mut file = FaultFile { path, faults: Faults::new(), read_at: Uptime::ZERO };
+        file.read()?;
+        Ok(Self { faults: Some(file), ..self })
+    }
+
+    /// Where it listens.
+    pub fn address(&self) -> io::Result<SocketAddr> {
+        self.socket.local_addr()
+    }
+
+    /// Answers until the socket fails, or the file of faults is gone, and with it the lab.
+    pub fn serve(mut self) -> io::Result<Infallible> {
+        let mut buffer = [0; packet::SIZE + 1];
+        self.socket.set_read_timeout(Some(RELOAD * 100))?;
+        loop {
+            match self.socket.recv_from(&mut buffer) {
+                Ok((length, from)) => self.answer(&buffer[..length], from),
+                Err(error) if is_transient(&error) => {}
+                Err(error) => return Err(error),
+            }
+            // After answering, where the time that it takes widens nobody's interval.
+            if let Some(file) = self.faults.as_mut().filter(|it| uptime() > it.read_at + RELOAD) {
+                file.read()?;
+            }
+        }
+    }
+
+    fn answer(&self, bytes: &[u8], from: SocketAddr) {
+        let Some(Question { nonce, node }) = Question::decode(bytes) else { return };
+        let fault = self.fault(node);
+        if let Some(interval) = self.source.read().and_then(|truth| fault.apply(truth)) {
+            // An answer that cannot be sent is like one that is lost.
+            let _ = self.socket.send_to(&Answer { nonce, interval }.encode(), from);
+        }
+    }
+
+    fn fault(&self, node: NodeId) -> Fault {
+        let fault = self.faults.as_ref().and_then(|file| file.faults.get(&node));
+        fault.copied().unwrap_or(Fault::none(self.uncertainty))
+    }
+}
+
+fn is_transient(error: &io::Error) -> bool {
+    matches!(error.kind(), io::ErrorKind::WouldBlock | io::ErrorKind::Interrupted)
+}
+
+#[derive(Debug)]
+struct FaultFile {
+    path: PathBuf,
+    faults: Faults,
+    read_at: Uptime,
+}
+
+impl FaultFile {
+    fn read(&mut self) -> io::Result<()> {
+        self.read_at = uptime();
+        self.faults = serde_json::from_slice(&fs::read(&self.path)?)?;
+        Ok(())
+    }
+}

@@ -1,0 +1,168 @@
+//! From time servers' answers to a bound on true time. No I/O.
+
+use std::time::Duration;
+
+use tally_types::{Interval, Timestamp, Uptime};
+
+/// Sources count as silent once a majority has not answered for this long.
+const SILENCE: Duration = Duration::from_secs(1);
+
+/// How fast an interval widens between answers, in parts per million (microseconds a second).
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Drift {
+    /// The most that uptime can gain or lose against true time. Safety rests on this.
+    pub max_ppm: u32,
+    /// Added after a second of silence. Safety does not need it: it brings a stall's effects
+    /// forward, so that a lab shows them in seconds.
+    pub silence_ppm: u32,
+}
+
+impl Drift {
+    /// Spanner's allowance for an oscillator, and nothing extra for silence.
+    pub const USUAL: Self = Self { max_ppm: 200, silence_ppm: 0 };
+
+    /// Carries an interval forward by `elapsed` on the local oscillator.
+    pub(crate) fn advance(self, interval: Interval, elapsed: Duration) -> Interval {
+        let slack = share(elapsed, self.max_ppm);
+        Interval {
+            earliest: interval.earliest + elapsed - slack,
+            latest: interval.latest + elapsed + slack,
+        }
+    }
+}
+
+/// `ppm` millionths of `span`, rounded up.
+pub(crate) fn share(span: Duration, ppm: u32) -> Duration {
+    Duration::from_nanos((span.as_nanos() * u128::from(ppm)).div_ceil(1_000_000) as u64)
+}
+
+/// One exchange with one time server.
+#[derive(Clone, Copy, Debug)]
+pub struct Sample {
+    /// Read before the question left.
+    pub sent: Uptime,
+    /// Read after the answer came.
+    pub received: Uptime,
+    /// What the server's clock read, at some moment between the two.
+    pub interval: Interval,
+}
+
+/// What one source's answers say of true time at the uptime `at`.
+#[derive(Clone, Copy, Debug)]
+struct Estimate {
+    at: Uptime,
+    interval: Interval,
+}
+
+impl Estimate {
+    fn read(self, now: Uptime, drift: Drift) -> Interval {
+        drift.advance(self.interval, now - self.at)
+    }
+
+    /// The server's interval, moved on by however long ago it was read: anything from nothing to
+    /// the whole round trip. Earlier answers may narrow that doubt, so that one slow exchange
+    /// costs nothing, but never the server's own interval, so that a new error bound counts at once.
+    fn new(sample: Sample, before: Option<Self>, drift: Drift) -> Self {
+        let said = sample.interval;
+        let delayed = drift.advance(said, sample.received - sample.sent);
+        let alone = Interval { earliest: said.earliest, latest: delayed.latest };
+        let known = before.map(|before| before.read(sample.received, drift));
+        let interval = match known.filter(|known| overlap(*known, alone)) {
+            None => alone,
+            Some(known) => {
+                let earliest = known.earliest.min(delayed.earliest).max(said.earliest);
+                let narrowest = earliest + (said.latest - said.earliest);
+                Interval { earliest, latest: known.latest.min(alone.latest).max(narrowest) }
+            }
+        };
+        Self { at: sample.received, interval }
+    }
+}
+
+fn overlap(a: Interval, b: Interval) -> bool {
+    a.earliest <= b.latest && b.earliest <= a.latest
+}
+
+/// Combines the answers of a fixed set of sources.
+#[derive(Clone, Debug)]
+pub struct Tracker {
+    drift: Drift,
+    sources: Vec<Option<Estimate>>,
+    bound: Option<Bound>,
+    /// The highest `earliest` that any replaced bound can have given.
+    passed: Timestamp,
+}
+
+impl Tracker {
+    /// A tracker that has heard from none of its `sources`.
+    pub fn new(sources: usize, drift: Drift) -> Self {
+        Self { drift, sources: vec![None; sources], bound: None, passed: Timestamp::ZERO }
+    }
+
+    /// The interval at `now`; `None` unless a majority of the sources agree.
+    pub fn interval(&self, now: Uptime) -> Option<Interval> {
+        self.bound.map(|bound| bound.read(now))
+    }
+
+    /// Takes an answer from the source with this index. `now` is no earlier than any reading so far.
+    pub fn record(&mut self, source: usize, sample: Sample, now: Uptime) {
+        if sample.interval.earliest > sample.interval.latest {
+            return;
+        }
+        if let Some(old) = self.interval(now) {
+            self.passed = old.earliest;
+        }
+        self.sources[source] = Some(Estimate::new(sample, self.sources[source], self.drift));
+        self.bound = self.vote(now);
+    }
+
+    /// Each end is the tightest that a majority vouch for, so an honest source is among them.
+    fn vote(&self, now: Uptime) -> Option<Bound> {
+        let majority = self.sources.len() / 2 + 1;
+        let heard = || self.sources.iter().flatten();
+        let intervals: Vec<_> = heard().map(|source| source.read(now, self.drift)).collect();
+        let holders = |point| {
+            intervals.iter().filter(|it| (it.earliest..=it.latest).contains(&point)).count()
+        };
+        if intervals.iter().all(|it| holders(it.earliest) < majority) {
+            return None;
+        }
+        let from_top = intervals.len() - majority;
+        let interval = Interval {
+            earliest: nth_lowest(intervals.iter().map(|it| it.earliest), from_top),
+            latest: nth_lowest(intervals.iter().map(|it| it.latest), majority - 1),
+        };
+        // If the sources now deny a time that they once said had passed, they lied. Holding on to
+        // the lie would keep the node out of service until it came true.
+        let floor = if self.passed <= interval.latest { self.passed } else { Timestamp::ZERO };
+        let silent_from = nth_lowest(heard().map(|source| source.at), from_top) + SILENCE;
+        Some(Bound {
+            estimate: Estimate { at: now, interval },
+            drift: self.drift,
+            floor,
+            silent_from,
+        })
+    }
+}
+
+fn nth_lowest<T: Ord + Copy>(values: impl Iterator<Item = T>, index: usize) -> T {
+    *values.collect::<Vec<_>>().select_nth_unstable(index).1
+}
+
+/// A bound on true time that holds from the moment it was made.
+#[derive(Clone, Copy, Debug)]
+struct Bound {
+    estimate: Estimate,
+    drift: Drift,
+    /// Keeps `earliest` from going backwards.
+    floor: Timestamp,
+    silent_from: Uptime,
+}
+
+impl Bound {
+    fn read(&self, now: Uptime) -> Interval {
+        let Interval { earliest, latest } = self.estimate.read(now, self.drift);
+        let extra = share(now - self.silent_from, self.drift.silence_ppm);
+        Interval { earliest: (earliest - extra).max(self.floor), latest: latest + extra }
+    }
+}
