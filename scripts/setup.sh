@@ -1,0 +1,52 @@
+#!/usr/bin/env bash
+# Installs, from Debian's packages, what the build and the tests need and this machine lacks.
+set -euo pipefail
+cd "$(dirname "$0")/.."
+. scripts/toolchain.sh
+PATH=$PATH:/usr/sbin:/sbin
+
+has() { command -v "$1" >/dev/null; }
+as_root() { if [ "$(id -u)" = 0 ]; then "$@"; else sudo "$@"; fi; }
+install() { as_root env DEBIAN_FRONTEND=noninteractive apt-get install -y --no-install-recommends "$@"; }
+
+# bindgen needs the library, and clang's own headers.
+has_libclang() {
+    [ -n "${LIBCLANG_PATH:-}" ] || {
+        compgen -G '/usr/lib/llvm-*/lib/libclang*.so*' &&
+            compgen -G '/usr/lib/llvm-*/lib/clang/*/include/stdarg.h'
+    } >/dev/null
+}
+
+# Installing chrony would start it, let it set the clock, and remove any other time daemon.
+# The tests only need its two programs, so those are unpacked where the tests look for them.
+unpack_chrony() {
+    install libcap2 libedit2 libgnutls30 libnettle8 libseccomp2
+    local scratch
+    scratch=$(mktemp -d)
+    (cd "$scratch" && apt-get -o APT::Sandbox::User=root download chrony && dpkg-deb -x chrony_*.deb .)
+    mkdir -p "$tools"
+    cp "$scratch/usr/sbin/chronyd" "$scratch/usr/bin/chronyc" "$tools"
+    rm -r "$scratch"
+}
+
+packages=()
+has c++ || packages+=(g++)
+has_libclang || packages+=(libclang-dev)
+find_rust || packages+=(ca-certificates rustc-web cargo-web rust-web-clippy rustfmt-web)
+has_chrony() { PATH=$PATH:$tools && has chronyd && has chronyc; }
+
+if [ ${#packages[@]} = 0 ] && has_chrony; then
+    exit 0
+fi
+if ! has apt-get; then
+    echo "Install chrony, and your system's equivalent of: ${packages[*]}" >&2
+    exit 1
+fi
+# One unreachable source need not stop the install, which fails by itself if it has to.
+as_root apt-get update || true
+[ ${#packages[@]} = 0 ] || install "${packages[@]}"
+has_chrony || unpack_chrony
+if ! find_rust; then
+    echo "No Rust as new as Cargo.toml's rust-version was found; see https://rustup.rs" >&2
+    exit 1
+fi

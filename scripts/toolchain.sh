@@ -1,0 +1,26 @@
+# Sourced by the other scripts, from the repository's root.
+
+# What outlives a checkout: the compiled RocksDB, and programs that are not installed system-wide.
+cache=${XDG_CACHE_HOME:-$HOME/.cache}/tallydb
+tools=$cache/bin
+
+# Whether the rustc and cargo first on this PATH are new enough, and have clippy and rustfmt.
+has_rust() (
+    PATH=$1
+    wanted=$(sed -n 's/^rust-version = "\(.*\)"/\1/p' Cargo.toml)
+    found=$(rustc --version 2>/dev/null | cut -d ' ' -f 2)
+    printf '%s\n' "$wanted" "$found" | sort --version-sort --check=quiet &&
+        cargo clippy --version >/dev/null 2>&1 && cargo fmt --version >/dev/null 2>&1
+)
+
+# Puts a usable Rust first on PATH: the one already there, else rustup's, else Debian's.
+find_rust() {
+    local path
+    for path in "$PATH" "${CARGO_HOME:-$HOME/.cargo}/bin:$PATH" "/usr/bin:$PATH"; do
+        if has_rust "$path"; then
+            PATH=$path
+            return 0
+        fi
+    done
+    return 1
+}
