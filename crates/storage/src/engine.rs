@@ -83,6 +83,10 @@ pub enum Query {
     History { key: Key, at: Timestamp, above: Timestamp, limit: u32 },
     /// Goes over the rows for which `span.contains_at(key, at)`, as they were at `at`. That can
     /// include the row whose history the span starts in. Answered with `Scanned`.
+    ///
+    /// A checksum covers instead every version and record that lies in the span and is no newer
+    /// than `at`. Replicas may stop at different places, so add the pieces up, wrapping, and
+    /// compare only the totals.
     Scan { span: Span, at: Timestamp, kind: ScanKind },
     /// Estimates a span's size, cheaply. Answered with `Size`.
     Measure(Span),

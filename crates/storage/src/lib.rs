@@ -3,12 +3,19 @@
 //! A node has one [`Log`], shared by all its ranges, and one [`Engine`]. The log's fsync is the
 //! only one on the commit path. The engine has no log of its own: after a crash it comes back at
 //! some earlier batch, and the node applies its ranges' logs again from there.
+//!
+//! [`MemoryLog`] and [`MemoryEngine`] are the plainest things that keep these contracts, and can be
+//! made to crash. The simulator runs on them, and the real stores are tested against them.
 
+pub mod chunk;
 mod engine;
 mod log;
+mod memory;
+pub mod summary;
 
 pub use engine::*;
 pub use log::*;
+pub use memory::{MemoryEngine, MemoryLog};
 
 /// A fault of the local disk. A node stops at the first one; its peers carry on.
 #[derive(Debug, thiserror::Error)]

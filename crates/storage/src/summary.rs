@@ -1,0 +1,140 @@
+//! The arithmetic of scans and measurements, which every engine must do alike.
+
+use std::collections::BTreeMap;
+
+use serde::Serialize;
+use tally_types::{
+    Head, Key, Position, Record, Scanned, Size, Sum, Timestamp, Value, Version, wire,
+};
+use xxhash_rust::xxh3::xxh3_64;
+
+/// Gathers the rows that a scan passes.
+#[derive(Debug)]
+pub enum Gathered {
+    /// How many rows have each value, and the sum of their counters.
+    Sums(BTreeMap<Value, (u64, i128)>),
+    /// The rows themselves, and how many are wanted.
+    Rows(Vec<(Key, Head)>, u32),
+}
+
+impl Gathered {
+    /// Takes in a row, if it exists.
+    pub fn add(&mut self, key: &[u8], head: Head) {
+        match (self, head.row) {
+            (_, None) => {}
+            (Self::Sums(sums), Some(row)) => {
+                let (rows, total) = sums.entry(row.value).or_default();
+                *rows += 1;
+                *total += i128::from(row.total);
+            }
+            (Self::Rows(rows, _), row) => rows.push((Key::new(key), Head { row, ..head })),
+        }
+    }
+
+    /// Whether the scan must stop.
+    pub fn is_full(&self) -> bool {
+        matches!(self, Self::Rows(rows, limit) if rows.len() >= *limit as usize)
+    }
+
+    /// The scan's result.
+    pub fn finish(self) -> Scanned {
+        let sum = |(value, (rows, total))| Sum { value, rows, total };
+        match self {
+            Self::Sums(sums) => Scanned::Sums(sums.into_iter().map(sum).collect()),
+            Self::Rows(rows, _) => Scanned::Rows(rows),
+        }
+    }
+}
+
+/// A wrapping sum of hashes, so that it depends neither on order nor on where a span was cut.
+#[derive(Debug)]
+pub struct Checksum {
+    at: Timestamp,
+    sum: u64,
+    scratch: Vec<u8>,
+}
+
+impl Checksum {
+    /// A checksum that leaves out whatever is newer than `at`.
+    pub fn up_to(at: Timestamp) -> Self {
+        Self { at, sum: 0, scratch: Vec::new() }
+    }
+
+    /// Takes in a version.
+    pub fn add_version(&mut self, key: &Key, version: &Version) {
+        self.add(version.head.written, &(b'v', key, version));
+    }
+
+    /// Takes in a record.
+    pub fn add_record(&mut self, key: &Key, record: &Record) {
+        self.add(record.timestamp, &(b'r', key, record));
+    }
+
+    fn add(&mut self, written: Timestamp, item: &impl Serialize) {
+        if written <= self.at {
+            self.scratch.clear();
+            wire::append(item, &mut self.scratch);
+            self.sum = self.sum.wrapping_add(xxh3_64(&self.scratch));
+        }
+    }
+
+    /// The scan's result.
+    pub fn finish(self) -> Scanned {
+        Scanned::Checksum(self.sum)
+    }
+}
+
+/// Sizes a span from all or some of its versions and records: their positions, in order, each
+/// with the bytes that it stands for.
+///
+/// The middle lies between two of them, so it is strictly inside the span. It is a key's start if
+/// that can leave a quarter on each side, since a history is cheaper to read when it is whole.
+pub fn size(items: &[(Position, u64)]) -> Size {
+    let bytes: u64 = items.iter().map(|(_, bytes)| bytes).sum();
+    let mut below = 0;
+    let cuts = items.array_windows().map(|[(before, weight), (after, _)]| {
+        below += weight;
+        let imbalance = below.abs_diff(bytes - below);
+        let fair_key_start = before.key != after.key && imbalance <= bytes / 2;
+        ((!fair_key_start, imbalance), before, after)
+    });
+    let middle = cuts
+        .filter(|(_, before, after)| before.key != after.key || before.at != Timestamp::MAX)
+        .min_by_key(|(rank, ..)| *rank)
+        .map(|(_, before, after)| {
+            let at = if before.key == after.key { before.at.previous() } else { Timestamp::MAX };
+            Position { key: after.key.clone(), at }
+        });
+    Size { bytes, middle }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn at(key: u8, at: u64) -> Position {
+        Position { key: Key::new(&[key]), at: Timestamp(at) }
+    }
+
+    fn middle(versions: &[(u8, u64)]) -> Option<Position> {
+        size(&versions.iter().map(|&(key, time)| (at(key, time), 10)).collect::<Vec<_>>()).middle
+    }
+
+    #[test]
+    fn a_lone_version_cannot_be_cut() {
+        assert_eq!(middle(&[]), None);
+        assert_eq!(middle(&[(1, 10)]), None);
+    }
+
+    #[test]
+    fn a_fair_cut_between_keys_beats_a_perfect_one_inside_a_history() {
+        let versions = [(1, 20), (1, 10), (2, 40), (2, 30), (2, 20), (2, 10)];
+        assert_eq!(middle(&versions), Some(at(2, u64::MAX)));
+    }
+
+    #[test]
+    fn a_history_that_fills_the_span_is_cut_just_below_a_version() {
+        let versions = [(1, 10), (2, 50), (2, 40), (2, 30), (2, 20), (2, 10)];
+        assert_eq!(middle(&versions), Some(at(2, 39)));
+    }
+}
