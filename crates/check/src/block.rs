@@ -1,0 +1,52 @@
+//! Packs records into blocks that can each be read alone.
+//!
+//! Times are most of a record, and neighbours' times are close, so each is stored as its
+//! difference from the one before.
+
+use std::io;
+
+use serde::{Serialize, de::DeserializeOwned};
+
+/// A record with up to three times in it. Which it has must not depend on their values.
+pub trait Timed: Serialize + DeserializeOwned {
+    fn times(&mut self) -> [Option<&mut u64>; 3];
+}
+
+#[derive(Default)]
+pub struct Block {
+    pub bytes: Vec<u8>,
+    previous: [u64; 3],
+}
+
+impl Block {
+    pub fn push(&mut self, mut record: impl Timed) {
+        for (time, previous) in record.times().into_iter().zip(&mut self.previous) {
+            let Some(time) = time else { continue };
+            let difference = time.wrapping_sub(std::mem::replace(previous, *time)).cast_signed();
+            *time = ((difference << 1) ^ (difference >> 63)).cast_unsigned();
+        }
+        let bytes = std::mem::take(&mut self.bytes);
+        self.bytes = postcard::to_extend(&record, bytes).expect("every record can be encoded");
+    }
+
+    pub fn clear(&mut self) {
+        self.bytes.clear();
+        self.previous = [0; 3];
+    }
+}
+
+/// Hands each record of a block to `take`.
+pub fn unpack<T: Timed>(mut bytes: &[u8], mut take: impl FnMut(T)) -> io::Result<()> {
+    let mut previous = [0u64; 3];
+    while !bytes.is_empty() {
+        let mut record: T;
+        (record, bytes) = postcard::take_from_bytes(bytes).map_err(io::Error::other)?;
+        for (time, previous) in record.times().into_iter().zip(&mut previous) {
+            let Some(time) = time else { continue };
+            *time = previous.wrapping_add((*time >> 1) ^ (*time & 1).wrapping_neg());
+            *previous = *time;
+        }
+        take(record);
+    }
+    Ok(())
+}

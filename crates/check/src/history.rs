@@ -1,0 +1,196 @@
+//! What a history is made of. Timestamps are plain nanoseconds since the Unix epoch.
+
+use std::{
+    fmt,
+    hash::{DefaultHasher, Hasher},
+};
+
+use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
+
+/// One request and what came of it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Event {
+    /// Nanoseconds on the recorder's monotonic clock, no later than the request was sent.
+    pub start: u64,
+    /// On the same clock, no earlier than the answer arrived.
+    pub end: u64,
+    /// The request and its answer.
+    pub op: Op,
+}
+
+/// A transfer's legs. The first is the payer's.
+pub type Legs = SmallVec<[Leg; 3]>;
+
+/// Accounts and their balances; `None` for an account that does not exist.
+pub type Balances = SmallVec<[(u64, Option<i64>); 1]>;
+
+/// A request and its answer. Reads that fail say nothing, and are not recorded.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[allow(missing_docs, reason = "each variant's comment covers its fields")]
+pub enum Op {
+    /// Opening an account.
+    Open { account: u64, terms: Terms, answer: Result<Opened, Failure> },
+    /// Sending a transfer, for the first time or again.
+    Transfer { id: TransferId, legs: Legs, answer: Result<Outcome, Failure> },
+    /// Looking a transfer up. `legs` are those of the answer, or empty if it had none.
+    Lookup { id: TransferId, legs: Legs, answer: Option<Outcome> },
+    /// Reading balances, all as of `timestamp`.
+    Read { when: When, timestamp: u64, balances: Balances },
+    /// Reading an account's entries as of `timestamp`, newest first. `complete` says that the
+    /// answer claimed to reach the oldest.
+    Statement { account: u64, when: When, timestamp: u64, entries: Vec<Entry>, complete: bool },
+    /// Counting all accounts and summing their balances, as of `timestamp`.
+    Audit { when: When, timestamp: u64, accounts: u64, totals: Vec<(Currency, i128)> },
+    /// Accounts that predate the history, taken on trust. A history may hold several of these,
+    /// all with one timestamp. Answers about earlier moments are not checked.
+    Baseline { timestamp: u64, accounts: Vec<(u64, Terms, i64)> },
+    /// At `timestamp` there were this many accounts that the history never touches. An audit
+    /// between two such counts may find any number in between.
+    Strangers { timestamp: u64, accounts: u64 },
+}
+
+/// Which moment a read asked for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum When {
+    /// After every commit that was acknowledged before the read started.
+    Strong,
+    /// Exactly this timestamp.
+    At(u64),
+    /// After every commit that was acknowledged this many nanoseconds before the read started.
+    Within(u64),
+    /// As `Strong`, once all else has ended. What such a read misses is lost for good.
+    Closing,
+}
+
+/// A transfer's identity.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct TransferId {
+    /// The account of its first leg.
+    pub payer: u64,
+    /// Stands for the id that the client chose.
+    #[serde(with = "postcard::fixint::le")]
+    pub id: u64,
+}
+
+impl TransferId {
+    /// Sixteen hex digits stand for their own value, so that a violation names an id that can be
+    /// looked up. Any other id is hashed.
+    pub fn new(payer: u64, id: &[u8]) -> Self {
+        let append = |number: u64, digit: &u8| match digit {
+            b'0'..=b'9' => Some(number << 4 | u64::from(digit - b'0')),
+            b'a'..=b'f' => Some(number << 4 | u64::from(digit - b'a' + 10)),
+            _ => None,
+        };
+        let number = if id.len() == 16 { id.iter().try_fold(0, append) } else { None };
+        let id = number.unwrap_or_else(|| {
+            let mut hasher = DefaultHasher::new();
+            hasher.write(id);
+            hasher.finish()
+        });
+        Self { payer, id }
+    }
+}
+
+impl fmt::Display for TransferId {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        write!(f, "{}/{:016x}", self.payer, self.id)
+    }
+}
+
+/// One account's part in a transfer.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Leg {
+    /// The account.
+    pub account: u64,
+    /// Negative for a debit.
+    pub amount: i64,
+    /// The currency.
+    pub currency: Currency,
+}
+
+/// A currency code, stored as its difference from `USD` so that the usual one takes a byte.
+#[derive(Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Currency(u64);
+
+impl Currency {
+    /// The default.
+    pub const USD: Self = Self(0);
+    const USD_BITS: u64 = u64::from_le_bytes(*b"USD\0\0\0\0\0");
+
+    /// Only the first eight bytes of `code` count.
+    pub fn new(code: &str) -> Self {
+        let bits = code.bytes().take(8).rev().fold(0, |bits, byte| bits << 8 | u64::from(byte));
+        Self(bits ^ Self::USD_BITS)
+    }
+}
+
+impl fmt::Debug for Currency {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        let bytes = (self.0 ^ Self::USD_BITS).to_le_bytes();
+        f.write_str(String::from_utf8_lossy(&bytes).trim_end_matches('\0'))
+    }
+}
+
+/// What an account was opened with.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Terms {
+    /// Its currency.
+    pub currency: Currency,
+    /// Whether it may be overdrawn.
+    pub allow_negative: bool,
+}
+
+/// How opening an account succeeded.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Opened {
+    /// It came into being at this timestamp.
+    Created(u64),
+    /// It existed at this timestamp, on the same terms, perhaps through a lost copy of this request.
+    Existed(u64),
+}
+
+/// How a transfer ended.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Outcome {
+    /// When it committed, or when the reason for its decline was true.
+    pub timestamp: u64,
+    /// `None` if it committed.
+    pub declined: Option<Reason>,
+}
+
+/// Why a transfer was declined.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[allow(missing_docs, reason = "the names are the API's")]
+pub enum Reason {
+    InsufficientFunds,
+    UnknownAccount,
+    AccountFrozen,
+    AccountClosed,
+    CurrencyMismatch,
+    Overflow,
+}
+
+/// Why a write got no outcome.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Failure {
+    /// Unavailable, overloaded or invalid: this request changed nothing, and never will.
+    Refused,
+    /// The identity belongs to other legs, or the account exists on other terms.
+    Conflict,
+    /// It may have taken effect, or may yet.
+    Unknown,
+}
+
+/// One line of a statement.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Entry {
+    /// The transfer.
+    pub transfer: TransferId,
+    /// This account's leg.
+    pub amount: i64,
+    /// The balance afterwards.
+    pub balance: i64,
+    /// When the transfer committed.
+    pub timestamp: u64,
+}

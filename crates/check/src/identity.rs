@@ -1,0 +1,160 @@
+//! The second stage: everything said about one transfer must agree.
+
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    Failure, Legs, Outcome, TransferId, Violation,
+    block::Timed,
+    step::{Claim, Step},
+    survey::Survey,
+};
+
+/// A request that names a transfer.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Mention {
+    pub id: TransferId,
+    pub start: u64,
+    pub end: u64,
+    pub legs: Legs,
+    pub said: Said,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Said {
+    Sent(Result<Outcome, Failure>),
+    Found(Option<Outcome>),
+}
+
+const UNKNOWN: Said = Said::Sent(Err(Failure::Unknown));
+const CONFLICT: Said = Said::Sent(Err(Failure::Conflict));
+const REFUSED: Said = Said::Sent(Err(Failure::Refused));
+const NOT_FOUND: Said = Said::Found(None);
+
+impl Mention {
+    fn outcome(&self) -> Option<Outcome> {
+        match self.said {
+            Said::Sent(answer) => answer.ok(),
+            Said::Found(answer) => answer,
+        }
+    }
+
+    fn may_have_run(&self) -> bool {
+        matches!(self.said, Said::Sent(Ok(_)) | UNKNOWN)
+    }
+}
+
+impl Timed for Mention {
+    fn times(&mut self) -> [Option<&mut u64>; 3] {
+        let outcome = match &mut self.said {
+            Said::Sent(answer) => answer.as_mut().ok(),
+            Said::Found(answer) => answer.as_mut(),
+        };
+        [Some(&mut self.start), Some(&mut self.end), outcome.map(|known| &mut known.timestamp)]
+    }
+}
+
+/// Makes a step of each transfer that has an outcome. `mentions` must hold all of a transfer's
+/// mentions or none. With `inherited` books, an identity may have been taken before the history.
+pub fn resolve(mut mentions: Vec<Mention>, inherited: bool, mut step: impl FnMut(Step)) -> Survey {
+    let mut survey = Survey::default();
+    mentions.sort_unstable_by_key(|mention| (mention.id, mention.end));
+    for story in mentions.chunk_by(|a, b| a.id == b.id).map(Story) {
+        match story.0.iter().find_map(|mention| Some((mention.end, mention.outcome()?))) {
+            Some((known, outcome)) => {
+                story.decided(known, outcome, &mut survey).into_iter().for_each(&mut step);
+            }
+            None => story.undecided(inherited, &mut survey),
+        }
+    }
+    survey
+}
+
+/// Every mention of one transfer, in the order that they ended.
+#[derive(Clone, Copy)]
+struct Story<'a>(&'a [Mention]);
+
+impl<'a> Story<'a> {
+    fn saying(self, said: Said) -> impl Iterator<Item = &'a Mention> {
+        self.0.iter().filter(move |mention| mention.said == said)
+    }
+
+    /// The start of the last look-up that found nothing.
+    fn last_denied(self) -> u64 {
+        self.saying(NOT_FOUND).map(|mention| mention.start).max().unwrap_or(0)
+    }
+
+    fn decided(self, known: u64, outcome: Outcome, survey: &mut Survey) -> Option<Step> {
+        let id = self.0[0].id;
+        if let Some(second) = self.0.iter().filter_map(Mention::outcome).find(|o| *o != outcome) {
+            survey.report.add(Violation::TwoOutcomes { id, first: outcome, second });
+        }
+        let legs = self.legs(outcome, survey)?;
+        if self.saying(CONFLICT).any(|mention| mention.legs == *legs) {
+            survey.report.add(Violation::FalseConflict { id });
+        }
+        let causes = self.0.iter().filter(|sent| sent.may_have_run() && sent.legs == *legs);
+        let mut start = causes.map(|mention| mention.start).min().unwrap_or_else(|| {
+            survey.report.add(self.uncaused(outcome));
+            0
+        });
+        match self.last_denied() {
+            asked if asked > known => {
+                survey.report.add(Violation::Forgotten { id, acknowledged: known, asked });
+            }
+            // A transfer that was not there yet is as good as not yet started.
+            asked => start = start.max(asked),
+        }
+        let Outcome { timestamp, declined } = outcome;
+        let claim = Claim::Transfer { id, legs: Box::new(legs.clone()), declined };
+        Some(Step { timestamp, start, end: known, claim })
+    }
+
+    /// The legs that took the identity.
+    fn legs(self, outcome: Outcome, survey: &mut Survey) -> Option<&'a Legs> {
+        let mut told =
+            self.0.iter().filter(|told| told.outcome().is_some() && !told.legs.is_empty());
+        if let Some(first) = told.next() {
+            if told.any(|other| other.legs != first.legs) {
+                survey.report.add(Violation::TwoBodies { id: first.id });
+            }
+            return Some(&first.legs);
+        }
+        let beaten = |legs: &Legs| self.saying(CONFLICT).any(|loser| loser.legs == *legs);
+        let mut candidates = self.saying(UNKNOWN).map(|sent| &sent.legs).filter(|l| !beaten(l));
+        let Some(first) = candidates.next() else {
+            survey.report.add(self.uncaused(outcome));
+            return None;
+        };
+        if candidates.any(|other| other != first) {
+            self.unsettled(survey);
+            return None;
+        }
+        Some(first)
+    }
+
+    fn uncaused(self, outcome: Outcome) -> Violation {
+        let id = self.0[0].id;
+        match self.saying(REFUSED).next() {
+            Some(_) => Violation::RefusedButDone { id, outcome },
+            None => Violation::NeverSent { id, outcome },
+        }
+    }
+
+    fn undecided(self, inherited: bool, survey: &mut Survey) {
+        let denied = self.last_denied();
+        let settled = |sent: &Mention| {
+            sent.end <= denied || self.saying(CONFLICT).any(|loser| loser.legs == sent.legs)
+        };
+        if !self.saying(UNKNOWN).all(settled) {
+            self.unsettled(survey);
+        } else if !inherited && self.saying(CONFLICT).next().is_some() {
+            survey.report.add(Violation::FalseConflict { id: self.0[0].id });
+        }
+    }
+
+    fn unsettled(self, survey: &mut Survey) {
+        survey.report.counts.unsettled += 1;
+        let legs = self.saying(UNKNOWN).flat_map(|mention| &mention.legs);
+        survey.tainted.extend(legs.map(|leg| leg.account));
+    }
+}

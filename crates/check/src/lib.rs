@@ -1,0 +1,62 @@
+//! Checks what clients saw against what TallyDB promises. It shares no code with the database.
+//!
+//! A history is a bag of [`Event`]s, in any order: each is one request, its answer, and when it
+//! started and ended on the recorder's clock. Since every answer carries a timestamp there is no
+//! order to search for. The timestamps *claim* an order, and three stages test the claim:
+//!
+//! 1. `survey` turns each read, statement and audit into steps: assertions about one timestamp.
+//! 2. `identity` gathers every request that names one transfer. They must agree on one outcome,
+//!    which becomes a step too.
+//! 3. `replay` takes the steps in timestamp order through a plain model of the books.
+//!
+//! Real-time order falls out of the replay. It remembers the latest *start* among the operations
+//! that it has passed. If a commit was acknowledged, or seen by a read, before that start, then
+//! something that began after it was given an earlier timestamp. A read's own timestamp may still
+//! be in the future when it returns, so a read vouches only for the commits that it saw.
+//!
+//! [`check`] does all this in memory. [`check_file`] does the same to a [`HistoryFile`] on every
+//! core, in memory that grows with the number of accounts and not with the length of the run.
+//!
+//! # What a recorder must do
+//!
+//! - Use one clock. Read it before sending for `start`, and after receiving for `end`.
+//! - Settle each transfer of unknown outcome, by sending it again or looking it up.
+//! - Finish by reading every account, as [`When::Closing`].
+//! - If the books were not empty, begin with a [`Op::Baseline`].
+//!
+//! # What is left out
+//!
+//! Holds, frozen and closed accounts, and histories from several machines' clocks. Nothing here
+//! judges speed, or whether a request deserved to fail.
+
+mod block;
+mod command;
+mod file;
+mod history;
+mod identity;
+mod replay;
+mod report;
+mod spill;
+mod step;
+mod survey;
+
+pub use command::{Args, run};
+pub use file::{HistoryFile, Recorder, check_file};
+pub use history::*;
+pub use report::{Counts, Promise, Report, Violation, Witness};
+
+use crate::{replay::Replay, step::Step, survey::Survey};
+
+/// Checks a history that fits in memory, on the calling thread.
+pub fn check(history: impl IntoIterator<Item = Event>) -> Report {
+    let (mut survey, mut steps, mut mentions) = (Survey::default(), Vec::new(), Vec::new());
+    for event in history {
+        survey.take(event, |step| steps.push(step), |mention| mentions.push(mention));
+    }
+    let inherited = survey.baseline.is_some();
+    survey.absorb(identity::resolve(mentions, inherited, |step| steps.push(step)));
+    steps.sort_unstable_by_key(Step::order);
+    let mut replay = Replay::new(survey);
+    steps.iter().for_each(|step| replay.take(step));
+    replay.finish()
+}

@@ -1,0 +1,257 @@
+//! The third stage: a model of the books, taken through the steps in timestamp order.
+
+use std::collections::{HashMap, HashSet};
+
+use foldhash::fast::FixedState;
+
+use crate::{
+    Entry, Leg, Reason, Report, Terms, TransferId, Violation, Witness,
+    step::{Claim, Step},
+    survey::Survey,
+};
+
+#[derive(Default)]
+struct Account {
+    terms: Terms,
+    balance: i64,
+    /// Some request may have opened it, but no answer has shown so yet.
+    doubtful: bool,
+    /// A transfer of unknown outcome may have changed its balance.
+    tainted: bool,
+    /// Its newest entry since the baseline.
+    newest: Option<Entry>,
+    /// The timestamp of its last change, and the witness as of then.
+    changed: (u64, Witness),
+}
+
+impl Account {
+    /// What this account has against `leg`.
+    fn objection(&self, leg: &Leg) -> Option<Reason> {
+        [Reason::CurrencyMismatch, Reason::InsufficientFunds, Reason::Overflow]
+            .into_iter()
+            .find(|reason| self.objects(leg, *reason) == Some(true))
+    }
+
+    /// Whether `reason` is true of `leg`, if that can be known.
+    fn objects(&self, leg: &Leg, reason: Reason) -> Option<bool> {
+        let after = self.balance.checked_add(leg.amount);
+        match reason {
+            Reason::UnknownAccount if self.doubtful => None,
+            Reason::InsufficientFunds | Reason::Overflow if self.tainted => None,
+            Reason::CurrencyMismatch => Some(self.terms.currency != leg.currency),
+            Reason::InsufficientFunds => {
+                // Even an account that may be overdrawn ends at the lowest 64-bit number.
+                let short = after.is_none_or(|after| after < 0 && !self.terms.allow_negative);
+                Some(leg.amount < 0 && short)
+            }
+            Reason::Overflow => Some(after.is_none()),
+            Reason::UnknownAccount | Reason::AccountFrozen | Reason::AccountClosed => Some(false),
+        }
+    }
+}
+
+pub struct Replay {
+    report: Report,
+    baseline: Option<u64>,
+    accounts: HashMap<u64, Account, FixedState>,
+    /// How many of the accounts are doubtful.
+    doubtful: u64,
+    /// Accounts that may have been opened on any of several terms.
+    ambiguous: HashSet<u64, FixedState>,
+    strangers: Vec<(u64, u64)>,
+    /// Sorted.
+    tainted: Vec<u64>,
+    witness: Witness,
+}
+
+impl Replay {
+    pub fn new(survey: Survey) -> Self {
+        let Survey { report, baseline, inherited, doubtful, mut strangers, mut tainted } = survey;
+        strangers.sort_unstable();
+        tainted.sort_unstable();
+        let mut replay = Self {
+            report,
+            baseline,
+            accounts: HashMap::with_capacity_and_hasher(inherited.len(), FixedState::default()),
+            doubtful: 0,
+            ambiguous: HashSet::default(),
+            strangers,
+            tainted,
+            witness: Witness::default(),
+        };
+        for (account, terms, balance) in inherited {
+            replay.insert(account, Account { terms, balance, ..Account::default() });
+        }
+        for (account, terms) in doubtful {
+            match replay.accounts.get(&account) {
+                None => {
+                    replay.insert(account, Account { terms, doubtful: true, ..Account::default() })
+                }
+                Some(known) if known.doubtful && known.terms != terms => {
+                    replay.ambiguous.insert(account);
+                }
+                Some(_) => {}
+            }
+        }
+        replay
+    }
+
+    pub fn finish(self) -> Report {
+        self.report
+    }
+
+    pub fn take(&mut self, step: &Step) {
+        let at = step.timestamp;
+        let wrote = matches!(step.claim, Claim::Created { .. } | Claim::Transfer { .. });
+        if self.baseline.is_some_and(|baseline| at < baseline || (wrote && at == baseline)) {
+            return;
+        }
+        if step.start > self.witness.start {
+            self.witness = Witness { start: step.start, timestamp: at, account: step.account() };
+        }
+        if wrote {
+            self.known_by(step.end, step.account(), (at, self.witness));
+        }
+        match &step.claim {
+            Claim::Created { account, terms } => self.create(*account, *terms, at),
+            Claim::Existed { account, terms } => self.existed(*account, *terms, at),
+            Claim::Transfer { id, legs, declined: None } => self.commit(*id, legs, at),
+            Claim::Transfer { id, legs, declined: Some(reason) } => {
+                self.decline(*id, legs, *reason, at);
+            }
+            Claim::Balances { balances, closing } => {
+                for &(account, found) in balances {
+                    self.read(step, account, found, *closing);
+                }
+            }
+            Claim::Newest { account, entry } => {
+                self.entry(step, *account, entry.as_deref().copied())
+            }
+            Claim::Audit { accounts } => self.audit(*accounts, at),
+        }
+    }
+
+    /// A client knew of a write at `known`, so nothing at or below it may have started later.
+    fn known_by(&mut self, known: u64, account: u64, (at, later): (u64, Witness)) {
+        if later.start > known {
+            self.report.add(Violation::OutOfOrder { account, at, known, later });
+        }
+    }
+
+    fn insert(&mut self, id: u64, mut account: Account) {
+        account.tainted = self.tainted.binary_search(&id).is_ok();
+        self.doubtful += u64::from(account.doubtful);
+        let replaced = self.accounts.insert(id, account);
+        self.doubtful -= u64::from(replaced.is_some_and(|old| old.doubtful));
+    }
+
+    /// An account that an answer has shown to exist, and so is in doubt no more.
+    fn seen(&mut self, id: u64) -> Option<&mut Account> {
+        let account = self.accounts.get_mut(&id)?;
+        self.doubtful -= u64::from(std::mem::take(&mut account.doubtful));
+        Some(account)
+    }
+
+    fn create(&mut self, account: u64, terms: Terms, at: u64) {
+        if self.accounts.get(&account).is_some_and(|known| !known.doubtful) {
+            return self.report.add(Violation::OpenedTwice { account, at });
+        }
+        self.ambiguous.remove(&account);
+        self.insert(account, Account { terms, changed: (at, self.witness), ..Account::default() });
+    }
+
+    fn existed(&mut self, account: u64, terms: Terms, at: u64) {
+        let ambiguous = self.ambiguous.remove(&account);
+        match self.seen(account) {
+            Some(known) if ambiguous || known.terms == terms => known.terms = terms,
+            _ => self.report.add(Violation::PhantomAccount { account, at }),
+        }
+    }
+
+    fn commit(&mut self, id: TransferId, legs: &[Leg], at: u64) {
+        self.report.counts.committed += 1;
+        let witness = self.witness;
+        for leg in legs {
+            let ambiguous = self.ambiguous.contains(&leg.account);
+            let objection =
+                self.seen(leg.account).map_or(Some(Reason::UnknownAccount), |account| {
+                    let objection = account.objection(leg).filter(|_| !ambiguous);
+                    let balance = account.balance.wrapping_add(leg.amount);
+                    account.balance = balance;
+                    account.newest =
+                        Some(Entry { transfer: id, amount: leg.amount, balance, timestamp: at });
+                    account.changed = (at, witness);
+                    objection
+                });
+            if let Some(reason) = objection {
+                self.report.add(Violation::WrongCommit { id, at, account: leg.account, reason });
+            }
+        }
+    }
+
+    fn decline(&mut self, id: TransferId, legs: &[Leg], reason: Reason, at: u64) {
+        self.report.counts.declined += 1;
+        let may_be_true = |leg: &Leg| match self.accounts.get(&leg.account) {
+            None => reason == Reason::UnknownAccount,
+            Some(_) if self.ambiguous.contains(&leg.account) => true,
+            Some(account) => account.objects(leg, reason) != Some(false),
+        };
+        if !legs.iter().any(may_be_true) {
+            self.report.add(Violation::WrongDecline { id, at, reason });
+        }
+    }
+
+    fn read(&mut self, step: &Step, account: u64, found: Option<i64>, closing: bool) {
+        let at = step.timestamp;
+        self.report.counts.balances += 1;
+        let Some(found) = found else {
+            if self.accounts.get(&account).is_some_and(|known| !known.doubtful) {
+                self.report.add(Violation::MissingAccount { account, at });
+            }
+            return;
+        };
+        let Some(&mut Account { balance: expected, tainted, newest, changed, .. }) =
+            self.seen(account)
+        else {
+            return self.report.add(Violation::PhantomAccount { account, at });
+        };
+        if found == expected || tainted {
+            self.known_by(step.end, account, changed);
+        } else if closing {
+            self.report.add(Violation::Lost { account, found, expected, newest });
+        } else {
+            self.report.add(Violation::WrongBalance { account, at, found, expected, newest });
+        }
+    }
+
+    fn entry(&mut self, step: &Step, account: u64, found: Option<Entry>) {
+        self.report.counts.entries += 1;
+        let unopened = Account::default();
+        let known = self.accounts.get(&account).unwrap_or(&unopened);
+        let (expected, changed) = (known.newest, known.changed);
+        let right = match (expected, found) {
+            (None, Some(old)) => {
+                Some(old.timestamp) <= self.baseline && old.balance == known.balance
+            }
+            (None, None) => known.balance == 0,
+            (Some(_), _) => found == expected,
+        };
+        if right || known.tainted {
+            self.known_by(step.end, account, changed);
+        } else {
+            self.report.add(Violation::WrongEntry { account, at: step.timestamp, found, expected });
+        }
+    }
+
+    fn audit(&mut self, found: u64, at: u64) {
+        self.report.counts.audits += 1;
+        let before = self.strangers.iter().rfind(|count| count.0 <= at).map_or(0, |count| count.1);
+        let after =
+            self.strangers.iter().find(|count| count.0 >= at).map_or(before, |count| count.1);
+        let ours = self.accounts.len() as u64;
+        let (least, most) = (ours - self.doubtful + before, ours + after);
+        if !(least..=most).contains(&found) {
+            self.report.add(Violation::WrongCount { at, found, least, most });
+        }
+    }
+}

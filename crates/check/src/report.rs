@@ -1,0 +1,194 @@
+//! What a check finds.
+
+use std::fmt;
+
+use serde::Serialize;
+
+use crate::{Currency, Entry, Outcome, Reason, TransferId};
+
+/// One bug breaks many answers, and the first few say the most.
+const KEPT_VIOLATIONS: usize = 20;
+
+/// The five things that TallyDB promises.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+#[serde(rename_all = "snake_case")]
+#[allow(missing_docs, reason = "`Display` spells each one out")]
+pub enum Promise {
+    Durability,
+    Order,
+    Snapshots,
+    Keys,
+    NoGuessing,
+}
+
+impl Promise {
+    /// All five, in their usual order.
+    pub const ALL: [Self; 5] =
+        [Self::Durability, Self::Order, Self::Snapshots, Self::Keys, Self::NoGuessing];
+}
+
+impl fmt::Display for Promise {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        f.pad(match self {
+            Self::Durability => "acknowledged commits survive",
+            Self::Order => "timestamps follow real time",
+            Self::Snapshots => "a snapshot is exact, and balances",
+            Self::Keys => "no key is lost, duplicated or misrouted",
+            Self::NoGuessing => "the system refuses rather than guesses",
+        })
+    }
+}
+
+/// The operation that started last among those at or below some timestamp.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Witness {
+    /// When it started, on the recorder's clock.
+    pub start: u64,
+    /// Its timestamp.
+    pub timestamp: u64,
+    /// The first account that it named; zero for an audit.
+    pub account: u64,
+}
+
+/// An answer that cannot be right. `at` is a timestamp; other times are the recorder's.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[allow(missing_docs, reason = "each variant's message covers its fields")]
+pub enum Violation {
+    #[error("transfer {id} has two outcomes: {first:?} and {second:?}")]
+    TwoOutcomes { id: TransferId, first: Outcome, second: Outcome },
+    #[error("transfer {id} was answered with one outcome for two different sets of legs")]
+    TwoBodies { id: TransferId },
+    #[error("transfer {id} was told of a conflict, but no other legs took its identity")]
+    FalseConflict { id: TransferId },
+    #[error("transfer {id} was acknowledged at {acknowledged}, but not found at {asked}")]
+    Forgotten { id: TransferId, acknowledged: u64, asked: u64 },
+    #[error("transfer {id} has the outcome {outcome:?}, though every request for it was refused")]
+    RefusedButDone { id: TransferId, outcome: Outcome },
+    #[error("transfer {id} has the outcome {outcome:?}, though nobody sent it")]
+    NeverSent { id: TransferId, outcome: Outcome },
+    #[error(
+        "the write to account {account} at timestamp {at} was known by {known}, \
+         yet an operation that started later has no greater timestamp: {later:?}"
+    )]
+    OutOfOrder { account: u64, at: u64, known: u64, later: Witness },
+    #[error("a read asked for timestamp {asked}, and was answered as of {at}")]
+    WrongMoment { asked: u64, at: u64 },
+    #[error("transfer {id} committed at {at}, but account {account} forbids it: {reason:?}")]
+    WrongCommit { id: TransferId, at: u64, account: u64, reason: Reason },
+    #[error("transfer {id} was declined for {reason:?}, which was true of no leg at {at}")]
+    WrongDecline { id: TransferId, at: u64, reason: Reason },
+    #[error("account {account} read {found} at {at}, not {expected}; its newest entry: {newest:?}")]
+    WrongBalance { account: u64, at: u64, found: i64, expected: i64, newest: Option<Entry> },
+    #[error("account {account} ended with {found}, not {expected}; its newest entry: {newest:?}")]
+    Lost { account: u64, found: i64, expected: i64, newest: Option<Entry> },
+    #[error("a statement has {found:?} as account {account}'s newest at {at}, not {expected:?}")]
+    WrongEntry { account: u64, at: u64, found: Option<Entry>, expected: Option<Entry> },
+    #[error("account {account} was open at {at}, but not found")]
+    MissingAccount { account: u64, at: u64 },
+    #[error("account {account} was found at {at}, but had not been opened on those terms")]
+    PhantomAccount { account: u64, at: u64 },
+    #[error("account {account} was created at {at}, but existed before")]
+    OpenedTwice { account: u64, at: u64 },
+    #[error("the audit at {at} summed {currency:?} to {total}")]
+    Unbalanced { at: u64, currency: Currency, total: i128 },
+    #[error("the audit at {at} counted {found} accounts, not {least} to {most}")]
+    WrongCount { at: u64, found: u64, least: u64, most: u64 },
+}
+
+impl Violation {
+    /// The promise that it breaks most directly. One bug often breaks several.
+    pub fn promise(&self) -> Promise {
+        use Violation::*;
+        match self {
+            TwoOutcomes { .. } | TwoBodies { .. } | Forgotten { .. } | Lost { .. } => {
+                Promise::Durability
+            }
+            OutOfOrder { .. } => Promise::Order,
+            WrongMoment { .. } | WrongCommit { .. } | WrongDecline { .. } => Promise::Snapshots,
+            WrongBalance { .. } | WrongEntry { .. } | Unbalanced { .. } => Promise::Snapshots,
+            MissingAccount { .. } | PhantomAccount { .. } | OpenedTwice { .. } => Promise::Keys,
+            WrongCount { .. } | NeverSent { .. } | FalseConflict { .. } => Promise::Keys,
+            RefusedButDone { .. } => Promise::NoGuessing,
+        }
+    }
+}
+
+/// How much was checked.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize)]
+pub struct Counts {
+    /// Events in the history.
+    pub events: u64,
+    /// Distinct transfers that committed.
+    pub committed: u64,
+    /// Distinct transfers that were declined.
+    pub declined: u64,
+    /// Balances compared.
+    pub balances: u64,
+    /// Lines of statements compared.
+    pub entries: u64,
+    /// Audits compared.
+    pub audits: u64,
+    /// Transfers whose outcome the recorder never learned. Their accounts cannot be checked.
+    pub unsettled: u64,
+}
+
+/// The verdict on a history.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Report {
+    /// How much was checked.
+    pub counts: Counts,
+    /// The first few violations.
+    pub violations: Vec<Violation>,
+    broken: [u64; Promise::ALL.len()],
+}
+
+impl Report {
+    /// Whether every answer could be checked, and was right.
+    pub fn passed(&self) -> bool {
+        self.violations.is_empty() && self.counts.unsettled == 0
+    }
+
+    /// How many violations break `promise`, including those that were not kept.
+    pub fn broken(&self, promise: Promise) -> u64 {
+        self.broken[promise as usize]
+    }
+
+    #[cold]
+    pub(crate) fn add(&mut self, violation: Violation) {
+        self.broken[violation.promise() as usize] += 1;
+        if self.violations.len() < KEPT_VIOLATIONS {
+            self.violations.push(violation);
+        }
+    }
+
+    /// Adds the findings of a stage before the replay, which does the rest of the counting.
+    pub(crate) fn absorb(&mut self, other: Report) {
+        self.counts.events += other.counts.events;
+        self.counts.unsettled += other.counts.unsettled;
+        self.broken.iter_mut().zip(other.broken).for_each(|(sum, more)| *sum += more);
+        self.violations.extend(other.violations);
+        self.violations.truncate(KEPT_VIOLATIONS);
+    }
+}
+
+impl fmt::Display for Report {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        let Counts { events, committed, declined, balances, entries, audits, unsettled } =
+            self.counts;
+        write!(
+            f,
+            "checked {events} events: {committed} commits, {declined} declines, \
+             {balances} balances, {entries} entries, {audits} audits"
+        )?;
+        for promise in Promise::ALL {
+            match self.broken(promise) {
+                0 => write!(f, "\n  kept    {promise}")?,
+                times => write!(f, "\n  BROKEN  {promise} ({times} times)")?,
+            }
+        }
+        if unsettled > 0 {
+            write!(f, "\nINCOMPLETE: the outcome of {unsettled} transfers was never learned")?;
+        }
+        self.violations.iter().try_for_each(|violation| write!(f, "\n- {violation}"))
+    }
+}

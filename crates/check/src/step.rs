@@ -1,0 +1,76 @@
+//! What the replay consumes: assertions about the books at one timestamp each.
+
+use std::cmp::Reverse;
+
+use serde::{Deserialize, Serialize};
+
+use crate::{Balances, Entry, Legs, Reason, Terms, TransferId, block::Timed};
+
+/// A claim, and when it was made.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Step {
+    pub timestamp: u64,
+    /// Whatever was known before this moment must have a lower timestamp. Zero for a read of the past.
+    pub start: u64,
+    /// When a client first knew.
+    pub end: u64,
+    pub claim: Claim,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub enum Claim {
+    Created {
+        account: u64,
+        terms: Terms,
+    },
+    Existed {
+        account: u64,
+        terms: Terms,
+    },
+    Transfer {
+        id: TransferId,
+        legs: Box<Legs>,
+        declined: Option<Reason>,
+    },
+    Balances {
+        balances: Balances,
+        closing: bool,
+    },
+    /// The account's newest entry. A statement is a chain of these: each line is the newest just
+    /// before the line above it, which leaves no room for a gap.
+    Newest {
+        account: u64,
+        entry: Option<Box<Entry>>,
+    },
+    Audit {
+        accounts: u64,
+    },
+}
+
+impl Step {
+    /// A read sees the writes at its own timestamp. Of writes that tie, the last to start goes
+    /// first, so that it is a witness against the others.
+    pub fn order(&self) -> (u64, bool, Reverse<u64>) {
+        let writes =
+            matches!(self.claim, Claim::Created { .. } | Claim::Transfer { declined: None, .. });
+        (self.timestamp, !writes, Reverse(self.start))
+    }
+
+    /// The first account that it names, to help a reader find the operation.
+    pub fn account(&self) -> u64 {
+        match &self.claim {
+            Claim::Created { account, .. }
+            | Claim::Existed { account, .. }
+            | Claim::Newest { account, .. } => *account,
+            Claim::Transfer { id, .. } => id.payer,
+            Claim::Balances { balances, .. } => balances.first().map_or(0, |first| first.0),
+            Claim::Audit { .. } => 0,
+        }
+    }
+}
+
+impl Timed for Step {
+    fn times(&mut self) -> [Option<&mut u64>; 3] {
+        [Some(&mut self.start), Some(&mut self.end), Some(&mut self.timestamp)]
+    }
+}

@@ -1,0 +1,98 @@
+//! The first stage: sorts events into steps, mentions of transfers, and what the replay starts from.
+
+use crate::{
+    Entry, Event, Failure, Op, Opened, Report, Terms, Violation, When,
+    identity::{Mention, Said},
+    step::{Claim, Step},
+};
+
+/// What must be known before the replay begins.
+#[derive(Default)]
+pub struct Survey {
+    pub report: Report,
+    /// The timestamp of the baseline, if there is one.
+    pub baseline: Option<u64>,
+    pub inherited: Vec<(u64, Terms, i64)>,
+    /// Opens that may have taken effect at a timestamp that nobody saw.
+    pub doubtful: Vec<(u64, Terms)>,
+    /// Timestamps, and how many accounts lay outside the history then.
+    pub strangers: Vec<(u64, u64)>,
+    /// The accounts of transfers whose outcome was never learned.
+    pub tainted: Vec<u64>,
+}
+
+impl Survey {
+    pub fn take(
+        &mut self,
+        event: Event,
+        mut step: impl FnMut(Step),
+        mention: impl FnOnce(Mention),
+    ) {
+        let Event { start, end, op } = event;
+        self.report.counts.events += 1;
+        let mut claim = |timestamp, start, claim| step(Step { timestamp, start, end, claim });
+        match op {
+            Op::Open { account, terms, answer } => match answer {
+                Ok(Opened::Created(at)) => claim(at, start, Claim::Created { account, terms }),
+                Ok(Opened::Existed(at)) => {
+                    self.doubtful.push((account, terms));
+                    claim(at, 0, Claim::Existed { account, terms });
+                }
+                Err(Failure::Unknown) => self.doubtful.push((account, terms)),
+                Err(Failure::Refused | Failure::Conflict) => {}
+            },
+            Op::Transfer { id, legs, answer } => {
+                mention(Mention { id, start, end, legs, said: Said::Sent(answer) });
+            }
+            Op::Lookup { id, legs, answer } => {
+                mention(Mention { id, start, end, legs, said: Said::Found(answer) });
+            }
+            Op::Read { when, timestamp, balances } => {
+                let (start, closing) = (self.bound(when, timestamp, start), when == When::Closing);
+                claim(timestamp, start, Claim::Balances { balances, closing });
+            }
+            Op::Statement { account, when, timestamp, entries, complete } => {
+                let (mut at, mut start) = (timestamp, self.bound(when, timestamp, start));
+                for entry in entries.into_iter().map(Some).chain(complete.then_some(None)) {
+                    claim(at, start, Claim::Newest { account, entry: entry.map(Box::new) });
+                    at = entry.map_or(0, |Entry { timestamp, .. }| timestamp.saturating_sub(1));
+                    start = 0;
+                }
+            }
+            Op::Audit { when, timestamp: at, accounts, totals } => {
+                for (currency, total) in totals.into_iter().filter(|(_, total)| *total != 0) {
+                    self.report.add(Violation::Unbalanced { at, currency, total });
+                }
+                claim(at, self.bound(when, at, start), Claim::Audit { accounts });
+            }
+            Op::Baseline { timestamp, accounts } => {
+                self.baseline = self.baseline.max(Some(timestamp));
+                self.inherited.extend(accounts);
+            }
+            Op::Strangers { timestamp, accounts } => self.strangers.push((timestamp, accounts)),
+        }
+    }
+
+    /// The moment by which a commit must have been known for this read to owe it a place.
+    fn bound(&mut self, when: When, at: u64, start: u64) -> u64 {
+        match when {
+            When::Strong | When::Closing => start,
+            When::Within(staleness) => start.saturating_sub(staleness),
+            When::At(asked) => {
+                if asked != at {
+                    self.report.add(Violation::WrongMoment { asked, at });
+                }
+                0
+            }
+        }
+    }
+
+    pub fn absorb(&mut self, other: Survey) {
+        self.report.absorb(other.report);
+        self.baseline = self.baseline.max(other.baseline);
+        self.inherited.extend(other.inherited);
+        self.doubtful.extend(other.doubtful);
+        self.strangers.extend(other.strangers);
+        self.tainted.extend(other.tainted);
+    }
+}
