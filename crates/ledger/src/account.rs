@@ -1,0 +1,193 @@
+//! Opening accounts and reading their balances.
+
+use std::{fmt, str::FromStr};
+
+use tally_types::{Action, Expect, Op, Refusal, Request, Response, Row, Timestamp, Value, When};
+
+use crate::{Error, Invalid, keys};
+
+/// Names an account. The client chooses it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct AccountId(pub u64);
+
+impl fmt::Display for AccountId {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        self.0.fmt(f)
+    }
+}
+
+/// Three capital letters, as in ISO 4217.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct Currency(pub(crate) [u8; 3]);
+
+impl Currency {
+    /// The default.
+    pub const USD: Self = Self(*b"USD");
+
+    pub(crate) fn from_bytes(bytes: &[u8]) -> Option<Self> {
+        let code: [u8; 3] = bytes.try_into().ok()?;
+        code.iter().all(u8::is_ascii_uppercase).then_some(Self(code))
+    }
+
+    /// The code.
+    pub fn as_str(&self) -> &str {
+        str::from_utf8(&self.0).expect("a currency is ASCII")
+    }
+}
+
+impl Default for Currency {
+    fn default() -> Self {
+        Self::USD
+    }
+}
+
+impl FromStr for Currency {
+    type Err = Invalid;
+
+    fn from_str(code: &str) -> Result<Self, Invalid> {
+        Self::from_bytes(code.as_bytes())
+            .ok_or_else(|| Invalid::new("currency", "must be three capital letters, such as USD"))
+    }
+}
+
+impl fmt::Display for Currency {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        f.pad(self.as_str())
+    }
+}
+
+impl fmt::Debug for Currency {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        fmt::Display::fmt(self, f)
+    }
+}
+
+/// Whether an account takes part in transfers.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum State {
+    /// It does.
+    Open = 0,
+    /// Not for now.
+    Frozen = 1,
+    /// Never again.
+    Closed = 2,
+}
+
+/// The value of an account's row. A leg expects it whole, which tests both parts at once.
+pub(crate) fn row_value(currency: Currency, state: State) -> Value {
+    let [a, b, c] = currency.0;
+    Value::new(&[a, b, c, state as u8])
+}
+
+pub(crate) fn parse_row_value(value: &[u8]) -> Result<(Currency, State), Error> {
+    let (state, currency) = match value.split_last() {
+        Some((0, currency)) => (State::Open, currency),
+        Some((1, currency)) => (State::Frozen, currency),
+        Some((2, currency)) => (State::Closed, currency),
+        _ => return Err(Error::Unintelligible),
+    };
+    Ok((Currency::from_bytes(currency).ok_or(Error::Unintelligible)?, state))
+}
+
+/// An account to open, with a balance of zero.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct NewAccount {
+    /// Its id.
+    pub id: AccountId,
+    /// Its currency, for good.
+    pub currency: Currency,
+    /// Whether its balance may fall below zero. Money enters the books from such accounts.
+    pub allow_negative: bool,
+}
+
+/// An account is open as it was asked for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Opened {
+    /// A moment at which it existed: its opening, if `created`.
+    pub timestamp: Timestamp,
+    /// False if it was there already, perhaps through an earlier copy of this very request.
+    pub created: bool,
+}
+
+impl NewAccount {
+    /// An account in the default currency that cannot be overdrawn.
+    pub fn new(id: AccountId) -> Self {
+        Self { id, currency: Currency::USD, allow_negative: false }
+    }
+
+    fn minimum(&self) -> i64 {
+        if self.allow_negative { i64::MIN } else { 0 }
+    }
+
+    pub(crate) fn op(&self) -> Op {
+        let value = row_value(self.currency, State::Open);
+        let action = Action::Put { value, minimum: self.minimum() };
+        Op { key: keys::account(self.id), expect: Expect::Absent, action }
+    }
+
+    /// The request that opens it.
+    pub fn request(&self) -> Request {
+        Request::Write(self.op())
+    }
+
+    /// Reads the answer to [`Self::request`].
+    pub fn opened(&self, response: Response) -> Result<Opened, Error> {
+        match response {
+            Response::Written { timestamp, refusal: None } => {
+                Ok(Opened { timestamp, created: true })
+            }
+            Response::Written {
+                timestamp,
+                refusal: Some(Refusal::Mismatch { value, minimum }),
+            } => {
+                let same = parse_row_value(&value)?.0 == self.currency && minimum == self.minimum();
+                same.then_some(Opened { timestamp, created: false }).ok_or(Error::IdConflict)
+            }
+            _ => Err(Error::Unintelligible),
+        }
+    }
+}
+
+/// Something that was read, and the moment of which it is true.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct AsOf<T> {
+    /// It reflects exactly the commits at or before this timestamp.
+    pub timestamp: Timestamp,
+    /// What was read.
+    pub value: T,
+}
+
+/// An account at some moment.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Account {
+    /// Its id.
+    pub id: AccountId,
+    /// Its currency.
+    pub currency: Currency,
+    /// Whether its balance may fall below zero.
+    pub allow_negative: bool,
+    /// Whether it takes part in transfers.
+    pub state: State,
+    /// In minor units.
+    pub balance: i64,
+}
+
+impl Account {
+    /// The request that reads an account.
+    pub fn request(id: AccountId, when: When) -> Request {
+        Request::Read { key: keys::account(id), when }
+    }
+
+    /// Reads the answer to [`Self::request`]: `None` if the account did not exist.
+    pub fn from_response(id: AccountId, response: Response) -> Result<AsOf<Option<Self>>, Error> {
+        let Response::Row { at, head } = response else { return Err(Error::Unintelligible) };
+        let value = head.row.map(|row| Self::from_row(id, &row)).transpose()?;
+        Ok(AsOf { timestamp: at, value })
+    }
+
+    /// Reads an account's row.
+    pub fn from_row(id: AccountId, row: &Row) -> Result<Self, Error> {
+        let (currency, state) = parse_row_value(&row.value)?;
+        Ok(Self { id, currency, allow_negative: row.minimum < 0, state, balance: row.total })
+    }
+}

@@ -1,0 +1,124 @@
+//! What a server lets a routing client send.
+
+use tally_types::{
+    Action, DirectoryRequest, NodeId, Op, Order, Position, Request, ScanKind, Span, Transaction,
+};
+
+use crate::{
+    Invalid, MAX_ENTRIES, MAX_ID_BYTES, NewAccount, Transfer, keys, memo, parse_row_value,
+};
+
+/// The most rows or routes that one request may ask for.
+pub const MAX_PAGE: u32 = 10_000;
+
+/// The longest key of the ledger: that of a record.
+const MAX_KEY_BYTES: usize = 10 + MAX_ID_BYTES;
+
+/// Checks a request from a client that is not trusted.
+///
+/// The core would run any transaction, so this is what keeps the books balanced: a write passes
+/// only if it is, byte for byte, what this crate builds from valid input. Who may do what is a
+/// separate question, which this does not answer.
+pub fn admit(request: &Request) -> Result<(), Invalid> {
+    match request {
+        Request::Commit(transaction) => admit_transfer(transaction),
+        Request::Write(op) => require(is_opening(op), "op", "does not open an account"),
+        Request::Find(key) => {
+            require(keys::parse_transfer(key).is_some(), "key", "does not name a transfer")
+        }
+        Request::Read { key, .. } => admit_account(key),
+        Request::History { key, limit, .. } => {
+            // A statement looks one entry ahead, to learn whether there is another page.
+            admit_limit(*limit, MAX_ENTRIES + 1)?;
+            admit_account(key)
+        }
+        Request::Scan { span, kind, .. } => admit_scan(span, *kind),
+        Request::Describe(position) | Request::Clock(position) => admit_position(position),
+        Request::Directory(request) => admit_directory(request),
+        Request::Ping => Ok(()),
+        Request::Prepare { .. }
+        | Request::Probe { .. }
+        | Request::Resolve { .. }
+        | Request::Inquire { .. }
+        | Request::Reshape { .. }
+        | Request::Absorb { .. } => Err(nodes_only()),
+    }
+}
+
+fn require(holds: bool, field: &str, problem: &str) -> Result<(), Invalid> {
+    if holds { Ok(()) } else { Err(Invalid::new(field, problem)) }
+}
+
+fn nodes_only() -> Invalid {
+    Invalid::new("request", "only nodes may send this")
+}
+
+fn admit_transfer(transaction: &Transaction) -> Result<(), Invalid> {
+    let (payer, id) = keys::parse_transfer(&transaction.id)
+        .ok_or_else(|| Invalid::new("id", "does not name a transfer"))?;
+    let transfer = Transfer::from_memo(id, &transaction.memo)?;
+    let (legs, ops) = (transfer.legs(), &transaction.ops);
+    require(transfer.payer() == payer, "id", "does not name the first leg's account")?;
+    let canonical = memo::encode(legs, transfer.metadata()) == transaction.memo;
+    require(canonical, "memo", "is not in its shortest form")?;
+    let same = legs.len() == ops.len() && legs.iter().zip(ops).all(|(leg, op)| leg.op() == *op);
+    require(same, "ops", "are not the legs in the memo")
+}
+
+fn is_opening(op: &Op) -> bool {
+    let Action::Put { value, minimum } = &op.action else { return false };
+    let (Some(id), Ok((currency, _))) = (keys::parse_account(&op.key), parse_row_value(value))
+    else {
+        return false;
+    };
+    NewAccount { id, currency, allow_negative: *minimum < 0 }.op() == *op
+}
+
+fn admit_account(key: &[u8]) -> Result<(), Invalid> {
+    require(keys::parse_account(key).is_some(), "key", "does not name an account")
+}
+
+fn admit_limit(limit: u32, most: u32) -> Result<(), Invalid> {
+    require((1..=most).contains(&limit), "limit", "is out of bounds")
+}
+
+fn admit_position(position: &Position) -> Result<(), Invalid> {
+    let inside = position.key.len() <= MAX_KEY_BYTES && position.key.first() != Some(&0xff);
+    require(inside, "position", "is outside the key space")
+}
+
+fn admit_scan(span: &Span, kind: ScanKind) -> Result<(), Invalid> {
+    admit_position(&span.start)?;
+    let sound = span.start < span.end && span.end.key.len() <= MAX_KEY_BYTES;
+    require(sound, "span", "must end after it starts, within the key space")?;
+    match kind {
+        // A checksum shows nothing, so the directory's replicas can be compared too.
+        ScanKind::Checksum => return Ok(()),
+        ScanKind::Rows(limit) => admit_limit(limit, MAX_PAGE)?,
+        ScanKind::Sum => {}
+    }
+    let ledger = keys::span();
+    require(ledger.start <= span.start && span.end <= ledger.end, "span", "is outside the ledger")
+}
+
+fn admit_directory(request: &DirectoryRequest) -> Result<(), Invalid> {
+    let node = |field, node: &NodeId| {
+        require((1..NodeId::LIMIT).contains(&node.0), field, "is not a node's id")
+    };
+    match request {
+        DirectoryRequest::Lookup { from, limit } => {
+            admit_limit(*limit, MAX_PAGE).and_then(|()| admit_position(from))
+        }
+        DirectoryRequest::Ranges | DirectoryRequest::Nodes => Ok(()),
+        DirectoryRequest::Report(_) => Err(nodes_only()),
+        DirectoryRequest::Order(Order::Split(position)) => {
+            let start = keys::owner(&position.key).map(|(account, _)| keys::start_of(account));
+            require(start.as_ref() == Some(position), "position", "is not the start of an account")
+        }
+        DirectoryRequest::Order(Order::Move { from, to, .. }) => {
+            node("from", from).and_then(|()| node("to", to))
+        }
+        DirectoryRequest::Order(Order::Lease { to, .. }) => node("to", to),
+        DirectoryRequest::Order(Order::Assign(id, _)) => node("node", id),
+    }
+}

@@ -1,0 +1,80 @@
+//! Why an operation has no answer. A decline is an answer, and is not here.
+
+use tally_types::Failure;
+
+/// Input that can never be accepted.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("{field}: {problem}")]
+pub struct Invalid {
+    /// The path of the field at fault, such as `legs[1].amount`.
+    pub field: String,
+    /// What is wrong with it.
+    pub problem: String,
+}
+
+impl Invalid {
+    /// Blames `field`.
+    pub fn new(field: impl Into<String>, problem: impl Into<String>) -> Self {
+        Self { field: field.into(), problem: problem.into() }
+    }
+}
+
+/// Why an operation failed. Unless it says otherwise, the operation changed nothing, and never will.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Error {
+    /// The input can never be accepted.
+    #[error(transparent)]
+    Invalid(#[from] Invalid),
+    /// The id belongs to a different account or transfer.
+    #[error("the id is already in use, with other contents")]
+    IdConflict,
+    /// The cluster, or this client, has too much to do.
+    #[error("the cluster is overloaded")]
+    Overloaded,
+    /// No replica could serve it in time.
+    #[error("no leaseholder could serve the request before its deadline")]
+    Unavailable,
+    /// The clocks that it needed were beyond their limit.
+    #[error("clock uncertainty is beyond its limit")]
+    ClockUncertain,
+    /// It may have taken effect, or may yet.
+    #[error("the outcome is unknown; send the request again unchanged")]
+    OutcomeUnknown,
+    /// A node's answer makes no sense under this schema. The operation may have taken effect.
+    #[error("the cluster's answer could not be understood")]
+    Unintelligible,
+}
+
+impl Error {
+    /// The name that the HTTP and gRPC interfaces give it.
+    pub fn code(&self) -> &'static str {
+        match self {
+            Self::Invalid(_) => "invalid",
+            Self::IdConflict => "id_conflict",
+            Self::Overloaded => "overloaded",
+            Self::Unavailable => "unavailable",
+            Self::ClockUncertain => "clock_uncertain",
+            Self::OutcomeUnknown | Self::Unintelligible => "outcome_unknown",
+        }
+    }
+
+    /// Names the field at fault, where a node refused a request that has only one suspect.
+    pub fn blaming(self, field: &str) -> Self {
+        match self {
+            Self::Invalid(invalid) => Invalid::new(field, invalid.problem).into(),
+            other => other,
+        }
+    }
+}
+
+impl From<Failure> for Error {
+    fn from(failure: Failure) -> Self {
+        match failure {
+            Failure::Unavailable => Self::Unavailable,
+            Failure::ClockUncertain => Self::ClockUncertain,
+            Failure::Overloaded => Self::Overloaded,
+            Failure::Invalid(problem) => Invalid::new("request", problem).into(),
+            Failure::OutcomeUnknown => Self::OutcomeUnknown,
+        }
+    }
+}

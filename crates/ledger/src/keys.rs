@@ -1,0 +1,83 @@
+//! Where the ledger keeps things.
+//!
+//! ```text
+//! 01 | account, big-endian | 00 | transfer id    the record of a transfer that this account paid
+//! 01 | account, big-endian | 01                  the account's row, and behind it its history
+//! ```
+//!
+//! A payer's records lie beside its row, so the range that coordinates a transfer usually holds
+//! its first leg as well.
+
+use tally_types::{Key, Position, Span};
+
+use crate::{AccountId, TransferId};
+
+/// The first byte of every key of the ledger.
+pub const PREFIX: u8 = 1;
+
+const RECORD: u8 = 0;
+const ROW: u8 = 1;
+
+/// All of the ledger's keys.
+pub fn span() -> Span {
+    Span::of_prefix(PREFIX)
+}
+
+fn stem(account: AccountId, kind: u8) -> [u8; 10] {
+    let mut stem = [PREFIX, 0, 0, 0, 0, 0, 0, 0, 0, kind];
+    stem[1..9].copy_from_slice(&account.0.to_be_bytes());
+    stem
+}
+
+/// The key of an account's row.
+pub fn account(account: AccountId) -> Key {
+    Key::new(&stem(account, ROW))
+}
+
+/// The key of a transfer's record.
+pub fn transfer(payer: AccountId, id: &TransferId) -> Key {
+    Key::concat(&[&stem(payer, RECORD), id.as_bytes()])
+}
+
+/// Where to split so that a range starts with everything of this account's.
+pub fn start_of(account: AccountId) -> Position {
+    Position::of(Key::new(&stem(account, ROW)[..9]))
+}
+
+/// The account that a key of the ledger belongs to, and the rest of the key.
+pub(crate) fn owner(key: &[u8]) -> Option<(AccountId, &[u8])> {
+    let (id, rest) = key.strip_prefix(&[PREFIX])?.split_first_chunk()?;
+    Some((AccountId(u64::from_be_bytes(*id)), rest))
+}
+
+/// The account, if `key` is that of a row.
+pub fn parse_account(key: &[u8]) -> Option<AccountId> {
+    owner(key).and_then(|(account, rest)| (rest == [ROW]).then_some(account))
+}
+
+/// The payer and the id, if `key` is that of a record.
+pub fn parse_transfer(key: &[u8]) -> Option<(AccountId, TransferId)> {
+    let (payer, rest) = owner(key)?;
+    let id = str::from_utf8(rest.strip_prefix(&[RECORD])?).ok()?;
+    Some((payer, TransferId::new(id).ok()?))
+}
+
+/// The lowest account whose balance lies at or after `position`; `None` past the last account.
+///
+/// This is how the bounds of a range are shown: it holds the balances from that of its start up
+/// to that of its end. The two are equal for a range that holds only records or old history.
+pub fn first_account_from(position: &Position) -> Option<AccountId> {
+    let rest = match position.key.split_first() {
+        Some((&PREFIX, rest)) => rest,
+        Some((&first, _)) if first > PREFIX => return None,
+        _ => &[],
+    };
+    let mut id = [0; 8];
+    id.iter_mut().zip(rest).for_each(|(to, from)| *to = *from);
+    let id = u64::from_be_bytes(id);
+    if *position <= Position::of(account(AccountId(id))) {
+        Some(AccountId(id))
+    } else {
+        id.checked_add(1).map(AccountId)
+    }
+}

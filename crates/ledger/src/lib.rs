@@ -1,0 +1,27 @@
+//! Accounts and transfers, as a schema on the key-value core.
+//!
+//! An account is a row: its counter is the balance, and its value is the currency and a state.
+//! A transfer is a transaction that adds to one row per leg. Its record lies next to the payer's
+//! row and keeps the legs, which is how a retry is told from a reused id. A statement is a row's
+//! history, and an audit is a sum over all rows. [`keys`] has the layout.
+//!
+//! This crate only translates: it builds requests and reads responses, and sends nothing. Clients
+//! build requests themselves, so a server passes each one through [`admit`] first.
+//!
+//! Left out: holds, and the requests that freeze or close an account.
+
+mod account;
+mod admit;
+mod audit;
+mod error;
+pub mod keys;
+mod memo;
+mod statement;
+mod transfer;
+
+pub use account::*;
+pub use admit::*;
+pub use audit::*;
+pub use error::*;
+pub use statement::*;
+pub use transfer::*;

@@ -1,0 +1,284 @@
+//! Transfers: their rules, and their outcomes.
+
+use std::{fmt, sync::Arc};
+
+use smallvec::SmallVec;
+use tally_types::{
+    Action, Expect, Op, Outcome, Record, Refusal, Request, Response, SmallBytes, Timestamp,
+    Transaction,
+};
+
+use crate::{AccountId, Currency, Error, Invalid, State, keys, memo, parse_row_value, row_value};
+
+/// The most legs that a transfer can have.
+pub const MAX_LEGS: usize = 4096;
+/// The longest transfer id, in bytes.
+pub const MAX_ID_BYTES: usize = 128;
+/// The longest metadata, in bytes.
+pub const MAX_METADATA_BYTES: usize = 16 << 10;
+
+/// Names a transfer among those of its payer. The client chooses it.
+#[derive(Clone, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct TransferId(SmallBytes<24>);
+
+impl TransferId {
+    /// Takes any text of 1 to [`MAX_ID_BYTES`] bytes.
+    pub fn new(id: &str) -> Result<Self, Invalid> {
+        if !(1..=MAX_ID_BYTES).contains(&id.len()) {
+            return Err(Invalid::new("id", format!("must be 1 to {MAX_ID_BYTES} bytes long")));
+        }
+        Ok(Self(SmallBytes::new(id.as_bytes())))
+    }
+
+    /// The id as text.
+    pub fn as_str(&self) -> &str {
+        str::from_utf8(&self.0).expect("an id is made from text")
+    }
+
+    /// The id as bytes.
+    pub fn as_bytes(&self) -> &[u8] {
+        &self.0
+    }
+}
+
+impl fmt::Display for TransferId {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        f.pad(self.as_str())
+    }
+}
+
+impl fmt::Debug for TransferId {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        fmt::Debug::fmt(self.as_str(), f)
+    }
+}
+
+/// One account's part in a transfer.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Leg {
+    /// The account.
+    pub account: AccountId,
+    /// In minor units; negative for a debit.
+    pub amount: i64,
+    /// Must be the account's.
+    pub currency: Currency,
+}
+
+impl Leg {
+    /// A leg in the default currency.
+    pub fn new(account: AccountId, amount: i64) -> Self {
+        Self { account, amount, currency: Currency::USD }
+    }
+
+    pub(crate) fn op(&self) -> Op {
+        Op {
+            key: keys::account(self.account),
+            expect: Expect::Value(row_value(self.currency, State::Open)),
+            action: Action::Add(self.amount),
+        }
+    }
+}
+
+pub(crate) type Legs = SmallVec<[Leg; 3]>;
+
+/// A transfer that keeps the rules: 2 to [`MAX_LEGS`] non-zero legs on distinct accounts, which
+/// sum to zero in each currency, and of which the first is a debit.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Transfer {
+    id: TransferId,
+    legs: Legs,
+    metadata: String,
+}
+
+impl Transfer {
+    /// Checks the rules.
+    pub fn new(id: TransferId, legs: impl IntoIterator<Item = Leg>) -> Result<Self, Invalid> {
+        let legs: Legs = legs.into_iter().collect();
+        check(&legs)?;
+        Ok(Self { id, legs, metadata: String::new() })
+    }
+
+    /// Attaches text that is kept with the transfer. It is no part of the transfer's identity: a
+    /// retry with other metadata gets the first outcome, and the first metadata stays.
+    pub fn with_metadata(self, metadata: impl Into<String>) -> Result<Self, Invalid> {
+        let metadata = metadata.into();
+        if metadata.len() > MAX_METADATA_BYTES {
+            let problem = format!("must be at most {MAX_METADATA_BYTES} bytes long");
+            return Err(Invalid::new("metadata", problem));
+        }
+        Ok(Self { metadata, ..self })
+    }
+
+    /// Its id.
+    pub fn id(&self) -> &TransferId {
+        &self.id
+    }
+
+    /// The account of its first leg.
+    pub fn payer(&self) -> AccountId {
+        self.legs[0].account
+    }
+
+    /// Its legs.
+    pub fn legs(&self) -> &[Leg] {
+        &self.legs
+    }
+
+    /// Its metadata; empty if it has none.
+    pub fn metadata(&self) -> &str {
+        &self.metadata
+    }
+
+    /// The request that commits it.
+    pub fn request(&self) -> Request {
+        Request::Commit(Arc::new(Transaction {
+            id: keys::transfer(self.payer(), &self.id),
+            memo: memo::encode(&self.legs, &self.metadata),
+            ops: self.legs.iter().map(Leg::op).collect(),
+        }))
+    }
+
+    /// Reads the answer to [`Self::request`].
+    pub fn receipt(&self, response: Response) -> Result<Receipt, Error> {
+        let Response::Record(Some(record)) = response else { return Err(Error::Unintelligible) };
+        let (legs, _) = memo::decode(&record.memo).ok_or(Error::Unintelligible)?;
+        if legs == self.legs { Receipt::from_record(&record) } else { Err(Error::IdConflict) }
+    }
+
+    /// The request that looks a transfer up.
+    pub fn find_request(payer: AccountId, id: &TransferId) -> Request {
+        Request::Find(keys::transfer(payer, id))
+    }
+
+    /// Reads the answer to [`Self::find_request`].
+    pub fn found(id: &TransferId, response: Response) -> Result<Option<(Self, Receipt)>, Error> {
+        let Response::Record(record) = response else { return Err(Error::Unintelligible) };
+        let Some(record) = record else { return Ok(None) };
+        let transfer = Self::from_memo(id.clone(), &record.memo).or(Err(Error::Unintelligible))?;
+        Ok(Some((transfer, Receipt::from_record(&record)?)))
+    }
+
+    pub(crate) fn from_memo(id: TransferId, memo: &[u8]) -> Result<Self, Invalid> {
+        let (legs, metadata) =
+            memo::decode(memo).ok_or_else(|| Invalid::new("memo", "is not a list of legs"))?;
+        check(&legs)?;
+        Self { id, legs, metadata: String::new() }.with_metadata(metadata)
+    }
+}
+
+fn check(legs: &[Leg]) -> Result<(), Invalid> {
+    if !(2..=MAX_LEGS).contains(&legs.len()) {
+        return Err(Invalid::new("legs", format!("there must be 2 to {MAX_LEGS}")));
+    }
+    if let Some(index) = legs.iter().position(|leg| leg.amount == 0) {
+        return Err(Invalid::new(format!("legs[{index}].amount"), "must not be zero"));
+    }
+    if legs[0].amount > 0 {
+        return Err(Invalid::new(
+            "legs[0].amount",
+            "must be negative: the first leg is the payer's",
+        ));
+    }
+
+    let mut sorted = Legs::from_slice(legs);
+    sorted.sort_unstable_by_key(|leg| leg.account);
+    if let Some(pair) = sorted.windows(2).find(|pair| pair[0].account == pair[1].account) {
+        let account = pair[0].account;
+        let index = legs.iter().rposition(|leg| leg.account == account).unwrap_or_default();
+        let problem = format!("account {account} is in more than one leg");
+        return Err(Invalid::new(format!("legs[{index}].account"), problem));
+    }
+
+    sorted.sort_unstable_by_key(|leg| leg.currency);
+    for group in sorted.chunk_by(|a, b| a.currency == b.currency) {
+        let sum: i128 = group.iter().map(|leg| i128::from(leg.amount)).sum();
+        if sum != 0 {
+            let problem = format!("the {} amounts sum to {sum}, not zero", group[0].currency);
+            return Err(Invalid::new("legs", problem));
+        }
+    }
+    Ok(())
+}
+
+/// The first and only outcome of a transfer.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Receipt {
+    /// When it committed, or when its decline was true of the books.
+    pub timestamp: Timestamp,
+    /// Which of the two.
+    pub status: Status,
+}
+
+/// How a transfer ended.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Status {
+    /// The money moved.
+    Committed,
+    /// It did not, and never will under this id.
+    Declined {
+        /// The index of a leg that could not be done.
+        leg: u32,
+        /// Why not.
+        reason: Reason,
+    },
+}
+
+/// Why a transfer was declined.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum Reason {
+    /// The debit would overdraw the account.
+    InsufficientFunds,
+    /// The account does not exist.
+    UnknownAccount,
+    /// The account is frozen.
+    AccountFrozen,
+    /// The account is closed.
+    AccountClosed,
+    /// The account is in another currency.
+    CurrencyMismatch,
+    /// The balance would not fit in 64 bits.
+    Overflow,
+}
+
+impl Receipt {
+    fn from_record(record: &Record) -> Result<Self, Error> {
+        let status = match &record.outcome {
+            Outcome::Committed => Status::Committed,
+            Outcome::Refused { op, why } => Status::Declined { leg: *op, reason: Reason::of(why)? },
+        };
+        Ok(Self { timestamp: record.timestamp, status })
+    }
+}
+
+impl Reason {
+    fn of(refusal: &Refusal) -> Result<Self, Error> {
+        Ok(match refusal {
+            Refusal::Absent => Self::UnknownAccount,
+            Refusal::BelowMinimum => Self::InsufficientFunds,
+            Refusal::Overflow => Self::Overflow,
+            Refusal::Mismatch { value, .. } => match parse_row_value(value)?.1 {
+                State::Open => Self::CurrencyMismatch,
+                State::Frozen => Self::AccountFrozen,
+                State::Closed => Self::AccountClosed,
+            },
+        })
+    }
+
+    /// The name that the HTTP and gRPC interfaces give it.
+    pub fn as_str(self) -> &'static str {
+        match self {
+            Self::InsufficientFunds => "insufficient_funds",
+            Self::UnknownAccount => "unknown_account",
+            Self::AccountFrozen => "account_frozen",
+            Self::AccountClosed => "account_closed",
+            Self::CurrencyMismatch => "currency_mismatch",
+            Self::Overflow => "overflow",
+        }
+    }
+}
+
+impl fmt::Display for Reason {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        f.pad(self.as_str())
+    }
+}
