@@ -103,11 +103,15 @@ impl Replay {
     pub fn take(&mut self, step: &Step) {
         let at = step.timestamp;
         let wrote = matches!(step.claim, Claim::Created { .. } | Claim::Transfer { .. });
-        if self.baseline.is_some_and(|baseline| at < baseline || (wrote && at == baseline)) {
+        // An old transfer's id may be sent again at any time, so its start proves nothing.
+        if wrote && Some(at) <= self.baseline {
             return;
         }
         if step.start > self.witness.start {
             self.witness = Witness { start: step.start, timestamp: at, account: step.account() };
+        }
+        if Some(at) < self.baseline {
+            return;
         }
         if wrote {
             self.known_by(step.end, step.account(), (at, self.witness));
