@@ -1,0 +1,84 @@
+//! Reports, and the questions that are answered from them.
+
+use std::{collections::BTreeMap, time::Duration};
+
+use tally_types::{
+    Briefing, DirectoryRequest, NodeId, NodeStatus, Rejection, Report, Response, Uptime,
+};
+
+use super::Keeper;
+use crate::store::Fact;
+
+/// How long a question waits for a report that would complete its answer.
+const PATIENCE: Duration = Duration::from_millis(1500);
+const QUESTIONS_LIMIT: usize = 16_384;
+
+impl<C: Copy> Keeper<C> {
+    pub(super) fn hear(&mut self, now: Uptime, report: Report) -> Result<Response, Rejection> {
+        let Report { member, health, leases, strays, members_digest } = report;
+        if !(1..NodeId::LIMIT).contains(&member.id.0) {
+            return Err(Rejection::Invalid(format!("{} is not a valid node id", member.id)));
+        }
+        self.roster.meet(member.id).heard = Some((now, health));
+        if self.roster.describe(&member) {
+            self.store.put(Fact::Member(member));
+        }
+        for status in leases {
+            self.atlas.hear(now, status);
+        }
+
+        // Until the rows are read the list lacks members, and the node's own is better.
+        let digest = if self.loader.is_done() { self.roster.digest() } else { members_digest };
+        let routes = strays.iter().filter_map(|stray| self.atlas.find(&stray.span.start));
+        Ok(Response::Briefing(Box::new(Briefing {
+            members_digest: digest,
+            members: (digest != members_digest).then(|| self.roster.members()),
+            routes: routes.map(|entry| entry.status.route.clone()).collect(),
+        })))
+    }
+
+    /// Answers a question, or keeps it for the next tick.
+    pub(super) fn ask(&mut self, now: Uptime, caller: C, question: DirectoryRequest, at: Uptime) {
+        let is_overdue = now >= at + PATIENCE;
+        let answer = match &question {
+            DirectoryRequest::Lookup { from, limit } => {
+                self.atlas.routes(from, *limit as usize).map(Response::Routes)
+            }
+            _ if !self.is_informed(now) => None,
+            DirectoryRequest::Nodes => Some(Response::Nodes(self.nodes(now))),
+            // Between the reports of a split's two halves, the list would have a hole in it.
+            _ => (is_overdue || self.atlas.is_whole()).then(|| {
+                Response::Ranges(self.atlas.iter().map(|entry| entry.status.clone()).collect())
+            }),
+        };
+        match answer {
+            Some(response) => self.replies.push((caller, Ok(response))),
+            None if is_overdue => self.replies.push((caller, Err(Rejection::Unavailable))),
+            None if self.questions.len() >= QUESTIONS_LIMIT => {
+                self.replies.push((caller, Err(Rejection::Overloaded)));
+            }
+            None => self.questions.push((caller, question, at)),
+        }
+    }
+
+    fn nodes(&self, now: Uptime) -> Vec<NodeStatus> {
+        let described = self.roster.iter().filter_map(|(id, node)| {
+            let (member, duty, health) = (node.member.clone()?, node.duty, node.health(now));
+            let (replicas, leases, bytes, load) = Default::default();
+            Some((id, NodeStatus { member, duty, health, replicas, leases, bytes, load }))
+        });
+        let mut nodes: BTreeMap<_, _> = described.collect();
+        for entry in self.atlas.iter() {
+            for id in entry.descriptor().members() {
+                let Some(node) = nodes.get_mut(&id) else { continue };
+                node.replicas += 1;
+                node.bytes += entry.usage.bytes;
+                if entry.status.route.leader == Some(id) {
+                    node.leases += 1;
+                    node.load += entry.usage.latest;
+                }
+            }
+        }
+        nodes.into_values().collect()
+    }
+}

@@ -1,0 +1,146 @@
+//! Changing ranges, for operators and for placement: one change to a range at a time.
+
+use std::time::Duration;
+
+use tally_types::{Duty, Failure, Order, RangeId, Request, Reshape, Response, Uptime};
+
+use super::{Job, Keeper, Purpose};
+use crate::{
+    atlas::Entry,
+    placement::{self, Change, Freedom, NodeView, RangeView, Standing, Step, View},
+    roster::STALE,
+    store::{Fact, Slot},
+};
+
+/// Placement runs on the node's one thread, so the more ranges, the less often.
+const PERIOD_PER_RANGE: Duration = Duration::from_micros(50);
+
+impl<C: Copy> Keeper<C> {
+    pub(super) fn pursue_orders(&mut self, now: Uptime) {
+        if self.orders.is_empty() {
+            return;
+        }
+        if self.is_informed(now) {
+            for (order, change) in self.orders.due(now, &self.atlas, &self.roster) {
+                self.start(now, change, Some(order));
+            }
+            self.record_duties(now);
+        }
+        for done in self.orders.close(now, &self.atlas, &mut self.replies) {
+            if let Order::Move { range, .. } | Order::Lease { range, .. } = done {
+                self.hold(now, range);
+            }
+        }
+    }
+
+    fn record_duties(&mut self, now: Uptime) {
+        for (node, duty) in self.orders.running_duties() {
+            if self.store.is_saved(Slot::Duty(node)) {
+                self.orders.finished(now, &Order::Assign(node, duty), None);
+            }
+        }
+        for (node, duty) in self.orders.due_duties(now, &self.roster) {
+            self.roster.meet(node).duty = duty;
+            self.store.insist(Fact::Duty(node, duty));
+            self.orders.started(&Order::Assign(node, duty));
+        }
+    }
+
+    pub(super) fn place(&mut self, now: Uptime) {
+        let elapsed = now - self.planned_at;
+        if elapsed < self.policy.period.max(PERIOD_PER_RANGE * self.atlas.len() as u32) {
+            return;
+        }
+        self.planned_at = now;
+        self.atlas.age(elapsed, self.policy.merge_after);
+        let is_warm = self.loader.is_done() && now >= self.began + self.policy.warm_up;
+        if self.policy.automatic && is_warm {
+            for change in placement::plan(&self.policy, &self.view(now)) {
+                self.start(now, change, None);
+            }
+        }
+    }
+
+    /// Asks a range for a change, unless it is busy with another or no range id is at hand.
+    fn start(&mut self, now: Uptime, Change { range, step }: Change, order: Option<Order>) {
+        let Some(entry) = self.atlas.get(range).filter(|_| !self.jobs.contains_key(&range)) else {
+            return;
+        };
+        let start = entry.descriptor().span.start.clone();
+        let (position, change) = match step.clone() {
+            // Each try has its own id, since an earlier one may have used its id after all.
+            Step::Split { at, pinned } => match self.ids.take() {
+                Some(id) => (at, Reshape::Split { id, pinned }),
+                None => return,
+            },
+            Step::Merge => (start, Reshape::Merge(range)),
+            Step::Move { from, to } => (start, Reshape::Move { range, from, to }),
+            Step::Lease(to) => (start, Reshape::Lease { range, to }),
+        };
+        tracing::debug!(%range, ?step, ordered = order.is_some(), "reshaping");
+        self.send(Purpose::Reshape(range), Request::Reshape { position, change: Box::new(change) });
+        if let Some(order) = &order {
+            self.orders.started(order);
+            if !matches!(order, Order::Split(_)) {
+                self.hold(now, range);
+            }
+        }
+        self.jobs.insert(range, Job { step, order });
+    }
+
+    pub(super) fn reshaped(&mut self, now: Uptime, id: RangeId, result: Result<Response, Failure>) {
+        let Some(job) = self.jobs.remove(&id) else { return };
+        match &result {
+            Ok(Response::Routes(routes)) => {
+                routes.iter().for_each(|route| self.atlas.learn(now, route));
+            }
+            Ok(_) => {}
+            Err(failure) => {
+                tracing::info!(range = %id, step = ?job.step, %failure, "a change did not finish");
+                let is_hopeless = matches!(failure, Failure::Invalid(_));
+                let pause = if is_hopeless { self.policy.rest } else { self.policy.period };
+                self.setbacks.insert(id, now + pause);
+            }
+        }
+        if let Some(order) = job.order {
+            self.orders.finished(now, &order, result.err());
+        }
+    }
+
+    fn view(&self, now: Uptime) -> View<'_> {
+        let nodes = self.roster.iter().map(|(id, node)| {
+            let silence = now - node.heard.map_or(self.began, |(at, _)| at);
+            let standing = match node.health(now) {
+                None if silence >= self.policy.repair_after => Standing::Lost,
+                _ if node.duty == Duty::Decommission => Standing::Leaving,
+                None => Standing::Silent,
+                Some(health) if health.fit => Standing::Fit,
+                Some(_) => Standing::Unfit,
+            };
+            let zone = node.member.as_ref().map(|member| member.zone);
+            let cores = node.member.as_ref().map_or(1, |member| member.cores);
+            NodeView { id, zone, cores, standing }
+        });
+        let ranges = self.atlas.iter().map(|entry| RangeView {
+            status: &entry.status,
+            usage: entry.usage,
+            pending: self.jobs.get(&entry.descriptor().id).map(|job| &job.step),
+            freedom: self.freedom(now, entry),
+            age: now - entry.split_at,
+        });
+        View { nodes: nodes.collect(), ranges: ranges.collect() }
+    }
+
+    fn freedom(&self, now: Uptime, entry: &Entry) -> Freedom {
+        let id = &entry.descriptor().id;
+        if entry.reported.is_none_or(|at| now - at > STALE) || self.setbacks.contains_key(id) {
+            Freedom::Stuck
+        } else if self.holds.contains_key(id) {
+            Freedom::Held
+        } else if entry.moved_at.is_some_and(|at| now < at + self.policy.rest) {
+            Freedom::Resting
+        } else {
+            Freedom::Free
+        }
+    }
+}

@@ -1,0 +1,246 @@
+//! The state machine that the directory's leaseholder runs.
+
+mod answers;
+mod changes;
+
+use std::{collections::BTreeMap, time::Duration};
+
+use tally_types::{
+    DirectoryRequest, Failure, Order, RangeId, Rejection, Request, Response, Route, Uptime,
+};
+
+use crate::{
+    Policy,
+    atlas::Atlas,
+    ids::Ids,
+    orders::Orders,
+    placement::Step,
+    roster::Roster,
+    store::{Fact, Loader, Slot, Store},
+};
+
+/// How long the keeper's rows are left alone after a request for them has failed.
+const BACKOFF: Duration = Duration::from_millis(100);
+
+/// Names a request that a [`Keeper`] has made.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct Task {
+    /// When that keeper began, so that no later one mistakes the result for its own.
+    keeper: Uptime,
+    purpose: Purpose,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+enum Purpose {
+    Load,
+    Reserve,
+    Save(Slot),
+    Reshape(RangeId),
+}
+
+/// A change that a range has been asked to make.
+#[derive(Debug)]
+struct Job {
+    step: Step,
+    /// `None` if placement wants it.
+    order: Option<Order>,
+}
+
+/// The directory, for as long as one node holds its lease. `C` names a caller.
+///
+/// Feed it with [`handle`](Self::handle), [`finished`](Self::finished) and [`tick`](Self::tick).
+/// After any of them, route its [requests](Self::take_requests) and deliver its
+/// [replies](Self::take_replies). Every request must be finished in the end, if only by a failure.
+#[derive(Debug)]
+pub struct Keeper<C> {
+    policy: Policy,
+    began: Uptime,
+
+    atlas: Atlas,
+    roster: Roster,
+    /// The ranges that an operator has placed, and until when that stands.
+    holds: BTreeMap<RangeId, Uptime>,
+
+    loader: Loader,
+    store: Store,
+    ids: Ids,
+    backoff_until: Uptime,
+
+    /// Questions that cannot be answered yet, and when they were asked.
+    questions: Vec<(C, DirectoryRequest, Uptime)>,
+    orders: Orders<C>,
+    jobs: BTreeMap<RangeId, Job>,
+    /// The ranges whose last change failed, and until when placement leaves them for that.
+    setbacks: BTreeMap<RangeId, Uptime>,
+    planned_at: Uptime,
+
+    requests: Vec<(Task, Request)>,
+    replies: Vec<(C, Result<Response, Rejection>)>,
+}
+
+impl<C: Copy> Keeper<C> {
+    /// A keeper that knows nothing yet. It starts by reading what its predecessors stored.
+    pub fn new(policy: Policy, now: Uptime) -> Self {
+        let mut keeper = Self {
+            policy,
+            began: now,
+            atlas: Atlas::default(),
+            roster: Roster::default(),
+            holds: BTreeMap::new(),
+            loader: Loader::default(),
+            store: Store::default(),
+            ids: Ids::default(),
+            backoff_until: now,
+            questions: Vec::new(),
+            orders: Orders::new(),
+            jobs: BTreeMap::new(),
+            setbacks: BTreeMap::new(),
+            planned_at: now,
+            requests: Vec::new(),
+            replies: Vec::new(),
+        };
+        keeper.sync_rows(now);
+        keeper
+    }
+
+    /// Takes a request. It gets exactly one reply, now or later.
+    pub fn handle(&mut self, now: Uptime, caller: C, request: DirectoryRequest) {
+        match request {
+            DirectoryRequest::Report(report) => {
+                let result = self.hear(now, *report);
+                self.replies.push((caller, result));
+            }
+            // Orders wait for the tick, so that those which arrive together are seen together.
+            DirectoryRequest::Order(order) => {
+                if let Err(caller) = self.orders.give(now, caller, order) {
+                    self.replies.push((caller, Err(Rejection::Overloaded)));
+                }
+            }
+            question => self.ask(now, caller, question, now),
+        }
+    }
+
+    /// Takes the result of one of its requests.
+    pub fn finished(&mut self, now: Uptime, task: Task, result: Result<Response, Failure>) {
+        if task.keeper != self.began {
+            return;
+        }
+        if result.is_err() && !matches!(task.purpose, Purpose::Reshape(_)) {
+            self.backoff_until = now + BACKOFF;
+        }
+        match task.purpose {
+            Purpose::Load => {
+                for fact in self.loader.finished(result, &mut self.store) {
+                    self.recall(now, fact);
+                }
+            }
+            Purpose::Reserve => self.ids.finished(result),
+            Purpose::Save(slot) => self.store.finished(slot, result),
+            Purpose::Reshape(range) => self.reshaped(now, range, result),
+        }
+        self.sync_rows(now);
+    }
+
+    /// Lets time pass. Call it every 10 ms or so.
+    pub fn tick(&mut self, now: Uptime) {
+        self.expire(now);
+        self.pursue_orders(now);
+        self.place(now);
+        self.sync_rows(now);
+        for (caller, question, asked) in std::mem::take(&mut self.questions) {
+            self.ask(now, caller, question, asked);
+        }
+    }
+
+    /// The requests to route.
+    pub fn take_requests(&mut self) -> Vec<(Task, Request)> {
+        std::mem::take(&mut self.requests)
+    }
+
+    /// The replies to deliver.
+    pub fn take_replies(&mut self) -> Vec<(C, Result<Response, Rejection>)> {
+        std::mem::take(&mut self.replies)
+    }
+
+    /// Ends the keeper, and returns the callers whose reply has not been taken. Their orders may
+    /// yet take effect.
+    pub fn take_callers(self) -> Vec<C> {
+        let asking = self.questions.into_iter().map(|(caller, ..)| caller);
+        let answered = self.replies.into_iter().map(|(caller, _)| caller);
+        asking.chain(answered).chain(self.orders.into_callers()).collect()
+    }
+
+    /// Whether it has heard as much as it is going to.
+    fn is_informed(&self, now: Uptime) -> bool {
+        let has_heard_all = || self.atlas.len() > 0 && self.roster.has_heard_all();
+        self.loader.is_done() && (now >= self.began + self.policy.warm_up || has_heard_all())
+    }
+
+    /// Takes a fact that a predecessor stored. Reports that came in meanwhile are newer.
+    fn recall(&mut self, now: Uptime, fact: Fact) {
+        match fact {
+            Fact::Duty(node, duty) => self.roster.meet(node).duty = duty,
+            // Uptimes mean nothing on another node, so the hold starts over.
+            Fact::Hold(range) => self.hold(now, range),
+            Fact::Member(member) => {
+                if self.roster.meet(member.id).member.is_none() {
+                    self.roster.describe(&member);
+                }
+            }
+            Fact::Route(descriptor) => {
+                let id = descriptor.id;
+                self.atlas
+                    .learn(now, &Route { descriptor: descriptor.into(), term: 0, leader: None });
+                if self.atlas.get(id).is_none() {
+                    self.store.remove(Slot::Route(id));
+                }
+            }
+        }
+    }
+
+    fn hold(&mut self, now: Uptime, range: RangeId) {
+        self.holds.insert(range, now + self.policy.hold);
+        self.store.put(Fact::Hold(range));
+    }
+
+    fn expire(&mut self, now: Uptime) {
+        for (range, _) in self.holds.extract_if(.., |_, until| now >= *until) {
+            self.store.remove(Slot::Hold(range));
+        }
+        self.setbacks.retain(|_, until| now < *until);
+    }
+
+    /// Reads the rows if that is still to do, and otherwise writes those that have changed.
+    fn sync_rows(&mut self, now: Uptime) {
+        if self.loader.is_done() {
+            for id in self.atlas.take_changed() {
+                let Some(descriptor) = self.atlas.get(id).map(|entry| entry.descriptor()) else {
+                    self.store.remove(Slot::Route(id));
+                    continue;
+                };
+                for node in descriptor.members() {
+                    self.roster.meet(node);
+                }
+                self.store.put(Fact::Route((**descriptor).clone()));
+            }
+        }
+        if now < self.backoff_until {
+            return;
+        }
+        if let Some(request) = self.loader.poll() {
+            self.send(Purpose::Load, request);
+        }
+        if self.loader.is_done() {
+            if let Some(request) = self.ids.poll() {
+                self.send(Purpose::Reserve, request);
+            }
+            while let Some((slot, request)) = self.store.poll() {
+                self.send(Purpose::Save(slot), request);
+            }
+        }
+    }
+
+    fn send(&mut self, purpose: Purpose, request: Request) {
+        self.requests.push((Task { keeper: self.began, purpose }, request));
+    }
+}

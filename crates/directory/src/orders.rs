@@ -1,0 +1,258 @@
+//! Operators' orders, from when they are given until the directory shows them carried out.
+
+use std::{collections::BTreeMap, time::Duration};
+
+use tally_types::{
+    DIRECTORY_PREFIX, Duty, Failure, NodeId, Order, Position, RangeId, Rejection, Response, Route,
+    Span, Uptime,
+};
+
+use crate::{
+    atlas::{Atlas, Entry},
+    placement::{Change, Step},
+    roster::Roster,
+};
+
+/// How long an order is pursued after it was last given.
+const PATIENCE: Duration = Duration::from_secs(15);
+/// How long after an attempt has ended the next begins, if the order is not seen to be done.
+const RETRY: Duration = Duration::from_millis(250);
+const CALLERS_LIMIT: usize = 16_384;
+
+/// The open orders. Equal orders are one order with several callers.
+#[derive(Debug)]
+pub struct Orders<C> {
+    open: Vec<Open<C>>,
+    callers: usize,
+}
+
+#[derive(Debug)]
+struct Open<C> {
+    order: Order,
+    callers: Vec<C>,
+    deadline: Uptime,
+    stage: Stage,
+    /// Whether anything was ever done about it.
+    attempted: bool,
+}
+
+#[derive(Debug, PartialEq)]
+enum Stage {
+    Waiting {
+        until: Uptime,
+    },
+    Running,
+    /// It was carried out, and now that must show in a report.
+    Confirmed {
+        at: Uptime,
+    },
+    Refused(String),
+}
+
+impl<C> Orders<C> {
+    pub fn new() -> Self {
+        Self { open: Vec::new(), callers: 0 }
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.open.is_empty()
+    }
+
+    /// Takes an order, or hands its caller back if there are too many.
+    pub fn give(&mut self, now: Uptime, caller: C, order: Order) -> Result<(), C> {
+        if self.callers >= CALLERS_LIMIT {
+            return Err(caller);
+        }
+        self.callers += 1;
+        let deadline = now + PATIENCE;
+        if let Some(open) = self.open.iter_mut().find(|open| open.order == order) {
+            open.callers.push(caller);
+            open.deadline = deadline;
+        } else {
+            let stage = Stage::Waiting { until: now };
+            self.open.push(Open {
+                order,
+                callers: vec![caller],
+                deadline,
+                stage,
+                attempted: false,
+            });
+        }
+        Ok(())
+    }
+
+    /// Refuses the orders that make no sense, and returns the changes that others now need: at
+    /// most one for each range.
+    pub fn due(&mut self, now: Uptime, atlas: &Atlas, roster: &Roster) -> Vec<(Order, Change)> {
+        let mut queues = BTreeMap::<RangeId, Vec<(&Order, Step)>>::new();
+        for open in self.open.iter_mut().filter(|open| open.is_due(now)) {
+            match check(&open.order, atlas, roster) {
+                Ok(Some(Change { range, step })) => {
+                    queues.entry(range).or_default().push((&open.order, step));
+                }
+                Ok(None) => {}
+                Err(reason) => open.stage = Stage::Refused(reason),
+            }
+        }
+        let next = |(range, mut queue): (_, Vec<(&Order, Step)>)| {
+            // Splitting at the median first lets the halves work through the rest side by side.
+            let mut index = 0;
+            if queue.iter().all(|(order, _)| split_position(order).is_some()) {
+                queue.sort_by_key(|(order, _)| split_position(order));
+                index = queue.len() / 2;
+            }
+            let (order, step) = queue.swap_remove(index);
+            (order.clone(), Change { range, step })
+        };
+        queues.into_iter().map(next).collect()
+    }
+
+    /// Returns the duties to record now. Those of one node are recorded one after another.
+    pub fn due_duties(&mut self, now: Uptime, roster: &Roster) -> Vec<(NodeId, Duty)> {
+        let mut firsts = BTreeMap::new();
+        for open in &mut self.open {
+            if let Order::Assign(node, duty) = open.order {
+                firsts.entry(node).or_insert((duty, open));
+            }
+        }
+        firsts.retain(|node, (_, open)| open.is_due(now) && roster.get(*node).is_some());
+        firsts.into_iter().map(|(node, (duty, _))| (node, duty)).collect()
+    }
+
+    /// The nodes whose new duty is being recorded.
+    pub fn running_duties(&self) -> Vec<(NodeId, Duty)> {
+        let duty = |open: &Open<C>| match (&open.order, &open.stage) {
+            (Order::Assign(node, duty), Stage::Running) => Some((*node, *duty)),
+            _ => None,
+        };
+        self.open.iter().filter_map(duty).collect()
+    }
+
+    pub fn started(&mut self, order: &Order) {
+        if let Some(open) = self.open.iter_mut().find(|open| open.order == *order) {
+            (open.stage, open.attempted) = (Stage::Running, true);
+        }
+    }
+
+    pub fn finished(&mut self, now: Uptime, order: &Order, failure: Option<Failure>) {
+        if let Some(open) = self.open.iter_mut().find(|open| open.order == *order) {
+            open.stage = match failure {
+                None => Stage::Confirmed { at: now },
+                Some(Failure::Invalid(reason)) => Stage::Refused(reason),
+                Some(_) => Stage::Waiting { until: now + RETRY },
+            };
+        }
+    }
+
+    /// Answers the orders that are over, one way or another. Returns those that were done.
+    pub fn close(
+        &mut self,
+        now: Uptime,
+        atlas: &Atlas,
+        replies: &mut Vec<(C, Result<Response, Rejection>)>,
+    ) -> Vec<Order> {
+        let mut done = Vec::new();
+        self.open.retain_mut(|open| {
+            let Some(result) = open.result(now, atlas) else { return true };
+            done.extend(result.is_ok().then(|| open.order.clone()));
+            self.callers -= open.callers.len();
+            let result = result.map(Response::Routes);
+            replies.extend(open.callers.drain(..).map(|caller| (caller, result.clone())));
+            false
+        });
+        done
+    }
+
+    pub fn into_callers(self) -> impl Iterator<Item = C> {
+        self.open.into_iter().flat_map(|open| open.callers)
+    }
+}
+
+impl<C> Open<C> {
+    fn is_due(&self, now: Uptime) -> bool {
+        match self.stage {
+            Stage::Waiting { until } => now >= until,
+            // Something undid it before the report.
+            Stage::Confirmed { at } => now >= at + crate::roster::STALE,
+            Stage::Running | Stage::Refused(_) => false,
+        }
+    }
+
+    fn result(&self, now: Uptime, atlas: &Atlas) -> Option<Result<Vec<Route>, Rejection>> {
+        // A pin is for good. Anything else that the atlas shows may be out of date.
+        let is_confirmed = matches!(self.stage, Stage::Confirmed { .. });
+        let shown = match &self.order {
+            Order::Split(at) => atlas.find(at).filter(|entry| is_pinned_at(entry, at)),
+            _ if !is_confirmed => None,
+            Order::Move { range, from, to } => atlas.get(*range).filter(|entry| {
+                let descriptor = entry.descriptor();
+                descriptor.voters.contains(to) && descriptor.members().all(|node| node != *from)
+            }),
+            Order::Lease { range, to } => {
+                atlas.get(*range).filter(|entry| entry.status.route.leader == Some(*to))
+            }
+            Order::Assign(..) => return Some(Ok(Vec::new())),
+        };
+        match (shown.filter(|entry| entry.reported.is_some()), &self.stage) {
+            (Some(entry), _) => Some(Ok(vec![entry.status.route.clone()])),
+            (None, Stage::Refused(reason)) => Some(Err(Rejection::Invalid(reason.clone()))),
+            _ if now < self.deadline => None,
+            _ if self.attempted => Some(Err(Rejection::Interrupted(Vec::new()))),
+            _ => Some(Err(Rejection::Unavailable)),
+        }
+    }
+}
+
+fn split_position(order: &Order) -> Option<&Position> {
+    match order {
+        Order::Split(at) => Some(at),
+        _ => None,
+    }
+}
+
+fn is_pinned_at(entry: &Entry, at: &Position) -> bool {
+    entry.descriptor().pinned && entry.descriptor().span.start == *at
+}
+
+/// The change that an order asks of a range, if there is one to make yet, or why it is invalid.
+fn check(order: &Order, atlas: &Atlas, roster: &Roster) -> Result<Option<Change>, String> {
+    let voters = |range: RangeId| match atlas.get(range) {
+        Some(entry) => Ok(&entry.descriptor().voters),
+        None => Err(format!("there is no range {range}")),
+    };
+    let duty = |node: NodeId| match roster.get(node) {
+        Some(known) => Ok(known.duty),
+        None => Err(format!("there is no node {node}")),
+    };
+    match *order {
+        Order::Split(ref at) => {
+            if *at < Span::of_prefix(DIRECTORY_PREFIX).end || *at >= Position::last() {
+                return Err("a range can start only among the keys that hold data".into());
+            }
+            let entry = atlas.find(at).filter(|entry| !is_pinned_at(entry, at));
+            let step = Step::Split { at: at.clone(), pinned: true };
+            Ok(entry.map(|entry| Change { range: entry.descriptor().id, step }))
+        }
+        Order::Move { range, from, to } => {
+            let (voters, _, duty) = (voters(range)?, duty(from)?, duty(to)?);
+            match (voters.contains(&from), voters.contains(&to)) {
+                _ if from == to => Err(format!("node {to} is both source and target")),
+                (true, true) => Err(format!("node {to} already holds range {range}")),
+                (false, false) => Err(format!("node {from} does not hold range {range}")),
+                (true, false) if duty == Duty::Decommission => {
+                    Err(format!("node {to} is being decommissioned"))
+                }
+                _ => {
+                    Ok(Some(Change { range, step: Step::Move { from: Some(from), to: Some(to) } }))
+                }
+            }
+        }
+        Order::Lease { range, to } => match (voters(range)?, duty(to)?) {
+            (voters, _) if voters.contains(&to) => {
+                Ok(Some(Change { range, step: Step::Lease(to) }))
+            }
+            _ => Err(format!("node {to} is not a voter of range {range}")),
+        },
+        Order::Assign(node, _) => duty(node).map(|_| None),
+    }
+}

@@ -1,0 +1,79 @@
+//! A range's size and load over time, carried across splits, merges and hand-overs.
+
+use std::time::Duration;
+
+use tally_types::RangeStatus;
+
+/// The time over which load is averaged for balancing.
+const SMOOTHING: Duration = Duration::from_secs(3);
+
+/// The last measurements of a range or, while it has new bounds, a guess from its old ones.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Usage {
+    /// Its size.
+    pub bytes: u64,
+    /// Its load in the last report.
+    pub latest: f64,
+    /// Its load over the last few seconds.
+    pub smooth: f64,
+    /// Its highest load, fading slowly.
+    pub peak: f64,
+    measured: bool,
+}
+
+/// The parts of the average and of the peak that survive some span of time.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Decay {
+    smooth: f64,
+    peak: f64,
+}
+
+impl Usage {
+    pub(crate) fn is_measured(&self) -> bool {
+        self.measured
+    }
+
+    pub(crate) fn measure(&mut self, status: &RangeStatus) {
+        if let Some(size) = &status.size {
+            self.bytes = size.bytes;
+        }
+        if let Some(load) = status.load.as_ref().filter(|load| load.rate.is_finite()) {
+            self.latest = load.rate.max(0.0);
+            self.peak = self.peak.max(self.latest);
+            if !std::mem::replace(&mut self.measured, true) {
+                self.smooth = self.latest;
+            }
+        }
+    }
+
+    /// Notes that the range has new bounds, so that the next measurement replaces the average.
+    pub(crate) fn forget(&mut self) {
+        self.measured = false;
+    }
+
+    /// Gives half away.
+    pub(crate) fn halve(&mut self) -> Self {
+        let [latest, smooth, peak] = [self.latest, self.smooth, self.peak].map(|rate| rate / 2.0);
+        *self = Self { bytes: self.bytes / 2, latest, smooth, peak, measured: false };
+        *self
+    }
+
+    pub(crate) fn absorb(&mut self, other: &Self) {
+        self.bytes += other.bytes;
+        self.latest += other.latest;
+        self.smooth += other.smooth;
+        self.peak += other.peak;
+    }
+
+    /// A peak falls to a few percent within `memory`.
+    pub(crate) fn decay(elapsed: Duration, memory: Duration) -> Decay {
+        // Not `exp`, whose last digit differs between machines: simulations must replay.
+        let kept = |span: Duration| span.as_secs_f64() / (span + elapsed).as_secs_f64().max(1e-9);
+        Decay { smooth: kept(SMOOTHING), peak: kept(memory / 4) }
+    }
+
+    pub(crate) fn age(&mut self, decay: Decay) {
+        self.smooth = self.latest + (self.smooth - self.latest) * decay.smooth;
+        self.peak = self.latest.max(self.peak * decay.peak);
+    }
+}

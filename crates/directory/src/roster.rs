@@ -1,0 +1,77 @@
+//! The nodes: who they are, what is wanted of them, and when they last reported.
+
+use std::{collections::BTreeMap, time::Duration};
+
+use tally_types::{Duty, Health, Member, NodeId, Uptime, wire};
+
+/// Nodes report every second. A report older than this no longer says how things are.
+pub const STALE: Duration = Duration::from_secs(3);
+
+/// What is known of one node.
+#[derive(Debug, Default)]
+pub struct Node {
+    /// `None` for a founder that descriptors name, but that has never reported.
+    pub member: Option<Member>,
+    pub duty: Duty,
+    /// Its last report to this keeper.
+    pub heard: Option<(Uptime, Health)>,
+}
+
+impl Node {
+    /// How it is, unless it has stopped reporting.
+    pub fn health(&self, now: Uptime) -> Option<Health> {
+        self.heard.filter(|(at, _)| now - *at <= STALE).map(|(_, health)| health)
+    }
+}
+
+/// Every node that has ever been a member.
+#[derive(Debug, Default)]
+pub struct Roster {
+    nodes: BTreeMap<NodeId, Node>,
+    digest: Option<u64>,
+}
+
+impl Roster {
+    pub fn get(&self, id: NodeId) -> Option<&Node> {
+        self.nodes.get(&id)
+    }
+
+    /// A node, which is added if it is new.
+    pub fn meet(&mut self, id: NodeId) -> &mut Node {
+        self.nodes.entry(id).or_default()
+    }
+
+    /// Takes a node's description, and says whether that is news.
+    pub fn describe(&mut self, member: &Member) -> bool {
+        let known = &mut self.meet(member.id).member;
+        let is_news = known.as_ref() != Some(member);
+        if is_news {
+            *known = Some(member.clone());
+            self.digest = None;
+        }
+        is_news
+    }
+
+    /// In order of id.
+    pub fn iter(&self) -> impl Iterator<Item = (NodeId, &Node)> {
+        self.nodes.iter().map(|(id, node)| (*id, node))
+    }
+
+    pub fn members(&self) -> Vec<Member> {
+        self.nodes.values().filter_map(|node| node.member.clone()).collect()
+    }
+
+    /// A digest of the members. It is never zero, and is the same from keeper to keeper.
+    pub fn digest(&mut self) -> u64 {
+        let digest = self.digest.unwrap_or_else(|| {
+            let bytes = wire::encode(&self.members());
+            (bytes.len() as u64) << 32 | u64::from(crc32fast::hash(&bytes))
+        });
+        *self.digest.insert(digest)
+    }
+
+    /// Whether every node that is expected to report has done so.
+    pub fn has_heard_all(&self) -> bool {
+        self.nodes.values().all(|node| node.heard.is_some() || node.duty == Duty::Decommission)
+    }
+}

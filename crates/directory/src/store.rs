@@ -1,0 +1,221 @@
+//! The keeper's rows: read once when it starts, and written behind it from then on.
+//!
+//! Every write names the value that it replaces, and every value carries a revision. A late
+//! write, this keeper's or an earlier one's, therefore cannot undo a newer one.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use serde::{Deserialize, Serialize};
+use tally_types::{
+    Action, DIRECTORY_PREFIX, Descriptor, Duty, Expect, Failure, Key, Member, NodeId, Op, Position,
+    RangeId, Refusal, Request, Response, ScanKind, Scanned, Span, Timestamp, Value, wire,
+};
+
+const PAGE_ROWS: u32 = 1024;
+const WRITES_AT_ONCE: usize = 64;
+
+/// Names a row.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub enum Slot {
+    Counter,
+    Duty(NodeId),
+    Hold(RangeId),
+    Member(NodeId),
+    Route(RangeId),
+}
+
+impl Slot {
+    fn key(self) -> Key {
+        let (kind, number) = match self {
+            Self::Counter => (b'c', 0),
+            Self::Duty(node) => (b'd', node.0.into()),
+            Self::Hold(range) => (b'h', range.0),
+            Self::Member(node) => (b'm', node.0.into()),
+            Self::Route(range) => (b'r', range.0),
+        };
+        Key::concat(&[&[DIRECTORY_PREFIX, kind], &u64::to_be_bytes(number)])
+    }
+}
+
+/// What a row says.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Fact {
+    Duty(NodeId, Duty),
+    /// An operator placed this range a short while ago.
+    Hold(RangeId),
+    Member(Member),
+    Route(Descriptor),
+}
+
+impl Fact {
+    fn slot(&self) -> Slot {
+        match self {
+            Self::Duty(node, _) => Slot::Duty(*node),
+            Self::Hold(range) => Slot::Hold(*range),
+            Self::Member(member) => Slot::Member(member.id),
+            Self::Route(descriptor) => Slot::Route(descriptor.id),
+        }
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+struct Stored {
+    revision: u64,
+    fact: Fact,
+}
+
+impl Stored {
+    fn encode(&self) -> Value {
+        Value::new(&wire::encode(self))
+    }
+
+    fn decode(value: &Value) -> Self {
+        wire::decode(value).expect("only keepers write the directory's rows")
+    }
+}
+
+/// A write that replaces `old` with `new`, where `None` is no row.
+pub fn swap(slot: Slot, old: Option<Value>, new: Option<Value>) -> Request {
+    Request::Write(Op {
+        key: slot.key(),
+        expect: old.map_or(Expect::Absent, Expect::Value),
+        action: new.map_or(Action::Delete, |value| Action::Put { value, minimum: 0 }),
+    })
+}
+
+/// Reads all the rows, as of a moment after the keeper began.
+#[derive(Debug, Default)]
+pub struct Loader {
+    /// The moment, once a clock has been read, and where the next page starts.
+    cursor: Option<(Timestamp, Position)>,
+    asking: bool,
+    done: bool,
+}
+
+impl Loader {
+    pub fn is_done(&self) -> bool {
+        self.done
+    }
+
+    /// The next request, unless one is under way or there are no more.
+    pub fn poll(&mut self) -> Option<Request> {
+        if self.done || std::mem::replace(&mut self.asking, true) {
+            return None;
+        }
+        Some(match self.cursor.clone() {
+            None => Request::Clock(Position::first()),
+            Some((at, start)) => {
+                let span = Box::new(Span { start, ..Span::of_prefix(DIRECTORY_PREFIX) });
+                Request::Scan { span, at, kind: ScanKind::Rows(PAGE_ROWS) }
+            }
+        })
+    }
+
+    /// Takes that request's result, tells `store` what it holds, and returns the facts found.
+    pub fn finished(&mut self, result: Result<Response, Failure>, store: &mut Store) -> Vec<Fact> {
+        self.asking = false;
+        match (result, self.cursor.take()) {
+            (Ok(Response::Clock(interval)), None) => {
+                self.cursor = Some((interval.latest, Span::of_prefix(DIRECTORY_PREFIX).start));
+                Vec::new()
+            }
+            (Ok(Response::Scanned { result: Scanned::Rows(rows), next }), Some((at, _))) => {
+                self.done = next.is_none();
+                self.cursor = next.map(|next| (at, *next));
+                let rows = rows.into_iter().filter(|(key, _)| *key != Slot::Counter.key());
+                rows.filter_map(|(_, head)| head.row).map(|row| store.found(&row.value)).collect()
+            }
+            // The timestamp may have come from a poor clock, so start again with another.
+            _ => Vec::new(),
+        }
+    }
+}
+
+/// The rows as last seen, and the changes that they still lack.
+#[derive(Debug, Default)]
+pub struct Store {
+    stored: BTreeMap<Slot, Stored>,
+    /// What each row that is not yet known to be right should hold.
+    wanted: BTreeMap<Slot, Option<Fact>>,
+    /// Those of the wanted rows that no write is under way for.
+    queued: BTreeSet<Slot>,
+    sent: BTreeMap<Slot, Option<Stored>>,
+}
+
+impl Store {
+    /// Has `fact` stored, unless it seems to be already.
+    pub fn put(&mut self, fact: Fact) {
+        let slot = fact.slot();
+        if !self.is_saved(slot) || self.stored.get(&slot).is_none_or(|old| old.fact != fact) {
+            self.want(slot, Some(fact));
+        }
+    }
+
+    /// Has `fact` stored anew, which also shuts out any write that an earlier keeper has in flight.
+    pub fn insist(&mut self, fact: Fact) {
+        self.want(fact.slot(), Some(fact));
+    }
+
+    /// Has a row deleted.
+    pub fn remove(&mut self, slot: Slot) {
+        if !self.is_saved(slot) || self.stored.contains_key(&slot) {
+            self.want(slot, None);
+        }
+    }
+
+    /// Whether the last change to a row is durable.
+    pub fn is_saved(&self, slot: Slot) -> bool {
+        !self.wanted.contains_key(&slot)
+    }
+
+    /// The next write to send.
+    pub fn poll(&mut self) -> Option<(Slot, Request)> {
+        if self.sent.len() >= WRITES_AT_ONCE {
+            return None;
+        }
+        let slot = self.queued.pop_first()?;
+        let old = self.stored.get(&slot);
+        let revision = old.map_or(1, |old| old.revision + 1);
+        let new = self.wanted[&slot].clone().map(|fact| Stored { revision, fact });
+        let request = swap(slot, old.map(Stored::encode), new.as_ref().map(Stored::encode));
+        self.sent.insert(slot, new);
+        Some((slot, request))
+    }
+
+    /// Takes the result of a write, and queues another unless the row is now right.
+    pub fn finished(&mut self, slot: Slot, result: Result<Response, Failure>) {
+        let Some(sent) = self.sent.remove(&slot) else { return };
+        let Ok(Response::Written { refusal, .. }) = result else {
+            self.queued.insert(slot);
+            return;
+        };
+        let held = match refusal {
+            None => sent.clone(),
+            Some(Refusal::Mismatch { value, .. }) => Some(Stored::decode(&value)),
+            Some(_) => None,
+        };
+        if held == sent && self.wanted[&slot] == sent.map(|sent| sent.fact) {
+            self.wanted.remove(&slot);
+        } else {
+            self.queued.insert(slot);
+        }
+        match held {
+            Some(held) => self.stored.insert(slot, held),
+            None => self.stored.remove(&slot),
+        };
+    }
+
+    fn found(&mut self, value: &Value) -> Fact {
+        let stored = Stored::decode(value);
+        let fact = stored.fact.clone();
+        self.stored.insert(fact.slot(), stored);
+        fact
+    }
+
+    fn want(&mut self, slot: Slot, fact: Option<Fact>) {
+        self.wanted.insert(slot, fact);
+        if !self.sent.contains_key(&slot) {
+            self.queued.insert(slot);
+        }
+    }
+}
