@@ -3,7 +3,7 @@
 use std::{
     convert::Infallible,
     fs, io,
-    net::{SocketAddr, ToSocketAddrs, UdpSocket},
+    net::{SocketAddr, UdpSocket},
     path::PathBuf,
     time::Duration,
 };
@@ -47,13 +47,9 @@ pub struct TimeServer {
 }
 
 impl TimeServer {
-    /// Binds a server that claims its source's ε, or `uncertainty` if that is more.
-    pub fn bind(
-        address: impl ToSocketAddrs,
-        source: Source,
-        uncertainty: Duration,
-    ) -> io::Result<Self> {
-        Ok(Self { socket: UdpSocket::bind(address)?, source, uncertainty, faults: None })
+    /// A server that claims its source's ε, or `uncertainty` if that is more.
+    pub fn new(socket: UdpSocket, source: Source, uncertainty: Duration) -> Self {
+        Self { socket, source, uncertainty, faults: None }
     }
 
     /// Applies the [`Faults`] in this JSON file, and follows changes to it.
@@ -61,11 +57,6 @@ impl TimeServer {
         let mut file = FaultFile { path, faults: Faults::new(), read_at: Uptime::ZERO };
         file.read()?;
         Ok(Self { faults: Some(file), ..self })
-    }
-
-    /// Where it listens.
-    pub fn address(&self) -> io::Result<SocketAddr> {
-        self.socket.local_addr()
     }
 
     /// Answers until the socket fails, or the file of faults is gone, and with it the lab.

@@ -1,0 +1,92 @@
+//! Faults of processes, the network and disks.
+
+use std::time::Duration;
+
+use anyhow::ensure;
+use tally_server::{DiskFaults, NetworkFaults};
+use tally_types::{NodeId, Set};
+
+use crate::{Lab, Manifest, Partition, Process, State, in_parallel, retry};
+
+/// How long a node gets to hand its leases away and end.
+const GRACE: Duration = Duration::from_secs(20);
+/// How long a running node gets to take a fault. It may still be starting.
+const PATIENCE: Duration = Duration::from_secs(30);
+
+impl Lab {
+    /// Asks a node to hand its leases away and end. Returns once it has.
+    pub fn stop(&self, id: NodeId) -> anyhow::Result<()> {
+        self.process(id)?.stop(GRACE)
+    }
+
+    /// Ends a node with `SIGKILL`.
+    pub fn kill(&self, id: NodeId) -> anyhow::Result<()> {
+        self.process(id)?.kill()
+    }
+
+    /// Freezes a node with `SIGSTOP`. Its sockets stay open, and fill.
+    pub fn pause(&self, id: NodeId) -> anyhow::Result<()> {
+        self.live_process(id)?.pause()
+    }
+
+    /// Thaws a paused node.
+    pub fn resume(&self, id: NodeId) -> anyhow::Result<()> {
+        self.live_process(id)?.resume()
+    }
+
+    /// Replaces the partition in force. A single side is cut off from all the other nodes.
+    pub fn partition(&self, mut partition: Partition) -> anyhow::Result<()> {
+        let (_lock, mut manifest) = self.lock()?;
+        let mut listed = Set::default();
+        for &id in partition.sides.iter().flatten() {
+            manifest.node(id)?;
+            ensure!(listed.insert(id), "node {id} is listed twice");
+        }
+        if partition.sides.len() == 1 {
+            let ids = manifest.nodes.iter().map(|node| node.id);
+            partition.sides.push(ids.filter(|id| !listed.contains(id)).collect());
+        }
+        manifest.partition = partition;
+        manifest.enforce()
+    }
+
+    /// Ends the partition. Other faults stay.
+    pub fn heal(&self) -> anyhow::Result<()> {
+        self.partition(Partition::default())
+    }
+
+    /// Replaces the faults of a node's disk.
+    pub fn disk(&self, id: NodeId, faults: DiskFaults) -> anyhow::Result<()> {
+        let (_lock, mut manifest) = self.lock()?;
+        manifest.node_mut(id)?.disk = faults;
+        manifest.enforce()
+    }
+
+    fn process(&self, id: NodeId) -> anyhow::Result<Process> {
+        Ok(self.manifest()?.node(id)?.process)
+    }
+
+    fn live_process(&self, id: NodeId) -> anyhow::Result<Process> {
+        let process = self.process(id)?;
+        ensure!(process.state() != State::Dead, "node {id} is dead");
+        Ok(process)
+    }
+}
+
+impl Manifest {
+    /// Saves the faults, and tells the running nodes. The others find them in their configuration
+    /// files, when they start or thaw.
+    pub(crate) fn enforce(&self) -> anyhow::Result<()> {
+        self.save()?;
+        in_parallel(&self.nodes, |node| {
+            let faults = self.faults(node);
+            retry(PATIENCE, || match node.process.state() {
+                State::Dead | State::Paused => Ok(()),
+                State::Running => {
+                    node.put(NetworkFaults::PATH, &faults.network)?;
+                    node.put(DiskFaults::PATH, faults.disk)
+                }
+            })
+        })
+    }
+}

@@ -1,0 +1,270 @@
+//! `lab.json`, and the configuration files that are written from it.
+
+use std::{
+    fs::{self, File},
+    io::Write,
+    net::SocketAddr,
+    path::{Path, PathBuf},
+    thread,
+    time::Duration,
+};
+
+use anyhow::Context;
+use serde::{Deserialize, Serialize};
+use tally_clock::{Fault, Reference};
+use tally_server::{Config, DiskFaults, Faults, NetworkFaults, Seed};
+use tally_types::NodeId;
+
+use crate::{Process, ports::Block};
+
+const FILE: &str = "lab.json";
+
+/// Everything that is known of a lab.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Manifest {
+    /// In order of id, from 1.
+    pub nodes: Vec<Node>,
+    /// One in each of the first five zones. Every node asks them all.
+    pub time_servers: Vec<TimeServer>,
+    /// The cluster's name, which is random, so that no node can join the wrong lab.
+    pub cluster: String,
+    /// How many zones the nodes are dealt into.
+    pub zones: u16,
+    /// The round trip between zones.
+    #[serde(with = "humantime_serde")]
+    pub zone_rtt: Duration,
+    /// The ε of a node that has no clock fault.
+    #[serde(with = "humantime_serde")]
+    pub uncertainty: Duration,
+    /// The memory that each node aims for.
+    pub memory_mib: usize,
+    /// The partition in force.
+    pub partition: Partition,
+    /// True time, as far as this lab is concerned.
+    pub reference: Reference,
+    /// The directory, and the boot of the machine, that the processes were started in.
+    pub(crate) dir: PathBuf,
+    pub(crate) boot_id: String,
+    pub(crate) ports: Block,
+    /// Set before any node starts. From then on an empty data directory is a lost disk.
+    pub(crate) founded: bool,
+}
+
+/// A node of a lab.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Node {
+    /// Counted from 1.
+    pub id: NodeId,
+    /// Counted from 1.
+    pub zone: u16,
+    /// Its latest process.
+    #[serde(flatten)]
+    pub process: Process,
+    /// Where it keeps its data.
+    pub data_dir: PathBuf,
+    /// Where it serves HTTP.
+    pub http: SocketAddr,
+    /// Where it serves gRPC.
+    pub grpc: SocketAddr,
+    /// Where it listens for other nodes.
+    pub peer: SocketAddr,
+    /// What the time servers tell it.
+    pub clock: Fault,
+    /// What is wrong with its disk.
+    pub disk: DiskFaults,
+}
+
+/// A time server of a lab.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct TimeServer {
+    /// Counted from 1.
+    pub zone: u16,
+    /// Its latest process.
+    #[serde(flatten)]
+    pub process: Process,
+    /// Its UDP port.
+    pub address: SocketAddr,
+}
+
+/// Groups of nodes that cannot reach each other. A node on no side reaches all.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Partition {
+    /// The groups.
+    pub sides: Vec<Vec<NodeId>>,
+    /// Only what a side sends to the sides after it is lost.
+    pub one_way: bool,
+}
+
+impl Partition {
+    fn drops(&self, from: NodeId, to: NodeId) -> bool {
+        let side = |node| self.sides.iter().position(|side| side.contains(&node));
+        let sides = side(from).zip(side(to));
+        sides.is_some_and(|(from, to)| from < to || (from > to && !self.one_way))
+    }
+}
+
+impl Manifest {
+    /// Reads the manifest of the lab in `dir`.
+    pub fn read(dir: &Path) -> anyhow::Result<Self> {
+        let path = dir.join(FILE);
+        let bytes = fs::read(&path).with_context(|| format!("no lab in {}", dir.display()))?;
+        let mut manifest: Self = serde_json::from_slice(&bytes)
+            .with_context(|| format!("{} is damaged", path.display()))?;
+        let (dir, boot_id) = (dir.canonicalize()?, boot_id()?);
+        if manifest.boot_id != boot_id {
+            manifest.reference = Reference::from_wall_clock();
+        }
+        if (&manifest.dir, &manifest.boot_id) != (&dir, &boot_id) {
+            manifest.nodes.iter_mut().for_each(|node| node.process.forget());
+            manifest.time_servers.iter_mut().for_each(|server| server.process.forget());
+            (manifest.dir, manifest.boot_id) = (dir, boot_id);
+            manifest.lay_out();
+        }
+        Ok(manifest)
+    }
+
+    /// The node with this id.
+    pub fn node(&self, id: NodeId) -> anyhow::Result<&Node> {
+        let node = self.nodes.iter().find(|node| node.id == id);
+        node.with_context(|| format!("no node {id}: the lab has 1 to {}", self.nodes.len()))
+    }
+
+    /// Where a node's output goes.
+    pub fn log(&self, id: NodeId) -> PathBuf {
+        self.dir.join(format!("logs/node{id}.log"))
+    }
+
+    pub(crate) fn exists(dir: &Path) -> bool {
+        dir.join(FILE).exists()
+    }
+
+    pub(crate) fn node_mut(&mut self, id: NodeId) -> anyhow::Result<&mut Node> {
+        self.node(id)?;
+        Ok(&mut self.nodes[usize::from(id.0) - 1])
+    }
+
+    /// Lists one more node, by default in the next zone in turn.
+    pub(crate) fn push_node(&mut self, zone: Option<u16>) -> NodeId {
+        let id = NodeId(self.nodes.len() as u16 + 1);
+        let [http, grpc, peer] = self.ports.node(id);
+        self.nodes.push(Node {
+            id,
+            zone: zone.unwrap_or((id.0 - 1) % self.zones + 1),
+            process: Process::default(),
+            data_dir: data_dir(&self.dir, id),
+            http,
+            grpc,
+            peer,
+            clock: Fault::none(self.uncertainty),
+            disk: DiskFaults::default(),
+        });
+        id
+    }
+
+    /// Brings paths and addresses into line with `dir` and `ports`.
+    pub(crate) fn lay_out(&mut self) {
+        for node in &mut self.nodes {
+            node.data_dir = data_dir(&self.dir, node.id);
+            [node.http, node.grpc, node.peer] = self.ports.node(node.id);
+        }
+        for server in &mut self.time_servers {
+            server.address = self.ports.time_server(server.zone);
+        }
+    }
+
+    pub(crate) fn config_path(&self, id: NodeId) -> PathBuf {
+        self.dir.join(format!("config/node{id}.toml"))
+    }
+
+    pub(crate) fn clocks_path(&self) -> PathBuf {
+        self.dir.join("config/clocks.json")
+    }
+
+    pub(crate) fn config(&self, node: &Node, seeds: &[Node]) -> Config {
+        let seed = |node: &Node| Seed { id: node.id, address: node.peer.to_string() };
+        let cores = thread::available_parallelism().map_or(1, usize::from);
+        Config {
+            cluster: self.cluster.clone(),
+            id: node.id.0,
+            zone: node.zone,
+            data_dir: node.data_dir.clone(),
+            peer_listen: node.peer,
+            grpc_listen: node.grpc,
+            http_listen: node.http,
+            seeds: seeds.iter().map(seed).collect(),
+            time_servers: self.time_servers.iter().map(|it| it.address.to_string()).collect(),
+            memory_mib: self.memory_mib,
+            cores: Some(cores.div_ceil(self.nodes.len()).max(2) as u16),
+            lab: true,
+            faults: self.faults(node),
+            ..Config::default()
+        }
+    }
+
+    /// Both ends of a cut enforce it, so that it holds even if one of them could not be told.
+    pub(crate) fn faults(&self, node: &Node) -> Faults {
+        let ids = || self.nodes.iter().map(|other| other.id);
+        let network = NetworkFaults {
+            zone_delay: self.zone_rtt / 2,
+            drop_to: ids().filter(|&to| self.partition.drops(node.id, to)).collect(),
+            drop_from: ids().filter(|&from| self.partition.drops(from, node.id)).collect(),
+        };
+        Faults { network, disk: node.disk }
+    }
+
+    /// Writes `lab.json` and every file that follows from it.
+    pub(crate) fn save(&self) -> anyhow::Result<()> {
+        for folder in ["config", "data", "logs"] {
+            fs::create_dir_all(self.dir.join(folder))?;
+        }
+        replace(&self.dir.join(FILE), &(serde_json::to_string_pretty(self)? + "\n"), true)?;
+        let clocks: tally_clock::Faults = self.nodes.iter().map(|it| (it.id, it.clock)).collect();
+        replace(&self.clocks_path(), &serde_json::to_string_pretty(&clocks)?, false)?;
+        self.nodes.iter().try_for_each(|node| {
+            replace(&self.config_path(node.id), &self.config(node, &self.nodes).to_toml(), false)
+        })
+    }
+}
+
+fn data_dir(dir: &Path, id: NodeId) -> PathBuf {
+    dir.join(format!("data/node{id}"))
+}
+
+pub(crate) fn boot_id() -> anyhow::Result<String> {
+    Ok(fs::read_to_string("/proc/sys/kernel/random/boot_id")?.trim().to_owned())
+}
+
+/// Readers see the old contents or the new. With `sync`, so do readers after a power cut.
+fn replace(path: &Path, contents: &str, sync: bool) -> anyhow::Result<()> {
+    if fs::read(path).is_ok_and(|old| old == contents.as_bytes()) {
+        return Ok(());
+    }
+    let draft = path.with_extension("new");
+    let write = || {
+        let mut file = File::create(&draft)?;
+        file.write_all(contents.as_bytes())?;
+        if sync {
+            file.sync_all()?;
+        }
+        fs::rename(&draft, path)?;
+        path.parent().filter(|_| sync).map_or(Ok(()), |dir| File::open(dir)?.sync_all())
+    };
+    write().with_context(|| format!("cannot write {}", path.display()))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn lost(one_way: bool) -> Vec<(u16, u16)> {
+        let partition = Partition { sides: vec![vec![NodeId(1), NodeId(2)], vec![NodeId(3)]], one_way };
+        let pairs = (1..=4).flat_map(|from| (1..=4).map(move |to| (from, to)));
+        pairs.filter(|&(from, to)| partition.drops(NodeId(from), NodeId(to))).collect()
+    }
+
+    #[test]
+    fn a_partition_cuts_only_between_its_sides() {
+        assert_eq!(lost(false), [(1, 3), (2, 3), (3, 1), (3, 2)]);
+        assert_eq!(lost(true), [(1, 3), (2, 3)]);
+    }
+}

@@ -1,0 +1,78 @@
+//! Ports that no other lab will take, even while the node that uses them is dead.
+//!
+//! The ports below Linux's ephemeral range are cut into blocks. A lab owns a block's TCP ports
+//! while it holds the block's first *UDP* ports, which are its time servers'. It binds those
+//! itself and hands the sockets over, so there is no moment at which two labs can both succeed.
+
+use std::{
+    io,
+    net::{Ipv4Addr, SocketAddr, TcpListener, UdpSocket},
+    ops::Range,
+};
+
+use anyhow::Context;
+use rand::seq::SliceRandom;
+use serde::{Deserialize, Serialize};
+use tally_types::NodeId;
+
+pub(crate) const MAX_NODES: u16 = 100;
+/// HTTP, gRPC, peers, and one to spare.
+const PORTS_PER_NODE: u16 = 4;
+const BLOCK: u16 = MAX_NODES * PORTS_PER_NODE;
+const PORTS: Range<u16> = 10_000..32_400;
+
+/// A block of ports, named by its first.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Block(u16);
+
+impl Block {
+    /// Takes the `preferred` block if it is free, else any. Returns the time servers' sockets.
+    pub fn claim(preferred: Option<Self>, sockets: u16) -> anyhow::Result<(Self, Vec<UdpSocket>)> {
+        let mut blocks: Vec<_> = PORTS.step_by(BLOCK.into()).map(Self).collect();
+        blocks.shuffle(&mut rand::rng());
+        let mut candidates = preferred.into_iter().chain(blocks);
+        candidates
+            .find_map(|block| Some((block, block.take(sockets).ok()?)))
+            .with_context(|| format!("no {BLOCK} ports in a row are free in {PORTS:?}"))
+    }
+
+    fn take(self, sockets: u16) -> io::Result<Vec<UdpSocket>> {
+        let held = (0..sockets).map(|index| UdpSocket::bind(self.address(index)));
+        let held = held.collect::<io::Result<_>>()?;
+        (0..BLOCK).try_for_each(|index| TcpListener::bind(self.address(index)).map(drop))?;
+        Ok(held)
+    }
+
+    pub fn time_server(self, zone: u16) -> SocketAddr {
+        self.address(zone - 1)
+    }
+
+    /// A node's HTTP, gRPC and peer addresses.
+    pub fn node(self, id: NodeId) -> [SocketAddr; 3] {
+        [0, 1, 2].map(|index| self.address((id.0 - 1) * PORTS_PER_NODE + index))
+    }
+
+    fn address(self, index: u16) -> SocketAddr {
+        (Ipv4Addr::LOCALHOST, self.0 + index).into()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_block_is_owned_though_no_node_listens() {
+        let (first, _held) = Block::claim(None, 1).unwrap();
+        let (second, _) = Block::claim(Some(first), 1).unwrap();
+        assert_ne!(first, second);
+    }
+
+    #[test]
+    fn a_block_in_which_another_program_listens_is_passed_over() {
+        let (first, held) = Block::claim(None, 1).unwrap();
+        let _program = TcpListener::bind(first.node(NodeId(7))[1]).unwrap();
+        drop(held);
+        assert_ne!(Block::claim(Some(first), 1).unwrap().0, first);
+    }
+}

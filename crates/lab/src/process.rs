@@ -1,0 +1,178 @@
+//! Processes that outlive whoever started them.
+
+use std::{
+    env, fmt,
+    fs::{self, File},
+    io,
+    os::unix::process::CommandExt,
+    path::Path,
+    process::Command,
+    thread,
+    time::Duration,
+};
+
+use anyhow::{Context, ensure};
+use nix::{
+    sys::signal::{self, Signal},
+    unistd::{self, Pid},
+};
+use serde::{Deserialize, Serialize};
+
+use crate::retry;
+
+/// How long the kernel may take over a signal that cannot be refused.
+const KERNEL_PATIENCE: Duration = Duration::from_secs(60);
+
+/// A process, which may have ended.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Process {
+    /// Its id; absent only before the first start.
+    pub pid: Option<u32>,
+    /// When it started, in ticks since boot. This tells it from a later process with the same id.
+    started: u64,
+}
+
+/// What a process is doing.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+#[serde(rename_all = "lowercase")]
+pub enum State {
+    /// Alive.
+    Running,
+    /// Frozen by `SIGSTOP`.
+    Paused,
+    /// Ended, with its ports and files released.
+    Dead,
+}
+
+impl fmt::Display for State {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        f.pad(&format!("{self:?}").to_lowercase())
+    }
+}
+
+impl Process {
+    /// Starts `command` in a session of its own, with its output appended to `log`.
+    pub(crate) fn spawn(mut command: Command, log: &Path) -> anyhow::Result<Self> {
+        let log = File::options().create(true).append(true).open(log)?;
+        command.stdout(log.try_clone()?).stderr(log);
+        // These would override the configuration file.
+        for (name, _) in env::vars_os() {
+            if name.to_string_lossy().starts_with("TALLYDB_") && name != "TALLYDB_LOG" {
+                command.env_remove(name);
+            }
+        }
+        #[allow(unsafe_code, reason = "the standard library has no stable way to call setsid")]
+        // SAFETY: setsid is async-signal-safe, and the closure does nothing else.
+        unsafe {
+            command.pre_exec(|| unistd::setsid().map(drop).map_err(io::Error::from));
+        }
+        let mut child =
+            command.spawn().with_context(|| format!("cannot run {:?}", command.get_program()))?;
+        let pid = child.id();
+        let started = Stat::read(pid).context("cannot read /proc")?.started;
+        // A caller that lives on would otherwise collect zombies.
+        thread::spawn(move || child.wait());
+        Ok(Self { pid: Some(pid), started })
+    }
+
+    /// What it is doing now.
+    pub fn state(self) -> State {
+        match self.pid.and_then(Stat::read).filter(|stat| stat.started == self.started) {
+            None => State::Dead,
+            // The main thread can be a zombie while the others still hold the ports.
+            Some(Stat { state: 'Z' | 'X', threads: ..=1, .. }) => State::Dead,
+            Some(Stat { state: 'T', .. }) => State::Paused,
+            Some(_) => State::Running,
+        }
+    }
+
+    /// Disowns a process of another boot, or of the lab that this one was copied from.
+    pub(crate) fn forget(&mut self) {
+        self.started = u64::MAX;
+    }
+
+    pub(crate) fn kill(self) -> anyhow::Result<()> {
+        self.signal(Signal::SIGKILL);
+        self.wait_while(&[State::Running, State::Paused], KERNEL_PATIENCE)
+    }
+
+    /// Asks it to end, and kills it if it has not after `grace`.
+    pub(crate) fn stop(self, grace: Duration) -> anyhow::Result<()> {
+        self.signal(Signal::SIGTERM);
+        self.signal(Signal::SIGCONT);
+        self.wait_while(&[State::Running, State::Paused], grace).or_else(|_| self.kill())
+    }
+
+    pub(crate) fn pause(self) -> anyhow::Result<()> {
+        self.signal(Signal::SIGSTOP);
+        self.wait_while(&[State::Running], KERNEL_PATIENCE)
+    }
+
+    pub(crate) fn resume(self) -> anyhow::Result<()> {
+        self.signal(Signal::SIGCONT);
+        self.wait_while(&[State::Paused], KERNEL_PATIENCE)
+    }
+
+    fn signal(self, signal: Signal) {
+        if let Some(pid) = self.pid.filter(|_| self.state() != State::Dead) {
+            // It may have just ended. Any other failure shows in the wait that follows.
+            let _ = signal::kill(Pid::from_raw(pid.cast_signed()), signal);
+        }
+    }
+
+    fn wait_while(self, states: &[State], patience: Duration) -> anyhow::Result<()> {
+        retry(patience, || {
+            let state = self.state();
+            ensure!(!states.contains(&state), "process {} is still {state}", self.pid.unwrap_or(0));
+            Ok(())
+        })
+    }
+}
+
+/// Part of `/proc/PID/stat`.
+struct Stat {
+    state: char,
+    threads: u32,
+    started: u64,
+}
+
+impl Stat {
+    fn read(pid: u32) -> Option<Self> {
+        let text = fs::read_to_string(format!("/proc/{pid}/stat")).ok()?;
+        // The program's name comes first, in brackets, and may hold anything.
+        let fields: Vec<_> = text.rsplit_once(')')?.1.split_whitespace().collect();
+        Some(Self {
+            state: fields.first()?.parse().ok()?,
+            threads: fields.get(17)?.parse().ok()?,
+            started: fields.get(19)?.parse().ok()?,
+        })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn sleeper() -> Process {
+        let mut command = Command::new("sleep");
+        command.arg("60");
+        Process::spawn(command, Path::new("/dev/null")).unwrap()
+    }
+
+    #[test]
+    fn a_paused_process_can_still_be_stopped() {
+        let process = sleeper();
+        process.pause().unwrap();
+        assert_eq!(process.state(), State::Paused);
+        process.stop(KERNEL_PATIENCE).unwrap();
+        assert_eq!(process.state(), State::Dead);
+    }
+
+    #[test]
+    fn a_stranger_with_the_same_pid_is_left_alone() {
+        let stranger = sleeper();
+        Process { started: stranger.started - 1, ..stranger }.kill().unwrap();
+        assert_eq!(stranger.state(), State::Running);
+        stranger.kill().unwrap();
+    }
+}
