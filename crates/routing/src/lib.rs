@@ -1,0 +1,43 @@
+//! Gets each request to a node that can answer it, or says exactly why it could not.
+//!
+//! Clients, gateways, the nodes themselves and the simulator all use the same [`Router`]. It does
+//! no I/O: give it requests, replies and the time, and take from it calls to send and results.
+//!
+//! # The usual way
+//!
+//! [`Routes`] caches which range holds which keys, and who leads it. A request goes straight to
+//! that leader. A route is only a hint, since every range checks for itself; a wrong hint earns a
+//! redirect, which carries better routes, and the request goes on at once. Routes are replaced
+//! only by newer ones, so two stale nodes cannot bounce a request between them.
+//!
+//! # When there is nowhere to go
+//!
+//! If a range's leader is unknown, silent, or denies it, the range's requests wait together in a
+//! *search*. One `Describe` at a time probes its replicas, with a jittered back-off, so the cost of
+//! an election does not grow with the load. Keys with no route at all share one more search, which
+//! probes the seeds. Only when probes teach nothing is the directory asked, once, for many routes;
+//! traffic on known routes never depends on it.
+//!
+//! # Silence
+//!
+//! A reply can rightly take over a second, in commit wait, so a call's age says little. Instead a
+//! node that owes replies and has gone quiet is pinged, and suspected if it stays quiet. Its calls
+//! then go elsewhere, and it gets nothing but pings until it is heard again.
+//!
+//! # Failures are exact
+//!
+//! Once any copy of a write has gone unanswered, the only failure that the write can have is
+//! `OutcomeUnknown`. Every other failure means that each copy was turned away. Because probes are
+//! reads and suspects get no writes, a range that has lost its majority mostly gives the latter.
+//!
+//! Left out: a bound on the number of pending requests, which is for the caller to keep; and any
+//! preference for near replicas, beyond the caller's own node.
+
+mod backoff;
+mod peers;
+mod router;
+mod routes;
+mod search;
+
+pub use router::{Counters, Router, tag_of};
+pub use routes::Routes;

@@ -1,0 +1,98 @@
+//! Tells a node that is slow to answer from one that has stopped.
+
+use std::time::Duration;
+
+use tally_types::{NodeId, Uptime};
+
+/// A node that owes replies is pinged after this much silence, and then as often again.
+const QUIET: Duration = Duration::from_millis(150);
+/// It is suspected this long after the first of those pings. Counting from a ping, not from the
+/// last reply, keeps a router that was itself paused from suspecting everyone when it wakes.
+const PATIENCE: Duration = Duration::from_millis(450);
+
+#[derive(Debug, Default)]
+struct Peer {
+    /// Calls that it has not answered.
+    owed: u32,
+    /// When it was last heard or pinged, or began to owe.
+    quiet_since: Uptime,
+    /// The oldest ping since it was last heard.
+    pinged: Option<Uptime>,
+    suspected: bool,
+    /// A call went elsewhere because of the suspicion, so it is worth finding out if that holds.
+    missed: bool,
+}
+
+/// What a tick found.
+#[derive(Debug, Default)]
+pub(crate) struct Findings {
+    pub to_ping: Vec<NodeId>,
+    pub newly_suspected: Vec<NodeId>,
+}
+
+/// Every node's record, by id.
+#[derive(Debug, Default)]
+pub(crate) struct Peers(Vec<Peer>);
+
+impl Peers {
+    fn peer(&mut self, node: NodeId) -> &mut Peer {
+        let index = usize::from(node.0);
+        if index >= self.0.len() {
+            self.0.resize_with(index + 1, Peer::default);
+        }
+        &mut self.0[index]
+    }
+
+    pub fn sent(&mut self, now: Uptime, node: NodeId) {
+        let peer = self.peer(node);
+        if peer.owed == 0 && peer.pinged.is_none() {
+            peer.quiet_since = now;
+        }
+        peer.owed += 1;
+    }
+
+    /// A call is no longer waiting for this node, whether or not it was answered.
+    pub fn settled(&mut self, node: NodeId) {
+        self.peer(node).owed -= 1;
+    }
+
+    pub fn heard(&mut self, now: Uptime, node: NodeId) {
+        let peer = self.peer(node);
+        *peer = Peer { owed: peer.owed, quiet_since: now, ..Peer::default() };
+    }
+
+    /// Returns whether the node owes replies.
+    pub fn suspect(&mut self, node: NodeId) -> bool {
+        let peer = self.peer(node);
+        peer.suspected = true;
+        peer.owed > 0
+    }
+
+    /// Whether a call may go to `node`. Asking about a suspect gets it pinged.
+    pub fn usable(&mut self, node: NodeId) -> bool {
+        let peer = self.peer(node);
+        peer.missed |= peer.suspected;
+        !peer.suspected
+    }
+
+    /// The first usable node of `nodes`, going round from the one at `turn`.
+    pub fn pick(&mut self, nodes: &[NodeId], turn: u64) -> Option<NodeId> {
+        let (before, after) = nodes.split_at(turn.checked_rem(nodes.len() as u64)? as usize);
+        after.iter().chain(before).copied().find(|node| self.usable(*node))
+    }
+
+    pub fn tick(&mut self, now: Uptime) -> Findings {
+        let mut findings = Findings::default();
+        for (node, peer) in (0..=u16::MAX).map(NodeId).zip(&mut self.0) {
+            if peer.owed > 0 && peer.pinged.is_some_and(|pinged| now - pinged >= PATIENCE) {
+                findings.newly_suspected.push(node);
+            }
+            if (peer.owed > 0 || peer.missed) && now - peer.quiet_since >= QUIET {
+                (peer.quiet_since, peer.missed) = (now, false);
+                peer.pinged.get_or_insert(now);
+                findings.to_ping.push(node);
+            }
+        }
+        findings
+    }
+}

@@ -1,0 +1,530 @@
+//! The router: the life of a request, from submission to result.
+
+mod probing;
+
+use std::{
+    cmp::Reverse,
+    collections::{BTreeMap, BinaryHeap},
+    time::Duration,
+};
+
+use rand::{RngExt, SeedableRng, rngs::Xoshiro256PlusPlus};
+use tally_types::{
+    Call, Failure, Map, NodeId, Rejection, Reply, Request, Response, Route, Uptime, When,
+};
+
+use crate::{
+    Routes,
+    backoff::backoff,
+    peers::Peers,
+    search::{Edition, Search, Sought},
+};
+
+/// A call is sent again after this long, in case it or its reply was lost on a link that works.
+const RESEND_AFTER: Duration = Duration::from_secs(2);
+/// A request follows this many redirects without a pause.
+const EAGER_TRIES: u32 = 4;
+
+// A call's id is the request's serial number and then which copy this is, so that a rejection of
+// an earlier copy is never taken to speak for a later one. The serial number begins with the tag.
+const COPY_BITS: u32 = 8;
+const COUNTER_BITS: u32 = 40;
+const COUNTER_MASK: u64 = (1 << COUNTER_BITS) - 1;
+
+/// The tag of the router that made the call with this id. See [`Router::tagged`].
+pub fn tag_of(id: u64) -> u16 {
+    (id >> (COUNTER_BITS + COPY_BITS)) as u16
+}
+
+/// Running totals.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Counters {
+    /// Requests that came back with a redirect, or interrupted.
+    pub redirects: u64,
+    /// Probes sent to find a route or a leader.
+    pub probes: u64,
+    /// Look-ups asked of the directory.
+    pub lookups: u64,
+    /// Calls that went unanswered, and were moved or sent again.
+    pub resends: u64,
+}
+
+impl std::ops::AddAssign for Counters {
+    fn add_assign(&mut self, other: Self) {
+        self.redirects += other.redirects;
+        self.probes += other.probes;
+        self.lookups += other.lookups;
+        self.resends += other.resends;
+    }
+}
+
+/// Who wants a request's result.
+#[derive(Debug)]
+enum Owner<T> {
+    Caller(T),
+    Probe(Sought),
+    Lookup,
+}
+
+/// Where a request is.
+#[derive(Clone, Copy, Debug)]
+enum Place {
+    /// With a node, which the route of this edition named.
+    Sent { to: NodeId, at: Uptime, edition: Option<Edition> },
+    /// In a search.
+    Waiting(Sought),
+    /// In a back-off of its own.
+    Sleeping,
+}
+
+#[derive(Debug)]
+struct Pending<T> {
+    request: Request,
+    owner: Owner<T>,
+    deadline: Uptime,
+    /// The one node that may be asked, if the request is not routed.
+    only: Option<NodeId>,
+    place: Place,
+    /// How many copies have been sent.
+    copies: u32,
+    /// A copy's fate is unknown.
+    in_doubt: bool,
+    /// A node has refused because of its clock.
+    clock_uncertain: bool,
+}
+
+/// Routes requests, each of which carries a token `T` of the caller's.
+///
+/// After any of its methods, send what [`Self::take_calls`] gives and hand out what
+/// [`Self::take_finished`] gives. Every request finishes exactly once, by the first tick after its
+/// deadline. A router with nothing [pending](Self::pending) needs no ticks.
+#[derive(Debug)]
+pub struct Router<T> {
+    seeds: Vec<NodeId>,
+    home: Option<NodeId>,
+    rng: Xoshiro256PlusPlus,
+    serial: u64,
+    routes: Routes,
+    peers: Peers,
+    pending: Map<u64, Pending<T>>,
+    /// How many of the pending requests are callers'.
+    submitted: usize,
+    /// Nothing pending expires, or needs sending again, before this.
+    sweep_at: Uptime,
+    sleepers: BinaryHeap<Reverse<(Uptime, u64)>>,
+    searches: BTreeMap<Sought, Search>,
+    /// Whether the routes have changed since the searches last looked.
+    news: bool,
+    looking_up: bool,
+    calls: Vec<(NodeId, Call)>,
+    finished: Vec<(T, Result<Response, Failure>)>,
+    counters: Counters,
+}
+
+impl<T> Router<T> {
+    /// A router with no routes, which will ask `home` and then the `seeds` for some. `home` is
+    /// the node that is cheapest to reach, if there is one. Call ids start at a value drawn from
+    /// `seed`, which must differ between lives, so that a reply to an earlier life never matches.
+    pub fn new(seeds: Vec<NodeId>, home: Option<NodeId>, seed: u64) -> Self {
+        let mut rng = Xoshiro256PlusPlus::seed_from_u64(seed);
+        Self {
+            seeds,
+            home,
+            serial: rng.random::<u64>() >> COPY_BITS,
+            rng,
+            routes: Routes::new(),
+            peers: Peers::default(),
+            pending: Map::default(),
+            submitted: 0,
+            sweep_at: Uptime::MAX,
+            sleepers: BinaryHeap::new(),
+            searches: BTreeMap::new(),
+            news: false,
+            looking_up: false,
+            calls: Vec::new(),
+            finished: Vec::new(),
+            counters: Counters::default(),
+        }
+    }
+
+    /// Marks this router's calls, so that many routers can share a connection and [`tag_of`]
+    /// tells whose a reply is.
+    pub fn tagged(mut self, tag: u16) -> Self {
+        self.serial = u64::from(tag) << COUNTER_BITS | self.serial & COUNTER_MASK;
+        self
+    }
+
+    /// Sends a request to whichever node can answer it. A `Resolve`, which has no answer, finishes
+    /// with `Done` as soon as it has been sent.
+    pub fn submit(&mut self, now: Uptime, request: Request, deadline: Uptime, token: T) {
+        self.submitted += 1;
+        let serial = self.enter(request, Owner::Caller(token), deadline, None);
+        self.dispatch(now, serial);
+    }
+
+    /// Sends a request to one node only. If that node redirects it, it fails.
+    pub fn submit_to(
+        &mut self,
+        now: Uptime,
+        node: NodeId,
+        request: Request,
+        deadline: Uptime,
+        token: T,
+    ) {
+        self.submitted += 1;
+        let serial = self.enter(request, Owner::Caller(token), deadline, Some(node));
+        self.dispatch(now, serial);
+    }
+
+    /// Takes a node's reply.
+    pub fn receive(&mut self, now: Uptime, from: NodeId, reply: Reply) {
+        self.peers.heard(now, from);
+        let serial = reply.id >> COPY_BITS;
+        match reply.result {
+            // An answer is good whichever copy earned it, and however late.
+            Ok(response) => {
+                self.learn_from(&response);
+                if let Some(pending) = self.withdraw(serial) {
+                    self.deliver(now, pending, Ok(response));
+                }
+            }
+            Err(rejection) => {
+                if let Rejection::Redirect(routes) | Rejection::Interrupted(routes) = &rejection {
+                    routes.iter().for_each(|route| self.learn(route.clone()));
+                }
+                self.rejected(now, from, reply.id, rejection);
+            }
+        }
+        self.spread_news(now);
+    }
+
+    /// Notes a sign of life from a node, other than a reply.
+    pub fn heard(&mut self, now: Uptime, from: NodeId) {
+        self.peers.heard(now, from);
+    }
+
+    /// Notes that the connection to a node broke or was refused, and moves its calls elsewhere.
+    pub fn disconnected(&mut self, now: Uptime, node: NodeId) {
+        if self.peers.suspect(node) {
+            let owed = self.select(|p| matches!(p.place, Place::Sent { to, .. } if to == node));
+            owed.into_iter().for_each(|serial| self.unanswered(now, serial));
+        }
+    }
+
+    /// Replaces the nodes that are asked when there is no route.
+    pub fn set_seeds(&mut self, seeds: Vec<NodeId>) {
+        self.seeds = seeds;
+    }
+
+    /// Takes a route from elsewhere. Requests that waited for it go on by the next tick.
+    pub fn learn(&mut self, route: Route) {
+        self.news |= self.routes.learn(route);
+    }
+
+    /// The routes known so far.
+    pub fn routes(&self) -> &Routes {
+        &self.routes
+    }
+
+    /// Runs the timers. Call it every 10 ms or so.
+    pub fn tick(&mut self, now: Uptime) {
+        self.spread_news(now);
+        let findings = self.peers.tick(now);
+        for node in findings.to_ping {
+            let id = self.next_serial() << COPY_BITS;
+            self.calls.push((node, Call { id, request: Request::Ping }));
+        }
+        for node in findings.newly_suspected {
+            self.disconnected(now, node);
+        }
+        if now >= self.sweep_at {
+            self.sweep(now);
+        }
+        while let Some(&Reverse((_, serial))) = self.sleepers.peek().filter(|top| top.0.0 <= now) {
+            self.sleepers.pop();
+            self.dispatch(now, serial);
+        }
+        self.advance_searches(now);
+    }
+
+    /// The calls to send.
+    pub fn take_calls(&mut self) -> std::vec::Drain<'_, (NodeId, Call)> {
+        self.calls.drain(..)
+    }
+
+    /// The requests that have finished.
+    pub fn take_finished(&mut self) -> std::vec::Drain<'_, (T, Result<Response, Failure>)> {
+        self.finished.drain(..)
+    }
+
+    /// How many submitted requests have not finished.
+    pub fn pending(&self) -> usize {
+        self.submitted
+    }
+
+    /// What it has done so far.
+    pub fn counters(&self) -> Counters {
+        self.counters
+    }
+
+    fn next_serial(&mut self) -> u64 {
+        self.serial = self.serial & !COUNTER_MASK | (self.serial + 1) & COUNTER_MASK;
+        self.serial
+    }
+
+    fn enter(
+        &mut self,
+        request: Request,
+        owner: Owner<T>,
+        deadline: Uptime,
+        only: Option<NodeId>,
+    ) -> u64 {
+        let serial = self.next_serial();
+        self.sweep_at = self.sweep_at.min(deadline);
+        let pending = Pending {
+            request,
+            owner,
+            deadline,
+            only,
+            place: Place::Sleeping,
+            copies: 0,
+            in_doubt: false,
+            clock_uncertain: false,
+        };
+        self.pending.insert(serial, pending);
+        serial
+    }
+
+    /// Sends a request that is with no node, or has it wait.
+    fn dispatch(&mut self, now: Uptime, serial: u64) {
+        let Some(pending) = self.pending.get_mut(&serial) else { return };
+        if now >= pending.deadline {
+            return self.expire(now, serial);
+        }
+        let (node, edition) = if let Some(node) = pending.only {
+            if !self.peers.usable(node) {
+                return self.sleep(now, serial);
+            }
+            (node, None)
+        } else {
+            let (key, at) = pending.request.target();
+            let Some(route) = self.routes.find(key, at) else {
+                return self.wait(now, serial, None);
+            };
+            let edition = Edition::of(route);
+            let held = self.searches.get(&Sought::Leader(edition.range)).is_some_and(|s| s.holds);
+            let leader = route.leader.filter(|leader| !held && self.peers.usable(*leader));
+            let follower = pending.follower(serial, route, leader, self.home, &mut self.peers);
+            let Some(node) = follower.or(leader) else {
+                return self.wait(now, serial, Some(edition));
+            };
+            (node, Some(edition))
+        };
+
+        pending.copies += 1;
+        let id = call_id(serial, pending.copies);
+        self.calls.push((node, Call { id, request: pending.request.clone() }));
+        pending.place = Place::Sent { to: node, at: now, edition };
+        self.peers.sent(now, node);
+        self.sweep_at = self.sweep_at.min(now + RESEND_AFTER);
+        if matches!(pending.request, Request::Resolve { .. }) {
+            self.finish(now, serial, Ok(Response::Done));
+        }
+    }
+
+    fn sleep(&mut self, now: Uptime, serial: u64) {
+        let Some(pending) = self.pending.get_mut(&serial) else { return };
+        pending.place = Place::Sleeping;
+        let pause = backoff(pending.copies.saturating_sub(1), &mut self.rng);
+        self.sleepers.push(Reverse((now + pause, serial)));
+    }
+
+    fn rejected(&mut self, now: Uptime, from: NodeId, id: u64, rejection: Rejection) {
+        let serial = id >> COPY_BITS;
+        let Some(pending) = self.pending.get_mut(&serial) else { return };
+        let Place::Sent { to, edition, .. } = pending.place else { return };
+        if to != from || id != call_id(serial, pending.copies) {
+            return;
+        }
+        self.peers.settled(from);
+        pending.place = Place::Sleeping;
+        pending.in_doubt |= matches!(rejection, Rejection::Interrupted(_));
+        pending.clock_uncertain |= rejection == Rejection::ClockUncertain;
+        if let Owner::Probe(sought) = pending.owner {
+            self.pending.remove(&serial);
+            return self.probe_failed(now, sought, serial, Some((from, &rejection)));
+        }
+
+        // Only a leader's word casts doubt on the route, and only if nothing newer has come since.
+        let doubted = edition.filter(|edition| {
+            edition.leader == Some(from)
+                && self.routes.get(edition.range).map(Edition::of) == Some(*edition)
+        });
+        let eager = pending.copies <= EAGER_TRIES;
+        match rejection {
+            Rejection::Invalid(reason) => self.finish(now, serial, Err(Failure::Invalid(reason))),
+            Rejection::Overloaded if pending.may_have_written() => self.sleep(now, serial),
+            Rejection::Overloaded => self.finish(now, serial, Err(Failure::Overloaded)),
+            Rejection::Redirect(_) if pending.only.is_some() => {
+                self.finish(now, serial, Err(Failure::Unavailable));
+            }
+            Rejection::Redirect(_) | Rejection::Interrupted(_) => {
+                self.counters.redirects += 1;
+                if let Some(edition) = doubted {
+                    self.leader_denies(now, edition, serial);
+                }
+                if eager { self.dispatch(now, serial) } else { self.sleep(now, serial) }
+            }
+            Rejection::Unavailable | Rejection::ClockUncertain => {
+                if let Some(edition) = doubted {
+                    self.leader_stalls(now, edition, serial);
+                }
+                self.sleep(now, serial);
+            }
+        }
+    }
+
+    /// Gives up on the copy that is with a node, and tries again.
+    fn unanswered(&mut self, now: Uptime, serial: u64) {
+        let Some(pending) = self.pending.get_mut(&serial) else { return };
+        let Place::Sent { to, .. } = pending.place else { return };
+        if matches!(pending.owner, Owner::Probe(_)) {
+            return self.expire(now, serial);
+        }
+        self.peers.settled(to);
+        self.counters.resends += 1;
+        (pending.place, pending.in_doubt) = (Place::Sleeping, true);
+        self.dispatch(now, serial);
+    }
+
+    /// The pending requests that pass `test`, oldest first.
+    fn select(&self, mut test: impl FnMut(&Pending<T>) -> bool) -> Vec<u64> {
+        let mut serials: Vec<_> =
+            self.pending.iter().filter(|(_, pending)| test(pending)).map(|(s, _)| *s).collect();
+        serials.sort_unstable();
+        serials
+    }
+
+    /// Goes over everything pending. While replies come in good time that is once in two seconds,
+    /// which is cheaper than a timer for each request.
+    fn sweep(&mut self, now: Uptime) {
+        let mut next = Uptime::MAX;
+        let due = self.select(|pending| {
+            let due = match pending.place {
+                Place::Sent { at, .. } => pending.deadline.min(at + RESEND_AFTER),
+                _ => pending.deadline,
+            };
+            next = next.min(if due > now { due } else { pending.deadline });
+            due <= now
+        });
+        self.sweep_at = next;
+        for serial in due {
+            if self.pending.get(&serial).is_some_and(|pending| now >= pending.deadline) {
+                self.expire(now, serial);
+            } else {
+                self.unanswered(now, serial);
+            }
+        }
+        self.pending.shrink_to(self.pending.len() * 4 + 1024);
+    }
+
+    fn expire(&mut self, now: Uptime, serial: u64) {
+        let Some(pending) = self.withdraw(serial) else { return };
+        let search = match pending.place {
+            Place::Waiting(sought) => self.searches.get(&sought),
+            _ => None,
+        };
+        let clock = pending.clock_uncertain || search.is_some_and(|search| search.clock_uncertain);
+        if let Owner::Probe(sought) = pending.owner {
+            return self.probe_failed(now, sought, serial, None);
+        }
+        let failure = if clock { Failure::ClockUncertain } else { Failure::Unavailable };
+        self.deliver(now, pending, Err(failure));
+    }
+
+    fn withdraw(&mut self, serial: u64) -> Option<Pending<T>> {
+        let mut pending = self.pending.remove(&serial)?;
+        if let Place::Sent { to, .. } = pending.place {
+            self.peers.settled(to);
+            pending.in_doubt = true;
+        }
+        Some(pending)
+    }
+
+    fn finish(&mut self, now: Uptime, serial: u64, result: Result<Response, Failure>) {
+        if let Some(pending) = self.withdraw(serial) {
+            self.deliver(now, pending, result);
+        }
+    }
+
+    /// Every result passes through here, so this is the one place that keeps failures exact.
+    fn deliver(&mut self, now: Uptime, pending: Pending<T>, result: Result<Response, Failure>) {
+        let result = match result {
+            Err(_) if pending.may_have_written() => Err(Failure::OutcomeUnknown),
+            result => result,
+        };
+        match pending.owner {
+            Owner::Caller(token) => {
+                self.submitted -= 1;
+                self.finished.push((token, result));
+            }
+            Owner::Lookup => self.looking_up = false,
+            Owner::Probe(_) => {
+                if let (Ok(Response::Ranges(ranges)), Some(node)) = (result, pending.only) {
+                    for range in ranges {
+                        self.leader_found(now, range.route.descriptor.id, node);
+                    }
+                }
+            }
+        }
+    }
+
+    fn learn_from(&mut self, response: &Response) {
+        match response {
+            Response::Routes(routes) => routes.iter().for_each(|route| self.learn(route.clone())),
+            Response::Ranges(ranges) => ranges.iter().for_each(|r| self.learn(r.route.clone())),
+            Response::Briefing(briefing) => {
+                briefing.routes.iter().for_each(|route| self.learn(route.clone()));
+            }
+            _ => {}
+        }
+    }
+}
+
+fn call_id(serial: u64, copy: u32) -> u64 {
+    serial << COPY_BITS | u64::from(copy as u8)
+}
+
+impl<T> Pending<T> {
+    fn may_have_written(&self) -> bool {
+        self.in_doubt && self.request.may_write()
+    }
+
+    /// A replica to try before the leader, or for want of one. Once each has had its turn the
+    /// request goes the leader's way, where a route that has gone stale gets mended.
+    fn follower(
+        &self,
+        serial: u64,
+        route: &Route,
+        leader: Option<NodeId>,
+        home: Option<NodeId>,
+        peers: &mut Peers,
+    ) -> Option<NodeId> {
+        let voters = &route.descriptor.voters;
+        if !self.request.suits_follower() || self.copies as usize > voters.len() {
+            return None;
+        }
+        let stale = matches!(
+            self.request,
+            Request::Read { when: When::Within(_), .. }
+                | Request::History { when: When::Within(_), .. }
+        );
+        let home = home.filter(|home| stale && self.copies == 0 && voters.contains(home));
+        if let Some(home) = home.filter(|home| peers.usable(*home)) {
+            return Some(home);
+        }
+        // A read at a timestamp is mostly of one so recent that only the leaseholder can serve it.
+        let spread = matches!(self.request, Request::Scan { .. }) || leader.is_none();
+        spread.then(|| peers.pick(voters, serial + u64::from(self.copies)))?
+    }
+}

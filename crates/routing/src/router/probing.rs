@@ -1,0 +1,192 @@
+//! How the router opens, drives and ends its searches.
+
+use std::time::Duration;
+
+use rand::RngExt;
+use tally_types::{DirectoryRequest, NodeId, Position, RangeId, Rejection, Request, Uptime};
+
+use super::{Owner, Place, Router};
+use crate::{
+    backoff::backoff,
+    search::{Edition, Search, Sought},
+};
+
+/// A search goes on to the next node after this long, though it still takes a late answer.
+const PROBE_PATIENCE: Duration = Duration::from_millis(200);
+/// The deadline of a probe or a look-up.
+const ERRAND: Duration = Duration::from_secs(2);
+/// Routes per look-up.
+const LOOKUP_LIMIT: u32 = 1024;
+
+impl<T> Router<T> {
+    /// The search that is due when a route of this edition, or the lack of one, leads nowhere.
+    fn search(&mut self, now: Uptime, edition: Option<Edition>) -> (Sought, &mut Search) {
+        let sought = edition.map_or(Sought::Routes, |edition| Sought::Leader(edition.range));
+        let new = || Search::new(now, edition, self.rng.random::<u32>().into());
+        (sought, self.searches.entry(sought).or_insert_with(new))
+    }
+
+    /// Has a request wait in a search.
+    pub(super) fn wait(&mut self, now: Uptime, serial: u64, edition: Option<Edition>) {
+        let (sought, search) = self.search(now, edition);
+        search.holds = true;
+        search.waiting.push(serial);
+        if let Some(pending) = self.pending.get_mut(&serial) {
+            pending.place = Place::Waiting(sought);
+        }
+        self.advance(now, sought, serial);
+    }
+
+    /// The supposed leader has turned the request `serial` away, and knows of no other.
+    pub(super) fn leader_denies(&mut self, now: Uptime, edition: Edition, serial: u64) {
+        let (sought, search) = self.search(now, Some(edition));
+        search.holds = true;
+        search.asked = search.asked.or(edition.leader);
+        self.advance(now, sought, serial);
+    }
+
+    /// The leader cannot answer the request `serial` yet. A probe will tell whether that is the
+    /// whole range's trouble, or only that of a row with a prepare in doubt.
+    pub(super) fn leader_stalls(&mut self, now: Uptime, edition: Edition, serial: u64) {
+        let (sought, _) = self.search(now, Some(edition));
+        self.advance(now, sought, serial);
+    }
+
+    pub(super) fn leader_found(&mut self, now: Uptime, range: RangeId, leader: NodeId) {
+        self.routes.confirm_leader(range, leader);
+        self.end_search(now, Sought::Leader(range));
+    }
+
+    pub(super) fn probe_failed(
+        &mut self,
+        now: Uptime,
+        sought: Sought,
+        probe: u64,
+        answer: Option<(NodeId, &Rejection)>,
+    ) {
+        let Some(search) = self.searches.get_mut(&sought) else { return };
+        if let Some((from, rejection)) = answer {
+            search.rejected(from, rejection);
+            // A leader that is too busy to be probed must still be able to refuse requests.
+            search.holds = *rejection != Rejection::Overloaded;
+            if !search.holds && search.edition.is_some_and(|e| e.leader == Some(from)) {
+                return self.end_search(now, sought);
+            }
+        }
+        if search.probe.take_if(|newest| *newest == probe).is_some() {
+            search.probe_at = now + backoff(search.probes.saturating_sub(1), &mut self.rng);
+        }
+    }
+
+    fn end_search(&mut self, now: Uptime, sought: Sought) {
+        let Some(search) = self.searches.remove(&sought) else { return };
+        search.waiting.into_iter().for_each(|serial| self.dispatch(now, serial));
+    }
+
+    /// Lets go of the requests for which there is now a better route.
+    pub(super) fn spread_news(&mut self, now: Uptime) {
+        if !std::mem::take(&mut self.news) {
+            return;
+        }
+        let outdated = self.searches.iter().filter(|(_, search)| {
+            search.edition.is_some_and(|e| self.routes.get(e.range).map(Edition::of) != Some(e))
+        });
+        let outdated: Vec<_> = outdated.map(|(sought, _)| *sought).collect();
+        // All end before any request moves, so that none waits again in a search about to end.
+        let ended = outdated.iter().filter_map(|sought| self.searches.remove(sought));
+        let mut released: Vec<_> = ended.flat_map(|search| search.waiting).collect();
+
+        if let Some(search) = self.searches.get_mut(&Sought::Routes) {
+            let before = released.len();
+            released.extend(search.waiting.extract_if(.., |serial| {
+                let target = self.pending.get(serial).map(|pending| pending.request.target());
+                target.is_none_or(|(key, at)| self.routes.find(key, at).is_some())
+            }));
+            if search.waiting.is_empty() {
+                self.searches.remove(&Sought::Routes);
+            } else if released.len() > before {
+                search.progressed(now);
+            }
+        }
+        released.into_iter().for_each(|serial| self.dispatch(now, serial));
+    }
+
+    pub(super) fn advance_searches(&mut self, now: Uptime) {
+        let due = self.searches.iter().filter(|(_, search)| now >= search.probe_at);
+        for sought in due.map(|(sought, _)| *sought).collect::<Vec<_>>() {
+            let Some(search) = self.searches.get_mut(&sought) else { continue };
+            search.waiting.retain(|serial| self.pending.contains_key(serial));
+            // Each takes a turn, so that a key which no node knows does not hold up the rest.
+            let turn = (search.probes as usize).checked_rem(search.waiting.len());
+            match turn.map(|turn| search.waiting[turn]) {
+                Some(serial) => self.advance(now, sought, serial),
+                // What was found out stays for a while, for requests that are about to come.
+                None if now - search.probe_at < ERRAND => {}
+                None => self.end_search(now, sought),
+            }
+        }
+    }
+
+    /// Sends the next probe if it is due, for the position of the request `serial`.
+    fn advance(&mut self, now: Uptime, sought: Sought, serial: u64) {
+        let (Some(search), Some(pending)) =
+            (self.searches.get_mut(&sought), self.pending.get(&serial))
+        else {
+            return;
+        };
+        if now < search.probe_at {
+            return;
+        }
+        let (key, at) = pending.request.target();
+        let position = Position { key: tally_types::Key::new(key), at };
+
+        // Where there is a gap, the range to its left has most likely split.
+        let route = self.routes.floor(key, at);
+        let mut others: Vec<_> = route.iter().flat_map(|r| r.descriptor.members()).collect();
+        let (favourite, enough) = match search.edition {
+            Some(edition) => (edition.leader, others.len()),
+            None => (self.home, 1),
+        };
+        if search.edition.is_none() || search.probes as usize >= 2 * others.len() {
+            // One seed each round: a search among hundreds must still come back to the replicas.
+            let count = if search.edition.is_none() { self.seeds.len() } else { 1 };
+            let first = self.rng.random_range(0..self.seeds.len().max(1));
+            others.extend(self.seeds.iter().cycle().skip(first).take(count));
+        }
+        let node = search.choose(favourite, &others, &mut self.peers);
+        search.probe_at = match node {
+            Some(_) => now + PROBE_PATIENCE,
+            None => now + backoff(search.probes, &mut self.rng),
+        };
+        let for_directory = matches!(pending.request, Request::Directory(_));
+        let look_up = !self.looking_up && !for_directory && search.wants_lookup(now, enough);
+        if look_up {
+            search.looked_up(now);
+        }
+
+        if let Some(node) = node {
+            self.probe(now, sought, node, position.clone());
+        }
+        if look_up {
+            self.look_up(now, position);
+        }
+    }
+
+    fn probe(&mut self, now: Uptime, sought: Sought, node: NodeId, position: Position) {
+        self.counters.probes += 1;
+        let request = Request::Describe(position);
+        let probe = self.enter(request, Owner::Probe(sought), now + ERRAND, Some(node));
+        self.searches.entry(sought).and_modify(|search| search.probe = Some(probe));
+        self.dispatch(now, probe);
+    }
+
+    fn look_up(&mut self, now: Uptime, wanted: Position) {
+        // In all but the largest clusters the first look-up fetches every route there is.
+        let from = if self.counters.lookups == 0 { Position::first() } else { wanted };
+        self.counters.lookups += 1;
+        self.looking_up = true;
+        let request = Box::new(DirectoryRequest::Lookup { from, limit: LOOKUP_LIMIT });
+        let lookup = self.enter(Request::Directory(request), Owner::Lookup, now + ERRAND, None);
+        self.dispatch(now, lookup);
+    }
+}

@@ -1,0 +1,128 @@
+//! The cache of routes.
+
+use tally_types::{Map, NodeId, Position, RangeId, Route, Timestamp};
+
+/// Routes that do not overlap, each the newest that was heard of. There may be gaps.
+#[derive(Clone, Debug, Default)]
+pub struct Routes {
+    /// In key order.
+    routes: Vec<Route>,
+    /// The first bytes of each route's start, so that a search rarely follows a pointer.
+    prefixes: Vec<u128>,
+    starts: Map<RangeId, Position>,
+}
+
+fn prefix(key: &[u8]) -> u128 {
+    let mut bytes = [0; 16];
+    let len = key.len().min(16);
+    bytes[..len].copy_from_slice(&key[..len]);
+    u128::from_be_bytes(bytes)
+}
+
+impl Routes {
+    /// An empty cache.
+    pub fn new() -> Self {
+        Self::default()
+    }
+
+    /// Takes whatever is news in `route`, and says whether anything was: a newer generation than
+    /// every route that it overlaps, which it evicts; a newer term; or a leader where none was known.
+    pub fn learn(&mut self, route: Route) -> bool {
+        let (id, span) = (route.descriptor.id, &route.descriptor.span);
+        if span.start >= span.end {
+            return false;
+        }
+        let first = self.routes.partition_point(|old| old.descriptor.span.end <= span.start);
+        let end = self.routes.partition_point(|old| old.descriptor.span.start < span.end);
+        let overlapped = &mut self.routes[first..end];
+        let newest =
+            overlapped.iter().all(|old| old.descriptor.generation < route.descriptor.generation);
+        let same = overlapped.iter_mut().find(|old| old.descriptor.id == id);
+        if !newest {
+            return same.is_some_and(|old| take_leader(old, &route));
+        }
+
+        let mut route = route;
+        if let Some(old) = same {
+            take_leader(&mut route, old);
+        }
+        let start = route.descriptor.span.start.clone();
+        self.prefixes.splice(first..end, [prefix(&start.key)]);
+        for old in self.routes.splice(first..end, [route]) {
+            self.starts.remove(&old.descriptor.id);
+        }
+        self.starts.insert(id, start);
+        true
+    }
+
+    /// Believes a node that has just answered as a range's leaseholder, whatever the terms say. A
+    /// replica that is cut off can show a term that the rest of its range never reaches.
+    pub(crate) fn confirm_leader(&mut self, id: RangeId, leader: NodeId) {
+        if let Some(index) = self.index_of(id) {
+            self.routes[index].leader = Some(leader);
+        }
+    }
+
+    /// How many routes start at or before a position.
+    fn rank(&self, key: &[u8], at: Timestamp) -> usize {
+        let prefix = prefix(key);
+        let below = self.prefixes.partition_point(|start| *start < prefix);
+        if self.prefixes.get(below) != Some(&prefix) {
+            return below;
+        }
+        let starts_by = |route: &Route| route.descriptor.span.start.cmp_to(key, at).is_le();
+        below + self.routes[below..].partition_point(starts_by)
+    }
+
+    /// The last route that starts at or before a position, whether or not it reaches that far.
+    pub(crate) fn floor(&self, key: &[u8], at: Timestamp) -> Option<&Route> {
+        self.routes[..self.rank(key, at)].last()
+    }
+
+    /// The route that holds `key` at the timestamp `at`.
+    pub fn find(&self, key: &[u8], at: Timestamp) -> Option<&Route> {
+        self.floor(key, at).filter(|route| route.descriptor.span.end.cmp_to(key, at).is_gt())
+    }
+
+    fn index_of(&self, id: RangeId) -> Option<usize> {
+        let start = self.starts.get(&id)?;
+        let index = self.rank(&start.key, start.at).checked_sub(1)?;
+        (self.routes[index].descriptor.id == id).then_some(index)
+    }
+
+    /// The route of a range.
+    pub fn get(&self, id: RangeId) -> Option<&Route> {
+        self.index_of(id).map(|index| &self.routes[index])
+    }
+
+    /// Every route, in key order.
+    pub fn iter(&self) -> impl DoubleEndedIterator<Item = &Route> {
+        self.routes.iter()
+    }
+
+    /// The route that holds `from`, if there is one, and then all later ones.
+    pub fn iter_from<'a>(&'a self, from: &Position) -> impl Iterator<Item = &'a Route> + use<'a> {
+        let first = self.routes.partition_point(|route| route.descriptor.span.end <= *from);
+        self.routes[first..].iter()
+    }
+
+    /// How many routes there are.
+    pub fn len(&self) -> usize {
+        self.routes.len()
+    }
+
+    /// Whether there are none.
+    pub fn is_empty(&self) -> bool {
+        self.routes.is_empty()
+    }
+}
+
+/// Gives `route` the leader of `other`, a route of the same range, if `other` knows better.
+fn take_leader(route: &mut Route, other: &Route) -> bool {
+    let leader = other.leader.filter(|leader| route.descriptor.members().any(|n| n == *leader));
+    let better = (other.term, leader.is_some()) > (route.term, route.leader.is_some());
+    if better {
+        (route.term, route.leader) = (other.term, leader);
+    }
+    better
+}

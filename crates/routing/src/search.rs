@@ -1,0 +1,142 @@
+//! The requests that wait for one range's leader, and whom to ask next on their behalf.
+
+use std::time::Duration;
+
+use tally_types::{NodeId, RangeId, Rejection, Route, Uptime};
+
+use crate::peers::Peers;
+
+/// While probes get nowhere, the directory is asked this often. It is longer than an election,
+/// which the directory would hear of only after the replicas.
+const LOOKUP_EVERY: Duration = Duration::from_secs(2);
+
+/// What a search is for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Sought {
+    /// Routes for keys that have none.
+    Routes,
+    /// The leaseholder of a range.
+    Leader(RangeId),
+}
+
+/// A route in brief, to notice when it has changed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct Edition {
+    pub range: RangeId,
+    generation: u64,
+    term: u64,
+    pub leader: Option<NodeId>,
+}
+
+impl Edition {
+    pub fn of(route: &Route) -> Self {
+        let Route { descriptor, term, leader } = route;
+        Self {
+            range: descriptor.id,
+            generation: descriptor.generation,
+            term: *term,
+            leader: *leader,
+        }
+    }
+}
+
+#[derive(Debug)]
+pub(crate) struct Search {
+    /// The route that led nowhere. The search ends when that changes.
+    pub edition: Option<Edition>,
+    /// Requests, by serial number. Some may have finished since.
+    pub waiting: Vec<u64>,
+    /// Whether the range's requests wait. They go on while only one key may be the trouble.
+    pub holds: bool,
+    /// The newest probe, until it is answered.
+    pub probe: Option<u64>,
+    /// When to send the next one.
+    pub probe_at: Uptime,
+    /// How many probes there have been.
+    pub probes: u32,
+    /// Whether the last node to give a reason gave its clock.
+    pub clock_uncertain: bool,
+    /// The node that was asked last.
+    pub asked: Option<NodeId>,
+    /// That node said that it is the right one, only not yet.
+    promising: bool,
+    /// Where the round of candidates has got to.
+    turn: u64,
+    /// Answers in a row from nodes that knew nothing of the range.
+    disowned: usize,
+    lookup_at: Uptime,
+    looked_up: bool,
+}
+
+impl Search {
+    pub fn new(now: Uptime, edition: Option<Edition>, turn: u64) -> Self {
+        Self {
+            edition,
+            waiting: Vec::new(),
+            holds: false,
+            probe: None,
+            probe_at: now,
+            probes: 0,
+            clock_uncertain: false,
+            asked: None,
+            promising: false,
+            turn,
+            disowned: 0,
+            lookup_at: now + LOOKUP_EVERY,
+            looked_up: false,
+        }
+    }
+
+    /// Chooses whom to probe: the `favourite` at least every other time, and the `others` in turn,
+    /// since a leader that has been cut off may never learn that it has a successor.
+    pub fn choose(
+        &mut self,
+        favourite: Option<NodeId>,
+        others: &[NodeId],
+        peers: &mut Peers,
+    ) -> Option<NodeId> {
+        let favourite = favourite.filter(|node| peers.usable(*node));
+        let again = self.promising && self.probes % 4 != 3;
+        let choice = favourite.filter(|node| again || self.asked != Some(*node)).or_else(|| {
+            let others: Vec<_> = others.iter().copied().filter(|n| Some(*n) != favourite).collect();
+            self.turn += 1;
+            peers.pick(&others, self.turn)
+        });
+        (self.asked, self.promising) = (choice.or(favourite), false);
+        self.probes += 1;
+        self.asked
+    }
+
+    /// Takes note of an answer to a probe that did not end the search.
+    pub fn rejected(&mut self, from: NodeId, rejection: &Rejection) {
+        self.promising = *rejection == Rejection::Unavailable;
+        match rejection {
+            Rejection::Redirect(routes) | Rejection::Interrupted(routes) => {
+                let range = self.edition.map(|edition| edition.range);
+                let member = routes.iter().map(|route| &route.descriptor).any(|descriptor| {
+                    Some(descriptor.id) == range && descriptor.members().any(|node| node == from)
+                });
+                self.disowned = if member { 0 } else { self.disowned + 1 };
+            }
+            _ => {
+                self.disowned = 0;
+                self.clock_uncertain = *rejection == Rejection::ClockUncertain;
+            }
+        }
+    }
+
+    /// Whether to ask the directory now: at once when `enough` nodes have not known the range, and
+    /// otherwise only now and then.
+    pub fn wants_lookup(&self, now: Uptime, enough: usize) -> bool {
+        now >= self.lookup_at || (!self.looked_up && self.disowned >= enough)
+    }
+
+    pub fn looked_up(&mut self, now: Uptime) {
+        (self.lookup_at, self.looked_up) = (now + LOOKUP_EVERY, true);
+    }
+
+    /// Starts afresh for the requests that still have no route, after others have got theirs.
+    pub fn progressed(&mut self, now: Uptime) {
+        (self.probes, self.probe_at, self.looked_up) = (0, now, false);
+    }
+}
