@@ -69,7 +69,11 @@ impl Lab {
 }
 
 impl Manifest {
-    fn alter_clocks(&mut self, target: Target, alter: impl Fn(Fault) -> Fault) -> anyhow::Result<()> {
+    fn alter_clocks(
+        &mut self,
+        target: Target,
+        alter: impl Fn(Fault) -> Fault,
+    ) -> anyhow::Result<()> {
         for node in self.nodes.iter_mut().filter(|node| target.includes(node)) {
             node.clock = alter(node.clock);
         }

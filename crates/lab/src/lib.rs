@@ -49,7 +49,10 @@ impl Lab {
     }
 
     /// The lab in `dir`, whose processes run this `tallydb` executable.
-    pub fn with_binary(dir: impl Into<PathBuf>, binary: impl Into<PathBuf>) -> anyhow::Result<Self> {
+    pub fn with_binary(
+        dir: impl Into<PathBuf>,
+        binary: impl Into<PathBuf>,
+    ) -> anyhow::Result<Self> {
         Ok(Self { dir: path::absolute(dir.into())?, binary: binary.into() })
     }
 

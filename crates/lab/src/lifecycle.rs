@@ -193,8 +193,11 @@ impl Manifest {
         let nodes = options.nodes.unwrap_or(REPLICAS);
         let zones = options.zones.unwrap_or(REPLICAS).min(nodes);
         let (ports, sockets) = Block::claim(None, zones.min(REPLICAS))?;
-        let time_server =
-            |zone| TimeServer { zone, process: Process::default(), address: ports.time_server(zone) };
+        let time_server = |zone| TimeServer {
+            zone,
+            process: Process::default(),
+            address: ports.time_server(zone),
+        };
         let half_of_memory = (nix::sys::sysinfo::sysinfo()?.ram_total() >> 21) as usize;
         let mut manifest = Self {
             nodes: Vec::new(),

@@ -257,7 +257,8 @@ mod tests {
     use super::*;
 
     fn lost(one_way: bool) -> Vec<(u16, u16)> {
-        let partition = Partition { sides: vec![vec![NodeId(1), NodeId(2)], vec![NodeId(3)]], one_way };
+        let partition =
+            Partition { sides: vec![vec![NodeId(1), NodeId(2)], vec![NodeId(3)]], one_way };
         let pairs = (1..=4).flat_map(|from| (1..=4).map(move |to| (from, to)));
         pairs.filter(|&(from, to)| partition.drops(NodeId(from), NodeId(to))).collect()
     }
