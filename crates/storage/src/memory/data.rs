@@ -130,7 +130,9 @@ impl Data {
                 let next = Position::of(key.clone()).max(span.start.clone());
                 return Answer::Scanned { result: gathered.finish(), next: Some(next) };
             }
-            gathered.add(key, self.head_at(key, at));
+            let head =
+                Some(self.head(key)).filter(|head| span.contains_key(key) && head.written <= at);
+            gathered.add(key, head.unwrap_or_else(|| self.head_at(key, at)));
         }
         Answer::Scanned { result: gathered.finish(), next: None }
     }

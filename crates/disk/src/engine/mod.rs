@@ -1,0 +1,236 @@
+//! The engine, on RocksDB with its write-ahead log off.
+//!
+//! [`layout`] says what is stored, [`batch`] writes it, [`view`] and [`scan`] read it, [`sample`]
+//! measures it and [`transfer`] moves it. Space that a `Clear` frees comes back only when
+//! compaction next merges the files that hold it.
+
+mod batch;
+mod layout;
+mod sample;
+mod scan;
+mod transfer;
+mod tuning;
+mod view;
+
+use std::{
+    fs,
+    path::{Path, PathBuf},
+    sync::Arc,
+};
+
+use bytes::Bytes;
+use parking_lot::{Mutex, RwLock};
+use rocksdb::{
+    ColumnFamily, ColumnFamilyDescriptor, DB, ErrorKind, FlushOptions, IngestExternalFileOptions,
+};
+use tally_storage::{Answer, Engine, Error, Handle, Query, Result, Write};
+use tally_types::{Map, RangeId, Span, wire};
+
+pub use self::tuning::EngineOptions;
+use self::{
+    batch::Batch,
+    layout::Family,
+    transfer::{Area, Tables},
+    view::{Reader, View},
+};
+use crate::{format, io_error};
+
+const FORMAT: &str = "tallydb engine 1";
+/// Kept among the states while an install is half done, with the span to clear after a crash.
+const INSTALLING: &[u8] = b"installing";
+
+/// An [`Engine`] on disk.
+pub struct DiskEngine {
+    store: Arc<Store>,
+    staging: PathBuf,
+    batch: Mutex<Batch>,
+    views: Mutex<Map<Handle, Arc<View>>>,
+    areas: Mutex<Map<Handle, Arc<Mutex<Area>>>>,
+    /// What queries see while an install is half done.
+    before_install: RwLock<Option<Arc<View>>>,
+}
+
+struct Store {
+    db: DB,
+}
+
+impl Store {
+    fn family(&self, family: Family) -> &ColumnFamily {
+        self.db.cf_handle(family.name()).expect("every family was opened")
+    }
+}
+
+impl DiskEngine {
+    /// Opens the engine in `dir`, or starts one if that is missing or empty.
+    pub fn open(dir: impl AsRef<Path>, settings: EngineOptions) -> Result<Self> {
+        let dir = dir.as_ref();
+        format::claim(dir, FORMAT)?;
+        // RocksDB would start afresh if it had lost the file that names its manifest.
+        let fresh = !format::holds(dir, |name| name.ends_with(".sst"))?;
+        let mut options = tuning::database(settings);
+        options.create_if_missing(fresh);
+        options.create_missing_column_families(fresh);
+        let cache = settings.cache();
+        let families = Family::ALL.into_iter().map(|family| {
+            Ok(ColumnFamilyDescriptor::new(
+                family.name(),
+                tuning::family(family, settings, &cache)?,
+            ))
+        });
+        let families = families.collect::<Result<Vec<_>>>()?;
+        let db = DB::open_cf_descriptors(&options, dir, families).map_err(engine_error)?;
+        let engine = Self {
+            store: Arc::new(Store { db }),
+            staging: dir.join("staging"),
+            batch: Mutex::default(),
+            views: Mutex::default(),
+            areas: Mutex::default(),
+            before_install: RwLock::default(),
+        };
+        engine.drop_unfinished_installs()?;
+        Ok(engine)
+    }
+
+    fn drop_unfinished_installs(&self) -> Result<()> {
+        if self.staging.exists() {
+            fs::remove_dir_all(&self.staging).map_err(io_error)?;
+        }
+        fs::create_dir(&self.staging).map_err(io_error)?;
+        let Some(span) = self.latest().get(Family::States, INSTALLING)? else { return Ok(()) };
+        let mut batch = self.batch.lock();
+        batch.clear(&self.store, &wire::decode(&span)?)?;
+        batch.state(&self.store, INSTALLING, None);
+        batch.commit(&self.store)
+    }
+
+    fn latest(&self) -> Reader<'_> {
+        Reader { store: &self.store, snapshot: None }
+    }
+
+    fn look_up<T>(&self, read: impl FnOnce(Reader) -> T) -> T {
+        read(self.before_install.read().as_deref().map_or(self.latest(), View::reader))
+    }
+
+    fn view(&self) -> Arc<View> {
+        self.before_install.read().clone().unwrap_or_else(|| View::of(&self.store))
+    }
+
+    fn install(&self, range: RangeId, state: &[u8], clear: &Span, staged: Handle) -> Result<()> {
+        let (store, batch) = (&*self.store, &mut *self.batch.lock());
+        let area = self.areas.lock().remove(&staged).unwrap_or_default();
+        let area = std::mem::take(&mut *area.lock());
+        batch.clear(store, clear)?;
+        match area {
+            Area::Small(chunks) => {
+                chunks.iter().try_for_each(|chunk| batch.import(store, chunk))?
+            }
+            Area::Large(tables) => {
+                *self.before_install.write() = Some(View::of(&self.store));
+                // Adopted files are durable at once, ahead of any batch that is still in memory.
+                batch.state(store, &range.0.to_be_bytes(), None);
+                batch.state(store, INSTALLING, Some(&wire::encode(clear)));
+                batch.commit(store)?;
+                self.flush()?;
+                self.adopt(tables)?;
+                batch.state(store, INSTALLING, None);
+            }
+        }
+        batch.state(store, &range.0.to_be_bytes(), Some(state));
+        batch.commit(store)?;
+        *self.before_install.write() = None;
+        Ok(())
+    }
+
+    fn adopt(&self, mut tables: Tables) -> Result<()> {
+        let mut options = IngestExternalFileOptions::default();
+        options.set_move_files(true);
+        tables.finish()?.try_for_each(|(family, file)| {
+            (self.store.db)
+                .ingest_external_file_cf_opts(self.store.family(family), &options, vec![file])
+                .map_err(engine_error)
+        })
+    }
+}
+
+impl Engine for DiskEngine {
+    fn write(&self, writes: &[Write]) -> Result<()> {
+        if let [Write::Install { range, state, clear, staged }] = writes {
+            return self.install(*range, state, clear, *staged);
+        }
+        let (store, batch) = (&*self.store, &mut *self.batch.lock());
+        for write in writes {
+            match write {
+                Write::Changes(encoded) => batch.changes(encoded)?,
+                Write::State(range, state) => {
+                    batch.state(store, &range.0.to_be_bytes(), state.as_deref());
+                }
+                Write::Clear(span) => batch.clear(store, span)?,
+                Write::Import(chunk) => batch.import(store, chunk)?,
+                Write::Install { .. } => panic!("an install must be alone in its batch"),
+                Write::Pin(_) | Write::Release(_) => {}
+            }
+        }
+        batch.commit(store)?;
+        for write in writes {
+            match write {
+                Write::Pin(view) => drop(self.views.lock().insert(*view, View::of(&self.store))),
+                Write::Release(handle) => {
+                    self.views.lock().remove(handle);
+                    self.areas.lock().remove(handle);
+                }
+                _ => {}
+            }
+        }
+        Ok(())
+    }
+
+    fn flush(&self) -> Result<()> {
+        let families = Family::ALL.map(|family| self.store.family(family));
+        self.store.db.flush_cfs_opt(&families, &FlushOptions::default()).map_err(engine_error)
+    }
+
+    fn query(&self, query: &Query) -> Result<Answer> {
+        match query {
+            Query::Head(key) => self.look_up(|data| data.head(key)).map(Answer::Head),
+            Query::Record(key) => self.look_up(|data| data.record(key)).map(Answer::Record),
+            Query::HeadAt { key, at } => {
+                self.look_up(|data| data.head_at(key, *at)).map(Answer::Head)
+            }
+            Query::History { key, at, above, limit } => {
+                self.look_up(|data| data.history(key, *at, *above, *limit)).map(Answer::History)
+            }
+            Query::Scan { span, at, kind } => self.view().scan(span, *at, *kind),
+            Query::Measure(span) => self.view().measure(span).map(Answer::Size),
+            Query::Export { view, span, resume, max_bytes } => {
+                let view = self.views.lock().get(view).cloned();
+                view.map_or(Ok(Answer::Failed), |view| {
+                    view.export(span, resume.as_deref(), *max_bytes)
+                })
+            }
+            Query::Stage { area, chunk } => {
+                let area = Arc::clone(self.areas.lock().entry(*area).or_default());
+                area.lock().stage(chunk, &self.staging)
+            }
+        }
+    }
+
+    fn recover(&self) -> Result<Vec<(RangeId, Bytes)>> {
+        let view = self.view();
+        let (mut cursor, mut states) =
+            (view.reader().cursor(Family::States, None, false), Vec::new());
+        cursor.seek(&[]);
+        while let Some((key, state)) = cursor.item()? {
+            let id = key.try_into().map_err(|_| Error::Corrupt("a state has no range".into()))?;
+            states.push((RangeId(u64::from_be_bytes(id)), Bytes::copy_from_slice(state)));
+            cursor.advance();
+        }
+        Ok(states)
+    }
+}
+
+fn engine_error(error: rocksdb::Error) -> Error {
+    match error.kind() {
+        ErrorKind::Corruption => Error::Corrupt(format!("engine: {error}")),
+        _ => Error::Io(format!("engine: {error}")),
+    }
+}

@@ -1,0 +1,50 @@
+//! Measuring spans.
+//!
+//! RocksDB's own estimates miss what is unflushed, count what was cleared, and name no key to cut
+//! at. So the engine keeps a sample of its versions and records, chosen by hash in proportion to
+//! their size, which is written, cleared and exported together with them.
+
+use tally_storage::{Result, summary};
+use tally_types::{Position, Size, Span, wire};
+use xxhash_rust::xxh3::xxh3_64;
+
+use super::{
+    layout::{self, Family},
+    view::View,
+};
+
+/// One item is sampled from this many bytes, on average.
+const SPACING: u64 = 32 << 10;
+/// A span with fewer samples than this is counted item by item.
+const ENOUGH: usize = 8;
+
+/// The bytes that an item stands for, if it belongs in the sample.
+pub fn weight(stored_key: &[u8], value: &[u8]) -> Option<u64> {
+    let bytes = (stored_key.len() + value.len()) as u64;
+    (xxh3_64(stored_key) % SPACING < bytes).then_some(bytes.max(SPACING))
+}
+
+impl View {
+    pub fn measure(&self, span: &Span) -> Result<Size> {
+        let mut items = Vec::new();
+        let mut sample = self.cursor(Family::Sample, span);
+        while let Some((position, weight)) = sample.item()? {
+            items.push((layout::read_position(position)?, wire::decode(weight)?));
+            sample.advance();
+        }
+        if items.len() < ENOUGH {
+            items = self.weigh_each(span)?;
+        }
+        Ok(summary::size(&items))
+    }
+
+    fn weigh_each(&self, span: &Span) -> Result<Vec<(Position, u64)>> {
+        let mut items = self.items(span);
+        let mut weights = Vec::new();
+        while let Some(item) = items.peek()? {
+            weights.push((item.position, item.bytes));
+            items.advance(item.family);
+        }
+        Ok(weights)
+    }
+}

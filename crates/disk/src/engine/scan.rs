@@ -1,0 +1,72 @@
+//! Scans: audits, listings and checksums.
+
+use std::collections::BTreeMap;
+
+use tally_storage::{
+    Answer, Result,
+    summary::{Checksum, Gathered},
+};
+use tally_types::{Key, Position, ScanKind, Span, Timestamp};
+
+use super::{
+    layout::{self, Family},
+    view::View,
+};
+
+/// The work after which a scan stops, counted in heads read.
+const STEP: u32 = 1 << 17;
+/// What a seek in the history costs, roughly, in the same unit.
+const SEEK: u32 = 32;
+
+impl View {
+    pub fn scan(&self, span: &Span, at: Timestamp, kind: ScanKind) -> Result<Answer> {
+        let mut gathered = match kind {
+            ScanKind::Sum => Gathered::Sums(BTreeMap::new()),
+            ScanKind::Rows(limit) => Gathered::Rows(Vec::new(), limit),
+            ScanKind::Checksum => return self.checksum(span, at),
+        };
+        let next = self.gather(span, at, &mut gathered)?;
+        Ok(Answer::Scanned { result: gathered.finish(), next })
+    }
+
+    /// Returns where it stopped, if that is short of the span's end.
+    fn gather(&self, span: &Span, at: Timestamp, rows: &mut Gathered) -> Result<Option<Position>> {
+        let mut history = self.reader().cursor(Family::History, None, false);
+        let Position { key: first, at: cut } = &span.start;
+        if *cut != Timestamp::MAX && span.contains_at(first, at) {
+            if rows.is_full() {
+                return Ok(Some(span.start.clone()));
+            }
+            rows.add(first, history.head_at(first, at)?);
+        }
+        let (mut heads, mut work) = (self.cursor(Family::Heads, span), 0);
+        while let Some((key, head)) = heads.item()?
+            && span.end.cmp_to(key, at).is_gt()
+        {
+            if work >= STEP || rows.is_full() {
+                return Ok(Some(Position::of(Key::new(key))));
+            }
+            let head = layout::read_head(head)?;
+            work += if head.written <= at { 1 } else { SEEK };
+            rows.add(key, if head.written <= at { head } else { history.head_at(key, at)? });
+            heads.advance();
+        }
+        Ok(None)
+    }
+
+    fn checksum(&self, span: &Span, at: Timestamp) -> Result<Answer> {
+        let (mut checksum, mut items) = (Checksum::up_to(at), self.items(span));
+        for _ in 0..STEP / 2 {
+            let Some(item) = items.peek()? else { break };
+            let Position { key, at: written } = &item.position;
+            if item.family == Family::History {
+                checksum.add_version(key, &layout::read_version(key, *written, item.value)?);
+            } else {
+                checksum.add_record(key, &layout::read_record(item.value)?);
+            }
+            items.advance(item.family);
+        }
+        let next = items.peek()?.map(|item| item.position);
+        Ok(Answer::Scanned { result: checksum.finish(), next })
+    }
+}

@@ -1,0 +1,276 @@
+//! The shared log, on raft-engine.
+//!
+//! Each call to `write` is one raft-engine batch: the entries, the [`Outline`] of each range that
+//! changed, and a [`Seal`] over all ranges. raft-engine recovers whatever it can read; the seal and
+//! the [`Witness`] then show whether that was everything.
+//!
+//! Old files are purged on another thread, which first copies forward what idle ranges still keep
+//! in them.
+
+mod outline;
+mod witness;
+
+use std::{
+    panic::{self, AssertUnwindSafe},
+    path::Path,
+    sync::Arc,
+    thread::{self, JoinHandle},
+};
+
+use parking_lot::Mutex;
+use raft_engine::{Command, Config, LogBatch, MessageExt, ReadableSize, RecoveryMode};
+use serde::{Deserialize, Serialize};
+use tally_storage::{Entry, Error, Log, LogWrite, Result, StoredLog};
+use tally_types::{Map, RangeId, wire};
+
+use self::{outline::Outline, witness::Witness};
+use crate::{format, io_error};
+
+const FORMAT: &str = "tallydb log 1";
+/// The raft-engine group that holds the seal. Every other group is a range.
+const SEAL_GROUP: u64 = u64::MAX;
+/// Where a group keeps its outline or seal.
+const KEY: &[u8] = b"o";
+/// raft-engine copies even a long log forward once it has been in the way of ten purges. Spacing
+/// them this far apart lets a range keep about 40 files' worth for a lagging replica first.
+const FILES_PER_PURGE: u64 = 4;
+
+/// A [`DiskLog`]'s settings.
+#[derive(Clone, Copy, Debug)]
+pub struct LogOptions {
+    /// The size of one file. Old ones are reused once there are more than eight.
+    pub file_bytes: u64,
+}
+
+impl Default for LogOptions {
+    fn default() -> Self {
+        Self { file_bytes: 64 << 20 }
+    }
+}
+
+/// A [`Log`] on disk.
+///
+/// A thread must not read from two of them: raft-engine remembers the last block that each thread
+/// read by its file number and offset alone.
+pub struct DiskLog {
+    store: Arc<Store>,
+    writer: Mutex<Writer>,
+}
+
+struct Store {
+    engine: raft_engine::Engine,
+    /// Held throughout a purge.
+    purging: Mutex<()>,
+}
+
+struct Writer {
+    /// Each range's outline, and its hash.
+    outlines: Map<u64, (Outline, u64)>,
+    seal: Seal,
+    witness: Witness,
+    batch: LogBatch,
+    purge: Option<JoinHandle<Result<()>>>,
+    purge_every: u64,
+    written_since_purge: u64,
+}
+
+/// Ends every batch.
+#[derive(Default, Serialize, Deserialize)]
+struct Seal {
+    /// Counts batches.
+    number: u64,
+    /// The hashes of all outlines, combined with exclusive or.
+    digest: u64,
+}
+
+struct Entries;
+
+impl MessageExt for Entries {
+    type Entry = Entry;
+
+    fn index(entry: &Entry) -> u64 {
+        entry.index
+    }
+}
+
+impl DiskLog {
+    /// Opens the log in `dir`, or starts one if that is missing or empty.
+    pub fn open(dir: impl AsRef<Path>) -> Result<Self> {
+        Self::open_with(dir, LogOptions::default())
+    }
+
+    /// As [`open`](Self::open), with other settings.
+    pub fn open_with(dir: impl AsRef<Path>, options: LogOptions) -> Result<Self> {
+        let dir = dir.as_ref();
+        format::claim(dir, FORMAT)?;
+        let store = Store::open(dir, options)?;
+        let (witness, synced) = Witness::open(dir)?;
+        let seal = store.engine.get(SEAL_GROUP, KEY).map(|seal| wire::decode(&seal));
+        let mut writer = Writer {
+            outlines: Map::default(),
+            seal: seal.transpose()?.unwrap_or_default(),
+            witness,
+            batch: LogBatch::default(),
+            purge: None,
+            purge_every: FILES_PER_PURGE * options.file_bytes,
+            // A node that keeps restarting must purge too.
+            written_since_purge: FILES_PER_PURGE * options.file_bytes,
+        };
+        writer.load(&store.engine, synced)?;
+        let log = Self { store: Arc::new(store), writer: Mutex::new(writer) };
+        // A killed process leaves unsynced batches behind, which its successor takes as durable.
+        log.write(&[], true)?;
+        Ok(log)
+    }
+}
+
+impl Store {
+    fn open(dir: &Path, options: LogOptions) -> Result<Self> {
+        let name = dir.to_str().ok_or_else(|| Error::Io(format!("{dir:?} is not UTF-8")))?;
+        let config = Config {
+            dir: name.into(),
+            recovery_mode: RecoveryMode::TolerateTailCorruption,
+            target_file_size: ReadableSize(options.file_bytes),
+            purge_threshold: ReadableSize(8 * options.file_bytes),
+            ..Config::default()
+        };
+        // raft-engine meets some damage, such as a gap in a range's entries, with a panic.
+        let engine = panic::catch_unwind(AssertUnwindSafe(|| raft_engine::Engine::open(config)))
+            .map_err(|_| Error::Corrupt("the log's files contradict each other".into()))?
+            .map_err(log_error)?;
+        Ok(Self { engine, purging: Mutex::new(()) })
+    }
+
+    fn purge(&self) -> Result<()> {
+        let _purging = self.purging.lock();
+        // This names the ranges that hold old files back, but the node truncates when it can.
+        self.engine.purge_expired_files().map(drop).map_err(log_error)
+    }
+}
+
+impl Writer {
+    /// Reads the outlines, and checks that they and their entries are all there.
+    fn load(&mut self, engine: &raft_engine::Engine, synced: u64) -> Result<()> {
+        let lost = |what: String| Err(Error::Corrupt(format!("the log has lost {what}")));
+        if self.seal.number < synced {
+            return lost(format!("batches {} to {synced}", self.seal.number + 1));
+        }
+        let mut digest = 0;
+        for group in engine.raft_groups().into_iter().filter(|group| *group != SEAL_GROUP) {
+            let Some(outline) = engine.get(group, KEY) else {
+                return lost(format!("the outline of range {group}"));
+            };
+            let outline: Outline = wire::decode(&outline)?;
+            let (first, last) = (outline.base.index + 1, outline.last_index);
+            let held = engine.first_index(group).zip(engine.last_index(group));
+            if first <= last && !held.is_some_and(|held| held.0 <= first && last <= held.1) {
+                return lost(format!("entries of range {group}"));
+            }
+            // Entries that a purge once copied come back when the order to drop them is purged.
+            let index = if first <= last { first } else { held.map_or(0, |held| held.1 + 1) };
+            self.batch.add_command(group, Command::Compact { index });
+            let (_, hash) = outline.encode(group);
+            digest ^= hash;
+            self.outlines.insert(group, (outline, hash));
+        }
+        if digest == self.seal.digest { Ok(()) } else { lost("changes to some range".into()) }
+    }
+
+    fn fill_batch(&mut self, writes: &[(RangeId, LogWrite)]) -> raft_engine::Result<()> {
+        for changes in writes.chunk_by(|a, b| a.0 == b.0) {
+            let RangeId(group) = changes[0].0;
+            assert_ne!(group, SEAL_GROUP);
+            let (outline, hash) = self.outlines.entry(group).or_default();
+            for (_, write) in changes {
+                let mut keep_from =
+                    |index| self.batch.add_command(group, Command::Compact { index });
+                match write {
+                    LogWrite::Append(entries) => {
+                        self.batch.add_entries::<Entries>(group, entries)?
+                    }
+                    LogWrite::HardState(_) => {}
+                    LogWrite::Truncate(base) => keep_from(base.index + 1),
+                    LogWrite::Reset(_) => keep_from(outline.last_index + 1),
+                }
+                outline.apply(write);
+            }
+            let (encoded, new_hash) = outline.encode(group);
+            self.seal.digest ^= std::mem::replace(hash, new_hash) ^ new_hash;
+            self.batch.put(group, KEY.into(), encoded)?;
+        }
+        self.seal.number += 1;
+        self.batch.put(SEAL_GROUP, KEY.into(), wire::encode(&self.seal))
+    }
+}
+
+impl Log for DiskLog {
+    fn write(&self, writes: &[(RangeId, LogWrite)], sync: bool) -> Result<()> {
+        let writer = &mut *self.writer.lock();
+        if let Some(purge) = writer.purge.take_if(|purge| purge.is_finished()) {
+            purge.join().unwrap_or_else(|panic| panic::resume_unwind(panic))?;
+        }
+        // A purge removes whatever later batches have made needless, so they must all be durable.
+        let purge_due = writer.purge.is_none() && writer.written_since_purge >= writer.purge_every;
+        let sync = sync || purge_due || writer.purge.is_some();
+
+        // The seal also keeps the batch from being empty, which raft-engine would not sync.
+        writer.fill_batch(writes).map_err(log_error)?;
+        let written = self.store.engine.write(&mut writer.batch, sync).map_err(log_error)?;
+        writer.written_since_purge += written as u64;
+        if sync {
+            writer.witness.note(writer.seal.number)?;
+        }
+        if purge_due {
+            let store = Arc::clone(&self.store);
+            let purge =
+                thread::Builder::new().name("log-purge".into()).spawn(move || store.purge());
+            (writer.purge, writer.written_since_purge) = (Some(purge.map_err(io_error)?), 0);
+        }
+        Ok(())
+    }
+
+    fn read(&self, range: RangeId, from: u64, to: u64, max_bytes: usize) -> Result<Vec<Entry>> {
+        let fetch = || {
+            let (engine, mut entries) = (&self.store.engine, Vec::new());
+            engine.fetch_entries_to::<Entries>(range.0, from, to, Some(max_bytes), &mut entries)?;
+            if entries.is_empty() && from < to {
+                return Err(raft_engine::Error::EntryNotFound);
+            }
+            Ok(entries)
+        };
+        // A purge can move an entry between our finding it and reading it.
+        let fetch_between_purges = |_| {
+            let _no_purge = self.store.purging.lock();
+            fetch()
+        };
+        fetch().or_else(fetch_between_purges).map_err(log_error)
+    }
+
+    fn recover(&self) -> Result<Vec<(RangeId, StoredLog)>> {
+        let writer = self.writer.lock();
+        let mut logs: Vec<_> = (writer.outlines.iter())
+            .map(|(group, (outline, _))| (RangeId(*group), outline.clone().describe()))
+            .collect();
+        logs.sort_unstable_by_key(|(range, _)| *range);
+        Ok(logs)
+    }
+}
+
+impl Drop for DiskLog {
+    fn drop(&mut self) {
+        // The directory stays locked until the purge ends. If it fails, the next one will too.
+        drop(self.writer.get_mut().purge.take().map(JoinHandle::join));
+    }
+}
+
+fn log_error(error: raft_engine::Error) -> Error {
+    use raft_engine::Error::*;
+    match error {
+        Corruption(_) | Codec(_) | Protobuf(_) | EntryCompacted | EntryNotFound => {
+            Error::Corrupt(format!("log: {error}"))
+        }
+        InvalidArgument(_) | Io(_) | TryAgain(_) | Full | Other(_) => {
+            Error::Io(format!("log: {error}"))
+        }
+    }
+}

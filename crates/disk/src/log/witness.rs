@@ -1,0 +1,36 @@
+//! How a torn tail is told from damage.
+//!
+//! raft-engine cuts its newest file at the first batch that it cannot read, without a word, even if
+//! that batch and thousands after it were synced. So after each sync we note the batch's number in
+//! a file of its own. The note is not synced and may lag, but it is never ahead of the truth, so a
+//! log that ends before it has lost something that it had promised to keep.
+
+use std::{fs::File, io::Read, os::unix::fs::FileExt, path::Path};
+
+use tally_storage::{Error, Result, chunk};
+
+use crate::io_error;
+
+pub struct Witness(File);
+
+impl Witness {
+    /// Also returns the number of a batch that was synced, or zero.
+    pub fn open(dir: &Path) -> Result<(Self, u64)> {
+        let mut options = File::options();
+        options.read(true).write(true).create(true).truncate(false);
+        let mut file = options.open(dir.join("SYNCED")).map_err(io_error)?;
+        let mut note = Vec::new();
+        file.read_to_end(&mut note).map_err(io_error)?;
+        let synced = match chunk::unseal(&note).and_then(|number| number.try_into().ok()) {
+            Some(number) => u64::from_le_bytes(number),
+            // The first note can be lost after the file has grown to hold it.
+            None if note.iter().all(|byte| *byte == 0) => 0,
+            None => return Err(Error::Corrupt("the log's SYNCED file is damaged".into())),
+        };
+        Ok((Self(file), synced))
+    }
+
+    pub fn note(&self, synced: u64) -> Result<()> {
+        self.0.write_all_at(&chunk::seal(synced.to_le_bytes().into()), 0).map_err(io_error)
+    }
+}
