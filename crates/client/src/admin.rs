@@ -1,0 +1,233 @@
+//! What operators see and do.
+
+use std::collections::BTreeMap;
+
+use futures::{StreamExt, future::join_all, stream};
+use tally_ledger::{AccountId, Error, keys};
+use tally_types::{
+    DirectoryRequest, Duty, NodeId, NodeStatus, Order, Position, RangeId, RangeStatus, Request,
+    Response, ScanKind, Scanned, Span, Timestamp,
+};
+
+use crate::{Client, Cluster, Via, cluster::WINDOW};
+
+/// How many ranges have their replicas compared at once.
+const PARALLEL_COMPARISONS: usize = 8;
+
+/// A range, in the ledger's terms.
+///
+/// It holds the balances of the accounts from `start` up to but not including `end`. The two are
+/// equal if it holds no balance: the directory's range, which comes first, and ranges with nothing
+/// but one account's records or old history.
+#[derive(Clone, Debug, PartialEq)]
+pub struct RangeInfo {
+    /// Its id.
+    pub id: RangeId,
+    /// Rises whenever its bounds or its members change.
+    pub generation: u64,
+    /// `None` if it lies past the last account.
+    pub start: Option<AccountId>,
+    /// `None` if it reaches past the last account.
+    pub end: Option<AccountId>,
+    /// Its voters.
+    pub replicas: Vec<NodeId>,
+    /// Its leaseholder.
+    pub leader: Option<NodeId>,
+    /// The end of the lease, as renewed so far.
+    pub lease_expires: Timestamp,
+    /// False if no leaseholder answered, so that this is the last report that the directory had.
+    pub fresh: bool,
+    /// The same in the core's terms, with its size and load.
+    pub status: RangeStatus,
+}
+
+impl RangeInfo {
+    fn new(status: RangeStatus, fresh: bool) -> Self {
+        let descriptor = &status.route.descriptor;
+        Self {
+            id: descriptor.id,
+            generation: descriptor.generation,
+            start: keys::first_account_from(&descriptor.span.start),
+            end: keys::first_account_from(&descriptor.span.end),
+            replicas: descriptor.voters.clone(),
+            leader: status.route.leader,
+            lease_expires: status.lease_expires,
+            fresh,
+            status,
+        }
+    }
+
+    /// Its exact bounds.
+    pub fn span(&self) -> &Span {
+        &self.status.route.descriptor.span
+    }
+}
+
+/// What each voter of a range holds, up to one timestamp.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Comparison {
+    /// The range.
+    pub range: RangeId,
+    /// Each voter's checksum, or why it gave none.
+    pub checksums: Vec<(NodeId, Result<u64, Error>)>,
+}
+
+impl Comparison {
+    /// Whether every voter answered, and alike.
+    pub fn agree(&self) -> bool {
+        self.checksums.iter().all(|(_, checksum)| checksum.is_ok()) && !self.diverge()
+    }
+
+    /// Whether two voters answered differently.
+    pub fn diverge(&self) -> bool {
+        let mut checksums = self.checksums.iter().filter_map(|(_, sum)| sum.as_ref().ok());
+        checksums.next().is_some_and(|first| checksums.any(|other| other != first))
+    }
+}
+
+impl<C: Cluster> Client<C> {
+    /// The range that holds an account's balance.
+    pub async fn range_of(&self, account: AccountId) -> Result<RangeInfo, Error> {
+        let position = Position::of(keys::account(account));
+        match self.describe(position.clone(), Via::RouteBriefly).await {
+            Ok(range) => Ok(range),
+            Err(_) => match last_report(&self.reports().await, &position) {
+                Some(range) => Ok(range),
+                None => self.describe(position, Via::Route).await,
+            },
+        }
+    }
+
+    /// Every range, in key order and with no gaps, as its leaseholder describes it if it has one.
+    pub async fn ranges(&self) -> Result<Vec<RangeInfo>, Error> {
+        let reports = self.reports().await;
+        let asked = stream::iter(0..reports.len()).map(|i| {
+            let start = reports[i].route.descriptor.span.start.clone();
+            async move { (start.clone(), self.describe(start, Via::RouteBriefly).await) }
+        });
+        let mut described: BTreeMap<_, _> = asked.buffer_unordered(WINDOW).collect().await;
+
+        // The directory may be behind, or down, so the ranges' own bounds lead the way.
+        let (mut ranges, mut position) = (Vec::<RangeInfo>::new(), Position::first());
+        while position < Position::last() {
+            let report = last_report(&reports, &position);
+            let via = if report.is_some() { Via::RouteBriefly } else { Via::Route };
+            let answer = match described.remove(&position) {
+                Some(answer) => answer,
+                None => self.describe(position.clone(), via).await,
+            };
+            let range = answer.or_else(|error| report.ok_or(error))?;
+            position = range.span().end.clone();
+            while ranges.pop_if(|merged| merged.span().start >= range.span().start).is_some() {}
+            ranges.push(range);
+        }
+        Ok(ranges)
+    }
+
+    /// Every node that the directory knows.
+    pub async fn nodes(&self) -> Result<Vec<NodeStatus>, Error> {
+        match self.call(Request::Directory(DirectoryRequest::Nodes.into())).await? {
+            Response::Nodes(nodes) => Ok(nodes),
+            _ => Err(Error::Unintelligible),
+        }
+    }
+
+    /// Returns once a range starts at `account`. It will not merge by itself.
+    pub async fn split(&self, account: AccountId) -> Result<(), Error> {
+        self.order(Order::Split(keys::start_of(account))).await
+    }
+
+    /// Returns once a range's replica has moved from one node to another.
+    pub async fn move_replica(
+        &self,
+        range: RangeId,
+        from: NodeId,
+        to: NodeId,
+    ) -> Result<(), Error> {
+        self.order(Order::Move { range, from, to }).await
+    }
+
+    /// Returns once `to` holds a range's lease.
+    pub async fn move_lease(&self, range: RangeId, to: NodeId) -> Result<(), Error> {
+        self.order(Order::Lease { range, to }).await
+    }
+
+    /// Has a node give up all its replicas. Returns at once; [`Self::nodes`] shows the progress.
+    pub async fn decommission(&self, node: NodeId) -> Result<(), Error> {
+        self.order(Order::Assign(node, Duty::Decommission)).await
+    }
+
+    /// Lets a node hold replicas again.
+    pub async fn recommission(&self, node: NodeId) -> Result<(), Error> {
+        self.order(Order::Assign(node, Duty::Serve)).await
+    }
+
+    /// Has every voter of every range hash all that it holds, up to the present.
+    pub async fn compare_replicas(&self) -> Result<Vec<Comparison>, Error> {
+        let at = self.clock().await?.latest;
+        let comparisons = stream::iter(self.ranges().await?).map(|range| self.compare(range, at));
+        Ok(comparisons.buffered(PARALLEL_COMPARISONS).collect().await)
+    }
+
+    async fn compare(&self, range: RangeInfo, at: Timestamp) -> Comparison {
+        let mut checksums: Vec<_> = range.replicas.iter().map(|node| (*node, Ok(0u64))).collect();
+        let mut span = range.span().clone();
+        while span.start < span.end {
+            let mut answering: Vec<_> = checksums.iter_mut().filter(|(_, s)| s.is_ok()).collect();
+            let nodes: Vec<_> = answering.iter().map(|(node, _)| Via::Node(*node)).collect();
+            let scan = |via| self.scan(span.clone(), at, ScanKind::Checksum, via);
+            let scans = join_all(nodes.into_iter().map(scan)).await;
+            let reached = scans.iter().flatten().map(|(_, rest)| match rest {
+                Some(rest) => rest.start.clone(),
+                None => span.end.clone(),
+            });
+            let reached: Vec<_> = reached.collect();
+            let least = reached.iter().min().unwrap_or(&span.end).clone();
+            // Replicas can stop in different places, as when one has applied a split. Hashes
+            // compare only over the same span, so all go again over what all of them covered.
+            if reached.iter().any(|end| *end != least) {
+                span.end = least;
+                continue;
+            }
+            for ((_, checksum), scan) in answering.iter_mut().zip(scans) {
+                *checksum = match (&*checksum, scan) {
+                    (Ok(sum), Ok((Scanned::Checksum(part), _))) => Ok(sum.rotate_left(1) ^ part),
+                    (_, scan) => scan.and(Err(Error::Unintelligible)),
+                };
+            }
+            span = Span { start: least, end: range.span().end.clone() };
+        }
+        Comparison { range: range.id, checksums }
+    }
+
+    async fn order(&self, order: Order) -> Result<(), Error> {
+        let request = Request::Directory(DirectoryRequest::Order(order).into());
+        self.cluster.call(request, Via::RoutePatiently).await?;
+        Ok(())
+    }
+
+    async fn describe(&self, position: Position, via: Via) -> Result<RangeInfo, Error> {
+        let Response::Ranges(ranges) =
+            self.cluster.call(Request::Describe(position.clone()), via).await?
+        else {
+            return Err(Error::Unintelligible);
+        };
+        let status = ranges.into_iter().find(|r| r.route.descriptor.span.contains(&position));
+        Ok(RangeInfo::new(status.ok_or(Error::Unintelligible)?, true))
+    }
+
+    /// The directory's last report of each range; none if it does not answer soon.
+    async fn reports(&self) -> Vec<RangeStatus> {
+        let request = Request::Directory(DirectoryRequest::Ranges.into());
+        match self.cluster.call(request, Via::RouteBriefly).await {
+            Ok(Response::Ranges(reports)) => reports,
+            _ => Vec::new(),
+        }
+    }
+}
+
+fn last_report(reports: &[RangeStatus], position: &Position) -> Option<RangeInfo> {
+    let index = reports.partition_point(|report| report.route.descriptor.span.end <= *position);
+    let report = reports.get(index).filter(|r| r.route.descriptor.span.contains(position))?;
+    Some(RangeInfo::new(report.clone(), false))
+}

@@ -1,0 +1,120 @@
+//! Scans over all accounts.
+
+use futures::{StreamExt, TryStreamExt, stream};
+use tally_ledger::{Account, AccountId, Audit, Error, Invalid, MAX_PAGE, keys};
+use tally_types::{
+    DirectoryRequest, Interval, Position, Request, Response, ScanKind, Scanned, Span, Sum,
+    Timestamp,
+};
+
+use crate::{Client, Cluster, Via};
+
+/// How many ranges one audit has at work at once.
+const PARALLEL_SCANS: usize = 64;
+
+impl<C: Cluster> Client<C> {
+    /// Reads the clock of a node that holds a lease.
+    pub async fn clock(&self) -> Result<Interval, Error> {
+        match self.call(Request::Clock(keys::span().start)).await? {
+            Response::Clock(interval) => Ok(interval),
+            _ => Err(Error::Unintelligible),
+        }
+    }
+
+    /// Sums all stored balances at `at`, or at a moment after every commit acknowledged so far.
+    pub async fn audit(&self, at: Option<Timestamp>) -> Result<Audit, Error> {
+        let at = match at {
+            Some(at) => at,
+            None => self.clock().await?.latest,
+        };
+        let mut audit = Audit::new(at);
+        let pieces = stream::iter(self.pieces(keys::span()).await);
+        let mut sums = pieces.map(|piece| self.sum(piece, at)).buffer_unordered(PARALLEL_SCANS);
+        while let Some(sums) = sums.try_next().await? {
+            sums.iter().try_for_each(|sum| audit.add(sum))?;
+        }
+        Ok(audit)
+    }
+
+    /// Lists up to `limit` of the accounts that existed at `at`, in order, beginning at `from`.
+    pub async fn accounts(
+        &self,
+        from: AccountId,
+        at: Timestamp,
+        limit: u32,
+    ) -> Result<Vec<Account>, Error> {
+        if !(1..=MAX_PAGE).contains(&limit) {
+            return Err(Invalid::new("limit", format!("must be 1 to {MAX_PAGE}")).into());
+        }
+        let mut accounts = Vec::new();
+        let mut rest = Some(Span { start: keys::start_of(from), end: keys::span().end });
+        while let Some(span) = rest.take().filter(|_| accounts.len() < limit as usize) {
+            let kind = ScanKind::Rows(limit - accounts.len() as u32);
+            let (Scanned::Rows(rows), more) = self.scan(span, at, kind, Via::Route).await? else {
+                return Err(Error::Unintelligible);
+            };
+            for (key, head) in rows {
+                let (id, row) =
+                    keys::parse_account(&key).zip(head.row).ok_or(Error::Unintelligible)?;
+                accounts.push(Account::from_row(id, &row)?);
+            }
+            rest = more;
+        }
+        Ok(accounts)
+    }
+
+    /// Cuts a span where the directory thinks that ranges start. The pieces cover it exactly
+    /// whatever the directory says, so a stale answer, or none, costs only parallelism.
+    async fn pieces(&self, span: Span) -> Vec<Span> {
+        let lookup = DirectoryRequest::Lookup { from: span.start.clone(), limit: MAX_PAGE };
+        let response =
+            self.cluster.call(Request::Directory(lookup.into()), Via::RouteBriefly).await;
+        let mut cuts: Vec<Position> = match response {
+            Ok(Response::Routes(routes)) => {
+                routes.iter().map(|route| route.descriptor.span.start.clone()).collect()
+            }
+            _ => Vec::new(),
+        };
+        cuts.retain(|cut| span.contains(cut));
+        cuts.extend([span.start, span.end]);
+        cuts.sort();
+        cuts.dedup();
+        cuts.windows(2).map(|pair| Span { start: pair[0].clone(), end: pair[1].clone() }).collect()
+    }
+
+    async fn sum(&self, span: Span, at: Timestamp) -> Result<Vec<Sum>, Error> {
+        let (mut all, mut rest) = (Vec::new(), Some(span));
+        while let Some(span) = rest {
+            let (Scanned::Sums(sums), more) =
+                self.scan(span, at, ScanKind::Sum, Via::RoutePatiently).await?
+            else {
+                return Err(Error::Unintelligible);
+            };
+            all.extend(sums);
+            rest = more;
+        }
+        Ok(all)
+    }
+
+    /// Scans as much of `span` as one replica will, and returns what is left.
+    pub(crate) async fn scan(
+        &self,
+        span: Span,
+        at: Timestamp,
+        kind: ScanKind,
+        via: Via,
+    ) -> Result<(Scanned, Option<Span>), Error> {
+        let request = Request::Scan { span: Box::new(span.clone()), at, kind };
+        let response = self.cluster.call(request, via).await;
+        match response.map_err(|failure| Error::from(failure).blaming("at"))? {
+            Response::Scanned { next: Some(next), .. } if *next <= span.start => {
+                Err(Error::Unintelligible)
+            }
+            Response::Scanned { result, next } => {
+                let rest = next.map(|next| Span { start: *next, end: span.end });
+                Ok((result, rest.filter(|rest| rest.start < rest.end)))
+            }
+            _ => Err(Error::Unintelligible),
+        }
+    }
+}

@@ -1,0 +1,66 @@
+//! What the operations need of whatever runs them.
+
+use std::time::Duration;
+
+use tally_ledger::Error;
+use tally_types::{Failure, NodeId, Request, Response};
+
+use crate::Session;
+
+/// How many requests one operation keeps under way at once.
+pub(crate) const WINDOW: usize = 1024;
+
+/// How a request is to be sent.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Via {
+    /// To whichever node can answer.
+    Route,
+    /// The same, but not for long: the operation can do without the answer.
+    RouteBriefly,
+    /// The same, but for work that takes a while, such as a scan or a move.
+    RoutePatiently,
+    /// To this node only.
+    Node(NodeId),
+}
+
+impl Via {
+    /// How long to keep trying, if the caller has set no limit.
+    pub fn timeout(self) -> Duration {
+        match self {
+            Self::RouteBriefly => Duration::from_millis(800),
+            Self::Route => Duration::from_secs(5),
+            Self::Node(_) => Duration::from_secs(10),
+            Self::RoutePatiently => Duration::from_secs(30),
+        }
+    }
+}
+
+/// Gets requests answered, usually by way of a router.
+pub trait Cluster {
+    /// Sends a request, as often as it takes, until it is answered or its time is up.
+    fn call(&self, request: Request, via: Via) -> impl Future<Output = Result<Response, Failure>>;
+}
+
+/// The ledger's operations, on some cluster. Clones are cheap, and share their routes.
+///
+/// Every operation is safe to repeat unchanged, and dropping its future does not undo it.
+#[derive(Clone, Debug)]
+pub struct Client<C = Session> {
+    pub(crate) cluster: C,
+}
+
+impl<C: Cluster> Client<C> {
+    /// A client that sends its requests through `cluster`.
+    pub fn over(cluster: C) -> Self {
+        Self { cluster }
+    }
+
+    /// What it sends its requests through.
+    pub fn cluster(&self) -> &C {
+        &self.cluster
+    }
+
+    pub(crate) async fn call(&self, request: Request) -> Result<Response, Error> {
+        Ok(self.cluster.call(request, Via::Route).await?)
+    }
+}

@@ -1,0 +1,368 @@
+//! The task that drives a pool's routers, and the queue that feeds it.
+
+use std::{collections::BTreeSet, fmt, mem, sync::Arc, time::Duration};
+
+use parking_lot::Mutex;
+use tally_routing::{Counters, Router, tag_of};
+use tally_types::{Call, Failure, Map, NodeId, Reply, Request, Response, Uptime};
+use tokio::{
+    sync::{Notify, oneshot},
+    time::{Instant, sleep_until},
+};
+
+use crate::Settings;
+
+const TICK: Duration = Duration::from_millis(10);
+
+/// Carries calls to nodes. Their replies go to the [`Inbox`] that it was made with.
+pub trait Transport: Send + 'static {
+    /// Sends calls, without blocking. They may be lost, but must never arrive twice: a failure is
+    /// called definite once each copy that was sent has been turned away.
+    fn send(&mut self, node: NodeId, calls: Vec<Call>);
+}
+
+/// Where a [`Transport`] delivers. Any thread may use it, and it never blocks for long.
+#[derive(Clone)]
+pub struct Inbox(Arc<Shared>);
+
+impl Inbox {
+    /// Delivers a node's replies.
+    pub fn replies(&self, from: NodeId, replies: Vec<Reply>) {
+        self.0.post(Event::Replies(from, replies));
+    }
+
+    /// Tells that the connection to a node broke or was refused.
+    pub fn disconnected(&self, node: NodeId) {
+        self.0.post(Event::Disconnected(node));
+    }
+
+    /// Replaces the nodes that are asked for routes.
+    pub fn set_seeds(&self, seeds: Vec<NodeId>) {
+        self.0.post(Event::Seeds(seeds));
+    }
+}
+
+/// What to do with a result.
+pub(crate) enum Completion {
+    Wake(oneshot::Sender<Result<Response, Failure>>),
+    Call(Box<dyn FnOnce(Result<Response, Failure>) + Send>),
+}
+
+impl Completion {
+    fn complete(self, result: Result<Response, Failure>) {
+        match self {
+            Self::Wake(sender) => drop(sender.send(result)),
+            Self::Call(callback) => callback(result),
+        }
+    }
+}
+
+pub(crate) struct Submission {
+    pub request: Request,
+    pub only: Option<NodeId>,
+    /// Counted from when the driver takes it, which saves reading the clock for each request.
+    pub timeout: Duration,
+    pub deadline: Option<Instant>,
+    pub completion: Completion,
+}
+
+enum Event {
+    Open(u16),
+    Close(u16),
+    Submit(u16, Submission),
+    Count(u16, oneshot::Sender<Counters>),
+    Replies(NodeId, Vec<Reply>),
+    Disconnected(NodeId),
+    Seeds(Vec<NodeId>),
+}
+
+#[derive(Default)]
+struct Queue {
+    events: Vec<Event>,
+    in_flight: usize,
+    /// How many tags have ever been given out, and those of them that are free again.
+    tags: u32,
+    free_tags: Vec<u16>,
+    /// The driver has gone.
+    stopped: bool,
+}
+
+struct Shared {
+    queue: Mutex<Queue>,
+    wake: Notify,
+    max_in_flight: usize,
+}
+
+impl Shared {
+    fn post(&self, event: Event) {
+        self.post_to(self.queue.lock(), event);
+    }
+
+    fn post_to(&self, mut queue: parking_lot::MutexGuard<Queue>, event: Event) {
+        if queue.stopped {
+            return drop(queue);
+        }
+        queue.events.push(event);
+        let first = queue.events.len() == 1;
+        drop(queue);
+        if first {
+            self.wake.notify_one();
+        }
+    }
+}
+
+/// The claim of a client and its clones on one of the pool's routers.
+pub(crate) struct Lane {
+    shared: Arc<Shared>,
+    tag: u16,
+}
+
+impl Lane {
+    fn open(shared: Arc<Shared>) -> Self {
+        let mut queue = shared.queue.lock();
+        let tag = queue.free_tags.pop().unwrap_or_else(|| {
+            queue.tags += 1;
+            u16::try_from(queue.tags - 1).expect("a pool has at most 65,536 clients")
+        });
+        shared.post_to(queue, Event::Open(tag));
+        Self { shared, tag }
+    }
+
+    pub fn sibling(&self) -> Self {
+        Self::open(self.shared.clone())
+    }
+
+    pub fn submit(&self, submission: Submission) {
+        let mut queue = self.shared.queue.lock();
+        let failure = if queue.stopped {
+            Failure::Unavailable
+        } else if queue.in_flight >= self.shared.max_in_flight {
+            Failure::Overloaded
+        } else {
+            queue.in_flight += 1;
+            return self.shared.post_to(queue, Event::Submit(self.tag, submission));
+        };
+        drop(queue);
+        submission.completion.complete(Err(failure));
+    }
+
+    pub async fn counters(&self) -> Counters {
+        let (sender, receiver) = oneshot::channel();
+        self.shared.post(Event::Count(self.tag, sender));
+        receiver.await.unwrap_or_default()
+    }
+}
+
+impl Drop for Lane {
+    fn drop(&mut self) {
+        self.shared.post(Event::Close(self.tag));
+    }
+}
+
+impl fmt::Debug for Lane {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        f.debug_tuple("Lane").field(&self.tag).finish()
+    }
+}
+
+/// Starts a pool's task, and returns its first lane.
+pub(crate) fn start<T: Transport>(settings: Settings, transport: impl FnOnce(Inbox) -> T) -> Lane {
+    let max_in_flight = settings.max_in_flight;
+    let shared = Arc::new(Shared { queue: Mutex::default(), wake: Notify::new(), max_in_flight });
+    let lane = Lane::open(shared.clone());
+    let driver = Driver {
+        transport: transport(Inbox(shared.clone())),
+        shared,
+        settings,
+        started: Instant::now(),
+        slots: Map::default(),
+        busy: Vec::new(),
+        touched: Vec::new(),
+        links: Map::default(),
+        down: BTreeSet::new(),
+        heard: BTreeSet::new(),
+        finished: Vec::new(),
+    };
+    tokio::spawn(driver.run());
+    lane
+}
+
+struct Slot {
+    router: Router<Completion>,
+    /// Whether it is in the driver's list of that name.
+    busy: bool,
+    touched: bool,
+    /// Its clients are gone, so it goes when its last request has finished.
+    closed: bool,
+}
+
+struct Driver<T> {
+    shared: Arc<Shared>,
+    transport: T,
+    settings: Settings,
+    started: Instant,
+    slots: Map<u16, Slot>,
+    /// The routers that have had requests since the last tick. Only they are ticked.
+    busy: Vec<u16>,
+    /// The routers that may have output.
+    touched: Vec<u16>,
+    /// The calls that this turn has gathered for each node.
+    links: Map<NodeId, Vec<Call>>,
+    /// Nodes whose connection broke, and that have not been heard since.
+    down: BTreeSet<NodeId>,
+    /// Nodes heard since the last tick. What one router hears spares the others their pings.
+    heard: BTreeSet<NodeId>,
+    finished: Vec<(Completion, Result<Response, Failure>)>,
+}
+
+impl<T: Transport> Driver<T> {
+    async fn run(mut self) {
+        let shared = self.shared.clone();
+        let mut events = Vec::new();
+        let mut timer = Box::pin(sleep_until(self.started));
+        loop {
+            tokio::select! {
+                biased;
+                () = shared.wake.notified() => {}
+                () = &mut timer, if !self.busy.is_empty() => {}
+            }
+            mem::swap(&mut events, &mut shared.queue.lock().events);
+            let instant = Instant::now();
+            let now = self.uptime(instant);
+            events.drain(..).for_each(|event| self.handle(now, event));
+            if instant >= timer.deadline() {
+                timer.as_mut().reset(instant + TICK);
+                self.tick(now);
+            }
+            self.flush();
+            if self.slots.is_empty() {
+                return;
+            }
+            // A wake that is ready at once never yields, and the transport's tasks need turns too.
+            tokio::task::consume_budget().await;
+        }
+    }
+
+    fn uptime(&self, instant: Instant) -> Uptime {
+        Uptime::ZERO + instant.saturating_duration_since(self.started)
+    }
+
+    fn handle(&mut self, now: Uptime, event: Event) {
+        match event {
+            Event::Open(tag) => {
+                let Settings { seeds, home, .. } = &self.settings;
+                let router = Router::new(seeds.clone(), *home, rand::random()).tagged(tag);
+                self.slots.insert(tag, Slot { router, busy: false, touched: false, closed: false });
+            }
+            Event::Close(tag) => {
+                if let Some(slot) = self.touch(tag) {
+                    slot.closed = true;
+                }
+            }
+            Event::Submit(tag, submission) => self.submit(now, tag, submission),
+            Event::Count(tag, sender) => {
+                let _ = sender.send(self.slots[&tag].router.counters());
+            }
+            Event::Replies(from, replies) => {
+                self.down.remove(&from);
+                self.heard.insert(from);
+                for reply in replies {
+                    if let Some(slot) = self.touch(tag_of(reply.id)) {
+                        slot.router.receive(now, from, reply);
+                    }
+                }
+            }
+            Event::Disconnected(node) => {
+                self.heard.remove(&node);
+                self.down.insert(node);
+                self.each_busy(|router| router.disconnected(now, node));
+            }
+            Event::Seeds(seeds) => {
+                self.slots.values_mut().for_each(|slot| slot.router.set_seeds(seeds.clone()));
+                self.settings.seeds = seeds;
+            }
+        }
+    }
+
+    fn submit(&mut self, now: Uptime, tag: u16, submission: Submission) {
+        let Submission { request, only, timeout, deadline, completion } = submission;
+        let deadline = deadline.map_or(Uptime::MAX, |at| self.uptime(at)).min(now + timeout);
+        let slot = self.slots.get_mut(&tag).expect("a lane's router outlives it");
+        if !mem::replace(&mut slot.busy, true) {
+            self.busy.push(tag);
+            self.down.iter().for_each(|node| slot.router.disconnected(now, *node));
+        }
+        if !mem::replace(&mut slot.touched, true) {
+            self.touched.push(tag);
+        }
+        match only {
+            Some(node) => slot.router.submit_to(now, node, request, deadline, completion),
+            None => slot.router.submit(now, request, deadline, completion),
+        }
+    }
+
+    fn touch(&mut self, tag: u16) -> Option<&mut Slot> {
+        let slot = self.slots.get_mut(&tag)?;
+        if !mem::replace(&mut slot.touched, true) {
+            self.touched.push(tag);
+        }
+        Some(slot)
+    }
+
+    fn each_busy(&mut self, mut visit: impl FnMut(&mut Router<Completion>)) {
+        for index in 0..self.busy.len() {
+            if let Some(slot) = self.touch(self.busy[index]) {
+                visit(&mut slot.router);
+            }
+        }
+    }
+
+    fn tick(&mut self, now: Uptime) {
+        self.busy.retain(|tag| {
+            self.slots.get_mut(tag).is_some_and(|slot| {
+                slot.busy = slot.router.pending() > 0;
+                slot.busy
+            })
+        });
+        let heard = mem::take(&mut self.heard);
+        self.each_busy(|router| {
+            heard.iter().for_each(|node| router.heard(now, *node));
+            router.tick(now);
+        });
+    }
+
+    fn flush(&mut self) {
+        for tag in self.touched.drain(..) {
+            let slot = self.slots.get_mut(&tag).expect("only this loop removes routers");
+            slot.touched = false;
+            for (node, call) in slot.router.take_calls() {
+                self.links.entry(node).or_default().push(call);
+            }
+            self.finished.extend(slot.router.take_finished());
+            if slot.closed && slot.router.pending() == 0 {
+                self.slots.remove(&tag);
+                self.busy.retain(|busy| *busy != tag);
+                self.shared.queue.lock().free_tags.push(tag);
+            }
+        }
+        for (node, calls) in self.links.iter_mut().filter(|(_, calls)| !calls.is_empty()) {
+            let next = Vec::with_capacity(calls.len());
+            self.transport.send(*node, mem::replace(calls, next));
+        }
+        if !self.finished.is_empty() {
+            self.shared.queue.lock().in_flight -= self.finished.len();
+            self.finished.drain(..).for_each(|(completion, result)| completion.complete(result));
+        }
+    }
+}
+
+impl<T> Drop for Driver<T> {
+    fn drop(&mut self) {
+        let mut queue = self.shared.queue.lock();
+        queue.stopped = true;
+        let events = mem::take(&mut queue.events);
+        // A callback may hold a client, which takes the lock as it drops.
+        drop(queue);
+        drop(events);
+    }
+}

@@ -1,0 +1,234 @@
+//! The transport of clients outside the cluster: one gRPC stream to each node that they use.
+
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
+
+use futures::{StreamExt, future::select_ok, stream};
+use parking_lot::Mutex;
+use tally_types::{Call, Map, NodeId, wire};
+use tokio::{
+    sync::{Notify, mpsc},
+    task::JoinSet,
+    time::{sleep, timeout},
+};
+use tonic::transport::{Channel, Endpoint};
+
+use self::proto::{Batch, MembersRequest, routing_client::RoutingClient};
+use crate::{Client, Inbox, Settings, Transport};
+
+/// The messages, client and server trait generated from `routing.proto`.
+#[allow(missing_docs, reason = "the definition has the comments")]
+pub mod proto {
+    tonic::include_proto!("tallydb.v1");
+}
+
+/// The largest message that either end must accept. Senders stop filling one at a megabyte, but a
+/// single call or reply may be larger.
+pub const MAX_MESSAGE_BYTES: usize = 32 << 20;
+/// An HTTP/2 window that both ends should offer, so that flow control never stalls a stream.
+pub const WINDOW_BYTES: u32 = 16 << 20;
+
+const FULL_MESSAGE_BYTES: usize = 1 << 20;
+/// Messages that may wait for one node. Beyond them calls are dropped, as if lost on the way.
+const QUEUED_MESSAGES: usize = 4096;
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(3);
+const RECONNECT_PAUSE: Duration = Duration::from_millis(50);
+const REFRESH_PAUSE: Duration = Duration::from_millis(250);
+
+type Trouble = Box<dyn std::error::Error + Send + Sync>;
+
+/// None of the given addresses led to a node.
+#[derive(Debug, thiserror::Error)]
+#[error("no node answered at {}", addresses.join(", "))]
+pub struct ConnectError {
+    addresses: Vec<String>,
+    source: Trouble,
+}
+
+impl Client {
+    /// Connects to a cluster, given the gRPC address of at least one node that is up.
+    pub async fn connect(
+        addresses: impl IntoIterator<Item = impl Into<String>>,
+    ) -> Result<Self, ConnectError> {
+        Self::connect_with(addresses.into_iter().map(Into::into).collect(), Settings::default())
+            .await
+    }
+
+    /// The same, with other settings. The seeds are found out, and need not be given.
+    pub async fn connect_with(
+        addresses: Vec<String>,
+        settings: Settings,
+    ) -> Result<Self, ConnectError> {
+        let book = Arc::new(Book { given: addresses, ..Book::default() });
+        let refreshed = book.refresh().await;
+        let seeds =
+            refreshed.map_err(|source| ConnectError { addresses: book.given.clone(), source })?;
+        Ok(Self::start(Settings { seeds, ..settings }, |inbox| {
+            let mut tasks = JoinSet::new();
+            tasks.spawn(book.clone().keep_current(inbox.clone()));
+            Streams { book, inbox, queues: Map::default(), tasks }
+        }))
+    }
+}
+
+/// Where the nodes are.
+#[derive(Default)]
+struct Book {
+    given: Vec<String>,
+    addresses: Mutex<BTreeMap<NodeId, String>>,
+    /// A node was not in the book, or not at its address.
+    doubted: Notify,
+}
+
+impl Book {
+    /// Asks several nodes who the members are, believes the first, and returns the ids.
+    async fn refresh(&self) -> Result<Vec<NodeId>, Trouble> {
+        let mut asked = self.given.clone();
+        asked.extend(self.addresses.lock().values().cloned());
+        asked.sort();
+        asked.dedup();
+        rand::seq::SliceRandom::shuffle(&mut asked[..], &mut rand::rng());
+        asked.truncate(self.given.len().max(8));
+        if asked.is_empty() {
+            return Err("no address was given".into());
+        }
+        let answers = select_ok(asked.into_iter().map(|address| Box::pin(members(address))));
+        let (members, _) = timeout(CONNECT_TIMEOUT, answers).await??;
+        let mut addresses = self.addresses.lock();
+        addresses.extend(members);
+        Ok(addresses.keys().copied().collect())
+    }
+
+    async fn keep_current(self: Arc<Self>, inbox: Inbox) {
+        loop {
+            self.doubted.notified().await;
+            if let Ok(seeds) = self.refresh().await {
+                inbox.set_seeds(seeds);
+            }
+            sleep(REFRESH_PAUSE).await;
+        }
+    }
+}
+
+async fn members(address: String) -> Result<Vec<(NodeId, String)>, Trouble> {
+    let answer = dial(&address).await?.members(MembersRequest {}).await?.into_inner();
+    let others = answer.members.into_iter().map(|member| (member.id, member.grpc));
+    // The address that has just worked beats the one that its node advertises.
+    let members = others.chain([(answer.node, address)]);
+    members.map(|(id, address)| Ok((NodeId(id.try_into()?), address))).collect()
+}
+
+async fn dial(address: &str) -> Result<RoutingClient<Channel>, Trouble> {
+    let scheme = if address.contains("://") { "" } else { "http://" };
+    let endpoint = Endpoint::from_shared(format!("{scheme}{address}"))?
+        .connect_timeout(CONNECT_TIMEOUT)
+        .tcp_nodelay(true)
+        .initial_stream_window_size(WINDOW_BYTES)
+        .initial_connection_window_size(WINDOW_BYTES)
+        // The router notices silence much sooner. This only replaces a connection that is dead.
+        .http2_keep_alive_interval(Duration::from_secs(2))
+        .keep_alive_timeout(Duration::from_secs(8));
+    Ok(RoutingClient::new(endpoint.connect().await?).max_decoding_message_size(MAX_MESSAGE_BYTES))
+}
+
+struct Streams {
+    book: Arc<Book>,
+    inbox: Inbox,
+    queues: Map<NodeId, mpsc::Sender<Vec<Call>>>,
+    /// Dropping it ends them.
+    tasks: JoinSet<()>,
+}
+
+impl Transport for Streams {
+    fn send(&mut self, node: NodeId, calls: Vec<Call>) {
+        let queue = self.queues.entry(node).or_insert_with(|| {
+            let (sender, queue) = mpsc::channel(QUEUED_MESSAGES);
+            let link = Link { node, book: self.book.clone(), inbox: self.inbox.clone() };
+            self.tasks.spawn(link.run(queue));
+            sender
+        });
+        let _ = queue.try_send(calls);
+    }
+}
+
+/// The way to one node.
+struct Link {
+    node: NodeId,
+    book: Arc<Book>,
+    inbox: Inbox,
+}
+
+impl Link {
+    /// Connects whenever there is something to send.
+    async fn run(self, mut queue: mpsc::Receiver<Vec<Call>>) {
+        while let Some(calls) = queue.recv().await {
+            if let Err(error) = self.converse(calls, &mut queue).await {
+                tracing::debug!(node = %self.node, %error, "lost the connection");
+            }
+            // The routers are about to send these elsewhere.
+            while queue.try_recv().is_ok() {}
+            self.inbox.disconnected(self.node);
+            self.book.doubted.notify_one();
+            sleep(RECONNECT_PAUSE).await;
+        }
+    }
+
+    async fn address(&self) -> Result<String, Trouble> {
+        let known = || self.book.addresses.lock().get(&self.node).cloned();
+        if known().is_none() {
+            self.inbox.set_seeds(self.book.refresh().await?);
+        }
+        Ok(known().ok_or("its address is not known")?)
+    }
+
+    async fn converse(
+        &self,
+        mut calls: Vec<Call>,
+        queue: &mut mpsc::Receiver<Vec<Call>>,
+    ) -> Result<(), Trouble> {
+        let mut client = dial(&self.address().await?).await?;
+        let (sender, mut batches) = mpsc::channel(1);
+        let send = async {
+            loop {
+                // Calls gather while the stream has no room, and then go as one message.
+                let room = sender.reserve().await?;
+                if calls.is_empty() {
+                    calls = queue.recv().await.ok_or("the pool has ended")?;
+                }
+                room.send(fill(&mut calls, queue));
+            }
+        };
+        let receive = async {
+            let batches = stream::poll_fn(move |context| batches.poll_recv(context));
+            let mut replies = client.session(batches).await?.into_inner();
+            while let Some(batch) = replies.next().await {
+                self.inbox.replies(self.node, wire::decode(&batch?.payload)?);
+            }
+            Err("the node ended the stream".into())
+        };
+        tokio::select! {
+            result = send => result,
+            result = receive => result,
+        }
+    }
+}
+
+/// Encodes `calls` and whatever else is queued as one list, and leaves in `calls` what did not fit.
+fn fill(calls: &mut Vec<Call>, queue: &mut mpsc::Receiver<Vec<Call>>) -> Batch {
+    let (mut body, mut count) = (Vec::with_capacity(calls.len() * 32), 0usize);
+    loop {
+        let mut taken = 0;
+        while taken < calls.len() && body.len() < FULL_MESSAGE_BYTES {
+            wire::append(&calls[taken], &mut body);
+            taken += 1;
+        }
+        calls.drain(..taken);
+        count += taken;
+        match calls.is_empty().then(|| queue.try_recv()) {
+            Some(Ok(more)) => *calls = more,
+            _ => break,
+        }
+    }
+    let mut payload = wire::encode(&count);
+    payload.extend_from_slice(&body);
+    Batch { payload: payload.into() }
+}

@@ -1,0 +1,47 @@
+//! The Rust client. It is also the gateway inside every node.
+//!
+//! ```no_run
+//! # async fn pay() -> Result<(), Box<dyn std::error::Error>> {
+//! use tally_client::{AccountId, Client, Leg, NewAccount, Transfer, TransferId, When};
+//!
+//! let client = Client::connect(["127.0.0.1:7401"]).await?;
+//! let (bank, alice) = (AccountId(1), AccountId(2));
+//! client.open_account(NewAccount { allow_negative: true, ..NewAccount::new(bank) }).await?;
+//! client.open_account(NewAccount::new(alice)).await?;
+//!
+//! let legs = [Leg::new(bank, -500), Leg::new(alice, 500)];
+//! let receipt = client.transfer(&Transfer::new(TransferId::new("top-up-1")?, legs)?).await?;
+//! let then = client.balances(&[bank, alice], When::At(receipt.timestamp)).await?;
+//! # Ok(()) }
+//! ```
+//!
+//! There are three layers, and each of the lower two can be swapped:
+//!
+//! - The operations of [`Client`] turn into requests to a [`Cluster`]. They need no runtime, so the
+//!   simulator runs them as they are.
+//! - A [`Session`] is the `Cluster` of real programs: a handle on a router, with its cache of
+//!   routes. One task drives all the routers of a pool, and sends whatever has gathered since its
+//!   last turn as one message per node. Nothing waits for a timer, so batches grow with the load.
+//! - A [`Transport`] carries those messages: [`grpc`] streams from outside the cluster, or a
+//!   node's own links for its gateway.
+//!
+//! Left out: TLS and tokens.
+
+mod admin;
+mod audit;
+mod cluster;
+mod driver;
+pub mod grpc;
+mod payments;
+mod session;
+
+pub use admin::{Comparison, RangeInfo};
+pub use cluster::{Client, Cluster, Via};
+pub use driver::{Inbox, Transport};
+pub use session::{Session, Settings};
+pub use tally_ledger::{
+    Account, AccountId, AsOf, Audit, Currency, Entry, Error, Invalid, Leg, NewAccount, Opened,
+    Reason, Receipt, State, Statement, Status, Transfer, TransferId,
+};
+pub use tally_routing::Counters;
+pub use tally_types::{NodeId, RangeId, Timestamp, When};

@@ -1,0 +1,103 @@
+//! Accounts, transfers, balances and statements.
+
+use futures::{StreamExt, TryStreamExt, stream};
+use tally_ledger::{
+    Account, AccountId, AsOf, Entry, Error, Invalid, MAX_ENTRIES, NewAccount, Opened, Receipt,
+    Statement, Transfer, TransferId, keys,
+};
+use tally_types::{Request, Response, Timestamp, When};
+
+use crate::{Client, Cluster, cluster::WINDOW};
+
+impl<C: Cluster> Client<C> {
+    /// Opens an account, unless it is open already with the same settings.
+    pub async fn open_account(&self, account: NewAccount) -> Result<Opened, Error> {
+        account.opened(self.call(account.request()).await?)
+    }
+
+    /// Opens many accounts, each independently. The results are in the same order.
+    pub async fn open_accounts(&self, accounts: &[NewAccount]) -> Vec<Result<Opened, Error>> {
+        let openings = stream::iter(0..accounts.len()).map(|i| self.open_account(accounts[i]));
+        openings.buffered(WINDOW).collect().await
+    }
+
+    /// Commits or declines a transfer, unless it has an outcome already, and returns its outcome.
+    pub async fn transfer(&self, transfer: &Transfer) -> Result<Receipt, Error> {
+        transfer.receipt(self.call(transfer.request()).await?)
+    }
+
+    /// Sends many transfers, each independently and in no set order. The results are in order.
+    pub async fn transfers(&self, transfers: &[Transfer]) -> Vec<Result<Receipt, Error>> {
+        let commits = stream::iter(0..transfers.len()).map(|i| self.transfer(&transfers[i]));
+        commits.buffered(WINDOW).collect().await
+    }
+
+    /// Looks a transfer up. `None` says that it has no outcome yet, not that it never will.
+    pub async fn find_transfer(
+        &self,
+        payer: AccountId,
+        id: &TransferId,
+    ) -> Result<Option<(Transfer, Receipt)>, Error> {
+        Transfer::found(id, self.call(Transfer::find_request(payer, id)).await?)
+    }
+
+    /// Reads an account: `None` if it did not exist at that moment.
+    pub async fn balance(&self, id: AccountId, when: When) -> Result<AsOf<Option<Account>>, Error> {
+        let response = self.call(Account::request(id, when)).await;
+        Account::from_response(id, response.map_err(|error| error.blaming("at"))?)
+    }
+
+    /// Reads accounts at one moment, in the order given: `None` for each that did not exist.
+    pub async fn balances(
+        &self,
+        ids: &[AccountId],
+        when: When,
+    ) -> Result<AsOf<Vec<Option<Account>>>, Error> {
+        let first = *ids.first().ok_or_else(|| Invalid::new("accounts", "must not be empty"))?;
+        // The first account's range picks the moment, which is why a client needs no clock.
+        let (timestamp, mut value) = match when {
+            When::At(at) => (at, Vec::new()),
+            _ => self.balance(first, when).await.map(|read| (read.timestamp, vec![read.value]))?,
+        };
+        let rest = stream::iter(value.len()..ids.len());
+        let mut rest = rest.map(|i| self.balance(ids[i], When::At(timestamp))).buffered(WINDOW);
+        while let Some(read) = rest.try_next().await? {
+            value.push(read.value);
+        }
+        Ok(AsOf { timestamp, value })
+    }
+
+    /// Reads up to `limit` of an account's entries, newest first, from now or from the `cursor`
+    /// that an earlier page gave. `None` if the account did not exist.
+    pub async fn statement(
+        &self,
+        id: AccountId,
+        limit: u32,
+        cursor: Option<Timestamp>,
+    ) -> Result<Option<Statement>, Error> {
+        if !(1..=MAX_ENTRIES).contains(&limit) {
+            return Err(Invalid::new("limit", format!("must be 1 to {MAX_ENTRIES}")).into());
+        }
+        let (mut entries, mut exists) = (Vec::new(), false);
+        let mut from = Some(cursor.map_or(When::Now, When::At));
+        // One entry more than was asked for tells whether there is another page, and where.
+        while let Some(when) = from.filter(|_| entries.len() <= limit as usize) {
+            let limit = limit + 1 - entries.len() as u32;
+            let response =
+                self.call(Request::History { key: keys::account(id), when, limit }).await;
+            let Response::History { versions, next, .. } =
+                response.map_err(|error| error.blaming("cursor"))?
+            else {
+                return Err(Error::Unintelligible);
+            };
+            exists |= !versions.is_empty();
+            for version in &versions {
+                entries.extend(Entry::from_version(version)?);
+            }
+            from = next.map(When::At);
+        }
+        let next = entries.get(limit as usize).map(|entry| entry.timestamp);
+        entries.truncate(limit as usize);
+        Ok(exists.then_some(Statement { entries, next }))
+    }
+}

@@ -1,0 +1,154 @@
+//! The client of real programs: a handle on a router that a tokio task drives.
+
+use std::{sync::Arc, time::Duration};
+
+use tally_ledger::{Account, AccountId, AsOf, Error, NewAccount, Opened, Receipt, Transfer};
+use tally_routing::Counters;
+use tally_types::{Failure, NodeId, Request, Response, When};
+use tokio::{sync::oneshot, time::Instant};
+
+use crate::{
+    Client, Cluster, Inbox, Transport, Via,
+    driver::{self, Completion, Lane, Submission},
+};
+
+/// What a pool of clients is told when it starts.
+#[derive(Clone, Debug)]
+pub struct Settings {
+    /// Nodes to ask for routes.
+    pub seeds: Vec<NodeId>,
+    /// The node that is cheapest to reach, such as a gateway's own.
+    pub home: Option<NodeId>,
+    /// Beyond this many unfinished requests, over the whole pool, new ones fail as overloaded.
+    pub max_in_flight: usize,
+}
+
+impl Default for Settings {
+    fn default() -> Self {
+        Self { seeds: Vec::new(), home: None, max_in_flight: 1 << 18 }
+    }
+}
+
+/// The [`Cluster`] behind an ordinary [`Client`].
+#[derive(Clone, Debug)]
+pub struct Session {
+    lane: Arc<Lane>,
+    timeout: Option<Duration>,
+    deadline: Option<Instant>,
+}
+
+impl Session {
+    fn new(lane: Lane) -> Self {
+        Self { lane: Arc::new(lane), timeout: None, deadline: None }
+    }
+
+    fn submit(&self, request: Request, via: Via, completion: Completion) {
+        let timeout = match (self.timeout, via) {
+            (None, _) => via.timeout(),
+            (Some(timeout), Via::RouteBriefly) => via.timeout().min(timeout / 2),
+            (Some(timeout), _) => timeout,
+        };
+        let only = if let Via::Node(node) = via { Some(node) } else { None };
+        self.lane.submit(Submission {
+            request,
+            only,
+            timeout,
+            deadline: self.deadline,
+            completion,
+        });
+    }
+}
+
+impl Cluster for Session {
+    #[allow(refining_impl_trait, reason = "callers on tokio need to know that it is `Send`")]
+    fn call(
+        &self,
+        request: Request,
+        via: Via,
+    ) -> impl Future<Output = Result<Response, Failure>> + Send + use<> {
+        let lost = if request.may_write() { Failure::OutcomeUnknown } else { Failure::Unavailable };
+        let (sender, receiver) = oneshot::channel();
+        self.submit(request, via, Completion::Wake(sender));
+        // The sender is dropped unused only if the runtime of the pool's task shuts down.
+        async move { receiver.await.unwrap_or(Err(lost)) }
+    }
+}
+
+impl Client {
+    /// Starts a pool on the current tokio runtime, and returns its first client. `transport` is
+    /// given the inbox to which it must deliver. The pool ends with the last of its clients.
+    pub fn start<T: Transport>(settings: Settings, transport: impl FnOnce(Inbox) -> T) -> Self {
+        Self::over(Session::new(driver::start(settings, transport)))
+    }
+
+    /// Another client on the same connections, with an empty cache of routes of its own. It costs
+    /// nothing but memory while it is idle.
+    ///
+    /// # Panics
+    ///
+    /// If the pool has 65,536 such clients already.
+    pub fn sibling(&self) -> Self {
+        let lane = Arc::new(self.cluster.lane.sibling());
+        Self::over(Session { lane, ..self.cluster.clone() })
+    }
+
+    /// A clone that gives each of its requests this long, in place of [`Via::timeout`].
+    pub fn with_timeout(&self, timeout: Duration) -> Self {
+        Self::over(Session { timeout: Some(timeout), ..self.cluster.clone() })
+    }
+
+    /// A clone whose operations also give up at `deadline`, however many requests they take.
+    pub fn with_deadline(&self, deadline: impl Into<Instant>) -> Self {
+        Self::over(Session { deadline: Some(deadline.into()), ..self.cluster.clone() })
+    }
+
+    /// This client's redirects and look-ups so far, with those of its clones.
+    pub async fn counters(&self) -> Counters {
+        self.cluster.lane.counters().await
+    }
+
+    /// Sends a request without a future or a task, which is the cheapest way to keep many under
+    /// way. `done` runs on the pool's task, or at once if the pool is full, so it must not block.
+    pub fn submit(
+        &self,
+        request: Request,
+        done: impl FnOnce(Result<Response, Failure>) + Send + 'static,
+    ) {
+        self.cluster.submit(request, Via::Route, Completion::Call(Box::new(done)));
+    }
+
+    /// [`Self::open_account`], in the manner of [`Self::submit`].
+    pub fn submit_opening(
+        &self,
+        account: NewAccount,
+        done: impl FnOnce(Result<Opened, Error>) + Send + 'static,
+    ) {
+        self.submit(account.request(), move |result| {
+            done(result.map_err(Error::from).and_then(|response| account.opened(response)));
+        });
+    }
+
+    /// [`Self::transfer`], in the manner of [`Self::submit`]. `done` gets the transfer back.
+    pub fn submit_transfer(
+        &self,
+        transfer: Transfer,
+        done: impl FnOnce(Transfer, Result<Receipt, Error>) + Send + 'static,
+    ) {
+        self.submit(transfer.request(), move |result| {
+            let receipt = result.map_err(Error::from).and_then(|r| transfer.receipt(r));
+            done(transfer, receipt);
+        });
+    }
+
+    /// [`Self::balance`], in the manner of [`Self::submit`].
+    pub fn submit_balance(
+        &self,
+        id: AccountId,
+        when: When,
+        done: impl FnOnce(Result<AsOf<Option<Account>>, Error>) + Send + 'static,
+    ) {
+        self.submit(Account::request(id, when), move |result| {
+            done(result.map_err(Error::from).and_then(|r| Account::from_response(id, r)));
+        });
+    }
+}
