@@ -13,8 +13,6 @@ const POLL: Duration = Duration::from_secs(1);
 pub struct Chrony {
     /// Its command socket's path, or its address; `None` for the usual one.
     pub host: Option<String>,
-    /// Its command port, if not the usual one.
-    pub port: Option<u16>,
 }
 
 impl Chrony {
@@ -44,7 +42,6 @@ impl Chrony {
     fn report(&self) -> io::Result<String> {
         let mut command = Command::new("chronyc");
         command.args(self.host.iter().flat_map(|host| ["-h", host]));
-        command.args(self.port.iter().flat_map(|port| ["-p".into(), port.to_string()]));
         let output = command.args(["-c", "-n", "tracking"]).output()?;
         let text = |bytes| String::from_utf8_lossy(bytes).trim().to_owned();
         if !output.status.success() {

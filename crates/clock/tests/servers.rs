@@ -145,7 +145,7 @@ impl Chronyd {
             .stderr(Stdio::null())
             .spawn()
             .expect("chronyd must be on the PATH, as it is under `make test`");
-        (Self(child), Chrony { host: Some(file("sock")), port: None })
+        (Self(child), Chrony { host: Some(file("sock")) })
     }
 }
 

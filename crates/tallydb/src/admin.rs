@@ -1,0 +1,245 @@
+//! The operator's commands: ranges, nodes and the cluster's health.
+
+use anyhow::{Context, ensure};
+use comfy_table::Table;
+use futures::{StreamExt, TryStreamExt, stream};
+use serde_json::{Value, json};
+use tally_client::{AccountId, Client, NodeId, RangeId, RangeInfo};
+use tally_types::{Duty, NodeStatus};
+
+use crate::{
+    exit::No,
+    output::{Output, bytes, millis, table},
+    remote::Verb,
+};
+
+/// How many leases a drain has on the move at once.
+const PARALLEL_HANDOVERS: usize = 16;
+
+#[derive(Debug, clap::Args)]
+pub struct Ranges {
+    #[command(subcommand)]
+    command: Option<RangeCommand>,
+}
+
+#[derive(Debug, clap::Subcommand)]
+enum RangeCommand {
+    /// List the ranges, in key order. This is the default
+    List {
+        /// Only the range that holds this account's balance
+        #[arg(long)]
+        account: Option<u64>,
+    },
+    /// Have a range start at an account. It never merges by itself
+    Split { account: u64 },
+    /// Move a replica. Placement then leaves the range alone for a minute
+    Move {
+        range: u64,
+        /// The node that gives it up
+        #[arg(long)]
+        from: u16,
+        /// The node that gains it
+        #[arg(long)]
+        to: u16,
+    },
+    /// Hand a lease over. Placement then leaves the range alone for a minute
+    Lease {
+        range: u64,
+        /// One of the range's voters
+        #[arg(long)]
+        to: u16,
+    },
+    /// Have every replica hash all that it holds, and compare them
+    Verify,
+}
+
+impl Verb for Ranges {
+    async fn run(self, client: &Client, output: Output) -> anyhow::Result<()> {
+        let (only, account) = match self.command.unwrap_or(RangeCommand::List { account: None }) {
+            RangeCommand::List { account } => (None, account),
+            RangeCommand::Split { account } => {
+                client.split(AccountId(account)).await?;
+                (None, Some(account))
+            }
+            RangeCommand::Move { range, from, to } => {
+                client.move_replica(RangeId(range), NodeId(from), NodeId(to)).await?;
+                (Some(RangeId(range)), None)
+            }
+            RangeCommand::Lease { range, to } => {
+                client.move_lease(RangeId(range), NodeId(to)).await?;
+                (Some(RangeId(range)), None)
+            }
+            RangeCommand::Verify => return verify(client, output).await,
+        };
+        let mut ranges = match account {
+            Some(account) => vec![client.range_of(AccountId(account)).await?],
+            None => client.ranges().await?,
+        };
+        ranges.retain(|range| only.is_none_or(|id| id == range.id));
+        let json: Vec<_> = ranges.iter().map(range_json).collect();
+        output.print(range_table(&ranges), json!({ "ranges": json }))
+    }
+}
+
+pub fn range_table(ranges: &[RangeInfo]) -> Table {
+    let mut rows = table(["range", "holds", "replicas", "leader", "size", "ops/s"]);
+    for range in ranges {
+        let holds = match (range.start, range.end) {
+            _ if range.id == RangeId::DIRECTORY => "the directory".into(),
+            (Some(start), None) => format!("accounts {start} and up"),
+            (Some(start), Some(end)) if start < end => format!("accounts {start} to {}", end.0 - 1),
+            _ => "records or history".into(),
+        };
+        let replicas: Vec<_> = range.replicas.iter().map(NodeId::to_string).collect();
+        rows.add_row([
+            range.id.to_string(),
+            holds,
+            replicas.join(","),
+            range.leader.filter(|_| range.fresh).map_or("none".into(), |id| id.to_string()),
+            range.status.size.as_ref().map(|size| bytes(size.bytes)).unwrap_or_default(),
+            range.status.load.as_ref().map(|load| format!("{:.0}", load.rate)).unwrap_or_default(),
+        ]);
+    }
+    rows
+}
+
+fn range_json(range: &RangeInfo) -> Value {
+    json!({
+        "id": range.id, "generation": range.generation,
+        "start": range.start.map(|id| id.to_string()), "end": range.end.map(|id| id.to_string()),
+        "replicas": range.replicas, "leader": range.leader.filter(|_| range.fresh),
+        "lease_expires": range.lease_expires.to_string(),
+    })
+}
+
+async fn verify(client: &Client, output: Output) -> anyhow::Result<()> {
+    let comparisons = client.compare_replicas().await?;
+    let (mut rows, mut ranges) = (table(["range", "verdict", "checksums"]), Vec::new());
+    for comparison in &comparisons {
+        let verdict = match (comparison.agree(), comparison.diverge()) {
+            (true, _) => "agree",
+            (_, true) => "diverge",
+            _ => "incomplete",
+        };
+        let (mut lines, mut checksums) = (Vec::new(), json!({}));
+        for (node, checksum) in &comparison.checksums {
+            let shown =
+                checksum.as_ref().map_or_else(|e| e.code().into(), |it| format!("{it:016x}"));
+            lines.push(format!("node {node}: {shown}"));
+            checksums[node.to_string()] = shown.into();
+        }
+        let detail =
+            if comparison.agree() { format!("{} alike", lines.len()) } else { lines.join("\n") };
+        rows.add_row([comparison.range.to_string(), verdict.into(), detail]);
+        ranges.push(json!({ "id": comparison.range, "verdict": verdict, "checksums": checksums }));
+    }
+    output.print(rows, json!({ "ranges": ranges }))?;
+    let agree = comparisons.iter().all(|comparison| comparison.agree());
+    ensure!(agree, No("not every replica was shown to agree".into()));
+    Ok(())
+}
+
+#[derive(Debug, clap::Args)]
+pub struct Nodes {
+    #[command(subcommand)]
+    command: Option<NodeCommand>,
+}
+
+#[derive(Debug, clap::Subcommand)]
+enum NodeCommand {
+    /// List the nodes, as the directory sees them. This is the default
+    List,
+    /// Move a node's leases elsewhere, for a minute at least. A node does this itself on SIGTERM
+    Drain { node: u16 },
+    /// Have a node give up all its replicas, to leave for good. `node list` shows the progress
+    Decommission { node: u16 },
+    /// Let a decommissioned node hold replicas again
+    Recommission { node: u16 },
+}
+
+impl Verb for Nodes {
+    async fn run(self, client: &Client, output: Output) -> anyhow::Result<()> {
+        match self.command.unwrap_or(NodeCommand::List) {
+            NodeCommand::List => {}
+            NodeCommand::Drain { node } => drain(client, NodeId(node)).await?,
+            NodeCommand::Decommission { node } => client.decommission(NodeId(node)).await?,
+            NodeCommand::Recommission { node } => client.recommission(NodeId(node)).await?,
+        }
+        let (rows, json) = describe_nodes(&client.nodes().await?);
+        output.print(rows, json!({ "nodes": json }))
+    }
+}
+
+async fn drain(client: &Client, node: NodeId) -> anyhow::Result<()> {
+    let nodes = client.nodes().await?;
+    ensure!(nodes.iter().any(|it| it.member.id == node), No(format!("there is no node {node}")));
+    let heirs = nodes.iter().filter(|it| it.member.id != node && state(it) == "serving");
+    let heirs: Vec<_> = heirs.map(|it| it.member.id).collect();
+    let ranges = client.ranges().await?.into_iter().filter(|range| range.leader == Some(node));
+    let handovers = stream::iter(ranges.enumerate()).map(async |(turn, range)| {
+        let heir = range.replicas.iter().filter(|id| heirs.contains(id)).cycle().nth(turn);
+        let heir = heir.with_context(|| format!("no other node can lead range {}", range.id))?;
+        anyhow::Ok(client.move_lease(range.id, *heir).await?)
+    });
+    handovers.buffer_unordered(PARALLEL_HANDOVERS).try_collect().await
+}
+
+fn state(node: &NodeStatus) -> &'static str {
+    match (node.duty, node.health) {
+        (Duty::Decommission, _) if node.replicas == 0 => "decommissioned",
+        (Duty::Decommission, _) => "leaving",
+        (Duty::Serve, None) => "silent",
+        (Duty::Serve, Some(health)) if !health.fit => "unfit",
+        (Duty::Serve, Some(_)) => "serving",
+    }
+}
+
+fn describe_nodes(nodes: &[NodeStatus]) -> (Table, Vec<Value>) {
+    let headings = ["node", "zone", "state", "grpc", "ε", "replicas", "leases", "size", "ops/s"];
+    let (mut rows, mut json) = (table(headings), Vec::new());
+    for node in nodes {
+        let (member, epsilon) = (&node.member, node.health.map(|health| health.epsilon));
+        rows.add_row([
+            member.id.to_string(),
+            member.zone.to_string(),
+            state(node).into(),
+            member.grpc.clone(),
+            epsilon.map(millis).unwrap_or_default(),
+            node.replicas.to_string(),
+            node.leases.to_string(),
+            bytes(node.bytes),
+            format!("{:.0}", node.load),
+        ]);
+        json.push(json!({
+            "id": member.id, "zone": member.zone, "state": state(node),
+            "grpc": member.grpc, "http": member.http,
+            "epsilon_ms": epsilon.map(|it| it.as_secs_f64() * 1e3),
+            "replicas": node.replicas, "leases": node.leases, "bytes": node.bytes, "load": node.load,
+        }));
+    }
+    (rows, json)
+}
+
+#[derive(Debug, clap::Args)]
+pub struct Status {}
+
+impl Verb for Status {
+    async fn run(self, client: &Client, output: Output) -> anyhow::Result<()> {
+        let (nodes, ranges) = tokio::try_join!(client.nodes(), client.ranges())?;
+        let is_silent =
+            |id: &NodeId| nodes.iter().any(|it| it.member.id == *id && it.health.is_none());
+        let leaderless = ranges.iter().filter(|range| !range.fresh).count();
+        let degraded = ranges.iter().filter(|range| range.replicas.iter().any(is_silent)).count();
+        let well = leaderless + degraded == 0;
+        let (rows, nodes) = describe_nodes(&nodes);
+        let text = format!(
+            "{rows}\n\n{} ranges: {leaderless} without a leader, {degraded} with a silent replica.",
+            ranges.len()
+        );
+        let counts =
+            json!({ "total": ranges.len(), "leaderless": leaderless, "degraded": degraded });
+        output.print(text, json!({ "well": well, "nodes": nodes, "ranges": counts }))?;
+        ensure!(well, No("the cluster is not at full strength".into()));
+        Ok(())
+    }
+}

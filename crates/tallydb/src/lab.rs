@@ -1,0 +1,234 @@
+//! `tallydb lab`.
+
+use std::{path::PathBuf, str::FromStr, time::Duration};
+
+use anyhow::{Context, ensure};
+use humantime::parse_duration;
+use serde_json::json;
+use tally_lab::{ClockChange, DiskFaults, Lab, Manifest, Node, Options, Partition, State, Target};
+use tally_types::NodeId;
+
+use crate::output::{Output, millis, table};
+
+#[derive(Debug, clap::Args)]
+pub struct Args {
+    /// The lab's directory, which holds lab.json, the logs and the nodes' data
+    #[arg(long, global = true, env = "TALLYDB_DIR", value_name = "DIR")]
+    dir: Option<PathBuf>,
+    #[command(subcommand)]
+    command: Command,
+}
+
+#[derive(Debug, clap::Subcommand)]
+enum Command {
+    /// Start a cluster, or resume the one in the directory with its faults ended. Returns once it serves
+    Up(Up),
+    /// End every process of the lab. The data stays
+    Down,
+    /// Show the processes, their addresses and their faults
+    Status(Output),
+    /// Start a dead node on whatever its data directory holds. Returns once it listens
+    Start(Which),
+    /// Ask a node to hand its leases away and end
+    Stop(Which),
+    /// End a node at once, with SIGKILL
+    Kill(Which),
+    /// Freeze a node, with SIGSTOP
+    Pause(Which),
+    /// Thaw a paused node
+    Resume(Which),
+    /// Start a new node
+    Add {
+        /// Its zone [default: the next in turn]
+        #[arg(long)]
+        zone: Option<u16>,
+    },
+    /// Cut the network between groups of nodes, in place of any earlier cut
+    Partition {
+        /// Such as `1,2 3,4,5`. A lone group is cut off from the rest; else unlisted nodes reach all
+        #[arg(required = true, value_name = "NODES")]
+        sides: Vec<Side>,
+        /// Lose only what a group sends to the groups after it
+        #[arg(long)]
+        one_way: bool,
+    },
+    /// End the partition
+    Heal,
+    /// Spoil clocks. Returns once the nodes use the new interval
+    ///
+    /// Each call replaces the chosen nodes' skew, drift and stall, and keeps their uncertainty
+    /// unless it names one. A call with none of the four makes their clocks as they were at `up`.
+    Clock(Clock),
+    /// Spoil a node's disk, or with no flags, mend it
+    Disk {
+        #[command(flatten)]
+        which: Which,
+        /// Add this to every sync. A long delay is a hung disk
+        #[arg(long, default_value = "0s", value_parser = parse_duration)]
+        delay: Duration,
+        /// Fail the next write for lack of space, which ends the node
+        #[arg(long)]
+        full: bool,
+    },
+}
+
+#[derive(Debug, clap::Args)]
+struct Which {
+    /// The node, counted from 1
+    node: u16,
+}
+
+#[derive(Debug, clap::Args)]
+struct Up {
+    /// How many nodes [default: 5, or as before]
+    #[arg(long)]
+    nodes: Option<u16>,
+    /// How many zones to deal them into [default: 5, or as before]
+    #[arg(long)]
+    zones: Option<u16>,
+    /// The round trip between zones [default: 2ms, or as before]
+    #[arg(long, value_parser = parse_duration)]
+    zone_rtt: Option<Duration>,
+    /// Every clock's ε, which is half its interval [default: 4ms, or as before]
+    #[arg(long, value_parser = parse_duration)]
+    uncertainty: Option<Duration>,
+    /// The memory for each node to aim for [default: a share of half the machine's, up to 8192]
+    #[arg(long)]
+    memory_mib: Option<usize>,
+    /// TLS and tokens. Not built yet, so refused
+    #[arg(long)]
+    secure: bool,
+}
+
+#[derive(Debug, clap::Args)]
+struct Clock {
+    /// Only the nodes of this zone [default: every node]
+    #[arg(long, conflicts_with = "node")]
+    zone: Option<u16>,
+    /// Only this node
+    #[arg(long)]
+    node: Option<u16>,
+    /// ε, which is half the interval. Commits wait 2ε, and beyond 500ms a node refuses to serve
+    #[arg(long, value_parser = parse_duration)]
+    uncertainty: Option<Duration>,
+    /// Shift the interval, such as -3ms. Beyond ε the clock lies, and answers may be wrong
+    #[arg(long, allow_hyphen_values = true, value_parser = parse_skew)]
+    skew: Option<i64>,
+    /// Shift it steadily, such as 200ppm. Up to ±200ppm the shift stops at ε; beyond, it never does
+    #[arg(long, allow_hyphen_values = true, value_parser = parse_drift)]
+    drift: Option<i32>,
+    /// Silence the time servers. After a second, ε grows by 2ms every second
+    #[arg(long)]
+    stall: bool,
+}
+
+#[derive(Clone, Debug)]
+struct Side(Vec<NodeId>);
+
+impl FromStr for Side {
+    type Err = anyhow::Error;
+
+    fn from_str(text: &str) -> anyhow::Result<Self> {
+        let nodes = text.split(',').map(|id| id.trim().parse().map(NodeId));
+        nodes.collect::<Result<_, _>>().map(Self).context("expected node ids, such as 1,2")
+    }
+}
+
+fn parse_skew(text: &str) -> anyhow::Result<i64> {
+    let size = parse_duration(text.strip_prefix(['-', '+']).unwrap_or(text))?;
+    let size = i64::try_from(size.as_nanos())?;
+    Ok(if text.starts_with('-') { -size } else { size })
+}
+
+fn parse_drift(text: &str) -> anyhow::Result<i32> {
+    let ppm = text.strip_suffix("ppm").unwrap_or(text).parse::<i32>();
+    let ppm = ppm.context("expected a whole number of parts per million, such as 200ppm")?;
+    ensure!(ppm.unsigned_abs() <= 500_000, "the most is 500000ppm either way");
+    Ok(ppm)
+}
+
+pub fn run(args: Args) -> anyhow::Result<()> {
+    let lab = Lab::new(args.dir.context("say which lab, with --dir")?)?;
+    match args.command {
+        Command::Up(Up { nodes, zones, zone_rtt, uncertainty, memory_mib, secure }) => {
+            ensure!(!secure, "--secure is not built yet: this version has no TLS and no tokens");
+            let manifest = lab.up(Options { nodes, zones, zone_rtt, uncertainty, memory_mib })?;
+            show(&manifest, Output::default())
+        }
+        Command::Down => lab.down(),
+        Command::Status(output) => show(&lab.manifest()?, output),
+        Command::Start(Which { node }) => lab.start(NodeId(node)),
+        Command::Stop(Which { node }) => lab.stop(NodeId(node)),
+        Command::Kill(Which { node }) => lab.kill(NodeId(node)),
+        Command::Pause(Which { node }) => lab.pause(NodeId(node)),
+        Command::Resume(Which { node }) => lab.resume(NodeId(node)),
+        Command::Add { zone } => lab.add(zone).map(|id| println!("Started node {id}.")),
+        Command::Partition { sides, one_way } => {
+            lab.partition(Partition { sides: sides.into_iter().map(|it| it.0).collect(), one_way })
+        }
+        Command::Heal => lab.heal(),
+        Command::Clock(Clock { zone, node, uncertainty, skew, drift, stall }) => {
+            let node = node.map(|id| Target::Node(NodeId(id)));
+            let target = zone.map(Target::Zone).or(node).unwrap_or(Target::All);
+            lab.clock(target, ClockChange { uncertainty, skew_ns: skew, drift_ppm: drift, stall })
+        }
+        Command::Disk { which, delay, full } => {
+            lab.disk(NodeId(which.node), DiskFaults { delay, full })
+        }
+    }
+}
+
+pub fn show(manifest: &Manifest, output: Output) -> anyhow::Result<()> {
+    let mut rows = table(["node", "zone", "state", "pid", "http", "grpc", "ε", "faults"]);
+    let mut nodes = Vec::new();
+    for node in &manifest.nodes {
+        let (state, ready, faults) =
+            (node.process.state(), node.is_ready(), faults(manifest, node));
+        let clock = (state == State::Running).then(|| node.read_clock().ok()).flatten();
+        let epsilon = clock.map(|interval| interval.epsilon());
+        let pid = node.process.pid.filter(|_| state != State::Dead);
+        rows.add_row([
+            node.id.to_string(),
+            node.zone.to_string(),
+            if ready { "ready".into() } else { state.to_string() },
+            pid.map(|pid| pid.to_string()).unwrap_or_default(),
+            node.http.to_string(),
+            node.grpc.to_string(),
+            epsilon.map(millis).unwrap_or_default(),
+            faults.join(", "),
+        ]);
+        nodes.push(json!({
+            "id": node.id, "zone": node.zone, "state": state, "ready": ready, "pid": pid,
+            "http": node.http, "grpc": node.grpc, "faults": faults,
+            "epsilon_ms": epsilon.map(|it| it.as_secs_f64() * 1e3),
+        }));
+    }
+    output.print(rows, json!({ "nodes": nodes }))
+}
+
+fn faults(manifest: &Manifest, node: &Node) -> Vec<String> {
+    let (clock, disk) = (node.clock, node.disk);
+    let side = manifest.partition.sides.iter().position(|side| side.contains(&node.id));
+    let faults = [
+        side.map(|side| format!("on side {} of a partition", side + 1)),
+        (clock.skew_ns != 0).then(|| format!("skew {:+} ms", clock.skew_ns as f64 / 1e6)),
+        (clock.drift_ppm != 0).then(|| format!("drift {:+} ppm", clock.drift_ppm)),
+        clock.stall.then(|| "time stalled".into()),
+        (!disk.delay.is_zero()).then(|| format!("syncs take {}", millis(disk.delay))),
+        disk.full.then(|| "disk full".into()),
+    ];
+    faults.into_iter().flatten().collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn skew_and_drift_have_signs() {
+        let skews = ["-3ms", "+250us", "2s", "0"].map(|text| parse_skew(text).unwrap());
+        assert_eq!(skews, [-3_000_000, 250_000, 2_000_000_000, 0]);
+        assert_eq!(["200ppm", "-50ppm", "0"].map(|text| parse_drift(text).unwrap()), [200, -50, 0]);
+        assert!(parse_skew("--3ms").is_err() && parse_drift("200ms").is_err());
+    }
+}

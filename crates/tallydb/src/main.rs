@@ -1,0 +1,110 @@
+//! The one binary: the server, the time server, the lab, and a command line for everything else.
+//!
+//! Each module parses one family of commands, calls the crate that does the work, and prints.
+
+mod admin;
+mod books;
+mod demo;
+mod exit;
+mod lab;
+mod output;
+mod remote;
+mod time_server;
+
+use std::{
+    io::{self, IsTerminal},
+    process::ExitCode,
+};
+
+use clap::Parser;
+use remote::Remote;
+use tally_server::ConfigArgs;
+use tracing_subscriber::EnvFilter;
+
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
+/// A sharded, replicated transactional database for payments
+///
+/// To see it work, run `tallydb demo`. For a cluster to play with, run `tallydb lab up --dir D`,
+/// and give the other commands the same --dir.
+#[derive(Debug, Parser)]
+#[command(name = "tallydb", version, after_long_help = exit::HELP)]
+enum Command {
+    /// Start a cluster, move money, fail a node, audit, and clean up
+    Demo,
+    /// Run a node until SIGTERM, on which it first hands its leases away
+    Start(ConfigArgs),
+    /// Prepare a founder of a new cluster: once on each of the --seeds, before they first start
+    Init(ConfigArgs),
+    /// Serve time, with an error bound, to nodes
+    TimeServer(time_server::Args),
+    /// Run a cluster on this machine, and inject faults
+    Lab(lab::Args),
+    /// Open and list accounts
+    #[command(visible_alias = "accounts")]
+    Account(Remote<books::Accounts>),
+    /// Move money, and look transfers up
+    #[command(visible_alias = "transfers")]
+    Transfer(Remote<books::Transfers>),
+    /// Read balances, all at one moment
+    #[command(visible_alias = "balances")]
+    Balance(Remote<books::Balances>),
+    /// List an account's entries, newest first
+    Statement(Remote<books::Statement>),
+    /// Sum every balance at one moment
+    Audit(Remote<books::Audit>),
+    /// List, split, move and verify ranges
+    #[command(visible_alias = "ranges")]
+    Range(Remote<admin::Ranges>),
+    /// List, drain and decommission nodes
+    #[command(visible_alias = "nodes")]
+    Node(Remote<admin::Nodes>),
+    /// Show whether the cluster is well
+    Status(Remote<admin::Status>),
+    Check(tally_check::Args),
+}
+
+impl Command {
+    fn run(self) -> anyhow::Result<()> {
+        let serves = matches!(self, Self::Start(_) | Self::TimeServer(_));
+        start_logging(if serves { "info" } else { "error" });
+        match self {
+            Self::Demo => demo::run(),
+            Self::Start(ConfigArgs(config)) => tally_server::run(config),
+            Self::Init(ConfigArgs(config)) => tally_server::init(config),
+            Self::TimeServer(args) => time_server::run(args),
+            Self::Lab(args) => lab::run(args),
+            Self::Account(remote) => remote.run(),
+            Self::Transfer(remote) => remote.run(),
+            Self::Balance(remote) => remote.run(),
+            Self::Statement(remote) => remote.run(),
+            Self::Audit(remote) => remote.run(),
+            Self::Range(remote) => remote.run(),
+            Self::Node(remote) => remote.run(),
+            Self::Status(remote) => remote.run(),
+            Self::Check(args) => tally_check::run(args),
+        }
+    }
+}
+
+fn start_logging(default: &str) {
+    let filter = EnvFilter::try_from_env("TALLYDB_LOG").unwrap_or_else(|_| default.into());
+    let logger = tracing_subscriber::fmt().with_env_filter(filter).with_writer(io::stderr);
+    logger.with_ansi(io::stderr().is_terminal()).init();
+}
+
+fn main() -> ExitCode {
+    match Command::parse().run() {
+        Ok(()) => ExitCode::SUCCESS,
+        Err(error) => {
+            eprintln!("tallydb: {error:#}");
+            exit::code(&error)
+        }
+    }
+}
+
+#[test]
+fn the_command_line_is_consistent() {
+    <Command as clap::CommandFactory>::command().debug_assert();
+}

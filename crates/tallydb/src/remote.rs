@@ -1,0 +1,78 @@
+//! What the commands that talk to a cluster share: finding it, and how to print.
+
+use std::{
+    path::PathBuf,
+    time::{Duration, SystemTime},
+};
+
+use anyhow::Context;
+use tally_client::{Client, Timestamp};
+use tally_lab::Manifest;
+
+use crate::output::Output;
+
+/// A command that needs a cluster.
+pub trait Verb: clap::Args {
+    async fn run(self, client: &Client, output: Output) -> anyhow::Result<()>;
+}
+
+#[derive(Debug, clap::Args)]
+#[command(about = None, long_about = None)]
+pub struct Remote<V: Verb> {
+    #[command(flatten)]
+    verb: V,
+    #[command(flatten)]
+    output: Output,
+    /// Use the lab in this directory
+    #[arg(long, global = true, env = "TALLYDB_DIR", help_heading = "Cluster")]
+    dir: Option<PathBuf>,
+    /// Or the cluster with these gRPC addresses, of which one must be up [default: 127.0.0.1:7401]
+    #[arg(long, global = true, env = "TALLYDB_ADDRESS", help_heading = "Cluster")]
+    #[arg(value_name = "HOST:PORT", value_delimiter = ',')]
+    address: Vec<String>,
+    /// How long each request may take [default: 5s, or 30s for audits and moves]
+    #[arg(long, global = true, value_parser = humantime::parse_duration, help_heading = "Cluster")]
+    timeout: Option<Duration>,
+}
+
+impl<V: Verb> Remote<V> {
+    pub fn run(self) -> anyhow::Result<()> {
+        let addresses = match (self.dir, self.address) {
+            (Some(dir), none) if none.is_empty() => addresses(&Manifest::read(&dir)?),
+            (Some(_), _) => anyhow::bail!("give --dir or --address, not both"),
+            (None, none) if none.is_empty() => {
+                vec![tally_server::Config::default().grpc_listen.to_string()]
+            }
+            (None, addresses) => addresses,
+        };
+        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+        runtime.block_on(async {
+            let mut client = Client::connect(addresses).await?;
+            if let Some(timeout) = self.timeout {
+                client = client.with_timeout(timeout);
+            }
+            self.verb.run(&client, self.output).await
+        })
+    }
+}
+
+pub fn addresses(lab: &Manifest) -> Vec<String> {
+    lab.nodes.iter().map(|node| node.grpc.to_string()).collect()
+}
+
+/// Takes nanoseconds since the Unix epoch, or an RFC 3339 time in UTC.
+pub fn parse_time(text: &str) -> anyhow::Result<Timestamp> {
+    if let Ok(nanoseconds) = text.parse() {
+        return Ok(Timestamp(nanoseconds));
+    }
+    let time = humantime::parse_rfc3339_weak(text)
+        .context("expected nanoseconds since 1970, or a time such as 2027-01-04T09:30:00Z")?;
+    Ok(Timestamp::ZERO + time.duration_since(SystemTime::UNIX_EPOCH)?)
+}
+
+#[test]
+fn a_printed_time_is_taken_back_exactly() {
+    let timestamp = Timestamp(1_799_000_000_123_456_789);
+    assert_eq!(parse_time(&crate::output::time(timestamp)).unwrap(), timestamp);
+    assert_eq!(parse_time(&timestamp.to_string()).unwrap(), timestamp);
+}

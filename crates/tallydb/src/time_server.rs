@@ -1,0 +1,93 @@
+//! `tallydb time-server`.
+
+use std::{io, net::UdpSocket, os::fd::AsFd, path::PathBuf, time::Duration};
+
+use anyhow::{Context, ensure};
+use clap::ValueEnum;
+use tally_clock::{Chrony, Clock, Config, Reference, Source, TimeServer};
+use tally_types::{NodeId, Timestamp};
+
+#[derive(Debug, clap::Args)]
+pub struct Args {
+    /// The UDP address to answer on
+    #[arg(long, default_value = "127.0.0.1:7403", value_name = "HOST:PORT")]
+    listen: String,
+    /// Where this server gets its own time
+    #[arg(long, value_enum, default_value_t = Kind::Chrony)]
+    source: Kind,
+    /// Claim at least this uncertainty, however good the source
+    #[arg(long, default_value = "0s", value_parser = humantime::parse_duration)]
+    uncertainty: Duration,
+    /// For `chrony`: its command socket or address, if not the usual one
+    #[arg(long, value_name = "SOCKET")]
+    chrony: Option<String>,
+    /// For `follow`: the time servers to follow
+    #[arg(
+        long,
+        value_name = "HOST:PORT",
+        value_delimiter = ',',
+        required_if_eq("source", "follow")
+    )]
+    upstream: Vec<String>,
+    /// For `reference`: the timestamp at which this machine booted [default: by the wall clock].
+    /// Give it to keep the same time scale when the server restarts
+    #[arg(long, value_name = "NANOSECONDS")]
+    boot_time: Option<u64>,
+    /// A lab's file of faults to apply
+    #[arg(long, hide = true)]
+    faults: Option<PathBuf>,
+    /// Answer on the socket that is standard input
+    #[arg(long, hide = true)]
+    socket_on_stdin: bool,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, ValueEnum)]
+enum Kind {
+    /// This machine's chronyd, with the error bound that it keeps
+    Chrony,
+    /// This machine's oscillator defines the time. Servers on other machines must follow it
+    Reference,
+    /// Other time servers, with the round trip added to their bound
+    Follow,
+}
+
+pub fn run(args: Args) -> anyhow::Result<()> {
+    let source = args.source()?;
+    let socket = if args.socket_on_stdin {
+        UdpSocket::from(io::stdin().as_fd().try_clone_to_owned()?)
+    } else {
+        UdpSocket::bind(&args.listen)
+            .with_context(|| format!("cannot listen on {}", args.listen))?
+    };
+    tracing::info!(address = %socket.local_addr()?, source = ?args.source, "serving time");
+    let mut server = TimeServer::new(socket, source, args.uncertainty);
+    if let Some(path) = args.faults {
+        server = server.with_faults(path).context("cannot read the faults")?;
+    }
+    match server.serve()? {}
+}
+
+impl Args {
+    fn source(&self) -> anyhow::Result<Source> {
+        for (flag, given, kind) in [
+            ("--chrony", self.chrony.is_some(), Kind::Chrony),
+            ("--upstream", !self.upstream.is_empty(), Kind::Follow),
+            ("--boot-time", self.boot_time.is_some(), Kind::Reference),
+        ] {
+            ensure!(!given || kind == self.source, "{flag} does not go with this --source");
+        }
+        Ok(match self.source {
+            Kind::Chrony => Source::Clock(Chrony { host: self.chrony.clone() }.follow()?),
+            Kind::Follow => {
+                let config = Config { servers: self.upstream.clone(), ..Config::default() };
+                Source::Clock(Clock::start(NodeId(0), &config)?)
+            }
+            Kind::Reference => {
+                let given = self.boot_time.map(|boot| Reference { boot: Timestamp(boot) });
+                let reference = given.unwrap_or_else(Reference::from_wall_clock);
+                tracing::info!(boot_time = reference.boot.0, "this machine defines the time");
+                Source::Reference(reference)
+            }
+        })
+    }
+}

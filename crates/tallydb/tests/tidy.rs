@@ -1,0 +1,110 @@
+//! The rules of style that the compiler does not know.
+
+use std::{
+    fs,
+    path::{Path, PathBuf},
+    process::Command,
+};
+
+/// The crates that the simulator must be able to replay from a seed.
+const CORE: [&str; 8] =
+    ["types", "storage", "routing", "txn", "range", "directory", "node", "ledger"];
+
+/// Words by which time, chance or the machine could get into a core crate unseen.
+const AMBIENT: &[&str] = &[
+    "Instant",
+    "SystemTime",
+    "rand::rng",
+    "rand::random",
+    "thread_rng",
+    "OsRng",
+    "SysRng",
+    "RandomState",
+    "HashMap",
+    "HashSet",
+    "std::thread",
+    "thread::spawn",
+    "thread::sleep",
+    "tokio",
+    "std::fs",
+    "fs::File",
+    "std::net",
+    "std::env",
+    "std::process",
+    "println",
+    "eprintln",
+];
+
+const UNFINISHED: &[&str] = &["todo!", "unimplemented!", "dbg!", "TODO", "FIXME", "XXX"];
+const MOST_LINES: usize = 700;
+
+fn crates() -> &'static Path {
+    Path::new(env!("CARGO_MANIFEST_DIR")).parent().unwrap()
+}
+
+/// Every Rust file under `dir` but this one, with its text.
+fn sources(dir: &Path) -> Vec<(PathBuf, String)> {
+    let mut found = Vec::new();
+    for entry in fs::read_dir(dir).unwrap_or_else(|error| panic!("{}: {error}", dir.display())) {
+        let path = entry.unwrap().path();
+        if path.is_dir() {
+            found.extend(sources(&path));
+        } else if path.extension().is_some_and(|it| it == "rs") && !path.ends_with(file!()) {
+            found.push((path.clone(), fs::read_to_string(path).unwrap()));
+        }
+    }
+    found
+}
+
+fn has_word(line: &str, word: &str) -> bool {
+    let in_name = |c: char| c.is_alphanumeric() || c == '_';
+    line.match_indices(word).any(|(at, _)| {
+        !line[..at].ends_with(in_name) && !line[at + word.len()..].starts_with(in_name)
+    })
+}
+
+#[track_caller]
+fn assert_no_line(files: Vec<(PathBuf, String)>, offends: impl Fn(&str) -> bool) {
+    let mut offences = String::new();
+    for (path, text) in files {
+        for (index, line) in text.lines().enumerate().filter(|(_, line)| offends(line)) {
+            offences += &format!("\n{}:{}: {}", path.display(), index + 1, line.trim());
+        }
+    }
+    assert!(offences.is_empty(), "{offences}");
+}
+
+#[test]
+fn core_crates_take_time_and_chance_only_as_arguments() {
+    let files = CORE.iter().flat_map(|name| sources(&crates().join(name).join("src")));
+    assert_no_line(files.collect(), |line| {
+        let code = line.split("//").next().unwrap_or_default();
+        // `tally_types::Map` and `Set` are defined with a fixed hasher.
+        !code.contains("FixedState") && AMBIENT.iter().any(|word| has_word(code, word))
+    });
+}
+
+#[test]
+fn nothing_is_left_unfinished() {
+    assert_no_line(sources(crates()), |line| UNFINISHED.iter().any(|word| has_word(line, word)));
+}
+
+#[test]
+fn no_file_is_too_long() {
+    let lengths = sources(crates()).into_iter().map(|(path, text)| (path, text.lines().count()));
+    let long: Vec<_> = lengths.filter(|(_, lines)| *lines > MOST_LINES).collect();
+    assert!(long.is_empty(), "{long:#?}");
+}
+
+#[test]
+fn the_shipped_binary_has_no_planted_bugs() {
+    let output = Command::new(env!("CARGO"))
+        .args(["tree", "--locked", "--package", "tallydb", "--edges", "normal"])
+        .args(["--prefix", "none", "--format", "{lib} [{f}]"])
+        .output()
+        .unwrap();
+    assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
+    let tree = String::from_utf8(output.stdout).unwrap();
+    let types = tree.lines().find(|line| line.starts_with("tally_types ")).unwrap();
+    assert!(!types.contains("probes"), "{types}");
+}
