@@ -44,6 +44,19 @@ impl Position {
         Self::of(Key::new(&[0xff]))
     }
 
+    /// A position below this one, with no range boundary in between.
+    pub fn just_before(&self) -> Self {
+        // Longer than any key, so that it sorts after all that share its first bytes.
+        const PADDING: [u8; 512] = [0xff; 512];
+        let key = match self.key.split_last() {
+            _ if self.at < Timestamp::MAX => return Self { at: self.at.next(), ..self.clone() },
+            None => return self.clone(),
+            Some((0, rest)) => Key::new(rest),
+            Some((last, rest)) => Key::concat(&[rest, &[last - 1], &PADDING]),
+        };
+        Self { key, at: Timestamp::ZERO }
+    }
+
     /// Compares with a position that need not be built first.
     pub fn cmp_to(&self, key: &[u8], at: Timestamp) -> Ordering {
         (*self.key).cmp(key).then(at.cmp(&self.at))

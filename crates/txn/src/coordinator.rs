@@ -1,0 +1,254 @@
+//! The coordinator's side of a tenure: one outcome per transaction id, however often it is sent.
+
+mod round;
+
+use std::{collections::VecDeque, mem, sync::Arc, time::Duration};
+
+use smallvec::SmallVec;
+use tally_storage::{Change, Query};
+use tally_types::{
+    Attempt, Failure, Key, Map, Outcome, Record, Rejection, Response, Span, Timestamp, Transaction,
+    Uptime, Verdict, Vote,
+    probe::{Bug, planted, reached},
+};
+
+use self::round::Round;
+use crate::{
+    Turn,
+    locks::Locks,
+    outbox::{Ballot, Caller, Effect, Outbox},
+    rows::Rows,
+};
+
+/// A caller that has waited this long for a recovery is sent back, to ask again if it still cares.
+const LONGEST_WAIT: Duration = Duration::from_millis(1500);
+/// After this many attempts in a row gave way, the client's own back-off takes over.
+const MOST_ATTEMPTS: u8 = 8;
+/// How many callers may wait on one id.
+const MOST_WAITING: usize = 8192;
+
+/// The rest of the tenure, as the coordinator uses it.
+pub(crate) struct Ground<'a, 'b> {
+    pub span: &'a Span,
+    pub rows: &'a mut Rows,
+    pub turn: &'a mut Turn<'b>,
+    pub out: &'a mut Outbox,
+}
+
+/// What a caller wants to know about an id.
+#[derive(Debug)]
+pub(crate) enum Want {
+    /// Its record, made by running this transaction if need be.
+    Commit(Arc<Transaction>),
+    /// Its record, if it has one.
+    Find,
+    /// The fate of one attempt.
+    Verdict(Attempt),
+}
+
+#[derive(Debug)]
+struct Waiting {
+    caller: Caller,
+    want: Want,
+    since: Uptime,
+}
+
+/// An id whose record is being looked for, or made.
+#[derive(Debug, Default)]
+struct Open {
+    /// `None` while the engine looks.
+    round: Option<Round>,
+    waiting: SmallVec<[Waiting; 1]>,
+    attempts: u8,
+}
+
+#[derive(Debug, Default)]
+pub(crate) struct Coordinator {
+    open: Map<Key, Open>,
+    /// Records that the engine does not have yet, with the log entry of each.
+    recent: Map<Key, (Record, u64)>,
+    recent_order: VecDeque<(u64, Key)>,
+}
+
+impl Coordinator {
+    pub fn new(locks: &Locks, ground: &mut Ground) -> Self {
+        let mut coordinator = Self::default();
+        for (id, claim) in &locks.claims {
+            let round = Some(Round::recover(id, claim.clone(), ground));
+            coordinator.open.insert(id.clone(), Open { round, ..Open::default() });
+        }
+        coordinator
+    }
+
+    pub fn open_ids(&self) -> usize {
+        self.open.len()
+    }
+
+    pub fn ask(&mut self, id: &Key, caller: Caller, want: Want, now: Uptime, out: &mut Outbox) {
+        if let Some((record, index)) = self.recent.get(id) {
+            return out.effects.push((*index, answer(caller, &want, Some(record))));
+        }
+        let open = self.open.entry(id.clone()).or_insert_with(|| {
+            out.at_once(Effect::Load(id.clone(), Query::Record(id.clone())));
+            Open::default()
+        });
+        match (&want, &open.round) {
+            // The attempt under way may be waiting for this very intent to go.
+            (Want::Verdict(asked), Some(round)) if *asked != round.claim.attempt => {
+                out.once_durable(answer(caller, &want, None));
+            }
+            _ if open.waiting.len() >= MOST_WAITING => out.reject(caller, Rejection::Unavailable),
+            _ => open.waiting.push(Waiting { caller, want, since: now }),
+        }
+    }
+
+    pub fn loaded(&mut self, id: &Key, record: Option<Record>, ground: &mut Ground) {
+        let open = self.open.remove(id).expect("a loading id stays open");
+        match record {
+            Some(record) => open.waiting.iter().for_each(|waiting| {
+                ground.out.at_once(answer(waiting.caller, &waiting.want, Some(&record)));
+            }),
+            None => self.proceed(id, open, ground),
+        }
+    }
+
+    /// Goes on with an id that has no record, and no attempt under way.
+    fn proceed(&mut self, id: &Key, mut open: Open, ground: &mut Ground) {
+        let mut first = None;
+        open.waiting.retain(|waiting| {
+            let Want::Commit(transaction) = &waiting.want else {
+                ground.out.once_durable(answer(waiting.caller, &waiting.want, None));
+                return false;
+            };
+            first.get_or_insert_with(|| transaction.clone());
+            true
+        });
+        if let Some(transaction) = first {
+            open.round = Some(Round::start(transaction, ground));
+            open.attempts += 1;
+            self.open.insert(id.clone(), open);
+        }
+    }
+
+    /// Counts a vote, or the failure to get one.
+    pub fn vote(&mut self, ballot: Ballot, vote: Result<Vote, Failure>, ground: &mut Ground) {
+        let round = self.open.get_mut(&ballot.id).and_then(|open| open.round.as_mut());
+        let Some(round) = round.filter(|round| round.claim.attempt == ballot.attempt) else {
+            return;
+        };
+        match vote {
+            Ok(Vote::Prepared(at)) => {
+                if round.count(at, ground) {
+                    let at = round.highest;
+                    self.record(ballot.id, at, Outcome::Committed, ground);
+                }
+            }
+            Ok(Vote::Refused(at, why)) => {
+                self.record(ballot.id, at, Outcome::Refused { op: ballot.op, why }, ground);
+            }
+            Ok(Vote::Unprepared) => self.abort(&ballot.id, None, ground),
+            // Silence is not a "no", and the client may have been told that this one committed.
+            Err(_) if round.is_recovery() && !planted(Bug::UnfencedRecovery) => {
+                round.probe(ballot, ground);
+            }
+            Err(Failure::Overloaded) => self.abort(&ballot.id, Some(Rejection::Overloaded), ground),
+            Err(_) => self.abort(&ballot.id, Some(Rejection::Unavailable), ground),
+        }
+    }
+
+    fn record(&mut self, id: Key, timestamp: Timestamp, outcome: Outcome, ground: &mut Ground) {
+        let Open { round, waiting, .. } = self.open.remove(&id).expect("a voted id is open");
+        let mut round = round.expect("a voted id has a round");
+        if round.is_recovery() {
+            reached("recovery committed");
+        }
+        let (attempt, memo) = (round.claim.attempt, mem::take(&mut round.claim.memo));
+        let change = Change::Record(id, Record { timestamp, attempt, outcome, memo });
+        ground.out.draft.write(&change);
+        let Change::Record(id, record) = change else { unreachable!() };
+
+        let recorded_in = ground.out.draft.so_far();
+        let certain_at = round.claimed_in().filter(|_| record.outcome == Outcome::Committed);
+        for Waiting { caller, want, .. } in waiting {
+            let index = if let Want::Verdict(_) = want { None } else { certain_at };
+            let reply = answer(caller, &want, Some(&record));
+            ground.out.effects.push((index.unwrap_or(recorded_in), reply));
+        }
+        round.end(&id, verdict(attempt, Some(&record)), ground);
+        self.recent_order.push_back((recorded_in, id.clone()));
+        self.recent.insert(id, (record, recorded_in));
+    }
+
+    /// Ends an attempt with no outcome. Tries again, unless there is a reason to give the callers.
+    fn abort(&mut self, id: &Key, reason: Option<Rejection>, ground: &mut Ground) {
+        let mut open = self.open.remove(id).expect("a voted id is open");
+        let round = open.round.take().expect("a voted id has a round");
+        reached(if round.is_recovery() { "recovery aborted" } else { "attempt aborted" });
+        round.end(id, Verdict::Abort, ground);
+
+        let tired = (open.attempts >= MOST_ATTEMPTS).then_some(Rejection::Unavailable);
+        if let Some(reason) = reason.or(tired) {
+            open.waiting.retain(|Waiting { caller, want, .. }| {
+                let Want::Commit(_) = want else { return true };
+                // Until the abort is durable, a successor could still find every row prepared.
+                let reply = Effect::Reply(*caller, Err(reason.clone()), Timestamp::ZERO);
+                ground.out.once_durable(reply);
+                false
+            });
+        }
+        self.proceed(id, open, ground);
+    }
+
+    /// Sends back the callers of recoveries that drag on. Other attempts time out by themselves.
+    pub fn chase(&mut self, now: Uptime, out: &mut Outbox) {
+        for open in self.open.values_mut() {
+            if open.round.as_ref().is_some_and(Round::is_recovery) {
+                open.waiting.retain(|waiting| {
+                    let overdue = now - waiting.since >= LONGEST_WAIT;
+                    if overdue {
+                        out.reject(waiting.caller, Rejection::Interrupted(Vec::new()));
+                    }
+                    !overdue
+                });
+            }
+        }
+    }
+
+    /// The timestamp up to which no record is still to come.
+    pub fn recorded_through(&self) -> Timestamp {
+        let rounds = self.open.values().filter_map(|open| open.round.as_ref());
+        rounds.map(|round| round.claim.attempt.0.previous()).min().unwrap_or(Timestamp::MAX)
+    }
+
+    /// Forgets the records that the engine has, now that it has the log up to `written`.
+    pub fn forget(&mut self, written: u64) {
+        while let Some((_, id)) = self.recent_order.pop_front_if(|(index, _)| *index <= written) {
+            self.recent.remove(&id);
+        }
+    }
+
+    pub fn end(self, out: &mut Outbox) {
+        for waiting in self.open.into_values().flat_map(|open| open.waiting) {
+            out.reject(waiting.caller, Rejection::Interrupted(Vec::new()));
+        }
+    }
+}
+
+fn verdict(attempt: Attempt, record: Option<&Record>) -> Verdict {
+    match record {
+        Some(record) if record.attempt == attempt && record.outcome == Outcome::Committed => {
+            Verdict::Commit(record.timestamp)
+        }
+        _ => Verdict::Abort,
+    }
+}
+
+/// Whoever is shown a record waits out its timestamp: first callers, duplicates and look-ups alike.
+fn answer(caller: Caller, want: &Want, record: Option<&Record>) -> Effect {
+    let (response, revealed) = match want {
+        Want::Verdict(attempt) => (Response::Verdict(verdict(*attempt, record)), None),
+        _ => (Response::Record(record.cloned()), record.map(|record| record.timestamp)),
+    };
+    let revealed = revealed.filter(|_| !planted(Bug::NoCommitWait));
+    Effect::Reply(caller, Ok(response), revealed.unwrap_or_default())
+}

@@ -1,0 +1,124 @@
+//! One attempt at a transaction: asking its rows, and counting their votes.
+
+use std::sync::Arc;
+
+use tally_types::{Attempt, Key, Request, Timestamp, Transaction, Verdict};
+
+use super::Ground;
+use crate::{
+    locks::Claim,
+    outbox::{Asked, Ballot, Effect, Question},
+    rows::Writer,
+};
+
+#[derive(Debug)]
+enum Phase {
+    /// Preparing this range's rows. Nothing else is held yet, so a payer can wait here cheaply.
+    Local(Arc<Transaction>),
+    /// The claim is in this log entry, and the other rows have been asked.
+    Remote(u64),
+    /// An earlier tenure logged the claim, and may have told the client that it committed.
+    Recovery,
+}
+
+#[derive(Debug)]
+pub(super) struct Round {
+    pub claim: Claim,
+    phase: Phase,
+    /// Votes asked for and not yet had.
+    missing: usize,
+    /// The highest prepare timestamp so far.
+    pub highest: Timestamp,
+}
+
+impl Round {
+    pub fn start(transaction: Arc<Transaction>, ground: &mut Ground) -> Self {
+        let Ground { span, rows, turn, out } = ground;
+        let attempt = Attempt(turn.stamper.stamp(turn.clock.latest, rows.floor()));
+        let mut missing = 0;
+        for (op, number) in transaction.ops.iter().zip(0..) {
+            if span.contains_key(&op.key) {
+                missing += 1;
+                let ballot = Ballot { id: transaction.id.clone(), attempt, op: number };
+                rows.write(turn, Writer::Local(ballot), op, out);
+            }
+        }
+        let rows = transaction.ops.iter().map(|op| op.key.clone()).collect();
+        let claim = Claim { attempt, memo: transaction.memo.clone(), rows };
+        let mut round =
+            Self { claim, phase: Phase::Local(transaction), missing, highest: attempt.0 };
+        round.ask_others(ground);
+        round
+    }
+
+    pub fn recover(id: &Key, claim: Claim, ground: &mut Ground) -> Self {
+        let (missing, highest) = (claim.rows.len(), claim.attempt.0);
+        let round = Self { claim, phase: Phase::Recovery, missing, highest };
+        for op in (0..).take(missing) {
+            round.probe(Ballot { id: id.clone(), attempt: round.claim.attempt, op }, ground);
+        }
+        round
+    }
+
+    pub fn probe(&self, ballot: Ballot, ground: &mut Ground) {
+        let (key, attempt) = (self.claim.rows[ballot.op as usize].clone(), ballot.attempt);
+        let question = Question(Asked::Vote(ballot));
+        ground.out.at_once(Effect::Ask(question, Request::Probe { key, attempt }));
+    }
+
+    pub fn is_recovery(&self) -> bool {
+        matches!(self.phase, Phase::Recovery)
+    }
+
+    /// Counts a row as prepared, and returns whether all of them now are.
+    pub fn count(&mut self, prepared: Timestamp, ground: &mut Ground) -> bool {
+        self.highest = self.highest.max(prepared);
+        self.missing -= 1;
+        self.ask_others(ground);
+        self.missing == 0
+    }
+
+    /// Once this range's rows are prepared, claims the id and asks the rest, in the same breath.
+    fn ask_others(&mut self, Ground { span, out, .. }: &mut Ground) {
+        let (Phase::Local(transaction), 0) = (&self.phase, self.missing) else { return };
+        let (id, attempt) = (&transaction.id, self.claim.attempt);
+        for (op, number) in transaction.ops.iter().zip(0..) {
+            if !span.contains_key(&op.key) {
+                self.missing += 1;
+                let question =
+                    Question(Asked::Vote(Ballot { id: id.clone(), attempt, op: number }));
+                let prepare = Request::Prepare { id: id.clone(), attempt, op: op.clone() };
+                out.at_once(Effect::Ask(question, prepare));
+            }
+        }
+        if self.missing > 0 {
+            out.draft.claim(id, &self.claim);
+            self.phase = Phase::Remote(out.draft.so_far());
+        }
+    }
+
+    /// The log entry whose commit, with every vote in, commits the transaction without its record.
+    pub fn claimed_in(&self) -> Option<u64> {
+        match self.phase {
+            Phase::Local(_) => None,
+            Phase::Remote(index) => Some(index),
+            Phase::Recovery => Some(0),
+        }
+    }
+
+    /// Gives up the claim and tells the rows. A record, if there is to be one, is in the draft.
+    pub fn end(self, id: &Key, verdict: Verdict, Ground { span, rows, turn, out }: &mut Ground) {
+        let (claimed, attempt) = (self.claimed_in().is_some(), self.claim.attempt);
+        if claimed {
+            out.draft.unclaim(id);
+        }
+        for key in self.claim.rows {
+            if span.contains_key(&key) {
+                rows.resolve(turn, &key, attempt, verdict, out);
+            } else if claimed {
+                // A row that settled any sooner could be found bare by a recovery, and abort it.
+                out.once_durable(Effect::Tell(Request::Resolve { key, attempt, verdict }));
+            }
+        }
+    }
+}

@@ -1,0 +1,58 @@
+//! Transactions, as one range's leaseholder runs them.
+//!
+//! A [`Tenure`] is one unbroken spell of holding a range's lease. It executes requests in memory,
+//! and writes what it did into a [`Redo`] for the range's log. It runs ahead of that log, so each
+//! of its [`Effect`]s names the log index that must commit before the effect may be seen. When the
+//! lease ends, or the range changes shape, the tenure is simply dropped. The next one starts from
+//! the replicated [`Locks`], so there is one path for crashes, hand-overs, splits and merges.
+//!
+//! # Rows
+//!
+//! An operation that is prepared but not yet in the row's history is an *intent*. Additions
+//! commute, so a row can hold many. A subtraction is admitted if it fits whatever the undecided
+//! intents do, and refused if it cannot fit whatever they do. In between it waits. Intents settle
+//! into versions in timestamp order, so that each version can carry a running total.
+//!
+//! Every row has a *floor*: the highest timestamp at which anyone has seen it. New intents are
+//! stamped above the floor, which is all that a read needs to stay true.
+//!
+//! # Commit
+//!
+//! The leaseholder of a transaction's id coordinates, so it also meets every duplicate.
+//!
+//! 1. It looks for the id's record, and answers with that if there is one.
+//! 2. It prepares the rows in its own range. If that is all of them, it logs the record: one entry.
+//! 3. It logs a *claim* on the id, and at the same time asks the other rows to prepare.
+//! 4. Once the claim and every intent are durable the transaction is committed, at the highest
+//!    prepare timestamp, and the client is told. That is one round of replication.
+//! 5. It logs the record in place of the claim. Once that is durable it tells the other rows.
+//!
+//! A new tenure that finds a claim probes the rows. If all hold the intent it commits, at the same
+//! timestamp as before; if one does not, it aborts. A prepare that was still on its way may land
+//! after that, but cannot matter: only a tenure counts votes, and the one that sent the prepare
+//! ended before this one began. *The lease is the fence*, so nothing has to be barred.
+//!
+//! A row that is not told asks. Records are kept for good and name their attempt, so the answer
+//! never depends on something that may have been cleaned up. A late copy of a prepare that has
+//! already settled is stamped above the commit timestamp, and that is how it is known and dropped.
+//!
+//! # Left out
+//!
+//! Nothing here waits for the clock: effects carry a timestamp, and the node's gate holds them.
+//! Exclusive operations have no queue, so a put can starve on a row that is never idle.
+
+mod coordinator;
+mod locks;
+mod outbox;
+mod redo;
+mod row;
+mod rows;
+mod stamper;
+mod tenure;
+mod timeline;
+
+pub use locks::Locks;
+pub use outbox::{Caller, Effect, Origin, Past, Question};
+pub use redo::Redo;
+pub use stamper::Stamper;
+pub use tenure::{Tenure, Turn};

@@ -1,0 +1,99 @@
+//! What a tenure wants done outside itself.
+
+use std::collections::VecDeque;
+
+use tally_storage::Query;
+use tally_types::{Attempt, Key, NodeId, Rejection, Request, Response, Timestamp, Vote};
+
+use crate::redo::Draft;
+
+/// Where a call came from.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub enum Origin {
+    /// A client's connection.
+    Client(u64),
+    /// A node's own router, maybe this node's.
+    Node(NodeId),
+}
+
+/// Whom to answer.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Caller {
+    /// Who called.
+    pub origin: Origin,
+    /// Their number for the call.
+    pub id: u64,
+}
+
+/// Why a tenure sent a request. It comes back with the answer.
+#[derive(Clone, Debug)]
+pub struct Question(pub(crate) Asked);
+
+#[derive(Clone, Debug)]
+pub(crate) enum Asked {
+    Vote(Ballot),
+    Verdict { key: Key, attempt: Attempt },
+}
+
+/// Names the vote on one operation of one attempt.
+#[derive(Clone, Debug)]
+pub(crate) struct Ballot {
+    pub id: Key,
+    pub attempt: Attempt,
+    pub op: u32,
+}
+
+/// A read of history that can no longer change, which is a job for the engine.
+#[derive(Clone, Debug)]
+pub struct Past {
+    /// The row.
+    pub key: Key,
+    /// The moment.
+    pub at: Timestamp,
+    /// How many versions to list; `None` for just the row.
+    pub limit: Option<u32>,
+}
+
+/// Something to do once the log has committed up to the index that comes with it.
+#[derive(Debug)]
+pub enum Effect {
+    /// Answer a call, once the timestamp has passed.
+    Reply(Caller, Result<Response, Rejection>, Timestamp),
+    /// Answer a call from the engine, once the engine has caught up with that index.
+    ReadPast(Caller, Past),
+    /// Send a request, and bring the result to [`Tenure::hear`](crate::Tenure::hear).
+    Ask(Question, Request),
+    /// Send a request once, expecting no answer.
+    Tell(Request),
+    /// Run a query, and bring the answer to [`Tenure::loaded`](crate::Tenure::loaded).
+    Load(Key, Query),
+}
+
+/// Everything that the rows and the coordinator produce.
+#[derive(Debug)]
+pub(crate) struct Outbox {
+    pub draft: Draft,
+    pub effects: Vec<(u64, Effect)>,
+    /// Votes of this range's rows for this range's coordinator. They need not wait for the log,
+    /// since whatever the coordinator makes of them goes later into the same log.
+    pub votes: VecDeque<(Ballot, Vote)>,
+}
+
+impl Outbox {
+    pub fn new(index: u64) -> Self {
+        Self { draft: Draft::new(index), effects: Vec::new(), votes: VecDeque::new() }
+    }
+
+    pub fn at_once(&mut self, effect: Effect) {
+        self.effects.push((0, effect));
+    }
+
+    /// Holds `effect` until everything done so far is durable.
+    pub fn once_durable(&mut self, effect: Effect) {
+        self.effects.push((self.draft.so_far(), effect));
+    }
+
+    pub fn reject(&mut self, caller: Caller, rejection: Rejection) {
+        self.at_once(Effect::Reply(caller, Err(rejection), Timestamp::ZERO));
+    }
+}

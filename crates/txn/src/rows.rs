@@ -1,0 +1,350 @@
+//! The participant's side of a tenure: reading rows, preparing them, and settling their intents.
+
+mod cache;
+mod work;
+
+use std::{collections::VecDeque, time::Duration};
+
+use tally_storage::Change;
+use tally_types::{
+    Attempt, Head, Key, Map, Op, Rejection, Request, Set, Timestamp, Uptime, Verdict, Vote,
+    probe::reached,
+};
+
+pub(crate) use self::work::{Reader, Writer};
+use self::{
+    cache::Cache,
+    work::{Waiter, Work},
+};
+use crate::{
+    Turn,
+    locks::{Intent, Locks},
+    outbox::{Asked, Effect, Outbox, Question},
+    row::{Judgement, judge, perform},
+    timeline::{Escrow, Slot},
+};
+
+/// How long an attempt waits for a younger one. Every deadlock has such a wait, so it ends them.
+const PATIENCE: Duration = Duration::from_millis(20);
+/// An intent that has had no verdict for this long asks for it.
+const INQUIRE_AFTER: Duration = Duration::from_millis(250);
+/// A request that an intent in doubt has held up for this long is sent back.
+const LONGEST_WAIT: Duration = Duration::from_millis(1500);
+/// Intents pile up behind one that is in doubt, and requests behind them. These bound the piles.
+const MOST_INTENTS: usize = 400_000;
+const MOST_WAITERS: usize = 200_000;
+
+/// An intent, and how far its fate is known.
+#[derive(Debug)]
+struct Held {
+    intent: Intent,
+    fate: Fate,
+    since: Uptime,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Fate {
+    Awaited,
+    Inquired,
+    /// Known only in memory, until it settles. A later tenure would just ask again.
+    Committed,
+}
+
+#[derive(Debug)]
+pub(crate) struct Rows {
+    cache: Cache,
+    held: Map<(Attempt, Key), Held>,
+    /// The floor of every row at once.
+    floor: Timestamp,
+    /// The highest floor of any row.
+    high: Timestamp,
+    waiters: usize,
+    /// Attempts that wait for younger ones: when they began to, and where.
+    impatient: VecDeque<(Uptime, Key, Timestamp)>,
+}
+
+impl Rows {
+    pub fn new(floor: Timestamp, locks: &Locks, now: Uptime, out: &mut Outbox) -> Self {
+        let (cache, held, impatient) = Default::default();
+        let mut rows = Self { cache, held, floor, high: floor, waiters: 0, impatient };
+        for ((attempt, key), intent) in &locks.intents {
+            reached("intent inherited");
+            rows.cache.fetch(key, out).timeline().hold(intent.prepared, *attempt, &intent.action);
+            let mut held = Held { intent: intent.clone(), fate: Fate::Awaited, since: now };
+            held.inquire(key, *attempt, out);
+            rows.held.insert((*attempt, key.clone()), held);
+        }
+        rows
+    }
+
+    pub fn floor(&self) -> Timestamp {
+        self.floor
+    }
+
+    pub fn cached(&self) -> usize {
+        self.cache.len()
+    }
+
+    /// Reads at `at`, which the clock's `latest` has reached, or else now.
+    pub fn read(
+        &mut self,
+        turn: &Turn,
+        key: &Key,
+        at: Option<Timestamp>,
+        reader: Reader,
+        out: &mut Outbox,
+    ) {
+        let row = self.cache.fetch(key, out);
+        // A faster clock may have stamped the head. Reading just above it saves asking the engine.
+        let written = row.head.as_ref().map_or(Timestamp::ZERO, |head| head.written);
+        let at = at.unwrap_or(turn.clock.latest.max(written.min(turn.lease_end)));
+        row.floor = row.floor.max(at);
+        self.high = self.high.max(at);
+        match &row.head {
+            Some(head) if !row.timeline.as_ref().is_some_and(|timeline| timeline.blocks(at)) => {
+                out.effects.push((row.changed_in, reader.answer(key, at, head)));
+            }
+            _ if self.waiters >= MOST_WAITERS => out.reject(reader.caller, Rejection::Overloaded),
+            _ => {
+                self.waiters += 1;
+                row.timeline().wait(at, Waiter { since: turn.uptime, work: Work::Read(reader) });
+            }
+        }
+    }
+
+    /// Prepares an operation, or does a lone write.
+    pub fn write(&mut self, turn: &mut Turn, writer: Writer, op: &Op, out: &mut Outbox) {
+        if self.held.len() >= MOST_INTENTS || self.waiters >= MOST_WAITERS {
+            return writer.give_up(Rejection::Overloaded, out);
+        }
+        self.attempt(turn, writer, op, turn.uptime, out);
+    }
+
+    fn attempt(
+        &mut self,
+        turn: &mut Turn,
+        writer: Writer,
+        op: &Op,
+        since: Uptime,
+        out: &mut Outbox,
+    ) {
+        let attempt = writer.transaction().map(|(_, attempt)| attempt);
+        if let Some(vote @ Vote::Prepared(_)) = attempt.map(|attempt| self.probe(&op.key, attempt))
+        {
+            reached("prepare repeated");
+            return writer.vote(vote, out);
+        }
+        let waiter = |writer| Waiter { since, work: Work::Write(Box::new((writer, op.clone()))) };
+        let row = self.cache.fetch(&op.key, out);
+        let Some(head) = &mut row.head else {
+            self.waiters += 1;
+            return row.timeline().wait(Timestamp::ZERO, waiter(writer));
+        };
+
+        // The coordinator's timestamp is the oldest that will do, and so the least to wait out.
+        let floor = self.floor.max(row.floor).max(head.written);
+        let offered = attempt.map(|attempt| attempt.0).filter(|offered| *offered > floor);
+        let at = offered.unwrap_or_else(|| turn.stamper.stamp(turn.clock.latest, floor));
+        let escrow = row.timeline.as_ref().map_or(Escrow::default(), |timeline| timeline.escrow);
+        match (judge(op, head.row.as_ref(), escrow), writer.transaction()) {
+            (Judgement::Admit, Some((id, attempt))) => {
+                let intent = Intent { id: id.clone(), prepared: at, action: op.action.clone() };
+                row.timeline().hold(at, attempt, &intent.action);
+                out.draft.hold(attempt, &op.key, &intent);
+                let held = Held { intent, fate: Fate::Awaited, since: turn.uptime };
+                self.held.insert((attempt, op.key.clone()), held);
+                writer.answer(at, None, out);
+            }
+            (Judgement::Admit, None) => {
+                let version = perform(head, op.action.clone(), at, None);
+                let version = version.expect("a lone write is a put or a delete");
+                out.draft.write(&Change::Version(op.key.clone(), version));
+                row.changed_in = out.draft.so_far();
+                writer.answer(at, None, out);
+            }
+            (Judgement::Refuse(why), _) => {
+                row.floor = at;
+                writer.answer(at, Some(why), out);
+            }
+            (Judgement::Wait, _) => {
+                reached("write waits on escrow");
+                // Later arrivals go above it, so it waits only for those already here.
+                row.floor = at;
+                if attempt.is_some_and(|attempt| attempt < row.timeline().youngest) {
+                    self.impatient.push_back((turn.uptime, op.key.clone(), at));
+                }
+                self.waiters += 1;
+                row.timeline().wait(at, waiter(writer));
+            }
+        }
+    }
+
+    /// Whether the row holds the attempt's intent.
+    pub fn probe(&self, key: &Key, attempt: Attempt) -> Vote {
+        let held = self.held.get(&(attempt, key.clone()));
+        held.map_or(Vote::Unprepared, |held| Vote::Prepared(held.intent.prepared))
+    }
+
+    /// Acts on a verdict that is durable, or earlier in this range's own log.
+    pub fn resolve(
+        &mut self,
+        turn: &mut Turn,
+        key: &Key,
+        attempt: Attempt,
+        verdict: Verdict,
+        out: &mut Outbox,
+    ) {
+        let name = (attempt, key.clone());
+        let Some(held) = self.held.get_mut(&name).filter(|held| held.fate != Fate::Committed)
+        else {
+            return;
+        };
+        let row = self.cache.get(key).expect("a row with an intent stays cached");
+        let Intent { prepared, action, .. } = &held.intent;
+        match verdict {
+            Verdict::Commit(at) if at >= *prepared => {
+                row.timeline().commit(*prepared, action, at);
+                row.floor = row.floor.max(at);
+                held.fate = Fate::Committed;
+            }
+            _ => {
+                if verdict != Verdict::Abort {
+                    reached("late copy of a prepare dropped");
+                }
+                row.timeline().abort(*prepared, action);
+                self.held.remove(&name);
+                out.draft.release(attempt, key);
+                // An abort by this range's own coordinator is not final until it is durable.
+                row.changed_in = out.draft.so_far();
+            }
+        }
+        self.advance(turn, key, out);
+    }
+
+    /// Notes that an inquiry came to nothing, so that it is made again.
+    pub fn unanswered(&mut self, key: Key, attempt: Attempt) {
+        let held = self.held.get_mut(&(attempt, key));
+        if let Some(held) = held.filter(|held| held.fate == Fate::Inquired) {
+            held.fate = Fate::Awaited;
+        }
+    }
+
+    pub fn loaded(&mut self, turn: &mut Turn, key: &Key, head: Head, out: &mut Outbox) {
+        let row = self.cache.get(key).expect("a loading row stays cached");
+        assert!(row.head.replace(head).is_none(), "a row was loaded twice");
+        self.advance(turn, key, out);
+    }
+
+    /// Works through a row's timeline, up to its first undecided intent.
+    fn advance(&mut self, turn: &mut Turn, key: &Key, out: &mut Outbox) {
+        // Writes that could not be refused try again last, against all that has settled by then.
+        let mut again = Vec::new();
+        let row = self.cache.get(key).expect("a busy row stays cached");
+        let (Some(head), Some(timeline)) = (&mut row.head, &mut row.timeline) else { return };
+        while let Some((at, slot)) = timeline.pop() {
+            let Waiter { since, work } = match slot {
+                Slot::Waiting(waiter) => waiter,
+                Slot::Pending(_) => unreachable!("an undecided intent is never popped"),
+                Slot::Committed(attempt) => {
+                    let held = self.held.remove(&(attempt, key.clone()));
+                    let Intent { id, action, .. } = held.expect("a slot has its intent").intent;
+                    timeline.settled(&action);
+                    if let Some(version) = perform(head, action, at, Some(id)) {
+                        out.draft.write(&Change::Version(key.clone(), version));
+                    }
+                    out.draft.release(attempt, key);
+                    out.draft.witness(at);
+                    row.changed_in = out.draft.so_far();
+                    continue;
+                }
+            };
+            self.waiters -= 1;
+            match work {
+                Work::Read(reader) => {
+                    out.effects.push((row.changed_in, reader.answer(key, at, head)))
+                }
+                // A write that waited only for the row to load has no timestamp yet.
+                Work::Write(write) => match judge(&write.1, head.row.as_ref(), Escrow::default()) {
+                    Judgement::Refuse(why) if at != Timestamp::ZERO => {
+                        write.0.answer(at, Some(why), out)
+                    }
+                    _ => again.push((write, since)),
+                },
+            }
+        }
+        if timeline.is_empty() {
+            row.timeline = None;
+        }
+        for (write, since) in again {
+            let (writer, op) = *write;
+            self.attempt(turn, writer, &op, since, out);
+        }
+    }
+
+    /// Sends back the attempts that have waited too long for younger ones.
+    pub fn break_deadlocks(&mut self, now: Uptime, out: &mut Outbox) {
+        while let Some((_, key, at)) = self.impatient.pop_front_if(|next| now - next.0 >= PATIENCE)
+        {
+            let timeline = self.cache.get(&key).and_then(|row| row.timeline.as_mut());
+            let is_write = |waiter: &Waiter| matches!(waiter.work, Work::Write(_));
+            let waiter = timeline.and_then(|timeline| timeline.withdraw(at, is_write));
+            if let Some(Waiter { work: Work::Write(write), .. }) = waiter {
+                reached("older attempt gave way");
+                self.waiters -= 1;
+                write.0.vote(Vote::Unprepared, out);
+            }
+        }
+    }
+
+    /// Asks after overdue verdicts, and sends back what they have held up for too long.
+    pub fn chase(&mut self, now: Uptime, out: &mut Outbox) {
+        let mut in_doubt = Set::default();
+        for ((attempt, key), held) in &mut self.held {
+            if held.fate == Fate::Awaited && now - held.since >= INQUIRE_AFTER {
+                held.inquire(key, *attempt, out);
+            }
+            if held.fate != Fate::Committed && now - held.since >= LONGEST_WAIT {
+                in_doubt.insert(key);
+            }
+        }
+        for key in in_doubt {
+            let row = self.cache.get(key).expect("a row with an intent stays cached");
+            for waiter in row.timeline().withdraw_all(|waiter| now - waiter.since >= LONGEST_WAIT) {
+                reached("request held up by an intent in doubt");
+                self.waiters -= 1;
+                waiter.work.give_up(Rejection::Unavailable, out);
+            }
+        }
+    }
+
+    /// Raises every row's floor, and returns the timestamp up to which all of them have settled.
+    pub fn close(&mut self, floor: Timestamp) -> Timestamp {
+        self.floor = self.floor.max(floor);
+        self.high = self.high.max(floor);
+        let below_intents = self.held.values().map(|held| held.intent.prepared.previous());
+        below_intents.fold(floor, Timestamp::min)
+    }
+
+    pub fn evict(&mut self, count: usize, written: u64) {
+        self.cache.evict(count, self.floor, written);
+    }
+
+    /// Sends every waiter away, and returns the highest floor that is not in the log.
+    pub fn end(self, out: &mut Outbox) -> Timestamp {
+        for waiter in self.cache.into_waiters() {
+            waiter.work.give_up(Rejection::Redirect(Vec::new()), out);
+        }
+        self.high
+    }
+}
+
+impl Held {
+    fn inquire(&mut self, key: &Key, attempt: Attempt, out: &mut Outbox) {
+        self.fate = Fate::Inquired;
+        let question = Question(Asked::Verdict { key: key.clone(), attempt });
+        out.at_once(Effect::Ask(
+            question,
+            Request::Inquire { id: self.intent.id.clone(), attempt },
+        ));
+    }
+}

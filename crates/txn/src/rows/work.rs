@@ -1,0 +1,103 @@
+//! The requests that a row serves, and how each is answered.
+
+use tally_types::{
+    Attempt, Head, Key, Op, Refusal, Rejection, Response, Timestamp, Uptime, Vote,
+    probe::{Bug, planted},
+};
+
+use crate::outbox::{Ballot, Caller, Effect, Outbox, Past};
+
+/// A request that waits in a row's timeline.
+#[derive(Debug)]
+pub(super) struct Waiter {
+    pub since: Uptime,
+    pub work: Work,
+}
+
+#[derive(Debug)]
+pub(super) enum Work {
+    Read(Reader),
+    Write(Box<(Writer, Op)>),
+}
+
+impl Work {
+    /// Ends the request with nothing done.
+    pub fn give_up(self, rejection: Rejection, out: &mut Outbox) {
+        match self {
+            Self::Read(reader) => out.reject(reader.caller, rejection),
+            Self::Write(write) => write.0.give_up(rejection, out),
+        }
+    }
+}
+
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Reader {
+    pub caller: Caller,
+    /// How many versions to list; `None` for just the row.
+    pub limit: Option<u32>,
+}
+
+impl Reader {
+    /// Answers for `at`, given that every intent at or below it has settled into `head`.
+    pub(super) fn answer(self, key: &Key, at: Timestamp, head: &Head) -> Effect {
+        if self.limit.is_some() || head.written > at {
+            return Effect::ReadPast(self.caller, Past { key: key.clone(), at, limit: self.limit });
+        }
+        let revealed = if planted(Bug::ReadSkipsGate) { Timestamp::ZERO } else { head.written };
+        Effect::Reply(self.caller, Ok(Response::Row { at, head: head.clone() }), revealed)
+    }
+}
+
+/// Who wants an operation done.
+#[derive(Debug)]
+pub(crate) enum Writer {
+    /// A client, with a lone write.
+    Alone(Caller),
+    /// This range's coordinator.
+    Local(Ballot),
+    /// Another range's coordinator.
+    Remote { caller: Caller, id: Key, attempt: Attempt },
+}
+
+impl Writer {
+    /// The id and attempt of the transaction that the operation is part of.
+    pub(super) fn transaction(&self) -> Option<(&Key, Attempt)> {
+        match self {
+            Self::Alone(_) => None,
+            Self::Local(Ballot { id, attempt, .. }) | Self::Remote { id, attempt, .. } => {
+                Some((id, *attempt))
+            }
+        }
+    }
+
+    /// Says that the operation was admitted at `at`, or why it could not be.
+    pub(super) fn answer(self, at: Timestamp, refusal: Option<Refusal>, out: &mut Outbox) {
+        // A refusal is a read, and may be stamped beyond the lease.
+        out.draft.witness(at);
+        match self {
+            Self::Alone(caller) => {
+                let written = Response::Written { timestamp: at, refusal };
+                out.once_durable(Effect::Reply(caller, Ok(written), at));
+            }
+            _ => self.vote(refusal.map_or(Vote::Prepared(at), |why| Vote::Refused(at, why)), out),
+        }
+    }
+
+    /// Votes need no commit wait: the coordinator's reply has it.
+    pub(super) fn vote(self, vote: Vote, out: &mut Outbox) {
+        match self {
+            Self::Alone(_) => unreachable!("a lone write has no vote"),
+            Self::Local(ballot) => out.votes.push_back((ballot, vote)),
+            Self::Remote { caller, .. } => {
+                out.once_durable(Effect::Reply(caller, Ok(Response::Vote(vote)), Timestamp::ZERO));
+            }
+        }
+    }
+
+    pub(super) fn give_up(self, rejection: Rejection, out: &mut Outbox) {
+        match self {
+            Self::Alone(caller) | Self::Remote { caller, .. } => out.reject(caller, rejection),
+            Self::Local(_) => self.vote(Vote::Unprepared, out),
+        }
+    }
+}

@@ -1,0 +1,79 @@
+//! Timestamps that no other transaction has.
+
+use std::collections::BTreeMap;
+
+use tally_types::{NodeId, Timestamp};
+
+const SLOT: u64 = NodeId::LIMIT as u64;
+
+/// Hands out one node's timestamps. Their low bits are the node's id, so nodes never collide.
+///
+/// They are unique but not increasing: a row whose floor lies in the future gets a timestamp out
+/// there, without dragging every other row's commit wait along.
+#[derive(Debug)]
+pub struct Stamper {
+    node: u64,
+    /// No slot below this is given out again.
+    lowest: u64,
+    /// Runs of slots given out at or above `lowest`, from first to one past the last.
+    taken: BTreeMap<u64, u64>,
+}
+
+impl Stamper {
+    /// A stamper that stays above `used`, which bounds what the node gave out before it restarted.
+    pub fn new(node: NodeId, used: Timestamp) -> Self {
+        assert!(node.0 < NodeId::LIMIT);
+        Self { node: node.0.into(), lowest: used.0 / SLOT + 1, taken: BTreeMap::new() }
+    }
+
+    /// The lowest unused timestamp above both the clock's `latest` and `floor`.
+    pub fn stamp(&mut self, latest: Timestamp, floor: Timestamp) -> Timestamp {
+        self.lowest = self.lowest.max(self.slot_above(latest));
+        while let Some(run) = self.taken.first_entry().filter(|run| *run.get() <= self.lowest) {
+            run.remove();
+        }
+
+        let wanted = self.lowest.max(self.slot_above(floor));
+        let (first, slot) = match self.taken.range(..=wanted).next_back() {
+            Some((&first, &end)) if end >= wanted => (first, end),
+            _ => (wanted, wanted),
+        };
+        let end = self.taken.remove(&(slot + 1)).unwrap_or(slot + 1);
+        self.taken.insert(first, end);
+        Timestamp(slot * SLOT + self.node)
+    }
+
+    fn slot_above(&self, timestamp: Timestamp) -> u64 {
+        (timestamp.0 + SLOT - self.node) / SLOT
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use proptest::prelude::*;
+    use tally_types::Set;
+
+    use super::*;
+
+    proptest! {
+        #[test]
+        fn stamps_are_unique_and_high_enough(asks in prop::collection::vec((0..9000u64, 0..30_000u64), 1..99)) {
+            let mut stampers = [1, 1023].map(|node| Stamper::new(NodeId(node), Timestamp::ZERO));
+            let mut seen = Set::default();
+            for (latest, floor) in asks {
+                for stamper in &mut stampers {
+                    let stamp = stamper.stamp(Timestamp(latest), Timestamp(floor));
+                    prop_assert!(stamp.0 > latest.max(floor));
+                    prop_assert!(seen.insert(stamp));
+                }
+            }
+        }
+    }
+
+    #[test]
+    fn a_high_floor_does_not_push_other_rows() {
+        let mut stamper = Stamper::new(NodeId(1), Timestamp::ZERO);
+        stamper.stamp(Timestamp(5000), Timestamp(1_000_000));
+        assert!(stamper.stamp(Timestamp(5000), Timestamp::ZERO) < Timestamp(7000));
+    }
+}

@@ -1,0 +1,197 @@
+//! One unbroken spell of holding a range's lease.
+
+use std::time::Duration;
+
+use tally_storage::Answer;
+use tally_types::{
+    Failure, Interval, Key, Rejection, Request, Response, Span, Timestamp, Uptime, When,
+};
+
+use crate::{
+    Caller, Effect, Locks, Question, Redo, Stamper,
+    coordinator::{Coordinator, Ground, Want},
+    outbox::{Asked, Outbox},
+    rows::{Reader, Rows, Writer},
+};
+
+/// How far the range's floor trails the clock: far enough for a prepare to arrive with its
+/// coordinator's timestamp and keep it.
+const FLOOR_LAG: Duration = Duration::from_millis(50);
+
+/// The right to act for a range at one moment.
+///
+/// Whoever makes one has read the clock *after* receiving the input, and found `latest` inside
+/// the lease. The step that follows is as good as done at that reading, however long it takes.
+#[derive(Debug)]
+pub struct Turn<'a> {
+    /// For timers.
+    pub uptime: Uptime,
+    /// The reading.
+    pub clock: Interval,
+    /// The end of the lease.
+    pub lease_end: Timestamp,
+    /// The node's source of timestamps.
+    pub stamper: &'a mut Stamper,
+}
+
+/// A leaseholder's working state. See the [crate] documentation.
+#[derive(Debug)]
+pub struct Tenure {
+    span: Span,
+    rows: Rows,
+    coordinator: Coordinator,
+    out: Outbox,
+}
+
+impl Tenure {
+    /// Begins above `floor`, with the log's next entry at `index`. The engine must have all earlier
+    /// entries, and `locks` must be what they left.
+    pub fn new(turn: &mut Turn, span: Span, floor: Timestamp, locks: &Locks, index: u64) -> Self {
+        let mut out = Outbox::new(index);
+        let mut rows = Rows::new(floor, locks, turn.uptime, &mut out);
+        let mut ground = Ground { span: &span, rows: &mut rows, turn, out: &mut out };
+        let coordinator = Coordinator::new(locks, &mut ground);
+        Self { span, rows, coordinator, out }
+    }
+
+    /// Takes a request about a row or a transaction id in this range.
+    pub fn serve(&mut self, turn: &mut Turn, caller: Caller, request: Request) {
+        let Self { rows, coordinator, out, .. } = self;
+        let now = turn.uptime;
+        let mut read = |key, when, limit| {
+            let at = if let When::At(at) = when { Some(at) } else { None };
+            assert!(at <= Some(turn.clock.latest), "a read must wait for its timestamp");
+            rows.read(turn, key, at, Reader { caller, limit }, out);
+        };
+        match request {
+            Request::Read { ref key, when } => read(key, when, None),
+            Request::History { ref key, when, limit } => read(key, when, Some(limit)),
+            Request::Commit(transaction) if transaction.ops.is_empty() => {
+                out.reject(caller, Rejection::Invalid("a transaction needs an operation".into()));
+            }
+            Request::Commit(transaction) => {
+                let id = transaction.id.clone();
+                coordinator.ask(&id, caller, Want::Commit(transaction), now, out);
+            }
+            Request::Find(id) => coordinator.ask(&id, caller, Want::Find, now, out),
+            Request::Inquire { id, attempt } => {
+                coordinator.ask(&id, caller, Want::Verdict(attempt), now, out);
+            }
+            Request::Write(op) if op.action.is_exclusive() => {
+                rows.write(turn, Writer::Alone(caller), &op, out);
+            }
+            Request::Prepare { id, attempt, op } => {
+                rows.write(turn, Writer::Remote { caller, id, attempt }, &op, out);
+            }
+            Request::Probe { key, attempt } => {
+                let vote = Response::Vote(rows.probe(&key, attempt));
+                out.once_durable(Effect::Reply(caller, Ok(vote), Timestamp::ZERO));
+            }
+            Request::Resolve { key, attempt, verdict } => {
+                rows.resolve(turn, &key, attempt, verdict, out);
+            }
+            _ => out.reject(caller, Rejection::Invalid("not a request that a row serves".into())),
+        }
+        self.count_local_votes(turn);
+    }
+
+    /// Takes the result of an [`Effect::Ask`] of this tenure.
+    pub fn hear(&mut self, turn: &mut Turn, question: Question, result: Result<Response, Failure>) {
+        let Self { span, rows, coordinator, out } = self;
+        match (question.0, result) {
+            (Asked::Vote(ballot), result) => {
+                let vote = result.and_then(|response| match response {
+                    Response::Vote(vote) => Ok(vote),
+                    _ => Err(Failure::OutcomeUnknown),
+                });
+                coordinator.vote(ballot, vote, &mut Ground { span, rows, turn, out });
+            }
+            (Asked::Verdict { key, attempt }, Ok(Response::Verdict(verdict))) => {
+                rows.resolve(turn, &key, attempt, verdict, out);
+            }
+            (Asked::Verdict { key, attempt }, _) => rows.unanswered(key, attempt),
+        }
+        self.count_local_votes(turn);
+    }
+
+    /// Takes the answer to an [`Effect::Load`] of this tenure.
+    pub fn loaded(&mut self, turn: &mut Turn, key: &Key, answer: Answer) {
+        let Self { span, rows, coordinator, out } = self;
+        match answer {
+            Answer::Head(head) => rows.loaded(turn, key, head, out),
+            Answer::Record(record) => {
+                coordinator.loaded(key, record, &mut Ground { span, rows, turn, out });
+            }
+            other => panic!("the engine answered a load with {other:?}"),
+        }
+        self.count_local_votes(turn);
+    }
+
+    /// Call every few milliseconds.
+    pub fn tick(&mut self, turn: &mut Turn) {
+        self.rows.break_deadlocks(turn.uptime, &mut self.out);
+        self.count_local_votes(turn);
+    }
+
+    /// Call about ten times a second. Chases what is overdue, and returns a new safe time: once the
+    /// log is applied up to the returned index, nothing at or below the timestamp will ever change.
+    pub fn sweep(&mut self, turn: &mut Turn) -> (u64, Timestamp) {
+        self.rows.chase(turn.uptime, &mut self.out);
+        self.coordinator.chase(turn.uptime, &mut self.out);
+        self.count_local_votes(turn);
+        let settled = self.rows.close(turn.clock.earliest - FLOOR_LAG);
+        (self.out.draft.so_far(), settled.min(self.coordinator.recorded_through()))
+    }
+
+    fn count_local_votes(&mut self, turn: &mut Turn) {
+        let Self { span, rows, coordinator, out } = self;
+        while let Some((ballot, vote)) = out.votes.pop_front() {
+            coordinator.vote(ballot, Ok(vote), &mut Ground { span, rows, turn, out });
+        }
+    }
+
+    /// Lets go of what the engine has, now that it has the log up to `written`: all such records,
+    /// and up to `rows` idle rows.
+    pub fn shrink(&mut self, written: u64, rows: usize) {
+        self.coordinator.forget(written);
+        self.rows.evict(rows, written);
+    }
+
+    /// How many rows are in memory.
+    pub fn cached_rows(&self) -> usize {
+        self.rows.cached()
+    }
+
+    /// How many transactions have no outcome yet.
+    pub fn open_commits(&self) -> usize {
+        self.coordinator.open_ids()
+    }
+
+    /// The size of the work that is not yet in the log, if there is any.
+    pub fn unlogged(&self) -> Option<usize> {
+        (!self.out.draft.is_empty()).then(|| self.out.draft.bytes())
+    }
+
+    /// Takes that work, which must become the log's entry number `index`.
+    pub fn take_redo(&mut self, index: u64) -> Option<Redo> {
+        self.out.draft.take(index)
+    }
+
+    /// Notes that the range logged something else, straight after taking the redo.
+    pub fn skip_to(&mut self, index: u64) {
+        self.out.draft.skip_to(index);
+    }
+
+    /// Takes the effects so far, each with the index that must commit first.
+    pub fn take_effects(&mut self) -> impl Iterator<Item = (u64, Effect)> {
+        self.out.effects.drain(..)
+    }
+
+    /// Ends the tenure and sends its callers away. Returns the last effects, and the highest
+    /// timestamp that it served without logging it.
+    pub fn end(mut self) -> (Vec<(u64, Effect)>, Timestamp) {
+        self.coordinator.end(&mut self.out);
+        let high = self.rows.end(&mut self.out);
+        (self.out.effects, high)
+    }
+}
