@@ -35,6 +35,7 @@
 
 mod backoff;
 mod peers;
+mod pending;
 mod router;
 mod routes;
 mod search;

@@ -5,23 +5,19 @@ mod probing;
 use std::{
     cmp::Reverse,
     collections::{BTreeMap, BinaryHeap},
-    time::Duration,
 };
 
 use rand::{RngExt, SeedableRng, rngs::Xoshiro256PlusPlus};
-use tally_types::{
-    Call, Failure, Map, NodeId, Rejection, Reply, Request, Response, Route, Uptime, When,
-};
+use tally_types::{Call, Failure, Map, NodeId, Rejection, Reply, Request, Response, Route, Uptime};
 
 use crate::{
     Routes,
     backoff::backoff,
     peers::Peers,
+    pending::{Owner, Pending, Place, RESEND_AFTER},
     search::{Edition, Search, Sought},
 };
 
-/// A call is sent again after this long, in case it or its reply was lost on a link that works.
-const RESEND_AFTER: Duration = Duration::from_secs(2);
 /// A request follows this many redirects without a pause.
 const EAGER_TRIES: u32 = 4;
 
@@ -56,41 +52,6 @@ impl std::ops::AddAssign for Counters {
         self.lookups += other.lookups;
         self.resends += other.resends;
     }
-}
-
-/// Who wants a request's result.
-#[derive(Debug)]
-enum Owner<T> {
-    Caller(T),
-    Probe(Sought),
-    Lookup,
-}
-
-/// Where a request is.
-#[derive(Clone, Copy, Debug)]
-enum Place {
-    /// With a node, which the route of this edition named.
-    Sent { to: NodeId, at: Uptime, edition: Option<Edition> },
-    /// In a search.
-    Waiting(Sought),
-    /// In a back-off of its own.
-    Sleeping,
-}
-
-#[derive(Debug)]
-struct Pending<T> {
-    request: Request,
-    owner: Owner<T>,
-    deadline: Uptime,
-    /// The one node that may be asked, if the request is not routed.
-    only: Option<NodeId>,
-    place: Place,
-    /// How many copies have been sent.
-    copies: u32,
-    /// A copy's fate is unknown.
-    in_doubt: bool,
-    /// A node has refused because of its clock.
-    clock_uncertain: bool,
 }
 
 /// Routes requests, each of which carries a token `T` of the caller's.
@@ -411,7 +372,7 @@ impl<T> Router<T> {
         let mut next = Uptime::MAX;
         let due = self.select(|pending| {
             let due = match pending.place {
-                Place::Sent { at, .. } => pending.deadline.min(at + RESEND_AFTER),
+                Place::Sent { at, .. } => pending.deadline.min(at + pending.patience()),
                 _ => pending.deadline,
             };
             next = next.min(if due > now { due } else { pending.deadline });
@@ -493,38 +454,4 @@ impl<T> Router<T> {
 
 fn call_id(serial: u64, copy: u32) -> u64 {
     serial << COPY_BITS | u64::from(copy as u8)
-}
-
-impl<T> Pending<T> {
-    fn may_have_written(&self) -> bool {
-        self.in_doubt && self.request.may_write()
-    }
-
-    /// A replica to try before the leader, or for want of one. Once each has had its turn the
-    /// request goes the leader's way, where a route that has gone stale gets mended.
-    fn follower(
-        &self,
-        serial: u64,
-        route: &Route,
-        leader: Option<NodeId>,
-        home: Option<NodeId>,
-        peers: &mut Peers,
-    ) -> Option<NodeId> {
-        let voters = &route.descriptor.voters;
-        if !self.request.suits_follower() || self.copies as usize > voters.len() {
-            return None;
-        }
-        let stale = matches!(
-            self.request,
-            Request::Read { when: When::Within(_), .. }
-                | Request::History { when: When::Within(_), .. }
-        );
-        let home = home.filter(|home| stale && self.copies == 0 && voters.contains(home));
-        if let Some(home) = home.filter(|home| peers.usable(*home)) {
-            return Some(home);
-        }
-        // A read at a timestamp is mostly of one so recent that only the leaseholder can serve it.
-        let spread = matches!(self.request, Request::Scan { .. }) || leader.is_none();
-        spread.then(|| peers.pick(voters, serial + u64::from(self.copies)))?
-    }
 }

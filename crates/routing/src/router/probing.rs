@@ -3,11 +3,12 @@
 use std::time::Duration;
 
 use rand::RngExt;
-use tally_types::{DirectoryRequest, NodeId, Position, RangeId, Rejection, Request, Uptime};
+use tally_types::{DirectoryRequest, Key, NodeId, Position, RangeId, Rejection, Request, Uptime};
 
-use super::{Owner, Place, Router};
+use super::Router;
 use crate::{
     backoff::backoff,
+    pending::{Owner, Place},
     search::{Edition, Search, Sought},
 };
 
@@ -109,6 +110,7 @@ impl<T> Router<T> {
             }
         }
         released.into_iter().for_each(|serial| self.dispatch(now, serial));
+        self.advance_searches(now);
     }
 
     pub(super) fn advance_searches(&mut self, now: Uptime) {
@@ -138,7 +140,7 @@ impl<T> Router<T> {
             return;
         }
         let (key, at) = pending.request.target();
-        let position = Position { key: tally_types::Key::new(key), at };
+        let position = Position { key: Key::new(key), at };
 
         // Where there is a gap, the range to its left has most likely split.
         let route = self.routes.floor(key, at);

@@ -1,0 +1,91 @@
+//! One request that has not finished.
+
+use std::time::Duration;
+
+use tally_types::{NodeId, Request, Route, Uptime, When};
+
+use crate::{
+    peers::Peers,
+    search::{Edition, Sought},
+};
+
+/// A call is sent again after this long, in case it or its reply was lost on a link that works.
+pub(crate) const RESEND_AFTER: Duration = Duration::from_secs(2);
+
+/// Who wants a request's result.
+#[derive(Debug)]
+pub(crate) enum Owner<T> {
+    Caller(T),
+    Probe(Sought),
+    Lookup,
+}
+
+/// Where a request is.
+#[derive(Clone, Copy, Debug)]
+pub(crate) enum Place {
+    /// With a node, which the route of this edition named.
+    Sent { to: NodeId, at: Uptime, edition: Option<Edition> },
+    /// In a search.
+    Waiting(Sought),
+    /// In a back-off of its own.
+    Sleeping,
+}
+
+#[derive(Debug)]
+pub(crate) struct Pending<T> {
+    pub request: Request,
+    pub owner: Owner<T>,
+    pub deadline: Uptime,
+    /// The one node that may be asked, if the request is not routed.
+    pub only: Option<NodeId>,
+    pub place: Place,
+    /// How many copies have been sent.
+    pub copies: u32,
+    /// A copy's fate is unknown.
+    pub in_doubt: bool,
+    /// A node has refused because of its clock.
+    pub clock_uncertain: bool,
+}
+
+impl<T> Pending<T> {
+    pub fn may_have_written(&self) -> bool {
+        self.in_doubt && self.request.may_write()
+    }
+
+    /// How long the newest copy may go unanswered. A scan that is merely long must not end up
+    /// running on every replica at once.
+    pub fn patience(&self) -> Duration {
+        match self.request {
+            Request::Scan { .. } => RESEND_AFTER * self.copies.clamp(1, 5),
+            _ => RESEND_AFTER,
+        }
+    }
+
+    /// A replica to try before the leader, or for want of one. Once each has had its turn the
+    /// request goes the leader's way, where a route that has gone stale gets mended.
+    pub fn follower(
+        &self,
+        serial: u64,
+        route: &Route,
+        leader: Option<NodeId>,
+        home: Option<NodeId>,
+        peers: &mut Peers,
+    ) -> Option<NodeId> {
+        let voters = &route.descriptor.voters;
+        if !self.request.suits_follower() || self.copies as usize > voters.len() {
+            return None;
+        }
+        let stale = matches!(
+            self.request,
+            Request::Read { when: When::Within(_), .. }
+                | Request::History { when: When::Within(_), .. }
+        );
+        let home = home.filter(|home| stale && self.copies == 0 && voters.contains(home));
+        if let Some(home) = home.filter(|home| peers.usable(*home)) {
+            return Some(home);
+        }
+        // A read at a timestamp is mostly of one so recent that only the leaseholder can serve it.
+        let spread = matches!(self.request, Request::Scan { .. }) || leader.is_none();
+        spread.then(|| peers.pick(voters, serial + u64::from(self.copies)))?
+    }
+}

@@ -1,0 +1,154 @@
+//! Nodes that stop, stall or refuse, and what the caller is told.
+
+use tally_types::*;
+
+use crate::world::*;
+
+const DONE: Answer = Ok(Response::Done);
+
+#[test]
+fn a_write_reaches_the_successor_of_a_frozen_or_killed_leader_soon_after_the_election() {
+    for mood in [Mood::Frozen, Mood::Dead] {
+        let (mut world, route) = World::warm(None);
+        world.set([1], mood);
+        let token = world.submit(write(5));
+        // Until the election the followers go on naming the old leader.
+        world.run(1200);
+        world.tell([2, 3], &led(&route, 2, 3));
+        let (at, outcome) = world.finish(token);
+        assert_eq!((outcome, world.writes()), (DONE, vec![1, 3]));
+        assert!(at <= 1320, "finished at {at} ms");
+    }
+}
+
+#[test]
+fn a_leader_that_is_cut_off_from_its_range_but_not_from_the_router_is_left() {
+    let (mut world, route) = World::warm(None);
+    world.set([1], Mood::Rejecting(Rejection::Unavailable));
+    let token = world.submit(write(5));
+    world.run(1200);
+    world.tell([2, 3], &led(&route, 2, 3));
+    let (at, outcome) = world.finish(token);
+    assert_eq!((outcome, world.writes()), (DONE, vec![1, 3]));
+    assert!(at <= 1700, "finished at {at} ms");
+}
+
+#[test]
+fn a_long_commit_wait_is_not_taken_for_silence() {
+    let (mut world, _) = World::warm(None);
+    world.set([1], Mood::Slow(1500));
+    assert_eq!(world.ask(write(5)), DONE);
+    assert_eq!(world.writes(), [1]);
+}
+
+#[test]
+fn the_answer_to_an_earlier_copy_still_counts() {
+    let (mut world, _) = World::warm(None);
+    world.set([1], Mood::Slow(3000));
+    let token = world.submit(write(5));
+    assert_eq!(world.finish(token), (3002, DONE));
+    assert_eq!(world.writes(), [1, 1]);
+}
+
+#[test]
+fn a_call_lost_on_a_working_link_is_sent_again() {
+    let (mut world, _) = World::warm(None);
+    let token = world.submit(write(5));
+    assert_eq!(world.router.take_calls().count(), 1);
+    assert_eq!(world.finish(token), (2002, DONE));
+}
+
+#[test]
+fn a_router_that_was_paused_suspects_nobody_for_it() {
+    let (mut world, _) = World::warm(None);
+    world.set([1], Mood::Slow(1500));
+    let token = world.submit(write(5));
+    world.run(20);
+    world.now += 1000;
+    assert_eq!(world.finish(token).1, DONE);
+    assert_eq!(world.writes(), [1]);
+}
+
+#[test]
+fn a_suspect_gets_no_writes_so_later_failures_are_definite() {
+    for mood in [Mood::Frozen, Mood::Dead] {
+        let (mut world, _) = World::warm(None);
+        world.set([1, 2], mood);
+        assert_eq!(world.ask(write(5)), Err(Failure::OutcomeUnknown));
+        assert_eq!(world.ask(write(5)), Err(Failure::Unavailable));
+        assert_eq!(world.writes(), [1]);
+
+        world.set([1, 2], Mood::Serving);
+        assert_eq!(world.ask(write(5)), DONE);
+    }
+}
+
+#[test]
+fn each_rejection_becomes_its_failure_unless_an_earlier_copy_was_interrupted() {
+    let cases = [
+        (Rejection::Unavailable, Failure::Unavailable),
+        (Rejection::Redirect(Vec::new()), Failure::Unavailable),
+        (Rejection::ClockUncertain, Failure::ClockUncertain),
+        (Rejection::Overloaded, Failure::Overloaded),
+        (Rejection::Invalid("no".into()), Failure::Invalid("no".into())),
+    ];
+    for (rejection, failure) in cases {
+        let (mut world, _) = World::warm(None);
+        world.set(1..=3, Mood::Rejecting(rejection.clone()));
+        assert_eq!(world.ask(write(5)), Err(failure.clone()));
+
+        let (mut world, route) = World::warm(None);
+        world.set([1], Mood::Rejecting(Rejection::Interrupted(vec![led(&route, 2, 2)])));
+        world.set([2, 3], Mood::Rejecting(rejection));
+        let (write, read) = (world.submit(write(5)), world.submit(read(5, When::Now)));
+        assert_eq!(world.finish(write).1, Err(Failure::OutcomeUnknown));
+        assert_eq!(world.finish(read).1, Err(failure));
+    }
+}
+
+#[test]
+fn overload_fails_at_once_unless_the_outcome_is_in_doubt() {
+    let (mut world, route) = World::warm(None);
+    world.set([1, 2], Mood::Rejecting(Rejection::Overloaded));
+    let token = world.submit(write(5));
+    assert_eq!(world.finish(token), (2, Err(Failure::Overloaded)));
+
+    world.set([1], Mood::Rejecting(Rejection::Interrupted(vec![led(&route, 2, 2)])));
+    world.tell([2, 3], &led(&route, 2, 2));
+    let token = world.submit(write(5));
+    world.run(1000);
+    world.set([2], Mood::Serving);
+    assert_eq!(world.finish(token).1, DONE);
+}
+
+#[test]
+fn a_poor_clock_on_one_node_only_delays() {
+    let (mut world, route) = World::warm(None);
+    world.set([1], Mood::Rejecting(Rejection::ClockUncertain));
+    let token = world.submit(write(5));
+    world.run(500);
+    world.tell([2, 3], &led(&route, 2, 2));
+    assert_eq!(world.finish(token).1, DONE);
+}
+
+#[test]
+fn requests_that_only_ever_waited_are_told_of_the_clocks_too() {
+    let mut world = World::new(Some(1));
+    world.set(1..=10, Mood::Rejecting(Rejection::ClockUncertain));
+    assert_eq!(world.ask(write(5)), Err(Failure::ClockUncertain));
+}
+
+#[test]
+fn a_repeated_rejection_does_not_speak_for_a_later_copy() {
+    let (mut world, _) = World::warm(None);
+    world.set([1], Mood::StuckOn(5));
+    let token = world.submit(write(5));
+    world.run(5);
+    world.set([1], Mood::Slow(10_000));
+    world.run(50);
+    assert_eq!(world.writes(), [1, 1]);
+
+    let echo = Reply { id: world.calls[0].1.id, result: Err(Rejection::Overloaded) };
+    world.router.receive(world.uptime(), NodeId(1), echo);
+    assert_eq!(world.finish(token).1, Err(Failure::OutcomeUnknown));
+}

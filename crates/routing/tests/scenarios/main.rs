@@ -1,0 +1,6 @@
+//! What the router does as ranges change and nodes fail. Times are virtual milliseconds.
+
+mod cache;
+mod failures;
+mod finding;
+mod world;
