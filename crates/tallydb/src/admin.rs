@@ -1,11 +1,13 @@
 //! The operator's commands: ranges, nodes and the cluster's health.
 
+use std::time::Duration;
+
 use anyhow::{Context, ensure};
 use comfy_table::Table;
-use futures::{StreamExt, TryStreamExt, stream};
 use serde_json::{Value, json};
 use tally_client::{AccountId, Client, NodeId, RangeId, RangeInfo};
 use tally_types::{Duty, NodeStatus};
+use tokio::task::spawn_blocking;
 
 use crate::{
     exit::No,
@@ -13,8 +15,7 @@ use crate::{
     remote::Verb,
 };
 
-/// How many leases a drain has on the move at once.
-const PARALLEL_HANDOVERS: usize = 16;
+const DRAIN_PATIENCE: Duration = Duration::from_secs(60);
 
 #[derive(Debug, clap::Args)]
 pub struct Ranges {
@@ -149,7 +150,7 @@ pub struct Nodes {
 enum NodeCommand {
     /// List the nodes, as the directory sees them. This is the default
     List,
-    /// Move a node's leases elsewhere, for a minute at least. A node does this itself on SIGTERM
+    /// Have a node hand its leases away, and take none until it restarts. SIGTERM does this too
     Drain { node: u16 },
     /// Have a node give up all its replicas, to leave for good. `node list` shows the progress
     Decommission { node: u16 },
@@ -170,18 +171,14 @@ impl Verb for Nodes {
     }
 }
 
-async fn drain(client: &Client, node: NodeId) -> anyhow::Result<()> {
-    let nodes = client.nodes().await?;
-    ensure!(nodes.iter().any(|it| it.member.id == node), No(format!("there is no node {node}")));
-    let heirs = nodes.iter().filter(|it| it.member.id != node && state(it) == "serving");
-    let heirs: Vec<_> = heirs.map(|it| it.member.id).collect();
-    let ranges = client.ranges().await?.into_iter().filter(|range| range.leader == Some(node));
-    let handovers = stream::iter(ranges.enumerate()).map(async |(turn, range)| {
-        let heir = range.replicas.iter().filter(|id| heirs.contains(id)).cycle().nth(turn);
-        let heir = heir.with_context(|| format!("no other node can lead range {}", range.id))?;
-        anyhow::Ok(client.move_lease(range.id, *heir).await?)
-    });
-    handovers.buffer_unordered(PARALLEL_HANDOVERS).try_collect().await
+/// Only the node itself can stop taking leases, so this goes to its own HTTP port.
+async fn drain(client: &Client, id: NodeId) -> anyhow::Result<()> {
+    let node = client.nodes().await?.into_iter().find(|node| node.member.id == id);
+    let node = node.ok_or_else(|| No(format!("there is no node {id}")))?;
+    let request = ureq::post(format!("http://{}/v1/admin/drain", node.member.http));
+    let request = request.config().proxy(None).timeout_global(Some(DRAIN_PATIENCE)).build();
+    let answer = spawn_blocking(|| request.send_json(json!({}))).await?;
+    answer.map(drop).with_context(|| format!("node {id} has not given up its leases"))
 }
 
 fn state(node: &NodeStatus) -> &'static str {
