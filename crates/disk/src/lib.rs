@@ -10,6 +10,7 @@
 mod engine;
 mod format;
 mod log;
+mod witness;
 
 pub use engine::{DiskEngine, EngineOptions};
 pub use log::{DiskLog, LogOptions};

@@ -6,9 +6,9 @@
 
 use std::ops::Range;
 
-use rocksdb::{WriteBatch, WriteOptions};
+use rocksdb::{ColumnFamily, WriteBatch, WriteOptions};
 use tally_storage::{Change, Error, Result};
-use tally_types::{Span, Timestamp, wire};
+use tally_types::{RangeId, Span, Timestamp, wire};
 
 use super::{
     Store, engine_error,
@@ -86,11 +86,18 @@ impl Batch {
         Ok(())
     }
 
-    /// Sets or removes a key of [`Family::States`].
-    pub fn state(&mut self, store: &Store, key: &[u8], value: Option<&[u8]>) {
+    pub fn state(&mut self, store: &Store, range: RangeId, state: Option<&[u8]>) {
+        self.set(store.family(Family::States), &range.0.to_be_bytes(), state);
+    }
+
+    pub fn note(&mut self, store: &Store, name: &[u8], note: Option<&[u8]>) {
+        self.set(store.family(Family::Notes), name, note);
+    }
+
+    fn set(&mut self, family: &ColumnFamily, key: &[u8], value: Option<&[u8]>) {
         match value {
-            Some(value) => self.steps.put_cf(store.family(Family::States), key, value),
-            None => self.steps.delete_cf(store.family(Family::States), key),
+            Some(value) => self.steps.put_cf(family, key, value),
+            None => self.steps.delete_cf(family, key),
         }
     }
 

@@ -19,11 +19,13 @@ pub enum Family {
     Sample,
     /// Each range's state, by id.
     States,
+    /// The engine's notes to itself.
+    Notes,
 }
 
 impl Family {
-    pub const ALL: [Self; 5] =
-        [Self::Heads, Self::History, Self::Records, Self::Sample, Self::States];
+    pub const ALL: [Self; 6] =
+        [Self::Heads, Self::History, Self::Records, Self::Sample, Self::States, Self::Notes];
     /// Those that belong to spans.
     pub const DATA: [Self; 4] = [Self::Heads, Self::History, Self::Records, Self::Sample];
 
@@ -33,7 +35,8 @@ impl Family {
             Self::History => "history",
             Self::Records => "records",
             Self::Sample => "sample",
-            Self::States => rocksdb::DEFAULT_COLUMN_FAMILY_NAME,
+            Self::States => "states",
+            Self::Notes => rocksdb::DEFAULT_COLUMN_FAMILY_NAME,
         }
     }
 

@@ -1,11 +1,11 @@
 //! The engine, on RocksDB with its write-ahead log off.
 //!
 //! [`layout`] says what is stored, [`batch`] writes it, [`view`] and [`scan`] read it, [`sample`]
-//! measures it and [`transfer`] moves it. Space that a `Clear` frees comes back only when
-//! compaction next merges the files that hold it.
+//! measures it and [`transfer`] moves it. [`reclaim`] frees the space of what was cleared.
 
 mod batch;
 mod layout;
+mod reclaim;
 mod sample;
 mod scan;
 mod transfer;
@@ -30,13 +30,16 @@ pub use self::tuning::EngineOptions;
 use self::{
     batch::Batch,
     layout::Family,
+    reclaim::Reclaimer,
     transfer::{Area, Tables},
     view::{Reader, View},
 };
-use crate::{format, io_error};
+use crate::{format, io_error, witness::Witness};
 
 const FORMAT: &str = "tallydb engine 1";
-/// Kept among the states while an install is half done, with the span to clear after a crash.
+/// The note that counts flushes, for the [`Witness`].
+const FLUSHES: &[u8] = b"flushes";
+/// The note that is kept while an install is half done, with the span to clear after a crash.
 const INSTALLING: &[u8] = b"installing";
 
 /// An [`Engine`] on disk.
@@ -48,6 +51,8 @@ pub struct DiskEngine {
     areas: Mutex<Map<Handle, Arc<Mutex<Area>>>>,
     /// What queries see while an install is half done.
     before_install: RwLock<Option<Arc<View>>>,
+    reclaimer: Reclaimer,
+    witness: Mutex<Witness>,
 }
 
 struct Store {
@@ -57,6 +62,11 @@ struct Store {
 impl Store {
     fn family(&self, family: Family) -> &ColumnFamily {
         self.db.cf_handle(family.name()).expect("every family was opened")
+    }
+
+    fn flush(&self) -> Result<()> {
+        let families = Family::ALL.map(|family| self.family(family));
+        self.db.flush_cfs_opt(&families, &FlushOptions::default()).map_err(engine_error)
     }
 }
 
@@ -79,14 +89,21 @@ impl DiskEngine {
         });
         let families = families.collect::<Result<Vec<_>>>()?;
         let db = DB::open_cf_descriptors(&options, dir, families).map_err(engine_error)?;
+        let store = Arc::new(Store { db });
+        let (witness, witnessed) = Witness::open(dir)?;
         let engine = Self {
-            store: Arc::new(Store { db }),
+            witness: Mutex::new(witness),
+            reclaimer: Reclaimer::new(Arc::clone(&store)),
+            store,
             staging: dir.join("staging"),
             batch: Mutex::default(),
             views: Mutex::default(),
             areas: Mutex::default(),
             before_install: RwLock::default(),
         };
+        if engine.flushes()? < witnessed {
+            return Err(Error::Corrupt("the engine has lost batches that it had flushed".into()));
+        }
         engine.drop_unfinished_installs()?;
         Ok(engine)
     }
@@ -96,11 +113,16 @@ impl DiskEngine {
             fs::remove_dir_all(&self.staging).map_err(io_error)?;
         }
         fs::create_dir(&self.staging).map_err(io_error)?;
-        let Some(span) = self.latest().get(Family::States, INSTALLING)? else { return Ok(()) };
+        let Some(span) = self.latest().get(Family::Notes, INSTALLING)? else { return Ok(()) };
         let mut batch = self.batch.lock();
         batch.clear(&self.store, &wire::decode(&span)?)?;
-        batch.state(&self.store, INSTALLING, None);
+        batch.note(&self.store, INSTALLING, None);
         batch.commit(&self.store)
+    }
+
+    fn flushes(&self) -> Result<u64> {
+        let count = self.latest().get(Family::Notes, FLUSHES)?;
+        Ok(count.map_or(Ok(0), |count| wire::decode(&count))?)
     }
 
     fn latest(&self) -> Reader<'_> {
@@ -127,17 +149,18 @@ impl DiskEngine {
             Area::Large(tables) => {
                 *self.before_install.write() = Some(View::of(&self.store));
                 // Adopted files are durable at once, ahead of any batch that is still in memory.
-                batch.state(store, &range.0.to_be_bytes(), None);
-                batch.state(store, INSTALLING, Some(&wire::encode(clear)));
+                batch.state(store, range, None);
+                batch.note(store, INSTALLING, Some(&wire::encode(clear)));
                 batch.commit(store)?;
-                self.flush()?;
+                store.flush()?;
                 self.adopt(tables)?;
-                batch.state(store, INSTALLING, None);
+                batch.note(store, INSTALLING, None);
             }
         }
-        batch.state(store, &range.0.to_be_bytes(), Some(state));
+        batch.state(store, range, Some(state));
         batch.commit(store)?;
         *self.before_install.write() = None;
+        self.reclaimer.note_clear();
         Ok(())
     }
 
@@ -162,7 +185,7 @@ impl Engine for DiskEngine {
             match write {
                 Write::Changes(encoded) => batch.changes(encoded)?,
                 Write::State(range, state) => {
-                    batch.state(store, &range.0.to_be_bytes(), state.as_deref());
+                    batch.state(store, *range, state.as_deref());
                 }
                 Write::Clear(span) => batch.clear(store, span)?,
                 Write::Import(chunk) => batch.import(store, chunk)?,
@@ -178,6 +201,7 @@ impl Engine for DiskEngine {
                     self.views.lock().remove(handle);
                     self.areas.lock().remove(handle);
                 }
+                Write::Clear(_) => self.reclaimer.note_clear(),
                 _ => {}
             }
         }
@@ -185,8 +209,13 @@ impl Engine for DiskEngine {
     }
 
     fn flush(&self) -> Result<()> {
-        let families = Family::ALL.map(|family| self.store.family(family));
-        self.store.db.flush_cfs_opt(&families, &FlushOptions::default()).map_err(engine_error)
+        let witness = self.witness.lock();
+        let (count, mut batch) = (self.flushes()? + 1, Batch::default());
+        batch.note(&self.store, FLUSHES, Some(&wire::encode(&count)));
+        batch.commit(&self.store)?;
+        self.store.flush()?;
+        witness.note(count)?;
+        self.reclaimer.poll()
     }
 
     fn query(&self, query: &Query) -> Result<Answer> {
@@ -229,8 +258,12 @@ impl Engine for DiskEngine {
 }
 
 fn engine_error(error: rocksdb::Error) -> Error {
-    match error.kind() {
-        ErrorKind::Corruption => Error::Corrupt(format!("engine: {error}")),
-        _ => Error::Io(format!("engine: {error}")),
+    let message = format!("engine: {error}");
+    // RocksDB looks only for files that it wrote, so one that is missing has been lost.
+    let lost = ["No such file", "does not exist"].iter().any(|words| message.contains(words));
+    if lost || error.kind() == ErrorKind::Corruption {
+        Error::Corrupt(message)
+    } else {
+        Error::Io(message)
     }
 }

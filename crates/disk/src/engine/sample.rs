@@ -38,6 +38,17 @@ impl View {
         Ok(summary::size(&items))
     }
 
+    /// The size of all spans together.
+    pub fn sampled_bytes(&self) -> Result<u64> {
+        let (mut sample, mut bytes) = (self.reader().cursor(Family::Sample, None, false), 0);
+        sample.seek(&[]);
+        while let Some((_, weight)) = sample.item()? {
+            bytes += wire::decode::<u64>(weight)?;
+            sample.advance();
+        }
+        Ok(bytes)
+    }
+
     fn weigh_each(&self, span: &Span) -> Result<Vec<(Position, u64)>> {
         let mut items = self.items(span);
         let mut weights = Vec::new();

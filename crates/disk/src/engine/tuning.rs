@@ -68,7 +68,7 @@ pub fn family(family: Family, settings: EngineOptions, cache: &Cache) -> Result<
     let mut tiers = UniversalCompactOptions::default();
     let (runs, width) = match family {
         Family::History | Family::Records => (12, 6),
-        Family::Heads | Family::Sample | Family::States => (6, 4),
+        _ => (6, 4),
     };
     tiers.set_min_merge_width(width);
     tiers.set_size_ratio(50);

@@ -8,9 +8,9 @@
 //! in them.
 
 mod outline;
-mod witness;
 
 use std::{
+    io::ErrorKind,
     panic::{self, AssertUnwindSafe},
     path::Path,
     sync::Arc,
@@ -23,8 +23,8 @@ use serde::{Deserialize, Serialize};
 use tally_storage::{Entry, Error, Log, LogWrite, Result, StoredLog};
 use tally_types::{Map, RangeId, wire};
 
-use self::{outline::Outline, witness::Witness};
-use crate::{format, io_error};
+use self::outline::Outline;
+use crate::{format, io_error, witness::Witness};
 
 const FORMAT: &str = "tallydb log 1";
 /// The raft-engine group that holds the seal. Every other group is a range.
@@ -48,7 +48,8 @@ impl Default for LogOptions {
     }
 }
 
-/// A [`Log`] on disk.
+/// A [`Log`] on disk. It syncs every call that appends entries, so changes that are to share a
+/// sync must come in one call.
 ///
 /// A thread must not read from two of them: raft-engine remembers the last block that each thread
 /// read by its file number and offset alone.
@@ -137,7 +138,13 @@ impl Store {
         // raft-engine meets some damage, such as a gap in a range's entries, with a panic.
         let engine = panic::catch_unwind(AssertUnwindSafe(|| raft_engine::Engine::open(config)))
             .map_err(|_| Error::Corrupt("the log's files contradict each other".into()))?
-            .map_err(log_error)?;
+            .map_err(|error| match error {
+                // It tries to cut a damaged batch off an old file, which it has opened read-only.
+                raft_engine::Error::Io(error) if error.kind() == ErrorKind::InvalidInput => {
+                    Error::Corrupt(format!("an old log file ends in a damaged batch: {error}"))
+                }
+                error => log_error(error),
+            })?;
         Ok(Self { engine, purging: Mutex::new(()) })
     }
 
@@ -211,7 +218,11 @@ impl Log for DiskLog {
         }
         // A purge removes whatever later batches have made needless, so they must all be durable.
         let purge_due = writer.purge.is_none() && writer.written_since_purge >= writer.purge_every;
-        let sync = sync || purge_due || writer.purge.is_some();
+        let purging = purge_due || writer.purge.is_some();
+        // Recovery checks the entries of the last batch only. Had a power cut torn those of an
+        // earlier one, they would pass for whole until somebody read them.
+        let appends = writes.iter().any(|(_, write)| matches!(write, LogWrite::Append(_)));
+        let sync = sync || purging || appends;
 
         // The seal also keeps the batch from being empty, which raft-engine would not sync.
         writer.fill_batch(writes).map_err(log_error)?;

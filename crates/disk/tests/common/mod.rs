@@ -1,6 +1,10 @@
 #![allow(dead_code, reason = "each test binary uses some of this")]
 
-use std::collections::BTreeMap;
+use std::{
+    collections::BTreeMap,
+    path::Path,
+    time::{Duration, Instant},
+};
 
 use bytes::Bytes;
 use tally_disk::EngineOptions;
@@ -131,4 +135,18 @@ pub fn measure(engine: &dyn Engine, span: &Span) -> Size {
         }
     }
     size
+}
+
+pub fn bytes_in(dir: &Path) -> u64 {
+    let files = dir.read_dir().unwrap().flatten();
+    files.filter_map(|file| file.metadata().ok()).map(|file| file.len()).sum()
+}
+
+/// Waits for work in the background.
+pub fn eventually(mut done: impl FnMut() -> bool) {
+    let start = Instant::now();
+    while !done() {
+        assert!(start.elapsed() < Duration::from_secs(120), "it never happened");
+        std::thread::sleep(Duration::from_millis(10));
+    }
 }

@@ -1,9 +1,9 @@
 //! How a torn tail is told from damage.
 //!
-//! raft-engine cuts its newest file at the first batch that it cannot read, without a word, even if
-//! that batch and thousands after it were synced. So after each sync we note the batch's number in
-//! a file of its own. The note is not synced and may lag, but it is never ahead of the truth, so a
-//! log that ends before it has lost something that it had promised to keep.
+//! raft-engine's newest file and RocksDB's manifest are both cut at the first thing that cannot be
+//! read, without a word, even if much that follows was synced. So each store counts its syncs, and
+//! after each one notes the count in a file of its own. The note is not synced and may lag, but it
+//! is never ahead of the truth: a store that ends before it has lost what it promised to keep.
 
 use std::{fs::File, io::Read, os::unix::fs::FileExt, path::Path};
 
@@ -14,7 +14,7 @@ use crate::io_error;
 pub struct Witness(File);
 
 impl Witness {
-    /// Also returns the number of a batch that was synced, or zero.
+    /// Also returns the last note that reached the disk, or zero.
     pub fn open(dir: &Path) -> Result<(Self, u64)> {
         let mut options = File::options();
         options.read(true).write(true).create(true).truncate(false);
@@ -25,7 +25,7 @@ impl Witness {
             Some(number) => u64::from_le_bytes(number),
             // The first note can be lost after the file has grown to hold it.
             None if note.iter().all(|byte| *byte == 0) => 0,
-            None => return Err(Error::Corrupt("the log's SYNCED file is damaged".into())),
+            None => return Err(Error::Corrupt(format!("{}/SYNCED is damaged", dir.display()))),
         };
         Ok((Self(file), synced))
     }
