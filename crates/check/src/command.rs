@@ -1,6 +1,6 @@
 //! `tallydb check`.
 
-use std::path::PathBuf;
+use std::{fs::File, path::PathBuf};
 
 use anyhow::{Context, ensure};
 
@@ -22,7 +22,8 @@ pub struct Args {
 /// Prints the verdict, and fails unless the history passed.
 pub fn run(args: Args) -> anyhow::Result<()> {
     let scratch = args.scratch.unwrap_or_else(std::env::temp_dir);
-    let report = check_file(&args.history, &scratch)
+    let report = File::open(&args.history)
+        .and_then(|file| check_file(&file, &scratch))
         .with_context(|| format!("cannot check {}", args.history.display()))?;
     if args.json {
         let broken = Promise::ALL.into_iter().filter(|promise| report.broken(*promise) > 0);

@@ -53,9 +53,8 @@ pub struct HistoryFile {
 }
 
 impl HistoryFile {
-    /// Creates or empties the file at `path`.
-    pub fn create(path: &Path) -> io::Result<Self> {
-        let mut file = File::create(path)?;
+    /// Starts a history in an empty file.
+    pub fn new(mut file: File) -> io::Result<Self> {
         file.write_all(MAGIC)?;
         let (blocks, queue) = sync_channel::<Vec<u8>>(QUEUED_BLOCKS);
         let writer = thread::Builder::new().name("history".into()).spawn(move || {
@@ -109,10 +108,9 @@ impl Drop for Recorder {
     }
 }
 
-/// Checks the history at `path`. It needs about twice the file's size in `scratch`, a directory.
-pub fn check_file(path: &Path, scratch: &Path) -> io::Result<Report> {
-    let file = File::open(path)?;
-    let places = find_blocks(&file)?;
+/// Checks the history in `file`. It needs about twice the file's size in `scratch`, a directory.
+pub fn check_file(file: &File, scratch: &Path) -> io::Result<Report> {
+    let places = find_blocks(file)?;
     let (steps, mentions) = (Spill::<Step>::new(scratch)?, Spill::<Mention>::new(scratch)?);
     let merge = |mut all: Survey, more| {
         all.absorb(more);
@@ -123,7 +121,7 @@ pub fn check_file(path: &Path, scratch: &Path) -> io::Result<Report> {
     let surveys = places.par_chunks(BLOCKS_PER_TASK).map(|places| {
         let (mut survey, mut by_time, mut by_id) = <(Survey, Load, Load)>::default();
         for place in places {
-            unpack(&place.read(&file)?, |event| {
+            unpack(&place.read(file)?, |event| {
                 survey.take(
                     event,
                     |step| by_time.push(step.timestamp >> WINDOW_BITS, step),

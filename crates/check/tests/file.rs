@@ -1,6 +1,9 @@
 //! A history on disk gets the same verdict as in memory.
 
-use std::{fs, path::Path};
+use std::{
+    fs::{self, File},
+    path::Path,
+};
 
 use rand::{RngExt, SeedableRng, rngs::SmallRng};
 use tally_check::*;
@@ -43,7 +46,7 @@ fn history(events: u64) -> Vec<Event> {
 }
 
 fn write(history: &[Event], path: &Path) {
-    let file = HistoryFile::create(path).unwrap();
+    let file = HistoryFile::new(File::create(path).unwrap()).unwrap();
     let mut recorders = [file.recorder(), file.recorder(), file.recorder()];
     for (index, event) in history.iter().enumerate() {
         recorders[index % 3].record(event.clone());
@@ -61,7 +64,7 @@ fn the_verdict_is_the_same_on_disk() {
     let first = history.iter().position(|event| matches!(event.op, Op::Transfer { .. })).unwrap();
     history.push(history[first].clone());
     write(&history, &path);
-    let report = check_file(&path, directory.path()).unwrap();
+    let report = check_file(&File::open(&path).unwrap(), directory.path()).unwrap();
     assert!(report.passed() && report.counts.declined > 0, "{report}");
     assert_eq!(report, check(history.clone()));
 
@@ -71,7 +74,7 @@ fn the_verdict_is_the_same_on_disk() {
     };
     outcome.timestamp += 1;
     write(&history, &path);
-    let report = check_file(&path, directory.path()).unwrap();
+    let report = check_file(&File::open(&path).unwrap(), directory.path()).unwrap();
     assert!(matches!(report.violations[..], [Violation::TwoOutcomes { .. }]), "{report}");
 }
 
@@ -85,6 +88,6 @@ fn a_damaged_file_is_an_error_and_not_a_verdict() {
     flipped[100] ^= 1;
     for damaged in [&flipped[..], &whole[..whole.len() - 1], b"hello"] {
         fs::write(&path, damaged).unwrap();
-        assert!(check_file(&path, directory.path()).is_err());
+        assert!(check_file(&File::open(&path).unwrap(), directory.path()).is_err());
     }
 }

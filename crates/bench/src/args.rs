@@ -1,0 +1,129 @@
+//! The command line, and the plan that follows from it.
+
+use std::{fs::File, io::BufReader, path::PathBuf, thread, time::Duration};
+
+use anyhow::{Context, ensure};
+use humantime::parse_duration;
+use tally_lab::Manifest;
+
+use crate::workload::{Mix, Plan, Trace, Workload};
+
+const READS_PER_TRANSFER: f64 = 14.0 / 3.0;
+/// Leaves each thread about half idle. More threads would only make smaller batches.
+const REQUESTS_PER_THREAD: f64 = 150_000.0;
+
+/// Offers load to a cluster, measures it, and checks every answer
+#[derive(Clone, Debug, clap::Parser)]
+pub struct Args {
+    /// The directory of the lab to load
+    #[arg(long, env = "TALLYDB_DIR", required_unless_present = "address")]
+    pub dir: Option<PathBuf>,
+    /// gRPC addresses of any cluster, in place of a lab
+    #[arg(long, alias = "addr", value_delimiter = ',', value_name = "HOST:PORT")]
+    pub address: Vec<String>,
+    /// The traffic
+    #[arg(long, value_enum, default_value = "standard")]
+    pub workload: Workload,
+    /// Replay these JSON lines instead, whole and at their own pace
+    #[arg(long, value_name = "FILE", conflicts_with = "workload")]
+    pub trace: Option<PathBuf>,
+    /// Use accounts 1 to N, opening and funding those that are missing
+    #[arg(long, value_name = "N", default_value_t = 100_000)]
+    pub accounts: u64,
+    /// Transfers offered per second
+    #[arg(long, default_value_t = 1000.0)]
+    pub rate: f64,
+    /// How long to measure
+    #[arg(long, default_value_t = 10.0)]
+    pub seconds: f64,
+    /// Seconds of load before that, which are checked but not counted
+    #[arg(long, default_value_t = 0, value_name = "SECONDS")]
+    pub warmup: u32,
+    /// Reads offered per second; with --rate 0, a run of reads alone [default: 14 per 3 transfers]
+    #[arg(long, value_name = "RATE")]
+    pub read_rate: Option<f64>,
+    /// Offer no reads
+    #[arg(long, conflicts_with = "read_rate")]
+    pub no_reads: bool,
+    /// Do not start an audit every 10 seconds
+    #[arg(long)]
+    pub no_audits: bool,
+    /// Picks the hot accounts and every request. Transfer ids are new regardless [default: random]
+    #[arg(long)]
+    pub seed: Option<u64>,
+    /// Split the accounts into this many ranges first; 0 leaves it to placement [default: by size]
+    #[arg(long)]
+    pub ranges: Option<u64>,
+    /// Clients, each with a cache of routes of its own [default: one per thread]
+    #[arg(long, value_parser = clap::value_parser!(u16).range(1..))]
+    pub clients: Option<u16>,
+    /// Threads that send [default: by rate]
+    #[arg(long, value_parser = clap::value_parser!(u16).range(1..=256))]
+    pub threads: Option<u16>,
+    /// A thread sends at most this often. The wait counts as latency
+    #[arg(long, default_value = "1ms", value_parser = parse_duration)]
+    pub tick: Duration,
+    /// How long a request may take
+    #[arg(long, default_value = "5s", value_parser = parse_duration)]
+    pub timeout: Duration,
+    /// Beyond this many unanswered requests, new ones count as failed
+    #[arg(long, default_value_t = 1 << 20, value_name = "N")]
+    pub max_in_flight: usize,
+    /// Keep the history here, for `tallydb check`
+    #[arg(long, value_name = "FILE")]
+    pub history: Option<PathBuf>,
+    /// End with the figures as one line of JSON
+    #[arg(long)]
+    pub json: bool,
+}
+
+impl Args {
+    /// The lab as it is now, unless the cluster was given by address.
+    pub(crate) fn lab(&self) -> anyhow::Result<Option<Manifest>> {
+        self.dir.as_deref().filter(|_| self.address.is_empty()).map(Manifest::read).transpose()
+    }
+
+    pub(crate) fn addresses(&self) -> anyhow::Result<Vec<String>> {
+        let of_lab = |lab: Manifest| lab.nodes.iter().map(|node| node.grpc.to_string()).collect();
+        Ok(self.lab()?.map_or_else(|| self.address.clone(), of_lab))
+    }
+
+    pub(crate) fn warmup(&self) -> Duration {
+        Duration::from_secs(self.warmup.into())
+    }
+
+    pub(crate) fn plan(&self, seed: u64) -> anyhow::Result<Plan> {
+        if let Some(path) = &self.trace {
+            let read = || Trace::read(BufReader::new(File::open(path)?), self.accounts);
+            let trace = read().with_context(|| format!("cannot read {}", path.display()))?;
+            for (why, lines) in &trace.skipped {
+                eprintln!("warning: skipping {lines} lines of the trace ({why})");
+            }
+            let threads = self.threads(trace.rate());
+            return Ok(trace.plan(threads));
+        }
+        let usual = if self.no_reads { 0.0 } else { self.rate * READS_PER_TRANSFER };
+        let reads = self.read_rate.unwrap_or(usual);
+        let sane = |number: f64| (0.0..=1e9).contains(&number);
+        ensure!(sane(self.rate) && sane(reads), "a rate must be between 0 and a billion");
+        ensure!(sane(self.seconds) && self.seconds > 0.0, "--seconds must be more than 0");
+        let mix = Mix {
+            workload: self.workload,
+            accounts: self.accounts,
+            transfers: self.rate,
+            reads,
+            audits: !self.no_audits,
+            length: self.warmup() + Duration::from_secs_f64(self.seconds),
+            seed,
+            salt: rand::random(),
+        };
+        mix.plan(self.threads(self.rate + reads))
+    }
+
+    fn threads(&self, requests_per_second: f64) -> usize {
+        let cores = thread::available_parallelism().map_or(1, usize::from);
+        let enough = (requests_per_second / REQUESTS_PER_THREAD).ceil() as usize;
+        let threads = self.threads.map_or(enough.clamp(1, cores.div_ceil(3)), usize::from);
+        threads.min(self.clients.map_or(usize::MAX, usize::from))
+    }
+}

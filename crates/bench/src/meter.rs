@@ -1,0 +1,246 @@
+//! Counts and latencies. Each thread keeps its own, and shares them once a second.
+
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
+
+use hdrhistogram::Histogram;
+use parking_lot::Mutex;
+use serde::Serialize;
+
+/// How a request ended.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Ending {
+    Committed,
+    Declined,
+    /// A transfer had no outcome. This is the error's code.
+    Failed(&'static str),
+    Read,
+    ReadFailed,
+    Audited,
+    AuditFailed,
+    /// An open, or a transfer that had been sent before. These are checked, but not timed.
+    Other,
+}
+
+/// Latencies, kept in microseconds.
+#[derive(Clone)]
+pub struct Latencies(Histogram<u64>);
+
+impl Latencies {
+    pub fn count(&self) -> u64 {
+        self.0.len()
+    }
+
+    pub fn ms(&self, quantile: f64) -> f64 {
+        self.0.value_at_quantile(quantile) as f64 / 1000.0
+    }
+
+    pub fn min_ms(&self) -> f64 {
+        self.0.min() as f64 / 1000.0
+    }
+
+    fn record(&mut self, latency: Duration) {
+        self.0.record(latency.as_micros() as u64).expect("the histogram grows to fit");
+    }
+}
+
+/// What became of some requests.
+#[derive(Clone)]
+pub struct Tally {
+    pub committed: u64,
+    pub declined: u64,
+    pub failures: BTreeMap<&'static str, u64>,
+    pub reads_failed: u64,
+    pub audits_failed: u64,
+    /// Of commits and declines.
+    pub commits: Latencies,
+    pub reads: Latencies,
+    pub audits: Latencies,
+}
+
+impl Tally {
+    fn new(significant_digits: u8) -> Self {
+        let empty = Latencies(Histogram::new(significant_digits).expect("at most five digits"));
+        Self {
+            committed: 0,
+            declined: 0,
+            failures: BTreeMap::new(),
+            reads_failed: 0,
+            audits_failed: 0,
+            commits: empty.clone(),
+            reads: empty.clone(),
+            audits: empty,
+        }
+    }
+
+    pub fn failed(&self) -> u64 {
+        self.failures.values().sum()
+    }
+
+    fn count(&mut self, ending: Ending, latency: Duration) {
+        match ending {
+            Ending::Committed | Ending::Declined => {
+                self.committed += u64::from(ending == Ending::Committed);
+                self.declined += u64::from(ending == Ending::Declined);
+                self.commits.record(latency);
+            }
+            Ending::Failed(code) => *self.failures.entry(code).or_default() += 1,
+            Ending::Read => self.reads.record(latency),
+            Ending::ReadFailed => self.reads_failed += 1,
+            Ending::Audited => self.audits.record(latency),
+            Ending::AuditFailed => self.audits_failed += 1,
+            Ending::Other => {}
+        }
+    }
+
+    fn add(&mut self, other: &Self) {
+        self.committed += other.committed;
+        self.declined += other.declined;
+        self.reads_failed += other.reads_failed;
+        self.audits_failed += other.audits_failed;
+        for (code, count) in &other.failures {
+            *self.failures.entry(code).or_default() += count;
+        }
+        let sums = [&mut self.commits, &mut self.reads, &mut self.audits];
+        for (sum, more) in sums.into_iter().zip([&other.commits, &other.reads, &other.audits]) {
+            sum.0.add(&more.0).expect("the histogram grows to fit");
+        }
+    }
+}
+
+/// The requests that *ended* in one second of a run.
+#[derive(Clone, Debug, Serialize)]
+#[allow(missing_docs, reason = "as in `Summary`")]
+pub struct Second {
+    /// Counted from the start of the load, with the warm-up.
+    pub second: usize,
+    pub warmup: bool,
+    pub committed: u64,
+    pub declined: u64,
+    pub failed: u64,
+    pub reads: u64,
+    pub reads_failed: u64,
+    pub commit_p50_ms: f64,
+    pub commit_p99_ms: f64,
+    pub read_p99_ms: f64,
+    /// The widest clock uncertainty that any node reported; absent if none did.
+    pub epsilon_ms: Option<f64>,
+}
+
+/// What all threads have measured.
+pub struct Board {
+    warmup: Duration,
+    /// The requests that were *due* after the warm-up.
+    pub total: Tally,
+    /// When the last transfer among them got its outcome.
+    pub last_outcome: Duration,
+    seconds: Vec<(Tally, Option<Duration>)>,
+}
+
+impl Board {
+    pub fn new(warmup: Duration) -> Arc<Mutex<Self>> {
+        let (total, last_outcome) = (Tally::new(3), Duration::ZERO);
+        Arc::new(Mutex::new(Self { warmup, total, last_outcome, seconds: Vec::new() }))
+    }
+
+    fn entry(&mut self, second: u64) -> &mut (Tally, Option<Duration>) {
+        let length = self.seconds.len().max(second as usize + 1);
+        self.seconds.resize_with(length, || (Tally::new(2), None));
+        &mut self.seconds[second as usize]
+    }
+
+    pub fn note_epsilon(&mut self, now: Duration, epsilon: Duration) {
+        let widest = &mut self.entry(now.as_secs()).1;
+        *widest = Some(epsilon).max(*widest);
+    }
+
+    pub fn second(&self, second: usize) -> Option<Second> {
+        let (tally, epsilon) = self.seconds.get(second)?;
+        Some(Second {
+            second,
+            warmup: Duration::from_secs(second as u64) < self.warmup,
+            committed: tally.committed,
+            declined: tally.declined,
+            failed: tally.failed(),
+            reads: tally.reads.count(),
+            reads_failed: tally.reads_failed,
+            commit_p50_ms: tally.commits.ms(0.5),
+            commit_p99_ms: tally.commits.ms(0.99),
+            read_p99_ms: tally.reads.ms(0.99),
+            epsilon_ms: epsilon.map(|epsilon| epsilon.as_micros() as f64 / 1000.0),
+        })
+    }
+
+    pub fn timeline(&self) -> Vec<Second> {
+        (0..).map_while(|second| self.second(second)).collect()
+    }
+}
+
+/// One thread's measurements. The last of them reach the board when it is dropped.
+pub struct Meter {
+    board: Arc<Mutex<Board>>,
+    warmup: Duration,
+    total: Tally,
+    last_outcome: Duration,
+    second: u64,
+    this_second: Tally,
+}
+
+impl Meter {
+    pub fn new(board: Arc<Mutex<Board>>) -> Self {
+        let warmup = board.lock().warmup;
+        let (total, this_second) = (Tally::new(3), Tally::new(2));
+        Self { board, warmup, total, last_outcome: Duration::ZERO, second: 0, this_second }
+    }
+
+    /// Latency runs from when the request was due, so time spent unable to send it counts.
+    pub fn count(&mut self, ending: Ending, due: Duration, now: Duration) {
+        if now.as_secs() != self.second {
+            self.share_second();
+            self.second = now.as_secs();
+        }
+        let latency = now.saturating_sub(due);
+        self.this_second.count(ending, latency);
+        if due >= self.warmup {
+            self.total.count(ending, latency);
+            if matches!(ending, Ending::Committed | Ending::Declined) {
+                self.last_outcome = now;
+            }
+        }
+    }
+
+    fn share_second(&mut self) {
+        let ended = std::mem::replace(&mut self.this_second, Tally::new(2));
+        self.board.lock().entry(self.second).0.add(&ended);
+    }
+}
+
+impl Drop for Meter {
+    fn drop(&mut self) {
+        self.share_second();
+        let mut board = self.board.lock();
+        board.total.add(&self.total);
+        board.last_outcome = board.last_outcome.max(self.last_outcome);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_warm_up_is_in_the_timeline_but_not_in_the_totals() {
+        let ms = Duration::from_millis;
+        let board = Board::new(ms(1000));
+        let mut meters = [Meter::new(board.clone()), Meter::new(board.clone())];
+        meters[0].count(Ending::Committed, ms(500), ms(1400));
+        meters[1].count(Ending::Committed, ms(1000), ms(1002));
+        meters[1].count(Ending::Failed("overloaded"), ms(1001), ms(3000));
+        drop(meters);
+
+        let board = board.lock();
+        assert_eq!((board.total.committed, board.total.failed()), (1, 1));
+        assert_eq!(board.total.commits.ms(1.0), 2.0);
+        let timeline = board.timeline().into_iter().map(|it| (it.warmup, it.committed, it.failed));
+        assert!(timeline.eq([(true, 0, 0), (false, 2, 0), (false, 0, 0), (false, 0, 1)]));
+    }
+}

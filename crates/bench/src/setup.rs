@@ -1,0 +1,136 @@
+//! Splits the key space, and opens and funds accounts. Every step can be cut short and repeated.
+
+use std::{
+    collections::BTreeMap,
+    hash::BuildHasher,
+    time::{Duration, Instant},
+};
+
+use anyhow::{Context, ensure};
+use foldhash::quality::FixedState;
+use futures::{StreamExt, TryStreamExt, stream};
+use rand::seq::SliceRandom;
+use tally_client::{AccountId, Client, Error, Leg, NewAccount, Status, Transfer, TransferId};
+
+use crate::{census, is_passing, persist, progress, workload::Scope};
+
+/// Money comes from accounts that start here, far from any that a person would pick.
+const FIRST_MINT: u64 = 7_700_000_000_000_000_000;
+/// One mint for everything would overflow.
+const ACCOUNTS_PER_MINT: u64 = 1 << 16;
+const ACCOUNTS_PER_BATCH: usize = 1000;
+const PARALLEL_BATCHES: usize = 32;
+const PARALLEL_SPLITS: usize = 16;
+const LEASE_WAIT: Duration = Duration::from_secs(10);
+
+/// Makes `wanted` even ranges of accounts 1 to `accounts`, unless there are that many already.
+pub async fn split(client: &Client, accounts: u64, wanted: Option<u64>) -> anyhow::Result<()> {
+    if wanted == Some(0) {
+        return Ok(());
+    }
+    let nodes = persist(|| client.nodes()).await?;
+    let live = nodes.iter().filter(|node| node.health.is_some()).count().max(1);
+    let usual = (accounts / 16_384).min(64).max(3 * live as u64);
+    let wanted = wanted.unwrap_or(usual).min(accounts);
+    let ranges = persist(|| client.ranges()).await?;
+    let ours = ranges.iter().filter(|range| range.start != range.end);
+    if ours.filter(|range| range.start <= Some(AccountId(accounts))).count() as u64 >= wanted {
+        return Ok(());
+    }
+    let bar = progress("splitting", wanted - 1);
+    // Halving level by level lets different ranges split at the same time.
+    for level in (0..u64::BITS).rev() {
+        let cuts = (1..wanted).filter(|cut| cut.trailing_zeros() == level);
+        let starts = cuts.map(|cut| u128::from(accounts) * u128::from(cut) / u128::from(wanted));
+        let splits = stream::iter(starts).map(async |start| {
+            persist(|| client.split(AccountId(start as u64 + 1))).await.inspect(|()| bar.inc(1))
+        });
+        let splits = splits.buffer_unordered(PARALLEL_SPLITS).try_collect::<()>();
+        splits.await.context("cannot split the accounts into ranges")?;
+    }
+    await_spread(client, live).await;
+    Ok(())
+}
+
+/// Gives placement a little while to deal the new leases out.
+async fn await_spread(client: &Client, nodes: usize) {
+    let deadline = Instant::now() + LEASE_WAIT;
+    while Instant::now() < deadline {
+        let ranges = client.ranges().await.unwrap_or_default();
+        let mut leases = BTreeMap::new();
+        ranges.iter().for_each(|range| *leases.entry(range.leader).or_insert(0) += 1);
+        let fair = (ranges.len() * 5).div_ceil(nodes * 4) + 1;
+        if !leases.contains_key(&None) && leases.values().max().is_some_and(|most| *most <= fair) {
+            return;
+        }
+        tokio::time::sleep(Duration::from_millis(200)).await;
+    }
+}
+
+/// Opens and funds the accounts that need it, through all of `clients` at once.
+pub async fn fund(clients: &[Client], scope: &Scope) -> anyhow::Result<()> {
+    let mut needy = Vec::new();
+    let at = census::present(&clients[0]).await?;
+    census::list(&clients[0], scope, at, |page| {
+        let funded = page.within(scope).filter(|(id, _)| (1..=scope.funded).contains(id));
+        let empty = |it: &tally_client::Account| scope.refill && it.balance == 0;
+        needy.extend(funded.filter(|(_, found)| found.is_none_or(empty)).map(|(id, _)| id));
+    })
+    .await?;
+    needy.sort_unstable();
+    let by_mint = needy.chunk_by(|a, b| a / ACCOUNTS_PER_MINT == b / ACCOUNTS_PER_MINT);
+    let mut batches: Vec<_> = by_mint.flat_map(|ids| ids.chunks(ACCOUNTS_PER_BATCH)).collect();
+    // In order, they would load one range at a time.
+    batches.shuffle(&mut rand::rng());
+
+    let bar = progress("funding", needy.len() as u64);
+    let tasks = stream::iter(batches.into_iter().zip(clients.iter().cycle()));
+    let tasks = tasks.map(async |(ids, client)| {
+        tokio::spawn(fund_batch(client.clone(), ids.to_vec(), scope.opening_balance)).await??;
+        bar.inc(ids.len() as u64);
+        anyhow::Ok(())
+    });
+    tasks.buffer_unordered(PARALLEL_BATCHES).try_collect().await
+}
+
+async fn fund_batch(client: Client, ids: Vec<u64>, amount: i64) -> anyhow::Result<()> {
+    let mint = AccountId(FIRST_MINT + ids[0] / ACCOUNTS_PER_MINT);
+    let mut accounts: Vec<_> = ids.iter().map(|id| NewAccount::new(AccountId(*id))).collect();
+    accounts.push(NewAccount { allow_negative: true, ..NewAccount::new(mint) });
+    open(&client, accounts).await.context("cannot open the accounts")?;
+    if amount == 0 {
+        return Ok(());
+    }
+    let debit =
+        amount.checked_mul(-(ids.len() as i64)).context("the opening balance is too big")?;
+    let credits = ids.iter().map(|id| Leg::new(AccountId(*id), amount));
+    // The id follows from the legs, so that a set-up that is repeated pays once.
+    let id = format!("opening-{}-{:x}", ids[0], FixedState::default().hash_one((&ids, amount)));
+    let legs = [Leg::new(mint, debit)].into_iter().chain(credits);
+    let transfer = Transfer::new(TransferId::new(&id)?, legs)?;
+    let receipt =
+        persist(|| client.transfer(&transfer)).await.context("cannot fund the accounts")?;
+    ensure!(receipt.status == Status::Committed, "funding {id} ended as {:?}", receipt.status);
+    Ok(())
+}
+
+/// An account that exists on other terms is left as it is.
+async fn open(client: &Client, accounts: Vec<NewAccount>) -> Result<(), Error> {
+    let unopened = parking_lot::Mutex::new(accounts);
+    persist(|| async {
+        let accounts = std::mem::take(&mut *unopened.lock());
+        let mut result = Ok(());
+        for (answer, account) in client.open_accounts(&accounts).await.into_iter().zip(accounts) {
+            match answer {
+                Ok(_) | Err(Error::IdConflict) => {}
+                Err(error) if is_passing(&error) => {
+                    unopened.lock().push(account);
+                    result = Err(error);
+                }
+                Err(error) => return Err(error),
+            }
+        }
+        result
+    })
+    .await
+}

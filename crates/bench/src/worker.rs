@@ -1,0 +1,258 @@
+//! One thread of load. It has connections of its own, and shares nothing per request.
+
+use std::{
+    sync::Arc,
+    time::{Duration, Instant},
+};
+
+use futures::{StreamExt, stream};
+use parking_lot::Mutex;
+use rand::{RngExt, rngs::SmallRng};
+use tally_check::{Event, Failure, Op, Recorder};
+use tally_client::{
+    AccountId, Client, Counters, Error, Receipt, Status, Timestamp, Transfer, When,
+};
+use tally_ledger::keys;
+use tally_types::Request;
+
+use crate::{
+    PATIENCE, is_passing,
+    meter::{Ending, Meter},
+    record,
+    timer::Timer,
+    workload::{Action, Moment, Schedule},
+};
+
+/// The most requests sent before answers get a turn.
+const BURST: usize = 2048;
+/// How many refused transfers are looked up afterwards. Any other shows in the final balances.
+const REFUSALS_KEPT: usize = 2000;
+const PARALLEL_SETTLING: usize = 2048;
+
+/// When the load starts, on this machine's clock and roughly on the cluster's.
+#[derive(Clone, Copy)]
+pub struct Origin {
+    pub instant: Instant,
+    pub timestamp: Timestamp,
+}
+
+/// Where answers are written down. Only its own thread takes the lock.
+pub struct Desk {
+    origin: Instant,
+    meter: Meter,
+    recorder: Recorder,
+    in_flight: usize,
+    unknown: Vec<Transfer>,
+    refused: Vec<Transfer>,
+    /// Answers that made no sense, and so cannot go into the history.
+    unintelligible: u64,
+}
+
+impl Desk {
+    pub fn new(origin: Instant, meter: Meter, recorder: Recorder) -> Self {
+        let (unknown, refused) = (Vec::new(), Vec::new());
+        Self { origin, meter, recorder, in_flight: 0, unknown, refused, unintelligible: 0 }
+    }
+
+    fn record(&mut self, start: Duration, op: Op) -> Duration {
+        let end = self.origin.elapsed();
+        self.recorder.record(Event {
+            start: start.as_nanos() as u64,
+            end: end.as_nanos() as u64,
+            op,
+        });
+        end
+    }
+}
+
+/// A request under way.
+struct Ticket {
+    desk: Arc<Mutex<Desk>>,
+    due: Duration,
+    start: Duration,
+}
+
+impl Ticket {
+    fn close(self, op: Result<Op, Error>, done: Ending, failed: Ending) {
+        let mut desk = self.desk.lock();
+        desk.in_flight -= 1;
+        desk.unintelligible += u64::from(matches!(op, Err(Error::Unintelligible)));
+        let (ending, now) = match op {
+            Ok(op) => (done, desk.record(self.start, op)),
+            Err(_) => (failed, desk.origin.elapsed()),
+        };
+        desk.meter.count(ending, self.due, now);
+    }
+
+    fn read(self, op: Result<Op, Error>) {
+        self.close(op, Ending::Read, Ending::ReadFailed);
+    }
+
+    fn transfer(self, transfer: Transfer, answer: Result<Receipt, Error>, first: bool) {
+        let op = record::transfer(&transfer, &answer);
+        let ending = match &answer {
+            _ if !first => Ending::Other,
+            Ok(Receipt { status: Status::Committed, .. }) => Ending::Committed,
+            Ok(_) => Ending::Declined,
+            Err(error) => Ending::Failed(error.code()),
+        };
+        if let Err(error) = answer {
+            let mut desk = self.desk.lock();
+            desk.unintelligible += u64::from(error == Error::Unintelligible);
+            match record::failure(&error) {
+                Failure::Unknown => desk.unknown.push(transfer),
+                Failure::Refused if desk.refused.len() < REFUSALS_KEPT => {
+                    desk.refused.push(transfer)
+                }
+                Failure::Refused | Failure::Conflict => {}
+            }
+        }
+        self.close(Ok(op), ending, ending);
+    }
+}
+
+/// What a worker has to tell, beyond its meter and its history.
+#[derive(Default)]
+pub struct Findings {
+    /// Of each client.
+    pub counters: Vec<Counters>,
+    pub unintelligible: u64,
+}
+
+pub struct Worker {
+    pub clients: Vec<Client>,
+    pub desk: Arc<Mutex<Desk>>,
+    pub origin: Origin,
+    pub tick: Duration,
+    pub timeout: Duration,
+}
+
+impl Worker {
+    /// Sends each request as it falls due, and returns when all have ended.
+    pub async fn offer(&self, schedule: Schedule) -> anyhow::Result<()> {
+        let (mut timer, mut schedule) = (Timer::new()?, schedule.peekable());
+        let mut rng: SmallRng = rand::make_rng();
+        tokio::time::sleep_until(self.origin.instant.into()).await;
+        loop {
+            let now = self.origin.instant.elapsed();
+            let mut burst = 0;
+            while let Some((due, action)) = schedule.next_if(|next| next.0 <= now && burst < BURST)
+            {
+                self.send(&self.clients[rng.random_range(0..self.clients.len())], action, due, now);
+                burst += 1;
+            }
+            let Some((due, _)) = schedule.peek() else { break };
+            let wake = if *due <= now { now } else { (now + self.tick).max(*due) };
+            timer.sleep(wake.saturating_sub(self.origin.instant.elapsed())).await?;
+        }
+        while self.desk.lock().in_flight > 0 {
+            tokio::time::sleep(Duration::from_millis(5)).await;
+        }
+        Ok(())
+    }
+
+    fn send(&self, client: &Client, action: Action, due: Duration, now: Duration) {
+        if now - due > self.timeout {
+            return self.desk.lock().meter.count(unsent(&action), due, now);
+        }
+        self.desk.lock().in_flight += 1;
+        let ticket = Ticket { desk: self.desk.clone(), due, start: now };
+        let when = |moment| match moment {
+            Moment::Now => When::Now,
+            Moment::Ago(age) => When::At(self.origin.timestamp + now - age),
+            Moment::Within(staleness) => When::Within(staleness),
+        };
+        match action {
+            Action::Transfer(transfer) => {
+                client.submit_transfer(transfer, |it, answer| ticket.transfer(it, answer, true));
+            }
+            Action::Repeat(transfer) => {
+                client.submit_transfer(transfer, |it, answer| ticket.transfer(it, answer, false));
+            }
+            Action::Open(account) => client.submit_opening(account, move |answer| {
+                ticket.close(Ok(record::open(account, &answer)), Ending::Other, Ending::Other);
+            }),
+            Action::Lookup(payer, id) => {
+                client.submit(Transfer::find_request(payer, &id), move |answer| {
+                    let found = answer.map_err(Error::from).and_then(|it| Transfer::found(&id, it));
+                    ticket.read(found.map(|found| record::lookup(payer, &id, found)));
+                })
+            }
+            Action::Read(ids, moment) => read(client, &ids, when(moment), ticket),
+            Action::Statement(id, limit) => {
+                // `Client::statement` does not tell the timestamp, which the checker needs.
+                let request = Request::History { key: keys::account(id), when: When::Now, limit };
+                client.submit(request, move |answer| {
+                    ticket
+                        .read(answer.map_err(Error::from).and_then(|it| record::statement(id, it)));
+                });
+            }
+            Action::Audit(moment) => {
+                let (client, when) = (client.with_timeout(PATIENCE / 4), when(moment));
+                tokio::spawn(async move {
+                    let at = if let When::At(at) = when { Some(at) } else { None };
+                    let op = client.audit(at).await.map(|audit| record::audit(when, audit));
+                    ticket.close(op, Ending::Audited, Ending::AuditFailed);
+                });
+            }
+        }
+    }
+
+    /// Learns the fate of every transfer in doubt, and makes sure of some that were refused.
+    pub async fn settle(self) -> Findings {
+        let mut counters = Vec::new();
+        for client in &self.clients {
+            counters.push(client.counters().await);
+        }
+        let (client, deadline) = (&self.clients[0], Instant::now() + PATIENCE);
+        let unknown = std::mem::take(&mut self.desk.lock().unknown);
+        let resends =
+            stream::iter(unknown).for_each_concurrent(PARALLEL_SETTLING, async |transfer| {
+                while Instant::now() < deadline {
+                    let start = self.origin.instant.elapsed();
+                    let answer = client.transfer(&transfer).await;
+                    self.desk.lock().record(start, record::transfer(&transfer, &answer));
+                    if !answer.is_err_and(|error| is_passing(&error)) {
+                        break;
+                    }
+                    tokio::time::sleep(Duration::from_millis(100)).await;
+                }
+            });
+        resends.await;
+        let refused = std::mem::take(&mut self.desk.lock().refused);
+        let lookups =
+            stream::iter(refused).for_each_concurrent(PARALLEL_SETTLING, async |transfer| {
+                let (start, payer, id) =
+                    (self.origin.instant.elapsed(), transfer.payer(), transfer.id());
+                if let Ok(found) = client.find_transfer(payer, id).await {
+                    self.desk.lock().record(start, record::lookup(payer, id, found));
+                }
+            });
+        lookups.await;
+        Findings { counters, unintelligible: self.desk.lock().unintelligible }
+    }
+}
+
+fn read(client: &Client, ids: &[AccountId], when: When, ticket: Ticket) {
+    if let [id] = *ids {
+        return client.submit_balance(id, when, move |answer| {
+            ticket.read(answer.map(|it| record::read(when, it.timestamp, [(id, it.value)])));
+        });
+    }
+    let (client, ids) = (client.clone(), ids.to_vec());
+    tokio::spawn(async move {
+        let answer = client.balances(&ids, when).await;
+        ticket
+            .read(answer.map(|it| record::read(when, it.timestamp, ids.into_iter().zip(it.value))));
+    });
+}
+
+/// How a request counts when this thread is too far behind even to send it.
+fn unsent(action: &Action) -> Ending {
+    match action {
+        Action::Transfer(_) => Ending::Failed("unsent"),
+        Action::Repeat(_) | Action::Open(_) => Ending::Other,
+        Action::Lookup(..) | Action::Read(..) | Action::Statement(..) => Ending::ReadFailed,
+        Action::Audit(_) => Ending::AuditFailed,
+    }
+}

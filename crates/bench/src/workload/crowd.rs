@@ -1,0 +1,116 @@
+//! Who pays whom, and how much.
+
+use rand::{RngExt, SeedableRng, rngs::SmallRng};
+use rand_distr::{Distribution, LogNormal, Zipf};
+use tally_ledger::{AccountId, Leg, Transfer, TransferId};
+
+const SKEW: f64 = 0.9;
+const MEDIAN_CENTS: f64 = 1200.0;
+const AMOUNT_SIGMA: f64 = 0.8;
+
+/// Accounts 1 to N, ranked by popularity in an order that the seed picks.
+#[derive(Clone)]
+pub struct Crowd {
+    pub size: u64,
+    keys: [u64; 3],
+    zipf: Zipf<f64>,
+    amounts: LogNormal<f64>,
+}
+
+impl Crowd {
+    /// The merchant, the fee account, and two to trade.
+    pub const SMALLEST: u64 = 4;
+
+    pub fn new(size: u64, seed: u64) -> Self {
+        assert!(size >= Self::SMALLEST);
+        Self {
+            size,
+            keys: SmallRng::seed_from_u64(seed).random(),
+            zipf: Zipf::new((size - 2) as f64, SKEW).expect("there are accounts"),
+            amounts: LogNormal::new(MEDIAN_CENTS.ln(), AMOUNT_SIGMA).expect("sigma is finite"),
+        }
+    }
+
+    /// The account of this rank, counted from zero. Each round permutes the numbers below a power
+    /// of two, and repeating the rounds until the result is in range permutes the accounts.
+    pub fn ranked(&self, rank: u64) -> AccountId {
+        let mask = self.size.next_power_of_two() - 1;
+        let mut index = rank;
+        loop {
+            for key in self.keys {
+                index = index.wrapping_mul(key | 1).wrapping_add(key >> 32) & mask;
+                index ^= index >> mask.count_ones().div_ceil(2);
+            }
+            if index < self.size {
+                return AccountId(index + 1);
+            }
+        }
+    }
+
+    /// Nobody draws this account as `popular` or `anyone`, nor the next.
+    pub fn merchant(&self) -> AccountId {
+        self.ranked(self.size - 1)
+    }
+
+    pub fn fees(&self) -> AccountId {
+        self.ranked(self.size - 2)
+    }
+
+    pub fn popular(&self, rng: &mut SmallRng) -> AccountId {
+        self.ranked(self.zipf.sample(rng) as u64 - 1)
+    }
+
+    pub fn anyone(&self, rng: &mut SmallRng) -> AccountId {
+        self.ranked(rng.random_range(0..self.size - 2))
+    }
+
+    pub fn amount(&self, rng: &mut SmallRng) -> i64 {
+        (self.amounts.sample(rng) as i64).max(1)
+    }
+}
+
+/// Draws until it gets an account that is not `taken`.
+pub fn other_than(taken: &[AccountId], mut draw: impl FnMut() -> AccountId) -> AccountId {
+    loop {
+        let account = draw();
+        if !taken.contains(&account) {
+            return account;
+        }
+    }
+}
+
+/// Gives transfers ids that look random, and never repeat within a run.
+pub struct Ids {
+    pub next: u64,
+    pub stride: u64,
+}
+
+impl Ids {
+    pub fn name(&mut self, legs: impl IntoIterator<Item = Leg>) -> Transfer {
+        let number = self.next.wrapping_mul(0x9e37_79b9_7f4a_7c15);
+        self.next = self.next.wrapping_add(self.stride);
+        let digit = |place| b"0123456789abcdef"[(number >> (60 - 4 * place)) as usize & 15];
+        let digits: [u8; 16] = std::array::from_fn(digit);
+        let id = TransferId::new(str::from_utf8(&digits).expect("digits are ASCII"));
+        id.and_then(|id| Transfer::new(id, legs)).expect("workloads keep the rules")
+    }
+
+    pub fn pay(&mut self, payer: AccountId, payee: AccountId, amount: i64) -> Transfer {
+        self.name([Leg::new(payer, -amount), Leg::new(payee, amount)])
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn every_account_has_one_rank() {
+        for size in [4, 5, 64, 1000, 4097] {
+            let crowd = Crowd::new(size, size);
+            let mut accounts: Vec<_> = (0..size).map(|rank| crowd.ranked(rank).0).collect();
+            accounts.sort_unstable();
+            assert!(accounts.into_iter().eq(1..=size));
+        }
+    }
+}

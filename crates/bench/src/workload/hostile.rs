@@ -1,0 +1,146 @@
+//! Traffic that a database tuned only for the standard mix would get wrong, or choke on.
+
+use std::{ops::Range, time::Duration};
+
+use rand::RngExt;
+use tally_ledger::{AccountId, Leg, NewAccount, Transfer};
+
+use super::{Action, Moment, crowd::other_than, mix::Dice};
+
+/// The fewest accounts that leave room for a transfer with several debits.
+pub const SMALLEST: u64 = 16;
+
+const POCKETS: u64 = 64;
+const WIDEST: u64 = 512;
+/// How long the hot spot stays in one place, in seconds.
+const HOT_FOR: f64 = 3.0;
+const HOT_ACCOUNTS: u64 = 4;
+/// How many transfers are kept to be repeated and looked up.
+const REMEMBERED: usize = 256;
+
+/// Accounts that are opened during the run, and never hold more than a few payments' worth.
+pub fn pockets(salt: u64) -> Range<u64> {
+    let first = 7_600_000_000_000_000_000 + (salt >> 16) * POCKETS;
+    first..first + POCKETS
+}
+
+/// Makes bursts: every two seconds, 400 ms of arrivals come in 100 ms, and silence follows.
+pub fn bunch(due: f64) -> f64 {
+    let phase = due % 2.0;
+    if phase < 1.6 { due } else { due - (phase - 1.6) * 0.75 }
+}
+
+pub struct Hostile {
+    pockets: Range<u64>,
+    recent: Vec<Transfer>,
+}
+
+impl Hostile {
+    pub fn new(salt: u64) -> Self {
+        Self { pockets: pockets(salt), recent: Vec::new() }
+    }
+
+    pub fn write(&mut self, dice: &mut Dice, due: f64) -> Action {
+        let transfer = match dice.rng.random_range(0..1000) {
+            0..300 => {
+                let (hot, other) = (hot(dice, due), self.any(dice, due));
+                let Dice { crowd, rng, ids } = dice;
+                let other =
+                    if other == hot { other_than(&[hot], || crowd.anyone(rng)) } else { other };
+                let [payer, payee] = if rng.random() { [hot, other] } else { [other, hot] };
+                ids.pay(payer, payee, crowd.amount(rng))
+            }
+            // Pockets are asked for half as much again as they get, so they hover near zero.
+            300..500 => {
+                let (pocket, Dice { crowd, rng, ids }) = (self.pocket(dice), &mut *dice);
+                let (other, amount) = (crowd.popular(rng), crowd.amount(rng));
+                let [payer, payee] =
+                    if rng.random_bool(0.6) { [pocket, other] } else { [other, pocket] };
+                ids.pay(payer, payee, amount)
+            }
+            500..600 => self.several_debits(dice, due),
+            600 => wide(dice),
+            601..610 => return Action::Open(NewAccount::new(self.pocket(dice))),
+            610..660 if !self.recent.is_empty() => return Action::Repeat(self.repeat(dice)),
+            _ => dice.standard(),
+        };
+        if self.recent.len() == REMEMBERED {
+            self.recent.swap_remove(dice.rng.random_range(0..REMEMBERED));
+        }
+        self.recent.push(transfer.clone());
+        Action::Transfer(transfer)
+    }
+
+    pub fn read(&mut self, dice: &mut Dice, due: f64) -> Action {
+        let age = Duration::from_micros(dice.rng.random_range(0..2_000_000));
+        let (count, moment) = match dice.rng.random_range(0..100) {
+            0..3 => return Action::Statement(self.any(dice, due), dice.rng.random_range(1..=20)),
+            3..6 if !self.recent.is_empty() => {
+                let transfer = self.remembered(dice);
+                return Action::Lookup(transfer.payer(), transfer.id().clone());
+            }
+            6..12 => (dice.rng.random_range(2..=6), Moment::Now),
+            12..20 => (dice.rng.random_range(1..=3), Moment::Ago(age)),
+            20..28 => (dice.rng.random_range(1..=3), Moment::Within(age)),
+            _ => (1, Moment::Now),
+        };
+        Action::Read(self.distinct(dice, due, count).into(), moment)
+    }
+
+    fn pocket(&self, dice: &mut Dice) -> AccountId {
+        AccountId(dice.rng.random_range(self.pockets.clone()))
+    }
+
+    fn any(&self, dice: &mut Dice, due: f64) -> AccountId {
+        match dice.rng.random_range(0..4) {
+            0 => hot(dice, due),
+            1 => self.pocket(dice),
+            _ => dice.crowd.popular(&mut dice.rng),
+        }
+    }
+
+    fn distinct(&self, dice: &mut Dice, due: f64, count: usize) -> Vec<AccountId> {
+        let mut accounts = Vec::with_capacity(count);
+        for _ in 0..count {
+            accounts.push(other_than(&accounts, || self.any(dice, due)));
+        }
+        accounts
+    }
+
+    /// Such transfers take the same scarce accounts in every order, which invites deadlock.
+    fn several_debits(&self, dice: &mut Dice, due: f64) -> Transfer {
+        let count = dice.rng.random_range(3..=5);
+        let accounts = self.distinct(dice, due, count);
+        let share = dice.crowd.amount(&mut dice.rng);
+        let debits = accounts[1..].iter().map(|payer| Leg::new(*payer, -share));
+        dice.ids.name(debits.chain([Leg::new(accounts[0], share * (count as i64 - 1))]))
+    }
+
+    /// Half the time the newest, which is still under way.
+    fn remembered(&self, dice: &mut Dice) -> &Transfer {
+        let newest = self.recent.len() - 1;
+        &self.recent[dice.rng.random_range(0..=2 * newest).min(newest)]
+    }
+
+    /// A recent transfer, now and then with other amounts under the same id.
+    fn repeat(&self, dice: &mut Dice) -> Transfer {
+        let transfer = self.remembered(dice);
+        let factor = if dice.rng.random_bool(0.1) { 2 } else { 1 };
+        let legs = transfer.legs().iter().map(|leg| Leg { amount: leg.amount * factor, ..*leg });
+        Transfer::new(transfer.id().clone(), legs).expect("doubling keeps the rules")
+    }
+}
+
+/// One of the few accounts that are hot at this moment, in both directions.
+fn hot(dice: &mut Dice, due: f64) -> AccountId {
+    let rank = (due / HOT_FOR) as u64 * HOT_ACCOUNTS + dice.rng.random_range(0..HOT_ACCOUNTS);
+    dice.crowd.ranked(dice.crowd.size - 1 - rank % dice.crowd.size)
+}
+
+/// A payroll: one debit, and credits all over the key space.
+fn wide(Dice { crowd, rng, ids }: &mut Dice) -> Transfer {
+    let payees = rng.random_range(8..WIDEST.min(crowd.size));
+    let (first, wage) = (rng.random_range(0..crowd.size - payees), crowd.amount(rng));
+    let credits = (1..=payees).map(|offset| Leg::new(crowd.ranked(first + offset), wage));
+    ids.name([Leg::new(crowd.ranked(first), -wage * payees as i64)].into_iter().chain(credits))
+}

@@ -1,0 +1,269 @@
+//! The synthetic workloads.
+
+use std::{collections::BTreeSet, time::Duration};
+
+use anyhow::ensure;
+use rand::{RngExt, SeedableRng, rngs::SmallRng};
+use tally_ledger::{AccountId, Leg, Transfer};
+
+use super::{
+    Action, Moment, Plan, Schedule, Scope,
+    crowd::{Crowd, Ids, other_than},
+    hostile::{self, Hostile},
+};
+
+/// Enough for one account to pay 100,000 times a second for twenty minutes.
+const OPENING_BALANCE: i64 = 200_000_000_000;
+const AUDIT_EVERY: Duration = Duration::from_secs(10);
+/// The share of transfers that go to the merchant, or to the hot range.
+const HOT_SHARE: f64 = 0.3;
+const FEE_SHARE: f64 = 0.1;
+
+/// A kind of traffic.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum, serde::Serialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum Workload {
+    /// Zipf (0.9) payers and payees; 30% of transfers credit one merchant, and 10% pay a fee
+    Standard,
+    /// Two legs, between any two accounts
+    Uniform,
+    /// One account pays every transfer
+    HotPayer,
+    /// One account receives every transfer
+    HotPayee,
+    /// 30% of transfers stay within a span of 1/256 of the accounts
+    HotRange,
+    /// Moving hot spots, nearly empty accounts, wide transfers, bursts, retries, reads of the past
+    Hostile,
+}
+
+/// A synthetic run.
+#[derive(Clone, Copy, Debug)]
+pub struct Mix {
+    pub workload: Workload,
+    pub accounts: u64,
+    /// Per second.
+    pub transfers: f64,
+    /// Per second.
+    pub reads: f64,
+    pub audits: bool,
+    pub length: Duration,
+    pub seed: u64,
+    /// Differs between runs even when the seed does not, so that their transfers are distinct.
+    pub salt: u64,
+}
+
+impl Mix {
+    pub fn plan(self, threads: usize) -> anyhow::Result<Plan> {
+        let hostile = self.workload == Workload::Hostile;
+        let smallest = if hostile { hostile::SMALLEST } else { Crowd::SMALLEST };
+        ensure!(self.accounts >= smallest, "this workload needs at least {smallest} accounts");
+        let others = if hostile { hostile::pockets(self.salt).collect() } else { BTreeSet::new() };
+        Ok(Plan {
+            scope: Scope {
+                funded: self.accounts,
+                opening_balance: OPENING_BALANCE,
+                refill: true,
+                others,
+            },
+            length: self.length,
+            schedules: (0..threads as u64)
+                .map(|thread| self.schedule(thread, threads as u64))
+                .collect(),
+        })
+    }
+
+    fn schedule(self, thread: u64, threads: u64) -> Schedule {
+        let pace = |rate| Pace { next: thread, stride: threads, rate };
+        let audits = if self.audits { AUDIT_EVERY.as_secs_f64().recip() } else { 0.0 };
+        Box::new(Generator {
+            mix: self,
+            paces: [pace(self.transfers), pace(self.reads), pace(audits)],
+            dice: Dice {
+                crowd: Crowd::new(self.accounts, self.seed),
+                rng: SmallRng::seed_from_u64(self.seed.wrapping_add(thread + 1)),
+                ids: Ids { next: self.salt.wrapping_add(thread), stride: threads },
+            },
+            hostile: Hostile::new(self.salt),
+        })
+    }
+}
+
+/// Evenly spaced arrivals, of which one thread takes every `stride`th.
+struct Pace {
+    next: u64,
+    stride: u64,
+    rate: f64,
+}
+
+impl Pace {
+    fn due(&self) -> f64 {
+        if self.rate > 0.0 { self.next as f64 / self.rate } else { f64::INFINITY }
+    }
+}
+
+/// What one thread draws its requests from.
+pub struct Dice {
+    pub crowd: Crowd,
+    pub rng: SmallRng,
+    pub ids: Ids,
+}
+
+impl Dice {
+    pub fn standard(&mut self) -> Transfer {
+        let Self { crowd, rng, ids } = self;
+        let (payer, amount) = (crowd.popular(rng), crowd.amount(rng));
+        let payee = if rng.random_bool(HOT_SHARE) {
+            crowd.merchant()
+        } else {
+            other_than(&[payer], || crowd.popular(rng))
+        };
+        if !rng.random_bool(FEE_SHARE) {
+            return ids.pay(payer, payee, amount);
+        }
+        let fee = amount / 50 + 1;
+        ids.name([
+            Leg::new(payer, -amount - fee),
+            Leg::new(payee, amount),
+            Leg::new(crowd.fees(), fee),
+        ])
+    }
+
+    /// Two legs, between accounts that `draw` picks.
+    pub fn between(&mut self, draw: impl Fn(&Crowd, &mut SmallRng) -> AccountId) -> Transfer {
+        let Self { crowd, rng, ids } = self;
+        let payer = draw(crowd, rng);
+        let payee = other_than(&[payer], || draw(crowd, rng));
+        ids.pay(payer, payee, crowd.amount(rng))
+    }
+}
+
+fn in_hot_range(crowd: &Crowd, rng: &mut SmallRng) -> AccountId {
+    let width = (crowd.size / 256).max(2);
+    AccountId(crowd.merchant().0.min(crowd.size - width + 1) + rng.random_range(0..width))
+}
+
+struct Generator {
+    mix: Mix,
+    /// Of transfers, reads and audits.
+    paces: [Pace; 3],
+    dice: Dice,
+    hostile: Hostile,
+}
+
+impl Generator {
+    fn transfer(&mut self, due: f64) -> Action {
+        let dice = &mut self.dice;
+        Action::Transfer(match self.mix.workload {
+            Workload::Hostile => return self.hostile.write(dice, due),
+            Workload::Standard => dice.standard(),
+            Workload::HotRange if dice.rng.random_bool(HOT_SHARE) => dice.between(in_hot_range),
+            Workload::Uniform | Workload::HotRange => dice.between(Crowd::anyone),
+            Workload::HotPayer | Workload::HotPayee => {
+                let Dice { crowd, rng, ids } = dice;
+                let (hot, other, amount) = (crowd.merchant(), crowd.anyone(rng), crowd.amount(rng));
+                match self.mix.workload {
+                    Workload::HotPayer => ids.pay(hot, other, amount),
+                    _ => ids.pay(other, hot, amount),
+                }
+            }
+        })
+    }
+
+    fn read(&mut self, due: f64) -> Action {
+        let Dice { crowd, rng, .. } = &mut self.dice;
+        let account = match self.mix.workload {
+            Workload::Hostile => return self.hostile.read(&mut self.dice, due),
+            Workload::Standard => crowd.popular(rng),
+            _ => crowd.anyone(rng),
+        };
+        Action::Read(smallvec::smallvec![account], Moment::Now)
+    }
+}
+
+impl Iterator for Generator {
+    type Item = (Duration, Action);
+
+    fn next(&mut self) -> Option<Self::Item> {
+        let dues = self.paces.iter().map(Pace::due).enumerate();
+        let (kind, even) = dues.min_by(|a, b| a.1.total_cmp(&b.1))?;
+        if even >= self.mix.length.as_secs_f64() {
+            return None;
+        }
+        self.paces[kind].next += self.paces[kind].stride;
+        let due = if self.mix.workload == Workload::Hostile { hostile::bunch(even) } else { even };
+        let action = match kind {
+            0 => self.transfer(due),
+            1 => self.read(due),
+            _ => Action::Audit(Moment::Now),
+        };
+        Some((Duration::from_nanos((due * 1e9) as u64), action))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use clap::ValueEnum;
+
+    use super::*;
+
+    fn mix(workload: Workload, accounts: u64) -> Mix {
+        let (transfers, reads, length) = (3000.0, 14_000.0, Duration::from_secs(12));
+        Mix { workload, accounts, transfers, reads, audits: true, length, seed: 1, salt: 2 }
+    }
+
+    #[test]
+    fn the_standard_mix_has_its_stated_shape() {
+        let plan = mix(Workload::Standard, 100_000).plan(3).unwrap();
+        let (mut transfers, mut reads, mut audits) = (Vec::new(), 0, Vec::new());
+        for (due, action) in plan.schedules.into_iter().flatten() {
+            match action {
+                Action::Transfer(transfer) => transfers.push(transfer),
+                Action::Read(_, Moment::Now) => reads += 1,
+                Action::Audit(Moment::Now) => audits.push(due.as_secs()),
+                other => panic!("{other:?}"),
+            }
+        }
+        assert_eq!((transfers.len(), reads, audits), (36_000, 168_000, vec![0, 10]));
+        assert_eq!(transfers.iter().map(Transfer::id).collect::<BTreeSet<_>>().len(), 36_000);
+
+        let crowd = Crowd::new(100_000, 1);
+        let near = |expected: f64, test: &dyn Fn(&[Leg]) -> bool| {
+            let share = transfers.iter().filter(|t| test(t.legs())).count() as f64 / 36_000.0;
+            assert!((share / expected - 1.0).abs() < 0.1, "{share} is not {expected}");
+        };
+        near(0.3, &|legs| legs[1].account == crowd.merchant());
+        near(0.1, &|legs| legs.len() == 3 && legs[2].account == crowd.fees());
+        near(0.5, &|legs| legs[1].amount < 1200);
+        let weight: f64 = (1..=100_000).map(|rank| f64::from(rank).powf(-0.9)).sum();
+        near(weight.recip(), &|legs| legs[0].account == crowd.ranked(0));
+    }
+
+    #[test]
+    fn every_workload_is_in_order_and_in_scope_even_when_tiny() {
+        for &workload in Workload::value_variants() {
+            let plans = (1..).map(|accounts| mix(workload, accounts).plan(1));
+            let Plan { scope, schedules, .. } = plans.flatten().next().unwrap();
+            let mut previous = Duration::ZERO;
+            for (due, action) in schedules.into_iter().flatten() {
+                assert!(due >= std::mem::replace(&mut previous, due), "{workload:?}");
+                let accounts = match action {
+                    Action::Transfer(t) => t.legs().iter().map(|leg| leg.account).collect(),
+                    Action::Read(accounts, _) => accounts.to_vec(),
+                    Action::Open(account) => vec![account.id],
+                    _ => continue,
+                };
+                assert!(accounts.iter().all(|account| scope.contains(account.0)), "{workload:?}");
+            }
+        }
+    }
+
+    #[test]
+    fn a_seed_repeats_its_run() {
+        let run = |seed| {
+            let plan = Mix { seed, ..mix(Workload::Hostile, 1000) }.plan(1).unwrap();
+            plan.schedules.into_iter().flatten().take(1000).collect::<Vec<_>>()
+        };
+        assert!(run(1) == run(1) && run(1) != run(2));
+    }
+}
