@@ -62,6 +62,7 @@ enum Command {
     Node(Remote<admin::Nodes>),
     /// Show whether the cluster is well
     Status(Remote<admin::Status>),
+    Bench(tally_bench::Args),
     Check(tally_check::Args),
 }
 
@@ -83,6 +84,7 @@ impl Command {
             Self::Range(remote) => remote.run(),
             Self::Node(remote) => remote.run(),
             Self::Status(remote) => remote.run(),
+            Self::Bench(args) => tally_bench::run(args),
             Self::Check(args) => tally_check::run(args),
         }
     }
