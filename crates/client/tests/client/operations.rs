@@ -1,0 +1,182 @@
+//! Operations of several steps, on ranges that split and merge between any two of them.
+
+use std::cell::{Cell, RefCell};
+
+use futures::executor::block_on;
+use rand::{RngExt, SeedableRng, rngs::Xoshiro256PlusPlus};
+use tally_client::*;
+use tally_ledger::keys;
+use tally_storage::{Answer, Change, Engine, MemoryEngine, Query, Write};
+use tally_types::*;
+
+use crate::nodes::{route, status};
+
+/// Accounts 1 to 20 open at this timestamp. At each of the next 19, account 1 pays the next one.
+const OPENED: u64 = 100;
+const PRESENT: Timestamp = Timestamp(200);
+
+struct Shifting {
+    engine: MemoryEngine,
+    rng: RefCell<Xoshiro256PlusPlus>,
+    directory_down: bool,
+    /// A node whose copy differs.
+    damaged: Option<NodeId>,
+    /// How often a leaseholder has picked a timestamp.
+    picks: Cell<u64>,
+}
+
+fn cluster(seed: u64) -> Shifting {
+    let mut changes = Vec::new();
+    let mut put = |account, written, total, delta, cause| {
+        let row = Some(Row { value: Value::new(b"USD\0"), total, minimum: i64::MIN });
+        let version = Version { head: Head { written: Timestamp(written), row }, delta, cause };
+        Change::Version(keys::account(AccountId(account)), version).append_to(&mut changes);
+    };
+    (1..=20).for_each(|account| put(account, OPENED, 0, 0, None));
+    for n in 1..20 {
+        let cause = Some(keys::transfer(AccountId(1), &TransferId::new(&n.to_string()).unwrap()));
+        put(1, OPENED + n, -(n as i64), -1, cause.clone());
+        put(1 + n, OPENED + n, 1, 1, cause);
+    }
+    let engine = MemoryEngine::default();
+    engine.write(&[Write::Changes(changes.into())]).unwrap();
+    let rng = Xoshiro256PlusPlus::seed_from_u64(seed).into();
+    Shifting { engine, rng, directory_down: seed.is_multiple_of(4), damaged: None, picks: 0.into() }
+}
+
+impl Shifting {
+    /// A fresh layout, with cuts between accounts and inside the history of account 1.
+    fn layout(&self) -> Vec<Route> {
+        let history = (OPENED..OPENED + 19)
+            .rev()
+            .map(|at| Position { key: keys::account(AccountId(1)), at: Timestamp(at) });
+        let cuts = history.chain((2..=20).map(|id| keys::start_of(AccountId(id))));
+        let mut bounds = vec![Position::first()];
+        bounds.extend(cuts.filter(|_| self.rng.borrow_mut().random_ratio(1, 5)));
+        bounds.push(Position::last());
+        bounds.windows(2).map(|pair| route(2, 1, pair[0].clone(), pair[1].clone(), 1)).collect()
+    }
+
+    fn pick(&self, when: When) -> Timestamp {
+        let When::At(at) = when else {
+            self.picks.update(|picks| picks + 1);
+            return PRESENT;
+        };
+        at
+    }
+}
+
+impl Cluster for Shifting {
+    async fn call(&self, request: Request, via: Via) -> Result<Response, Failure> {
+        let (layout, (key, at)) = (self.layout(), request.target());
+        let holder =
+            layout.iter().find(|r| r.descriptor.span.contains_at(key, at)).unwrap().clone();
+        let end = holder.descriptor.span.end.clone();
+        let query = |query| self.engine.query(&query).unwrap();
+        Ok(match request {
+            Request::Directory(_) if self.directory_down => return Err(Failure::Unavailable),
+            Request::Directory(request) if *request == DirectoryRequest::Ranges => {
+                Response::Ranges(layout.into_iter().map(status).collect())
+            }
+            Request::Directory(_) => Response::Routes(layout),
+            Request::Describe(_) => Response::Ranges(vec![status(holder)]),
+            Request::Clock(_) => Response::Clock(Interval { earliest: PRESENT, latest: PRESENT }),
+            Request::Read { key, when } => {
+                let at = self.pick(when);
+                let Answer::Head(head) = query(Query::HeadAt { key, at }) else { panic!() };
+                Response::Row { at, head }
+            }
+            Request::History { key, when, limit } => {
+                let above = if end.key == key { end.at } else { Timestamp::ZERO };
+                let at = self.pick(when);
+                let Answer::History(versions) = query(Query::History { key, at, above, limit })
+                else {
+                    panic!()
+                };
+                let next = match versions.get(limit as usize - 1) {
+                    Some(last) => Some(last.head.written.previous()),
+                    None => Some(above).filter(|above| *above != Timestamp::ZERO),
+                };
+                Response::History { at, versions, next }
+            }
+            Request::Scan { span, at, kind } => {
+                let beyond = Some(end.clone()).filter(|end| *end < span.end);
+                let span = Span { start: span.start, end: span.end.min(end) };
+                let at = if self.damaged.map(Via::Node) == Some(via) { Timestamp(110) } else { at };
+                let Answer::Scanned { result, next } = query(Query::Scan { span, at, kind }) else {
+                    panic!()
+                };
+                Response::Scanned { result, next: next.or(beyond).map(Box::new) }
+            }
+            other => panic!("{other:?}"),
+        })
+    }
+}
+
+fn clients() -> impl Iterator<Item = Client<Shifting>> {
+    (0..50).map(cluster).map(Client::over)
+}
+
+#[test]
+fn an_audit_counts_every_account_once() {
+    for client in clients() {
+        for (at, accounts) in [(None, 20), (Some(110), 20), (Some(OPENED), 20), (Some(99), 0)] {
+            let audit = block_on(client.audit(at.map(Timestamp))).unwrap();
+            assert_eq!((audit.accounts, audit.balanced()), (accounts, true), "at {at:?}");
+        }
+    }
+}
+
+#[test]
+fn a_listing_goes_on_across_ranges() {
+    for client in clients() {
+        let accounts = block_on(client.accounts(AccountId(1), Timestamp(105), 15)).unwrap();
+        assert!(accounts.iter().map(|account| account.id.0).eq(1..=15));
+        assert_eq!(accounts[0].balance, -5);
+    }
+}
+
+#[test]
+fn pages_of_a_statement_show_each_entry_once_and_the_last_has_no_cursor() {
+    for (client, limit) in clients().zip([1, 4, 19, 20].into_iter().cycle()) {
+        let (mut balances, mut cursor) = (Vec::new(), None);
+        for _ in 0..19u32.div_ceil(limit) {
+            let page = block_on(client.statement(AccountId(1), limit, cursor)).unwrap().unwrap();
+            balances.extend(page.entries.iter().map(|entry| entry.balance));
+            cursor = page.next;
+        }
+        assert_eq!((balances, cursor), ((-19..0).collect(), None));
+        assert_eq!(block_on(client.statement(AccountId(21), limit, None)), Ok(None));
+    }
+}
+
+#[test]
+fn balances_share_one_timestamp_and_show_unknown_accounts() {
+    let client = Client::over(cluster(1));
+    let read = block_on(client.balances(&[99, 1, 20].map(AccountId), When::Now)).unwrap();
+    let balances: Vec<_> = read.value.iter().map(|account| account.map(|a| a.balance)).collect();
+    assert_eq!((read.timestamp, balances), (PRESENT, vec![None, Some(-19), Some(1)]));
+    assert_eq!(client.cluster().picks.get(), 1);
+}
+
+#[test]
+fn the_list_of_ranges_leaves_no_gap_whatever_the_directory_says() {
+    for client in clients() {
+        let ranges = block_on(client.ranges()).unwrap();
+        assert_eq!((ranges[0].start, ranges.last().unwrap().end), (Some(AccountId(0)), None));
+        for pair in ranges.windows(2) {
+            let (left, right) = (pair[0].span(), pair[1].span());
+            assert!(left.start < right.start && right.start <= left.end);
+        }
+    }
+}
+
+#[test]
+fn replicas_diverge_only_if_their_data_does() {
+    for seed in 0..20 {
+        let healthy = block_on(Client::over(cluster(seed)).compare_replicas()).unwrap();
+        assert!(healthy.iter().all(Comparison::agree));
+        let damaged = Client::over(Shifting { damaged: Some(NodeId(2)), ..cluster(seed) });
+        assert!(block_on(damaged.compare_replicas()).unwrap().iter().any(Comparison::diverge));
+    }
+}

@@ -1,0 +1,131 @@
+//! The pool's task, on paused time.
+
+use std::{sync::Arc, time::Duration};
+
+use futures::future::join_all;
+use parking_lot::Mutex;
+use tally_client::*;
+use tally_ledger::keys;
+use tally_types::{Call, Position};
+use tokio::time::{Instant, sleep};
+
+use crate::nodes::{Nodes, route};
+
+#[derive(Default)]
+struct Wire {
+    /// The size of each message.
+    messages: Vec<usize>,
+    cut: bool,
+}
+
+struct Direct(Nodes, Inbox, Arc<Mutex<Wire>>);
+
+impl Transport for Direct {
+    fn send(&mut self, node: NodeId, calls: Vec<Call>) {
+        let mut wire = self.2.lock();
+        wire.messages.push(calls.len());
+        if !wire.cut {
+            self.1.replies(node, self.0.answer(node, calls));
+        }
+    }
+}
+
+async fn warm(max_in_flight: usize) -> (Client, Nodes, Arc<Mutex<Wire>>) {
+    let (nodes, wire) = (Nodes::new(), Arc::<Mutex<Wire>>::default());
+    let settings = Settings { seeds: vec![NodeId(2)], home: None, max_in_flight };
+    let client = Client::start(settings, |inbox| Direct(nodes.clone(), inbox, wire.clone()));
+    assert_eq!(server_of(&client, 1).await, Ok(1));
+    wire.lock().messages.clear();
+    (client, nodes, wire)
+}
+
+pub async fn server_of(client: &Client, account: u64) -> Result<u64, Error> {
+    Ok(client.balance(AccountId(account), When::Now).await?.timestamp.0)
+}
+
+#[tokio::test(start_paused = true)]
+async fn waiting_requests_share_a_message_and_wait_for_no_timer() {
+    let (client, _, wire) = warm(1000).await;
+    let (start, (sender, mut done)) = (Instant::now(), tokio::sync::mpsc::unbounded_channel());
+    for id in (0..500).map(AccountId) {
+        let sender = sender.clone();
+        client.submit_balance(id, When::Now, move |result| sender.send(result).unwrap());
+    }
+    for _ in 0..500 {
+        assert_eq!(done.recv().await.unwrap().unwrap().value, None);
+    }
+    assert_eq!((&wire.lock().messages[..], start.elapsed()), (&[500][..], Duration::ZERO));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_full_pool_refuses_at_once_and_a_silent_cluster_by_the_deadline() {
+    let (client, _, wire) = warm(2).await;
+    wire.lock().cut = true;
+    let (start, hasty) = (Instant::now(), client.with_timeout(Duration::from_millis(300)));
+    let results = tokio::join!(
+        biased;
+        hasty.open_account(NewAccount::new(AccountId(1))),
+        server_of(&hasty, 1),
+        server_of(&hasty, 1),
+    );
+    assert_eq!(
+        results,
+        (Err(Error::OutcomeUnknown), Err(Error::Unavailable), Err(Error::Overloaded))
+    );
+    assert!((300..=320).contains(&start.elapsed().as_millis()));
+
+    wire.lock().cut = false;
+    assert_eq!(server_of(&client, 1).await, Ok(1));
+}
+
+#[tokio::test(start_paused = true)]
+async fn five_thousand_stale_caches_mend_with_one_redirect_each_and_then_fall_silent() {
+    let (first, nodes, wire) = warm(10_000).await;
+    let clients: Vec<_> = (0..5000).map(|_| first.sibling()).collect();
+    let read = || join_all(clients.iter().map(|client| server_of(client, 700)));
+    assert!(read().await.iter().all(|server| *server == Ok(1)));
+
+    let cut = keys::start_of(AccountId(500));
+    nodes.0.lock().learn(route(2, 2, Position::first(), cut.clone(), 1));
+    nodes.0.lock().learn(route(3, 2, cut, Position::last(), 3));
+    for _ in 0..2 {
+        assert!(read().await.iter().all(|server| *server == Ok(3)));
+    }
+    for client in &clients {
+        let counters = client.counters().await;
+        assert_eq!(counters, Counters { redirects: 1, probes: 1, lookups: 0, resends: 0 });
+    }
+
+    wire.lock().messages.clear();
+    sleep(Duration::from_secs(60)).await;
+    assert_eq!(wire.lock().messages, []);
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_pool_ends_after_its_last_client_and_its_last_request() {
+    let (client, _, wire) = warm(10).await;
+    wire.lock().cut = true;
+    let (sender, done) = tokio::sync::oneshot::channel();
+    client.submit_balance(AccountId(1), When::Now, |result| sender.send(result).unwrap());
+    drop(client);
+    assert_eq!(done.await.unwrap(), Err(Error::Unavailable));
+    sleep(Duration::from_millis(1)).await;
+    assert_eq!(Arc::strong_count(&wire), 1, "the transport is still alive");
+}
+
+/// Compiling is the test.
+#[allow(dead_code)]
+fn every_operation_can_be_spawned(client: Client, transfer: Transfer) {
+    tokio::spawn(async move {
+        let id = AccountId(1);
+        client.open_accounts(&[NewAccount::new(id)]).await;
+        client.transfers(std::slice::from_ref(&transfer)).await;
+        client.find_transfer(id, transfer.id()).await?;
+        client.balances(&[id], When::Now).await?;
+        client.statement(id, 1, None).await?;
+        client.accounts(id, client.audit(None).await?.timestamp, 1).await?;
+        client.range_of(id).await?;
+        client.split(id).await?;
+        client.compare_replicas().await
+    });
+}

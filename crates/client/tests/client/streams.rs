@@ -1,0 +1,87 @@
+//! The gRPC transport, over real sockets.
+
+use std::time::Duration;
+
+use futures::{StreamExt, future::join_all, stream::BoxStream};
+use tally_client::{
+    grpc::proto::{routing_server::*, *},
+    *,
+};
+use tally_types::{Key, wire};
+use tokio::runtime::{Builder, Runtime};
+use tonic::{Request, Response, Streaming, transport::server::TcpIncoming};
+
+use crate::{nodes::Nodes, pool::server_of};
+
+type Answer<T> = Result<Response<T>, tonic::Status>;
+
+/// Where node 1 listens at present.
+type Leader = std::sync::Arc<parking_lot::Mutex<String>>;
+
+struct Service(NodeId, Nodes, Leader);
+
+#[tonic::async_trait]
+impl Routing for Service {
+    type SessionStream = BoxStream<'static, Result<Batch, tonic::Status>>;
+
+    async fn session(&self, calls: Request<Streaming<Batch>>) -> Answer<Self::SessionStream> {
+        let (node, nodes) = (self.0, self.1.clone());
+        Ok(Response::new(Box::pin(calls.into_inner().map(move |batch| {
+            let replies = nodes.answer(node, wire::decode(&batch?.payload).unwrap());
+            Ok(Batch { payload: wire::encode(&replies).into() })
+        }))))
+    }
+
+    async fn members(&self, _: Request<MembersRequest>) -> Answer<MembersResponse> {
+        let members = vec![MemberAddress { id: 1, zone: 1, grpc: self.2.lock().clone() }];
+        Ok(Response::new(MembersResponse { node: self.0.0.into(), members }))
+    }
+}
+
+/// Starts a node on a runtime of its own, so that dropping the runtime is like killing it.
+fn serve(node: u16, nodes: &Nodes, leader: &Leader) -> (Runtime, String) {
+    let runtime = Builder::new_multi_thread().worker_threads(1).enable_all().build().unwrap();
+    let incoming =
+        runtime.block_on(async { TcpIncoming::bind(([127, 0, 0, 1], 0).into()) }).unwrap();
+    let address = incoming.local_addr().unwrap().to_string();
+    if node == 1 {
+        leader.lock().clone_from(&address);
+    }
+    let service = RoutingServer::new(Service(NodeId(node), nodes.clone(), leader.clone()));
+    runtime.spawn(tonic::transport::Server::builder().serve_with_incoming(service, incoming));
+    (runtime, address)
+}
+
+fn connect(runtime: &Runtime, address: &str) -> Client {
+    runtime.block_on(Client::connect([address])).unwrap().with_timeout(Duration::from_secs(60))
+}
+
+#[test]
+fn one_address_leads_to_a_node_even_after_it_restarts_elsewhere() {
+    let (runtime, nodes, leader) = (Runtime::new().unwrap(), Nodes::new(), Leader::default());
+    let ((first_life, _), (_seed, address)) =
+        (serve(1, &nodes, &leader), serve(2, &nodes, &leader));
+    let client = connect(&runtime, &address);
+    assert_eq!(runtime.block_on(server_of(&client, 7)), Ok(1));
+
+    drop(first_life);
+    let _second_life = serve(1, &nodes, &leader);
+    assert_eq!(runtime.block_on(server_of(&client, 7)), Ok(1));
+}
+
+#[test]
+fn a_burst_too_large_for_one_message_arrives_whole() {
+    let (runtime, nodes) = (Runtime::new().unwrap(), Nodes::new());
+    let (_node, address) = serve(1, &nodes, &Leader::default());
+    let client = connect(&runtime, &address);
+    // They pile up behind the first probe, to twice what the server would take at once.
+    let read = tally_types::Request::Read { key: Key::new(&[1; 8192]), when: When::Now };
+    let calls = (0..1000).map(|_| client.cluster().call(read.clone(), Via::Route));
+    assert!(runtime.block_on(join_all(calls)).iter().all(Result::is_ok));
+}
+
+#[tokio::test]
+async fn connecting_to_nothing_names_the_address() {
+    let error = Client::connect(["127.0.0.1:1"]).await.unwrap_err();
+    assert_eq!(error.to_string(), "no node answered at 127.0.0.1:1");
+}
