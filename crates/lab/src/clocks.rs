@@ -79,9 +79,13 @@ impl Manifest {
         }
         self.save()?;
         // Two rounds of questions carry the change, however small, to a node that is keeping up.
-        thread::sleep(tally_clock::Config::default().poll * 2);
+        thread::sleep(poll() * 2);
         Ok(())
     }
+}
+
+fn poll() -> Duration {
+    tally_clock::Config::default().poll
 }
 
 #[derive(Deserialize)]
@@ -102,13 +106,16 @@ impl Node {
             let truth = Interval::around(reference.now(), Duration::ZERO);
             self.clock.apply(truth).expect("stalls are not waited for")
         };
+        // Between answers a node does not know that its sources drift.
+        let unseen = poll() * 2 * self.clock.drift_ppm.unsigned_abs() / 1_000_000;
+        let slack = TOLERANCE + unseen;
         let check = || {
             if self.process.state() != State::Running {
                 return Ok(());
             }
             let (before, read, after) = (ordered(), self.read_clock(), ordered());
             let read = read?;
-            let near = |end, from, to| (from - TOLERANCE..=to + TOLERANCE).contains(&end);
+            let near = |end, from, to| (from - slack..=to + slack).contains(&end);
             if !near(read.earliest, before.earliest, after.earliest)
                 || !near(read.latest, before.latest, after.latest)
                 || read.epsilon() < after.epsilon()

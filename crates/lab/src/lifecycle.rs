@@ -9,7 +9,7 @@ use std::{
     time::Duration,
 };
 
-use anyhow::{Context, anyhow, ensure};
+use anyhow::{Context, anyhow, bail, ensure};
 use serde::Deserialize;
 use tally_clock::{Fault, Reference};
 use tally_server::{Config, DiskFaults};
@@ -25,7 +25,7 @@ use crate::{
 const REPLICAS: u16 = 5;
 /// How long a node may take to recover its data, and a cluster to serve.
 const PATIENCE: Duration = Duration::from_secs(180);
-/// With every node ending at once there is nobody to hand a lease to, and little to wait for.
+/// How long to wait for a node to end, when waiting longer would gain little.
 const GRACE: Duration = Duration::from_secs(5);
 
 /// The shape of a lab. What is left out keeps its value, or in a new lab takes the default.
@@ -67,11 +67,16 @@ impl Lab {
     }
 
     /// Starts a dead node on whatever its data directory holds. Returns once it listens.
+    /// A node that is running is left as it is.
     pub fn start(&self, id: NodeId) -> anyhow::Result<()> {
+        // One that looks alive may be on its way out, after a `SIGTERM`.
+        let _ = self.manifest()?.node(id)?.process.wait(GRACE);
         let (lock, mut manifest) = self.lock()?;
-        let state = manifest.node(id)?.process.state();
-        ensure!(state == State::Dead, "node {id} is {state}");
-        self.launch(&mut manifest, &[id], Vec::new())?;
+        match manifest.node(id)?.process.state() {
+            State::Dead => self.launch(&mut manifest, &[id], Vec::new())?,
+            State::Paused => bail!("node {id} is paused, not dead"),
+            State::Running => {}
+        }
         drop(lock);
         manifest.await_listening(manifest.node(id)?)
     }
@@ -91,7 +96,13 @@ impl Lab {
     /// The manifest, which nobody else will change while the file is held.
     pub(crate) fn lock(&self) -> anyhow::Result<(File, Manifest)> {
         ensure!(Manifest::exists(&self.dir), "no lab in {}", self.dir.display());
-        Ok((self.take_lock()?, self.manifest()?))
+        Ok((self.take_lock()?, self.settled()?))
+    }
+
+    fn settled(&self) -> anyhow::Result<Manifest> {
+        let manifest = self.manifest()?;
+        manifest.processes().try_for_each(Process::settle)?;
+        Ok(manifest)
     }
 
     fn take_lock(&self) -> anyhow::Result<File> {
@@ -105,7 +116,7 @@ impl Lab {
         if !Manifest::exists(&self.dir) {
             return Manifest::create(&self.dir, options);
         }
-        let mut manifest = self.manifest()?;
+        let mut manifest = self.settled()?;
         if manifest.processes().any(|process| process.state() != State::Dead) {
             return Ok((manifest, Vec::new()));
         }

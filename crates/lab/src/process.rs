@@ -93,14 +93,24 @@ impl Process {
 
     pub(crate) fn kill(self) -> anyhow::Result<()> {
         self.signal(Signal::SIGKILL);
-        self.wait_while(&[State::Running, State::Paused], KERNEL_PATIENCE)
+        self.wait(KERNEL_PATIENCE)
+    }
+
+    /// Waits for a process that someone has just killed: it looks alive while it is taken apart.
+    pub(crate) fn settle(self) -> anyhow::Result<()> {
+        if self.pid.and_then(is_doomed) == Some(true) { self.wait(KERNEL_PATIENCE) } else { Ok(()) }
+    }
+
+    /// Waits for it to end.
+    pub(crate) fn wait(self, patience: Duration) -> anyhow::Result<()> {
+        self.wait_while(&[State::Running, State::Paused], patience)
     }
 
     /// Asks it to end, and kills it if it has not after `grace`.
     pub(crate) fn stop(self, grace: Duration) -> anyhow::Result<()> {
         self.signal(Signal::SIGTERM);
         self.signal(Signal::SIGCONT);
-        self.wait_while(&[State::Running, State::Paused], grace).or_else(|_| self.kill())
+        self.wait(grace).or_else(|_| self.kill())
     }
 
     pub(crate) fn pause(self) -> anyhow::Result<()> {
@@ -127,6 +137,13 @@ impl Process {
             Ok(())
         })
     }
+}
+
+/// Whether `SIGKILL` has been sent to the process.
+fn is_doomed(pid: u32) -> Option<bool> {
+    let status = fs::read_to_string(format!("/proc/{pid}/status")).ok()?;
+    let pending = status.lines().find_map(|line| line.strip_prefix("ShdPnd:"))?;
+    Some(u64::from_str_radix(pending.trim(), 16).ok()? & 1 << (Signal::SIGKILL as u32 - 1) != 0)
 }
 
 /// Part of `/proc/PID/stat`.
