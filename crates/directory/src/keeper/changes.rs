@@ -14,6 +14,9 @@ use crate::{
 
 /// Placement runs on the node's one thread, so the more ranges, the less often.
 const PERIOD_PER_RANGE: Duration = Duration::from_micros(50);
+/// A node that has just died loses its leases, and so looks like the best place for more. One
+/// missed report is therefore enough to be passed over.
+const PUNCTUAL: Duration = Duration::from_millis(1250);
 
 impl<C: Copy> Keeper<C> {
     pub(super) fn pursue_orders(&mut self, now: Uptime) {
@@ -114,7 +117,7 @@ impl<C: Copy> Keeper<C> {
                 None if silence >= self.policy.repair_after => Standing::Lost,
                 _ if node.duty == Duty::Decommission => Standing::Leaving,
                 None => Standing::Silent,
-                Some(health) if health.fit => Standing::Fit,
+                Some(health) if health.fit && silence <= PUNCTUAL => Standing::Fit,
                 Some(_) => Standing::Unfit,
             };
             let zone = node.member.as_ref().map(|member| member.zone);

@@ -33,7 +33,7 @@ pub struct NodeView {
 pub enum Standing {
     /// It takes replicas and leases.
     Fit,
-    /// It reports that it should hold no leases. It keeps its replicas, and gets no more.
+    /// It says that it should hold no leases, or is late. It gets only the replicas that need it.
     Unfit,
     /// It has stopped reporting, but may well be back.
     Silent,

@@ -1,0 +1,199 @@
+//! The rules that move replicas for the sake of balance.
+
+use super::{
+    Freedom, Standing,
+    cells::{Cell, CellIndex, Cells},
+    draft::{Draft, RangeIndex, Share},
+};
+
+/// How many of the emptiest cells a full one tries.
+const TRIES: usize = 4;
+
+/// Moves a range that is too busy for any node of its cell to a cell with a much larger node.
+pub fn seek_larger_nodes(draft: &mut Draft, cells: &Cells) {
+    let fair = fair_load_per_core(draft);
+    for cell in &cells.all {
+        let cores = most_cores(draft, cell);
+        for &index in &cell.ranges {
+            let load = draft.ranges[index].load;
+            if load <= fair * cores || !can_move(draft, cells, index) {
+                continue;
+            }
+            let open = cells.all.iter().filter(|to| can_enter(draft, to, index));
+            let nodes = open.flat_map(|to| to.members.iter().map(move |&node| (to, node)));
+            let best = nodes
+                .map(|(to, node)| (to, &draft.nodes[node]))
+                .filter(|(_, node)| node.cores >= 1.5 * cores)
+                .map(|(to, node)| (to, (node.load + load) / node.cores))
+                .min_by(|a, b| a.1.total_cmp(&b.1));
+            if let Some((to, _)) = best.filter(|(_, level)| *level < load / cores) {
+                draft.propose_move(index, Some(cell.anchor()), Some(to.anchor()));
+                // The node's load will not show this range until it has arrived.
+                return;
+            }
+        }
+    }
+}
+
+/// Evens out the cells' bytes and their load. A move must be good for the two taken together,
+/// so that neither undoes what was done for the other.
+pub fn cells(draft: &mut Draft, cells: &Cells) {
+    let mut scales = Scales::new(draft, cells);
+    for (measure, tolerance) in [(LOAD, draft.load_tolerance), (BYTES, draft.policy.tolerance)] {
+        let mut order: Vec<CellIndex> = (0..cells.all.len()).collect();
+        let level = |cell: &CellIndex| scales.shares[*cell][measure].level();
+        order.sort_by(|a, b| level(a).total_cmp(&level(b)));
+        for &from in order.iter().rev() {
+            let shares = &scales.shares;
+            let emptier = order.iter().copied().filter(|&to| {
+                shares[from][measure].exceeds(shares[to][measure], tolerance)
+                    && draft.can_receive(cells.all[to].anchor())
+            });
+            let best = |to| Some((scales.best_move(draft, cells, from, to, measure)?, to));
+            if let Some((range, to)) = emptier.take(TRIES).find_map(best) {
+                scales.shift(draft, range, from, to);
+                let [from, to] = [from, to].map(|cell| Some(cells.all[cell].anchor()));
+                draft.propose_move(range, from, to);
+            }
+        }
+    }
+}
+
+/// Evens out the nodes' bytes by moving guests, once no range is on its way to a cell.
+pub fn guests(draft: &mut Draft, cells: &mut Cells) {
+    let is_on_its_way = |index: RangeIndex| {
+        draft.ranges[index].view.freedom > Freedom::Held
+            && draft.is_healthy(index)
+            && cells.absent(draft, index).next().is_some()
+    };
+    if (0..draft.ranges.len()).any(is_on_its_way) {
+        return;
+    }
+    for index in 0..draft.ranges.len() {
+        let share = |node: usize| Share { amount: draft.nodes[node].bytes, capacity: 1.0 };
+        let gain = |from| {
+            let to = cells.host(draft, index, Some(from))?;
+            let (bytes, tolerance) = (draft.ranges[index].bytes, draft.policy.tolerance);
+            let is_due = draft.nodes[to].standing == Standing::Fit
+                && share(from).exceeds(share(to), tolerance);
+            is_due.then(|| (share(from).gain(share(to), bytes, tolerance), from, to))
+        };
+        let movable = cells.guests(draft, index).filter(|_| can_move(draft, cells, index));
+        let best = movable.filter_map(gain).max_by(|a, b| a.0.total_cmp(&b.0));
+        if let Some((_, from, to)) = best.filter(|(gain, ..)| *gain > 0.0) {
+            draft.propose_move(index, Some(from), Some(to));
+            cells.welcome(index, to);
+        }
+    }
+}
+
+const BYTES: usize = 0;
+const LOAD: usize = 1;
+
+/// Every cell's bytes and load, each as a fraction of the cluster's.
+struct Scales {
+    shares: Vec<[Share; 2]>,
+    totals: [f64; 2],
+    fair_per_core: f64,
+    /// A range has one leaseholder, so it counts for no more load than one node should have.
+    load_limit: f64,
+}
+
+impl Scales {
+    fn new(draft: &Draft, cells: &Cells) -> Self {
+        let fair_per_core = fair_load_per_core(draft);
+        let largest = cells.all.iter().map(|cell| most_cores(draft, cell)).fold(1.0, f64::max);
+        let load_limit = fair_per_core * largest;
+        let mut scales = Self { shares: Vec::new(), totals: [1.0; 2], fair_per_core, load_limit };
+        scales.totals = scales.sum(draft, 0..draft.ranges.len());
+
+        // The mean, because the ranges of a cell with holes have their guests' cores as well.
+        let cores = |cell: &Cell| {
+            let sum: f64 = cell.members.iter().map(|&node| draft.nodes[node].cores).sum();
+            sum / cell.members.len() as f64
+        };
+        let all_cores: f64 = cells.all.iter().map(cores).sum();
+        for cell in &cells.all {
+            let [bytes, load] = scales.sum(draft, cell.ranges.iter().copied());
+            scales.shares.push([
+                Share { amount: bytes, capacity: 1.0 / cells.all.len() as f64 },
+                Share { amount: load, capacity: cores(cell) / all_cores },
+            ]);
+        }
+        scales
+    }
+
+    fn weigh(&self, draft: &Draft, range: RangeIndex) -> [f64; 2] {
+        let range = &draft.ranges[range];
+        [range.bytes / self.totals[BYTES], range.load.min(self.load_limit) / self.totals[LOAD]]
+    }
+
+    fn sum(&self, draft: &Draft, ranges: impl Iterator<Item = RangeIndex>) -> [f64; 2] {
+        let weights = ranges.map(|range| self.weigh(draft, range));
+        weights.fold([0.0; 2], |sum, [bytes, load]| [sum[BYTES] + bytes, sum[LOAD] + load])
+    }
+
+    /// The range whose move does the most good, among those that help with `measure`.
+    fn best_move(
+        &self,
+        draft: &Draft,
+        cells: &Cells,
+        from: CellIndex,
+        to: CellIndex,
+        measure: usize,
+    ) -> Option<RangeIndex> {
+        let (source, target) = (&cells.all[from], &cells.all[to]);
+        let cores = most_cores(draft, target);
+        let is_smaller = cores < most_cores(draft, source);
+        let gain = |&index: &RangeIndex| {
+            let weights = self.weigh(draft, index);
+            let gains = [BYTES, LOAD].map(|m| {
+                self.shares[from][m].gain(self.shares[to][m], weights[m], draft.policy.tolerance)
+            });
+            let total = gains[BYTES] + gains[LOAD];
+            let would_outgrow = is_smaller && draft.ranges[index].load > self.fair_per_core * cores;
+            let is_good = gains[measure] > 0.0 && total > 0.0 && !would_outgrow;
+            let is_possible = || can_move(draft, cells, index) && can_enter(draft, target, index);
+            (is_good && is_possible()).then_some((index, total))
+        };
+        let best = source.ranges.iter().filter_map(gain).max_by(|a, b| a.1.total_cmp(&b.1));
+        best.map(|(index, _)| index)
+    }
+
+    fn shift(&mut self, draft: &Draft, range: RangeIndex, from: CellIndex, to: CellIndex) {
+        for (measure, weight) in self.weigh(draft, range).into_iter().enumerate() {
+            self.shares[from][measure].amount -= weight;
+            self.shares[to][measure].amount += weight;
+        }
+    }
+}
+
+/// The load that each core would have, apart from that of keys too hot for any one node.
+fn fair_load_per_core(draft: &Draft) -> f64 {
+    let serving = || draft.nodes.iter().filter(|node| node.is_serving()).map(|node| node.cores);
+    let (cores, largest) = (serving().sum::<f64>().max(1.0), serving().fold(1.0, f64::max));
+    // Each round leaves out more of the excess.
+    (0..3).fold(f64::INFINITY, |fair, _| {
+        draft.ranges.iter().map(|range| range.load.min(fair * largest)).sum::<f64>() / cores
+    })
+}
+
+fn most_cores(draft: &Draft, cell: &Cell) -> f64 {
+    cell.members.iter().map(|&node| draft.nodes[node].cores).fold(1.0, f64::max)
+}
+
+/// The directory stays put, since clients that have lost their way need it most during moves.
+fn can_move(draft: &Draft, cells: &Cells, index: RangeIndex) -> bool {
+    let range = &draft.ranges[index];
+    range.is(Freedom::Free)
+        && !range.is_directory()
+        && draft.can_send(index)
+        && draft.is_healthy(index)
+        && cells.absent(draft, index).next().is_none()
+}
+
+fn can_enter(draft: &Draft, cell: &Cell, range: RangeIndex) -> bool {
+    draft.can_receive(cell.anchor())
+        && !draft.ranges[range].voters.contains(&cell.anchor())
+        && cell.members.iter().all(|&node| draft.nodes[node].standing == Standing::Fit)
+}

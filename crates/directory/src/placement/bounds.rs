@@ -1,0 +1,128 @@
+//! The rules that split ranges and merge them.
+
+use tally_types::{Key, Position, Span};
+
+use super::{
+    Freedom, Step,
+    cells::Cells,
+    draft::{Draft, Range, RangeIndex},
+};
+
+/// A node's fair share of load is to come in at least this many ranges, so that it can be had.
+const RANGES_PER_NODE: f64 = 6.0;
+/// Likewise a cell's share of bytes.
+const RANGES_PER_CELL: u64 = 12;
+/// Once a range has rested from its last split, its load must be this far over the limit. Noise
+/// would otherwise pick off the ranges just under it, one by one, for many minutes.
+const RELUCTANCE: f64 = 1.3;
+const SPLITS_AT_ONCE: usize = 64;
+const MERGES_AT_ONCE: usize = 16;
+
+/// The most that one range should have.
+#[derive(Clone, Copy)]
+struct Limits {
+    bytes: u64,
+    rate: f64,
+}
+
+impl Limits {
+    fn new(draft: &Draft, cells: &Cells) -> Self {
+        let policy = draft.policy;
+        let nodes = draft.nodes.iter().filter(|node| node.is_staying()).count().max(1);
+        let rate = policy.split_rate.max(draft.total_rate / nodes as f64 / RANGES_PER_NODE);
+        let total: u64 = draft.ranges.iter().map(|range| range.view.usage.bytes).sum();
+        let bytes = match cells.all.len() as u64 {
+            0 | 1 => policy.split_bytes,
+            cells => total / cells / RANGES_PER_CELL,
+        };
+        Self { bytes: bytes.clamp(policy.split_bytes / 128, policy.split_bytes), rate }
+    }
+}
+
+/// Splits the ranges that are too busy or too large.
+pub fn split(draft: &mut Draft, cells: &Cells) {
+    let limits = Limits::new(draft, cells);
+    let cuts = draft.ranges.iter().enumerate().filter_map(|(index, range)| {
+        let at = cut_by_load(draft, index, limits).or_else(|| cut_by_size(range, limits))?;
+        (range.is(Freedom::Resting) && !range.is_directory()).then_some((index, at))
+    });
+    for (index, at) in cuts.take(SPLITS_AT_ONCE).collect::<Vec<_>>() {
+        draft.propose(index, Step::Split { at, pinned: false });
+    }
+}
+
+/// Merges a small range into its left neighbour if the two together are far from splitting.
+pub fn merge(draft: &mut Draft, cells: &Cells) {
+    let limits = Limits::new(draft, cells);
+    let is_pending = |range: &&Range| range.view.pending == Some(&Step::Merge);
+    let mut merges = draft.ranges.iter().filter(is_pending).count();
+    let is_still = |draft: &Draft, index: RangeIndex| {
+        let range = &draft.ranges[index];
+        let is_measured = range.view.status.size.is_some() && range.view.status.load.is_some();
+        range.view.age >= draft.policy.merge_after
+            && range.is(Freedom::Free)
+            && is_measured
+            && !range.is_directory()
+            && draft.is_healthy(index)
+    };
+    for index in 1..draft.ranges.len() {
+        let [left, right] = [index - 1, index].map(|index| &draft.ranges[index]);
+        let [a, b] = [left, right].map(|range| range.view.usage);
+        if merges < MERGES_AT_ONCE
+            && b.bytes <= draft.policy.merge_bytes
+            && a.bytes + b.bytes <= limits.bytes / 2
+            && a.peak + b.peak <= limits.rate / 4.0
+            && !right.descriptor().pinned
+            && left.descriptor().span.end == right.descriptor().span.start
+            && is_still(draft, index - 1)
+            && is_still(draft, index)
+        {
+            draft.propose(index, Step::Merge);
+            merges += 1;
+        }
+    }
+}
+
+fn cut_by_size(range: &Range, limits: Limits) -> Option<Position> {
+    let size = range.view.status.size.as_ref().filter(|size| size.bytes > limits.bytes)?;
+    size.middle.clone().filter(|at| is_inside(at, &range.descriptor().span))
+}
+
+fn cut_by_load(draft: &Draft, index: RangeIndex, limits: Limits) -> Option<Position> {
+    let range = &draft.ranges[index];
+    let usage = range.view.usage;
+    let reluctance = if range.view.age > draft.policy.rest { RELUCTANCE } else { 1.0 };
+    if usage.latest.min(usage.smooth) <= limits.rate * reluctance {
+        return None;
+    }
+    let (load, span) = (range.view.status.load.as_ref()?, &range.descriptor().span);
+    match &load.hottest {
+        // Cut before the key and after it, and then there is nowhere left to cut.
+        Some((key, share)) if *share >= 0.5 => {
+            let cuts = [Some(key.clone()), successor(key)].into_iter().flatten();
+            cuts.map(Position::of).find(|at| is_inside(at, span))
+        }
+        _ if is_running_away(draft, index) => None,
+        _ => load.middle.clone().map(Position::of).filter(|at| is_inside(at, span)),
+    }
+}
+
+/// Whether a range has all the load that it lately shared with its left neighbour. That is what
+/// writing keys in order looks like, and the next split would do no better than the last.
+fn is_running_away(draft: &Draft, index: RangeIndex) -> bool {
+    let view = draft.ranges[index].view;
+    let left = draft.ranges[index.saturating_sub(1)].view;
+    let rate = view.usage.latest;
+    let has_cooled = left.status.load.is_none() || left.usage.latest < rate / 20.0;
+    view.age < draft.policy.merge_after && left.usage.peak > rate / 8.0 && has_cooled
+}
+
+fn is_inside(at: &Position, span: &Span) -> bool {
+    span.start < *at && *at < span.end
+}
+
+/// The first key after every key that begins with `key`.
+fn successor(key: &[u8]) -> Option<Key> {
+    let last = key.iter().rposition(|&byte| byte < u8::MAX)?;
+    Some(Key::concat(&[&key[..last], &[key[last] + 1]]))
+}

@@ -1,0 +1,159 @@
+//! Reads the cells off the replicas, and finds a node for a replica that needs one.
+
+use std::cmp::Reverse;
+
+use super::draft::{Draft, NodeIndex, RangeIndex, VOTERS};
+
+/// A node that already has guests from a cell is preferred until it is this much fuller.
+const HOSPITALITY: f64 = 1.1;
+
+/// An index into [`Cells::all`].
+pub type CellIndex = usize;
+
+#[derive(Debug)]
+pub struct Cell {
+    /// The anchor first, then at most one node from each other zone.
+    pub members: Vec<NodeIndex>,
+    /// The ranges whose home it is.
+    pub ranges: Vec<RangeIndex>,
+    /// The other nodes that hold some of those.
+    hosts: Vec<NodeIndex>,
+}
+
+impl Cell {
+    pub fn anchor(&self) -> NodeIndex {
+        self.members[0]
+    }
+}
+
+#[derive(Debug, Default)]
+pub struct Cells {
+    /// None if there are under three zones, since a range could then be at home in two.
+    pub all: Vec<Cell>,
+    pub anchor_zone: usize,
+    /// By range. A range with no voter in the anchors' zone has no home.
+    homes: Vec<Option<CellIndex>>,
+}
+
+impl Cells {
+    pub fn find(draft: &Draft) -> Self {
+        let mut zones: [Vec<NodeIndex>; VOTERS] = Default::default();
+        for (index, node) in draft.nodes.iter().enumerate().filter(|(_, node)| node.is_staying()) {
+            zones[node.zone].push(index);
+        }
+        let mut cells = Self { homes: vec![None; draft.ranges.len()], ..Self::default() };
+        if zones.iter().filter(|zone| !zone.is_empty()).count() < 3 {
+            return cells;
+        }
+        cells.anchor_zone = (0..VOTERS).min_by_key(|&zone| Reverse(zones[zone].len())).unwrap_or(0);
+        let mut anchored = vec![None; draft.nodes.len()];
+        for anchor in std::mem::take(&mut zones[cells.anchor_zone]) {
+            anchored[anchor] = Some(cells.all.len());
+            cells.all.push(Cell { members: vec![anchor], ranges: Vec::new(), hosts: Vec::new() });
+        }
+
+        let mut shared = vec![vec![0; draft.nodes.len()]; cells.all.len()];
+        for range in &draft.ranges {
+            for cell in range.voters.iter().filter_map(|&voter| anchored[voter]) {
+                range.voters.iter().for_each(|&voter| shared[cell][voter] += 1);
+            }
+        }
+        zones.iter().for_each(|zone| cells.seat(zone, &shared));
+        (0..draft.ranges.len()).for_each(|range| cells.settle(draft, range, &anchored));
+        cells
+    }
+
+    pub fn home(&self, range: RangeIndex) -> Option<&Cell> {
+        Some(&self.all[self.homes[range]?])
+    }
+
+    /// The voters of a range that are not members of its cell.
+    pub fn guests(&self, draft: &Draft, range: RangeIndex) -> impl Iterator<Item = NodeIndex> {
+        let members = self.home(range).map_or(&[][..], |cell| &cell.members);
+        draft.ranges[range].voters.iter().copied().filter(|voter| !members.contains(voter))
+    }
+
+    /// The members of a range's cell that could hold it, and do not.
+    pub fn absent(&self, draft: &Draft, range: RangeIndex) -> impl Iterator<Item = NodeIndex> {
+        let members = self.home(range).map_or(&[][..], |cell| &cell.members);
+        members.iter().copied().filter(move |member| {
+            !draft.ranges[range].voters.contains(member) && draft.nodes[*member].is_serving()
+        })
+    }
+
+    /// The node to take a range's replica from `from`, or a new one, if it is free to.
+    ///
+    /// The zone comes first: a range waits for a busy node rather than crowd another zone.
+    pub fn host(
+        &self,
+        draft: &Draft,
+        range: RangeIndex,
+        from: Option<NodeIndex>,
+    ) -> Option<NodeIndex> {
+        let is_new = |node: &NodeIndex| !draft.ranges[range].voters.contains(node);
+        let crowding = draft.crowding(range, from);
+        // A voter that could stay is not moved to a more crowded zone.
+        let could_stay = from.map(|from| &draft.nodes[from]).filter(|from| from.is_staying());
+        let zones = (0..VOTERS).filter(|&zone| draft.zones[zone].iter().any(is_new));
+        let least =
+            zones.chain(could_stay.map(|from| from.zone)).map(|zone| crowding[zone]).min()?;
+        let is_apart = |node: &NodeIndex| crowding[draft.nodes[*node].zone] == least;
+        let is_open = |node: &NodeIndex| is_new(node) && draft.can_receive(*node);
+
+        if let Some(member) = self.absent(draft, range).find(is_apart) {
+            return Some(member).filter(is_open);
+        }
+        let hosts = self.home(range).map_or(&[][..], |cell| &cell.hosts);
+        let familiar = hosts.iter().copied().filter(|node| is_apart(node) && is_open(node));
+        let emptiest = draft.zones.iter().filter(|zone| zone.first().is_some_and(is_apart));
+        let emptiest = emptiest.filter_map(|zone| zone.iter().copied().find(is_open));
+        let familiar = familiar.map(|node| (node, draft.nodes[node].bytes / HOSPITALITY));
+        let candidates = familiar.chain(emptiest.map(|node| (node, draft.nodes[node].bytes)));
+        candidates.min_by(|a, b| a.1.total_cmp(&b.1)).map(|(node, _)| node)
+    }
+
+    /// Notes that `node` has a replica of `range`, or is about to.
+    pub fn welcome(&mut self, range: RangeIndex, node: NodeIndex) {
+        let Some(cell) = self.homes[range].map(|cell| &mut self.all[cell]) else { return };
+        if !cell.members.contains(&node) && !cell.hosts.contains(&node) {
+            cell.hosts.push(node);
+        }
+    }
+
+    /// Gives each node of one zone a cell, beginning with the pairs that share the most ranges.
+    fn seat(&mut self, zone: &[NodeIndex], shared: &[Vec<u32>]) {
+        let mut pairs = Vec::new();
+        for (cell, counts) in shared.iter().enumerate() {
+            let seats = zone.iter().enumerate().filter(|(_, node)| counts[**node] > 0);
+            pairs.extend(seats.map(|(seat, &node)| (Reverse(counts[node]), cell, seat)));
+        }
+        pairs.sort_unstable();
+        let mut is_full = vec![false; self.all.len()];
+        let mut waiting: Vec<_> = zone.iter().copied().map(Some).collect();
+        for (_, cell, seat) in pairs {
+            if let Some(node) = waiting[seat].take_if(|_| !is_full[cell]) {
+                self.all[cell].members.push(node);
+                is_full[cell] = true;
+            }
+        }
+        let vacant = self.all.iter_mut().zip(is_full).filter(|(_, is_full)| !is_full);
+        for ((cell, _), node) in vacant.zip(waiting.into_iter().flatten()) {
+            cell.members.push(node);
+        }
+    }
+
+    /// Finds a range's home. Of two anchors, it is that whose cell the range fits better.
+    fn settle(&mut self, draft: &Draft, range: RangeIndex, anchored: &[Option<CellIndex>]) {
+        let voters = &draft.ranges[range].voters;
+        let misfit = |&cell: &CellIndex| {
+            let members = &self.all[cell].members;
+            let absent = members.iter().filter(|member| !voters.contains(member)).count();
+            (absent, Reverse(members.len()), cell)
+        };
+        self.homes[range] = voters.iter().filter_map(|&voter| anchored[voter]).min_by_key(misfit);
+        if let Some(home) = self.homes[range] {
+            self.all[home].ranges.push(range);
+            voters.iter().for_each(|&voter| self.welcome(range, voter));
+        }
+    }
+}

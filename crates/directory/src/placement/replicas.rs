@@ -1,0 +1,124 @@
+//! The rules that keep every range on enough nodes, in enough zones, and on its cell.
+
+use std::cmp::Reverse;
+
+use super::{
+    Freedom,
+    cells::Cells,
+    draft::{Draft, NodeIndex, RangeIndex, VOTERS},
+};
+
+/// Finishes the moves that were left with a learner, by a keeper that died or a request that
+/// timed out. A learner that cannot be used is left for the leaseholder to drop.
+pub fn finish_moves(draft: &mut Draft, cells: &Cells) {
+    let wanted = voters_wanted(draft);
+    for index in 0..draft.ranges.len() {
+        let range = &draft.ranges[index];
+        let learner = range.descriptor().learners.first().and_then(|&id| draft.index(id));
+        let Some(to) = learner.filter(|&to| draft.nodes[to].is_serving()) else { continue };
+        if range.taken || range.view.freedom <= Freedom::Held {
+            continue;
+        }
+        let from = (range.voters.len() >= wanted).then(|| least_needed(draft, cells, index, to));
+        let from = from.flatten();
+        let crowding = draft.crowding(index, from);
+        let keeps_spread = from.map(|from| &draft.nodes[from]).is_none_or(|from| {
+            !from.is_staying() || crowding[draft.nodes[to].zone] <= crowding[from.zone]
+        });
+        if keeps_spread {
+            draft.propose_move(index, from, Some(to));
+        }
+    }
+}
+
+/// Replaces the replicas on lost and leaving nodes, and gives every range its number of voters.
+/// With no node to go to, a replica stays: a range never has fewer voters than it had, up to five.
+pub fn repair(draft: &mut Draft, cells: &mut Cells) {
+    let wanted = voters_wanted(draft);
+    let mut needs = Vec::new();
+    for (index, range) in draft.ranges.iter().enumerate() {
+        let going = range.voters.iter().copied().filter(|&voter| !draft.nodes[voter].is_staying());
+        // The anchor goes first, since it decides where the others go.
+        let from = going.max_by_key(|&voter| {
+            (draft.nodes[voter].standing, draft.nodes[voter].zone == cells.anchor_zone)
+        });
+        if range.is(Freedom::Held) && (from.is_some() || range.voters.len() != wanted) {
+            let staying: usize = draft.crowding(index, None).iter().sum();
+            needs.push((draft.is_healthy(index), staying, index, from));
+        }
+    }
+    needs.sort_unstable();
+    for (_, _, index, from) in needs {
+        let voters = &draft.ranges[index].voters;
+        if voters.len() > VOTERS {
+            let from = least_needed(draft, cells, index, voters[0]);
+            draft.propose_move(index, from, None);
+        } else if (from.is_some() || voters.len() < wanted)
+            && draft.can_send(index)
+            && let Some(to) = cells.host(draft, index, from)
+        {
+            draft.propose_move(index, from, Some(to));
+            cells.welcome(index, to);
+        }
+    }
+}
+
+/// Brings the replicas of every range to the cell of its anchor.
+pub fn follow_anchors(draft: &mut Draft, cells: &Cells) {
+    for index in 0..draft.ranges.len() {
+        let Some(to) = cells.absent(draft, index).find(|&to| draft.can_receive(to)) else {
+            continue;
+        };
+        if can_move(draft, index) && cells.guests(draft, index).next().is_some() {
+            let from = least_needed(draft, cells, index, to);
+            draft.propose_move(index, from, Some(to));
+        }
+    }
+}
+
+/// Moves a replica out of a zone that has two more than another.
+pub fn spread(draft: &mut Draft, cells: &mut Cells) {
+    for index in 0..draft.ranges.len() {
+        let crowding = draft.crowding(index, None);
+        let crowd = |draft: &Draft, node: NodeIndex| crowding[draft.nodes[node].zone];
+        let from = cells.guests(draft, index).max_by_key(|&guest| crowd(draft, guest));
+        if let Some(from) = from.filter(|&from| crowd(draft, from) > 1 && can_move(draft, index))
+            && let Some(to) = cells.host(draft, index, Some(from))
+            && crowd(draft, to) + 2 <= crowd(draft, from)
+        {
+            draft.propose_move(index, Some(from), Some(to));
+            cells.welcome(index, to);
+        }
+    }
+}
+
+fn can_move(draft: &Draft, range: RangeIndex) -> bool {
+    draft.ranges[range].is(Freedom::Resting) && draft.is_healthy(range) && draft.can_send(range)
+}
+
+/// The voter that a range would miss least once it has a replica on `to`.
+fn least_needed(
+    draft: &Draft,
+    cells: &Cells,
+    range: RangeIndex,
+    to: NodeIndex,
+) -> Option<NodeIndex> {
+    let voters = &draft.ranges[range].voters;
+    let mut crowding = draft.crowding(range, None);
+    crowding[draft.nodes[to].zone] += usize::from(!voters.contains(&to));
+    voters.iter().copied().max_by_key(|&voter| {
+        let node = &draft.nodes[voter];
+        let is_guest = cells.guests(draft, range).any(|guest| guest == voter);
+        let is_doubled = crowding[node.zone] > 1;
+        (!node.is_staying(), is_doubled, is_guest, crowding[node.zone], Reverse(voter))
+    })
+}
+
+/// As many voters as there are nodes for, up to five. But three zones are never given a number
+/// that would leave one of them with half the votes, since its loss would then stop the range.
+fn voters_wanted(draft: &Draft) -> usize {
+    let sizes = draft.zones.iter().map(Vec::len).filter(|&size| size > 0);
+    let zones = sizes.clone().count();
+    let room: usize = sizes.map(|size| if zones < 3 { size } else { size.min(2) }).sum();
+    if zones >= 3 && room < VOTERS { zones } else { room.min(VOTERS) }
+}

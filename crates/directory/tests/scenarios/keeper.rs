@@ -1,0 +1,221 @@
+//! Look-ups, reports and orders, and what one keeper leaves to the next.
+
+use std::time::Duration;
+
+use tally_directory::Policy;
+use tally_types::{
+    Briefing, DirectoryRequest, Duty, Health, NodeId, NodeStatus, Order, Position, RangeId,
+    RangeStatus, Rejection, Report, Reshape, Response, Route, Timestamp,
+};
+
+use crate::toy::{Toy, Writes, at, seconds};
+
+const DATA: RangeId = RangeId::FIRST_DATA;
+
+/// A cluster in which only orders change anything.
+fn manual(nodes: u16) -> Toy {
+    let mut toy = Toy::new(Policy { automatic: false, ..Policy::default() }, nodes, 5);
+    toy.run(seconds(3));
+    toy
+}
+
+fn listed(toy: &mut Toy) -> Vec<Route> {
+    let Ok(Response::Ranges(ranges)) = toy.ask(DirectoryRequest::Ranges) else { panic!() };
+    ranges.into_iter().map(|status| status.route).collect()
+}
+
+fn actual(toy: &Toy) -> Vec<Route> {
+    toy.ranges.iter().map(|range| range.route.clone()).collect()
+}
+
+fn nodes(toy: &mut Toy) -> Vec<NodeStatus> {
+    let Ok(Response::Nodes(nodes)) = toy.ask(DirectoryRequest::Nodes) else { panic!() };
+    nodes
+}
+
+fn report(toy: &mut Toy, edit: impl FnOnce(&mut Report)) -> Briefing {
+    let (member, health) = (toy.node(2).member.clone(), Health::default());
+    let mut report = Report { member, health, leases: vec![], strays: vec![], members_digest: 0 };
+    edit(&mut report);
+    let answer = toy.ask(DirectoryRequest::Report(Box::new(report)));
+    let Ok(Response::Briefing(briefing)) = answer else { panic!("{answer:?}") };
+    *briefing
+}
+
+#[test]
+fn a_look_up_begins_with_the_range_that_holds_the_position() {
+    let mut toy = manual(5);
+    for key in [10, 20, 30] {
+        toy.order(Order::Split(at(key))).unwrap();
+    }
+    let answer = toy.ask(DirectoryRequest::Lookup { from: at(15), limit: 2 });
+    let expected = [10, 20].map(|key| toy.ranges.find(&at(key)).route.clone());
+    assert_eq!(answer, Ok(Response::Routes(expected.into())));
+}
+
+#[test]
+fn a_late_report_changes_nothing() {
+    let mut toy = manual(5);
+    let before_split = toy.range(DATA).route.clone();
+    toy.order(Order::Split(at(10))).unwrap();
+    let before_hand_over = toy.range(DATA).route.clone();
+    toy.order(Order::Lease { range: DATA, to: NodeId(3) }).unwrap();
+    for route in [before_split, before_hand_over] {
+        let status = RangeStatus { route, lease_expires: Timestamp::ZERO, size: None, load: None };
+        report(&mut toy, |report| report.leases.push(status));
+        assert_eq!(listed(&mut toy), actual(&toy));
+    }
+}
+
+#[test]
+fn a_briefing_has_the_members_when_they_are_news_and_the_route_for_a_stray() {
+    let mut toy = manual(6);
+    let first = report(&mut toy, |_| ());
+    assert_eq!(first.members.unwrap().len(), 6);
+
+    let stray = toy.range(DATA).route.descriptor.clone();
+    toy.order(Order::Move { range: DATA, from: NodeId(2), to: NodeId(6) }).unwrap();
+    let second = report(&mut toy, |report| {
+        (report.members_digest, report.strays) = (first.members_digest, vec![stray]);
+    });
+    assert_eq!((second.members, second.routes), (None, vec![toy.range(DATA).route.clone()]));
+
+    // A new keeper has heard from one node, and must not call that the whole cluster.
+    toy.replace_keeper();
+    assert_eq!(report(&mut toy, |_| ()).members, None);
+}
+
+#[test]
+fn many_splits_at_once_take_a_few_rounds_and_are_listed_once_answered() {
+    let mut toy = manual(5);
+    let start = toy.now;
+    let split = |key: u64| DirectoryRequest::Order(Order::Split(at(key % 127 + 1)));
+    let callers: Vec<_> = (0..254).map(|key| toy.send(split(key))).collect();
+    for caller in callers {
+        toy.wait(caller).unwrap();
+    }
+    // One after another, they would take five seconds of the toy's time.
+    assert!(toy.now - start < Duration::from_millis(400), "{:?}", toy.now - start);
+    assert_eq!(toy.asked.len(), 127);
+    assert_eq!(listed(&mut toy), actual(&toy));
+    assert!(toy.ranges.iter().skip(2).all(|range| range.descriptor().pinned));
+}
+
+#[test]
+fn an_order_given_again_is_answered_again() {
+    let mut toy = manual(6);
+    for order in [
+        Order::Split(at(10)),
+        Order::Move { range: DATA, from: NodeId(1), to: NodeId(6) },
+        Order::Lease { range: DATA, to: NodeId(6) },
+        Order::Assign(NodeId(1), Duty::Decommission),
+    ] {
+        toy.order(order.clone()).unwrap();
+        let descriptors = |toy: &Toy| {
+            let shape = |range: &crate::toy::Range| {
+                (range.descriptor().span.clone(), range.descriptor().voters.clone(), range.leader())
+            };
+            toy.ranges.iter().map(shape).collect::<Vec<_>>()
+        };
+        let after = descriptors(&toy);
+        assert_eq!(listed(&mut toy), actual(&toy));
+        toy.replace_keeper();
+        toy.order(order).unwrap();
+        assert_eq!(descriptors(&toy), after);
+    }
+}
+
+#[test]
+fn an_order_that_makes_no_sense_says_why() {
+    let mut toy = manual(7);
+    toy.order(Order::Assign(NodeId(7), Duty::Decommission)).unwrap();
+    let shift = |from, to| Order::Move { range: DATA, from: NodeId(from), to: NodeId(to) };
+    let outside = "a range can start only among the keys that hold data";
+    for (order, reason) in [
+        (Order::Split(Position::first()), outside),
+        (Order::Split(Position::last()), outside),
+        (shift(1, 9), "there is no node 9"),
+        (shift(1, 1), "node 1 is both source and target"),
+        (shift(1, 2), "node 2 already holds range 2"),
+        (shift(7, 6), "node 7 does not hold range 2"),
+        (shift(1, 7), "node 7 is being decommissioned"),
+        (Order::Lease { range: RangeId(99), to: NodeId(1) }, "there is no range 99"),
+        (Order::Lease { range: DATA, to: NodeId(6) }, "node 6 is not a voter of range 2"),
+        (Order::Assign(NodeId(9), Duty::Serve), "there is no node 9"),
+    ] {
+        assert_eq!(toy.order(order), Err(Rejection::Invalid(reason.into())));
+    }
+    assert_eq!(toy.asked, []);
+}
+
+#[test]
+fn an_order_that_cannot_be_done_is_not_said_to_be() {
+    let mut toy = manual(5);
+    toy.node(3).fit = false;
+    let order = Order::Lease { range: DATA, to: NodeId(3) };
+    assert_eq!(toy.order(order.clone()), Err(Rejection::Interrupted(Vec::new())));
+
+    let caller = toy.send(DirectoryRequest::Order(order));
+    toy.run(seconds(1));
+    assert_eq!(toy.replace_keeper(), [caller]);
+}
+
+#[test]
+fn a_new_keeper_knows_of_silent_nodes_and_their_ranges() {
+    let mut toy = manual(6);
+    // More rows than one page, and more ids than one block.
+    let split = |key| DirectoryRequest::Order(Order::Split(at(key)));
+    (1..1500).for_each(|key| _ = toy.send(split(key)));
+    toy.run(seconds(1));
+    toy.writes = Writes::Repeat;
+    toy.order(Order::Split(at(1500))).unwrap();
+    toy.order(Order::Assign(NodeId(6), Duty::Decommission)).unwrap();
+    toy.run(seconds(5));
+
+    (1..=6).for_each(|id| toy.node(id).up = false);
+    toy.replace_keeper();
+    toy.run(seconds(2));
+    let descriptors = |routes: Vec<Route>| routes.into_iter().map(|route| route.descriptor);
+    assert!(descriptors(listed(&mut toy)).eq(descriptors(actual(&toy))));
+    let nodes = nodes(&mut toy);
+    assert!(nodes.iter().all(|node| node.health.is_none()));
+    assert_eq!((nodes[0].replicas, nodes[5].duty), (1502, Duty::Decommission));
+}
+
+#[test]
+fn a_duty_is_not_confirmed_until_it_is_stored_and_no_late_write_undoes_it() {
+    let mut toy = manual(6);
+    toy.order(Order::Assign(NodeId(6), Duty::Serve)).unwrap();
+    toy.writes = Writes::Delay;
+    let unconfirmed = toy.order(Order::Assign(NodeId(6), Duty::Decommission));
+    assert_eq!(unconfirmed, Err(Rejection::Interrupted(Vec::new())));
+
+    // The next keeper finds the duty as it was, and is told to keep it so.
+    toy.replace_keeper();
+    toy.run(seconds(1));
+    toy.writes = Writes::Work;
+    toy.order(Order::Assign(NodeId(6), Duty::Serve)).unwrap();
+    toy.delayed.iter().for_each(|write| _ = toy.rows.execute(write));
+    toy.replace_keeper();
+    assert_eq!(nodes(&mut toy)[5].duty, Duty::Serve);
+}
+
+#[test]
+fn a_block_of_ids_that_another_keeper_may_have_reserved_is_not_used() {
+    // Two keepers ask for the first block, with the very same write. The other one gets it.
+    let mut toy = Toy::new(Policy { automatic: false, ..Policy::default() }, 5, 5);
+    toy.writes = Writes::Repeat;
+    let caller = toy.send(DirectoryRequest::Order(Order::Split(at(10))));
+    toy.run(seconds(3));
+    assert_eq!(toy.asked, []);
+    toy.writes = Writes::Work;
+    toy.wait(caller).unwrap();
+
+    // The toy itself checks that no id comes twice.
+    for key in 11..20 {
+        toy.replace_keeper();
+        toy.order(Order::Split(at(key))).unwrap();
+    }
+    let is_fresh = |change: &Reshape| matches!(change, Reshape::Split { id, .. } if id.0 > 1024);
+    assert!(toy.asked.iter().all(is_fresh));
+}

@@ -1,0 +1,5 @@
+//! The real keeper, in a toy cluster.
+
+mod keeper;
+mod placement;
+mod toy;

@@ -1,0 +1,365 @@
+//! Placement gets the cluster into shape, and then does nothing.
+//!
+//! Run with `--nocapture` to see what each scenario cost.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use tally_directory::Policy;
+use tally_types::{Duty, NodeId, Order, Position, RangeId, Reshape};
+
+use crate::toy::{Heat, KEYS, Range, Toy, at, number, seconds};
+
+const MERCHANT: u64 = 12_345_678;
+
+/// A settled cluster with 6 GB of data, and 20,000 operations a second for each node.
+fn busy(nodes: u16, zones: u16) -> Toy {
+    let mut toy = Toy::new(Policy::default(), nodes, zones);
+    toy.traffic.bytes_per_key = 100;
+    toy.traffic.heats = vec![Heat(0..KEYS, 20_000.0 * f64::from(nodes))];
+    settle(&mut toy, &format!("{nodes} new nodes in {zones} zones"));
+    toy
+}
+
+/// Replaces the first data range with `count` equal ones, on voters chosen by their number.
+fn fill(toy: &mut Toy, count: u64, voters: impl Fn(u64) -> Vec<NodeId>) {
+    let mut start = toy.range(RangeId::FIRST_DATA).descriptor().span.start.clone();
+    for index in 0..count {
+        let end = if index + 1 < count { at((index + 1) * KEYS / count) } else { Position::last() };
+        let start = std::mem::replace(&mut start, end.clone());
+        toy.ranges.create(RangeId(1_000_000 + index), start, end, voters(index));
+    }
+}
+
+fn settle(toy: &mut Toy, what: &str) {
+    let before = toy.asked.len();
+    let took = toy.settle();
+    let count = |kind: fn(&Reshape) -> bool| toy.asked[before..].iter().filter(|c| kind(c)).count();
+    println!(
+        "{what}: {took:.1?}, {} splits, {} merges, {} moves, {} hand-overs; \
+         {} ranges on {} sets; bytes within {:.0}%, load within {:.0}%",
+        count(|change| matches!(change, Reshape::Split { .. })),
+        count(|change| matches!(change, Reshape::Merge(_))),
+        count(|change| matches!(change, Reshape::Move { .. })),
+        count(|change| matches!(change, Reshape::Lease { .. })),
+        toy.ranges.iter().count(),
+        sets(toy),
+        100.0 * deviation(bytes(toy).into_values()),
+        100.0 * deviation(loads(toy).into_values()),
+    );
+}
+
+fn sets(toy: &Toy) -> usize {
+    toy.ranges.iter().map(|range| &range.descriptor().voters).collect::<BTreeSet<_>>().len()
+}
+
+/// Of every node that holds a replica.
+fn bytes(toy: &Toy) -> BTreeMap<NodeId, f64> {
+    let mut bytes = BTreeMap::new();
+    for descriptor in toy.ranges.iter().map(Range::descriptor) {
+        for &voter in &descriptor.voters {
+            *bytes.entry(voter).or_default() += toy.traffic.size(&descriptor.span).bytes as f64;
+        }
+    }
+    bytes
+}
+
+/// Per core, of every node that holds a replica and can lead.
+fn loads(toy: &Toy) -> BTreeMap<NodeId, f64> {
+    let load = |id: NodeId| {
+        let rates = toy.ranges.led_by(id).map(|range| toy.traffic.rate(&range.descriptor().span));
+        (id, rates.sum::<f64>() / f64::from(toy.nodes[&id].member.cores))
+    };
+    bytes(toy).into_keys().filter(|id| toy.nodes[id].up && toy.nodes[id].fit).map(load).collect()
+}
+
+/// How far the worst is from the mean, as a fraction of it.
+fn deviation(values: impl Iterator<Item = f64>) -> f64 {
+    let values: Vec<_> = values.collect();
+    let mean = values.iter().sum::<f64>() / values.len() as f64;
+    values.iter().map(|value| (value / mean - 1.0).abs()).fold(0.0, f64::max)
+}
+
+#[track_caller]
+fn assert_even(values: BTreeMap<NodeId, f64>, nodes: usize) {
+    assert_eq!(values.len(), nodes);
+    assert!(deviation(values.values().copied()) <= 0.15, "{values:.0?}");
+}
+
+/// Every range has this many voters in its fullest zone, this many in its next, and so on.
+#[track_caller]
+fn assert_spread(toy: &Toy, expected: &[usize]) {
+    for descriptor in toy.ranges.iter().map(Range::descriptor) {
+        let mut zones = BTreeMap::new();
+        for voter in &descriptor.voters {
+            assert!(toy.nodes[voter].up, "{descriptor:?}");
+            *zones.entry(toy.nodes[voter].member.zone).or_insert(0) += 1;
+        }
+        let mut counts: Vec<usize> = zones.into_values().collect();
+        counts.sort_by(|a, b| b.cmp(a));
+        assert!(counts == expected && descriptor.learners.is_empty(), "{descriptor:?}");
+    }
+}
+
+#[test]
+fn a_new_cluster_spreads_its_load_in_seconds() {
+    let mut toy = Toy::new(Policy::default(), 5, 5);
+    toy.run(seconds(10));
+    toy.traffic.heats = vec![Heat(0..KEYS, 600_000.0)];
+    toy.run(seconds(6));
+    assert!(loads(&toy).values().all(|&load| load > 0.0), "{:?}", loads(&toy));
+    settle(&mut toy, "six seconds after the load arrives");
+    assert_even(loads(&toy), 5);
+}
+
+#[test]
+fn load_that_comes_and_goes_does_not_disturb_a_balanced_cluster() {
+    let mut toy = Toy::new(Policy::default(), 5, 5);
+    fill(&mut toy, 60, |_| (1..=5).map(NodeId).collect());
+    toy.run(seconds(15));
+    assert!((1..=5).all(|id| (11..=13).contains(&toy.ranges.led_by(NodeId(id)).count())));
+    let before = toy.asked.len();
+    for rate in [600_000.0, 0.0, 50_000.0, 900_000.0] {
+        toy.traffic.heats = vec![Heat(0..KEYS, rate)];
+        toy.run(seconds(20));
+    }
+    assert!(toy.asked.len() <= before + 2, "{:?}", &toy.asked[before..]);
+}
+
+#[test]
+fn a_cluster_grows_from_5_nodes_to_15_and_shrinks_to_10() {
+    let mut toy = busy(5, 5);
+    for index in 0..10 {
+        toy.join(index % 5 + 1);
+        toy.run(seconds(1));
+        assert!(toy.ranges.iter().all(|range| {
+            let zones = range.descriptor().voters.iter().map(|id| toy.nodes[id].member.zone);
+            zones.collect::<BTreeSet<_>>().len() == 5
+        }));
+    }
+    settle(&mut toy, "after growing to 15");
+    assert_even(bytes(&toy), 15);
+    assert_even(loads(&toy), 15);
+    assert_eq!(sets(&toy), 3);
+
+    // One from each zone, but from different cells, and among them the directory's leaseholder.
+    for id in [1, 7, 13, 4, 10] {
+        toy.order(Order::Assign(NodeId(id), Duty::Decommission)).unwrap();
+    }
+    settle(&mut toy, "after shrinking to 10");
+    assert_even(bytes(&toy), 10);
+    assert_even(loads(&toy), 10);
+    assert_eq!(sets(&toy), 2);
+    assert_spread(&toy, &[1; 5]);
+}
+
+#[test]
+fn clusters_of_odd_shapes_are_spread_as_well_as_they_can_be() {
+    let shapes: [(u16, u16, &[usize]); 10] = [
+        (1, 1, &[1]),
+        (3, 3, &[1, 1, 1]),
+        (5, 3, &[2, 2, 1]),
+        (9, 3, &[2, 2, 1]),
+        (8, 4, &[2, 1, 1, 1]),
+        (8, 2, &[3, 2]),
+        (8, 1, &[5]),
+        (7, 5, &[1; 5]),
+        (12, 5, &[1; 5]),
+        (7, 7, &[1; 5]),
+    ];
+    for (nodes, zones, spread) in shapes {
+        let toy = busy(nodes, zones);
+        assert_spread(&toy, spread);
+        assert_even(loads(&toy), nodes.into());
+    }
+}
+
+#[test]
+fn no_zone_of_three_is_given_half_the_votes() {
+    let mut toy = busy(3, 3);
+    toy.join(1);
+    settle(&mut toy, "zones of 2, 1 and 1");
+    assert_spread(&toy, &[1, 1, 1]);
+    toy.join(2);
+    settle(&mut toy, "zones of 2, 2 and 1");
+    assert_spread(&toy, &[2, 2, 1]);
+}
+
+#[test]
+fn a_node_is_given_up_after_a_while_and_only_if_there_is_another() {
+    let mut toy = busy(5, 5);
+    toy.node(3).up = false;
+    settle(&mut toy, "a dead node, and no other");
+    assert!(!toy.asked.iter().any(|change| matches!(change, Reshape::Move { .. })));
+    assert_even(loads(&toy), 4);
+
+    toy.join(1);
+    settle(&mut toy, "a spare in the wrong zone");
+    assert_spread(&toy, &[2, 1, 1, 1]);
+    toy.join(3);
+    settle(&mut toy, "a spare in the right zone");
+    assert_spread(&toy, &[1; 5]);
+
+    let before = toy.asked.len();
+    toy.node(1).up = false;
+    toy.run(seconds(28));
+    assert!(toy.asked[before..].iter().all(|change| !matches!(change, Reshape::Move { .. })));
+    settle(&mut toy, "a dead node with a neighbour");
+    assert_spread(&toy, &[1; 5]);
+}
+
+#[test]
+fn moves_are_finished_though_keepers_keep_dying() {
+    let mut toy = busy(5, 5);
+    (1..=5).for_each(|zone| toy.join(zone));
+    // A move that a dead keeper began, and that nobody is asking for any more.
+    let mut range = toy.ranges.find(&at(0)).clone();
+    range.add_learner(toy.now, NodeId(8));
+    toy.ranges.put(range);
+    toy.replace_keeper();
+    toy.run(seconds(2) + seconds(1) / 10);
+    let resumed = toy.ranges.find(&at(0)).descriptor();
+    assert!(resumed.voters.contains(&NodeId(8)), "{resumed:?}");
+
+    for _ in 0..10 {
+        toy.replace_keeper();
+        toy.run(seconds(2) + seconds(1) / 4);
+    }
+    settle(&mut toy, "growing under ten keepers");
+    assert_even(bytes(&toy), 10);
+    assert_eq!(sets(&toy), 2);
+}
+
+#[test]
+fn what_an_operator_placed_stays_for_a_minute_even_under_a_new_keeper() {
+    let mut toy = busy(10, 5);
+    let old = toy.ranges.find(&at(0)).descriptor().clone();
+    let zone = |id: &NodeId| toy.nodes[id].member.zone;
+    let from = old.voters[0];
+    let to =
+        *toy.nodes.keys().find(|id| !old.voters.contains(id) && zone(id) != zone(&from)).unwrap();
+    toy.order(Order::Move { range: old.id, from, to }).unwrap();
+    toy.order(Order::Lease { range: old.id, to }).unwrap();
+    let placed = toy.range(old.id).route.clone();
+    toy.run(seconds(1));
+    toy.replace_keeper();
+    toy.run(seconds(58));
+    assert_eq!(toy.range(old.id).route, placed);
+    toy.run(seconds(10));
+    assert_spread(&toy, &[1; 5]);
+}
+
+#[test]
+fn an_unfit_node_is_given_no_leases_until_it_recovers() {
+    let mut toy = busy(5, 5);
+    toy.node(2).fit = false;
+    toy.run(seconds(1));
+    let before = toy.asked.len();
+    settle(&mut toy, "an unfit node");
+    let is_to_it = |change: &Reshape| matches!(change, Reshape::Lease { to: NodeId(2), .. });
+    assert!(!toy.asked[before..].iter().any(is_to_it));
+    toy.node(2).fit = true;
+    settle(&mut toy, "fit again");
+    assert_even(loads(&toy), 5);
+}
+
+#[test]
+fn a_hot_range_splits_and_its_halves_move() {
+    let mut toy = busy(15, 5);
+    let hot = toy.ranges.find(&at(MERCHANT)).descriptor().clone();
+    let keys = number(&hot.span.start)..number(&hot.span.end);
+    toy.traffic.heats.push(Heat(keys, 90_000.0));
+    toy.run(seconds(3));
+    assert_ne!(toy.range(hot.id).descriptor().span, hot.span);
+    settle(&mut toy, "a hot range");
+    let mut parts = toy.ranges.iter().filter(|range| range.descriptor().span.overlaps(&hot.span));
+    assert!(parts.any(|part| part.descriptor().voters != hot.voters));
+    assert_even(bytes(&toy), 15);
+    assert_even(loads(&toy), 15);
+}
+
+#[test]
+fn a_hot_key_gets_a_range_and_a_leaseholder_of_its_own() {
+    let mut toy = busy(15, 5);
+    let before = toy.ranges.iter().count();
+    toy.traffic.heats.push(Heat(MERCHANT..MERCHANT + 1, 90_000.0));
+    settle(&mut toy, "a hot key");
+    let hot = toy.ranges.find(&at(MERCHANT));
+    let span = &hot.descriptor().span;
+    assert_eq!((number(&span.start), number(&span.end)), (MERCHANT, MERCHANT + 1));
+    assert!(toy.ranges.iter().count() <= before + 2);
+    let mut loads = loads(&toy);
+    assert_eq!(loads.remove(&hot.leader()), Some(toy.traffic.rate(span) / 4.0));
+    assert_even(loads, 14);
+}
+
+#[test]
+fn a_hot_key_finds_the_one_large_node() {
+    let mut toy = busy(15, 5);
+    let voters = &toy.ranges.find(&at(MERCHANT)).descriptor().voters;
+    let large = *toy.nodes.keys().find(|id| !voters.contains(id)).unwrap();
+    toy.node(large.0).member.cores = 16;
+    settle(&mut toy, "a large node");
+    // Within its cell. Between cells, load that is even per core means bytes that are not even.
+    let cell = toy.ranges.led_by(large).next().unwrap().descriptor().voters.clone();
+    assert_even(loads(&toy).into_iter().filter(|(id, _)| cell.contains(id)).collect(), 5);
+
+    let voters = |key: &u64| toy.ranges.find(&at(*key)).descriptor().voters.clone();
+    let key = (1..60).map(|n| n * 999_983).find(|key| !voters(key).contains(&large)).unwrap();
+    toy.traffic.heats.push(Heat(key..key + 1, 90_000.0));
+    settle(&mut toy, "a hot key and a large node");
+    assert_eq!(toy.ranges.find(&at(key)).leader(), large);
+}
+
+#[test]
+fn the_ranges_that_a_hot_spot_leaves_behind_merge_unless_pinned() {
+    let mut toy = Toy::new(Policy::default(), 5, 5);
+    toy.order(Order::Split(at(KEYS / 2))).unwrap();
+    for spot in 0..10 {
+        toy.traffic.heats = vec![Heat(spot * KEYS / 10..spot * KEYS / 10 + 100_000, 100_000.0)];
+        toy.run(seconds(60));
+        assert_even(loads(&toy), 5);
+        assert!(toy.ranges.iter().count() < 160);
+    }
+    toy.traffic.heats.clear();
+    toy.run(seconds(300));
+    settle(&mut toy, "after a moving hot spot");
+    let starts = toy.ranges.iter().skip(1).map(|range| number(&range.descriptor().span.start));
+    assert_eq!(starts.collect::<Vec<_>>(), [0, KEYS / 2]);
+}
+
+#[test]
+fn keys_written_in_order_are_not_chased_with_splits() {
+    let mut toy = Toy::new(Policy::default(), 5, 5);
+    for tenth in 0..1200 {
+        toy.traffic.heats = vec![Heat(tenth * 1000..(tenth + 1) * 1000, 10_000.0)];
+        toy.run(seconds(1) / 10);
+    }
+    let splits = toy.asked.iter().filter(|change| matches!(change, Reshape::Split { .. })).count();
+    println!("two minutes of keys in order: {splits} splits");
+    assert!(splits <= 5);
+}
+
+#[test]
+fn four_hundred_nodes_lose_a_node_and_then_a_zone() {
+    let mut toy = Toy::new(Policy::default(), 400, 5);
+    toy.traffic.bytes_per_key = 50_000;
+    toy.traffic.heats = vec![Heat(0..KEYS, 640_000.0)];
+    // Eighty cells, whose nodes are not simply consecutive.
+    let node = |cell: u64, zone: u64| NodeId(((cell + 7 * zone) % 80 * 5 + zone + 1) as u16);
+    fill(&mut toy, 20_000, |index| (0..5).map(|zone| node(index % 80, zone)).collect());
+    settle(&mut toy, "400 nodes, with every lease in one zone");
+    assert_eq!(sets(&toy), 80);
+    assert_even(loads(&toy), 400);
+
+    toy.node(123).up = false;
+    settle(&mut toy, "400 nodes, one dead");
+    assert_spread(&toy, &[1; 5]);
+    assert_even(bytes(&toy), 399);
+    assert!(sets(&toy) < 160);
+
+    toy.nodes.values_mut().for_each(|node| node.up &= node.member.zone != 3);
+    settle(&mut toy, "400 nodes, a zone dead");
+    assert_spread(&toy, &[2, 1, 1, 1]);
+    assert_even(bytes(&toy), 320);
+    assert_even(loads(&toy), 320);
+}

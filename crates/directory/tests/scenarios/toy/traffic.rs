@@ -1,0 +1,87 @@
+//! The toy's data, which is spread evenly over numbered keys, and the traffic on it.
+
+use std::ops::Range;
+
+use tally_types::{Key, Load, Position, Size, Span};
+
+pub const KEYS: u64 = 60_000_000;
+
+/// The position of a numbered key.
+pub fn at(number: u64) -> Position {
+    Position::of(Key::concat(&[&[1], &number.to_be_bytes()]))
+}
+
+/// The first numbered key at or after a position.
+pub fn number(position: &Position) -> u64 {
+    let mut bytes = [0; 8];
+    match position.key.split_first() {
+        Some((1, rest)) => bytes[..rest.len()].copy_from_slice(rest),
+        Some((2.., _)) => return KEYS,
+        _ => {}
+    }
+    u64::from_be_bytes(bytes).min(KEYS)
+}
+
+/// So many operations a second, spread evenly over these keys.
+#[derive(Clone)]
+pub struct Heat(pub Range<u64>, pub f64);
+
+#[derive(Default)]
+pub struct Traffic {
+    pub heats: Vec<Heat>,
+    pub bytes_per_key: u64,
+    noise: u64,
+}
+
+impl Traffic {
+    pub fn size(&self, span: &Span) -> Size {
+        let Range { start, end } = keys(span);
+        let middle = (end - start > 1).then(|| at(start.midpoint(end)));
+        Size { bytes: (end - start) * self.bytes_per_key, middle }
+    }
+
+    pub fn rate(&self, span: &Span) -> f64 {
+        self.rate_of(keys(span))
+    }
+
+    /// The load, as far off as a count of random arrivals would be, and 5% more.
+    pub fn measure(&mut self, span: &Span) -> Load {
+        let Range { start, end } = keys(span);
+        let rate = self.rate(span);
+        let error = (rate.sqrt() + 0.05 * rate) * (0..3).map(|_| self.random()).sum::<f64>();
+        let measured = (rate + error).max(0.0);
+        if measured < 50.0 {
+            return Load { rate: measured, ..Load::default() };
+        }
+        let (mut low, mut high) = (start, end - 1);
+        while low < high {
+            let middle = low.midpoint(high);
+            if self.rate_of(start..middle + 1) < rate / 2.0 {
+                low = middle + 1;
+            } else {
+                high = middle;
+            }
+        }
+        // The only key whose share matters is one with half of the traffic, and that is the median.
+        let hottest = Some((at(low).key, self.rate_of(low..low + 1) / rate));
+        Load { rate: measured, middle: Some(at(low).key), hottest }
+    }
+
+    fn rate_of(&self, keys: Range<u64>) -> f64 {
+        let rate = |Heat(hot, rate): &Heat| {
+            let shared = keys.end.min(hot.end).saturating_sub(keys.start.max(hot.start));
+            rate * shared as f64 / (hot.end - hot.start) as f64
+        };
+        self.heats.iter().map(rate).sum()
+    }
+
+    /// From -1 to 1.
+    fn random(&mut self) -> f64 {
+        self.noise = self.noise.wrapping_mul(6_364_136_223_846_793_005).wrapping_add(1);
+        f64::from((self.noise >> 32) as i32) / f64::from(i32::MAX)
+    }
+}
+
+fn keys(span: &Span) -> Range<u64> {
+    number(&span.start)..number(&span.end)
+}
