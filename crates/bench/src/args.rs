@@ -19,7 +19,7 @@ pub struct Args {
     #[arg(long, env = "TALLYDB_DIR", required_unless_present = "address")]
     pub dir: Option<PathBuf>,
     /// gRPC addresses of any cluster, in place of a lab
-    #[arg(long, alias = "addr", value_delimiter = ',', value_name = "HOST:PORT")]
+    #[arg(long, env = "TALLYDB_ADDRESS", value_delimiter = ',', value_name = "HOST:PORT")]
     pub address: Vec<String>,
     /// The traffic
     #[arg(long, value_enum, default_value = "standard")]
@@ -72,6 +72,9 @@ pub struct Args {
     /// Keep the history here, for `tallydb check`
     #[arg(long, value_name = "FILE")]
     pub history: Option<PathBuf>,
+    /// Show no progress bar during the load
+    #[arg(long)]
+    pub quiet: bool,
     /// End with the figures as one line of JSON
     #[arg(long)]
     pub json: bool,

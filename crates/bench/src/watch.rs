@@ -50,6 +50,9 @@ impl Watch<'_> {
     /// Returns once every sender of `offering` has been dropped.
     pub async fn run(self, length: Duration, mut offering: mpsc::Receiver<()>) -> Costs {
         let (mut costs, bar) = (Costs::default(), progress("load", length.as_millis() as u64));
+        if self.args.quiet {
+            bar.set_draw_target(indicatif::ProgressDrawTarget::hidden());
+        }
         let mut ticks = time::interval_at(self.origin.into(), EVERY);
         loop {
             let ended = tokio::select! {

@@ -70,6 +70,7 @@ enum Command {
         #[arg(long)]
         full: bool,
     },
+    Chaos(tally_chaos::Args),
 }
 
 #[derive(Debug, clap::Args)]
@@ -148,7 +149,8 @@ fn parse_drift(text: &str) -> anyhow::Result<i32> {
 }
 
 pub fn run(args: Args) -> anyhow::Result<()> {
-    let lab = Lab::new(args.dir.context("say which lab, with --dir")?)?;
+    let dir = args.dir.context("say which lab, with --dir")?;
+    let lab = Lab::new(&dir)?;
     match args.command {
         Command::Up(Up { nodes, zones, zone_rtt, uncertainty, memory_mib, secure }) => {
             ensure!(!secure, "--secure is not built yet: this version has no TLS and no tokens");
@@ -175,6 +177,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         Command::Disk { which, delay, full } => {
             lab.disk(NodeId(which.node), DiskFaults { delay, full })
         }
+        Command::Chaos(args) => tally_chaos::run(&dir, args),
     }
 }
 

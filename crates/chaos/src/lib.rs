@@ -1,0 +1,162 @@
+//! `tallydb lab chaos`: faults on real processes, under hostile load, with every answer checked.
+//!
+//! The benchmark offers the load and checks the history. Meanwhile faults come one at a time, in
+//! an order that the seed picks, and every kind comes once before any comes twice. Each is
+//! injected, held, and mended; the next waits until every node is ready again. Throughout, the
+//! clocks are skewed both ways, and ranges are split and their leases and replicas moved.
+//!
+//! A run passes if the history does, no node ends unasked, the cluster recovers from every fault,
+//! and the replicas of every range agree at the end. `report` draws it all as one HTML page.
+//!
+//! A seed repeats the faults and the requests, but not their interleaving: for that there is the
+//! simulator. Left out: faults that overlap, clocks that lie, and the loss of unsynced writes,
+//! since killing a process leaves the page cache whole.
+
+mod churn;
+mod damage;
+mod fault;
+mod nemesis;
+mod report;
+
+use std::{
+    fs,
+    path::{Path, PathBuf},
+    sync::mpsc,
+    thread,
+    time::{Duration, Instant},
+};
+
+use anyhow::{Context, ensure};
+use clap::Parser;
+use serde::Serialize;
+use tally_bench::Summary;
+use tally_client::Client;
+use tally_lab::{Lab, Manifest, Options};
+
+use crate::{
+    fault::Kind,
+    nemesis::{Episode, Nemesis},
+};
+
+/// Fail nodes, networks, clocks and disks under load, check every promise, and write a report
+///
+/// Starts the lab if it is down, and then ends it afterwards. It destroys and rolls back nodes'
+/// disks, one at a time, so keep it away from data that matters.
+#[derive(Debug, clap::Args)]
+pub struct Args {
+    /// How long the load lasts
+    #[arg(long, default_value_t = 180)]
+    seconds: u32,
+    /// Picks the faults and the requests [default: random]
+    #[arg(long)]
+    seed: Option<u64>,
+    /// Transfers offered per second
+    #[arg(long, default_value_t = 2000)]
+    rate: u32,
+    /// How many accounts
+    #[arg(long, default_value_t = 10_000)]
+    accounts: u64,
+    /// The traffic, as for `tallydb bench`
+    #[arg(long, default_value = "hostile")]
+    workload: String,
+    /// Only these faults [default: all]
+    #[arg(long, value_enum, value_delimiter = ',')]
+    faults: Vec<Kind>,
+    /// Where to write the report [default: chaos.html in the lab, beside chaos.history]
+    #[arg(long, value_name = "FILE")]
+    report: Option<PathBuf>,
+    /// End with the findings as one line of JSON
+    #[arg(long)]
+    json: bool,
+}
+
+/// Everything that a run found.
+#[derive(Serialize)]
+struct Findings {
+    passed: bool,
+    /// What went wrong apart from the history: crashes, failures to recover, replicas that differ.
+    troubles: Vec<String>,
+    episodes: Vec<Episode>,
+    /// Splits, hand-overs and moves that were ordered and done.
+    reshapes: u64,
+    load: Summary,
+}
+
+/// Runs chaos on the lab in `dir`. Fails unless the run passed.
+pub fn run(dir: &Path, args: Args) -> anyhow::Result<()> {
+    let lab = Lab::new(dir)?;
+    let was_up = lab.manifest().is_ok_and(|it| it.nodes.iter().any(|node| node.is_ready()));
+    let manifest = lab.up(Options::default())?;
+    let findings = afflict(&lab, &manifest, dir, &args);
+    let left = if was_up { lab.up(Options::default()).map(drop) } else { lab.down() };
+    let findings = findings?;
+
+    let path = args.report.unwrap_or_else(|| dir.join("chaos.html"));
+    fs::write(&path, report::Page(&findings).to_string())
+        .with_context(|| format!("cannot write {}", path.display()))?;
+    eprintln!("{}", findings.load);
+    findings.troubles.iter().for_each(|trouble| eprintln!("TROUBLE: {trouble}"));
+    eprintln!("the report is in {}", path.display());
+    if args.json {
+        println!("{}", serde_json::to_string(&findings)?);
+    }
+    ensure!(findings.passed, "the run with seed {} did not pass", findings.load.seed);
+    left
+}
+
+fn afflict(lab: &Lab, manifest: &Manifest, dir: &Path, args: &Args) -> anyhow::Result<Findings> {
+    ensure!(manifest.zones >= 5, "these faults are chosen for five replicas, so five zones");
+    let seed = args.seed.unwrap_or_else(|| rand::random::<u32>().into());
+    eprintln!("seed {seed}");
+    let flags = format!(
+        "bench --workload {} --accounts {} --rate {} --seconds {} --seed {seed} --clients 16",
+        args.workload, args.accounts, args.rate, args.seconds
+    );
+    let load = tally_bench::Args {
+        dir: Some(dir.to_owned()),
+        history: Some(dir.join("chaos.history")),
+        address: Vec::new(),
+        quiet: true,
+        ..tally_bench::Args::try_parse_from(flags.split(' ').chain(["--dir", "."]))?
+    };
+    let runtime =
+        tokio::runtime::Builder::new_multi_thread().worker_threads(1).enable_all().build()?;
+    let client =
+        runtime.block_on(Client::connect(manifest.nodes.iter().map(|it| it.grpc.to_string())))?;
+    let mut nemesis = Nemesis::new(lab.clone(), manifest, seed);
+    nemesis.skew_clocks()?;
+
+    let (started, start) = mpsc::channel::<Instant>();
+    let (load, reshapes) = thread::scope(|scope| {
+        let load = scope.spawn(|| tally_bench::measure(&load, move |at| _ = started.send(at)));
+        let reshapes = start.recv().ok().map(|origin| {
+            let end = origin + Duration::from_secs(args.seconds.into());
+            let churn = runtime.spawn(churn::run(client.clone(), args.accounts, seed, end));
+            nemesis.run(&args.faults, origin, end);
+            runtime.block_on(churn).expect("the churn panicked")
+        });
+        (load.join().expect("the load panicked"), reshapes.unwrap_or(0))
+    });
+    let load = load?;
+    let (episodes, mut troubles) = nemesis.finish();
+    troubles.extend(runtime.block_on(disagreements(&client)));
+    let passed = load.verified && troubles.is_empty();
+    Ok(Findings { passed, troubles, episodes, reshapes, load })
+}
+
+/// A replica that was moving may give no checksum, so that is tried again. A wrong one is not.
+async fn disagreements(client: &Client) -> Vec<String> {
+    let mut troubles = Vec::new();
+    for _ in 0..3 {
+        let Ok(ranges) = client.compare_replicas().await else {
+            troubles = vec!["the replicas could not be compared".to_owned()];
+            continue;
+        };
+        let odd = ranges.iter().filter(|range| !range.agree());
+        troubles = odd.map(|range| format!("replicas do not agree: {range:?}")).collect();
+        if troubles.is_empty() || ranges.iter().any(|range| range.diverge()) {
+            break;
+        }
+    }
+    troubles
+}
