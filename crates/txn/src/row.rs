@@ -45,7 +45,8 @@ fn judge_addition(delta: i64, row: &Row, escrow: Escrow) -> Judgement {
     let (always_fits, may_fit, why) = if delta < 0 {
         let minimum = i128::from(row.minimum);
         let lowest = if planted(Bug::DebitCountsPendingCredits) { highest } else { lowest };
-        (lowest >= minimum, highest >= minimum, Refusal::BelowMinimum)
+        let why = if row.minimum == i64::MIN { Refusal::Overflow } else { Refusal::BelowMinimum };
+        (lowest >= minimum, highest >= minimum, why)
     } else {
         let maximum = i128::from(i64::MAX);
         (highest <= maximum, lowest <= maximum, Refusal::Overflow)
@@ -105,6 +106,13 @@ mod tests {
         assert_eq!(add(-71, 100, -30, 50), Judgement::Wait);
         assert_eq!(add(-150, 100, -30, 50), Judgement::Wait);
         assert_eq!(add(-151, 100, -30, 50), Judgement::Refuse(Refusal::BelowMinimum));
+    }
+
+    #[test]
+    fn a_row_with_no_minimum_overflows_downwards() {
+        let row = Row { value: Value::default(), total: -1, minimum: i64::MIN };
+        let escrow = Escrow { worst: 0, best: 0, holders: 0, exclusive: false };
+        assert_eq!(judge_addition(i64::MIN, &row, escrow), Judgement::Refuse(Refusal::Overflow));
     }
 
     #[test]
