@@ -2,11 +2,12 @@
 
 use std::{collections::BTreeSet, fmt, mem, sync::Arc, time::Duration};
 
+use futures::channel::oneshot;
 use parking_lot::Mutex;
 use tally_routing::{Counters, Router, tag_of};
 use tally_types::{Call, Failure, Map, NodeId, Reply, Request, Response, Uptime};
 use tokio::{
-    sync::{Notify, oneshot},
+    sync::Notify,
     time::{Instant, sleep_until},
 };
 
@@ -44,6 +45,8 @@ impl Inbox {
 
 /// What to do with a result.
 pub(crate) enum Completion {
+    /// Not tokio's channel, which charges a task's budget: once that is spent, a task that awaits
+    /// thousands of results polls them all in vain.
     Wake(oneshot::Sender<Result<Response, Failure>>),
     Call(Box<dyn FnOnce(Result<Response, Failure>) + Send>),
 }

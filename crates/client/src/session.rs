@@ -2,10 +2,11 @@
 
 use std::{sync::Arc, time::Duration};
 
+use futures::channel::oneshot;
 use tally_ledger::{Account, AccountId, AsOf, Error, NewAccount, Opened, Receipt, Transfer};
 use tally_routing::Counters;
 use tally_types::{Failure, NodeId, Request, Response, When};
-use tokio::{sync::oneshot, time::Instant};
+use tokio::time::Instant;
 
 use crate::{
     Client, Cluster, Inbox, Transport, Via,
