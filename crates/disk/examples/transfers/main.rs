@@ -4,6 +4,8 @@
 //!
 //! The process's CPU time includes flushes and compactions, and leaves out making up the workload.
 
+mod on_fjall;
+
 use std::{
     path::{Path, PathBuf},
     sync::mpsc,
@@ -43,6 +45,8 @@ struct Settings {
     flush_seconds: u64,
     #[arg(long, default_value_t = 1536)]
     memory_mib: usize,
+    #[arg(long)]
+    fjall: bool,
 }
 
 struct Workload {
@@ -129,7 +133,11 @@ fn cpu(clock: ClockId) -> Duration {
 
 fn size_on_disk(dir: &Path) -> u64 {
     let files = dir.read_dir().expect("the store is there").flatten();
-    files.filter_map(|file| file.metadata().ok()).map(|file| file.len()).sum()
+    let size = |file: std::fs::DirEntry| {
+        let about = file.metadata().ok()?;
+        Some(if about.is_dir() { size_on_disk(&file.path()) } else { about.len() })
+    };
+    files.filter_map(size).sum()
 }
 
 fn blocks_written() -> i64 {
@@ -228,6 +236,12 @@ fn main() -> Result<()> {
     let settings = Settings::parse();
     let dir = tempfile::tempdir_in(&settings.dir).expect("the directory can be written");
     let options = EngineOptions { memory_bytes: settings.memory_mib << 20, ..Default::default() };
+    if settings.fjall {
+        let engine = on_fjall::OnFjall::open(dir.path(), options.memory_bytes as u64);
+        let mut workload = Workload::new(&settings);
+        workload.open_accounts(&engine)?;
+        return write(&engine, &mut workload, &settings, dir.path());
+    }
     let engine = DiskEngine::open(&dir, options)?;
     let mut workload = Workload::new(&settings);
     workload.open_accounts(&engine)?;
