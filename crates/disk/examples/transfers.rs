@@ -4,8 +4,6 @@
 //!
 //! The process's CPU time includes flushes and compactions, and leaves out making up the workload.
 
-mod on_fjall;
-
 use std::{
     path::{Path, PathBuf},
     sync::mpsc,
@@ -45,8 +43,6 @@ struct Settings {
     flush_seconds: u64,
     #[arg(long, default_value_t = 1536)]
     memory_mib: usize,
-    #[arg(long)]
-    fjall: bool,
 }
 
 struct Workload {
@@ -133,26 +129,17 @@ fn cpu(clock: ClockId) -> Duration {
 
 fn size_on_disk(dir: &Path) -> u64 {
     let files = dir.read_dir().expect("the store is there").flatten();
-    let size = |file: std::fs::DirEntry| {
-        let about = file.metadata().ok()?;
-        Some(if about.is_dir() { size_on_disk(&file.path()) } else { about.len() })
-    };
-    files.filter_map(size).sum()
+    files.filter_map(|file| file.metadata().ok()).map(|file| file.len()).sum()
 }
 
 fn blocks_written() -> i64 {
     getrusage(UsageWho::RUSAGE_SELF).expect("this process exists").block_writes()
 }
 
-fn write(
-    engine: &dyn Engine,
-    workload: &mut Workload,
-    settings: &Settings,
-    dir: &Path,
-) -> Result<()> {
+fn write(engine: &dyn Engine, workload: &mut Workload, settings: &Settings) -> Result<()> {
     let batches = settings.seconds * 1000 / settings.batch_ms;
     let per_batch = settings.rate * settings.batch_ms / 1000;
-    let (size, blocks) = (size_on_disk(dir), blocks_written());
+    let blocks = blocks_written();
     let (began, process) = (Instant::now(), cpu(ClockId::CLOCK_PROCESS_CPUTIME_ID));
     let [mut making, mut writing, mut slowest] = [Duration::ZERO; 3];
     thread::scope(|scope| {
@@ -185,9 +172,8 @@ fn write(
     let all = cpu(ClockId::CLOCK_PROCESS_CPUTIME_ID) - process - making;
     let [all, writing] = [all, writing].map(|time| time.as_secs_f64() * 1e6 / transfers);
     println!("per transfer: {all:.2} µs of CPU, {writing:.2} of them on the writer's thread");
-    let kept = size_on_disk(dir).saturating_sub(size) as f64 / transfers;
     let written = (blocks_written() - blocks) as f64 * 512.0 / transfers;
-    println!("per transfer: {kept:.0} bytes kept, {written:.0} written");
+    println!("per transfer: {written:.0} bytes written");
     Ok(())
 }
 
@@ -236,17 +222,16 @@ fn main() -> Result<()> {
     let settings = Settings::parse();
     let dir = tempfile::tempdir_in(&settings.dir).expect("the directory can be written");
     let options = EngineOptions { memory_bytes: settings.memory_mib << 20, ..Default::default() };
-    if settings.fjall {
-        let engine = on_fjall::OnFjall::open(dir.path(), options.memory_bytes as u64);
-        let mut workload = Workload::new(&settings);
-        workload.open_accounts(&engine)?;
-        return write(&engine, &mut workload, &settings, dir.path());
-    }
     let engine = DiskEngine::open(&dir, options)?;
     let mut workload = Workload::new(&settings);
     workload.open_accounts(&engine)?;
-    write(&engine, &mut workload, &settings, dir.path())?;
+    let before = size_on_disk(dir.path());
+    write(&engine, &mut workload, &settings)?;
     read(&engine, &mut workload)?;
+    // Closing removes the output of any compaction that is under way.
+    drop(engine);
+    let kept = size_on_disk(dir.path()).saturating_sub(before) / (settings.rate * settings.seconds);
+    println!("per transfer: {kept} bytes kept");
     let peak = getrusage(UsageWho::RUSAGE_SELF).expect("this process exists").max_rss();
     println!("peak resident memory: {} MiB", peak >> 10);
     Ok(())
