@@ -269,6 +269,35 @@ fn mirror_logs(batches: Vec<LogBatch>) {
     }
 }
 
+/// raft-engine recovers files in parallel. It applied the reset to the first file's entries without
+/// knowing that they had been overwritten, kept two of them, and then saw a gap before entry 5.
+#[test]
+fn a_log_that_was_shortened_and_then_reset_reopens() {
+    let append = |back, count| LogStep::Append { back, count, new_term: false };
+    mirror_logs(vec![
+        (vec![(2, append(0, 3))], false, false),
+        (vec![(1, append(0, 4))], false, false),
+        (vec![(2, append(3, 1))], false, false),
+        (vec![(2, LogStep::Reset(4)), (2, append(0, 1))], false, true),
+    ]);
+}
+
+/// A purge that was copying a range's entries panicked when it came back to find lower ones.
+#[test]
+fn logs_can_be_reset_backwards_while_they_are_purged() {
+    let dir = TempDir::new().unwrap();
+    let disk = DiskLog::open_with(&dir, LogOptions { file_bytes: 2 << 10 }).unwrap();
+    let memory = MemoryLog::default();
+    for step in 0..1500 {
+        let (range, base) = (RangeId(1 + step % 100), LogPoint { index: 20 - step / 100, term: 1 });
+        let entries = (1..=2).map(|ahead| entry(base.index + ahead, 1, 300)).collect();
+        let writes = [(range, LogWrite::Reset(base)), (range, LogWrite::Append(entries))];
+        disk.write(&writes, true).unwrap();
+        memory.write(&writes, true).unwrap();
+    }
+    compare_logs(&disk, &memory);
+}
+
 proptest! {
     #![proptest_config(ProptestConfig { cases: 48, max_shrink_time: 20_000, ..Default::default() })]
 

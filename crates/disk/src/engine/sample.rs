@@ -17,6 +17,8 @@ use super::{
 const SPACING: u64 = 32 << 10;
 /// A span with fewer samples than this is counted item by item.
 const ENOUGH: usize = 8;
+/// That count stops here, which only keys chosen to stay out of the sample would reach.
+const MOST_COUNTED: usize = 1 << 16;
 
 /// The bytes that an item stands for, if it belongs in the sample.
 pub fn weight(stored_key: &[u8], value: &[u8]) -> Option<u64> {
@@ -52,7 +54,9 @@ impl View {
     fn weigh_each(&self, span: &Span) -> Result<Vec<(Position, u64)>> {
         let mut items = self.items(span);
         let mut weights = Vec::new();
-        while let Some(item) = items.peek()? {
+        while weights.len() < MOST_COUNTED
+            && let Some(item) = items.peek()?
+        {
             weights.push((item.position, item.bytes));
             items.advance(item.family);
         }

@@ -174,8 +174,7 @@ impl Writer {
                 return lost(format!("entries of range {group}"));
             }
             // Entries that a purge once copied come back when the order to drop them is purged.
-            let index = if first <= last { first } else { held.map_or(0, |held| held.1 + 1) };
-            self.batch.add_command(group, Command::Compact { index });
+            self.batch.add_command(group, trim(&outline));
             let (_, hash) = outline.encode(group);
             digest ^= hash;
             self.outlines.insert(group, (outline, hash));
@@ -189,17 +188,16 @@ impl Writer {
             assert_ne!(group, SEAL_GROUP);
             let (outline, hash) = self.outlines.entry(group).or_default();
             for (_, write) in changes {
-                let mut keep_from =
-                    |index| self.batch.add_command(group, Command::Compact { index });
+                outline.apply(write);
                 match write {
                     LogWrite::Append(entries) => {
                         self.batch.add_entries::<Entries>(group, entries)?
                     }
                     LogWrite::HardState(_) => {}
-                    LogWrite::Truncate(base) => keep_from(base.index + 1),
-                    LogWrite::Reset(_) => keep_from(outline.last_index + 1),
+                    LogWrite::Truncate(_) | LogWrite::Reset(_) => {
+                        self.batch.add_command(group, trim(outline))
+                    }
                 }
-                outline.apply(write);
             }
             let (encoded, new_hash) = outline.encode(group);
             self.seal.digest ^= std::mem::replace(hash, new_hash) ^ new_hash;
@@ -213,7 +211,9 @@ impl Writer {
 impl Log for DiskLog {
     fn write(&self, writes: &[(RangeId, LogWrite)], sync: bool) -> Result<()> {
         let writer = &mut *self.writer.lock();
-        if let Some(purge) = writer.purge.take_if(|purge| purge.is_finished()) {
+        // A purge that is copying a range's entries cannot cope if lower ones take their place.
+        let resets = writes.iter().any(|(_, write)| matches!(write, LogWrite::Reset(_)));
+        if let Some(purge) = writer.purge.take_if(|purge| resets || purge.is_finished()) {
             purge.join().unwrap_or_else(|panic| panic::resume_unwind(panic))?;
         }
         // A purge removes whatever later batches have made needless, so they must all be durable.
@@ -272,6 +272,13 @@ impl Drop for DiskLog {
         // The directory stays locked until the purge ends. If it fails, the next one will too.
         drop(self.writer.get_mut().purge.take().map(JoinHandle::join));
     }
+}
+
+/// Drops the entries that are not in the outline.
+fn trim(outline: &Outline) -> Command {
+    // Recovery can meet overwritten entries beyond the last index, so an empty log has no limit.
+    let is_empty = outline.base.index == outline.last_index;
+    Command::Compact { index: if is_empty { u64::MAX } else { outline.base.index + 1 } }
 }
 
 fn log_error(error: raft_engine::Error) -> Error {
