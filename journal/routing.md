@@ -1,0 +1,71 @@
+# Routing
+
+Routes go stale exactly when the cluster is busiest: a hot range splits, or a leader dies, under
+thousands of clients. Retrying must not multiply the load then, must find the new leader quickly,
+and must never say "nothing happened" about a write that may yet commit.
+
+Counts and times in the first two sections are from `cargo test -p tally-routing`: scripted nodes,
+virtual time, 2 ms round trips.
+
+## Waiting for a leader
+
+1,001 writes meet a range that has no leader for 1.2 s.
+
+| Option | Calls in that time |
+|---|---|
+| Each request tries the replicas in turn, with its own back-off of 5 to 100 ms | 21,865 |
+| The requests wait together, and one probe at a time asks for them | 23 |
+
+The first was measured by switching the waiting off in the finished router.
+
+The probe is a `Describe`, not one of the waiting requests. Using a request would save a round trip,
+and was not built for two reasons. A commit can rightly take a second to answer, and all the others
+would wait for it. And a write that is sent to a doubtful node may go unanswered, after which its
+failure can only be `outcome_unknown`.
+
+`Unavailable` can mean a range without a lease, or one row with a prepare in doubt. Holding the
+range's requests at once would let one row stall them all, so they are held only once a probe has
+failed too.
+
+Terms alone cannot settle who leads. A replica that campaigned and was then cut off shows a term that
+its range never reaches, and a cache that takes only newer terms would keep it for good. So an answer
+to a probe, which only a leaseholder gives, overrides the term.
+
+## Noticing a dead node
+
+A timeout per call was ruled out on paper: at the limit on ε a good reply takes over a second, and
+commits must resume within 2.5 s of a freeze. The router watches nodes instead. One that owes replies
+and has been quiet for 150 ms is pinged, and it is suspected 450 ms after that ping.
+
+With the election ending 1,200 ms after the fault, a write that was sent to the old leader finishes at:
+
+| The old leader | ms |
+|---|---|
+| is killed | 1,204 |
+| is frozen | 1,244 |
+| is cut off from its range, and keeps telling the router `Unavailable` | 1,374 |
+
+Each is one run with one seed for the jitter. In the first two cases the back-off can add up to 100 ms.
+
+## Five thousand caches
+
+Each client has a router of its own, and one task drives them all over shared connections. The top
+bits of a call's id say whose it is, so replies need no table, and only routers with requests under
+way are ticked. In `cargo test -p tally-client`, 5,000 clients whose range splits and changes leader
+get one redirect each, make no look-up, and then send nothing while idle. Those nodes are stand-ins.
+
+## What a call costs
+
+`cargo run --release -p tally-client --example overhead`: one thread, 64 ranges, 5,000 reads under way,
+nodes that answer in memory. It leaves out encoding and sockets. Three runs each, on a 32-core
+machine that was busy with other work, in µs per read:
+
+| | One route cache | 5,000 route caches |
+|---|---|---|
+| Callbacks | 0.54, 0.86, 0.60 | 2.3, 1.5, 2.3 |
+| Futures, woken through tokio's one-shot channel | 2.8, 7.3, 2.9 | 7.0, 3.9, 5.3 (earlier runs) |
+| Futures, woken through that of `futures` | 1.2, 1.6, 1.3 | 3.2, 1.9, 3.5 |
+
+Tokio's channel was the first choice, and a wrong one. It charges the awaiting task's budget, and
+once that is spent, a task that awaits thousands of results polls the rest in vain. A gateway that
+serves a batch is just such a task.
