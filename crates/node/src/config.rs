@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use tally_directory::Policy;
 use tally_types::{Member, NodeId};
 
 /// A node's settings.
@@ -18,6 +19,8 @@ pub struct Config {
     pub trust_disk: bool,
     /// The sizes of things.
     pub limits: Limits,
+    /// How ranges are placed, while this node keeps the directory.
+    pub policy: Policy,
     /// Seeds the jitter of timers.
     pub seed: u64,
 }
@@ -26,7 +29,8 @@ impl Config {
     /// The usual settings.
     pub fn new(member: Member, seeds: Vec<NodeId>, seed: u64) -> Self {
         let epsilon_limit = Duration::from_millis(500);
-        Self { member, seeds, epsilon_limit, trust_disk: false, limits: Limits::default(), seed }
+        let (limits, policy) = Default::default();
+        Self { member, seeds, epsilon_limit, trust_disk: false, limits, policy, seed }
     }
 }
 

@@ -1,11 +1,34 @@
-//! One node, without I/O.
+//! One node, as a state machine with no I/O.
+//!
+//! The server and the simulator drive the same [`Node`]: they give it each [`Input`] with the time
+//! at which it had arrived, and carry out the [`Output`] of [`Node::poll`].
+//!
+//! Packets and syncs cost far more than bytes do, so the node's job is mostly to share them out.
+//! All its ranges write to one log batch and one engine batch, and all that it has to say to a
+//! peer travels in one [`Frame`]. Ranges log their work together every couple of milliseconds,
+//! which commit wait has to spare.
+//!
+//! - `node/calls` finds the replica for a call, or the way to one.
+//! - `node/past` answers from the engine whatever can no longer change.
+//! - `gate` holds *every* reply until the timestamps that it reveals have certainly passed.
+//! - `node/pulse` renews all the leases shared with a peer at once, and `health` decides from
+//!   the peers' pulses whether this node's clock and disk are good enough to hold any.
+//! - `node/snapshots` and `node/merges` carry a range's data to another node or range.
+//! - `node/directory` reports to the directory, and keeps it while this node holds its lease.
+//!
+//! The node asks other ranges for things, as a coordinator or as the directory, through the same
+//! router that clients use.
 
 mod config;
+mod disk;
+mod frame;
+mod gate;
+mod health;
 mod io;
+mod node;
+mod replicas;
 
 pub use config::*;
+pub use frame::Frame;
 pub use io::*;
-
-/// Everything that one node has to say to another at one moment.
-#[derive(Clone, Debug, serde::Serialize, serde::Deserialize)]
-pub struct Frame {}
+pub use node::{Node, found};

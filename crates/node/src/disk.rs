@@ -1,0 +1,126 @@
+//! The batches that a node has given its log and its engine, and when the next are due.
+
+use std::{collections::VecDeque, time::Duration};
+
+use tally_storage::Write;
+use tally_types::{RangeId, Uptime};
+
+use crate::EngineBatch;
+
+/// Applied entries go to the engine at least this often. Large batches cost it less, and most
+/// intents come and go between two of them without ever being written.
+const WRITE_EVERY: Duration = Duration::from_millis(100);
+/// And at most this often, when a read or a new tenure is waiting.
+const HURRIED_EVERY: Duration = Duration::from_millis(4);
+/// The engine is flushed at least this often, so that the log can be truncated.
+const FLUSH_EVERY: Duration = Duration::from_secs(60);
+/// And at most this often, when ranges have changed shape.
+const PROMPT_FLUSH_EVERY: Duration = Duration::from_secs(1);
+
+/// Log batches that have not been reported done.
+#[derive(Debug, Default)]
+pub(crate) struct LogQueue {
+    batches: VecDeque<(u64, Uptime, Vec<RangeId>)>,
+    waiting: Vec<RangeId>,
+    /// A moving average of how long one takes.
+    pub sync_time: Duration,
+}
+
+impl LogQueue {
+    /// Notes that a range waits for the batch being filled.
+    pub fn wait(&mut self, range: RangeId) {
+        self.waiting.push(range);
+    }
+
+    pub fn cut(&mut self, number: u64, now: Uptime) {
+        self.batches.push_back((number, now, std::mem::take(&mut self.waiting)));
+    }
+
+    /// Returns the ranges that waited for the batches up to `number`.
+    pub fn done(&mut self, number: u64, now: Uptime) -> Vec<RangeId> {
+        let mut ranges = Vec::new();
+        while let Some((_, began, waiting)) = self.batches.pop_front_if(|next| next.0 <= number) {
+            self.sync_time = (self.sync_time * 7 + (now - began)) / 8;
+            ranges.extend(waiting);
+        }
+        ranges
+    }
+
+    /// The age of the oldest.
+    pub fn stalled(&self, now: Uptime) -> Duration {
+        self.batches.front().map_or(Duration::ZERO, |(_, began, _)| now - *began)
+    }
+
+    /// Lets the average of an idle disk recover, since nothing else would measure it again.
+    pub fn forgive(&mut self) {
+        if self.batches.is_empty() {
+            self.sync_time = self.sync_time * 7 / 8;
+        }
+    }
+}
+
+/// Engine batches, from being filled to being flushed.
+#[derive(Debug, Default)]
+pub(crate) struct EngineQueue {
+    /// The number of the last batch cut.
+    last: u64,
+    cut_at: Uptime,
+    /// Sizes of the batches that are not yet written.
+    unwritten: VecDeque<(u64, u64)>,
+    /// The last batch that asked for a flush, and when.
+    flushing: (u64, Uptime),
+    unflushed_bytes: u64,
+    /// Flush soon, even if there is little to flush.
+    pub flush_wanted: bool,
+    pub ready: Vec<EngineBatch>,
+}
+
+impl EngineQueue {
+    /// The number that the batch being filled will get.
+    pub fn filling(&self) -> u64 {
+        self.last + 1
+    }
+
+    /// Bytes that the engine has been given and has not written.
+    pub fn backlog(&self) -> u64 {
+        self.unwritten.iter().map(|(_, bytes)| bytes).sum()
+    }
+
+    /// When to cut the next batch. One is in flight at a time unless the engine is far behind.
+    pub fn due_at(&self, hurry: bool) -> Uptime {
+        self.cut_at + if hurry && self.unwritten.is_empty() { HURRIED_EVERY } else { WRITE_EVERY }
+    }
+
+    pub fn wants_flush(&self, flushed: u64, flush_bytes: u64, now: Uptime) -> bool {
+        let (batch, at) = self.flushing;
+        let every = if self.flush_wanted { PROMPT_FLUSH_EVERY } else { FLUSH_EVERY };
+        flushed >= batch
+            && self.last > batch
+            && (self.unflushed_bytes >= flush_bytes || now - at >= every)
+    }
+
+    pub fn cut(&mut self, writes: Vec<Write>, flush: bool, now: Uptime) {
+        self.cut_at = now;
+        if writes.is_empty() && !flush {
+            return;
+        }
+        self.last += 1;
+        let bytes = writes.iter().map(|write| match write {
+            Write::Changes(bytes) | Write::Import(bytes) | Write::State(_, Some(bytes)) => {
+                bytes.len() as u64
+            }
+            _ => 0,
+        });
+        let bytes = bytes.sum();
+        self.unwritten.push_back((self.last, bytes));
+        self.unflushed_bytes += bytes;
+        if flush {
+            (self.flushing, self.unflushed_bytes, self.flush_wanted) = ((self.last, now), 0, false);
+        }
+        self.ready.push(EngineBatch { number: self.last, writes, flush });
+    }
+
+    pub fn written(&mut self, number: u64) {
+        while self.unwritten.pop_front_if(|next| next.0 <= number).is_some() {}
+    }
+}

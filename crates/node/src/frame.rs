@@ -1,0 +1,107 @@
+//! What one node sends to another.
+
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use tally_range::{Beat, RaftMessage, Renewal, Support};
+use tally_storage::LogPoint;
+use tally_types::{Call, Descriptor, Interval, Map, NodeId, Reply};
+
+/// Everything that one node has to say to another at one moment.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Frame {
+    /// The sender.
+    pub from: NodeId,
+    /// Which run of the sender's process this is.
+    pub(crate) life: u64,
+    /// The run of the receiver that the sender last heard from, if any.
+    pub(crate) for_life: Option<u64>,
+    pub(crate) raft: Vec<RaftMessage>,
+    pub(crate) pulses: Vec<Pulse>,
+    pub(crate) echoes: Vec<Echo>,
+    pub(crate) transfers: Vec<(u64, Transfer)>,
+    pub(crate) calls: Vec<Call>,
+    pub(crate) replies: Vec<Reply>,
+}
+
+/// A sign of life, with a beat for each range that the sender leads and the receiver follows.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Pulse {
+    pub renewal: Renewal,
+    pub beats: Vec<Beat>,
+}
+
+/// The answer to a [`Pulse`].
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Echo {
+    pub renewal: Renewal,
+    pub supports: Vec<Support>,
+    pub vitals: Vitals,
+}
+
+/// What nodes compare themselves by.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct Vitals {
+    pub clock: Option<Interval>,
+    pub sync_time: Duration,
+}
+
+/// One step in sending a snapshot. The sender waits for an answer to each.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum Transfer {
+    Offer(Arc<Descriptor>, LogPoint),
+    /// The last chunk brings the range's state.
+    Chunk {
+        number: u64,
+        data: Bytes,
+        state: Option<Bytes>,
+    },
+    /// The receiver wants this chunk.
+    Next(u64),
+    /// The receiver wants no more, whether or not it has it all.
+    End,
+}
+
+/// The frames being filled, and which run of each peer they are for.
+#[derive(Debug)]
+pub(crate) struct Post {
+    from: NodeId,
+    life: u64,
+    lives: Map<NodeId, u64>,
+    frames: BTreeMap<NodeId, Frame>,
+}
+
+impl Post {
+    pub fn new(from: NodeId, life: u64) -> Self {
+        Self { from, life, lives: Map::default(), frames: BTreeMap::new() }
+    }
+
+    pub fn to(&mut self, peer: NodeId) -> &mut Frame {
+        self.frames.entry(peer).or_insert_with(|| Frame {
+            from: self.from,
+            life: self.life,
+            for_life: self.lives.get(&peer).copied(),
+            raft: Vec::new(),
+            pulses: Vec::new(),
+            echoes: Vec::new(),
+            transfers: Vec::new(),
+            calls: Vec::new(),
+            replies: Vec::new(),
+        })
+    }
+
+    /// Notes who sent `frame`, and returns whether that is another run than the one last heard.
+    pub fn has_restarted(&mut self, frame: &Frame) -> bool {
+        self.lives.insert(frame.from, frame.life).is_some_and(|last| last != frame.life)
+    }
+
+    /// Whether the sender may be relying on what an earlier run of this node told it.
+    pub fn is_for_earlier_life(&self, frame: &Frame) -> bool {
+        frame.for_life.is_some_and(|life| life != self.life)
+    }
+
+    pub fn take(&mut self) -> Vec<(NodeId, Frame)> {
+        std::mem::take(&mut self.frames).into_iter().collect()
+    }
+}

@@ -1,0 +1,71 @@
+//! Commit wait: the one gate that every reply passes through.
+//!
+//! Locks are released before a commit's timestamp has passed, so others can see it early. None of
+//! them may *say* so early. Each reply therefore names the newest timestamp that it reveals, and
+//! waits here until that is in the past by every clock. The waits overlap, and hold nothing up.
+
+use std::{cmp::Reverse, collections::BinaryHeap, time::Duration};
+
+use slab::Slab;
+use tally_types::{Interval, Timestamp};
+
+#[derive(Debug)]
+pub(crate) struct Gate<T> {
+    order: BinaryHeap<Reverse<(Timestamp, usize)>>,
+    held: Slab<T>,
+}
+
+impl<T> Gate<T> {
+    pub fn new() -> Self {
+        Self { order: BinaryHeap::new(), held: Slab::new() }
+    }
+
+    pub fn len(&self) -> usize {
+        self.held.len()
+    }
+
+    /// Returns the reply if it may go now, and otherwise keeps it.
+    pub fn pass(&mut self, reply: T, reveals: Timestamp, clock: Option<Interval>) -> Option<T> {
+        if reveals == Timestamp::ZERO || has_passed(reveals, clock) {
+            return Some(reply);
+        }
+        self.order.push(Reverse((reveals, self.held.insert(reply))));
+        None
+    }
+
+    /// Takes a kept reply that may go now.
+    pub fn release(&mut self, clock: Option<Interval>) -> Option<T> {
+        self.order.peek().filter(|next| has_passed(next.0.0, clock))?;
+        self.order.pop().map(|Reverse((_, place))| self.held.remove(place))
+    }
+
+    /// How long until the next one may, if the clock stays as good as it is.
+    pub fn next_in(&self, clock: Option<Interval>) -> Option<Duration> {
+        Some(self.order.peek()?.0.0.next() - clock?.earliest)
+    }
+}
+
+fn has_passed(timestamp: Timestamp, clock: Option<Interval>) -> bool {
+    clock.is_some_and(|clock| clock.earliest > timestamp)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn clock(earliest: u64) -> Option<Interval> {
+        Some(Interval { earliest: Timestamp(earliest), latest: Timestamp(earliest + 100) })
+    }
+
+    #[test]
+    fn a_reply_waits_until_earliest_is_beyond_its_timestamp() {
+        let mut gate = Gate::new();
+        assert_eq!(gate.pass("late", Timestamp(90), clock(10)), None);
+        assert_eq!(gate.pass("soon", Timestamp(20), clock(10)), None);
+        assert_eq!(gate.pass("old", Timestamp(9), clock(10)), Some("old"));
+        assert_eq!(gate.release(clock(20)), None);
+        assert_eq!(gate.release(clock(21)), Some("soon"));
+        assert_eq!(gate.release(None), None);
+        assert_eq!(gate.release(clock(91)), Some("late"));
+    }
+}

@@ -1,0 +1,348 @@
+//! The node's parts, and its two entry points.
+
+mod calls;
+mod directory;
+mod lifecycle;
+mod merges;
+mod past;
+mod pulse;
+mod queries;
+mod snapshots;
+mod status;
+
+use std::{mem, sync::Arc, time::Duration};
+
+use rand::{RngExt, SeedableRng, rngs::SmallRng};
+use tally_range::{Actions, Host, LogPressure, RangeState, Replica, timing};
+use tally_routing::Router;
+use tally_storage::{Engine, Log, Write};
+use tally_txn::{Caller, Origin, Stamper};
+use tally_types::{Interval, NodeId, Now, RangeId, Uptime, wire};
+
+use self::{
+    calls::{Calls, Errand},
+    directory::Directory,
+    lifecycle::Shelf,
+    merges::Merges,
+    queries::Queries,
+    snapshots::Snapshots,
+};
+use crate::{
+    Config, Counters, Frame, Input, LogBatch, Output,
+    disk::{EngineQueue, LogQueue},
+    frame::Post,
+    health::Monitor,
+    replicas::Replicas,
+};
+
+/// Ranges log their work at most this often. Everything that costs per entry, message or sync is
+/// shared by all that arrived in between, and commit wait hides the delay.
+const PROPOSE_EVERY: Duration = Duration::from_micros(1500);
+/// With this much waiting for the engine, the node takes no more entries and no more commits.
+const MOST_BACKLOG: u64 = 128 << 20;
+
+/// Makes `engine` one of the founders of a new cluster. Do it once, on each of `voters`.
+pub fn found(me: NodeId, voters: &[NodeId], engine: &dyn Engine) -> tally_storage::Result<()> {
+    assert!(voters.contains(&me), "only a voter founds a cluster");
+    let save = |state: RangeState| Write::State(state.descriptor.id, Some(state.encode()));
+    engine.write(&RangeState::founding(voters).map(save))?;
+    engine.flush()
+}
+
+/// One node. See the [crate] documentation.
+pub struct Node {
+    config: Config,
+    host: Host,
+    /// The clock as it was read, whatever the node thinks of it.
+    reading: Option<Interval>,
+    monitor: Monitor,
+    replicas: Replicas,
+    shelf: Shelf,
+
+    post: Post,
+    router: Router<Errand>,
+    calls: Calls,
+    log: LogQueue,
+    engine: EngineQueue,
+    queries: Queries,
+
+    directory: Directory,
+    snapshots: Snapshots,
+    merges: Merges,
+
+    due: Due,
+    counters: Counters,
+}
+
+/// When the node's periodic work is next to be done.
+#[derive(Debug, Default)]
+struct Due {
+    tick: Uptime,
+    beat: Uptime,
+    proposal: Uptime,
+    /// The ranges that have work to log then.
+    proposers: Vec<RangeId>,
+}
+
+impl Node {
+    /// Starts from whatever the stores hold, which may be nothing. `now` must have an interval.
+    pub fn start(
+        config: Config,
+        log: Arc<dyn Log>,
+        engine: &dyn Engine,
+        now: Now,
+    ) -> tally_storage::Result<Self> {
+        let id = config.member.id;
+        let latest = now.interval.expect("a node starts once its clock has a reading").latest;
+        // Nothing of an earlier run is on disk for certain, so assume the most it could have done.
+        let stamped = latest + config.epsilon_limit * 2 + timing::BEAT;
+        let promised = latest + timing::longest_promise(config.epsilon_limit);
+        let mut rng = SmallRng::seed_from_u64(config.seed ^ latest.0);
+        let mut node = Self {
+            reading: now.interval,
+            monitor: Monitor::new(config.epsilon_limit, stamped),
+            replicas: Replicas::default(),
+            shelf: Shelf::new(log.recover()?),
+            post: Post::new(id, rng.random()),
+            router: Router::new(config.seeds.clone(), Some(id), rng.random()),
+            calls: Calls::new(),
+            log: LogQueue::default(),
+            engine: EngineQueue::default(),
+            queries: Queries::default(),
+            directory: Directory::default(),
+            snapshots: Snapshots::new(now.uptime),
+            merges: Merges::default(),
+            due: Due::default(),
+            counters: Counters::default(),
+            host: Host {
+                id,
+                uptime: now.uptime,
+                clock: None,
+                able: false,
+                fit: false,
+                trust_disk: config.trust_disk,
+                promised,
+                log_batch: 1,
+                log_pressure: LogPressure::Low,
+                written: 0,
+                flushed: 0,
+                log,
+                stamper: Stamper::new(id, stamped),
+                rng,
+                out: Actions::default(),
+            },
+            config,
+        };
+        node.set_time(now);
+        for (range, state) in engine.recover()? {
+            let replica =
+                Replica::open(wire::decode(&state)?, node.shelf.take(range), &mut node.host);
+            node.replicas.insert(replica);
+        }
+        node.replicas.lay_out();
+        Ok(node)
+    }
+
+    /// Takes an input. `now` must have been read after the input arrived: that is what lets a
+    /// lease, checked against it, vouch for the answer.
+    pub fn handle(&mut self, now: Now, input: Input) {
+        self.set_time(now);
+        match input {
+            Input::Frame(frame) => self.receive(frame),
+            Input::Calls(client, calls) => calls.into_iter().for_each(|call| {
+                self.call(Caller { origin: Origin::Client(client.0), id: call.id }, call.request);
+            }),
+            Input::Logged(batch) => {
+                for range in self.log.done(batch, now.uptime) {
+                    self.with(range, |replica, host| replica.synced(batch, host));
+                }
+            }
+            Input::Written(batch) => self.written(batch),
+            Input::Flushed(batch) => {
+                self.written(batch);
+                self.host.flushed = self.host.flushed.max(batch);
+                self.finish_installs();
+                self.wipe_logs();
+            }
+            Input::Answers(answers) => {
+                answers.into_iter().for_each(|(number, answer)| self.answered(number, answer));
+            }
+            Input::Disconnected(peer) => self.router.disconnected(now.uptime, peer),
+            Input::Drain => self.monitor.draining = true,
+        }
+    }
+
+    /// Does what the inputs and the time call for, and returns what the driver must do.
+    pub fn poll(&mut self, now: Now) -> Output {
+        self.set_time(now);
+        if now.uptime >= self.due.tick {
+            self.due.tick = now.uptime + timing::TICK;
+            self.tick();
+        }
+        if now.uptime >= self.due.beat {
+            self.due.beat = now.uptime + timing::BEAT;
+            self.beat();
+        }
+        self.release_calls();
+        // A few rounds see most local exchanges through. More would keep the driver waiting.
+        for _ in 0..4 {
+            self.propose();
+            self.advance_replicas();
+            self.carry_out_effects();
+            if !self.replicas.any_touched() {
+                break;
+            }
+        }
+        if now.uptime >= self.engine.due_at(self.host.out.hurry) {
+            self.cut_engine_batch();
+        }
+
+        for (peer, message) in self.host.out.messages.drain(..) {
+            self.post.to(peer).raft.push(message);
+        }
+        Output {
+            frames: self.post.take(),
+            replies: self.calls.take_replies(),
+            log: self.cut_log_batch(),
+            engine: mem::take(&mut self.engine.ready),
+            queries: self.queries.take(),
+            members: self.directory.take_members(),
+            wake_at: self.wake_at(),
+        }
+    }
+
+    fn set_time(&mut self, now: Now) {
+        self.reading = now.interval;
+        self.host.uptime = now.uptime;
+        self.host.clock = self.monitor.usable(now.interval);
+        self.host.able = self.monitor.is_able(self.host.clock);
+        self.host.fit = self.host.able && self.monitor.is_willing(now.uptime);
+    }
+
+    fn wake_at(&self) -> Uptime {
+        let now = self.host.uptime;
+        let times = [
+            self.replicas.any_touched().then_some(now),
+            (!self.due.proposers.is_empty()).then_some(self.due.proposal),
+            self.host.out.hurry.then(|| self.engine.due_at(true)),
+            self.calls.next_due(self.monitor.believed(self.reading), now),
+        ];
+        times.into_iter().flatten().fold(self.due.tick, Uptime::min)
+    }
+
+    fn receive(&mut self, frame: Frame) {
+        let (from, now) = (frame.from, self.host.uptime);
+        self.router.heard(now, from);
+        if self.post.has_restarted(&frame) {
+            self.with_each(|replica, _| replica.forget_member(from));
+        }
+        if self.post.is_for_earlier_life(&frame) {
+            // Any frame tells the sender that this is a new run.
+            self.post.to(from);
+        } else {
+            let backed_up = self.engine.backlog() > MOST_BACKLOG;
+            for message in
+                frame.raft.into_iter().filter(|message| !(backed_up && message.has_entries()))
+            {
+                self.with(message.range, |replica, host| replica.receive(from, message, host));
+            }
+            frame.pulses.into_iter().for_each(|pulse| self.feel_pulse(from, pulse));
+            frame.echoes.into_iter().for_each(|echo| self.hear_echo(from, echo));
+            frame.transfers.into_iter().for_each(|(id, step)| self.transfer_step(from, id, step));
+        }
+        for call in frame.calls {
+            self.call(Caller { origin: Origin::Node(from), id: call.id }, call.request);
+        }
+        frame.replies.into_iter().for_each(|reply| self.router.receive(now, from, reply));
+    }
+
+    fn tick(&mut self) {
+        self.with_each(Replica::tick);
+        self.router.tick(self.host.uptime);
+        self.tick_directory();
+        self.tick_snapshots();
+        self.tick_merges();
+        self.count_open_commits();
+    }
+
+    /// Calls a replica, if the node has it, and sees to what comes of that.
+    fn with<T>(
+        &mut self,
+        range: RangeId,
+        call: impl FnOnce(&mut Replica, &mut Host) -> T,
+    ) -> Option<T> {
+        let result = call(self.replicas.touch(range)?, &mut self.host);
+        self.handle_events(range);
+        Some(result)
+    }
+
+    fn with_each(&mut self, mut call: impl FnMut(&mut Replica, &mut Host)) {
+        for range in self.replicas.ids() {
+            self.with(range, &mut call);
+        }
+    }
+
+    fn propose(&mut self) {
+        if self.host.uptime >= self.due.proposal && !self.due.proposers.is_empty() {
+            self.due.proposal = self.host.uptime + PROPOSE_EVERY;
+            for range in mem::take(&mut self.due.proposers) {
+                self.with(range, |replica, _| replica.propose());
+            }
+        }
+    }
+
+    fn advance_replicas(&mut self) {
+        for range in self.replicas.take_touched() {
+            let Some((replica, layout)) = self.replicas.untouch(range) else { continue };
+            let arriving = &self.snapshots;
+            let more = replica.advance(&mut self.host, |right| {
+                let mut here = layout.overlapping(right);
+                here.all(|here| here.generation <= right.generation)
+                    && !arriving.is_installing(&right.span)
+            });
+            let has_redo = replica.tenure().is_some_and(|(_, tenure)| tenure.unlogged().is_some());
+            if has_redo && !self.due.proposers.contains(&range) {
+                self.due.proposers.push(range);
+            }
+            if replica.awaits(self.host.log_batch) {
+                self.log.wait(range);
+            }
+            if more {
+                self.replicas.touch(range);
+            }
+            self.handle_events(range);
+        }
+    }
+
+    fn cut_log_batch(&mut self) -> Option<LogBatch> {
+        if self.host.out.log.is_empty() {
+            return None;
+        }
+        let (number, sync) = (self.host.log_batch, mem::take(&mut self.host.out.sync));
+        self.host.log_batch += 1;
+        self.log.cut(number, self.host.uptime);
+        Some(LogBatch { number, writes: mem::take(&mut self.host.out.log), sync })
+    }
+
+    /// Hands the engine all that has been applied, with the states that match it, as one batch.
+    fn cut_engine_batch(&mut self) {
+        let (batch, now) = (self.engine.filling(), self.host.uptime);
+        for hosted in self.replicas.iter_mut() {
+            hosted.replica.save(batch, &mut self.host);
+        }
+        let flush = self.engine.wants_flush(self.host.flushed, self.config.limits.flush_bytes, now);
+        self.host.out.hurry = false;
+        self.engine.cut(mem::take(&mut self.host.out.engine), flush, now);
+    }
+
+    fn written(&mut self, batch: u64) {
+        self.host.written = self.host.written.max(batch);
+        self.engine.written(batch);
+        self.queries.written(batch);
+        let opening =
+            self.replicas.iter().filter(|replica| replica.leads() && replica.tenure().is_none());
+        for range in opening.map(|replica| replica.descriptor().id).collect::<Vec<_>>() {
+            self.replicas.touch(range);
+        }
+    }
+}

@@ -1,0 +1,278 @@
+//! The way of a call through the node, and of its reply out again.
+
+use std::{collections::BTreeMap, mem, time::Duration};
+
+use tally_directory::Task;
+use tally_range::TenureId;
+use tally_txn::{Caller, Effect, Origin, Question};
+use tally_types::{
+    Interval, RangeId, Rejection, Reply, Request, Response, Route, Timestamp, Uptime, When,
+    probe::{Bug, planted},
+};
+
+use super::{MOST_BACKLOG, Node, queries::Job};
+use crate::{ClientId, gate::Gate};
+
+/// How long a tenure's request to another range may take. It outlasts a failover there.
+const ERRAND_DEADLINE: Duration = Duration::from_secs(3);
+/// A read of a timestamp further ahead of the clock than this is refused.
+const FURTHEST_FUTURE: Duration = Duration::from_millis(1500);
+/// A scan waits this long for the safe time, looking this often.
+const LONGEST_SCAN_WAIT: Duration = Duration::from_millis(1500);
+const SCAN_RETRY: Duration = Duration::from_millis(20);
+/// Replies leave the gate in groups at least this far apart, rather than a wake-up each.
+const GATE_GRAIN: Duration = Duration::from_micros(200);
+const MOST_GATED: usize = 1 << 20;
+const MOST_POSTPONED: usize = 1 << 17;
+
+/// Why the node sent a request.
+#[derive(Debug)]
+pub(super) enum Errand {
+    Tenure(TenureId, Question),
+    Notice,
+    Keeper(Task),
+    Report,
+    Merge(RangeId),
+}
+
+/// A call that is early.
+#[derive(Debug)]
+struct Postponed {
+    caller: Caller,
+    request: Request,
+    arrived: Uptime,
+}
+
+/// Calls and replies that are in the node's own hands.
+#[derive(Debug)]
+pub(super) struct Calls {
+    pub gate: Gate<(Origin, Reply)>,
+    postponed: BTreeMap<(Uptime, u64), Postponed>,
+    postponements: u64,
+    /// Counted at each tick, and raised for each commit taken since.
+    open_commits: usize,
+    replies: BTreeMap<ClientId, Vec<Reply>>,
+}
+
+impl Calls {
+    pub fn new() -> Self {
+        let (postponed, postponements, open_commits, replies) = Default::default();
+        Self { gate: Gate::new(), postponed, postponements, open_commits, replies }
+    }
+
+    pub fn next_due(&self, clock: Option<Interval>, now: Uptime) -> Option<Uptime> {
+        let gate = self.gate.next_in(clock).map(|wait| now + wait.max(GATE_GRAIN));
+        gate.into_iter().chain(self.postponed.keys().next().map(|(due, _)| *due)).min()
+    }
+
+    pub fn take_replies(&mut self) -> Vec<(ClientId, Vec<Reply>)> {
+        mem::take(&mut self.replies).into_iter().collect()
+    }
+}
+
+impl Node {
+    pub(super) fn call(&mut self, caller: Caller, request: Request) {
+        match request {
+            Request::Ping => return self.reply(caller, Ok(Response::Done), Timestamp::ZERO),
+            Request::Read { .. } | Request::History { .. } => self.counters.reads += 1,
+            Request::Commit(_) | Request::Write(_) if self.is_overloaded() => {
+                return self.reject(caller, Rejection::Overloaded);
+            }
+            Request::Commit(_) => {
+                self.counters.commits += 1;
+                self.calls.open_commits += 1;
+            }
+            _ => {}
+        }
+        self.dispatch(caller, request, self.host.uptime);
+    }
+
+    /// Only new work is refused. Prepares and verdicts finish work that was already taken.
+    fn is_overloaded(&mut self) -> bool {
+        let most = self.config.limits.open_commits;
+        self.calls.open_commits >= most
+            || self.calls.gate.len() >= MOST_GATED
+            || self.engine.backlog() > MOST_BACKLOG / 2
+    }
+
+    pub(super) fn count_open_commits(&mut self) {
+        let tenures = self.replicas.iter().filter_map(|replica| replica.tenure());
+        self.calls.open_commits = tenures.map(|(_, tenure)| tenure.open_commits()).sum();
+    }
+
+    fn dispatch(&mut self, caller: Caller, request: Request, arrived: Uptime) {
+        let (key, at) = request.target();
+        let found = self.replicas.layout().find(key, at);
+        let found =
+            if planted(Bug::NoBoundsCheck) { self.replicas.misplace(key, at) } else { found };
+        let Some(range) = found else {
+            let known =
+                [self.router.routes().find(key, at), self.router.routes().get(RangeId::DIRECTORY)];
+            let routes = known.into_iter().flatten().cloned().collect();
+            return self.reject(caller, Rejection::Redirect(routes));
+        };
+        if request.suits_follower() && self.read_safely(range, caller, &request) {
+            return;
+        }
+
+        let now = self.host.uptime;
+        let wanted = match request {
+            Request::Read { when: When::At(at), .. }
+            | Request::History { when: When::At(at), .. }
+            | Request::Scan { at, .. } => at,
+            _ => Timestamp::ZERO,
+        };
+        let ahead = self.host.clock.map_or(Duration::ZERO, |clock| wanted - clock.latest);
+        match request {
+            _ if ahead > FURTHEST_FUTURE => {
+                self.reject(caller, Rejection::Invalid("at: too far in the future".into()));
+            }
+            _ if !ahead.is_zero() => {
+                self.postpone(now + ahead, Postponed { caller, request, arrived })
+            }
+            Request::Scan { .. } if now - arrived > LONGEST_SCAN_WAIT => {
+                self.reject(caller, Rejection::Unavailable);
+            }
+            Request::Scan { .. } => {
+                self.postpone(now + SCAN_RETRY, Postponed { caller, request, arrived })
+            }
+            Request::Directory(request) => self.ask_directory(caller, request),
+            _ => {
+                self.with(range, |replica, host| replica.serve(caller, request, host));
+            }
+        }
+    }
+
+    fn postpone(&mut self, until: Uptime, call: Postponed) {
+        if self.calls.postponed.len() >= MOST_POSTPONED {
+            return self.reject(call.caller, Rejection::Overloaded);
+        }
+        self.calls.postponements += 1;
+        self.calls.postponed.insert((until, self.calls.postponements), call);
+    }
+
+    /// Lets go of the calls and replies whose time has come.
+    pub(super) fn release_calls(&mut self) {
+        let now = self.host.uptime;
+        while let Some(due) = self.calls.postponed.first_entry().filter(|next| next.key().0 <= now)
+        {
+            let Postponed { caller, request, arrived } = due.remove();
+            self.dispatch(caller, request, arrived);
+        }
+        while let Some((origin, reply)) =
+            self.calls.gate.release(self.monitor.believed(self.reading))
+        {
+            self.deliver(origin, reply);
+        }
+    }
+
+    pub(super) fn reject(&mut self, caller: Caller, rejection: Rejection) {
+        self.reply(caller, Err(rejection), Timestamp::ZERO);
+    }
+
+    /// Every reply goes through here. `reveals` is the newest timestamp that it tells of.
+    pub(super) fn reply(
+        &mut self,
+        caller: Caller,
+        result: Result<Response, Rejection>,
+        reveals: Timestamp,
+    ) {
+        match result {
+            Err(Rejection::Redirect(_)) => self.counters.redirects += 1,
+            Err(Rejection::Overloaded) => self.counters.overloads += 1,
+            _ => {}
+        }
+        let reply = (caller.origin, Reply { id: caller.id, result });
+        let clock = self.monitor.believed(self.reading);
+        if let Some((origin, reply)) = self.calls.gate.pass(reply, reveals, clock) {
+            self.deliver(origin, reply);
+        }
+    }
+
+    fn deliver(&mut self, origin: Origin, reply: Reply) {
+        match origin {
+            Origin::Client(client) => {
+                self.calls.replies.entry(ClientId(client)).or_default().push(reply)
+            }
+            Origin::Node(node) if node == self.host.id => {
+                self.router.receive(self.host.uptime, node, reply)
+            }
+            Origin::Node(node) => self.post.to(node).replies.push(reply),
+        }
+    }
+
+    /// Does what replicas and the router have asked for, until they ask for no more.
+    pub(super) fn carry_out_effects(&mut self) {
+        loop {
+            let effects = mem::take(&mut self.host.out.effects);
+            let retries = mem::take(&mut self.host.out.retries);
+            let idle = effects.is_empty() && retries.is_empty();
+            effects.into_iter().for_each(|(tenure, effect)| self.carry_out(tenure, effect));
+            for (caller, request) in retries {
+                self.dispatch(caller, request, self.host.uptime);
+            }
+            self.drain_keeper();
+            if !self.drain_router() && idle {
+                return;
+            }
+        }
+    }
+
+    fn carry_out(&mut self, tenure: TenureId, effect: Effect) {
+        match effect {
+            Effect::Reply(caller, mut result, reveals) => {
+                // A replica knows only itself, so it leaves the routes for the node to fill in.
+                if let Ok(Response::Routes(routes))
+                | Err(Rejection::Redirect(routes) | Rejection::Interrupted(routes)) = &mut result
+                {
+                    *routes = self.routes_around(tenure.range);
+                }
+                self.reply(caller, result, reveals);
+            }
+            Effect::ReadPast(caller, past) => self.read_past(caller, past),
+            Effect::Ask(question, request) => {
+                self.send(request, ERRAND_DEADLINE, Errand::Tenure(tenure, question))
+            }
+            Effect::Tell(request) => self.send(request, ERRAND_DEADLINE, Errand::Notice),
+            Effect::Load(key, query) => self.queries.ask(0, query, Job::Load(tenure, key)),
+        }
+    }
+
+    pub(super) fn routes_around(&self, range: RangeId) -> Vec<Route> {
+        let mut routes = self.replicas.routes_around(range);
+        if routes.is_empty() {
+            routes.extend(self.router.routes().get(range).cloned());
+        }
+        routes
+    }
+
+    pub(super) fn send(&mut self, request: Request, within: Duration, errand: Errand) {
+        self.router.submit(self.host.uptime, request, self.host.uptime + within, errand);
+    }
+
+    /// Returns whether the router had anything.
+    fn drain_router(&mut self) -> bool {
+        let me = self.host.id;
+        let mut own = Vec::new();
+        for (node, call) in self.router.take_calls() {
+            if node == me { &mut own } else { &mut self.post.to(node).calls }.push(call);
+        }
+        let finished: Vec<_> = self.router.take_finished().collect();
+        let busy = !own.is_empty() || !finished.is_empty();
+        for call in own {
+            self.call(Caller { origin: Origin::Node(me), id: call.id }, call.request);
+        }
+        for (errand, result) in finished {
+            match errand {
+                Errand::Tenure(id, question) => {
+                    self.with(id.range, |replica, host| replica.hear(id, question, result, host));
+                }
+                Errand::Notice => {}
+                Errand::Keeper(task) => self.keeper_heard(task, result),
+                Errand::Report => self.briefed(result),
+                Errand::Merge(range) => self.absorbed(range, result.is_ok()),
+            }
+        }
+        busy
+    }
+}

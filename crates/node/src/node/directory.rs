@@ -1,0 +1,156 @@
+//! Reporting to the directory, and keeping it while this node holds its lease.
+
+use std::time::Duration;
+
+use tally_directory::{Keeper, Task};
+use tally_range::{Replica, TenureId};
+use tally_txn::Caller;
+use tally_types::{
+    DirectoryRequest, Failure, Health, Interval, Member, RangeId, Rejection, Report, Request,
+    Response, Route, Timestamp, Uptime, probe::reached,
+};
+
+use super::{Node, calls::Errand};
+
+const REPORT_EVERY: Duration = Duration::from_secs(1);
+/// The least time between reports, when ranges are changing.
+const PROMPT_REPORT_EVERY: Duration = Duration::from_millis(30);
+const KEEPER_DEADLINE: Duration = Duration::from_secs(10);
+/// A replica with no leader for this long asks whether its range has moved on without it.
+const STRAY_AFTER: Duration = Duration::from_secs(2);
+
+#[derive(Debug, Default)]
+pub(super) struct Directory {
+    keeper: Option<(TenureId, Keeper<Caller>)>,
+    reported: Uptime,
+    reporting: bool,
+    has_news: bool,
+    /// The digest of the last list of members, once there has been a briefing.
+    members_digest: Option<u64>,
+    members: Option<Vec<Member>>,
+}
+
+impl Directory {
+    pub fn report_soon(&mut self) {
+        self.has_news = true;
+    }
+
+    pub fn was_reached(&self) -> bool {
+        self.members_digest.is_some()
+    }
+
+    pub fn take_members(&mut self) -> Option<Vec<Member>> {
+        self.members.take()
+    }
+}
+
+impl Node {
+    /// The keeper, which lives exactly as long as a tenure of the directory's range.
+    fn keeper(&mut self) -> Option<&mut Keeper<Caller>> {
+        let tenure =
+            self.replicas.get(RangeId::DIRECTORY).and_then(|hosted| hosted.replica.tenure());
+        let tenure = tenure.map(|(id, _)| id);
+        if let Some((_, deposed)) = self.directory.keeper.take_if(|(id, _)| Some(*id) != tenure) {
+            for caller in deposed.take_callers() {
+                self.reject(caller, Rejection::Interrupted(self.routes_around(RangeId::DIRECTORY)));
+            }
+        }
+        let id = tenure?;
+        let new = || (id, Keeper::new(self.config.policy.clone(), self.host.uptime));
+        Some(&mut self.directory.keeper.get_or_insert_with(new).1)
+    }
+
+    pub(super) fn ask_directory(&mut self, caller: Caller, request: Box<DirectoryRequest>) {
+        let (now, is_lookup) =
+            (self.host.uptime, matches!(*request, DirectoryRequest::Lookup { .. }));
+        if let Some(keeper) = self.keeper() {
+            keeper.handle(now, caller, *request);
+            self.counters.lookups += u64::from(is_lookup);
+        } else {
+            let request = Request::Directory(request);
+            self.with(RangeId::DIRECTORY, |replica, host| {
+                replica.serve_later(caller, request, host)
+            });
+        }
+    }
+
+    pub(super) fn keeper_heard(&mut self, task: Task, result: Result<Response, Failure>) {
+        let now = self.host.uptime;
+        if let Some(keeper) = self.keeper() {
+            keeper.finished(now, task, result);
+        }
+    }
+
+    pub(super) fn drain_keeper(&mut self) {
+        let Some((_, keeper)) = &mut self.directory.keeper else { return };
+        let (requests, replies) = (keeper.take_requests(), keeper.take_replies());
+        for (task, request) in requests {
+            self.send(request, KEEPER_DEADLINE, Errand::Keeper(task));
+        }
+        replies
+            .into_iter()
+            .for_each(|(caller, result)| self.reply(caller, result, Timestamp::ZERO));
+    }
+
+    pub(super) fn tick_directory(&mut self) {
+        let now = self.host.uptime;
+        if let Some(keeper) = self.keeper() {
+            keeper.tick(now);
+        }
+        let Directory { reported, reporting, has_news, members_digest, .. } = self.directory;
+        let every =
+            if has_news || members_digest.is_none() { PROMPT_REPORT_EVERY } else { REPORT_EVERY };
+        if reporting || now - reported < every {
+            return;
+        }
+        (self.directory.reported, self.directory.reporting, self.directory.has_news) =
+            (now, true, false);
+        let strays = self.replicas.iter().filter(|replica| self.is_stray(replica));
+        let report = Report {
+            member: self.config.member.clone(),
+            health: Health {
+                epsilon: self.reading.map_or(Duration::MAX, Interval::epsilon),
+                fit: self.host.fit,
+            },
+            leases: self.replicas.iter().filter_map(Replica::status).collect(),
+            strays: strays.map(|replica| replica.descriptor().clone()).collect(),
+            members_digest: members_digest.unwrap_or(0),
+        };
+        let request = Request::Directory(Box::new(DirectoryRequest::Report(Box::new(report))));
+        self.send(request, REPORT_EVERY, Errand::Report);
+    }
+
+    pub(super) fn briefed(&mut self, result: Result<Response, Failure>) {
+        self.directory.reporting = false;
+        let Ok(Response::Briefing(briefing)) = result else { return };
+        self.directory.members_digest = Some(briefing.members_digest);
+        if let Some(members) = briefing.members {
+            self.router.set_seeds(members.iter().map(|member| member.id).collect());
+            self.directory.members = Some(members);
+        }
+        for route in briefing.routes {
+            self.drop_strays(&route);
+            self.router.learn(route);
+        }
+    }
+
+    fn is_stray(&self, replica: &Replica) -> bool {
+        replica.leaderless_for(&self.host) > STRAY_AFTER
+    }
+
+    /// A range keeps its start for life. If a newer one holds that start, the range has been
+    /// absorbed; if it is itself newer and does not list this node, it has moved away.
+    fn drop_strays(&mut self, Route { descriptor: newer, .. }: &Route) {
+        let is_member = newer.members().any(|member| member == self.host.id);
+        let left_behind = self.replicas.layout().overlapping(newer).filter(|here| {
+            here.generation < newer.generation
+                && newer.span.contains(&here.span.start)
+                && !(here.id == newer.id && is_member)
+                && self.replicas.get(here.id).is_some_and(|hosted| self.is_stray(&hosted.replica))
+        });
+        for range in left_behind.map(|here| here.id).collect::<Vec<_>>() {
+            reached("stray dropped");
+            self.destroy(range);
+        }
+    }
+}

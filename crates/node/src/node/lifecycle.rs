@@ -1,0 +1,118 @@
+//! Replicas coming and going, and the logs that they leave or find.
+
+use std::mem;
+
+use tally_range::{Event, Replica};
+use tally_storage::{LogPoint, LogWrite, StoredLog, Write};
+use tally_types::{Descriptor, Map, RangeId, probe::reached};
+
+use super::Node;
+
+/// The logs of ranges that have no replica here. One may belong to a split that is about to be
+/// applied again. The rest keep only their vote, in case the range comes back.
+#[derive(Debug)]
+pub(super) struct Shelf {
+    logs: Map<RangeId, StoredLog>,
+    /// Logs to empty once the engine batch that forgets their replica is flushed.
+    doomed: Vec<(u64, RangeId)>,
+}
+
+impl Shelf {
+    pub fn new(logs: Vec<(RangeId, StoredLog)>) -> Self {
+        Self { logs: logs.into_iter().collect(), doomed: Vec::new() }
+    }
+
+    pub fn take(&mut self, range: RangeId) -> StoredLog {
+        self.doomed.retain(|(_, doomed)| *doomed != range);
+        self.logs.remove(&range).unwrap_or_default()
+    }
+}
+
+impl Node {
+    pub(super) fn handle_events(&mut self, range: RangeId) {
+        if self.host.out.events.is_empty() {
+            return;
+        }
+        let mut reshaped = false;
+        for event in mem::take(&mut self.host.out.events) {
+            match event {
+                Event::Elected => self.send_pulses(&[range]),
+                Event::Opened => self.announce(range),
+                Event::LeaseLost => self.counters.leases_lost += 1,
+                Event::NeedsSnapshot(member) => self.offer_snapshot(range, member),
+                Event::Reshaped => reshaped = true,
+                Event::Split(child) => {
+                    self.counters.splits += 1;
+                    let id = child.state.descriptor.id;
+                    self.replicas.insert(Replica::from_split(
+                        *child,
+                        self.shelf.take(id),
+                        &mut self.host,
+                    ));
+                    self.handle_events(id);
+                }
+                Event::Absorbed(right) => {
+                    self.counters.merges += 1;
+                    // Their data has been replaced, so there is nothing of theirs to clear.
+                    for obsolete in self.superseded_by(&right, range) {
+                        self.forget(obsolete);
+                    }
+                }
+                Event::Obsolete => {
+                    self.announce(range);
+                    self.destroy(range);
+                }
+            }
+        }
+        if reshaped {
+            self.replicas.lay_out();
+            self.engine.flush_wanted = true;
+            self.announce(range);
+        }
+    }
+
+    /// Tells this node's router now, and the directory soon.
+    fn announce(&mut self, range: RangeId) {
+        self.replicas.routes_around(range).into_iter().for_each(|route| self.router.learn(route));
+        self.directory.report_soon();
+    }
+
+    /// The replicas, other than that of `except`, that overlap `newer`.
+    fn superseded_by(&self, newer: &Descriptor, except: RangeId) -> Vec<RangeId> {
+        let here = self.replicas.iter().map(Replica::descriptor);
+        here.filter(|here| here.id != except && here.span.overlaps(&newer.span))
+            .map(|here| here.id)
+            .collect()
+    }
+
+    /// Removes a replica and its data.
+    pub(super) fn destroy(&mut self, range: RangeId) {
+        let Some(hosted) = self.replicas.get(range) else { return };
+        reached("replica destroyed");
+        self.host.out.engine.push(Write::Clear(hosted.replica.descriptor().span.clone()));
+        self.forget(range);
+        self.replicas.lay_out();
+    }
+
+    fn forget(&mut self, range: RangeId) {
+        self.shelve(range);
+        self.host.out.engine.push(Write::State(range, None));
+        self.shelf.doomed.push((self.engine.filling(), range));
+        self.engine.flush_wanted = true;
+    }
+
+    /// Stops a replica, and touches nothing on disk.
+    pub(super) fn shelve(&mut self, range: RangeId) {
+        let Some(replica) = self.replicas.remove(range) else { return };
+        let hard_state = replica.close(&mut self.host);
+        self.host.out.events.clear();
+        self.shelf.logs.insert(range, StoredLog { hard_state, ..StoredLog::default() });
+    }
+
+    pub(super) fn wipe_logs(&mut self) {
+        for (_, range) in self.shelf.doomed.extract_if(.., |(batch, _)| *batch <= self.host.flushed)
+        {
+            self.host.out.log.push((range, LogWrite::Reset(LogPoint::default())));
+        }
+    }
+}

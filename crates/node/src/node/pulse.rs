@@ -1,0 +1,112 @@
+//! The exchange with each peer, ten times a second, that renews leases and compares clocks.
+
+use std::{collections::BTreeMap, time::Duration};
+
+use tally_range::{Beat, LogPressure, Renewal, Support, timing};
+use tally_storage::Query;
+use tally_types::{NodeId, RangeId, probe::reached};
+
+use super::{Node, queries::Job};
+use crate::frame::{Echo, Pulse, Vitals};
+
+/// A changing range's size is estimated this often.
+const MEASURE_EVERY: Duration = Duration::from_secs(3);
+/// The most rows evicted at one beat, which keeps the pause short.
+const MOST_EVICTIONS: usize = 20_000;
+
+impl Node {
+    pub(super) fn beat(&mut self) {
+        let now = self.host.uptime;
+        self.log.forgive();
+        self.monitor.review(self.vitals(), self.log.stalled(now), now);
+
+        let log_bytes: u64 = self.replicas.iter().map(|replica| replica.log_bytes()).sum();
+        self.host.log_pressure = match log_bytes / self.config.limits.log_bytes.max(1) {
+            0 => LogPressure::Low,
+            1 => LogPressure::High,
+            _ => LogPressure::Critical,
+        };
+        let cached_in = |replica: &tally_range::Replica| {
+            replica.tenure().map_or(0, |(_, tenure)| tenure.cached_rows())
+        };
+        let cached: usize = self.replicas.iter().map(cached_in).sum();
+        let excess = cached.saturating_sub(self.config.limits.cached_rows).min(MOST_EVICTIONS);
+        self.with_each(|replica, host| {
+            replica.sweep((excess * cached_in(replica)).div_ceil(cached.max(1)), host);
+        });
+
+        self.replicas.iter().for_each(|replica| self.router.learn(replica.route()));
+        self.measure();
+        self.send_pulses(&self.replicas.ids());
+    }
+
+    /// Pulses every node that shares one of `ranges`, with beats for those that this node leads.
+    pub(super) fn send_pulses(&mut self, ranges: &[RangeId]) {
+        let Some(clock) = self.reading else { return };
+        let renewal = Renewal { until: clock.latest + timing::LEASE, asked: clock.earliest };
+        let mut beats = BTreeMap::<NodeId, Vec<Beat>>::new();
+        for range in ranges {
+            let Some(replica) = self.replicas.touch(*range) else { continue };
+            for member in replica.descriptor().members().filter(|member| *member != self.host.id) {
+                beats.entry(member).or_default();
+            }
+            if self.host.able {
+                replica.beat(renewal, &mut self.host, |peer, beat| {
+                    beats.entry(peer).or_default().push(beat)
+                });
+            }
+        }
+        for (peer, beats) in beats {
+            self.post.to(peer).pulses.push(Pulse { renewal, beats });
+        }
+    }
+
+    pub(super) fn feel_pulse(&mut self, from: NodeId, Pulse { renewal, mut beats }: Pulse) {
+        // A restart assumes that no promise reached further than this.
+        let furthest = timing::longest_promise(self.config.epsilon_limit);
+        let clock = self.monitor.believed(self.reading);
+        if clock.is_none_or(|clock| renewal.until > clock.earliest + furthest)
+            || !self.monitor.disk_works()
+        {
+            reached("promise withheld");
+            beats.clear();
+        }
+        let supports = beats.iter().map(|beat| {
+            let support = self
+                .with(beat.range, |replica, host| replica.support(from, beat, renewal.until, host));
+            support.unwrap_or_else(|| {
+                self.snapshots.missed = self.host.uptime;
+                Support::missing(beat)
+            })
+        });
+        let echo = Echo { renewal, supports: supports.collect(), vitals: self.vitals() };
+        self.post.to(from).echoes.push(echo);
+    }
+
+    pub(super) fn hear_echo(&mut self, from: NodeId, Echo { renewal, supports, vitals }: Echo) {
+        self.monitor.hear(from, renewal, vitals, self.reading, self.host.uptime);
+        for support in supports {
+            self.with(support.range, |replica, host| {
+                replica.supported(from, renewal, support, host)
+            });
+        }
+    }
+
+    fn vitals(&self) -> Vitals {
+        Vitals { clock: self.reading, sync_time: self.log.sync_time }
+    }
+
+    fn measure(&mut self) {
+        let now = self.host.uptime;
+        for hosted in self.replicas.iter_mut() {
+            let Some(status) = hosted.replica.status() else { continue };
+            let (written, (at, then)) = (hosted.replica.written(&self.host), hosted.measured);
+            let every = if status.size.is_none() { MEASURE_EVERY / 6 } else { MEASURE_EVERY };
+            if now - at >= every && (status.size.is_none() || written != then) {
+                hosted.measured = (now, written);
+                let span = status.route.descriptor.span.clone();
+                self.queries.ask(0, Query::Measure(span), Job::Measure(hosted.shape()));
+            }
+        }
+    }
+}

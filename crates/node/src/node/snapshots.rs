@@ -1,0 +1,73 @@
+//! Copying a range to a node that lacks it, or has fallen behind its log.
+//!
+//! The leader pins a view of its engine and sends it a chunk at a time. The receiver sets the
+//! chunks aside, so that a replica which it already has can go on voting, and swaps them in at
+//! the end. Nothing is ever resent: a transfer that stalls is dropped, and the next beat that
+//! finds the member behind starts another.
+
+mod receive;
+mod send;
+
+use std::{collections::BTreeMap, time::Duration};
+
+use tally_storage::{Handle, Write};
+use tally_types::{NodeId, Span, Uptime};
+
+use self::{
+    receive::{Incoming, Installing},
+    send::Outgoing,
+};
+use super::Node;
+use crate::frame::Transfer;
+
+/// How many transfers a node takes part in at once, each way.
+const MOST_TRANSFERS: usize = 4;
+/// A transfer is dropped if one step takes this long.
+const STALLED: Duration = Duration::from_secs(3);
+
+#[derive(Debug)]
+pub(super) struct Snapshots {
+    outgoing: BTreeMap<u64, Outgoing>,
+    /// The throttle: no chunk is read before this.
+    send_at: Uptime,
+    incoming: BTreeMap<(NodeId, u64), Incoming>,
+    installing: Vec<Installing>,
+    /// When a leader last asked after a range that the node does not have.
+    pub missed: Uptime,
+}
+
+impl Snapshots {
+    pub fn new(now: Uptime) -> Self {
+        let (outgoing, incoming, installing) = Default::default();
+        Self { outgoing, send_at: now, incoming, installing, missed: now }
+    }
+
+    /// Whether part of `span` belongs to a replica that is about to open.
+    pub fn is_installing(&self, span: &Span) -> bool {
+        self.installing.iter().any(|installing| installing.state.descriptor.span.overlaps(span))
+    }
+}
+
+impl Node {
+    pub(super) fn transfer_step(&mut self, peer: NodeId, id: u64, step: Transfer) {
+        match step {
+            Transfer::Offer(descriptor, applied) => self.offered(peer, id, descriptor, applied),
+            Transfer::Chunk { number, data, state } => self.stage(peer, id, number, data, state),
+            Transfer::Next(number) => self.wanted(id, number),
+            Transfer::End => self.stop_sending(id),
+        }
+    }
+
+    pub(super) fn tick_snapshots(&mut self) {
+        self.tick_outgoing();
+        self.tick_incoming();
+    }
+
+    /// Keeps a view of the engine as of everything applied so far. It is in the last batch cut.
+    pub(super) fn pin(&mut self) -> Handle {
+        let view = self.queries.new_handle();
+        self.host.out.engine.push(Write::Pin(view));
+        self.cut_engine_batch();
+        view
+    }
+}

@@ -1,0 +1,134 @@
+//! The leader's side of a snapshot.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use rand::RngExt;
+use tally_storage::{Answer, Handle, Query, Write};
+use tally_types::{NodeId, RangeId, Span, Uptime, probe::reached};
+
+use super::{MOST_TRANSFERS, STALLED};
+use crate::{
+    frame::Transfer,
+    node::{Node, queries::Job},
+};
+
+#[derive(Debug)]
+pub(super) struct Outgoing {
+    range: RangeId,
+    to: NodeId,
+    /// `None` until the offer is accepted.
+    source: Option<Source>,
+    /// The number of the next chunk.
+    number: u64,
+    step: Step,
+}
+
+/// The range as it was when the offer was accepted.
+#[derive(Debug)]
+struct Source {
+    view: Handle,
+    pinned_in: u64,
+    span: Span,
+    state: Bytes,
+    resume: Option<Bytes>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Step {
+    /// Waiting for the receiver, since then.
+    Sent(Uptime),
+    Throttled,
+    Reading,
+}
+
+impl Node {
+    pub(in crate::node) fn offer_snapshot(&mut self, range: RangeId, to: NodeId) {
+        let outgoing = &mut self.snapshots.outgoing;
+        if outgoing.len() >= MOST_TRANSFERS
+            || outgoing.values().any(|out| (out.range, out.to) == (range, to))
+        {
+            return;
+        }
+        let Some(state) = self.replicas.get(range).map(|hosted| hosted.replica.state()) else {
+            return;
+        };
+        let (id, step) = (self.host.rng.random(), Step::Sent(self.host.uptime));
+        outgoing.insert(id, Outgoing { range, to, source: None, number: 0, step });
+        self.post
+            .to(to)
+            .transfers
+            .push((id, Transfer::Offer(state.descriptor.clone(), state.applied)));
+    }
+
+    pub(super) fn wanted(&mut self, id: u64, number: u64) {
+        let Some(mut out) = self.snapshots.outgoing.remove(&id) else { return };
+        if number == out.number && matches!(out.step, Step::Sent(_)) {
+            if out.source.is_none() {
+                let Some(state) = self.replicas.get(out.range).map(|hosted| hosted.replica.state())
+                else {
+                    return;
+                };
+                let (span, state) = (state.descriptor.span.clone(), state.encode());
+                let view = self.pin();
+                out.source = Some(Source {
+                    view,
+                    pinned_in: self.engine.filling() - 1,
+                    span,
+                    state,
+                    resume: None,
+                });
+            }
+            out.step = Step::Throttled;
+        }
+        self.snapshots.outgoing.insert(id, out);
+        self.tick_outgoing();
+    }
+
+    pub(super) fn tick_outgoing(&mut self) {
+        let (now, max_bytes) = (self.host.uptime, self.config.limits.chunk_bytes);
+        let mut stalled = Vec::new();
+        for (id, out) in &mut self.snapshots.outgoing {
+            match (out.step, &out.source) {
+                (Step::Sent(at), _) if now - at > STALLED => stalled.push(*id),
+                (Step::Throttled, Some(source)) if now >= self.snapshots.send_at => {
+                    let (span, resume) = (source.span.clone(), source.resume.clone());
+                    let query = Query::Export { view: source.view, span, resume, max_bytes };
+                    self.queries.ask(source.pinned_in, query, Job::Export(*id));
+                    out.step = Step::Reading;
+                }
+                _ => {}
+            }
+        }
+        for id in stalled {
+            reached("snapshot stalled");
+            self.stop_sending(id);
+        }
+    }
+
+    pub(in crate::node) fn exported(&mut self, id: u64, answer: Answer) {
+        let Some(Outgoing { to, source: Some(source), number, step, .. }) =
+            self.snapshots.outgoing.get_mut(&id)
+        else {
+            return;
+        };
+        let Answer::Chunk { chunk, resume } = answer else { return self.stop_sending(id) };
+        let now = self.host.uptime;
+        let cost =
+            Duration::from_secs_f64(chunk.len() as f64 / self.config.limits.snapshot_rate as f64);
+        self.snapshots.send_at = self.snapshots.send_at.max(now) + cost;
+
+        let state = resume.is_none().then(|| source.state.clone());
+        self.post
+            .to(*to)
+            .transfers
+            .push((id, Transfer::Chunk { number: *number, data: chunk, state }));
+        (source.resume, *number, *step) = (resume, *number + 1, Step::Sent(now));
+    }
+
+    pub(super) fn stop_sending(&mut self, id: u64) {
+        if let Some(source) = self.snapshots.outgoing.remove(&id).and_then(|out| out.source) {
+            self.host.out.engine.push(Write::Release(source.view));
+        }
+    }
+}

@@ -1,0 +1,51 @@
+//! What the node tells its operator, and the simulator.
+
+use std::time::Duration;
+
+use tally_range::{Replica, timing};
+use tally_types::Now;
+
+use super::Node;
+use crate::Status;
+
+/// Leaders ask after their ranges at every beat, so this long without a miss means none is missing.
+const NONE_MISSING_AFTER: Duration = Duration::from_millis(500);
+
+impl Node {
+    /// How the node is doing.
+    pub fn status(&self, now: Now) -> Status {
+        let clock = self.monitor.usable(now.interval);
+        let count = |test: fn(&Replica) -> bool| {
+            self.replicas.iter().filter(|replica| test(replica)).count()
+        };
+        let unconfirmed = count(|replica| !replica.is_confirmed());
+        let in_touch = self.replicas.len() == 0
+            || self
+                .replicas
+                .iter()
+                .any(|replica| replica.leaderless_for(&self.host) < timing::SILENCE);
+        let complete = unconfirmed == 0 && now.uptime - self.snapshots.missed > NONE_MISSING_AFTER;
+        let oldest_safe = self.replicas.iter().map(|replica| replica.safe_time().0).min();
+        Status {
+            ready: self.monitor.is_able(clock)
+                && self.directory.was_reached()
+                && in_touch
+                && complete,
+            fit: self.host.fit,
+            replicas: self.replicas.len(),
+            unconfirmed,
+            leases: count(Replica::leads),
+            gated: self.calls.gate.len(),
+            safe_time_lag: now
+                .interval
+                .zip(oldest_safe)
+                .map_or(Duration::ZERO, |(clock, safe)| clock.latest - safe),
+            counters: self.counters,
+        }
+    }
+
+    /// The node's replicas, for inspection.
+    pub fn replicas(&self) -> impl Iterator<Item = &Replica> {
+        self.replicas.iter()
+    }
+}

@@ -1,0 +1,277 @@
+//! A replica's seat in its Raft group. This is the only module that talks to the Raft library.
+
+mod election;
+mod log;
+mod progress;
+mod standing;
+
+use std::collections::VecDeque;
+
+use protobuf::Message as _;
+use raft::{
+    RawNode, StateRole,
+    eraftpb::{ConfChangeV2, ConfState, Message, MessageType},
+};
+use tally_storage::{Entry, LogPoint, StoredLog};
+use tally_types::{
+    Descriptor, NodeId, RangeId, Uptime,
+    probe::{Bug, planted, reached},
+    wire,
+};
+
+use self::{election::Election, log::RangeLog};
+pub(crate) use self::{progress::MemberChange, standing::Standing};
+use crate::{Beat, Command, Host, RaftMessage, RangeState, message::node_id};
+
+/// What Raft handed out at one time, until the log batch that holds it is synced.
+struct Unsynced {
+    batch: u64,
+    ready: u64,
+    messages: Vec<Message>,
+}
+
+pub(crate) struct Group {
+    range: RangeId,
+    node: RawNode<RangeLog>,
+    pub standing: Standing,
+    election: Election,
+    unsynced: VecDeque<Unsynced>,
+}
+
+impl Group {
+    pub fn open(
+        state: &RangeState,
+        stored: StoredLog,
+        standing: Standing,
+        eager: bool,
+        host: &mut Host,
+    ) -> Self {
+        let config = raft::Config {
+            id: host.id.0.into(),
+            applied: state.applied.index,
+            pre_vote: true,
+            // Followers learn of commits with the next entry or beat, which halves the messages.
+            skip_bcast_commit: true,
+            max_size_per_msg: 128 << 10,
+            max_inflight_msgs: progress::WINDOW,
+            max_committed_size_per_ready: 1 << 20,
+            ..raft::Config::default()
+        };
+        let log = RangeLog::open(state, stored, host);
+        let silent = slog::Logger::root(slog::Discard, slog::o!());
+        let node = RawNode::new(&config, log, &silent).expect("the configuration is valid");
+        let election = Election::new(eager, host.uptime);
+        Self { range: state.descriptor.id, node, standing, election, unsynced: VecDeque::new() }
+    }
+
+    pub fn term(&self) -> u64 {
+        self.node.raft.term
+    }
+
+    pub fn leader(&self) -> Option<NodeId> {
+        Some(self.node.raft.leader_id).filter(|id| *id != raft::INVALID_ID).map(node_id)
+    }
+
+    pub fn is_leader(&self) -> bool {
+        self.node.raft.state == StateRole::Leader
+    }
+
+    pub fn last_index(&self) -> u64 {
+        self.node.raft.raft_log.last_index()
+    }
+
+    /// When the replica last led, or heard from a leader.
+    pub fn heard(&self) -> Uptime {
+        self.election.heard
+    }
+
+    /// Whether the log already leads up to `point` or beyond, so that a snapshot would lose entries.
+    pub fn holds(&self, point: LogPoint) -> bool {
+        let log = &self.node.raft.raft_log;
+        point.index <= log.committed || log.match_term(point.index, point.term)
+    }
+
+    pub fn log(&self) -> &RangeLog {
+        self.node.store()
+    }
+
+    pub fn log_mut(&mut self) -> &mut RangeLog {
+        self.node.mut_store()
+    }
+
+    pub fn receive(
+        &mut self,
+        from: NodeId,
+        message: RaftMessage,
+        descriptor: &Descriptor,
+        host: &mut Host,
+    ) {
+        let confirmed = message.confirmed;
+        let message = message.unpack(from, host.id);
+        let raft = &self.node.raft;
+        let (term, role) = (raft.term, raft.state);
+        let awaited = match role {
+            StateRole::PreCandidate => Some((MessageType::MsgRequestPreVoteResponse, term + 1)),
+            StateRole::Candidate => Some((MessageType::MsgRequestVoteResponse, term)),
+            _ => None,
+        };
+        match message.msg_type {
+            MessageType::MsgAppend | MessageType::MsgTimeoutNow if !self.standing.is_vouched() => {}
+            MessageType::MsgTimeoutNow if !host.able => {}
+            MessageType::MsgRequestPreVote
+                if self.is_leader() || self.election.is_loyal(host.uptime) => {}
+            // Raft would repeat its vote, but a candidate that asks twice may have forgotten winning.
+            MessageType::MsgRequestVote
+                if message.term == term && raft.vote != raft::INVALID_ID => {}
+            MessageType::MsgRequestPreVoteResponse | MessageType::MsgRequestVoteResponse
+                if !message.reject =>
+            {
+                if awaited == Some((message.msg_type, message.term)) {
+                    let own = self.standing == Standing::Confirmed;
+                    for grant in self.election.count((message, confirmed), own, descriptor, host) {
+                        self.step(grant, host);
+                    }
+                }
+            }
+            _ => self.step(message, host),
+        }
+    }
+
+    /// Takes a beat as a heartbeat, and returns whether the replica follows its sender.
+    pub fn follow(&mut self, from: NodeId, beat: &Beat, host: &mut Host) -> bool {
+        if beat.term < self.term() {
+            return false;
+        }
+        self.standing.hear(beat, host);
+        let commit =
+            if self.standing.is_vouched() { beat.commit.min(self.last_index()) } else { 0 };
+        let heartbeat =
+            Message { commit, ..self.message(MessageType::MsgHeartbeat, from, beat.term) };
+        self.step(heartbeat, host);
+        self.standing.applied(self.node.raft.raft_log.applied);
+        true
+    }
+
+    fn message(&self, msg_type: MessageType, from: NodeId, term: u64) -> Message {
+        Message { msg_type, from: from.0.into(), to: self.node.raft.id, term, ..Message::default() }
+    }
+
+    fn step(&mut self, message: Message, host: &mut Host) {
+        let before = (self.node.raft.term, self.node.raft.state, self.node.raft.vote);
+        let from_leader =
+            matches!(message.msg_type, MessageType::MsgAppend | MessageType::MsgHeartbeat);
+        if from_leader && message.term >= before.0 {
+            self.election.heard_leader(host.uptime);
+        }
+        // Raft refuses only answers from nodes that have left the group.
+        let _ = self.node.step(message);
+        if before != (self.node.raft.term, self.node.raft.state, self.node.raft.vote) {
+            self.changed_role(host);
+        }
+    }
+
+    fn changed_role(&mut self, host: &mut Host) {
+        match self.node.raft.state {
+            StateRole::PreCandidate => self.election.begin_round(false, host),
+            StateRole::Candidate => self.election.begin_round(true, host),
+            StateRole::Leader if self.standing == Standing::Confirmed => {}
+            // A sound quorum has just found its log good enough.
+            StateRole::Leader => self.standing = Standing::Vouched(self.last_index()),
+            StateRole::Follower if self.leader().is_none() => self.election.make_way(host),
+            StateRole::Follower => {}
+        }
+    }
+
+    /// Campaigns if it is time to.
+    pub fn tick(&mut self, descriptor: &Descriptor, host: &mut Host) {
+        if self.is_leader() {
+            self.election.heard = host.uptime;
+        } else if self.election.is_due(descriptor, host) {
+            let settled = self.unsynced.is_empty() && !self.node.has_ready();
+            if !host.able {
+                // So that nodes which become able together still take turns.
+                self.election.make_way(host);
+            } else if settled && self.node.raft.promotable() {
+                self.node.campaign().expect("a voter can campaign");
+                self.changed_role(host);
+            }
+        }
+    }
+
+    /// Stops leading, having heard of `term` or nothing at all.
+    pub fn step_down(&mut self, term: u64, host: &mut Host) {
+        reached("leader stepped down");
+        self.node.raft.become_follower(term.max(self.term()), raft::INVALID_ID);
+        self.changed_role(host);
+    }
+
+    /// Appends to the log, and returns the entry's index. The caller leads, and is not handing over.
+    pub fn propose(&mut self, command: &Command) -> u64 {
+        self.node.propose(Vec::new(), wire::encode(command)).expect("a leader can propose");
+        self.last_index()
+    }
+
+    /// Tells the followers at once how much is committed.
+    pub fn announce_commit(&mut self) {
+        if self.is_leader() {
+            self.node.raft.bcast_append();
+        }
+    }
+
+    pub fn has_work(&self) -> bool {
+        self.node.has_ready()
+    }
+
+    /// Passes Raft's writes and messages to the host, and returns the entries to apply.
+    pub fn advance(&mut self, host: &mut Host) -> Vec<Entry> {
+        let mut ready = self.node.ready();
+        self.send(ready.take_messages(), host);
+        self.log_mut().append(ready.take_entries(), host);
+        // Even a new commit index is written, so that a split is found again by a restart before
+        // anything that its child went on to acknowledge.
+        if let Some(hard_state) = ready.hs() {
+            self.log_mut().set_hard_state(hard_state.clone(), host);
+        }
+        host.out.sync |= ready.must_sync();
+        let batch = match self.unsynced.back() {
+            _ if ready.must_sync() && !planted(Bug::AckBeforeSync) => host.log_batch,
+            earlier => earlier.map_or(0, |earlier| earlier.batch),
+        };
+        let messages = ready.take_persisted_messages();
+        self.unsynced.push_back(Unsynced { batch, ready: ready.number(), messages });
+        let committed = ready.take_committed_entries();
+        self.node.advance_append_async(ready);
+        self.synced(0, host);
+        committed
+    }
+
+    /// Whether the replica waits for the log batch being filled.
+    pub fn awaits(&self, batch: u64) -> bool {
+        self.unsynced.back().is_some_and(|last| last.batch == batch)
+    }
+
+    pub fn synced(&mut self, batch: u64, host: &mut Host) {
+        while let Some(done) = self.unsynced.pop_front_if(|next| next.batch <= batch) {
+            self.node.on_persist_ready(done.ready);
+            self.send(done.messages, host);
+        }
+    }
+
+    fn send(&self, messages: Vec<Message>, host: &mut Host) {
+        let confirmed = self.standing == Standing::Confirmed;
+        let pack = |message| RaftMessage::pack(self.range, message, confirmed);
+        host.out.messages.extend(messages.into_iter().filter_map(pack));
+    }
+
+    pub fn apply_member_change(&mut self, entry: &Entry) -> ConfState {
+        let change = ConfChangeV2::parse_from_bytes(&entry.data).expect("a leader encoded it");
+        self.node.apply_conf_change(&change).expect("a leader checked it")
+    }
+
+    pub fn applied(&mut self, index: u64) {
+        self.node.advance_apply_to(index);
+        self.standing.applied(index);
+        let wanted_from = self.wanted_in_memory();
+        self.log_mut().evict(index.min(wanted_from));
+    }
+}

@@ -1,0 +1,106 @@
+//! When to campaign, whom to listen to, and which votes to count.
+
+use std::time::Duration;
+
+use raft::eraftpb::Message;
+use rand::RngExt;
+use tally_types::{Descriptor, NodeId, Uptime, probe::reached};
+
+use crate::{
+    Host,
+    message::node_id,
+    quorum,
+    timing::{CAMPAIGN, LOYALTY, SILENCE, STAGGER, TICK},
+};
+
+#[derive(Debug)]
+pub(crate) struct Election {
+    /// When the replica last heard from a leader, or else when it opened.
+    pub heard: Uptime,
+    /// It ignores candidates until then.
+    loyal_until: Uptime,
+    /// When it last had a reason to put off campaigning, and for how long.
+    deferred: (Uptime, Duration),
+    /// It is a fresh split's natural leader until then, and asks again without waiting its turn.
+    eager_until: Uptime,
+    /// When the present round of asking began.
+    asked: Uptime,
+    /// Votes that Raft has not been shown, since it would count the doubted ones in full.
+    grants: Vec<(Message, bool)>,
+}
+
+impl Election {
+    pub fn new(eager: bool, now: Uptime) -> Self {
+        Self {
+            heard: now,
+            loyal_until: Uptime::ZERO,
+            deferred: (now, SILENCE),
+            eager_until: if eager { now + CAMPAIGN } else { Uptime::ZERO },
+            asked: Uptime::ZERO,
+            grants: Vec::new(),
+        }
+    }
+
+    pub fn heard_leader(&mut self, now: Uptime) {
+        (self.heard, self.loyal_until, self.eager_until) = (now, now + LOYALTY, Uptime::ZERO);
+        self.deferred = (now, SILENCE);
+    }
+
+    pub fn is_loyal(&self, now: Uptime) -> bool {
+        now < self.loyal_until
+    }
+
+    /// Leaves the field to a campaign that has just begun, here or elsewhere.
+    pub fn make_way(&mut self, host: &mut Host) {
+        self.deferred = (host.uptime, CAMPAIGN.mul_f32(host.rng.random_range(0.6..1.0)));
+    }
+
+    /// Notes that the replica has just asked for pre-votes or votes.
+    pub fn begin_round(&mut self, binding: bool, host: &mut Host) {
+        self.asked = host.uptime;
+        self.grants.clear();
+        self.make_way(host);
+        if binding {
+            self.eager_until = Uptime::ZERO;
+        }
+    }
+
+    pub fn is_due(&self, descriptor: &Descriptor, host: &Host) -> bool {
+        if host.uptime < self.eager_until {
+            return host.uptime - self.asked >= TICK * 4;
+        }
+        let (since, delay) = self.deferred;
+        if host.uptime - since < delay {
+            return false;
+        }
+        // Each range starts with another voter, which spreads a dead node's leases.
+        let voters = descriptor.voters.len() as u64;
+        let place = descriptor.voters.iter().position(|voter| *voter == host.id).unwrap_or(0);
+        let turn = (place as u64 + descriptor.id.0) % voters + if host.fit { 0 } else { voters };
+        host.uptime - since >= delay + STAGGER * turn as u32
+    }
+
+    /// Takes a vote for the present round. Returns all of them once they are a sound quorum.
+    pub fn count(
+        &mut self,
+        grant: (Message, bool),
+        self_confirmed: bool,
+        descriptor: &Descriptor,
+        host: &Host,
+    ) -> Vec<Message> {
+        if host.uptime - self.asked > CAMPAIGN {
+            reached("vote came too late");
+            return Vec::new();
+        }
+        self.grants.retain(|(earlier, _)| earlier.from != grant.0.from);
+        self.grants.push(grant);
+        let confirmed = |voter: NodeId| {
+            let grant = self.grants.iter().find(|(grant, _)| node_id(grant.from) == voter);
+            grant.map(|(_, confirmed)| *confirmed).or((voter == host.id).then_some(self_confirmed))
+        };
+        if !quorum::is_sound(descriptor, confirmed) {
+            return Vec::new();
+        }
+        self.grants.drain(..).map(|(grant, _)| grant).collect()
+    }
+}

@@ -1,0 +1,167 @@
+//! One range's view of the shared log: its bounds and terms, and its newest entries.
+
+use std::{collections::VecDeque, sync::Arc};
+
+use raft::{
+    GetEntriesContext, RaftState, StorageError,
+    eraftpb::{ConfState, Snapshot},
+};
+use tally_storage::{Entry, HardState, Log, LogPoint, LogWrite, StoredLog};
+use tally_types::{RangeId, probe::reached};
+
+use crate::{Host, RangeState};
+
+/// What an entry costs beyond its data: headers on disk, and an index in memory.
+const ENTRY_OVERHEAD: u64 = 256;
+
+pub(crate) struct RangeLog {
+    range: RangeId,
+    stored: StoredLog,
+    members: ConfState,
+    /// A suffix of the log, with at least every entry that is not yet applied and was not found
+    /// on disk at the start.
+    recent: VecDeque<Entry>,
+    disk: Arc<dyn Log>,
+    bytes: u64,
+}
+
+impl RangeLog {
+    /// Joins a stored log to the state applied from it. A log that does not hold the state's last
+    /// entry is from before a snapshot, or from another copy of the disk, and starts afresh.
+    pub fn open(state: &RangeState, mut stored: StoredLog, host: &mut Host) -> Self {
+        let (range, applied) = (state.descriptor.id, state.applied);
+        if term_at(&stored, applied.index) != Ok(applied.term) {
+            host.out.log.push((range, LogWrite::Reset(applied)));
+            let hard_state = HardState { commit: 0, ..stored.hard_state };
+            stored =
+                StoredLog { hard_state, base: applied, terms: vec![], last_index: applied.index };
+            host.out.log.push((range, LogWrite::HardState(stored.hard_state.clone())));
+        }
+        let last_term = stored.terms.last().unwrap_or(&stored.base).term;
+        let hard = &mut stored.hard_state;
+        hard.commit = hard.commit.clamp(applied.index, stored.last_index);
+        if hard.term < last_term {
+            (hard.term, hard.vote) = (last_term, raft::INVALID_ID);
+        }
+        let bytes = (stored.last_index - stored.base.index) * 4 * ENTRY_OVERHEAD;
+        let (members, disk) = (state.members(), host.log.clone());
+        Self { range, stored, members, recent: VecDeque::new(), disk, bytes }
+    }
+
+    pub fn base(&self) -> u64 {
+        self.stored.base.index
+    }
+
+    /// About how much room it takes.
+    pub fn bytes(&self) -> u64 {
+        self.bytes
+    }
+
+    pub fn set_hard_state(&mut self, hard_state: HardState, host: &mut Host) {
+        self.stored.hard_state = hard_state.clone();
+        host.out.log.push((self.range, LogWrite::HardState(hard_state)));
+    }
+
+    pub fn hard_state(&self) -> &HardState {
+        &self.stored.hard_state
+    }
+
+    pub fn append(&mut self, entries: Vec<Entry>, host: &mut Host) {
+        let Some(first) = entries.first().map(|entry| entry.index) else { return };
+        assert!(self.base() < first && first <= self.stored.last_index + 1);
+        while self.recent.pop_back_if(|entry| entry.index >= first).is_some() {}
+        while self.stored.terms.pop_if(|start| start.index >= first).is_some() {}
+        for entry in &entries {
+            if self.stored.terms.last().is_none_or(|start| start.term != entry.term) {
+                self.stored.terms.push(LogPoint { index: entry.index, term: entry.term });
+            }
+            self.stored.last_index = entry.index;
+            self.bytes += entry.data.len() as u64 + ENTRY_OVERHEAD;
+            self.recent.push_back(entry.clone());
+        }
+        host.out.log.push((self.range, LogWrite::Append(entries)));
+    }
+
+    /// Drops applied entries up to `index` from memory.
+    pub fn evict(&mut self, index: u64) {
+        while self.recent.pop_front_if(|entry| entry.index <= index).is_some() {}
+    }
+
+    /// Drops entries up to `index` altogether. The engine must have flushed them.
+    pub fn truncate(&mut self, index: u64, host: &mut Host) {
+        let Some(dropped) = index.checked_sub(self.base()).filter(|count| *count > 0) else {
+            return;
+        };
+        let base = LogPoint { index, term: term_at(&self.stored, index).expect("it was applied") };
+        self.bytes -= self.bytes / (self.stored.last_index - self.base()) * dropped;
+        self.evict(index);
+        // The run that the base lies in may go on above it.
+        let runs = self.stored.terms.partition_point(|start| start.index <= index);
+        self.stored.terms.drain(..runs.saturating_sub(1));
+        self.stored.base = base;
+        host.out.log.push((self.range, LogWrite::Truncate(base)));
+    }
+}
+
+fn term_at(log: &StoredLog, index: u64) -> Result<u64, StorageError> {
+    if index < log.base.index {
+        return Err(StorageError::Compacted);
+    }
+    if index > log.last_index {
+        return Err(StorageError::Unavailable);
+    }
+    Ok(log.terms.iter().rfind(|start| start.index <= index).unwrap_or(&log.base).term)
+}
+
+impl raft::Storage for RangeLog {
+    fn initial_state(&self) -> raft::Result<RaftState> {
+        Ok(RaftState::new(self.stored.hard_state.clone(), self.members.clone()))
+    }
+
+    fn entries(
+        &self,
+        from: u64,
+        to: u64,
+        max_bytes: impl Into<Option<u64>>,
+        _: GetEntriesContext,
+    ) -> raft::Result<Vec<Entry>> {
+        if from <= self.base() {
+            return Err(StorageError::Compacted.into());
+        }
+        let mut room = usize::try_from(max_bytes.into().unwrap_or(u64::MAX)).unwrap_or(usize::MAX);
+        let in_memory = self.recent.front().map_or(u64::MAX, |entry| entry.index);
+        let mut entries = Vec::new();
+        if from < in_memory.min(to) {
+            reached("entries read from disk");
+            let read = self.disk.read(self.range, from, in_memory.min(to), room);
+            entries = read.unwrap_or_else(|error| panic!("range {}: {error}", self.range));
+            room = room.saturating_sub(entries.iter().map(|entry| entry.data.len()).sum());
+        }
+        if let Some(skip) = (from + entries.len() as u64).checked_sub(in_memory) {
+            for entry in self.recent.range(skip as usize..).take_while(|entry| entry.index < to) {
+                if entry.data.len() > room && !entries.is_empty() {
+                    break;
+                }
+                room = room.saturating_sub(entry.data.len());
+                entries.push(entry.clone());
+            }
+        }
+        Ok(entries)
+    }
+
+    fn term(&self, index: u64) -> raft::Result<u64> {
+        Ok(term_at(&self.stored, index)?)
+    }
+
+    fn first_index(&self) -> raft::Result<u64> {
+        Ok(self.base() + 1)
+    }
+
+    fn last_index(&self) -> raft::Result<u64> {
+        Ok(self.stored.last_index)
+    }
+
+    fn snapshot(&self, _: u64, _: u64) -> raft::Result<Snapshot> {
+        Err(StorageError::SnapshotTemporarilyUnavailable.into())
+    }
+}

@@ -1,0 +1,113 @@
+//! What only a leader asks of Raft: how its followers are doing, and changes to who they are.
+
+use raft::{
+    Progress,
+    eraftpb::{ConfChangeSingle, ConfChangeTransition, ConfChangeType, ConfChangeV2, MessageType},
+};
+use tally_types::{NodeId, Timestamp, wire};
+
+use super::Group;
+use crate::Host;
+
+/// Appends in flight to one follower.
+pub(super) const WINDOW: usize = 128;
+/// The same for one that is far behind, whose appends are large and come from disk.
+const CATCH_UP_WINDOW: usize = 2;
+/// A follower is far behind once it lacks this many entries.
+const FAR_BEHIND: u64 = 2 * WINDOW as u64;
+
+/// One step in changing a range's members. Voters change only through joint consensus.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum MemberChange {
+    AddLearner(NodeId),
+    RemoveLearner(NodeId),
+    EnterJoint { promote: Option<NodeId>, remove: Option<NodeId> },
+    LeaveJoint,
+}
+
+impl Group {
+    fn progress(&self, member: NodeId) -> Option<&Progress> {
+        self.node.raft.prs().get(member.0.into())
+    }
+
+    /// How much of the log a member is known to hold.
+    pub fn matched(&self, member: NodeId) -> u64 {
+        self.progress(member).map_or(0, |progress| progress.matched)
+    }
+
+    pub fn committed(&self) -> u64 {
+        self.node.raft.raft_log.committed
+    }
+
+    /// Whether a member lacks entries that the log no longer has.
+    pub fn is_out_of_reach(&self, member: NodeId) -> bool {
+        self.progress(member).is_some_and(|progress| progress.next_idx <= self.log().base())
+    }
+
+    /// Forgets what a member acknowledged, since it may have forgotten too.
+    pub fn forget_progress(&mut self, member: NodeId) {
+        let next = self.last_index() + 1;
+        if let Some(progress) = self.node.raft.mut_prs().get_mut(member.0.into()) {
+            progress.matched = 0;
+            progress.become_probe();
+            progress.next_idx = next;
+        }
+    }
+
+    /// Takes a follower's support as the answer to a heartbeat, which resends what it lacks.
+    pub fn supported(&mut self, member: NodeId, last_index: u64, host: &mut Host) {
+        if last_index < self.matched(member) {
+            self.forget_progress(member);
+        }
+        let far_behind = last_index + FAR_BEHIND < self.last_index();
+        let window = if far_behind { CATCH_UP_WINDOW } else { WINDOW };
+        self.node.raft.adjust_max_inflight_msgs(member.0.into(), window);
+        self.step(self.message(MessageType::MsgHeartbeatResponse, member, self.term()), host);
+    }
+
+    /// Entries above this may soon be sent again.
+    pub(super) fn wanted_in_memory(&self) -> u64 {
+        if !self.is_leader() {
+            return u64::MAX;
+        }
+        let matched = self.node.raft.prs().iter().map(|(_, progress)| progress.matched);
+        matched.filter(|held| held + FAR_BEHIND >= self.last_index()).min().unwrap_or(u64::MAX)
+    }
+
+    pub fn is_changing_members(&self) -> bool {
+        self.node.raft.has_pending_conf()
+    }
+
+    /// Proposes a change. `promised` is the most that the present voters were asked to promise.
+    pub fn change_members(&mut self, change: MemberChange, promised: Timestamp) {
+        use ConfChangeType::{AddLearnerNode, AddNode, RemoveNode};
+        let (transition, steps) = match change {
+            MemberChange::AddLearner(node) => {
+                (ConfChangeTransition::Auto, vec![(AddLearnerNode, Some(node))])
+            }
+            MemberChange::RemoveLearner(node) => {
+                (ConfChangeTransition::Auto, vec![(RemoveNode, Some(node))])
+            }
+            MemberChange::EnterJoint { promote, remove } => {
+                (ConfChangeTransition::Explicit, vec![(AddNode, promote), (RemoveNode, remove)])
+            }
+            MemberChange::LeaveJoint => (ConfChangeTransition::Auto, vec![]),
+        };
+        let changes = steps.into_iter().filter_map(|(change_type, node)| {
+            Some(ConfChangeSingle { change_type, node_id: node?.0.into(), ..Default::default() })
+        });
+        let change = ConfChangeV2 { transition, changes: changes.collect(), ..Default::default() };
+        self.node
+            .propose_conf_change(wire::encode(&promised), change)
+            .expect("a leader can propose");
+    }
+
+    /// Has `successor` campaign as soon as it holds the whole log. Nothing can be proposed meanwhile.
+    pub fn hand_over(&mut self, successor: NodeId) {
+        self.node.transfer_leader(successor.0.into());
+    }
+
+    pub fn cancel_hand_over(&mut self) {
+        self.node.raft.abort_leader_transfer();
+    }
+}

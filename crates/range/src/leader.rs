@@ -1,0 +1,209 @@
+//! What a replica does during one term as its group's leader.
+
+mod lease;
+mod orders;
+mod reshape;
+mod traffic;
+
+use std::mem;
+
+use tally_storage::LogPoint;
+use tally_txn::{Effect, Tenure, Turn};
+use tally_types::{
+    NodeId, Size, Timestamp, Uptime,
+    probe::{Bug, planted, reached},
+};
+
+pub(crate) use self::orders::Order;
+use self::{lease::Lease, traffic::Traffic};
+use crate::{
+    Command, Event, Host, RangeState, TenureId, deferred::Deferred, group::Group, safe_time::Safe,
+    timing::HAND_OVER,
+};
+
+/// The rest of the replica, as its leader uses it.
+pub(crate) struct Seat<'a> {
+    pub group: &'a mut Group,
+    pub state: &'a RangeState,
+    pub deferred: &'a mut Deferred,
+    pub host: &'a mut Host,
+}
+
+enum Phase {
+    /// No tenure. The next one waits for a lease, and for everything logged to be applied.
+    Closed,
+    /// `Open` is logged at this index, and the tenure will start above this floor.
+    Opening(u64, Timestamp),
+    Serving(TenureId, Box<Tenure>),
+    /// Closed, and another voter was told to take over at this time.
+    HandingOver(Uptime),
+}
+
+pub(crate) struct Leader {
+    pub term: u64,
+    pub lease: Lease,
+    pub traffic: Traffic,
+    /// An estimate, raised by what has been logged since it was made.
+    pub size: Option<Size>,
+    /// A safe time that holds if this leader's log commits up to its index.
+    pub proposed_safe: Option<Safe>,
+    phase: Phase,
+    orders: Vec<Order>,
+    /// When an order last needed a learner.
+    learners_wanted: Uptime,
+}
+
+impl Leader {
+    pub fn new(term: u64, now: Uptime) -> Self {
+        Self {
+            term,
+            lease: Lease::new(now),
+            traffic: Traffic::new(now),
+            size: None,
+            proposed_safe: None,
+            phase: Phase::Closed,
+            orders: Vec::new(),
+            learners_wanted: now,
+        }
+    }
+
+    /// The right to act, if the clock is usable and inside the lease.
+    fn turn<'a>(lease: &Lease, host: &'a mut Host) -> Option<Turn<'a>> {
+        let lease_end = lease.end();
+        let clock =
+            host.clock.filter(|clock| clock.latest < lease_end || planted(Bug::ServePastLease))?;
+        Some(Turn { uptime: host.uptime, clock, lease_end, stamper: &mut host.stamper })
+    }
+
+    /// The tenure, for what needs no lease.
+    pub fn tenure(&self) -> Option<(TenureId, &Tenure)> {
+        let Phase::Serving(id, tenure) = &self.phase else { return None };
+        Some((*id, tenure))
+    }
+
+    /// The only way to make the tenure act. This is the lease check for every read and write.
+    pub fn act<'a>(&'a mut self, host: &'a mut Host) -> Option<(&'a mut Tenure, Turn<'a>)> {
+        let Phase::Serving(_, tenure) = &mut self.phase else { return None };
+        Some((tenure, Self::turn(&self.lease, host)?))
+    }
+
+    /// Ends the tenure if its lease has lapsed. It must not miss an input and then carry on.
+    pub fn check_lease(&mut self, seat: &mut Seat) {
+        if self.tenure().is_some() && Self::turn(&self.lease, seat.host).is_none() {
+            reached("lease lapsed");
+            seat.host.out.events.push(Event::LeaseLost);
+            self.close(seat);
+        }
+    }
+
+    /// Moves towards serving. The engine has the log up to `written`.
+    pub fn open(&mut self, written: u64, seat: &mut Seat) {
+        let applied = seat.state.applied.index;
+        match self.phase {
+            Phase::HandingOver(since) if seat.host.uptime - since > HAND_OVER => {
+                reached("hand-over timed out");
+                seat.group.cancel_hand_over();
+                self.phase = Phase::Closed;
+            }
+            Phase::Closed if applied == seat.group.last_index() && !seat.state.frozen => {
+                if let Some(floor) = self.floor(seat) {
+                    self.phase = Phase::Opening(seat.group.propose(&Command::Open), floor);
+                    seat.host.out.hurry = true;
+                }
+            }
+            Phase::Opening(opened, floor) if applied >= opened && written + 1 >= opened => {
+                let Some(mut turn) = Self::turn(&self.lease, seat.host) else { return };
+                let RangeState { descriptor, locks, .. } = seat.state;
+                let floor = if planted(Bug::ForgottenFloor) { Timestamp::ZERO } else { floor };
+                let next = seat.group.last_index() + 1;
+                let tenure = Tenure::new(&mut turn, descriptor.span.clone(), floor, locks, next);
+                self.phase =
+                    Phase::Serving(TenureId { range: descriptor.id, opened }, Box::new(tenure));
+                self.traffic = Traffic::new(seat.host.uptime);
+                seat.host.out.events.push(Event::Opened);
+            }
+            _ => {}
+        }
+    }
+
+    /// The highest timestamp that an earlier tenure may have served, once none can still be acting.
+    fn floor(&self, Seat { state, host, .. }: &mut Seat) -> Option<Timestamp> {
+        let clock = Self::turn(&self.lease, host)?.clock;
+        if state.opened.is_none() {
+            return Some(state.high);
+        }
+        let end = self.lease.predecessors_end(&state.descriptor)?.max(state.promised);
+        let over = clock.earliest > end || planted(Bug::UnfencedRecovery);
+        over.then(|| end.min(clock.earliest).max(state.high))
+    }
+
+    /// Ends the tenure, if there is one, and says so in the log.
+    fn close(&mut self, seat: &mut Seat) {
+        self.propose_redo(seat.group);
+        if let Some(high) = self.end_tenure(seat) {
+            seat.group.propose(&Command::Close(high));
+        }
+    }
+
+    /// Returns the highest timestamp that the tenure served, if there was one.
+    fn end_tenure(&mut self, seat: &mut Seat) -> Option<Timestamp> {
+        match mem::replace(&mut self.phase, Phase::Closed) {
+            Phase::Serving(id, tenure) => {
+                let (effects, high) = tenure.end();
+                dispatch(self.term, id, effects.into_iter(), seat);
+                Some(high)
+            }
+            Phase::Opening(_, floor) => Some(floor),
+            Phase::Closed | Phase::HandingOver(_) => None,
+        }
+    }
+
+    fn hand_over(&mut self, successor: NodeId, seat: &mut Seat) {
+        reached("lease handed over");
+        self.close(seat);
+        seat.group.hand_over(successor);
+        self.phase = Phase::HandingOver(seat.host.uptime);
+    }
+
+    /// Logs what the tenure has done since the last time.
+    pub fn propose_redo(&mut self, group: &mut Group) {
+        let Phase::Serving(TenureId { opened, .. }, tenure) = &mut self.phase else { return };
+        let Some(redo) = tenure.take_redo(group.last_index() + 1) else { return };
+        if let Some(size) = &mut self.size {
+            size.bytes += redo.changes.len() as u64;
+        }
+        group.propose(&Command::Redo { opened: *opened, redo });
+    }
+
+    /// Passes the tenure's effects on, or sets them aside until their entries commit.
+    pub fn drain_effects(&mut self, seat: &mut Seat) {
+        if let Phase::Serving(id, tenure) = &mut self.phase {
+            dispatch(self.term, *id, tenure.take_effects(), seat);
+        }
+    }
+
+    /// The replica no longer leads.
+    pub fn resign(mut self, seat: &mut Seat) {
+        if self.tenure().is_some() {
+            seat.host.out.events.push(Event::LeaseLost);
+        }
+        self.end_tenure(seat);
+        let orders = self.orders.into_iter().map(|order| (order.caller, order.request));
+        seat.host.out.retries.extend(orders);
+    }
+}
+
+fn dispatch(
+    term: u64,
+    id: TenureId,
+    effects: impl Iterator<Item = (u64, Effect)>,
+    seat: &mut Seat,
+) {
+    for (index, effect) in effects {
+        if index <= seat.state.applied.index {
+            seat.host.out.effects.push((id, effect));
+        } else {
+            seat.deferred.push(LogPoint { index, term }, id, effect);
+        }
+    }
+}

@@ -1,0 +1,186 @@
+//! Splits, merges, moves and hand-overs, each as the next step towards a wanted state.
+//!
+//! An order keeps no progress of its own. So it can be repeated, or given again to a new leader,
+//! at any point.
+
+use tally_txn::Caller;
+use tally_types::{
+    MERGE_LIMIT, NodeId, Position, RangeId, Rejection, Request, Reshape, Size, Uptime, wire,
+};
+
+use super::lease::Lease;
+use crate::{
+    Command, Host, RangeState, Remains,
+    group::{Group, MemberChange},
+    message::Follower,
+};
+
+/// A follower that has fewer entries than this to apply can serve at once. It is about half a
+/// second of a busy range's log, since news of a follower is up to a beat old.
+const CLOSE_BEHIND: u64 = 256;
+/// Locks travel in the same entry as a merging range's data.
+const MOST_LOCKS_TO_MERGE: usize = 10_000;
+
+/// A `Reshape` or `Absorb` request that has not been answered.
+#[derive(Debug)]
+pub(crate) struct Order {
+    pub caller: Caller,
+    pub request: Request,
+    pub since: Uptime,
+}
+
+#[derive(Debug)]
+pub(crate) enum Step {
+    /// The wanted state holds.
+    Done,
+    Reject(Rejection),
+    /// The order's position has gone to another range.
+    Elsewhere,
+    Wait,
+    /// Close the tenure, and log this.
+    Log(Command),
+    Change(MemberChange),
+    HandOver(NodeId),
+}
+
+/// What a leaseholder knows when it chooses a step.
+pub(crate) struct Outlook<'a> {
+    pub state: &'a RangeState,
+    pub group: &'a Group,
+    pub lease: &'a Lease,
+    pub size: Option<&'a Size>,
+    pub host: &'a Host,
+}
+
+fn invalid(reason: &str) -> Step {
+    Step::Reject(Rejection::Invalid(reason.into()))
+}
+
+impl Outlook<'_> {
+    pub fn next_step(&self, request: &Request) -> Step {
+        let descriptor = &self.state.descriptor;
+        let (key, at) = request.target();
+        if !descriptor.span.contains_at(key, at) {
+            return Step::Elsewhere;
+        }
+        let (position, change) = match request {
+            Request::Absorb { remains, .. } => return self.absorb(remains),
+            Request::Reshape { position, change } => (position, &**change),
+            _ => unreachable!("only reshaping requests become orders"),
+        };
+        match *change {
+            Reshape::Split { id, pinned } => self.split(position, id, pinned),
+            Reshape::Merge(range) if range != descriptor.id => Step::Done,
+            Reshape::Merge(_) => self.merge(),
+            Reshape::Move { range, .. } | Reshape::Lease { range, .. }
+                if range != descriptor.id =>
+            {
+                invalid("the range has merged into its neighbour")
+            }
+            Reshape::Move { from, to, .. } => self.relocate(from, to),
+            Reshape::Lease { to, .. } if to == self.host.id => Step::Done,
+            Reshape::Lease { to, .. } if !descriptor.voters.contains(&to) => {
+                invalid("only a voter can hold the lease")
+            }
+            Reshape::Lease { to, .. } if self.could_lead(to) => Step::HandOver(to),
+            Reshape::Lease { .. } => Step::Wait,
+        }
+    }
+
+    fn split(&self, at: &Position, id: RangeId, pinned: bool) -> Step {
+        let descriptor = &self.state.descriptor;
+        match *at == descriptor.span.start {
+            true if pinned && !descriptor.pinned => Step::Log(Command::Pin),
+            true => Step::Done,
+            false if descriptor.id == RangeId::DIRECTORY => invalid("the directory never splits"),
+            // An earlier copy of this order may have used the id, for a range since merged away.
+            false if id <= self.state.retired => invalid("the new range's id may have been used"),
+            false => Step::Log(Command::Split { at: at.clone(), id, pinned }),
+        }
+    }
+
+    fn merge(&self) -> Step {
+        let descriptor = &self.state.descriptor;
+        // Whoever absorbs the range drops its replicas. One that could still crash back to before
+        // a split would then never make that split's child.
+        let settled = descriptor.members().all(|member| {
+            self.follower(member).is_some_and(|f| f.flushed_generation == descriptor.generation)
+        });
+        match self.size {
+            _ if descriptor.pinned => invalid("the range is pinned"),
+            Some(size) if size.bytes > MERGE_LIMIT => invalid("the range is too large to merge"),
+            Some(_) if settled && self.state.locks.count() < MOST_LOCKS_TO_MERGE => {
+                Step::Log(Command::Freeze)
+            }
+            _ => Step::Wait,
+        }
+    }
+
+    fn absorb(&self, remains: &[u8]) -> Step {
+        match wire::decode::<Box<Remains>>(remains) {
+            Ok(remains) if self.state.borders(&remains.state.descriptor) => {
+                Step::Log(Command::Absorb(remains))
+            }
+            // Nothing else can move the boundary of a frozen range.
+            Ok(_) => Step::Done,
+            Err(error) => invalid(&error.to_string()),
+        }
+    }
+
+    fn relocate(&self, from: Option<NodeId>, to: Option<NodeId>) -> Step {
+        let descriptor = &self.state.descriptor;
+        if from == to {
+            return invalid("a replica cannot move to where it is");
+        }
+        let remove = from.filter(|node| descriptor.voters.contains(node));
+        let promote = to.filter(|node| !descriptor.voters.contains(node));
+        match (remove, promote) {
+            (None, None) => Step::Done,
+            (None, Some(_)) if from.is_some() => invalid("that node holds no voter of the range"),
+            (Some(_), None) if descriptor.voters.len() == 1 => invalid("a range needs a voter"),
+            (_, Some(node)) if !descriptor.learners.contains(&node) => {
+                Step::Change(MemberChange::AddLearner(node))
+            }
+            (_, Some(node)) if !self.is_close(node) => Step::Wait,
+            // A lone voter first needs someone to hand over to.
+            _ if descriptor.voters.len() == 1 => {
+                Step::Change(MemberChange::EnterJoint { promote, remove: None })
+            }
+            _ if remove == Some(self.host.id) => {
+                self.successor().map_or(Step::Wait, Step::HandOver)
+            }
+            _ if !self.survives_without(remove, promote) => Step::Wait,
+            _ => Step::Change(MemberChange::EnterJoint { promote, remove }),
+        }
+    }
+
+    /// Whether the voters after a change would have a live majority.
+    fn survives_without(&self, remove: Option<NodeId>, promote: Option<NodeId>) -> bool {
+        let stay =
+            self.state.descriptor.voters.iter().copied().filter(|voter| Some(*voter) != remove);
+        let voters: Vec<_> = stay.chain(promote).collect();
+        voters.iter().filter(|voter| self.is_close(**voter)).count() > voters.len() / 2
+    }
+
+    /// A voter that could take the lease now. Ranges differ in whom they try first.
+    pub fn successor(&self) -> Option<NodeId> {
+        let descriptor = &self.state.descriptor;
+        let able = |voter: &&NodeId| **voter != self.host.id && self.could_lead(**voter);
+        let able: Vec<_> = descriptor.voters.iter().filter(able).collect();
+        descriptor.id.0.checked_rem(able.len() as u64).map(|choice| *able[choice as usize])
+    }
+
+    fn could_lead(&self, node: NodeId) -> bool {
+        self.is_close(node) && self.follower(node).is_some_and(|follower| follower.could_lead)
+    }
+
+    fn is_close(&self, node: NodeId) -> bool {
+        self.follower(node).is_some_and(|follower| {
+            follower.confirmed && follower.applied + CLOSE_BEHIND >= self.group.committed()
+        })
+    }
+
+    fn follower(&self, node: NodeId) -> Option<Follower> {
+        self.lease.follower(node, self.host.uptime)
+    }
+}

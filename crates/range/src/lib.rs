@@ -1,0 +1,51 @@
+//! One replica of one range.
+//!
+//! A [`Replica`] is a member of a Raft group, with the [`RangeState`] that the group's log builds.
+//! While it leads it keeps a lease, and inside the lease it runs a [`Tenure`](tally_txn::Tenure).
+//! It does no I/O: it is handed the node's [`Host`], and leaves its wishes there.
+//!
+//! # Leases
+//!
+//! A lease is a span of timestamps. Ten times a second the leader's node sends a [`Beat`] that
+//! asks for support until some timestamp, and a follower that is still in that term promises it.
+//! The lease ends at the highest timestamp that a quorum has promised. Followers also tell a new
+//! leader what they promised in earlier terms, and it waits until that has certainly passed. So
+//! two leases never overlap, and a process may freeze anywhere without giving a wrong answer.
+//!
+//! Promises are not written down. A follower refuses any that reach too far ahead, so after a
+//! restart it can assume the worst, and that holds even if its disk is an old copy.
+//!
+//! A tenure starts with `Open` in the log and, if it ends politely, finishes with `Close` and the
+//! highest timestamp that it served. A successor that finds the range closed need not wait.
+//! Splits, merges and hand-overs all happen while it is closed, so nothing is in flight for them
+//! to disturb.
+//!
+//! # Disks that lie about the past
+//!
+//! A restarted replica cannot know whether its disk is current, so it is *doubted*. It takes no
+//! entries until a leader shows a lease granted after the restart, and its votes are marked until
+//! it has caught up with that leader. A quorum that leans on marked votes needs one more than a
+//! majority. That is safe with one old disk at a time; a replica with no data never votes at all.
+//!
+//! # Left out
+//!
+//! Raft's own timers, heartbeats and snapshots are unused: beats replace the first two, and the
+//! node streams snapshots. Deciding when to split, merge or move is the directory's job.
+
+mod deferred;
+mod group;
+mod host;
+mod leader;
+mod message;
+mod promises;
+mod quorum;
+mod replica;
+mod safe_time;
+mod saves;
+mod state;
+pub mod timing;
+
+pub use host::{Actions, Event, Host, LogPressure, TenureId};
+pub use message::{Beat, RaftMessage, Renewal, Stance, Support};
+pub use replica::Replica;
+pub use state::{Child, Command, RangeState, Remains};

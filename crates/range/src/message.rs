@@ -1,0 +1,194 @@
+//! What the replicas of a range say to each other.
+
+use bytes::Bytes;
+use raft::eraftpb::{Entry, EntryType, Message, MessageType};
+use serde::{Deserialize, Serialize};
+use tally_types::{NodeId, RangeId, Timestamp};
+
+use crate::safe_time::Safe;
+
+/// A leader's request for support, common to all the ranges in one frame.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Renewal {
+    /// The end of the lease that it wants.
+    pub until: Timestamp,
+    /// Its clock's `earliest` when it asked.
+    pub asked: Timestamp,
+}
+
+/// A leader's heartbeat for one range.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Beat {
+    /// The range.
+    pub range: RangeId,
+    pub(crate) term: u64,
+    /// As much of the commit index as this follower is known to hold.
+    pub(crate) commit: u64,
+    pub(crate) last_index: u64,
+    /// Some member still needs the entries above this.
+    pub(crate) shared: u64,
+    /// A quorum still followed this leader at some moment after this.
+    pub(crate) proven: Timestamp,
+    pub(crate) safe: Safe,
+}
+
+/// The answer to a [`Beat`].
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Support {
+    /// The range.
+    pub range: RangeId,
+    pub(crate) term: u64,
+    pub(crate) stance: Stance,
+}
+
+impl Support {
+    /// The answer of a node that has no replica of the range.
+    pub fn missing(beat: &Beat) -> Self {
+        Self { range: beat.range, term: beat.term, stance: Stance::Missing }
+    }
+}
+
+/// What a follower makes of a beat.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub enum Stance {
+    /// It makes the promise.
+    Follows(Follower),
+    /// It has moved on to this term.
+    Ahead(u64),
+    /// It has no replica.
+    Missing,
+}
+
+/// A follower's account of itself.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Follower {
+    /// The highest timestamp that it promised in any earlier term.
+    pub(crate) promised_before: Timestamp,
+    /// It knows that its term is no older than before it restarted, and takes entries.
+    pub(crate) vouched: bool,
+    /// It has caught up since it restarted.
+    pub(crate) confirmed: bool,
+    /// Its node wants leases.
+    pub(crate) could_lead: bool,
+    pub(crate) last_index: u64,
+    pub(crate) applied: u64,
+    /// The generation that it would come back with after a crash.
+    pub(crate) flushed_generation: u64,
+}
+
+/// A Raft message in our own encoding, which can say only what we use.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct RaftMessage {
+    /// The range.
+    pub range: RangeId,
+    kind: Kind,
+    term: u64,
+    log_term: u64,
+    index: u64,
+    commit: u64,
+    commit_term: u64,
+    reject: Option<u64>,
+    entries: Vec<WireEntry>,
+    /// The sender has caught up since it restarted.
+    pub(crate) confirmed: bool,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+enum Kind {
+    Append,
+    Appended,
+    AskPreVote,
+    PreVote,
+    AskVote,
+    Vote,
+    TakeOver,
+}
+
+const KINDS: [(Kind, MessageType); 7] = [
+    (Kind::Append, MessageType::MsgAppend),
+    (Kind::Appended, MessageType::MsgAppendResponse),
+    (Kind::AskPreVote, MessageType::MsgRequestPreVote),
+    (Kind::PreVote, MessageType::MsgRequestPreVoteResponse),
+    (Kind::AskVote, MessageType::MsgRequestVote),
+    (Kind::Vote, MessageType::MsgRequestVoteResponse),
+    (Kind::TakeOver, MessageType::MsgTimeoutNow),
+];
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+struct WireEntry {
+    term: u64,
+    data: Bytes,
+    /// Only a change of members has one.
+    context: Option<Bytes>,
+}
+
+impl RaftMessage {
+    /// `None` for the heartbeat traffic that beats stand in for.
+    pub(crate) fn pack(
+        range: RangeId,
+        message: Message,
+        confirmed: bool,
+    ) -> Option<(NodeId, Self)> {
+        let (kind, _) = KINDS.into_iter().find(|(_, raft)| *raft == message.msg_type)?;
+        let Message { to, term, log_term, index, commit, commit_term, .. } = message;
+        let reject = message.reject.then_some(message.reject_hint);
+        let entries = message.entries.into_iter().map(|entry| WireEntry {
+            term: entry.term,
+            context: (entry.entry_type == EntryType::EntryConfChangeV2).then_some(entry.context),
+            data: entry.data,
+        });
+        let entries = entries.collect();
+        let packed = Self {
+            range,
+            kind,
+            term,
+            log_term,
+            index,
+            commit,
+            commit_term,
+            reject,
+            entries,
+            confirmed,
+        };
+        Some((node_id(to), packed))
+    }
+
+    pub(crate) fn unpack(self, from: NodeId, to: NodeId) -> Message {
+        let Self { term, log_term, index, commit, commit_term, .. } = self;
+        let entries = self.entries.into_iter().zip(1..).map(|(entry, offset)| Entry {
+            entry_type: match entry.context {
+                Some(_) => EntryType::EntryConfChangeV2,
+                None => EntryType::EntryNormal,
+            },
+            term: entry.term,
+            index: index.saturating_add(offset),
+            data: entry.data,
+            context: entry.context.unwrap_or_default(),
+            ..Entry::default()
+        });
+        Message {
+            msg_type: KINDS[self.kind as usize].1,
+            from: from.0.into(),
+            to: to.0.into(),
+            term,
+            log_term,
+            index,
+            commit,
+            commit_term,
+            reject: self.reject.is_some(),
+            reject_hint: self.reject.unwrap_or_default(),
+            entries: entries.collect(),
+            ..Message::default()
+        }
+    }
+
+    /// Whether it would add to the receiver's work on disk.
+    pub fn has_entries(&self) -> bool {
+        !self.entries.is_empty()
+    }
+}
+
+/// A replica's id in its Raft group is its node's id.
+pub(crate) fn node_id(raft_id: u64) -> NodeId {
+    NodeId(raft_id.try_into().expect("Raft ids are node ids"))
+}

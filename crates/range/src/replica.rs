@@ -1,0 +1,243 @@
+//! A replica: its parts, and the order in which they get to act.
+
+mod apply;
+mod beats;
+mod serve;
+
+use std::{collections::VecDeque, sync::Arc, time::Duration};
+
+use tally_storage::{HardState, LogPoint, StoredLog, Write};
+use tally_types::{Descriptor, NodeId, RangeStatus, Route, Size, Timestamp};
+
+use self::serve::Queued;
+use crate::{
+    Child, Event, Host, RaftMessage, RangeState, TenureId,
+    deferred::Deferred,
+    group::{Group, Standing},
+    leader::{Leader, Seat},
+    promises::Promises,
+    safe_time::SafeTime,
+    saves::Saves,
+    timing::{QUEUE, SILENCE},
+};
+
+/// One node's copy of one range. After any call that takes a [`Host`], the node must call
+/// [`Replica::advance`] before it next sleeps.
+pub struct Replica {
+    state: RangeState,
+    group: Group,
+    leader: Option<Box<Leader>>,
+    promises: Promises,
+    safe: SafeTime,
+    saves: Saves,
+    deferred: Deferred,
+    /// Calls that wait for a leaseholder, here or elsewhere.
+    queue: VecDeque<Queued>,
+    /// Every member has the log up to here, as far as the leader cares.
+    shared: u64,
+}
+
+impl Replica {
+    /// Opens a replica whose state is flushed in the engine.
+    pub fn open(state: RangeState, log: StoredLog, host: &mut Host) -> Self {
+        let group = Group::open(&state, log, Standing::on_opening(host), false, host);
+        let mut replica = Self::new(state, group, Timestamp::ZERO, host);
+        replica.saves.add(0, &replica.state, host);
+        replica
+    }
+
+    /// Opens the right half of a split. It has a log already if the split is being applied again.
+    pub fn from_split(child: Child, log: StoredLog, host: &mut Host) -> Self {
+        let standing =
+            if child.confirmed { Standing::Confirmed } else { Standing::on_opening(host) };
+        let group = Group::open(&child.state, log, standing, child.leader == Some(host.id), host);
+        let mut replica = Self::new(child.state, group, child.safe_time, host);
+        replica.tick(host);
+        replica
+    }
+
+    fn new(state: RangeState, group: Group, safe_time: Timestamp, host: &Host) -> Self {
+        let (saves, deferred, queue) = Default::default();
+        let promises = Promises::assuming(host.promised);
+        let safe = SafeTime::new(state.applied.index, safe_time);
+        Self { state, group, leader: None, promises, safe, saves, deferred, queue, shared: 0 }
+    }
+
+    /// Sends every caller elsewhere, and returns the vote that the node must go on remembering.
+    pub fn close(mut self, host: &mut Host) -> HardState {
+        self.resign(host);
+        self.deferred.abandon(&mut host.out);
+        self.retry_queue(host);
+        self.group.log().hard_state().clone()
+    }
+
+    /// Its applied state.
+    pub fn state(&self) -> &RangeState {
+        &self.state
+    }
+
+    /// Its bounds and members, as applied.
+    pub fn descriptor(&self) -> &Arc<Descriptor> {
+        &self.state.descriptor
+    }
+
+    /// Where it believes that requests should go.
+    pub fn route(&self) -> Route {
+        let descriptor = self.descriptor().clone();
+        Route { descriptor, term: self.group.term(), leader: self.group.leader() }
+    }
+
+    /// Its account of the range, if it is serving.
+    pub fn status(&self) -> Option<RangeStatus> {
+        let leader = self.leader.as_ref().filter(|leader| leader.tenure().is_some())?;
+        let (size, load) = (leader.size.clone(), leader.traffic.load.clone());
+        Some(RangeStatus { route: self.route(), lease_expires: leader.lease.end(), size, load })
+    }
+
+    /// Its tenure, if it is serving.
+    pub fn tenure(&self) -> Option<(TenureId, &tally_txn::Tenure)> {
+        self.leader.as_ref()?.tenure()
+    }
+
+    /// Whether it leads its group, with or without a lease.
+    pub fn leads(&self) -> bool {
+        self.leader.is_some()
+    }
+
+    /// Whether a leader has caught it up since it opened.
+    pub fn is_confirmed(&self) -> bool {
+        self.group.standing == Standing::Confirmed
+    }
+
+    /// How long it has been without a leader.
+    pub fn leaderless_for(&self, host: &Host) -> Duration {
+        host.uptime - self.group.heard()
+    }
+
+    /// Whether its log already reaches `point`, so that it has no use for a snapshot taken there.
+    pub fn holds(&self, point: LogPoint) -> bool {
+        self.leads() || self.group.holds(point)
+    }
+
+    /// About how much of the node's log is this range's.
+    pub fn log_bytes(&self) -> u64 {
+        self.group.log().bytes()
+    }
+
+    /// Whether it waits for this log batch.
+    pub fn awaits(&self, batch: u64) -> bool {
+        self.group.awaits(batch)
+    }
+
+    /// The index up to which queries see its log applied.
+    pub fn written(&self, host: &Host) -> u64 {
+        self.saves.as_of(host.written).applied
+    }
+
+    /// Takes an estimate of its size, made with its present bounds.
+    pub fn measured(&mut self, size: Size) {
+        if let Some(leader) = &mut self.leader {
+            leader.size = Some(size);
+        }
+    }
+
+    /// Takes a message from another member.
+    pub fn receive(&mut self, from: NodeId, message: RaftMessage, host: &mut Host) {
+        self.group.receive(from, message, &self.state.descriptor, host);
+        self.follow_role(host);
+    }
+
+    /// Notes that the log has synced up to this batch.
+    pub fn synced(&mut self, batch: u64, host: &mut Host) {
+        self.group.synced(batch, host);
+    }
+
+    /// Call every [`TICK`](crate::timing::TICK).
+    pub fn tick(&mut self, host: &mut Host) {
+        if self.leader.as_ref().is_some_and(|leader| host.uptime - leader.lease.renewed > SILENCE) {
+            self.group.step_down(0, host);
+        }
+        self.group.tick(&self.state.descriptor, host);
+        self.follow_role(host);
+        if let Some((tenure, mut turn)) = self.act(host) {
+            tenure.tick(&mut turn);
+        }
+        self.lead(host, Leader::tidy);
+        if self.leaderless_for(host) > QUEUE {
+            self.deferred.abandon(&mut host.out);
+        }
+        self.expire_queue(host);
+    }
+
+    /// Logs what its tenure has done since the last time.
+    pub fn propose(&mut self) {
+        if let Some(leader) = &mut self.leader {
+            leader.propose_redo(&mut self.group);
+        }
+    }
+
+    /// Does what is due, and returns whether there is more. `may_absorb` says whether a merged
+    /// neighbour's keys are free on this node.
+    pub fn advance(&mut self, host: &mut Host, may_absorb: impl Fn(&Descriptor) -> bool) -> bool {
+        self.lead(host, Leader::drain_effects);
+        if self.group.has_work() {
+            let entries = self.group.advance(host);
+            if self.apply(entries, host, may_absorb).is_break() {
+                host.out.events.push(Event::Obsolete);
+                return false;
+            }
+        }
+        let written = self.written(host);
+        self.lead(host, |leader, seat| {
+            leader.open(written, seat);
+            leader.carry_out_orders(seat);
+            leader.drain_effects(seat);
+        });
+        if self.tenure().is_some() || self.led_elsewhere(host) {
+            self.retry_queue(host);
+        }
+        self.group.has_work()
+    }
+
+    /// Adds its state to the engine batch being filled, unless the engine has it.
+    pub fn save(&mut self, batch: u64, host: &mut Host) {
+        if self.is_unsaved() {
+            host.out.engine.push(Write::State(self.state.descriptor.id, Some(self.state.encode())));
+            self.saves.add(batch, &self.state, host);
+        }
+    }
+
+    /// Whether it has applied anything since it was last saved.
+    pub fn is_unsaved(&self) -> bool {
+        self.saves.last().applied != self.state.applied.index
+    }
+
+    /// Runs `step` if this replica leads.
+    fn lead(&mut self, host: &mut Host, step: impl FnOnce(&mut Leader, &mut Seat)) {
+        let Self { leader, group, state, deferred, .. } = self;
+        if let Some(leader) = leader {
+            step(leader, &mut Seat { group, state, deferred, host });
+        }
+    }
+
+    /// Makes `leader` agree with the group. It follows every step that can change the role.
+    fn follow_role(&mut self, host: &mut Host) {
+        let term = self.group.is_leader().then(|| self.group.term());
+        if self.leader.as_ref().map(|leader| leader.term) == term {
+            return;
+        }
+        self.resign(host);
+        if let Some(term) = term {
+            tracing::debug!(node = %host.id, range = %self.state.descriptor.id, term, "elected");
+            self.leader = Some(Box::new(Leader::new(term, host.uptime)));
+            host.out.events.push(Event::Elected);
+        }
+    }
+
+    fn resign(&mut self, host: &mut Host) {
+        let Self { leader, group, state, deferred, .. } = self;
+        if let Some(leader) = leader.take() {
+            leader.resign(&mut Seat { group, state, deferred, host });
+        }
+    }
+}

@@ -1,0 +1,108 @@
+//! Applying committed entries.
+
+use std::ops::ControlFlow;
+
+use raft::eraftpb::EntryType;
+use tally_storage::{Entry, LogPoint, Write};
+use tally_types::{Descriptor, Timestamp, probe::reached, wire};
+
+use super::Replica;
+use crate::{Child, Command, Event, Host, Remains, safe_time::SafeTime};
+
+impl Replica {
+    /// Breaks if the replica cannot go on.
+    pub(super) fn apply(
+        &mut self,
+        entries: Vec<Entry>,
+        host: &mut Host,
+        may_absorb: impl Fn(&Descriptor) -> bool,
+    ) -> ControlFlow<()> {
+        if entries.is_empty() {
+            return ControlFlow::Continue(());
+        }
+        let generation = self.descriptor().generation;
+        for entry in entries {
+            assert_eq!(entry.index, self.state.applied.index + 1);
+            self.state.applied = LogPoint { index: entry.index, term: entry.term };
+            if entry.entry_type == EntryType::EntryConfChangeV2 {
+                let promised = wire::decode(&entry.context).expect("a leader encoded it");
+                self.state.set_members(&self.group.apply_member_change(&entry), promised);
+                if !self.descriptor().members().any(|member| member == host.id) {
+                    return ControlFlow::Break(());
+                }
+            } else if !entry.data.is_empty() {
+                let command = wire::decode(&entry.data).expect("a leader encoded it");
+                self.obey(command, host, &may_absorb)?;
+            }
+            self.deferred.applied(self.state.applied, &mut host.out);
+        }
+
+        let applied = self.state.applied.index;
+        self.group.applied(applied);
+        self.safe.applied(applied);
+        self.publish_safe_time();
+        if self.descriptor().generation != generation {
+            self.group.announce_commit();
+            host.out.events.push(Event::Reshaped);
+        }
+        ControlFlow::Continue(())
+    }
+
+    fn obey(
+        &mut self,
+        command: Command,
+        host: &mut Host,
+        may_absorb: impl Fn(&Descriptor) -> bool,
+    ) -> ControlFlow<()> {
+        let state = &mut self.state;
+        assert!(!state.frozen, "a frozen range logged {command:?}");
+        match command {
+            Command::Redo { opened, redo } => {
+                // Bounds change only between tenures, so this checks them for every key inside.
+                assert_eq!(state.opened, Some(opened), "work of a tenure that is not open");
+                redo.apply_to(&mut state.locks).expect("a leader encoded it");
+                state.high = state.high.max(redo.high);
+                if !redo.changes.is_empty() {
+                    host.out.engine.push(Write::Changes(redo.changes));
+                }
+            }
+            Command::Open => state.opened = Some(state.applied.index),
+            Command::Close(high) => state.close(high),
+            Command::Pin => state.pin(),
+            Command::Freeze => state.frozen = true,
+            Command::Split { at, id, pinned } => {
+                let child = Child {
+                    state: state.split(at, id, pinned),
+                    safe_time: self.safe.reached().time,
+                    confirmed: self.is_confirmed(),
+                    leader: self.group.leader(),
+                };
+                self.forget_size();
+                host.out.events.push(Event::Split(Box::new(child)));
+            }
+            Command::Absorb(remains) if may_absorb(&remains.state.descriptor) => {
+                self.absorb(*remains, host)
+            }
+            Command::Absorb(_) => {
+                reached("merge overtaken by a newer replica");
+                return ControlFlow::Break(());
+            }
+        }
+        ControlFlow::Continue(())
+    }
+
+    fn absorb(&mut self, Remains { state: right, chunks }: Remains, host: &mut Host) {
+        host.out.engine.push(Write::Clear(right.descriptor.span.clone()));
+        host.out.engine.extend(chunks.into_iter().map(Write::Import));
+        host.out.events.push(Event::Absorbed(right.descriptor.clone()));
+        self.state.absorb(right);
+        self.safe = SafeTime::new(self.state.applied.index, Timestamp::ZERO);
+        self.forget_size();
+    }
+
+    fn forget_size(&mut self) {
+        if let Some(leader) = &mut self.leader {
+            leader.size = None;
+        }
+    }
+}

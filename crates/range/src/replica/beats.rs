@@ -1,0 +1,133 @@
+//! Renewing the lease, from both sides, and what rides along: safe times and log truncation.
+
+use tally_types::{NodeId, Timestamp};
+
+use super::Replica;
+use crate::{
+    Beat, Event, Host, LogPressure, Renewal, Stance, Support, message::Follower, safe_time::Safe,
+};
+
+impl Replica {
+    /// Call every [`BEAT`](crate::timing::BEAT). Lets up to `evict` idle rows go.
+    pub fn sweep(&mut self, evict: usize, host: &mut Host) {
+        let written = self.written(host);
+        let safe = self.act(host).map(|(tenure, mut turn)| {
+            tenure.shrink(written, evict);
+            tenure.sweep(&mut turn)
+        });
+        if let Some(leader) = &mut self.leader {
+            leader.traffic.roll(host.uptime);
+            leader.proposed_safe =
+                leader.proposed_safe.or(safe.map(|(index, time)| Safe { index, time }));
+            let answers = |member: &NodeId| leader.lease.follower(*member, host.uptime).is_some();
+            let members = self.state.descriptor.members();
+            let kept_for =
+                members.filter(|member| host.log_pressure == LogPressure::Low || answers(member));
+            self.shared = kept_for.map(|member| self.group.matched(member)).min().unwrap_or(0);
+        }
+        self.publish_safe_time();
+
+        let shared =
+            if host.log_pressure == LogPressure::Critical { u64::MAX } else { self.shared };
+        self.group.log_mut().truncate(self.saves.as_of(host.flushed).applied.min(shared), host);
+    }
+
+    pub(super) fn publish_safe_time(&mut self) {
+        let applied = self.state.applied.index;
+        let Some(leader) = &mut self.leader else { return };
+        if let Some(safe) = leader.proposed_safe.take_if(|safe| safe.index <= applied) {
+            self.safe.learn(safe, applied);
+        }
+    }
+
+    /// If it leads, asks every other member for `renewal`.
+    pub fn beat(&mut self, renewal: Renewal, host: &mut Host, mut send: impl FnMut(NodeId, Beat)) {
+        if !self.leads() {
+            return;
+        }
+        let own = Follower { vouched: true, ..self.promise(renewal.until, host) };
+        let Self { leader: Some(leader), state, group, .. } = self else { return };
+        leader.lease.back(host.id, renewal, own, &state.descriptor, host.uptime);
+        for member in state.descriptor.members().filter(|member| *member != host.id) {
+            let beat = Beat {
+                range: state.descriptor.id,
+                term: leader.term,
+                commit: group.matched(member).min(group.committed()),
+                last_index: group.last_index(),
+                shared: self.shared,
+                proven: leader.lease.proven(),
+                safe: self.safe.reached(),
+            };
+            send(member, beat);
+        }
+    }
+
+    /// Answers a leader's beat. The node has checked that it may promise `until`.
+    pub fn support(
+        &mut self,
+        from: NodeId,
+        beat: &Beat,
+        until: Timestamp,
+        host: &mut Host,
+    ) -> Support {
+        let stance = if self.group.follow(from, beat, host) {
+            self.follow_role(host);
+            self.safe.learn(beat.safe, self.state.applied.index);
+            self.shared = beat.shared;
+            Stance::Follows(self.promise(until, host))
+        } else {
+            Stance::Ahead(self.group.term())
+        };
+        Support { range: beat.range, term: beat.term, stance }
+    }
+
+    fn promise(&mut self, until: Timestamp, host: &mut Host) -> Follower {
+        host.promised = host.promised.max(until);
+        Follower {
+            promised_before: self.promises.give(self.group.term(), until),
+            vouched: self.group.standing.is_vouched(),
+            confirmed: self.is_confirmed(),
+            could_lead: host.fit,
+            last_index: self.group.last_index(),
+            applied: self.state.applied.index,
+            flushed_generation: self.saves.as_of(host.flushed).generation,
+        }
+    }
+
+    /// Takes a member's answer to a beat.
+    pub fn supported(&mut self, from: NodeId, renewal: Renewal, support: Support, host: &mut Host) {
+        let descriptor = &self.state.descriptor;
+        let leader = self.leader.as_mut().filter(|leader| leader.term == support.term);
+        let Some(leader) = leader.filter(|_| descriptor.members().any(|member| member == from))
+        else {
+            return;
+        };
+        match support.stance {
+            Stance::Follows(follower) => {
+                leader.lease.back(from, renewal, follower, descriptor, host.uptime);
+                if follower.vouched {
+                    self.group.supported(from, follower.last_index, host);
+                }
+                if self.group.is_out_of_reach(from) {
+                    host.out.events.push(Event::NeedsSnapshot(from));
+                }
+            }
+            Stance::Missing => {
+                self.forget_member(from);
+                host.out.events.push(Event::NeedsSnapshot(from));
+            }
+            Stance::Ahead(term) => {
+                self.group.step_down(term, host);
+                self.follow_role(host);
+            }
+        }
+    }
+
+    /// Forgets what a member acknowledged, because it has restarted or has no replica.
+    pub fn forget_member(&mut self, member: NodeId) {
+        if let Some(leader) = &mut self.leader {
+            leader.lease.forget(member);
+            self.group.forget_progress(member);
+        }
+    }
+}

@@ -1,0 +1,123 @@
+//! Deciding who answers a call: the tenure, the engine, another node, or nobody yet.
+
+use tally_storage::Answer;
+use tally_txn::{Caller, Question, Tenure, Turn};
+use tally_types::{Failure, Key, Rejection, Request, Response, Timestamp, Uptime, probe::reached};
+
+use super::Replica;
+use crate::{
+    Host, TenureId,
+    leader::{Leader, Order},
+    timing::{LOYALTY, QUEUE},
+};
+
+/// How many calls may wait at one replica for a leaseholder.
+const MOST_QUEUED: usize = 50_000;
+
+#[derive(Debug)]
+pub(super) struct Queued {
+    caller: Caller,
+    request: Request,
+    since: Uptime,
+}
+
+impl Replica {
+    /// The replica's safe time, and the log index that the engine needs in order to read at it.
+    pub fn safe_time(&self) -> (Timestamp, u64) {
+        let safe = self.safe.reached();
+        (safe.time, safe.index)
+    }
+
+    /// Takes a call that needs the lease, about a position in this range.
+    pub fn serve(&mut self, caller: Caller, request: Request, host: &mut Host) {
+        self.lead(host, Leader::check_lease);
+        let range = self.state.descriptor.id;
+        let Some(leader) = self.leader.as_mut().filter(|leader| leader.tenure().is_some()) else {
+            return self.serve_later(caller, request, host);
+        };
+        leader.traffic.note(&request, &self.state.descriptor.span);
+        match request {
+            Request::Reshape { .. } | Request::Absorb { .. } => {
+                let order = Order { caller, request, since: host.uptime };
+                self.lead(host, |leader, seat| leader.take_order(order, seat));
+            }
+            Request::Describe(_) => {
+                let status = self.status().into_iter().collect();
+                host.out.reply(range, caller, Ok(Response::Ranges(status)));
+            }
+            Request::Clock(_) => {
+                let clock = host.clock.map(Response::Clock).ok_or(Rejection::ClockUncertain);
+                host.out.reply(range, caller, clock);
+            }
+            _ => {
+                let (tenure, mut turn) = leader.act(host).expect("the lease was just checked");
+                tenure.serve(&mut turn, caller, request);
+            }
+        }
+    }
+
+    /// Takes a call that the replica cannot serve now. A short wait for an election, a split or a
+    /// hand-over lets the caller be served, or be sent straight to the right node.
+    pub fn serve_later(&mut self, caller: Caller, request: Request, host: &mut Host) {
+        let rejection = if self.led_elsewhere(host) {
+            Rejection::Redirect(Vec::new())
+        } else if host.clock.is_none() {
+            Rejection::ClockUncertain
+        } else if self.queue.len() >= MOST_QUEUED {
+            Rejection::Unavailable
+        } else {
+            return self.queue.push_back(Queued { caller, request, since: host.uptime });
+        };
+        host.out.reply(self.state.descriptor.id, caller, Err(rejection));
+    }
+
+    pub(super) fn led_elsewhere(&self, host: &Host) -> bool {
+        self.group.leader().is_some_and(|leader| leader != host.id)
+            && self.leaderless_for(host) < LOYALTY
+    }
+
+    pub(super) fn retry_queue(&mut self, host: &mut Host) {
+        host.out.retries.extend(self.queue.drain(..).map(|queued| (queued.caller, queued.request)));
+    }
+
+    pub(super) fn expire_queue(&mut self, host: &mut Host) {
+        while let Some(queued) = self.queue.pop_front_if(|next| host.uptime - next.since > QUEUE) {
+            reached("no leaseholder appeared");
+            host.out.reply(self.state.descriptor.id, queued.caller, Err(Rejection::Unavailable));
+        }
+    }
+
+    /// Brings a tenure the result of a request that it made, if it still runs.
+    pub fn hear(
+        &mut self,
+        id: TenureId,
+        question: Question,
+        result: Result<Response, Failure>,
+        host: &mut Host,
+    ) {
+        if let Some((tenure, mut turn)) = self.act_as(id, host) {
+            tenure.hear(&mut turn, question, result);
+        }
+    }
+
+    /// Brings a tenure what it asked of the engine, if it still runs.
+    pub fn loaded(&mut self, id: TenureId, key: &Key, answer: Answer, host: &mut Host) {
+        if let Some((tenure, mut turn)) = self.act_as(id, host) {
+            tenure.loaded(&mut turn, key, answer);
+        }
+    }
+
+    fn act_as<'a>(
+        &'a mut self,
+        id: TenureId,
+        host: &'a mut Host,
+    ) -> Option<(&'a mut Tenure, Turn<'a>)> {
+        self.tenure().filter(|(running, _)| *running == id)?;
+        self.act(host)
+    }
+
+    pub(super) fn act<'a>(&'a mut self, host: &'a mut Host) -> Option<(&'a mut Tenure, Turn<'a>)> {
+        self.lead(host, Leader::check_lease);
+        self.leader.as_mut()?.act(host)
+    }
+}

@@ -1,0 +1,38 @@
+//! How much of what a replica has applied is in the engine.
+
+use std::collections::VecDeque;
+
+use crate::{Host, RangeState};
+
+/// A replica's state as it went into one engine batch.
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct Save {
+    batch: u64,
+    pub applied: u64,
+    pub generation: u64,
+}
+
+/// The last save that is flushed, and all since.
+#[derive(Debug, Default)]
+pub(crate) struct Saves(VecDeque<Save>);
+
+impl Saves {
+    pub fn add(&mut self, batch: u64, state: &RangeState, host: &Host) {
+        while self.0.get(1).is_some_and(|next| next.batch <= host.flushed) {
+            self.0.pop_front();
+        }
+        let (applied, generation) = (state.applied.index, state.descriptor.generation);
+        self.0.push_back(Save { batch, applied, generation });
+    }
+
+    /// The last save, written or not.
+    pub fn last(&self) -> Save {
+        self.as_of(u64::MAX)
+    }
+
+    /// The last save in the batches up to `batch`.
+    pub fn as_of(&self, batch: u64) -> Save {
+        let count = self.0.partition_point(|save| save.batch <= batch);
+        count.checked_sub(1).map(|last| self.0[last]).unwrap_or_default()
+    }
+}

@@ -1,0 +1,192 @@
+//! The replicated state of a range, and the commands that change it.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use raft::eraftpb::ConfState;
+use serde::{Deserialize, Serialize};
+use tally_storage::LogPoint;
+use tally_txn::{Locks, Redo};
+use tally_types::{DIRECTORY_PREFIX, Descriptor, NodeId, Position, RangeId, Span, Timestamp, wire};
+
+use crate::message::node_id;
+
+/// Where every range's log begins. A node that was not there gets the range as a snapshot.
+const FIRST: LogPoint = LogPoint { index: 1, term: 1 };
+
+/// What a log entry says, unless it changes the members.
+#[derive(Debug, Serialize, Deserialize)]
+pub enum Command {
+    /// A tenure's work.
+    Redo {
+        /// The `Open` of that tenure. It checked every key against the bounds as they were then.
+        opened: u64,
+        /// The work.
+        redo: Redo,
+    },
+    /// A tenure begins.
+    Open,
+    /// It has ended, having served nothing above this.
+    Close(Timestamp),
+    /// The keys from here on become a range of their own.
+    Split {
+        /// Its start.
+        at: Position,
+        /// Its id.
+        id: RangeId,
+        /// Whether an operator asked for it.
+        pinned: bool,
+    },
+    /// An operator wants the range's start kept.
+    Pin,
+    /// The range will never open again, and waits for its left neighbour to absorb it.
+    Freeze,
+    /// The range takes over its frozen right neighbour.
+    Absorb(Box<Remains>),
+}
+
+/// All of a frozen range.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Remains {
+    /// Its last state.
+    pub state: RangeState,
+    /// Its data, as exported by the engine.
+    pub chunks: Vec<Bytes>,
+}
+
+/// The right half of a split, and what it takes over from the replica that made it.
+#[derive(Debug)]
+pub struct Child {
+    /// Its first state.
+    pub state: RangeState,
+    pub(crate) safe_time: Timestamp,
+    pub(crate) confirmed: bool,
+    pub(crate) leader: Option<NodeId>,
+}
+
+/// Everything about a range that its log decides, other than its data.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct RangeState {
+    /// Its bounds and members.
+    pub descriptor: Arc<Descriptor>,
+    /// The last entry applied.
+    pub applied: LogPoint,
+    /// Its unfinished transactions.
+    pub locks: Locks,
+    /// Whether it is waiting to be absorbed.
+    pub frozen: bool,
+    /// The index of the `Open` of a tenure that has not been closed.
+    pub(crate) opened: Option<u64>,
+    /// The highest timestamp that any tenure has logged.
+    pub(crate) high: Timestamp,
+    /// The most that earlier sets of voters were asked to promise. The present ones may not know.
+    pub(crate) promised: Timestamp,
+    /// The generation at which the range's end became a boundary. It tells the present right
+    /// neighbour from an earlier one that started at the same place.
+    pub(crate) end_since: u64,
+    /// The highest id of any range that once held these keys and was absorbed.
+    pub(crate) retired: RangeId,
+}
+
+impl RangeState {
+    /// A new cluster's two ranges: the directory, and everything else.
+    pub fn founding(voters: &[NodeId]) -> [Self; 2] {
+        let mut voters = voters.to_vec();
+        voters.sort();
+        let divide = Span::of_prefix(DIRECTORY_PREFIX).end;
+        let ranges = [
+            (RangeId::DIRECTORY, Position::first(), divide.clone()),
+            (RangeId::FIRST_DATA, divide, Position::last()),
+        ];
+        ranges.map(|(id, start, end)| Self {
+            descriptor: Arc::new(Descriptor {
+                id,
+                generation: 1,
+                span: Span { start, end },
+                voters: voters.clone(),
+                outgoing: Vec::new(),
+                learners: Vec::new(),
+                pinned: true,
+            }),
+            applied: FIRST,
+            locks: Locks::default(),
+            frozen: false,
+            opened: None,
+            high: Timestamp::ZERO,
+            promised: Timestamp::ZERO,
+            end_since: 1,
+            retired: RangeId::FIRST_DATA,
+        })
+    }
+
+    /// The form in which it is saved and sent.
+    pub fn encode(&self) -> Bytes {
+        wire::encode(self).into()
+    }
+
+    pub(crate) fn close(&mut self, high: Timestamp) {
+        assert!(self.opened.take().is_some(), "a tenure closed twice");
+        self.high = self.high.max(high);
+    }
+
+    pub(crate) fn pin(&mut self) {
+        self.next_descriptor().pinned = true;
+    }
+
+    pub(crate) fn split(&mut self, at: Position, id: RangeId, pinned: bool) -> Self {
+        assert!(self.opened.is_none() && !self.frozen, "only a closed range splits");
+        let left = self.next_descriptor();
+        assert!(left.span.start < at && at < left.span.end);
+        let span = Span { start: at.clone(), end: std::mem::replace(&mut left.span.end, at) };
+        let descriptor = Arc::new(Descriptor { id, span, pinned, ..left.clone() });
+        let end_since = std::mem::replace(&mut self.end_since, descriptor.generation);
+        let locks = self.locks.split_off(&descriptor.span);
+        Self { descriptor, applied: FIRST, locks, end_since, ..*self }
+    }
+
+    /// Whether `right` is the range that now starts where this one ends.
+    pub(crate) fn borders(&self, right: &Descriptor) -> bool {
+        self.descriptor.span.end == right.span.start && right.generation >= self.end_since
+    }
+
+    pub(crate) fn absorb(&mut self, right: Self) {
+        assert!(self.opened.is_none() && !self.frozen && right.frozen);
+        assert!(self.borders(&right.descriptor));
+        let merged = self.next_descriptor();
+        merged.generation = merged.generation.max(right.descriptor.generation + 1);
+        merged.span.end = right.descriptor.span.end.clone();
+        self.locks.absorb(right.locks);
+        self.high = self.high.max(right.high);
+        self.end_since = right.end_since;
+        self.retired = self.retired.max(right.retired).max(right.descriptor.id);
+    }
+
+    pub(crate) fn set_members(&mut self, members: &ConfState, promised: Timestamp) {
+        let nodes = |ids: &[u64]| {
+            let mut nodes: Vec<_> = ids.iter().copied().map(node_id).collect();
+            nodes.sort();
+            nodes
+        };
+        let descriptor = self.next_descriptor();
+        descriptor.voters = nodes(&members.voters);
+        descriptor.outgoing = nodes(&members.voters_outgoing);
+        descriptor.learners = nodes(&members.learners);
+        self.promised = self.promised.max(promised);
+    }
+
+    pub(crate) fn members(&self) -> ConfState {
+        let ids = |nodes: &[NodeId]| nodes.iter().map(|node| node.0.into()).collect();
+        ConfState {
+            voters: ids(&self.descriptor.voters),
+            voters_outgoing: ids(&self.descriptor.outgoing),
+            learners: ids(&self.descriptor.learners),
+            ..ConfState::default()
+        }
+    }
+
+    fn next_descriptor(&mut self) -> &mut Descriptor {
+        let descriptor = Arc::make_mut(&mut self.descriptor);
+        descriptor.generation += 1;
+        descriptor
+    }
+}

@@ -1,0 +1,43 @@
+//! The intervals of the protocol, together, so that the relations between them can be asserted.
+
+use std::time::Duration;
+
+const fn ms(milliseconds: u64) -> Duration {
+    Duration::from_millis(milliseconds)
+}
+
+/// How often timers are looked at.
+pub const TICK: Duration = ms(10);
+/// How often leases are renewed and safe times published.
+pub const BEAT: Duration = ms(100);
+/// How far beyond its clock's `latest` a leader asks for support. It bounds the time to fail over.
+pub const LEASE: Duration = ms(1200);
+/// A follower that has heard nothing for this long campaigns, and such a leader steps down.
+pub const SILENCE: Duration = ms(900);
+/// A follower that heard from its leader this recently ignores other candidates.
+pub const LOYALTY: Duration = ms(700);
+/// Voters campaign in turn, this far apart, so that votes seldom split.
+pub const STAGGER: Duration = ms(50);
+/// Votes count only for this long after they were asked for.
+pub const CAMPAIGN: Duration = ms(500);
+/// A restarted replica is doubted for at least this long.
+pub const DOUBT: Duration = ms(600);
+/// How long a call waits at a replica for a leaseholder to appear.
+pub const QUEUE: Duration = ms(400);
+/// How long a hand-over may take before the leader carries on.
+pub const HAND_OVER: Duration = ms(400);
+/// A learner that nobody has asked about for this long is removed.
+pub const IDLE_LEARNER: Duration = ms(30_000);
+
+/// How far beyond its own `earliest` a follower will promise: enough for an honest leader, even
+/// when both clocks are at the limit and err in opposite directions.
+pub fn longest_promise(epsilon_limit: Duration) -> Duration {
+    LEASE + epsilon_limit * 4
+}
+
+// A vote cast before a restart has expired before the voter can be trusted again.
+const _: () = assert!(DOUBT.as_millis() > CAMPAIGN.as_millis());
+// By the time that one follower campaigns, the others listen.
+const _: () = assert!(LOYALTY.as_millis() + BEAT.as_millis() < SILENCE.as_millis());
+// A leader's lease outlasts any silence that it sits out.
+const _: () = assert!(SILENCE.as_millis() + BEAT.as_millis() < LEASE.as_millis());
