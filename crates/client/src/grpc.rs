@@ -21,8 +21,8 @@ pub mod proto {
     tonic::include_proto!("tallydb.v1");
 }
 
-/// The largest message that either end must accept. Senders stop filling one at a megabyte, but a
-/// single call or reply may be larger.
+/// The largest message that a client accepts. Senders stop filling one at about a megabyte, but a
+/// single reply may be larger.
 pub const MAX_MESSAGE_BYTES: usize = 32 << 20;
 /// An HTTP/2 window that both ends should offer, so that flow control never stalls a stream.
 pub const WINDOW_BYTES: u32 = 16 << 20;

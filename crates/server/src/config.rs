@@ -5,6 +5,7 @@ use std::{fmt, fs, net::SocketAddr, path::PathBuf, str::FromStr, time::Duration}
 use anyhow::{Context, bail, ensure};
 use clap::{ArgMatches, Args, Command, FromArgMatches, error::ErrorKind, parser::ValueSource};
 use serde::{Deserialize, Serialize};
+use tally_directory::Policy;
 use tally_types::{Member, NodeId};
 
 use crate::Faults;
@@ -73,6 +74,10 @@ pub struct Config {
     #[arg(long, env = "TALLYDB_TRUST_DISK")]
     pub trust_disk: bool,
 
+    /// When ranges split, merge and move. The same on every node. Only in the file.
+    #[arg(skip)]
+    pub policy: Policy,
+
     /// Let anyone who reaches the HTTP port inject faults. Never for a real cluster.
     #[arg(long, env = "TALLYDB_LAB")]
     pub lab: bool,
@@ -135,6 +140,27 @@ impl Config {
             grpc: address(&self.grpc_advertise, self.grpc_listen),
             http: address(&self.http_advertise, self.http_listen),
         }
+    }
+
+    /// The engine's share of the memory. A quarter goes to [`Self::node`]'s cache of rows, and the
+    /// rest is left for the log, queues and requests under way.
+    pub(crate) fn engine_bytes(&self) -> usize {
+        (self.memory_mib << 20) / 8 * 3
+    }
+
+    /// What the state machine needs to know.
+    pub(crate) fn node(&self) -> tally_node::Config {
+        const BYTES_PER_CACHED_ROW: usize = 256;
+        let mut node = tally_node::Config::new(self.member(), self.seed_ids(), rand::random());
+        node.epsilon_limit = self.epsilon_limit;
+        node.trust_disk = self.trust_disk;
+        node.policy = self.policy.clone();
+        node.limits.cached_rows = (self.memory_mib << 20) / 4 / BYTES_PER_CACHED_ROW;
+        node
+    }
+
+    pub(crate) fn seed_ids(&self) -> Vec<NodeId> {
+        self.seeds.iter().map(|seed| seed.id).collect()
     }
 
     /// The contents of a file that gives these settings.

@@ -1,19 +1,45 @@
-//! Runs a node on a real machine.
+//! Runs a node on a real machine: its threads, its disk and its three ports.
+//!
+//! ```text
+//! HTTP, gRPC ─▶ api ─▶ gateway ─┬─▶ other nodes' sessions
+//!                               ▼
+//! routing clients ─────────▶ sessions ─┐        ┌─▶ replies ─▶ sessions
+//! other nodes' gateways ───────┘       ▼        │
+//! other nodes' frames ─────────────▶ inbox ─▶ NODE ─▶ frames ─▶ peers
+//!                                      ▲        │
+//!                                      └────────┴─ log, engine, flush, query and bulk threads
+//! ```
+//!
+//! The node is one thread that runs [`tally_node::Node`], and never waits for anything but its
+//! inbox. Frames are encoded and decoded on one tokio runtime and clients are served on another, so
+//! that no load of calls delays an election or a lease. When the node falls behind, sessions stop
+//! reading their sockets.
+//!
+//! The gateway is the ordinary [`tally_client`], so a request over HTTP is routed, retried and
+//! given up on just as a Rust program's is. The messages of [`proto`] serve both gRPC and HTTP.
+//!
+//! There is no orderly shutdown of the stores, only the recovery that a crash needs anyway. A store
+//! found corrupt is set aside, and the node rejoins empty.
+//!
+//! Left out: TLS and tokens, so every port must be on a trusted network; holds; limits on the
+//! number of connections. It runs only on Linux.
 
+mod api;
 mod config;
+mod data_dir;
+mod driver;
 mod faults;
+mod gateway;
+mod grpc;
+mod http;
+mod metrics;
+mod peer;
+mod process;
+pub mod proto;
+mod server;
+mod sessions;
+mod store;
 
 pub use config::{Config, ConfigArgs, Seed};
 pub use faults::{DiskFaults, Faults, NetworkFaults};
-
-/// Prepares the empty data directory of one of a new cluster's founders, which are its `seeds`.
-/// Do it once on each of them, with the same seeds, before they first [`run`].
-pub fn init(_config: Config) -> anyhow::Result<()> {
-    todo!()
-}
-
-/// Runs a node until SIGTERM or SIGINT. On an empty data directory it joins the seeds' cluster.
-/// It brings its own threads and runtime, and ends the process on a panic or a disk error.
-pub fn run(_config: Config) -> anyhow::Result<()> {
-    todo!()
-}
+pub use server::{init, run};

@@ -1,0 +1,86 @@
+//! Generates the messages that gRPC and HTTP share, so that `proto/` defines both interfaces.
+
+use std::{env, error::Error, fs, path::Path};
+
+use prost::Message;
+use prost_types::{
+    DescriptorProto, FieldDescriptorProto,
+    field_descriptor_proto::{Label, Type},
+    field_options::JsType,
+};
+use tonic_prost_build::Builder;
+
+const ROOT: &str = "../../proto";
+const FILES: [&str; 2] = ["tallydb/v1/ledger.proto", "tallydb/v1/cluster.proto"];
+const DERIVE: &str = "#[derive(serde::Serialize, serde::Deserialize, utoipa::ToSchema)]";
+/// The result of an item in a batch is a `oneof`, but in JSON it is like the answer to that item.
+const RESULTS: [(&str, &str, &str); 2] = [
+    ("OpenAccountResult", "opening", "open_account_result::Opening"),
+    ("TransferResult", "outcome", "transfer_result::Outcome"),
+];
+
+fn main() -> Result<(), Box<dyn Error>> {
+    println!("cargo::rerun-if-changed={ROOT}");
+    // Reflection also describes the routing service, whose code is the client crate's.
+    let all = protox::compile(FILES.iter().chain(&["tallydb/v1/routing.proto"]), [ROOT])?;
+    fs::write(Path::new(&env::var("OUT_DIR")?).join("descriptors.bin"), all.encode_to_vec())?;
+
+    let files = protox::compile(FILES, [ROOT])?;
+    let mut builder = tonic_prost_build::configure()
+        .btree_map(".")
+        .type_attribute(".", DERIVE)
+        .enum_attribute(".", "#[serde(untagged)]");
+    for message in files.file.iter().flat_map(|file| &file.message_type) {
+        builder = describe(builder, message);
+    }
+    Ok(builder.compile_fds(files)?)
+}
+
+/// Says how a message looks as JSON.
+fn describe(mut builder: Builder, message: &DescriptorProto) -> Builder {
+    let name = format!("tallydb.v1.{}", message.name());
+    if let Some((_, oneof, shape)) = RESULTS.iter().find(|(name, ..)| *name == message.name()) {
+        let attributes = format!("#[serde(flatten)] #[schema(value_type = {shape})]");
+        return builder.field_attribute(format!("{name}.{oneof}"), attributes);
+    }
+    for field in &message.field {
+        builder = builder.field_attribute(format!("{name}.{}", field.name()), attributes(field));
+    }
+    builder.message_attribute(name, "#[serde(deny_unknown_fields)]")
+}
+
+fn attributes(field: &FieldDescriptorProto) -> String {
+    let (optional, repeated) = (field.proto3_optional(), field.label() == Label::Repeated);
+    let as_string = field.options.as_ref().is_some_and(|it| it.jstype() == JsType::JsString);
+    let (mut serde, mut schema) = (Vec::new(), None);
+    if optional {
+        serde.push("default");
+    }
+    match field.r#type() {
+        _ if as_string => {
+            serde.push(r#"with = "crate::http::json::decimal""#);
+            schema = Some(match (optional, repeated) {
+                (true, _) => "Option<String>",
+                (_, true) => "Vec<String>",
+                _ => "String",
+            });
+        }
+        Type::Uint32 | Type::Uint64 => {
+            serde.push(r#"deserialize_with = "crate::http::json::decimal::deserialize""#);
+        }
+        Type::String if field.name() == "metadata" => {
+            serde.push(r#"with = "crate::http::json::verbatim""#);
+            schema = Some("Option<serde_json::Value>");
+        }
+        Type::Message if repeated && !field.type_name().ends_with("TotalsEntry") => {
+            serde.push(r#"deserialize_with = "crate::http::json::objects""#);
+        }
+        _ => {}
+    }
+    // Text that does not apply is left out. A number that is absent is null.
+    if optional && field.r#type() == Type::String {
+        serde.push(r#"skip_serializing_if = "Option::is_none""#);
+    }
+    let schema = schema.map(|shape| format!("#[schema(value_type = {shape})]"));
+    format!("#[serde({})] {}", serde.join(", "), schema.unwrap_or_default())
+}

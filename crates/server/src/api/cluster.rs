@@ -1,0 +1,119 @@
+//! The `Cluster` service.
+
+use tally_client::{AccountId, Error, NodeId, RangeId, RangeInfo};
+use tally_types::{Duty, NodeStatus};
+
+use super::{Api, PATIENCE};
+use crate::proto::*;
+
+type Result<T> = std::result::Result<T, Problem>;
+
+impl Api {
+    pub async fn get_clock(&self, _: ClockRequest) -> Result<ClockInterval> {
+        let now = self.clock.now().interval.ok_or(Error::ClockUncertain)?;
+        Ok(ClockInterval { earliest: now.earliest.0, latest: now.latest.0 })
+    }
+
+    pub async fn list_ranges(&self, request: ListRangesRequest) -> Result<Ranges> {
+        let ranges = match request.account {
+            Some(account) => vec![self.client().range_of(AccountId(account)).await?],
+            None => self.client().ranges().await?,
+        };
+        Ok(Ranges { ranges: ranges.into_iter().map(range).collect() })
+    }
+
+    pub async fn list_nodes(&self, _: ListNodesRequest) -> Result<Nodes> {
+        Ok(Nodes { nodes: self.client().nodes().await?.into_iter().map(node).collect() })
+    }
+
+    pub async fn split(&self, request: SplitRequest) -> Result<Done> {
+        let result = self.patient_client().split(AccountId(request.account)).await;
+        logged(request, result.map_err(|error| error.blaming("account")))
+    }
+
+    pub async fn move_replica(&self, request: MoveRequest) -> Result<Done> {
+        let (from, to) = (node_id("from", request.from)?, node_id("to", request.to)?);
+        logged(request, self.patient_client().move_replica(RangeId(request.range), from, to).await)
+    }
+
+    pub async fn lease(&self, request: LeaseRequest) -> Result<Done> {
+        let to = node_id("to", request.to)?;
+        logged(request, self.patient_client().move_lease(RangeId(request.range), to).await)
+    }
+
+    pub async fn decommission(&self, request: DutyRequest) -> Result<Done> {
+        let result = self.client().decommission(node_id("node", request.node)?).await;
+        logged((Duty::Decommission, request), result.map_err(|error| error.blaming("node")))
+    }
+
+    pub async fn recommission(&self, request: DutyRequest) -> Result<Done> {
+        let result = self.client().recommission(node_id("node", request.node)?).await;
+        logged((Duty::Serve, request), result.map_err(|error| error.blaming("node")))
+    }
+
+    pub async fn drain(&self, request: DrainRequest) -> Result<Done> {
+        let drained = self.shed_leases(PATIENCE * self.timeout).await;
+        logged(request, drained.then_some(()).ok_or(Error::OutcomeUnknown))
+    }
+
+    pub async fn compare_replicas(&self, _: CompareReplicasRequest) -> Result<Comparison> {
+        // It reads all the data, so only its parts have a deadline.
+        let client = self.gateway.with_timeout(PATIENCE * self.timeout);
+        let ranges = client.compare_replicas().await?.into_iter().map(|range| RangeChecksums {
+            range: range.range.0,
+            agree: range.agree(),
+            replicas: Vec::from_iter(range.checksums.into_iter().map(|(node, checksum)| {
+                ReplicaChecksum { node: node.0.into(), checksum: checksum.ok() }
+            })),
+        });
+        let ranges: Vec<_> = ranges.collect();
+        Ok(Comparison { agree: ranges.iter().all(|range| range.agree), ranges })
+    }
+}
+
+fn logged(order: impl std::fmt::Debug, result: std::result::Result<(), Error>) -> Result<Done> {
+    tracing::info!(?order, ?result, "an operator's order");
+    Ok(result.map(|()| Done {})?)
+}
+
+fn node_id(field: &str, id: u32) -> Result<NodeId> {
+    let id = u16::try_from(id).ok().filter(|id| (1..NodeId::LIMIT).contains(id));
+    id.map(NodeId).ok_or_else(|| Problem::invalid(field, "is not a node's id"))
+}
+
+fn range(range: RangeInfo) -> Range {
+    Range {
+        id: range.id.0,
+        generation: range.generation,
+        start: range.start.map(|account| account.0),
+        end: range.end.map(|account| account.0),
+        replicas: range.replicas.iter().map(|node| node.0.into()).collect(),
+        leader: range.leader.map(|node| node.0.into()),
+        lease_expires: range.lease_expires.0,
+        kind: if range.id == RangeId::DIRECTORY { "directory" } else { "ledger" }.into(),
+        bytes: range.status.size.map(|size| size.bytes),
+        load: range.status.load.map(|load| load.rate),
+        fresh: range.fresh,
+    }
+}
+
+fn node(NodeStatus { member, duty, health, replicas, leases, bytes, load }: NodeStatus) -> Node {
+    let duty = match duty {
+        Duty::Serve => "serve",
+        Duty::Decommission => "decommission",
+    };
+    Node {
+        id: member.id.0.into(),
+        zone: member.zone.into(),
+        http: member.http,
+        grpc: member.grpc,
+        duty: duty.into(),
+        live: health.is_some(),
+        fit: health.is_some_and(|health| health.fit),
+        epsilon_ms: health.map(|health| health.epsilon.as_secs_f64() * 1e3),
+        replicas,
+        leases,
+        bytes,
+        load,
+    }
+}

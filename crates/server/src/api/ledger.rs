@@ -1,0 +1,226 @@
+//! The `Ledger` service.
+
+use std::time::Duration;
+
+use futures::{StreamExt, stream};
+use tally_client::{
+    self as ledger, AccountId, Client, Invalid, Status, Timestamp, TransferId, When,
+};
+
+use super::Api;
+use crate::proto::*;
+
+/// The most items in one request.
+const MAX_BATCH: usize = 1 << 16;
+/// How many items of one batch are under way at once.
+const WINDOW: usize = 4096;
+const DEFAULT_PAGE: u32 = 100;
+
+type Result<T> = std::result::Result<T, Problem>;
+
+impl Api {
+    pub async fn open_account(&self, account: NewAccount) -> Result<OpenedAccount> {
+        self.metrics.observe("open_account", open(&self.client(), account)).await
+    }
+
+    pub async fn open_accounts(&self, batch: OpenAccountsRequest) -> Result<OpenAccountsResponse> {
+        self.open_each(batch.accounts.into_iter().map(Ok)).await
+    }
+
+    /// Takes items that could not be read as well, to give each its place among the results.
+    pub async fn open_each(
+        &self,
+        accounts: impl ExactSizeIterator<Item = Result<NewAccount>>,
+    ) -> Result<OpenAccountsResponse> {
+        use open_account_result::Opening::{Opened, Problem};
+        let client = &self.client();
+        let batch = each("accounts", accounts, |account| open(client, account));
+        let results = self.metrics.observe("open_accounts", batch).await?.into_iter();
+        let results = results.map(|it| Some(it.map_or_else(Problem, Opened)));
+        let results = results.map(|opening| OpenAccountResult { opening }).collect();
+        Ok(OpenAccountsResponse { results })
+    }
+
+    pub async fn create_transfer(&self, transfer: Transfer) -> Result<Receipt> {
+        self.metrics.observe("create_transfer", commit(&self.client(), transfer)).await
+    }
+
+    pub async fn create_transfers(
+        &self,
+        batch: CreateTransfersRequest,
+    ) -> Result<CreateTransfersResponse> {
+        self.create_each(batch.transfers.into_iter().map(Ok)).await
+    }
+
+    /// As [`Self::open_each`].
+    pub async fn create_each(
+        &self,
+        transfers: impl ExactSizeIterator<Item = Result<Transfer>>,
+    ) -> Result<CreateTransfersResponse> {
+        use transfer_result::Outcome::{Problem, Receipt};
+        let client = &self.client();
+        let batch = each("transfers", transfers, |transfer| commit(client, transfer));
+        let results = self.metrics.observe("create_transfers", batch).await?.into_iter();
+        let results = results.map(|it| Some(it.map_or_else(Problem, Receipt)));
+        let results = results.map(|outcome| TransferResult { outcome }).collect();
+        Ok(CreateTransfersResponse { results })
+    }
+
+    pub async fn get_transfer(&self, request: GetTransferRequest) -> Result<RecordedTransfer> {
+        let find = async {
+            let (payer, id) = (AccountId(request.payer), TransferId::new(&request.id)?);
+            let found = self.client().find_transfer(payer, &id).await?;
+            found.ok_or_else(|| Problem::not_found(format!("account {payer} has paid no {id:?}")))
+        };
+        let (transfer, outcome) = self.metrics.observe("get_transfer", find).await?;
+        let Receipt { status, timestamp, reason } = receipt(outcome);
+        let legs = transfer.legs().iter().map(|leg| Leg {
+            account: leg.account.0,
+            amount: leg.amount,
+            currency: Some(leg.currency.to_string()),
+        });
+        let metadata = Some(transfer.metadata().to_owned()).filter(|text| !text.is_empty());
+        Ok(RecordedTransfer { status, timestamp, reason, legs: legs.collect(), metadata })
+    }
+
+    pub async fn get_account(
+        &self,
+        GetAccountRequest { id, at }: GetAccountRequest,
+    ) -> Result<Account> {
+        let read = async {
+            let read = self.client().balance(AccountId(id), when(at, None)?).await?;
+            let account = read.value.ok_or_else(|| no_account(id))?;
+            Ok(Account {
+                id,
+                balance: account.balance,
+                available: account.balance,
+                timestamp: read.timestamp.0,
+                currency: account.currency.to_string(),
+                allow_negative: account.allow_negative,
+            })
+        };
+        self.metrics.observe("get_account", read).await
+    }
+
+    pub async fn get_balances(&self, request: GetBalancesRequest) -> Result<Balances> {
+        let read = async {
+            limit("accounts", request.accounts.len())?;
+            let ids: Vec<_> = request.accounts.iter().copied().map(AccountId).collect();
+            Ok(self.client().balances(&ids, when(request.at, request.max_staleness_ms)?).await?)
+        };
+        let read = self.metrics.observe("get_balances", read).await?;
+        let balances = request
+            .accounts
+            .into_iter()
+            .zip(read.value)
+            .map(|(account, found)| Balance { account, balance: found.map(|found| found.balance) });
+        Ok(Balances { timestamp: read.timestamp.0, balances: balances.collect() })
+    }
+
+    pub async fn list_entries(&self, request: ListEntriesRequest) -> Result<Statement> {
+        let read = async {
+            let (id, limit) = (AccountId(request.account), request.limit.unwrap_or(DEFAULT_PAGE));
+            let page = self.client().statement(id, limit, request.cursor.map(Timestamp)).await?;
+            page.ok_or_else(|| no_account(request.account))
+        };
+        let page = self.metrics.observe("list_entries", read).await?;
+        let entries = page.entries.into_iter().map(|entry| Entry {
+            payer: entry.payer.0,
+            id: entry.id.to_string(),
+            amount: entry.amount,
+            balance: entry.balance,
+            timestamp: entry.timestamp.0,
+        });
+        Ok(Statement { entries: entries.collect(), next: page.next.map(|next| next.0) })
+    }
+
+    pub async fn run_audit(&self, request: AuditRequest) -> Result<Audit> {
+        let run = async { Ok(self.patient_client().audit(request.at.map(Timestamp)).await?) };
+        let audit = self.metrics.observe("run_audit", run).await?;
+        let totals = audit.totals.iter().map(|(code, sum)| (code.to_string(), sum.to_string()));
+        Ok(Audit {
+            timestamp: audit.timestamp.0,
+            accounts: audit.accounts,
+            totals: totals.collect(),
+            balanced: audit.balanced(),
+        })
+    }
+}
+
+/// Runs a batch's items side by side. A slow one holds up none of the others.
+async fn each<T, R, F: Future<Output = Result<R>>>(
+    field: &str,
+    items: impl ExactSizeIterator<Item = Result<T>>,
+    run: impl Fn(T) -> F,
+) -> Result<Vec<Result<R>>> {
+    limit(field, items.len())?;
+    let started = items.enumerate().map(|(index, item)| numbered(index, item.map(&run)));
+    let mut results: Vec<_> = stream::iter(started).buffer_unordered(WINDOW).collect().await;
+    results.sort_unstable_by_key(|(index, _)| *index);
+    Ok(results.into_iter().map(|(_, result)| result).collect())
+}
+
+async fn numbered<R>(
+    index: usize,
+    item: Result<impl Future<Output = Result<R>>>,
+) -> (usize, Result<R>) {
+    match item {
+        Ok(work) => (index, work.await),
+        Err(problem) => (index, Err(problem)),
+    }
+}
+
+fn limit(field: &str, items: usize) -> Result<()> {
+    match items {
+        ..=MAX_BATCH => Ok(()),
+        _ => Err(Problem::too_large(format!("`{field}` has at most {MAX_BATCH} items"))),
+    }
+}
+
+async fn open(client: &Client, account: NewAccount) -> Result<OpenedAccount> {
+    let NewAccount { id, allow_negative, .. } = account;
+    let account = ledger::NewAccount {
+        id: AccountId(id),
+        currency: currency(account.currency)?,
+        allow_negative: allow_negative.unwrap_or_default(),
+    };
+    let opened = client.open_account(account).await?;
+    let status = if opened.created { "created" } else { "exists" }.into();
+    Ok(OpenedAccount { id, status, timestamp: opened.timestamp.0 })
+}
+
+async fn commit(client: &Client, Transfer { id, legs, metadata }: Transfer) -> Result<Receipt> {
+    let legs = legs.into_iter().enumerate().map(|(index, leg)| {
+        let currency = currency(leg.currency)
+            .map_err(|wrong| Problem::invalid(&format!("legs[{index}].currency"), wrong.problem))?;
+        Ok(ledger::Leg { account: AccountId(leg.account), amount: leg.amount, currency })
+    });
+    let transfer = ledger::Transfer::new(TransferId::new(&id)?, legs.collect::<Result<Vec<_>>>()?)?
+        .with_metadata(metadata.unwrap_or_default())?;
+    Ok(receipt(client.transfer(&transfer).await?))
+}
+
+fn receipt(receipt: ledger::Receipt) -> Receipt {
+    let (status, reason) = match receipt.status {
+        Status::Committed => ("committed", None),
+        Status::Declined { reason, .. } => ("declined", Some(reason.to_string())),
+    };
+    Receipt { status: status.into(), timestamp: receipt.timestamp.0, reason }
+}
+
+fn currency(code: Option<String>) -> std::result::Result<ledger::Currency, Invalid> {
+    code.map_or(Ok(ledger::Currency::USD), |code| code.parse())
+}
+
+fn when(at: Option<u64>, max_staleness_ms: Option<u64>) -> Result<When> {
+    match (at, max_staleness_ms) {
+        (None, None | Some(0)) => Ok(When::Now),
+        (None, Some(ms)) => Ok(When::Within(Duration::from_millis(ms))),
+        (Some(at), None) => Ok(When::At(Timestamp(at))),
+        (Some(_), Some(_)) => Err(Problem::invalid("max_staleness_ms", "cannot go with `at`")),
+    }
+}
+
+fn no_account(id: u64) -> Problem {
+    Problem::not_found(format!("there is no account {id}"))
+}

@@ -1,0 +1,102 @@
+//! Errors, as HTTP and gRPC show them.
+
+use axum::{
+    http::{HeaderValue, StatusCode, header},
+    response::{IntoResponse, Response},
+};
+use tally_ledger::{Error, Invalid};
+use tonic::Code;
+
+use crate::proto::Problem;
+
+impl Problem {
+    fn new(status: StatusCode, code: &str, detail: impl ToString) -> Self {
+        Self {
+            status: status.as_u16().into(),
+            title: status.canonical_reason().unwrap_or_default().into(),
+            code: code.into(),
+            detail: detail.to_string(),
+            field: None,
+        }
+    }
+
+    pub(crate) fn invalid(field: &str, problem: impl Into<String>) -> Self {
+        Invalid::new(field, problem).into()
+    }
+
+    pub(crate) fn too_large(detail: impl ToString) -> Self {
+        Self::new(StatusCode::PAYLOAD_TOO_LARGE, "too_large", detail)
+    }
+
+    pub(crate) fn not_found(detail: impl ToString) -> Self {
+        Self::new(StatusCode::NOT_FOUND, "not_found", detail)
+    }
+
+    pub(crate) fn wrong_method() -> Self {
+        let detail = "this path does not take that method";
+        Self::new(StatusCode::METHOD_NOT_ALLOWED, "method_not_allowed", detail)
+    }
+
+    /// The same problem, in other words.
+    pub(crate) fn because(error: Error, detail: &str) -> Self {
+        Self { detail: detail.into(), ..error.into() }
+    }
+
+    fn http_status(&self) -> StatusCode {
+        StatusCode::from_u16(self.status as u16).expect("it was made from one")
+    }
+}
+
+impl From<Error> for Problem {
+    fn from(error: Error) -> Self {
+        let (status, field) = match &error {
+            Error::Invalid(invalid) => (StatusCode::BAD_REQUEST, Some(invalid.field.clone())),
+            Error::IdConflict => (StatusCode::CONFLICT, None),
+            Error::Overloaded => (StatusCode::TOO_MANY_REQUESTS, None),
+            Error::Unavailable | Error::ClockUncertain => (StatusCode::SERVICE_UNAVAILABLE, None),
+            Error::OutcomeUnknown | Error::Unintelligible => (StatusCode::GATEWAY_TIMEOUT, None),
+        };
+        Self { field, ..Self::new(status, error.code(), &error) }
+    }
+}
+
+impl From<Invalid> for Problem {
+    fn from(invalid: Invalid) -> Self {
+        Error::from(invalid).into()
+    }
+}
+
+impl IntoResponse for Problem {
+    fn into_response(self) -> Response {
+        let status = self.http_status();
+        let kind = [(header::CONTENT_TYPE, "application/problem+json")];
+        let mut response = (status, kind, axum::Json(self)).into_response();
+        if status == StatusCode::TOO_MANY_REQUESTS {
+            response.headers_mut().insert(header::RETRY_AFTER, HeaderValue::from_static("1"));
+        }
+        response
+    }
+}
+
+impl From<Problem> for tonic::Status {
+    fn from(problem: Problem) -> Self {
+        let code = match problem.http_status() {
+            StatusCode::BAD_REQUEST => Code::InvalidArgument,
+            StatusCode::PAYLOAD_TOO_LARGE => Code::OutOfRange,
+            StatusCode::NOT_FOUND => Code::NotFound,
+            StatusCode::CONFLICT => Code::AlreadyExists,
+            StatusCode::TOO_MANY_REQUESTS => Code::ResourceExhausted,
+            StatusCode::SERVICE_UNAVAILABLE => Code::Unavailable,
+            StatusCode::GATEWAY_TIMEOUT => Code::DeadlineExceeded,
+            _ => Code::Unknown,
+        };
+        let mut status = Self::new(code, problem.detail);
+        for (key, text) in [("tallydb-code", Some(problem.code)), ("tallydb-field", problem.field)]
+        {
+            if let Some(Ok(value)) = text.map(TryInto::try_into) {
+                status.metadata_mut().insert(key, value);
+            }
+        }
+        status
+    }
+}

@@ -1,0 +1,175 @@
+//! The data directory.
+//!
+//! | Name | What it is |
+//! |---|---|
+//! | `lock` | Locked for as long as a process uses the directory. |
+//! | `identity` | The layout's version, the cluster and the node, under a checksum. |
+//! | `store/` | The log and the engine. |
+//! | `corrupt` | Says why the store cannot be trusted. The next start sets the store aside. |
+//! | `damaged-N/` | A store that was set aside. Only an operator deletes it. |
+
+use std::{
+    fs::{self, File, TryLockError},
+    io::{self, ErrorKind, Write},
+    path::{Path, PathBuf},
+    thread,
+    time::{Duration, Instant},
+};
+
+use anyhow::{Context, bail, ensure};
+
+const FORMAT: u32 = 1;
+/// A process that was just killed keeps its lock until the kernel has taken it apart.
+const LOCK_PATIENCE: Duration = Duration::from_secs(3);
+
+/// A data directory that this process has to itself.
+#[derive(Debug)]
+pub struct DataDir {
+    path: PathBuf,
+    _lock: File,
+}
+
+impl DataDir {
+    /// Locks the directory and makes it this node's, unless it is another's.
+    pub fn open(path: &Path, cluster: &str, node: u16) -> anyhow::Result<Self> {
+        let open = || {
+            fs::create_dir_all(path)?;
+            File::open(path.join(".."))?.sync_all()?;
+            let dir = Self { path: path.to_owned(), _lock: lock(&path.join("lock"))? };
+            dir.claim(&format!("format {FORMAT}, cluster {cluster:?}, node {node}"))?;
+            dir.heed_mark()?;
+            anyhow::Ok(dir)
+        };
+        open().with_context(|| format!("cannot use the data directory {}", path.display()))
+    }
+
+    /// Where the store is, or will be.
+    pub fn store(&self) -> PathBuf {
+        self.path.join("store")
+    }
+
+    /// Whether a store has ever been here.
+    pub fn was_used(&self) -> bool {
+        self.store().exists() || self.path.join("damaged-1").exists()
+    }
+
+    /// Has the next start set the store aside.
+    pub fn mark_corrupt(&self, reason: &str) -> io::Result<()> {
+        self.write("corrupt", reason)
+    }
+
+    /// Moves the store away, so that the node starts empty. It must not be open.
+    pub fn set_aside(&self, reason: &str) -> io::Result<()> {
+        if !self.store().exists() {
+            return Ok(());
+        }
+        let mut names = (1..).map(|number| self.path.join(format!("damaged-{number}")));
+        let aside = names.find(|name| !name.exists()).expect("there is always another number");
+        fs::rename(self.store(), &aside)?;
+        tracing::error!(reason, ?aside, "set a corrupt store aside; peers will repair this node");
+        self.sync()
+    }
+
+    fn heed_mark(&self) -> io::Result<()> {
+        let mark = self.path.join("corrupt");
+        let Some(reason) = read(&mark)? else { return Ok(()) };
+        self.set_aside(&reason)?;
+        fs::remove_file(mark)?;
+        self.sync()
+    }
+
+    pub fn sync(&self) -> io::Result<()> {
+        File::open(&self.path)?.sync_all()
+    }
+
+    fn claim(&self, identity: &str) -> anyhow::Result<()> {
+        let seal = |text: &str| format!("{text}\n{:08x}\n", crc32fast::hash(text.as_bytes()));
+        if let Some(found) = read(&self.path.join("identity"))?
+            && let Some(owner) = found.lines().next().filter(|owner| seal(owner) == found)
+        {
+            ensure!(owner == identity, "it is for {owner}; this is {identity}");
+            return Ok(());
+        }
+        self.set_aside("the identity file was missing or damaged")?;
+        Ok(self.write("identity", &seal(identity))?)
+    }
+
+    /// Replaces a file, durably and all at once.
+    fn write(&self, name: &str, text: &str) -> io::Result<()> {
+        let draft = self.path.join(name).with_extension("new");
+        let mut file = File::create(&draft)?;
+        file.write_all(text.as_bytes())?;
+        file.sync_all()?;
+        fs::rename(draft, self.path.join(name))?;
+        self.sync()
+    }
+}
+
+fn read(path: &Path) -> io::Result<Option<String>> {
+    match fs::read(path) {
+        Ok(bytes) => Ok(Some(String::from_utf8_lossy(&bytes).into_owned())),
+        Err(error) if error.kind() == ErrorKind::NotFound => Ok(None),
+        Err(error) => Err(error),
+    }
+}
+
+fn lock(path: &Path) -> anyhow::Result<File> {
+    let file = File::create(path)?;
+    let deadline = Instant::now() + LOCK_PATIENCE;
+    loop {
+        match file.try_lock() {
+            Ok(()) => return Ok(file),
+            Err(TryLockError::Error(error)) => return Err(error.into()),
+            Err(_) if Instant::now() > deadline => bail!("another process is using it"),
+            Err(_) => thread::sleep(Duration::from_millis(20)),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn used() -> tempfile::TempDir {
+        let root = tempfile::tempdir().unwrap();
+        let dir = DataDir::open(root.path(), "east", 1).unwrap();
+        fs::create_dir(dir.store()).unwrap();
+        fs::write(dir.store().join("books"), "money").unwrap();
+        root
+    }
+
+    fn start(root: &Path, cluster: &str, node: u16) -> Result<DataDir, String> {
+        DataDir::open(root, cluster, node).map_err(|error| format!("{error:#}"))
+    }
+
+    #[test]
+    fn only_its_owner_may_use_a_directory_and_only_once() {
+        let root = used();
+        assert!(
+            start(root.path(), "west", 1).unwrap_err().contains("is for format 1, cluster \"east")
+        );
+        assert!(start(root.path(), "east", 2).unwrap_err().contains("node 1; this is"));
+        let owner = start(root.path(), "east", 1).unwrap();
+        assert!(start(root.path(), "east", 1).unwrap_err().contains("another process"));
+        assert!(owner.store().join("books").exists());
+    }
+
+    #[test]
+    fn a_corrupt_store_is_set_aside_once_and_kept() {
+        let root = used();
+        start(root.path(), "east", 1).unwrap().mark_corrupt("a bad block").unwrap();
+        let store = start(root.path(), "east", 1).unwrap().store();
+        assert!(!store.exists() && root.path().join("damaged-1/books").exists());
+        fs::create_dir(&store).unwrap();
+        assert!(start(root.path(), "east", 1).unwrap().store().exists());
+    }
+
+    #[test]
+    fn a_store_of_unknown_ownership_is_not_used() {
+        let root = used();
+        let identity = root.path().join("identity");
+        let flipped = fs::read_to_string(&identity).unwrap().replace("node 1", "node 3");
+        fs::write(identity, flipped).unwrap();
+        assert!(!start(root.path(), "east", 3).unwrap().store().exists());
+    }
+}

@@ -1,0 +1,124 @@
+//! The node's own thread.
+//!
+//! Each turn takes everything in the inbox, reads the clock, lets the node work, and hands the
+//! output to other threads. This thread bounds the node's throughput, so it encodes nothing,
+//! decodes nothing, and makes no system call except to sleep and to wake others.
+
+mod inbox;
+mod workers;
+
+use std::{mem, sync::Arc, time::Duration};
+
+use tally_clock::Clock;
+use tally_node::{ClientId, Input, Node, Output};
+use tally_storage::Error;
+use tally_types::{Now, Rejection, Reply};
+use tokio::sync::mpsc;
+
+pub use self::inbox::{Batch, Inbox};
+use self::workers::Workers;
+use crate::{
+    Config,
+    data_dir::DataDir,
+    peer::Peers,
+    process,
+    store::{DiskHealth, Store},
+};
+
+/// The node sleeps no longer than this, since its timeouts do not count a machine's suspension.
+const LONGEST_SLEEP: Duration = Duration::from_millis(100);
+
+pub struct Driver {
+    pub config: Config,
+    pub dir: Arc<DataDir>,
+    pub disk: Arc<DiskHealth>,
+    pub clock: Clock,
+    pub inbox: Arc<Inbox>,
+    pub peers: Arc<Peers>,
+    /// One message a turn, however many clients it answers. It cannot pile up: the threads that
+    /// empty it are those that bring the calls.
+    pub replies: mpsc::UnboundedSender<Vec<(ClientId, Vec<Reply>)>>,
+}
+
+impl Driver {
+    /// Opens the store and runs the node, on a new thread.
+    pub fn start(self) {
+        let fresh = !self.dir.store().exists();
+        process::spawn("node", move || match self.recover() {
+            Ok((node, store)) => self.run(node, store),
+            Err(Error::Corrupt(reason)) if !fresh && self.dir.set_aside(&reason).is_ok() => {
+                // On another thread again, because the log keeps a cache in each.
+                self.start();
+            }
+            Err(error) => {
+                tracing::error!(%error, "cannot start");
+                process::exit(1);
+            }
+        });
+    }
+
+    fn recover(&self) -> tally_storage::Result<(Node, Arc<Store>)> {
+        let mut config = self.config.node();
+        // An empty disk has forgotten its votes, whatever the operator believes.
+        config.trust_disk &= self.dir.store().exists();
+        let store = Arc::new(Store::open(self.dir.clone(), &self.config, self.disk.clone())?);
+        let node = Node::start(config, store.clone(), store.engine(), self.await_clock())?;
+        store.enter_service();
+        Ok((node, store))
+    }
+
+    /// Turns every call away until the time servers have answered.
+    fn await_clock(&self) -> Now {
+        let mut batch = Batch::default();
+        loop {
+            let now = self.clock.wait(LONGEST_SLEEP);
+            if now.interval.is_some() {
+                return now;
+            }
+            self.inbox.take(&mut batch, Duration::ZERO);
+            batch.status_requests.clear();
+            let refuse = |id| Reply { id, result: Err(Rejection::ClockUncertain) };
+            for input in mem::take(&mut batch.inputs) {
+                match input {
+                    Input::Calls(client, calls) => {
+                        let replies = calls.iter().map(|call| refuse(call.id)).collect();
+                        let _ = self.replies.send(vec![(client, replies)]);
+                    }
+                    Input::Drain => self.inbox.post(input),
+                    _ => {}
+                }
+            }
+        }
+    }
+
+    fn run(self, mut node: Node, store: Arc<Store>) {
+        tracing::info!("recovered");
+        let workers = Workers::start(store, self.inbox.clone(), self.config.member().cores.into());
+        let mut batch = Batch::default();
+        let mut sleep = Duration::ZERO;
+        loop {
+            self.inbox.take(&mut batch, sleep);
+            // Only a reading taken after an input arrived can stamp it in real-time order.
+            let now = self.clock.now();
+            for input in batch.inputs.drain(..) {
+                node.handle(now, input);
+            }
+            let now = self.clock.now();
+            let Output { frames, replies, log, engine, queries, members, wake_at } = node.poll(now);
+            workers.submit(log, engine, queries);
+            if let Some(members) = members {
+                self.peers.list(members);
+            }
+            if !frames.is_empty() {
+                self.peers.send(frames);
+            }
+            if !replies.is_empty() {
+                let _ = self.replies.send(replies);
+            }
+            for request in batch.status_requests.drain(..) {
+                let _ = request.send(node.status(now));
+            }
+            sleep = (wake_at - tally_clock::uptime()).min(LONGEST_SLEEP);
+        }
+    }
+}

@@ -1,0 +1,152 @@
+//! The threads that touch the disk for the node.
+//!
+//! Their queues have no bound of their own, because the node must never block on one. It bounds
+//! them itself, by taking no more work when the disk falls behind.
+
+use std::{iter, sync::Arc};
+
+use crossbeam_channel::{Receiver, Sender, unbounded};
+use tally_node::{EngineBatch, Input, LogBatch};
+use tally_storage::{Log, Query};
+
+use super::Inbox;
+use crate::{process::spawn, store::Store};
+
+/// Quick queries are answered in batches of up to this many, so that the pool shares a large one.
+const QUERY_BATCH: usize = 64;
+/// Bulk queries run at this niceness, to yield the processor to commits.
+const BULK_NICENESS: i32 = 10;
+
+type Queries = Vec<(u64, Query)>;
+
+pub struct Workers {
+    log: Sender<LogBatch>,
+    engine: Sender<Vec<EngineBatch>>,
+    queries: Sender<Queries>,
+}
+
+/// What each of the threads has.
+#[derive(Clone)]
+struct Worker {
+    store: Arc<Store>,
+    inbox: Arc<Inbox>,
+}
+
+impl Workers {
+    pub fn start(store: Arc<Store>, inbox: Arc<Inbox>, cores: usize) -> Self {
+        let (log, log_queue) = unbounded();
+        let (engine, engine_queue) = unbounded();
+        let (flush, flush_queue) = unbounded();
+        let (queries, quick_queue) = unbounded();
+        let (bulk, bulk_queue) = unbounded();
+
+        let worker = Worker { store, inbox };
+        worker.spawn("log", move |worker| worker.write_log(&log_queue));
+        worker.spawn("engine", move |worker| worker.write_engine(&engine_queue, &flush));
+        worker.spawn("flush", move |worker| worker.flush_engine(&flush_queue));
+        for _ in 0..(cores / 2).clamp(2, 8) {
+            let (queue, share, bulk) = (quick_queue.clone(), queries.clone(), bulk.clone());
+            worker.spawn("query", move |worker| worker.answer_quick(&queue, &share, &bulk));
+        }
+        for _ in 0..(cores / 2).clamp(2, 8) {
+            let queue = bulk_queue.clone();
+            worker.spawn("bulk", move |worker| worker.answer_bulk(&queue));
+        }
+        Self { log, engine, queries }
+    }
+
+    /// Hands work over, without looking inside it.
+    pub fn submit(&self, log: Option<LogBatch>, engine: Vec<EngineBatch>, queries: Queries) {
+        if let Some(batch) = log {
+            send(&self.log, batch);
+        }
+        if !queries.is_empty() {
+            send(&self.queries, queries);
+        }
+        if !engine.is_empty() {
+            send(&self.engine, engine);
+        }
+    }
+}
+
+fn send<T>(queue: &Sender<T>, work: T) {
+    assert!(queue.send(work).is_ok(), "workers last as long as the process");
+}
+
+impl Worker {
+    fn spawn(&self, name: &str, work: impl FnOnce(Self) + Send + 'static) {
+        let worker = self.clone();
+        spawn(name, move || work(worker));
+    }
+
+    /// Group commit: whatever came during one sync shares the next.
+    fn write_log(&self, queue: &Receiver<LogBatch>) {
+        for mut group in queue {
+            for batch in queue.try_iter() {
+                group.number = batch.number;
+                group.writes.extend(batch.writes);
+                group.sync |= batch.sync;
+            }
+            self.store.or_stop(self.store.write(&group.writes, group.sync));
+            self.inbox.post(Input::Logged(group.number));
+        }
+    }
+
+    fn write_engine(&self, queue: &Receiver<Vec<EngineBatch>>, flush: &Sender<u64>) {
+        for batch in queue.iter().flatten() {
+            self.store.or_stop(self.store.engine().write(&batch.writes));
+            self.inbox.post(Input::Written(batch.number));
+            if batch.flush {
+                send(flush, batch.number);
+            }
+        }
+    }
+
+    fn flush_engine(&self, queue: &Receiver<u64>) {
+        for first in queue {
+            let number = iter::once(first).chain(queue.try_iter()).fold(0, u64::max);
+            self.store.or_stop(self.store.flush_engine());
+            self.inbox.post(Input::Flushed(number));
+        }
+    }
+
+    fn answer_quick(
+        &self,
+        queue: &Receiver<Queries>,
+        share: &Sender<Queries>,
+        bulk: &Sender<(u64, Query)>,
+    ) {
+        for mut queries in queue {
+            while queries.len() < QUERY_BATCH
+                && let Ok(more) = queue.try_recv()
+            {
+                queries.extend(more);
+            }
+            while queries.len() > QUERY_BATCH {
+                send(share, queries.split_off(queries.len() / 2));
+            }
+            let mut answers = Vec::with_capacity(queries.len());
+            for (number, query) in queries {
+                if query.is_bulk() {
+                    send(bulk, (number, query));
+                } else {
+                    answers.push((number, self.store.or_stop(self.store.engine().query(&query))));
+                }
+            }
+            if !answers.is_empty() {
+                self.inbox.post(Input::Answers(answers));
+            }
+        }
+    }
+
+    fn answer_bulk(&self, queue: &Receiver<(u64, Query)>) {
+        // On Linux this affects only the calling thread.
+        if let Err(error) = rustix::process::nice(BULK_NICENESS) {
+            tracing::warn!(%error, "audits will compete with commits for the processor");
+        }
+        for (number, query) in queue {
+            let answer = self.store.or_stop(self.store.engine().query(&query));
+            self.inbox.post(Input::Answers(vec![(number, answer)]));
+        }
+    }
+}

@@ -1,0 +1,101 @@
+//! The gateway: the ordinary client, whose calls travel between nodes instead of over gRPC.
+
+use std::{io, sync::Arc};
+
+use futures::{Stream, StreamExt};
+use tally_client::{Client, Settings, Transport};
+use tally_types::{Call, Map, NodeId};
+use tokio::{sync::mpsc, time::sleep};
+
+use crate::{
+    Config,
+    peer::{Peers, Purpose, REDIAL, Sent, queued},
+    sessions::Sessions,
+};
+
+/// Batches of calls that may wait for one node. Beyond them calls are dropped, as if lost.
+const QUEUE: usize = 4096;
+
+/// Starts the gateway on the current runtime.
+pub fn start(config: &Config, peers: Arc<Peers>, sessions: Arc<Sessions>) -> Client {
+    let me = NodeId(config.id);
+    let seeds = config.seed_ids().into_iter().filter(|seed| *seed != me).chain([me]).collect();
+    let settings = Settings { seeds, home: Some(me), ..Settings::default() };
+    Client::start(settings, |gateway| Links {
+        link: Link { me, peers, sessions, gateway },
+        queues: Map::default(),
+    })
+}
+
+struct Links {
+    link: Link,
+    queues: Map<NodeId, mpsc::Sender<Sent<Vec<Call>>>>,
+}
+
+impl Transport for Links {
+    fn send(&mut self, node: NodeId, calls: Vec<Call>) {
+        let queue = self.queues.entry(node).or_insert_with(|| {
+            let (sender, queue) = mpsc::channel(QUEUE);
+            tokio::spawn(self.link.clone().carry(node, queue));
+            sender
+        });
+        let _ = queue.try_send(Sent::now(calls));
+    }
+}
+
+#[derive(Clone)]
+struct Link {
+    me: NodeId,
+    peers: Arc<Peers>,
+    sessions: Arc<Sessions>,
+    gateway: tally_client::Inbox,
+}
+
+impl Link {
+    /// Keeps a session with one node for as long as there are calls for it. Nothing is sent twice.
+    async fn carry(self, node: NodeId, mut queue: mpsc::Receiver<Sent<Vec<Call>>>) {
+        while let Some(first) = queue.recv().await {
+            let calls = queued(first, &mut queue);
+            if node == self.me {
+                self.call_at_home(calls).await;
+            } else if let Err(error) = self.call_away(node, calls).await {
+                tracing::debug!(%node, %error, "the gateway has no connection");
+            }
+            // The router is about to send these elsewhere.
+            while queue.try_recv().is_ok() {}
+            self.gateway.disconnected(node);
+            sleep(REDIAL).await;
+        }
+    }
+
+    async fn call_at_home(&self, mut queue: impl Stream<Item = Sent<Vec<Call>>> + Unpin) {
+        let (calls, replies) = self.sessions.open();
+        let send = async {
+            while let Some(sent) = queue.next().await
+                && calls.submit(sent.message).await
+            {}
+        };
+        let receive = replies.for_each(async |sent| self.gateway.replies(self.me, sent.message));
+        tokio::select! {
+            () = send => {}
+            () = receive => {}
+        }
+    }
+
+    async fn call_away(
+        &self,
+        node: NodeId,
+        queue: impl Stream<Item = Sent<Vec<Call>>> + Unpin,
+    ) -> io::Result<()> {
+        let (mut incoming, outgoing) = self.peers.dial(node, Purpose::Calls).await?;
+        let receive = async {
+            loop {
+                self.gateway.replies(node, incoming.next().await?);
+            }
+        };
+        tokio::select! {
+            result = outgoing.send_all(queue) => result,
+            result = receive => result,
+        }
+    }
+}

@@ -1,0 +1,101 @@
+//! The service for clients that route for themselves. Their calls go straight to the node.
+
+use std::sync::Arc;
+
+use futures::{StreamExt, stream, stream::BoxStream};
+use tally_client::grpc::proto::{
+    Batch, MemberAddress, MembersRequest, MembersResponse, routing_server,
+};
+use tally_types::{Call, NodeId, Rejection, Reply, wire};
+use tokio_util::sync::CancellationToken;
+use tonic::{Request, Response, Status, Streaming};
+
+use crate::{
+    peer::Peers,
+    sessions::{Calls, Sessions},
+};
+
+/// Calls are decoded this many at a time, since each takes far more room than its encoding.
+const CHUNK: usize = 1024;
+
+pub struct Routing {
+    pub me: NodeId,
+    pub peers: Arc<Peers>,
+    pub sessions: Arc<Sessions>,
+    /// Ends every session.
+    pub stop: CancellationToken,
+}
+
+#[tonic::async_trait]
+impl routing_server::Routing for Routing {
+    type SessionStream = BoxStream<'static, Result<Batch, Status>>;
+
+    async fn session(
+        &self,
+        request: Request<Streaming<Batch>>,
+    ) -> Result<Response<Self::SessionStream>, Status> {
+        let (calls, replies) = self.sessions.open();
+        // A task of its own, so that a client that stops reading cannot stall it at the inbox.
+        let stop = self.stop.clone();
+        let receiver = tokio::spawn(async move {
+            let ending = stop.run_until_cancelled(receive(request.into_inner(), &calls)).await;
+            // A client that has merely finished calling still wants its replies.
+            if !matches!(ending, Some(Ok(()))) {
+                calls.close();
+            }
+            ending?.err()
+        });
+        let replies = replies.map(|sent| Ok(Batch { payload: wire::encode(&sent.message).into() }));
+        let error = stream::once(receiver).filter_map(async |ending| ending.ok()?.map(Err));
+        Ok(Response::new(replies.chain(error).boxed()))
+    }
+
+    async fn members(
+        &self,
+        _: Request<MembersRequest>,
+    ) -> Result<Response<MembersResponse>, Status> {
+        let members = self.peers.members().into_iter().map(|member| MemberAddress {
+            id: member.id.0.into(),
+            zone: member.zone.into(),
+            grpc: member.grpc,
+        });
+        Ok(Response::new(MembersResponse { node: self.me.0.into(), members: members.collect() }))
+    }
+}
+
+async fn receive(mut batches: Streaming<Batch>, calls: &Calls) -> Result<(), Status> {
+    let malformed = |error: wire::Malformed| Status::invalid_argument(error.to_string());
+    while let Some(batch) = batches.message().await? {
+        let mut bytes = &batch.payload[..];
+        let mut left: usize = wire::take(&mut bytes).map_err(malformed)?;
+        while left > 0 {
+            let count = left.min(CHUNK);
+            left -= count;
+            let (admitted, refused) = admit(&mut bytes, count).map_err(malformed)?;
+            if !refused.is_empty() {
+                calls.refuse(refused);
+            }
+            if !calls.submit(admitted).await {
+                return Err(Status::aborted("too many replies were left unread"));
+            }
+        }
+        wire::decode::<()>(bytes).map_err(malformed)?;
+    }
+    Ok(())
+}
+
+/// Decodes `count` calls, and answers those that a client may not make.
+fn admit(bytes: &mut &[u8], count: usize) -> Result<(Vec<Call>, Vec<Reply>), wire::Malformed> {
+    let (mut admitted, mut refused) = (Vec::with_capacity(count), Vec::new());
+    for _ in 0..count {
+        let call: Call = wire::take(bytes)?;
+        match tally_ledger::admit(&call.request) {
+            Ok(()) => admitted.push(call),
+            Err(invalid) => {
+                let result = Err(Rejection::Invalid(invalid.to_string()));
+                refused.push(Reply { id: call.id, result });
+            }
+        }
+    }
+    Ok((admitted, refused))
+}

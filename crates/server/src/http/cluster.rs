@@ -1,0 +1,84 @@
+//! The routes of the `Cluster` service.
+
+use axum::{
+    Json,
+    extract::{RawQuery, State},
+};
+use utoipa_axum::{router::OpenApiRouter, routes};
+
+use super::{
+    Answer,
+    extract::{Payload, parameter},
+};
+use crate::{api::Api, proto::*};
+
+pub fn routes() -> OpenApiRouter<Api> {
+    OpenApiRouter::new()
+        .routes(routes!(get_clock))
+        .routes(routes!(list_ranges))
+        .routes(routes!(list_nodes))
+        .routes(routes!(split))
+        .routes(routes!(move_replica))
+        .routes(routes!(lease))
+        .routes(routes!(decommission))
+        .routes(routes!(recommission))
+        .routes(routes!(drain))
+        .routes(routes!(compare_replicas))
+}
+
+/// Reads this node's clock.
+#[utoipa::path(get, path = "/v1/clock",
+    responses((status = 200, body = ClockInterval, description = "Done.")))]
+async fn get_clock(State(api): State<Api>) -> Answer<ClockInterval> {
+    api.get_clock(ClockRequest {}).await.map(Json)
+}
+
+/// Lists all ranges, or the one that holds an account.
+#[utoipa::path(get, path = "/v1/ranges", params(("account" = Option<String>, Query)),
+    responses((status = 200, body = Ranges, description = "Done.")))]
+async fn list_ranges(State(api): State<Api>, RawQuery(query): RawQuery) -> Answer<Ranges> {
+    api.list_ranges(ListRangesRequest { account: parameter(&query, "account")? }).await.map(Json)
+}
+
+/// Lists the nodes, as the directory sees them.
+#[utoipa::path(get, path = "/v1/nodes",
+    responses((status = 200, body = Nodes, description = "Done.")))]
+async fn list_nodes(State(api): State<Api>) -> Answer<Nodes> {
+    api.list_nodes(ListNodesRequest {}).await.map(Json)
+}
+
+/// Declares a `POST` route that passes its body to the method of [`Api`] with the same name.
+macro_rules! order {
+    ($doc:literal, $path:literal, $name:ident($request:ident) -> $response:ident) => {
+        #[doc = $doc]
+        #[utoipa::path(post, path = $path, request_body = $request,
+                            responses((status = 200, body = $response, description = "Done.")))]
+        async fn $name(State(api): State<Api>, body: Payload<$request>) -> Answer<$response> {
+            api.$name(body.0).await.map(Json)
+        }
+    };
+}
+
+order!("Answers once a range starts at an account.", "/v1/admin/split", split(SplitRequest) -> Done);
+order!("Answers once a replica has moved.", "/v1/admin/move", move_replica(MoveRequest) -> Done);
+order!("Answers once a lease has changed hands.", "/v1/admin/lease", lease(LeaseRequest) -> Done);
+order!(
+    "Starts moving every replica off a node. `/v1/nodes` shows the progress.",
+    "/v1/admin/decommission",
+    decommission(DutyRequest) -> Done
+);
+order!(
+    "Lets a decommissioned node hold replicas again.",
+    "/v1/admin/recommission",
+    recommission(DutyRequest) -> Done
+);
+order!(
+    "Answers once this node has no leases. It takes none until it is restarted.",
+    "/v1/admin/drain",
+    drain(DrainRequest) -> Done
+);
+order!(
+    "Has every replica hash its data up to one timestamp, and compares them.",
+    "/v1/admin/checksums",
+    compare_replicas(CompareReplicasRequest) -> Comparison
+);

@@ -1,0 +1,239 @@
+//! The JSON form of the messages. The build script attaches these helpers to their fields.
+
+use std::{fmt, marker::PhantomData};
+
+use serde::{
+    Deserialize, Deserializer, Serialize, Serializer,
+    de::{self, MapAccess, Visitor, value::MapAccessDeserializer},
+};
+use tally_ledger::Invalid;
+
+/// Reads a JSON object, or names the field that is wrong.
+pub fn parse<'a, T: Deserialize<'a>>(text: &'a [u8]) -> Result<T, Invalid> {
+    // Keeping track of the path is slow, so it is done only on a second pass.
+    serde_json::from_slice(text).map(|Object(value)| value).map_err(|error| {
+        let mut reader = serde_json::Deserializer::from_slice(text);
+        let path = match serde_path_to_error::deserialize::<_, Object<T>>(&mut reader) {
+            Err(traced) if error.is_data() && traced.path().iter().len() > 0 => {
+                Some(traced.path().to_string())
+            }
+            _ => None,
+        };
+        blame(path, &error)
+    })
+}
+
+fn blame(path: Option<String>, error: &serde_json::Error) -> Invalid {
+    // Serde quotes the offending text, which can be as long as the body.
+    let shorten = |text: &str| text[..text.floor_char_boundary(200)].to_owned();
+    let problem = shorten(&error.to_string());
+    let missing = problem.strip_prefix("missing field `").and_then(|rest| rest.split('`').next());
+    match (path, missing) {
+        (Some(path), Some(name)) => Invalid::new(format!("{path}.{name}"), "is required"),
+        (None, Some(name)) => Invalid::new(name, "is required"),
+        (Some(path), None) => Invalid::new(shorten(&path), problem),
+        (None, None) => Invalid::new("body", problem),
+    }
+}
+
+/// A struct, read only from an object. Serde would also take an array of its fields.
+struct Object<T>(T);
+
+impl<'de, T: Deserialize<'de>> Deserialize<'de> for Object<T> {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        struct Fields<T>(PhantomData<T>);
+
+        impl<'de, T: Deserialize<'de>> Visitor<'de> for Fields<T> {
+            type Value = T;
+
+            fn expecting(&self, f: &mut fmt::Formatter) -> fmt::Result {
+                f.write_str("an object")
+            }
+
+            fn visit_map<A: MapAccess<'de>>(self, map: A) -> Result<T, A::Error> {
+                T::deserialize(MapAccessDeserializer::new(map))
+            }
+        }
+
+        deserializer.deserialize_map(Fields(PhantomData)).map(Self)
+    }
+}
+
+/// Reads a list of objects.
+pub fn objects<'de, D: Deserializer<'de>, T: Deserialize<'de>>(
+    from: D,
+) -> Result<Vec<T>, D::Error> {
+    Ok(Vec::<Object<T>>::deserialize(from)?.into_iter().map(|object| object.0).collect())
+}
+
+/// Integers, written as decimal strings and read from strings or numbers.
+pub mod decimal {
+    use super::*;
+
+    /// An integer, or an option or list of them.
+    pub trait Integers: Sized {
+        type Json: Serialize + de::DeserializeOwned;
+        fn to_json(&self) -> Self::Json;
+        fn from_json(json: Self::Json) -> Self;
+    }
+
+    pub fn serialize<T: Integers, S: Serializer>(value: &T, to: S) -> Result<S::Ok, S::Error> {
+        value.to_json().serialize(to)
+    }
+
+    pub fn deserialize<'de, T: Integers, D: Deserializer<'de>>(from: D) -> Result<T, D::Error> {
+        T::Json::deserialize(from).map(T::from_json)
+    }
+
+    /// One integer in JSON.
+    pub struct Decimal<T>(T);
+
+    /// Reads an integer that is written in decimal.
+    pub fn from_text<T: Integer>(text: &str) -> Option<T> {
+        text.parse().ok().filter(|_| !text.starts_with('+'))
+    }
+
+    pub trait Integer: itoa::Integer + std::str::FromStr + TryFrom<u64> + TryFrom<i64> {
+        const EXPECTED: &str;
+    }
+
+    macro_rules! integer {
+        ($type:ty, $expected:literal) => {
+            impl Integer for $type {
+                const EXPECTED: &str = $expected;
+            }
+
+            impl Integers for $type {
+                type Json = Decimal<Self>;
+
+                fn to_json(&self) -> Self::Json {
+                    Decimal(*self)
+                }
+
+                fn from_json(json: Self::Json) -> Self {
+                    json.0
+                }
+            }
+        };
+    }
+
+    integer!(u32, "an unsigned 32-bit integer");
+    integer!(u64, "an unsigned 64-bit integer");
+    integer!(i64, "a signed 64-bit integer");
+
+    impl<T: Integers> Integers for Option<T> {
+        type Json = Option<T::Json>;
+
+        fn to_json(&self) -> Self::Json {
+            self.as_ref().map(T::to_json)
+        }
+
+        fn from_json(json: Self::Json) -> Self {
+            json.map(T::from_json)
+        }
+    }
+
+    impl<T: Integers> Integers for Vec<T> {
+        type Json = Vec<T::Json>;
+
+        fn to_json(&self) -> Self::Json {
+            self.iter().map(T::to_json).collect()
+        }
+
+        fn from_json(json: Self::Json) -> Self {
+            json.into_iter().map(T::from_json).collect()
+        }
+    }
+
+    impl<T: Integer> Serialize for Decimal<T> {
+        fn serialize<S: Serializer>(&self, to: S) -> Result<S::Ok, S::Error> {
+            to.serialize_str(itoa::Buffer::new().format(self.0))
+        }
+    }
+
+    impl<'de, T: Integer> Deserialize<'de> for Decimal<T> {
+        fn deserialize<D: Deserializer<'de>>(from: D) -> Result<Self, D::Error> {
+            from.deserialize_any(Digits(PhantomData)).map(Self)
+        }
+    }
+
+    /// Takes no floats, not even whole ones: they may have been rounded.
+    struct Digits<T>(PhantomData<T>);
+
+    impl<T: Integer> Visitor<'_> for Digits<T> {
+        type Value = T;
+
+        fn expecting(&self, f: &mut fmt::Formatter) -> fmt::Result {
+            f.write_str(T::EXPECTED)
+        }
+
+        fn visit_u64<E: de::Error>(self, number: u64) -> Result<T, E> {
+            T::try_from(number)
+                .map_err(|_| E::invalid_value(de::Unexpected::Unsigned(number), &self))
+        }
+
+        fn visit_i64<E: de::Error>(self, number: i64) -> Result<T, E> {
+            T::try_from(number).map_err(|_| E::invalid_value(de::Unexpected::Signed(number), &self))
+        }
+
+        fn visit_str<E: de::Error>(self, text: &str) -> Result<T, E> {
+            from_text(text).ok_or_else(|| E::invalid_value(de::Unexpected::Str(text), &self))
+        }
+    }
+}
+
+/// Any JSON value, kept as its text. Text that came by gRPC and is not JSON is shown as a string.
+pub mod verbatim {
+    use serde_json::value::RawValue;
+
+    use super::*;
+
+    pub fn serialize<S: Serializer>(text: &Option<String>, to: S) -> Result<S::Ok, S::Error> {
+        match text.as_deref().map(serde_json::from_str::<&RawValue>) {
+            Some(Ok(json)) => json.serialize(to),
+            _ => text.serialize(to),
+        }
+    }
+
+    pub fn deserialize<'de, D: Deserializer<'de>>(from: D) -> Result<Option<String>, D::Error> {
+        Ok(Option::<Box<RawValue>>::deserialize(from)?.map(|json| Box::<str>::from(json).into()))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::proto::Transfer;
+
+    #[test]
+    fn numbers_and_strings_are_read_exactly_and_written_as_strings() {
+        let text = r#"{"id":"a","legs":[{"account":18446744073709551615,"amount":"-9223372036854775808"}],"metadata":{"n": 1.10}}"#;
+        let transfer: Transfer = parse(text.as_bytes()).unwrap();
+        assert_eq!((transfer.legs[0].account, transfer.legs[0].amount), (u64::MAX, i64::MIN));
+        let quoted = text.replace("18446744073709551615", r#""18446744073709551615""#);
+        assert_eq!(serde_json::to_string(&transfer).unwrap(), quoted);
+    }
+
+    #[test]
+    fn the_field_at_fault_is_named() {
+        let leg = |leg: &str| format!(r#"{{"id":"a","legs":[{{"account":1,"amount":-1}},{leg}]}}"#);
+        for (text, field) in [
+            (leg(r#"{"account":-2,"amount":1}"#), "legs[1].account"),
+            (leg(r#"{"account":"18446744073709551616","amount":1}"#), "legs[1].account"),
+            (leg(r#"{"account":2,"amount":9223372036854775808}"#), "legs[1].amount"),
+            (leg(r#"{"account":2,"amount":1.0}"#), "legs[1].amount"),
+            (leg(r#"{"account":2,"amount":" 1"}"#), "legs[1].amount"),
+            (leg(r#"{"account":2,"amount":null}"#), "legs[1].amount"),
+            (leg(r#"{"account":2}"#), "legs[1].amount"),
+            (leg(r#"{"account":2,"amount":1,"curency":"EUR"}"#), "legs[1].curency"),
+            (leg("[2,1]"), "legs[1]"),
+            (leg(r#"{"account":2,"amount":1}"#) + "x", "body"),
+            (r#"{"legs":[]}"#.into(), "id"),
+            (r#"{"id":7,"legs":[]}"#.into(), "id"),
+            (r#"["a",[]]"#.into(), "body"),
+            (r#"{"id":"a","legs":["#.into(), "body"),
+        ] {
+            assert_eq!(parse::<Transfer>(text.as_bytes()).unwrap_err().field, field, "{text}");
+        }
+    }
+}

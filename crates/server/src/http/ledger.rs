@@ -1,0 +1,154 @@
+//! The routes of the `Ledger` service.
+
+use axum::{
+    Json,
+    extract::{RawQuery, State},
+    http::StatusCode,
+};
+use serde::{Deserialize, de::DeserializeOwned};
+use serde_json::value::RawValue;
+use utoipa_axum::{router::OpenApiRouter, routes};
+
+use super::{
+    Answer,
+    extract::{Payload, Segments, Text, number, parameter},
+    json,
+};
+use crate::{api::Api, proto::*};
+
+pub fn routes() -> OpenApiRouter<Api> {
+    OpenApiRouter::new()
+        .routes(routes!(open_account))
+        .routes(routes!(open_accounts))
+        .routes(routes!(create_transfer))
+        .routes(routes!(create_transfers))
+        .routes(routes!(get_transfer))
+        .routes(routes!(get_account))
+        .routes(routes!(get_balances))
+        .routes(routes!(list_entries))
+        .routes(routes!(run_audit))
+}
+
+/// Reads each item of a batch by itself, so that a malformed one fails alone.
+fn items<T: DeserializeOwned>(
+    raw: Vec<&RawValue>,
+) -> impl ExactSizeIterator<Item = Result<T, Problem>> {
+    raw.into_iter().map(|item| Ok(json::parse(item.get().as_bytes())?))
+}
+
+/// Opens an account. Repeating the request unchanged is not an error.
+#[utoipa::path(post, path = "/v1/accounts", request_body = NewAccount,
+    responses((status = 200, body = OpenedAccount, description = "Done.")))]
+async fn open_account(
+    State(api): State<Api>,
+    Payload(account): Payload<NewAccount>,
+) -> Answer<OpenedAccount> {
+    api.open_account(account).await.map(Json)
+}
+
+/// Opens many accounts, each independently.
+#[utoipa::path(post, path = "/v1/accounts/batch", request_body = OpenAccountsRequest,
+    responses((status = 200, body = OpenAccountsResponse, description = "Done.")))]
+async fn open_accounts(State(api): State<Api>, text: Text) -> Answer<OpenAccountsResponse> {
+    #[derive(Deserialize)]
+    #[serde(deny_unknown_fields)]
+    struct Batch<'a> {
+        #[serde(borrow)]
+        accounts: Vec<&'a RawValue>,
+    }
+
+    let Batch { accounts } = json::parse(&text.bytes)?;
+    api.open_each(items(accounts)).await.map(Json)
+}
+
+/// Commits or declines a transfer, once however often it is sent.
+#[utoipa::path(post, path = "/v1/transfers", request_body = Transfer, responses(
+    (status = 200, body = Receipt, description = "Committed."),
+    (status = 422, body = Receipt, description = "Declined, for good.")))]
+async fn create_transfer(
+    State(api): State<Api>,
+    Payload(transfer): Payload<Transfer>,
+) -> Result<(StatusCode, Json<Receipt>), Problem> {
+    let receipt = api.create_transfer(transfer).await?;
+    let declined = receipt.reason.is_some();
+    Ok((if declined { StatusCode::UNPROCESSABLE_ENTITY } else { StatusCode::OK }, Json(receipt)))
+}
+
+/// Commits or declines many transfers, each independently and in no particular order.
+#[utoipa::path(post, path = "/v1/transfers/batch", request_body = CreateTransfersRequest,
+    responses((status = 200, body = CreateTransfersResponse, description = "Done.")))]
+async fn create_transfers(State(api): State<Api>, text: Text) -> Answer<CreateTransfersResponse> {
+    #[derive(Deserialize)]
+    #[serde(deny_unknown_fields)]
+    struct Batch<'a> {
+        #[serde(borrow)]
+        transfers: Vec<&'a RawValue>,
+    }
+
+    let Batch { transfers } = json::parse(&text.bytes)?;
+    api.create_each(items(transfers)).await.map(Json)
+}
+
+/// Looks a transfer up.
+#[utoipa::path(get, path = "/v1/accounts/{payer}/transfers/{id}",
+    params(("payer" = String, Path), ("id" = String, Path)),
+    responses((status = 200, body = RecordedTransfer, description = "Done.")))]
+async fn get_transfer(
+    State(api): State<Api>,
+    Segments((payer, id)): Segments<(String, String)>,
+) -> Answer<RecordedTransfer> {
+    api.get_transfer(GetTransferRequest { payer: number("payer", &payer)?, id }).await.map(Json)
+}
+
+/// Reads an account, now or at a past timestamp.
+#[utoipa::path(get, path = "/v1/accounts/{id}",
+    params(("id" = String, Path), ("at" = Option<String>, Query, description = "A timestamp.")),
+    responses((status = 200, body = Account, description = "Done.")))]
+async fn get_account(
+    State(api): State<Api>,
+    Segments(id): Segments<String>,
+    RawQuery(query): RawQuery,
+) -> Answer<Account> {
+    let request = GetAccountRequest { id: number("id", &id)?, at: parameter(&query, "at")? };
+    api.get_account(request).await.map(Json)
+}
+
+/// Reads many balances from one snapshot.
+#[utoipa::path(post, path = "/v1/balances", request_body = GetBalancesRequest,
+    responses((status = 200, body = Balances, description = "Done.")))]
+async fn get_balances(
+    State(api): State<Api>,
+    Payload(request): Payload<GetBalancesRequest>,
+) -> Answer<Balances> {
+    api.get_balances(request).await.map(Json)
+}
+
+/// Reads a page of an account's statement, newest first.
+#[utoipa::path(get, path = "/v1/accounts/{id}/entries",
+    params(
+        ("id" = String, Path),
+        ("limit" = Option<u32>, Query, description = "1 to 1,000; 100 by default."),
+        ("cursor" = Option<String>, Query, description = "The `next` of the previous page.")),
+    responses((status = 200, body = Statement, description = "Done.")))]
+async fn list_entries(
+    State(api): State<Api>,
+    Segments(id): Segments<String>,
+    RawQuery(query): RawQuery,
+) -> Answer<Statement> {
+    let request = ListEntriesRequest {
+        account: number("id", &id)?,
+        limit: parameter(&query, "limit")?,
+        cursor: parameter(&query, "cursor")?,
+    };
+    api.list_entries(request).await.map(Json)
+}
+
+/// Sums all stored balances at one timestamp.
+#[utoipa::path(post, path = "/v1/audits", request_body = AuditRequest,
+    responses((status = 200, body = Audit, description = "Done.")))]
+async fn run_audit(
+    State(api): State<Api>,
+    Payload(request): Payload<AuditRequest>,
+) -> Answer<Audit> {
+    api.run_audit(request).await.map(Json)
+}

@@ -1,0 +1,88 @@
+//! The HTTP interface: the gRPC services as JSON, and the pages that operators' tools expect.
+
+mod cluster;
+mod extract;
+pub mod json;
+pub mod lab;
+mod ledger;
+
+use axum::{
+    Json, Router,
+    body::Bytes,
+    extract::State,
+    http::{Uri, header::CONTENT_TYPE},
+    response::{Html, IntoResponse},
+    routing::get,
+};
+use utoipa::{
+    OpenApi,
+    openapi::{self, Content, Ref, ResponseBuilder},
+};
+use utoipa_axum::{router::OpenApiRouter, routes};
+
+use crate::{api::Api, proto::Problem};
+
+type Answer<T> = Result<Json<T>, Problem>;
+
+const ABOUT: &str = "Any node takes any request. Account ids, amounts and timestamps are written as \
+    decimal strings, and may be sent as numbers too. Amounts are minor units, negative for a debit. \
+    Timestamps are nanoseconds since the Unix epoch.";
+
+#[derive(OpenApi)]
+#[openapi(info(title = "TallyDB", description = ABOUT), components(schemas(Problem)))]
+struct Document;
+
+pub fn router(api: Api, lab: Option<lab::Controls>) -> Router {
+    let (router, document) = OpenApiRouter::with_openapi(Document::openapi())
+        .merge(ledger::routes())
+        .merge(cluster::routes())
+        .routes(routes!(healthz))
+        .routes(routes!(readyz))
+        .routes(routes!(metrics))
+        .split_for_parts();
+    let document = Bytes::from(with_problems(document).to_json().expect("it is plain data"));
+    let serve_document = async move || ([(CONTENT_TYPE, "application/json")], document);
+    router
+        .route("/openapi.json", get(serve_document))
+        .route("/", get(Html(include_str!("status.html"))))
+        .with_state(api)
+        .merge(lab.map(lab::Controls::routes).unwrap_or_default())
+        .fallback(async |uri: Uri| Problem::not_found(format!("there is no {}", uri.path())))
+        .method_not_allowed_fallback(async || Problem::wrong_method())
+}
+
+/// Says of every operation that it may end in a problem.
+fn with_problems(mut document: openapi::OpenApi) -> openapi::OpenApi {
+    let content = Content::new(Some(Ref::from_schema_name("Problem")));
+    let response = ResponseBuilder::new()
+        .description("400, 404, 409, 413, 429, 503 or 504. Only after 504 may it take effect.")
+        .content("application/problem+json", content)
+        .build();
+    let paths = document.paths.paths.values_mut();
+    for operation in paths.flat_map(|path| [&mut path.get, &mut path.post]).flatten() {
+        operation.responses.responses.insert("default".into(), response.clone().into());
+    }
+    document
+}
+
+/// Answers while the process is alive.
+#[utoipa::path(get, path = "/healthz",
+    responses((status = 200, body = String, description = "Done.")))]
+async fn healthz() -> &'static str {
+    "alive\n"
+}
+
+/// Answers 200 while the node is caught up and serving, and otherwise 503.
+#[utoipa::path(get, path = "/readyz",
+    responses((status = 200, body = String, description = "Done.")))]
+async fn readyz(State(api): State<Api>) -> Result<&'static str, Problem> {
+    api.readiness().await.map(|()| "ready\n")
+}
+
+/// This node's metrics, for Prometheus.
+#[utoipa::path(get, path = "/metrics",
+    responses((status = 200, body = String, description = "Done.")))]
+async fn metrics(State(api): State<Api>) -> impl IntoResponse {
+    let kind = "application/openmetrics-text; version=1.0.0; charset=utf-8";
+    ([(CONTENT_TYPE, kind)], api.metrics().await)
+}

@@ -1,0 +1,134 @@
+//! One connection to another node, and the lab's faults on it.
+
+use std::{
+    io,
+    sync::Arc,
+    time::{Duration, Instant},
+};
+
+use futures::{FutureExt, Stream, StreamExt};
+use parking_lot::RwLock;
+use serde::{Serialize, de::DeserializeOwned};
+use socket2::{SockRef, TcpKeepalive};
+use tally_types::Member;
+use tokio::{
+    io::AsyncWriteExt,
+    net::{
+        TcpStream,
+        tcp::{OwnedReadHalf, OwnedWriteHalf},
+    },
+};
+
+use super::{codec, timer::Timer};
+use crate::NetworkFaults;
+
+/// One write carries messages until it is this large.
+const WRITE_SIZE: usize = 256 << 10;
+/// A connection whose data goes unacknowledged for this long is dropped. Dialling again is much
+/// quicker, once a partition heals, than waiting out TCP's back-off.
+const PATIENCE: Duration = Duration::from_secs(3);
+/// Delayed messages are written at most this often, so that a busy link does not wake for each.
+const DELAY_GRAIN: Duration = Duration::from_micros(100);
+
+/// A message, and when it was handed over. A lab's delay runs from then.
+pub struct Sent<T> {
+    pub at: Instant,
+    pub message: T,
+}
+
+impl<T> Sent<T> {
+    pub fn now(message: T) -> Self {
+        Self { at: Instant::now(), message }
+    }
+}
+
+/// Sets the options that every peer socket has.
+pub fn tune(socket: &TcpStream) -> io::Result<()> {
+    socket.set_nodelay(true)?;
+    let socket = SockRef::from(socket);
+    socket
+        .set_tcp_keepalive(&TcpKeepalive::new().with_time(5 * PATIENCE).with_interval(PATIENCE))?;
+    socket.set_tcp_user_timeout(Some(PATIENCE))
+}
+
+/// The way to one other node.
+#[derive(Clone)]
+pub struct Path {
+    pub remote: Member,
+    pub crosses_zones: bool,
+    pub faults: Arc<RwLock<NetworkFaults>>,
+}
+
+impl Path {
+    /// Takes over a socket on which hellos have been exchanged.
+    pub fn attach(self, socket: TcpStream) -> (Incoming, Outgoing) {
+        let (read, write) = socket.into_split();
+        let incoming = Incoming { reader: codec::Reader::new(read), path: self.clone() };
+        (incoming, Outgoing { socket: write, path: self })
+    }
+
+    /// How long a message takes to get there; `None` if it never does.
+    fn delay(&self) -> Option<Duration> {
+        let faults = self.faults.read();
+        let delay = if self.crosses_zones { faults.zone_delay } else { Duration::ZERO };
+        (!faults.drop_to.contains(&self.remote.id)).then_some(delay)
+    }
+}
+
+pub struct Incoming {
+    reader: codec::Reader<OwnedReadHalf>,
+    path: Path,
+}
+
+impl Incoming {
+    /// Waits for the next message that no fault drops.
+    pub async fn next<T: DeserializeOwned>(&mut self) -> io::Result<T> {
+        loop {
+            let message = self.reader.next().await?;
+            if !self.path.faults.read().drop_from.contains(&self.path.remote.id) {
+                return Ok(message);
+            }
+        }
+    }
+}
+
+pub struct Outgoing {
+    socket: OwnedWriteHalf,
+    path: Path,
+}
+
+impl Outgoing {
+    /// Sends messages, in order and as many to a write as are due, until `queue` ends.
+    pub async fn send_all<T: Serialize>(
+        mut self,
+        mut queue: impl Stream<Item = Sent<T>> + Unpin,
+    ) -> io::Result<()> {
+        let mut timer = Timer::default();
+        let mut bytes = Vec::new();
+        let mut held = None;
+        let mut last_write = Instant::now();
+        loop {
+            let first = if held.is_some() { held.take() } else { queue.next().await };
+            let Some(Sent { at, message }) = first else { return Ok(()) };
+            let Some(delay) = self.path.delay() else { continue };
+            codec::append(&message, &mut bytes)?;
+            drop(message);
+            if !delay.is_zero() {
+                timer.sleep_until((at + delay).max(last_write + DELAY_GRAIN)).await?;
+            }
+            last_write = Instant::now();
+            while bytes.len() < WRITE_SIZE
+                && let Some(Some(next)) = queue.next().now_or_never()
+            {
+                if !delay.is_zero() && next.at + delay > last_write {
+                    held = Some(next);
+                    break;
+                }
+                codec::append(&next.message, &mut bytes)?;
+            }
+            self.socket.write_all(&bytes).await?;
+            bytes.clear();
+            bytes.shrink_to(2 * WRITE_SIZE);
+        }
+    }
+}

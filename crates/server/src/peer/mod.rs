@@ -1,0 +1,270 @@
+//! Connections between nodes.
+//!
+//! A node dials each peer that it has frames for, and again for its gateway's calls. Messages on a
+//! connection arrive in order and at most once. Frames are dropped while their peer cannot be
+//! reached or does not keep up; the protocol sends again what still matters.
+//!
+//! Addresses come from the seeds, then the directory, then the hellos of nodes that dial this one.
+//! Anything that a stranger sends only closes its own connection. A node that knows the cluster's
+//! name is trusted: there is no authentication yet.
+
+mod codec;
+mod connection;
+#[cfg(test)]
+mod tests;
+mod timer;
+
+use std::{
+    io::{self, ErrorKind},
+    sync::Arc,
+    time::{Duration, Instant},
+};
+
+use futures::{Stream, StreamExt, stream};
+use parking_lot::{Mutex, RwLock};
+use tally_node::{Frame, Input};
+use tally_types::{Map, Member, NodeId};
+use tokio::{
+    io::AsyncWriteExt,
+    net::{TcpListener, TcpStream},
+    runtime::Handle,
+    sync::mpsc,
+    time::{sleep, timeout},
+};
+
+pub use self::{
+    codec::Purpose,
+    connection::{Incoming, Outgoing, Sent},
+};
+use self::{
+    codec::{Hello, invalid},
+    connection::Path,
+};
+use crate::{Config, NetworkFaults, driver::Inbox, sessions::Sessions};
+
+/// Frames that may wait for one peer.
+const QUEUE: usize = 2048;
+/// For connecting, and again for the other side's hello.
+const HANDSHAKE: Duration = Duration::from_secs(1);
+/// The pause after a connection has failed.
+pub const REDIAL: Duration = Duration::from_millis(50);
+
+pub struct Peers {
+    cluster: String,
+    me: Member,
+    inbox: Arc<Inbox>,
+    sessions: Arc<Sessions>,
+    /// Frames have threads of their own, so that no load of calls can starve them.
+    frame_runtime: Handle,
+    call_runtime: Handle,
+    faults: Arc<RwLock<NetworkFaults>>,
+    book: RwLock<AddressBook>,
+    queues: Mutex<Map<NodeId, mpsc::Sender<Sent<Frame>>>>,
+}
+
+#[derive(Default)]
+struct AddressBook {
+    seeds: Map<NodeId, String>,
+    /// As the directory last listed them.
+    listed: Map<NodeId, Member>,
+    /// As they last described themselves. A node that moved says so before the directory knows.
+    heard: Map<NodeId, Member>,
+}
+
+impl Peers {
+    pub fn new(
+        config: &Config,
+        inbox: Arc<Inbox>,
+        sessions: Arc<Sessions>,
+        frame_runtime: Handle,
+        call_runtime: Handle,
+    ) -> Arc<Self> {
+        let seeds = config.seeds.iter().map(|seed| (seed.id, seed.address.clone())).collect();
+        Arc::new(Self {
+            cluster: config.cluster.clone(),
+            me: config.member(),
+            inbox,
+            sessions,
+            frame_runtime,
+            call_runtime,
+            faults: Arc::new(RwLock::new(config.faults.network.clone())),
+            book: RwLock::new(AddressBook { seeds, ..AddressBook::default() }),
+            queues: Mutex::default(),
+        })
+    }
+
+    pub fn faults(&self) -> NetworkFaults {
+        self.faults.read().clone()
+    }
+
+    pub fn set_faults(&self, faults: NetworkFaults) {
+        *self.faults.write() = faults;
+    }
+
+    /// Takes the directory's list of members.
+    pub fn list(&self, members: Vec<Member>) {
+        self.book.write().listed = members.into_iter().map(|member| (member.id, member)).collect();
+    }
+
+    /// Every node that this one has heard of, itself included, in order of id.
+    pub fn members(&self) -> Vec<Member> {
+        let book = self.book.read();
+        let all = [&self.me].into_iter().chain(book.heard.values()).chain(book.listed.values());
+        let mut members: Vec<_> = all.cloned().collect();
+        members.sort_by_key(|member| member.id);
+        members.dedup_by_key(|member| member.id);
+        members
+    }
+
+    /// Queues frames, without waiting.
+    pub fn send(self: &Arc<Self>, frames: Vec<(NodeId, Frame)>) {
+        let at = Instant::now();
+        let mut queues = self.queues.lock();
+        for (to, message) in frames {
+            let queue = queues.entry(to).or_insert_with(|| {
+                let (sender, queue) = mpsc::channel(QUEUE);
+                self.frame_runtime.spawn(self.clone().carry_frames(to, queue));
+                sender
+            });
+            let _ = queue.try_send(Sent { at, message });
+        }
+    }
+
+    /// Keeps a connection to one peer for as long as there are frames for it.
+    async fn carry_frames(self: Arc<Self>, to: NodeId, mut queue: mpsc::Receiver<Sent<Frame>>) {
+        let mut last_error = None;
+        while let Some(first) = queue.recv().await {
+            let error = match self.dial(to, Purpose::Frames).await {
+                Ok((mut incoming, outgoing)) => {
+                    tracing::info!(node = %to, "connected");
+                    last_error = None;
+                    // Nothing comes back, but reading is how a closed connection shows at once.
+                    tokio::select! {
+                        sent = outgoing.send_all(queued(first, &mut queue)) => sent.err(),
+                        received = incoming.next::<()>() => received.err(),
+                    }
+                }
+                Err(error) => Some(error),
+            };
+            let error = error.map(|error| error.to_string());
+            if error != last_error {
+                tracing::warn!(node = %to, error, "no connection");
+                last_error = error;
+            }
+            self.inbox.post(Input::Disconnected(to));
+            while queue.try_recv().is_ok() {}
+            sleep(REDIAL).await;
+        }
+    }
+
+    /// Tries each address that a node may have.
+    pub async fn dial(&self, to: NodeId, purpose: Purpose) -> io::Result<(Incoming, Outgoing)> {
+        let mut addresses: Vec<String> = {
+            let book = self.book.read();
+            let known = [&book.heard, &book.listed].map(|map| map.get(&to).map(|it| &it.peer));
+            known.into_iter().chain([book.seeds.get(&to)]).flatten().cloned().collect()
+        };
+        addresses.dedup();
+        let mut result = Err(io::Error::new(ErrorKind::NotFound, "its address is not known"));
+        for address in addresses {
+            result = self.dial_at(&address, to, purpose).await;
+            if result.is_ok() {
+                break;
+            }
+        }
+        result
+    }
+
+    async fn dial_at(
+        &self,
+        address: &str,
+        to: NodeId,
+        purpose: Purpose,
+    ) -> io::Result<(Incoming, Outgoing)> {
+        let mut socket = timeout(HANDSHAKE, TcpStream::connect(address)).await??;
+        connection::tune(&socket)?;
+        socket.write_all(&self.hello(purpose)).await?;
+        let hello = timeout(HANDSHAKE, Hello::read(&mut socket)).await??;
+        if hello.member.id != to {
+            return Err(invalid(format!("{address} is node {}", hello.member.id)));
+        }
+        Ok(self.meet(hello)?.attach(socket))
+    }
+
+    fn hello(&self, purpose: Purpose) -> Vec<u8> {
+        Hello { cluster: self.cluster.clone(), member: self.me.clone(), purpose }.encode()
+    }
+
+    /// Checks who is at the other end, and remembers where it lives.
+    fn meet(&self, Hello { cluster, member, .. }: Hello) -> io::Result<Path> {
+        if cluster != self.cluster {
+            return Err(invalid(format!("it belongs to the cluster {cluster:?}")));
+        }
+        if member.id == self.me.id || !(1..NodeId::LIMIT).contains(&member.id.0) {
+            return Err(invalid(format!("it claims to be node {}", member.id)));
+        }
+        self.book.write().heard.insert(member.id, member.clone());
+        let crosses_zones = member.zone != self.me.zone;
+        Ok(Path { remote: member, crosses_zones, faults: self.faults.clone() })
+    }
+
+    /// Answers other nodes, for ever.
+    pub async fn listen(self: Arc<Self>, listener: TcpListener) {
+        loop {
+            let Ok((socket, from)) = listener.accept().await else {
+                sleep(REDIAL).await;
+                continue;
+            };
+            let peers = self.clone();
+            tokio::spawn(async move {
+                if let Err(error) = peers.answer(socket).await {
+                    tracing::debug!(%from, %error, "a connection to the peer port ended");
+                }
+            });
+        }
+    }
+
+    async fn answer(self: Arc<Self>, mut socket: TcpStream) -> io::Result<()> {
+        connection::tune(&socket)?;
+        let hello = timeout(5 * HANDSHAKE, Hello::read(&mut socket)).await??;
+        let purpose = hello.purpose;
+        // Even a node of another cluster gets a hello, so that it can tell its operator.
+        socket.write_all(&self.hello(purpose)).await?;
+        let path = self.meet(hello)?;
+        match purpose {
+            Purpose::Frames => {
+                let (mut incoming, _keep_open) = path.attach(socket);
+                loop {
+                    self.inbox.post_frame(incoming.next().await?).await;
+                }
+            }
+            Purpose::Calls => {
+                let (socket, sessions) = (socket.into_std()?, self.sessions.clone());
+                self.call_runtime.spawn(serve_gateway(path, socket, sessions)).await?
+            }
+        }
+    }
+}
+
+/// A queue, with the message that was taken from it put back in front.
+pub fn queued<T>(first: T, queue: &mut mpsc::Receiver<T>) -> impl Stream<Item = T> + Unpin {
+    stream::iter([first]).chain(stream::poll_fn(|context| queue.poll_recv(context)))
+}
+
+/// Serves another node's gateway, which has checked the calls already.
+async fn serve_gateway(
+    path: Path,
+    socket: std::net::TcpStream,
+    sessions: Arc<Sessions>,
+) -> io::Result<()> {
+    let (mut incoming, outgoing) = path.attach(TcpStream::from_std(socket)?);
+    let (calls, replies) = sessions.open();
+    let receive = async {
+        while calls.submit(incoming.next().await?).await {}
+        Ok(())
+    };
+    tokio::select! {
+        result = receive => result,
+        result = outgoing.send_all(replies) => result,
+    }
+}

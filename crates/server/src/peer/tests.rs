@@ -1,0 +1,97 @@
+use tally_types::{Call, Request};
+
+use super::*;
+use crate::{Seed, driver::Batch};
+
+struct TestNode {
+    peers: Arc<Peers>,
+    seed: Seed,
+}
+
+impl TestNode {
+    /// Each node is in a zone of its own.
+    async fn start(cluster: &str, id: u16, seeds: &[&Seed]) -> Self {
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let config = Config {
+            cluster: cluster.into(),
+            id,
+            zone: id,
+            peer_listen: listener.local_addr().unwrap(),
+            seeds: seeds.iter().copied().cloned().collect(),
+            ..Config::default()
+        };
+        let inbox = Arc::new(Inbox::new());
+        let sessions = Sessions::new(inbox.clone());
+        let peers = Peers::new(&config, inbox, sessions, Handle::current(), Handle::current());
+        tokio::spawn(peers.clone().listen(listener));
+        Self { peers, seed: Seed { id: NodeId(id), address: config.peer_listen.to_string() } }
+    }
+
+    /// Sends numbered calls over a connection of their own, and waits for the far end to close it.
+    async fn call(&self, to: &Self, ids: &[u64]) -> io::Result<()> {
+        let (mut incoming, outgoing) = self.peers.dial(to.seed.id, Purpose::Calls).await?;
+        let calls = ids.iter().map(|&id| Sent::now(vec![Call { id, request: Request::Ping }]));
+        outgoing.send_all(stream::iter(calls.collect::<Vec<_>>())).await?;
+        incoming.next::<()>().await.unwrap_err();
+        Ok(())
+    }
+
+    fn received(&self) -> Vec<u64> {
+        let mut batch = Batch::default();
+        self.peers.inbox.take(&mut batch, Duration::ZERO);
+        let ids = batch.inputs.into_iter().map(|input| match input {
+            Input::Calls(_, calls) => calls[0].id,
+            other => panic!("{other:?}"),
+        });
+        ids.collect()
+    }
+}
+
+#[tokio::test]
+async fn a_newcomer_can_be_answered_before_the_directory_knows_it() {
+    let old = TestNode::start("east", 1, &[]).await;
+    let new = TestNode::start("east", 2, &[&old.seed]).await;
+    assert_eq!(old.call(&new, &[1]).await.unwrap_err().kind(), ErrorKind::NotFound);
+    new.call(&old, &[2]).await.unwrap();
+    old.call(&new, &[3]).await.unwrap();
+    assert_eq!([old.received(), new.received()], [[2], [3]]);
+}
+
+#[tokio::test]
+async fn the_wrong_cluster_or_node_is_refused_at_both_ends() {
+    let east = TestNode::start("east", 1, &[]).await;
+    let west = TestNode::start("west", 2, &[&east.seed]).await;
+    assert!(west.call(&east, &[1]).await.unwrap_err().to_string().contains("cluster \"east\""));
+
+    // One that carries on regardless.
+    let mut socket = TcpStream::connect(&east.seed.address).await.unwrap();
+    let mut bytes = west.peers.hello(Purpose::Calls);
+    codec::append(&vec![Call { id: 2, request: Request::Ping }], &mut bytes).unwrap();
+    socket.write_all(&bytes).await.unwrap();
+    let _ = tokio::io::copy(&mut socket, &mut tokio::io::sink()).await;
+    assert!(east.received().is_empty());
+
+    let misled = TestNode::start("east", 3, &[&Seed { id: NodeId(4), ..east.seed }]).await;
+    let error = misled.peers.dial(NodeId(4), Purpose::Frames).await.err().unwrap();
+    assert!(error.to_string().ends_with("is node 1"));
+}
+
+#[tokio::test]
+async fn a_lab_delays_messages_in_order_and_drops_them_at_either_end() {
+    let far = TestNode::start("east", 1, &[]).await;
+    let near = TestNode::start("east", 2, &[&far.seed]).await;
+    let zone_delay = Duration::from_millis(50);
+    near.peers.set_faults(NetworkFaults { zone_delay, ..NetworkFaults::default() });
+    let (start, ids) = (Instant::now(), Vec::from_iter(0..500));
+    near.call(&far, &ids).await.unwrap();
+    assert!(start.elapsed() >= zone_delay);
+    assert_eq!(far.received(), ids);
+
+    near.peers.set_faults(NetworkFaults { drop_to: vec![NodeId(1)], ..NetworkFaults::default() });
+    near.call(&far, &[1]).await.unwrap();
+    near.peers.set_faults(NetworkFaults::default());
+    far.peers.set_faults(NetworkFaults { drop_from: vec![NodeId(2)], ..NetworkFaults::default() });
+    near.call(&far, &[2]).await.unwrap();
+    far.call(&near, &[3]).await.unwrap();
+    assert_eq!([far.received(), near.received()], [vec![], vec![3]]);
+}

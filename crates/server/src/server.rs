@@ -1,0 +1,173 @@
+//! Puts the parts together, and takes them down politely.
+
+use std::{net::SocketAddr, sync::Arc, time::Duration};
+
+use anyhow::{Context, ensure};
+use axum::serve::ListenerExt;
+use futures::TryFutureExt;
+use tally_clock::Clock;
+use tally_types::NodeId;
+use tokio::{
+    net::{TcpListener, TcpSocket},
+    runtime::Handle,
+    signal::unix::{Signal, SignalKind, signal},
+    sync::mpsc,
+    time::{sleep, timeout},
+};
+use tokio_util::sync::CancellationToken;
+
+use crate::{
+    Config,
+    api::Api,
+    data_dir::DataDir,
+    driver::{Driver, Inbox},
+    gateway, grpc, http,
+    peer::Peers,
+    process,
+    sessions::Sessions,
+    store::{DiskHealth, Store},
+};
+
+/// How long a node that is told to stop tries to hand its leases away.
+const SHEDDING: Duration = Duration::from_secs(3);
+/// It then stays this long, to vote for its successors and to redirect clients to them.
+const LINGER: Duration = Duration::from_millis(200);
+
+/// Prepares the empty data directory of one of a new cluster's founders, which are its `seeds`.
+/// Do it once on each of them, with the same seeds, before they first [`run`].
+pub fn init(config: Config) -> anyhow::Result<()> {
+    config.validate()?;
+    let (me, mut founders) = (NodeId(config.id), config.seed_ids());
+    founders.sort();
+    ensure!(founders.contains(&me), "node {me} is not a seed, so it should simply be started");
+    let dir = Arc::new(DataDir::open(&config.data_dir, &config.cluster, config.id)?);
+    ensure!(!dir.was_used(), "{} already holds a node's data", config.data_dir.display());
+    let store = Store::open(dir, &config, DiskHealth::new(config.faults.disk))?;
+    Ok(tally_node::found(me, &founders, store.engine())?)
+}
+
+/// Runs a node. On an empty data directory it joins the seeds' cluster.
+///
+/// It brings its own threads, and returns only if it cannot start. Otherwise it ends the process:
+/// politely on SIGTERM or SIGINT, and at once on a panic or a disk error.
+pub fn run(config: Config) -> anyhow::Result<()> {
+    config.validate()?;
+    process::prepare();
+    let dir = Arc::new(DataDir::open(&config.data_dir, &config.cluster, config.id)?);
+    let cores = usize::from(config.member().cores);
+    let frames = process::runtime("frames", (cores / 3).clamp(1, 4))?;
+    let calls = process::runtime("calls", (cores / 2).clamp(2, 16))?;
+    calls.block_on(async {
+        let server = Server::listen(&config, frames.handle().clone())?;
+        if let Err(error) = server.serve(config, dir).await {
+            tracing::error!("stopping: {error:#}");
+            process::exit(1);
+        }
+        tracing::info!("stopped");
+        process::exit(0)
+    })
+}
+
+/// Everything whose failure should stop a node before it touches its store.
+struct Server {
+    frame_runtime: Handle,
+    peer: TcpListener,
+    grpc: TcpListener,
+    http: TcpListener,
+    clock: Clock,
+    signals: Signals,
+}
+
+impl Server {
+    fn listen(config: &Config, frame_runtime: Handle) -> anyhow::Result<Self> {
+        let signals = Signals([signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?]);
+        let time =
+            tally_clock::Config { servers: config.time_servers.clone(), ..Default::default() };
+        let clock = Clock::start(NodeId(config.id), &time)?;
+        let (grpc, http) = (bind(config.grpc_listen)?, bind(config.http_listen)?);
+        let peer = {
+            let _on = frame_runtime.enter();
+            bind(config.peer_listen)?
+        };
+        tracing::info!(cluster = config.cluster, member = ?config.member(), "listening");
+        Ok(Self { frame_runtime, peer, grpc, http, clock, signals })
+    }
+
+    async fn serve(mut self, config: Config, dir: Arc<DataDir>) -> anyhow::Result<()> {
+        let inbox = Arc::new(Inbox::new());
+        let sessions = Sessions::new(inbox.clone());
+        let (frames, calls) = (self.frame_runtime.clone(), Handle::current());
+        let peers = Peers::new(&config, inbox.clone(), sessions.clone(), frames, calls);
+        self.frame_runtime.spawn(peers.clone().listen(self.peer));
+
+        let gateway = gateway::start(&config, peers.clone(), sessions.clone());
+        let api = Api::new(&config, gateway, self.clock.clone(), inbox.clone(), sessions.clone());
+        let disk = DiskHealth::new(config.faults.disk);
+        let stop = CancellationToken::new();
+
+        let lab =
+            config.lab.then(|| http::lab::Controls { peers: peers.clone(), disk: disk.clone() });
+        let listener = self.http.tap_io(|socket| drop(socket.set_nodelay(true)));
+        let http = axum::serve(listener, http::router(api.clone(), lab).into_make_service())
+            .with_graceful_shutdown(stop.clone().cancelled_owned());
+        let routing = grpc::Routing {
+            me: NodeId(config.id),
+            peers: peers.clone(),
+            sessions: sessions.clone(),
+            stop: stop.clone(),
+        };
+        let grpc = grpc::serve(self.grpc, api.clone(), routing);
+        let mut ports =
+            tokio::spawn(futures::future::try_join(http.into_future().err_into(), grpc));
+
+        let (replies, mut turns) = mpsc::unbounded_channel();
+        tokio::spawn(async move {
+            while let Some(replies) = turns.recv().await {
+                sessions.deliver(replies);
+            }
+        });
+        let finishing = config.request_timeout + LINGER;
+        Driver { config, dir, disk, clock: self.clock, inbox, peers, replies }.start();
+
+        tokio::select! {
+            ended = &mut ports => return ended?.map(drop),
+            () = self.signals.next() => tracing::info!("handing leases away"),
+        }
+        let leave = async {
+            if !api.shed_leases(SHEDDING).await {
+                tracing::warn!("no other node took all the leases, so they will run out");
+            }
+            sleep(LINGER).await;
+            stop.cancel();
+            timeout(finishing, ports).await
+        };
+        tokio::select! {
+            _ = leave => {}
+            () = self.signals.next() => {}
+        }
+        Ok(())
+    }
+}
+
+struct Signals([Signal; 2]);
+
+impl Signals {
+    async fn next(&mut self) {
+        let [terminate, interrupt] = &mut self.0;
+        tokio::select! {
+            _ = terminate.recv() => {}
+            _ = interrupt.recv() => {}
+        }
+    }
+}
+
+fn bind(address: SocketAddr) -> anyhow::Result<TcpListener> {
+    let listen = || {
+        let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
+        socket.set_reuseaddr(true)?;
+        socket.bind(address)?;
+        // Thousands of clients may connect at once.
+        socket.listen(8192)
+    };
+    listen().with_context(|| format!("cannot listen on {address}"))
+}

@@ -1,0 +1,126 @@
+use std::time::Duration;
+
+use futures::stream;
+use tally_client::{
+    AccountId, Client, When,
+    grpc::proto::{Batch, routing_client::RoutingClient},
+};
+use tally_server::proto::{cluster_client::ClusterClient, ledger_client::LedgerClient, *};
+use tally_types::{Action, Call, Expect, Op, Rejection, Reply, Request, Response, wire};
+use tonic::{Code, Status, transport::Channel};
+use tonic_health::pb::{HealthCheckRequest, health_check_response, health_client::HealthClient};
+use tonic_reflection::pb::v1::{
+    ServerReflectionRequest, server_reflection_client::ServerReflectionClient,
+    server_reflection_request::MessageRequest,
+};
+
+use crate::Cluster;
+
+async fn connect(cluster: &Cluster) -> Channel {
+    let address = format!("http://{}", cluster.node(1).grpc);
+    Channel::from_shared(address).unwrap().connect().await.unwrap()
+}
+
+/// Calls again while the answer says to, as it may on a busy machine.
+async fn settle<T>(
+    mut call: impl AsyncFnMut() -> Result<tonic::Response<T>, Status>,
+) -> Result<T, Status> {
+    let passing = [Code::Unavailable, Code::DeadlineExceeded, Code::ResourceExhausted];
+    for _ in 0..20 {
+        match call().await {
+            Err(status) if passing.contains(&status.code()) => {}
+            result => return result.map(tonic::Response::into_inner),
+        }
+    }
+    panic!("the call never settled");
+}
+
+fn pay(id: &str, debit: i64, credit: i64) -> Transfer {
+    let leg = |account, amount| Leg { account, amount, currency: None };
+    Transfer { id: id.into(), legs: vec![leg(2, -debit), leg(300, credit)], metadata: None }
+}
+
+#[tokio::test]
+async fn grpc_offers_what_http_does() {
+    let cluster = Cluster::start(1);
+    let mut ledger = LedgerClient::new(connect(&cluster).await);
+    let mut send = async |transfer: Transfer| {
+        settle(async || ledger.create_transfer(transfer.clone()).await).await
+    };
+    let lunch = Transfer { metadata: Some("not JSON".into()), ..pay("lunch", 300, 300) };
+    let paid = send(lunch).await.unwrap();
+    let seen = cluster.get("/v1/accounts/2/transfers/lunch").ok();
+    assert_eq!([&seen["timestamp"], &seen["metadata"]], [&paid.timestamp.to_string(), "not JSON"]);
+    assert_eq!(send(pay("yacht", 701, 701)).await.unwrap().reason(), "insufficient_funds");
+    assert_eq!(send(pay("lunch", 1, 1)).await.unwrap_err().code(), Code::AlreadyExists);
+
+    let unbalanced = send(pay("odd", 2, 1)).await.unwrap_err();
+    assert_eq!(unbalanced.code(), Code::InvalidArgument);
+    let detail = |key| unbalanced.metadata().get(key).unwrap().to_str().unwrap();
+    assert_eq!([detail("tallydb-code"), detail("tallydb-field")], ["invalid", "legs"]);
+
+    let mut read = async |id| {
+        settle(async || ledger.get_account(GetAccountRequest { id, at: None }).await).await
+    };
+    assert_eq!(read(300).await.unwrap().balance, 300);
+    assert_eq!(read(404).await.unwrap_err().code(), Code::NotFound);
+    let audit = settle(async || ledger.run_audit(AuditRequest::default()).await).await.unwrap();
+    assert_eq!((audit.accounts, audit.balanced), (3, true));
+
+    let mut admin = ClusterClient::new(connect(&cluster).await);
+    settle(async || admin.split(SplitRequest { account: 200 }).await).await.unwrap();
+    let ranges = settle(async || admin.list_ranges(ListRangesRequest::default()).await).await;
+    assert!(ranges.unwrap().ranges.iter().any(|range| range.start == Some(200)));
+}
+
+#[tokio::test]
+async fn health_and_reflection_answer() {
+    let cluster = Cluster::start(1);
+    let mut health = HealthClient::new(connect(&cluster).await);
+    let mut changes = health.watch(HealthCheckRequest::default()).await.unwrap().into_inner();
+    let serving = async {
+        let wanted = health_check_response::ServingStatus::Serving;
+        while changes.message().await.unwrap().unwrap().status() != wanted {}
+    };
+    tokio::time::timeout(Duration::from_secs(120), serving).await.unwrap();
+
+    let message_request = Some(MessageRequest::ListServices(String::new()));
+    let question = stream::iter([ServerReflectionRequest { message_request, host: String::new() }]);
+    let mut reflection = ServerReflectionClient::new(connect(&cluster).await);
+    let mut answers = reflection.server_reflection_info(question).await.unwrap().into_inner();
+    let services = format!("{:?}", answers.message().await.unwrap());
+    for service in ["Ledger", "Cluster", "Routing"] {
+        assert!(services.contains(&format!("tallydb.v1.{service}")), "{services}");
+    }
+}
+
+#[tokio::test]
+async fn a_routing_client_cannot_mint_money_or_hurt_the_node() {
+    let cluster = Cluster::start(1);
+    let mut routing = RoutingClient::new(connect(&cluster).await);
+    let mut converse = async |payload: Vec<u8>| {
+        let batch = stream::iter([Batch { payload: payload.into() }]);
+        routing.session(batch).await.unwrap().into_inner()
+    };
+
+    let key = tally_ledger::keys::account(AccountId(300));
+    let mint = Request::Write(Op { key, expect: Expect::Anything, action: Action::Add(1) });
+    let calls = vec![Call { id: 1, request: mint }, Call { id: 2, request: Request::Ping }];
+    let (mut session, mut replies) = (converse(wire::encode(&calls)).await, Vec::<Reply>::new());
+    while replies.len() < 2 {
+        let batch = session.message().await.unwrap().unwrap();
+        replies.extend(wire::decode::<Vec<Reply>>(&batch.payload).unwrap());
+    }
+    assert!(matches!(replies[0], Reply { id: 1, result: Err(Rejection::Invalid(_)) }));
+    assert_eq!(replies[1], Reply { id: 2, result: Ok(Response::Done) });
+
+    for garbage in [vec![], vec![0xff; 64], wire::encode(&u64::MAX), vec![0, 0]] {
+        let ending = converse(garbage).await.message().await;
+        assert_eq!(ending.unwrap_err().code(), Code::InvalidArgument);
+    }
+
+    let client = Client::connect([cluster.node(1).grpc.to_string()]).await.unwrap();
+    let read =
+        client.with_timeout(Duration::from_secs(90)).balance(AccountId(300), When::Now).await;
+    assert_eq!(read.unwrap().value.unwrap().balance, 0);
+}
