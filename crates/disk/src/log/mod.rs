@@ -114,13 +114,14 @@ impl DiskLog {
             batch: LogBatch::default(),
             purge: None,
             purge_every: FILES_PER_PURGE * options.file_bytes,
-            // A node that keeps restarting must purge too.
-            written_since_purge: FILES_PER_PURGE * options.file_bytes,
+            written_since_purge: 0,
         };
         writer.load(&store.engine, synced)?;
         let log = Self { store: Arc::new(store), writer: Mutex::new(writer) };
         // A killed process leaves unsynced batches behind, which its successor takes as durable.
         log.write(&[], true)?;
+        // A node that keeps restarting must purge too.
+        log.store.purge()?;
         Ok(log)
     }
 }
