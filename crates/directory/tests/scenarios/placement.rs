@@ -340,26 +340,38 @@ fn keys_written_in_order_are_not_chased_with_splits() {
 }
 
 #[test]
-fn four_hundred_nodes_lose_a_node_and_then_a_zone() {
-    let mut toy = Toy::new(Policy::default(), 400, 5);
-    toy.traffic.bytes_per_key = 50_000;
-    toy.traffic.heats = vec![Heat(0..KEYS, 640_000.0)];
-    // Eighty cells, whose nodes are not simply consecutive.
-    let node = |cell: u64, zone: u64| NodeId(((cell + 7 * zone) % 80 * 5 + zone + 1) as u16);
-    fill(&mut toy, 20_000, |index| (0..5).map(|zone| node(index % 80, zone)).collect());
-    settle(&mut toy, "400 nodes, with every lease in one zone");
-    assert_eq!(sets(&toy), 80);
-    assert_even(loads(&toy), 400);
+fn fifty_nodes_lose_a_node_and_then_a_zone() {
+    lose_a_node_and_then_a_zone(50);
+}
 
-    toy.node(123).up = false;
-    settle(&mut toy, "400 nodes, one dead");
+#[test]
+#[ignore = "takes minutes without --release"]
+fn four_hundred_nodes_lose_a_node_and_then_a_zone() {
+    lose_a_node_and_then_a_zone(400);
+}
+
+/// Each node has 250 replicas of 150 MB, and 1,600 operations a second.
+fn lose_a_node_and_then_a_zone(nodes: u16) {
+    let mut toy = Toy::new(Policy::default(), nodes, 5);
+    let (count, cells) = (usize::from(nodes), u64::from(nodes / 5));
+    toy.traffic.bytes_per_key = 625 * cells;
+    toy.traffic.heats = vec![Heat(0..KEYS, 1600.0 * f64::from(nodes))];
+    // The nodes of a cell are not simply consecutive.
+    let node = |cell: u64, zone: u64| NodeId(((cell + 7 * zone) % cells * 5 + zone + 1) as u16);
+    fill(&mut toy, 250 * cells, |index| (0..5).map(|zone| node(index % cells, zone)).collect());
+    settle(&mut toy, &format!("{nodes} nodes, with every lease in one zone"));
+    assert_eq!(sets(&toy), count / 5);
+    assert_even(loads(&toy), count);
+
+    toy.node(23).up = false;
+    settle(&mut toy, &format!("{nodes} nodes, one dead"));
     assert_spread(&toy, &[1; 5]);
-    assert_even(bytes(&toy), 399);
-    assert!(sets(&toy) < 160);
+    assert_even(bytes(&toy), count - 1);
+    assert!(sets(&toy) < 2 * count / 5);
 
     toy.nodes.values_mut().for_each(|node| node.up &= node.member.zone != 3);
-    settle(&mut toy, "400 nodes, a zone dead");
+    settle(&mut toy, &format!("{nodes} nodes, a zone dead"));
     assert_spread(&toy, &[2, 1, 1, 1]);
-    assert_even(bytes(&toy), 320);
-    assert_even(loads(&toy), 320);
+    assert_even(bytes(&toy), count / 5 * 4);
+    assert_even(loads(&toy), count / 5 * 4);
 }
