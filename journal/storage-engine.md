@@ -44,6 +44,12 @@ a microsecond; we are within the target for space and short of CPU, so it is off
 tuning beyond memory, threads, filters and compression, and it also writes a journal, which RocksDB
 lets us turn off. It has no range delete either, which moving a range needs.
 
+Doubling history's write buffer to 128 MiB was run beside the chosen settings for 120 s, while the
+load average rose to 63 and neither kept up (130,000 and 137,000 a second; the example's writer also
+makes up the workload). It cut the total from 10.8 to 9.6 µs and the bytes written from 613 to 488, but
+raised the writer's share from 4.8 to 5.4 µs. That thread is the tighter limit, so the default stays.
+The buffer grows with the memory budget.
+
 The chosen settings over 240 s (36 million transfers, 6.8 GB):
 
 | | |
