@@ -84,6 +84,10 @@ pub struct Config {
     /// The faults that a lab's node starts with. Only in the file.
     #[arg(skip)]
     pub faults: Faults,
+    /// The file that the settings were read from.
+    #[arg(skip)]
+    #[serde(skip)]
+    pub file: Option<PathBuf>,
 }
 
 impl Default for Config {
@@ -163,6 +167,14 @@ impl Config {
         self.seeds.iter().map(|seed| seed.id).collect()
     }
 
+    /// Its clock's settings. In a lab, ε grows by 2 ms for each second that the time servers are
+    /// silent, so that a stall shows in seconds and not in hours.
+    pub(crate) fn clock(&self) -> tally_clock::Config {
+        let usual = tally_clock::Config::default();
+        let silence_ppm = if self.lab { 2000 - usual.max_drift_ppm } else { 0 };
+        tally_clock::Config { servers: self.time_servers.clone(), silence_ppm, ..usual }
+    }
+
     /// The contents of a file that gives these settings.
     pub fn to_toml(&self) -> String {
         toml::to_string(self).expect("settings are plain data")
@@ -196,7 +208,7 @@ impl FromArgMatches for ConfigArgs {
             .map_err(anyhow::Error::from)
             .and_then(|file| Self::merge(&flags, &file, matches))
             .with_context(|| format!("cannot use {}", path.display()))
-            .map(Self)
+            .map(|merged| Self(Config { file: Some(path.clone()), ..merged }))
             .map_err(|error| clap::Error::raw(ErrorKind::InvalidValue, format!("{error:#}")))
     }
 

@@ -2,6 +2,7 @@
 //!
 //! A node started with `lab` takes them from its configuration, and then from `PUT` requests to
 //! each type's `PATH`. A request carries the type as JSON, and replaces all faults of that kind.
+//! After `SIGCONT` the node takes them from its configuration file again.
 //! `GET /lab/faults` returns the [`Faults`] in force.
 
 use std::time::Duration;

@@ -81,9 +81,7 @@ struct Server {
 impl Server {
     fn listen(config: &Config, frame_runtime: Handle) -> anyhow::Result<Self> {
         let signals = Signals([signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?]);
-        let time =
-            tally_clock::Config { servers: config.time_servers.clone(), ..Default::default() };
-        let clock = Clock::start(NodeId(config.id), &time)?;
+        let clock = Clock::start(NodeId(config.id), &config.clock())?;
         let (grpc, http) = (bind(config.grpc_listen)?, bind(config.http_listen)?);
         let peer = {
             let _on = frame_runtime.enter();
@@ -107,6 +105,9 @@ impl Server {
 
         let lab =
             config.lab.then(|| http::lab::Controls { peers: peers.clone(), disk: disk.clone() });
+        if let Some((lab, file)) = lab.clone().zip(config.file.clone()) {
+            lab.reload_on_thaw(file)?;
+        }
         let listener = self.http.tap_io(|socket| drop(socket.set_nodelay(true)));
         let http = axum::serve(listener, http::router(api.clone(), lab).into_make_service())
             .with_graceful_shutdown(stop.clone().cancelled_owned());

@@ -1,15 +1,16 @@
 //! Fault controls. Only a lab's nodes have these routes.
 
-use std::sync::Arc;
+use std::{fs, io, path::PathBuf, sync::Arc};
 
 use axum::{
     Json, Router,
     extract::State,
     routing::{get, put},
 };
+use tokio::signal::unix::{SignalKind, signal};
 
 use super::extract::Payload;
-use crate::{DiskFaults, Faults, NetworkFaults, peer::Peers, store::DiskHealth};
+use crate::{Config, DiskFaults, Faults, NetworkFaults, peer::Peers, store::DiskHealth};
 
 #[derive(Clone)]
 pub struct Controls {
@@ -24,6 +25,24 @@ impl Controls {
             .route(NetworkFaults::PATH, put(set_network))
             .route(DiskFaults::PATH, put(set_disk))
             .with_state(self)
+    }
+
+    /// A frozen node cannot be told of a change, so it reads its faults again whenever it thaws.
+    pub fn reload_on_thaw(self, file: PathBuf) -> io::Result<()> {
+        let mut thaws = signal(SignalKind::from_raw(signal_hook::consts::SIGCONT))?;
+        let read = move || anyhow::Ok(toml::from_str::<Config>(&fs::read_to_string(&file)?)?);
+        tokio::spawn(async move {
+            while thaws.recv().await.is_some() {
+                match read() {
+                    Ok(Config { faults, .. }) => {
+                        self.peers.set_faults(faults.network);
+                        self.disk.set(faults.disk);
+                    }
+                    Err(error) => tracing::warn!(%error, "cannot read the faults again"),
+                }
+            }
+        });
+        Ok(())
     }
 }
 
