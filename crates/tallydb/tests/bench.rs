@@ -1,0 +1,144 @@
+//! `tallydb bench`, `check` and `lab chaos` against real processes.
+
+use std::{
+    fs,
+    path::Path,
+    process::{Child, Command, Stdio},
+    thread,
+    time::{Duration, Instant},
+};
+
+use serde_json::{Value, json};
+use tempfile::TempDir;
+
+const TALLYDB: &str = env!("CARGO_BIN_EXE_tallydb");
+/// Light enough, and patient enough, for a busy machine.
+const BENCH: &str = "bench --json --accounts 50 --rate 50 --timeout 60s --ranges 3";
+
+/// A lab that is taken down however the test ends.
+struct Lab(TempDir);
+
+impl Lab {
+    fn up(nodes: u16) -> Self {
+        let lab = Self(tempfile::tempdir().unwrap());
+        lab.run(&format!("lab up --memory-mib 256 --nodes {nodes}"));
+        lab
+    }
+
+    fn dir(&self) -> &Path {
+        self.0.path()
+    }
+
+    fn spawn(&self, command: &str) -> Child {
+        let mut tallydb = Command::new(TALLYDB);
+        tallydb.args(command.split(' ')).env("TALLYDB_DIR", self.dir()).current_dir(self.dir());
+        tallydb.stdout(Stdio::piped()).stderr(Stdio::piped()).spawn().unwrap()
+    }
+
+    #[track_caller]
+    fn run(&self, command: &str) -> Value {
+        finish(self.spawn(command), true)
+    }
+
+    /// Returns once a run of `hot-payee` has moved money into or out of account 1.
+    fn await_load(&self) {
+        let deadline = Instant::now() + Duration::from_secs(120);
+        loop {
+            let output = self.spawn("statement 1 --json").wait_with_output().unwrap();
+            let statement: Value = serde_json::from_slice(&output.stdout).unwrap_or_default();
+            if statement["entries"][1].is_object() {
+                return;
+            }
+            assert!(Instant::now() < deadline, "the load never began");
+            thread::sleep(Duration::from_millis(50));
+        }
+    }
+}
+
+impl Drop for Lab {
+    fn drop(&mut self) {
+        _ = self.spawn("lab down").wait();
+    }
+}
+
+/// The last line of a command's output, as JSON.
+#[track_caller]
+fn finish(child: Child, succeeds: bool) -> Value {
+    let output = child.wait_with_output().unwrap();
+    assert_eq!(output.status.success(), succeeds, "{}", String::from_utf8_lossy(&output.stderr));
+    let last = output.stdout.trim_ascii_end().rsplit(|byte| *byte == b'\n').next();
+    serde_json::from_slice(last.unwrap_or_default()).unwrap_or_default()
+}
+
+#[test]
+fn runs_follow_one_another_on_one_cluster() {
+    let lab = Lab::up(3);
+    for _ in 0..2 {
+        let run = lab.run(&format!("{BENCH} --seconds 3 --seed 7 --history kept"));
+        let counts = ["committed", "declined", "failed", "reads", "audits"].map(|name| &run[name]);
+        assert_eq!(counts, [150, 0, 0, 700, 1], "{run}");
+        assert_eq!((&run["verified"], &run["checked"]["committed"]), (&json!(true), &json!(150)));
+        assert_eq!(lab.run("check kept --json")["counts"], run["checked"]);
+    }
+    let hostile = lab.run(&format!("{BENCH} --seconds 4 --workload hostile --clients 20"));
+    assert!(hostile["declined"] != 0 && hostile["checked"]["entries"] != 0, "{hostile}");
+}
+
+#[test]
+fn a_trace_is_replayed() {
+    let lab = Lab::up(1);
+    let pay = |at_us: u64, id, amount: i64| {
+        let legs = json!([{"account": 1, "amount": -amount}, {"account": 2, "amount": amount}]);
+        json!({"at_us": at_us, "op": "transfer", "id": id, "legs": legs})
+    };
+    let lines = [
+        json!({"op": "header", "accounts": 2, "opening_balance": 100}),
+        pay(0, "a", 30),
+        pay(1, "a", 30),
+        pay(2, "b", 101),
+        json!({"at_us": 9, "op": "open", "account": 7}),
+        json!({"at_us": 9, "op": "read", "accounts": [1, 7]}),
+        json!({"at_us": 9, "op": "audit", "age_ms": 60_000}),
+        json!({"at_us": 9, "op": "dance"}),
+    ];
+    fs::write(lab.dir().join("trace"), lines.map(|line| format!("{line}\n")).concat()).unwrap();
+    let run = lab.run("bench --json --timeout 60s --trace trace");
+    assert_eq!(
+        ["committed", "declined", "reads", "audits"].map(|name| &run[name]),
+        [1; 4],
+        "{run}"
+    );
+    assert_eq!(lab.run("balance 2 --json --timeout 60s")["balances"][0]["balance"], "130");
+}
+
+#[test]
+fn money_that_moves_behind_its_back_is_not_verified() {
+    let lab = Lab::up(1);
+    let bench = lab.spawn(&format!("{BENCH} --seconds 20 --workload hot-payee --seed 1"));
+    lab.await_load();
+    lab.run("transfer send 1=-1 2=1 --timeout 60s");
+    assert_eq!(finish(bench, false)["verified"], false);
+}
+
+#[test]
+fn a_run_is_verified_across_the_death_of_every_node() {
+    let lab = Lab::up(3);
+    let bench = lab.spawn(
+        "bench --json --accounts 8 --rate 100 --seconds 10 --workload hot-payee --timeout 1s",
+    );
+    lab.await_load();
+    (1..=3).for_each(|node| _ = lab.run(&format!("lab kill {node}")));
+    thread::sleep(Duration::from_secs(2));
+    lab.run("lab up");
+    let run = finish(bench, true);
+    assert!(run["failed"] != 0 && run["committed"] != 0, "{run}");
+}
+
+#[test]
+fn a_short_spell_of_chaos_passes() {
+    let lab = Lab::up(5);
+    let findings = lab.run("lab chaos --json --seconds 40 --seed 1 --rate 100 --accounts 200");
+    assert!(findings["episodes"][0]["recovered"].is_number(), "{findings}");
+    let report = fs::read_to_string(lab.dir().join("chaos.html")).unwrap();
+    assert_eq!(report.matches("<b class=good>kept</b>").count(), 5);
+}
