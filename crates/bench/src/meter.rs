@@ -13,6 +13,8 @@ pub enum Ending {
     Declined,
     /// A transfer had no outcome. This is the error's code.
     Failed(&'static str),
+    /// Other legs got to the transfer's identity first.
+    Beaten,
     Read,
     ReadFailed,
     Audited,
@@ -48,6 +50,7 @@ impl Latencies {
 pub struct Tally {
     pub committed: u64,
     pub declined: u64,
+    pub conflicts: u64,
     pub failures: BTreeMap<&'static str, u64>,
     pub reads_failed: u64,
     pub audits_failed: u64,
@@ -63,6 +66,7 @@ impl Tally {
         Self {
             committed: 0,
             declined: 0,
+            conflicts: 0,
             failures: BTreeMap::new(),
             reads_failed: 0,
             audits_failed: 0,
@@ -84,6 +88,7 @@ impl Tally {
                 self.commits.record(latency);
             }
             Ending::Failed(code) => *self.failures.entry(code).or_default() += 1,
+            Ending::Beaten => self.conflicts += 1,
             Ending::Read => self.reads.record(latency),
             Ending::ReadFailed => self.reads_failed += 1,
             Ending::Audited => self.audits.record(latency),
@@ -95,6 +100,7 @@ impl Tally {
     fn add(&mut self, other: &Self) {
         self.committed += other.committed;
         self.declined += other.declined;
+        self.conflicts += other.conflicts;
         self.reads_failed += other.reads_failed;
         self.audits_failed += other.audits_failed;
         for (code, count) in &other.failures {

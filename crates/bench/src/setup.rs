@@ -1,7 +1,7 @@
 //! Splits the key space, and opens and funds accounts. Every step can be cut short and repeated.
 
 use std::{
-    collections::BTreeMap,
+    collections::{BTreeMap, BTreeSet},
     hash::BuildHasher,
     time::{Duration, Instant},
 };
@@ -23,7 +23,7 @@ const PARALLEL_BATCHES: usize = 32;
 const PARALLEL_SPLITS: usize = 16;
 const LEASE_WAIT: Duration = Duration::from_secs(10);
 
-/// Makes `wanted` even ranges of accounts 1 to `accounts`, unless there are that many already.
+/// Makes `wanted` even ranges of accounts 1 to `accounts`, where there is no cut near by already.
 pub async fn split(client: &Client, accounts: u64, wanted: Option<u64>) -> anyhow::Result<()> {
     if wanted == Some(0) {
         return Ok(());
@@ -33,17 +33,22 @@ pub async fn split(client: &Client, accounts: u64, wanted: Option<u64>) -> anyho
     let usual = (accounts / 16_384).min(64).max(3 * live as u64);
     let wanted = wanted.unwrap_or(usual).min(accounts);
     let ranges = persist(|| client.ranges()).await?;
-    let ours = ranges.iter().filter(|range| range.start != range.end);
-    if ours.filter(|range| range.start <= Some(AccountId(accounts))).count() as u64 >= wanted {
+    let starts: BTreeSet<u64> = ranges.iter().filter_map(|range| Some(range.start?.0)).collect();
+    let start = |cut| (u128::from(accounts) * u128::from(cut) / u128::from(wanted)) as u64 + 1;
+    let is_missing = |cut: &u64| {
+        let (start, slack) = (start(*cut), accounts / wanted / 4);
+        starts.range(start - slack..=start + slack).next().is_none()
+    };
+    let cuts: Vec<_> = (1..wanted).filter(is_missing).collect();
+    if cuts.is_empty() {
         return Ok(());
     }
-    let bar = progress("splitting", wanted - 1);
+    let bar = progress("splitting", cuts.len() as u64);
     // Halving level by level lets different ranges split at the same time.
     for level in (0..u64::BITS).rev() {
-        let cuts = (1..wanted).filter(|cut| cut.trailing_zeros() == level);
-        let starts = cuts.map(|cut| u128::from(accounts) * u128::from(cut) / u128::from(wanted));
-        let splits = stream::iter(starts).map(async |start| {
-            persist(|| client.split(AccountId(start as u64 + 1))).await.inspect(|()| bar.inc(1))
+        let cuts = cuts.iter().filter(|cut| cut.trailing_zeros() == level);
+        let splits = stream::iter(cuts).map(async |cut| {
+            persist(|| client.split(AccountId(start(*cut)))).await.inspect(|()| bar.inc(1))
         });
         let splits = splits.buffer_unordered(PARALLEL_SPLITS).try_collect::<()>();
         splits.await.context("cannot split the accounts into ranges")?;

@@ -33,6 +33,8 @@ pub struct Summary {
     pub failed: u64,
     /// The same, by error code. `unsent` means that this program could not keep up.
     pub failures: BTreeMap<&'static str, u64>,
+    /// Transfers whose id other legs had taken first. That is an answer, and no failure.
+    pub conflicts: u64,
     pub committed_per_second: f64,
     /// Of commits and declines, from when they were due.
     pub commit_min_ms: f64,
@@ -112,6 +114,7 @@ impl Summary {
             declined: total.declined,
             failed: total.failed(),
             failures: total.failures.clone(),
+            conflicts: total.conflicts,
             committed_per_second: total.committed as f64 / seconds.max(1e-3),
             commit_min_ms: total.commits.min_ms(),
             commit_p50_ms: total.commits.ms(0.5),

@@ -94,6 +94,7 @@ impl Ticket {
             _ if !first => Ending::Other,
             Ok(Receipt { status: Status::Committed, .. }) => Ending::Committed,
             Ok(_) => Ending::Declined,
+            Err(Error::IdConflict) => Ending::Beaten,
             Err(error) => Ending::Failed(error.code()),
         };
         if let Err(error) = answer {
