@@ -99,6 +99,12 @@ impl Replica {
         self.leader.as_ref()?.tenure()
     }
 
+    /// The end of its lease if it is serving, and otherwise zero.
+    pub fn lease_end(&self) -> Timestamp {
+        let leader = self.leader.as_ref().filter(|leader| leader.tenure().is_some());
+        leader.map_or(Timestamp::ZERO, |leader| leader.lease.end())
+    }
+
     /// Whether it leads its group, with or without a lease.
     pub fn leads(&self) -> bool {
         self.leader.is_some()

@@ -81,6 +81,10 @@ impl Rows {
         self.floor
     }
 
+    pub fn high(&self) -> Timestamp {
+        self.high
+    }
+
     pub fn cached(&self) -> usize {
         self.cache.len()
     }

@@ -157,6 +157,11 @@ impl Tenure {
         self.rows.evict(rows, written);
     }
 
+    /// The floor of every row, and the highest timestamp that it has served without logging it.
+    pub fn served(&self) -> (Timestamp, Timestamp) {
+        (self.rows.floor(), self.rows.high())
+    }
+
     /// How many rows are in memory.
     pub fn cached_rows(&self) -> usize {
         self.rows.cached()

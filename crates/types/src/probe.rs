@@ -26,6 +26,21 @@ pub enum Bug {
     OldDiskVotes,
 }
 
+impl Bug {
+    /// All of them.
+    pub const ALL: [Self; 9] = [
+        Self::NoCommitWait,
+        Self::ReadSkipsGate,
+        Self::ServePastLease,
+        Self::AckBeforeSync,
+        Self::NoBoundsCheck,
+        Self::UnfencedRecovery,
+        Self::ForgottenFloor,
+        Self::DebitCountsPendingCredits,
+        Self::OldDiskVotes,
+    ];
+}
+
 #[cfg(feature = "probes")]
 mod hooks {
     use std::{

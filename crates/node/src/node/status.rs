@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use tally_range::{Replica, timing};
-use tally_types::Now;
+use tally_types::{Now, RangeId};
 
 use super::Node;
 use crate::Status;
@@ -47,5 +47,10 @@ impl Node {
     /// The node's replicas, for inspection.
     pub fn replicas(&self) -> impl Iterator<Item = &Replica> {
         self.replicas.iter()
+    }
+
+    /// One of them.
+    pub fn replica(&self, range: RangeId) -> Option<&Replica> {
+        self.replicas.get(range).map(|hosted| &hosted.replica)
     }
 }

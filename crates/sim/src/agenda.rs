@@ -1,0 +1,55 @@
+//! True time, and what is due to happen.
+
+use std::{cmp::Reverse, collections::BinaryHeap, time::Duration};
+
+use tally_types::Timestamp;
+
+/// Events in order of time, and within one instant in the order in which they were added.
+pub struct Agenda<E> {
+    time: Timestamp,
+    added: u64,
+    /// Events are large, so the heap holds only their slots.
+    due: BinaryHeap<Reverse<(Timestamp, u64, usize)>>,
+    slots: Vec<Option<E>>,
+    free: Vec<usize>,
+}
+
+impl<E> Agenda<E> {
+    pub fn new(time: Timestamp) -> Self {
+        Self { time, added: 0, due: BinaryHeap::new(), slots: Vec::new(), free: Vec::new() }
+    }
+
+    pub fn time(&self) -> Timestamp {
+        self.time
+    }
+
+    pub fn after(&mut self, delay: Duration, event: E) {
+        self.at(self.time + delay, event);
+    }
+
+    pub fn at(&mut self, time: Timestamp, event: E) {
+        let slot = self.free.pop().unwrap_or_else(|| {
+            self.slots.push(None);
+            self.slots.len() - 1
+        });
+        self.slots[slot] = Some(event);
+        self.added += 1;
+        self.due.push(Reverse((time.max(self.time), self.added, slot)));
+    }
+
+    /// Moves time on to the next event, or to `limit` if that comes first.
+    pub fn next(&mut self, limit: Timestamp) -> Option<E> {
+        match self.due.peek() {
+            Some(&Reverse((time, _, slot))) if time <= limit => {
+                self.due.pop();
+                self.time = time;
+                self.free.push(slot);
+                self.slots[slot].take()
+            }
+            _ => {
+                self.time = self.time.max(limit);
+                None
+            }
+        }
+    }
+}

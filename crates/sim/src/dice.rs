@@ -1,0 +1,60 @@
+//! The only source of chance in a run.
+
+use std::{ops::RangeInclusive, time::Duration};
+
+use rand::{Rng, RngExt, SeedableRng, rngs::Xoshiro256PlusPlus, seq::SliceRandom};
+
+/// A seeded generator that gives the same numbers on every machine.
+#[derive(Clone, Debug)]
+pub struct Dice(Xoshiro256PlusPlus);
+
+impl Dice {
+    /// The dice of one seed.
+    pub fn new(seed: u64) -> Self {
+        Self(Xoshiro256PlusPlus::seed_from_u64(seed))
+    }
+
+    /// Dice for one part of a run, so that its draws do not shift those of the other parts.
+    pub fn fork(&mut self) -> Self {
+        Self::new(self.seed())
+    }
+
+    /// Any 64 bits.
+    pub fn seed(&mut self) -> u64 {
+        self.0.next_u64()
+    }
+
+    /// True with this probability.
+    pub fn chance(&mut self, probability: f64) -> bool {
+        probability > 0.0 && self.0.random_bool(probability)
+    }
+
+    /// A number in `range`, each as likely as the next.
+    pub fn between(&mut self, range: RangeInclusive<u64>) -> u64 {
+        self.0.random_range(range)
+    }
+
+    /// One of `choices`, which must not be empty.
+    pub fn pick<T: Clone>(&mut self, choices: &[T]) -> T {
+        choices[self.between(0..=choices.len() as u64 - 1) as usize].clone()
+    }
+
+    /// `choices` in a random order.
+    pub fn shuffled<T>(&mut self, choices: impl IntoIterator<Item = T>) -> Vec<T> {
+        let mut choices = Vec::from_iter(choices);
+        choices.shuffle(&mut self.0);
+        choices
+    }
+
+    /// A time from zero to `longest`.
+    pub fn up_to(&mut self, longest: Duration) -> Duration {
+        Duration::from_nanos(self.between(0..=longest.as_nanos() as u64))
+    }
+
+    /// A time up to `longest`, about as likely to be a hundredth of it as a tenth or the whole.
+    /// Races hide at every scale.
+    pub fn any_scale(&mut self, longest: Duration) -> Duration {
+        let halvings = self.between(0..=8);
+        self.up_to(longest / (1 << halvings))
+    }
+}

@@ -1,0 +1,166 @@
+//! A machine's disk, and the threads that a server would run between it and the node.
+
+use std::{collections::VecDeque, mem, sync::Arc, time::Duration};
+
+use tally_node::{EngineBatch, Input, LogBatch};
+use tally_storage::{Answer, Engine, Log, MemoryEngine, MemoryLog, Query};
+
+use crate::Dice;
+
+const INFALLIBLE: &str = "a store in memory fails only if the node misuses it";
+
+/// What is stored on a machine. The default is an empty disk.
+#[derive(Debug, Default)]
+pub struct Disk {
+    pub(crate) log: Arc<MemoryLog>,
+    pub(crate) engine: MemoryEngine,
+}
+
+impl Disk {
+    /// The encoded state of each range, and every entry of its log.
+    pub fn contents(&self) -> Vec<Vec<u8>> {
+        let states = self.engine.recover().expect(INFALLIBLE).into_iter().map(|(_, state)| state);
+        let logs = self.log.recover().expect(INFALLIBLE).into_iter().flat_map(|(range, log)| {
+            let entries = self.log.read(range, log.base.index + 1, log.last_index + 1, usize::MAX);
+            entries.expect(INFALLIBLE).into_iter().map(|entry| entry.data)
+        });
+        states.chain(logs).map(Vec::from).collect()
+    }
+
+    /// Loses some, all or none of what was not synced, in the log and the engine independently.
+    pub(crate) fn lose_power(&self, dice: &mut Dice) {
+        let mut keep = |pending| {
+            let some = dice.between(0..=pending as u64) as usize;
+            dice.pick(&[0, 0, some, pending])
+        };
+        self.log.crash(&mut keep);
+        self.engine.crash(&mut keep);
+    }
+
+    /// A copy, as a snapshot of the volume would be: just what a loss of power could leave.
+    pub(crate) fn image(&self, dice: &mut Dice) -> Self {
+        let image = Self { log: Arc::new((*self.log).clone()), engine: self.engine.clone() };
+        image.lose_power(dice);
+        image
+    }
+}
+
+/// The longest that each kind of work takes.
+#[derive(Clone, Copy, Debug)]
+pub struct Pace {
+    /// A write to the log, with its sync.
+    pub log: Duration,
+    /// A write to the engine.
+    pub engine: Duration,
+    /// A query's wait for a thread, and again its answer's wait for the node.
+    pub query: Duration,
+}
+
+impl Pace {
+    /// A disk in good health.
+    pub const BRISK: Self = Self {
+        log: Duration::from_micros(1000),
+        engine: Duration::from_micros(300),
+        query: Duration::from_micros(100),
+    };
+}
+
+/// Work that ends at some later time.
+#[derive(Debug)]
+pub(crate) enum Chore {
+    Sync { number: u64, sync: bool },
+    Write,
+    Flush(u64),
+    Query(u64, Query),
+    Answer(u64, Answer),
+}
+
+/// The work that one run of a process has given its disk. It dies with the process.
+#[derive(Debug, Default)]
+pub(crate) struct Backlog {
+    log: Vec<LogBatch>,
+    syncing: bool,
+    engine: VecDeque<EngineBatch>,
+    writing: bool,
+    flushed: u64,
+    /// Chores that have yet to be given a time.
+    begun: Vec<Chore>,
+}
+
+impl Backlog {
+    pub fn add(
+        &mut self,
+        log: Option<LogBatch>,
+        engine: Vec<EngineBatch>,
+        asks: Vec<(u64, Query)>,
+    ) {
+        self.log.extend(log);
+        self.engine.extend(engine);
+        self.begun.extend(asks.into_iter().map(|(number, query)| Chore::Query(number, query)));
+    }
+
+    /// Starts all that can start, and says how long each chore takes.
+    pub fn begin(
+        &mut self,
+        disk: &Disk,
+        pace: Pace,
+        dice: &mut Dice,
+    ) -> impl Iterator<Item = (Duration, Chore)> {
+        if let (false, Some(last)) = (self.syncing, self.log.last()) {
+            let sync = self.log.iter().any(|batch| batch.sync);
+            self.begun.push(Chore::Sync { number: last.number, sync });
+            self.syncing = true;
+            for batch in self.log.drain(..) {
+                disk.log.write(&batch.writes, false).expect(INFALLIBLE);
+            }
+        }
+        if !self.engine.is_empty() && !mem::replace(&mut self.writing, true) {
+            self.begun.push(Chore::Write);
+        }
+        self.begun.drain(..).map(move |chore| {
+            let time = match chore {
+                Chore::Sync { .. } => pace.log / 2 + dice.up_to(pace.log / 2),
+                Chore::Write => dice.up_to(pace.engine),
+                Chore::Flush(_) => dice.up_to(pace.engine * 20),
+                Chore::Query(..) | Chore::Answer(..) => dice.any_scale(pace.query),
+            };
+            (time, chore)
+        })
+    }
+
+    /// Ends a chore, and returns what the node is to be told.
+    pub fn finish(&mut self, chore: Chore, disk: &Disk, dice: &mut Dice) -> Option<Input> {
+        match chore {
+            Chore::Sync { number, sync } => {
+                self.syncing = false;
+                disk.log.write(&[], sync).expect(INFALLIBLE);
+                Some(Input::Logged(number))
+            }
+            Chore::Write => {
+                self.writing = false;
+                let mut written = None;
+                for batch in
+                    self.engine.drain(..dice.between(1..=self.engine.len() as u64) as usize)
+                {
+                    disk.engine.write(&batch.writes).expect(INFALLIBLE);
+                    self.begun.extend(batch.flush.then_some(Chore::Flush(batch.number)));
+                    written = Some(Input::Written(batch.number));
+                }
+                written
+            }
+            Chore::Flush(number) => {
+                disk.engine.flush().expect(INFALLIBLE);
+                (number > self.flushed).then(|| {
+                    self.flushed = number;
+                    Input::Flushed(number)
+                })
+            }
+            Chore::Query(number, query) => {
+                let answer = disk.engine.query(&query).expect(INFALLIBLE);
+                self.begun.push(Chore::Answer(number, answer));
+                None
+            }
+            Chore::Answer(number, answer) => Some(Input::Answers(vec![(number, answer)])),
+        }
+    }
+}

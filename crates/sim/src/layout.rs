@@ -1,0 +1,95 @@
+//! The shape and the settings of a cluster.
+
+use std::time::Duration;
+
+use tally_directory::Policy;
+use tally_node::{Config, Limits};
+use tally_types::{Member, NodeId};
+
+use crate::{Dice, ms};
+
+/// What a [`World`](crate::World) is built from.
+#[derive(Clone, Debug)]
+pub struct Layout {
+    /// The founding nodes, each in a zone of its own.
+    pub voters: u16,
+    /// Nodes that can join later.
+    pub spares: u16,
+    /// The uncertainty of a healthy clock.
+    pub epsilon: Duration,
+    /// The least time from one node to another.
+    pub latency: Duration,
+    /// The most that is added to it.
+    pub jitter: Duration,
+    /// Every node's limits.
+    pub limits: Limits,
+    /// The directory's thresholds.
+    pub policy: Policy,
+}
+
+impl Layout {
+    /// The production settings, except that nothing moves unless it is told to.
+    pub fn plain(voters: u16) -> Self {
+        Self {
+            voters,
+            spares: 0,
+            epsilon: ms(4),
+            latency: ms(1),
+            jitter: ms(1) / 10,
+            limits: Limits::default(),
+            policy: Policy { automatic: false, ..Policy::default() },
+        }
+    }
+
+    /// Each limit is shrunk or not by itself, since one that bites can hide the path behind another.
+    pub(crate) fn draw(dice: &mut Dice) -> Self {
+        let usual = Limits::default();
+        let limits = Limits {
+            cached_rows: dice.pick(&[0, 3, usual.cached_rows]),
+            open_commits: dice.pick(&[6, usual.open_commits, usual.open_commits]),
+            log_bytes: dice.pick(&[10_000, 100_000, usual.log_bytes]),
+            chunk_bytes: dice.pick(&[300, 4000, usual.chunk_bytes]),
+            snapshot_rate: dice.pick(&[200_000, usual.snapshot_rate]),
+            flush_bytes: dice.pick(&[500, 10_000, usual.flush_bytes]),
+            ..usual
+        };
+        let usual = Policy::default();
+        let split_bytes = dice.pick(&[8000, 30_000, usual.split_bytes]);
+        let policy = Policy {
+            automatic: dice.chance(0.85),
+            warm_up: ms(dice.pick(&[300, 1200])),
+            repair_after: ms(dice.pick(&[1500, 4000, 30_000])),
+            hold: ms(dice.pick(&[100, 2000])),
+            rest: ms(dice.pick(&[300, 2000])),
+            merge_after: ms(dice.pick(&[300, 1500, 120_000])),
+            split_bytes,
+            merge_bytes: usual.merge_bytes.min(split_bytes / 2),
+            split_rate: dice.pick(&[5.0, 30.0, 1000.0]),
+            ..usual
+        };
+        Self {
+            voters: dice.pick(&[1, 3, 3, 3, 5, 5, 5, 5]),
+            spares: dice.pick(&[0, 0, 1, 2, 3]),
+            epsilon: dice.pick(&[Duration::from_micros(50), ms(4), ms(4), ms(30)]),
+            latency: dice.pick(&[Duration::from_micros(50), ms(1), ms(1), ms(10)]),
+            jitter: dice.pick(&[Duration::ZERO, ms(1) / 10, ms(3)]),
+            limits,
+            policy,
+        }
+    }
+
+    pub(crate) fn founders(&self) -> Vec<NodeId> {
+        (1..=self.voters).map(NodeId).collect()
+    }
+
+    pub(crate) fn nodes(&self) -> Vec<NodeId> {
+        (1..=self.voters + self.spares).map(NodeId).collect()
+    }
+
+    pub(crate) fn config(&self, id: NodeId) -> Config {
+        let (zone, [peer, grpc, http]) = ((id.0 - 1) % self.voters + 1, Default::default());
+        let member = Member { id, zone, cores: 1, peer, grpc, http };
+        let (limits, policy) = (self.limits, self.policy.clone());
+        Config { limits, policy, ..Config::new(member, self.nodes(), 0) }
+    }
+}

@@ -1,0 +1,66 @@
+//! Runs whole clusters on one thread, under faults, and the same way every time.
+//!
+//! The nodes, the directory, the routers and the client are the production code. Only what lies
+//! around them is made up: the clocks, the disks, the network, and the order in which things
+//! happen. All of that comes from one seed, so a failure can be replayed and traced:
+//!
+//! ```text
+//! cargo run --release -p tally-sim -- --seeds 0..100000
+//! cargo run --release -p tally-sim -- --seed 4711 --trace
+//! ```
+//!
+//! A [`World`] is a cluster that can be tampered with, and a [`Scene`] scripts one. A [`Plan`]
+//! draws a [`Layout`], a [`Workload`] and some kinds of [`Fault`] from a seed, and lets them loose.
+//!
+//! # What is checked
+//!
+//! - After every step of a node: no reply shows a commit whose timestamp has yet to pass; no two
+//!   leases of a key overlap; and replicas that have applied as much of a log agree.
+//! - Once the faults stop: every node gets ready, the ranges tile the key space, and no lock, stray
+//!   replica, snapshot or half-made move is left. Every request is then answered.
+//! - At the end: the clients' history passes [`tally_check`], and replicas have equal checksums.
+//!
+//! # What is left out
+//!
+//! The server's threads and sockets, the real stores, and the time service. A store in memory
+//! never corrupts a byte or fills up, and a clock always holds true time. At most one disk at a
+//! time is old or empty, which is all that is promised. Traffic is the ledger's, so deletes and
+//! transactions that replace a value come only from the directory.
+
+mod agenda;
+mod clock;
+mod closing;
+mod dice;
+mod disk;
+mod layout;
+mod machine;
+mod nemesis;
+mod network;
+mod run;
+mod scene;
+mod teller;
+mod terminal;
+mod watch;
+mod workload;
+mod world;
+
+use std::time::Duration;
+
+pub use clock::Clock;
+pub use dice::Dice;
+pub use disk::{Disk, Pace};
+pub use layout::Layout;
+pub use machine::Machine;
+pub use nemesis::Fault;
+pub use network::{Network, Weather};
+pub use run::{Outcome, Plan};
+pub use scene::{Paid, Scene};
+pub use teller::Teller;
+pub use terminal::Terminal;
+pub use workload::{BANK, Workload};
+pub use world::{Trace, World};
+
+/// This many milliseconds.
+pub const fn ms(milliseconds: u64) -> Duration {
+    Duration::from_millis(milliseconds)
+}

@@ -1,0 +1,202 @@
+//! One machine: a clock, a disk, and perhaps a process that runs a node.
+
+use std::{mem, time::Duration};
+
+use tally_node::{Config, Input, Node, Output, Status};
+use tally_types::{NodeId, Now, Timestamp};
+
+use crate::{
+    Clock, Dice, Disk, Pace,
+    agenda::Agenda,
+    disk::{Backlog, Chore},
+    world::Event,
+};
+
+/// The longest that an input waits for the node's thread, which lets batches form.
+const REACTION: Duration = Duration::from_micros(50);
+
+/// Something that one run of a process has to do later.
+#[derive(Debug)]
+pub(crate) enum Job {
+    Step,
+    Disk(Chore),
+}
+
+/// A machine that can be tampered with.
+pub struct Machine {
+    /// Its clocks.
+    pub clock: Clock,
+    /// How fast its disk is.
+    pub pace: Pace,
+    pub(crate) config: Config,
+    pub(crate) disk: Disk,
+    /// How many times a process has started here.
+    pub(crate) life: u32,
+    process: Option<Process>,
+    dice: Dice,
+}
+
+struct Process {
+    node: Node,
+    inbox: Vec<Input>,
+    next_step: Timestamp,
+    backlog: Backlog,
+    /// While the disk hangs, the chores that would have ended.
+    hung: Option<Vec<Chore>>,
+    pause: Option<Pause>,
+}
+
+enum Pause {
+    BetweenSteps,
+    /// The next step will stop as soon as it has read the clock.
+    Coming,
+    /// It had received this many inputs, and then read this time.
+    MidStep(usize, Now),
+}
+
+impl Machine {
+    pub(crate) fn new(config: Config, clock: Clock, dice: Dice) -> Self {
+        let (pace, disk) = (Pace::BRISK, Disk::default());
+        Self { clock, pace, config, disk, life: 0, process: None, dice }
+    }
+
+    /// Its node's id.
+    pub fn id(&self) -> NodeId {
+        self.config.member.id
+    }
+
+    /// Its node, if that is running or paused.
+    pub fn node(&self) -> Option<&Node> {
+        self.process.as_ref().map(|process| &process.node)
+    }
+
+    pub(crate) fn status(&self, time: Timestamp) -> Option<Status> {
+        self.node().map(|node| node.status(self.clock.read(time)))
+    }
+
+    /// Does nothing if a process is running, or if the clock gives no bound for it to start on.
+    pub(crate) fn start(&mut self, agenda: &mut Agenda<Event>) {
+        if self.process.is_some() || self.clock.epsilon.is_none() {
+            return;
+        }
+        self.life += 1;
+        self.clock.reboot(agenda.time() - self.dice.any_scale(Duration::from_secs(100)));
+        let config = Config { seed: self.dice.seed(), ..self.config.clone() };
+        let now = self.clock.read(agenda.time());
+        let node = Node::start(config, self.disk.log.clone(), &self.disk.engine, now);
+        self.process = Some(Process {
+            node: node.expect("a node starts on whatever a crash leaves"),
+            inbox: Vec::new(),
+            next_step: Timestamp::MAX,
+            backlog: Backlog::default(),
+            hung: None,
+            pause: None,
+        });
+        self.step_at(agenda.time(), agenda);
+    }
+
+    pub(crate) fn crash(&mut self) {
+        if self.process.take().is_some() {
+            self.disk.lose_power(&mut self.dice);
+        }
+    }
+
+    pub(crate) fn pause(&mut self) {
+        let pause = if self.dice.chance(0.5) { Pause::Coming } else { Pause::BetweenSteps };
+        if let Some(process) = &mut self.process {
+            process.pause.get_or_insert(pause);
+        }
+    }
+
+    /// Returns the output of the step that the pause cut in two, if it did.
+    pub(crate) fn resume(&mut self, agenda: &mut Agenda<Event>) -> Option<Output> {
+        let pause = self.process.as_mut()?.pause.take()?;
+        self.step_at(agenda.time(), agenda);
+        let Pause::MidStep(inputs, stale) = pause else { return None };
+        let polled = self.dice.pick(&[stale, self.clock.read(agenda.time())]);
+        Some(self.step(inputs, stale, polled, agenda))
+    }
+
+    pub(crate) fn hang_disk(&mut self) {
+        if let Some(process) = &mut self.process {
+            process.hung.get_or_insert_default();
+        }
+    }
+
+    pub(crate) fn free_disk(&mut self, agenda: &mut Agenda<Event>) {
+        let chores = self.process.as_mut().and_then(|process| process.hung.take());
+        for chore in chores.into_iter().flatten() {
+            agenda.after(Duration::ZERO, Event::Job(self.id(), self.life, Job::Disk(chore)));
+        }
+    }
+
+    pub(crate) fn deliver(&mut self, input: Input, agenda: &mut Agenda<Event>) {
+        let Some(process) = &mut self.process else { return };
+        process.inbox.push(input);
+        if process.inbox.len() == 1 {
+            let reaction = self.dice.up_to(REACTION);
+            self.step_at(agenda.time() + reaction, agenda);
+        }
+    }
+
+    /// Does a job of the process numbered `life`. Returns what the node has for the network.
+    pub(crate) fn run(
+        &mut self,
+        life: u32,
+        job: Job,
+        agenda: &mut Agenda<Event>,
+    ) -> Option<Output> {
+        let process = self.process.as_mut().filter(|_| life == self.life)?;
+        match (job, &mut process.hung) {
+            (Job::Disk(chore), Some(stuck)) => stuck.push(chore),
+            (Job::Disk(chore), None) => {
+                if let Some(input) = process.backlog.finish(chore, &self.disk, &mut self.dice) {
+                    self.deliver(input, agenda);
+                }
+                self.begin_chores(agenda);
+            }
+            (Job::Step, _) if process.next_step > agenda.time() => {}
+            (Job::Step, _) => {
+                process.next_step = Timestamp::MAX;
+                let (inputs, now) = (process.inbox.len(), self.clock.read(agenda.time()));
+                match process.pause {
+                    None => return Some(self.step(inputs, now, now, agenda)),
+                    Some(Pause::Coming) => process.pause = Some(Pause::MidStep(inputs, now)),
+                    Some(_) => {}
+                }
+            }
+        }
+        None
+    }
+
+    fn step(&mut self, inputs: usize, now: Now, polled: Now, agenda: &mut Agenda<Event>) -> Output {
+        let Process { node, inbox, backlog, .. } = self.process.as_mut().expect("it is running");
+        inbox.drain(..inputs).for_each(|input| node.handle(now, input));
+        let mut output = node.poll(polled);
+        backlog.add(
+            output.log.take(),
+            mem::take(&mut output.engine),
+            mem::take(&mut output.queries),
+        );
+        self.begin_chores(agenda);
+        // A step takes time, so a node that asks to be polled at once cannot stop the world.
+        self.step_at(self.clock.when(output.wake_at).max(agenda.time() + REACTION / 5), agenda);
+        output
+    }
+
+    fn step_at(&mut self, time: Timestamp, agenda: &mut Agenda<Event>) {
+        let event = Event::Job(self.id(), self.life, Job::Step);
+        if let Some(process) = self.process.as_mut().filter(|process| time < process.next_step) {
+            process.next_step = time;
+            agenda.at(time, event);
+        }
+    }
+
+    fn begin_chores(&mut self, agenda: &mut Agenda<Event>) {
+        let id = self.id();
+        let Some(process) = &mut self.process else { return };
+        for (time, chore) in process.backlog.begin(&self.disk, self.pace, &mut self.dice) {
+            agenda.after(time, Event::Job(id, self.life, Job::Disk(chore)));
+        }
+    }
+}

@@ -1,0 +1,353 @@
+//! Random faults and operators' orders, which overlap each other at every scale of time.
+
+use std::{collections::BTreeMap, time::Duration};
+
+use tally_client::AccountId;
+use tally_types::{Descriptor, NodeId, Timestamp};
+
+use crate::{Dice, Disk, Layout, Pace, Teller, Weather, World, ms};
+
+/// A kind of trouble.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[allow(missing_docs, reason = "`Nemesis::strike` says exactly what each does")]
+pub enum Fault {
+    Crash,
+    Blackout,
+    Pause,
+    SlowDisk,
+    HungDisk,
+    Partition,
+    Isolation,
+    Weather,
+    BrokenConnections,
+    Skew,
+    Uncertainty,
+    OldDisk,
+    EmptyDisk,
+    Betrayal,
+    Split,
+    Move,
+    HandOver,
+    Drain,
+    Decommission,
+}
+
+impl Fault {
+    /// All of them.
+    pub const ALL: [Self; 19] = [
+        Self::Crash,
+        Self::Blackout,
+        Self::Pause,
+        Self::SlowDisk,
+        Self::HungDisk,
+        Self::Partition,
+        Self::Isolation,
+        Self::Weather,
+        Self::BrokenConnections,
+        Self::Skew,
+        Self::Uncertainty,
+        Self::OldDisk,
+        Self::EmptyDisk,
+        Self::Betrayal,
+        Self::Split,
+        Self::Move,
+        Self::HandOver,
+        Self::Drain,
+        Self::Decommission,
+    ];
+
+    /// A random few, since a run with every fault at once gets little done.
+    pub(crate) fn draw(dice: &mut Dice) -> Vec<Self> {
+        let share = dice.pick(&[0.15, 0.3, 0.6]);
+        let mut faults = Vec::from(Self::ALL);
+        faults.retain(|_| dice.chance(share));
+        faults.push(dice.pick(&[Self::Crash, Self::Pause, Self::Isolation]));
+        let orders = [Self::Split, Self::Move, Self::HandOver];
+        faults.extend(orders.into_iter().filter(|_| dice.chance(0.6)));
+        faults
+    }
+}
+
+/// The end of a fault.
+#[derive(Clone, Copy, Debug)]
+enum Relief {
+    Start(NodeId),
+    Restart(NodeId),
+    Resume(NodeId),
+    MendDisk(NodeId),
+    MendClock(NodeId),
+    Heal,
+    Calm,
+    Recommission(NodeId),
+}
+
+pub(crate) struct Nemesis<'a> {
+    world: &'a mut World,
+    layout: &'a Layout,
+    dice: Dice,
+    accounts: u64,
+    operator: Teller,
+    reliefs: Vec<(Timestamp, Relief)>,
+    /// Copies of disks, taken at random moments.
+    images: BTreeMap<NodeId, Disk>,
+    /// The node whose disk was last swapped, until it has caught up. Only one at a time is promised.
+    forgetful: Option<NodeId>,
+}
+
+impl<'a> Nemesis<'a> {
+    pub fn new(world: &'a mut World, layout: &'a Layout, accounts: u64, dice: Dice) -> Self {
+        let operator = world.teller(None).with_timeout(Duration::from_secs(5));
+        let (reliefs, images, forgetful) = Default::default();
+        Self { world, layout, dice, accounts, operator, reliefs, images, forgetful }
+    }
+
+    /// Strikes until `end`, at most `gap` apart, and then ends every fault.
+    pub fn run(mut self, faults: &[Fault], gap: Duration, end: Timestamp) {
+        for node in self.world.nodes() {
+            self.world.machine(node).clock.skew_percent = self.skew();
+            self.relieve(Duration::from_secs(8), Relief::Start(node));
+        }
+        // Mostly the cluster gets to start in peace.
+        let calm = if self.dice.chance(0.15) { Duration::ZERO } else { Duration::from_secs(3) };
+        self.wait(calm);
+        while self.world.time() < end {
+            let fault = self.dice.pick(faults);
+            let victim = self.victim();
+            self.strike(fault, victim);
+            let pause = if self.dice.chance(0.4) { ms(60) } else { gap * 4 };
+            let pause = self.dice.any_scale(pause);
+            self.wait(pause);
+        }
+        while let Some((_, relief)) = self.reliefs.pop() {
+            self.apply(relief);
+        }
+        self.world.nodes().into_iter().for_each(|node| self.world.start(node));
+    }
+
+    fn strike(&mut self, fault: Fault, victim: NodeId) {
+        self.world.tell(format_args!("{fault:?} at {victim}"));
+        match fault {
+            Fault::Crash => self.crash(victim),
+            Fault::Blackout => self.world.nodes().into_iter().for_each(|node| self.crash(node)),
+            Fault::Pause => {
+                self.world.pause(victim);
+                self.relieve(Duration::from_secs(5), Relief::Resume(victim));
+            }
+            Fault::SlowDisk => self.slow_disks(victim),
+            Fault::HungDisk => {
+                self.world.hang_disk(victim);
+                self.relieve(Duration::from_secs(4), Relief::MendDisk(victim));
+            }
+            Fault::Partition => {
+                let side = self.company(victim);
+                self.cut(&side);
+            }
+            Fault::Isolation => self.cut(&[victim]),
+            Fault::Weather => self.storm(),
+            Fault::BrokenConnections => self.world.break_connections(victim),
+            Fault::Skew => {
+                for node in self.company(victim) {
+                    self.world.machine(node).clock.skew_percent = self.skew();
+                }
+            }
+            Fault::Uncertainty => self.blur_clocks(victim),
+            Fault::OldDisk => self.roll_back(victim),
+            Fault::EmptyDisk => self.swap_disk(victim, Disk::default()),
+            Fault::Betrayal => self.betray(victim),
+            Fault::Split | Fault::Move | Fault::HandOver => self.order(fault),
+            Fault::Drain => {
+                self.world.drain(victim);
+                self.relieve(Duration::from_secs(2), Relief::Restart(victim));
+            }
+            Fault::Decommission => {
+                let client = self.operator.client.clone();
+                self.operator.terminal().detach(async move { client.decommission(victim).await });
+                self.relieve(Duration::from_secs(20), Relief::Recommission(victim));
+            }
+        }
+    }
+
+    /// Often a leaseholder, and now and then one that is caught in the middle of a change.
+    fn victim(&mut self) -> NodeId {
+        let changing = |world: &World| {
+            let mut leaders = world.replicas().filter(|(_, replica)| replica.leads());
+            let leader = leaders.find(|(_, replica)| {
+                let Descriptor { outgoing, learners, .. } = &**replica.descriptor();
+                replica.tenure().is_none() || !outgoing.is_empty() || !learners.is_empty()
+            });
+            leader.map(|(node, _)| node)
+        };
+        if self.dice.chance(0.2) {
+            self.world.run_until(ms(2), ms(200), |world| changing(world).is_some());
+            if let Some(node) = changing(self.world) {
+                return node;
+            }
+        }
+        let mut nodes = self.world.nodes();
+        nodes.extend(self.world.leaseholders().iter().map(|(node, _)| *node));
+        self.dice.pick(&nodes)
+    }
+
+    /// The victim and any number of the others.
+    fn company(&mut self, victim: NodeId) -> Vec<NodeId> {
+        let share = self.dice.pick(&[0.0, 0.3, 0.5, 1.0]);
+        let nodes = self.world.nodes().into_iter();
+        nodes.filter(|node| *node == victim || self.dice.chance(share)).collect()
+    }
+
+    fn skew(&mut self) -> i64 {
+        let any = self.dice.between(0..=200) as i64 - 100;
+        self.dice.pick(&[-100, 100, any])
+    }
+
+    fn crash(&mut self, node: NodeId) {
+        if self.dice.chance(0.5) {
+            self.world.kill(node)
+        } else {
+            self.world.cut_power(node)
+        }
+        self.relieve(Duration::from_secs(5), Relief::Start(node));
+    }
+
+    fn slow_disks(&mut self, victim: NodeId) {
+        let [log, engine, query] = [(); 3].map(|()| ms(self.dice.pick(&[1, 1, 20, 300])));
+        for node in self.company(victim) {
+            self.world.machine(node).pace = Pace { log, engine, query };
+            self.relieve(Duration::from_secs(10), Relief::MendDisk(node));
+        }
+    }
+
+    fn cut(&mut self, side: &[NodeId]) {
+        // Where some nodes are on neither side, they bridge the two.
+        let bridged = self.dice.pick(&[0.0, 0.0, 0.4]);
+        let mut rest = self.world.nodes();
+        rest.retain(|node| !side.contains(node) && !self.dice.chance(bridged));
+        let way = self.dice.pick(&["and", "and", "to", "from"]);
+        self.world.tell(format_args!("cut {side:?} {way} {rest:?}"));
+        match way {
+            "to" => self.world.network.cut_one_way(side, &rest),
+            "from" => self.world.network.cut_one_way(&rest, side),
+            _ => self.world.network.cut(side, &rest),
+        }
+        self.relieve(Duration::from_secs(5), Relief::Heal);
+    }
+
+    fn storm(&mut self) {
+        let [loss, duplicates, stragglers] = [(); 3].map(|()| self.dice.pick(&[0.0, 0.02, 0.2]));
+        let longest_delay = ms(self.dice.pick(&[20, 1000, 10_000]));
+        self.world.network.weather = Weather { loss, duplicates, stragglers, longest_delay };
+        self.relieve(Duration::from_secs(30), Relief::Calm);
+    }
+
+    fn blur_clocks(&mut self, victim: NodeId) {
+        let epsilon = self.dice.pick(&[Some(60), Some(250), Some(250), Some(500), Some(900), None]);
+        for node in self.company(victim) {
+            self.world.tell(format_args!("epsilon of {node} is {epsilon:?} ms"));
+            self.world.machine(node).clock.epsilon = epsilon.map(ms);
+            self.relieve(Duration::from_secs(6), Relief::MendClock(node));
+        }
+    }
+
+    fn roll_back(&mut self, victim: NodeId) {
+        let image = self.images.remove(&victim).unwrap_or_else(|| {
+            let (image, age) = (self.world.copy_disk(victim), self.dice.any_scale(ms(3000)));
+            self.wait(age);
+            image
+        });
+        self.swap_disk(victim, image);
+        let next = self.victim();
+        self.images.insert(next, self.world.copy_disk(next));
+    }
+
+    fn swap_disk(&mut self, node: NodeId, disk: Disk) {
+        self.forgetful.take_if(|node| self.world.is_restored(*node));
+        if self.layout.voters > 1 && self.forgetful.is_none_or(|forgetful| forgetful == node) {
+            self.forgetful = Some(node);
+            self.world.swap_disk(node, disk);
+            self.relieve(Duration::from_secs(1), Relief::Start(node));
+        }
+    }
+
+    /// The worst that one old disk can do: a minority falls behind, and then a node forgets all
+    /// that they missed, and is left alone with them.
+    fn betray(&mut self, victim: NodeId) {
+        let others = self.world.nodes().into_iter().filter(|node| *node != victim);
+        let mut informed = self.dice.shuffled(others);
+        let mut behind = informed.split_off(informed.len() / 2);
+        let image = self.world.copy_disk(victim);
+        self.world.network.cut(&behind, &[&informed[..], &[victim]].concat());
+        let lag = self.dice.up_to(ms(2000));
+        self.wait(lag);
+        self.swap_disk(victim, image);
+        behind.push(victim);
+        self.world.tell(format_args!("cut {behind:?} and {informed:?}"));
+        self.world.network.heal();
+        self.world.network.cut(&behind, &informed);
+        self.reliefs.push((self.world.time() + self.dice.up_to(ms(8000)), Relief::Heal));
+    }
+
+    /// Many of these make no sense, or no longer do when they arrive. Those must do no harm.
+    fn order(&mut self, kind: Fault) {
+        let ranges: Vec<_> = self.world.replicas().map(|(_, r)| r.descriptor().clone()).collect();
+        if ranges.is_empty() {
+            return;
+        }
+        let (range, client) = (self.dice.pick(&ranges), self.operator.client.clone());
+        let mut others = self.world.nodes();
+        others.retain(|node| !range.voters.contains(node) || self.dice.chance(0.1));
+        let voter = self.dice.pick(&range.voters);
+        let other = if others.is_empty() { voter } else { self.dice.pick(&others) };
+        let account = AccountId(self.dice.between(1..=self.accounts));
+        self.operator.terminal().detach(async move {
+            match kind {
+                Fault::Split => client.split(account).await,
+                Fault::Move => client.move_replica(range.id, voter, other).await,
+                _ => client.move_lease(range.id, voter).await,
+            }
+        });
+    }
+
+    fn relieve(&mut self, longest: Duration, relief: Relief) {
+        let time = if self.dice.chance(0.5) { Dice::up_to } else { Dice::any_scale };
+        self.reliefs.push((self.world.time() + time(&mut self.dice, longest), relief));
+    }
+
+    fn wait(&mut self, time: Duration) {
+        let end = self.world.time() + time;
+        loop {
+            self.reliefs.sort_by_key(|(due, _)| std::cmp::Reverse(*due));
+            let Some((due, relief)) = self.reliefs.pop_if(|(due, _)| *due <= end) else { break };
+            self.world.run_for(due - self.world.time());
+            self.apply(relief);
+        }
+        self.world.run_for(end - self.world.time());
+    }
+
+    fn apply(&mut self, relief: Relief) {
+        self.world.tell(format_args!("{relief:?}"));
+        match relief {
+            Relief::Start(node) => self.world.start(node),
+            Relief::Restart(node) => {
+                self.world.kill(node);
+                self.world.start(node);
+            }
+            Relief::Resume(node) => self.world.resume(node),
+            Relief::MendDisk(node) => {
+                self.world.machine(node).pace = Pace::BRISK;
+                self.world.free_disk(node);
+            }
+            Relief::MendClock(node) => {
+                // A process that was started without a clock has been waiting for one.
+                if self.world.machine(node).clock.epsilon.replace(self.layout.epsilon).is_none() {
+                    self.world.start(node);
+                }
+            }
+            Relief::Heal => self.world.network.heal(),
+            Relief::Calm => self.world.network.weather = Weather::default(),
+            Relief::Recommission(node) => {
+                let client = self.operator.client.clone();
+                self.operator.terminal().detach(async move { client.recommission(node).await });
+            }
+        }
+    }
+}

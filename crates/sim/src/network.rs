@@ -1,0 +1,80 @@
+//! What happens to a frame between two nodes.
+
+use std::{collections::BTreeSet, time::Duration};
+
+use tally_types::NodeId;
+
+use crate::Dice;
+
+/// How badly the network treats frames. The default does nothing to them.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Weather {
+    /// The share that is lost.
+    pub loss: f64,
+    /// The share that arrives twice, the second time perhaps much later.
+    pub duplicates: f64,
+    /// The share that is held up, and so overtaken.
+    pub stragglers: f64,
+    /// How long a straggler or a duplicate may take.
+    pub longest_delay: Duration,
+}
+
+/// The links between nodes.
+#[derive(Debug)]
+pub struct Network {
+    /// The least time that a frame takes.
+    pub latency: Duration,
+    /// The most that is added to it at random.
+    pub jitter: Duration,
+    /// What else happens to frames.
+    pub weather: Weather,
+    cut: BTreeSet<(NodeId, NodeId)>,
+}
+
+impl Network {
+    pub(crate) fn new(latency: Duration, jitter: Duration) -> Self {
+        Self { latency, jitter, weather: Weather::default(), cut: BTreeSet::new() }
+    }
+
+    /// Loses what `from` sends to `to`, but not the answers.
+    pub fn cut_one_way(&mut self, from: &[NodeId], to: &[NodeId]) {
+        self.cut.extend(from.iter().flat_map(|&from| to.iter().map(move |&to| (from, to))));
+    }
+
+    /// Loses everything between two sets of nodes.
+    pub fn cut(&mut self, left: &[NodeId], right: &[NodeId]) {
+        self.cut_one_way(left, right);
+        self.cut_one_way(right, left);
+    }
+
+    /// Mends every cut.
+    pub fn heal(&mut self) {
+        self.cut.clear();
+    }
+
+    pub(crate) fn is_cut(&self, from: NodeId, to: NodeId) -> bool {
+        self.cut.contains(&(from, to))
+    }
+
+    /// The time that one message takes when nothing goes wrong.
+    pub(crate) fn trip(&self, dice: &mut Dice) -> Duration {
+        self.latency + dice.up_to(self.jitter)
+    }
+
+    /// How long the weather holds up a client's connection, which loses and reorders nothing.
+    pub(crate) fn hiccup(&self, dice: &mut Dice) -> Duration {
+        let held = dice.chance(self.weather.stragglers / 4.0);
+        if held { dice.any_scale(self.weather.longest_delay) } else { Duration::ZERO }
+    }
+
+    /// When a frame arrives, if it does, and when its duplicate does.
+    pub(crate) fn fate(&self, dice: &mut Dice) -> Option<(Duration, Option<Duration>)> {
+        let Weather { loss, duplicates, stragglers, longest_delay } = self.weather;
+        if dice.chance(loss) {
+            return None;
+        }
+        let trip = self.trip(dice);
+        let mut late = |share| dice.chance(share).then(|| trip + dice.any_scale(longest_delay));
+        Some((late(stragglers).unwrap_or(trip), late(duplicates)))
+    }
+}

@@ -1,0 +1,88 @@
+//! From a seed to a verdict.
+
+use std::{
+    collections::BTreeMap,
+    panic::{self, AssertUnwindSafe},
+    time::Duration,
+};
+
+use tally_check::Counts;
+use tally_types::probe::{self, Bug};
+
+use crate::{Dice, Fault, Layout, Trace, Workload, World, ms, nemesis::Nemesis};
+
+/// All that a seed decides before its run begins.
+#[derive(Clone, Debug)]
+pub struct Plan {
+    /// The cluster.
+    pub layout: Layout,
+    /// The traffic.
+    pub workload: Workload,
+    /// The kinds of trouble. One that is listed twice is twice as likely.
+    pub faults: Vec<Fault>,
+    /// About how far apart faults come.
+    pub gap: Duration,
+    /// How long traffic and faults go on.
+    pub length: Duration,
+    /// A mistake for the nodes to make. Then only what clients saw is checked.
+    pub bug: Option<Bug>,
+    /// How much to print.
+    pub trace: Trace,
+    dice: Dice,
+}
+
+/// How a run went.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Outcome {
+    /// What was checked, or what was wrong.
+    pub verdict: Result<Counts, String>,
+    /// Differs between any two runs that went differently.
+    pub fingerprint: u64,
+    /// How often each rare path was taken.
+    pub reached: BTreeMap<&'static str, u64>,
+}
+
+impl Plan {
+    /// The plan of one seed.
+    pub fn new(seed: u64) -> Self {
+        let mut dice = Dice::new(seed);
+        Self {
+            layout: Layout::draw(&mut dice.fork()),
+            workload: Workload::draw(&mut dice.fork()),
+            faults: Fault::draw(&mut dice.fork()),
+            gap: ms(dice.pick(&[400, 1000, 1000, 2500])),
+            length: Duration::from_secs(dice.pick(&[10, 15, 25])),
+            bug: None,
+            trace: Trace::Off,
+            dice,
+        }
+    }
+
+    /// Runs it on the calling thread.
+    pub fn run(&self) -> Outcome {
+        probe::plant(self.bug);
+        probe::take_reached();
+        let mut dice = self.dice.clone();
+        let mut world = World::new(&self.layout, dice.fork());
+        (world.trace, world.watch.blind) = (self.trace, self.bug.is_some());
+        let verdict = panic::catch_unwind(AssertUnwindSafe(|| self.play(&mut world, &mut dice)));
+        let verdict = verdict.map_err(|panic| match panic.downcast::<String>() {
+            Ok(message) => *message,
+            Err(panic) => panic.downcast_ref::<&str>().copied().unwrap_or("a panic").into(),
+        });
+        probe::plant(None);
+        Outcome { verdict, fingerprint: world.fingerprint(), reached: probe::take_reached() }
+    }
+
+    pub(crate) fn play(&self, world: &mut World, dice: &mut Dice) -> Counts {
+        let end = world.time() + self.length;
+        let places = [None, Some(dice.pick(&world.nodes())), Some(dice.pick(&world.nodes()))];
+        let tellers = Vec::from(places.map(|beside| world.teller(beside)));
+        let terminal = tellers[0].terminal().clone();
+        let traffic = terminal.spawn(self.workload.clone().run(tellers, dice.fork(), end));
+        let nemesis = Nemesis::new(world, &self.layout, self.workload.accounts, dice.fork());
+        nemesis.run(&self.faults, self.gap, end);
+        world.finish(traffic);
+        world.verify()
+    }
+}

@@ -1,0 +1,164 @@
+//! What is checked after every step of every node, with a view that no client has.
+
+use std::{collections::BTreeMap, sync::Arc};
+
+use tally_node::Output;
+use tally_range::Replica;
+use tally_types::{Descriptor, Map, NodeId, RangeId, Response, Timestamp};
+
+use crate::{World, world::index};
+
+/// One tenure, as last seen.
+#[derive(Debug)]
+struct Lease {
+    /// The node, and the run of its process.
+    holder: (NodeId, u32),
+    /// The index of its `Open`.
+    opened: u64,
+    descriptor: Arc<Descriptor>,
+    /// It served only timestamps above this.
+    floor: Timestamp,
+    /// And none above this.
+    high: Timestamp,
+    /// Its holder believes that it may serve until then. Zero once the holder has let go.
+    end: Timestamp,
+}
+
+#[derive(Debug, Default)]
+pub(crate) struct Watch {
+    /// Leaves it to the clients' history to find what is wrong.
+    pub blind: bool,
+    /// In the order in which they began.
+    leases: Vec<Lease>,
+    /// Where in `leases` each node's running ones are.
+    running: BTreeMap<(NodeId, RangeId), usize>,
+    /// How far each replica had applied when last seen.
+    applied: Map<(NodeId, RangeId), u64>,
+    /// What the first replica to get there had at each index: the term, and the count of locks.
+    entries: Map<(RangeId, u64), (u64, usize)>,
+    descriptors: Map<(RangeId, u64), Arc<Descriptor>>,
+}
+
+impl World {
+    pub(crate) fn watch_step(&mut self, id: NodeId, output: &Output) {
+        let (time, machine) = (self.time(), &self.machines[index(id)]);
+        let (watch, mut news) = (&mut self.watch, Vec::new());
+        if watch.blind {
+            return;
+        }
+        let replies = output.replies.iter().flat_map(|(_, replies)| replies);
+        for response in replies.filter_map(|reply| reply.result.as_ref().ok()) {
+            assert!(revealed(response) < time, "node {id} revealed the future: {response:?}");
+        }
+        let node = machine.node().expect("it has just taken a step");
+        watch.release(id, machine.life, |range| node.replica(range));
+        for replica in node.replicas() {
+            watch.agreement(id, replica, &mut news);
+            watch.lease((id, machine.life), replica, time, &mut news);
+        }
+        news.iter().for_each(|line| self.tell(format_args!("    {line}")));
+    }
+}
+
+impl Watch {
+    /// Replicas that have applied as much of one log are in the same state.
+    fn agreement(&mut self, node: NodeId, replica: &Replica, news: &mut Vec<String>) {
+        let state = replica.state();
+        let (descriptor, index) = (&state.descriptor, state.applied.index);
+        let range = descriptor.id;
+        if self.applied.insert((node, range), index) == Some(index) {
+            return;
+        }
+        let found = (state.applied.term, state.locks.count());
+        let first = self.entries.entry((range, index)).or_insert(found);
+        assert_eq!(*first, found, "node {node} applied another entry {index} of range {range}");
+        let first = self.descriptors.entry((range, descriptor.generation)).or_insert_with(|| {
+            news.push(format!("node {node} makes {}", describe(descriptor)));
+            descriptor.clone()
+        });
+        assert_eq!(first, descriptor, "a range has two descriptors of one generation");
+    }
+
+    /// Notes the tenures that a node has ended. Those of a process that died run out by themselves.
+    fn release<'a>(
+        &mut self,
+        node: NodeId,
+        life: u32,
+        replica: impl Fn(RangeId) -> Option<&'a Replica>,
+    ) {
+        let own = (node, RangeId(0))..=(node, RangeId(u64::MAX));
+        let ended = self.running.extract_if(own, |(_, range), place| {
+            let lease = &mut self.leases[*place];
+            let tenure = replica(*range).and_then(Replica::tenure);
+            let ended = tenure.is_none_or(|(id, _)| id.opened != lease.opened);
+            if ended && lease.holder.1 == life {
+                lease.end = Timestamp::ZERO;
+            }
+            ended
+        });
+        ended.for_each(drop);
+    }
+
+    /// No two tenures of a key overlap, either in true time or in the timestamps that they serve.
+    fn lease(
+        &mut self,
+        holder: (NodeId, u32),
+        replica: &Replica,
+        time: Timestamp,
+        news: &mut Vec<String>,
+    ) {
+        let Some((id, tenure)) = replica.tenure() else { return };
+        let (floor, high) = tenure.served();
+        let end = replica.lease_end();
+        let place = *self.running.entry((holder.0, id.range)).or_insert_with(|| {
+            let (opened, descriptor) = (id.opened, replica.descriptor().clone());
+            news.push(format!("node {} serves range {} from entry {opened}", holder.0, id.range));
+            let new = Lease { holder, opened, descriptor, floor, high, end };
+            self.leases.iter().for_each(|old| assert_disjoint(old, &new, time));
+            self.leases.push(new);
+            self.leases.len() - 1
+        });
+        let lease = &mut self.leases[place];
+        if (lease.high, lease.end) != (high, end) {
+            (lease.high, lease.end) = (high, end);
+            let (old, newer) = self.leases[place..].split_first().expect("it is there");
+            newer.iter().for_each(|new| assert_disjoint(old, new, time));
+        }
+    }
+}
+
+fn assert_disjoint(old: &Lease, new: &Lease, time: Timestamp) {
+    let disjoint = old.high <= new.floor && (old.end <= time || new.end <= time);
+    assert!(
+        disjoint || !old.descriptor.span.overlaps(&new.descriptor.span),
+        "leases overlap at {time}: {old:?} and {new:?}"
+    );
+}
+
+/// The newest commit that a response shows.
+fn revealed(response: &Response) -> Timestamp {
+    match response {
+        Response::Record(Some(record)) => record.timestamp,
+        Response::Written { timestamp, .. } => *timestamp,
+        Response::Row { head, .. } => head.written,
+        Response::History { versions, .. } => {
+            versions.first().map_or(Timestamp::ZERO, |newest| newest.head.written)
+        }
+        _ => Timestamp::ZERO,
+    }
+}
+
+/// A descriptor on one short line.
+pub(crate) fn describe(descriptor: &Descriptor) -> String {
+    let Descriptor { id, generation, span, voters, outgoing, learners, .. } = descriptor;
+    let [start, end] = [&span.start, &span.end].map(|position| match position.at {
+        Timestamp::MAX => format!("{:?}", position.key),
+        at => format!("{:?}@{at}", position.key),
+    });
+    let [voters, outgoing, learners] = [voters, outgoing, learners]
+        .map(|nodes| nodes.iter().map(|node| node.0).collect::<Vec<_>>());
+    format!(
+        "range {id} generation {generation} {start}..{end} \
+         voters {voters:?} outgoing {outgoing:?} learners {learners:?}"
+    )
+}

@@ -1,0 +1,228 @@
+//! Random traffic on a few nearly empty accounts, so that requests keep meeting each other.
+
+use std::{cell::RefCell, rc::Rc, time::Duration};
+
+use futures::future::join_all;
+use tally_client::{AccountId, Currency, Leg, NewAccount, Transfer, TransferId};
+use tally_types::{Timestamp, When};
+
+use crate::{Dice, Teller};
+
+/// The account that money comes from.
+pub const BANK: AccountId = AccountId(1);
+/// Arrivals are dropped while this many are unanswered.
+const MOST_OPEN: usize = 96;
+
+/// The shape of one run's traffic.
+#[derive(Clone, Debug)]
+pub struct Workload {
+    /// Accounts are numbered from 1 to this. The last is opened only in the course of the run.
+    pub accounts: u64,
+    /// The share of legs that go to the hot account.
+    pub heat: f64,
+    /// The share of requests that are transfers.
+    pub writes: f64,
+    /// The mean time between arrivals.
+    pub gap: Duration,
+    /// Amounts go up to this, and so do top-ups from the bank.
+    pub largest: u64,
+}
+
+impl Workload {
+    pub(crate) fn draw(dice: &mut Dice) -> Self {
+        Self {
+            accounts: dice.pick(&[4, 6, 10, 24]),
+            heat: dice.pick(&[0.0, 0.3, 0.7]),
+            writes: dice.pick(&[0.3, 0.5, 0.8]),
+            gap: Duration::from_millis(dice.pick(&[8, 15, 30, 60])),
+            largest: dice.pick(&[3, 10, 10, 1000, i64::MAX as u64 / 5]),
+        }
+    }
+
+    /// Sends requests through `tellers` until `end`, and then waits for the last answers.
+    pub(crate) async fn run(self, tellers: Vec<Teller>, dice: Dice, end: Timestamp) {
+        let terminal = tellers[0].terminal().clone();
+        let gap = self.gap;
+        let mind = Mind { shape: self, tellers, dice, recent: Vec::new(), moments: Vec::new() };
+        let mind = Rc::new(RefCell::new(mind));
+        let openings = mind.borrow_mut().openings();
+        for errand in openings {
+            terminal.detach(follow(mind.clone(), errand));
+        }
+        while terminal.time() < end {
+            let (burst, pause) = {
+                let dice = &mut mind.borrow_mut().dice;
+                (if dice.chance(0.03) { 12 } else { 1 }, dice.up_to(gap * 2))
+            };
+            for _ in (0..burst).take_while(|_| Rc::strong_count(&mind) <= MOST_OPEN) {
+                let errand = mind.borrow_mut().errand(terminal.time());
+                terminal.detach(follow(mind.clone(), errand));
+            }
+            terminal.sleep(pause).await;
+        }
+        while Rc::strong_count(&mind) > 1 {
+            terminal.sleep(Duration::from_millis(20)).await;
+        }
+    }
+}
+
+enum Errand {
+    Open(NewAccount),
+    /// Sent through this many tellers at once.
+    Transfer(Transfer, u64),
+    Find(Transfer),
+    Read(Vec<AccountId>, When),
+    Statement(AccountId, u32),
+    Audit(Option<Timestamp>),
+}
+
+/// Does an errand, and often another straight after it, which is what tests real-time order.
+async fn follow(mind: Rc<RefCell<Mind>>, mut errand: Errand) {
+    loop {
+        let teller = mind.borrow_mut().teller();
+        let answered = match errand {
+            Errand::Open(account) => teller.open(account).await.is_ok(),
+            Errand::Transfer(transfer, copies) => {
+                let tellers: Vec<_> = (0..copies).map(|_| mind.borrow_mut().teller()).collect();
+                let results = join_all(tellers.iter().map(|t| t.transfer(&transfer))).await;
+                let moments = results.iter().flatten().map(|receipt| receipt.timestamp);
+                mind.borrow_mut().moments.extend(moments);
+                results[0].is_ok()
+            }
+            Errand::Find(transfer) => teller.find(&transfer).await.is_ok(),
+            Errand::Read(accounts, when) => teller.read(&accounts, when).await.is_ok(),
+            Errand::Statement(account, limit) => teller.statement(account, limit, 3).await.is_ok(),
+            Errand::Audit(at) => teller.audit(at).await.is_ok(),
+        };
+        let mut mind = mind.borrow_mut();
+        if !answered || mind.dice.chance(0.6) {
+            return;
+        }
+        errand = mind.errand(teller.terminal().time());
+    }
+}
+
+/// Thinks of errands.
+struct Mind {
+    shape: Workload,
+    tellers: Vec<Teller>,
+    dice: Dice,
+    recent: Vec<Transfer>,
+    /// The timestamps of outcomes so far.
+    moments: Vec<Timestamp>,
+}
+
+impl Mind {
+    fn teller(&mut self) -> Teller {
+        let timeout = self.dice.pick(&[30, 400, 2000, 2000, 5000]);
+        self.dice.pick(&self.tellers).with_timeout(Duration::from_millis(timeout))
+    }
+
+    fn openings(&mut self) -> Vec<Errand> {
+        let twice = (1..self.shape.accounts).flat_map(|id| [AccountId(id); 2]);
+        twice.map(|id| Errand::Open(opening(id))).collect()
+    }
+
+    fn errand(&mut self, time: Timestamp) -> Errand {
+        if self.dice.chance(self.shape.writes) {
+            return Errand::Transfer(self.transfer(), self.dice.pick(&[1, 1, 1, 1, 1, 2, 3]));
+        }
+        match self.dice.between(0..=19) {
+            0..=6 => Errand::Read(self.accounts(1), self.when(time)),
+            7..=12 => {
+                let count = self.dice.between(2..=4);
+                Errand::Read(self.accounts(count), self.when(time))
+            }
+            13..=14 => Errand::Statement(self.account(), self.dice.pick(&[1, 3, 20])),
+            15 => Errand::Audit(self.dice.chance(0.4).then(|| self.moment(time))),
+            16..=17 if !self.recent.is_empty() => Errand::Find(self.earlier()),
+            _ => Errand::Open(opening(self.account())),
+        }
+    }
+
+    fn account(&mut self) -> AccountId {
+        let hot = self.dice.chance(self.shape.heat);
+        AccountId(if hot { 3 } else { self.dice.between(1..=self.shape.accounts) })
+    }
+
+    fn accounts(&mut self, count: u64) -> Vec<AccountId> {
+        let mut accounts = Vec::new();
+        while accounts.len() < count as usize {
+            let account = self.account();
+            accounts.extend((!accounts.contains(&account)).then_some(account));
+        }
+        accounts
+    }
+
+    fn when(&mut self, time: Timestamp) -> When {
+        match self.dice.between(0..=9) {
+            0..=5 => When::Now,
+            6..=7 => When::At(self.moment(time)),
+            _ => When::Within(self.dice.any_scale(Duration::from_secs(4))),
+        }
+    }
+
+    /// On a commit or just below it, in the recent past, or a little ahead.
+    fn moment(&mut self, time: Timestamp) -> Timestamp {
+        match self.dice.between(0..=3) {
+            0..=1 if !self.moments.is_empty() => {
+                let moment = self.dice.pick(&self.moments);
+                self.dice.pick(&[moment, moment.previous()])
+            }
+            2 => time + self.dice.any_scale(Duration::from_millis(100)),
+            _ => time - self.dice.any_scale(Duration::from_secs(2)),
+        }
+    }
+
+    /// Most likely one that is still under way.
+    fn earlier(&mut self) -> Transfer {
+        let back = self.dice.pick(&[1, 3, 10, usize::MAX]);
+        self.dice.pick(&self.recent[self.recent.len().saturating_sub(back)..])
+    }
+
+    fn transfer(&mut self) -> Transfer {
+        let fresh = TransferId::new(&format!("{:016x}", self.recent.len())).expect("a valid id");
+        let count = self.dice.pick(&[2, 2, 2, 3, 4]);
+        let (mut id, mut accounts) = (fresh, self.accounts(count));
+        let payer = match self.dice.between(0..=19) {
+            0..=1 if !self.recent.is_empty() => return self.earlier(),
+            2 if !self.recent.is_empty() => {
+                let earlier = self.earlier();
+                id = earlier.id().clone();
+                earlier.payer()
+            }
+            3..=5 => BANK,
+            _ => accounts[0],
+        };
+        let place = accounts.iter().position(|account| *account == payer).unwrap_or(0);
+        accounts[place] = accounts[0];
+        accounts[0] = payer;
+        let transfer = Transfer::new(id, self.legs(&accounts)).expect("a valid transfer");
+        self.recent.push(transfer.clone());
+        transfer
+    }
+
+    /// The first leg is a debit, the second balances the rest, and those go either way.
+    fn legs(&mut self, accounts: &[AccountId]) -> Vec<Leg> {
+        let foreign = self.dice.chance(0.01);
+        let currency = if foreign { "EUR".parse().expect("a currency") } else { Currency::USD };
+        loop {
+            let mut amounts: Vec<_> = (1..accounts.len())
+                .map(|_| {
+                    self.dice.between(1..=self.shape.largest) as i64 * self.dice.pick(&[1, -1])
+                })
+                .collect();
+            amounts[0] = -amounts[0].abs();
+            amounts.insert(1, -amounts.iter().sum::<i64>());
+            if amounts[1] != 0 {
+                let legs = accounts.iter().zip(amounts);
+                return legs.map(|(&account, amount)| Leg { account, amount, currency }).collect();
+            }
+        }
+    }
+}
+
+/// A second account may go negative, so that credits can overflow.
+fn opening(id: AccountId) -> NewAccount {
+    NewAccount { allow_negative: id == BANK || id == AccountId(6), ..NewAccount::new(id) }
+}

@@ -1,0 +1,348 @@
+//! The machines, the network between them, the clients, and the loop that drives them all.
+
+use std::{
+    cell::RefCell,
+    fmt,
+    hash::{DefaultHasher, Hash, Hasher},
+    rc::Rc,
+    time::Duration,
+};
+
+use futures::{FutureExt, channel::oneshot, task::LocalSpawnExt};
+use serde::{Serialize, de::DeserializeOwned};
+use tally_client::Client;
+use tally_node::{ClientId, Frame, Input, Output, Status};
+use tally_types::{Call, NodeId, Reply, Timestamp, wire};
+
+use crate::{
+    Clock, Dice, Disk, Layout, Machine, Network, Teller, agenda::Agenda, clock::DRIFT_LIMIT_PPM,
+    machine::Job, teller::History, terminal::Terminals, watch::Watch,
+};
+
+/// When every run begins.
+const DAWN: Timestamp = Timestamp(1_800_000_000_000_000_000);
+/// No task of a scenario has a reason to take longer.
+const LONGEST_TASK: Duration = Duration::from_secs(120);
+
+#[derive(Debug)]
+pub(crate) enum Event {
+    Job(NodeId, u32, Job),
+    Frame { from: NodeId, to: NodeId, frame: Box<Frame> },
+    Calls(ClientId, Vec<Call>),
+    Replies(ClientId, Vec<Reply>),
+    Reset(ClientId),
+    Wake(oneshot::Sender<()>),
+    Tick,
+}
+
+/// How much of a run is printed.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Trace {
+    /// Nothing.
+    #[default]
+    Off,
+    /// Faults, and changes of leases and ranges.
+    Story,
+    /// Every message too.
+    Messages,
+}
+
+/// A whole cluster and its clients. A broken promise is a panic.
+pub struct World {
+    /// The links between nodes.
+    pub network: Network,
+    /// How much is printed.
+    pub trace: Trace,
+    pub(crate) machines: Vec<Machine>,
+    pub(crate) history: Rc<RefCell<History>>,
+    pub(crate) watch: Watch,
+    /// Set it to collect copies of the messages that are encoded.
+    pub wiretap: Option<Vec<Vec<u8>>>,
+    agenda: Agenda<Event>,
+    terminals: Terminals,
+    dice: Dice,
+    fingerprint: DefaultHasher,
+}
+
+impl World {
+    /// Founds a cluster and starts its voters. The spare nodes stay down until started.
+    pub fn new(layout: &Layout, mut dice: Dice) -> Self {
+        let founders = layout.founders();
+        let machines = layout.nodes().into_iter().map(|node| {
+            let drift = dice.pick(&[-DRIFT_LIMIT_PPM, 0, DRIFT_LIMIT_PPM]);
+            let clock = Clock::new(DAWN, layout.epsilon, drift);
+            Machine::new(layout.config(node), clock, dice.fork())
+        });
+        let mut world = Self {
+            machines: machines.collect(),
+            network: Network::new(layout.latency, layout.jitter),
+            trace: Trace::Off,
+            history: Rc::default(),
+            watch: Watch::default(),
+            wiretap: None,
+            agenda: Agenda::new(DAWN),
+            terminals: Terminals::default(),
+            dice,
+            fingerprint: DefaultHasher::new(),
+        };
+        for &node in &founders {
+            let engine = &world.machine(node).disk.engine;
+            tally_node::found(node, &founders, engine).expect("an empty disk can be founded");
+            world.start(node);
+        }
+        world
+    }
+
+    /// True time.
+    pub fn time(&self) -> Timestamp {
+        self.agenda.time()
+    }
+
+    /// Every node, running or not.
+    pub fn nodes(&self) -> Vec<NodeId> {
+        self.machines.iter().map(Machine::id).collect()
+    }
+
+    /// A node's machine.
+    pub fn machine(&mut self, node: NodeId) -> &mut Machine {
+        &mut self.machines[index(node)]
+    }
+
+    /// How a node says it is doing; `None` if it is down.
+    pub fn status(&self, node: NodeId) -> Option<Status> {
+        self.machines[index(node)].status(self.time())
+    }
+
+    /// A new client, with no routes. One that is `beside` a node is cut off when that node is.
+    pub fn teller(&mut self, beside: Option<NodeId>) -> Teller {
+        let terminal = self.terminals.add(self.nodes(), beside, self.dice.seed());
+        Teller { client: Client::over(terminal), history: self.history.clone() }
+    }
+
+    /// A hash of when each event so far happened, and of the messages that were encoded.
+    pub fn fingerprint(&self) -> u64 {
+        self.fingerprint.finish()
+    }
+
+    /// Starts a node's process, unless it is running.
+    pub fn start(&mut self, node: NodeId) {
+        self.tell(format_args!("start {node}"));
+        self.machines[index(node)].start(&mut self.agenda);
+    }
+
+    /// Ends a node's process, and loses writes that were not synced. Nobody is told.
+    pub fn cut_power(&mut self, node: NodeId) {
+        self.tell(format_args!("crash {node}"));
+        self.machine(node).crash();
+    }
+
+    /// The same, but those that were connected to it find out.
+    pub fn kill(&mut self, node: NodeId) {
+        self.cut_power(node);
+        self.break_connections(node);
+    }
+
+    /// Breaks a node's connections. They can be made again at once.
+    pub fn break_connections(&mut self, node: NodeId) {
+        for id in self.terminals.connected_to(node) {
+            self.agenda.after(self.network.trip(&mut self.dice), Event::Reset(id));
+        }
+        for peer in self.machines.iter_mut().filter(|peer| peer.id() != node) {
+            peer.deliver(Input::Disconnected(node), &mut self.agenda);
+        }
+    }
+
+    /// Freezes a node, perhaps just after it has read its clock. Its inputs queue up.
+    pub fn pause(&mut self, node: NodeId) {
+        self.tell(format_args!("pause {node}"));
+        self.machine(node).pause();
+    }
+
+    /// Lets a frozen node go on.
+    pub fn resume(&mut self, node: NodeId) {
+        self.tell(format_args!("resume {node}"));
+        if let Some(output) = self.machines[index(node)].resume(&mut self.agenda) {
+            self.stepped(node, output);
+        }
+    }
+
+    /// Keeps a node's disk from finishing anything.
+    pub fn hang_disk(&mut self, node: NodeId) {
+        self.tell(format_args!("hang the disk of {node}"));
+        self.machine(node).hang_disk();
+    }
+
+    /// Lets a hung disk go on.
+    pub fn free_disk(&mut self, node: NodeId) {
+        self.tell(format_args!("free the disk of {node}"));
+        self.machines[index(node)].free_disk(&mut self.agenda);
+    }
+
+    /// Asks a node to hand its leases away.
+    pub fn drain(&mut self, node: NodeId) {
+        self.tell(format_args!("drain {node}"));
+        self.machines[index(node)].deliver(Input::Drain, &mut self.agenda);
+    }
+
+    /// Copies a node's disk, whether or not the node is running.
+    pub fn copy_disk(&mut self, node: NodeId) -> Disk {
+        self.tell(format_args!("copy the disk of {node}"));
+        self.machines[index(node)].disk.image(&mut self.dice)
+    }
+
+    /// Kills a node, and gives it another disk.
+    pub fn swap_disk(&mut self, node: NodeId, disk: Disk) {
+        self.kill(node);
+        self.tell(format_args!("swap the disk of {node}"));
+        self.machine(node).disk = disk;
+    }
+
+    /// Lets time pass.
+    pub fn run_for(&mut self, time: Duration) {
+        let limit = self.time() + time;
+        self.run_clients();
+        while let Some(event) = self.agenda.next(limit) {
+            self.happen(event);
+        }
+    }
+
+    /// Lets time pass until `done`, which is asked every `step`, or for `longest`. Returns `done`.
+    pub fn run_until(
+        &mut self,
+        step: Duration,
+        longest: Duration,
+        mut done: impl FnMut(&mut Self) -> bool,
+    ) -> bool {
+        let limit = self.time() + longest;
+        while !done(self) {
+            if self.time() >= limit {
+                return false;
+            }
+            self.run_for(step);
+        }
+        true
+    }
+
+    /// Lets time pass until a task of a client has ended.
+    pub fn finish<T: 'static>(&mut self, task: impl Future<Output = T> + 'static) -> T {
+        let limit = self.time() + LONGEST_TASK;
+        let task = self.terminals.spawner().spawn_local_with_handle(task);
+        let mut task = task.expect("the world outlives its tasks");
+        self.run_clients();
+        loop {
+            if let Some(result) = (&mut task).now_or_never() {
+                return result;
+            }
+            let event = self.agenda.next(limit).expect("a client's task never ended");
+            self.happen(event);
+        }
+    }
+
+    /// Adds a line to the trace.
+    pub(crate) fn tell(&self, line: fmt::Arguments) {
+        if self.trace >= Trace::Story {
+            println!("{:10.6} {line}", (self.time() - DAWN).as_secs_f64());
+        }
+    }
+
+    fn happen(&mut self, event: Event) {
+        let time = self.time();
+        time.hash(&mut self.fingerprint);
+        if self.trace >= Trace::Messages && !matches!(event, Event::Job(..) | Event::Tick) {
+            self.tell(format_args!("{event:?}"));
+        }
+        match event {
+            Event::Job(node, life, job) => {
+                if let Some(output) = self.machines[index(node)].run(life, job, &mut self.agenda) {
+                    self.stepped(node, output);
+                }
+                return;
+            }
+            Event::Frame { from, to, .. } if self.network.is_cut(from, to) => return,
+            Event::Frame { to, frame, .. } => {
+                return self.machines[index(to)].deliver(Input::Frame(*frame), &mut self.agenda);
+            }
+            Event::Calls(id, calls) => return self.accept(id, calls),
+            Event::Replies(id, replies) => self.terminals.receive(time, id, replies),
+            Event::Reset(id) => self.terminals.reset(time, id),
+            Event::Wake(sleeper) => _ = sleeper.send(()),
+            Event::Tick => self.terminals.tick(time),
+        }
+        self.run_clients();
+    }
+
+    /// Checks what a node has just done, and sends what it has to send.
+    fn stepped(&mut self, from: NodeId, output: Output) {
+        self.watch_step(from, &output);
+        for (to, frame) in output.frames {
+            let Some((delay, again)) = self.network.fate(&mut self.dice) else { continue };
+            if index(to) >= self.machines.len() || self.network.is_cut(from, to) {
+                continue;
+            }
+            let frame = Box::new(self.transmit(frame));
+            if let Some(delay) = again {
+                self.agenda.after(delay, Event::Frame { from, to, frame: frame.clone() });
+            }
+            self.agenda.after(delay, Event::Frame { from, to, frame });
+        }
+        for (id, replies) in output.replies {
+            let replies = self.transmit(replies);
+            self.carry(id, Event::Replies(id, replies));
+        }
+    }
+
+    fn run_clients(&mut self) {
+        for (id, calls) in self.terminals.run(&mut self.agenda) {
+            let calls = self.transmit(calls);
+            self.carry(id, Event::Calls(id, calls));
+        }
+    }
+
+    /// Encoding every message would take much of the run's time, so only some are.
+    fn transmit<T: Serialize + DeserializeOwned>(&mut self, message: T) -> T {
+        if !self.dice.chance(0.1) {
+            return message;
+        }
+        let bytes = wire::encode(&message);
+        bytes.hash(&mut self.fingerprint);
+        let message = wire::decode(&bytes).expect("what was encoded can be decoded");
+        self.wiretap.iter_mut().for_each(|copies| copies.push(bytes.clone()));
+        message
+    }
+
+    /// Sends calls or replies down a connection, behind those that are on their way.
+    fn carry(&mut self, id: ClientId, event: Event) {
+        let connection = self.terminals.connection(id);
+        let (node, beside) = (connection.node, connection.beside);
+        let is_cut = |from| self.network.is_cut(from, node) || self.network.is_cut(node, from);
+        let due = self.agenda.time() + self.network.trip(&mut self.dice);
+        if beside.is_some_and(is_cut) {
+            connection.severed = true;
+        } else if connection.severed {
+            self.agenda.at(due, Event::Reset(id));
+        } else {
+            let arrival = &mut connection.arrivals[usize::from(matches!(event, Event::Calls(..)))];
+            *arrival = (due + self.network.hiccup(&mut self.dice)).max(*arrival);
+            self.agenda.at(*arrival, event);
+        }
+    }
+
+    fn accept(&mut self, id: ClientId, calls: Vec<Call>) {
+        let connection = self.terminals.connection(id);
+        let Some(machine) = self.machines.get_mut(index(connection.node)) else { return };
+        if machine.node().is_none() {
+            connection.severed = true;
+        } else if *connection.life.get_or_insert(machine.life) != machine.life {
+            self.agenda.after(self.network.trip(&mut self.dice), Event::Reset(id));
+        } else {
+            for call in &calls {
+                tally_ledger::admit(&call.request).expect("a server admits what a client sends");
+            }
+            machine.deliver(Input::Calls(id, calls), &mut self.agenda);
+        }
+    }
+}
+
+pub(crate) fn index(node: NodeId) -> usize {
+    usize::from(node.0) - 1
+}

@@ -1,0 +1,260 @@
+//! The races that the design is about, one at a time. All times here are simulated.
+
+use std::time::Duration;
+
+use tally_client::{AccountId, Cluster, Error, Via};
+use tally_ledger::Account;
+use tally_sim::{Disk, Layout, Paid, Scene, ms};
+use tally_types::{NodeId, RangeId, Response, When};
+
+const ALICE: u64 = 10;
+const BOB: u64 = 20;
+const CAROL: u64 = 30;
+
+const N1: NodeId = NodeId(1);
+const N2: NodeId = NodeId(2);
+const N3: NodeId = NodeId(3);
+const N4: NodeId = NodeId(4);
+const N5: NodeId = NodeId(5);
+const N6: NodeId = NodeId(6);
+
+/// Node 1 has the directory, and nodes 2, 3 and 4 serve Alice, Bob and Carol.
+fn scene(layout: Layout) -> Scene {
+    Scene::new(&layout, &[(ALICE, 2), (BOB, 3), (CAROL, 4)])
+}
+
+fn five_nodes() -> Scene {
+    scene(Layout::plain(5))
+}
+
+/// The longest that a payment took. All must have been answered.
+#[track_caller]
+fn slowest(payments: &[Paid]) -> Duration {
+    assert!(payments.iter().all(|paid| paid.result.is_ok()), "{payments:?}");
+    payments.iter().map(|paid| paid.took).max().unwrap()
+}
+
+fn set_epsilon(scene: &mut Scene, nodes: &[NodeId], epsilon: Duration) {
+    nodes.iter().for_each(|node| scene.machine(*node).clock.epsilon = Some(epsilon));
+}
+
+fn leases_lost(scene: &Scene) -> u64 {
+    scene.nodes().iter().map(|node| scene.status(*node).unwrap().counters.leases_lost).sum()
+}
+
+#[test]
+fn a_commit_across_ranges_takes_one_round_of_replication() {
+    // Each hop takes 10 ms: two for the client, two for the prepare, and two to replicate.
+    let mut scene = scene(Layout { latency: ms(10), ..Layout::plain(5) });
+    let took = slowest(&[scene.pay(ALICE, BOB, 1)]);
+    assert!(ms(60) <= took && took < ms(70), "{took:?}");
+    scene.verify();
+}
+
+#[test]
+fn a_paused_leader_serves_nothing_from_its_old_lease() {
+    let mut scene = five_nodes();
+    scene.pause(N2);
+    assert!(slowest(&[scene.pay(ALICE, BOB, 5)]) <= ms(2500));
+
+    // This read begins after the commit, and waits on the frozen node's socket.
+    let terminal = scene.teller(None).terminal().clone();
+    let read = Account::request(AccountId(ALICE), When::Now);
+    scene.run_for(ms(2500));
+    let answer = terminal.clone().spawn(async move { terminal.call(read, Via::Node(N2)).await });
+    scene.run_for(ms(300));
+    scene.resume(N2);
+    if let Ok(Response::Row { head, .. }) = scene.finish(answer) {
+        assert_eq!(head.row.unwrap().total, Scene::FUNDS - 5);
+    }
+    assert_ne!(scene.leaseholder(ALICE), Some(N2));
+    scene.verify();
+}
+
+#[test]
+fn commits_resume_soon_after_a_leader_is_killed_or_cut_off() {
+    let mut scene = five_nodes();
+    scene.kill(N2);
+    assert!(slowest(&[scene.pay(ALICE, BOB, 1)]) <= ms(2500));
+
+    let cut_off = scene.leaseholder(CAROL).unwrap();
+    let others: Vec<_> = scene.nodes().into_iter().filter(|node| *node != cut_off).collect();
+    scene.network.cut(&[cut_off], &others);
+    assert!(slowest(&[scene.pay(CAROL, BOB, 1)]) <= ms(2500));
+
+    scene.network.heal();
+    scene.start(N2);
+    scene.verify();
+}
+
+#[test]
+fn a_stalled_time_source_delays_commits_but_neither_throttles_them_nor_costs_a_lease() {
+    let mut scene = five_nodes();
+    let (nodes, lost) = (scene.nodes(), leases_lost(&scene));
+    set_epsilon(&mut scene, &nodes, ms(250));
+    let payments = scene.keep_paying(ALICE, BOB, 2000, ms(2));
+    assert!(payments.iter().all(|paid| paid.took >= ms(500)));
+    assert!(slowest(&payments) <= ms(550));
+
+    set_epsilon(&mut scene, &nodes, ms(4));
+    scene.run_for(ms(300));
+    assert!(slowest(&scene.keep_paying(ALICE, BOB, 100, ms(10))) <= ms(50));
+    assert_eq!(leases_lost(&scene), lost);
+    assert_eq!(scene.leaseholder(ALICE), Some(N2));
+    scene.verify();
+}
+
+#[test]
+fn a_zone_with_a_poor_clock_sheds_its_leases() {
+    let mut scene = five_nodes();
+    set_epsilon(&mut scene, &[N2], ms(250));
+    slowest(&scene.keep_paying(ALICE, BOB, 400, ms(10)));
+    assert_eq!(scene.status(N2).unwrap().leases, 0);
+    assert!(slowest(&scene.keep_paying(ALICE, BOB, 100, ms(10))) <= ms(50));
+
+    set_epsilon(&mut scene, &[N2], ms(4));
+    scene.verify();
+}
+
+#[test]
+fn past_the_limit_on_uncertainty_nodes_refuse_and_later_recover() {
+    let mut scene = five_nodes();
+    let nodes = scene.nodes();
+    set_epsilon(&mut scene, &nodes, ms(600));
+    assert_eq!(scene.pay(ALICE, BOB, 1).result, Err(Error::ClockUncertain));
+
+    set_epsilon(&mut scene, &nodes, ms(4));
+    slowest(&[scene.pay(ALICE, BOB, 2)]);
+    assert_eq!(scene.balance(ALICE), Scene::FUNDS - 2);
+    scene.verify();
+}
+
+#[test]
+fn a_range_without_a_majority_gives_a_clear_error_while_others_go_on() {
+    let mut scene = Scene::new(&Layout { spares: 3, ..Layout::plain(3) }, &[(ALICE, 1), (BOB, 1)]);
+    let range = scene.range_of(ALICE);
+    for (from, to) in [(N2, N5), (N3, N6)] {
+        scene.ask(async move |teller| teller.client.move_replica(range, from, to).await);
+    }
+    scene.kill(N5);
+    scene.kill(N6);
+    scene.run_for(ms(2000));
+
+    assert_eq!(scene.pay(ALICE, BOB, 1).result, Err(Error::Unavailable));
+    assert_eq!(scene.pay(BOB, ALICE, 1).result, Err(Error::Unavailable));
+    assert!(slowest(&[scene.pay(BOB, 1, 7)]) <= ms(50));
+
+    scene.start(N5);
+    scene.start(N6);
+    scene.verify();
+    assert_eq!([scene.balance(ALICE), scene.balance(BOB)], [Scene::FUNDS, Scene::FUNDS - 7]);
+}
+
+#[test]
+fn a_commit_survives_a_coordinator_that_dies_after_the_prepares() {
+    let mut scene = scene(Layout { latency: ms(10), ..Layout::plain(5) });
+    let payment = scene.begin_paying(ALICE, BOB, 5);
+    // The claim and the prepare are durable, and the vote is on its way to node 2.
+    scene.run_for(ms(48));
+    scene.cut_power(N2);
+    let killed = scene.time();
+
+    let receipt = scene.finish(payment).result.unwrap();
+    assert!(receipt.timestamp < killed, "recovery finishes the first attempt");
+    assert_eq!([scene.balance(ALICE), scene.balance(BOB)], [Scene::FUNDS - 5, Scene::FUNDS + 5]);
+    scene.start(N2);
+    scene.verify();
+}
+
+/// Nodes 2, 3 and 4 commit. Then node 4 forgets, and can reach only the two that never knew.
+fn forget_a_commit(replacement: impl FnOnce(&mut Scene) -> Disk) {
+    let mut scene = five_nodes();
+    let disk = replacement(&mut scene);
+    scene.network.cut(&[N2, N3, N4], &[N1, N5]);
+    slowest(&[scene.pay(ALICE, BOB, 5)]);
+    scene.swap_disk(N4, disk);
+    scene.network.heal();
+    scene.network.cut(&[N2, N3], &[N1, N4, N5]);
+    scene.start(N4);
+
+    scene.run_for(ms(10_000));
+    assert_eq!(scene.leaseholder(ALICE), None);
+    scene.network.heal();
+    assert_eq!(scene.balance(ALICE), Scene::FUNDS - 5);
+    scene.verify();
+}
+
+#[test]
+fn an_old_disk_does_not_elect_two_nodes_that_lag() {
+    forget_a_commit(|scene| scene.copy_disk(N4));
+}
+
+#[test]
+fn an_empty_disk_does_not_elect_two_nodes_that_lag() {
+    forget_a_commit(|_| Disk::default());
+}
+
+#[test]
+fn traffic_goes_on_while_the_directory_has_no_majority() {
+    let mut scene = Scene::new(&Layout { spares: 3, ..Layout::plain(3) }, &[(ALICE, 2), (BOB, 3)]);
+    for (from, to) in [(N2, N5), (N3, N6)] {
+        scene.ask(async move |teller| {
+            teller.client.move_replica(RangeId::DIRECTORY, from, to).await
+        });
+    }
+    scene.kill(N5);
+    scene.kill(N6);
+    assert!(slowest(&scene.keep_paying(ALICE, BOB, 500, ms(10))) <= ms(50));
+
+    // Even a new leaseholder is found without it.
+    scene.kill(N2);
+    assert!(slowest(&[scene.pay(ALICE, BOB, 1)]) <= ms(2500));
+    [N2, N5, N6].into_iter().for_each(|node| scene.start(node));
+    scene.verify();
+}
+
+#[test]
+fn a_move_is_finished_by_the_next_keeper_of_the_directory() {
+    let mut layout = Layout { spares: 1, ..Layout::plain(5) };
+    (layout.limits.chunk_bytes, layout.limits.snapshot_rate) = (100, 5000);
+    let mut scene = scene(layout);
+    slowest(&scene.keep_paying(ALICE, BOB, 50, ms(1)));
+    let (range, client) = (scene.range_of(ALICE), scene.teller.client.clone());
+    let order =
+        scene.teller.terminal().spawn(async move { client.move_replica(range, N1, N6).await });
+
+    let members = |scene: &Scene| scene.serving(ALICE).unwrap().1.descriptor().clone();
+    scene.run_for(ms(200));
+    assert_eq!(members(&scene).learners, [N6]);
+    scene.cut_power(N1);
+    scene.finish(order).unwrap();
+    assert_eq!(members(&scene).voters, [N2, N3, N4, N5, N6]);
+
+    scene.start(N1);
+    scene.verify();
+}
+
+#[test]
+fn a_node_that_is_gone_for_good_is_replaced() {
+    let mut layout = Layout { spares: 1, ..Layout::plain(5) };
+    layout.policy.automatic = true;
+    let mut scene = scene(layout);
+    scene.cut_power(N1);
+    // Settling means that no range counts on a node that is down.
+    scene.verify();
+    assert_eq!(scene.serving(ALICE).unwrap().1.descriptor().voters, [N2, N3, N4, N5, N6]);
+}
+
+#[test]
+fn draining_and_restarting_each_node_in_turn_fails_nothing() {
+    let mut scene = five_nodes();
+    for node in scene.nodes() {
+        scene.drain(node);
+        assert!(slowest(&scene.keep_paying(ALICE, BOB, 50, ms(10))) <= ms(200));
+        assert_eq!(scene.status(node).unwrap().leases, 0);
+        scene.kill(node);
+        scene.start(node);
+        assert!(slowest(&scene.keep_paying(ALICE, BOB, 400, ms(10))) <= ms(200));
+    }
+    scene.verify();
+}
