@@ -1,0 +1,53 @@
+# Leases
+
+## The problem
+
+A leaseholder answers reads with no consensus round, and may freeze at any instruction. There are
+thousands of ranges, so renewing each through its own log would keep an idle cluster's disks busy. And
+a node may come back with an old copy of its disk, which has forgotten whatever promises it wrote down.
+
+## Options
+
+These were weighed on paper; only the last was built.
+
+| | Idle cost | Old disk | Failover |
+|---|---|---|---|
+| A lease entry in each range's log | A sync on five nodes per renewal | Covered by the log's own rules | The lease |
+| A successor always waits a whole lease | None | Safe | Detection *plus* the lease: over 2.1 s before anything else |
+| Promises by pair of nodes, synced, carried by votes | A sync per beat | The promise is forgotten | The lease |
+| **The same, never written, with a bound** | None | Safe | The lease |
+
+A follower refuses to promise more than 3.2 s beyond its own `earliest` (the lease, plus four times the
+limit on ε). After a restart it assumes that it promised that much to everyone. So nothing depends on
+the disk. The price is that a restart of a majority takes 3.2 s longer to serve.
+
+Promises reach the successor in the answers to its first beat, not in votes, so the Raft library needs
+no change. A change of members carries the leader's furthest request in its entry, since two moves in a
+row can leave a quorum that never promised anything.
+
+The lease is 1.2 s, renewed every 100 ms, and followers campaign after 0.9 s of silence. The election
+therefore finishes while the lease runs out.
+
+## Polite endings
+
+A tenure logs `Open` before it serves and `Close`, with the highest timestamp served, when it stops by
+choice. A successor that finds the range closed starts at once. `Open` costs a round at each start. I
+first tried to do without it, by looking at whether the last entry was a `Close`, but then a leader in
+between that served only reads would have left no trace but its term's empty entry.
+
+## Old disks
+
+The starting design had peers remember how far each store had come. That detects nothing when the
+peers that remember are the ones that are down, so it also needed the rule that unconfirmed votes need
+four of five. With that rule the remembering adds nothing for one old disk, and was left out.
+
+Writing it down showed three holes in "four of five" alone:
+
+- A rolled-back follower has forgotten its *term*, and can help a deposed leader commit. So a doubted
+  replica takes no entries until a leader shows a lease granted after the restart.
+- A vote cast just before the crash can still be on its way. So votes expire after 500 ms, and doubt
+  lasts at least 600.
+- A rolled-back *leader* can ask for the same term again, and Raft repeats its votes. So we never repeat one.
+
+What it costs: with two nodes down, restarting a third stops its ranges until a fourth is back, even if
+its disk was fine. Nothing can tell that case from the dangerous one. `--trust-disk` overrides it.
