@@ -12,6 +12,7 @@ use std::{
 use anyhow::{Context, anyhow, bail, ensure};
 use serde::Deserialize;
 use tally_clock::{Fault, Reference};
+use tally_directory::placement::voters_for;
 use tally_server::{Config, DiskFaults};
 use tally_types::NodeId;
 
@@ -291,11 +292,15 @@ impl Manifest {
     }
 
     fn await_serving(&self) -> anyhow::Result<()> {
-        let voters = self.founders().into();
         self.await_unless_dead(&self.nodes, || {
             for node in &self.nodes {
                 ensure!(node.is_ready(), "node {} is not ready", node.id);
             }
+            let Nodes { nodes } = self.nodes[0].get("/v1/nodes")?;
+            ensure!(nodes.len() >= self.nodes.len(), "the directory does not know every node");
+            let staying =
+                |zone| nodes.iter().filter(move |it| it.zone == zone && it.duty == "serve");
+            let voters = voters_for((1..=self.zones).map(|zone| staying(zone).count()));
             let Ranges { ranges } = self.nodes[0].get("/v1/ranges")?;
             let whole = |range: &Range| range.leader.is_some() && range.replicas.len() >= voters;
             ensure!(!ranges.is_empty() && ranges.iter().all(whole), "a range is not whole");
@@ -322,6 +327,18 @@ impl Manifest {
         let tail = lines[lines.len().saturating_sub(8)..].join("\n");
         anyhow!("node {id} has died. {} ends:\n{tail}", path.display())
     }
+}
+
+/// Part of the answer to `GET /v1/nodes`.
+#[derive(Deserialize)]
+struct Nodes {
+    nodes: Vec<Member>,
+}
+
+#[derive(Deserialize)]
+struct Member {
+    zone: u16,
+    duty: String,
 }
 
 /// Part of the answer to `GET /v1/ranges`.

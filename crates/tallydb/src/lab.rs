@@ -118,7 +118,8 @@ struct Clock {
     /// Shift it steadily, such as 200ppm. Up to ±200ppm the shift stops at ε; beyond, it never does
     #[arg(long, allow_hyphen_values = true, value_parser = parse_drift)]
     drift: Option<i32>,
-    /// Silence the time servers. After a second, ε grows by 2ms every second
+    /// Silence the time servers. After a second, ε grows by 2ms every second. A node that restarts
+    /// meanwhile has no interval at all, and waits
     #[arg(long)]
     stall: bool,
 }

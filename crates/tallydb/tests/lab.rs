@@ -179,6 +179,15 @@ fn down_leaves_no_process_and_up_resumes() {
 }
 
 #[test]
+fn up_waits_for_the_voters_that_did_not_found_the_cluster() {
+    let lab = Lab::empty();
+    lab.run("lab up --memory-mib 256 --nodes 5 --zones 3");
+    for range in lab.ask("range list")["ranges"].as_array().unwrap() {
+        assert_eq!(range["replicas"], json!([1, 2, 3, 4, 5]));
+    }
+}
+
+#[test]
 fn a_node_that_lost_its_disk_catches_up() {
     let lab = Lab::funded("");
     let old = lab.node(1);

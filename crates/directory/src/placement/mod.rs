@@ -40,6 +40,7 @@ mod replicas;
 mod usage;
 mod view;
 
+pub use replicas::voters_for;
 pub use usage::Usage;
 pub use view::*;
 

@@ -114,10 +114,14 @@ fn least_needed(
     })
 }
 
+fn voters_wanted(draft: &Draft) -> usize {
+    voters_for(draft.zones.iter().map(Vec::len))
+}
+
 /// As many voters as there are nodes for, up to five. But three zones are never given a number
 /// that would leave one of them with half the votes, since its loss would then stop the range.
-fn voters_wanted(draft: &Draft) -> usize {
-    let sizes = draft.zones.iter().map(Vec::len).filter(|&size| size > 0);
+pub fn voters_for(zone_sizes: impl Iterator<Item = usize> + Clone) -> usize {
+    let sizes = zone_sizes.filter(|&size| size > 0);
     let zones = sizes.clone().count();
     let room: usize = sizes.map(|size| if zones < 3 { size } else { size.min(2) }).sum();
     if zones >= 3 && room < VOTERS { zones } else { room.min(VOTERS) }
