@@ -47,12 +47,32 @@ With the election ending 1,200 ms after the fault, a write that was sent to the 
 
 Each is one run with one seed for the jitter. In the first two cases the back-off can add up to 100 ms.
 
+On a real lab of five nodes at 500 transfers a second (a debug build on a busy machine, one run each), no
+request failed and the slowest commit took 1,141 ms when a node was frozen for 4.2 s, and 1,178 ms
+when one was killed.
+
 ## Five thousand caches
 
 Each client has a router of its own, and one task drives them all over shared connections. The top
 bits of a call's id say whose it is, so replies need no table, and only routers with requests under
 way are ticked. In `cargo test -p tally-client`, 5,000 clients whose range splits and changes leader
 get one redirect each, make no look-up, and then send nothing while idle. Those nodes are stand-ins.
+
+On the same real lab, `tallydb bench --workload hot-range --accounts 5000 --ranges 0 --clients 5000
+--rate 2000 --seconds 15` starts every cache cold while placement splits ranges and moves leases. A
+probe teaches only a few routes, so cold caches send many. Fetching every route from the directory at
+a client's third probe looked like a clear gain, and was not:
+
+| A cache with a gap | Ranges at the end | Probes | Redirects | Look-ups | Commit p99, ms |
+|---|---|---|---|---|---|
+| Probes the seeds, first run | 52 | 61,232 | 5,525 | 40 | 30 |
+| The same, second run | 63 | 75,146 | 7,429 | 107 | 54 |
+| Soon fetches every route | 73 | 21,736 | 30,189 | 4,999 | 72 |
+
+It saves about a third of the extra calls, but routes fetched early are stale by the time they are used,
+and every client calls on the one directory. It was taken out again. The runs followed one another on
+one growing cluster, so the latencies say little. No request failed in any of them. Redirects here are
+those of requests; a probe may be answered with one too.
 
 ## What a call costs
 
