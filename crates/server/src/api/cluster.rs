@@ -1,5 +1,7 @@
 //! The `Cluster` service.
 
+use std::time::Instant;
+
 use tally_client::{AccountId, Error, NodeId, RangeId, RangeInfo};
 use tally_types::{Duty, NodeStatus};
 
@@ -57,8 +59,8 @@ impl Api {
     }
 
     pub async fn compare_replicas(&self, _: CompareReplicasRequest) -> Result<Comparison> {
-        // It reads all the data, so only its parts have a deadline.
-        let client = self.gateway.with_timeout(PATIENCE * self.timeout);
+        // A dead voter holds each of its ranges up for one timeout, so that is the usual one.
+        let client = self.gateway.with_deadline(Instant::now() + 2 * PATIENCE * self.timeout);
         let ranges = client.compare_replicas().await?.into_iter().map(|range| RangeChecksums {
             range: range.range.0,
             agree: range.agree(),

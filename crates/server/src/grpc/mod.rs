@@ -18,6 +18,9 @@ use crate::{
     proto::{cluster_server::*, ledger_server::*, *},
 };
 
+/// Routing clients fill a batch to about a megabyte. A call can decode to many times its size.
+const MAX_BATCH_BYTES: usize = 4 << 20;
+
 /// Serves until `routing.stop`, and then finishes the calls under way.
 pub async fn serve(listener: TcpListener, api: Api, routing: Routing) -> anyhow::Result<()> {
     let (reporter, health) = tonic_health::server::health_reporter();
@@ -36,7 +39,7 @@ pub async fn serve(listener: TcpListener, api: Api, routing: Routing) -> anyhow:
         .http2_keepalive_interval(Some(Duration::from_secs(30)))
         .add_service(LedgerServer::new(api.clone()).max_decoding_message_size(MAX_MESSAGE_BYTES))
         .add_service(ClusterServer::new(api))
-        .add_service(RoutingServer::new(routing))
+        .add_service(RoutingServer::new(routing).max_decoding_message_size(MAX_BATCH_BYTES))
         .add_service(health)
         .add_service(reflection().build_v1()?)
         .add_service(reflection().build_v1alpha()?)

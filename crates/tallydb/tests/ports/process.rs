@@ -1,8 +1,9 @@
 use std::{
     fs,
     io::{Read, Write},
-    net::{Shutdown, TcpStream},
+    net::{Shutdown, TcpStream, UdpSocket},
     path::Path,
+    process::Stdio,
     time::Duration,
 };
 
@@ -110,6 +111,8 @@ fn damage_tables(dir: &Path) {
 fn a_node_with_no_clock_and_no_lab_listens_refuses_and_hides_its_fault_controls() {
     let cluster = Cluster::start(1);
     cluster.lab.down().unwrap();
+    // A time server that never answers. It also keeps other labs off these ports.
+    let _mute = UdpSocket::bind(cluster.lab.manifest().unwrap().time_servers[0].address).unwrap();
     let file = cluster.dir.path().join("config/node1.toml");
     let mut config: tally_server::Config =
         toml::from_str(&fs::read_to_string(&file).unwrap()).unwrap();
@@ -123,7 +126,8 @@ fn a_node_with_no_clock_and_no_lab_listens_refuses_and_hides_its_fault_controls(
         }
     }
     let mut start = std::process::Command::new(env!("CARGO_BIN_EXE_tallydb"));
-    let _child = Child(start.args(["start", "--config"]).arg(file).spawn().unwrap());
+    let _child =
+        Child(start.args(["start", "--config"]).arg(file).stderr(Stdio::null()).spawn().unwrap());
     let node = cluster.node(1);
     eventually(|| TcpStream::connect(node.http).ok());
     send_once(&node, "GET", "/healthz", "").ok();
