@@ -176,7 +176,9 @@ impl Group {
             StateRole::Candidate => self.election.begin_round(true, host),
             StateRole::Leader if self.standing == Standing::Confirmed => {}
             // A sound quorum has just found its log good enough.
-            StateRole::Leader => self.standing = Standing::Vouched(self.last_index()),
+            StateRole::Leader => {
+                self.standing = Standing::Vouched { term: self.term(), index: self.last_index() }
+            }
             StateRole::Follower if self.leader().is_none() => self.election.make_way(host),
             StateRole::Follower => {}
         }

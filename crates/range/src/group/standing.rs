@@ -12,8 +12,8 @@ pub(crate) enum Standing {
     /// It may have forgotten a newer term, so it must not help an old leader commit. It waits for
     /// a leader that the others still followed after this timestamp.
     Doubted(Timestamp),
-    /// Its term is current, but it may have forgotten entries up to this index.
-    Vouched(u64),
+    /// Its term is current, but it may have forgotten entries up to the end of this leader's log.
+    Vouched { term: u64, index: u64 },
     /// It holds whatever it ever acknowledged that could still matter.
     Confirmed,
 }
@@ -32,18 +32,20 @@ impl Standing {
     }
 
     pub fn hear(&mut self, beat: &Beat, host: &Host) {
+        let vouched = Self::Vouched { term: beat.term, index: beat.last_index };
         *self = match *self {
             // It opened without a clock, so the wait starts now.
             Self::Doubted(Timestamp::MAX) => Self::on_opening(host),
-            Self::Doubted(until) if beat.proven > until => Self::Vouched(beat.last_index),
-            // What a later leader lacks can never commit.
-            Self::Vouched(index) => Self::Vouched(index.min(beat.last_index)),
+            Self::Doubted(until) if beat.proven > until => vouched,
+            // What a later leader lacks can never commit. A shorter log in the same term is just
+            // an old beat, which may be from before the entries that were forgotten.
+            Self::Vouched { term, index } if beat.term > term && beat.last_index < index => vouched,
             unchanged => unchanged,
         };
     }
 
     pub fn applied(&mut self, applied: u64) {
-        if matches!(*self, Self::Vouched(index) if applied >= index) {
+        if matches!(*self, Self::Vouched { index, .. } if applied >= index) {
             reached("replica confirmed");
             *self = Self::Confirmed;
         }

@@ -137,6 +137,10 @@ impl Outlook<'_> {
         match (remove, promote) {
             (None, None) => Step::Done,
             (None, Some(_)) if from.is_some() => invalid("that node holds no voter of the range"),
+            // A late copy of a swap must not become a removal. Only a lone voter goes in two steps.
+            (Some(_), None) if to.is_some() && descriptor.voters.len() > 2 => {
+                invalid("both nodes hold a voter of the range")
+            }
             (Some(_), None) if descriptor.voters.len() == 1 => invalid("a range needs a voter"),
             (_, Some(node)) if !descriptor.learners.contains(&node) => {
                 Step::Change(MemberChange::AddLearner(node))
