@@ -51,6 +51,8 @@ pub(crate) struct Vitals {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum Transfer {
     Offer(Arc<Descriptor>, LogPoint),
+    /// An offer from a replica with no leader, for a voter that has no replica at all.
+    Rescue(Arc<Descriptor>, LogPoint),
     /// The last chunk brings the range's state.
     Chunk {
         number: u64,

@@ -136,7 +136,7 @@ impl Node {
         node.set_time(now);
         for (range, state) in engine.recover()? {
             let replica =
-                Replica::open(wire::decode(&state)?, node.shelf.take(range), &mut node.host);
+                Replica::open(wire::decode(&state)?, node.shelf.take(range), None, &mut node.host);
             node.replicas.insert(replica);
         }
         node.replicas.lay_out();

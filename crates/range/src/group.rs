@@ -19,8 +19,9 @@ use tally_types::{
     wire,
 };
 
+pub(crate) use self::progress::MemberChange;
+pub use self::standing::Standing;
 use self::{election::Election, log::RangeLog};
-pub(crate) use self::{progress::MemberChange, standing::Standing};
 use crate::{Beat, Command, Host, RaftMessage, RangeState, message::node_id};
 
 /// What Raft handed out at one time, until the log batch that holds it is synced.

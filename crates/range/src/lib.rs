@@ -25,7 +25,8 @@
 //! A restarted replica cannot know whether its disk is current, so it is *doubted*. It takes no
 //! entries until a leader shows a lease granted after the restart, and its votes are marked until
 //! it has caught up with that leader. A quorum that leans on marked votes needs one more than a
-//! majority. That is safe with one old disk at a time; a replica with no data never votes at all.
+//! majority. That is safe with one old disk at a time. A node with no data never votes at all: it
+//! first gets a copy of the range, from the leader or, if none can be elected, from any replica.
 //!
 //! # Left out
 //!
@@ -45,6 +46,7 @@ mod saves;
 mod state;
 pub mod timing;
 
+pub use group::Standing;
 pub use host::{Actions, Event, Host, LogPressure, TenureId};
 pub use message::{Beat, RaftMessage, Renewal, Stance, Support};
 pub use replica::Replica;

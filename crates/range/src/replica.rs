@@ -6,7 +6,7 @@ mod serve;
 
 use std::{collections::VecDeque, sync::Arc, time::Duration};
 
-use tally_storage::{HardState, LogPoint, StoredLog, Write};
+use tally_storage::{LogPoint, StoredLog, Write};
 use tally_types::{Descriptor, NodeId, RangeStatus, Route, Size, Timestamp};
 
 use self::serve::Queued;
@@ -38,9 +38,16 @@ pub struct Replica {
 }
 
 impl Replica {
-    /// Opens a replica whose state is flushed in the engine.
-    pub fn open(state: RangeState, log: StoredLog, host: &mut Host) -> Self {
-        let group = Group::open(&state, log, Standing::on_opening(host), false, host);
+    /// Opens a replica whose state is flushed in the engine. If that is a snapshot which replaces
+    /// a running replica, nothing has been forgotten, and it keeps that one's `standing`.
+    pub fn open(
+        state: RangeState,
+        log: StoredLog,
+        standing: Option<Standing>,
+        host: &mut Host,
+    ) -> Self {
+        let standing = standing.unwrap_or_else(|| Standing::on_opening(host));
+        let group = Group::open(&state, log, standing, false, host);
         let mut replica = Self::new(state, group, Timestamp::ZERO, host);
         replica.saves.add(0, &replica.state, host);
         replica
@@ -63,12 +70,13 @@ impl Replica {
         Self { state, group, leader: None, promises, safe, saves, deferred, queue, shared: 0 }
     }
 
-    /// Sends every caller elsewhere, and returns the vote that the node must go on remembering.
-    pub fn close(mut self, host: &mut Host) -> HardState {
+    /// Sends every caller elsewhere. Returns what the node must go on remembering: an empty log
+    /// with the vote, based where this one ended.
+    pub fn close(mut self, host: &mut Host) -> StoredLog {
         self.resign(host);
         self.deferred.abandon(&mut host.out);
         self.retry_queue(host);
-        self.group.log().hard_state().clone()
+        self.group.log().emptied()
     }
 
     /// Its applied state.
@@ -108,6 +116,11 @@ impl Replica {
     /// Whether it leads its group, with or without a lease.
     pub fn leads(&self) -> bool {
         self.leader.is_some()
+    }
+
+    /// How far its memory can be trusted.
+    pub fn standing(&self) -> Standing {
+        self.group.standing
     }
 
     /// Whether a leader has caught it up since it opened.

@@ -41,6 +41,19 @@ pub struct StoredLog {
     pub last_index: u64,
 }
 
+impl StoredLog {
+    /// Its last entry, or its base if there is none.
+    pub fn last(&self) -> LogPoint {
+        LogPoint { index: self.last_index, term: self.terms.last().unwrap_or(&self.base).term }
+    }
+
+    /// The term of an entry that it has, or of its base.
+    pub fn term_at(&self, index: u64) -> Option<u64> {
+        let start = self.terms.iter().rfind(|start| start.index <= index).unwrap_or(&self.base);
+        (self.base.index..=self.last_index).contains(&index).then_some(start.term)
+    }
+}
+
 /// The log. One thread writes, while another may read.
 pub trait Log: Send + Sync {
     /// Makes the changes, in order. After a crash the log holds a prefix of all the changes ever

@@ -31,7 +31,8 @@ pub(super) enum Errand {
     Tenure(TenureId, Question),
     Notice,
     Keeper(Task),
-    Report,
+    /// A report that listed these ranges as strays.
+    Report(Vec<RangeId>),
     Merge(RangeId),
 }
 
@@ -269,7 +270,7 @@ impl Node {
                 }
                 Errand::Notice => {}
                 Errand::Keeper(task) => self.keeper_heard(task, result),
-                Errand::Report => self.briefed(result),
+                Errand::Report(strays) => self.briefed(result, strays),
                 Errand::Merge(range) => self.absorbed(range, result.is_ok()),
             }
         }

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use rand::RngExt;
 use tally_directory::{Keeper, Task};
 use tally_range::{Replica, TenureId};
 use tally_txn::Caller;
@@ -116,13 +117,17 @@ impl Node {
             strays: strays.map(|replica| replica.descriptor().clone()).collect(),
             members_digest: members_digest.unwrap_or(0),
         };
+        let errand = Errand::Report(report.strays.iter().map(|stray| stray.id).collect());
         let request = Request::Directory(Box::new(DirectoryRequest::Report(Box::new(report))));
-        self.send(request, REPORT_EVERY, Errand::Report);
+        self.send(request, REPORT_EVERY, errand);
     }
 
-    pub(super) fn briefed(&mut self, result: Result<Response, Failure>) {
+    pub(super) fn briefed(&mut self, result: Result<Response, Failure>, strays: Vec<RangeId>) {
         self.directory.reporting = false;
-        let Ok(Response::Briefing(briefing)) = result else { return };
+        let Ok(Response::Briefing(briefing)) = result else {
+            // The directory cannot speak for its own range.
+            return self.rescue(RangeId::DIRECTORY);
+        };
         self.directory.members_digest = Some(briefing.members_digest);
         if let Some(members) = briefing.members {
             self.router.set_seeds(members.iter().map(|member| member.id).collect());
@@ -131,6 +136,22 @@ impl Node {
         for route in briefing.routes {
             self.drop_strays(&route);
             self.router.learn(route);
+        }
+        strays.into_iter().for_each(|range| self.rescue(range));
+    }
+
+    /// Offers a stray to its other voters, in case they have no replica to vote with. Only to those
+    /// that its newest route still lists, or one that was left behind could raise a second group.
+    fn rescue(&mut self, range: RangeId) {
+        let stray = self.replicas.get(range).filter(|hosted| self.is_stray(&hosted.replica));
+        let Some(own) = stray.map(|hosted| hosted.replica.descriptor()) else { return };
+        let newest = self.router.routes().get(range).map_or(own, |route| &route.descriptor);
+        let mut voters: Vec<_> = own.members().filter(|node| *node != self.host.id).collect();
+        voters.retain(|node| newest.members().any(|member| member == *node));
+        // One at a time, so that offers to the dead do not take up every transfer.
+        if !voters.is_empty() {
+            let voter = voters[self.host.rng.random_range(0..voters.len())];
+            self.offer_snapshot(range, voter);
         }
     }
 

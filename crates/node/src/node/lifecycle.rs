@@ -9,7 +9,7 @@ use tally_types::{Descriptor, Map, RangeId, probe::reached};
 use super::Node;
 
 /// The logs of ranges that have no replica here. One may belong to a split that is about to be
-/// applied again. The rest keep only their vote, in case the range comes back.
+/// applied again. The rest keep only their vote and their end, in case the range comes back.
 #[derive(Debug)]
 pub(super) struct Shelf {
     logs: Map<RangeId, StoredLog>,
@@ -25,6 +25,15 @@ impl Shelf {
     pub fn take(&mut self, range: RangeId) -> StoredLog {
         self.doomed.retain(|(_, doomed)| *doomed != range);
         self.logs.remove(&range).unwrap_or_default()
+    }
+
+    /// Whether a replica that opened at `point` would have all that the node ever acknowledged.
+    pub fn is_covered_by(&self, range: RangeId, point: LogPoint) -> bool {
+        self.logs.get(&range).is_none_or(|log| {
+            let last = log.last();
+            (point.term, point.index) >= (last.term, last.index)
+                || log.term_at(point.index) == Some(point.term)
+        })
     }
 }
 
@@ -104,15 +113,14 @@ impl Node {
     /// Stops a replica, and touches nothing on disk.
     pub(super) fn shelve(&mut self, range: RangeId) {
         let Some(replica) = self.replicas.remove(range) else { return };
-        let hard_state = replica.close(&mut self.host);
+        self.shelf.logs.insert(range, replica.close(&mut self.host));
         self.host.out.events.clear();
-        self.shelf.logs.insert(range, StoredLog { hard_state, ..StoredLog::default() });
     }
 
     pub(super) fn wipe_logs(&mut self) {
         for (_, range) in self.shelf.doomed.extract_if(.., |(batch, _)| *batch <= self.host.flushed)
         {
-            self.host.out.log.push((range, LogWrite::Reset(LogPoint::default())));
+            self.host.out.log.push((range, LogWrite::Reset(self.shelf.logs[&range].base)));
         }
     }
 }

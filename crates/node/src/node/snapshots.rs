@@ -4,6 +4,10 @@
 //! chunks aside, so that a replica which it already has can go on voting, and swaps them in at
 //! the end. Nothing is ever resent: a transfer that stalls is dropped, and the next beat that
 //! finds the member behind starts another.
+//!
+//! A voter with no replica cannot vote, and its group may have no sound quorum without it. So a
+//! replica that has long had no leader offers itself too. Whoever takes that copy is doubted, just
+//! as if it had come back with an old disk.
 
 mod receive;
 mod send;
@@ -51,7 +55,12 @@ impl Snapshots {
 impl Node {
     pub(super) fn transfer_step(&mut self, peer: NodeId, id: u64, step: Transfer) {
         match step {
-            Transfer::Offer(descriptor, applied) => self.offered(peer, id, descriptor, applied),
+            Transfer::Rescue(descriptor, _) if self.replicas.get(descriptor.id).is_some() => {
+                self.post.to(peer).transfers.push((id, Transfer::End));
+            }
+            Transfer::Offer(descriptor, applied) | Transfer::Rescue(descriptor, applied) => {
+                self.offered(peer, id, descriptor, applied);
+            }
             Transfer::Chunk { number, data, state } => self.stage(peer, id, number, data, state),
             Transfer::Next(number) => self.wanted(id, number),
             Transfer::End => self.stop_sending(id),

@@ -30,14 +30,14 @@ impl RangeLog {
     /// entry is from before a snapshot, or from another copy of the disk, and starts afresh.
     pub fn open(state: &RangeState, mut stored: StoredLog, host: &mut Host) -> Self {
         let (range, applied) = (state.descriptor.id, state.applied);
-        if term_at(&stored, applied.index) != Ok(applied.term) {
+        if stored.term_at(applied.index) != Some(applied.term) {
             host.out.log.push((range, LogWrite::Reset(applied)));
             let hard_state = HardState { commit: 0, ..stored.hard_state };
             stored =
                 StoredLog { hard_state, base: applied, terms: vec![], last_index: applied.index };
             host.out.log.push((range, LogWrite::HardState(stored.hard_state.clone())));
         }
-        let last_term = stored.terms.last().unwrap_or(&stored.base).term;
+        let last_term = stored.last().term;
         let hard = &mut stored.hard_state;
         hard.commit = hard.commit.clamp(applied.index, stored.last_index);
         if hard.term < last_term {
@@ -62,8 +62,10 @@ impl RangeLog {
         host.out.log.push((self.range, LogWrite::HardState(hard_state)));
     }
 
-    pub fn hard_state(&self) -> &HardState {
-        &self.stored.hard_state
+    /// What would be stored if every entry were dropped.
+    pub fn emptied(&self) -> StoredLog {
+        let (hard_state, base) = (self.stored.hard_state.clone(), self.stored.last());
+        StoredLog { hard_state, base, terms: Vec::new(), last_index: base.index }
     }
 
     pub fn append(&mut self, entries: Vec<Entry>, host: &mut Host) {
@@ -92,7 +94,7 @@ impl RangeLog {
         let Some(dropped) = index.checked_sub(self.base()).filter(|count| *count > 0) else {
             return;
         };
-        let base = LogPoint { index, term: term_at(&self.stored, index).expect("it was applied") };
+        let base = LogPoint { index, term: self.stored.term_at(index).expect("it was applied") };
         self.bytes -= self.bytes / (self.stored.last_index - self.base()) * dropped;
         self.evict(index);
         // The run that the base lies in may go on above it.
@@ -101,16 +103,6 @@ impl RangeLog {
         self.stored.base = base;
         host.out.log.push((self.range, LogWrite::Truncate(base)));
     }
-}
-
-fn term_at(log: &StoredLog, index: u64) -> Result<u64, StorageError> {
-    if index < log.base.index {
-        return Err(StorageError::Compacted);
-    }
-    if index > log.last_index {
-        return Err(StorageError::Unavailable);
-    }
-    Ok(log.terms.iter().rfind(|start| start.index <= index).unwrap_or(&log.base).term)
 }
 
 impl raft::Storage for RangeLog {
@@ -150,7 +142,9 @@ impl raft::Storage for RangeLog {
     }
 
     fn term(&self, index: u64) -> raft::Result<u64> {
-        Ok(term_at(&self.stored, index)?)
+        let lacking =
+            if index < self.base() { StorageError::Compacted } else { StorageError::Unavailable };
+        Ok(self.stored.term_at(index).ok_or(lacking)?)
     }
 
     fn first_index(&self) -> raft::Result<u64> {

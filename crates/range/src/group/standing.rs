@@ -7,31 +7,37 @@ use tally_types::{
 
 use crate::{Beat, Host, timing::DOUBT};
 
+/// What a replica has shown about its disk since the node started.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) enum Standing {
+pub enum Standing {
     /// It may have forgotten a newer term, so it must not help an old leader commit. It waits for
     /// a leader that the others still followed after this timestamp.
     Doubted(Timestamp),
     /// Its term is current, but it may have forgotten entries up to the end of this leader's log.
-    Vouched { term: u64, index: u64 },
+    Vouched {
+        /// The term of the leader that said so.
+        term: u64,
+        /// The end of that leader's log.
+        index: u64,
+    },
     /// It holds whatever it ever acknowledged that could still matter.
     Confirmed,
 }
 
 impl Standing {
     /// For a replica that has just come from a disk.
-    pub fn on_opening(host: &Host) -> Self {
+    pub(crate) fn on_opening(host: &Host) -> Self {
         if host.trust_disk || planted(Bug::OldDiskVotes) {
             return Self::Confirmed;
         }
         Self::Doubted(host.clock.map_or(Timestamp::MAX, |clock| clock.latest + DOUBT))
     }
 
-    pub fn is_vouched(self) -> bool {
+    pub(crate) fn is_vouched(self) -> bool {
         !matches!(self, Self::Doubted(_))
     }
 
-    pub fn hear(&mut self, beat: &Beat, host: &Host) {
+    pub(crate) fn hear(&mut self, beat: &Beat, host: &Host) {
         let vouched = Self::Vouched { term: beat.term, index: beat.last_index };
         *self = match *self {
             // It opened without a clock, so the wait starts now.
@@ -44,7 +50,7 @@ impl Standing {
         };
     }
 
-    pub fn applied(&mut self, applied: u64) {
+    pub(crate) fn applied(&mut self, applied: u64) {
         if matches!(*self, Self::Vouched { index, .. } if applied >= index) {
             reached("replica confirmed");
             *self = Self::Confirmed;

@@ -105,11 +105,18 @@ impl Replica {
         match support.stance {
             Stance::Follows(follower) => {
                 leader.lease.back(from, renewal, follower, descriptor, host.uptime);
+                if self.group.is_out_of_reach(from) {
+                    let base = self.group.log().base();
+                    if follower.applied < base {
+                        host.out.events.push(Event::NeedsSnapshot(from));
+                    }
+                    // Raft knows nothing of snapshots, and would never try this member again.
+                    if follower.last_index >= base {
+                        self.group.forget_progress(from);
+                    }
+                }
                 if follower.vouched {
                     self.group.supported(from, follower.last_index, host);
-                }
-                if self.group.is_out_of_reach(from) {
-                    host.out.events.push(Event::NeedsSnapshot(from));
                 }
             }
             Stance::Missing => {

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use tally_range::{RangeState, Replica};
+use tally_range::{RangeState, Replica, Standing};
 use tally_storage::{Answer, Handle, LogPoint, Query, Write};
 use tally_types::{Descriptor, NodeId, RangeId, Uptime, probe::reached, wire};
 
@@ -30,6 +30,8 @@ pub(super) struct Incoming {
 pub(super) struct Installing {
     pub state: RangeState,
     batch: u64,
+    /// That of the replica which it replaces.
+    standing: Option<Standing>,
 }
 
 impl Node {
@@ -59,7 +61,10 @@ impl Node {
 
     /// Whether the snapshot would replace only what is of no more use.
     fn has_room_for(&self, new: &Descriptor, applied: LogPoint) -> bool {
-        let needed = self.replicas.get(new.id).is_none_or(|hosted| !hosted.replica.holds(applied));
+        let needed = match self.replicas.get(new.id) {
+            Some(hosted) => !hosted.replica.holds(applied),
+            None => self.shelf.is_covered_by(new.id, applied),
+        };
         // An older range that starts inside the new one was absorbed. One that starts before it
         // has yet to apply the split, and may be needed by its own group.
         let obsolete = |here: &Arc<Descriptor>| {
@@ -123,21 +128,26 @@ impl Node {
             }
         }
         self.cut_engine_batch();
+        let standing = self.replicas.get(range).map(|old| old.replica.standing());
         self.shelve(range);
         self.replicas.lay_out();
         let install = Write::Install { range, state: state.encode(), clear, staged };
-        self.snapshots.installing.push(Installing { state, batch: self.engine.filling() });
+        self.snapshots.installing.push(Installing {
+            state,
+            batch: self.engine.filling(),
+            standing,
+        });
         self.engine.cut(vec![install], true, self.host.uptime);
     }
 
     pub(in crate::node) fn finish_installs(&mut self) {
         let flushed = self.host.flushed;
-        for Installing { state, .. } in
+        for Installing { state, standing, .. } in
             self.snapshots.installing.extract_if(.., |next| next.batch <= flushed)
         {
             self.counters.snapshots += 1;
             let log = self.shelf.take(state.descriptor.id);
-            self.replicas.insert(Replica::open(state, log, &mut self.host));
+            self.replicas.insert(Replica::open(state, log, standing, &mut self.host));
             self.replicas.lay_out();
         }
     }

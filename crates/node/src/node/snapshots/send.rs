@@ -50,15 +50,14 @@ impl Node {
         {
             return;
         }
-        let Some(state) = self.replicas.get(range).map(|hosted| hosted.replica.state()) else {
+        let Some(replica) = self.replicas.get(range).map(|hosted| &hosted.replica) else {
             return;
         };
+        let state = replica.state();
+        let offer = if replica.leads() { Transfer::Offer } else { Transfer::Rescue };
         let (id, step) = (self.host.rng.random(), Step::Sent(self.host.uptime));
         outgoing.insert(id, Outgoing { range, to, source: None, number: 0, step });
-        self.post
-            .to(to)
-            .transfers
-            .push((id, Transfer::Offer(state.descriptor.clone(), state.applied)));
+        self.post.to(to).transfers.push((id, offer(state.descriptor.clone(), state.applied)));
     }
 
     pub(super) fn wanted(&mut self, id: u64, number: u64) {
