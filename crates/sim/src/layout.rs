@@ -51,7 +51,6 @@ impl Layout {
             chunk_bytes: dice.pick(&[300, 4000, usual.chunk_bytes]),
             snapshot_rate: dice.pick(&[200_000, usual.snapshot_rate]),
             flush_bytes: dice.pick(&[500, 10_000, usual.flush_bytes]),
-            ..usual
         };
         let usual = Policy::default();
         let split_bytes = dice.pick(&[8000, 30_000, usual.split_bytes]);

@@ -98,7 +98,7 @@ async fn five_thousand_stale_caches_mend_with_one_redirect_each_and_then_fall_si
 
     wire.lock().messages.clear();
     sleep(Duration::from_secs(60)).await;
-    assert_eq!(wire.lock().messages, []);
+    assert!(wire.lock().messages.is_empty());
 }
 
 #[tokio::test(start_paused = true)]

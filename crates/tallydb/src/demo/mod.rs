@@ -7,7 +7,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-use anyhow::{Context, anyhow, ensure};
+use anyhow::{Context, ensure};
 use tally_client::{
     AccountId, Client, Leg, NewAccount, Receipt, Status, Timestamp, Transfer, TransferId, When,
 };
@@ -37,10 +37,11 @@ pub fn run() -> anyhow::Result<()> {
     let result = runtime.block_on(async {
         let mut interrupt = signal(SignalKind::interrupt())?;
         let mut terminate = signal(SignalKind::terminate())?;
+        // Being cut short is no failure, and leaves nothing worth keeping.
         tokio::select! {
             result = story(&lab) => result,
-            _ = interrupt.recv() => Err(anyhow!("interrupted")),
-            _ = terminate.recv() => Err(anyhow!("terminated")),
+            _ = interrupt.recv() => Ok(()),
+            _ = terminate.recv() => Ok(()),
         }
     });
     // Waits for any lab operation under way, so that no process starts after the clean-up.
