@@ -45,6 +45,10 @@ they lied, and the clock follows the correction. Otherwise a lie of an hour woul
 - Faults are applied by the time servers, per asking node, so nodes run the production clock. All
   the servers read one file, so none outvotes a fault, and a dead or frozen node needs no telling.
 - True time is the machine's uptime plus a constant kept in `lab.json`; no wall-clock step moves it.
+  That was needed sooner than expected: the virtual machine this was written on had its wall clock
+  stepped by 0.5 ms every 100 ms for minutes on end. So a lab's timestamps can stray far beyond ε
+  from `date`, and must be compared with `/v1/clock`. The chrony test at first took the wall clock
+  to be steady, and now allows for exactly the steps that it sees.
 - **Stall.** At 200 ppm, ε would need twenty minutes to reach 250 ms. So after one second of
   silence a lab's nodes widen at 2 ms a second: 250 ms after two minutes, the limit after four.
 - **Drift** of up to 200 ppm is a sound oscillator's, which the bound promises to cover, so it

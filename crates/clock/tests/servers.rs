@@ -42,15 +42,18 @@ fn eventually(clock: &Clock, wanted: impl Fn(Interval) -> bool) {
 
 #[track_caller]
 fn assert_follows(clock: &Clock, truth: Reference) {
+    assert_follows_one_of(clock, || [truth, truth]);
+}
+
+/// Every reading must hold the time on some scale between the two that `truths` gives.
+#[track_caller]
+fn assert_follows_one_of(clock: &Clock, mut truths: impl FnMut() -> [Reference; 2]) {
     eventually(clock, |interval| interval.epsilon() < EPSILON * 2);
     for _ in 0..100 {
         let now = clock.now();
-        let (interval, time) =
-            (now.interval.unwrap(), truth.boot + Duration::from_nanos(now.uptime.0));
-        assert!(
-            (interval.earliest..=interval.latest).contains(&time),
-            "{interval:?} misses {time}"
-        );
+        let interval = now.interval.unwrap();
+        let [low, high] = truths().map(|truth| truth.boot + Duration::from_nanos(now.uptime.0));
+        assert!(interval.earliest <= high && low <= interval.latest, "{interval:?} misses {low}");
         assert!(interval.epsilon() >= EPSILON);
         thread::sleep(Duration::from_millis(2));
     }
@@ -169,6 +172,12 @@ fn chrony_gives_its_own_time_and_none_until_it_is_synchronised() {
     let port = format!("port {port}");
     let upstream =
         [&port, "bindaddress 127.0.0.1", "bindaddress ::1", "allow 127.0.0.1", "local stratum 1"];
+    let mut seen = [reference(3); 2];
     let _upstream = Chronyd::start(dir.path(), "upstream", &upstream);
-    assert_follows(&clock(1, &[serve(Source::Clock(source), EPSILON)]), reference(3));
+    // The upstream's time is this machine's wall clock, which some hypervisors keep stepping.
+    assert_follows_one_of(&clock(1, &[serve(Source::Clock(source), EPSILON)]), || {
+        let wall = reference(3);
+        seen = [seen[0].min(wall), seen[1].max(wall)];
+        seen
+    });
 }
