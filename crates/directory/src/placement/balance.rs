@@ -4,6 +4,7 @@ use super::{
     Freedom, Standing,
     cells::{Cell, CellIndex, Cells},
     draft::{Draft, RangeIndex, Share},
+    voters_for,
 };
 
 /// How many of the emptiest cells a full one tries.
@@ -145,6 +146,12 @@ impl Scales {
         let (source, target) = (&cells.all[from], &cells.all[to]);
         let cores = most_cores(draft, target);
         let is_smaller = cores < most_cores(draft, source);
+        // With two voters in a zone a range may fit either of two cells, and any move can change
+        // which. The cells' totals then prove nothing, so the anchors themselves must gain.
+        let zones = draft.zones.iter().map(Vec::len);
+        let is_doubled = voters_for(zones.clone()) > zones.filter(|size| *size > 0).count();
+        let [giver, taker] = [source, target]
+            .map(|cell| Share { amount: draft.nodes[cell.anchor()].bytes, capacity: 1.0 });
         let gain = |&index: &RangeIndex| {
             let weights = self.weigh(draft, index);
             let gains = [BYTES, LOAD].map(|m| {
@@ -152,7 +159,9 @@ impl Scales {
             });
             let total = gains[BYTES] + gains[LOAD];
             let would_outgrow = is_smaller && draft.ranges[index].load > self.fair_per_core * cores;
-            let is_good = gains[measure] > 0.0 && total > 0.0 && !would_outgrow;
+            let backfires = is_doubled
+                && giver.gain(taker, draft.ranges[index].bytes, draft.policy.tolerance) <= 0.0;
+            let is_good = gains[measure] > 0.0 && total > 0.0 && !would_outgrow && !backfires;
             let is_possible = || can_move(draft, cells, index) && can_enter(draft, target, index);
             (is_good && is_possible()).then_some((index, total))
         };
