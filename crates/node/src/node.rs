@@ -244,7 +244,10 @@ impl Node {
             for message in
                 frame.raft.into_iter().filter(|message| !(backed_up && message.has_entries()))
             {
-                self.with(message.range, |replica, host| replica.receive(from, message, host));
+                match self.shelf.get(message.range) {
+                    Some(log) => self.post.to(from).raft.extend(message.farewell(log)),
+                    None => _ = self.with(message.range, |r, host| r.receive(from, message, host)),
+                }
             }
             frame.pulses.into_iter().for_each(|pulse| self.feel_pulse(from, pulse));
             frame.echoes.into_iter().for_each(|echo| self.hear_echo(from, echo));

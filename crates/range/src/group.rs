@@ -221,6 +221,14 @@ impl Group {
         }
     }
 
+    /// Makes the commit index survive a crash. A group that forgot a change of members could need
+    /// the vote of one that has left.
+    pub fn sync_commit(&mut self, host: &mut Host) {
+        let hard_state = self.node.raft.hard_state();
+        self.log_mut().set_hard_state(hard_state, host);
+        host.out.sync = true;
+    }
+
     pub fn has_work(&self) -> bool {
         self.node.has_ready()
     }

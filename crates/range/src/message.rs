@@ -3,6 +3,7 @@
 use bytes::Bytes;
 use raft::eraftpb::{Entry, EntryType, Message, MessageType};
 use serde::{Deserialize, Serialize};
+use tally_storage::StoredLog;
 use tally_types::{NodeId, RangeId, Timestamp};
 
 use crate::safe_time::Safe;
@@ -180,6 +181,22 @@ impl RaftMessage {
             entries: entries.collect(),
             ..Message::default()
         }
+    }
+
+    /// The answer of a node that has only the `log` of a replica that is gone. A candidate that
+    /// still counts on its vote has missed the commit of its removal, and learns of it from this.
+    pub fn farewell(self, log: &StoredLog) -> Option<Self> {
+        let commit = log.hard_state.commit;
+        (self.kind == Kind::AskPreVote).then(|| Self {
+            kind: Kind::PreVote,
+            term: self.term.saturating_sub(1),
+            commit,
+            // Raft ignores a wrong guess, since it first looks for that term in its own log.
+            commit_term: log.term_at(commit).unwrap_or(log.last().term),
+            reject: Some(0),
+            confirmed: false,
+            ..self
+        })
     }
 
     /// Whether it would add to the receiver's work on disk.

@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeMap, time::Duration};
 
-use futures::future::try_join_all;
+use futures::{StreamExt, TryStreamExt, future::try_join_all, stream};
 use tally_check::{Counts, When};
 use tally_client::{AccountId, Comparison, Error, Transfer};
 use tally_range::Replica;
@@ -151,7 +151,9 @@ async fn close_books(teller: Teller) -> Result<(), Error> {
         (history.sent.clone(), history.accounts.clone())
     };
     let unknown = sent.iter().filter(|(_, unknown)| *unknown);
-    try_join_all(unknown.map(|(transfer, _)| resend(&teller, transfer))).await?;
+    // Transfers that wait on each other for funds go no faster for being sent in hundreds.
+    let resends = stream::iter(unknown).map(|(transfer, _)| resend(&teller, transfer));
+    resends.buffer_unordered(16).try_collect::<()>().await?;
     try_join_all(sent.iter().map(|(transfer, _)| teller.find(transfer))).await?;
 
     accounts.sort();

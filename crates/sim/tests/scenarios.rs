@@ -141,13 +141,14 @@ fn a_range_without_a_majority_gives_a_clear_error_while_others_go_on() {
     scene.run_for(ms(2000));
 
     assert_eq!(scene.pay(ALICE, BOB, 1).result, Err(Error::Unavailable));
-    assert_eq!(scene.pay(BOB, ALICE, 1).result, Err(Error::Unavailable));
+    // Bob's range takes this one, and is still trying when the client's time is up.
+    assert_eq!(scene.pay(BOB, ALICE, 2).result, Err(Error::OutcomeUnknown));
     assert!(slowest(&[scene.pay(BOB, 1, 7)]) <= ms(50));
 
     scene.start(N5);
     scene.start(N6);
     scene.verify();
-    assert_eq!([scene.balance(ALICE), scene.balance(BOB)], [Scene::FUNDS, Scene::FUNDS - 7]);
+    assert_eq!([scene.balance(ALICE), scene.balance(BOB)], [Scene::FUNDS + 2, Scene::FUNDS - 9]);
 }
 
 #[test]

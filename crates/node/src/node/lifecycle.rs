@@ -27,6 +27,10 @@ impl Shelf {
         self.logs.remove(&range).unwrap_or_default()
     }
 
+    pub fn get(&self, range: RangeId) -> Option<&StoredLog> {
+        self.logs.get(&range)
+    }
+
     /// Whether a replica that opened at `point` would have all that the node ever acknowledged.
     pub fn is_covered_by(&self, range: RangeId, point: LogPoint) -> bool {
         self.logs.get(&range).is_none_or(|log| {

@@ -28,6 +28,7 @@ impl Replica {
                 let promised = wire::decode(&entry.context).expect("a leader encoded it");
                 self.state.set_members(&self.group.apply_member_change(&entry), promised);
                 if !self.descriptor().members().any(|member| member == host.id) {
+                    self.group.sync_commit(host);
                     return ControlFlow::Break(());
                 }
             } else if !entry.data.is_empty() {
@@ -43,6 +44,7 @@ impl Replica {
         self.publish_safe_time();
         if self.descriptor().generation != generation {
             self.group.announce_commit();
+            self.group.sync_commit(host);
             host.out.events.push(Event::Reshaped);
         }
         ControlFlow::Continue(())
