@@ -32,7 +32,7 @@ therefore finishes while the lease runs out.
 
 A tenure logs `Open` before it serves and `Close`, with the highest timestamp served, when it stops by
 choice. A successor that finds the range closed starts at once. `Open` costs a round at each start. I
-first tried to do without it, by looking at whether the last entry was a `Close`, but then a leader in
+first meant to do without it, by looking at whether the last entry was a `Close`, but then a leader in
 between that served only reads would have left no trace but its term's empty entry.
 
 ## Old disks
