@@ -123,8 +123,14 @@ pub fn measure(args: &Args, started: impl FnOnce(Instant)) -> anyhow::Result<Sum
 async fn prepare(args: &Args, addresses: &[String], scope: &Scope) -> anyhow::Result<Client> {
     let clients = try_join_all((0..SETUP_THREADS).map(|_| Client::connect(addresses))).await?;
     let mut clients: Vec<_> = clients.iter().map(|it| it.with_timeout(PATIENCE / 4)).collect();
+    let began = Instant::now();
     setup::split(&clients[0], scope.funded, args.ranges).await?;
-    setup::fund(&clients, scope).await?;
+    let split = began.elapsed();
+    let funded = setup::fund(&clients, scope).await?;
+    if funded > 0 {
+        let (split, rest) = (split.as_secs_f64(), (began.elapsed() - split).as_secs_f64());
+        eprintln!("set-up     ranges took {split:.1} s, and funding {funded} accounts {rest:.1} s");
+    }
     Ok(clients.swap_remove(0))
 }
 

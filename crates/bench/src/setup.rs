@@ -72,8 +72,8 @@ async fn await_spread(client: &Client, nodes: usize) {
     }
 }
 
-/// Opens and funds the accounts that need it, through all of `clients` at once.
-pub async fn fund(clients: &[Client], scope: &Scope) -> anyhow::Result<()> {
+/// Opens and funds the accounts that need it, through all of `clients` at once. Returns how many.
+pub async fn fund(clients: &[Client], scope: &Scope) -> anyhow::Result<usize> {
     let mut needy = Vec::new();
     let at = census::present(&clients[0]).await?;
     census::list(&clients[0], scope, at, |page| {
@@ -95,7 +95,8 @@ pub async fn fund(clients: &[Client], scope: &Scope) -> anyhow::Result<()> {
         bar.inc(ids.len() as u64);
         anyhow::Ok(())
     });
-    tasks.buffer_unordered(PARALLEL_BATCHES).try_collect().await
+    tasks.buffer_unordered(PARALLEL_BATCHES).try_collect::<()>().await?;
+    Ok(needy.len())
 }
 
 async fn fund_batch(client: Client, ids: Vec<u64>, amount: i64) -> anyhow::Result<()> {
