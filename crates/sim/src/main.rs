@@ -114,7 +114,8 @@ impl Totals {
             }
             Err(problem) => {
                 self.failed += 1;
-                let gist = problem.lines().take(2).collect::<Vec<_>>().join(" ");
+                let lines = problem.lines().filter(|line| !line.trim().starts_with("kept"));
+                let gist = lines.take(3).collect::<Vec<_>>().join(" ");
                 println!("seed {seed}: {gist:.240}");
             }
         }

@@ -2,8 +2,9 @@
 
 use std::{collections::BTreeMap, time::Duration};
 
-use tally_client::AccountId;
-use tally_types::{Descriptor, NodeId, Timestamp};
+use tally_client::{AccountId, Cluster, Via};
+use tally_ledger::keys;
+use tally_types::{Descriptor, NodeId, Position, RangeId, RangeStatus, Request, Reshape, Route, Timestamp};
 
 use crate::{Dice, Disk, Layout, Pace, Teller, Weather, World, ms};
 
@@ -26,6 +27,8 @@ pub enum Fault {
     EmptyDisk,
     Betrayal,
     Split,
+    Carve,
+    Merge,
     Move,
     HandOver,
     Drain,
@@ -34,7 +37,7 @@ pub enum Fault {
 
 impl Fault {
     /// All of them.
-    pub const ALL: [Self; 19] = [
+    pub const ALL: [Self; 21] = [
         Self::Crash,
         Self::Blackout,
         Self::Pause,
@@ -50,6 +53,8 @@ impl Fault {
         Self::EmptyDisk,
         Self::Betrayal,
         Self::Split,
+        Self::Carve,
+        Self::Merge,
         Self::Move,
         Self::HandOver,
         Self::Drain,
@@ -64,6 +69,9 @@ impl Fault {
         faults.push(dice.pick(&[Self::Crash, Self::Pause, Self::Isolation]));
         let orders = [Self::Split, Self::Move, Self::HandOver];
         faults.extend(orders.into_iter().filter(|_| dice.chance(0.6)));
+        if dice.chance(0.5) {
+            faults.extend([Self::Carve, Self::Merge].repeat(faults.len().div_ceil(3)));
+        }
         faults
     }
 }
@@ -155,6 +163,7 @@ impl<'a> Nemesis<'a> {
             Fault::EmptyDisk => self.swap_disk(victim, Disk::default()),
             Fault::Betrayal => self.betray(victim),
             Fault::Split | Fault::Move | Fault::HandOver => self.order(fault),
+            Fault::Carve | Fault::Merge => self.reshape(fault),
             Fault::Drain => {
                 self.world.drain(victim);
                 self.relieve(Duration::from_secs(2), Relief::Restart(victim));
@@ -305,6 +314,30 @@ impl<'a> Nemesis<'a> {
                 _ => client.move_lease(range.id, voter).await,
             }
         });
+    }
+
+    /// Asks what the directory might ask, but of any range at all, however busy.
+    fn reshape(&mut self, kind: Fault) {
+        let leaseholders = self.world.leaseholders().into_iter();
+        let mut ranges: Vec<_> = leaseholders.filter_map(|(_, replica)| replica.status()).collect();
+        ranges.retain(|range| kind == Fault::Carve || !range.route.descriptor.pinned);
+        if ranges.is_empty() {
+            return;
+        }
+        let RangeStatus { route: Route { descriptor, .. }, size, .. } = self.dice.pick(&ranges);
+        let (position, change) = if kind == Fault::Merge {
+            (descriptor.span.start.clone(), Reshape::Merge(descriptor.id))
+        } else {
+            let account = AccountId(self.dice.between(1..=self.accounts));
+            let mut places = vec![keys::start_of(account), Position::of(keys::account(account))];
+            places.extend(size.and_then(|size| size.middle));
+            // Far above the ids that the directory hands out.
+            let id = RangeId(self.dice.between(1 << 30..=1 << 60));
+            (self.dice.pick(&places), Reshape::Split { id, pinned: false })
+        };
+        let (terminal, change) = (self.operator.terminal().clone(), Box::new(change));
+        let request = Request::Reshape { position, change };
+        self.operator.terminal().detach(async move { terminal.call(request, Via::Route).await });
     }
 
     fn relieve(&mut self, longest: Duration, relief: Relief) {

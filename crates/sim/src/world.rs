@@ -12,7 +12,7 @@ use futures::{FutureExt, channel::oneshot, task::LocalSpawnExt};
 use serde::{Serialize, de::DeserializeOwned};
 use tally_client::Client;
 use tally_node::{ClientId, Frame, Input, Output, Status};
-use tally_types::{Call, NodeId, Reply, Timestamp, wire};
+use tally_types::{Call, NodeId, Reply, Request, Timestamp, wire};
 
 use crate::{
     Clock, Dice, Disk, Layout, Machine, Network, Teller, agenda::Agenda, clock::DRIFT_LIMIT_PPM,
@@ -335,7 +335,8 @@ impl World {
         } else if *connection.life.get_or_insert(machine.life) != machine.life {
             self.agenda.after(self.network.trip(&mut self.dice), Event::Reset(id));
         } else {
-            for call in &calls {
+            // Only the nemesis asks to reshape a range, in the place of the directory.
+            for call in calls.iter().filter(|call| !matches!(call.request, Request::Reshape { .. })) {
                 tally_ledger::admit(&call.request).expect("a server admits what a client sends");
             }
             machine.deliver(Input::Calls(id, calls), &mut self.agenda);

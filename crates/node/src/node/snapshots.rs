@@ -15,7 +15,7 @@ mod send;
 use std::{collections::BTreeMap, time::Duration};
 
 use tally_storage::{Handle, Write};
-use tally_types::{NodeId, Span, Uptime};
+use tally_types::{NodeId, Span, Uptime, probe::reached};
 
 use self::{
     receive::{Incoming, Installing},
@@ -58,7 +58,9 @@ impl Node {
             Transfer::Rescue(descriptor, _) if self.replicas.get(descriptor.id).is_some() => {
                 self.post.to(peer).transfers.push((id, Transfer::End));
             }
-            Transfer::Offer(descriptor, applied) | Transfer::Rescue(descriptor, applied) => {
+            Transfer::Offer(descriptor, applied) => self.offered(peer, id, descriptor, applied),
+            Transfer::Rescue(descriptor, applied) => {
+                reached("rescue offered to a node with no replica");
                 self.offered(peer, id, descriptor, applied);
             }
             Transfer::Chunk { number, data, state } => self.stage(peer, id, number, data, state),

@@ -94,6 +94,7 @@ impl RangeLog {
         let Some(dropped) = index.checked_sub(self.base()).filter(|count| *count > 0) else {
             return;
         };
+        reached("log truncated");
         let base = LogPoint { index, term: self.stored.term_at(index).expect("it was applied") };
         self.bytes -= self.bytes / (self.stored.last_index - self.base()) * dropped;
         self.evict(index);

@@ -73,6 +73,7 @@ impl Replica {
             Command::Pin => state.pin(),
             Command::Freeze => state.frozen = true,
             Command::Split { at, id, pinned } => {
+                reached(if at.at == Timestamp::MAX { "range split" } else { "history split" });
                 let child = Child {
                     state: state.split(at, id, pinned),
                     safe_time: self.safe.reached().time,
@@ -94,6 +95,7 @@ impl Replica {
     }
 
     fn absorb(&mut self, Remains { state: right, chunks }: Remains, host: &mut Host) {
+        reached("range absorbed");
         host.out.engine.push(Write::Clear(right.descriptor.span.clone()));
         host.out.engine.extend(chunks.into_iter().map(Write::Import));
         host.out.events.push(Event::Absorbed(right.descriptor.clone()));

@@ -3,7 +3,7 @@
 use foldhash::fast::FixedState;
 use indexmap::IndexMap;
 use tally_storage::Query;
-use tally_types::{Head, Key, Timestamp};
+use tally_types::{Head, Key, Timestamp, probe::reached};
 
 use super::Waiter;
 use crate::{
@@ -67,6 +67,7 @@ impl Cache {
             let row = &self.rows[self.hand];
             let idle = row.head.is_some() && row.timeline.is_none();
             if idle && row.floor <= floor && row.changed_in <= written {
+                reached("row evicted");
                 self.rows.swap_remove_index(self.hand);
             }
         }
