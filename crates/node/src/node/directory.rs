@@ -2,7 +2,6 @@
 
 use std::time::Duration;
 
-use rand::RngExt;
 use tally_directory::{Keeper, Task};
 use tally_range::{Replica, TenureId};
 use tally_txn::Caller;
@@ -148,11 +147,7 @@ impl Node {
         let newest = self.router.routes().get(range).map_or(own, |route| &route.descriptor);
         let mut voters: Vec<_> = own.members().filter(|node| *node != self.host.id).collect();
         voters.retain(|node| newest.members().any(|member| member == *node));
-        // One at a time, so that offers to the dead do not take up every transfer.
-        if !voters.is_empty() {
-            let voter = voters[self.host.rng.random_range(0..voters.len())];
-            self.offer_snapshot(range, voter);
-        }
+        voters.into_iter().for_each(|voter| self.offer_snapshot(range, voter));
     }
 
     fn is_stray(&self, replica: &Replica) -> bool {

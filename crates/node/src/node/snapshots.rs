@@ -24,7 +24,7 @@ use self::{
 use super::Node;
 use crate::frame::Transfer;
 
-/// How many transfers a node takes part in at once, each way.
+/// How many transfers a node receives at once. It offers no more while it sends as many.
 const MOST_TRANSFERS: usize = 4;
 /// A transfer is dropped if one step takes this long.
 const STALLED: Duration = Duration::from_secs(3);

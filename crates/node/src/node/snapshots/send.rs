@@ -45,7 +45,9 @@ enum Step {
 impl Node {
     pub(in crate::node) fn offer_snapshot(&mut self, range: RangeId, to: NodeId) {
         let outgoing = &mut self.snapshots.outgoing;
-        if outgoing.len() >= MOST_TRANSFERS
+        // Mere offers do not count, or a few that are always refused would crowd out the one that
+        // makes room for them.
+        if outgoing.values().filter(|out| out.source.is_some()).count() >= MOST_TRANSFERS
             || outgoing.values().any(|out| (out.range, out.to) == (range, to))
         {
             return;
