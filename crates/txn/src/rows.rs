@@ -67,7 +67,11 @@ impl Rows {
     pub fn new(floor: Timestamp, locks: &Locks, now: Uptime, out: &mut Outbox) -> Self {
         let (cache, held, impatient) = Default::default();
         let mut rows = Self { cache, held, floor, high: floor, waiters: 0, impatient };
-        for ((attempt, key), intent) in &locks.intents {
+        // Timelines grow cheaply only at the back and shrink only at the front. In any other order
+        // a hot row's pile takes longer to inherit than the lease lasts.
+        let mut intents: Vec<_> = locks.intents.iter().collect();
+        intents.sort_unstable_by_key(|(_, intent)| intent.prepared);
+        for ((attempt, key), intent) in intents {
             reached("intent inherited");
             rows.cache.fetch(key, out).timeline().hold(intent.prepared, *attempt, &intent.action);
             let mut held = Held { intent: intent.clone(), fate: Fate::Awaited, since: now };
