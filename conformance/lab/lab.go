@@ -1,0 +1,119 @@
+// Package lab runs a cluster through `tallydb lab`, lab.json, signals and data directories.
+//
+// A step that cannot be carried out panics with a Failure, so that scenarios read as plain lists
+// of steps. Catch turns that back into an error.
+package lab
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"sync"
+	"time"
+
+	"tallydb/conformance/api"
+)
+
+// Patience is how long anything may take that is only promised to happen in the end.
+const Patience = 90 * time.Second
+
+type Node struct {
+	ID, Zone, PID  int
+	DataDir        string `json:"data_dir"`
+	HTTP           api.Node
+	GRPC, Peer, PG string
+}
+
+type Lab struct {
+	Binary, Dir string
+
+	mu    sync.Mutex
+	nodes []Node
+}
+
+type Failure struct{ error }
+
+func Fail(format string, args ...any) { panic(Failure{fmt.Errorf(format, args...)}) }
+
+func Must(err error) {
+	if err != nil {
+		panic(Failure{err})
+	}
+}
+
+func Catch(steps func()) (err error) {
+	defer func() {
+		switch caught := recover().(type) {
+		case nil:
+		case Failure:
+			err = caught.error
+		default:
+			panic(caught)
+		}
+	}()
+	steps()
+	return nil
+}
+
+// Await repeats an attempt until it succeeds.
+func Await(what string, attempt func() error) {
+	deadline := time.Now().Add(Patience)
+	for err := attempt(); err != nil; err = attempt() {
+		if time.Now().After(deadline) {
+			Fail("waited %v for %s: %v", Patience, what, err)
+		}
+		time.Sleep(100 * time.Millisecond)
+	}
+}
+
+// Try runs `tallydb lab VERB --dir D ARGS`, and reads lab.json afresh.
+func (l *Lab) Try(verb string, args ...any) error {
+	words := []string{"lab", verb, "--dir", l.Dir}
+	for _, arg := range args {
+		words = append(words, fmt.Sprint(arg))
+	}
+	ctx, cancel := context.WithTimeout(context.Background(), Patience)
+	defer cancel()
+	if output, err := exec.CommandContext(ctx, l.Binary, words...).CombinedOutput(); err != nil {
+		return fmt.Errorf("%s: %w: %s", strings.Join(words, " "), err, output)
+	}
+	var file struct{ Nodes []Node }
+	text, err := os.ReadFile(filepath.Join(l.Dir, "lab.json"))
+	if err == nil {
+		err = json.Unmarshal(text, &file)
+	}
+	if err == nil {
+		l.mu.Lock()
+		l.nodes = file.Nodes
+		l.mu.Unlock()
+	}
+	return err
+}
+
+func (l *Lab) Run(verb string, args ...any) { Must(l.Try(verb, args...)) }
+
+func (l *Lab) Up(nodes int) { l.Run("up", "--nodes", nodes, "--memory-mib", 1024) }
+
+func (l *Lab) Nodes() []Node {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.nodes
+}
+
+func (l *Lab) Node(id int) Node { return l.Nodes()[id-1] }
+
+func (l *Lab) AwaitReady() {
+	for _, node := range l.Nodes() {
+		Await(fmt.Sprint("node ", node.ID, " to be ready"), func() error {
+			node.mustBeAlive()
+			if reply := node.HTTP.Get("/readyz"); !reply.OK() {
+				return fmt.Errorf("%v", reply)
+			}
+			return nil
+		})
+	}
+}

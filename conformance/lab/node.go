@@ -1,0 +1,59 @@
+package lab
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"os"
+	"os/exec"
+	"syscall"
+)
+
+// Alive says whether any thread of the process is left. A zombie has only its first.
+func (n Node) Alive() bool {
+	status, err := os.ReadFile(fmt.Sprintf("/proc/%d/status", n.PID))
+	zombie := bytes.Contains(status, []byte("State:\tZ")) && bytes.Contains(status, []byte("Threads:\t1\n"))
+	return err == nil && !zombie
+}
+
+func (n Node) mustBeAlive() {
+	if !n.Alive() {
+		Fail("node %d died by itself", n.ID)
+	}
+}
+
+func (n Node) Signal(signal syscall.Signal) {
+	n.mustBeAlive()
+	Must(syscall.Kill(n.PID, signal))
+}
+
+func (n Node) AwaitExit() {
+	Await(fmt.Sprint("node ", n.ID, " to end"), func() error {
+		if n.Alive() {
+			return errors.New("it is still running")
+		}
+		return nil
+	})
+}
+
+// CopyDisk copies the data directory file by file, whether or not the node is writing to it.
+func (n Node) CopyDisk() string {
+	copied := n.DataDir + ".copy"
+	Must(os.RemoveAll(copied))
+	// A running node may delete a file under cp, which complains and carries on.
+	output, _ := exec.Command("cp", "-a", n.DataDir, copied).CombinedOutput()
+	if _, err := os.Stat(copied); err != nil {
+		Fail("copying node %d's disk: %s", n.ID, output)
+	}
+	return copied
+}
+
+// ReplaceDisk gives a dead node a copy in place of its data, or with "", an empty directory.
+func (n Node) ReplaceDisk(copied string) {
+	Must(os.RemoveAll(n.DataDir))
+	if copied == "" {
+		Must(os.Mkdir(n.DataDir, 0o755))
+	} else {
+		Must(os.Rename(copied, n.DataDir))
+	}
+}

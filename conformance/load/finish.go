@@ -1,0 +1,91 @@
+package load
+
+import (
+	"errors"
+
+	"tallydb/conformance/api"
+	"tallydb/conformance/history"
+	"tallydb/conformance/lab"
+)
+
+// Finish completes the history once the cluster is well again. It sends again whatever is still in
+// doubt, then looks up every transfer ever sent, and reads every statement and balance.
+func (l *Load) Finish() {
+	doubtful, identities := l.survey()
+	each(l, doubtful, func(c client, transfer api.Transfer) {
+		c.insist(func() history.Op { return c.transfer(transfer) })
+	})
+	each(l, identities, func(c client, identity api.Identity) {
+		c.insist(func() history.Op { return c.lookup(identity) })
+	})
+	var ids []uint64
+	for _, account := range l.accounts() {
+		ids = append(ids, account.ID)
+	}
+	each(l, ids, func(c client, id uint64) {
+		page := c.insist(func() history.Op { return c.page(id, 1000, nil) })
+		for page.Page.Next != "" {
+			page = c.insist(func() history.Op { return c.page(id, 1000, &page) })
+		}
+	})
+	for i := uint64(0); i <= l.opened.Load()+1; i++ {
+		ids = append(ids, newcomers+i)
+	}
+	for _, node := range l.lab.Nodes() {
+		c := client{l, node.ID}
+		c.insist(func() history.Op { return c.balances(ids, 0, 0) })
+		c.insist(func() history.Op { return c.audit(0) })
+	}
+}
+
+func (l *Load) survey() (doubtful []api.Transfer, identities []api.Identity) {
+	ops := l.History.Ops()
+	answered := map[api.Identity]bool{}
+	for _, op := range ops {
+		if op.Kind == history.Transfer {
+			answered[*op.Identity] = answered[*op.Identity] || op.Result == history.Answered
+		}
+	}
+	for _, op := range ops {
+		if op.Kind == history.Transfer && op.MayHaveActed() && !answered[*op.Identity] {
+			doubtful = append(doubtful, api.Transfer{ID: op.Identity.ID, Legs: op.Legs})
+		}
+	}
+	for identity := range answered {
+		identities = append(identities, identity)
+	}
+	return doubtful, identities
+}
+
+// insist repeats a request until it is answered.
+func (c client) insist(request func() history.Op) (op history.Op) {
+	lab.Await("an answer", func() error {
+		if op = request(); !op.Settled() {
+			return errors.New(op.String())
+		}
+		return nil
+	})
+	return op
+}
+
+// each shares items among clients of all the nodes.
+func each[T any](l *Load, items []T, do func(client, T)) {
+	const workers = 64
+	results := make(chan error)
+	for w := 0; w < workers; w++ {
+		go func(w int) {
+			results <- lab.Catch(func() {
+				for i := w; i < len(items); i += workers {
+					do(client{l, 1 + w%len(l.lab.Nodes())}, items[i])
+				}
+			})
+		}(w)
+	}
+	var failure error
+	for w := 0; w < workers; w++ {
+		if err := <-results; err != nil {
+			failure = err
+		}
+	}
+	lab.Must(failure)
+}

@@ -1,0 +1,112 @@
+package scenario
+
+import (
+	"fmt"
+	"syscall"
+	"time"
+)
+
+// A copier saves a node's disk, and leaves the node running.
+type copier func(r *run, node int) string
+
+func noCopy(*run, int) string { return "" }
+
+func coldCopy(r *run, node int) string {
+	r.kill(node)
+	copied := liveCopy(r, node)
+	r.start(node)
+	r.lab.AwaitReady()
+	return copied
+}
+
+// frozenCopy is what a snapshot of the volume would give.
+func frozenCopy(r *run, node int) string {
+	r.signal(syscall.SIGSTOP, node)
+	defer r.signal(syscall.SIGCONT, node)
+	r.sleep(20, 20)
+	return liveCopy(r, node)
+}
+
+func liveCopy(r *run, node int) string {
+	r.note("copy the disk of %d", node)
+	return r.lab.Node(node).CopyDisk()
+}
+
+func (r *run) replaceDisk(node int, copied string) {
+	r.note("replace the disk of %d with %q", node, copied)
+	r.lab.Node(node).ReplaceDisk(copied)
+}
+
+func oldDisk(save copier) fault {
+	return func(r *run) {
+		node := r.shuffled()[0]
+		copied := save(r, node)
+		r.sleep(1000, 4000)
+		r.kill(node)
+		r.replaceDisk(node, copied)
+		r.start(node)
+		r.burst(node)
+	}
+}
+
+func allRestartOneOld(r *run) {
+	nodes := r.shuffled()
+	copied := frozenCopy(r, nodes[0])
+	r.sleep(1000, 3000)
+	r.kill(nodes...)
+	r.replaceDisk(nodes[0], copied)
+	r.start(nodes...)
+}
+
+// wipeInTurn empties every disk, two at a time, trusting /readyz to say when it is safe to go on.
+func wipeInTurn(r *run) {
+	nodes := r.shuffled()
+	for _, some := range [][]int{nodes[:2], nodes[2:4], nodes[4:]} {
+		r.kill(some...)
+		for _, node := range some {
+			r.replaceDisk(node, "")
+		}
+		r.start(some...)
+		r.lab.AwaitReady()
+	}
+}
+
+// outdated brings a node back as it was before ranges were split, and moved to it and from it.
+func outdated(r *run) {
+	order := r.moveOrder(r.anyAccount())
+	node := order[[]string{"from", "to"}[r.Intn(2)]].(int)
+	copied := frozenCopy(r, node)
+	r.note("move %v: %v", order, r.anyAddress().Post("/v1/admin/move", order))
+	split(r)
+	move(r)
+	r.kill(node)
+	r.replaceDisk(node, copied)
+	r.start(node)
+	r.burst(node)
+}
+
+// loneWitness has three nodes commit without the other two. Then two of the three die, and the
+// third comes back having forgotten. It makes a majority with the two that never knew.
+func loneWitness(save copier, restartIgnorant bool) fault {
+	return func(r *run) {
+		nodes := r.shuffled()
+		witness, knowing, ignorant := nodes[0], nodes[:3], nodes[3:]
+		copied := save(r, witness)
+		r.command("partition", side(knowing...), side(ignorant...))
+		r.load.AwaitProgress(witness)
+		r.sleep(500, 1500)
+		r.kill(knowing...)
+		r.replaceDisk(witness, copied)
+		r.command("heal")
+		if restartIgnorant {
+			r.kill(ignorant...)
+			r.start(ignorant...)
+		}
+		r.start(witness)
+		time.Sleep(5 * time.Second) // past any wait that follows a restart
+		r.outage(fmt.Sprint("nodes ", knowing[1:], " dead, and alone in holding the latest commits"))
+		r.start(knowing[1])
+		r.load.AwaitProgress(witness)
+		r.start(knowing[2])
+	}
+}

@@ -1,0 +1,185 @@
+package scenario
+
+import (
+	"errors"
+	"fmt"
+	"time"
+
+	"tallydb/conformance/api"
+	"tallydb/conformance/check"
+	"tallydb/conformance/lab"
+	"tallydb/conformance/load"
+)
+
+type body = map[string]any
+
+func (r *run) anyAddress() api.Node { return r.lab.Node(r.anyNode()).HTTP }
+
+func (r *run) rangeOf(account uint64) (found api.Range) {
+	lab.Await(fmt.Sprint("the range of account ", account), func() (err error) {
+		if found, err = r.anyAddress().RangeOf(account); err == nil && found.Leader == 0 {
+			return errors.New("it has no leader")
+		}
+		return err
+	})
+	return found
+}
+
+// admin repeats an order, made up afresh each time, until it is carried out.
+func (r *run) admin(verb string, order func() body) {
+	lab.Await(verb, func() error {
+		sent := order()
+		reply := r.anyAddress().Post("/v1/admin/"+verb, sent)
+		r.note("%s %v: %v", verb, sent, reply)
+		return reply.Into(new(any))
+	})
+}
+
+// spreadRanges gives each band of accounts a range, and a leader of its own.
+func (r *run) spreadRanges() {
+	for band := 1; band < load.Bands; band++ {
+		r.splitAt(uint64(band * load.BandWidth))
+	}
+	for band := 0; band < load.Bands; band++ {
+		r.admin("lease", func() body {
+			held := r.rangeOf(uint64(band * load.BandWidth))
+			return body{"range": held.ID, "to": held.Replicas[band]}
+		})
+	}
+}
+
+func (r *run) splitAt(account uint64) {
+	r.admin("split", func() body { return body{"account": account} })
+	r.splits = append(r.splits, account)
+	r.checkSplit(account)
+}
+
+func (r *run) checkSplit(account uint64) {
+	if held := r.rangeOf(account); held.Start == nil || *held.Start != account {
+		r.found.Add(check.Interface, "after a split at %d, its range %d starts elsewhere", account, held.ID)
+	}
+}
+
+func split(r *run) {
+	for i := 0; i < 3; i++ {
+		r.splitAt(r.anyAccount())
+	}
+}
+
+func handOver(r *run) {
+	for i := 0; i < 5; i++ {
+		account, to := r.anyAccount(), 0
+		r.admin("lease", func() body {
+			held := r.rangeOf(account)
+			to = held.Replicas[r.Intn(len(held.Replicas))]
+			return body{"range": held.ID, "to": to}
+		})
+		if held := r.rangeOf(account); held.Leader != to {
+			r.found.Add(check.Interface, "range %d was handed to %d, but %d leads it", held.ID, to, held.Leader)
+		}
+	}
+}
+
+// moveOrder picks a replica to move within its zone.
+func (r *run) moveOrder(account uint64) body {
+	held := r.rangeOf(account)
+	for _, i := range r.Perm(len(r.lab.Nodes())) {
+		to := r.lab.Nodes()[i]
+		for _, from := range held.Replicas {
+			if r.lab.Node(from).Zone == to.Zone && !contains(held.Replicas, to.ID) {
+				return body{"range": held.ID, "from": from, "to": to.ID}
+			}
+		}
+	}
+	lab.Fail("range %d, on %v, has nowhere to move", held.ID, held.Replicas)
+	return nil
+}
+
+func move(r *run) {
+	for i := 0; i < 2; i++ {
+		account, order := r.anyAccount(), body{}
+		r.admin("move", func() body {
+			order = r.moveOrder(account)
+			return order
+		})
+		if held := r.rangeOf(account); contains(held.Replicas, order["from"].(int)) || !contains(held.Replicas, order["to"].(int)) {
+			r.found.Add(check.Interface, "after the move %v, the replicas are %v", order, held.Replicas)
+		}
+	}
+}
+
+// reshapeWhileKilling kills a range's leader, or its new home, in the middle of a move and a split.
+func reshapeWhileKilling(r *run) {
+	account := r.anyAccount()
+	order, via := r.moveOrder(account), r.anyAddress()
+	victim := []int{r.rangeOf(account).Leader, order["to"].(int)}[r.Intn(2)]
+	r.note("move %v and split at %d", order, account)
+	replies := make(chan api.Reply, 2)
+	go func() { replies <- via.Post("/v1/admin/move", order) }()
+	go func() { replies <- via.Post("/v1/admin/split", body{"account": account}) }()
+	r.sleep(0, 150)
+	r.kill(victim)
+	r.sleep(0, 2000)
+	r.start(victim)
+	for i := 0; i < cap(replies); i++ {
+		if reply := <-replies; reply.TimedOut() {
+			r.found.Add(check.Deadlines, "no answer to the move %v or the split at %d", order, account)
+		}
+	}
+}
+
+// hotMerchant makes the cluster split ranges by itself, and moves the merchant's meanwhile.
+func hotMerchant(r *run) {
+	const surge = 20 * time.Second
+	over := time.After(surge)
+	r.load.Surge(surge)
+	r.sleep(5000, 8000)
+	r.admin("move", func() body { return r.moveOrder(load.Merchant) })
+	r.sleep(2000, 4000)
+	r.pause(r.rangeOf(load.Merchant).Leader)
+	<-over
+}
+
+// checkRanges wants the manual splits still there, each account in one range, and equal replicas.
+func (r *run) checkRanges() {
+	for _, account := range r.splits {
+		r.checkSplit(account)
+	}
+	count := 0
+	lab.Await("the ranges to cover every account once", func() error {
+		ranges, err := r.anyAddress().Ranges("")
+		next := new(uint64)
+		for _, held := range ranges {
+			if held.Start == nil {
+				continue
+			}
+			if next == nil || *held.Start != *next {
+				return fmt.Errorf("range %d does not start where the last one ends", held.ID)
+			}
+			next = held.End
+		}
+		if err == nil && next != nil {
+			return fmt.Errorf("they end at %d", *next)
+		}
+		count = len(ranges)
+		return err
+	})
+	fmt.Printf("  %d ranges, after %d manual splits\n", count, len(r.splits))
+	lab.Await("the replicas to agree", func() error {
+		var answer struct{ Agree bool }
+		reply := r.anyAddress().Post("/v1/admin/checksums", body{})
+		if reply.Into(&answer) != nil || !answer.Agree {
+			return errors.New(string(reply.Body))
+		}
+		return nil
+	})
+}
+
+func contains(nodes []int, wanted int) bool {
+	for _, node := range nodes {
+		if node == wanted {
+			return true
+		}
+	}
+	return false
+}

@@ -1,0 +1,175 @@
+// Package scenario fails a cluster under load, and has the history checked.
+package scenario
+
+import (
+	"fmt"
+	"math/rand"
+	"os"
+	"path/filepath"
+	"strings"
+	"time"
+
+	"tallydb/conformance/check"
+	"tallydb/conformance/history"
+	"tallydb/conformance/lab"
+	"tallydb/conformance/load"
+)
+
+// A fault does its damage and then undoes it.
+type fault func(*run)
+
+type Scenario struct {
+	Name   string
+	nodes  int
+	faults []fault
+}
+
+var (
+	kills      = []fault{killLeader, killMinority, killMajority, killAll, terminate, downAndUp}
+	pauses     = []fault{pauseLeader, pauseMinority, pauseAll, pauseSlowLeader}
+	partitions = []fault{isolateLeader, cutMinority, cutOneWay, bridge, shatter}
+	disks      = []fault{oldDisk(coldCopy), oldDisk(frozenCopy), oldDisk(liveCopy), oldDisk(noCopy), allRestartOneOld, wipeInTurn}
+	rollbacks  = []fault{loneWitness(frozenCopy, false), loneWitness(noCopy, false), loneWitness(coldCopy, true)}
+	clocks     = []fault{skew(4 * time.Millisecond), skew(250 * time.Millisecond), zoneUncertain, leaderPastLimit, allPastLimit, stallAndDrift}
+	reshapes   = []fault{split, handOver, move, reshapeWhileKilling, outdated}
+)
+
+var All = []Scenario{
+	{"kill", 5, kills},
+	{"pause", 5, pauses},
+	{"partition", 5, partitions},
+	{"disk", 5, disks},
+	{"rollback", 5, rollbacks},
+	{"clock", 5, clocks},
+	{"reshape", 7, reshapes},
+	{"hot", 7, []fault{hotMerchant}},
+	{"storm", 5, []fault{storm, skewed(storm)}},
+	{"mixed", 7, []fault{skewed(killLeader), skewed(pauseLeader), skewed(isolateLeader), skewed(handOver),
+		skewed(move), skewed(split), skewed(killAll), skewed(oldDisk(frozenCopy)), skewed(reshapeWhileKilling)}},
+}
+
+type run struct {
+	*rand.Rand
+	lab     *lab.Lab
+	load    *load.Load
+	found   check.Violations
+	journal []string
+	splits  []uint64
+}
+
+// Run goes through the scenario's faults in a random order, once and then until the time is up.
+func (s Scenario) Run(cluster *lab.Lab, seed int64, duration time.Duration) check.Violations {
+	r := &run{Rand: rand.New(rand.NewSource(seed)), lab: cluster, load: load.New(cluster, seed)}
+	faults := 0
+	err := lab.Catch(func() {
+		defer r.load.Stop()
+		cluster.Up(s.nodes)
+		r.spreadRanges()
+		r.load.Start()
+		order := r.Perm(len(s.faults))
+		for end := time.Now().Add(duration); faults < len(order) || time.Now().Before(end); faults++ {
+			r.sleep(500, 1500)
+			s.faults[order[faults%len(order)]](r)
+			cluster.AwaitReady()
+			r.load.AwaitProgress(r.anyNode())
+		}
+	})
+	if err != nil {
+		r.found.Add(check.Recovers, "%v", err)
+	}
+	fmt.Printf("  %d faults\n", faults)
+	r.judge(err == nil)
+	return r.found
+}
+
+func (r *run) judge(healthy bool) {
+	err := lab.Catch(func() {
+		if !healthy { // The history is still worth finishing, if a restart allows.
+			r.lab.Run("down")
+			r.lab.Run("up")
+		}
+		r.load.Finish()
+	})
+	ops := r.load.History.Ops()
+	printCounts(ops)
+	if err == nil {
+		found, count := check.Linearize(ops, r.load.Groups, lab.Patience)
+		fmt.Printf("  Porcupine was given %d operations in %d groups\n", count, len(r.load.Groups))
+		r.found = append(append(r.found, check.Replay(ops)...), found...)
+		err = lab.Catch(r.checkRanges)
+	}
+	if err != nil {
+		r.found.Add(check.Recovers, "after the faults: %v", err)
+	}
+	if len(r.found) > 0 {
+		err := os.WriteFile(filepath.Join(r.lab.Dir, "faults.txt"), []byte(strings.Join(r.journal, "")), 0o644)
+		if err == nil {
+			err = history.Save(filepath.Join(r.lab.Dir, "history.jsonl"), ops)
+		}
+		if err != nil {
+			fmt.Println("  the evidence was not saved:", err)
+		}
+	}
+}
+
+func printCounts(ops []history.Op) {
+	counts := map[history.Kind]map[history.Result]int{}
+	for _, op := range ops {
+		if counts[op.Kind] == nil {
+			counts[op.Kind] = map[history.Result]int{}
+		}
+		if op.Kind == history.Transfer && op.Result == history.Answered {
+			op.Result = history.Result(op.Receipt.Status)
+		}
+		counts[op.Kind][op.Result]++
+	}
+	fmt.Printf("  %d operations\n", len(ops))
+	for _, kind := range []history.Kind{history.Transfer, history.Lookup, history.Balances, history.Statement, history.Audit, history.Open, history.Clock} {
+		fmt.Printf("    %-10s%s\n", kind, strings.Trim(strings.TrimPrefix(fmt.Sprint(counts[kind]), "map"), "[]"))
+	}
+}
+
+// note adds to the list of faults that is saved beside a failed history.
+func (r *run) note(format string, args ...any) {
+	r.journal = append(r.journal, fmt.Sprintf("%.3fs %s\n", r.load.History.Now().Seconds(), fmt.Sprintf(format, args...)))
+}
+
+func (r *run) command(verb string, args ...any) {
+	r.note("lab %s %v", verb, args)
+	r.lab.Run(verb, args...)
+}
+
+func (r *run) sleep(leastMs, mostMs int) {
+	time.Sleep(time.Duration(leastMs+r.Intn(mostMs-leastMs+1)) * time.Millisecond)
+}
+
+// outage lets a fault last, and records that no transfer may be decided meanwhile.
+func (r *run) outage(why string) {
+	began := r.load.History.Now()
+	for _, node := range r.lab.Nodes() {
+		r.burst(node.ID)
+	}
+	r.sleep(6000, 7000) // longer than a request may take, so that errors fall due
+	r.load.History.Add(history.Op{Kind: history.Outage, Call: began, Return: r.load.History.Now(), Detail: why})
+}
+
+func (r *run) burst(nodes ...int) {
+	for _, node := range nodes {
+		r.load.Burst(node)
+	}
+}
+
+func (r *run) anyNode() int { return 1 + r.Intn(len(r.lab.Nodes())) }
+
+func (r *run) anyAccount() uint64 { return uint64(r.Intn(load.Bands * load.BandWidth)) }
+
+// shuffled lists the nodes at random, except that the first holds a lease.
+func (r *run) shuffled() []int {
+	nodes := []int{r.rangeOf(r.anyAccount()).Leader}
+	for _, i := range r.Perm(len(r.lab.Nodes())) {
+		if i+1 != nodes[0] {
+			nodes = append(nodes, i+1)
+		}
+	}
+	return nodes
+}
