@@ -1,7 +1,7 @@
 # scripts/cargo is cargo with a usable toolchain and a RocksDB that is compiled only once.
 CARGO := scripts/cargo
 
-.PHONY: build test lint demo setup
+.PHONY: build test lint demo setup conformance
 
 ## Leaves target/release/tallydb. Built alone, it gets none of the simulator's planted bugs.
 build: setup
@@ -18,6 +18,11 @@ lint: setup
 ## Starts a cluster, moves money, fails a node, audits, and cleans up.
 demo: build
 	target/release/tallydb demo
+
+## Checks the promises from outside, under faults. ARGS='-scenario pause -seed 7' narrows it.
+conformance: build
+	@scripts/setup.sh go
+	cd conformance && go vet ./... && go test ./... && go run . $(ARGS)
 
 ## Installs whatever is missing.
 setup:

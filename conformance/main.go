@@ -27,8 +27,10 @@ func main() {
 	names := []string{"interface"}
 	runs := map[string]func(*lab.Lab) check.Violations{"interface": surface.Run}
 	for _, s := range scenario.All {
-		s := s
 		names = append(names, s.Name)
+	}
+	for _, s := range append(scenario.Controls, scenario.All...) {
+		s := s
 		runs[s.Name] = func(cluster *lab.Lab) check.Violations { return s.Run(cluster, *seed, *duration) }
 	}
 	chosen := flag.String("scenario", strings.Join(names, ","), "which to run")

@@ -1,5 +1,6 @@
 #!/usr/bin/env bash
 # Installs, from Debian's packages, what the build and the tests need and this machine lacks.
+# With the argument `go`, that includes Go, which only conformance/ needs.
 set -euo pipefail
 cd "$(dirname "$0")/.."
 . scripts/toolchain.sh
@@ -31,6 +32,7 @@ unpack_chrony() {
 
 packages=()
 has c++ || packages+=(g++)
+[ "${1:-}" != go ] || has go || packages+=(ca-certificates golang-go)
 has_libclang || packages+=(libclang-dev)
 find_rust || packages+=(ca-certificates rustc-web cargo-web rust-web-clippy rustfmt-web)
 has_chrony() { PATH=$PATH:$tools && has chronyd && has chronyc; }

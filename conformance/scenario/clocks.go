@@ -66,6 +66,12 @@ func allPastLimit(r *run) {
 	r.command("clock")
 }
 
+func lyingClock(r *run) {
+	r.command("clock", "--node", r.shuffled()[0], "--skew=-100ms")
+	r.sleep(3000, 3000)
+	r.command("clock")
+}
+
 func stallAndDrift(r *run) {
 	nodes := r.shuffled()
 	r.command("clock", "--node", nodes[0], "--stall")

@@ -110,3 +110,34 @@ func loneWitness(save copier, restartIgnorant bool) fault {
 		r.start(knowing[2])
 	}
 }
+
+// twoOldDisks is loneWitness with two that forget, so that four nodes agree on an old story.
+func twoOldDisks(r *run) {
+	copies := []string{frozenCopy(r, 1), frozenCopy(r, 2)}
+	r.command("partition", "1,2,3", "4,5")
+	r.load.AwaitProgress(1)
+	r.sleep(1000, 1000)
+	r.kill(1, 2, 3)
+	r.replaceDisk(1, copies[0])
+	r.replaceDisk(2, copies[1])
+	r.command("heal")
+	r.start(1, 2)
+	r.sleep(10_000, 10_000)
+	r.start(3)
+}
+
+func hungDisk(r *run) {
+	nodes := r.shuffled()
+	r.command("disk", nodes[0], "--delay", "8s")
+	r.load.AwaitProgress(nodes[1])
+	r.sleep(2000, 4000)
+	r.command("disk", nodes[0])
+}
+
+func fullDisk(r *run) {
+	node := r.shuffled()[0]
+	r.command("disk", node, "--full")
+	r.lab.Node(node).AwaitExit()
+	r.command("disk", node)
+	r.start(node)
+}

@@ -28,7 +28,7 @@ var (
 	kills      = []fault{killLeader, killMinority, killMajority, killAll, terminate, downAndUp}
 	pauses     = []fault{pauseLeader, pauseMinority, pauseAll, pauseSlowLeader}
 	partitions = []fault{isolateLeader, cutMinority, cutOneWay, bridge, shatter}
-	disks      = []fault{oldDisk(coldCopy), oldDisk(frozenCopy), oldDisk(liveCopy), oldDisk(noCopy), allRestartOneOld, wipeInTurn}
+	disks      = []fault{oldDisk(coldCopy), oldDisk(frozenCopy), oldDisk(liveCopy), oldDisk(noCopy), allRestartOneOld, wipeInTurn, hungDisk, fullDisk}
 	rollbacks  = []fault{loneWitness(frozenCopy, false), loneWitness(noCopy, false), loneWitness(coldCopy, true)}
 	clocks     = []fault{skew(4 * time.Millisecond), skew(250 * time.Millisecond), zoneUncertain, leaderPastLimit, allPastLimit, stallAndDrift}
 	reshapes   = []fault{split, handOver, move, reshapeWhileKilling, outdated}
@@ -46,6 +46,12 @@ var All = []Scenario{
 	{"storm", 5, []fault{storm, skewed(storm)}},
 	{"mixed", 7, []fault{skewed(killLeader), skewed(pauseLeader), skewed(isolateLeader), skewed(handOver),
 		skewed(move), skewed(split), skewed(killAll), skewed(oldDisk(frozenCopy)), skewed(reshapeWhileKilling)}},
+}
+
+// Controls go beyond what is promised, and should fail. They show that the checks bite.
+var Controls = []Scenario{
+	{"lying-clock", 5, []fault{lyingClock}},
+	{"two-old-disks", 5, []fault{twoOldDisks}},
 }
 
 type run struct {

@@ -29,9 +29,9 @@ func storm(r *run) {
 				r.burst(node)
 				r.signal(syscall.SIGCONT, node)
 			}
-		case roll < 5 && len(undo) == 0:
+		case roll < 5:
 			r.command("partition", node)
-		case roll < 7 && len(undo) == 0:
+		case roll < 7:
 			r.command("heal")
 		default:
 			r.meddle(node)
