@@ -11,3 +11,6 @@
   `a_log_that_was_shortened_and_then_reset_reopens`.
 - **Resetting a log to a lower index during a purge panicked.** A reset now waits for the purge. Found
   by the mirror test; test `logs_can_be_reset_backwards_while_they_are_purged`.
+- **ε dipped below what the time servers claimed.** When they shifted back, `earliest` stood still
+  and `latest` fell. Found by repeating the clock's tests; test
+  `sources_that_shift_back_do_not_squeeze_the_interval`.

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use tally_types::{Interval, Timestamp, Uptime};
+use tally_types::{Interval, Uptime};
 
 /// Sources count as silent once a majority has not answered for this long.
 const SILENCE: Duration = Duration::from_secs(1);
@@ -89,14 +89,14 @@ pub struct Tracker {
     drift: Drift,
     sources: Vec<Option<Estimate>>,
     bound: Option<Bound>,
-    /// The highest `earliest` that any replaced bound can have given.
-    passed: Timestamp,
+    /// The last reading of a bound that was replaced.
+    last: Option<Interval>,
 }
 
 impl Tracker {
     /// A tracker that has heard from none of its `sources`.
     pub fn new(sources: usize, drift: Drift) -> Self {
-        Self { drift, sources: vec![None; sources], bound: None, passed: Timestamp::ZERO }
+        Self { drift, sources: vec![None; sources], bound: None, last: None }
     }
 
     /// The interval at `now`; `None` unless a majority of the sources agree.
@@ -109,9 +109,7 @@ impl Tracker {
         if sample.interval.earliest > sample.interval.latest {
             return;
         }
-        if let Some(old) = self.interval(now) {
-            self.passed = old.earliest;
-        }
+        self.last = self.interval(now).or(self.last);
         self.sources[source] = Some(Estimate::new(sample, self.sources[source], self.drift));
         self.bound = self.vote(now);
     }
@@ -134,7 +132,9 @@ impl Tracker {
         };
         // If the sources now deny a time that they once said had passed, they lied. Holding on to
         // the lie would keep the node out of service until it came true.
-        let floor = if self.passed <= interval.latest { self.passed } else { Timestamp::ZERO };
+        let last = self.last.filter(|last| last.earliest <= interval.latest).unwrap_or(interval);
+        let width = (last.latest - last.earliest).min(interval.latest - interval.earliest);
+        let floor = Interval { earliest: last.earliest, latest: last.earliest + width };
         let silent_from = nth_lowest(heard().map(|source| source.at), from_top) + SILENCE;
         Some(Bound {
             estimate: Estimate { at: now, interval },
@@ -154,8 +154,8 @@ fn nth_lowest<T: Ord + Copy>(values: impl Iterator<Item = T>, index: usize) -> T
 struct Bound {
     estimate: Estimate,
     drift: Drift,
-    /// Keeps `earliest` from going backwards.
-    floor: Timestamp,
+    /// Keeps `earliest` from going backwards, and ε from shrinking while it stands still.
+    floor: Interval,
     silent_from: Uptime,
 }
 
@@ -163,6 +163,9 @@ impl Bound {
     fn read(&self, now: Uptime) -> Interval {
         let Interval { earliest, latest } = self.estimate.read(now, self.drift);
         let extra = share(now - self.silent_from, self.drift.silence_ppm);
-        Interval { earliest: (earliest - extra).max(self.floor), latest: latest + extra }
+        Interval {
+            earliest: (earliest - extra).max(self.floor.earliest),
+            latest: (latest + extra).max(self.floor.latest),
+        }
     }
 }

@@ -162,7 +162,8 @@ impl Drop for Chronyd {
 fn chrony_gives_its_own_time_and_none_until_it_is_synchronised() {
     let dir = tempfile::tempdir().unwrap();
     fs::set_permissions(dir.path(), fs::Permissions::from_mode(0o700)).unwrap();
-    let port = socket().0.local_addr().unwrap().port();
+    let (reserved, _) = socket();
+    let port = reserved.local_addr().unwrap().port();
     // The offset makes this chronyd believe that the wall clock is three seconds slow.
     let server = format!("server 127.0.0.1 port {port} minpoll -4 maxpoll -4 offset 3");
     let (_client, chrony) = Chronyd::start(dir.path(), "client", &[&server, "port 0"]);
@@ -173,6 +174,7 @@ fn chrony_gives_its_own_time_and_none_until_it_is_synchronised() {
     let upstream =
         [&port, "bindaddress 127.0.0.1", "bindaddress ::1", "allow 127.0.0.1", "local stratum 1"];
     let mut seen = [reference(3); 2];
+    drop(reserved);
     let _upstream = Chronyd::start(dir.path(), "upstream", &upstream);
     // The upstream's time is this machine's wall clock, which some hypervisors keep stepping.
     assert_follows_one_of(&clock(1, &[serve(Source::Clock(source), EPSILON)]), || {

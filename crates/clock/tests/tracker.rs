@@ -114,6 +114,14 @@ fn a_new_error_bound_is_not_cancelled_by_earlier_answers() {
 }
 
 #[test]
+fn sources_that_shift_back_do_not_squeeze_the_interval() {
+    let mut world = World::new(1, Drift::USUAL);
+    world.hear(&[0], skewed(1));
+    world.hear(&[0], sound());
+    world.assert_epsilon(EPSILON);
+}
+
+#[test]
 fn the_interval_widens_while_a_majority_is_silent() {
     let mut world = World::new(3, Drift { max_ppm: 200, silence_ppm: 1800 });
     world.hear(&[0, 1, 2], sound());
