@@ -55,7 +55,7 @@ impl Default for Limits {
     fn default() -> Self {
         Self {
             cached_rows: 4_000_000,
-            open_commits: 8192,
+            open_commits: 65_536,
             log_bytes: 2 << 30,
             chunk_bytes: 1 << 20,
             snapshot_rate: 128 << 20,

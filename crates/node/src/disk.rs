@@ -12,6 +12,9 @@ use crate::EngineBatch;
 const WRITE_EVERY: Duration = Duration::from_millis(100);
 /// And at most this often, when a read or a new tenure is waiting.
 const HURRIED_EVERY: Duration = Duration::from_millis(4);
+/// Each batch saves every changed range's locks. When they pile up, batches are spaced out to keep
+/// to this many bytes of them a second.
+const STATE_RATE: f64 = 32e6;
 /// The engine is flushed at least this often, so that the log can be truncated.
 const FLUSH_EVERY: Duration = Duration::from_secs(60);
 /// And at most this often, when ranges have changed shape.
@@ -65,6 +68,8 @@ pub(crate) struct EngineQueue {
     /// The number of the last batch cut.
     last: u64,
     cut_at: Uptime,
+    /// How much of the last batch was ranges' states.
+    state_bytes: u64,
     /// Sizes of the batches that are not yet written.
     unwritten: VecDeque<(u64, u64)>,
     /// The last batch that asked for a flush, and when.
@@ -88,7 +93,8 @@ impl EngineQueue {
 
     /// When to cut the next batch. One is in flight at a time unless the engine is far behind.
     pub fn due_at(&self, hurry: bool) -> Uptime {
-        self.cut_at + if hurry && self.unwritten.is_empty() { HURRIED_EVERY } else { WRITE_EVERY }
+        let every = if hurry && self.unwritten.is_empty() { HURRIED_EVERY } else { WRITE_EVERY };
+        self.cut_at + every.max(Duration::from_secs_f64(self.state_bytes as f64 / STATE_RATE))
     }
 
     pub fn wants_flush(&self, flushed: u64, flush_bytes: u64, now: Uptime) -> bool {
@@ -100,18 +106,19 @@ impl EngineQueue {
     }
 
     pub fn cut(&mut self, writes: Vec<Write>, flush: bool, now: Uptime) {
-        self.cut_at = now;
+        (self.cut_at, self.state_bytes) = (now, 0);
         if writes.is_empty() && !flush {
             return;
         }
         self.last += 1;
-        let bytes = writes.iter().map(|write| match write {
-            Write::Changes(bytes) | Write::Import(bytes) | Write::State(_, Some(bytes)) => {
-                bytes.len() as u64
+        let mut bytes = 0;
+        for write in &writes {
+            match write {
+                Write::Changes(data) | Write::Import(data) => bytes += data.len() as u64,
+                Write::State(_, Some(state)) => self.state_bytes += state.len() as u64,
+                _ => {}
             }
-            _ => 0,
-        });
-        let bytes = bytes.sum();
+        }
         self.unwritten.push_back((self.last, bytes));
         self.unflushed_bytes += bytes;
         if flush {

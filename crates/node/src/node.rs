@@ -303,7 +303,7 @@ impl Node {
                 here.all(|here| here.generation <= right.generation)
                     && !arriving.is_installing(&right.span)
             });
-            let has_redo = replica.tenure().is_some_and(|(_, tenure)| tenure.unlogged().is_some());
+            let has_redo = replica.tenure().is_some_and(|(_, tenure)| tenure.has_redo());
             if has_redo && !self.due.proposers.contains(&range) {
                 self.due.proposers.push(range);
             }

@@ -170,7 +170,7 @@ impl Leader {
         let Phase::Serving(TenureId { opened, .. }, tenure) = &mut self.phase else { return };
         let Some(redo) = tenure.take_redo(group.last_index() + 1) else { return };
         if let Some(size) = &mut self.size {
-            size.bytes += redo.changes.len() as u64;
+            size.bytes += redo.stored_bytes() as u64;
         }
         group.propose(&Command::Redo { opened: *opened, redo });
     }

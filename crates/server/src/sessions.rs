@@ -135,6 +135,11 @@ impl Calls {
         true
     }
 
+    /// Whether the node has more calls waiting than it should.
+    pub fn is_overloaded(&self) -> bool {
+        self.inbox.is_overloaded()
+    }
+
     /// Answers calls that the node must not see.
     pub fn refuse(&self, replies: Vec<Reply>) {
         self.outbox.push(replies);

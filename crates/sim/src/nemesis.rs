@@ -4,7 +4,9 @@ use std::{collections::BTreeMap, time::Duration};
 
 use tally_client::{AccountId, Cluster, Via};
 use tally_ledger::keys;
-use tally_types::{Descriptor, NodeId, Position, RangeId, RangeStatus, Request, Reshape, Route, Timestamp};
+use tally_types::{
+    Descriptor, NodeId, Position, RangeId, RangeStatus, Request, Reshape, Route, Timestamp,
+};
 
 use crate::{Dice, Disk, Layout, Pace, Teller, Weather, World, ms};
 

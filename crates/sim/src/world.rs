@@ -336,7 +336,8 @@ impl World {
             self.agenda.after(self.network.trip(&mut self.dice), Event::Reset(id));
         } else {
             // Only the nemesis asks to reshape a range, in the place of the directory.
-            for call in calls.iter().filter(|call| !matches!(call.request, Request::Reshape { .. })) {
+            for call in calls.iter().filter(|call| !matches!(call.request, Request::Reshape { .. }))
+            {
                 tally_ledger::admit(&call.request).expect("a server admits what a client sends");
             }
             machine.deliver(Input::Calls(id, calls), &mut self.agenda);

@@ -7,15 +7,15 @@ use std::{collections::VecDeque, mem, sync::Arc, time::Duration};
 use smallvec::SmallVec;
 use tally_storage::{Change, Query};
 use tally_types::{
-    Attempt, Failure, Key, Map, Outcome, Record, Rejection, Response, Span, Timestamp, Transaction,
-    Uptime, Verdict, Vote,
+    Attempt, Failure, Key, Map, Outcome, Record, Rejection, Request, Response, Span, Timestamp,
+    Transaction, Uptime, Verdict, Vote,
     probe::{Bug, planted, reached},
 };
 
 use self::round::Round;
 use crate::{
     Turn,
-    locks::Locks,
+    locks::{Table, Tape},
     outbox::{Ballot, Caller, Effect, Outbox},
     rows::Rows,
 };
@@ -71,7 +71,7 @@ pub(crate) struct Coordinator {
 }
 
 impl Coordinator {
-    pub fn new(locks: &Locks, ground: &mut Ground) -> Self {
+    pub fn new(locks: &Table, ground: &mut Ground) -> Self {
         let mut coordinator = Self::default();
         for (id, claim) in &locks.claims {
             let round = Some(Round::recover(id, claim.clone(), ground));
@@ -82,6 +82,14 @@ impl Coordinator {
 
     pub fn open_ids(&self) -> usize {
         self.open.len()
+    }
+
+    pub fn restate(&self, tape: &mut Tape) {
+        for (id, open) in &self.open {
+            if let Some(round) = open.round.as_ref().filter(|round| round.claimed_in().is_some()) {
+                tape.claim(id, &round.claim);
+            }
+        }
     }
 
     pub fn ask(&mut self, id: &Key, caller: Caller, want: Want, now: Uptime, out: &mut Outbox) {
@@ -134,6 +142,13 @@ impl Coordinator {
     pub fn vote(&mut self, ballot: Ballot, vote: Result<Vote, Failure>, ground: &mut Ground) {
         let round = self.open.get_mut(&ballot.id).and_then(|open| open.round.as_mut());
         let Some(round) = round.filter(|round| round.claim.attempt == ballot.attempt) else {
+            // The attempt ended without this vote, so it did not commit, and the row may have
+            // been told before it prepared. Left to ask, it would hold its readers up.
+            if let Ok(Vote::Prepared(_)) = vote {
+                let Ballot { row: key, attempt, .. } = ballot;
+                let resolve = Request::Resolve { key, attempt, verdict: Verdict::Abort };
+                ground.out.once_durable(Effect::Tell(resolve));
+            }
             return;
         };
         match vote {
@@ -149,7 +164,7 @@ impl Coordinator {
             Ok(Vote::Unprepared) => self.abort(&ballot.id, None, ground),
             // Silence is not a "no", and the client may have been told that this one committed.
             Err(_) if round.is_recovery() && !planted(Bug::UnfencedRecovery) => {
-                round.probe(ballot, ground);
+                round::probe(ballot, ground);
             }
             Err(Failure::Overloaded) => self.abort(&ballot.id, Some(Rejection::Overloaded), ground),
             Err(_) => self.abort(&ballot.id, Some(Rejection::Unavailable), ground),
@@ -201,6 +216,7 @@ impl Coordinator {
 
     /// Sends back the callers of recoveries that drag on. Other attempts time out by themselves.
     pub fn chase(&mut self, now: Uptime, out: &mut Outbox) {
+        self.open.shrink_to(self.open.len() * 4 + 256);
         for open in self.open.values_mut() {
             if open.round.as_ref().is_some_and(Round::is_recovery) {
                 open.waiting.retain(|waiting| {

@@ -1,9 +1,14 @@
 //! The replicated state of unfinished transactions: all that a new tenure inherits.
+//!
+//! Most locks last a few milliseconds, and a follower needs them only if it takes over. So it does
+//! not look inside: it keeps the encoded changes, and the leader now and then restates the whole,
+//! which lets it drop what came before.
 
-use std::borrow::Cow;
+use std::{borrow::Cow, collections::BTreeMap};
 
+use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use tally_types::{Action, Attempt, Key, Map, Span, Timestamp, Value};
+use tally_types::{Action, Attempt, Key, Span, Timestamp, Value, wire};
 
 /// A prepared operation on one row.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -23,24 +28,49 @@ pub(crate) struct Claim {
     pub rows: Vec<Key>,
 }
 
-/// One step of a [`Redo`](crate::Redo).
 #[derive(Debug, Serialize, Deserialize)]
-pub(crate) enum LockChange<'a> {
+enum LockChange<'a> {
     Hold(Attempt, Cow<'a, Key>, Cow<'a, Intent>),
     Release(Attempt, Cow<'a, Key>),
     Claim(Cow<'a, Key>, Cow<'a, Claim>),
     Unclaim(Cow<'a, Key>),
 }
 
-/// A range's intents and claims. Each belongs to one key, and goes wherever that key goes.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Locks {
-    pub(crate) intents: Map<(Attempt, Key), Intent>,
-    pub(crate) claims: Map<Key, Claim>,
+/// Changes to locks, being encoded.
+#[derive(Debug, Default)]
+pub(crate) struct Tape(pub Vec<u8>);
+
+impl Tape {
+    pub fn hold(&mut self, attempt: Attempt, key: &Key, intent: &Intent) {
+        self.add(&LockChange::Hold(attempt, Cow::Borrowed(key), Cow::Borrowed(intent)));
+    }
+
+    pub fn release(&mut self, attempt: Attempt, key: &Key) {
+        self.add(&LockChange::Release(attempt, Cow::Borrowed(key)));
+    }
+
+    pub fn claim(&mut self, id: &Key, claim: &Claim) {
+        self.add(&LockChange::Claim(Cow::Borrowed(id), Cow::Borrowed(claim)));
+    }
+
+    pub fn unclaim(&mut self, id: &Key) {
+        self.add(&LockChange::Unclaim(Cow::Borrowed(id)));
+    }
+
+    fn add(&mut self, change: &LockChange) {
+        wire::append(change, &mut self.0);
+    }
 }
 
-impl Locks {
-    pub(crate) fn apply(&mut self, change: LockChange) {
+/// Locks, decoded.
+#[derive(Debug, Default)]
+pub(crate) struct Table {
+    pub intents: BTreeMap<(Attempt, Key), Intent>,
+    pub claims: BTreeMap<Key, Claim>,
+}
+
+impl Table {
+    fn apply(&mut self, change: LockChange) {
         match change {
             LockChange::Hold(attempt, key, intent) => {
                 let old = self.intents.insert((attempt, key.into_owned()), intent.into_owned());
@@ -60,22 +90,61 @@ impl Locks {
         }
     }
 
+    fn encode(&self, wanted: impl Fn(&Key) -> bool) -> Locks {
+        let mut tape = Tape::default();
+        for ((attempt, key), intent) in self.intents.iter().filter(|((_, key), _)| wanted(key)) {
+            tape.hold(*attempt, key, intent);
+        }
+        self.claims
+            .iter()
+            .filter(|(id, _)| wanted(id))
+            .for_each(|(id, claim)| tape.claim(id, claim));
+        Locks(vec![tape.0.into()])
+    }
+}
+
+/// A range's intents and claims. Each belongs to one key, and goes wherever that key goes.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Locks(Vec<Bytes>);
+
+impl Locks {
+    pub(crate) fn extend(&mut self, tape: Bytes, restated: bool) {
+        if restated {
+            self.0.clear();
+        }
+        self.0.extend(Some(tape).filter(|tape| !tape.is_empty()));
+    }
+
+    pub(crate) fn decode(&self) -> Table {
+        let mut table = Table::default();
+        for mut rest in self.0.iter().map(|tape| &tape[..]) {
+            while !rest.is_empty() {
+                table.apply(wire::take(&mut rest).expect("a leader encoded it"));
+            }
+        }
+        table
+    }
+
     /// Takes out the locks on keys in `span`.
     pub fn split_off(&mut self, span: &Span) -> Self {
-        Self {
-            intents: self.intents.extract_if(|(_, key), _| span.contains_key(key)).collect(),
-            claims: self.claims.extract_if(|id, _| span.contains_key(id)).collect(),
-        }
+        let table = self.decode();
+        *self = table.encode(|key| !span.contains_key(key));
+        table.encode(|key| span.contains_key(key))
     }
 
     /// Takes in a neighbour's locks.
     pub fn absorb(&mut self, other: Self) {
-        self.intents.extend(other.intents);
-        self.claims.extend(other.claims);
+        self.0.extend(other.0);
     }
 
-    /// How many intents and claims there are.
+    /// The room that they take.
+    pub fn bytes(&self) -> usize {
+        self.0.iter().map(Bytes::len).sum()
+    }
+
+    /// How many intents and claims there are. It decodes them to find out.
     pub fn count(&self) -> usize {
-        self.intents.len() + self.claims.len()
+        let Table { intents, claims } = self.decode();
+        intents.len() + claims.len()
     }
 }

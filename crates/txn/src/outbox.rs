@@ -41,6 +41,7 @@ pub(crate) struct Ballot {
     pub id: Key,
     pub attempt: Attempt,
     pub op: u32,
+    pub row: Key,
 }
 
 /// A read of history that can no longer change, which is a job for the engine.
@@ -80,8 +81,8 @@ pub(crate) struct Outbox {
 }
 
 impl Outbox {
-    pub fn new(index: u64) -> Self {
-        Self { draft: Draft::new(index), effects: Vec::new(), votes: VecDeque::new() }
+    pub fn new(draft: Draft) -> Self {
+        Self { draft, effects: Vec::new(), votes: VecDeque::new() }
     }
 
     pub fn at_once(&mut self, effect: Effect) {

@@ -1,16 +1,17 @@
 //! A tenure's work, in the form that goes into the log.
 
-use std::{borrow::Cow, mem};
+use std::mem;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tally_storage::Change;
-use tally_types::{
-    Attempt, Key, Timestamp,
-    wire::{self, Malformed},
-};
+use tally_types::Timestamp;
 
-use crate::locks::{Claim, Intent, LockChange, Locks};
+use crate::locks::{Locks, Tape};
+
+/// Locks are restated once their changes take this much room for each lock that is left, which is
+/// two or three times what a lock takes. That bounds both the followers' copy and the leader's work.
+const TAPE_PER_LOCK: usize = 160;
 
 /// What a tenure did between two log entries. Applying it takes no reads and no decisions.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -18,18 +19,21 @@ pub struct Redo {
     /// The highest timestamp involved. Later tenures stamp above it.
     pub high: Timestamp,
     locks: Bytes,
-    /// Encoded [`Change`]s, for the engine's own thread to decode.
-    pub changes: Bytes,
+    /// Whether `locks` is all of them, rather than what has changed.
+    restated: bool,
+    changes: Bytes,
 }
 
 impl Redo {
-    /// Brings `locks` up to date.
-    pub fn apply_to(&self, locks: &mut Locks) -> Result<(), Malformed> {
-        let mut rest = &self.locks[..];
-        while !rest.is_empty() {
-            locks.apply(wire::take(&mut rest)?);
-        }
-        Ok(())
+    /// Brings `locks` up to date, and returns encoded [`Change`]s for the engine.
+    pub fn apply_to(self, locks: &mut Locks) -> Bytes {
+        locks.extend(self.locks, self.restated);
+        self.changes
+    }
+
+    /// How much it gives the engine.
+    pub fn stored_bytes(&self) -> usize {
+        self.changes.len()
     }
 }
 
@@ -39,21 +43,20 @@ pub(crate) struct Draft {
     /// The log index that it will get.
     index: u64,
     high: Timestamp,
-    locks: Vec<u8>,
+    pub locks: Tape,
+    /// Bytes of lock changes logged since they were last restated.
+    taped: usize,
     changes: Vec<u8>,
 }
 
 impl Draft {
-    pub fn new(index: u64) -> Self {
-        Self { index, high: Timestamp::ZERO, locks: Vec::new(), changes: Vec::new() }
+    pub fn new(index: u64, locks: &Locks) -> Self {
+        let (high, taped) = (Timestamp::ZERO, locks.bytes());
+        Self { index, high, locks: Tape::default(), taped, changes: Vec::new() }
     }
 
     pub fn is_empty(&self) -> bool {
-        self.high == Timestamp::ZERO && self.bytes() == 0
-    }
-
-    pub fn bytes(&self) -> usize {
-        self.locks.len() + self.changes.len()
+        self.high == Timestamp::ZERO && self.locks.0.is_empty() && self.changes.is_empty()
     }
 
     /// The index whose commit makes everything done so far durable.
@@ -66,43 +69,36 @@ impl Draft {
         self.high = self.high.max(timestamp);
     }
 
-    pub fn hold(&mut self, attempt: Attempt, key: &Key, intent: &Intent) {
-        self.lock(LockChange::Hold(attempt, Cow::Borrowed(key), Cow::Borrowed(intent)));
-    }
-
-    pub fn release(&mut self, attempt: Attempt, key: &Key) {
-        self.lock(LockChange::Release(attempt, Cow::Borrowed(key)));
-    }
-
-    pub fn claim(&mut self, id: &Key, claim: &Claim) {
-        self.lock(LockChange::Claim(Cow::Borrowed(id), Cow::Borrowed(claim)));
-    }
-
-    pub fn unclaim(&mut self, id: &Key) {
-        self.lock(LockChange::Unclaim(Cow::Borrowed(id)));
-    }
-
     pub fn write(&mut self, change: &Change) {
         change.append_to(&mut self.changes);
     }
 
-    fn lock(&mut self, change: LockChange) {
-        wire::append(&change, &mut self.locks);
-    }
-
-    /// Takes the work so far, which must become the log's entry number `index`.
-    pub fn take(&mut self, index: u64) -> Option<Redo> {
+    /// Takes the work so far, which must become the log's entry number `index`. There are about
+    /// `held` locks, and `restate` can write all of them.
+    pub fn take(
+        &mut self,
+        index: u64,
+        held: usize,
+        restate: impl FnOnce(&mut Tape),
+    ) -> Option<Redo> {
         if self.is_empty() {
             return None;
         }
         assert_eq!(self.index, index, "effects wait for the wrong entry");
         self.index += 1;
+        self.taped += self.locks.0.len();
+        let restated = self.taped > held * TAPE_PER_LOCK;
+        if restated {
+            self.locks.0.clear();
+            self.taped = 0;
+            restate(&mut self.locks);
+        }
         let take = |buffer: &mut Vec<u8>| {
             let room = Vec::with_capacity(buffer.len() * 2);
             Bytes::from(mem::replace(buffer, room))
         };
-        let high = mem::take(&mut self.high);
-        Some(Redo { high, locks: take(&mut self.locks), changes: take(&mut self.changes) })
+        let (locks, changes) = (take(&mut self.locks.0), take(&mut self.changes));
+        Some(Redo { high: mem::take(&mut self.high), locks, restated, changes })
     }
 
     /// Makes room for an entry that the range logs by itself.

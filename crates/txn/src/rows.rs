@@ -18,10 +18,10 @@ use self::{
 };
 use crate::{
     Turn,
-    locks::{Intent, Locks},
+    locks::{Intent, Table, Tape},
     outbox::{Asked, Effect, Outbox, Question},
     row::{Judgement, judge, perform},
-    timeline::{Escrow, Slot},
+    timeline::{ALWAYS, Escrow, Slot},
 };
 
 /// How long an attempt waits for a younger one. Every deadlock has such a wait, so it ends them.
@@ -64,7 +64,7 @@ pub(crate) struct Rows {
 }
 
 impl Rows {
-    pub fn new(floor: Timestamp, locks: &Locks, now: Uptime, out: &mut Outbox) -> Self {
+    pub fn new(floor: Timestamp, locks: &Table, now: Uptime, out: &mut Outbox) -> Self {
         let (cache, held, impatient) = Default::default();
         let mut rows = Self { cache, held, floor, high: floor, waiters: 0, impatient };
         // Timelines grow cheaply only at the back and shrink only at the front. In any other order
@@ -87,6 +87,14 @@ impl Rows {
 
     pub fn high(&self) -> Timestamp {
         self.high
+    }
+
+    pub fn intents(&self) -> usize {
+        self.held.len()
+    }
+
+    pub fn restate(&self, tape: &mut Tape) {
+        self.held.iter().for_each(|((attempt, key), held)| tape.hold(*attempt, key, &held.intent));
     }
 
     pub fn cached(&self) -> usize {
@@ -158,7 +166,7 @@ impl Rows {
             (Judgement::Admit, Some((id, attempt))) => {
                 let intent = Intent { id: id.clone(), prepared: at, action: op.action.clone() };
                 row.timeline().hold(at, attempt, &intent.action);
-                out.draft.hold(attempt, &op.key, &intent);
+                out.draft.locks.hold(attempt, &op.key, &intent);
                 let held = Held { intent, fate: Fate::Awaited, since: turn.uptime };
                 self.held.insert((attempt, op.key.clone()), held);
                 writer.answer(at, None, out);
@@ -221,7 +229,7 @@ impl Rows {
                 }
                 row.timeline().abort(*prepared, action);
                 self.held.remove(&name);
-                out.draft.release(attempt, key);
+                out.draft.locks.release(attempt, key);
                 // An abort by this range's own coordinator is not final until it is durable.
                 row.changed_in = out.draft.so_far();
             }
@@ -260,7 +268,7 @@ impl Rows {
                     if let Some(version) = perform(head, action, at, Some(id)) {
                         out.draft.write(&Change::Version(key.clone(), version));
                     }
-                    out.draft.release(attempt, key);
+                    out.draft.locks.release(attempt, key);
                     out.draft.witness(at);
                     row.changed_in = out.draft.so_far();
                     continue;
@@ -295,7 +303,7 @@ impl Rows {
         {
             let timeline = self.cache.get(&key).and_then(|row| row.timeline.as_mut());
             let is_write = |waiter: &Waiter| matches!(waiter.work, Work::Write(_));
-            let waiter = timeline.and_then(|timeline| timeline.withdraw(at, is_write));
+            let waiter = timeline.and_then(|timeline| timeline.withdraw(at..=at, is_write).pop());
             if let Some(Waiter { work: Work::Write(write), .. }) = waiter {
                 reached("older attempt gave way");
                 self.waiters -= 1;
@@ -306,6 +314,8 @@ impl Rows {
 
     /// Asks after overdue verdicts, and sends back what they have held up for too long.
     pub fn chase(&mut self, now: Uptime, out: &mut Outbox) {
+        // Going over a map takes as long as it was ever large.
+        self.held.shrink_to(self.held.len() * 4 + 256);
         let mut in_doubt = Set::default();
         for ((attempt, key), held) in &mut self.held {
             if held.fate == Fate::Awaited && now - held.since >= INQUIRE_AFTER {
@@ -317,7 +327,9 @@ impl Rows {
         }
         for key in in_doubt {
             let row = self.cache.get(key).expect("a row with an intent stays cached");
-            for waiter in row.timeline().withdraw_all(|waiter| now - waiter.since >= LONGEST_WAIT) {
+            for waiter in
+                row.timeline().withdraw(ALWAYS, |waiter| now - waiter.since >= LONGEST_WAIT)
+            {
                 reached("request held up by an intent in doubt");
                 self.waiters -= 1;
                 waiter.work.give_up(Rejection::Unavailable, out);

@@ -11,6 +11,7 @@ use crate::{
     Caller, Effect, Locks, Question, Redo, Stamper,
     coordinator::{Coordinator, Ground, Want},
     outbox::{Asked, Outbox},
+    redo::Draft,
     rows::{Reader, Rows, Writer},
 };
 
@@ -47,7 +48,7 @@ impl Tenure {
     /// Begins above `floor`, with the log's next entry at `index`. The engine must have all earlier
     /// entries, and `locks` must be what they left.
     pub fn new(turn: &mut Turn, span: Span, floor: Timestamp, locks: &Locks, index: u64) -> Self {
-        let mut out = Outbox::new(index);
+        let (mut out, locks) = (Outbox::new(Draft::new(index, locks)), &locks.decode());
         let mut rows = Rows::new(floor, locks, turn.uptime, &mut out);
         let mut ground = Ground { span: &span, rows: &mut rows, turn, out: &mut out };
         let coordinator = Coordinator::new(locks, &mut ground);
@@ -172,14 +173,18 @@ impl Tenure {
         self.coordinator.open_ids()
     }
 
-    /// The size of the work that is not yet in the log, if there is any.
-    pub fn unlogged(&self) -> Option<usize> {
-        (!self.out.draft.is_empty()).then(|| self.out.draft.bytes())
+    /// Whether it has done work that is not yet in the log.
+    pub fn has_redo(&self) -> bool {
+        !self.out.draft.is_empty()
     }
 
     /// Takes that work, which must become the log's entry number `index`.
     pub fn take_redo(&mut self, index: u64) -> Option<Redo> {
-        self.out.draft.take(index)
+        let Self { rows, coordinator, out, .. } = self;
+        out.draft.take(index, rows.intents() + coordinator.open_ids(), |tape| {
+            rows.restate(tape);
+            coordinator.restate(tape);
+        })
     }
 
     /// Notes that the range logged something else, straight after taking the redo.

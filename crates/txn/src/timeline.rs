@@ -1,8 +1,10 @@
 //! A busy row's unfinished business, in timestamp order, and the escrow sums over it.
 
-use std::collections::VecDeque;
+use std::{collections::BTreeMap, ops::RangeInclusive};
 
 use tally_types::{Action, Attempt, Timestamp};
+
+pub(crate) const ALWAYS: RangeInclusive<Timestamp> = Timestamp::ZERO..=Timestamp::MAX;
 
 /// One place in a [`Timeline`]. `W` is whatever waits.
 #[derive(Debug)]
@@ -28,10 +30,12 @@ pub(crate) struct Escrow {
     pub exclusive: bool,
 }
 
-/// The intents and waiters of one row. They arrive nearly in order and leave from the front.
+/// The intents and waiters of one row.
 #[derive(Debug)]
 pub(crate) struct Timeline<W> {
-    slots: VecDeque<(Timestamp, Slot<W>)>,
+    /// By timestamp and then turn. An intent has turn zero, since waiters at its timestamp must see it.
+    slots: BTreeMap<(Timestamp, u64), Slot<W>>,
+    turns: u64,
     pub escrow: Escrow,
     /// No intent here belongs to a later attempt.
     pub youngest: Attempt,
@@ -40,7 +44,7 @@ pub(crate) struct Timeline<W> {
 impl<W> Default for Timeline<W> {
     fn default() -> Self {
         let youngest = Attempt(Timestamp::ZERO);
-        Self { slots: VecDeque::new(), escrow: Escrow::default(), youngest }
+        Self { slots: BTreeMap::new(), turns: 0, escrow: Escrow::default(), youngest }
     }
 }
 
@@ -51,7 +55,7 @@ impl<W> Timeline<W> {
 
     /// Whether the row as of `at` is still to be worked out.
     pub fn blocks(&self, at: Timestamp) -> bool {
-        self.slots.front().is_some_and(|(first, _)| *first <= at)
+        self.slots.keys().next().is_some_and(|(first, _)| *first <= at)
     }
 
     pub fn hold(&mut self, prepared: Timestamp, attempt: Attempt, action: &Action) {
@@ -86,48 +90,40 @@ impl<W> Timeline<W> {
     }
 
     pub fn wait(&mut self, at: Timestamp, waiter: W) {
-        let place = self.slots.partition_point(|(other, _)| *other <= at);
-        self.slots.insert(place, (at, Slot::Waiting(waiter)));
+        self.turns += 1;
+        self.slots.insert((at, self.turns), Slot::Waiting(waiter));
     }
 
     /// Takes the first slot, unless it is undecided.
     pub fn pop(&mut self) -> Option<(Timestamp, Slot<W>)> {
-        self.slots.pop_front_if(|(_, slot)| !matches!(slot, Slot::Pending(_)))
+        let first =
+            self.slots.first_entry().filter(|first| !matches!(first.get(), Slot::Pending(_)))?;
+        Some((first.key().0, first.remove()))
     }
 
-    /// Takes out the first waiter at `at` that `chosen` accepts.
-    pub fn withdraw(&mut self, at: Timestamp, chosen: impl Fn(&W) -> bool) -> Option<W> {
-        let first = self.slots.partition_point(|(other, _)| *other < at);
-        let mut there = self.slots.range(first..).take_while(|(other, _)| *other == at);
-        let offset = there.position(|(_, slot)| matches!(slot, Slot::Waiting(w) if chosen(w)))?;
-        match self.slots.remove(first + offset) {
-            Some((_, Slot::Waiting(waiter))) => Some(waiter),
-            _ => unreachable!("a waiter was just seen there"),
-        }
+    /// Takes out the waiters in a span of timestamps that `chosen` accepts.
+    pub fn withdraw(
+        &mut self,
+        span: RangeInclusive<Timestamp>,
+        chosen: impl Fn(&W) -> bool,
+    ) -> Vec<W> {
+        let places = (*span.start(), 0)..=(*span.end(), u64::MAX);
+        let is_chosen =
+            |_: &_, slot: &mut Slot<W>| matches!(slot, Slot::Waiting(waiter) if chosen(waiter));
+        let waiters = self.slots.extract_if(places, is_chosen).filter_map(|(_, slot)| match slot {
+            Slot::Waiting(waiter) => Some(waiter),
+            _ => None,
+        });
+        waiters.collect()
     }
 
-    /// Takes out every waiter that `chosen` accepts.
-    pub fn withdraw_all(&mut self, chosen: impl Fn(&W) -> bool) -> Vec<W> {
-        let mut withdrawn = Vec::new();
-        for (at, slot) in std::mem::take(&mut self.slots) {
-            match slot {
-                Slot::Waiting(waiter) if chosen(&waiter) => withdrawn.push(waiter),
-                kept => self.slots.push_back((at, kept)),
-            }
-        }
-        withdrawn
-    }
-
-    /// An intent goes before the waiters at its own timestamp, since they must see it.
-    fn insert(&mut self, at: Timestamp, slot: Slot<W>) {
-        let place = self.slots.partition_point(|(other, _)| *other < at);
-        self.slots.insert(place, (at, slot));
+    fn insert(&mut self, at: Timestamp, intent: Slot<W>) {
+        assert!(self.slots.insert((at, 0), intent).is_none(), "two intents at {at}");
     }
 
     fn remove_pending(&mut self, prepared: Timestamp) -> Attempt {
-        let place = self.slots.partition_point(|(other, _)| *other < prepared);
-        match self.slots.remove(place) {
-            Some((at, Slot::Pending(attempt))) if at == prepared => attempt,
+        match self.slots.remove(&(prepared, 0)) {
+            Some(Slot::Pending(attempt)) => attempt,
             _ => panic!("no undecided intent at {prepared}"),
         }
     }

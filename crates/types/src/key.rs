@@ -9,7 +9,7 @@ use crate::{SmallBytes, Timestamp};
 /// The name of a row or a record.
 ///
 /// The first byte says whose key it is: [`DIRECTORY_PREFIX`], or a schema's own prefix below
-/// `0xff`. A row's key must not be a prefix of any other key, since storage appends timestamps.
+/// `0xff`.
 pub type Key = SmallBytes<32>;
 
 /// The first byte of the directory's keys.

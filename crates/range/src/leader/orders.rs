@@ -19,7 +19,7 @@ use crate::{
 /// second of a busy range's log, since news of a follower is up to a beat old.
 const CLOSE_BEHIND: u64 = 256;
 /// Locks travel in the same entry as a merging range's data.
-const MOST_LOCKS_TO_MERGE: usize = 10_000;
+const MOST_LOCK_BYTES: usize = 1 << 20;
 
 /// A `Reshape` or `Absorb` request that has not been answered.
 #[derive(Debug)]
@@ -109,7 +109,7 @@ impl Outlook<'_> {
         match self.size {
             _ if descriptor.pinned => invalid("the range is pinned"),
             Some(size) if size.bytes > MERGE_LIMIT => invalid("the range is too large to merge"),
-            Some(_) if settled && self.state.locks.count() < MOST_LOCKS_TO_MERGE => {
+            Some(_) if settled && self.state.locks.bytes() < MOST_LOCK_BYTES => {
                 Step::Log(Command::Freeze)
             }
             _ => Step::Wait,

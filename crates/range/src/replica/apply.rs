@@ -62,10 +62,10 @@ impl Replica {
             Command::Redo { opened, redo } => {
                 // Bounds change only between tenures, so this checks them for every key inside.
                 assert_eq!(state.opened, Some(opened), "work of a tenure that is not open");
-                redo.apply_to(&mut state.locks).expect("a leader encoded it");
                 state.high = state.high.max(redo.high);
-                if !redo.changes.is_empty() {
-                    host.out.engine.push(Write::Changes(redo.changes));
+                let changes = redo.apply_to(&mut state.locks);
+                if !changes.is_empty() {
+                    host.out.engine.push(Write::Changes(changes));
                 }
             }
             Command::Open => state.opened = Some(state.applied.index),

@@ -6,7 +6,11 @@ use futures::{StreamExt, stream, stream::BoxStream};
 use tally_client::grpc::proto::{
     Batch, MemberAddress, MembersRequest, MembersResponse, routing_server,
 };
-use tally_types::{Call, NodeId, Rejection, Reply, wire};
+use tally_types::{
+    Call, NodeId, Rejection, Reply,
+    Request::{Commit, Find, History, Read, Write},
+    wire,
+};
 use tokio_util::sync::CancellationToken;
 use tonic::{Request, Response, Status, Streaming};
 
@@ -16,7 +20,7 @@ use crate::{
 };
 
 /// Calls are decoded this many at a time, since each takes far more room than its encoding.
-const CHUNK: usize = 1024;
+const CHUNK: usize = 256;
 
 pub struct Routing {
     pub me: NodeId,
@@ -71,7 +75,8 @@ async fn receive(mut batches: Streaming<Batch>, calls: &Calls) -> Result<(), Sta
         while left > 0 {
             let count = left.min(CHUNK);
             left -= count;
-            let (admitted, refused) = admit(&mut bytes, count).map_err(malformed)?;
+            let (admitted, refused) =
+                admit(&mut bytes, count, calls.is_overloaded()).map_err(malformed)?;
             if !refused.is_empty() {
                 calls.refuse(refused);
             }
@@ -84,17 +89,27 @@ async fn receive(mut batches: Streaming<Batch>, calls: &Calls) -> Result<(), Sta
     Ok(())
 }
 
-/// Decodes `count` calls, and answers those that a client may not make.
-fn admit(bytes: &mut &[u8], count: usize) -> Result<(Vec<Call>, Vec<Reply>), wire::Malformed> {
+/// Decodes `count` calls, and answers those that a client may not make, or the node cannot take.
+/// Gateways wait for room instead, since they bound what they have in flight by themselves.
+fn admit(
+    bytes: &mut &[u8],
+    count: usize,
+    overloaded: bool,
+) -> Result<(Vec<Call>, Vec<Reply>), wire::Malformed> {
     let (mut admitted, mut refused) = (Vec::with_capacity(count), Vec::new());
     for _ in 0..count {
         let call: Call = wire::take(bytes)?;
-        match tally_ledger::admit(&call.request) {
+        // Calls that find routes or go on with an audit are few, and refusing them wastes more.
+        let is_plentiful =
+            matches!(call.request, Commit(_) | Write(_) | Read { .. } | History { .. } | Find(_));
+        let verdict = match overloaded && is_plentiful {
+            true => Err(Rejection::Overloaded),
+            false => tally_ledger::admit(&call.request)
+                .map_err(|invalid| Rejection::Invalid(invalid.to_string())),
+        };
+        match verdict {
             Ok(()) => admitted.push(call),
-            Err(invalid) => {
-                let result = Err(Rejection::Invalid(invalid.to_string()));
-                refused.push(Reply { id: call.id, result });
-            }
+            Err(rejection) => refused.push(Reply { id: call.id, result: Err(rejection) }),
         }
     }
     Ok((admitted, refused))

@@ -39,7 +39,8 @@ impl Round {
         for (op, number) in transaction.ops.iter().zip(0..) {
             if span.contains_key(&op.key) {
                 missing += 1;
-                let ballot = Ballot { id: transaction.id.clone(), attempt, op: number };
+                let ballot =
+                    Ballot { id: transaction.id.clone(), attempt, op: number, row: op.key.clone() };
                 rows.write(turn, Writer::Local(ballot), op, out);
             }
         }
@@ -52,18 +53,11 @@ impl Round {
     }
 
     pub fn recover(id: &Key, claim: Claim, ground: &mut Ground) -> Self {
-        let (missing, highest) = (claim.rows.len(), claim.attempt.0);
-        let round = Self { claim, phase: Phase::Recovery, missing, highest };
-        for op in (0..).take(missing) {
-            round.probe(Ballot { id: id.clone(), attempt: round.claim.attempt, op }, ground);
+        for (row, op) in claim.rows.iter().cloned().zip(0..) {
+            probe(Ballot { id: id.clone(), attempt: claim.attempt, op, row }, ground);
         }
-        round
-    }
-
-    pub fn probe(&self, ballot: Ballot, ground: &mut Ground) {
-        let (key, attempt) = (self.claim.rows[ballot.op as usize].clone(), ballot.attempt);
-        let question = Question(Asked::Vote(ballot));
-        ground.out.at_once(Effect::Ask(question, Request::Probe { key, attempt }));
+        let (missing, highest) = (claim.rows.len(), claim.attempt.0);
+        Self { claim, phase: Phase::Recovery, missing, highest }
     }
 
     pub fn is_recovery(&self) -> bool {
@@ -85,14 +79,18 @@ impl Round {
         for (op, number) in transaction.ops.iter().zip(0..) {
             if !span.contains_key(&op.key) {
                 self.missing += 1;
-                let question =
-                    Question(Asked::Vote(Ballot { id: id.clone(), attempt, op: number }));
+                let question = Question(Asked::Vote(Ballot {
+                    id: id.clone(),
+                    attempt,
+                    op: number,
+                    row: op.key.clone(),
+                }));
                 let prepare = Request::Prepare { id: id.clone(), attempt, op: op.clone() };
                 out.at_once(Effect::Ask(question, prepare));
             }
         }
         if self.missing > 0 {
-            out.draft.claim(id, &self.claim);
+            out.draft.locks.claim(id, &self.claim);
             self.phase = Phase::Remote(out.draft.so_far());
         }
     }
@@ -110,7 +108,7 @@ impl Round {
     pub fn end(self, id: &Key, verdict: Verdict, Ground { span, rows, turn, out }: &mut Ground) {
         let (claimed, attempt) = (self.claimed_in().is_some(), self.claim.attempt);
         if claimed {
-            out.draft.unclaim(id);
+            out.draft.locks.unclaim(id);
         }
         for key in self.claim.rows {
             if span.contains_key(&key) {
@@ -121,4 +119,9 @@ impl Round {
             }
         }
     }
+}
+
+pub(super) fn probe(ballot: Ballot, ground: &mut Ground) {
+    let request = Request::Probe { key: ballot.row.clone(), attempt: ballot.attempt };
+    ground.out.at_once(Effect::Ask(Question(Asked::Vote(ballot)), request));
 }

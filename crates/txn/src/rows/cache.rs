@@ -8,7 +8,7 @@ use tally_types::{Head, Key, Timestamp, probe::reached};
 use super::Waiter;
 use crate::{
     outbox::{Effect, Outbox},
-    timeline::Timeline,
+    timeline::{ALWAYS, Timeline},
 };
 
 /// One row, with all that the log will hold once the draft is in it.
@@ -75,6 +75,6 @@ impl Cache {
 
     pub fn into_waiters(self) -> impl Iterator<Item = Waiter> {
         let timelines = self.rows.into_values().filter_map(|row| row.timeline);
-        timelines.flat_map(|mut timeline| timeline.withdraw_all(|_| true))
+        timelines.flat_map(|mut timeline| timeline.withdraw(ALWAYS, |_| true))
     }
 }
