@@ -14,3 +14,26 @@
 - **ε dipped below what the time servers claimed.** When they shifted back, `earliest` stood still
   and `latest` fell. Found by repeating the clock's tests; test
   `sources_that_shift_back_do_not_squeeze_the_interval`.
+
+## Found by the simulator
+
+The tests are in `crates/sim/tests/regressions.rs`. None of these gave a wrong answer; each left a
+cluster unable to finish something after the faults had stopped.
+
+- **A member that had been sent a snapshot never got entries again.** Raft still had it down as
+  behind the log, and it refused further snapshots. A snapshot also made a running replica doubted,
+  so under a short log it could need the next one before it was trusted. Seed 18; test
+  `a_replica_follows_the_log_again_after_a_snapshot`.
+- **A range whose quorum needed a node with no replica was stuck for good.** Three nodes, one empty
+  disk and a restart of another were enough: doubted votes need a third, and only a leader sent
+  snapshots. A replica with no leader now offers itself. Seeds 6, 16, 18 and 51; test
+  `three_nodes_come_back_from_a_blackout_that_cost_one_its_disk`.
+- **A group that forgot the commit of a removal waited for the vote of the node that had left.**
+  That commit is now synced, and the node that left answers a campaign with it. Seed 120; test
+  `a_group_that_missed_the_end_of_a_move_does_without_the_node_that_left`.
+- **Four refused snapshot offers took every slot at every beat,** so the parent that would have made
+  room for them was never sent. Seeds 19, 572 and 1407; test
+  `a_node_that_slept_through_many_splits_catches_up`.
+- **With more voters than zones, placement moved ranges between two nodes for ever.** Each move
+  changed which cell the other ranges counted towards. Seeds 72, 151, 295 and 4307; test
+  `placement_comes_to_rest_with_more_voters_than_zones`.

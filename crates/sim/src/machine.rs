@@ -112,9 +112,16 @@ impl Machine {
     pub(crate) fn resume(&mut self, agenda: &mut Agenda<Event>) -> Option<Output> {
         let pause = self.process.as_mut()?.pause.take()?;
         self.step_at(agenda.time(), agenda);
-        let Pause::MidStep(inputs, stale) = pause else { return None };
-        let polled = self.dice.pick(&[stale, self.clock.read(agenda.time())]);
-        Some(self.step(inputs, stale, polled, agenda))
+        let mut output = None;
+        if let Pause::MidStep(inputs, stale) = pause {
+            let polled = self.dice.pick(&[stale, self.clock.read(agenda.time())]);
+            output = Some(self.step(inputs, stale, polled, agenda));
+        }
+        // The threads that read the clients' sockets may be the first to wake.
+        if self.dice.chance(0.5) {
+            self.process.as_mut()?.inbox.sort_by_key(|input| !matches!(input, Input::Calls(..)));
+        }
+        output
     }
 
     pub(crate) fn hang_disk(&mut self) {

@@ -77,7 +77,8 @@ impl Plan {
     pub(crate) fn play(&self, world: &mut World, dice: &mut Dice) -> Counts {
         let end = world.time() + self.length;
         let places = [None, Some(dice.pick(&world.nodes())), Some(dice.pick(&world.nodes()))];
-        let tellers = Vec::from(places.map(|beside| world.teller(beside)));
+        let places = places.into_iter().chain([None; 16]);
+        let tellers: Vec<_> = places.map(|beside| world.teller(beside)).collect();
         let terminal = tellers[0].terminal().clone();
         let traffic = terminal.spawn(self.workload.clone().run(tellers, dice.fork(), end));
         let nemesis = Nemesis::new(world, &self.layout, self.workload.accounts, dice.fork());

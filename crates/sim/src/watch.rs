@@ -28,7 +28,7 @@ struct Lease {
 pub(crate) struct Watch {
     /// Leaves it to the clients' history to find what is wrong.
     pub blind: bool,
-    /// In the order in which they began.
+    /// In the order in which they were first seen.
     leases: Vec<Lease>,
     /// Where in `leases` each node's running ones are.
     running: BTreeMap<(NodeId, RangeId), usize>,
@@ -114,7 +114,12 @@ impl Watch {
             let (opened, descriptor) = (id.opened, replica.descriptor().clone());
             news.push(format!("node {} serves range {} from entry {opened}", holder.0, id.range));
             let new = Lease { holder, opened, descriptor, floor, high, end };
-            self.leases.iter().for_each(|old| assert_disjoint(old, &new, time));
+            for other in &self.leases {
+                // A step that was paused can open a tenure whose time has come and gone.
+                let is_belated = new.end <= time && new.floor < other.floor;
+                let (first, second) = if is_belated { (&new, other) } else { (other, &new) };
+                assert_disjoint(first, second, time);
+            }
             self.leases.push(new);
             self.leases.len() - 1
         });

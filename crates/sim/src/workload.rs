@@ -115,7 +115,9 @@ struct Mind {
 impl Mind {
     fn teller(&mut self) -> Teller {
         let timeout = self.dice.pick(&[30, 400, 2000, 2000, 5000]);
-        self.dice.pick(&self.tellers).with_timeout(Duration::from_millis(timeout))
+        // All but the first few are seldom used, so their routes go stale.
+        let among = if self.dice.chance(0.8) { 3 } else { self.tellers.len() };
+        self.dice.pick(&self.tellers[..among]).with_timeout(Duration::from_millis(timeout))
     }
 
     fn openings(&mut self) -> Vec<Errand> {

@@ -5,7 +5,10 @@ use std::time::Duration;
 use tally_client::{AccountId, Cluster, Error, Via};
 use tally_ledger::Account;
 use tally_sim::{Disk, Layout, Paid, Scene, ms};
-use tally_types::{NodeId, RangeId, Response, When};
+use tally_types::{
+    NodeId, RangeId, Response, When,
+    probe::{self, Bug},
+};
 
 const ALICE: u64 = 10;
 const BOB: u64 = 20;
@@ -165,6 +168,37 @@ fn a_commit_survives_a_coordinator_that_dies_after_the_prepares() {
     assert_eq!([scene.balance(ALICE), scene.balance(BOB)], [Scene::FUNDS - 5, Scene::FUNDS + 5]);
     scene.start(N2);
     scene.verify();
+}
+
+/// The client is told that it committed, and then the only copy of the record is lost while the
+/// other row cannot be asked.
+fn recover_while_a_row_is_out_of_reach() {
+    let layout = Layout { spares: 3, latency: ms(10), ..Layout::plain(3) };
+    let mut scene = Scene::new(&layout, &[(ALICE, 2), (BOB, 1)]);
+    let range = scene.range_of(BOB);
+    for (from, to) in [(N2, N5), (N3, N6)] {
+        scene.ask(async move |teller| teller.client.move_replica(range, from, to).await);
+    }
+    let payment = scene.begin_paying(ALICE, BOB, 5);
+    scene.run_for(ms(57));
+    scene.network.cut(&[N2, N5, N6], &[N1, N3]);
+    assert!(slowest(&[scene.finish(payment)]) < ms(70));
+
+    scene.run_for(ms(8000));
+    scene.network.heal();
+    scene.verify();
+}
+
+#[test]
+fn recovery_does_not_take_silence_for_a_no() {
+    recover_while_a_row_is_out_of_reach();
+}
+
+#[test]
+#[should_panic(expected = "the history is wrong")]
+fn recovery_without_a_fence_is_caught() {
+    probe::plant(Some(Bug::UnfencedRecovery));
+    recover_while_a_row_is_out_of_reach();
 }
 
 /// Nodes 2, 3 and 4 commit. Then node 4 forgets, and can reach only the two that never knew.

@@ -4,7 +4,6 @@ use super::{
     Freedom, Standing,
     cells::{Cell, CellIndex, Cells},
     draft::{Draft, RangeIndex, Share},
-    voters_for,
 };
 
 /// How many of the emptiest cells a full one tries.
@@ -98,6 +97,9 @@ struct Scales {
     fair_per_core: f64,
     /// A range has one leaseholder, so it counts for no more load than one node should have.
     load_limit: f64,
+    /// With more voters than zones a range may fit either of two cells, and any move can change
+    /// which. The cells' totals then prove nothing, so the anchors themselves must gain.
+    is_doubled: bool,
 }
 
 impl Scales {
@@ -105,7 +107,10 @@ impl Scales {
         let fair_per_core = fair_load_per_core(draft);
         let largest = cells.all.iter().map(|cell| most_cores(draft, cell)).fold(1.0, f64::max);
         let load_limit = fair_per_core * largest;
-        let mut scales = Self { shares: Vec::new(), totals: [1.0; 2], fair_per_core, load_limit };
+        let zones = draft.zones.iter().filter(|zone| !zone.is_empty()).count();
+        let is_doubled = draft.ranges.iter().any(|range| range.voters.len() > zones);
+        let mut scales =
+            Self { shares: Vec::new(), totals: [1.0; 2], fair_per_core, load_limit, is_doubled };
         scales.totals = scales.sum(draft, 0..draft.ranges.len());
 
         // The mean, because the ranges of a cell with holes have their guests' cores as well.
@@ -146,10 +151,6 @@ impl Scales {
         let (source, target) = (&cells.all[from], &cells.all[to]);
         let cores = most_cores(draft, target);
         let is_smaller = cores < most_cores(draft, source);
-        // With two voters in a zone a range may fit either of two cells, and any move can change
-        // which. The cells' totals then prove nothing, so the anchors themselves must gain.
-        let zones = draft.zones.iter().map(Vec::len);
-        let is_doubled = voters_for(zones.clone()) > zones.filter(|size| *size > 0).count();
         let [giver, taker] = [source, target]
             .map(|cell| Share { amount: draft.nodes[cell.anchor()].bytes, capacity: 1.0 });
         let gain = |&index: &RangeIndex| {
@@ -159,7 +160,7 @@ impl Scales {
             });
             let total = gains[BYTES] + gains[LOAD];
             let would_outgrow = is_smaller && draft.ranges[index].load > self.fair_per_core * cores;
-            let backfires = is_doubled
+            let backfires = self.is_doubled
                 && giver.gain(taker, draft.ranges[index].bytes, draft.policy.tolerance) <= 0.0;
             let is_good = gains[measure] > 0.0 && total > 0.0 && !would_outgrow && !backfires;
             let is_possible = || can_move(draft, cells, index) && can_enter(draft, target, index);

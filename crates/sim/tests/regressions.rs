@@ -1,0 +1,100 @@
+//! One scenario for each bug that random runs found. See `journal/bugs.md`.
+
+use tally_client::AccountId;
+use tally_sim::{Disk, Fault, Layout, Plan, Scene, ms};
+use tally_types::NodeId;
+
+const ALICE: u64 = 10;
+const BOB: u64 = 20;
+
+const N1: NodeId = NodeId(1);
+const N2: NodeId = NodeId(2);
+const N3: NodeId = NodeId(3);
+const N4: NodeId = NodeId(4);
+
+/// Three nodes that keep no log for a replica that is behind.
+fn short_logs() -> Scene {
+    let mut layout = Layout::plain(3);
+    (layout.limits.log_bytes, layout.limits.flush_bytes) = (1, 1);
+    Scene::new(&layout, &[(ALICE, 1), (BOB, 1)])
+}
+
+#[test]
+fn a_replica_follows_the_log_again_after_a_snapshot() {
+    let mut scene = short_logs();
+    scene.pause(N3);
+    scene.keep_paying(ALICE, BOB, 100, ms(10));
+    scene.network.cut(&[N3], &[N1, N2]);
+    scene.keep_paying(ALICE, BOB, 100, ms(10));
+    scene.network.heal();
+    scene.resume(N3);
+    scene.run_for(ms(500));
+
+    // It was never restarted, so it is trusted at once, and makes a majority with the leader.
+    let status = scene.status(N3).unwrap();
+    assert!(status.counters.snapshots > 0 && status.unconfirmed == 0, "{status:?}");
+    scene.kill(N2);
+    assert!(scene.pay(ALICE, BOB, 1).took < ms(200));
+    scene.start(N2);
+    scene.verify();
+}
+
+#[test]
+fn three_nodes_come_back_from_a_blackout_that_cost_one_its_disk() {
+    let mut scene = Scene::new(&Layout::plain(3), &[(ALICE, 1), (BOB, 2)]);
+    scene.pay(ALICE, BOB, 5).result.unwrap();
+    [N1, N2, N3].into_iter().for_each(|node| scene.cut_power(node));
+    scene.swap_disk(N1, Disk::default());
+    [N1, N2, N3].into_iter().for_each(|node| scene.start(node));
+    scene.verify();
+}
+
+#[test]
+fn a_group_that_missed_the_end_of_a_move_does_without_the_node_that_left() {
+    let mut scene =
+        Scene::new(&Layout { spares: 1, latency: ms(10), ..Layout::plain(3) }, &[(ALICE, 1)]);
+    let (range, client) = (scene.range_of(ALICE), scene.teller.client.clone());
+    scene.teller.terminal().detach(async move { client.move_replica(range, N3, N4).await });
+    let is_joint =
+        |scene: &Scene| !scene.serving(ALICE).unwrap().1.descriptor().outgoing.is_empty();
+    while !is_joint(&scene) {
+        scene.run_for(ms(1));
+    }
+    // Of the four, only the node that leaves gets to write down that the move has ended.
+    scene.run_for(ms(15));
+    scene.machine(N1).pace.log = ms(1000);
+    while is_joint(&scene) {
+        scene.run_for(ms(1));
+    }
+    scene.hang_disk(N1);
+    [N2, N4].into_iter().for_each(|node| scene.cut_power(node));
+    scene.run_for(ms(20));
+    scene.cut_power(N1);
+    scene.machine(N1).pace.log = ms(1);
+    scene.run_for(ms(3000));
+    [N1, N2, N4].into_iter().for_each(|node| scene.start(node));
+    scene.verify();
+}
+
+#[test]
+fn a_node_that_slept_through_many_splits_catches_up() {
+    let mut scene = short_logs();
+    scene.kill(N3);
+    for account in (BOB + 1..BOB + 40).rev() {
+        scene.ask(async move |teller| teller.client.split(AccountId(account)).await);
+    }
+    scene.run_for(ms(2000));
+    scene.start(N3);
+    scene.verify();
+}
+
+#[test]
+fn placement_comes_to_rest_with_more_voters_than_zones() {
+    for seed in 0..12 {
+        let mut plan = Plan::new(seed);
+        (plan.layout.voters, plan.layout.spares, plan.faults) = (3, 3, vec![Fault::Move]);
+        let policy = &mut plan.layout.policy;
+        (policy.automatic, policy.split_bytes, policy.merge_bytes) = (true, 8000, 4000);
+        plan.run().verdict.unwrap();
+    }
+}

@@ -1,0 +1,112 @@
+//! A slice of the random runs, and proof that they can fail.
+
+use std::{num::NonZero, thread};
+
+use tally_sim::{Fault, Plan, ms};
+use tally_types::probe::Bug;
+
+/// Every seed that has ever failed. `journal/bugs.md` says why each did. A change to the protocol
+/// or to the simulator gives a seed another run, so each bug also has a scenario.
+const ONCE_FAILED: &[u64] = &[
+    3, 4, 6, 10, 16, 18, 19, 21, 23, 24, 28, 29, 30, 31, 33, 39, 41, 44, 45, 48, 51, 57, 63, 64,
+    70, 71, 72, 73, 74, 84, 85, 86, 87, 88, 91, 120, 136, 141, 151, 184, 251, 270, 295, 305, 384,
+    396, 434, 445, 520, 572, 1097, 1407, 1824, 4307,
+];
+
+fn assert_all_pass(seeds: &[u64]) {
+    let threads = thread::available_parallelism().map_or(1, NonZero::get).min(8);
+    let run = |seed: &u64| {
+        let verdict = Plan::new(*seed).run().verdict;
+        verdict.unwrap_or_else(|problem| panic!("seed {seed}: {problem}"));
+    };
+    thread::scope(|scope| {
+        for share in seeds.chunks(seeds.len().div_ceil(threads)) {
+            scope.spawn(move || share.iter().for_each(run));
+        }
+    });
+}
+
+#[test]
+fn a_slice_of_seeds_passes() {
+    assert_all_pass(&Vec::from_iter(1000..1100));
+}
+
+#[test]
+fn every_seed_that_ever_failed_passes() {
+    assert_all_pass(ONCE_FAILED);
+}
+
+#[test]
+fn a_seed_replays_exactly() {
+    for seed in 0..8 {
+        // Another thread has other keys for its hash maps, and other ambient randomness.
+        let again = thread::spawn(move || Plan::new(seed).run());
+        let outcome = Plan::new(seed).run();
+        assert_eq!(outcome, again.join().unwrap());
+        assert_ne!(outcome.fingerprint, Plan::new(seed + 1).run().fingerprint);
+    }
+}
+
+/// Runs seeds, with only `faults` on, until what the *clients* saw gives the bug away. The same
+/// run must pass without the bug. `UnfencedRecovery` takes too much luck, and has a scenario.
+#[track_caller]
+fn assert_caught(bug: Bug, faults: &[Fault]) {
+    let spares = u16::from(faults.contains(&Fault::Move));
+    let plans = (0..200).map(Plan::new).map(|mut plan| {
+        (plan.faults, plan.gap, plan.length) = (faults.to_vec(), ms(2500), ms(25_000));
+        (plan.layout.voters, plan.layout.spares, plan.layout.epsilon) = (3, spares, ms(4));
+        plan.layout.limits.log_bytes = u64::MAX;
+        plan
+    });
+    for mut plan in plans {
+        plan.bug = Some(bug);
+        let seen_by_clients = ["the history is wrong", "a node's answer made no sense"];
+        let verdict = plan.run().verdict;
+        if verdict.is_err_and(|problem| seen_by_clients.iter().any(|s| problem.starts_with(s))) {
+            plan.bug = None;
+            plan.run().verdict.unwrap();
+            return;
+        }
+    }
+    panic!("{bug:?} went unnoticed");
+}
+
+#[test]
+fn skipping_commit_wait_is_caught() {
+    assert_caught(Bug::NoCommitWait, &[Fault::Skew, Fault::Split, Fault::HandOver]);
+}
+
+#[test]
+fn a_read_that_skips_the_gate_is_caught() {
+    assert_caught(Bug::ReadSkipsGate, &[Fault::Uncertainty, Fault::Skew, Fault::Split]);
+}
+
+#[test]
+fn serving_past_the_lease_is_caught() {
+    assert_caught(Bug::ServePastLease, &[Fault::Pause]);
+}
+
+#[test]
+fn acknowledging_before_the_sync_is_caught() {
+    assert_caught(Bug::AckBeforeSync, &[Fault::SlowDisk, Fault::HungDisk, Fault::Blackout]);
+}
+
+#[test]
+fn skipping_the_bounds_check_is_caught() {
+    assert_caught(Bug::NoBoundsCheck, &[Fault::Carve, Fault::Move, Fault::Decommission]);
+}
+
+#[test]
+fn a_forgotten_floor_is_caught() {
+    assert_caught(Bug::ForgottenFloor, &[Fault::HandOver, Fault::Uncertainty, Fault::Skew]);
+}
+
+#[test]
+fn a_debit_that_counts_pending_credits_is_caught() {
+    assert_caught(Bug::DebitCountsPendingCredits, &[Fault::Split]);
+}
+
+#[test]
+fn trusting_an_old_disk_is_caught() {
+    assert_caught(Bug::OldDiskVotes, &[Fault::Betrayal]);
+}
