@@ -37,3 +37,7 @@ cluster unable to finish something after the faults had stopped.
 - **With more voters than zones, placement moved ranges between two nodes for ever.** Each move
   changed which cell the other ranges counted towards. Seeds 72, 151, 295 and 4307; test
   `placement_comes_to_rest_with_more_voters_than_zones`.
+- **After an overload the cluster did not recover.** A new leaseholder put a hot row's inherited
+  intents into its timeline in hash order, which is quadratic. The node froze, lost its leases, and the
+  next one did the same. Found by `tallydb bench --rate 300000 --no-reads` on a busy machine, which had
+  not finished over a minute after its four seconds of load; test `intents_are_inherited_oldest_first`.

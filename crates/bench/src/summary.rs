@@ -158,7 +158,8 @@ impl Summary {
             )?;
         }
         let Usage { cpu_seconds: cpu, peak_rss_mib: peak } = self.bench;
-        let (cores, each) = (cpu / self.seconds, micros(cpu, transfers + self.reads as f64));
+        let requests = transfers + (self.failed + self.reads + self.reads_failed) as f64;
+        let (cores, each) = (cpu / self.seconds, micros(cpu, requests));
         writeln!(f, "generator  {cores:.1} cores, {each:.1} µs per request; {peak} MiB")
     }
 }

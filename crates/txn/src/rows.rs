@@ -368,3 +368,25 @@ impl Held {
         ));
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use tally_types::Action;
+
+    use super::*;
+
+    #[test]
+    fn intents_are_inherited_oldest_first() {
+        let (mut locks, mut out) = (Locks::default(), Outbox::new(1));
+        for prepared in (1..=100).map(Timestamp) {
+            let intent = Intent { id: Key::new(b"id"), prepared, action: Action::Add(1) };
+            locks.intents.insert((Attempt(prepared), Key::new(b"hot")), intent);
+        }
+        Rows::new(Timestamp::ZERO, &locks, Uptime::ZERO, &mut out);
+        let asked = out.effects.iter().filter_map(|(_, effect)| match effect {
+            Effect::Ask(_, Request::Inquire { attempt, .. }) => Some(attempt.0.0),
+            _ => None,
+        });
+        assert!(asked.eq(1..=100));
+    }
+}
