@@ -65,6 +65,18 @@ func Replay(ops []history.Op) Violations {
 	return found
 }
 
+// Losses finds outcomes that were shown and later missing. It needs no complete history.
+func Losses(ops []history.Op) (losses Violations) {
+	var found Violations
+	findFates(ops, &found)
+	for _, violation := range found {
+		if violation.Promise == Durable {
+			losses = append(losses, violation)
+		}
+	}
+	return losses
+}
+
 func checkOutage(outage history.Op, fates fates, found *Violations) {
 	for _, f := range fates {
 		if f.began > outage.Call && f.shown < outage.Return {

@@ -85,12 +85,13 @@ func outdated(r *run) {
 	r.burst(node)
 }
 
-// loneWitness has three nodes commit without the other two. Then two of the three die, and the
-// third comes back having forgotten. It makes a majority with the two that never knew.
+// loneWitness has a bare majority commit alone. Then they all die, and one comes back having
+// forgotten. It makes a majority with those that never knew.
 func loneWitness(save copier, restartIgnorant bool) fault {
 	return func(r *run) {
 		nodes := r.shuffled()
-		witness, knowing, ignorant := nodes[0], nodes[:3], nodes[3:]
+		majority := len(nodes)/2 + 1
+		witness, knowing, ignorant := nodes[0], nodes[:majority], nodes[majority:]
 		copied := save(r, witness)
 		r.command("partition", side(knowing...), side(ignorant...))
 		r.load.AwaitProgress(witness)
@@ -107,23 +108,25 @@ func loneWitness(save copier, restartIgnorant bool) fault {
 		r.outage(fmt.Sprint("nodes ", knowing[1:], " dead, and alone in holding the latest commits"))
 		r.start(knowing[1])
 		r.load.AwaitProgress(witness)
-		r.start(knowing[2])
+		r.start(knowing[2:]...)
 	}
 }
 
-// twoOldDisks is loneWitness with two that forget, so that four nodes agree on an old story.
-func twoOldDisks(r *run) {
-	copies := []string{frozenCopy(r, 1), frozenCopy(r, 2)}
-	r.command("partition", "1,2,3", "4,5")
-	r.load.AwaitProgress(1)
-	r.sleep(1000, 1000)
-	r.kill(1, 2, 3)
-	r.replaceDisk(1, copies[0])
-	r.replaceDisk(2, copies[1])
-	r.command("heal")
-	r.start(1, 2)
-	r.sleep(10_000, 10_000)
-	r.start(3)
+// twoForget is loneWitness with two that forget, so that four nodes agree on an old story.
+func twoForget(first, second copier) fault {
+	return func(r *run) {
+		copies := []string{first(r, 1), second(r, 2)}
+		r.command("partition", "1,2,3", "4,5")
+		r.load.AwaitProgress(1)
+		r.sleep(1000, 1000)
+		r.kill(1, 2, 3)
+		r.replaceDisk(1, copies[0])
+		r.replaceDisk(2, copies[1])
+		r.command("heal")
+		r.start(1, 2)
+		r.sleep(10_000, 10_000)
+		r.start(3)
+	}
 }
 
 func hungDisk(r *run) {

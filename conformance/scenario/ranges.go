@@ -43,7 +43,7 @@ func (r *run) spreadRanges() {
 	for band := 0; band < load.Bands; band++ {
 		r.admin("lease", func() body {
 			held := r.rangeOf(uint64(band * load.BandWidth))
-			return body{"range": held.ID, "to": held.Replicas[band]}
+			return body{"range": held.ID, "to": held.Replicas[band%len(held.Replicas)]}
 		})
 	}
 }

@@ -40,6 +40,10 @@ var All = []Scenario{
 	{"partition", 5, partitions},
 	{"disk", 5, disks},
 	{"rollback", 5, rollbacks},
+	{"two-empty-disks", 5, []fault{twoForget(noCopy, noCopy)}},
+	{"old-and-empty-disk", 5, []fault{twoForget(frozenCopy, noCopy)}},
+	{"two-old-disks", 5, []fault{twoForget(frozenCopy, frozenCopy)}},
+	{"three-nodes", 3, append([]fault{killLeader, killAll, pauseLeader, isolateLeader}, rollbacks...)},
 	{"clock", 5, clocks},
 	{"reshape", 7, reshapes},
 	{"hot", 7, []fault{hotMerchant}},
@@ -48,11 +52,8 @@ var All = []Scenario{
 		skewed(move), skewed(split), skewed(killAll), skewed(oldDisk(frozenCopy)), skewed(reshapeWhileKilling)}},
 }
 
-// Controls go beyond what is promised, and should fail. They show that the checks bite.
-var Controls = []Scenario{
-	{"lying-clock", 5, []fault{lyingClock}},
-	{"two-old-disks", 5, []fault{twoOldDisks}},
-}
+// Control goes beyond what is promised, and should fail. It shows that the checks bite.
+var Control = Scenario{"lying-clock", 5, []fault{lyingClock}}
 
 type run struct {
 	*rand.Rand
@@ -103,6 +104,8 @@ func (r *run) judge(healthy bool) {
 		fmt.Printf("  Porcupine was given %d operations in %d groups\n", count, len(r.load.Groups))
 		r.found = append(append(r.found, check.Replay(ops)...), found...)
 		err = lab.Catch(r.checkRanges)
+	} else {
+		r.found = append(r.found, check.Losses(ops)...)
 	}
 	if err != nil {
 		r.found.Add(check.Recovers, "after the faults: %v", err)
