@@ -137,6 +137,11 @@ impl<C: Cluster> Client<C> {
         self.order(Order::Split(keys::start_of(account))).await
     }
 
+    /// Returns once a small range has merged into the one before it.
+    pub async fn merge(&self, range: RangeId) -> Result<(), Error> {
+        self.order(Order::Merge(range)).await
+    }
+
     /// Returns once a range's replica has moved from one node to another.
     pub async fn move_replica(
         &self,

@@ -179,10 +179,15 @@ impl<C> Open<C> {
     }
 
     fn result(&self, now: Uptime, atlas: &Atlas) -> Option<Result<Vec<Route>, Rejection>> {
-        // A pin is for good. Anything else that the atlas shows may be out of date.
+        // Only another order undoes a pin. Anything else that the atlas shows may be out of date.
         let is_confirmed = matches!(self.stage, Stage::Confirmed { .. });
         let shown = match &self.order {
             Order::Split(at) => atlas.find(at).filter(|entry| is_pinned_at(entry, at)),
+            // Only the range that absorbed it can have pushed it out of the atlas.
+            Order::Merge(range) if self.attempted && atlas.get(*range).is_none() => {
+                return Some(Ok(Vec::new()));
+            }
+            Order::Merge(_) => None,
             _ if !is_confirmed => None,
             Order::Move { range, from, to } => atlas.get(*range).filter(|entry| {
                 let descriptor = entry.descriptor();
@@ -252,6 +257,13 @@ fn check(order: &Order, atlas: &Atlas, roster: &Roster) -> Result<Option<Change>
                 Ok(Some(Change { range, step: Step::Lease(to) }))
             }
             _ => Err(format!("node {to} is not a voter of range {range}")),
+        },
+        Order::Merge(range) => match atlas.get(range).map(|entry| &entry.descriptor().span.start) {
+            Some(start) if *start > Span::of_prefix(DIRECTORY_PREFIX).end => {
+                Ok(Some(Change { range, step: Step::Merge }))
+            }
+            Some(_) => Err(format!("no range of data comes before range {range}")),
+            None => Err(format!("there is no range {range}")),
         },
         Order::Assign(node, _) => duty(node).map(|_| None),
     }

@@ -120,5 +120,6 @@ fn admit_directory(request: &DirectoryRequest) -> Result<(), Invalid> {
         }
         DirectoryRequest::Order(Order::Lease { to, .. }) => node("to", to),
         DirectoryRequest::Order(Order::Assign(id, _)) => node("node", id),
+        DirectoryRequest::Order(Order::Merge(_)) => Ok(()),
     }
 }

@@ -33,6 +33,8 @@ enum RangeCommand {
     },
     /// Have a range start at an account. It never merges by itself
     Split { account: u64 },
+    /// Merge a range of under 4 MiB into the one before it
+    Merge { range: u64 },
     /// Move a replica. Placement then leaves the range alone for a minute
     Move {
         range: u64,
@@ -61,6 +63,10 @@ impl Verb for Ranges {
             RangeCommand::Split { account } => {
                 client.split(AccountId(account)).await?;
                 (None, Some(account))
+            }
+            RangeCommand::Merge { range } => {
+                client.merge(RangeId(range)).await?;
+                (None, None)
             }
             RangeCommand::Move { range, from, to } => {
                 client.move_replica(RangeId(range), NodeId(from), NodeId(to)).await?;

@@ -146,4 +146,6 @@ pub enum Order {
     },
     /// Change a node's duty. Answered once it is recorded; `Nodes` shows the progress.
     Assign(NodeId, Duty),
+    /// Merge a small range into its left neighbour, even if it is pinned.
+    Merge(RangeId),
 }

@@ -39,7 +39,7 @@ pub struct Descriptor {
     pub outgoing: Vec<NodeId>,
     /// The nodes that receive the log but do not vote.
     pub learners: Vec<NodeId>,
-    /// An operator asked for a range to start here, so it never merges into its left neighbour.
+    /// An operator asked for a range to start here, so it merges only when one asks for that.
     pub pinned: bool,
 }
 
@@ -108,7 +108,12 @@ pub enum Reshape {
     },
     /// Hand this range's data to its left neighbour, and end. The data travels in one log entry,
     /// so the range must be under [`MERGE_LIMIT`], but the two need not share any nodes.
-    Merge(RangeId),
+    Merge {
+        /// The range.
+        range: RangeId,
+        /// Whether an operator wants it, which overrides a pin.
+        ordered: bool,
+    },
     /// Add a voter, remove one, or swap one for another in a single step.
     Move {
         /// The range.

@@ -76,7 +76,7 @@ impl<C: Copy> Keeper<C> {
                 Some(id) => (at, Reshape::Split { id, pinned }),
                 None => return,
             },
-            Step::Merge => (start, Reshape::Merge(range)),
+            Step::Merge => (start, Reshape::Merge { range, ordered: order.is_some() }),
             Step::Move { from, to } => (start, Reshape::Move { range, from, to }),
             Step::Lease(to) => (start, Reshape::Lease { range, to }),
         };
@@ -84,7 +84,7 @@ impl<C: Copy> Keeper<C> {
         self.send(Purpose::Reshape(range), Request::Reshape { position, change: Box::new(change) });
         if let Some(order) = &order {
             self.orders.started(order);
-            if !matches!(order, Order::Split(_)) {
+            if matches!(order, Order::Move { .. } | Order::Lease { .. }) {
                 self.hold(now, range);
             }
         }

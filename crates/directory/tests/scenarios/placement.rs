@@ -38,7 +38,7 @@ fn settle(toy: &mut Toy, what: &str) {
         "{what}: {took:.1?}, {} splits, {} merges, {} moves, {} hand-overs; \
          {} ranges on {} sets; bytes within {:.0}%, load within {:.0}%",
         count(|change| matches!(change, Reshape::Split { .. })),
-        count(|change| matches!(change, Reshape::Merge(_))),
+        count(|change| matches!(change, Reshape::Merge { .. })),
         count(|change| matches!(change, Reshape::Move { .. })),
         count(|change| matches!(change, Reshape::Lease { .. })),
         toy.ranges.iter().count(),

@@ -70,8 +70,8 @@ impl Outlook<'_> {
         };
         match *change {
             Reshape::Split { id, pinned } => self.split(position, id, pinned),
-            Reshape::Merge(range) if range != descriptor.id => Step::Done,
-            Reshape::Merge(_) => self.merge(),
+            Reshape::Merge { range, .. } if range != descriptor.id => Step::Done,
+            Reshape::Merge { ordered, .. } => self.merge(ordered),
             Reshape::Move { range, .. } | Reshape::Lease { range, .. }
                 if range != descriptor.id =>
             {
@@ -99,7 +99,7 @@ impl Outlook<'_> {
         }
     }
 
-    fn merge(&self) -> Step {
+    fn merge(&self, ordered: bool) -> Step {
         let descriptor = &self.state.descriptor;
         // Whoever absorbs the range drops its replicas. One that could still crash back to before
         // a split would then never make that split's child.
@@ -107,7 +107,7 @@ impl Outlook<'_> {
             self.follower(member).is_some_and(|f| f.flushed_generation == descriptor.generation)
         });
         match self.size {
-            _ if descriptor.pinned => invalid("the range is pinned"),
+            _ if descriptor.pinned && !ordered => invalid("the range is pinned"),
             Some(size) if size.bytes > MERGE_LIMIT => invalid("the range is too large to merge"),
             Some(_) if settled && self.state.locks.bytes() < MOST_LOCK_BYTES => {
                 Step::Log(Command::Freeze)

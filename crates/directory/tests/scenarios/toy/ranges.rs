@@ -139,7 +139,7 @@ impl Ranges {
         let mut right = None;
         match *change {
             _ if !nodes[&range.leader()].up => return Err(Failure::Unavailable),
-            Reshape::Merge(id)
+            Reshape::Merge { range: id, .. }
             | Reshape::Move { range: id, .. }
             | Reshape::Lease { range: id, .. }
                 if id != old.id =>
@@ -156,8 +156,8 @@ impl Ranges {
                 (new.id, new.pinned, new.span.start) = (id, pinned, position.clone());
                 range.edit().span.end = position.clone();
             }
-            Reshape::Merge(_) => {
-                assert!(!old.pinned);
+            Reshape::Merge { ordered, .. } => {
+                assert!(ordered || !old.pinned);
                 self.remove(position);
                 range = self.find(position).clone();
                 range.since = now;
