@@ -39,6 +39,9 @@ pub struct Args {
     /// Seconds of load before that, which are checked but not counted
     #[arg(long, default_value_t = 0, value_name = "SECONDS")]
     pub warmup: u32,
+    /// Offer uniform transfers for this long, before those of the workload
+    #[arg(long, default_value_t = 0, value_name = "SECONDS")]
+    pub calm: u32,
     /// Reads offered per second; with --rate 0, a run of reads alone [default: 14 per 3 transfers]
     #[arg(long, value_name = "RATE")]
     pub read_rate: Option<f64>,
@@ -117,6 +120,7 @@ impl Args {
             reads,
             audits: !self.no_audits,
             length: self.warmup() + Duration::from_secs_f64(self.seconds),
+            calm: Duration::from_secs(self.calm.into()),
             seed,
             salt: rand::random(),
         };

@@ -30,10 +30,10 @@ use std::time::{Duration, Instant};
 
 pub use args::Args;
 pub use meter::Second;
-pub use run::measure;
+pub use run::{Load, measure};
 pub use summary::Summary;
 pub use usage::Usage;
-pub use workload::Workload;
+pub use workload::{Workload, merchant};
 
 /// How long the stages before and after the load wait for a cluster that does not answer.
 const PATIENCE: Duration = Duration::from_secs(120);

@@ -127,6 +127,7 @@ pub struct Second {
     pub reads_failed: u64,
     pub commit_p50_ms: f64,
     pub commit_p99_ms: f64,
+    pub commit_max_ms: f64,
     pub read_p99_ms: f64,
     /// The widest clock uncertainty that any node reported; absent if none did.
     pub epsilon_ms: Option<f64>,
@@ -171,6 +172,7 @@ impl Board {
             reads_failed: tally.reads_failed,
             commit_p50_ms: tally.commits.ms(0.5),
             commit_p99_ms: tally.commits.ms(0.99),
+            commit_max_ms: tally.commits.ms(1.0),
             read_p99_ms: tally.reads.ms(0.99),
             epsilon_ms: epsilon.map(|epsilon| epsilon.as_micros() as f64 / 1000.0),
         })

@@ -2,7 +2,7 @@
 
 use std::{
     path::Path,
-    sync::Arc,
+    sync::{Arc, OnceLock},
     thread,
     time::{Duration, Instant},
 };
@@ -45,9 +45,25 @@ pub struct Measured {
     pub unclosed: Option<anyhow::Error>,
 }
 
-/// Runs the benchmark. `started` is told when the first request is due, shortly before it is.
+/// A handle on a run's load, for a program that does things to the cluster meanwhile.
+pub struct Load {
+    /// When the first request is due, which is also the zero of the history and the timeline.
+    pub origin: Instant,
+    /// The clients that send it.
+    pub clients: Vec<Client>,
+    ended: Arc<OnceLock<Duration>>,
+}
+
+impl Load {
+    /// Ends the load now, ahead of its time. The run goes on to its check.
+    pub fn end(&self) {
+        self.ended.get_or_init(|| self.origin.elapsed());
+    }
+}
+
+/// Runs the benchmark. `started` is called shortly before the first request is due.
 /// A wrong answer is no error here: it is in the summary.
-pub fn measure(args: &Args, started: impl FnOnce(Instant)) -> anyhow::Result<Summary> {
+pub fn measure(args: &Args, started: impl FnOnce(Load)) -> anyhow::Result<Summary> {
     let began = Instant::now();
     let seed = args.seed.unwrap_or_else(|| rand::random::<u32>().into());
     let Plan { scope, length, schedules } = args.plan(seed)?;
@@ -76,13 +92,17 @@ pub fn measure(args: &Args, started: impl FnOnce(Instant)) -> anyhow::Result<Sum
         anyhow::Ok(Origin { instant: Instant::now() + HEAD_START, timestamp })
     })?;
     let setup = began.elapsed();
-    started(origin.instant);
+    let ended = Arc::new(OnceLock::new());
+    let clients = stations.iter().flat_map(|station| station.clients.clone()).collect();
+    started(Load { origin: origin.instant, clients, ended: ended.clone() });
 
     let board = Board::new(args.warmup());
     let (offering, offered) = mpsc::channel(1);
     let workers = stations.into_iter().zip(schedules).map(|(station, schedule)| {
         let desk = Desk::new(origin.instant, Meter::new(board.clone()), history.recorder());
-        station.start(args, schedule, desk, origin, offering.clone())
+        let ended = ended.clone();
+        let schedule = schedule.take_while(move |(due, _)| ended.get().is_none_or(|end| due < end));
+        station.start(args, Box::new(schedule), desk, origin, offering.clone())
     });
     let workers = workers.collect::<Result<Vec<_>, _>>()?;
     drop(offering);
@@ -110,7 +130,7 @@ pub fn measure(args: &Args, started: impl FnOnce(Instant)) -> anyhow::Result<Sum
         ranges,
         threads,
         setup,
-        length,
+        length: ended.get().map_or(length, |end| length.min(*end)),
         board,
         costs,
         findings,

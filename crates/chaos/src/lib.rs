@@ -128,7 +128,8 @@ fn afflict(lab: &Lab, manifest: &Manifest, dir: &Path, args: &Args) -> anyhow::R
 
     let (started, start) = mpsc::channel::<Instant>();
     let (load, reshapes) = thread::scope(|scope| {
-        let load = scope.spawn(|| tally_bench::measure(&load, move |at| _ = started.send(at)));
+        let load =
+            scope.spawn(|| tally_bench::measure(&load, move |it| _ = started.send(it.origin)));
         let reshapes = start.recv().ok().map(|origin| {
             let end = origin + Duration::from_secs(args.seconds.into());
             let churn = runtime.spawn(churn::run(client.clone(), args.accounts, seed, end));
@@ -144,8 +145,9 @@ fn afflict(lab: &Lab, manifest: &Manifest, dir: &Path, args: &Args) -> anyhow::R
     Ok(Findings { passed, troubles, episodes, reshapes, load })
 }
 
-/// A replica that was moving may give no checksum, so that is tried again. A wrong one is not.
-async fn disagreements(client: &Client) -> Vec<String> {
+/// Compares the replicas of every range, and describes those that do not agree. A replica that was
+/// moving may give no checksum, so that is tried again. A wrong one is not.
+pub async fn disagreements(client: &Client) -> Vec<String> {
     let mut troubles = Vec::new();
     for _ in 0..3 {
         let Ok(ranges) = client.compare_replicas().await else {

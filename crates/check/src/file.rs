@@ -146,6 +146,11 @@ pub fn check_file(file: &File, scratch: &Path) -> io::Result<Report> {
     replay(Replay::new(survey), &steps)
 }
 
+/// Visits every event of the history in `file`, in no set order.
+pub fn read_file(file: &File, mut visit: impl FnMut(Event)) -> io::Result<()> {
+    find_blocks(file)?.iter().try_for_each(|place| unpack(&place.read(file)?, &mut visit))
+}
+
 /// Replays on one core, while the others read, sort and free the windows around it.
 fn replay(mut replay: Replay, steps: &Spill<Step>) -> io::Result<Report> {
     let sorted = |&window: &u64| {

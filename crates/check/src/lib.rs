@@ -41,7 +41,7 @@ mod step;
 mod survey;
 
 pub use command::{Args, run};
-pub use file::{HistoryFile, Recorder, check_file};
+pub use file::{HistoryFile, Recorder, check_file, read_file};
 pub use history::*;
 pub use report::{Counts, Promise, Report, Violation, Witness};
 

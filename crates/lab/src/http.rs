@@ -18,6 +18,13 @@ impl Node {
         self.process.state() == State::Running && agent().get(self.url("/readyz")).call().is_ok()
     }
 
+    /// The value of one of its metrics, such as `tallydb_leases_lost_total`.
+    pub fn metric(&self, name: &str) -> anyhow::Result<f64> {
+        let text = agent().get(self.url("/metrics")).call()?.body_mut().read_to_string()?;
+        let value = |line: &str| line.strip_prefix(name)?.strip_prefix(' ')?.parse().ok();
+        text.lines().find_map(value).with_context(|| format!("node {} has no {name}", self.id))
+    }
+
     pub(crate) fn get<T: DeserializeOwned>(&self, path: &str) -> Result<T, ureq::Error> {
         agent().get(self.url(path)).call()?.body_mut().read_json()
     }

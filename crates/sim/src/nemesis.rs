@@ -328,7 +328,7 @@ impl<'a> Nemesis<'a> {
         }
         let RangeStatus { route: Route { descriptor, .. }, size, .. } = self.dice.pick(&ranges);
         let (position, change) = if kind == Fault::Merge {
-            (descriptor.span.start.clone(), Reshape::Merge(descriptor.id))
+            (descriptor.span.start.clone(), Reshape::Merge { range: descriptor.id, ordered: false })
         } else {
             let account = AccountId(self.dice.between(1..=self.accounts));
             let mut places = vec![keys::start_of(account), Position::of(keys::account(account))];

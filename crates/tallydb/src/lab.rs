@@ -71,6 +71,7 @@ enum Command {
         full: bool,
     },
     Chaos(tally_chaos::Args),
+    Drill(tally_drill::Args),
 }
 
 #[derive(Debug, clap::Args)]
@@ -150,6 +151,9 @@ fn parse_drift(text: &str) -> anyhow::Result<i32> {
 }
 
 pub fn run(args: Args) -> anyhow::Result<()> {
+    if let Command::Drill(drill) = &args.command {
+        return tally_drill::run(args.dir.as_deref(), drill);
+    }
     let dir = args.dir.context("say which lab, with --dir")?;
     let lab = Lab::new(&dir)?;
     match args.command {
@@ -178,6 +182,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         Command::Disk { which, delay, full } => {
             lab.disk(NodeId(which.node), DiskFaults { delay, full })
         }
+        Command::Drill(_) => unreachable!("a drill makes its own lab"),
         Command::Chaos(args) => tally_chaos::run(&dir, args),
     }
 }

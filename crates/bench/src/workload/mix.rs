@@ -33,6 +33,8 @@ pub enum Workload {
     HotPayee,
     /// 30% of transfers stay within a span of 1/256 of the accounts
     HotRange,
+    /// 30% of transfers credit one account, and all else is uniform
+    HotAccount,
     /// Moving hot spots, nearly empty accounts, wide transfers, bursts, retries, reads of the past
     Hostile,
 }
@@ -48,6 +50,8 @@ pub struct Mix {
     pub reads: f64,
     pub audits: bool,
     pub length: Duration,
+    /// Transfers are uniform until then.
+    pub calm: Duration,
     pub seed: u64,
     /// Differs between runs even when the seed does not, so that their transfers are distinct.
     pub salt: u64,
@@ -138,6 +142,11 @@ impl Dice {
     }
 }
 
+/// The account that is hot, or lies in the hot range, in a synthetic workload with this size and seed.
+pub fn merchant(accounts: u64, seed: u64) -> AccountId {
+    Crowd::new(accounts, seed).merchant()
+}
+
 fn in_hot_range(crowd: &Crowd, rng: &mut SmallRng) -> AccountId {
     let width = (crowd.size / 256).max(2);
     AccountId(crowd.merchant().0.min(crowd.size - width + 1) + rng.random_range(0..width))
@@ -155,10 +164,17 @@ impl Generator {
     fn transfer(&mut self, due: f64) -> Action {
         let dice = &mut self.dice;
         Action::Transfer(match self.mix.workload {
+            _ if due < self.mix.calm.as_secs_f64() => dice.between(Crowd::anyone),
             Workload::Hostile => return self.hostile.write(dice, due),
             Workload::Standard => dice.standard(),
             Workload::HotRange if dice.rng.random_bool(HOT_SHARE) => dice.between(in_hot_range),
-            Workload::Uniform | Workload::HotRange => dice.between(Crowd::anyone),
+            Workload::HotAccount if dice.rng.random_bool(HOT_SHARE) => {
+                let Dice { crowd, rng, ids } = dice;
+                ids.pay(crowd.anyone(rng), crowd.merchant(), crowd.amount(rng))
+            }
+            Workload::Uniform | Workload::HotRange | Workload::HotAccount => {
+                dice.between(Crowd::anyone)
+            }
             Workload::HotPayer | Workload::HotPayee => {
                 let Dice { crowd, rng, ids } = dice;
                 let (hot, other, amount) = (crowd.merchant(), crowd.anyone(rng), crowd.amount(rng));
@@ -209,7 +225,17 @@ mod tests {
 
     fn mix(workload: Workload, accounts: u64) -> Mix {
         let (transfers, reads, length) = (3000.0, 14_000.0, Duration::from_secs(12));
-        Mix { workload, accounts, transfers, reads, audits: true, length, seed: 1, salt: 2 }
+        Mix {
+            workload,
+            accounts,
+            transfers,
+            reads,
+            audits: true,
+            length,
+            calm: Duration::ZERO,
+            seed: 1,
+            salt: 2,
+        }
     }
 
     #[test]

@@ -93,7 +93,8 @@ async fn five_thousand_stale_caches_mend_with_one_redirect_each_and_then_fall_si
     }
     for client in &clients {
         let counters = client.counters().await;
-        assert_eq!(counters, Counters { redirects: 1, probes: 1, lookups: 0, resends: 0 });
+        let Counters { redirects, probes, lookups, resends, .. } = counters;
+        assert_eq!([redirects, probes, lookups, resends], [1, 1, 0, 0]);
     }
 
     wire.lock().messages.clear();

@@ -8,7 +8,9 @@ use std::{
 };
 
 use rand::{RngExt, SeedableRng, rngs::Xoshiro256PlusPlus};
-use tally_types::{Call, Failure, Map, NodeId, Rejection, Reply, Request, Response, Route, Uptime};
+use tally_types::{
+    Call, Failure, Map, NodeId, RangeId, Rejection, Reply, Request, Response, Route, Uptime,
+};
 
 use crate::{
     Routes,
@@ -37,6 +39,8 @@ pub fn tag_of(id: u64) -> u16 {
 pub struct Counters {
     /// Requests that came back with a redirect, or interrupted.
     pub redirects: u64,
+    /// The most of those that one change to one range has caused. It is a maximum, not a total.
+    pub most_redirects_per_change: u64,
     /// Probes sent to find a route or a leader.
     pub probes: u64,
     /// Look-ups asked of the directory.
@@ -48,6 +52,8 @@ pub struct Counters {
 impl std::ops::AddAssign for Counters {
     fn add_assign(&mut self, other: Self) {
         self.redirects += other.redirects;
+        self.most_redirects_per_change =
+            self.most_redirects_per_change.max(other.most_redirects_per_change);
         self.probes += other.probes;
         self.lookups += other.lookups;
         self.resends += other.resends;
@@ -80,6 +86,8 @@ pub struct Router<T> {
     calls: Vec<(NodeId, Call)>,
     finished: Vec<(T, Result<Response, Failure>)>,
     counters: Counters,
+    /// For each range, or for gaps, the route that redirects last left it with, and how many did.
+    detours: Map<Option<RangeId>, (Option<Edition>, u64)>,
 }
 
 impl<T> Router<T> {
@@ -105,6 +113,7 @@ impl<T> Router<T> {
             calls: Vec::new(),
             finished: Vec::new(),
             counters: Counters::default(),
+            detours: Map::default(),
         }
     }
 
@@ -330,7 +339,9 @@ impl<T> Router<T> {
                 self.finish(now, serial, Err(Failure::Unavailable));
             }
             Rejection::Redirect(_) | Rejection::Interrupted(_) => {
-                self.counters.redirects += 1;
+                let (key, at) = pending.request.target();
+                let outcome = self.routes.find(key, at).map(Edition::of);
+                self.count_redirect(outcome);
                 if let Some(edition) = doubted {
                     self.leader_denies(now, edition, serial);
                 }
@@ -343,6 +354,18 @@ impl<T> Router<T> {
                 self.sleep(now, serial);
             }
         }
+    }
+
+    /// Redirects that leave a key with the same route are put down to the same change.
+    fn count_redirect(&mut self, outcome: Option<Edition>) {
+        if self.detours.len() > 2 * self.routes.len() {
+            self.detours.retain(|range, _| range.is_none_or(|id| self.routes.get(id).is_some()));
+        }
+        let (last, count) = self.detours.entry(outcome.map(|route| route.range)).or_default();
+        *count = if std::mem::replace(last, outcome) == outcome { *count + 1 } else { 1 };
+        let most = &mut self.counters.most_redirects_per_change;
+        *most = (*most).max(*count);
+        self.counters.redirects += 1;
     }
 
     /// Gives up on the copy that is with a node, and tries again.

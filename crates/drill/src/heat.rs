@@ -1,0 +1,80 @@
+//! The hot merchant: a calm cluster, whose clients know their routes, suddenly gets a hot spot.
+
+use std::collections::BTreeSet;
+
+use futures::future::join_all;
+use tally_client::{Counters, RangeInfo};
+
+use crate::{
+    report::{Figure, Report},
+    stage::{Scene, Stage},
+    trail::worst_second,
+};
+
+const CLIENTS: u32 = 5000;
+/// Seconds of even load, in which placement comes to rest and the clients fill their caches.
+const CALM: u32 = 40;
+const HEAT: f64 = 40.0;
+
+pub fn run(stage: &Stage, workload: &str) -> anyhow::Result<Report> {
+    let merchant = tally_bench::merchant(stage.args.accounts, stage.seed);
+    let span = f64::from(CALM)..f64::from(CALM) + HEAT;
+    let flags = format!("--workload {workload} --clients {CLIENTS} --calm {CALM}");
+    let (mut figures, load) = stage.under_load(&flags, |scene| {
+        let range =
+            || Ok::<_, anyhow::Error>(scene.runtime.block_on(scene.client.range_of(merchant))?);
+        scene.sleep_until(span.start - 0.2);
+        let (cold, counted) = (range()?, counters(scene));
+        scene.sleep_until(span.start);
+        scene.announce(format_args!("range {} turns hot, at account {}", cold.id, merchant.0));
+
+        let split = scene.watch(HEAT, || Ok(range()?.span() != cold.span()))?;
+        scene.sleep_until(span.end);
+        let mut figures = vec![
+            Figure::new("time until it split", split.map(|at| at - span.start), "s").at_most(10.0),
+        ];
+        figures.extend(dispersal(&cold, scene.ranges()?));
+        figures.extend(routing(&counted, &counters(scene)));
+        Ok(figures)
+    })?;
+    let worst = worst_second(&load, &span, stage.args.rate);
+    figures.extend([
+        Figure::failures(&load),
+        Figure::new("the worst second's throughput", worst, "%").at_least(90.0),
+        Figure::new("commit p99 in the heat", stage.trail()?.latency_ms(&span, 0.99), "ms"),
+    ]);
+    stage.report(load, figures)
+}
+
+/// What became of the range that turned hot.
+fn dispersal(cold: &RangeInfo, mut heirs: Vec<RangeInfo>) -> [Figure; 3] {
+    heirs.retain(|range| range.span().overlaps(cold.span()));
+    let replicas = heirs.iter().flat_map(|range| &range.replicas);
+    let moved = replicas.filter(|node| !cold.replicas.contains(node)).count();
+    let leaders: BTreeSet<_> = heirs.iter().filter_map(|range| range.leader).collect();
+    [
+        Figure::count("ranges that it became", heirs.len()),
+        Figure::count("nodes that lead them", leaders.len()),
+        Figure::count("their replicas that moved, unprompted", moved).at_least(1.0),
+    ]
+}
+
+fn routing(before: &[Counters], after: &[Counters]) -> [Figure; 4] {
+    let gains = |part: fn(&Counters) -> u64| {
+        before.iter().zip(after).map(move |(before, after)| part(after) - part(before))
+    };
+    let most = |part| gains(part).max().unwrap_or(0);
+    // A maximum cannot be subtracted, so this one covers the calm as well.
+    let per_change = after.iter().map(|it| it.most_redirects_per_change).max().unwrap_or(0);
+    let redirects = gains(|it| it.redirects).sum::<u64>() as f64 / after.len() as f64;
+    [
+        Figure::new("redirects per client", redirects, ""),
+        Figure::count("the most redirects that one change cost a client", per_change).at_most(2.0),
+        Figure::count("look-ups in all", gains(|it| it.lookups).sum::<u64>()),
+        Figure::count("the most look-ups by a client", most(|it| it.lookups)).at_most(1.0),
+    ]
+}
+
+fn counters(scene: &Scene) -> Vec<Counters> {
+    scene.runtime.block_on(join_all(scene.load.clients.iter().map(|client| client.counters())))
+}

@@ -1,0 +1,91 @@
+//! No majority: three of a range's five nodes are killed, and with them the majority of its cell.
+
+use std::{collections::BTreeSet, ops::Range};
+
+use anyhow::Context;
+use tally_check::Failure;
+use tally_client::{NodeId, RangeInfo};
+
+use crate::{
+    report::{Figure, Report},
+    stage::{PRELUDE, Scene, Stage},
+    trail::{Sent, Trail},
+};
+
+/// In seconds, as are the next two. It is under the time after which repair begins.
+const OUTAGE: f64 = 12.0;
+const DEADLINE: f64 = 3.0;
+/// Ranges that kept a majority but lost their leaseholder have this long to find another.
+const FAILOVER: f64 = 2.5;
+
+struct Outage {
+    label: &'static str,
+    span: Range<f64>,
+    /// The accounts of the ranges that had no majority.
+    lost: Vec<Range<u64>>,
+}
+
+pub fn run(stage: &Stage) -> anyhow::Result<Report> {
+    let flags = format!("--workload uniform --timeout {DEADLINE}s --no-audits");
+    let (outages, load) = stage.under_load(&flags, |scene| {
+        Ok([outage(scene, "directory up", false)?, outage(scene, "directory down", true)?])
+    })?;
+    let trail = stage.trail()?;
+    stage.report(load, outages.iter().flat_map(|outage| judge(outage, &trail)).collect())
+}
+
+fn outage(scene: &Scene, label: &'static str, directory: bool) -> anyhow::Result<Outage> {
+    scene.settle(3.0 * PRELUDE)?;
+    let ranges = scene.ranges()?;
+    let suits = |node: &&NodeId| ranges[0].replicas.contains(node) == directory;
+    let victims = ranges.iter().map(|range| range.replicas.iter().filter(suits).take(3));
+    let victims = victims.map(|nodes| nodes.copied().collect::<Vec<_>>()).find(|it| it.len() == 3);
+    let victims = victims.context("no range lives apart from the directory")?;
+    for node in &victims {
+        scene.announce(format_args!("node {node} is killed"));
+        scene.kill(*node)?;
+    }
+    let began = scene.now();
+    scene.sleep(OUTAGE);
+    let span = began..scene.announce("they start again");
+    victims.iter().try_for_each(|node| scene.start(*node))?;
+    scene.await_ready()?;
+    scene.sleep(5.0);
+
+    let is_lost = |range: &&RangeInfo| victims.iter().all(|node| range.replicas.contains(node));
+    let accounts = |range: &RangeInfo| Some(range.start?.0..range.end.map_or(u64::MAX, |it| it.0));
+    Ok(Outage { label, span, lost: ranges.iter().filter(is_lost).filter_map(accounts).collect() })
+}
+
+fn judge(Outage { label, span, lost }: &Outage, trail: &Trail) -> [Figure; 7] {
+    let is_lost = |account: u64| lost.iter().any(|accounts| accounts.contains(&account));
+    let needs_lost = |sent: &&Sent| sent.legs.iter().any(|leg| is_lost(leg.account));
+    // Those that were sent later could be answered after the outage.
+    let sent = trail.sent(&(span.start..span.end - DEADLINE - 0.5));
+    let doomed = || sent.iter().filter(needs_lost);
+    let served = doomed().filter(|sent| sent.failure.is_none()).count();
+    let refused = doomed().filter(|sent| sent.failure == Some(Failure::Refused)).count();
+    let slowest = doomed().map(Sent::seconds).max_by(f64::total_cmp);
+
+    let in_doubt = trail.sent(&(span.start - 1.0..span.end)).iter().filter(needs_lost);
+    let in_doubt: BTreeSet<_> = in_doubt.flat_map(|it| &it.legs).map(|leg| leg.account).collect();
+    let others =
+        || sent.iter().filter(|sent| sent.start > span.start + FAILOVER && !needs_lost(sent));
+    let failed = || others().filter(|sent| sent.failure.is_some());
+    let blameless = |sent: &&Sent| sent.legs.iter().all(|leg| !in_doubt.contains(&leg.account));
+    let name = |name: &str| format!("{label}: {name}");
+    [
+        Figure::count(name("transfers that needed a lost range"), doomed().count()),
+        Figure::count(name("  served"), served).at_most(0.0),
+        Figure::count(name("  refused for certain, not left unknown"), refused),
+        // The client looks at its deadlines every 10 ms.
+        Figure::new(name("  the slowest to end"), slowest, "s").at_most(DEADLINE + 0.1),
+        Figure::count(name("other transfers"), others().count()).at_least(1.0),
+        Figure::count(name("  failed"), failed().count()),
+        Figure::count(
+            name("  failed, with no prepare in doubt"),
+            failed().filter(blameless).count(),
+        )
+        .at_most(0.0),
+    ]
+}
