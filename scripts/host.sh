@@ -1,0 +1,58 @@
+#!/usr/bin/env bash
+# Starts this machine's part of a test cluster on real hosts that have no time daemon.
+# Run it again after a crash: it starts only what is not running, on the data that is there.
+#
+#   host.sh reference DIR
+#       The machine whose oscillator defines the time. Pick one that no test will kill.
+#   host.sh node DIR ID ZONE NAME REFERENCE FOUNDERS [FLAG...]
+#       A node that others reach as NAME. FOUNDERS are the comma-separated names of nodes 1, 2, ...,
+#       one in each zone; each also relays REFERENCE's time. The FLAGs go to `tallydb start`.
+#
+# TALLYDB names the binary, LOGS the directory for logs, and UNCERTAINTY the least that a relay
+# claims. Nodes add their distance from the relays to it: 1 ms, if zones are 2 ms apart.
+set -euo pipefail
+
+tallydb=${TALLYDB:-target/release/tallydb}
+role=$1 dir=$2
+logs=${LOGS:-$dir}
+mkdir -p "$dir" "$logs"
+
+# Runs a command in the background, unless the last one of that name still holds its lock.
+launch() {
+    local name=$1
+    shift
+    (
+        flock --nonblock 9 || exit 0
+        "$@" </dev/null >>"$logs/$name.log" 2>&1 &
+        echo $! >"$logs/$name.pid"
+    ) 9>"$logs/$name.lock"
+}
+
+if [[ $role == reference ]]; then
+    launch reference "$tallydb" time-server --listen 0.0.0.0:7404 --source reference
+    exit
+fi
+
+id=$3 zone=$4 name=$5 reference=$6
+IFS=, read -ra founders <<<"$7"
+shift 7
+seeds= relays=
+for index in "${!founders[@]}"; do
+    seeds+=,$((index + 1))=${founders[index]}:7400
+    relays+=,${founders[index]}:7403
+done
+settings=(
+    --cluster test --id "$id" --zone "$zone" --data-dir "$dir/node"
+    --seeds "${seeds#,}" --time-servers "${relays#,}"
+    --peer-listen 0.0.0.0:7400 --peer-advertise "$name:7400"
+    --grpc-listen 0.0.0.0:7401 --grpc-advertise "$name:7401"
+    --http-listen 0.0.0.0:7402 --http-advertise "$name:7402"
+    "$@"
+)
+if ((id <= ${#founders[@]})); then
+    launch time "$tallydb" time-server --listen 0.0.0.0:7403 --source follow \
+        --upstream "$reference:7404" --uncertainty "${UNCERTAINTY:-3ms}"
+    # A founder that has lost its disk must join like any other node: set JOIN for it.
+    [[ -e $dir/node || -n ${JOIN:-} ]] || "$tallydb" init "${settings[@]}"
+fi
+launch node "$tallydb" start "${settings[@]}"
