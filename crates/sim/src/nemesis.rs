@@ -98,6 +98,7 @@ pub(crate) struct Nemesis<'a> {
     accounts: u64,
     operator: Teller,
     reliefs: Vec<(Timestamp, Relief)>,
+    reshapes: Vec<Request>,
     /// Copies of disks, taken at random moments.
     images: BTreeMap<NodeId, Disk>,
     /// The node whose disk was last swapped, until it has caught up. Only one at a time is promised.
@@ -107,8 +108,8 @@ pub(crate) struct Nemesis<'a> {
 impl<'a> Nemesis<'a> {
     pub fn new(world: &'a mut World, layout: &'a Layout, accounts: u64, dice: Dice) -> Self {
         let operator = world.teller(None).with_timeout(Duration::from_secs(5));
-        let (reliefs, images, forgetful) = Default::default();
-        Self { world, layout, dice, accounts, operator, reliefs, images, forgetful }
+        let (reliefs, reshapes, images, forgetful) = Default::default();
+        Self { world, layout, dice, accounts, operator, reliefs, reshapes, images, forgetful }
     }
 
     /// Strikes until `end`, at most `gap` apart, and then ends every fault.
@@ -334,11 +335,14 @@ impl<'a> Nemesis<'a> {
             let mut places = vec![keys::start_of(account), Position::of(keys::account(account))];
             places.extend(size.and_then(|size| size.middle));
             // Far above the ids that the directory hands out.
-            let id = RangeId(self.dice.between(1 << 30..=1 << 60));
+            let id = RangeId((1 << 30) + self.reshapes.len() as u64);
             (self.dice.pick(&places), Reshape::Split { id, pinned: false })
         };
-        let (terminal, change) = (self.operator.terminal().clone(), Box::new(change));
-        let request = Request::Reshape { position, change };
+        self.reshapes.push(Request::Reshape { position, change: Box::new(change) });
+        // Now and then it is an old one instead, as if a copy had been held up.
+        let back = if self.dice.chance(0.25) { 10 } else { 1 };
+        let request = self.dice.pick(&self.reshapes[self.reshapes.len().saturating_sub(back)..]);
+        let terminal = self.operator.terminal().clone();
         self.operator.terminal().detach(async move { terminal.call(request, Via::Route).await });
     }
 

@@ -22,6 +22,8 @@ struct Lease {
     high: Timestamp,
     /// Its holder believes that it may serve until then. Zero once the holder has let go.
     end: Timestamp,
+    /// A step that was paused opened it after its end, so later ones may have been seen first.
+    belated: bool,
 }
 
 #[derive(Debug, Default)]
@@ -113,13 +115,8 @@ impl Watch {
         let place = *self.running.entry((holder.0, id.range)).or_insert_with(|| {
             let (opened, descriptor) = (id.opened, replica.descriptor().clone());
             news.push(format!("node {} serves range {} from entry {opened}", holder.0, id.range));
-            let new = Lease { holder, opened, descriptor, floor, high, end };
-            for other in &self.leases {
-                // A step that was paused can open a tenure whose time has come and gone.
-                let is_belated = new.end <= time && new.floor < other.floor;
-                let (first, second) = if is_belated { (&new, other) } else { (other, &new) };
-                assert_disjoint(first, second, time);
-            }
+            let new = Lease { holder, opened, descriptor, floor, high, end, belated: end <= time };
+            self.leases.iter().for_each(|old| assert_disjoint(old, &new, time));
             self.leases.push(new);
             self.leases.len() - 1
         });
@@ -133,7 +130,8 @@ impl Watch {
 }
 
 fn assert_disjoint(old: &Lease, new: &Lease, time: Timestamp) {
-    let disjoint = old.high <= new.floor && (old.end <= time || new.end <= time);
+    let in_order = old.high <= new.floor || (new.belated && new.high <= old.floor);
+    let disjoint = in_order && (old.end <= time || new.end <= time);
     assert!(
         disjoint || !old.descriptor.span.overlaps(&new.descriptor.span),
         "leases overlap at {time}: {old:?} and {new:?}"
