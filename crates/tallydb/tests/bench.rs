@@ -40,11 +40,12 @@ impl Lab {
         finish(self.spawn(command), true)
     }
 
-    /// Returns once a run of `hot-payee` has moved money into or out of account 1.
+    /// Returns once a run of `hot-payee` has moved money. Any one account may be the one that
+    /// is kept for fees, and never used, so this watches two.
     fn await_load(&self) {
         let deadline = Instant::now() + Duration::from_secs(120);
-        loop {
-            let output = self.spawn("statement 1 --json").wait_with_output().unwrap();
+        for command in ["statement 1 --json", "statement 2 --json"].iter().cycle() {
+            let output = self.spawn(command).wait_with_output().unwrap();
             let statement: Value = serde_json::from_slice(&output.stdout).unwrap_or_default();
             if statement["entries"][1].is_object() {
                 return;
