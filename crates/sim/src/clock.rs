@@ -7,14 +7,14 @@ use tally_types::{Interval, Now, Timestamp, Uptime};
 /// The most that a machine's oscillator may run fast or slow, in parts per million.
 pub const DRIFT_LIMIT_PPM: i64 = 200;
 
-/// Turns true time into what one machine believes. Its interval always holds true time, but
-/// either end may jump back when the settings change.
+/// Turns true time into what one machine believes. Either end of its interval may
+/// jump back when the settings change.
 #[derive(Clone, Copy, Debug)]
 pub struct Clock {
     /// Half the width of the interval; `None` while the time sources give no bound at all.
     pub epsilon: Option<Duration>,
     /// How far ahead the middle of the interval is, in hundredths of ε. At 100, `earliest` is true
-    /// time itself, and at -100 `latest` is.
+    /// time itself, and at -100 `latest` is. Beyond those the clock lies, and nothing is promised.
     pub skew_percent: i64,
     drift_ppm: i64,
     booted: Timestamp,
@@ -31,7 +31,6 @@ impl Clock {
 
     /// What the machine reads at the true time `time`.
     pub(crate) fn read(&self, time: Timestamp) -> Now {
-        assert!(self.skew_percent.abs() <= 100, "the interval must hold true time");
         let elapsed = (time.0 - self.booted.0) as i64;
         let uptime = Uptime((elapsed + elapsed * self.drift_ppm / 1_000_000) as u64);
         let interval = self.epsilon.map(|epsilon| {

@@ -23,7 +23,7 @@
 //! # What is left out
 //!
 //! The server's threads and sockets, the real stores, and the time service. A store in memory
-//! never corrupts a byte or fills up, and a clock always holds true time. At most one disk at a
+//! never corrupts a byte or fills up, and in random runs no clock lies. At most one disk at a
 //! time is old or empty, which is all that is promised. Traffic is the ledger's, so deletes and
 //! transactions that replace a value come only from the directory.
 

@@ -2,6 +2,7 @@
 
 use std::{
     collections::BTreeMap,
+    fmt::Debug,
     fs,
     ops::Range,
     panic,
@@ -13,7 +14,7 @@ use std::{
 };
 
 use clap::Parser;
-use tally_sim::{Outcome, Plan, Trace};
+use tally_sim::{Fault, Outcome, Plan, Trace};
 use tally_types::probe::Bug;
 
 #[global_allocator]
@@ -34,6 +35,9 @@ struct Args {
     /// Has the nodes make this mistake, such as NoCommitWait.
     #[arg(long, value_parser = parse_bug)]
     plant: Option<Bug>,
+    /// Has only these kinds of fault, such as Crash,Carve,Merge, in place of each seed's own.
+    #[arg(long, value_parser = parse_fault, value_delimiter = ',')]
+    faults: Vec<Fault>,
     /// How many seeds run at once. The default is one per core.
     #[arg(long)]
     jobs: Option<usize>,
@@ -45,8 +49,28 @@ fn parse_seeds(text: &str) -> Result<Range<u64>, &'static str> {
 }
 
 fn parse_bug(text: &str) -> Result<Bug, String> {
-    let bug = Bug::ALL.into_iter().find(|bug| format!("{bug:?}") == text);
-    bug.ok_or_else(|| format!("expected one of {:?}", Bug::ALL))
+    parse_choice(text, &Bug::ALL)
+}
+
+fn parse_fault(text: &str) -> Result<Fault, String> {
+    parse_choice(text, &Fault::ALL)
+}
+
+fn parse_choice<T: Copy + Debug>(text: &str, choices: &[T]) -> Result<T, String> {
+    let choice = choices.iter().find(|choice| format!("{choice:?}") == text);
+    choice.copied().ok_or_else(|| format!("expected one of {choices:?}"))
+}
+
+impl Args {
+    fn plan(&self, seed: u64) -> Plan {
+        let mut plan = Plan::new(seed);
+        plan.bug = self.plant;
+        plan.trace = [Trace::Off, Trace::Story, Trace::Messages][usize::from(self.trace.min(2))];
+        if !self.faults.is_empty() {
+            plan.faults.clone_from(&self.faults);
+        }
+        plan
+    }
 }
 
 fn main() -> ExitCode {
@@ -59,9 +83,7 @@ fn main() -> ExitCode {
 }
 
 fn replay(seed: u64, args: &Args) -> bool {
-    let mut plan = Plan::new(seed);
-    plan.bug = args.plant;
-    plan.trace = [Trace::Off, Trace::Story, Trace::Messages][usize::from(args.trace.min(2))];
+    let plan = args.plan(seed);
     println!("{plan:?}");
     let outcome = plan.run();
     println!("{outcome:?}");
@@ -80,9 +102,8 @@ fn sweep(args: &Args) -> bool {
         for sender in vec![sender; jobs] {
             scope.spawn(move || {
                 while let Some(seed) = next() {
-                    let mut plan = Plan::new(seed);
-                    plan.bug = args.plant;
-                    sender.send((seed, plan.run())).expect("the receiver outlives the senders");
+                    let outcome = args.plan(seed).run();
+                    sender.send((seed, outcome)).expect("the receiver outlives the senders");
                 }
             });
         }

@@ -120,6 +120,19 @@ fn a_zone_with_a_poor_clock_sheds_its_leases() {
 }
 
 #[test]
+fn a_node_whose_clock_its_peers_prove_wrong_stops_serving() {
+    let mut scene = five_nodes();
+    scene.machine(N2).clock.skew_percent = -5000;
+    scene.run_for(ms(500));
+    assert!(!scene.status(N2).unwrap().ready);
+    assert!(slowest(&[scene.pay(ALICE, BOB, 1)]) <= ms(2500));
+    assert_ne!(scene.leaseholder(ALICE), Some(N2));
+
+    scene.machine(N2).clock.skew_percent = 0;
+    scene.verify();
+}
+
+#[test]
 fn past_the_limit_on_uncertainty_nodes_refuse_and_later_recover() {
     let mut scene = five_nodes();
     let nodes = scene.nodes();
