@@ -137,6 +137,13 @@ func (l *Load) Surge(duration time.Duration) {
 	}
 }
 
+// Flood sends a node 400,000 transfers at once, without waiting.
+func (l *Load) Flood(node int) {
+	for i := 0; i < 40; i++ {
+		l.spawn(node, func(a *actor) { a.trade(10_000) })
+	}
+}
+
 // AwaitProgress commits, through a node, a transfer that touches every band.
 func (l *Load) AwaitProgress(node int) {
 	transfer := api.Transfer{ID: l.newID(), Legs: []api.Leg{{Account: mint, Amount: -int64(Bands)}}}

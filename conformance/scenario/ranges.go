@@ -135,7 +135,8 @@ func hotMerchant(r *run) {
 	r.load.Surge(surge)
 	r.sleep(5000, 8000)
 	r.admin("move", func() body { return r.moveOrder(load.Merchant) })
-	r.sleep(2000, 4000)
+	oldDisk(liveCopy)(r)
+	r.lab.AwaitReady()
 	r.pause(r.rangeOf(load.Merchant).Leader)
 	<-over
 }

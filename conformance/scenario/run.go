@@ -47,6 +47,7 @@ var All = []Scenario{
 	{"clock", 5, clocks},
 	{"reshape", 7, reshapes},
 	{"hot", 7, []fault{hotMerchant}},
+	{"flood", 5, []fault{flood}},
 	{"storm", 5, []fault{storm, skewed(storm)}},
 	{"mixed", 7, []fault{skewed(killLeader), skewed(pauseLeader), skewed(isolateLeader), skewed(handOver),
 		skewed(move), skewed(split), skewed(killAll), skewed(oldDisk(frozenCopy)), skewed(reshapeWhileKilling)}},
@@ -129,6 +130,9 @@ func printCounts(ops []history.Op) {
 		}
 		if op.Kind == history.Transfer && op.Result == history.Answered {
 			op.Result = history.Result(op.Receipt.Status)
+		}
+		if op.Detail == "overloaded" {
+			op.Result = "overloaded"
 		}
 		counts[op.Kind][op.Result]++
 	}

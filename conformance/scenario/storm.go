@@ -57,3 +57,11 @@ func (r *run) meddle(via int) {
 		}
 	}()
 }
+
+// flood offers more than a node should accept, while commits are slow.
+func flood(r *run) {
+	r.command("clock", "--uncertainty", "250ms")
+	r.load.Flood(r.anyNode())
+	r.sleep(15_000, 15_000)
+	r.command("clock")
+}
