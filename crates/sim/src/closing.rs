@@ -1,6 +1,6 @@
 //! What must hold once the faults have stopped.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{collections::{BTreeMap, BTreeSet}, time::Duration};
 
 use futures::{StreamExt, TryStreamExt, future::try_join_all, stream};
 use tally_check::{Counts, When};
@@ -10,8 +10,10 @@ use tally_types::{Descriptor, NodeId, Position, RangeId};
 
 use crate::{Teller, World, ms, watch::describe};
 
-/// How long a cluster may take to mend itself.
+/// How long a cluster may take to mend itself, and how much longer for each range. A node that
+/// joins may need them all, and a move takes about a second.
 const MENDING: Duration = Duration::from_secs(60);
+const MENDING_PER_RANGE: Duration = Duration::from_secs(1);
 
 impl World {
     /// Every running node's replicas.
@@ -42,7 +44,9 @@ impl World {
 
     /// Waits until every running node is ready, and nothing is left half done.
     pub fn settle(&mut self) {
-        if !self.run_until(ms(100), MENDING, |world| world.unfinished().is_ok()) {
+        let ranges: BTreeSet<_> = self.shapes().into_iter().map(|(range, _)| range).collect();
+        let longest = MENDING + MENDING_PER_RANGE * ranges.len() as u32;
+        if !self.run_until(ms(100), longest, |world| world.unfinished().is_ok()) {
             let mut story = self.unfinished().expect_err("it was unfinished a moment ago");
             for (node, replica) in self.replicas() {
                 let (state, route) = (replica.state(), replica.route());

@@ -12,6 +12,7 @@ use tally_node::Frame;
 use tally_range::{Command, RangeState};
 use tally_sim::{Disk, Layout, Scene, ms};
 use tally_storage::{Change, chunk};
+use tally_txn::Locks;
 use tally_types::{
     Call, DirectoryRequest, Duty, Key, NodeId, Order, Position, RangeId, Reply, Request, ScanKind,
     Span, Timestamp, When, wire,
@@ -42,7 +43,7 @@ fn decodes<T: Serialize + DeserializeOwned>(bytes: &[u8]) -> bool {
 /// Says which of the decoders took the bytes.
 fn decode_as_everything(bytes: &[u8]) -> [bool; 5] {
     if let Ok(Command::Redo { redo, .. }) = wire::decode(bytes) {
-        Change::decode_all(&redo.changes).for_each(drop);
+        Change::decode_all(&redo.apply_to(&mut Locks::default())).for_each(drop);
     }
     Change::decode_all(bytes).for_each(drop);
     let _ = chunk::unseal(bytes);
