@@ -211,6 +211,7 @@ impl Manifest {
             address: ports.time_server(zone),
         };
         let half_of_memory = (nix::sys::sysinfo::sysinfo()?.ram_total() >> 21) as usize;
+        let cores = std::thread::available_parallelism().map_or(1, usize::from);
         let mut manifest = Self {
             nodes: Vec::new(),
             time_servers: (1..=zones.min(REPLICAS)).map(time_server).collect(),
@@ -219,6 +220,7 @@ impl Manifest {
             zone_rtt: Duration::from_millis(2),
             uncertainty: Duration::from_millis(4),
             memory_mib: (half_of_memory / usize::from(nodes)).clamp(128, 8192),
+            cores: cores.div_ceil(nodes.into()).max(2) as u16,
             partition: Partition::default(),
             reference: Reference::from_wall_clock(),
             dir: dir.canonicalize()?,

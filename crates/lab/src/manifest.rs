@@ -5,7 +5,6 @@ use std::{
     io::Write,
     net::SocketAddr,
     path::{Path, PathBuf},
-    thread,
     time::Duration,
 };
 
@@ -38,6 +37,9 @@ pub struct Manifest {
     pub uncertainty: Duration,
     /// The memory that each node aims for.
     pub memory_mib: usize,
+    /// The cores that each node claims. It stays as the lab grows, or placement would take the
+    /// later nodes for smaller machines.
+    pub cores: u16,
     /// The partition in force.
     pub partition: Partition,
     /// True time, as far as this lab is concerned.
@@ -182,7 +184,6 @@ impl Manifest {
 
     pub(crate) fn config(&self, node: &Node, seeds: &[Node]) -> Config {
         let seed = |node: &Node| Seed { id: node.id, address: node.peer.to_string() };
-        let cores = thread::available_parallelism().map_or(1, usize::from);
         Config {
             cluster: self.cluster.clone(),
             id: node.id.0,
@@ -194,7 +195,7 @@ impl Manifest {
             seeds: seeds.iter().map(seed).collect(),
             time_servers: self.time_servers.iter().map(|it| it.address.to_string()).collect(),
             memory_mib: self.memory_mib,
-            cores: Some(cores.div_ceil(self.nodes.len()).max(2) as u16),
+            cores: Some(self.cores),
             lab: true,
             faults: self.faults(node),
             ..Config::default()
