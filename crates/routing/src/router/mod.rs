@@ -4,13 +4,11 @@ mod probing;
 
 use std::{
     cmp::Reverse,
-    collections::{BTreeMap, BinaryHeap},
+    collections::{BTreeMap, BinaryHeap, VecDeque},
 };
 
 use rand::{RngExt, SeedableRng, rngs::Xoshiro256PlusPlus};
-use tally_types::{
-    Call, Failure, Map, NodeId, RangeId, Rejection, Reply, Request, Response, Route, Uptime,
-};
+use tally_types::{Call, Failure, Map, NodeId, Rejection, Reply, Request, Response, Route, Uptime};
 
 use crate::{
     Routes,
@@ -22,6 +20,8 @@ use crate::{
 
 /// A request follows this many redirects without a pause.
 const EAGER_TRIES: u32 = 4;
+/// Redirects are counted for this many stale routes at a time.
+const DETOURS: usize = 32;
 
 // A call's id is the request's serial number and then which copy this is, so that a rejection of
 // an earlier copy is never taken to speak for a later one. The serial number begins with the tag.
@@ -86,8 +86,8 @@ pub struct Router<T> {
     calls: Vec<(NodeId, Call)>,
     finished: Vec<(T, Result<Response, Failure>)>,
     counters: Counters,
-    /// For each range, or for gaps, the route that redirects last left it with, and how many did.
-    detours: Map<Option<RangeId>, (Option<Edition>, u64)>,
+    /// The routes that have lately earned redirects, newest first, and how many each has.
+    detours: VecDeque<(Edition, u64)>,
 }
 
 impl<T> Router<T> {
@@ -113,7 +113,7 @@ impl<T> Router<T> {
             calls: Vec::new(),
             finished: Vec::new(),
             counters: Counters::default(),
-            detours: Map::default(),
+            detours: VecDeque::new(),
         }
     }
 
@@ -339,9 +339,7 @@ impl<T> Router<T> {
                 self.finish(now, serial, Err(Failure::Unavailable));
             }
             Rejection::Redirect(_) | Rejection::Interrupted(_) => {
-                let (key, at) = pending.request.target();
-                let outcome = self.routes.find(key, at).map(Edition::of);
-                self.count_redirect(outcome);
+                self.count_redirect(edition);
                 if let Some(edition) = doubted {
                     self.leader_denies(now, edition, serial);
                 }
@@ -356,16 +354,16 @@ impl<T> Router<T> {
         }
     }
 
-    /// Redirects that leave a key with the same route are put down to the same change.
-    fn count_redirect(&mut self, outcome: Option<Edition>) {
-        if self.detours.len() > 2 * self.routes.len() {
-            self.detours.retain(|range, _| range.is_none_or(|id| self.routes.get(id).is_some()));
-        }
-        let (last, count) = self.detours.entry(outcome.map(|route| route.range)).or_default();
-        *count = if std::mem::replace(last, outcome) == outcome { *count + 1 } else { 1 };
-        let most = &mut self.counters.most_redirects_per_change;
-        *most = (*most).max(*count);
+    /// Redirects that were earned under one route are put down to the change that outdated it.
+    fn count_redirect(&mut self, stale: Option<Edition>) {
         self.counters.redirects += 1;
+        let Some(stale) = stale else { return };
+        let known = self.detours.iter().position(|(edition, _)| *edition == stale);
+        let count = known.and_then(|at| self.detours.remove(at)).map_or(1, |(_, count)| count + 1);
+        self.detours.truncate(DETOURS - 1);
+        self.detours.push_front((stale, count));
+        let most = &mut self.counters.most_redirects_per_change;
+        *most = count.max(*most);
     }
 
     /// Gives up on the copy that is with a node, and tries again.

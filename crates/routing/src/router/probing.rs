@@ -147,7 +147,9 @@ impl<T> Router<T> {
         let mut others: Vec<_> = route.iter().flat_map(|r| r.descriptor.members()).collect();
         let (favourite, enough) = match search.edition {
             Some(edition) => (edition.leader, others.len()),
-            None => (self.home, 1),
+            // A cold cache is best filled in one go. For a later gap some node usually has the route.
+            None if self.counters.lookups == 0 => (self.home, 1),
+            None => (self.home, others.len().max(1)),
         };
         if search.edition.is_none() || search.probes as usize >= 2 * others.len() {
             // One seed each round: a search among hundreds must still come back to the replicas.
