@@ -22,6 +22,8 @@ pub struct Renewal {
 pub struct Beat {
     /// The range.
     pub range: RangeId,
+    /// Whether the range counts on the receiver's vote, or only has it learn.
+    pub to_voter: bool,
     pub(crate) term: u64,
     /// As much of the commit index as this follower is known to hold.
     pub(crate) commit: u64,

@@ -75,7 +75,9 @@ impl Node {
             let support = self
                 .with(beat.range, |replica, host| replica.support(from, beat, renewal.until, host));
             support.unwrap_or_else(|| {
-                self.snapshots.missed = self.host.uptime;
+                if beat.to_voter {
+                    self.snapshots.missed = self.host.uptime;
+                }
                 Support::missing(beat)
             })
         });

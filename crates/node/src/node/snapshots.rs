@@ -36,7 +36,7 @@ pub(super) struct Snapshots {
     send_at: Uptime,
     incoming: BTreeMap<(NodeId, u64), Incoming>,
     installing: Vec<Installing>,
-    /// When a leader last asked after a range that the node does not have.
+    /// When a leader last asked after a voter that the node does not have.
     pub missed: Uptime,
 }
 

@@ -15,10 +15,10 @@ impl Node {
     /// How the node is doing.
     pub fn status(&self, now: Now) -> Status {
         let clock = self.monitor.usable(now.interval);
-        let count = |test: fn(&Replica) -> bool| {
-            self.replicas.iter().filter(|replica| test(replica)).count()
-        };
-        let unconfirmed = count(|replica| !replica.is_confirmed());
+        // Nothing depends on a learner, so a node stays ready while ranges move to it.
+        let votes = |replica: &&Replica| !replica.descriptor().learners.contains(&self.host.id);
+        let unconfirmed =
+            self.replicas.iter().filter(votes).filter(|it| !it.is_confirmed()).count();
         let in_touch = self.replicas.len() == 0
             || self
                 .replicas
@@ -34,7 +34,7 @@ impl Node {
             fit: self.host.fit,
             replicas: self.replicas.len(),
             unconfirmed,
-            leases: count(Replica::leads),
+            leases: self.replicas.iter().filter(|replica| replica.leads()).count(),
             gated: self.calls.gate.len(),
             safe_time_lag: now
                 .interval

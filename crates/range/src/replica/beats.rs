@@ -51,6 +51,7 @@ impl Replica {
         for member in state.descriptor.members().filter(|member| *member != host.id) {
             let beat = Beat {
                 range: state.descriptor.id,
+                to_voter: !state.descriptor.learners.contains(&member),
                 term: leader.term,
                 commit: group.matched(member).min(group.committed()),
                 last_index: group.last_index(),
