@@ -10,15 +10,15 @@ use std::mem;
 use tally_storage::LogPoint;
 use tally_txn::{Effect, Tenure, Turn};
 use tally_types::{
-    NodeId, Size, Timestamp, Uptime,
+    NodeId, Rejection, Size, Timestamp, Uptime,
     probe::{Bug, planted, reached},
 };
 
 pub(crate) use self::orders::Order;
 use self::{lease::Lease, traffic::Traffic};
 use crate::{
-    Command, Event, Host, RangeState, TenureId, deferred::Deferred, group::Group, safe_time::Safe,
-    timing::HAND_OVER,
+    Command, Event, Host, RangeState, TenureId, deferred::Deferred, group::Group, queue::Queue,
+    safe_time::Safe, timing::HAND_OVER,
 };
 
 /// The rest of the replica, as its leader uses it.
@@ -26,6 +26,7 @@ pub(crate) struct Seat<'a> {
     pub group: &'a mut Group,
     pub state: &'a RangeState,
     pub deferred: &'a mut Deferred,
+    pub queue: &'a mut Queue,
     pub host: &'a mut Host,
 }
 
@@ -149,7 +150,16 @@ impl Leader {
     fn end_tenure(&mut self, seat: &mut Seat) -> Option<Timestamp> {
         match mem::replace(&mut self.phase, Phase::Closed) {
             Phase::Serving(id, tenure) => {
-                let (effects, high) = tenure.end();
+                let (mut effects, high) = tenure.end();
+                effects.retain(|(index, effect)| {
+                    let Effect::Reply(caller, Err(why), _) = effect else { return true };
+                    let is_dismissal = *index <= seat.state.applied.index
+                        && matches!(why, Rejection::Redirect(_) | Rejection::Interrupted(_));
+                    if is_dismissal {
+                        seat.queue.dismiss(*caller, why.clone(), seat.host.uptime);
+                    }
+                    !is_dismissal
+                });
                 dispatch(self.term, id, effects.into_iter(), seat);
                 Some(high)
             }

@@ -39,6 +39,7 @@ mod host;
 mod leader;
 mod message;
 mod promises;
+mod queue;
 mod quorum;
 mod replica;
 mod safe_time;

@@ -4,18 +4,18 @@ mod apply;
 mod beats;
 mod serve;
 
-use std::{collections::VecDeque, sync::Arc, time::Duration};
+use std::{sync::Arc, time::Duration};
 
 use tally_storage::{LogPoint, StoredLog, Write};
 use tally_types::{Descriptor, NodeId, RangeStatus, Route, Size, Timestamp};
 
-use self::serve::Queued;
 use crate::{
     Child, Event, Host, RaftMessage, RangeState, TenureId,
     deferred::Deferred,
     group::{Group, Standing},
     leader::{Leader, Seat},
     promises::Promises,
+    queue::Queue,
     safe_time::SafeTime,
     saves::Saves,
     timing::{QUEUE, SILENCE},
@@ -31,8 +31,7 @@ pub struct Replica {
     safe: SafeTime,
     saves: Saves,
     deferred: Deferred,
-    /// Calls that wait for a leaseholder, here or elsewhere.
-    queue: VecDeque<Queued>,
+    queue: Queue,
     /// Every member has the log up to here, as far as the leader cares.
     shared: u64,
 }
@@ -75,7 +74,7 @@ impl Replica {
     pub fn close(mut self, host: &mut Host) -> StoredLog {
         self.resign(host);
         self.deferred.abandon(&mut host.out);
-        self.retry_queue(host);
+        self.queue.release(self.state.descriptor.id, &mut host.out);
         self.group.log().emptied()
     }
 
@@ -185,7 +184,7 @@ impl Replica {
         if self.leaderless_for(host) > QUEUE {
             self.deferred.abandon(&mut host.out);
         }
-        self.expire_queue(host);
+        self.queue.expire(self.state.descriptor.id, host);
     }
 
     /// Logs what its tenure has done since the last time.
@@ -213,7 +212,7 @@ impl Replica {
             leader.drain_effects(seat);
         });
         if self.tenure().is_some() || self.led_elsewhere(host) {
-            self.retry_queue(host);
+            self.queue.release(self.state.descriptor.id, &mut host.out);
         }
         self.group.has_work()
     }
@@ -233,9 +232,9 @@ impl Replica {
 
     /// Runs `step` if this replica leads.
     fn lead(&mut self, host: &mut Host, step: impl FnOnce(&mut Leader, &mut Seat)) {
-        let Self { leader, group, state, deferred, .. } = self;
+        let Self { leader, group, state, deferred, queue, .. } = self;
         if let Some(leader) = leader {
-            step(leader, &mut Seat { group, state, deferred, host });
+            step(leader, &mut Seat { group, state, deferred, queue, host });
         }
     }
 
@@ -254,9 +253,9 @@ impl Replica {
     }
 
     fn resign(&mut self, host: &mut Host) {
-        let Self { leader, group, state, deferred, .. } = self;
+        let Self { leader, group, state, deferred, queue, .. } = self;
         if let Some(leader) = leader.take() {
-            leader.resign(&mut Seat { group, state, deferred, host });
+            leader.resign(&mut Seat { group, state, deferred, queue, host });
         }
     }
 }
