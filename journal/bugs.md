@@ -41,3 +41,17 @@ cluster unable to finish something after the faults had stopped.
   intents into its timeline in hash order, which is quadratic. The node froze, lost its leases, and the
   next one did the same. Found by `tallydb bench --rate 300000 --no-reads` on a busy machine, which had
   not finished over a minute after its four seconds of load; test `intents_are_inherited_oldest_first`.
+
+## Found by the drills
+
+None gave a wrong answer. The tests are in `crates/sim/tests/regressions.rs`.
+
+- **Comparing replicas blamed a voter that had just been moved away,** so `ranges verify` failed on a
+  healthy cluster while placement was busy. A range that has changed is now compared again. Found by
+  `reshape`, seed 1534549496; test `replicas_agree_while_one_of_them_moves_away`.
+- **A node was unready for two seconds whenever a replica moved to it,** which would take it out of a
+  load balancer. Learners no longer count. Seen in the logs of `hot-range`; test
+  `a_node_stays_ready_while_a_range_moves_to_it`.
+- **A call that a hand-over interrupted was sent back to the node that was handing over,** and so was
+  turned away twice. It now waits there until the successor is known. Found by `hot-range`; test
+  `a_transfer_that_a_hand_over_interrupts_goes_straight_to_the_successor`.

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use futures::{StreamExt, future::join_all, stream};
+use futures::{StreamExt, TryStreamExt, future::join_all, stream};
 use tally_ledger::{AccountId, Error, keys};
 use tally_types::{
     DirectoryRequest, Duty, NodeId, NodeStatus, Order, Position, RangeId, RangeStatus, Request,
@@ -13,6 +13,8 @@ use crate::{Client, Cluster, Via, cluster::WINDOW};
 
 /// How many ranges have their replicas compared at once.
 const PARALLEL_COMPARISONS: usize = 8;
+/// How often one of them is followed through a change. Moving to other nodes takes five.
+const MOST_RECOUNTS: u32 = 10;
 
 /// A range, in the ledger's terms.
 ///
@@ -170,11 +172,34 @@ impl<C: Cluster> Client<C> {
     /// Has every voter of every range hash all that it holds, up to the present.
     pub async fn compare_replicas(&self) -> Result<Vec<Comparison>, Error> {
         let at = self.clock().await?.latest;
-        let comparisons = stream::iter(self.ranges().await?).map(|range| self.compare(range, at));
-        Ok(comparisons.buffered(PARALLEL_COMPARISONS).collect().await)
+        let comparisons = stream::iter(self.ranges().await?).map(|range| self.follow(range, at));
+        comparisons.buffered(PARALLEL_COMPARISONS).try_concat().await
     }
 
-    async fn compare(&self, range: RangeInfo, at: Timestamp) -> Comparison {
+    /// Compares whichever ranges now hold the span of `range`. A voter that gives no checksum may
+    /// have been moved away since the listing, so a range that has changed is compared again.
+    async fn follow(&self, mut range: RangeInfo, at: Timestamp) -> Result<Vec<Comparison>, Error> {
+        let (end, mut done, mut tries) = (range.span().end.clone(), Vec::new(), 0..MOST_RECOUNTS);
+        loop {
+            let comparison = self.compare(&range, at).await;
+            if !comparison.agree()
+                && !comparison.diverge()
+                && tries.next().is_some()
+                && let Ok(now) = self.describe(range.span().start.clone(), Via::Route).await
+                && now.generation > range.generation
+            {
+                range = now;
+                continue;
+            }
+            done.push(comparison);
+            if range.span().end >= end {
+                return Ok(done);
+            }
+            range = self.describe(range.span().end.clone(), Via::Route).await?;
+        }
+    }
+
+    async fn compare(&self, range: &RangeInfo, at: Timestamp) -> Comparison {
         let mut checksums: Vec<_> = range.replicas.iter().map(|node| (*node, Ok(0u64))).collect();
         let mut span = range.span().clone();
         while span.start < span.end {

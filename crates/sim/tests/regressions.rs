@@ -98,3 +98,47 @@ fn placement_comes_to_rest_with_more_voters_than_zones() {
         plan.run().verdict.unwrap();
     }
 }
+
+#[test]
+fn a_node_stays_ready_while_a_range_moves_to_it() {
+    let mut scene = Scene::new(&Layout { spares: 1, ..Layout::plain(3) }, &[(ALICE, 1)]);
+    scene.run_for(ms(3000));
+    let (range, client) = (scene.range_of(ALICE), scene.teller.client.clone());
+    scene.teller.terminal().detach(async move { client.move_replica(range, N3, N4).await });
+    for _ in 0..300 {
+        scene.run_for(ms(10));
+        assert!(scene.status(N4).unwrap().ready);
+    }
+    assert!(scene.serving(ALICE).unwrap().1.descriptor().voters.contains(&N4));
+}
+
+#[test]
+fn replicas_agree_while_one_of_them_moves_away() {
+    let mut scene = Scene::new(&Layout { spares: 1, ..Layout::plain(3) }, &[(ALICE, 1)]);
+    let (range, client) = (scene.range_of(ALICE), scene.teller.client.clone());
+    scene.teller.terminal().detach(async move { client.move_replica(range, N3, N4).await });
+    for _ in 0..30 {
+        let client = scene.teller.client.clone();
+        let comparisons = scene.finish(async move { client.compare_replicas().await }).unwrap();
+        assert!(comparisons.iter().all(|range| range.agree()), "{comparisons:?}");
+    }
+    assert!(!scene.serving(ALICE).unwrap().1.descriptor().voters.contains(&N3));
+}
+
+#[test]
+fn a_transfer_that_a_hand_over_interrupts_goes_straight_to_the_successor() {
+    let mut scene =
+        Scene::new(&Layout { latency: ms(10), ..Layout::plain(3) }, &[(ALICE, 2), (BOB, 3)]);
+    scene.pay(ALICE, BOB, 1).result.unwrap();
+    scene.run_for(ms(500));
+    let taken = |scene: &Scene| scene.status(N2).unwrap().counters.commits;
+    let (before, paying) = (taken(&scene), scene.begin_paying(ALICE, BOB, 1));
+    while taken(&scene) == before {
+        scene.run_for(ms(1));
+    }
+    scene.drain(N2);
+    scene.finish(paying).result.unwrap();
+    let successor = scene.leaseholder(ALICE).unwrap();
+    assert!(successor != N2 && scene.status(successor).unwrap().counters.commits > 0);
+    assert_eq!(taken(&scene), before + 1);
+}
