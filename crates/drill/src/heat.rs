@@ -19,12 +19,12 @@ const HEAT: f64 = 40.0;
 pub fn run(stage: &Stage, workload: &str) -> anyhow::Result<Report> {
     let merchant = tally_bench::merchant(stage.args.accounts, stage.seed);
     let span = f64::from(CALM)..f64::from(CALM) + HEAT;
-    let flags = format!("--workload {workload} --clients {CLIENTS} --calm {CALM}");
+    let flags = format!("--workload {workload} --clients {CLIENTS} --threads 4 --calm {CALM}");
     let (mut figures, load) = stage.under_load(&flags, |scene| {
         let range =
             || Ok::<_, anyhow::Error>(scene.runtime.block_on(scene.client.range_of(merchant))?);
         scene.sleep_until(span.start - 0.2);
-        let (cold, counted) = (range()?, counters(scene));
+        let (cold, before, counted) = (range()?, scene.ranges()?, counters(scene));
         scene.sleep_until(span.start);
         scene.announce(format_args!("range {} turns hot, at account {}", cold.id, merchant.0));
 
@@ -33,7 +33,7 @@ pub fn run(stage: &Stage, workload: &str) -> anyhow::Result<Report> {
         let mut figures = vec![
             Figure::new("time until it split", split.map(|at| at - span.start), "s").at_most(10.0),
         ];
-        figures.extend(dispersal(&cold, scene.ranges()?));
+        figures.extend(dispersal(&cold, &before, &scene.ranges()?));
         figures.extend(routing(&counted, &counters(scene)));
         Ok(figures)
     })?;
@@ -47,15 +47,22 @@ pub fn run(stage: &Stage, workload: &str) -> anyhow::Result<Report> {
 }
 
 /// What became of the range that turned hot.
-fn dispersal(cold: &RangeInfo, mut heirs: Vec<RangeInfo>) -> [Figure; 3] {
-    heirs.retain(|range| range.span().overlaps(cold.span()));
-    let replicas = heirs.iter().flat_map(|range| &range.replicas);
-    let moved = replicas.filter(|node| !cold.replicas.contains(node)).count();
+fn dispersal(cold: &RangeInfo, before: &[RangeInfo], after: &[RangeInfo]) -> [Figure; 4] {
+    let (heirs, others): (Vec<_>, Vec<_>) =
+        after.iter().partition(|range| range.span().overlaps(cold.span()));
+    let moved = |range: &&RangeInfo| {
+        let parent = before.iter().find(|old| old.span().contains(&range.span().start));
+        let is_new = |node: &&_| parent.is_some_and(|old| !old.replicas.contains(node));
+        range.replicas.iter().filter(is_new).count()
+    };
+    let [moved, made_room] =
+        [&heirs, &others].map(|ranges| ranges.iter().map(moved).sum::<usize>());
     let leaders: BTreeSet<_> = heirs.iter().filter_map(|range| range.leader).collect();
     [
         Figure::count("ranges that it became", heirs.len()),
         Figure::count("nodes that lead them", leaders.len()),
         Figure::count("their replicas that moved, unprompted", moved).at_least(1.0),
+        Figure::count("other ranges' replicas that moved", made_room),
     ]
 }
 

@@ -49,8 +49,7 @@ pub fn run(stage: &Stage) -> anyhow::Result<Report> {
             victims.iter().try_for_each(|node| scene.kill(*node))?;
             scene.sleep(rng.random_range(0.0..3.0));
             victims.iter().try_for_each(|node| scene.start(*node))?;
-            // A node is not ready while it has a new replica, which here may be always.
-            scene.sleep(3.0);
+            scene.await_ready()?;
             kills += count;
             if total() > progress.0 {
                 progress = (total(), scene.now());

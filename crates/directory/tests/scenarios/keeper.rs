@@ -102,6 +102,15 @@ fn many_splits_at_once_take_a_few_rounds_and_are_listed_once_answered() {
 }
 
 #[test]
+fn an_ordered_merge_undoes_an_ordered_split() {
+    let mut toy = manual(5);
+    toy.order(Order::Split(at(10))).unwrap();
+    toy.order(Order::Merge(toy.ranges.iter().last().unwrap().descriptor().id)).unwrap();
+    assert_eq!(toy.ranges.iter().count(), 2);
+    assert_eq!(listed(&mut toy), actual(&toy));
+}
+
+#[test]
 fn an_order_given_again_is_answered_again() {
     let mut toy = manual(6);
     for order in [
@@ -141,6 +150,8 @@ fn an_order_that_makes_no_sense_says_why() {
         (shift(1, 7), "node 7 is being decommissioned"),
         (Order::Lease { range: RangeId(99), to: NodeId(1) }, "there is no range 99"),
         (Order::Lease { range: DATA, to: NodeId(6) }, "node 6 is not a voter of range 2"),
+        (Order::Merge(RangeId::DIRECTORY), "no range of data comes before range 1"),
+        (Order::Merge(DATA), "no range of data comes before range 2"),
         (Order::Assign(NodeId(9), Duty::Serve), "there is no node 9"),
     ] {
         assert_eq!(toy.order(order), Err(Rejection::Invalid(reason.into())));
