@@ -55,3 +55,9 @@ None gave a wrong answer. The tests are in `crates/sim/tests/regressions.rs`.
 - **A call that a hand-over interrupted was sent back to the node that was handing over,** and so was
   turned away twice. It now waits there until the successor is known. Found by `hot-range`; test
   `a_transfer_that_a_hand_over_interrupts_goes_straight_to_the_successor`.
+- **Two empty disks could outvote the one full disk.** A leaderless replica offers a copy of itself
+  to voters that have none, and two such copies counted like any doubted votes. My first fix, that no
+  copy counts towards the majority, left 17 of 1,500 seeds without a leader: a split's child can rightly
+  exist on only two nodes. Now a node that started on an empty or restored disk counts only when no
+  voter is missing. Found both by reading and, on real processes, by the outside check; test
+  `two_empty_disks_do_not_outvote_the_one_that_remembers`.

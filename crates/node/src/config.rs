@@ -14,6 +14,8 @@ pub struct Config {
     pub seeds: Vec<NodeId>,
     /// Beyond this uncertainty the node refuses to serve. The same on every node.
     pub epsilon_limit: Duration,
+    /// The disk is known to have been put back from a copy, or not yet to have been repaired.
+    pub restored: bool,
     /// Counts this node's votes in full, though no leader has confirmed its disk. It brings a
     /// range back with a bare majority, and can lose commits if the disk is an old copy.
     pub trust_disk: bool,
@@ -30,7 +32,16 @@ impl Config {
     pub fn new(member: Member, seeds: Vec<NodeId>, seed: u64) -> Self {
         let epsilon_limit = Duration::from_millis(500);
         let (limits, policy) = Default::default();
-        Self { member, seeds, epsilon_limit, trust_disk: false, limits, policy, seed }
+        Self {
+            member,
+            seeds,
+            epsilon_limit,
+            restored: false,
+            trust_disk: false,
+            limits,
+            policy,
+            seed,
+        }
     }
 }
 

@@ -13,7 +13,7 @@ mod status;
 use std::{mem, sync::Arc, time::Duration};
 
 use rand::{RngExt, SeedableRng, rngs::SmallRng};
-use tally_range::{Actions, Host, LogPressure, RangeState, Replica, timing};
+use tally_range::{Actions, Disk, Host, LogPressure, RangeState, Replica, Standing, timing};
 use tally_routing::Router;
 use tally_storage::{Engine, Log, Write};
 use tally_txn::{Caller, Origin, Stamper};
@@ -98,6 +98,14 @@ impl Node {
         let stamped = latest + config.epsilon_limit * 2 + timing::BEAT;
         let promised = latest + timing::longest_promise(config.epsilon_limit);
         let mut rng = SmallRng::seed_from_u64(config.seed ^ latest.0);
+        let states = engine.recover()?;
+        let disk = if states.is_empty() {
+            Disk::Blank
+        } else if config.restored {
+            Disk::Restored
+        } else {
+            Disk::Own
+        };
         let mut node = Self {
             reading: now.interval,
             monitor: Monitor::new(config.epsilon_limit, stamped),
@@ -120,6 +128,7 @@ impl Node {
                 clock: None,
                 able: false,
                 fit: false,
+                disk,
                 trust_disk: config.trust_disk,
                 promised,
                 log_batch: 1,
@@ -134,9 +143,9 @@ impl Node {
             config,
         };
         node.set_time(now);
-        for (range, state) in engine.recover()? {
-            let replica =
-                Replica::open(wire::decode(&state)?, node.shelf.take(range), None, &mut node.host);
+        for (range, state) in states {
+            let (log, standing) = (node.shelf.take(range), Standing::on_opening(&node.host));
+            let replica = Replica::open(wire::decode(&state)?, log, standing, &mut node.host);
             node.replicas.insert(replica);
         }
         node.replicas.lay_out();

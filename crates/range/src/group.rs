@@ -107,7 +107,7 @@ impl Group {
         descriptor: &Descriptor,
         host: &mut Host,
     ) {
-        let confirmed = message.confirmed;
+        let voice = message.voice;
         let message = message.unpack(from, host.id);
         let raft = &self.node.raft;
         let (term, role) = (raft.term, raft.state);
@@ -128,8 +128,8 @@ impl Group {
                 if !message.reject =>
             {
                 if awaited == Some((message.msg_type, message.term)) {
-                    let own = self.standing == Standing::Confirmed;
-                    for grant in self.election.count((message, confirmed), own, descriptor, host) {
+                    let own = self.standing.vote(host);
+                    for grant in self.election.count((message, voice), own, descriptor, host) {
                         self.step(grant, host);
                     }
                 }
@@ -175,11 +175,7 @@ impl Group {
         match self.node.raft.state {
             StateRole::PreCandidate => self.election.begin_round(false, host),
             StateRole::Candidate => self.election.begin_round(true, host),
-            StateRole::Leader if self.standing == Standing::Confirmed => {}
-            // A sound quorum has just found its log good enough.
-            StateRole::Leader => {
-                self.standing = Standing::Vouched { term: self.term(), index: self.last_index() }
-            }
+            StateRole::Leader => self.standing.elected(self.node.raft.term, self.last_index()),
             StateRole::Follower if self.leader().is_none() => self.election.make_way(host),
             StateRole::Follower => {}
         }
@@ -269,8 +265,8 @@ impl Group {
     }
 
     fn send(&self, messages: Vec<Message>, host: &mut Host) {
-        let confirmed = self.standing == Standing::Confirmed;
-        let pack = |message| RaftMessage::pack(self.range, message, confirmed);
+        let voice = self.standing.vote(host);
+        let pack = |message| RaftMessage::pack(self.range, message, voice);
         host.out.messages.extend(messages.into_iter().filter_map(pack));
     }
 

@@ -9,7 +9,7 @@ use tally_types::{
     Descriptor, Interval, NodeId, RangeId, Rejection, Request, Response, Timestamp, Uptime,
 };
 
-use crate::{Child, RaftMessage};
+use crate::{Child, Disk, RaftMessage};
 
 /// The node, as a replica sees it.
 pub struct Host {
@@ -23,6 +23,8 @@ pub struct Host {
     pub able: bool,
     /// Whether it should: an unfit node leads only for want of a better one.
     pub fit: bool,
+    /// What the node could tell about its disk.
+    pub disk: Disk,
     /// An operator vouches for the disk.
     pub trust_disk: bool,
     /// The highest timestamp that the node may ever have promised, for any range.

@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 use tally_storage::StoredLog;
 use tally_types::{NodeId, RangeId, Timestamp};
 
-use crate::safe_time::Safe;
+use crate::{quorum::Voice, safe_time::Safe};
 
 /// A leader's request for support, common to all the ranges in one frame.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -67,8 +67,8 @@ pub enum Stance {
 pub struct Follower {
     /// The highest timestamp that it promised in any earlier term.
     pub(crate) promised_before: Timestamp,
-    /// It knows that its term is no older than before it restarted, and takes entries.
-    pub(crate) vouched: bool,
+    /// It is trusted, and takes entries, once it knows that its term is not from an old disk.
+    pub(crate) voice: Voice,
     /// It has caught up since it restarted.
     pub(crate) confirmed: bool,
     /// Its node wants leases.
@@ -92,8 +92,7 @@ pub struct RaftMessage {
     commit_term: u64,
     reject: Option<u64>,
     entries: Vec<WireEntry>,
-    /// The sender has caught up since it restarted.
-    pub(crate) confirmed: bool,
+    pub(crate) voice: Voice,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -127,11 +126,7 @@ struct WireEntry {
 
 impl RaftMessage {
     /// `None` for the heartbeat traffic that beats stand in for.
-    pub(crate) fn pack(
-        range: RangeId,
-        message: Message,
-        confirmed: bool,
-    ) -> Option<(NodeId, Self)> {
+    pub(crate) fn pack(range: RangeId, message: Message, voice: Voice) -> Option<(NodeId, Self)> {
         let (kind, _) = KINDS.into_iter().find(|(_, raft)| *raft == message.msg_type)?;
         let Message { to, term, log_term, index, commit, commit_term, .. } = message;
         let reject = message.reject.then_some(message.reject_hint);
@@ -151,7 +146,7 @@ impl RaftMessage {
             commit_term,
             reject,
             entries,
-            confirmed,
+            voice,
         };
         Some((node_id(to), packed))
     }
@@ -196,7 +191,7 @@ impl RaftMessage {
             // Raft ignores a wrong guess, since it first looks for that term in its own log.
             commit_term: log.term_at(commit).unwrap_or(log.last().term),
             reject: Some(0),
-            confirmed: false,
+
             ..self
         })
     }

@@ -1,29 +1,56 @@
-//! Quorums that one forgetful member cannot spoil.
+//! Quorums that forgetful members cannot spoil.
 
+use serde::{Deserialize, Serialize};
 use tally_types::{Descriptor, NodeId};
 
-/// Whether some members are enough to elect a leader or grant a lease. `trusted` gives `None` for
-/// a node that is not among them, and otherwise whether its memory can be relied on.
+/// What a node could tell about its disk when it started.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Disk {
+    /// It looked like the one that the node left. A snapshot of a whole volume does too.
+    Own,
+    /// It had been put back from a copy.
+    Restored,
+    /// It was empty.
+    Blank,
+}
+
+/// What a member's word is worth.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Voice {
+    /// A leader has made good whatever it forgot.
+    Trusted,
+    Doubted(Disk),
+}
+
+/// Whether some members are enough to elect a leader or grant a lease. `voice` gives `None` for a
+/// node that is not among them. There are three ways:
 ///
-/// A majority of trusted members is enough. So is one more than a majority of any members, since
-/// that is still a majority without the one whose disk may be old.
-pub(crate) fn is_sound(descriptor: &Descriptor, trusted: impl Fn(NodeId) -> Option<bool>) -> bool {
+/// - A majority is trusted.
+/// - One more than a majority have their own disks, so that it is still a majority if one is old.
+/// - Everyone is there, so that nothing is gained by waiting, and a majority has some past.
+pub(crate) fn is_sound(descriptor: &Descriptor, voice: impl Fn(NodeId) -> Option<Voice>) -> bool {
+    use {Disk::*, Voice::*};
     [&descriptor.voters, &descriptor.outgoing].into_iter().all(|voters| {
         let majority = voters.len() / 2 + 1;
-        let present = || voters.iter().filter_map(|voter| trusted(*voter));
-        present().filter(|trusted| *trusted).count() >= majority
-            || present().count() >= (majority + 1).min(voters.len())
+        let count = |counts: fn(&Voice) -> bool| {
+            voters.iter().filter_map(|voter| voice(*voter)).filter(counts).count()
+        };
+        count(|voice| *voice == Trusted) >= majority
+            || count(|voice| matches!(voice, Trusted | Doubted(Own)))
+                >= (majority + 1).min(voters.len())
+            || (count(|_| true) == voters.len()
+                && count(|voice| *voice != Doubted(Blank)) >= majority)
     })
 }
 
-/// The highest value that a sound quorum has reached. `reached` gives a member's value and trust.
+/// The highest value that a sound quorum has reached.
 pub(crate) fn agreed<T: Ord + Copy>(
     descriptor: &Descriptor,
-    reached: impl Fn(NodeId) -> Option<(T, bool)>,
+    reached: impl Fn(NodeId) -> Option<(T, Voice)>,
 ) -> Option<T> {
     let values = descriptor.members().filter_map(&reached).map(|(value, _)| value);
     let at_least =
-        |node, bar| reached(node).and_then(|(value, trust)| (value >= bar).then_some(trust));
+        |node, bar| reached(node).and_then(|(value, voice)| (value >= bar).then_some(voice));
     values.filter(|bar| is_sound(descriptor, |node| at_least(node, *bar))).max()
 }
 
@@ -32,10 +59,15 @@ mod tests {
     use super::*;
     use crate::RangeState;
 
-    /// One letter for each of the nodes from 1: `t`rusted, `d`oubted, or `-` for absent.
+    /// One letter for each of the nodes from 1: `t`rusted, `d`oubted, `r`estored, `b`lank, or absent.
     fn sound(descriptor: &Descriptor, nodes: &str) -> bool {
-        let letter = |node: NodeId| nodes.as_bytes()[usize::from(node.0) - 1];
-        is_sound(descriptor, |node| (letter(node) != b'-').then(|| letter(node) == b't'))
+        is_sound(descriptor, |node| match nodes.as_bytes()[usize::from(node.0) - 1] {
+            b't' => Some(Voice::Trusted),
+            b'd' => Some(Voice::Doubted(Disk::Own)),
+            b'r' => Some(Voice::Doubted(Disk::Restored)),
+            b'b' => Some(Voice::Doubted(Disk::Blank)),
+            _ => None,
+        })
     }
 
     fn five() -> Descriptor {
@@ -51,6 +83,16 @@ mod tests {
     }
 
     #[test]
+    fn a_disk_known_to_have_forgotten_counts_only_when_nobody_is_missing() {
+        for nodes in ["ttrr-", "ttbb-", "ttdb-", "ttbbb"] {
+            assert!(!sound(&five(), nodes), "{nodes}");
+        }
+        for nodes in ["tttb-", "dddbb", "rrrrr"] {
+            assert!(sound(&five(), nodes), "{nodes}");
+        }
+    }
+
+    #[test]
     fn joint_consensus_needs_both_sets() {
         let voters = [1, 2, 3, 4, 6].map(NodeId).to_vec();
         let joint = Descriptor { outgoing: five().voters, voters, ..five() };
@@ -61,7 +103,8 @@ mod tests {
 
     #[test]
     fn a_lease_is_what_the_third_highest_promised() {
-        assert_eq!(agreed(&five(), |node| Some((node.0 * 10, true))), Some(30));
-        assert_eq!(agreed(&five(), |node| Some((node.0 * 10, node.0 != 5))), Some(20));
+        let voice = |doubted| if doubted { Voice::Doubted(Disk::Own) } else { Voice::Trusted };
+        assert_eq!(agreed(&five(), |node| Some((node.0 * 10, voice(false)))), Some(30));
+        assert_eq!(agreed(&five(), |node| Some((node.0 * 10, voice(node.0 == 5)))), Some(20));
     }
 }

@@ -37,15 +37,8 @@ pub struct Replica {
 }
 
 impl Replica {
-    /// Opens a replica whose state is flushed in the engine. If that is a snapshot which replaces
-    /// a running replica, nothing has been forgotten, and it keeps that one's `standing`.
-    pub fn open(
-        state: RangeState,
-        log: StoredLog,
-        standing: Option<Standing>,
-        host: &mut Host,
-    ) -> Self {
-        let standing = standing.unwrap_or_else(|| Standing::on_opening(host));
+    /// Opens a replica whose state is flushed in the engine.
+    pub fn open(state: RangeState, log: StoredLog, standing: Standing, host: &mut Host) -> Self {
         let group = Group::open(&state, log, standing, false, host);
         let mut replica = Self::new(state, group, Timestamp::ZERO, host);
         replica.saves.add(0, &replica.state, host);
@@ -54,6 +47,7 @@ impl Replica {
 
     /// Opens the right half of a split. It has a log already if the split is being applied again.
     pub fn from_split(child: Child, log: StoredLog, host: &mut Host) -> Self {
+        // A parent that is not confirmed may be applying the split for the second time.
         let standing =
             if child.confirmed { Standing::Confirmed } else { Standing::on_opening(host) };
         let group = Group::open(&child.state, log, standing, child.leader == Some(host.id), host);
@@ -124,7 +118,7 @@ impl Replica {
 
     /// Whether a leader has caught it up since it opened.
     pub fn is_confirmed(&self) -> bool {
-        self.group.standing == Standing::Confirmed
+        self.group.standing.is_confirmed()
     }
 
     /// How long it has been without a leader.

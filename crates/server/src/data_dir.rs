@@ -4,6 +4,7 @@
 //! |---|---|
 //! | `lock` | Locked for as long as a process uses the directory. |
 //! | `identity` | The layout's version, the cluster and the node, under a checksum. |
+//! | `seal` | Which file `identity` was when the node was last whole. No copy matches it. |
 //! | `store/` | The log and the engine. |
 //! | `corrupt` | Says why the store cannot be trusted. The next start sets the store aside. |
 //! | `damaged-N/` | A store that was set aside. Only an operator deletes it. |
@@ -11,6 +12,7 @@
 use std::{
     fs::{self, File, TryLockError},
     io::{self, ErrorKind, Write},
+    os::unix::fs::MetadataExt,
     path::{Path, PathBuf},
     thread,
     time::{Duration, Instant},
@@ -53,6 +55,22 @@ impl DataDir {
         self.store().exists() || self.path.join("damaged-1").exists()
     }
 
+    /// Notes that the directory, as it lies here, holds all that the node should know.
+    pub fn seal(&self) -> io::Result<()> {
+        if self.is_sealed() { Ok(()) } else { self.write("seal", &self.fingerprint()?) }
+    }
+
+    /// False if the files were copied, or the store lost, since the last [`Self::seal`].
+    pub fn is_sealed(&self) -> bool {
+        matches!((read(&self.path.join("seal")), self.fingerprint()), (Ok(Some(seal)), Ok(now)) if seal == now)
+    }
+
+    /// Only the kernel sets these, so no tool that copies files can carry them over.
+    fn fingerprint(&self) -> io::Result<String> {
+        let file = fs::metadata(self.path.join("identity"))?;
+        Ok(format!("inode {}, changed {}.{:09}\n", file.ino(), file.ctime(), file.ctime_nsec()))
+    }
+
     /// Has the next start set the store aside.
     pub fn mark_corrupt(&self, reason: &str) -> io::Result<()> {
         self.write("corrupt", reason)
@@ -65,6 +83,7 @@ impl DataDir {
         }
         let mut names = (1..).map(|number| self.path.join(format!("damaged-{number}")));
         let aside = names.find(|name| !name.exists()).expect("there is always another number");
+        self.write("seal", "")?;
         fs::rename(self.store(), &aside)?;
         tracing::error!(reason, ?aside, "set a corrupt store aside; peers will repair this node");
         self.sync()

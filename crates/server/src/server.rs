@@ -42,8 +42,9 @@ pub fn init(config: Config) -> anyhow::Result<()> {
     ensure!(founders.contains(&me), "node {me} is not a seed, so it should simply be started");
     let dir = Arc::new(DataDir::open(&config.data_dir, &config.cluster, config.id)?);
     ensure!(!dir.was_used(), "{} already holds a node's data", config.data_dir.display());
-    let store = Store::open(dir, &config, DiskHealth::new(config.faults.disk))?;
-    Ok(tally_node::found(me, &founders, store.engine())?)
+    let store = Store::open(dir.clone(), &config, DiskHealth::new(config.faults.disk))?;
+    tally_node::found(me, &founders, store.engine())?;
+    Ok(dir.seal()?)
 }
 
 /// Runs a node. On an empty data directory it joins the seeds' cluster.

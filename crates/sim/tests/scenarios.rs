@@ -243,6 +243,24 @@ fn an_empty_disk_does_not_elect_two_nodes_that_lag() {
 }
 
 #[test]
+fn two_empty_disks_do_not_outvote_the_one_that_remembers() {
+    let mut scene = five_nodes();
+    scene.network.cut(&[N2, N3, N4], &[N1, N5]);
+    slowest(&[scene.pay(ALICE, BOB, 5)]);
+    [N3, N4].into_iter().for_each(|node| scene.swap_disk(node, Disk::default()));
+    scene.network.heal();
+    scene.network.cut(&[N2], &[N1, N3, N4, N5]);
+    [N3, N4].into_iter().for_each(|node| scene.start(node));
+
+    scene.run_for(ms(20_000));
+    assert_eq!(scene.leaseholder(ALICE), None);
+    scene.network.heal();
+    scene.run_for(ms(10_000));
+    assert_eq!(scene.balance(ALICE), Scene::FUNDS - 5);
+    scene.verify();
+}
+
+#[test]
 fn traffic_goes_on_while_the_directory_has_no_majority() {
     let mut scene = Scene::new(&Layout { spares: 3, ..Layout::plain(3) }, &[(ALICE, 2), (BOB, 3)]);
     for (from, to) in [(N2, N5), (N3, N6)] {

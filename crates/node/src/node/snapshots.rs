@@ -6,8 +6,8 @@
 //! finds the member behind starts another.
 //!
 //! A voter with no replica cannot vote, and its group may have no sound quorum without it. So a
-//! replica that has long had no leader offers itself too. Whoever takes that copy is doubted, just
-//! as if it had come back with an old disk.
+//! replica that has long had no leader offers itself too. Whoever takes that copy is doubted, and
+//! has even less of a voice if it started on an empty disk.
 
 mod receive;
 mod send;

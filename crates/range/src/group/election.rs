@@ -9,7 +9,7 @@ use tally_types::{Descriptor, NodeId, Uptime, probe::reached};
 use crate::{
     Host,
     message::node_id,
-    quorum,
+    quorum::{self, Voice},
     timing::{CAMPAIGN, LOYALTY, SILENCE, STAGGER, TICK},
 };
 
@@ -26,7 +26,7 @@ pub(crate) struct Election {
     /// When the present round of asking began.
     asked: Uptime,
     /// Votes that Raft has not been shown, since it would count the doubted ones in full.
-    grants: Vec<(Message, bool)>,
+    grants: Vec<(Message, Voice)>,
 }
 
 impl Election {
@@ -83,8 +83,8 @@ impl Election {
     /// Takes a vote for the present round. Returns all of them once they are a sound quorum.
     pub fn count(
         &mut self,
-        grant: (Message, bool),
-        self_confirmed: bool,
+        grant: (Message, Voice),
+        own: Voice,
         descriptor: &Descriptor,
         host: &Host,
     ) -> Vec<Message> {
@@ -94,11 +94,11 @@ impl Election {
         }
         self.grants.retain(|(earlier, _)| earlier.from != grant.0.from);
         self.grants.push(grant);
-        let confirmed = |voter: NodeId| {
+        let voice = |voter: NodeId| {
             let grant = self.grants.iter().find(|(grant, _)| node_id(grant.from) == voter);
-            grant.map(|(_, confirmed)| *confirmed).or((voter == host.id).then_some(self_confirmed))
+            grant.map(|(_, voice)| *voice).or((voter == host.id).then_some(own))
         };
-        if !quorum::is_sound(descriptor, confirmed) {
+        if !quorum::is_sound(descriptor, voice) {
             return Vec::new();
         }
         self.grants.drain(..).map(|(grant, _)| grant).collect()

@@ -5,7 +5,7 @@ use tally_types::{
     probe::{Bug, planted, reached},
 };
 
-use crate::{Beat, Host, timing::DOUBT};
+use crate::{Beat, Host, quorum::Voice, timing::DOUBT};
 
 /// What a replica has shown about its disk since the node started.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -26,7 +26,7 @@ pub enum Standing {
 
 impl Standing {
     /// For a replica that has just come from a disk.
-    pub(crate) fn on_opening(host: &Host) -> Self {
+    pub fn on_opening(host: &Host) -> Self {
         if host.trust_disk || planted(Bug::OldDiskVotes) {
             return Self::Confirmed;
         }
@@ -35,6 +35,20 @@ impl Standing {
 
     pub(crate) fn is_vouched(self) -> bool {
         !matches!(self, Self::Doubted(_))
+    }
+
+    pub(crate) fn is_confirmed(self) -> bool {
+        self == Self::Confirmed
+    }
+
+    /// What its vote is worth, which rests on its remembering its log.
+    pub(crate) fn vote(self, host: &Host) -> Voice {
+        if self.is_confirmed() { Voice::Trusted } else { Voice::Doubted(host.disk) }
+    }
+
+    /// What its support for a lease is worth, which rests only on its knowing the term.
+    pub(crate) fn support(self, host: &Host) -> Voice {
+        if self.is_vouched() { Voice::Trusted } else { Voice::Doubted(host.disk) }
     }
 
     pub(crate) fn hear(&mut self, beat: &Beat, host: &Host) {
@@ -48,6 +62,13 @@ impl Standing {
             Self::Vouched { term, index } if beat.term > term && beat.last_index < index => vouched,
             unchanged => unchanged,
         };
+    }
+
+    /// A sound quorum has just found its log, which ends at `index`, good enough to lead with.
+    pub(crate) fn elected(&mut self, term: u64, index: u64) {
+        if !self.is_confirmed() {
+            *self = Self::Vouched { term, index };
+        }
     }
 
     pub(crate) fn applied(&mut self, applied: u64) {

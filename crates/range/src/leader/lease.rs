@@ -55,7 +55,7 @@ impl Lease {
             self.backers.insert(node, Backer { renewal, follower, heard: now });
         }
         let agreed = |part: fn(Renewal) -> Timestamp| {
-            let reached = |backer: &Backer| (part(backer.renewal), backer.follower.vouched);
+            let reached = |backer: &Backer| (part(backer.renewal), backer.follower.voice);
             quorum::agreed(descriptor, |node| self.backers.get(&node).map(reached))
         };
         let (Some(asked), Some(until)) = (agreed(|r| r.asked), agreed(|r| r.until)) else { return };
@@ -73,9 +73,8 @@ impl Lease {
 
     /// No earlier leader's lease reaches beyond this, since some member of any quorum promised it.
     pub fn predecessors_end(&self, descriptor: &Descriptor) -> Option<Timestamp> {
-        let promised = |Backer { follower, .. }: &Backer| {
-            (Reverse(follower.promised_before), follower.vouched)
-        };
+        let promised =
+            |Backer { follower, .. }: &Backer| (Reverse(follower.promised_before), follower.voice);
         quorum::agreed(descriptor, |node| self.backers.get(&node).map(promised))
             .map(|lowest| lowest.0)
     }

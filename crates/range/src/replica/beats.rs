@@ -4,7 +4,8 @@ use tally_types::{NodeId, Timestamp};
 
 use super::Replica;
 use crate::{
-    Beat, Event, Host, LogPressure, Renewal, Stance, Support, message::Follower, safe_time::Safe,
+    Beat, Event, Host, LogPressure, Renewal, Stance, Support, message::Follower, quorum::Voice,
+    safe_time::Safe,
 };
 
 impl Replica {
@@ -45,7 +46,7 @@ impl Replica {
         if !self.leads() {
             return;
         }
-        let own = Follower { vouched: true, ..self.promise(renewal.until, host) };
+        let own = self.promise(renewal.until, host);
         let Self { leader: Some(leader), state, group, .. } = self else { return };
         leader.lease.back(host.id, renewal, own, &state.descriptor, host.uptime);
         for member in state.descriptor.members().filter(|member| *member != host.id) {
@@ -86,7 +87,7 @@ impl Replica {
         host.promised = host.promised.max(until);
         Follower {
             promised_before: self.promises.give(self.group.term(), until),
-            vouched: self.group.standing.is_vouched(),
+            voice: self.group.standing.support(host),
             confirmed: self.is_confirmed(),
             could_lead: host.fit,
             last_index: self.group.last_index(),
@@ -116,7 +117,7 @@ impl Replica {
                         self.group.forget_progress(from);
                     }
                 }
-                if follower.vouched {
+                if follower.voice == Voice::Trusted {
                     self.group.supported(from, follower.last_index, host);
                 }
             }

@@ -61,6 +61,10 @@ impl Driver {
         let mut config = self.config.node();
         // An empty disk has forgotten its votes, whatever the operator believes.
         config.trust_disk &= self.dir.store().exists();
+        config.restored = !self.dir.is_sealed();
+        if config.restored {
+            tracing::warn!("the data directory is new or a copy; peers will bring it up to date");
+        }
         let store = Arc::new(Store::open(self.dir.clone(), &self.config, self.disk.clone())?);
         let node = Node::start(config, store.clone(), store.engine(), self.await_clock())?;
         store.enter_service();
@@ -96,6 +100,7 @@ impl Driver {
         let workers = Workers::start(store, self.inbox.clone(), self.config.member().cores.into());
         let mut batch = Batch::default();
         let mut sleep = Duration::ZERO;
+        let mut unsealed = Some(self.dir.clone());
         loop {
             self.inbox.take(&mut batch, sleep);
             // Only a reading taken after an input arrived can stamp it in real-time order.
@@ -116,7 +121,12 @@ impl Driver {
                 let _ = self.replies.send(replies);
             }
             for request in batch.status_requests.drain(..) {
-                let _ = request.send(node.status(now));
+                let status = node.status(now);
+                if let Some(dir) = unsealed.take_if(|_| status.ready) {
+                    // If this fails, the next start is merely more careful.
+                    process::spawn("seal", move || _ = dir.seal());
+                }
+                let _ = request.send(status);
             }
             sleep = (wake_at - tally_clock::uptime()).min(LONGEST_SLEEP);
         }

@@ -30,7 +30,7 @@ pub(super) struct Incoming {
 pub(super) struct Installing {
     pub state: RangeState,
     batch: u64,
-    /// That of the replica which it replaces.
+    /// That of the replica which it replaces, since that one has forgotten nothing.
     standing: Option<Standing>,
 }
 
@@ -147,6 +147,7 @@ impl Node {
         {
             self.counters.snapshots += 1;
             let log = self.shelf.take(state.descriptor.id);
+            let standing = standing.unwrap_or_else(|| Standing::on_opening(&self.host));
             self.replicas.insert(Replica::open(state, log, standing, &mut self.host));
             self.replicas.lay_out();
         }
