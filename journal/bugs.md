@@ -61,3 +61,15 @@ None gave a wrong answer. The tests are in `crates/sim/tests/regressions.rs`.
   exist on only two nodes. Now a node that started on an empty or restored disk counts only when no
   voter is missing. Found both by reading and, on real processes, by the outside check; test
   `two_empty_disks_do_not_outvote_the_one_that_remembers`.
+
+## Found by review
+
+- **Disks with syncs of 250 ms could never elect,** since votes expired after 500 ms. Rounds now
+  lengthen, and the time counts from when the requests leave. Test `slow_disks_still_elect`.
+- **A late frame from a node's earlier run could send its next run a commit index that it did not
+  hold.** Unsent beats are now dropped when the run changes. Test `no_beat_outlives_the_run_it_was_for`.
+- **A frozen range was sent back to nodes that had seen it absorbed,** and a lagging left neighbour
+  gave way to that copy and destroyed itself. Seed 240.
+- **Three nodes that had never restarted could lack a sound quorum,** because a split's child that
+  arrived by snapshot was doubted. It now inherits from the confirmed replica that held its keys.
+  No test reaches this deliberately.

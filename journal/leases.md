@@ -45,8 +45,8 @@ Writing it down showed three holes in "four of five" alone:
 
 - A rolled-back follower has forgotten its *term*, and can help a deposed leader commit. So a doubted
   replica takes no entries until a leader shows a lease granted after the restart.
-- A vote cast just before the crash can still be on its way. So votes expire after 500 ms, and doubt
-  lasts at least 600.
+- A vote cast just before the crash can still be on its way. So votes expire after 1.2 s, and doubt
+  lasts at least 1.3. I first made that 500 ms, which review showed a disk with 250 ms syncs cannot meet.
 - A rolled-back *leader* can ask for the same term again, and Raft repeats its votes. So we never repeat one.
 
 What it costs: with two nodes down, restarting a third stops its ranges until a fourth is back, even if

@@ -95,7 +95,14 @@ impl Post {
 
     /// Notes who sent `frame`, and returns whether that is another run than the one last heard.
     pub fn has_restarted(&mut self, frame: &Frame) -> bool {
-        self.lives.insert(frame.from, frame.life).is_some_and(|last| last != frame.life)
+        let changed =
+            self.lives.insert(frame.from, frame.life).is_some_and(|last| last != frame.life);
+        if let Some(unsent) = self.frames.get_mut(&frame.from).filter(|_| changed) {
+            // A late frame can change it back. No beat may reach one run with what another held.
+            unsent.for_life = Some(frame.life);
+            unsent.pulses.clear();
+        }
+        changed
     }
 
     /// Whether the sender may be relying on what an earlier run of this node told it.
@@ -105,5 +112,23 @@ impl Post {
 
     pub fn take(&mut self) -> Vec<(NodeId, Frame)> {
         std::mem::take(&mut self.frames).into_iter().collect()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn no_beat_outlives_the_run_it_was_for() {
+        let (me, peer) = (NodeId(1), NodeId(2));
+        let [late, current] = [10, 11].map(|life| Post::new(peer, life).to(me).clone());
+        let mut post = Post::new(me, 1);
+        post.has_restarted(&current);
+        post.to(peer).pulses.push(Pulse { renewal: Renewal::default(), beats: Vec::new() });
+
+        assert!(post.has_restarted(&late));
+        assert!(post.to(peer).pulses.is_empty());
+        assert!(Post::new(peer, 11).is_for_earlier_life(post.to(peer)));
     }
 }

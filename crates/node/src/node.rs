@@ -128,6 +128,7 @@ impl Node {
                 clock: None,
                 able: false,
                 fit: false,
+                started: latest,
                 disk,
                 trust_disk: config.trust_disk,
                 promised,
@@ -308,9 +309,8 @@ impl Node {
             let Some((replica, layout)) = self.replicas.untouch(range) else { continue };
             let arriving = &self.snapshots;
             let more = replica.advance(&mut self.host, |right| {
-                let mut here = layout.overlapping(right);
+                let mut here = layout.overlapping(right).chain(arriving.installing_in(&right.span));
                 here.all(|here| here.generation <= right.generation)
-                    && !arriving.is_installing(&right.span)
             });
             let has_redo = replica.tenure().is_some_and(|(_, tenure)| tenure.has_redo());
             if has_redo && !self.due.proposers.contains(&range) {

@@ -143,7 +143,7 @@ impl Group {
         if beat.term < self.term() {
             return false;
         }
-        self.standing.hear(beat, host);
+        self.standing.hear(beat);
         let commit =
             if self.standing.is_vouched() { beat.commit.min(self.last_index()) } else { 0 };
         let heartbeat =
@@ -166,6 +166,9 @@ impl Group {
         }
         // Raft refuses only answers from nodes that have left the group.
         let _ = self.node.step(message);
+        if self.term() > before.0 && self.leader().is_none() {
+            self.election.begin_term();
+        }
         if before != (self.node.raft.term, self.node.raft.state, self.node.raft.vote) {
             self.changed_role(host);
         }
@@ -260,6 +263,12 @@ impl Group {
     pub fn synced(&mut self, batch: u64, host: &mut Host) {
         while let Some(done) = self.unsynced.pop_front_if(|next| next.batch <= batch) {
             self.node.on_persist_ready(done.ready);
+            let asks = |sent: &Message| {
+                (sent.msg_type, sent.term) == (MessageType::MsgRequestVote, self.term())
+            };
+            if done.messages.iter().any(asks) {
+                self.election.requests_left(host);
+            }
             self.send(done.messages, host);
         }
     }

@@ -23,6 +23,8 @@ pub struct Host {
     pub able: bool,
     /// Whether it should: an unfit node leads only for want of a better one.
     pub fit: bool,
+    /// The clock's `latest` when the node started.
+    pub started: Timestamp,
     /// What the node could tell about its disk.
     pub disk: Disk,
     /// An operator vouches for the disk.

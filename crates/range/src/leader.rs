@@ -21,6 +21,11 @@ use crate::{
     safe_time::Safe, timing::HAND_OVER,
 };
 
+/// Followers whose engines have stalled take no entries, but go on renewing the lease.
+const MOST_UNCOMMITTED: u64 = 1024;
+/// A range's locks must fit in one message, with a snapshot.
+const MOST_LOCK_BYTES: usize = 32 << 20;
+
 /// The rest of the replica, as its leader uses it.
 pub(crate) struct Seat<'a> {
     pub group: &'a mut Group,
@@ -48,6 +53,8 @@ pub(crate) struct Leader {
     pub size: Option<Size>,
     /// A safe time that holds if this leader's log commits up to its index.
     pub proposed_safe: Option<Safe>,
+    /// The range takes no new work, because too much of the old is unfinished.
+    pub congested: bool,
     phase: Phase,
     orders: Vec<Order>,
     /// When an order last needed a learner.
@@ -62,6 +69,7 @@ impl Leader {
             traffic: Traffic::new(now),
             size: None,
             proposed_safe: None,
+            congested: false,
             phase: Phase::Closed,
             orders: Vec::new(),
             learners_wanted: now,
@@ -95,6 +103,11 @@ impl Leader {
             seat.host.out.events.push(Event::LeaseLost);
             self.close(seat);
         }
+    }
+
+    pub fn check_congestion(&mut self, Seat { group, state, .. }: &mut Seat) {
+        self.congested = group.last_index() - state.applied.index > MOST_UNCOMMITTED
+            || state.locks.bytes() > MOST_LOCK_BYTES;
     }
 
     /// Moves towards serving. The engine has the log up to `written`.
@@ -198,8 +211,13 @@ impl Leader {
             seat.host.out.events.push(Event::LeaseLost);
         }
         self.end_tenure(seat);
-        let orders = self.orders.into_iter().map(|order| (order.caller, order.request));
-        seat.host.out.retries.extend(orders);
+        for order in self.orders {
+            seat.host.out.reply(
+                seat.state.descriptor.id,
+                order.caller,
+                Err(Rejection::Interrupted(Vec::new())),
+            );
+        }
     }
 }
 

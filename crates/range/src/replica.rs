@@ -175,6 +175,7 @@ impl Replica {
             tenure.tick(&mut turn);
         }
         self.lead(host, Leader::tidy);
+        self.lead(host, Leader::check_congestion);
         if self.leaderless_for(host) > QUEUE {
             self.deferred.abandon(&mut host.out);
         }

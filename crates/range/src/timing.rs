@@ -18,10 +18,12 @@ pub const SILENCE: Duration = ms(900);
 pub const LOYALTY: Duration = ms(700);
 /// Voters campaign in turn, this far apart, so that votes seldom split.
 pub const STAGGER: Duration = ms(50);
+/// A campaign is first given up to this long, and longer after each one that comes to nothing.
+pub const ROUND: Duration = ms(400);
 /// Votes count only for this long after they were asked for.
-pub const CAMPAIGN: Duration = ms(500);
-/// A restarted replica is doubted for at least this long.
-pub const DOUBT: Duration = ms(600);
+pub const CAMPAIGN: Duration = ms(1200);
+/// A restarted node's replicas are doubted for at least this long.
+pub const DOUBT: Duration = ms(1300);
 /// How long a call waits at a replica for a leaseholder to appear.
 pub const QUEUE: Duration = ms(400);
 /// How long a hand-over may take before the leader carries on.

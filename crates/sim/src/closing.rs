@@ -1,6 +1,9 @@
 //! What must hold once the faults have stopped.
 
-use std::{collections::{BTreeMap, BTreeSet}, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
 
 use futures::{StreamExt, TryStreamExt, future::try_join_all, stream};
 use tally_check::{Counts, When};

@@ -91,6 +91,17 @@ fn commits_resume_soon_after_a_leader_is_killed_or_cut_off() {
 }
 
 #[test]
+fn slow_disks_still_elect() {
+    let mut scene = five_nodes();
+    for node in scene.nodes() {
+        scene.machine(node).pace.log = ms(450);
+    }
+    [N2, N3].into_iter().for_each(|node| scene.kill(node));
+    scene.run_for(ms(20_000));
+    assert!(scene.leaseholder(ALICE).is_some() && scene.leaseholder(BOB).is_some());
+}
+
+#[test]
 fn a_stalled_time_source_delays_commits_but_neither_throttles_them_nor_costs_a_lease() {
     let mut scene = five_nodes();
     let (nodes, lost) = (scene.nodes(), leases_lost(&scene));

@@ -42,6 +42,12 @@ pub struct StoredLog {
 }
 
 impl StoredLog {
+    /// The same log with every entry dropped.
+    pub fn emptied(&self) -> Self {
+        let (hard_state, base) = (self.hard_state.clone(), self.last());
+        Self { hard_state, base, terms: Vec::new(), last_index: base.index }
+    }
+
     /// Its last entry, or its base if there is none.
     pub fn last(&self) -> LogPoint {
         LogPoint { index: self.last_index, term: self.terms.last().unwrap_or(&self.base).term }

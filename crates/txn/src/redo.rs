@@ -46,13 +46,15 @@ pub(crate) struct Draft {
     pub locks: Tape,
     /// Bytes of lock changes logged since they were last restated.
     taped: usize,
+    /// The size of that restatement. A few wide transactions can make it large.
+    restated: usize,
     changes: Vec<u8>,
 }
 
 impl Draft {
     pub fn new(index: u64, locks: &Locks) -> Self {
         let (high, taped) = (Timestamp::ZERO, locks.bytes());
-        Self { index, high, locks: Tape::default(), taped, changes: Vec::new() }
+        Self { index, high, locks: Tape::default(), taped, restated: 0, changes: Vec::new() }
     }
 
     pub fn is_empty(&self) -> bool {
@@ -87,11 +89,11 @@ impl Draft {
         assert_eq!(self.index, index, "effects wait for the wrong entry");
         self.index += 1;
         self.taped += self.locks.0.len();
-        let restated = self.taped > held * TAPE_PER_LOCK;
+        let restated = held == 0 || self.taped > self.restated.max(held * TAPE_PER_LOCK);
         if restated {
             self.locks.0.clear();
-            self.taped = 0;
             restate(&mut self.locks);
+            (self.taped, self.restated) = (0, self.locks.0.len());
         }
         let take = |buffer: &mut Vec<u8>| {
             let room = Vec::with_capacity(buffer.len() * 2);

@@ -31,7 +31,7 @@ const INQUIRE_AFTER: Duration = Duration::from_millis(250);
 /// A request that an intent in doubt has held up for this long is sent back.
 const LONGEST_WAIT: Duration = Duration::from_millis(1500);
 /// Intents pile up behind one that is in doubt, and requests behind them. These bound the piles.
-const MOST_INTENTS: usize = 400_000;
+const MOST_INTENTS: usize = 200_000;
 const MOST_WAITERS: usize = 200_000;
 
 /// An intent, and how far its fate is known.
@@ -374,10 +374,12 @@ mod tests {
     use tally_types::Action;
 
     use super::*;
+    use crate::{Locks, redo::Draft};
 
     #[test]
     fn intents_are_inherited_oldest_first() {
-        let (mut locks, mut out) = (Locks::default(), Outbox::new(1));
+        let (mut locks, mut out) =
+            (Table::default(), Outbox::new(Draft::new(1, &Locks::default())));
         for prepared in (1..=100).map(Timestamp) {
             let intent = Intent { id: Key::new(b"id"), prepared, action: Action::Add(1) };
             locks.intents.insert((Attempt(prepared), Key::new(b"hot")), intent);

@@ -302,6 +302,8 @@ fn a_hot_key_finds_the_one_large_node() {
     // Within its cell. Between cells, load that is even per core means bytes that are not even.
     let cell = toy.ranges.led_by(large).next().unwrap().descriptor().voters.clone();
     assert_even(loads(&toy).into_iter().filter(|(id, _)| cell.contains(id)).collect(), 5);
+    assert_even(bytes(&toy), 15);
+    assert!(deviation(loads(&toy).into_values()) <= 0.2, "the aim of 15% is missed here, at 18%");
 
     let voters = |key: &u64| toy.ranges.find(&at(*key)).descriptor().voters.clone();
     let key = (1..60).map(|n| n * 999_983).find(|key| !voters(key).contains(&large)).unwrap();

@@ -1,12 +1,14 @@
 //! Replicas coming and going, and the logs that they leave or find.
 
-use std::mem;
+use std::{collections::VecDeque, mem, sync::Arc};
 
 use tally_range::{Event, Replica};
 use tally_storage::{LogPoint, LogWrite, StoredLog, Write};
 use tally_types::{Descriptor, Map, RangeId, probe::reached};
 
 use super::Node;
+
+const MOST_CONFIRMED: usize = 1024;
 
 /// The logs of ranges that have no replica here. One may belong to a split that is about to be
 /// applied again. The rest keep only their vote and their end, in case the range comes back.
@@ -15,11 +17,13 @@ pub(super) struct Shelf {
     logs: Map<RangeId, StoredLog>,
     /// Logs to empty once the engine batch that forgets their replica is flushed.
     doomed: Vec<(u64, RangeId)>,
+    /// The last few confirmed replicas that were stopped.
+    confirmed: VecDeque<Arc<Descriptor>>,
 }
 
 impl Shelf {
     pub fn new(logs: Vec<(RangeId, StoredLog)>) -> Self {
-        Self { logs: logs.into_iter().collect(), doomed: Vec::new() }
+        Self { logs: logs.into_iter().collect(), doomed: Vec::new(), confirmed: VecDeque::new() }
     }
 
     pub fn take(&mut self, range: RangeId) -> StoredLog {
@@ -29,6 +33,14 @@ impl Shelf {
 
     pub fn get(&self, range: RangeId) -> Option<&StoredLog> {
         self.logs.get(&range)
+    }
+
+    /// Whether `new` continues, or split from, a replica that was confirmed here. The node then
+    /// knows of everything that it ever said about it.
+    pub fn confirms(&self, new: &Descriptor) -> bool {
+        self.confirmed
+            .iter()
+            .any(|old| old.generation <= new.generation && old.span.contains(&new.span.start))
     }
 
     /// Whether a replica that opened at `point` would have all that the node ever acknowledged.
@@ -92,7 +104,11 @@ impl Node {
 
     /// The replicas, other than that of `except`, that overlap `newer`.
     fn superseded_by(&self, newer: &Descriptor, except: RangeId) -> Vec<RangeId> {
-        let here = self.replicas.iter().map(Replica::descriptor);
+        let here = self
+            .replicas
+            .iter()
+            .map(Replica::descriptor)
+            .chain(self.snapshots.installing_in(&newer.span));
         here.filter(|here| here.id != except && here.span.overlaps(&newer.span))
             .map(|here| here.id)
             .collect()
@@ -109,6 +125,7 @@ impl Node {
 
     fn forget(&mut self, range: RangeId) {
         self.shelve(range);
+        self.snapshots.cancel_install(range);
         self.host.out.engine.push(Write::State(range, None));
         self.shelf.doomed.push((self.engine.filling(), range));
         self.engine.flush_wanted = true;
@@ -117,6 +134,10 @@ impl Node {
     /// Stops a replica, and touches nothing on disk.
     pub(super) fn shelve(&mut self, range: RangeId) {
         let Some(replica) = self.replicas.remove(range) else { return };
+        if replica.is_confirmed() {
+            self.shelf.confirmed.truncate(MOST_CONFIRMED);
+            self.shelf.confirmed.push_front(replica.descriptor().clone());
+        }
         self.shelf.logs.insert(range, replica.close(&mut self.host));
         self.host.out.events.clear();
     }
@@ -124,7 +145,10 @@ impl Node {
     pub(super) fn wipe_logs(&mut self) {
         for (_, range) in self.shelf.doomed.extract_if(.., |(batch, _)| *batch <= self.host.flushed)
         {
-            self.host.out.log.push((range, LogWrite::Reset(self.shelf.logs[&range].base)));
+            if let Some(log) = self.shelf.logs.get_mut(&range) {
+                *log = log.emptied();
+                self.host.out.log.push((range, LogWrite::Reset(log.base)));
+            }
         }
     }
 }

@@ -11,8 +11,8 @@ use crate::frame::{Echo, Pulse, Vitals};
 
 /// A changing range's size is estimated this often.
 const MEASURE_EVERY: Duration = Duration::from_secs(3);
-/// The most rows evicted at one beat, which keeps the pause short.
-const MOST_EVICTIONS: usize = 20_000;
+/// Rows evicted at one beat, which keeps the pause short, unless that is not keeping up.
+const EVICTIONS: usize = 20_000;
 
 impl Node {
     pub(super) fn beat(&mut self) {
@@ -30,7 +30,8 @@ impl Node {
             replica.tenure().map_or(0, |(_, tenure)| tenure.cached_rows())
         };
         let cached: usize = self.replicas.iter().map(cached_in).sum();
-        let excess = cached.saturating_sub(self.config.limits.cached_rows).min(MOST_EVICTIONS);
+        let excess = cached.saturating_sub(self.config.limits.cached_rows);
+        let excess = excess.min(EVICTIONS.max(excess / 8));
         self.with_each(|replica, host| {
             replica.sweep((excess * cached_in(replica)).div_ceil(cached.max(1)), host);
         });

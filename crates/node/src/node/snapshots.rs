@@ -12,10 +12,10 @@
 mod receive;
 mod send;
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use tally_storage::{Handle, Write};
-use tally_types::{NodeId, Span, Uptime, probe::reached};
+use tally_types::{Descriptor, NodeId, RangeId, Span, Uptime, probe::reached};
 
 use self::{
     receive::{Incoming, Installing},
@@ -46,9 +46,18 @@ impl Snapshots {
         Self { outgoing, send_at: now, incoming, installing, missed: now }
     }
 
-    /// Whether part of `span` belongs to a replica that is about to open.
-    pub fn is_installing(&self, span: &Span) -> bool {
-        self.installing.iter().any(|installing| installing.state.descriptor.span.overlaps(span))
+    /// The replicas that are about to open on part of `span`.
+    pub fn installing_in<'a>(
+        &'a self,
+        span: &'a Span,
+    ) -> impl Iterator<Item = &'a Arc<Descriptor>> {
+        let all = self.installing.iter().map(|installing| &installing.state.descriptor);
+        all.filter(|descriptor| descriptor.span.overlaps(span))
+    }
+
+    /// Keeps a replica that is being installed from ever opening.
+    pub fn cancel_install(&mut self, range: RangeId) {
+        self.installing.retain(|installing| installing.state.descriptor.id != range);
     }
 }
 

@@ -10,7 +10,7 @@ use crate::{
     Host,
     message::node_id,
     quorum::{self, Voice},
-    timing::{CAMPAIGN, LOYALTY, SILENCE, STAGGER, TICK},
+    timing::{CAMPAIGN, LOYALTY, ROUND, SILENCE, STAGGER, TICK},
 };
 
 #[derive(Debug)]
@@ -21,6 +21,8 @@ pub(crate) struct Election {
     loyal_until: Uptime,
     /// When it last had a reason to put off campaigning, and for how long.
     deferred: (Uptime, Duration),
+    /// Terms that have begun since it last heard from a leader.
+    fruitless: u32,
     /// It is a fresh split's natural leader until then, and asks again without waiting its turn.
     eager_until: Uptime,
     /// When the present round of asking began.
@@ -35,6 +37,7 @@ impl Election {
             heard: now,
             loyal_until: Uptime::ZERO,
             deferred: (now, SILENCE),
+            fruitless: 0,
             eager_until: if eager { now + CAMPAIGN } else { Uptime::ZERO },
             asked: Uptime::ZERO,
             grants: Vec::new(),
@@ -43,7 +46,7 @@ impl Election {
 
     pub fn heard_leader(&mut self, now: Uptime) {
         (self.heard, self.loyal_until, self.eager_until) = (now, now + LOYALTY, Uptime::ZERO);
-        self.deferred = (now, SILENCE);
+        (self.deferred, self.fruitless) = ((now, SILENCE), 0);
     }
 
     pub fn is_loyal(&self, now: Uptime) -> bool {
@@ -52,7 +55,19 @@ impl Election {
 
     /// Leaves the field to a campaign that has just begun, here or elsewhere.
     pub fn make_way(&mut self, host: &mut Host) {
-        self.deferred = (host.uptime, CAMPAIGN.mul_f32(host.rng.random_range(0.6..1.0)));
+        // A vote waits for two disks in turn, so slow disks need longer rounds.
+        let round = ROUND * self.fruitless.clamp(1, 6);
+        self.deferred = (host.uptime, round.mul_f32(host.rng.random_range(0.7..1.0)));
+    }
+
+    pub fn begin_term(&mut self) {
+        self.fruitless += 1;
+    }
+
+    /// Notes that requests for votes have left, after waiting for this node's own disk.
+    pub fn requests_left(&mut self, host: &mut Host) {
+        self.asked = host.uptime;
+        self.make_way(host);
     }
 
     /// Notes that the replica has just asked for pre-votes or votes.

@@ -64,8 +64,7 @@ impl RangeLog {
 
     /// What would be stored if every entry were dropped.
     pub fn emptied(&self) -> StoredLog {
-        let (hard_state, base) = (self.stored.hard_state.clone(), self.stored.last());
-        StoredLog { hard_state, base, terms: Vec::new(), last_index: base.index }
+        self.stored.emptied()
     }
 
     pub fn append(&mut self, entries: Vec<Entry>, host: &mut Host) {

@@ -30,7 +30,7 @@ impl Standing {
         if host.trust_disk || planted(Bug::OldDiskVotes) {
             return Self::Confirmed;
         }
-        Self::Doubted(host.clock.map_or(Timestamp::MAX, |clock| clock.latest + DOUBT))
+        Self::Doubted(host.started + DOUBT)
     }
 
     pub(crate) fn is_vouched(self) -> bool {
@@ -51,11 +51,9 @@ impl Standing {
         if self.is_vouched() { Voice::Trusted } else { Voice::Doubted(host.disk) }
     }
 
-    pub(crate) fn hear(&mut self, beat: &Beat, host: &Host) {
+    pub(crate) fn hear(&mut self, beat: &Beat) {
         let vouched = Self::Vouched { term: beat.term, index: beat.last_index };
         *self = match *self {
-            // It opened without a clock, so the wait starts now.
-            Self::Doubted(Timestamp::MAX) => Self::on_opening(host),
             Self::Doubted(until) if beat.proven > until => vouched,
             // What a later leader lacks can never commit. A shorter log in the same term is just
             // an old beat, which may be from before the entries that were forgotten.

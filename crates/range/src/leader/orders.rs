@@ -107,6 +107,7 @@ impl Outlook<'_> {
             self.follower(member).is_some_and(|f| f.flushed_generation == descriptor.generation)
         });
         match self.size {
+            _ if descriptor.id <= RangeId::FIRST_DATA => invalid("the directory never merges"),
             _ if descriptor.pinned && !ordered => invalid("the range is pinned"),
             Some(size) if size.bytes > MERGE_LIMIT => invalid("the range is too large to merge"),
             Some(_) if settled && self.state.locks.bytes() < MOST_LOCK_BYTES => {

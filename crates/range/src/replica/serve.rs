@@ -31,6 +31,16 @@ impl Replica {
                 let order = Order { caller, request, since: host.uptime };
                 self.lead(host, |leader, seat| leader.take_order(order, seat));
             }
+            Request::Commit(_)
+            | Request::Write(_)
+            | Request::Prepare { .. }
+            | Request::Read { .. }
+            | Request::History { .. }
+            | Request::Find(_)
+                if leader.congested =>
+            {
+                host.out.reply(range, caller, Err(Rejection::Overloaded));
+            }
             Request::Describe(_) => {
                 let status = self.status().into_iter().collect();
                 host.out.reply(range, caller, Ok(Response::Ranges(status)));

@@ -74,7 +74,7 @@ impl Node {
         needed
             && new.members().any(|member| member == self.host.id)
             && self.replicas.layout().overlapping(new).all(obsolete)
-            && !self.snapshots.is_installing(&new.span)
+            && self.snapshots.installing_in(&new.span).next().is_none()
     }
 
     pub(super) fn stage(
@@ -147,7 +147,11 @@ impl Node {
         {
             self.counters.snapshots += 1;
             let log = self.shelf.take(state.descriptor.id);
-            let standing = standing.unwrap_or_else(|| Standing::on_opening(&self.host));
+            let standing =
+                standing.unwrap_or_else(|| match self.shelf.confirms(&state.descriptor) {
+                    true => Standing::Confirmed,
+                    false => Standing::on_opening(&self.host),
+                });
             self.replicas.insert(Replica::open(state, log, standing, &mut self.host));
             self.replicas.lay_out();
         }

@@ -56,6 +56,10 @@ impl Node {
             return;
         };
         let state = replica.state();
+        if state.frozen && replica.leads() {
+            // It has all the quorum that it needs, and the member has most likely seen it absorbed.
+            return;
+        }
         let offer = if replica.leads() { Transfer::Offer } else { Transfer::Rescue };
         let (id, step) = (self.host.rng.random(), Step::Sent(self.host.uptime));
         outgoing.insert(id, Outgoing { range, to, source: None, number: 0, step });
