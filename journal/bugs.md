@@ -37,6 +37,11 @@ cluster unable to finish something after the faults had stopped.
 - **With more voters than zones, placement moved ranges between two nodes for ever.** Each move
   changed which cell the other ranges counted towards. Seeds 72, 151, 295 and 4307; test
   `placement_comes_to_rest_with_more_voters_than_zones`.
+- **Transfers with two debits on nearly empty accounts jammed.** An attempt that gave way in a
+  deadlock was tried again at once, up to eight times, and of 512 sent together as few as 51 had an
+  outcome after 5 s. It now goes back to the client's back-off, and gives way sooner; see
+  `simulator.md`. Seeds 136, 184 and 384; test
+  `a_crowd_of_transfers_that_deadlock_on_funds_all_get_an_outcome`.
 - **After an overload the cluster did not recover.** A new leaseholder put a hot row's inherited
   intents into its timeline in hash order, which is quadratic. The node froze, lost its leases, and the
   next one did the same. Found by `tallydb bench --rate 300000 --no-reads` on a busy machine, which had

@@ -11,7 +11,7 @@ use tally_client::{AccountId, Comparison, Error, Transfer};
 use tally_range::Replica;
 use tally_types::{Descriptor, NodeId, Position, RangeId};
 
-use crate::{Teller, World, ms, watch::describe};
+use crate::{Teller, World, ms, watch::describe, workload::MOST_OPEN};
 
 /// How long a cluster may take to mend itself, and how much longer for each range. A node that
 /// joins may need them all, and a move takes about a second.
@@ -158,9 +158,9 @@ async fn close_books(teller: Teller) -> Result<(), Error> {
         (history.sent.clone(), history.accounts.clone())
     };
     let unknown = sent.iter().filter(|(_, unknown)| *unknown);
-    // Transfers that wait on each other for funds go no faster for being sent in hundreds.
+    // Those that wait on each other for funds go one by one, so thousands would miss a deadline.
     let resends = stream::iter(unknown).map(|(transfer, _)| resend(&teller, transfer));
-    resends.buffer_unordered(16).try_collect::<()>().await?;
+    resends.buffer_unordered(MOST_OPEN).try_collect::<()>().await?;
     try_join_all(sent.iter().map(|(transfer, _)| teller.find(transfer))).await?;
 
     accounts.sort();

@@ -1,7 +1,8 @@
 //! One scenario for each bug that random runs found. See `journal/bugs.md`.
 
-use tally_client::AccountId;
-use tally_sim::{Disk, Fault, Layout, Plan, Scene, ms};
+use futures::future::try_join_all;
+use tally_client::{AccountId, Leg, Transfer, TransferId};
+use tally_sim::{BANK, Dice, Disk, Fault, Layout, Plan, Scene, ms};
 use tally_types::NodeId;
 
 const ALICE: u64 = 10;
@@ -141,4 +142,23 @@ fn a_transfer_that_a_hand_over_interrupts_goes_straight_to_the_successor() {
     let successor = scene.leaseholder(ALICE).unwrap();
     assert!(successor != N2 && scene.status(successor).unwrap().counters.commits > 0);
     assert_eq!(taken(&scene), before + 1);
+}
+
+#[test]
+fn a_crowd_of_transfers_that_deadlock_on_funds_all_get_an_outcome() {
+    let accounts = [(10, 2), (20, 3), (30, 4), (40, 5)];
+    let mut scene = Scene::new(&Layout::plain(5), &accounts);
+    for (account, _) in accounts {
+        scene.pay(account, BANK.0, Scene::FUNDS - 20).result.unwrap();
+    }
+    let mut dice = Dice::new(1);
+    let transfers = (0..512).map(|number| {
+        let order = dice.shuffled(accounts.map(|(account, _)| AccountId(account)));
+        let [a, b] = [(); 2].map(|()| dice.between(1..=10) as i64);
+        let legs = [Leg::new(order[0], -a), Leg::new(order[1], -b), Leg::new(order[2], a + b)];
+        Transfer::new(TransferId::new(&format!("crowd-{number}")).unwrap(), legs).unwrap()
+    });
+    let transfers: Vec<_> = transfers.collect();
+    scene.ask(async move |teller| try_join_all(transfers.iter().map(|t| teller.transfer(t))).await);
+    scene.verify();
 }

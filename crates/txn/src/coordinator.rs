@@ -22,8 +22,6 @@ use crate::{
 
 /// A caller that has waited this long for a recovery is sent back, to ask again if it still cares.
 const LONGEST_WAIT: Duration = Duration::from_millis(1500);
-/// After this many attempts in a row gave way, the client's own back-off takes over.
-const MOST_ATTEMPTS: u8 = 8;
 /// How many callers may wait on one id.
 const MOST_WAITING: usize = 8192;
 
@@ -59,7 +57,6 @@ struct Open {
     /// `None` while the engine looks.
     round: Option<Round>,
     waiting: SmallVec<[Waiting; 1]>,
-    attempts: u8,
 }
 
 #[derive(Debug, Default)]
@@ -133,7 +130,6 @@ impl Coordinator {
         });
         if let Some(transaction) = first {
             open.round = Some(Round::start(transaction, ground));
-            open.attempts += 1;
             self.open.insert(id.clone(), open);
         }
     }
@@ -161,7 +157,9 @@ impl Coordinator {
             Ok(Vote::Refused(at, why)) => {
                 self.record(ballot.id, at, Outcome::Refused { op: ballot.op, why }, ground);
             }
-            Ok(Vote::Unprepared) => self.abort(&ballot.id, None, ground),
+            Ok(Vote::Unprepared) if round.is_recovery() => self.abort(&ballot.id, None, ground),
+            // It gave way. Trying again at once, without the client's back-off, would keep up the jam.
+            Ok(Vote::Unprepared) => self.abort(&ballot.id, Some(Rejection::Unavailable), ground),
             // Silence is not a "no", and the client may have been told that this one committed.
             Err(_) if round.is_recovery() && !planted(Bug::UnfencedRecovery) => {
                 round::probe(ballot, ground);
@@ -201,8 +199,7 @@ impl Coordinator {
         reached(if round.is_recovery() { "recovery aborted" } else { "attempt aborted" });
         round.end(id, Verdict::Abort, ground);
 
-        let tired = (open.attempts >= MOST_ATTEMPTS).then_some(Rejection::Unavailable);
-        if let Some(reason) = reason.or(tired) {
+        if let Some(reason) = reason {
             open.waiting.retain(|Waiting { caller, want, .. }| {
                 let Want::Commit(_) = want else { return true };
                 // Until the abort is durable, a successor could still find every row prepared.

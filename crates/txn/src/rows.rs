@@ -25,7 +25,7 @@ use crate::{
 };
 
 /// How long an attempt waits for a younger one. Every deadlock has such a wait, so it ends them.
-const PATIENCE: Duration = Duration::from_millis(20);
+const PATIENCE: Duration = Duration::from_millis(5);
 /// An intent that has had no verdict for this long asks for it.
 const INQUIRE_AFTER: Duration = Duration::from_millis(250);
 /// A request that an intent in doubt has held up for this long is sent back.
