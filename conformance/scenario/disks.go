@@ -112,6 +112,25 @@ func loneWitness(save copier, restartIgnorant bool) fault {
 	}
 }
 
+// turncoat has a node help to depose a frozen leader, forget it, and join that leader as it wakes.
+func turncoat(r *run) {
+	nodes := r.shuffled()
+	loyal, node := nodes[:2], nodes[2]
+	copied := frozenCopy(r, node)
+	r.command("partition", side(loyal...), side(nodes[2:]...))
+	r.signal(syscall.SIGSTOP, loyal...)
+	r.load.AwaitProgress(node)
+	r.kill(node)
+	r.replaceDisk(node, copied)
+	r.command("partition", side(nodes[:3]...), side(nodes[3:]...))
+	r.start(node)
+	r.sleep(0, 2000)
+	r.burst(loyal...)
+	r.signal(syscall.SIGCONT, loyal...)
+	r.outage("the only majority ignorant of the latest commits")
+	r.command("heal")
+}
+
 // twoForget is loneWitness with two that forget, so that four nodes agree on an old story.
 func twoForget(first, second copier) fault {
 	return func(r *run) {

@@ -39,7 +39,7 @@ var All = []Scenario{
 	{"pause", 5, pauses},
 	{"partition", 5, partitions},
 	{"disk", 5, disks},
-	{"rollback", 5, rollbacks},
+	{"rollback", 5, append(rollbacks, turncoat)},
 	{"two-empty-disks", 5, []fault{twoForget(noCopy, noCopy)}},
 	{"old-and-empty-disk", 5, []fault{twoForget(frozenCopy, noCopy)}},
 	{"two-old-disks", 5, []fault{twoForget(frozenCopy, frozenCopy)}},
