@@ -25,6 +25,8 @@ const PROMPT_FLUSH_EVERY: Duration = Duration::from_secs(1);
 pub(crate) struct LogQueue {
     batches: VecDeque<(u64, Uptime, Vec<RangeId>)>,
     waiting: Vec<RangeId>,
+    /// The number of the last one that has.
+    pub last_done: u64,
     /// A moving average of how long one takes.
     pub sync_time: Duration,
 }
@@ -41,6 +43,7 @@ impl LogQueue {
 
     /// Returns the ranges that waited for the batches up to `number`.
     pub fn done(&mut self, number: u64, now: Uptime) -> Vec<RangeId> {
+        self.last_done = self.last_done.max(number);
         let mut ranges = Vec::new();
         while let Some((_, began, waiting)) = self.batches.pop_front_if(|next| next.0 <= number) {
             self.sync_time = (self.sync_time * 7 + (now - began)) / 8;

@@ -119,6 +119,8 @@ pub enum Event {
     Absorbed(Arc<Descriptor>),
     /// It has no future here, and should be destroyed.
     Obsolete,
+    /// It cannot apply a merge, since the keys are newer here. A snapshot must take its place.
+    Overtaken,
     /// This member cannot be caught up from the log.
     NeedsSnapshot(NodeId),
 }

@@ -63,13 +63,12 @@ impl Replica {
         Self { state, group, leader: None, promises, safe, saves, deferred, queue, shared: 0 }
     }
 
-    /// Sends every caller elsewhere. Returns what the node must go on remembering: an empty log
-    /// with the vote, based where this one ended.
+    /// Sends every caller elsewhere, and returns its log as it will be once all is written.
     pub fn close(mut self, host: &mut Host) -> StoredLog {
         self.resign(host);
         self.deferred.abandon(&mut host.out);
         self.queue.release(self.state.descriptor.id, &mut host.out);
-        self.group.log().emptied()
+        self.group.log().stored().clone()
     }
 
     /// Its applied state.
@@ -195,8 +194,8 @@ impl Replica {
         self.lead(host, Leader::drain_effects);
         if self.group.has_work() {
             let entries = self.group.advance(host);
-            if self.apply(entries, host, may_absorb).is_break() {
-                host.out.events.push(Event::Obsolete);
+            if let Some(end) = self.apply(entries, host, may_absorb).break_value() {
+                host.out.events.push(end);
                 return false;
             }
         }

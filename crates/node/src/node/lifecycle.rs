@@ -11,19 +11,23 @@ use super::Node;
 const MOST_CONFIRMED: usize = 1024;
 
 /// The logs of ranges that have no replica here. One may belong to a split that is about to be
-/// applied again. The rest keep only their vote and their end, in case the range comes back.
+/// applied again, or to a member that waits for a snapshot. The rest keep only their vote and their
+/// end, in case the range comes back.
 #[derive(Debug)]
 pub(super) struct Shelf {
     logs: Map<RangeId, StoredLog>,
     /// Logs to empty once the engine batch that forgets their replica is flushed.
     doomed: Vec<(u64, RangeId)>,
+    /// Until this log batch is done, the disk may lack entries that a shelved log lists.
+    pub complete_after: u64,
     /// The last few confirmed replicas that were stopped.
     confirmed: VecDeque<Arc<Descriptor>>,
 }
 
 impl Shelf {
     pub fn new(logs: Vec<(RangeId, StoredLog)>) -> Self {
-        Self { logs: logs.into_iter().collect(), doomed: Vec::new(), confirmed: VecDeque::new() }
+        let (doomed, complete_after, confirmed) = Default::default();
+        Self { logs: logs.into_iter().collect(), doomed, complete_after, confirmed }
     }
 
     pub fn take(&mut self, range: RangeId) -> StoredLog {
@@ -83,6 +87,11 @@ impl Node {
                         self.forget(obsolete);
                     }
                 }
+                Event::Overtaken => {
+                    self.destroy(range);
+                    // It is still a member, and others may count on the entries that it took.
+                    self.shelf.doomed.retain(|(_, doomed)| *doomed != range);
+                }
                 Event::Obsolete => {
                     self.announce(range);
                     self.destroy(range);
@@ -139,6 +148,7 @@ impl Node {
             self.shelf.confirmed.push_front(replica.descriptor().clone());
         }
         self.shelf.logs.insert(range, replica.close(&mut self.host));
+        self.shelf.complete_after = self.host.log_batch - u64::from(self.host.out.log.is_empty());
         self.host.out.events.clear();
     }
 

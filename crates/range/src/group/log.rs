@@ -62,9 +62,8 @@ impl RangeLog {
         host.out.log.push((self.range, LogWrite::HardState(hard_state)));
     }
 
-    /// What would be stored if every entry were dropped.
-    pub fn emptied(&self) -> StoredLog {
-        self.stored.emptied()
+    pub fn stored(&self) -> &StoredLog {
+        &self.stored
     }
 
     pub fn append(&mut self, entries: Vec<Entry>, host: &mut Host) {

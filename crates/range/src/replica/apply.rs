@@ -16,7 +16,7 @@ impl Replica {
         entries: Vec<Entry>,
         host: &mut Host,
         may_absorb: impl Fn(&Descriptor) -> bool,
-    ) -> ControlFlow<()> {
+    ) -> ControlFlow<Event> {
         if entries.is_empty() {
             return ControlFlow::Continue(());
         }
@@ -29,7 +29,7 @@ impl Replica {
                 self.state.set_members(&self.group.apply_member_change(&entry), promised);
                 if !self.descriptor().members().any(|member| member == host.id) {
                     self.group.sync_commit(host);
-                    return ControlFlow::Break(());
+                    return ControlFlow::Break(Event::Obsolete);
                 }
             } else if !entry.data.is_empty() {
                 let command = wire::decode(&entry.data).expect("a leader encoded it");
@@ -55,7 +55,7 @@ impl Replica {
         command: Command,
         host: &mut Host,
         may_absorb: impl Fn(&Descriptor) -> bool,
-    ) -> ControlFlow<()> {
+    ) -> ControlFlow<Event> {
         let state = &mut self.state;
         assert!(!state.frozen, "a frozen range logged {command:?}");
         match command {
@@ -88,7 +88,7 @@ impl Replica {
             }
             Command::Absorb(_) => {
                 reached("merge overtaken by a newer replica");
-                return ControlFlow::Break(());
+                return ControlFlow::Break(Event::Overtaken);
             }
         }
         ControlFlow::Continue(())

@@ -63,7 +63,10 @@ impl Node {
     fn has_room_for(&self, new: &Descriptor, applied: LogPoint) -> bool {
         let needed = match self.replicas.get(new.id) {
             Some(hosted) => !hosted.replica.holds(applied),
-            None => self.shelf.is_covered_by(new.id, applied),
+            None => {
+                self.shelf.is_covered_by(new.id, applied)
+                    && self.shelf.complete_after <= self.log.last_done
+            }
         };
         // An older range that starts inside the new one was absorbed. One that starts before it
         // has yet to apply the split, and may be needed by its own group.
