@@ -10,15 +10,15 @@ use std::mem;
 use tally_storage::LogPoint;
 use tally_txn::{Effect, Tenure, Turn};
 use tally_types::{
-    NodeId, Rejection, Size, Timestamp, Uptime,
+    NodeId, Size, Timestamp, Uptime,
     probe::{Bug, planted, reached},
 };
 
 pub(crate) use self::orders::Order;
 use self::{lease::Lease, traffic::Traffic};
 use crate::{
-    Command, Event, Host, RangeState, TenureId, deferred::Deferred, group::Group, queue::Queue,
-    safe_time::Safe, timing::HAND_OVER,
+    Command, Event, Host, RangeState, TenureId, deferred::Deferred, group::Group, safe_time::Safe,
+    timing::HAND_OVER,
 };
 
 /// Followers whose engines have stalled take no entries, but go on renewing the lease.
@@ -31,7 +31,6 @@ pub(crate) struct Seat<'a> {
     pub group: &'a mut Group,
     pub state: &'a RangeState,
     pub deferred: &'a mut Deferred,
-    pub queue: &'a mut Queue,
     pub host: &'a mut Host,
 }
 
@@ -163,16 +162,7 @@ impl Leader {
     fn end_tenure(&mut self, seat: &mut Seat) -> Option<Timestamp> {
         match mem::replace(&mut self.phase, Phase::Closed) {
             Phase::Serving(id, tenure) => {
-                let (mut effects, high) = tenure.end();
-                effects.retain(|(index, effect)| {
-                    let Effect::Reply(caller, Err(why), _) = effect else { return true };
-                    let is_dismissal = *index <= seat.state.applied.index
-                        && matches!(why, Rejection::Redirect(_) | Rejection::Interrupted(_));
-                    if is_dismissal {
-                        seat.queue.dismiss(*caller, why.clone(), seat.host.uptime);
-                    }
-                    !is_dismissal
-                });
+                let (effects, high) = tenure.end();
                 dispatch(self.term, id, effects.into_iter(), seat);
                 Some(high)
             }

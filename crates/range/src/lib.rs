@@ -41,7 +41,6 @@ mod host;
 mod leader;
 mod message;
 mod promises;
-mod queue;
 mod quorum;
 mod replica;
 mod safe_time;

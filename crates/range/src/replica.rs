@@ -4,18 +4,18 @@ mod apply;
 mod beats;
 mod serve;
 
-use std::{sync::Arc, time::Duration};
+use std::{collections::VecDeque, sync::Arc, time::Duration};
 
 use tally_storage::{LogPoint, StoredLog, Write};
 use tally_types::{Descriptor, NodeId, RangeStatus, Route, Size, Timestamp};
 
+use self::serve::Queued;
 use crate::{
     Child, Event, Host, RaftMessage, RangeState, TenureId,
     deferred::Deferred,
     group::{Group, Standing},
     leader::{Leader, Seat},
     promises::Promises,
-    queue::Queue,
     safe_time::SafeTime,
     saves::Saves,
     timing::{QUEUE, SILENCE},
@@ -31,7 +31,8 @@ pub struct Replica {
     safe: SafeTime,
     saves: Saves,
     deferred: Deferred,
-    queue: Queue,
+    /// Calls that wait for a leaseholder, here or elsewhere.
+    queue: VecDeque<Queued>,
     /// Every member has the log up to here, as far as the leader cares.
     shared: u64,
 }
@@ -67,7 +68,7 @@ impl Replica {
     pub fn close(mut self, host: &mut Host) -> StoredLog {
         self.resign(host);
         self.deferred.abandon(&mut host.out);
-        self.queue.release(self.state.descriptor.id, &mut host.out);
+        self.retry_queue(host);
         self.group.log().stored().clone()
     }
 
@@ -178,7 +179,7 @@ impl Replica {
         if self.leaderless_for(host) > QUEUE {
             self.deferred.abandon(&mut host.out);
         }
-        self.queue.expire(self.state.descriptor.id, host);
+        self.expire_queue(host);
     }
 
     /// Logs what its tenure has done since the last time.
@@ -206,7 +207,7 @@ impl Replica {
             leader.drain_effects(seat);
         });
         if self.tenure().is_some() || self.led_elsewhere(host) {
-            self.queue.release(self.state.descriptor.id, &mut host.out);
+            self.retry_queue(host);
         }
         self.group.has_work()
     }
@@ -226,9 +227,9 @@ impl Replica {
 
     /// Runs `step` if this replica leads.
     fn lead(&mut self, host: &mut Host, step: impl FnOnce(&mut Leader, &mut Seat)) {
-        let Self { leader, group, state, deferred, queue, .. } = self;
+        let Self { leader, group, state, deferred, .. } = self;
         if let Some(leader) = leader {
-            step(leader, &mut Seat { group, state, deferred, queue, host });
+            step(leader, &mut Seat { group, state, deferred, host });
         }
     }
 
@@ -247,9 +248,9 @@ impl Replica {
     }
 
     fn resign(&mut self, host: &mut Host) {
-        let Self { leader, group, state, deferred, queue, .. } = self;
+        let Self { leader, group, state, deferred, .. } = self;
         if let Some(leader) = leader.take() {
-            leader.resign(&mut Seat { group, state, deferred, queue, host });
+            leader.resign(&mut Seat { group, state, deferred, host });
         }
     }
 }

@@ -127,24 +127,6 @@ fn replicas_agree_while_one_of_them_moves_away() {
 }
 
 #[test]
-fn a_transfer_that_a_hand_over_interrupts_goes_straight_to_the_successor() {
-    let mut scene =
-        Scene::new(&Layout { latency: ms(10), ..Layout::plain(3) }, &[(ALICE, 2), (BOB, 3)]);
-    scene.pay(ALICE, BOB, 1).result.unwrap();
-    scene.run_for(ms(500));
-    let taken = |scene: &Scene| scene.status(N2).unwrap().counters.commits;
-    let (before, paying) = (taken(&scene), scene.begin_paying(ALICE, BOB, 1));
-    while taken(&scene) == before {
-        scene.run_for(ms(1));
-    }
-    scene.drain(N2);
-    scene.finish(paying).result.unwrap();
-    let successor = scene.leaseholder(ALICE).unwrap();
-    assert!(successor != N2 && scene.status(successor).unwrap().counters.commits > 0);
-    assert_eq!(taken(&scene), before + 1);
-}
-
-#[test]
 fn a_crowd_of_transfers_that_deadlock_on_funds_all_get_an_outcome() {
     let accounts = [(10, 2), (20, 3), (30, 4), (40, 5)];
     let mut scene = Scene::new(&Layout::plain(5), &accounts);

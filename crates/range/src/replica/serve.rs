@@ -2,14 +2,24 @@
 
 use tally_storage::Answer;
 use tally_txn::{Caller, Question, Tenure, Turn};
-use tally_types::{Failure, Key, Rejection, Request, Response, Timestamp};
+use tally_types::{Failure, Key, Rejection, Request, Response, Timestamp, Uptime, probe::reached};
 
 use super::Replica;
 use crate::{
     Host, TenureId,
     leader::{Leader, Order},
-    timing::LOYALTY,
+    timing::{LOYALTY, QUEUE},
 };
+
+/// How many calls may wait at one replica for a leaseholder.
+const MOST_QUEUED: usize = 50_000;
+
+#[derive(Debug)]
+pub(super) struct Queued {
+    caller: Caller,
+    request: Request,
+    since: Uptime,
+}
 
 impl Replica {
     /// The replica's safe time, and the log index that the engine needs in order to read at it.
@@ -63,10 +73,10 @@ impl Replica {
             Rejection::Redirect(Vec::new())
         } else if host.clock.is_none() {
             Rejection::ClockUncertain
-        } else if self.queue.is_full() {
+        } else if self.queue.len() >= MOST_QUEUED {
             Rejection::Unavailable
         } else {
-            return self.queue.push(caller, request, host.uptime);
+            return self.queue.push_back(Queued { caller, request, since: host.uptime });
         };
         host.out.reply(self.state.descriptor.id, caller, Err(rejection));
     }
@@ -74,6 +84,17 @@ impl Replica {
     pub(super) fn led_elsewhere(&self, host: &Host) -> bool {
         self.group.leader().is_some_and(|leader| leader != host.id)
             && self.leaderless_for(host) < LOYALTY
+    }
+
+    pub(super) fn retry_queue(&mut self, host: &mut Host) {
+        host.out.retries.extend(self.queue.drain(..).map(|queued| (queued.caller, queued.request)));
+    }
+
+    pub(super) fn expire_queue(&mut self, host: &mut Host) {
+        while let Some(queued) = self.queue.pop_front_if(|next| host.uptime - next.since > QUEUE) {
+            reached("no leaseholder appeared");
+            host.out.reply(self.state.descriptor.id, queued.caller, Err(Rejection::Unavailable));
+        }
     }
 
     /// Brings a tenure the result of a request that it made, if it still runs.
