@@ -66,19 +66,23 @@ fn dispersal(cold: &RangeInfo, before: &[RangeInfo], after: &[RangeInfo]) -> [Fi
     ]
 }
 
-fn routing(before: &[Counters], after: &[Counters]) -> [Figure; 4] {
-    let gains = |part: fn(&Counters) -> u64| {
-        before.iter().zip(after).map(move |(before, after)| part(after) - part(before))
+fn routing(before: &[Counters], after: &[Counters]) -> [Figure; 6] {
+    let gains = |part: &dyn Fn(&Counters) -> u64| -> Vec<u64> {
+        before.iter().zip(after).map(|(before, after)| part(after) - part(before)).collect()
     };
-    let most = |part| gains(part).max().unwrap_or(0);
-    // A maximum cannot be subtracted, so this one covers the calm as well.
-    let per_change = after.iter().map(|it| it.most_redirects_per_change).max().unwrap_or(0);
-    let redirects = gains(|it| it.redirects).sum::<u64>() as f64 / after.len() as f64;
+    let ranks = 0..Counters::default().redirects_by_rank.len();
+    let ranks: Vec<u64> =
+        ranks.map(|rank| gains(&|it| it.redirects_by_rank[rank]).iter().sum()).collect();
+    let per_change = ranks.iter().rposition(|count| *count > 0).map_or(0, |rank| rank + 1);
+    let lookups = gains(&|it| it.lookups);
     [
-        Figure::new("redirects per client", redirects, ""),
+        Figure::count("times that a change cost a client a redirect", ranks[0]),
+        Figure::count("  a second", ranks[1]),
+        Figure::count("  a third", ranks[2]),
         Figure::count("the most redirects that one change cost a client", per_change).at_most(2.0),
-        Figure::count("look-ups in all", gains(|it| it.lookups).sum::<u64>()),
-        Figure::count("the most look-ups by a client", most(|it| it.lookups)).at_most(1.0),
+        Figure::count("look-ups in all", lookups.iter().sum::<u64>()),
+        Figure::count("the most look-ups by a client", lookups.into_iter().max().unwrap_or(0))
+            .at_most(1.0),
     ]
 }
 

@@ -22,6 +22,7 @@ use crate::{
 const EAGER_TRIES: u32 = 4;
 /// Redirects are counted for this many stale routes at a time.
 const DETOURS: usize = 32;
+const RANKS: usize = 8;
 
 // A call's id is the request's serial number and then which copy this is, so that a rejection of
 // an earlier copy is never taken to speak for a later one. The serial number begins with the tag.
@@ -39,8 +40,9 @@ pub fn tag_of(id: u64) -> u16 {
 pub struct Counters {
     /// Requests that came back with a redirect, or interrupted.
     pub redirects: u64,
-    /// The most of those that one change to one range has caused. It is a maximum, not a total.
-    pub most_redirects_per_change: u64,
+    /// How many of those were the first that one stale route earned, the second, and so on. The
+    /// last counts all later ones too.
+    pub redirects_by_rank: [u64; RANKS],
     /// Probes sent to find a route or a leader.
     pub probes: u64,
     /// Look-ups asked of the directory.
@@ -52,8 +54,7 @@ pub struct Counters {
 impl std::ops::AddAssign for Counters {
     fn add_assign(&mut self, other: Self) {
         self.redirects += other.redirects;
-        self.most_redirects_per_change =
-            self.most_redirects_per_change.max(other.most_redirects_per_change);
+        (0..RANKS).for_each(|rank| self.redirects_by_rank[rank] += other.redirects_by_rank[rank]);
         self.probes += other.probes;
         self.lookups += other.lookups;
         self.resends += other.resends;
@@ -87,7 +88,7 @@ pub struct Router<T> {
     finished: Vec<(T, Result<Response, Failure>)>,
     counters: Counters,
     /// The routes that have lately earned redirects, newest first, and how many each has.
-    detours: VecDeque<(Edition, u64)>,
+    detours: VecDeque<(Edition, usize)>,
 }
 
 impl<T> Router<T> {
@@ -362,8 +363,7 @@ impl<T> Router<T> {
         let count = known.and_then(|at| self.detours.remove(at)).map_or(1, |(_, count)| count + 1);
         self.detours.truncate(DETOURS - 1);
         self.detours.push_front((stale, count));
-        let most = &mut self.counters.most_redirects_per_change;
-        *most = count.max(*most);
+        self.counters.redirects_by_rank[count.min(RANKS) - 1] += 1;
     }
 
     /// Gives up on the copy that is with a node, and tries again.

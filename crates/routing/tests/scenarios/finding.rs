@@ -48,7 +48,7 @@ fn a_split_and_a_move_cost_one_redirect_each_and_no_lookup() {
     assert_eq!(world.ask(write(151)), DONE);
     assert_eq!(world.writes(), [1, 2, 2, 4, 4]);
     let counters = world.router.counters();
-    assert_eq!((counters.redirects, counters.most_redirects_per_change), (2, 1));
+    assert_eq!(counters.redirects_by_rank[..2], [2, 0]);
     assert_eq!(counters.lookups, 0);
 }
 
@@ -58,7 +58,7 @@ fn requests_that_set_out_together_are_redirected_for_the_same_change() {
     world.publish(&led(&old, 2, 3));
     (5..8).for_each(|key| _ = world.submit(write(key)));
     world.run(20);
-    assert_eq!(world.router.counters().most_redirects_per_change, 3);
+    assert_eq!(world.router.counters().redirects_by_rank[..4], [1, 1, 1, 0]);
 }
 
 #[test]
