@@ -1,9 +1,6 @@
 //! What must hold once the faults have stopped.
 
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    time::Duration,
-};
+use std::{collections::BTreeMap, time::Duration};
 
 use futures::{StreamExt, TryStreamExt, future::try_join_all, stream};
 use tally_check::{Counts, When};
@@ -11,12 +8,13 @@ use tally_client::{AccountId, Comparison, Error, Transfer};
 use tally_range::Replica;
 use tally_types::{Descriptor, NodeId, Position, RangeId};
 
-use crate::{Teller, World, ms, watch::describe, workload::MOST_OPEN};
+use crate::{Teller, World, ms, watch::describe};
 
-/// How long a cluster may take to mend itself, and how much longer for each range. A node that
-/// joins may need them all, and a move takes about a second.
+/// How long a cluster may take to mend itself, not counting time in which it copies a range.
 const MENDING: Duration = Duration::from_secs(60);
-const MENDING_PER_RANGE: Duration = Duration::from_secs(1);
+/// And counting that. Shrunken limits can mean hundreds of ranges, or 12 kB a second.
+const COPYING: Duration = Duration::from_secs(300);
+const POLL: Duration = ms(100);
 
 impl World {
     /// Every running node's replicas.
@@ -47,10 +45,12 @@ impl World {
 
     /// Waits until every running node is ready, and nothing is left half done.
     pub fn settle(&mut self) {
-        let ranges: BTreeSet<_> = self.shapes().into_iter().map(|(range, _)| range).collect();
-        let longest = MENDING + MENDING_PER_RANGE * ranges.len() as u32;
-        if !self.run_until(ms(100), longest, |world| world.unfinished().is_ok()) {
-            let mut story = self.unfinished().expect_err("it was unfinished a moment ago");
+        let mut spent = Duration::ZERO;
+        self.run_until(POLL, COPYING, |world| {
+            spent += if world.is_copying() { Duration::ZERO } else { POLL };
+            spent > MENDING || world.unfinished().is_ok()
+        });
+        if let Err(mut story) = self.unfinished() {
             for (node, replica) in self.replicas() {
                 let (state, route) = (replica.state(), replica.route());
                 story += &format!(
@@ -79,7 +79,7 @@ impl World {
         report.counts
     }
 
-    /// A replica may give no checksum only because it has just been moved or merged away.
+    /// A replica may give no checksum only because it has just been moved, merged or replaced.
     fn compare_replicas(&mut self, teller: &Teller) {
         loop {
             self.settle();
@@ -95,9 +95,19 @@ impl World {
         }
     }
 
-    fn shapes(&self) -> Vec<(RangeId, u64)> {
+    /// Whether a snapshot is under way, or a learner waits to be trusted with a vote.
+    fn is_copying(&self) -> bool {
+        let mut serving = self.leaseholders().into_iter();
+        self.machines.iter().any(|machine| machine.disk.engine.open_handles() > 0)
+            || serving.any(|(_, replica)| !replica.descriptor().learners.is_empty())
+    }
+
+    /// Changes whenever a replica comes, goes, is reshaped, or is replaced by a snapshot.
+    fn shapes(&self) -> (Vec<(RangeId, u64)>, u64) {
+        let statuses = self.nodes().into_iter().filter_map(|node| self.status(node));
+        let snapshots = statuses.map(|status| status.counters.snapshots).sum();
         let descriptors = self.replicas().map(|(_, replica)| replica.descriptor());
-        descriptors.map(|descriptor| (descriptor.id, descriptor.generation)).collect()
+        (descriptors.map(|descriptor| (descriptor.id, descriptor.generation)).collect(), snapshots)
     }
 
     fn replica(&self, node: NodeId, range: RangeId) -> Option<&Replica> {
@@ -158,9 +168,9 @@ async fn close_books(teller: Teller) -> Result<(), Error> {
         (history.sent.clone(), history.accounts.clone())
     };
     let unknown = sent.iter().filter(|(_, unknown)| *unknown);
-    // Those that wait on each other for funds go one by one, so thousands would miss a deadline.
+    // Those that wait on each other for funds go one by one, so a crowd would miss its deadline.
     let resends = stream::iter(unknown).map(|(transfer, _)| resend(&teller, transfer));
-    resends.buffer_unordered(MOST_OPEN).try_collect::<()>().await?;
+    resends.buffer_unordered(16).try_collect::<()>().await?;
     try_join_all(sent.iter().map(|(transfer, _)| teller.find(transfer))).await?;
 
     accounts.sort();

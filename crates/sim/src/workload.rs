@@ -11,7 +11,7 @@ use crate::{Dice, Teller};
 /// The account that money comes from.
 pub const BANK: AccountId = AccountId(1);
 /// Arrivals are dropped while this many are unanswered.
-pub(crate) const MOST_OPEN: usize = 96;
+const MOST_OPEN: usize = 96;
 
 /// The shape of one run's traffic.
 #[derive(Clone, Debug)]
