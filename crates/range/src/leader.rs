@@ -10,7 +10,7 @@ use std::mem;
 use tally_storage::LogPoint;
 use tally_txn::{Effect, Tenure, Turn};
 use tally_types::{
-    NodeId, Size, Timestamp, Uptime,
+    NodeId, Rejection, Size, Timestamp, Uptime,
     probe::{Bug, planted, reached},
 };
 
