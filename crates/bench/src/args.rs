@@ -4,6 +4,7 @@ use std::{fs::File, io::BufReader, path::PathBuf, thread, time::Duration};
 
 use anyhow::{Context, ensure};
 use humantime::parse_duration;
+use serde::{Deserialize, Serialize};
 use tally_lab::Manifest;
 
 use crate::workload::{Mix, Plan, Trace, Workload};
@@ -60,7 +61,7 @@ pub struct Args {
     /// Clients, each with a cache of routes of its own [default: one per thread]
     #[arg(long, value_parser = clap::value_parser!(u16).range(1..))]
     pub clients: Option<u16>,
-    /// Threads that send [default: by rate]
+    /// Threads that send, on each machine [default: by rate]
     #[arg(long, value_parser = clap::value_parser!(u16).range(1..=256))]
     pub threads: Option<u16>,
     /// A thread sends at most this often. The wait counts as latency
@@ -75,6 +76,16 @@ pub struct Args {
     /// Keep the history here, for `tallydb check`
     #[arg(long, value_name = "FILE")]
     pub history: Option<PathBuf>,
+    /// Share the load among this many machines. Give each the same flags, and --listen or --join
+    #[arg(long, default_value_t = 1, value_name = "N", requires = "meeting")]
+    #[arg(value_parser = clap::value_parser!(u16).range(1..))]
+    pub machines: u16,
+    /// Be the machine that sets up, reports and checks, and await the others on this TCP and UDP port
+    #[arg(long, value_name = "HOST:PORT", group = "meeting")]
+    pub listen: Option<String>,
+    /// Be one of the others
+    #[arg(long, value_name = "HOST:PORT", group = "meeting")]
+    pub join: Option<String>,
     /// Show no progress bar during the load
     #[arg(long)]
     pub quiet: bool,
@@ -83,7 +94,28 @@ pub struct Args {
     pub json: bool,
 }
 
+/// The choices that the flags leave open, and that every machine must make alike.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct Draw {
+    pub seed: u64,
+    salt: u64,
+    /// On each machine.
+    most_threads: usize,
+}
+
 impl Args {
+    pub(crate) fn draw(&self) -> Draw {
+        let cores = thread::available_parallelism().map_or(1, usize::from);
+        let seed = self.seed.unwrap_or_else(|| rand::random::<u32>().into());
+        Draw { seed, salt: rand::random(), most_threads: cores.div_ceil(3) }
+    }
+
+    /// The flags that must be the same on every machine.
+    pub(crate) fn common_flags(&self) -> String {
+        let (dir, address, history, listen, join, quiet, json) = Default::default();
+        format!("{:?}", Self { dir, address, history, listen, join, quiet, json, ..self.clone() })
+    }
+
     /// The lab as it is now, unless the cluster was given by address.
     pub(crate) fn lab(&self) -> anyhow::Result<Option<Manifest>> {
         self.dir.as_deref().filter(|_| self.address.is_empty()).map(Manifest::read).transpose()
@@ -98,14 +130,17 @@ impl Args {
         Duration::from_secs(self.warmup.into())
     }
 
-    pub(crate) fn plan(&self, seed: u64) -> anyhow::Result<Plan> {
+    /// The requests of all machines, each of which has as many of the schedules.
+    pub(crate) fn plan(&self, draw: Draw) -> anyhow::Result<Plan> {
+        let enough = self.clients.is_none_or(|clients| clients >= self.machines);
+        ensure!(enough, "every machine needs a client");
         if let Some(path) = &self.trace {
             let read = || Trace::read(BufReader::new(File::open(path)?), self.accounts);
             let trace = read().with_context(|| format!("cannot read {}", path.display()))?;
             for (why, lines) in &trace.skipped {
                 eprintln!("warning: skipping {lines} lines of the trace ({why})");
             }
-            let threads = self.threads(trace.rate());
+            let threads = self.threads(trace.rate(), draw);
             return Ok(trace.plan(threads));
         }
         let usual = if self.no_reads { 0.0 } else { self.rate * READS_PER_TRANSFER };
@@ -121,16 +156,17 @@ impl Args {
             audits: !self.no_audits,
             length: self.warmup() + Duration::from_secs_f64(self.seconds),
             calm: Duration::from_secs(self.calm.into()),
-            seed,
-            salt: rand::random(),
+            seed: draw.seed,
+            salt: draw.salt,
         };
-        mix.plan(self.threads(self.rate + reads))
+        mix.plan(self.threads(self.rate + reads, draw))
     }
 
-    fn threads(&self, requests_per_second: f64) -> usize {
-        let cores = thread::available_parallelism().map_or(1, usize::from);
-        let enough = (requests_per_second / REQUESTS_PER_THREAD).ceil() as usize;
-        let threads = self.threads.map_or(enough.clamp(1, cores.div_ceil(3)), usize::from);
-        threads.min(self.clients.map_or(usize::MAX, usize::from))
+    /// On all machines together.
+    fn threads(&self, requests_per_second: f64, draw: Draw) -> usize {
+        let machines = usize::from(self.machines);
+        let enough = (requests_per_second / machines as f64 / REQUESTS_PER_THREAD).ceil() as usize;
+        let each = self.threads.map_or(enough.clamp(1, draw.most_threads), usize::from);
+        each.min(self.clients.map_or(usize::MAX, usize::from) / machines) * machines
     }
 }

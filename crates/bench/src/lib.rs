@@ -11,10 +11,12 @@
 //! 4. Transfers of unknown outcome are sent again until they have one. Every balance is read again.
 //! 5. [`tally_check`] replays the history. Only then is the run `verified`.
 //!
-//! Left out: load from more than one machine. Nothing else may use a run's accounts while it lasts.
+//! Several machines can share stage 3, as `crew` explains. Nothing else may use a run's accounts
+//! while it lasts.
 
 mod args;
 mod census;
+mod crew;
 mod meter;
 mod record;
 mod run;
@@ -40,6 +42,9 @@ const PATIENCE: Duration = Duration::from_secs(120);
 
 /// Runs the benchmark and prints its summary. Fails unless every answer was right.
 pub fn run(args: Args) -> anyhow::Result<()> {
+    if let Some(host) = &args.join {
+        return run::assist(&args, host);
+    }
     let summary = measure(&args, |_| {})?;
     if args.json {
         eprintln!("{summary}");

@@ -1,10 +1,10 @@
 //! Counts and latencies. Each thread keeps its own, and shares them once a second.
 
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{borrow::Cow, collections::BTreeMap, sync::Arc, time::Duration};
 
 use hdrhistogram::Histogram;
 use parking_lot::Mutex;
-use serde::Serialize;
+use serde::{Deserialize, Serialize};
 
 /// How a request ended.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -24,8 +24,30 @@ pub enum Ending {
 }
 
 /// Latencies, kept in microseconds.
-#[derive(Clone)]
+#[derive(Clone, Serialize, Deserialize)]
+#[serde(into = "Buckets", try_from = "Buckets")]
 pub struct Latencies(Histogram<u64>);
+
+/// A histogram's significant digits, and each value that it holds with its count.
+#[derive(Serialize, Deserialize)]
+struct Buckets(u8, Vec<(u64, u64)>);
+
+impl From<Latencies> for Buckets {
+    fn from(Latencies(all): Latencies) -> Self {
+        let counts = all.iter_recorded().map(|it| (it.value_iterated_to(), it.count_at_value()));
+        Self(all.sigfig(), counts.collect())
+    }
+}
+
+impl TryFrom<Buckets> for Latencies {
+    type Error = anyhow::Error;
+
+    fn try_from(Buckets(digits, counts): Buckets) -> anyhow::Result<Self> {
+        let mut all = Histogram::new(digits)?;
+        counts.into_iter().try_for_each(|(value, count)| all.record_n(value, count))?;
+        Ok(Self(all))
+    }
+}
 
 impl Latencies {
     pub fn count(&self) -> u64 {
@@ -46,12 +68,12 @@ impl Latencies {
 }
 
 /// What became of some requests.
-#[derive(Clone)]
+#[derive(Clone, Serialize, Deserialize)]
 pub struct Tally {
     pub committed: u64,
     pub declined: u64,
     pub conflicts: u64,
-    pub failures: BTreeMap<&'static str, u64>,
+    pub failures: BTreeMap<Cow<'static, str>, u64>,
     pub reads_failed: u64,
     pub audits_failed: u64,
     /// Of commits and declines.
@@ -87,7 +109,7 @@ impl Tally {
                 self.declined += u64::from(ending == Ending::Declined);
                 self.commits.record(latency);
             }
-            Ending::Failed(code) => *self.failures.entry(code).or_default() += 1,
+            Ending::Failed(code) => *self.failures.entry(code.into()).or_default() += 1,
             Ending::Beaten => self.conflicts += 1,
             Ending::Read => self.reads.record(latency),
             Ending::ReadFailed => self.reads_failed += 1,
@@ -104,7 +126,7 @@ impl Tally {
         self.reads_failed += other.reads_failed;
         self.audits_failed += other.audits_failed;
         for (code, count) in &other.failures {
-            *self.failures.entry(code).or_default() += count;
+            *self.failures.entry(code.clone()).or_default() += count;
         }
         let sums = [&mut self.commits, &mut self.reads, &mut self.audits];
         for (sum, more) in sums.into_iter().zip([&other.commits, &other.reads, &other.audits]) {
@@ -134,6 +156,7 @@ pub struct Second {
 }
 
 /// What all threads have measured.
+#[derive(Clone, Serialize, Deserialize)]
 pub struct Board {
     warmup: Duration,
     /// The requests that were *due* after the warm-up.
@@ -153,6 +176,17 @@ impl Board {
         let length = self.seconds.len().max(second as usize + 1);
         self.seconds.resize_with(length, || (Tally::new(2), None));
         &mut self.seconds[second as usize]
+    }
+
+    /// Adds another machine's measurements of the same run.
+    pub fn add(&mut self, other: &Self) {
+        self.total.add(&other.total);
+        self.last_outcome = self.last_outcome.max(other.last_outcome);
+        for (second, (tally, epsilon)) in (0..).zip(&other.seconds) {
+            let entry = self.entry(second);
+            entry.0.add(tally);
+            entry.1 = entry.1.max(*epsilon);
+        }
     }
 
     pub fn note_epsilon(&mut self, now: Duration, epsilon: Duration) {

@@ -1,12 +1,15 @@
 //! What a run reports.
 
-use std::{collections::BTreeMap, fmt, time::Duration};
+use std::{borrow::Cow, collections::BTreeMap, fmt, time::Duration};
 
 use serde::Serialize;
 use tally_check::Report;
 use tally_client::Counters;
 
-use crate::{Args, Second, Usage, Workload, run::Measured};
+use crate::{
+    Args, Second, Usage, Workload,
+    run::{Measured, Share},
+};
 
 /// A run's figures. Counts and latencies are of the requests that were due after the warm-up.
 #[derive(Clone, Debug, Serialize)]
@@ -18,8 +21,11 @@ pub struct Summary {
     pub accounts: u64,
     /// At the end of the run, with the directory's.
     pub ranges: usize,
+    pub machines: u16,
     pub threads: usize,
     pub clients: usize,
+    /// When the load began, roughly, as a timestamp.
+    pub started: u64,
     pub warmup_seconds: u32,
     /// From the end of the warm-up until the last request was due, or the last outcome came.
     pub seconds: f64,
@@ -32,7 +38,7 @@ pub struct Summary {
     /// Transfers that got no outcome in time, even if they turned out to have committed.
     pub failed: u64,
     /// The same, by error code. `unsent` means that this program could not keep up.
-    pub failures: BTreeMap<&'static str, u64>,
+    pub failures: BTreeMap<Cow<'static, str>, u64>,
     /// Transfers whose id other legs had taken first. That is an answer, and no failure.
     pub conflicts: u64,
     pub committed_per_second: f64,
@@ -62,9 +68,12 @@ pub struct Summary {
     /// Each node of a lab, in order; empty for any other cluster.
     pub servers: Vec<Usage>,
     pub server_cpu_seconds: f64,
-    /// This program, without its set-up and its check.
+    /// This program on all its machines, without its set-up and its check.
     pub bench: Usage,
 
+    /// The most that one machine was unsure of the history's clock. Real-time order is not judged
+    /// between requests that are closer than their errors.
+    pub clock_error_ms: f64,
     /// Every answer was checked, and was right.
     pub verified: bool,
     /// Why not.
@@ -81,7 +90,7 @@ fn counts<S: serde::Serializer>(report: &Report, serializer: S) -> Result<S::Ok,
 impl Measured {
     /// What stands in the way of a verdict, apart from the history itself.
     fn obstacles(&self) -> impl Iterator<Item = String> {
-        let count = self.findings.unintelligible;
+        let count = self.share.findings.unintelligible;
         let garbled = (count > 0).then(|| format!("{count} answers could not be understood"));
         self.unclosed.iter().map(|error| format!("{error:#}")).chain(garbled)
     }
@@ -89,13 +98,12 @@ impl Measured {
 
 impl Summary {
     pub(crate) fn new(args: &Args, run: Measured, report: Report, checking: Duration) -> Self {
-        let board = run.board.lock();
+        let Share { board, findings, bench, servers } = &run.share;
         let total = &board.total;
         let seconds =
             run.length.max(board.last_outcome).saturating_sub(args.warmup()).as_secs_f64();
-        let (counters, mut sum) = (&run.findings.counters, Counters::default());
+        let (counters, mut sum) = (&findings.counters, Counters::default());
         counters.iter().for_each(|client| sum += *client);
-        let servers = run.costs.nodes();
         let unsettled = report.counts.unsettled;
         let problems = run.obstacles().chain(report.violations.iter().map(ToString::to_string));
         let problems =
@@ -105,8 +113,10 @@ impl Summary {
             seed: run.seed,
             accounts: run.accounts,
             ranges: run.ranges,
+            machines: args.machines,
             threads: run.threads,
             clients: counters.len(),
+            started: run.started.0,
             warmup_seconds: args.warmup,
             seconds,
             setup_seconds: run.setup.as_secs_f64(),
@@ -137,8 +147,9 @@ impl Summary {
             resends: sum.resends,
             most_redirects_per_client: counters.iter().map(|it| it.redirects).max().unwrap_or(0),
             server_cpu_seconds: servers.iter().map(|node| node.cpu_seconds).sum(),
-            servers,
-            bench: run.costs.own(),
+            servers: servers.clone(),
+            bench: *bench,
+            clock_error_ms: findings.clock_error.as_secs_f64() * 1e3,
             verified: report.passed() && run.obstacles().next().is_none(),
             problems: problems.collect(),
             timeline: board.timeline(),
@@ -191,6 +202,9 @@ impl fmt::Display for Summary {
         writeln!(f, "audits     {audits}, {failed} failed; the longest took {max:.0} ms")?;
         let Self { clients, redirects, lookups, .. } = self;
         writeln!(f, "routing    {clients} clients, {redirects} redirects, {lookups} look-ups")?;
+        if let Self { machines: machines @ 2.., clock_error_ms: error, .. } = self {
+            writeln!(f, "machines   {machines}, whose clocks were known to within {error:.1} ms")?;
+        }
         self.write_costs(f)?;
         writeln!(f, "{}", self.report)?;
         match self.problems.first() {

@@ -2,13 +2,13 @@
 
 use std::{collections::BTreeMap, fs};
 
-use serde::Serialize;
+use serde::{Deserialize, Serialize};
 
 /// The kernel reports processor time to programs in hundredths of a second, on every platform.
 const TICKS_PER_SECOND: f64 = 100.0;
 
 /// What one node, or the load generator, used while it was measured.
-#[derive(Clone, Copy, Debug, Default, Serialize)]
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub struct Usage {
     /// User and system time.
     pub cpu_seconds: f64,

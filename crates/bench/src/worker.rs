@@ -8,6 +8,7 @@ use std::{
 use futures::{StreamExt, stream};
 use parking_lot::Mutex;
 use rand::{RngExt, rngs::SmallRng};
+use serde::{Deserialize, Serialize};
 use tally_check::{Event, Failure, Op, Recorder};
 use tally_client::{
     AccountId, Client, Counters, Error, Receipt, Status, Timestamp, Transfer, When,
@@ -16,7 +17,9 @@ use tally_ledger::keys;
 use tally_types::Request;
 
 use crate::{
-    PATIENCE, is_passing,
+    PATIENCE,
+    crew::HostClock,
+    is_passing,
     meter::{Ending, Meter},
     record,
     timer::Timer,
@@ -30,38 +33,43 @@ const REFUSALS_KEPT: usize = 2000;
 const PARALLEL_SETTLING: usize = 2048;
 
 /// When the load starts, on this machine's clock and roughly on the cluster's.
-#[derive(Clone, Copy)]
+#[derive(Clone)]
 pub struct Origin {
     pub instant: Instant,
     pub timestamp: Timestamp,
+    /// The history's clock, if several machines share the run.
+    pub host: Option<HostClock>,
 }
 
 /// Where answers are written down. Only its own thread takes the lock.
 pub struct Desk {
     origin: Instant,
+    host: Option<HostClock>,
     meter: Meter,
     recorder: Recorder,
     in_flight: usize,
     unknown: Vec<Transfer>,
     refused: Vec<Transfer>,
-    /// Answers that made no sense, and so cannot go into the history.
-    unintelligible: u64,
+    findings: Findings,
 }
 
 impl Desk {
-    pub fn new(origin: Instant, meter: Meter, recorder: Recorder) -> Self {
-        let (unknown, refused) = (Vec::new(), Vec::new());
-        Self { origin, meter, recorder, in_flight: 0, unknown, refused, unintelligible: 0 }
+    pub fn new(origin: &Origin, meter: Meter, recorder: Recorder) -> Self {
+        let (in_flight, unknown, refused, findings) = Default::default();
+        let (origin, host) = (origin.instant, origin.host.clone());
+        Self { origin, host, meter, recorder, in_flight, unknown, refused, findings }
     }
 
-    fn record(&mut self, start: Duration, op: Op) -> Duration {
-        let end = self.origin.elapsed();
-        self.recorder.record(Event {
-            start: start.as_nanos() as u64,
-            end: end.as_nanos() as u64,
-            op,
-        });
-        end
+    /// Returns when the request ended.
+    fn record(&mut self, sent: Duration, op: Op) -> Duration {
+        let now = self.origin.elapsed();
+        let ([start, end], error) = match &self.host {
+            None => ([sent, now].map(|time| time.as_nanos() as u64), Duration::ZERO),
+            Some(host) => host.since(self.origin + sent).unwrap_or(([0, u64::MAX], Duration::MAX)),
+        };
+        self.findings.clock_error = self.findings.clock_error.max(error);
+        self.recorder.record(Event { start, end, op });
+        now
     }
 }
 
@@ -76,7 +84,7 @@ impl Ticket {
     fn close(self, op: Result<Op, Error>, done: Ending, failed: Ending) {
         let mut desk = self.desk.lock();
         desk.in_flight -= 1;
-        desk.unintelligible += u64::from(matches!(op, Err(Error::Unintelligible)));
+        desk.findings.unintelligible += u64::from(matches!(op, Err(Error::Unintelligible)));
         let (ending, now) = match op {
             Ok(op) => (done, desk.record(self.start, op)),
             Err(_) => (failed, desk.origin.elapsed()),
@@ -99,7 +107,7 @@ impl Ticket {
         };
         if let Err(error) = answer {
             let mut desk = self.desk.lock();
-            desk.unintelligible += u64::from(error == Error::Unintelligible);
+            desk.findings.unintelligible += u64::from(error == Error::Unintelligible);
             match record::failure(&error) {
                 Failure::Unknown => desk.unknown.push(transfer),
                 Failure::Refused if desk.refused.len() < REFUSALS_KEPT => {
@@ -113,11 +121,22 @@ impl Ticket {
 }
 
 /// What a worker has to tell, beyond its meter and its history.
-#[derive(Default)]
+#[derive(Default, Serialize, Deserialize)]
 pub struct Findings {
     /// Of each client.
     pub counters: Vec<Counters>,
+    /// Answers that made no sense, and so cannot go into the history.
     pub unintelligible: u64,
+    /// The most that any time in the history may be wrong by.
+    pub clock_error: Duration,
+}
+
+impl Findings {
+    pub fn add(&mut self, other: Self) {
+        self.counters.extend(other.counters);
+        self.unintelligible += other.unintelligible;
+        self.clock_error = self.clock_error.max(other.clock_error);
+    }
 }
 
 pub struct Worker {
@@ -230,7 +249,7 @@ impl Worker {
                 }
             });
         lookups.await;
-        Findings { counters, unintelligible: self.desk.lock().unintelligible }
+        Findings { counters, ..self.desk.lock().findings }
     }
 }
 

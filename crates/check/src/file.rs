@@ -3,7 +3,7 @@
 use std::{
     fs::File,
     hash::BuildHasher,
-    io::{self, Write},
+    io::{self, Read, Seek, SeekFrom, Write},
     os::unix::fs::FileExt,
     path::Path,
     sync::mpsc::{SyncSender, sync_channel},
@@ -106,6 +106,18 @@ impl Drop for Recorder {
     fn drop(&mut self) {
         self.flush();
     }
+}
+
+/// Adds the events of another history, which is `length` bytes long, to the finished one in `file`.
+pub fn append(mut file: &File, other: impl Read, length: u64) -> io::Result<()> {
+    let (mut other, mut magic) = (other.take(length), [0; MAGIC.len()]);
+    other.read_exact(&mut magic)?;
+    if magic != *MAGIC {
+        return Err(damaged(0));
+    }
+    file.seek(SeekFrom::End(0))?;
+    io::copy(&mut other, &mut file)?;
+    if other.limit() > 0 { Err(io::ErrorKind::UnexpectedEof.into()) } else { Ok(()) }
 }
 
 /// Checks the history in `file`. It needs about twice the file's size in `scratch`, a directory.

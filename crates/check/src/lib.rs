@@ -19,15 +19,16 @@
 //!
 //! # What a recorder must do
 //!
-//! - Use one clock. Read it before sending for `start`, and after receiving for `end`.
+//! - Use one clock. Read it before sending for `start`, and after receiving for `end`. A machine
+//!   that knows that clock only roughly gives the earliest `start` and the latest `end` possible.
 //! - Settle each transfer of unknown outcome, by sending it again or looking it up.
 //! - Finish by reading every account, as [`When::Closing`].
 //! - If the books were not empty, begin with a [`Op::Baseline`].
 //!
 //! # What is left out
 //!
-//! Holds, frozen and closed accounts, and histories from several machines' clocks. Nothing here
-//! judges speed, or whether a request deserved to fail.
+//! Holds, and frozen and closed accounts. Nothing here judges speed, or whether a request deserved
+//! to fail.
 
 mod block;
 mod command;
@@ -41,7 +42,7 @@ mod step;
 mod survey;
 
 pub use command::{Args, run};
-pub use file::{HistoryFile, Recorder, check_file, read_file};
+pub use file::{HistoryFile, Recorder, append, check_file, read_file};
 pub use history::*;
 pub use report::{Counts, Promise, Report, Violation, Witness};
 

@@ -2,6 +2,7 @@
 
 use std::{
     fs,
+    net::TcpListener,
     path::Path,
     process::{Child, Command, Stdio},
     thread,
@@ -83,6 +84,20 @@ fn runs_follow_one_another_on_one_cluster() {
     }
     let hostile = lab.run(&format!("{BENCH} --seconds 4 --workload hostile --clients 20"));
     assert!(hostile["declined"] != 0 && hostile["checked"]["entries"] != 0, "{hostile}");
+}
+
+#[test]
+fn several_machines_make_one_run() {
+    let lab = Lab::up(3);
+    let address = TcpListener::bind("127.0.0.1:0").unwrap().local_addr().unwrap();
+    let bench = format!("{BENCH} --seconds 3 --machines 3 --clients 10");
+    let guests = [(); 2].map(|()| lab.spawn(&format!("{bench} --join {address}")));
+    let run = lab.run(&format!("{bench} --listen {address}"));
+    guests.into_iter().for_each(|guest| _ = finish(guest, true));
+    let counts = ["committed", "failed", "reads", "audits", "clients"].map(|name| &run[name]);
+    assert_eq!(counts, [150, 0, 700, 1, 10], "{run}");
+    assert_eq!((&run["verified"], &run["checked"]["committed"]), (&json!(true), &json!(150)));
+    assert!(run["clock_error_ms"].as_f64() > Some(0.0), "{run}");
 }
 
 #[test]

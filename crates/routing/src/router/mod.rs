@@ -8,6 +8,7 @@ use std::{
 };
 
 use rand::{RngExt, SeedableRng, rngs::Xoshiro256PlusPlus};
+use serde::{Deserialize, Serialize};
 use tally_types::{Call, Failure, Map, NodeId, Rejection, Reply, Request, Response, Route, Uptime};
 
 use crate::{
@@ -36,7 +37,7 @@ pub fn tag_of(id: u64) -> u16 {
 }
 
 /// Running totals.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Counters {
     /// Requests that came back with a redirect, or interrupted.
     pub redirects: u64,
