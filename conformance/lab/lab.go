@@ -108,12 +108,6 @@ func (l *Lab) Node(id int) Node { return l.Nodes()[id-1] }
 
 func (l *Lab) AwaitReady() {
 	for _, node := range l.Nodes() {
-		Await(fmt.Sprint("node ", node.ID, " to be ready"), func() error {
-			node.mustBeAlive()
-			if reply := node.HTTP.Get("/readyz"); !reply.OK() {
-				return fmt.Errorf("%v", reply)
-			}
-			return nil
-		})
+		node.AwaitReady()
 	}
 }

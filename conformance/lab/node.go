@@ -4,8 +4,11 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"io/fs"
 	"os"
 	"os/exec"
+	"path/filepath"
+	"strings"
 	"syscall"
 )
 
@@ -25,6 +28,16 @@ func (n Node) mustBeAlive() {
 func (n Node) Signal(signal syscall.Signal) {
 	n.mustBeAlive()
 	Must(syscall.Kill(n.PID, signal))
+}
+
+func (n Node) AwaitReady() {
+	Await(fmt.Sprint("node ", n.ID, " to be ready"), func() error {
+		n.mustBeAlive()
+		if reply := n.HTTP.Get("/readyz"); !reply.OK() {
+			return errors.New(reply.String())
+		}
+		return nil
+	})
 }
 
 func (n Node) AwaitExit() {
@@ -56,4 +69,26 @@ func (n Node) ReplaceDisk(copied string) {
 	} else {
 		Must(os.Rename(copied, n.DataDir))
 	}
+}
+
+// RewindDisk makes a dead node's data equal to a copy, and leaves alone the directories and files
+// that already are. So does rsync, or rolling back a volume.
+func (n Node) RewindDisk(copied string) {
+	Must(filepath.WalkDir(n.DataDir, func(path string, entry fs.DirEntry, err error) error {
+		if err != nil || entry.IsDir() {
+			return err
+		}
+		now, err := os.ReadFile(path)
+		if then, missing := os.ReadFile(copied + strings.TrimPrefix(path, n.DataDir)); missing != nil || !bytes.Equal(now, then) {
+			return os.Remove(path)
+		}
+		return err
+	}))
+	Must(filepath.WalkDir(copied, func(path string, _ fs.DirEntry, err error) error {
+		target := n.DataDir + strings.TrimPrefix(path, copied)
+		if _, missing := os.Stat(target); err == nil && missing != nil {
+			return exec.Command("cp", "-a", path, target).Run()
+		}
+		return err
+	}))
 }

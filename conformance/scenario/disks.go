@@ -33,8 +33,21 @@ func liveCopy(r *run, node int) string {
 }
 
 func (r *run) replaceDisk(node int, copied string) {
-	r.note("replace the disk of %d with %q", node, copied)
-	r.lab.Node(node).ReplaceDisk(copied)
+	r.note("replace the disk of %d with %q, in place: %t", node, copied, r.inPlace)
+	if r.inPlace && copied != "" {
+		r.lab.Node(node).RewindDisk(copied)
+	} else {
+		r.lab.Node(node).ReplaceDisk(copied)
+	}
+}
+
+// inPlace runs a fault so that a node cannot tell from its files' metadata that they are old.
+func inPlace(inner fault) fault {
+	return func(r *run) {
+		r.inPlace = true
+		inner(r)
+		r.inPlace = false
+	}
 }
 
 func oldDisk(save copier) fault {
@@ -56,6 +69,18 @@ func allRestartOneOld(r *run) {
 	r.kill(nodes...)
 	r.replaceDisk(nodes[0], copied)
 	r.start(nodes...)
+}
+
+// wipeWhileOneIsDown wants an emptied node to catch up, and then to count, without the fifth.
+func wipeWhileOneIsDown(r *run) {
+	nodes := r.shuffled()
+	r.kill(nodes[:2]...)
+	r.replaceDisk(nodes[0], "")
+	r.start(nodes[0])
+	r.lab.Node(nodes[0]).AwaitReady()
+	r.kill(nodes[2])
+	r.load.AwaitProgress(nodes[0])
+	r.start(nodes[1:3]...)
 }
 
 // wipeInTurn empties every disk, two at a time, trusting /readyz to say when it is safe to go on.

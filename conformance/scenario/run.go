@@ -28,10 +28,11 @@ var (
 	kills      = []fault{killLeader, killMinority, killMajority, killAll, terminate, downAndUp}
 	pauses     = []fault{pauseLeader, pauseMinority, pauseAll, pauseSlowLeader}
 	partitions = []fault{isolateLeader, cutMinority, cutOneWay, bridge, shatter}
-	disks      = []fault{oldDisk(coldCopy), oldDisk(frozenCopy), oldDisk(liveCopy), oldDisk(noCopy), allRestartOneOld, wipeInTurn, hungDisk, fullDisk}
-	rollbacks  = []fault{loneWitness(frozenCopy, false), loneWitness(noCopy, false), loneWitness(coldCopy, true)}
-	clocks     = []fault{skew(4 * time.Millisecond), skew(250 * time.Millisecond), zoneUncertain, leaderPastLimit, allPastLimit, stallAndDrift}
-	reshapes   = []fault{split, handOver, move, reshapeWhileKilling, outdated}
+	disks      = []fault{oldDisk(coldCopy), oldDisk(frozenCopy), oldDisk(liveCopy), oldDisk(noCopy), allRestartOneOld,
+		wipeInTurn, wipeWhileOneIsDown, hungDisk, fullDisk}
+	rollbacks = []fault{loneWitness(frozenCopy, false), loneWitness(noCopy, false), loneWitness(coldCopy, true)}
+	clocks    = []fault{skew(4 * time.Millisecond), skew(250 * time.Millisecond), zoneUncertain, leaderPastLimit, allPastLimit, stallAndDrift}
+	reshapes  = []fault{split, handOver, move, reshapeWhileKilling, outdated}
 )
 
 var All = []Scenario{
@@ -40,9 +41,12 @@ var All = []Scenario{
 	{"partition", 5, partitions},
 	{"disk", 5, disks},
 	{"rollback", 5, append(rollbacks, turncoat)},
+	{"rewind", 5, []fault{inPlace(oldDisk(liveCopy)), inPlace(allRestartOneOld), inPlace(loneWitness(frozenCopy, false)),
+		inPlace(loneWitness(coldCopy, true)), inPlace(turncoat)}},
 	{"two-empty-disks", 5, []fault{twoForget(noCopy, noCopy)}},
 	{"old-and-empty-disk", 5, []fault{twoForget(frozenCopy, noCopy)}},
 	{"two-old-disks", 5, []fault{twoForget(frozenCopy, frozenCopy)}},
+	{"two-rewound-disks", 5, []fault{inPlace(twoForget(frozenCopy, frozenCopy))}},
 	{"three-nodes", 3, append([]fault{killLeader, killAll, pauseLeader, isolateLeader}, rollbacks...)},
 	{"clock", 5, clocks},
 	{"reshape", 7, reshapes},
@@ -63,6 +67,7 @@ type run struct {
 	found   check.Violations
 	journal []string
 	splits  []uint64
+	inPlace bool // how old disks are brought back
 }
 
 // Run goes through the scenario's faults in a random order, once and then until the time is up.
