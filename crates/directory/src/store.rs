@@ -76,11 +76,11 @@ impl Stored {
 
 /// A write that replaces `old` with `new`, where `None` is no row.
 pub fn swap(slot: Slot, old: Option<Value>, new: Option<Value>) -> Request {
-    Request::Write(Op {
+    Request::Write(Box::new(Op {
         key: slot.key(),
         expect: old.map_or(Expect::Absent, Expect::Value),
         action: new.map_or(Action::Delete, |value| Action::Put { value, minimum: 0 }),
-    })
+    }))
 }
 
 /// Reads all the rows, as of a moment after the keeper began.

@@ -127,7 +127,7 @@ impl NewAccount {
 
     /// The request that opens it.
     pub fn request(&self) -> Request {
-        Request::Write(self.op())
+        Request::Write(Box::new(self.op()))
     }
 
     /// Reads the answer to [`Self::request`].

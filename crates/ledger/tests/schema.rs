@@ -118,15 +118,16 @@ fn a_tampered_transfer_is_not_admitted() {
 #[test]
 fn the_only_lone_write_is_an_opening_and_the_rest_is_for_nodes() {
     let Request::Write(opening) = NewAccount::new(AccountId(1)).request() else { panic!() };
-    assert_eq!(admit(&Request::Write(opening.clone())), Ok(()));
+    let opening = *opening;
+    assert_eq!(admit(&Request::Write(Box::new(opening.clone()))), Ok(()));
     let overdraft = Action::Put { value: Value::new(b"USD\0"), minimum: -1 };
     let (key, attempt) = (opening.key.clone(), Attempt(Timestamp(1)));
     for request in [
-        Request::Write(Op { expect: Expect::Anything, ..opening.clone() }),
-        Request::Write(Op { action: Action::Add(5), ..opening.clone() }),
-        Request::Write(Op { action: overdraft, ..opening.clone() }),
-        Request::Write(Op { key: Key::new(&[0, 1]), ..opening.clone() }),
-        Request::Prepare { id: key.clone(), attempt, op: opening },
+        Request::Write(Box::new(Op { expect: Expect::Anything, ..opening.clone() })),
+        Request::Write(Box::new(Op { action: Action::Add(5), ..opening.clone() })),
+        Request::Write(Box::new(Op { action: overdraft, ..opening.clone() })),
+        Request::Write(Box::new(Op { key: Key::new(&[0, 1]), ..opening.clone() })),
+        Request::Prepare { id: key.clone(), attempt, op: Box::new(opening) },
         Request::Resolve { key: key.clone(), attempt, verdict: Verdict::Abort },
         Request::History { key, when: When::Now, limit: u32::MAX },
         Request::Read { key: Key::new(&[0, 1]), when: When::Now },

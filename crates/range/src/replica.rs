@@ -200,9 +200,12 @@ impl Replica {
                 return false;
             }
         }
-        let written = self.written(host);
+        let opening = self.leads() && self.tenure().is_none();
+        let written = opening.then(|| self.written(host));
         self.lead(host, |leader, seat| {
-            leader.open(written, seat);
+            if let Some(written) = written {
+                leader.open(written, seat);
+            }
             leader.carry_out_orders(seat);
             leader.drain_effects(seat);
         });

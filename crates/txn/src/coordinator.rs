@@ -5,7 +5,7 @@ mod round;
 use std::{collections::VecDeque, mem, sync::Arc, time::Duration};
 
 use smallvec::SmallVec;
-use tally_storage::{Change, Query};
+use tally_storage::Change;
 use tally_types::{
     Attempt, Failure, Key, Map, Outcome, Record, Rejection, Request, Response, Span, Timestamp,
     Transaction, Uptime, Verdict, Vote,
@@ -57,6 +57,8 @@ struct Open {
     /// `None` while the engine looks.
     round: Option<Round>,
     waiting: SmallVec<[Waiting; 1]>,
+    /// Taken on arrival, so that commit wait runs while the engine looks.
+    stamped: Option<Timestamp>,
 }
 
 #[derive(Debug, Default)]
@@ -89,13 +91,20 @@ impl Coordinator {
         }
     }
 
-    pub fn ask(&mut self, id: &Key, caller: Caller, want: Want, now: Uptime, out: &mut Outbox) {
+    pub fn ask(&mut self, id: &Key, caller: Caller, want: Want, ground: &mut Ground) {
+        let Ground { span, rows, turn, out } = ground;
         if let Some((record, index)) = self.recent.get(id) {
             return out.effects.push((*index, answer(caller, &want, Some(record))));
         }
         let open = self.open.entry(id.clone()).or_insert_with(|| {
-            out.at_once(Effect::Load(id.clone(), Query::Record(id.clone())));
-            Open::default()
+            out.at_once(Effect::LoadRecord(id.clone()));
+            let Want::Commit(transaction) = &want else { return Open::default() };
+            let local = transaction.ops.iter().filter(|op| span.contains_key(&op.key));
+            local.for_each(|op| rows.prefetch(&op.key, out));
+            Open {
+                stamped: Some(turn.stamper.stamp(turn.clock.latest, rows.floor())),
+                ..Open::default()
+            }
         });
         match (&want, &open.round) {
             // The attempt under way may be waiting for this very intent to go.
@@ -103,7 +112,7 @@ impl Coordinator {
                 out.once_durable(answer(caller, &want, None));
             }
             _ if open.waiting.len() >= MOST_WAITING => out.reject(caller, Rejection::Unavailable),
-            _ => open.waiting.push(Waiting { caller, want, since: now }),
+            _ => open.waiting.push(Waiting { caller, want, since: turn.uptime }),
         }
     }
 
@@ -119,17 +128,20 @@ impl Coordinator {
 
     /// Goes on with an id that has no record, and no attempt under way.
     fn proceed(&mut self, id: &Key, mut open: Open, ground: &mut Ground) {
-        let mut first = None;
-        open.waiting.retain(|waiting| {
-            let Want::Commit(transaction) = &waiting.want else {
-                ground.out.once_durable(answer(waiting.caller, &waiting.want, None));
-                return false;
-            };
-            first.get_or_insert_with(|| transaction.clone());
-            true
+        let next = open.waiting.iter().find_map(|waiting| match &waiting.want {
+            Want::Commit(transaction) => Some(transaction.clone()),
+            _ => None,
         });
-        if let Some(transaction) = first {
-            open.round = Some(Round::start(transaction, ground));
+        // A look-up waits for the attempt, whose timestamp may be older than the look-up is.
+        open.waiting.retain(|Waiting { caller, want, .. }| {
+            let waits = next.is_some() && !matches!(want, Want::Verdict(_));
+            if !waits {
+                ground.out.once_durable(answer(*caller, want, None));
+            }
+            waits
+        });
+        if let Some(transaction) = next {
+            open.round = Some(Round::start(transaction, open.stamped.take(), ground));
             self.open.insert(id.clone(), open);
         }
     }

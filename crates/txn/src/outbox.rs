@@ -2,7 +2,6 @@
 
 use std::collections::VecDeque;
 
-use tally_storage::Query;
 use tally_types::{Attempt, Key, NodeId, Rejection, Request, Response, Timestamp, Vote};
 
 use crate::redo::Draft;
@@ -31,8 +30,8 @@ pub struct Question(pub(crate) Asked);
 
 #[derive(Clone, Debug)]
 pub(crate) enum Asked {
-    Vote(Ballot),
-    Verdict { key: Key, attempt: Attempt },
+    Vote(Box<Ballot>),
+    Verdict { key: Box<Key>, attempt: Attempt },
 }
 
 /// Names the vote on one operation of one attempt.
@@ -66,9 +65,14 @@ pub enum Effect {
     Ask(Question, Request),
     /// Send a request once, expecting no answer.
     Tell(Request),
-    /// Run a query, and bring the answer to [`Tenure::loaded`](crate::Tenure::loaded).
-    Load(Key, Query),
+    /// Bring a row's head to [`Tenure::loaded`](crate::Tenure::loaded).
+    LoadRow(Key),
+    /// Likewise an id's record.
+    LoadRecord(Key),
 }
+
+// Each request makes several, and they are moved often. Up to this size a move needs no call.
+const _: () = assert!(size_of::<Effect>() <= 128);
 
 /// Everything that the rows and the coordinator produce.
 #[derive(Debug)]
@@ -77,7 +81,7 @@ pub(crate) struct Outbox {
     pub effects: Vec<(u64, Effect)>,
     /// Votes of this range's rows for this range's coordinator. They need not wait for the log,
     /// since whatever the coordinator makes of them goes later into the same log.
-    pub votes: VecDeque<(Ballot, Vote)>,
+    pub votes: VecDeque<(Box<Ballot>, Vote)>,
 }
 
 impl Outbox {

@@ -101,6 +101,11 @@ impl Rows {
         self.cache.len()
     }
 
+    /// Starts loading a row that will soon be wanted.
+    pub fn prefetch(&mut self, key: &Key, out: &mut Outbox) {
+        self.cache.fetch(key, out);
+    }
+
     /// Reads at `at`, which the clock's `latest` has reached, or else now.
     pub fn read(
         &mut self,
@@ -361,7 +366,7 @@ impl Rows {
 impl Held {
     fn inquire(&mut self, key: &Key, attempt: Attempt, out: &mut Outbox) {
         self.fate = Fate::Inquired;
-        let question = Question(Asked::Verdict { key: key.clone(), attempt });
+        let question = Question(Asked::Verdict { key: Box::new(key.clone()), attempt });
         out.at_once(Effect::Ask(
             question,
             Request::Inquire { id: self.intent.id.clone(), attempt },

@@ -57,8 +57,7 @@ impl Tenure {
 
     /// Takes a request about a row or a transaction id in this range.
     pub fn serve(&mut self, turn: &mut Turn, caller: Caller, request: Request) {
-        let Self { rows, coordinator, out, .. } = self;
-        let now = turn.uptime;
+        let Self { span, rows, coordinator, out } = self;
         let mut read = |key, when, limit| {
             let at = if let When::At(at) = when { Some(at) } else { None };
             assert!(at <= Some(turn.clock.latest), "a read must wait for its timestamp");
@@ -72,11 +71,23 @@ impl Tenure {
             }
             Request::Commit(transaction) => {
                 let id = transaction.id.clone();
-                coordinator.ask(&id, caller, Want::Commit(transaction), now, out);
+                coordinator.ask(
+                    &id,
+                    caller,
+                    Want::Commit(transaction),
+                    &mut Ground { span, rows, turn, out },
+                );
             }
-            Request::Find(id) => coordinator.ask(&id, caller, Want::Find, now, out),
+            Request::Find(id) => {
+                coordinator.ask(&id, caller, Want::Find, &mut Ground { span, rows, turn, out })
+            }
             Request::Inquire { id, attempt } => {
-                coordinator.ask(&id, caller, Want::Verdict(attempt), now, out);
+                coordinator.ask(
+                    &id,
+                    caller,
+                    Want::Verdict(attempt),
+                    &mut Ground { span, rows, turn, out },
+                );
             }
             Request::Write(op) if op.action.is_exclusive() => {
                 rows.write(turn, Writer::Alone(caller), &op, out);
@@ -105,17 +116,17 @@ impl Tenure {
                     Response::Vote(vote) => Ok(vote),
                     _ => Err(Failure::OutcomeUnknown),
                 });
-                coordinator.vote(ballot, vote, &mut Ground { span, rows, turn, out });
+                coordinator.vote(*ballot, vote, &mut Ground { span, rows, turn, out });
             }
             (Asked::Verdict { key, attempt }, Ok(Response::Verdict(verdict))) => {
                 rows.resolve(turn, &key, attempt, verdict, out);
             }
-            (Asked::Verdict { key, attempt }, _) => rows.unanswered(key, attempt),
+            (Asked::Verdict { key, attempt }, _) => rows.unanswered(*key, attempt),
         }
         self.count_local_votes(turn);
     }
 
-    /// Takes the answer to an [`Effect::Load`] of this tenure.
+    /// Takes the answer to an [`Effect::LoadRow`] or [`Effect::LoadRecord`] of this tenure.
     pub fn loaded(&mut self, turn: &mut Turn, key: &Key, answer: Answer) {
         let Self { span, rows, coordinator, out } = self;
         match answer {
@@ -147,7 +158,7 @@ impl Tenure {
     fn count_local_votes(&mut self, turn: &mut Turn) {
         let Self { span, rows, coordinator, out } = self;
         while let Some((ballot, vote)) = out.votes.pop_front() {
-            coordinator.vote(ballot, Ok(vote), &mut Ground { span, rows, turn, out });
+            coordinator.vote(*ballot, Ok(vote), &mut Ground { span, rows, turn, out });
         }
     }
 

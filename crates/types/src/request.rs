@@ -51,7 +51,7 @@ pub enum Request {
     Find(Key),
     /// One put or delete, with no record. Answered with `Written`. If a repeated write is refused,
     /// its own first copy may be the reason.
-    Write(Op),
+    Write(Box<Op>),
     /// Reads one row. Answered with `Row`.
     Read { key: Key, when: When },
     /// Reads up to `limit` of a row's versions, newest first. Answered with `History`.
@@ -70,7 +70,7 @@ pub enum Request {
 
     // Only nodes may send the rest.
     /// Reserves one operation of the transaction `id`. Answered with `Vote`.
-    Prepare { id: Key, attempt: Attempt, op: Op },
+    Prepare { id: Key, attempt: Attempt, op: Box<Op> },
     /// Asks whether a row holds an attempt's intent, without making one. Answered with `Vote`.
     Probe { key: Key, attempt: Attempt },
     /// Tells a row how an attempt ended. Never answered: a row that misses it inquires.

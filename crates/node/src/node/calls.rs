@@ -4,6 +4,7 @@ use std::{collections::BTreeMap, mem, time::Duration};
 
 use tally_directory::Task;
 use tally_range::TenureId;
+use tally_storage::Query;
 use tally_txn::{Caller, Effect, Origin, Question};
 use tally_types::{
     Interval, RangeId, Rejection, Reply, Request, Response, Route, Timestamp, Uptime, When,
@@ -53,12 +54,14 @@ pub(super) struct Calls {
     /// Counted at each tick, and raised for each commit taken since.
     open_commits: usize,
     replies: BTreeMap<ClientId, Vec<Reply>>,
+    /// An empty list of effects, kept for its room.
+    spare: Vec<(TenureId, Effect)>,
 }
 
 impl Calls {
     pub fn new() -> Self {
-        let (postponed, postponements, open_commits, replies) = Default::default();
-        Self { gate: Gate::new(), postponed, postponements, open_commits, replies }
+        let (postponed, postponements, open_commits, replies, spare) = Default::default();
+        Self { gate: Gate::new(), postponed, postponements, open_commits, replies, spare }
     }
 
     pub fn next_due(&self, clock: Option<Interval>, now: Uptime) -> Option<Uptime> {
@@ -205,10 +208,12 @@ impl Node {
     /// Does what replicas and the router have asked for, until they ask for no more.
     pub(super) fn carry_out_effects(&mut self) {
         loop {
-            let effects = mem::take(&mut self.host.out.effects);
+            let mut effects =
+                mem::replace(&mut self.host.out.effects, mem::take(&mut self.calls.spare));
             let retries = mem::take(&mut self.host.out.retries);
             let idle = effects.is_empty() && retries.is_empty();
-            effects.into_iter().for_each(|(tenure, effect)| self.carry_out(tenure, effect));
+            effects.drain(..).for_each(|(tenure, effect)| self.carry_out(tenure, effect));
+            self.calls.spare = effects;
             for (caller, request) in retries {
                 self.dispatch(caller, request, self.host.uptime);
             }
@@ -235,7 +240,12 @@ impl Node {
                 self.send(request, ERRAND_DEADLINE, Errand::Tenure(tenure, question))
             }
             Effect::Tell(request) => self.send(request, ERRAND_DEADLINE, Errand::Notice),
-            Effect::Load(key, query) => self.queries.ask(0, query, Job::Load(tenure, key)),
+            Effect::LoadRow(key) => {
+                self.queries.ask(0, Query::Head(key.clone()), Job::Load(tenure, key))
+            }
+            Effect::LoadRecord(id) => {
+                self.queries.ask(0, Query::Record(id.clone()), Job::Load(tenure, id))
+            }
         }
     }
 

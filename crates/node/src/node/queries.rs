@@ -53,7 +53,8 @@ impl Queries {
     }
 
     pub fn take(&mut self) -> Vec<(u64, Query)> {
-        std::mem::take(&mut self.ready)
+        let room = Vec::with_capacity(self.ready.len());
+        std::mem::replace(&mut self.ready, room)
     }
 }
 

@@ -31,7 +31,11 @@ pub fn led(route: &Route, term: u64, leader: impl Into<Option<u16>>) -> Route {
 }
 
 pub fn write(key: u8) -> Request {
-    Request::Write(Op { key: Key::new(&[key]), expect: Expect::Anything, action: Action::Delete })
+    Request::Write(Box::new(Op {
+        key: Key::new(&[key]),
+        expect: Expect::Anything,
+        action: Action::Delete,
+    }))
 }
 
 pub fn read(key: u8, when: When) -> Request {

@@ -7,7 +7,7 @@
 mod inbox;
 mod workers;
 
-use std::{mem, sync::Arc, time::Duration};
+use std::{mem, sync::Arc, thread, time::Duration};
 
 use tally_clock::Clock;
 use tally_node::{ClientId, Input, Node, Output};
@@ -27,6 +27,11 @@ use crate::{
 
 /// The node sleeps no longer than this, since its timeouts do not count a machine's suspension.
 const LONGEST_SLEEP: Duration = Duration::from_millis(100);
+
+/// Once turns take this long on average, the node lets inputs gather for the rest of the shortest
+/// turn. Every turn wakes several threads and sends several packets, however little it did.
+const BUSY_TURN: Duration = Duration::from_micros(25);
+const SHORTEST_TURN: Duration = Duration::from_micros(250);
 
 pub struct Driver {
     pub config: Config,
@@ -99,12 +104,13 @@ impl Driver {
         tracing::info!("recovered");
         let workers = Workers::start(store, self.inbox.clone(), self.config.member().cores.into());
         let mut batch = Batch::default();
-        let mut sleep = Duration::ZERO;
+        let (mut sleep, mut busy) = (Duration::ZERO, Duration::ZERO);
         let mut unsealed = Some(self.dir.clone());
         loop {
             self.inbox.take(&mut batch, sleep);
             // Only a reading taken after an input arrived can stamp it in real-time order.
             let now = self.clock.now();
+            let began = now.uptime;
             for input in batch.inputs.drain(..) {
                 node.handle(now, input);
             }
@@ -127,6 +133,11 @@ impl Driver {
                     process::spawn("seal", move || _ = dir.seal());
                 }
                 let _ = request.send(status);
+            }
+            let worked = tally_clock::uptime() - began;
+            busy = (busy * 15 + worked) / 16;
+            if busy > BUSY_TURN && worked < SHORTEST_TURN {
+                thread::sleep(SHORTEST_TURN - worked);
             }
             sleep = (wake_at - tally_clock::uptime()).min(LONGEST_SLEEP);
         }

@@ -104,7 +104,8 @@ async fn a_routing_client_cannot_mint_money_or_hurt_the_node() {
     };
 
     let key = tally_ledger::keys::account(AccountId(300));
-    let mint = Request::Write(Op { key, expect: Expect::Anything, action: Action::Add(1) });
+    let mint =
+        Request::Write(Box::new(Op { key, expect: Expect::Anything, action: Action::Add(1) }));
     let calls = vec![Call { id: 1, request: mint }, Call { id: 2, request: Request::Ping }];
     let (mut session, mut replies) = (converse(wire::encode(&calls)).await, Vec::<Reply>::new());
     while replies.len() < 2 {

@@ -32,16 +32,23 @@ pub(super) struct Round {
 }
 
 impl Round {
-    pub fn start(transaction: Arc<Transaction>, ground: &mut Ground) -> Self {
+    /// `stamped` is a timestamp taken when the transaction arrived, and not yet used.
+    pub fn start(
+        transaction: Arc<Transaction>,
+        stamped: Option<Timestamp>,
+        ground: &mut Ground,
+    ) -> Self {
         let Ground { span, rows, turn, out } = ground;
-        let attempt = Attempt(turn.stamper.stamp(turn.clock.latest, rows.floor()));
+        let stamped = stamped.filter(|stamped| *stamped > rows.floor());
+        let attempt =
+            Attempt(stamped.unwrap_or_else(|| turn.stamper.stamp(turn.clock.latest, rows.floor())));
         let mut missing = 0;
         for (op, number) in transaction.ops.iter().zip(0..) {
             if span.contains_key(&op.key) {
                 missing += 1;
                 let ballot =
                     Ballot { id: transaction.id.clone(), attempt, op: number, row: op.key.clone() };
-                rows.write(turn, Writer::Local(ballot), op, out);
+                rows.write(turn, Writer::Local(Box::new(ballot)), op, out);
             }
         }
         let rows = transaction.ops.iter().map(|op| op.key.clone()).collect();
@@ -79,13 +86,14 @@ impl Round {
         for (op, number) in transaction.ops.iter().zip(0..) {
             if !span.contains_key(&op.key) {
                 self.missing += 1;
-                let question = Question(Asked::Vote(Ballot {
+                let question = Question(Asked::Vote(Box::new(Ballot {
                     id: id.clone(),
                     attempt,
                     op: number,
                     row: op.key.clone(),
-                }));
-                let prepare = Request::Prepare { id: id.clone(), attempt, op: op.clone() };
+                })));
+                let prepare =
+                    Request::Prepare { id: id.clone(), attempt, op: Box::new(op.clone()) };
                 out.at_once(Effect::Ask(question, prepare));
             }
         }
@@ -123,5 +131,5 @@ impl Round {
 
 pub(super) fn probe(ballot: Ballot, ground: &mut Ground) {
     let request = Request::Probe { key: ballot.row.clone(), attempt: ballot.attempt };
-    ground.out.at_once(Effect::Ask(Question(Asked::Vote(ballot)), request));
+    ground.out.at_once(Effect::Ask(Question(Asked::Vote(Box::new(ballot))), request));
 }

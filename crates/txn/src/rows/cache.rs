@@ -2,7 +2,7 @@
 
 use foldhash::fast::FixedState;
 use indexmap::IndexMap;
-use tally_storage::Query;
+
 use tally_types::{Head, Key, Timestamp, probe::reached};
 
 use super::Waiter;
@@ -49,7 +49,7 @@ impl Cache {
     /// The row, which starts loading if it is new here.
     pub fn fetch(&mut self, key: &Key, out: &mut Outbox) -> &mut Cached {
         let place = self.rows.get_index_of(key).unwrap_or_else(|| {
-            out.at_once(Effect::Load(key.clone(), Query::Head(key.clone())));
+            out.at_once(Effect::LoadRow(key.clone()));
             self.rows.insert_full(key.clone(), Cached::default()).0
         });
         &mut self.rows[place]

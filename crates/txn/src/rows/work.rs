@@ -54,7 +54,7 @@ pub(crate) enum Writer {
     /// A client, with a lone write.
     Alone(Caller),
     /// This range's coordinator.
-    Local(Ballot),
+    Local(Box<Ballot>),
     /// Another range's coordinator.
     Remote { caller: Caller, id: Key, attempt: Attempt },
 }
@@ -64,9 +64,8 @@ impl Writer {
     pub(super) fn transaction(&self) -> Option<(&Key, Attempt)> {
         match self {
             Self::Alone(_) => None,
-            Self::Local(Ballot { id, attempt, .. }) | Self::Remote { id, attempt, .. } => {
-                Some((id, *attempt))
-            }
+            Self::Local(ballot) => Some((&ballot.id, ballot.attempt)),
+            Self::Remote { id, attempt, .. } => Some((id, *attempt)),
         }
     }
 
