@@ -44,7 +44,8 @@ cluster unable to finish something after the faults had stopped.
   `a_crowd_of_transfers_that_deadlock_on_funds_all_get_an_outcome`.
 - **A replica that could not apply a merge threw its log away while it was still a voter.** It then
   had to refuse every copy that lacked those entries, and a group with no leader had no other. It
-  now keeps the log. Seeds 240 and 15833; it has no scenario of its own yet.
+  now keeps the log. Seeds 240 and 15833; test
+  `a_replica_that_a_merge_overtook_can_still_help_to_elect_a_leader`.
 - **After an overload the cluster did not recover.** A new leaseholder put a hot row's inherited
   intents into its timeline in hash order, which is quadratic. The node froze, lost its leases, and the
   next one did the same. Found by `tallydb bench --rate 300000 --no-reads` on a busy machine, which had

@@ -1,9 +1,11 @@
 //! One scenario for each bug that random runs found. See `journal/bugs.md`.
 
-use futures::future::try_join_all;
-use tally_client::{AccountId, Leg, Transfer, TransferId};
-use tally_sim::{BANK, Dice, Disk, Fault, Layout, Plan, Scene, ms};
-use tally_types::NodeId;
+use futures::future::{join_all, try_join_all};
+use tally_client::{AccountId, Cluster, Leg, Transfer, TransferId, Via};
+use tally_ledger::keys;
+use tally_range::Replica;
+use tally_sim::{BANK, Dice, Disk, Fault, Layout, Plan, Scene, World, ms};
+use tally_types::{NodeId, RangeId, Request, Reshape};
 
 const ALICE: u64 = 10;
 const BOB: u64 = 20;
@@ -142,5 +144,51 @@ fn a_crowd_of_transfers_that_deadlock_on_funds_all_get_an_outcome() {
     });
     let transfers: Vec<_> = transfers.collect();
     scene.ask(async move |teller| try_join_all(transfers.iter().map(|t| teller.transfer(t))).await);
+    scene.verify();
+}
+
+/// Asks what only the directory would, of the range that holds Bob. It returns at once.
+fn reshape(scene: &Scene, change: Reshape) {
+    let (position, change) = (keys::start_of(AccountId(BOB)), Box::new(change));
+    let terminal = scene.teller.terminal().clone();
+    let call =
+        async move { terminal.call(Request::Reshape { position, change }, Via::Route).await };
+    scene.teller.terminal().detach(call);
+}
+
+#[test]
+fn a_replica_that_a_merge_overtook_can_still_help_to_elect_a_leader() {
+    let mut scene = Scene::new(&Layout { latency: ms(10), ..Layout::plain(3) }, &[(ALICE, 1)]);
+    let (left, old, new) = (scene.range_of(ALICE), RangeId(9001), RangeId(9002));
+    let await_state = |scene: &mut Scene, node, range, test: fn(Option<&Replica>) -> bool| {
+        let holds = |world: &mut World| test(world.machine(node).node().unwrap().replica(range));
+        assert!(scene.run_until(ms(1), ms(10_000), holds));
+    };
+    reshape(&scene, Reshape::Split { id: old, pinned: false });
+    scene.run_for(ms(3000));
+    reshape(&scene, Reshape::Merge { range: old, ordered: false });
+    await_state(&mut scene, N1, old, |replica| replica.unwrap().state().frozen);
+
+    // Node 3 misses the merge and the next split, and then hears of the split first.
+    scene.network.cut(&[N3], &[N1, N2]);
+    scene.run_for(ms(2000));
+    reshape(&scene, Reshape::Split { id: new, pinned: false });
+    scene.run_for(ms(1000));
+    scene.ask(async move |teller| teller.client.move_lease(new, N2).await);
+    scene.network.heal();
+    scene.network.cut(&[N3], &[N1]);
+    await_state(&mut scene, N3, new, |replica| replica.is_some());
+
+    // It takes entries that the others will not know to be committed, and stops at the merge.
+    scene.network.heal();
+    let mut payments = Vec::new();
+    while scene.machine(N3).node().unwrap().replica(left).is_some() {
+        payments.push(scene.begin_paying(ALICE, BANK.0, 1));
+        scene.run_for(ms(2));
+    }
+    [N1, N2].into_iter().for_each(|node| scene.cut_power(node));
+    scene.run_for(ms(2000));
+    [N1, N2].into_iter().for_each(|node| scene.start(node));
+    scene.finish(join_all(payments));
     scene.verify();
 }
