@@ -35,7 +35,7 @@ pub use meter::Second;
 pub use run::{Load, measure};
 pub use summary::Summary;
 pub use usage::Usage;
-pub use workload::{Workload, merchant};
+pub use workload::Workload;
 
 /// How long the stages before and after the load wait for a cluster that does not answer.
 const PATIENCE: Duration = Duration::from_secs(120);

@@ -9,6 +9,7 @@ use std::{ops::Range, time::Duration};
 
 use anyhow::{Context, ensure};
 use futures::future::join_all;
+use tally_bench::Workload;
 use tally_client::{
     Account, AccountId, Client, Cluster, Leg, NewAccount, NodeId, Status, Transfer, TransferId,
     Via, When,
@@ -58,7 +59,7 @@ pub fn run(stage: &Stage) -> anyhow::Result<Report> {
         scene.settle(PRELUDE)?;
         let (frozen, stale) = freeze(scene, &client, &purse)?;
 
-        let merchant = tally_bench::merchant(scene.args.accounts, scene.seed);
+        let merchant = Workload::Standard.hot_spot(scene.args.accounts, scene.seed);
         let leader = || {
             let range = scene.runtime.block_on(client.range_of(merchant))?;
             range.leader.context("the merchant's range has no leaseholder")

@@ -2,7 +2,9 @@
 
 use std::collections::BTreeSet;
 
+use clap::ValueEnum;
 use futures::future::join_all;
+use tally_bench::Workload;
 use tally_client::{Counters, RangeInfo};
 
 use crate::{
@@ -16,17 +18,18 @@ const CLIENTS: u32 = 5000;
 const CALM: u32 = 40;
 const HEAT: f64 = 40.0;
 
-pub fn run(stage: &Stage, workload: &str) -> anyhow::Result<Report> {
-    let merchant = tally_bench::merchant(stage.args.accounts, stage.seed);
+pub fn run(stage: &Stage, workload: Workload) -> anyhow::Result<Report> {
+    let spot = workload.hot_spot(stage.args.accounts, stage.seed);
     let span = f64::from(CALM)..f64::from(CALM) + HEAT;
-    let flags = format!("--workload {workload} --clients {CLIENTS} --threads 4 --calm {CALM}");
+    let name = workload.to_possible_value().expect("no workload is hidden");
+    let name = name.get_name();
+    let flags = format!("--workload {name} --clients {CLIENTS} --threads 4 --calm {CALM}");
     let (mut figures, load) = stage.under_load(&flags, |scene| {
-        let range =
-            || Ok::<_, anyhow::Error>(scene.runtime.block_on(scene.client.range_of(merchant))?);
+        let range = || Ok::<_, anyhow::Error>(scene.runtime.block_on(scene.client.range_of(spot))?);
         scene.sleep_until(span.start - 0.2);
         let (cold, before, counted) = (range()?, scene.ranges()?, counters(scene));
         scene.sleep_until(span.start);
-        scene.announce(format_args!("range {} turns hot, at account {}", cold.id, merchant.0));
+        scene.announce(format_args!("range {} turns hot, at account {}", cold.id, spot.0));
 
         let split = scene.watch(HEAT, || Ok(range()?.span() != cold.span()))?;
         scene.sleep_until(span.end);

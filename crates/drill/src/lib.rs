@@ -24,6 +24,7 @@ mod trail;
 use std::path::Path;
 
 use anyhow::ensure;
+use tally_bench::Workload;
 
 use crate::stage::Stage;
 
@@ -83,8 +84,8 @@ enum Drill {
 pub fn run(dir: Option<&Path>, args: &Args) -> anyhow::Result<()> {
     type Script = fn(&Stage) -> anyhow::Result<report::Report>;
     let (nodes, script): (u16, Script) = match args.drill {
-        Drill::HotRange => (10, |stage| heat::run(stage, "hot-range")),
-        Drill::HotAccount => (10, |stage| heat::run(stage, "hot-account")),
+        Drill::HotRange => (10, |stage| heat::run(stage, Workload::HotRange)),
+        Drill::HotAccount => (10, |stage| heat::run(stage, Workload::HotAccount)),
         Drill::GrowShrink => (5, membership::grow_and_shrink),
         Drill::RollingRestart => (5, membership::restart_in_turn),
         Drill::Repair => (10, membership::repair),

@@ -1,6 +1,6 @@
 //! The synthetic workloads.
 
-use std::{collections::BTreeSet, time::Duration};
+use std::{collections::BTreeSet, ops::Range, time::Duration};
 
 use anyhow::ensure;
 use rand::{RngExt, SeedableRng, rngs::SmallRng};
@@ -142,14 +142,23 @@ impl Dice {
     }
 }
 
-/// The account that is hot, or lies in the hot range, in a synthetic workload with this size and seed.
-pub fn merchant(accounts: u64, seed: u64) -> AccountId {
-    Crowd::new(accounts, seed).merchant()
+impl Workload {
+    /// The merchant, or the middle of the hot range, in a run with this size and seed.
+    pub fn hot_spot(self, accounts: u64, seed: u64) -> AccountId {
+        let crowd = Crowd::new(accounts, seed);
+        let Range { start, end } = hot_range(&crowd);
+        if self == Self::HotRange { AccountId(start.midpoint(end)) } else { crowd.merchant() }
+    }
+}
+
+fn hot_range(crowd: &Crowd) -> Range<u64> {
+    let width = (crowd.size / 256).max(2);
+    let start = crowd.merchant().0.min(crowd.size - width + 1);
+    start..start + width
 }
 
 fn in_hot_range(crowd: &Crowd, rng: &mut SmallRng) -> AccountId {
-    let width = (crowd.size / 256).max(2);
-    AccountId(crowd.merchant().0.min(crowd.size - width + 1) + rng.random_range(0..width))
+    AccountId(rng.random_range(hot_range(crowd)))
 }
 
 struct Generator {

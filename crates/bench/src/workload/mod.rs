@@ -7,7 +7,7 @@ mod trace;
 
 use std::{collections::BTreeSet, ops::RangeInclusive, time::Duration};
 
-pub use mix::{Mix, Workload, merchant};
+pub use mix::{Mix, Workload};
 use smallvec::SmallVec;
 use tally_ledger::{AccountId, NewAccount, Transfer, TransferId};
 pub use trace::Trace;
