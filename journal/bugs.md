@@ -46,6 +46,10 @@ cluster unable to finish something after the faults had stopped.
   had to refuse every copy that lacked those entries, and a group with no leader had no other. It
   now keeps the log. Seeds 240 and 15833; test
   `a_replica_that_a_merge_overtook_can_still_help_to_elect_a_leader`.
+- **A node that was removed and added again at once was promoted on the word of its old replica,**
+  which then applied its removal and left the group without a quorum. A learner must now have stored
+  the present descriptor. Seed 206364; test
+  `a_node_that_has_just_left_a_range_gets_no_vote_before_it_has_a_new_replica`.
 - **After an overload the cluster did not recover.** A new leaseholder put a hot row's inherited
   intents into its timeline in hash order, which is quadratic. The node froze, lost its leases, and the
   next one did the same. Found by `tallydb bench --rate 300000 --no-reads` on a busy machine, which had

@@ -192,3 +192,20 @@ fn a_replica_that_a_merge_overtook_can_still_help_to_elect_a_leader() {
     scene.finish(join_all(payments));
     scene.verify();
 }
+
+#[test]
+fn a_node_that_has_just_left_a_range_gets_no_vote_before_it_has_a_new_replica() {
+    let mut scene = Scene::new(&Layout { latency: ms(10), ..Layout::plain(3) }, &[(BOB, 1)]);
+    let range = scene.range_of(BOB);
+    let members = |scene: &Scene| scene.serving(BOB).unwrap().1.descriptor().members().count();
+    reshape(&scene, Reshape::Move { range, from: Some(N3), to: None });
+    while members(&scene) == 3 {
+        scene.run_for(ms(1));
+    }
+    reshape(&scene, Reshape::Move { range, from: None, to: Some(N3) });
+    while !scene.serving(BOB).unwrap().1.descriptor().voters.contains(&N3) {
+        scene.run_for(ms(1));
+    }
+    assert_eq!(scene.status(N3).unwrap().counters.snapshots, 1);
+    scene.verify();
+}

@@ -146,7 +146,7 @@ impl Outlook<'_> {
             (_, Some(node)) if !descriptor.learners.contains(&node) => {
                 Step::Change(MemberChange::AddLearner(node))
             }
-            (_, Some(node)) if !self.is_close(node) => Step::Wait,
+            (_, Some(node)) if !self.is_close(node) || !self.is_current(node) => Step::Wait,
             // A lone voter first needs someone to hand over to.
             _ if descriptor.voters.len() == 1 => {
                 Step::Change(MemberChange::EnterJoint { promote, remove: None })
@@ -177,6 +177,12 @@ impl Outlook<'_> {
 
     fn could_lead(&self, node: NodeId) -> bool {
         self.is_close(node) && self.follower(node).is_some_and(|follower| follower.could_lead)
+    }
+
+    /// A learner that was a member a moment ago may have yet to apply its own removal.
+    fn is_current(&self, node: NodeId) -> bool {
+        let generation = self.state.descriptor.generation;
+        self.follower(node).is_some_and(|follower| follower.flushed_generation == generation)
     }
 
     fn is_close(&self, node: NodeId) -> bool {
