@@ -71,8 +71,8 @@ None gave a wrong answer. The tests are in `crates/sim/tests/regressions.rs`.
 - **Two empty disks could outvote the one full disk.** A leaderless replica offers a copy of itself
   to voters that have none, and two such copies counted like any doubted votes. My first fix, that no
   copy counts towards the majority, left 17 of 1,500 seeds without a leader: a split's child can rightly
-  exist on only two nodes. Now a node that started on an empty or restored disk counts only when no
-  voter is missing. Found both by reading and, on real processes, by the outside check; test
+  exist on only two nodes. Now a node that started on an empty or restored disk never counts towards
+  the majority while a voter is missing. Found both by reading and, on real processes, by the outside check; test
   `two_empty_disks_do_not_outvote_the_one_that_remembers`.
 
 ## Found by review
@@ -86,3 +86,11 @@ None gave a wrong answer. The tests are in `crates/sim/tests/regressions.rs`.
 - **Three nodes that had never restarted could lack a sound quorum,** because a split's child that
   arrived by snapshot was doubted. It now inherits from the confirmed replica that held its keys.
   No test reaches this deliberately.
+
+## Found from outside
+
+- **Two disks rolled back in place, as `rsync` does it, still passed for current.** The seal named a file
+  that never changed. It now names itself and is replaced twice a second. Scenario `two-rewound-disks`;
+  test `an_old_seal_put_back_in_place_does_not_pass`.
+- **Four nodes would not serve if one had lost its disk and another had restarted.** My fix for two lost
+  disks was stricter than it needed to be. Scenario `rollback`.

@@ -128,6 +128,7 @@ impl Node {
                 clock: None,
                 able: false,
                 fit: false,
+                behind: Uptime::ZERO,
                 started: latest,
                 disk,
                 trust_disk: config.trust_disk,

@@ -9,7 +9,7 @@ use tally_types::{
     Descriptor, Interval, NodeId, RangeId, Rejection, Request, Response, Timestamp, Uptime,
 };
 
-use crate::{Child, Disk, RaftMessage};
+use crate::{Child, Disk, RaftMessage, timing::CAUGHT_UP};
 
 /// The node, as a replica sees it.
 pub struct Host {
@@ -23,6 +23,8 @@ pub struct Host {
     pub able: bool,
     /// Whether it should: an unfit node leads only for want of a better one.
     pub fit: bool,
+    /// When it was last found far behind, on any range or in its engine.
+    pub behind: Uptime,
     /// The clock's `latest` when the node started.
     pub started: Timestamp,
     /// What the node could tell about its disk.
@@ -47,6 +49,14 @@ pub struct Host {
     pub rng: SmallRng,
     /// What replicas want done.
     pub out: Actions,
+}
+
+impl Host {
+    /// Whether the node wants more leases. One that is catching up on other ranges would serve a
+    /// new one slowly, however current that one is.
+    pub fn wants_leases(&self) -> bool {
+        self.fit && self.uptime - self.behind > CAUGHT_UP
+    }
 }
 
 /// Whose needs the log is kept for.

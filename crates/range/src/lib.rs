@@ -27,8 +27,8 @@
 //! it has caught up with that leader. A quorum that leans on marked votes needs one more than a
 //! majority. That is safe with one old disk at a time. A node with no data never votes at all: it
 //! first gets a copy of the range, from the leader or, if none can be elected, from any replica.
-//! A node that knows its disk was emptied or restored counts only when no voter is missing, so
-//! any number of those are safe.
+//! A node that knows its disk was emptied or restored can only be that one more, unless no voter is
+//! missing, so any number of those are safe.
 //!
 //! # Left out
 //!

@@ -26,21 +26,23 @@ pub(crate) enum Voice {
 /// node that is not among them. There are three ways:
 ///
 /// - A majority is trusted.
-/// - One more than a majority have their own disks, so that it is still a majority if one is old.
+/// - A majority have their own disks, and there is one more, in case one is old without showing it.
 /// - Everyone is there, so that nothing is gained by waiting, and a majority has some past.
 pub(crate) fn is_sound(descriptor: &Descriptor, voice: impl Fn(NodeId) -> Option<Voice>) -> bool {
     use {Disk::*, Voice::*};
-    [&descriptor.voters, &descriptor.outgoing].into_iter().all(|voters| {
-        let majority = voters.len() / 2 + 1;
-        let count = |counts: fn(&Voice) -> bool| {
-            voters.iter().filter_map(|voter| voice(*voter)).filter(counts).count()
-        };
-        count(|voice| *voice == Trusted) >= majority
-            || count(|voice| matches!(voice, Trusted | Doubted(Own)))
-                >= (majority + 1).min(voters.len())
-            || (count(|_| true) == voters.len()
-                && count(|voice| *voice != Doubted(Blank)) >= majority)
-    })
+    [&descriptor.voters, &descriptor.outgoing].into_iter().filter(|set| !set.is_empty()).all(
+        |voters| {
+            let majority = voters.len() / 2 + 1;
+            let count = |counts: fn(&Voice) -> bool| {
+                voters.iter().filter_map(|voter| voice(*voter)).filter(counts).count()
+            };
+            let (present, own) =
+                (count(|_| true), count(|voice| matches!(voice, Trusted | Doubted(Own))));
+            count(|voice| *voice == Trusted) >= majority
+                || (present > majority && own >= majority)
+                || (present == voters.len() && count(|voice| *voice != Doubted(Blank)) >= majority)
+        },
+    )
 }
 
 /// The highest value that a sound quorum has reached.
@@ -83,11 +85,11 @@ mod tests {
     }
 
     #[test]
-    fn a_disk_known_to_have_forgotten_counts_only_when_nobody_is_missing() {
-        for nodes in ["ttrr-", "ttbb-", "ttdb-", "ttbbb"] {
+    fn a_disk_known_to_have_forgotten_makes_a_majority_only_when_nobody_is_missing() {
+        for nodes in ["ttrr-", "ttbb-", "ttrb-", "ttr--", "ttbbb"] {
             assert!(!sound(&five(), nodes), "{nodes}");
         }
-        for nodes in ["tttb-", "dddbb", "rrrrr"] {
+        for nodes in ["tttb-", "ttdb-", "dddbb", "rrrrr"] {
             assert!(sound(&five(), nodes), "{nodes}");
         }
     }

@@ -28,6 +28,8 @@ pub const DOUBT: Duration = ms(1300);
 pub const QUEUE: Duration = ms(400);
 /// How long a hand-over may take before the leader carries on.
 pub const HAND_OVER: Duration = ms(400);
+/// A node that was far behind takes no lease until it has kept up for this long.
+pub const CAUGHT_UP: Duration = ms(500);
 /// A learner that nobody has asked about for this long is removed.
 pub const IDLE_LEARNER: Duration = ms(30_000);
 

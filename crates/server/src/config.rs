@@ -74,6 +74,11 @@ pub struct Config {
     #[arg(long, env = "TALLYDB_TRUST_DISK")]
     pub trust_disk: bool,
 
+    /// This disk may be a snapshot of a volume. A copy of the files shows by itself, but that does
+    /// not, and two of them at once could otherwise lose commits. It is safe to leave on.
+    #[arg(long, env = "TALLYDB_RESTORED", conflicts_with = "trust_disk")]
+    pub restored: bool,
+
     /// When ranges split, merge and move. The same on every node. Only in the file.
     #[arg(skip)]
     pub policy: Policy,
@@ -158,6 +163,7 @@ impl Config {
         let mut node = tally_node::Config::new(self.member(), self.seed_ids(), rand::random());
         node.epsilon_limit = self.epsilon_limit;
         node.trust_disk = self.trust_disk;
+        node.restored = self.restored;
         node.policy = self.policy.clone();
         node.limits.cached_rows = (self.memory_mib << 20) / 4 / BYTES_PER_CACHED_ROW;
         node

@@ -4,7 +4,7 @@
 //! |---|---|
 //! | `lock` | Locked for as long as a process uses the directory. |
 //! | `identity` | The layout's version, the cluster and the node, under a checksum. |
-//! | `seal` | Which file `identity` was when the node was last whole. No copy matches it. |
+//! | `seal` | Names its own inode, and is replaced twice a second, so no copy of it matches. |
 //! | `store/` | The log and the engine. |
 //! | `corrupt` | Says why the store cannot be trusted. The next start sets the store aside. |
 //! | `damaged-N/` | A store that was set aside. Only an operator deletes it. |
@@ -15,7 +15,7 @@ use std::{
     os::unix::fs::MetadataExt,
     path::{Path, PathBuf},
     thread,
-    time::{Duration, Instant},
+    time::{Duration, Instant, UNIX_EPOCH},
 };
 
 use anyhow::{Context, bail, ensure};
@@ -55,20 +55,21 @@ impl DataDir {
         self.store().exists() || self.path.join("damaged-1").exists()
     }
 
-    /// Notes that the directory, as it lies here, holds all that the node should know.
+    /// Notes that the directory, as it lies here now, holds all that the node should know. A copy
+    /// of the seal is another file, and an old seal written over this one names another file.
     pub fn seal(&self) -> io::Result<()> {
-        if self.is_sealed() { Ok(()) } else { self.write("seal", &self.fingerprint()?) }
+        self.write_with("seal", fingerprint)
     }
 
-    /// False if the files were copied, or the store lost, since the last [`Self::seal`].
+    pub fn unseal(&self) -> io::Result<()> {
+        self.write("seal", "")
+    }
+
+    /// False if files were put back from a copy, or the store lost, since the last [`Self::seal`].
     pub fn is_sealed(&self) -> bool {
-        matches!((read(&self.path.join("seal")), self.fingerprint()), (Ok(Some(seal)), Ok(now)) if seal == now)
-    }
-
-    /// Only the kernel sets these, so no tool that copies files can carry them over.
-    fn fingerprint(&self) -> io::Result<String> {
-        let file = fs::metadata(self.path.join("identity"))?;
-        Ok(format!("inode {}, changed {}.{:09}\n", file.ino(), file.ctime(), file.ctime_nsec()))
+        let path = self.path.join("seal");
+        let actual = File::open(&path).and_then(|file| fingerprint(&file));
+        matches!((read(&path), actual), (Ok(Some(named)), Ok(actual)) if named == actual)
     }
 
     /// Has the next start set the store aside.
@@ -83,7 +84,7 @@ impl DataDir {
         }
         let mut names = (1..).map(|number| self.path.join(format!("damaged-{number}")));
         let aside = names.find(|name| !name.exists()).expect("there is always another number");
-        self.write("seal", "")?;
+        self.unseal()?;
         fs::rename(self.store(), &aside)?;
         tracing::error!(reason, ?aside, "set a corrupt store aside; peers will repair this node");
         self.sync()
@@ -115,13 +116,28 @@ impl DataDir {
 
     /// Replaces a file, durably and all at once.
     fn write(&self, name: &str, text: &str) -> io::Result<()> {
+        self.write_with(name, |_| Ok(text.into()))
+    }
+
+    fn write_with(
+        &self,
+        name: &str,
+        text: impl FnOnce(&File) -> io::Result<String>,
+    ) -> io::Result<()> {
         let draft = self.path.join(name).with_extension("new");
         let mut file = File::create(&draft)?;
-        file.write_all(text.as_bytes())?;
+        file.write_all(text(&file)?.as_bytes())?;
         file.sync_all()?;
         fs::rename(draft, self.path.join(name))?;
         self.sync()
     }
+}
+
+/// Only the kernel sets these, so no tool that copies files can carry them over.
+fn fingerprint(file: &File) -> io::Result<String> {
+    let file = file.metadata()?;
+    let born = file.created().ok().and_then(|at| at.duration_since(UNIX_EPOCH).ok());
+    Ok(format!("inode {}, born {}\n", file.ino(), born.unwrap_or_default().as_nanos()))
 }
 
 fn read(path: &Path) -> io::Result<Option<String>> {
@@ -148,6 +164,19 @@ fn lock(path: &Path) -> anyhow::Result<File> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn an_old_seal_put_back_in_place_does_not_pass() {
+        let home = tempfile::tempdir().unwrap();
+        let dir = DataDir::open(home.path(), "test", 1).unwrap();
+        assert!(!dir.is_sealed());
+        dir.seal().unwrap();
+        let old = fs::read(home.path().join("seal")).unwrap();
+        dir.seal().unwrap();
+        assert!(dir.is_sealed());
+        fs::write(home.path().join("seal"), old).unwrap();
+        assert!(!dir.is_sealed());
+    }
 
     fn used() -> tempfile::TempDir {
         let root = tempfile::tempdir().unwrap();

@@ -110,7 +110,7 @@ impl Node {
             member: self.config.member.clone(),
             health: Health {
                 epsilon: self.reading.map_or(Duration::MAX, Interval::epsilon),
-                fit: self.host.fit,
+                fit: self.host.wants_leases(),
             },
             leases: self.replicas.iter().filter_map(Replica::status).collect(),
             strays: strays.map(|replica| replica.descriptor().clone()).collect(),

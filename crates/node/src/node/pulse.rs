@@ -6,7 +6,7 @@ use tally_range::{Beat, LogPressure, Renewal, Support, timing};
 use tally_storage::Query;
 use tally_types::{NodeId, RangeId, probe::reached};
 
-use super::{Node, queries::Job};
+use super::{MOST_BACKLOG, Node, queries::Job};
 use crate::frame::{Echo, Pulse, Vitals};
 
 /// A changing range's size is estimated this often.
@@ -18,6 +18,9 @@ impl Node {
     pub(super) fn beat(&mut self) {
         let now = self.host.uptime;
         self.log.forgive();
+        if self.engine.backlog() > MOST_BACKLOG / 8 {
+            self.host.behind = now;
+        }
         self.monitor.review(self.vitals(), self.log.stalled(now), now);
 
         let log_bytes: u64 = self.replicas.iter().map(|replica| replica.log_bytes()).sum();

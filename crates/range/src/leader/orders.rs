@@ -17,7 +17,7 @@ use crate::{
 
 /// A follower that has fewer entries than this to apply can serve at once. It is about half a
 /// second of a busy range's log, since news of a follower is up to a beat old.
-const CLOSE_BEHIND: u64 = 256;
+pub(crate) const CLOSE_BEHIND: u64 = 256;
 /// Locks travel in the same entry as a merging range's data.
 const MOST_LOCK_BYTES: usize = 1 << 20;
 

@@ -4,8 +4,8 @@ use tally_types::{NodeId, Timestamp};
 
 use super::Replica;
 use crate::{
-    Beat, Event, Host, LogPressure, Renewal, Stance, Support, message::Follower, quorum::Voice,
-    safe_time::Safe,
+    Beat, Event, Host, LogPressure, Renewal, Stance, Support, leader::CLOSE_BEHIND,
+    message::Follower, quorum::Voice, safe_time::Safe,
 };
 
 impl Replica {
@@ -76,6 +76,9 @@ impl Replica {
             self.follow_role(host);
             self.safe.learn(beat.safe, self.state.applied.index);
             self.shared = beat.shared;
+            if beat.last_index > self.state.applied.index + CLOSE_BEHIND {
+                host.behind = host.uptime;
+            }
             Stance::Follows(self.promise(until, host))
         } else {
             Stance::Ahead(self.group.term())
@@ -89,7 +92,7 @@ impl Replica {
             promised_before: self.promises.give(self.group.term(), until),
             voice: self.group.standing.support(host),
             confirmed: self.is_confirmed(),
-            could_lead: host.fit,
+            could_lead: host.wants_leases(),
             last_index: self.group.last_index(),
             applied: self.state.applied.index,
             flushed_generation: self.saves.as_of(host.flushed).generation,

@@ -33,6 +33,9 @@ const LONGEST_SLEEP: Duration = Duration::from_millis(100);
 const BUSY_TURN: Duration = Duration::from_micros(25);
 const SHORTEST_TURN: Duration = Duration::from_micros(250);
 
+/// A copy of the data directory is known for one if it is at least this much out of date.
+const SEAL_EVERY: Duration = Duration::from_millis(500);
+
 pub struct Driver {
     pub config: Config,
     pub dir: Arc<DataDir>,
@@ -66,8 +69,9 @@ impl Driver {
         let mut config = self.config.node();
         // An empty disk has forgotten its votes, whatever the operator believes.
         config.trust_disk &= self.dir.store().exists();
-        config.restored = !self.dir.is_sealed();
+        config.restored |= !self.dir.is_sealed() || !self.dir.store().exists();
         if config.restored {
+            self.dir.unseal().map_err(|error| Error::Io(error.to_string()))?;
             tracing::warn!("the data directory is new or a copy; peers will bring it up to date");
         }
         let store = Arc::new(Store::open(self.dir.clone(), &self.config, self.disk.clone())?);
@@ -106,6 +110,7 @@ impl Driver {
         let mut batch = Batch::default();
         let (mut sleep, mut busy) = (Duration::ZERO, Duration::ZERO);
         let mut unsealed = Some(self.dir.clone());
+        keep_sealing(unsealed.take_if(|dir| dir.is_sealed()));
         loop {
             self.inbox.take(&mut batch, sleep);
             // Only a reading taken after an input arrived can stamp it in real-time order.
@@ -128,10 +133,7 @@ impl Driver {
             }
             for request in batch.status_requests.drain(..) {
                 let status = node.status(now);
-                if let Some(dir) = unsealed.take_if(|_| status.ready) {
-                    // If this fails, the next start is merely more careful.
-                    process::spawn("seal", move || _ = dir.seal());
-                }
+                keep_sealing(unsealed.take_if(|_| status.ready));
                 let _ = request.send(status);
             }
             let worked = tally_clock::uptime() - began;
@@ -142,4 +144,15 @@ impl Driver {
             sleep = (wake_at - tally_clock::uptime()).min(LONGEST_SLEEP);
         }
     }
+}
+
+fn keep_sealing(dir: Option<Arc<DataDir>>) {
+    let Some(dir) = dir else { return };
+    process::spawn("seal", move || {
+        loop {
+            // On a full disk the last seal stands.
+            let _ = dir.seal();
+            thread::sleep(SEAL_EVERY);
+        }
+    });
 }
