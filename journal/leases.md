@@ -51,3 +51,19 @@ Writing it down showed three holes in "four of five" alone:
 
 What it costs: with two nodes down, restarting a third stops its ranges until a fourth is back, even if
 its disk was fine. Nothing can tell that case from the dangerous one. `--trust-disk` overrides it.
+
+## Two lost disks
+
+I took "one old disk at a time" for enough. The outside check lost commits with two, three times over:
+two empty disks, two copies, and two restored in place. Two is a minority, so that had to change.
+
+| Option | Two lost disks | Cost |
+|---|---|---|
+| Unconfirmed votes need all five | Safe | After a power cut, one dead node stops the cluster until an operator steps in |
+| No replica made from a copy counts towards a majority | Safe if empty | 17 of 1,500 seeds never elect again |
+| A node that knows it forgot counts only if nobody is missing | Safe | Four live nodes refuse, if one was emptied and another restarted |
+| **It may be the fourth vote, but not one of the three** | Safe if they show | None found |
+
+An empty disk shows by itself. A copy shows because the data directory's `seal` names its own inode and
+birth time, and is replaced twice a second. A snapshot of a whole volume does not show, so `--restored`
+lets an operator say so, and leaving that on gives the first option.

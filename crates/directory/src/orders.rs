@@ -223,11 +223,11 @@ fn is_pinned_at(entry: &Entry, at: &Position) -> bool {
 fn check(order: &Order, atlas: &Atlas, roster: &Roster) -> Result<Option<Change>, String> {
     let voters = |range: RangeId| match atlas.get(range) {
         Some(entry) => Ok(&entry.descriptor().voters),
-        None => Err(format!("there is no range {range}")),
+        None => Err(format!("range: there is no range {range}")),
     };
-    let duty = |node: NodeId| match roster.get(node) {
+    let duty = |field: &str, node: NodeId| match roster.get(node) {
         Some(known) => Ok(known.duty),
-        None => Err(format!("there is no node {node}")),
+        None => Err(format!("{field}: there is no node {node}")),
     };
     match *order {
         Order::Split(ref at) => {
@@ -239,32 +239,32 @@ fn check(order: &Order, atlas: &Atlas, roster: &Roster) -> Result<Option<Change>
             Ok(entry.map(|entry| Change { range: entry.descriptor().id, step }))
         }
         Order::Move { range, from, to } => {
-            let (voters, _, duty) = (voters(range)?, duty(from)?, duty(to)?);
+            let (voters, _, duty) = (voters(range)?, duty("from", from)?, duty("to", to)?);
             match (voters.contains(&from), voters.contains(&to)) {
-                _ if from == to => Err(format!("node {to} is both source and target")),
-                (true, true) => Err(format!("node {to} already holds range {range}")),
-                (false, false) => Err(format!("node {from} does not hold range {range}")),
+                _ if from == to => Err(format!("to: node {to} is both source and target")),
+                (true, true) => Err(format!("to: node {to} already holds range {range}")),
+                (false, false) => Err(format!("from: node {from} does not hold range {range}")),
                 (true, false) if duty == Duty::Decommission => {
-                    Err(format!("node {to} is being decommissioned"))
+                    Err(format!("to: node {to} is being decommissioned"))
                 }
                 _ => {
                     Ok(Some(Change { range, step: Step::Move { from: Some(from), to: Some(to) } }))
                 }
             }
         }
-        Order::Lease { range, to } => match (voters(range)?, duty(to)?) {
+        Order::Lease { range, to } => match (voters(range)?, duty("to", to)?) {
             (voters, _) if voters.contains(&to) => {
                 Ok(Some(Change { range, step: Step::Lease(to) }))
             }
-            _ => Err(format!("node {to} is not a voter of range {range}")),
+            _ => Err(format!("to: node {to} is not a voter of range {range}")),
         },
         Order::Merge(range) => match atlas.get(range).map(|entry| &entry.descriptor().span.start) {
             Some(start) if *start > Span::of_prefix(DIRECTORY_PREFIX).end => {
                 Ok(Some(Change { range, step: Step::Merge }))
             }
-            Some(_) => Err(format!("no range of data comes before range {range}")),
-            None => Err(format!("there is no range {range}")),
+            Some(_) => Err(format!("range: no range of data comes before range {range}")),
+            None => Err(format!("range: there is no range {range}")),
         },
-        Order::Assign(node, _) => duty(node).map(|_| None),
+        Order::Assign(node, _) => duty("node", node).map(|_| None),
     }
 }

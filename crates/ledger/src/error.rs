@@ -73,7 +73,11 @@ impl From<Failure> for Error {
             Failure::Unavailable => Self::Unavailable,
             Failure::ClockUncertain => Self::ClockUncertain,
             Failure::Overloaded => Self::Overloaded,
-            Failure::Invalid(problem) => Invalid::new("request", problem).into(),
+            Failure::Invalid(reason) => {
+                let named = reason.split_once(": ").filter(|(field, _)| !field.contains(' '));
+                let (field, problem) = named.unwrap_or(("request", &reason));
+                Invalid::new(field, problem).into()
+            }
             Failure::OutcomeUnknown => Self::OutcomeUnknown,
         }
     }

@@ -205,7 +205,7 @@ pub enum Rejection {
     ClockUncertain,
     /// The node has too much to do.
     Overloaded,
-    /// The request can never succeed, for this reason.
+    /// The request can never succeed, for this reason, which may begin `field: `.
     Invalid(String),
 }
 

@@ -143,16 +143,16 @@ fn an_order_that_makes_no_sense_says_why() {
     for (order, reason) in [
         (Order::Split(Position::first()), outside),
         (Order::Split(Position::last()), outside),
-        (shift(1, 9), "there is no node 9"),
-        (shift(1, 1), "node 1 is both source and target"),
-        (shift(1, 2), "node 2 already holds range 2"),
-        (shift(7, 6), "node 7 does not hold range 2"),
-        (shift(1, 7), "node 7 is being decommissioned"),
-        (Order::Lease { range: RangeId(99), to: NodeId(1) }, "there is no range 99"),
-        (Order::Lease { range: DATA, to: NodeId(6) }, "node 6 is not a voter of range 2"),
-        (Order::Merge(RangeId::DIRECTORY), "no range of data comes before range 1"),
-        (Order::Merge(DATA), "no range of data comes before range 2"),
-        (Order::Assign(NodeId(9), Duty::Serve), "there is no node 9"),
+        (shift(1, 9), "to: there is no node 9"),
+        (shift(1, 1), "to: node 1 is both source and target"),
+        (shift(1, 2), "to: node 2 already holds range 2"),
+        (shift(7, 6), "from: node 7 does not hold range 2"),
+        (shift(1, 7), "to: node 7 is being decommissioned"),
+        (Order::Lease { range: RangeId(99), to: NodeId(1) }, "range: there is no range 99"),
+        (Order::Lease { range: DATA, to: NodeId(6) }, "to: node 6 is not a voter of range 2"),
+        (Order::Merge(RangeId::DIRECTORY), "range: no range of data comes before range 1"),
+        (Order::Merge(DATA), "range: no range of data comes before range 2"),
+        (Order::Assign(NodeId(9), Duty::Serve), "node: there is no node 9"),
     ] {
         assert_eq!(toy.order(order), Err(Rejection::Invalid(reason.into())));
     }
