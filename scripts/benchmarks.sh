@@ -23,6 +23,8 @@ The environment may set:
   TALLYDB     the binary [target/release/tallydb]
   ACCOUNTS    how many accounts [5000000]
   DURATION    seconds measured in each case [20], after WARMUP seconds [3]
+  SEED        picks the hot accounts, which are the same in every case [random]
+  PATIENCE    seconds after which a case is abandoned [300 more than twice DURATION]
   DETAIL      also print some of: timeline, threads, symbols (which needs perf)
 USAGE
     exit 2
@@ -32,6 +34,7 @@ tallydb=${TALLYDB:-target/release/tallydb}
 accounts=${ACCOUNTS:-5000000}
 duration=${DURATION:-20}
 warmup=${WARMUP:-3}
+seed=${SEED:-$RANDOM}
 patience=${PATIENCE:-$((duration * 2 + 300))}
 
 wants() { [[ ${DETAIL:-} == *$1* ]]; }
@@ -75,7 +78,7 @@ threads() {
 # Prints where the state machine's thread spent its time, over all nodes.
 symbols() {
     perf report -i "$work/perf" --comm tally-node --percentage relative --sort symbol --stdio 2>/dev/null |
-        awk '/%/ && !/^#/ && n++ < 14 {
+        awk '/%/ && !/^#/ && n++ < 10 {
                 share = $1; $1 = $2 = ""; gsub(/ +- +- *$|::h[0-9a-f]+| /, "")
                 printf "%s %.1f %s", (n == 1 ? "  hot" : ","), share, substr($0, length($0) > 28 ? length($0) - 27 : 1)
             } END { print "" }'
@@ -86,7 +89,7 @@ bench() {
     : >"$work/log" >"$work/detail"
     rm -f "$work/perf"
     timeout --foreground -k 2 "$patience" "$tallydb" bench --accounts "$accounts" --seconds "$duration" \
-        --warmup "$warmup" --quiet --json "$@" >"$work/json" 2>"$work/log" &
+        --warmup "$warmup" --seed "$seed" --quiet --json "$@" >"$work/json" 2>"$work/log" &
     local generator=$!
     await_load $generator
     ${meanwhile:-observe}
@@ -109,8 +112,9 @@ kill_a_node() { sleep $((duration / 3)); lab kill 2; }
 
 figures='
     def r: . * 10 | round / 10;
-    ([.committed + .declined, 0] | max) as $transfers |
+    (.committed + .declined) as $transfers |
     "\($name) tps=\(.committed_per_second | round) declined=\(.declined) failed=\(.failed)+\(.reads_failed)" +
+    (.failures | to_entries | map(" \(.key)=\(.value)") | join("")) +
     " commit=\(.commit_min_ms | r)/\(.commit_p50_ms | r)/\(.commit_p99_ms | r)" +
     " rps=\(.reads / .seconds | round) read=\(.read_p50_ms | r)/\(.read_p99_ms | r)" +
     " audit=\(.audit_max_ms | round)" +
