@@ -50,6 +50,7 @@ mod rows;
 mod stamper;
 mod tenure;
 mod timeline;
+mod variant;
 
 pub use locks::Locks;
 pub use outbox::{Caller, Effect, Origin, Past, Question};
