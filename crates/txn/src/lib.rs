@@ -50,7 +50,6 @@ mod rows;
 mod stamper;
 mod tenure;
 mod timeline;
-mod variant;
 
 pub use locks::Locks;
 pub use outbox::{Caller, Effect, Origin, Past, Question};

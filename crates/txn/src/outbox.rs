@@ -63,8 +63,6 @@ pub enum Effect {
     ReadPast(Caller, Past),
     /// Send a request, and bring the result to [`Tenure::hear`](crate::Tenure::hear).
     Ask(Question, Request),
-    /// Once this timestamp has passed, tell the tenure again that the attempt committed at it.
-    Remind(Question, Timestamp),
     /// Send a request once, expecting no answer.
     Tell(Request),
     /// Bring a row's head to [`Tenure::loaded`](crate::Tenure::loaded).

@@ -1,7 +1,6 @@
 //! The participant's side of a tenure: reading rows, preparing them, and settling their intents.
 
 mod cache;
-mod queues;
 mod work;
 
 use std::{collections::VecDeque, time::Duration};
@@ -23,7 +22,6 @@ use crate::{
     outbox::{Asked, Effect, Outbox, Question},
     row::{Judgement, judge, perform},
     timeline::{ALWAYS, Escrow, Slot},
-    variant::{EXCLUSIVE, HELD},
 };
 
 /// How long an attempt waits for a younger one. Every deadlock has such a wait, so it ends them.
@@ -48,8 +46,6 @@ struct Held {
 enum Fate {
     Awaited,
     Inquired,
-    /// Committed, and held until its timestamp has passed.
-    Decided,
     /// Known only in memory, until it settles. A later tenure would just ask again.
     Committed,
 }
@@ -65,13 +61,12 @@ pub(crate) struct Rows {
     waiters: usize,
     /// Attempts that wait for younger ones: when they began to, and where.
     impatient: VecDeque<(Uptime, Key, Timestamp)>,
-    queues: Map<Key, queues::Queue>,
 }
 
 impl Rows {
     pub fn new(floor: Timestamp, locks: &Table, now: Uptime, out: &mut Outbox) -> Self {
-        let (cache, held, impatient, queues) = Default::default();
-        let mut rows = Self { cache, held, floor, high: floor, waiters: 0, impatient, queues };
+        let (cache, held, impatient) = Default::default();
+        let mut rows = Self { cache, held, floor, high: floor, waiters: 0, impatient };
         // Timelines grow cheaply only at the back and shrink only at the front. In any other order
         // a hot row's pile takes longer to inherit than the lease lasts.
         let mut intents: Vec<_> = locks.intents.iter().collect();
@@ -167,13 +162,6 @@ impl Rows {
             return row.timeline().wait(Timestamp::ZERO, waiter(writer));
         };
 
-        let taken = row.timeline.as_ref().is_some_and(|timeline| timeline.escrow.holders > 0);
-        if let Some(attempt) = attempt.filter(|_| taken && *EXCLUSIVE) {
-            self.waiters += 1;
-            let queue = self.queues.entry(op.key.clone()).or_default();
-            return queue.entry(attempt).or_default().push((writer, op.clone()));
-        }
-
         // The coordinator's timestamp is the oldest that will do, and so the least to wait out.
         let floor = self.floor.max(row.floor).max(head.written);
         let offered = attempt.map(|attempt| attempt.0).filter(|offered| *offered > floor);
@@ -227,9 +215,6 @@ impl Rows {
         verdict: Verdict,
         out: &mut Outbox,
     ) {
-        if *EXCLUSIVE && verdict == Verdict::Abort {
-            self.dequeue(key, attempt, out);
-        }
         let name = (attempt, key.clone());
         let Some(held) = self.held.get_mut(&name).filter(|held| held.fate != Fate::Committed)
         else {
@@ -238,11 +223,6 @@ impl Rows {
         let row = self.cache.get(key).expect("a row with an intent stays cached");
         let Intent { prepared, action, .. } = &held.intent;
         match verdict {
-            Verdict::Commit(at) if *HELD && turn.clock.earliest <= at => {
-                held.fate = Fate::Decided;
-                let question = Question(Asked::Verdict { key: Box::new(key.clone()), attempt });
-                return out.at_once(Effect::Remind(question, at));
-            }
             Verdict::Commit(at) if at >= *prepared => {
                 row.timeline().commit(*prepared, action, at);
                 row.floor = row.floor.max(at);
@@ -260,7 +240,6 @@ impl Rows {
             }
         }
         self.advance(turn, key, out);
-        self.grant(turn, key, out);
     }
 
     /// Notes that an inquiry came to nothing, so that it is made again.
@@ -275,7 +254,6 @@ impl Rows {
         let row = self.cache.get(key).expect("a loading row stays cached");
         assert!(row.head.replace(head).is_none(), "a row was loaded twice");
         self.advance(turn, key, out);
-        self.grant(turn, key, out);
     }
 
     /// Works through a row's timeline, up to its first undecided intent.
@@ -326,7 +304,6 @@ impl Rows {
 
     /// Sends back the attempts that have waited too long for younger ones.
     pub fn break_deadlocks(&mut self, now: Uptime, out: &mut Outbox) {
-        self.break_queues(now, out);
         while let Some((_, key, at)) = self.impatient.pop_front_if(|next| now - next.0 >= PATIENCE)
         {
             let timeline = self.cache.get(&key).and_then(|row| row.timeline.as_mut());
@@ -378,8 +355,7 @@ impl Rows {
     }
 
     /// Sends every waiter away, and returns the highest floor that is not in the log.
-    pub fn end(mut self, out: &mut Outbox) -> Timestamp {
-        self.dismiss_queues(out);
+    pub fn end(self, out: &mut Outbox) -> Timestamp {
         for waiter in self.cache.into_waiters() {
             waiter.work.give_up(Rejection::Redirect(Vec::new()), out);
         }

@@ -7,8 +7,7 @@ use tally_range::TenureId;
 use tally_storage::Query;
 use tally_txn::{Caller, Effect, Origin, Question};
 use tally_types::{
-    Interval, RangeId, Rejection, Reply, Request, Response, Route, Timestamp, Uptime, Verdict,
-    When,
+    Interval, RangeId, Rejection, Reply, Request, Response, Route, Timestamp, Uptime, When,
     probe::{Bug, planted},
 };
 
@@ -50,7 +49,6 @@ struct Postponed {
 #[derive(Debug)]
 pub(super) struct Calls {
     pub gate: Gate<(Origin, Reply)>,
-    reminders: Gate<(TenureId, Question, Timestamp)>,
     postponed: BTreeMap<(Uptime, u64), Postponed>,
     postponements: u64,
     /// Counted at each tick, and raised for each commit taken since.
@@ -63,24 +61,12 @@ pub(super) struct Calls {
 impl Calls {
     pub fn new() -> Self {
         let (postponed, postponements, open_commits, replies, spare) = Default::default();
-        Self {
-            gate: Gate::new(),
-            reminders: Gate::new(),
-            postponed,
-            postponements,
-            open_commits,
-            replies,
-            spare,
-        }
+        Self { gate: Gate::new(), postponed, postponements, open_commits, replies, spare }
     }
 
     pub fn next_due(&self, clock: Option<Interval>, now: Uptime) -> Option<Uptime> {
         let gate = self.gate.next_in(clock).map(|wait| now + wait.max(GATE_GRAIN));
-        let reminder = self.reminders.next_in(clock).map(|wait| now + wait.max(GATE_GRAIN));
-        gate.into_iter()
-            .chain(reminder)
-            .chain(self.postponed.keys().next().map(|(due, _)| *due))
-            .min()
+        gate.into_iter().chain(self.postponed.keys().next().map(|(due, _)| *due)).min()
     }
 
     pub fn take_replies(&mut self) -> Vec<(ClientId, Vec<Reply>)> {
@@ -182,10 +168,6 @@ impl Node {
         {
             self.deliver(origin, reply);
         }
-        while let Some((id, question, at)) = self.calls.reminders.release(self.host.clock) {
-            let verdict = Ok(Response::Verdict(Verdict::Commit(at)));
-            self.with(id.range, |replica, host| replica.hear(id, question, verdict, host));
-        }
     }
 
     pub(super) fn reject(&mut self, caller: Caller, rejection: Rejection) {
@@ -256,9 +238,6 @@ impl Node {
             Effect::ReadPast(caller, past) => self.read_past(caller, past),
             Effect::Ask(question, request) => {
                 self.send(request, ERRAND_DEADLINE, Errand::Tenure(tenure, question))
-            }
-            Effect::Remind(question, at) => {
-                self.calls.reminders.pass((tenure, question, at), at, None);
             }
             Effect::Tell(request) => self.send(request, ERRAND_DEADLINE, Errand::Notice),
             Effect::LoadRow(key) => {
