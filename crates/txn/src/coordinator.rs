@@ -2,12 +2,7 @@
 
 mod round;
 
-use std::{
-    collections::VecDeque,
-    env, mem,
-    sync::{Arc, LazyLock},
-    time::Duration,
-};
+use std::{collections::VecDeque, mem, sync::Arc, time::Duration};
 
 use smallvec::SmallVec;
 use tally_storage::Change;
@@ -29,9 +24,6 @@ use crate::{
 const LONGEST_WAIT: Duration = Duration::from_millis(1500);
 /// How many callers may wait on one id.
 const MOST_WAITING: usize = 8192;
-
-/// An experiment: nobody is told of a commit until its record is durable.
-static TWO_PHASE: LazyLock<bool> = LazyLock::new(|| env::var_os("VARIANT_TWO_PHASE").is_some());
 
 /// The rest of the tenure, as the coordinator uses it.
 pub(crate) struct Ground<'a, 'b> {
@@ -202,7 +194,6 @@ impl Coordinator {
 
         let recorded_in = ground.out.draft.so_far();
         let certain_at = round.claimed_in().filter(|_| record.outcome == Outcome::Committed);
-        let certain_at = certain_at.filter(|_| !*TWO_PHASE);
         for Waiting { caller, want, .. } in waiting {
             let index = if let Want::Verdict(_) = want { None } else { certain_at };
             let reply = answer(caller, &want, Some(&record));
