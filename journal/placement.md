@@ -66,3 +66,17 @@ directory's node will show in its latency, and the first thing to fix at ten tim
   stops at 18%, with bytes at 12%: when load follows the data, a cell cannot have more of one
   without more of the other. The test now asks for evenness within that node's cell.
 - Zones of unequal size cannot be even in bytes, since each holds a whole copy: 40% with 7 nodes.
+
+## On real processes
+
+[docs/drills.md](../docs/drills.md) has the figures.
+
+- **A hot account's own replicas did not move in any of four runs.** It is cut out within three
+  seconds, and then other ranges' leases leave its node and, in some runs, their replicas leave its cell.
+  Moving it instead would only tip the balance the other way, so this was left as it is.
+- **A lab's late nodes claimed fewer cores than its first,** each a share of the machine as it was then
+  divided, and placement balances load by the core. All of a lab's nodes now claim the same.
+- A node receives two replicas at once, and with two nodes in a zone all of a dead one's go to the
+  other. In one run 45 small ones took 31 s, and in a later one, on newer code, 40 took 10 s.
+- One run of `hot-range` seemed never to split. The drill was watching the first hot account, which lay
+  at the end of a cool range, while the next range split in good time. It now watches the middle one.

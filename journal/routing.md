@@ -89,3 +89,22 @@ machine that was busy with other work, in µs per read:
 Tokio's channel was the first choice, and a wrong one. It charges the awaiting task's budget, and
 once that is spent, a task that awaits thousands of results polls the rest in vain. A gateway that
 serves a batch is just such a task.
+
+## What the drills changed
+
+All from `tallydb lab drill hot-range` and `hot-account`: ten nodes, 5,000 clients, 5,000 transfers a
+second, on a machine with a load average of 80 to 200.
+
+- **Gaps went to the directory too soon.** One node that did not know a route was enough for a look-up.
+  Two runs had 788 and 537 look-ups in the 40 s of heat, and one client made two. A client that has
+  looked up before now first asks as many nodes as the range beside the gap has replicas. Four later runs
+  had 7 to 241, and no client made more than one. Nothing enforces that limit: it is only likely.
+- **Counting redirects per change took three tries.** Putting them down to the route that they *taught*
+  charged a redirect that taught nothing to the change before. Putting them down to the route that
+  *earned* them is right, but a running maximum could not tell the heat from the cold start before it.
+  The router now counts first, second and later redirects apart. A client gets one for each request that
+  it has under way to the range, so a busy client can exceed two, and these quiet ones do not.
+- **A wrong guess.** I took the third redirects for calls that a hand-over had interrupted, coming back to
+  the same node, and had the replica hold them until the successor was known. The test written for that
+  passed without it: the router already probes, and does not resend, when a leader names no other. It
+  was taken out again.
