@@ -94,3 +94,10 @@ None gave a wrong answer. The tests are in `crates/sim/tests/regressions.rs`.
   test `an_old_seal_put_back_in_place_does_not_pass`.
 - **Four nodes would not serve if one had lost its disk and another had restarted.** My fix for two lost
   disks was stricter than it needed to be. Scenario `rollback`.
+
+## Found on separate machines
+
+- **Twenty nodes did not come back from a restart.** The directory's lease went to a node that was not a
+  seed. The others were redirected to it, but only the directory gave out addresses, so they waited for
+  good; a new node could not have joined either. A lab makes every node a seed, which hid it. A seed is
+  now asked for an unknown address. Test `two_nodes_that_know_only_a_seed_find_each_other`.

@@ -113,7 +113,7 @@ impl Host {
     /// Waits until every guest's requests have ended, and adds what they measured to `share`.
     pub fn collect(&mut self, share: &mut Share) -> anyhow::Result<()> {
         for guest in &mut self.guests {
-            share.add(receive(guest).context("a machine left during the load")?);
+            share.add(receive(guest).context("cannot get a machine's figures")?);
         }
         Ok(())
     }

@@ -26,13 +26,15 @@ pub struct Hello {
     pub purpose: Purpose,
 }
 
-/// What a connection carries. The two are apart so that pushing back on calls holds up no frame.
+/// What a connection carries. Calls are apart so that pushing back on them holds up no frame.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Purpose {
     /// The dialler's frames.
     Frames,
     /// The calls of the dialler's gateway, and their replies.
     Calls,
+    /// The nodes that the other side knows of, once.
+    Members,
 }
 
 impl Hello {

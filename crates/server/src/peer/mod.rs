@@ -5,6 +5,7 @@
 //! reached or does not keep up; the protocol sends again what still matters.
 //!
 //! Addresses come from the seeds, then the directory, then the hellos of nodes that dial this one.
+//! A seed is asked for any other, since the way to the directory may lead through it.
 //! Anything that a stranger sends only closes its own connection. A node that knows the cluster's
 //! name is trusted: there is no authentication yet.
 
@@ -22,6 +23,7 @@ use std::{
 
 use futures::{Stream, StreamExt, stream};
 use parking_lot::{Mutex, RwLock};
+use rand::seq::IteratorRandom;
 use tally_node::{Frame, Input};
 use tally_types::{Map, Member, NodeId};
 use tokio::{
@@ -65,10 +67,20 @@ pub struct Peers {
 #[derive(Default)]
 struct AddressBook {
     seeds: Map<NodeId, String>,
-    /// As the directory last listed them.
+    /// As the directory last listed them, or a seed knew them.
     listed: Map<NodeId, Member>,
     /// As they last described themselves. A node that moved says so before the directory knows.
     heard: Map<NodeId, Member>,
+}
+
+impl AddressBook {
+    fn addresses(&self, node: NodeId) -> Vec<String> {
+        let known = [&self.heard, &self.listed].map(|map| map.get(&node).map(|it| &it.peer));
+        let all = known.into_iter().chain([self.seeds.get(&node)]);
+        let mut addresses: Vec<_> = all.flatten().cloned().collect();
+        addresses.dedup();
+        addresses
+    }
 }
 
 impl Peers {
@@ -159,12 +171,12 @@ impl Peers {
 
     /// Tries each address that a node may have.
     pub async fn dial(&self, to: NodeId, purpose: Purpose) -> io::Result<(Incoming, Outgoing)> {
-        let mut addresses: Vec<String> = {
-            let book = self.book.read();
-            let known = [&book.heard, &book.listed].map(|map| map.get(&to).map(|it| &it.peer));
-            known.into_iter().chain([book.seeds.get(&to)]).flatten().cloned().collect()
-        };
-        addresses.dedup();
+        if self.book.read().addresses(to).is_empty()
+            && let Err(error) = self.ask_a_seed().await
+        {
+            tracing::debug!(%error, "a seed did not answer");
+        }
+        let addresses = self.book.read().addresses(to);
         let mut result = Err(io::Error::new(ErrorKind::NotFound, "its address is not known"));
         for address in addresses {
             result = self.dial_at(&address, to, purpose).await;
@@ -173,6 +185,17 @@ impl Peers {
             }
         }
         result
+    }
+
+    /// Learns of the nodes that one of the seeds knows of.
+    async fn ask_a_seed(&self) -> io::Result<()> {
+        let others = self.book.read().seeds.clone().into_iter().filter(|seed| seed.0 != self.me.id);
+        let Some((seed, address)) = others.choose(&mut rand::rng()) else { return Ok(()) };
+        let (mut incoming, _keep_open) = self.dial_at(&address, seed, Purpose::Members).await?;
+        let members: Vec<Member> = timeout(HANDSHAKE, incoming.next()).await??;
+        let mut book = self.book.write();
+        members.into_iter().for_each(|member| _ = book.listed.entry(member.id).or_insert(member));
+        Ok(())
     }
 
     async fn dial_at(
@@ -237,6 +260,9 @@ impl Peers {
                 loop {
                     self.inbox.post_frame(incoming.next().await?).await;
                 }
+            }
+            Purpose::Members => {
+                path.attach(socket).1.send_all(stream::iter([Sent::now(self.members())])).await
             }
             Purpose::Calls => {
                 let (socket, sessions) = (socket.into_std()?, self.sessions.clone());

@@ -58,6 +58,16 @@ async fn a_newcomer_can_be_answered_before_the_directory_knows_it() {
 }
 
 #[tokio::test]
+async fn two_nodes_that_know_only_a_seed_find_each_other() {
+    let seed = TestNode::start("east", 1, &[]).await;
+    let keeper = TestNode::start("east", 2, &[&seed.seed]).await;
+    let newcomer = TestNode::start("east", 3, &[&seed.seed]).await;
+    keeper.call(&seed, &[]).await.unwrap();
+    newcomer.call(&keeper, &[1]).await.unwrap();
+    assert_eq!(keeper.received(), [1]);
+}
+
+#[tokio::test]
 async fn the_wrong_cluster_or_node_is_refused_at_both_ends() {
     let east = TestNode::start("east", 1, &[]).await;
     let west = TestNode::start("west", 2, &[&east.seed]).await;
