@@ -83,7 +83,7 @@ pub fn family(family: Family, settings: EngineOptions, cache: &Cache) -> Result<
     options.set_level_zero_stop_writes_trigger(96);
     options.set_soft_pending_compaction_bytes_limit(0);
     options.set_hard_pending_compaction_bytes_limit(0);
-    if family == Family::Records {
+    if matches!(family, Family::Heads | Family::Records) {
         options.set_memtable_whole_key_filtering(true);
         options.set_memtable_prefix_bloom_ratio(0.02);
     }

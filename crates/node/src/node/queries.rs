@@ -40,6 +40,11 @@ impl Queries {
             .push(numbered);
     }
 
+    /// How many are unanswered, other than reads of the past, which have a bound of their own.
+    pub fn len(&self) -> usize {
+        self.jobs.len() - self.reads
+    }
+
     pub fn written(&mut self, batch: u64) {
         self.written = self.written.max(batch);
         while let Some(due) = self.early.first_entry().filter(|next| *next.key() <= batch) {

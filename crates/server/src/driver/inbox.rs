@@ -105,16 +105,19 @@ impl Inbox {
     }
 
     /// Fills `batch`, which must have been emptied. If nothing waits, waits up to `timeout` first.
-    pub fn take(&self, batch: &mut Batch, timeout: Duration) {
+    /// A `busy` node gets no calls.
+    pub fn take(&self, batch: &mut Batch, timeout: Duration, busy: bool) {
         let mut waiting = self.waiting.lock();
         let Waiting { next, calls, .. } = &*waiting;
-        let idle = next.inputs.is_empty() && next.status_requests.is_empty() && calls.is_empty();
+        let idle =
+            next.inputs.is_empty() && next.status_requests.is_empty() && (busy || calls.is_empty());
         if idle && !timeout.is_zero() {
             self.arrived.wait_for(&mut waiting, timeout);
         }
         mem::swap(&mut waiting.next, batch);
         let mut taken = 0;
-        while taken < CALLS_PER_TURN
+        while !busy
+            && taken < CALLS_PER_TURN
             && let Some((client, calls)) = waiting.calls.pop_front()
         {
             taken += weight(&calls);
@@ -161,7 +164,7 @@ mod tests {
         inbox.post(Input::Logged(1));
 
         let mut batch = Batch::default();
-        inbox.take(&mut batch, Duration::ZERO);
+        inbox.take(&mut batch, Duration::ZERO, false);
         assert!(matches!(batch.inputs[..], [Input::Logged(1), Input::Calls(..)]));
         assert!(post(&inbox, 1).is_some());
     }

@@ -36,6 +36,8 @@ const SHORTEST_TURN: Duration = Duration::from_micros(250);
 /// A copy of the data directory is known for one if it is at least this much out of date.
 const SEAL_EVERY: Duration = Duration::from_millis(500);
 
+const SLOW_STEP: Duration = Duration::from_millis(4);
+
 pub struct Driver {
     pub config: Config,
     pub dir: Arc<DataDir>,
@@ -88,7 +90,7 @@ impl Driver {
             if now.interval.is_some() {
                 return now;
             }
-            self.inbox.take(&mut batch, Duration::ZERO);
+            self.inbox.take(&mut batch, Duration::ZERO, false);
             batch.status_requests.clear();
             let refuse = |id| Reply { id, result: Err(Rejection::ClockUncertain) };
             for input in mem::take(&mut batch.inputs) {
@@ -108,19 +110,20 @@ impl Driver {
         tracing::info!("recovered");
         let workers = Workers::start(store, self.inbox.clone(), self.config.member().cores.into());
         let mut batch = Batch::default();
-        let (mut sleep, mut busy) = (Duration::ZERO, Duration::ZERO);
+        let (mut sleep, mut usual) = (Duration::ZERO, Duration::ZERO);
+        let mut was_busy = false;
         let mut unsealed = Some(self.dir.clone());
         keep_sealing(unsealed.take_if(|dir| dir.is_sealed()));
         loop {
-            self.inbox.take(&mut batch, sleep);
+            self.inbox.take(&mut batch, sleep, was_busy);
             // Only a reading taken after an input arrived can stamp it in real-time order.
             let now = self.clock.now();
             let began = now.uptime;
-            for input in batch.inputs.drain(..) {
-                node.handle(now, input);
-            }
+            timed("inputs", || batch.inputs.drain(..).for_each(|input| node.handle(now, input)));
             let now = self.clock.now();
-            let Output { frames, replies, log, engine, queries, members, wake_at } = node.poll(now);
+            let Output { frames, replies, log, engine, queries, members, busy, wake_at } =
+                timed("poll", || node.poll(now));
+            was_busy = busy;
             workers.submit(log, engine, queries);
             if let Some(members) = members {
                 self.peers.list(members);
@@ -137,8 +140,8 @@ impl Driver {
                 let _ = request.send(status);
             }
             let worked = tally_clock::uptime() - began;
-            busy = (busy * 15 + worked) / 16;
-            if busy > BUSY_TURN && worked < SHORTEST_TURN {
+            usual = (usual * 15 + worked) / 16;
+            if usual > BUSY_TURN && worked < SHORTEST_TURN {
                 thread::sleep(SHORTEST_TURN - worked);
             }
             sleep = (wake_at - tally_clock::uptime()).min(LONGEST_SLEEP);
@@ -155,4 +158,15 @@ fn keep_sealing(dir: Option<Arc<DataDir>>) {
             thread::sleep(SEAL_EVERY);
         }
     });
+}
+
+/// Runs a step that commits wait for, and logs it if it was slow. The tail of latency is in these.
+fn timed<T>(step: &str, work: impl FnOnce() -> T) -> T {
+    let began = tally_clock::uptime();
+    let result = work();
+    let took = tally_clock::uptime() - began;
+    if took > SLOW_STEP {
+        tracing::debug!(step, micros = took.as_micros(), "slow");
+    }
+    result
 }

@@ -9,7 +9,7 @@ use crossbeam_channel::{Receiver, Sender, unbounded};
 use tally_node::{EngineBatch, Input, LogBatch};
 use tally_storage::{Log, Query};
 
-use super::Inbox;
+use super::{Inbox, timed};
 use crate::{process::spawn, store::Store};
 
 /// Quick queries are answered in batches of up to this many, so that the pool shares a large one.
@@ -87,7 +87,7 @@ impl Worker {
                 group.writes.extend(batch.writes);
                 group.sync |= batch.sync;
             }
-            self.store.or_stop(self.store.write(&group.writes, group.sync));
+            self.store.or_stop(timed("log write", || self.store.write(&group.writes, group.sync)));
             self.inbox.post(Input::Logged(group.number));
         }
     }
@@ -130,7 +130,10 @@ impl Worker {
                 if query.is_bulk() {
                     send(bulk, (number, query));
                 } else {
-                    answers.push((number, self.store.or_stop(self.store.engine().query(&query))));
+                    answers.push((
+                        number,
+                        self.store.or_stop(timed("look-up", || self.store.engine().query(&query))),
+                    ));
                 }
             }
             if !answers.is_empty() {
