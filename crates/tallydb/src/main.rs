@@ -96,7 +96,17 @@ fn start_logging(default: &str) {
     logger.with_ansi(io::stderr().is_terminal()).init();
 }
 
+/// Keeps freed memory for reuse. On a virtual machine, touching pages again after giving them back
+/// has stalled a node for tens of milliseconds.
+#[allow(unsafe_code, reason = "the allocator has no safe way to set an option")]
+fn keep_freed_memory() {
+    const PURGE_DELAY: libmimalloc_sys::mi_option_t = 15;
+    // SAFETY: setting an option is only unsafe once there are other threads.
+    unsafe { libmimalloc_sys::mi_option_set(PURGE_DELAY, -1) }
+}
+
 fn main() -> ExitCode {
+    keep_freed_memory();
     match Command::parse().run() {
         Ok(()) => ExitCode::SUCCESS,
         Err(error) => {

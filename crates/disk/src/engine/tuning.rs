@@ -1,8 +1,8 @@
 //! RocksDB's settings. `journal/storage-engine.md` has the measurements behind them.
 
 use rocksdb::{
-    BlockBasedIndexType, BlockBasedOptions, Cache, DBCompactionStyle, DBCompressionType, LogLevel,
-    Options, UniversalCompactOptions,
+    BlockBasedIndexType, BlockBasedOptions, Cache, DBCompactionStyle, DBCompressionType, Env,
+    LogLevel, Options, UniversalCompactOptions,
 };
 use tally_storage::Result;
 
@@ -37,8 +37,12 @@ impl EngineOptions {
     }
 }
 
-pub fn database(settings: EngineOptions) -> Options {
+pub fn database(settings: EngineOptions) -> Result<Options> {
     let mut options = Options::default();
+    // Nothing waits for a compaction, and all of a range's replicas begin theirs at the same moment.
+    let mut threads = Env::new().map_err(engine_error)?;
+    threads.lower_thread_pool_cpu_priority();
+    options.set_env(&threads);
     // With no write-ahead log, this is what makes a crash leave whole batches.
     options.set_atomic_flush(true);
     options.set_paranoid_checks(true);
@@ -51,7 +55,7 @@ pub fn database(settings: EngineOptions) -> Options {
     options.set_log_level(LogLevel::Info);
     options.set_max_log_file_size(8 << 20);
     options.set_keep_log_file_num(4);
-    options
+    Ok(options)
 }
 
 pub fn family(family: Family, settings: EngineOptions, cache: &Cache) -> Result<Options> {

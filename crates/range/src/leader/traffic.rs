@@ -32,8 +32,13 @@ impl Traffic {
             Request::Read { key, .. } | Request::History { key, .. } => self.count(key, 1),
             Request::Write(op) | Request::Prepare { op, .. } => self.count(&op.key, WRITE),
             Request::Commit(transaction) => {
+                let before = self.units;
                 let local = transaction.ops.iter().filter(|op| span.contains_key(&op.key));
                 local.for_each(|op| self.count(&op.key, WRITE));
+                // Coordinating is work too, even if all the rows are elsewhere.
+                if self.units == before {
+                    self.count(&transaction.id, WRITE);
+                }
             }
             _ => {}
         }

@@ -1,9 +1,10 @@
 //! The rows that a tenure has in memory.
 
-use foldhash::fast::FixedState;
-use indexmap::IndexMap;
+use std::hash::BuildHasher;
 
-use tally_types::{Head, Key, Timestamp, probe::reached};
+use foldhash::fast::FixedState;
+
+use tally_types::{Head, Key, Map, Timestamp, probe::reached};
 
 use super::Waiter;
 use crate::{
@@ -30,51 +31,69 @@ impl Cached {
     }
 }
 
-/// Rows by key, with a hand that sweeps over them to evict.
-#[derive(Debug, Default)]
+/// A map that doubles in one go would stall the node, and fresh memory is slow to touch.
+const SHARDS: usize = 64;
+
+/// Rows by key, in shards that grow, and are swept, one at a time.
+#[derive(Debug)]
 pub(super) struct Cache {
-    rows: IndexMap<Key, Cached, FixedState>,
+    shards: [Map<Key, Cached>; SHARDS],
+    /// The shard that was swept last.
     hand: usize,
+}
+
+impl Default for Cache {
+    fn default() -> Self {
+        Self { shards: std::array::from_fn(|_| Map::default()), hand: 0 }
+    }
 }
 
 impl Cache {
     pub fn len(&self) -> usize {
-        self.rows.len()
+        self.shards.iter().map(Map::len).sum()
+    }
+
+    fn shard(&mut self, key: &Key) -> &mut Map<Key, Cached> {
+        // Another seed than the maps' own, or each shard would use few of its buckets.
+        &mut self.shards[FixedState::with_seed(1).hash_one(key) as usize % SHARDS]
     }
 
     pub fn get(&mut self, key: &Key) -> Option<&mut Cached> {
-        self.rows.get_mut(key)
+        self.shard(key).get_mut(key)
     }
 
     /// The row, which starts loading if it is new here.
     pub fn fetch(&mut self, key: &Key, out: &mut Outbox) -> &mut Cached {
-        let place = self.rows.get_index_of(key).unwrap_or_else(|| {
+        self.shard(key).entry(key.clone()).or_insert_with(|| {
             out.at_once(Effect::LoadRow(key.clone()));
-            self.rows.insert_full(key.clone(), Cached::default()).0
-        });
-        &mut self.rows[place]
+            Cached::default()
+        })
     }
 
     /// Evicts up to `count` rows that the engine and the range's own floor can stand in for.
     /// That floor trails the clock, so rows in use stay.
-    pub fn evict(&mut self, count: usize, floor: Timestamp, written: u64) {
-        let target = self.rows.len().saturating_sub(count);
-        for _ in 0..count * 2 {
-            if self.rows.len() <= target {
+    pub fn evict(&mut self, mut count: usize, floor: Timestamp, written: u64) {
+        let is_idle = |_: &Key, row: &mut Cached| {
+            row.head.is_some()
+                && row.timeline.is_none()
+                && row.floor <= floor
+                && row.changed_in <= written
+        };
+        for _ in 0..SHARDS {
+            if count == 0 {
                 break;
             }
-            self.hand = (self.hand + 1) % self.rows.len();
-            let row = &self.rows[self.hand];
-            let idle = row.head.is_some() && row.timeline.is_none();
-            if idle && row.floor <= floor && row.changed_in <= written {
+            self.hand = (self.hand + 1) % SHARDS;
+            for _ in self.shards[self.hand].extract_if(is_idle).take(count) {
                 reached("row evicted");
-                self.rows.swap_remove_index(self.hand);
+                count -= 1;
             }
         }
     }
 
     pub fn into_waiters(self) -> impl Iterator<Item = Waiter> {
-        let timelines = self.rows.into_values().filter_map(|row| row.timeline);
-        timelines.flat_map(|mut timeline| timeline.withdraw(ALWAYS, |_| true))
+        let rows = self.shards.into_iter().flat_map(Map::into_values);
+        rows.filter_map(|row| row.timeline)
+            .flat_map(|mut timeline| timeline.withdraw(ALWAYS, |_| true))
     }
 }
