@@ -16,11 +16,14 @@ use crate::{
 /// Batches of calls that may wait for one node. Beyond them calls are dropped, as if lost.
 const QUEUE: usize = 4096;
 
+/// Requests under way. Any more would wait out their deadline, so they are refused at once.
+const IN_FLIGHT: usize = 1 << 17;
+
 /// Starts the gateway on the current runtime.
 pub fn start(config: &Config, peers: Arc<Peers>, sessions: Arc<Sessions>) -> Client {
     let me = NodeId(config.id);
     let seeds = config.seed_ids().into_iter().filter(|seed| *seed != me).chain([me]).collect();
-    let settings = Settings { seeds, home: Some(me), ..Settings::default() };
+    let settings = Settings { seeds, home: Some(me), max_in_flight: IN_FLIGHT };
     Client::start(settings, |gateway| Links {
         link: Link { me, peers, sessions, gateway },
         queues: Map::default(),
