@@ -38,7 +38,7 @@ impl TestNode {
 
     fn received(&self) -> Vec<u64> {
         let mut batch = Batch::default();
-        self.peers.inbox.take(&mut batch, Duration::ZERO);
+        self.peers.inbox.take(&mut batch, Duration::ZERO, false);
         let ids = batch.inputs.into_iter().map(|input| match input {
             Input::Calls(_, calls) => calls[0].id,
             other => panic!("{other:?}"),
