@@ -19,6 +19,8 @@ pub struct Config {
     /// Counts this node's votes in full, though no leader has confirmed its disk. It brings a
     /// range back with a bare majority, and can lose commits if the disk is an old copy.
     pub trust_disk: bool,
+    /// Frames and replies leave at most this often, so that each packet carries more.
+    pub send_every: Duration,
     /// The sizes of things.
     pub limits: Limits,
     /// How ranges are placed, while this node keeps the directory.
@@ -31,13 +33,14 @@ impl Config {
     /// The usual settings.
     pub fn new(member: Member, seeds: Vec<NodeId>, seed: u64) -> Self {
         let epsilon_limit = Duration::from_millis(500);
-        let (limits, policy) = Default::default();
+        let (send_every, limits, policy) = Default::default();
         Self {
             member,
             seeds,
             epsilon_limit,
             restored: false,
             trust_disk: false,
+            send_every,
             limits,
             policy,
             seed,

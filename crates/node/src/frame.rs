@@ -110,6 +110,10 @@ impl Post {
         frame.for_life.is_some_and(|life| life != self.life)
     }
 
+    pub fn is_empty(&self) -> bool {
+        self.frames.is_empty()
+    }
+
     pub fn take(&mut self) -> Vec<(NodeId, Frame)> {
         std::mem::take(&mut self.frames).into_iter().collect()
     }

@@ -81,6 +81,7 @@ pub struct Node {
 struct Due {
     tick: Uptime,
     beat: Uptime,
+    sending: Uptime,
     proposal: Uptime,
     /// The ranges that have work to log then.
     proposers: Vec<RangeId>,
@@ -213,9 +214,14 @@ impl Node {
         for (peer, message) in self.host.out.messages.drain(..) {
             self.post.to(peer).raft.push(message);
         }
+        let (mut frames, mut replies) = Default::default();
+        if now.uptime >= self.due.sending && self.has_mail() {
+            self.due.sending = now.uptime + self.config.send_every;
+            (frames, replies) = (self.post.take(), self.calls.take_replies());
+        }
         Output {
-            frames: self.post.take(),
-            replies: self.calls.take_replies(),
+            frames,
+            replies,
             log: self.cut_log_batch(),
             engine: mem::take(&mut self.engine.ready),
             queries: self.queries.take(),
@@ -233,11 +239,21 @@ impl Node {
         self.host.fit = self.host.able && self.monitor.is_willing(now.uptime);
     }
 
+    fn has_mail(&self) -> bool {
+        !self.post.is_empty() || self.calls.has_replies()
+    }
+
+    /// An entry that could not be sent yet may as well go on growing.
+    fn proposal_due(&self) -> Option<Uptime> {
+        (!self.due.proposers.is_empty()).then_some(self.due.proposal.max(self.due.sending))
+    }
+
     fn wake_at(&self) -> Uptime {
         let now = self.host.uptime;
         let times = [
             self.replicas.any_touched().then_some(now),
-            (!self.due.proposers.is_empty()).then_some(self.due.proposal),
+            self.proposal_due(),
+            self.has_mail().then_some(self.due.sending),
             self.host.out.hurry.then(|| self.engine.due_at(true)),
             self.calls.next_due(self.monitor.believed(self.reading), now),
         ];
@@ -300,7 +316,7 @@ impl Node {
     }
 
     fn propose(&mut self) {
-        if self.host.uptime >= self.due.proposal && !self.due.proposers.is_empty() {
+        if self.proposal_due().is_some_and(|due| self.host.uptime >= due) {
             self.due.proposal = self.host.uptime + PROPOSE_EVERY;
             for range in mem::take(&mut self.due.proposers) {
                 self.with(range, |replica, _| replica.propose());

@@ -69,6 +69,12 @@ pub struct Config {
     #[arg(value_parser = humantime::parse_duration)]
     #[serde(with = "humantime_serde")]
     pub request_timeout: Duration,
+    /// Send to peers and clients at most this often. Where packets are dear, a few milliseconds
+    /// save processor time and shorten the tail, at the price of a slower median.
+    #[arg(long, env = "TALLYDB_SEND_EVERY", default_value = "0s")]
+    #[arg(value_parser = humantime::parse_duration)]
+    #[serde(with = "humantime_serde")]
+    pub send_every: Duration,
     /// Count this node's votes in full before a leader has confirmed its disk. This brings a range
     /// back with a bare majority, and can lose commits if the disk is an old copy.
     #[arg(long, env = "TALLYDB_TRUST_DISK")]
@@ -114,6 +120,7 @@ impl Config {
         ensure!(ids.contains(&self.id), "`id` must be from 1 to {}", ids.end - 1);
         ensure!(self.zone > 0, "`zone` counts from 1");
         ensure!(self.cores != Some(0), "`cores` must be at least 1");
+        ensure!(self.send_every <= Duration::from_millis(10), "`send_every` must be at most 10ms");
         ensure!(self.memory_mib >= 64, "`memory_mib` must be at least 64");
         ensure!(!self.seeds.is_empty(), "`seeds` must name at least one node");
         ensure!(!self.time_servers.is_empty(), "`time_servers` must name at least one server");
@@ -164,6 +171,7 @@ impl Config {
         node.epsilon_limit = self.epsilon_limit;
         node.trust_disk = self.trust_disk;
         node.restored = self.restored;
+        node.send_every = self.send_every;
         node.policy = self.policy.clone();
         node.limits.cached_rows = (self.memory_mib << 20) / 4 / BYTES_PER_CACHED_ROW;
         node

@@ -21,6 +21,8 @@ pub struct Layout {
     pub latency: Duration,
     /// The most that is added to it.
     pub jitter: Duration,
+    /// How often a node sends, at most.
+    pub send_every: Duration,
     /// Every node's limits.
     pub limits: Limits,
     /// The directory's thresholds.
@@ -36,6 +38,7 @@ impl Layout {
             epsilon: ms(4),
             latency: ms(1),
             jitter: ms(1) / 10,
+            send_every: Duration::ZERO,
             limits: Limits::default(),
             policy: Policy { automatic: false, ..Policy::default() },
         }
@@ -72,6 +75,7 @@ impl Layout {
             epsilon: dice.pick(&[Duration::from_micros(50), ms(4), ms(4), ms(30)]),
             latency: dice.pick(&[Duration::from_micros(50), ms(1), ms(1), ms(10)]),
             jitter: dice.pick(&[Duration::ZERO, ms(1) / 10, ms(3)]),
+            send_every: ms(dice.pick(&[0, 0, 0, 4])),
             limits,
             policy,
         }
@@ -89,6 +93,11 @@ impl Layout {
         let (zone, [peer, grpc, http]) = ((id.0 - 1) % self.voters + 1, Default::default());
         let member = Member { id, zone, cores: 1, peer, grpc, http };
         let (limits, policy) = (self.limits, self.policy.clone());
-        Config { limits, policy, ..Config::new(member, self.nodes(), 0) }
+        Config {
+            send_every: self.send_every,
+            limits,
+            policy,
+            ..Config::new(member, self.nodes(), 0)
+        }
     }
 }

@@ -69,6 +69,10 @@ impl Calls {
         gate.into_iter().chain(self.postponed.keys().next().map(|(due, _)| *due)).min()
     }
 
+    pub fn has_replies(&self) -> bool {
+        !self.replies.is_empty()
+    }
+
     pub fn take_replies(&mut self) -> Vec<(ClientId, Vec<Reply>)> {
         mem::take(&mut self.replies).into_iter().collect()
     }

@@ -85,6 +85,9 @@ impl Incoming {
     pub async fn next<T: DeserializeOwned>(&mut self) -> io::Result<T> {
         loop {
             let message = self.reader.next().await?;
+            // With no data going the other way, Linux would send a packet to acknowledge each
+            // message. It forgets this option whenever the connection has been quiet.
+            SockRef::from(self.reader.socket().as_ref()).set_tcp_quickack(false)?;
             if !self.path.faults.read().drop_from.contains(&self.path.remote.id) {
                 return Ok(message);
             }
