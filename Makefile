@@ -1,7 +1,7 @@
 # scripts/cargo is cargo with a usable toolchain and a RocksDB that is compiled only once.
 CARGO := scripts/cargo
 
-.PHONY: build test lint demo setup conformance
+.PHONY: build test lint demo setup conformance compare-postgres
 
 ## Leaves target/release/tallydb. Built alone, it gets none of the simulator's planted bugs.
 build: setup
@@ -23,6 +23,11 @@ demo: build
 conformance: build
 	@scripts/setup.sh go
 	cd conformance && go vet ./... && go test ./... && go run . $(ARGS)
+
+## Offers the standard mix to PostgreSQL and to TallyDB. RATES='1000 50000' chooses the rates.
+compare-postgres: build
+	@scripts/setup.sh postgres
+	scripts/compare-postgres.sh
 
 ## Installs whatever is missing.
 setup:

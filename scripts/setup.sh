@@ -1,6 +1,7 @@
 #!/usr/bin/env bash
 # Installs, from Debian's packages, what the build and the tests need and this machine lacks.
-# With the argument `go`, that includes Go, which only conformance/ needs.
+# With the argument `go`, that includes Go, which only conformance/ needs, and with
+# `postgres`, what only the comparison with PostgreSQL needs.
 set -euo pipefail
 cd "$(dirname "$0")/.."
 . scripts/toolchain.sh
@@ -33,6 +34,10 @@ unpack_chrony() {
 packages=()
 has c++ || packages+=(g++)
 [ "${1:-}" != go ] || has go || packages+=(ca-certificates golang-go)
+if [ "${1:-}" = postgres ]; then
+    compgen -G '/usr/lib/postgresql/*/bin/pgbench' >/dev/null || packages+=(postgresql)
+    has jq || packages+=(jq)
+fi
 has_libclang || packages+=(libclang-dev)
 find_rust || packages+=(ca-certificates rustc-web cargo-web rust-web-clippy rustfmt-web)
 has_chrony() { PATH=$PATH:$tools && has chronyd && has chronyc; }
