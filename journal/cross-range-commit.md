@@ -30,6 +30,31 @@ The cost is that the clock now guards atomicity as well as order. With bars, a c
 its bound breaks only real-time order and reads. Here it could also let two coordinators overlap. The
 window is the lie itself, at a failover; see [promises.md](../docs/promises.md).
 
+## One round against two, measured
+
+Commit daa0075 has classic two-phase commit behind a switch, `VARIANT_TWO_PHASE=1` in a lab's
+environment, and the next commit takes it out. It answers only once the decision is durable. All else
+is shared, so its commit wait overlaps both of its rounds.
+
+The figures are from that patch on 9e2fd42: the standard mix without audits at 2,000 transfers a second,
+ε = 4 ms, three runs of 4 s each, alternated, all verified. The load average was 54 to 71 on 32 cores.
+
+| Between zones | | Commit p50, ms | Commit p99, ms | Read p50, ms | Read p99, ms |
+|---|---|---|---|---|---|
+| 2 ms | **One round** | 9.9, 11.7, 10.0 | 29, 36, 50 | 1.3, 2.7, 1.4 | 27, 22, 36 |
+| | Two phases | 16.6, 19.7, 15.7 | 82, 59, 36 | 1.8, 3.3, 1.4 | 38, 37, 22 |
+| 30 ms | **One round** | 67, 66, 67 | 288, 249, 230 | 2.7, 2.0, 1.9 | 283, 258, 243 |
+| | Two phases | 99, 99, 97 | 273, 263, 340 | 2.5, 1.6, 1.3 | 239, 199, 335 |
+
+One round takes two round trips, to the other leaseholder and on to its replicas. Two phases take three.
+Reads gain nothing, since other ranges are told only once the record is durable, either way. The tails
+are too noisy to rank.
+
+My guesses beforehand were 65 ms against 95 at 30 ms, which was right, and under 1 ms of difference at
+2 ms, where three round trips fit inside commit wait. That was wrong: it was 6 to 8 ms. Probably a round also pays
+so much for batching, a sync and hand-offs between threads that the first uses up the slack. Those
+cost less on an idle machine, so expect a smaller gap there.
+
 ## Who computes
 
 The leaseholder executes in memory, ahead of its log, and logs blind writes. The alternative is to log
