@@ -4,8 +4,8 @@
 //! |---|---|
 //! | `lock` | Locked for as long as a process uses the directory. |
 //! | `identity` | The layout's version, the cluster and the node, under a checksum. |
-//! | `seal` | Names its own inode, and is replaced twice a second, so no copy of it matches. |
 //! | `store/` | The log and the engine. |
+//! | `store/seal` | Names its own inode, and is replaced twice a second, so no copy matches. |
 //! | `corrupt` | Says why the store cannot be trusted. The next start sets the store aside. |
 //! | `damaged-N/` | A store that was set aside. Only an operator deletes it. |
 
@@ -21,6 +21,8 @@ use std::{
 use anyhow::{Context, bail, ensure};
 
 const FORMAT: u32 = 1;
+/// It lies in the store, so that it shares the fate of a store that is put back alone.
+const SEAL: &str = "store/seal";
 /// A process that was just killed keeps its lock until the kernel has taken it apart.
 const LOCK_PATIENCE: Duration = Duration::from_secs(3);
 
@@ -58,16 +60,16 @@ impl DataDir {
     /// Notes that the directory, as it lies here now, holds all that the node should know. A copy
     /// of the seal is another file, and an old seal written over this one names another file.
     pub fn seal(&self) -> io::Result<()> {
-        self.write_with("seal", fingerprint)
+        self.write_with(SEAL, fingerprint)
     }
 
     pub fn unseal(&self) -> io::Result<()> {
-        self.write("seal", "")
+        if self.is_sealed() { self.write(SEAL, "") } else { Ok(()) }
     }
 
     /// False if files were put back from a copy, or the store lost, since the last [`Self::seal`].
     pub fn is_sealed(&self) -> bool {
-        let path = self.path.join("seal");
+        let path = self.path.join(SEAL);
         let actual = File::open(&path).and_then(|file| fingerprint(&file));
         matches!((read(&path), actual), (Ok(Some(named)), Ok(actual)) if named == actual)
     }
@@ -124,12 +126,13 @@ impl DataDir {
         name: &str,
         text: impl FnOnce(&File) -> io::Result<String>,
     ) -> io::Result<()> {
-        let draft = self.path.join(name).with_extension("new");
+        let path = self.path.join(name);
+        let draft = path.with_extension("new");
         let mut file = File::create(&draft)?;
         file.write_all(text(&file)?.as_bytes())?;
         file.sync_all()?;
-        fs::rename(draft, self.path.join(name))?;
-        self.sync()
+        fs::rename(draft, &path)?;
+        File::open(path.parent().expect("it lies in the data directory"))?.sync_all()
     }
 }
 
@@ -169,12 +172,29 @@ mod tests {
     fn an_old_seal_put_back_in_place_does_not_pass() {
         let home = tempfile::tempdir().unwrap();
         let dir = DataDir::open(home.path(), "test", 1).unwrap();
+        fs::create_dir(dir.store()).unwrap();
         assert!(!dir.is_sealed());
         dir.seal().unwrap();
-        let old = fs::read(home.path().join("seal")).unwrap();
+        let old = fs::read(home.path().join(SEAL)).unwrap();
         dir.seal().unwrap();
         assert!(dir.is_sealed());
-        fs::write(home.path().join("seal"), old).unwrap();
+        fs::write(home.path().join(SEAL), old).unwrap();
+        assert!(!dir.is_sealed());
+    }
+
+    #[test]
+    fn a_store_put_back_alone_does_not_pass() {
+        let root = used();
+        let dir = start(root.path(), "east", 1).unwrap();
+        dir.seal().unwrap();
+        let copy = root.path().join("copy");
+        fs::create_dir(&copy).unwrap();
+        for file in fs::read_dir(dir.store()).unwrap().map(Result::unwrap) {
+            fs::copy(file.path(), copy.join(file.file_name())).unwrap();
+        }
+        dir.seal().unwrap();
+        fs::remove_dir_all(dir.store()).unwrap();
+        fs::rename(copy, dir.store()).unwrap();
         assert!(!dir.is_sealed());
     }
 

@@ -5,6 +5,7 @@
 //! decodes nothing, and makes no system call except to sleep and to wake others.
 
 mod inbox;
+mod seal;
 mod workers;
 
 use std::{mem, sync::Arc, thread, time::Duration};
@@ -16,7 +17,7 @@ use tally_types::{Now, Rejection, Reply};
 use tokio::sync::mpsc;
 
 pub use self::inbox::{Batch, Inbox};
-use self::workers::Workers;
+use self::{seal::Sealer, workers::Workers};
 use crate::{
     Config,
     data_dir::DataDir,
@@ -32,9 +33,6 @@ const LONGEST_SLEEP: Duration = Duration::from_millis(100);
 /// turn. Every turn wakes several threads and sends several packets, however little it did.
 const BUSY_TURN: Duration = Duration::from_micros(25);
 const SHORTEST_TURN: Duration = Duration::from_micros(250);
-
-/// A copy of the data directory is known for one if it is at least this much out of date.
-const SEAL_EVERY: Duration = Duration::from_millis(500);
 
 const SLOW_STEP: Duration = Duration::from_millis(4);
 
@@ -71,7 +69,7 @@ impl Driver {
         let mut config = self.config.node();
         // An empty disk has forgotten its votes, whatever the operator believes.
         config.trust_disk &= self.dir.store().exists();
-        config.restored |= !self.dir.is_sealed() || !self.dir.store().exists();
+        config.restored |= !self.dir.is_sealed();
         if config.restored {
             self.dir.unseal().map_err(|error| Error::Io(error.to_string()))?;
             tracing::warn!("the data directory is new or a copy; peers will bring it up to date");
@@ -112,8 +110,7 @@ impl Driver {
         let mut batch = Batch::default();
         let (mut sleep, mut usual) = (Duration::ZERO, Duration::ZERO);
         let mut was_busy = false;
-        let mut unsealed = Some(self.dir.clone());
-        keep_sealing(unsealed.take_if(|dir| dir.is_sealed()));
+        let mut sealer = Sealer::start(self.dir.clone());
         loop {
             self.inbox.take(&mut batch, sleep, was_busy);
             // Only a reading taken after an input arrived can stamp it in real-time order.
@@ -134,10 +131,12 @@ impl Driver {
             if !replies.is_empty() {
                 let _ = self.replies.send(replies);
             }
-            for request in batch.status_requests.drain(..) {
+            if !batch.status_requests.is_empty() || sealer.is_due(now.uptime) {
                 let status = node.status(now);
-                keep_sealing(unsealed.take_if(|_| status.ready));
-                let _ = request.send(status);
+                sealer.review(&status, now.uptime);
+                for request in batch.status_requests.drain(..) {
+                    let _ = request.send(status.clone());
+                }
             }
             let worked = tally_clock::uptime() - began;
             usual = (usual * 15 + worked) / 16;
@@ -147,17 +146,6 @@ impl Driver {
             sleep = (wake_at - tally_clock::uptime()).min(LONGEST_SLEEP);
         }
     }
-}
-
-fn keep_sealing(dir: Option<Arc<DataDir>>) {
-    let Some(dir) = dir else { return };
-    process::spawn("seal", move || {
-        loop {
-            // On a full disk the last seal stands.
-            let _ = dir.seal();
-            thread::sleep(SEAL_EVERY);
-        }
-    });
 }
 
 /// Runs a step that commits wait for, and logs it if it was slow. The tail of latency is in these.
