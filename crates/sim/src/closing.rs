@@ -2,7 +2,11 @@
 
 use std::{collections::BTreeMap, time::Duration};
 
-use futures::{StreamExt, TryStreamExt, future::try_join_all, stream};
+use futures::{
+    StreamExt, TryStreamExt,
+    future::{join_all, try_join_all},
+    stream,
+};
 use tally_check::{Counts, When};
 use tally_client::{AccountId, Comparison, Error, Transfer};
 use tally_range::Replica;
@@ -12,7 +16,9 @@ use crate::{Teller, World, ms, watch::describe};
 
 /// How long a cluster may take to mend itself, not counting time in which it copies a range.
 const MENDING: Duration = Duration::from_secs(60);
-/// And counting that. Shrunken limits can mean hundreds of ranges, or 12 kB a second.
+/// And this much more for each copy that it completes, since a move waits for the new replica.
+const PER_COPY: Duration = Duration::from_secs(1);
+/// The most, counting all. Shrunken limits can mean hundreds of ranges, or 12 kB a second.
 const COPYING: Duration = Duration::from_secs(300);
 const POLL: Duration = ms(100);
 
@@ -45,10 +51,11 @@ impl World {
 
     /// Waits until every running node is ready, and nothing is left half done.
     pub fn settle(&mut self) {
-        let mut spent = Duration::ZERO;
+        let (mut spent, before) = (Duration::ZERO, self.snapshots_installed());
         self.run_until(POLL, COPYING, |world| {
-            spent += if world.is_copying() { Duration::ZERO } else { POLL };
-            spent > MENDING || world.unfinished().is_ok()
+            spent += if world.is_sending_a_snapshot() { Duration::ZERO } else { POLL };
+            let copies = world.snapshots_installed().saturating_sub(before) as u32;
+            spent > MENDING + PER_COPY * copies || world.unfinished().is_ok()
         });
         if let Err(mut story) = self.unfinished() {
             for (node, replica) in self.replicas() {
@@ -95,17 +102,18 @@ impl World {
         }
     }
 
-    /// Whether a snapshot is under way, or a learner waits to be trusted with a vote.
-    fn is_copying(&self) -> bool {
-        let mut serving = self.leaseholders().into_iter();
+    fn is_sending_a_snapshot(&self) -> bool {
         self.machines.iter().any(|machine| machine.disk.engine.open_handles() > 0)
-            || serving.any(|(_, replica)| !replica.descriptor().learners.is_empty())
+    }
+
+    fn snapshots_installed(&self) -> u64 {
+        let statuses = self.nodes().into_iter().filter_map(|node| self.status(node));
+        statuses.map(|status| status.counters.snapshots).sum()
     }
 
     /// Changes whenever a replica comes, goes, is reshaped, or is replaced by a snapshot.
     fn shapes(&self) -> (Vec<(RangeId, u64)>, u64) {
-        let statuses = self.nodes().into_iter().filter_map(|node| self.status(node));
-        let snapshots = statuses.map(|status| status.counters.snapshots).sum();
+        let snapshots = self.snapshots_installed();
         let descriptors = self.replicas().map(|(_, replica)| replica.descriptor());
         (descriptors.map(|descriptor| (descriptor.id, descriptor.generation)).collect(), snapshots)
     }
@@ -167,8 +175,10 @@ async fn close_books(teller: Teller) -> Result<(), Error> {
         let history = teller.history.borrow();
         (history.sent.clone(), history.accounts.clone())
     };
-    let unknown = sent.iter().filter(|(_, unknown)| *unknown);
-    // Those that wait on each other for funds go one by one, so a crowd would miss its deadline.
+    let unknown: Vec<_> = sent.iter().filter(|(_, unknown)| *unknown).collect();
+    // First all at once, for the checker. Those that wait on each other for funds go one by one,
+    // so a crowd may miss its deadline. A few at a time must not.
+    join_all(unknown.iter().map(|(transfer, _)| teller.transfer(transfer))).await;
     let resends = stream::iter(unknown).map(|(transfer, _)| resend(&teller, transfer));
     resends.buffer_unordered(16).try_collect::<()>().await?;
     try_join_all(sent.iter().map(|(transfer, _)| teller.find(transfer))).await?;

@@ -123,8 +123,11 @@ impl Watch {
         let lease = &mut self.leases[place];
         if (lease.high, lease.end) != (high, end) {
             (lease.high, lease.end) = (high, end);
-            let (old, newer) = self.leases[place..].split_first().expect("it is there");
-            newer.iter().for_each(|new| assert_disjoint(old, new, time));
+            let changed = &self.leases[place];
+            self.leases[place + 1..].iter().for_each(|new| assert_disjoint(changed, new, time));
+            if changed.belated {
+                self.leases[..place].iter().for_each(|old| assert_disjoint(old, changed, time));
+            }
         }
     }
 }
