@@ -65,9 +65,6 @@ None gave a wrong answer. The tests are in `crates/sim/tests/regressions.rs`.
 - **A node was unready for two seconds whenever a replica moved to it,** which would take it out of a
   load balancer. Learners no longer count. Seen in the logs of `hot-range`; test
   `a_node_stays_ready_while_a_range_moves_to_it`.
-- **A call that a hand-over interrupted was sent back to the node that was handing over,** and so was
-  turned away twice. It now waits there until the successor is known. Found by `hot-range`; test
-  `a_transfer_that_a_hand_over_interrupts_goes_straight_to_the_successor`.
 - **Two empty disks could outvote the one full disk.** A leaderless replica offers a copy of itself
   to voters that have none, and two such copies counted like any doubted votes. My first fix, that no
   copy counts towards the majority, left 17 of 1,500 seeds without a leader: a split's child can rightly
@@ -86,6 +83,12 @@ None gave a wrong answer. The tests are in `crates/sim/tests/regressions.rs`.
 - **Three nodes that had never restarted could lack a sound quorum,** because a split's child that
   arrived by snapshot was doubted. It now inherits from the confirmed replica that held its keys.
   No test reaches this deliberately.
+- **A node that joined or was restored sealed its directory only if something asked for its status,**
+  so with no probes every later start counted as a copy's. And the seal stayed when a doubted copy of a
+  leaderless range arrived, which a restart then passed off as the node's own. Test
+  `a_lost_disk_loses_its_new_seal_when_a_doubted_copy_arrives`. A restart before the copy arrives still does.
+- **An old `store/` put back alone passed for current,** because the seal lay beside it. Test
+  `a_store_put_back_alone_does_not_pass`.
 
 ## Found from outside
 

@@ -64,6 +64,6 @@ two empty disks, two copies, and two restored in place. Two is a minority, so th
 | A node that knows it forgot counts only if nobody is missing | Safe | Four live nodes refuse, if one was emptied and another restarted |
 | **It may be the fourth vote, but not one of the three** | Safe if they show | None found |
 
-An empty disk shows by itself. A copy shows because the data directory's `seal` names its own inode and
+An empty disk shows by itself. A copy shows because the store's `seal` names its own inode and
 birth time, and is replaced twice a second. A snapshot of a whole volume does not show, so `--restored`
 lets an operator say so, and leaving that on gives the first option.

@@ -43,11 +43,13 @@ accounts, and some never got an outcome. Here are 512 transfers with two debits 
 Some patience stays, so that most waits for a transfer that is about to commit end by themselves.
 The first guess was to send the losers back 4 or 10 ms apart. That was worse: at 4 ms only 85 or
 300 had an outcome in 5 s, with two attempts or one. Transfers that depend on each other for funds
-still go one by one, about 25 a second at 10 ms a hop, so closing the books sends 16 at a time.
+still go one by one, about 25 a second at 10 ms a hop, so closing the books sends them all once, for the
+checker, and demands an outcome only when it sends them again 16 at a time.
 
 **Wrong checks.** Three failures were the simulator's own. A paused step can open a tenure after
 its successor has been seen, which is not an overlap. A replica gives no checksum if a snapshot
 replaces it under the scan. And 60 s was not enough for a node to take 180 ranges, or one range at
-12 kB a second, so time spent copying now counts against a second, longer limit.
+12 kB a second, so time with a snapshot under way, and a second for each one installed, now count
+only against a second, longer limit. Excusing all time with a learner would have hidden one that is stuck.
 
 **Cost.** About 0.2 s of one core per seed, for some 3,000 requests. The profile is flat.

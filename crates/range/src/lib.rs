@@ -28,7 +28,7 @@
 //! majority. That is safe with one old disk at a time. A node with no data never votes at all: it
 //! first gets a copy of the range, from the leader or, if none can be elected, from any replica.
 //! A node that knows its disk was emptied or restored can only be that one more, unless no voter is
-//! missing, so any number of those are safe.
+//! missing, so any number of those are safe while one holder of each commit remembers it.
 //!
 //! # Left out
 //!

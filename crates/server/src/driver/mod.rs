@@ -1,8 +1,9 @@
 //! The node's own thread.
 //!
 //! Each turn takes everything in the inbox, reads the clock, lets the node work, and hands the
-//! output to other threads. This thread bounds the node's throughput, so it encodes nothing,
-//! decodes nothing, and makes no system call except to sleep and to wake others.
+//! output to other threads. This thread bounds the node's throughput, so it leaves the
+//! encoding of messages to others, and makes no system call except to sleep, to wake others, and to
+//! read old log entries.
 
 mod inbox;
 mod seal;
