@@ -104,3 +104,9 @@ None gave a wrong answer. The tests are in `crates/sim/tests/regressions.rs`.
   seed. The others were redirected to it, but only the directory gave out addresses, so they waited for
   good; a new node could not have joined either. A lab makes every node a seed, which hid it. A seed is
   now asked for an unknown address. Test `two_nodes_that_know_only_a_seed_find_each_other`.
+- **An emptied node could be ready, and sealed, before it heard of a range with no leader.** After another
+  restart it would have passed a stale copy off as its own past. It now waits for every range that the
+  directory lists it in. Found by review; test `an_emptied_node_is_not_ready_while_a_range_of_its_has_no_leader`.
+- **Ranges that took over ten seconds to copy moved back and forth for ever.** When the keeper's request
+  timed out, placement forgot the move for one round, and sent a second range the same way. Seed 73553.
+  Dropping the pause after the time-out did not help, since cells are worked out before moves are found.

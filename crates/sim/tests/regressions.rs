@@ -14,6 +14,7 @@ const N1: NodeId = NodeId(1);
 const N2: NodeId = NodeId(2);
 const N3: NodeId = NodeId(3);
 const N4: NodeId = NodeId(4);
+const N5: NodeId = NodeId(5);
 
 /// Three nodes that keep no log for a replica that is behind.
 fn short_logs() -> Scene {
@@ -100,6 +101,24 @@ fn placement_comes_to_rest_with_more_voters_than_zones() {
         (policy.automatic, policy.split_bytes, policy.merge_bytes) = (true, 8000, 4000);
         plan.run().verdict.unwrap();
     }
+}
+
+#[test]
+fn an_emptied_node_is_not_ready_while_a_range_of_its_has_no_leader() {
+    let mut scene = Scene::new(&Layout { spares: 2, ..Layout::plain(3) }, &[(ALICE, 1)]);
+    let range = scene.range_of(ALICE);
+    for (from, to) in [(N2, N4), (N3, N5)] {
+        scene.ask(async move |teller| teller.client.move_replica(range, from, to).await);
+    }
+    scene.run_for(ms(2000));
+    [N4, N5].into_iter().for_each(|node| scene.kill(node));
+    scene.swap_disk(N1, Disk::default());
+    scene.start(N1);
+    scene.run_for(ms(10_000));
+    assert!(!scene.status(N1).unwrap().ready);
+
+    [N4, N5].into_iter().for_each(|node| scene.start(node));
+    scene.verify();
 }
 
 #[test]

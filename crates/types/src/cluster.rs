@@ -69,6 +69,8 @@ pub struct Report {
     pub leases: Vec<RangeStatus>,
     /// Replicas that have heard from no leader for a while, and may have been left behind.
     pub strays: Vec<Arc<Descriptor>>,
+    /// It started on an empty or restored disk, and has yet to get back all that it should hold.
+    pub recovering: bool,
     /// The digest from the last [`Briefing`], or zero.
     pub members_digest: u64,
 }
@@ -80,6 +82,8 @@ pub struct Briefing {
     pub members_digest: u64,
     /// That list, unless the report showed that the node has it.
     pub members: Option<Vec<Member>>,
+    /// For a node that is recovering, the ranges that it votes in, once the directory knows them.
+    pub expected: Option<Vec<RangeId>>,
     /// The newest known route for the start of each stray.
     pub routes: Vec<Route>,
 }

@@ -15,7 +15,8 @@ const QUESTIONS_LIMIT: usize = 16_384;
 
 impl<C: Copy> Keeper<C> {
     pub(super) fn hear(&mut self, now: Uptime, report: Report) -> Result<Response, Rejection> {
-        let Report { member, health, leases, strays, members_digest } = report;
+        let Report { member, health, leases, strays, recovering, members_digest } = report;
+        let node = member.id;
         if !(1..NodeId::LIMIT).contains(&member.id.0) {
             return Err(Rejection::Invalid(format!("{} is not a valid node id", member.id)));
         }
@@ -30,7 +31,13 @@ impl<C: Copy> Keeper<C> {
         // Until the rows are read the list lacks members, and the node's own is better.
         let digest = if self.loader.is_done() { self.roster.digest() } else { members_digest };
         let routes = strays.iter().filter_map(|stray| self.atlas.find(&stray.span.start));
+        let ranges = self.atlas.iter().map(|entry| entry.descriptor());
+        let expected = ranges
+            .filter(|range| range.voters.contains(&node) || range.outgoing.contains(&node))
+            .map(|range| range.id);
         Ok(Response::Briefing(Box::new(Briefing {
+            expected: (recovering && self.loader.is_done() && self.atlas.is_whole())
+                .then(|| expected.collect()),
             members_digest: digest,
             members: (digest != members_digest).then(|| self.roster.members()),
             routes: routes.map(|entry| entry.status.route.clone()).collect(),

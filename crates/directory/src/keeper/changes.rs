@@ -93,6 +93,13 @@ impl<C: Copy> Keeper<C> {
 
     pub(super) fn reshaped(&mut self, now: Uptime, id: RangeId, result: Result<Response, Failure>) {
         let Some(job) = self.jobs.remove(&id) else { return };
+        if result == Err(Failure::OutcomeUnknown)
+            && job.order.is_none()
+            && self.is_copying(now, id, &job.step)
+        {
+            // Left for placement to find, the move would go uncounted for a round.
+            return self.start(now, Change { range: id, step: job.step }, None);
+        }
         match &result {
             Ok(Response::Routes(routes)) => {
                 routes.iter().for_each(|route| self.atlas.learn(now, route));
@@ -108,6 +115,16 @@ impl<C: Copy> Keeper<C> {
         if let Some(order) = job.order {
             self.orders.finished(now, &order, result.err());
         }
+    }
+
+    /// Whether `step` is a move whose learner is there, and alive.
+    fn is_copying(&self, now: Uptime, range: RangeId, step: &Step) -> bool {
+        let Step::Move { to: Some(to), .. } = step else { return false };
+        self.atlas.get(range).is_some_and(|entry| entry.descriptor().learners.contains(to))
+            && self
+                .roster
+                .get(*to)
+                .is_some_and(|node| node.health(now).is_some() && node.duty == Duty::Serve)
     }
 
     fn view(&self, now: Uptime) -> View<'_> {

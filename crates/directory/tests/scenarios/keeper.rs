@@ -35,7 +35,14 @@ fn nodes(toy: &mut Toy) -> Vec<NodeStatus> {
 
 fn report(toy: &mut Toy, edit: impl FnOnce(&mut Report)) -> Briefing {
     let (member, health) = (toy.node(2).member.clone(), Health::default());
-    let mut report = Report { member, health, leases: vec![], strays: vec![], members_digest: 0 };
+    let mut report = Report {
+        member,
+        health,
+        leases: vec![],
+        strays: vec![],
+        recovering: false,
+        members_digest: 0,
+    };
     edit(&mut report);
     let answer = toy.ask(DirectoryRequest::Report(Box::new(report)));
     let Ok(Response::Briefing(briefing)) = answer else { panic!("{answer:?}") };

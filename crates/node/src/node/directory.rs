@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use tally_directory::{Keeper, Task};
-use tally_range::{Replica, TenureId};
+use tally_range::{Disk, Replica, TenureId};
 use tally_txn::Caller;
 use tally_types::{
     DirectoryRequest, Failure, Health, Interval, Member, RangeId, Rejection, Report, Request,
@@ -25,6 +25,8 @@ pub(super) struct Directory {
     reported: Uptime,
     reporting: bool,
     has_news: bool,
+    /// The node has held, confirmed, every range that the directory expects of it.
+    recovered: bool,
     /// The digest of the last list of members, once there has been a briefing.
     members_digest: Option<u64>,
     members: Option<Vec<Member>>,
@@ -114,6 +116,7 @@ impl Node {
             },
             leases: self.replicas.iter().filter_map(Replica::status).collect(),
             strays: strays.map(|replica| replica.descriptor().clone()).collect(),
+            recovering: self.is_recovering(),
             members_digest: members_digest.unwrap_or(0),
         };
         let errand = Errand::Report(report.strays.iter().map(|stray| stray.id).collect());
@@ -128,6 +131,9 @@ impl Node {
             return self.rescue(RangeId::DIRECTORY);
         };
         self.directory.members_digest = Some(briefing.members_digest);
+        let is_back = |range: &RangeId| self.replica(*range).is_some_and(Replica::is_confirmed);
+        self.directory.recovered |=
+            briefing.expected.is_some_and(|ranges| ranges.iter().all(is_back));
         if let Some(members) = briefing.members {
             self.router.set_seeds(members.iter().map(|member| member.id).collect());
             self.directory.members = Some(members);
@@ -148,6 +154,12 @@ impl Node {
         let mut voters: Vec<_> = own.members().filter(|node| *node != self.host.id).collect();
         voters.retain(|node| newest.members().any(|member| member == *node));
         voters.into_iter().for_each(|voter| self.offer_snapshot(range, voter));
+    }
+
+    /// A range with no leader does not ask after the node, so only the directory can say that the
+    /// node has nothing more to get back.
+    pub(super) fn is_recovering(&self) -> bool {
+        self.host.disk != Disk::Own && !self.directory.recovered
     }
 
     fn is_stray(&self, replica: &Replica) -> bool {

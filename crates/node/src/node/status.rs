@@ -24,7 +24,9 @@ impl Node {
                 .replicas
                 .iter()
                 .any(|replica| replica.leaderless_for(&self.host) < timing::SILENCE);
-        let complete = unconfirmed == 0 && now.uptime - self.snapshots.missed > NONE_MISSING_AFTER;
+        let complete = unconfirmed == 0
+            && !self.is_recovering()
+            && now.uptime - self.snapshots.missed > NONE_MISSING_AFTER;
         let oldest_safe = self.replicas.iter().map(|replica| replica.safe_time().0).min();
         Status {
             ready: self.monitor.is_able(clock)

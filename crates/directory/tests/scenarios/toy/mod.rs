@@ -210,6 +210,7 @@ impl Toy {
                 health: Health { epsilon: Duration::from_millis(4), fit: node.fit },
                 leases: self.ranges.led_by(*id).map(status).collect(),
                 strays: Vec::new(),
+                recovering: false,
                 members_digest: 0,
             };
             self.keeper.handle(self.now, NOBODY, DirectoryRequest::Report(Box::new(report)));
