@@ -274,6 +274,10 @@ impl Node {
             for message in
                 frame.raft.into_iter().filter(|message| !(backed_up && message.has_entries()))
             {
+                if self.replicas.get(message.range).is_none() {
+                    // A new range's first campaign comes in the same frame as the commit of its split.
+                    self.advance_replicas();
+                }
                 match self.shelf.get(message.range) {
                     Some(log) => self.post.to(from).raft.extend(message.farewell(log)),
                     None => _ = self.with(message.range, |r, host| r.receive(from, message, host)),

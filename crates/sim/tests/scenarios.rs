@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use tally_client::{AccountId, Cluster, Error, Via};
+use tally_client::{AccountId, Cluster, Error, NewAccount, Via};
 use tally_ledger::Account;
 use tally_sim::{Disk, Layout, Paid, Scene, ms};
 use tally_types::{
@@ -87,6 +87,18 @@ fn commits_resume_soon_after_a_leader_is_killed_or_cut_off() {
 
     scene.network.heal();
     scene.start(N2);
+    scene.verify();
+}
+
+#[test]
+fn a_split_holds_its_right_half_up_for_one_election() {
+    let mut scene = five_nodes();
+    let (dave, client) = (AccountId(CAROL + 5), scene.teller.client.clone());
+    scene.ask(async move |teller| teller.open(NewAccount::new(dave)).await);
+    scene.teller.terminal().detach(async move { client.split(dave).await });
+    let slowest = slowest(&scene.keep_paying(ALICE, dave.0, 300, ms(1)));
+    assert_ne!(scene.range_of(CAROL), scene.range_of(dave.0));
+    assert!(slowest <= ms(30), "{slowest:?}");
     scene.verify();
 }
 

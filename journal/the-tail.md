@@ -1,0 +1,56 @@
+# The tail, and overload
+
+## The problem
+
+The first whole version committed well over 100,000 transfers a second, but missed a p99 of 50 ms at a
+third of that, and when offered too much it fell to a ninth of the offer. The mean was never the
+trouble. [docs/benchmarks.md](../docs/benchmarks.md) has the figures from a quiet machine. Those below
+are single runs on a shared one, at load averages of 40 to 85, and show causes rather than speeds.
+
+## Collapse
+
+Offered 60,000 a second on that machine, it committed 6,700, and 553,000 ended with their outcome
+unknown. Three things fed each other:
+
+- Calls queued without limit in front of the node, so everything timed out and was sent again.
+- A hot row's timeline was a deque. With a backlog, 43% of the node's thread went on shifting it.
+- Each engine batch encoded every lock of every range again, up to 250 times a second.
+
+The timeline is now a B-tree. Followers keep locks encoded, and the leader restates them now and then.
+And there is one door: a turn takes all the frames but only 1,024 calls, none while the engine is behind,
+and a queue that has stood for 300 ms refuses. The same run then committed 59,100 a second.
+
+A limit on open commits, which was there from the start, is the wrong tool. It must be large enough to
+ride out a dead participant, and by then it is far too large to keep latency down.
+
+## Stalls
+
+`TALLYDB_LOG=tally_server::driver=debug` logs each step over 4 ms. Measured in the thread's own CPU time,
+so that waiting for a core did not count, the node still had steps of up to 89 ms, on all five nodes at once.
+
+| 20 s at 40,000 a second | Steps over 4 ms, all nodes | Their sum | Longest |
+|---|---|---|---|
+| Row cache in shards; the allocator as it comes | 48; 119 | 1,010; 968 ms | 89; 34 ms |
+| The same, and freed memory is never given back | 9 | 61 ms | 9 ms |
+
+My guess had been the row cache doubling in one go, and I sharded it first. I did not measure that alone,
+and the stalls survived it. They were page faults: this virtual machine returns free pages to its host, so
+touching one again is very slow. The price of keeping them was 1,067 MiB resident against 725.
+
+## Splits
+
+A split held its right half up for 66 ms in the simulator. The new range's first campaign arrived in the
+same frame as the commit of the split, found no replica yet, and was tried again 40 ms later. Applying
+first makes it 22 ms. It matters because placement splits a range just when it is hottest.
+
+## Not yet tried
+
+In the order that I would try them:
+
+1. **Waking other threads** was 43% of the node's thread at 75,000 a second, and 14% at 150,000. One
+   wake-up a turn, with another thread to fan it out, should remove most of that.
+2. **Compaction starts on all five replicas together,** and on a shared disk log syncs then take tens of
+   milliseconds. A rate limit, or different triggers on each node.
+3. **A tenure drops its row cache** at a split, though the same node usually carries on.
+4. **Heads are written with every batch.** Writing them only at a flush would spare the engine's writer, the next
+   limit, about a third of its insertions.
