@@ -180,6 +180,10 @@ fn chrony_gives_its_own_time_and_none_until_it_is_synchronised() {
     assert_follows_one_of(&clock(1, &[serve(Source::Clock(source), EPSILON)]), || {
         let wall = reference(3);
         seen = [seen[0].min(wall), seen[1].max(wall)];
+        assert!(
+            seen[1].boot - seen[0].boot < Duration::from_secs(1),
+            "the steps could hide the offset"
+        );
         seen
     });
 }
