@@ -44,8 +44,8 @@ impl Sealer {
         self.on_probation && now - self.reviewed >= SEAL_EVERY
     }
 
-    /// A node can be ready before it hears of a range that has no leader. When a doubted copy of
-    /// that arrives the seal must go, or a restart would pass the copy off as the node's own past.
+    /// A node can be ready without a range that the directory had stale news of. If a doubted copy
+    /// of that arrives the seal must go, or a restart would pass the copy off as the node's own past.
     pub fn review(&mut self, status: &Status, now: Uptime) {
         let deserved =
             !self.on_probation || status.ready || (self.sealed && status.unconfirmed == 0);
