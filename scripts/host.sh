@@ -4,6 +4,9 @@
 #
 #   host.sh reference DIR
 #       The machine whose oscillator defines the time. Pick one that no test will kill.
+#   host.sh relay DIR REFERENCE
+#       A time server alone. Every node asks each one 20 times a second, so a large cluster does
+#       well to keep them off its founders: give its nodes RELAYS=HOST:7403,...
 #   host.sh node DIR ID ZONE NAME REFERENCE FOUNDERS [FLAG...]
 #       A node that others reach as NAME. FOUNDERS are the comma-separated names of nodes 1, 2, ...,
 #       one in each zone; each also relays REFERENCE's time. The FLAGs go to `tallydb start`.
@@ -28,10 +31,21 @@ launch() {
     ) 9>"$logs/$name.lock"
 }
 
-if [[ $role == reference ]]; then
+relay() {
+    launch time "$tallydb" time-server --listen 0.0.0.0:7403 --source follow \
+        --upstream "$1:7404" --uncertainty "${UNCERTAINTY:-3ms}"
+}
+
+case $role in
+reference)
     launch reference "$tallydb" time-server --listen 0.0.0.0:7404 --source reference
     exit
-fi
+    ;;
+relay)
+    relay "$3"
+    exit
+    ;;
+esac
 
 id=$3 zone=$4 name=$5 reference=$6
 IFS=, read -ra founders <<<"$7"
@@ -43,15 +57,14 @@ for index in "${!founders[@]}"; do
 done
 settings=(
     --cluster test --id "$id" --zone "$zone" --data-dir "$dir/node"
-    --seeds "${seeds#,}" --time-servers "${relays#,}"
+    --seeds "${seeds#,}" --time-servers "${RELAYS:-${relays#,}}"
     --peer-listen 0.0.0.0:7400 --peer-advertise "$name:7400"
     --grpc-listen 0.0.0.0:7401 --grpc-advertise "$name:7401"
     --http-listen 0.0.0.0:7402 --http-advertise "$name:7402"
     "$@"
 )
 if ((id <= ${#founders[@]})); then
-    launch time "$tallydb" time-server --listen 0.0.0.0:7403 --source follow \
-        --upstream "$reference:7404" --uncertainty "${UNCERTAINTY:-3ms}"
+    [[ -n ${RELAYS:-} ]] || relay "$reference"
     # A founder that has lost its disk must join like any other node: set JOIN for it.
     [[ -e $dir/node || -n ${JOIN:-} ]] || "$tallydb" init "${settings[@]}"
 fi
