@@ -110,3 +110,6 @@ None gave a wrong answer. The tests are in `crates/sim/tests/regressions.rs`.
 - **Ranges that took over ten seconds to copy moved back and forth for ever.** When the keeper's request
   timed out, placement forgot the move for one round, and sent a second range the same way. Seed 73553.
   Dropping the pause after the time-out did not help, since cells are worked out before moves are found.
+- **After a long stall a hot range could commit more slowly than it was fed, for seconds.** The throttle for
+  followers that are catching up held back the quorum too. Found by benchmarks; see [the-tail.md](the-tail.md).
+  It has no test: the simulator's traffic is too light to fill the narrow window.

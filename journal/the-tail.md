@@ -43,6 +43,25 @@ A split held its right half up for 66 ms in the simulator. The new range's first
 same frame as the commit of the split, found no replica yet, and was tried again 40 ms later. Applying
 first makes it 22 ms. It matters because placement splits a range just when it is hottest.
 
+## Stalls of seconds
+
+A 90 s run on a quiet machine stalled for three seconds. Starved of CPU, at 70,000 transfers a second with
+no reads, the same build's p99 climbed steadily to the 5 s deadline, again and again. Single runs:
+
+| | Failed | p99 |
+|---|---|---|
+| As it was | 32% | 3.5 s |
+| Engine batches every 100 ms again; a node that stays busy refuses prepares | 14% | 2.7 s |
+| And a follower is "far behind" only when it is behind what is *committed* | none | 90 ms |
+
+A follower that is far behind gets two appends at a time, so that catching up does not flood the leader. I
+measured "behind" from the end of the log. After one long stall every follower was, so the quorum itself was
+throttled, and the log grew faster than it could commit. My first guess, a slow participant, was at most part
+of it. The load on the machine differed between these runs, and none has been repeated on a quiet one.
+
+Batches every 50 ms had been meant to shorten the wait of a new tenure. They took the engine's writer from
+about 65% to 80% of a core at 110,000 a second, so they went back.
+
 ## Not yet tried
 
 In the order that I would try them:

@@ -9,7 +9,7 @@ use crate::EngineBatch;
 
 /// Applied entries go to the engine at least this often. Large batches cost it less, and most
 /// intents come and go between two of them without ever being written.
-const WRITE_EVERY: Duration = Duration::from_millis(50);
+const WRITE_EVERY: Duration = Duration::from_millis(100);
 /// And at most this often, when a read or a new tenure is waiting.
 const HURRIED_EVERY: Duration = Duration::from_millis(4);
 /// Each batch saves every changed range's locks. When they pile up, batches are spaced out to keep

@@ -38,8 +38,7 @@ use crate::{
 /// Ranges log their work at most this often. Everything that costs per entry, message or sync is
 /// shared by all that arrived in between, and commit wait hides the delay.
 const PROPOSE_EVERY: Duration = Duration::from_micros(1500);
-/// This many queries are a few milliseconds of work for the engine.
-const BUSY_QUERIES: usize = 2048;
+
 /// With this much waiting for the engine, the node takes no more entries and no more commits.
 const MOST_BACKLOG: u64 = 128 << 20;
 
@@ -226,7 +225,7 @@ impl Node {
             engine: mem::take(&mut self.engine.ready),
             queries: self.queries.take(),
             members: self.directory.take_members(),
-            busy: self.queries.len() > BUSY_QUERIES || self.engine.backlog() > MOST_BACKLOG / 4,
+            busy: self.note_busy(),
             wake_at: self.wake_at(),
         }
     }

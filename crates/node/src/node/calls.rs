@@ -23,6 +23,10 @@ const LONGEST_SCAN_WAIT: Duration = Duration::from_millis(1500);
 const SCAN_RETRY: Duration = Duration::from_millis(20);
 /// Replies leave the gate in groups at least this far apart, rather than a wake-up each.
 const GATE_GRAIN: Duration = Duration::from_micros(200);
+/// This many queries are a few milliseconds of work for the engine.
+const BUSY_QUERIES: usize = 2048;
+/// A node that has been busy for longer than this is not just working through a burst.
+const SWAMPED_AFTER: Duration = Duration::from_millis(300);
 const MOST_GATED: usize = 1 << 20;
 const MOST_POSTPONED: usize = 1 << 17;
 
@@ -53,6 +57,7 @@ pub(super) struct Calls {
     postponements: u64,
     /// Counted at each tick, and raised for each commit taken since.
     open_commits: usize,
+    busy_since: Option<Uptime>,
     replies: BTreeMap<ClientId, Vec<Reply>>,
     /// An empty list of effects, kept for its room.
     spare: Vec<(TenureId, Effect)>,
@@ -61,7 +66,15 @@ pub(super) struct Calls {
 impl Calls {
     pub fn new() -> Self {
         let (postponed, postponements, open_commits, replies, spare) = Default::default();
-        Self { gate: Gate::new(), postponed, postponements, open_commits, replies, spare }
+        Self {
+            gate: Gate::new(),
+            postponed,
+            postponements,
+            open_commits,
+            busy_since: None,
+            replies,
+            spare,
+        }
     }
 
     pub fn next_due(&self, clock: Option<Interval>, now: Uptime) -> Option<Uptime> {
@@ -86,6 +99,9 @@ impl Node {
             Request::Commit(_) | Request::Write(_) if self.is_overloaded() => {
                 return self.reject(caller, Rejection::Overloaded);
             }
+            Request::Prepare { .. } if self.is_swamped() => {
+                return self.reject(caller, Rejection::Overloaded);
+            }
             Request::Commit(_) => {
                 self.counters.commits += 1;
                 self.calls.open_commits += 1;
@@ -95,7 +111,19 @@ impl Node {
         self.dispatch(caller, request, self.host.uptime);
     }
 
-    /// Only new work is refused. Prepares and verdicts finish work that was already taken.
+    /// Whether the engine is behind, so that the driver should hold clients' calls back.
+    pub(super) fn note_busy(&mut self) -> bool {
+        let busy = self.queries.len() > BUSY_QUERIES || self.engine.backlog() > MOST_BACKLOG / 4;
+        self.calls.busy_since = self.calls.busy_since.or(Some(self.host.uptime)).filter(|_| busy);
+        busy
+    }
+
+    /// Whether other nodes' prepares alone keep it busy. Refusing them is how their clients learn.
+    fn is_swamped(&self) -> bool {
+        self.calls.busy_since.is_some_and(|since| self.host.uptime - since > SWAMPED_AFTER)
+    }
+
+    /// New work is refused first. Prepares and verdicts finish work that was already taken.
     fn is_overloaded(&mut self) -> bool {
         let most = self.config.limits.open_commits;
         self.calls.open_commits >= most

@@ -59,7 +59,8 @@ impl Group {
         if last_index < self.matched(member) {
             self.forget_progress(member);
         }
-        let far_behind = last_index + FAR_BEHIND < self.last_index();
+        // Behind what is committed, so that those whom the next commit needs are never held back.
+        let far_behind = last_index + FAR_BEHIND < self.committed();
         let window = if far_behind { CATCH_UP_WINDOW } else { WINDOW };
         self.node.raft.adjust_max_inflight_msgs(member.0.into(), window);
         self.step(self.message(MessageType::MsgHeartbeatResponse, member, self.term()), host);
