@@ -112,4 +112,8 @@ None gave a wrong answer. The tests are in `crates/sim/tests/regressions.rs`.
   Dropping the pause after the time-out did not help, since cells are worked out before moves are found.
 - **After a long stall a hot range could commit more slowly than it was fed, for seconds.** The throttle for
   followers that are catching up held back the quorum too. Found by benchmarks; see [the-tail.md](the-tail.md).
-  It has no test: the simulator's traffic is too light to fill the narrow window.
+  That part has no test of its own.
+- **A follower that had been cut off took about 13 s to begin catching up.** Its window shrank from 128 to 2
+  with 128 lost appends in it, and Raft frees one for each heartbeat. So after a partition of two nodes had
+  healed, pausing a third halved the commits. Found on separate machines; test
+  `a_follower_that_was_cut_off_from_a_busy_range_catches_up_at_once`.

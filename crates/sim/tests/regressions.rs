@@ -122,6 +122,19 @@ fn an_emptied_node_is_not_ready_while_a_range_of_its_has_no_leader() {
 }
 
 #[test]
+fn a_follower_that_was_cut_off_from_a_busy_range_catches_up_at_once() {
+    let mut scene = Scene::new(&Layout::plain(3), &[(ALICE, 1), (BOB, 1)]);
+    scene.network.cut(&[N3], &[N1, N2]);
+    scene.keep_paying(ALICE, BOB, 2000, ms(1));
+    let range = scene.range_of(ALICE);
+    let applied = |scene: &Scene, node| scene.replica(node, range).unwrap().state().applied.index;
+    let missed = applied(&scene, N1);
+    scene.network.heal();
+    scene.run_for(ms(1000));
+    assert!(applied(&scene, N3) >= missed);
+}
+
+#[test]
 fn a_node_stays_ready_while_a_range_moves_to_it() {
     let mut scene = Scene::new(&Layout { spares: 1, ..Layout::plain(3) }, &[(ALICE, 1)]);
     scene.run_for(ms(3000));

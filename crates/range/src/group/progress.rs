@@ -62,6 +62,10 @@ impl Group {
         // Behind what is committed, so that those whom the next commit needs are never held back.
         let far_behind = last_index + FAR_BEHIND < self.committed();
         let window = if far_behind { CATCH_UP_WINDOW } else { WINDOW };
+        if self.progress(member).is_some_and(|progress| progress.ins.count() > window) {
+            // They were most likely lost, and Raft would give up on only one of them at each beat.
+            self.node.report_unreachable(member.0.into());
+        }
         self.node.raft.adjust_max_inflight_msgs(member.0.into(), window);
         self.step(self.message(MessageType::MsgHeartbeatResponse, member, self.term()), host);
     }
