@@ -118,7 +118,8 @@ impl World {
         (descriptors.map(|descriptor| (descriptor.id, descriptor.generation)).collect(), snapshots)
     }
 
-    fn replica(&self, node: NodeId, range: RangeId) -> Option<&Replica> {
+    /// A running node's replica of a range.
+    pub fn replica(&self, node: NodeId, range: RangeId) -> Option<&Replica> {
         self.machines[crate::world::index(node)].node()?.replica(range)
     }
 
