@@ -24,7 +24,8 @@ statement's timestamp, and each further line the newest one nanosecond before th
 
 **Measured**, on a shared 32-core machine, once: a synthetic minute of the standard mix's shape (51
 million events, 5 million accounts) took 77 ns and 22 bytes per event to record, and 10.6 s and 1.9 GiB
-to check. A full ten minutes has not been checked yet; by these figures its history is 11 GB.
+to check. By these figures, ten minutes at the target rate is a history of 11 GB. A real ten minutes at half that
+rate, 245 million answers, took 44 s to check on a quiet machine, also once.
 
 **A wrong guess.** The first version skipped everything stamped before the baseline, as unknowable.
 That let through a strong read answered with an ancient timestamp. Such reads now still count as
