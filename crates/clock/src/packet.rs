@@ -49,3 +49,23 @@ fn split(bytes: &[u8]) -> Option<[u64; 4]> {
     let (&[a, b, c, d], []) = bytes.as_chunks() else { return None };
     Some([a, b, c, d].map(u64::from_be_bytes))
 }
+
+#[cfg(test)]
+mod tests {
+    use proptest::prelude::*;
+
+    use super::*;
+
+    proptest! {
+        #[test]
+        fn any_packet_is_refused_or_read_exactly(
+            kind in prop::sample::select(&[QUESTION, ANSWER, 0]),
+            rest in prop::collection::vec(any::<u8>(), 20..28),
+        ) {
+            let bytes = [&kind.to_be_bytes()[..], &rest].concat();
+            prop_assert!(Question::decode(&bytes).is_none() || kind == QUESTION);
+            let answer = Answer::decode(&bytes).map(|answer| answer.encode());
+            prop_assert_eq!(answer, (kind == ANSWER && rest.len() == 24).then_some(bytes));
+        }
+    }
+}

@@ -140,3 +140,24 @@ pub fn read_record(value: &[u8]) -> Result<Record> {
     let attempt = Attempt(Timestamp(timestamp.wrapping_sub(gap as u64)));
     Ok(Record { timestamp: Timestamp(timestamp), attempt, outcome, memo })
 }
+
+#[cfg(test)]
+mod fuzz {
+    use proptest::{collection::vec, prelude::*};
+
+    use super::*;
+
+    proptest! {
+        #![proptest_config(ProptestConfig::with_cases(20_000))]
+
+        /// Small bytes are mostly valid tags and lengths, so they get further in.
+        #[test]
+        fn no_stored_bytes_panic_a_decoder(
+            key in vec(any::<u8>(), 0..12),
+            bytes in vec(prop_oneof![3 => 0..4u8, 1 => any::<u8>()], 0..40),
+        ) {
+            let _ = (read_position(&bytes), read_head(&bytes), read_record(&bytes));
+            let _ = read_version(&key, Timestamp::ZERO, &bytes);
+        }
+    }
+}
