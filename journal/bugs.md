@@ -117,3 +117,13 @@ None gave a wrong answer. The tests are in `crates/sim/tests/regressions.rs`.
   with 128 lost appends in it, and Raft frees one for each heartbeat. So after a partition of two nodes had
   healed, pausing a third halved the commits. Found on separate machines; test
   `a_follower_that_was_cut_off_from_a_busy_range_catches_up_at_once`.
+
+## Found in the last sweep
+
+- **Replacing a deposed leader's entries while a purge copied them panicked raft-engine.** Such an append
+  now waits for the purge, as a reset does. Found by `logs_agree`, which keeps the case.
+- **A learner was promoted while it still needed a snapshot,** because it was few entries behind, and the
+  range could not commit until the copy arrived. Seed 78424.
+- **Open: seed 75266.** After the faults end, transfers with two debits on nearly empty accounts wait on each
+  other until their prepares time out after 3 s, and one misses its deadline. No answer is wrong. The rule
+  that an older attempt gives way should prevent such a wait, and I have not found why it does not.

@@ -212,9 +212,16 @@ impl Writer {
 impl Log for DiskLog {
     fn write(&self, writes: &[(RangeId, LogWrite)], sync: bool) -> Result<()> {
         let writer = &mut *self.writer.lock();
-        // A purge that is copying a range's entries cannot cope if lower ones take their place.
-        let resets = writes.iter().any(|(_, write)| matches!(write, LogWrite::Reset(_)));
-        if let Some(purge) = writer.purge.take_if(|purge| resets || purge.is_finished()) {
+        // A purge that is copying a range's entries cannot cope if others take their place.
+        let replaces = writes.iter().any(|(range, write)| match write {
+            LogWrite::Reset(_) => true,
+            LogWrite::Append(entries) => {
+                let held = writer.outlines.get(&range.0).zip(entries.first());
+                held.is_some_and(|((outline, _), first)| first.index <= outline.last_index)
+            }
+            _ => false,
+        });
+        if let Some(purge) = writer.purge.take_if(|purge| replaces || purge.is_finished()) {
             purge.join().unwrap_or_else(|panic| panic::resume_unwind(panic))?;
         }
         // A purge removes whatever later batches have made needless, so they must all be durable.

@@ -186,9 +186,11 @@ impl Outlook<'_> {
     }
 
     fn is_close(&self, node: NodeId) -> bool {
-        self.follower(node).is_some_and(|follower| {
-            follower.confirmed && follower.applied + CLOSE_BEHIND >= self.group.committed()
-        })
+        // One that is a few entries behind still needs a snapshot if the log has dropped them.
+        self.group.matched(node) >= self.group.log().base()
+            && self.follower(node).is_some_and(|follower| {
+                follower.confirmed && follower.applied + CLOSE_BEHIND >= self.group.committed()
+            })
     }
 
     fn follower(&self, node: NodeId) -> Option<Follower> {
