@@ -124,6 +124,7 @@ None gave a wrong answer. The tests are in `crates/sim/tests/regressions.rs`.
   now waits for the purge, as a reset does. Found by `logs_agree`, which keeps the case.
 - **A learner was promoted while it still needed a snapshot,** because it was few entries behind, and the
   range could not commit until the copy arrived. Seed 78424.
-- **Open: seed 75266.** After the faults end, transfers with two debits on nearly empty accounts wait on each
-  other until their prepares time out after 3 s, and one misses its deadline. No answer is wrong. The rule
-  that an older attempt gives way should prevent such a wait, and I have not found why it does not.
+- **A nearly empty account served prepares of attempts that had ended seconds before.** A waiter was sent
+  back only if one intent held it up for long, not if many did in turn. Each dead one then held the row until
+  it had asked after its fate, and live transfers missed their deadline. I had put this down to the crowd
+  itself. Seed 75266.

@@ -28,7 +28,7 @@ use crate::{
 const PATIENCE: Duration = Duration::from_millis(5);
 /// An intent that has had no verdict for this long asks for it.
 const INQUIRE_AFTER: Duration = Duration::from_millis(250);
-/// A request that an intent in doubt has held up for this long is sent back.
+/// A request that intents have held up for this long is sent back.
 const LONGEST_WAIT: Duration = Duration::from_millis(1500);
 /// Intents pile up behind one that is in doubt, and requests behind them. These bound the piles.
 const MOST_INTENTS: usize = 200_000;
@@ -298,7 +298,12 @@ impl Rows {
         }
         for (write, since) in again {
             let (writer, op) = *write;
-            self.attempt(turn, writer, &op, since, out);
+            if turn.uptime - since < LONGEST_WAIT {
+                self.attempt(turn, writer, &op, since, out);
+            } else {
+                // Its attempt may be long over. A queue of such would each hold the row in turn.
+                writer.give_up(Rejection::Unavailable, out);
+            }
         }
     }
 
