@@ -128,3 +128,6 @@ None gave a wrong answer. The tests are in `crates/sim/tests/regressions.rs`.
   back only if one intent held it up for long, not if many did in turn. Each dead one then held the row until
   it had asked after its fate, and live transfers missed their deadline. I had put this down to the crowd
   itself. Seed 75266.
+- **Two members that needed snapshots never got them,** when one chunk cost the throttle more than the 3 s
+  that a receiver waits. A chunk is now at most an eighth of a second's worth. The default limits never
+  came near this. Seeds 26064 and 47477.

@@ -91,7 +91,9 @@ impl Node {
     }
 
     pub(super) fn tick_outgoing(&mut self) {
-        let (now, max_bytes) = (self.host.uptime, self.config.limits.chunk_bytes);
+        let (now, limits) = (self.host.uptime, self.config.limits);
+        // Paying for one chunk must not hold the other transfers up until their receivers give up.
+        let max_bytes = limits.chunk_bytes.min((limits.snapshot_rate / 8).max(1) as usize);
         let mut stalled = Vec::new();
         for (id, out) in &mut self.snapshots.outgoing {
             match (out.step, &out.source) {
