@@ -35,5 +35,5 @@ pub use chrony::Chrony;
 pub use clock::{Clock, Config};
 pub use fault::{Fault, Faults};
 pub use server::{Source, TimeServer};
-pub use system::{Reference, uptime};
+pub use system::{Reference, offset, uptime};
 pub use tracker::{Drift, Sample, Tracker};

@@ -4,12 +4,19 @@ use std::time::{Duration, SystemTime};
 
 use nix::time::{ClockId, clock_gettime};
 use serde::{Deserialize, Serialize};
-use tally_types::{Timestamp, Uptime};
+use tally_types::{Now, Timestamp, Uptime};
 
 /// Reads `CLOCK_BOOTTIME`, which never steps and, unlike `Instant`, counts suspension.
 pub fn uptime() -> Uptime {
     let time = clock_gettime(ClockId::CLOCK_BOOTTIME).expect("Linux has CLOCK_BOOTTIME");
     Uptime::ZERO + Duration::from(time)
+}
+
+/// How many nanoseconds the middle of a reading was ahead of the wall clock. It is only for show.
+pub fn offset(now: Now) -> Option<i64> {
+    let middle = now.interval.map(|it| it.earliest + it.epsilon())?;
+    let wall = Reference::from_wall_clock().boot + (now.uptime - Uptime::ZERO);
+    Some(middle.0.wrapping_sub(wall.0).cast_signed())
 }
 
 /// A time scale defined by this machine's uptime. Every process on the machine that is given the

@@ -3,7 +3,7 @@
 use std::{collections::VecDeque, time::Duration};
 
 use tally_storage::Write;
-use tally_types::{RangeId, Uptime};
+use tally_types::{Histogram, RangeId, Uptime};
 
 use crate::EngineBatch;
 
@@ -42,11 +42,12 @@ impl LogQueue {
     }
 
     /// Returns the ranges that waited for the batches up to `number`.
-    pub fn done(&mut self, number: u64, now: Uptime) -> Vec<RangeId> {
+    pub fn done(&mut self, number: u64, now: Uptime, timings: &mut Histogram) -> Vec<RangeId> {
         self.last_done = self.last_done.max(number);
         let mut ranges = Vec::new();
         while let Some((_, began, waiting)) = self.batches.pop_front_if(|next| next.0 <= number) {
             self.sync_time = (self.sync_time * 7 + (now - began)) / 8;
+            timings.add(now - began, 1);
             ranges.extend(waiting);
         }
         ranges

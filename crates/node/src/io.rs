@@ -5,7 +5,7 @@ use std::time::Duration;
 use tally_storage::{Answer, LogWrite, Query, Write};
 use tally_types::{Call, Member, NodeId, RangeId, Reply, Uptime};
 
-use crate::Frame;
+use crate::{Frame, Timings};
 
 /// Names a connection of a client or a gateway. The driver chooses it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -87,14 +87,24 @@ pub struct Status {
     pub replicas: usize,
     /// How many of them no leader has confirmed since the node started.
     pub unconfirmed: usize,
+    /// How many hear from no leader.
+    pub leaderless: usize,
     /// How many ranges it leads.
     pub leases: usize,
+    /// How many of those are changing their members.
+    pub moving: usize,
     /// Replies waiting for their timestamp to pass.
     pub gated: usize,
     /// The age of its oldest safe time.
     pub safe_time_lag: Duration,
+    /// The age of its oldest unfinished write to the log.
+    pub log_stalled: Duration,
+    /// Bytes that wait for the engine.
+    pub engine_backlog: u64,
     /// What it has done since it started.
     pub counters: Counters,
+    /// How long that took.
+    pub timings: Timings,
 }
 
 /// Running totals.
@@ -102,6 +112,8 @@ pub struct Status {
 pub struct Counters {
     /// Commit requests taken.
     pub commits: u64,
+    /// Outcomes given out, to first callers, duplicates and look-ups alike.
+    pub outcomes: u64,
     /// Read requests taken.
     pub reads: u64,
     /// Calls sent elsewhere.
@@ -110,6 +122,8 @@ pub struct Counters {
     pub overloads: u64,
     /// Look-ups answered as the directory.
     pub lookups: u64,
+    /// Tenures begun.
+    pub leases_opened: u64,
     /// Leases that ended without a hand-over.
     pub leases_lost: u64,
     /// Splits applied.
@@ -118,4 +132,6 @@ pub struct Counters {
     pub merges: u64,
     /// Snapshots installed.
     pub snapshots: u64,
+    /// Bytes sent in snapshots.
+    pub snapshot_bytes: u64,
 }

@@ -27,8 +27,10 @@ mod health;
 mod io;
 mod node;
 mod replicas;
+mod timings;
 
 pub use config::*;
 pub use frame::Frame;
 pub use io::*;
 pub use node::{Node, found};
+pub use timings::Timings;

@@ -33,6 +33,7 @@ use crate::{
     frame::Post,
     health::Monitor,
     replicas::Replicas,
+    timings::Stopwatch,
 };
 
 /// Ranges log their work at most this often. Everything that costs per entry, message or sync is
@@ -73,6 +74,8 @@ pub struct Node {
 
     due: Due,
     counters: Counters,
+    stopwatch: Stopwatch,
+    clock_offset: i64,
 }
 
 /// When the node's periodic work is next to be done.
@@ -124,6 +127,8 @@ impl Node {
             merges: Merges::default(),
             due: Due::default(),
             counters: Counters::default(),
+            stopwatch: Stopwatch::new(),
+            clock_offset: 0,
             host: Host {
                 id,
                 uptime: now.uptime,
@@ -166,7 +171,7 @@ impl Node {
                 self.call(Caller { origin: Origin::Client(client.0), id: call.id }, call.request);
             }),
             Input::Logged(batch) => {
-                for range in self.log.done(batch, now.uptime) {
+                for range in self.log.done(batch, now.uptime, &mut self.stopwatch.timings.log) {
                     self.with(range, |replica, host| replica.synced(batch, host));
                 }
             }

@@ -6,7 +6,7 @@ use tally_client::{AccountId, Cluster, Error, NewAccount, Via};
 use tally_ledger::Account;
 use tally_sim::{Disk, Layout, Paid, Scene, ms};
 use tally_types::{
-    NodeId, RangeId, Response, When,
+    NodeId, RangeId, Response, Stage, When,
     probe::{self, Bug},
 };
 
@@ -52,6 +52,25 @@ fn a_commit_across_ranges_takes_one_round_of_replication() {
     let took = slowest(&[scene.pay(ALICE, BOB, 1)]);
     assert!(ms(60) <= took && took < ms(70), "{took:?}");
     scene.verify();
+}
+
+#[test]
+fn the_metrics_tell_replication_from_commit_wait() {
+    let mut scene = scene(Layout { latency: ms(10), ..Layout::plain(5) });
+    set_epsilon(&mut scene, &[N1, N2, N3, N4, N5], ms(100));
+    scene.run_for(ms(1000));
+    let before = scene.status(N2).unwrap().timings;
+    slowest(&scene.keep_paying(ALICE, BOB, 40, ms(5)));
+    let after = scene.status(N2).unwrap().timings;
+
+    let timed = (after.commits.count() - before.commits.count()) as u32;
+    assert!((2..=3).contains(&timed), "{timed}");
+    let mean = |stage| (after.stage(stage).sum - before.stage(stage).sum) / timed;
+    // Two hops for the prepare and two to replicate it, and then the rest of 2ε.
+    assert!((ms(40)..ms(50)).contains(&mean(Stage::Replication)), "{after:?}");
+    assert!((ms(140)..ms(170)).contains(&mean(Stage::CommitWait)), "{after:?}");
+    let parts: Duration = Stage::ALL.map(|stage| after.stage(stage).sum).iter().sum();
+    assert_eq!(parts, after.commits.sum);
 }
 
 #[test]

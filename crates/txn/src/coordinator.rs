@@ -24,6 +24,8 @@ use crate::{
 const LONGEST_WAIT: Duration = Duration::from_millis(1500);
 /// How many callers may wait on one id.
 const MOST_WAITING: usize = 8192;
+/// One commit in this many is timed. It is prime, so as not to fall in step with batches.
+const TIMED_EVERY: u64 = 17;
 
 /// The rest of the tenure, as the coordinator uses it.
 pub(crate) struct Ground<'a, 'b> {
@@ -67,6 +69,7 @@ pub(crate) struct Coordinator {
     /// Records that the engine does not have yet, with the log entry of each.
     recent: Map<Key, (Record, u64)>,
     recent_order: VecDeque<(u64, Key)>,
+    recorded: u64,
 }
 
 impl Coordinator {
@@ -194,6 +197,13 @@ impl Coordinator {
 
         let recorded_in = ground.out.draft.so_far();
         let certain_at = round.claimed_in().filter(|_| record.outcome == Outcome::Committed);
+        if self.recorded.is_multiple_of(TIMED_EVERY)
+            && let Some(first) = waiting.first().filter(|_| !round.is_recovery())
+        {
+            let laps = round.laps(first.since, timestamp, ground.turn.uptime);
+            ground.out.effects.push((certain_at.unwrap_or(recorded_in), Effect::Timed(laps)));
+        }
+        self.recorded += 1;
         for Waiting { caller, want, .. } in waiting {
             let index = if let Want::Verdict(_) = want { None } else { certain_at };
             let reply = answer(caller, &want, Some(&record));

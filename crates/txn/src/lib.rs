@@ -52,7 +52,7 @@ mod tenure;
 mod timeline;
 
 pub use locks::Locks;
-pub use outbox::{Caller, Effect, Origin, Past, Question};
+pub use outbox::{Caller, Effect, Laps, Origin, Past, Question};
 pub use redo::Redo;
 pub use stamper::Stamper;
 pub use tenure::{Tenure, Turn};

@@ -2,7 +2,7 @@
 
 use std::collections::VecDeque;
 
-use tally_types::{Attempt, Key, NodeId, Rejection, Request, Response, Timestamp, Vote};
+use tally_types::{Attempt, Key, NodeId, Rejection, Request, Response, Timestamp, Uptime, Vote};
 
 use crate::redo::Draft;
 
@@ -54,6 +54,19 @@ pub struct Past {
     pub limit: Option<u32>,
 }
 
+/// When a commit passed each point on its way to an outcome.
+#[derive(Clone, Copy, Debug)]
+pub struct Laps {
+    /// The coordinator took it.
+    pub arrived: Uptime,
+    /// Its id was found to have no record.
+    pub looked_up: Uptime,
+    /// The coordinator's own rows were prepared.
+    pub locked: Uptime,
+    /// Its timestamp, which the reply has still to wait out.
+    pub timestamp: Timestamp,
+}
+
 /// Something to do once the log has committed up to the index that comes with it.
 #[derive(Debug)]
 pub enum Effect {
@@ -69,6 +82,8 @@ pub enum Effect {
     LoadRow(Key),
     /// Likewise an id's record.
     LoadRecord(Key),
+    /// Count a commit that was sampled for the metrics. It comes with the reply.
+    Timed(Laps),
 }
 
 // Each request makes several, and they are moved often. Up to this size a move needs no call.

@@ -4,7 +4,7 @@ use std::{fmt, sync::Arc, time::Duration};
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Descriptor, Position, RangeId, RangeStatus, Route};
+use crate::{Activity, Descriptor, Position, RangeId, RangeStatus, Route};
 
 /// Names a node, from 1 to [`NodeId::LIMIT`] - 1. A node keeps its id when its disk is replaced.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -56,6 +56,8 @@ pub struct Health {
     /// Whether it should hold leases. A node that is draining, has only just started, or has a
     /// poor clock or a slow disk says no, and hands its leases away by itself.
     pub fit: bool,
+    /// What it has done, for the console.
+    pub activity: Activity,
 }
 
 /// What each node tells the directory every second, and at once when a range of its changes.

@@ -18,6 +18,7 @@ mod range;
 mod request;
 mod row;
 mod time;
+mod timings;
 mod transaction;
 pub mod wire;
 
@@ -28,6 +29,7 @@ pub use range::*;
 pub use request::*;
 pub use row::*;
 pub use time::*;
+pub use timings::*;
 pub use transaction::*;
 
 /// A hash map whose iteration order is the same in every run, so that simulations replay.

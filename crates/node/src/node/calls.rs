@@ -200,6 +200,7 @@ impl Node {
         {
             self.deliver(origin, reply);
         }
+        self.stopwatch.release(now, self.monitor.believed(self.reading));
     }
 
     pub(super) fn reject(&mut self, caller: Caller, rejection: Rejection) {
@@ -214,6 +215,7 @@ impl Node {
         reveals: Timestamp,
     ) {
         match result {
+            Ok(Response::Record(Some(_))) => self.counters.outcomes += 1,
             Err(Rejection::Redirect(_)) => self.counters.redirects += 1,
             Err(Rejection::Overloaded) => self.counters.overloads += 1,
             _ => {}
@@ -277,6 +279,9 @@ impl Node {
             }
             Effect::LoadRecord(id) => {
                 self.queries.ask(0, Query::Record(id.clone()), Job::Load(tenure, id))
+            }
+            Effect::Timed(laps) => {
+                self.stopwatch.durable(laps, self.host.uptime, self.monitor.believed(self.reading))
             }
         }
     }

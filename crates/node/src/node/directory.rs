@@ -113,6 +113,7 @@ impl Node {
             health: Health {
                 epsilon: self.reading.map_or(Duration::MAX, Interval::epsilon),
                 fit: self.host.wants_leases(),
+                activity: self.activity(),
             },
             leases: self.replicas.iter().filter_map(Replica::status).collect(),
             strays: strays.map(|replica| replica.descriptor().clone()).collect(),

@@ -66,7 +66,10 @@ impl Node {
         for event in mem::take(&mut self.host.out.events) {
             match event {
                 Event::Elected => self.send_pulses(&[range]),
-                Event::Opened => self.announce(range),
+                Event::Opened => {
+                    self.counters.leases_opened += 1;
+                    self.announce(range);
+                }
                 Event::LeaseLost => self.counters.leases_lost += 1,
                 Event::NeedsSnapshot(member) => self.offer_snapshot(range, member),
                 Event::Reshaped => reshaped = true,

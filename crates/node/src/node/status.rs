@@ -3,10 +3,10 @@
 use std::time::Duration;
 
 use tally_range::{Replica, timing};
-use tally_types::{Now, RangeId};
+use tally_types::{Activity, Descriptor, Now, RangeId, Stage};
 
 use super::Node;
-use crate::Status;
+use crate::{Counters, Status};
 
 /// Leaders ask after their ranges at every beat, so this long without a miss means none is missing.
 const NONE_MISSING_AFTER: Duration = Duration::from_millis(500);
@@ -19,11 +19,11 @@ impl Node {
         let votes = |replica: &&Replica| !replica.descriptor().learners.contains(&self.host.id);
         let unconfirmed =
             self.replicas.iter().filter(votes).filter(|it| !it.is_confirmed()).count();
-        let in_touch = self.replicas.len() == 0
-            || self
-                .replicas
-                .iter()
-                .any(|replica| replica.leaderless_for(&self.host) < timing::SILENCE);
+        let unled = |replica: &&Replica| replica.leaderless_for(&self.host) >= timing::SILENCE;
+        let leaderless = self.replicas.iter().filter(unled).count();
+        let in_touch = leaderless == 0 || leaderless < self.replicas.len();
+        let led = || self.replicas.iter().filter(|it| it.leads()).map(Replica::descriptor);
+        let moves = |range: &Descriptor| !range.learners.is_empty() || !range.outgoing.is_empty();
         let complete = unconfirmed == 0
             && !self.is_recovering()
             && now.uptime - self.snapshots.missed > NONE_MISSING_AFTER;
@@ -36,14 +36,42 @@ impl Node {
             fit: self.host.fit,
             replicas: self.replicas.len(),
             unconfirmed,
-            leases: self.replicas.iter().filter(|replica| replica.leads()).count(),
+            leaderless,
+            leases: led().count(),
+            moving: led().filter(|range| moves(range)).count(),
             gated: self.calls.gate.len(),
             safe_time_lag: now
                 .interval
                 .zip(oldest_safe)
                 .map_or(Duration::ZERO, |(clock, safe)| clock.latest - safe),
+            log_stalled: self.log.stalled(now.uptime),
+            engine_backlog: self.engine.backlog(),
             counters: self.counters,
+            timings: self.stopwatch.timings.clone(),
         }
+    }
+
+    pub(super) fn activity(&self) -> Activity {
+        let (Counters { outcomes, reads, redirects, .. }, timings) =
+            (self.counters, &self.stopwatch.timings);
+        let stages = Stage::ALL.map(|stage| timings.stage(stage)).map(|it| (it.count(), it.sum));
+        let (at, clock_offset) = (self.host.uptime, self.clock_offset);
+        Activity { at, clock_offset, outcomes, reads, redirects, commits: timings.commits, stages }
+    }
+
+    /// Notes how long some calls waited in the driver's queue. Like the next two, it is only shown.
+    pub fn note_queued(&mut self, waited: Duration, calls: u32) {
+        self.stopwatch.stage(Stage::Queue).add(waited, calls);
+    }
+
+    /// Notes how long one of the driver's turns took.
+    pub fn note_turn(&mut self, took: Duration) {
+        self.stopwatch.timings.turns.add(took, 1);
+    }
+
+    /// Notes how many nanoseconds the interval's middle is ahead of the machine's own clock.
+    pub fn note_clock_offset(&mut self, offset: i64) {
+        self.clock_offset = offset;
     }
 
     /// The node's replicas, for inspection.

@@ -66,7 +66,7 @@ impl Api {
             clock,
             inbox,
             sessions,
-            metrics: Metrics::new(),
+            metrics: Metrics::new(config),
             timeout: config.request_timeout,
             epsilon_limit: config.epsilon_limit,
             draining: AtomicBool::new(false),
@@ -101,8 +101,8 @@ impl Api {
 
     pub async fn metrics(&self) -> String {
         let status = self.inbox.status().await;
-        let (clock, sessions) = (self.clock.now().interval, self.sessions.count());
-        self.metrics.render(Reading { status, clock, sessions })
+        let (now, sessions) = (self.clock.now(), self.sessions.count());
+        self.metrics.render(Reading { status, now, sessions })
     }
 
     /// Has the node hand its leases away, and waits up to `patience` until it has, and has sent the

@@ -41,12 +41,14 @@ pub struct Inbox {
 pub struct Batch {
     pub inputs: Vec<Input>,
     pub status_requests: Vec<oneshot::Sender<Status>>,
+    /// How long each group of calls waited, and how many are in it.
+    pub queued: Vec<(Duration, u32)>,
     frames: usize,
 }
 
 struct Waiting {
     next: Batch,
-    calls: VecDeque<(ClientId, Vec<Call>)>,
+    calls: VecDeque<(ClientId, Vec<Call>, Instant)>,
     /// How long the node has had more calls than it could take, less how long it has not.
     behind: Duration,
     last_turn: Instant,
@@ -85,8 +87,9 @@ impl Inbox {
 
     /// Queues calls, once there is room.
     pub async fn post_calls(&self, client: ClientId, calls: Vec<Call>) {
+        let arrived = Instant::now();
         self.calls.acquire_many(weight(&calls) as u32).await.expect("never closed").forget();
-        self.add(|waiting| waiting.calls.push_back((client, calls)));
+        self.add(|waiting| waiting.calls.push_back((client, calls, arrived)));
     }
 
     /// Asks the node how it is. `None` if it has not started, or is stuck.
@@ -115,15 +118,16 @@ impl Inbox {
             self.arrived.wait_for(&mut waiting, timeout);
         }
         mem::swap(&mut waiting.next, batch);
-        let mut taken = 0;
+        let (mut taken, now) = (0, Instant::now());
         while !busy
             && taken < CALLS_PER_TURN
-            && let Some((client, calls)) = waiting.calls.pop_front()
+            && let Some((client, calls, arrived)) = waiting.calls.pop_front()
         {
             taken += weight(&calls);
+            batch.queued.push((now - arrived, calls.len() as u32));
             batch.inputs.push(Input::Calls(client, calls));
         }
-        waiting.note_turn(Instant::now());
+        waiting.note_turn(now);
         drop(waiting);
         self.frames.add_permits(mem::take(&mut batch.frames));
         self.calls.add_permits(taken);

@@ -14,7 +14,7 @@ use std::{mem, sync::Arc, thread, time::Duration};
 use tally_clock::Clock;
 use tally_node::{ClientId, Input, Node, Output};
 use tally_storage::Error;
-use tally_types::{Now, Rejection, Reply};
+use tally_types::{Now, Rejection, Reply, Uptime};
 use tokio::sync::mpsc;
 
 pub use self::inbox::{Batch, Inbox};
@@ -91,6 +91,7 @@ impl Driver {
             }
             self.inbox.take(&mut batch, Duration::ZERO, false);
             batch.status_requests.clear();
+            batch.queued.clear();
             let refuse = |id| Reply { id, result: Err(Rejection::ClockUncertain) };
             for input in mem::take(&mut batch.inputs) {
                 match input {
@@ -110,13 +111,17 @@ impl Driver {
         let workers = Workers::start(store, self.inbox.clone(), self.config.member().cores.into());
         let mut batch = Batch::default();
         let (mut sleep, mut usual) = (Duration::ZERO, Duration::ZERO);
-        let mut was_busy = false;
+        let (mut was_busy, mut compared) = (false, Uptime::ZERO);
         let mut sealer = Sealer::start(self.dir.clone());
         loop {
             self.inbox.take(&mut batch, sleep, was_busy);
             // Only a reading taken after an input arrived can stamp it in real-time order.
             let now = self.clock.now();
             let began = now.uptime;
+            if began - compared > LONGEST_SLEEP {
+                compared = began;
+                node.note_clock_offset(tally_clock::offset(now).unwrap_or(0));
+            }
             timed("inputs", || batch.inputs.drain(..).for_each(|input| node.handle(now, input)));
             let now = self.clock.now();
             let Output { frames, replies, log, engine, queries, members, busy, wake_at } =
@@ -140,6 +145,7 @@ impl Driver {
                 }
             }
             let worked = tally_clock::uptime() - began;
+            note_turn(&mut node, &mut batch, worked);
             usual = (usual * 15 + worked) / 16;
             if usual > BUSY_TURN && worked < SHORTEST_TURN {
                 thread::sleep(SHORTEST_TURN - worked);
@@ -147,6 +153,12 @@ impl Driver {
             sleep = (wake_at - tally_clock::uptime()).min(LONGEST_SLEEP);
         }
     }
+}
+
+/// Tells the node what only its driver can see, for the metrics.
+fn note_turn(node: &mut Node, batch: &mut Batch, took: Duration) {
+    node.note_turn(took);
+    batch.queued.drain(..).for_each(|(waited, calls)| node.note_queued(waited, calls));
 }
 
 /// Runs a step that commits wait for, and logs it if it was slow. The tail of latency is in these.

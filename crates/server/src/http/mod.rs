@@ -83,6 +83,5 @@ async fn readyz(State(api): State<Api>) -> Result<&'static str, Problem> {
 #[utoipa::path(get, path = "/metrics",
     responses((status = 200, body = String, description = "Done.")))]
 async fn metrics(State(api): State<Api>) -> impl IntoResponse {
-    let kind = "application/openmetrics-text; version=1.0.0; charset=utf-8";
-    ([(CONTENT_TYPE, kind)], api.metrics().await)
+    ([(CONTENT_TYPE, prometheus::TEXT_FORMAT)], api.metrics().await)
 }

@@ -50,7 +50,7 @@ fn the_books_are_kept_across_ranges() {
     assert_eq!((&audit["accounts"], &audit["totals"]), (&json!(3), &json!({"USD": "0"})));
     assert_eq!(cluster.post("/v1/admin/checksums", json!({})).ok()["agree"], true);
     assert!(
-        cluster.get("/metrics").text.contains(r#"operation="create_transfer",code="id_conflict""#)
+        cluster.get("/metrics").text.contains(r#"code="id_conflict",operation="create_transfer""#)
     );
 }
 

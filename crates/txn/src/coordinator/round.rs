@@ -2,12 +2,12 @@
 
 use std::sync::Arc;
 
-use tally_types::{Attempt, Key, Request, Timestamp, Transaction, Verdict};
+use tally_types::{Attempt, Key, Request, Timestamp, Transaction, Uptime, Verdict};
 
 use super::Ground;
 use crate::{
     locks::Claim,
-    outbox::{Asked, Ballot, Effect, Question},
+    outbox::{Asked, Ballot, Effect, Laps, Question},
     rows::Writer,
 };
 
@@ -29,6 +29,9 @@ pub(super) struct Round {
     missing: usize,
     /// The highest prepare timestamp so far.
     pub highest: Timestamp,
+    began: Uptime,
+    /// When this range's rows were prepared, once they are.
+    locked: Uptime,
 }
 
 impl Round {
@@ -53,8 +56,8 @@ impl Round {
         }
         let rows = transaction.ops.iter().map(|op| op.key.clone()).collect();
         let claim = Claim { attempt, memo: transaction.memo.clone(), rows };
-        let mut round =
-            Self { claim, phase: Phase::Local(transaction), missing, highest: attempt.0 };
+        let (phase, began, locked) = (Phase::Local(transaction), turn.uptime, Uptime::MAX);
+        let mut round = Self { claim, phase, missing, highest: attempt.0, began, locked };
         round.ask_others(ground);
         round
     }
@@ -64,7 +67,8 @@ impl Round {
             probe(Ballot { id: id.clone(), attempt: claim.attempt, op, row }, ground);
         }
         let (missing, highest) = (claim.rows.len(), claim.attempt.0);
-        Self { claim, phase: Phase::Recovery, missing, highest }
+        let now = ground.turn.uptime;
+        Self { claim, phase: Phase::Recovery, missing, highest, began: now, locked: now }
     }
 
     pub fn is_recovery(&self) -> bool {
@@ -80,8 +84,9 @@ impl Round {
     }
 
     /// Once this range's rows are prepared, claims the id and asks the rest, in the same breath.
-    fn ask_others(&mut self, Ground { span, out, .. }: &mut Ground) {
+    fn ask_others(&mut self, Ground { span, turn, out, .. }: &mut Ground) {
         let (Phase::Local(transaction), 0) = (&self.phase, self.missing) else { return };
+        self.locked = turn.uptime;
         let (id, attempt) = (&transaction.id, self.claim.attempt);
         for (op, number) in transaction.ops.iter().zip(0..) {
             if !span.contains_key(&op.key) {
@@ -110,6 +115,11 @@ impl Round {
             Phase::Remote(index) => Some(index),
             Phase::Recovery => Some(0),
         }
+    }
+
+    /// The way so far of a commit that has just got its outcome.
+    pub fn laps(&self, arrived: Uptime, timestamp: Timestamp, now: Uptime) -> Laps {
+        Laps { arrived, looked_up: self.began, locked: self.locked.min(now), timestamp }
     }
 
     /// Gives up the claim and tells the rows. A record, if there is to be one, is in the draft.

@@ -207,7 +207,11 @@ impl Toy {
             };
             let report = Report {
                 member: node.member.clone(),
-                health: Health { epsilon: Duration::from_millis(4), fit: node.fit },
+                health: Health {
+                    epsilon: Duration::from_millis(4),
+                    fit: node.fit,
+                    ..Health::default()
+                },
                 leases: self.ranges.led_by(*id).map(status).collect(),
                 strays: Vec::new(),
                 recovering: false,

@@ -125,6 +125,8 @@ impl Node {
             Duration::from_secs_f64(chunk.len() as f64 / self.config.limits.snapshot_rate as f64);
         self.snapshots.send_at = self.snapshots.send_at.max(now) + cost;
 
+        self.counters.snapshot_bytes += chunk.len() as u64;
+
         let state = resume.is_none().then(|| source.state.clone());
         self.post
             .to(*to)

@@ -1,0 +1,64 @@
+//! Where the node's time goes, worked out from the clock readings that it is handed anyway.
+
+use tally_txn::Laps;
+use tally_types::{Histogram, Interval, Stage, Uptime};
+
+use crate::gate::Gate;
+
+/// How long things have taken since the node started.
+#[derive(Clone, Debug, Default)]
+pub struct Timings {
+    stages: [Histogram; Stage::ALL.len()],
+    /// A sample of commits, from leaving the queue to leaving the gate.
+    pub commits: Histogram,
+    /// Log batches, from being cut to being reported done.
+    pub log: Histogram,
+    /// The driver's turns. Their sum is how long the node's thread has worked.
+    pub turns: Histogram,
+}
+
+impl Timings {
+    /// One part of those commits' time. [`Stage::Queue`] counts every call, and not a sample.
+    pub fn stage(&self, stage: Stage) -> &Histogram {
+        &self.stages[stage as usize]
+    }
+}
+
+/// Follows the commits that coordinators sample through a gate of its own, which opens when the
+/// real one does. The replies themselves then need carry nothing.
+#[derive(Debug)]
+pub(crate) struct Stopwatch {
+    pub timings: Timings,
+    /// With the moment at which each became durable.
+    waiting: Gate<(Laps, Uptime)>,
+}
+
+impl Stopwatch {
+    pub fn new() -> Self {
+        Self { timings: Timings::default(), waiting: Gate::new() }
+    }
+
+    pub fn stage(&mut self, stage: Stage) -> &mut Histogram {
+        &mut self.timings.stages[stage as usize]
+    }
+
+    pub fn durable(&mut self, laps: Laps, now: Uptime, clock: Option<Interval>) {
+        if let Some((laps, durable)) = self.waiting.pass((laps, now), laps.timestamp, clock) {
+            self.finish(laps, durable, now);
+        }
+    }
+
+    pub fn release(&mut self, now: Uptime, clock: Option<Interval>) {
+        while let Some((laps, durable)) = self.waiting.release(clock) {
+            self.finish(laps, durable, now);
+        }
+    }
+
+    fn finish(&mut self, laps: Laps, durable: Uptime, now: Uptime) {
+        self.stage(Stage::LookUp).add(laps.looked_up - laps.arrived, 1);
+        self.stage(Stage::Locks).add(laps.locked - laps.looked_up, 1);
+        self.stage(Stage::Replication).add(durable - laps.locked, 1);
+        self.stage(Stage::CommitWait).add(now - durable, 1);
+        self.timings.commits.add(now - laps.arrived, 1);
+    }
+}

@@ -1,0 +1,142 @@
+//! What `/metrics` shows: the gateway's requests, and the node's [`Status`] when it is scraped.
+//!
+//! The node's thread counts in plain integers of its own, and hands out a copy when asked. All
+//! formatting happens here, on another thread. `docs/monitoring.md` explains each metric.
+
+mod page;
+mod space;
+
+use std::time::{Duration, Instant};
+
+use prometheus::{HistogramOpts, HistogramVec, IntCounterVec, Opts};
+use tally_node::Status;
+use tally_types::{Histogram, Now, Stage};
+
+use self::{page::Page, space::SpaceWatch};
+use crate::{Config, proto::Problem};
+
+pub struct Metrics {
+    latency: HistogramVec,
+    problems: IntCounterVec,
+    space: SpaceWatch,
+    identity: [(&'static str, String); 4],
+    epsilon_limit: Duration,
+}
+
+/// The node at one moment.
+#[derive(Debug)]
+pub struct Reading {
+    /// `None` until the node has started.
+    pub status: Option<Status>,
+    pub now: Now,
+    pub sessions: usize,
+}
+
+impl Metrics {
+    pub fn new(config: &Config) -> Self {
+        let latency = HistogramOpts::new("tallydb_request_seconds", "The gateway's requests.")
+            .buckets(Histogram::bounds().map(|top| top.as_secs_f64()).collect());
+        let problems = Opts::new("tallydb_request_problems_total", "Those that failed.");
+        Self {
+            latency: HistogramVec::new(latency, &["operation"]).expect("its names are valid"),
+            problems: IntCounterVec::new(problems, &["operation", "code"]).expect("so are these"),
+            space: SpaceWatch::start(config.data_dir.clone()),
+            identity: [
+                ("cluster", config.cluster.clone()),
+                ("node", config.id.to_string()),
+                ("version", env!("CARGO_PKG_VERSION").into()),
+                ("zone", config.zone.to_string()),
+            ],
+            epsilon_limit: config.epsilon_limit,
+        }
+    }
+
+    /// Times a request, and counts it if it fails.
+    pub async fn observe<T>(
+        &self,
+        operation: &'static str,
+        request: impl Future<Output = Result<T, Problem>>,
+    ) -> Result<T, Problem> {
+        let start = Instant::now();
+        let result = request.await;
+        self.latency.with_label_values(&[operation]).observe(start.elapsed().as_secs_f64());
+        if let Err(problem) = &result {
+            self.problems.with_label_values(&[operation, &problem.code]).inc();
+        }
+        result
+    }
+
+    pub fn render(&self, Reading { status, now, sessions }: Reading) -> String {
+        let mut page = Page::default();
+        page.info("info", "Who this node is.", &self.identity);
+        let (ready, fit) = status.as_ref().map_or((false, false), |it| (it.ready, it.fit));
+        page.gauge("ready", "Whether the node is caught up and serving.", ready.into());
+        page.gauge("fit", "Whether it would take a lease.", fit.into());
+        page.gauge("sessions", "Routing clients and gateways connected.", sessions as f64);
+        self.clock(&mut page, now);
+        self.space.show(&mut page);
+        // Zeros from a node that is too busy to answer would look like a restart.
+        if let Some(status) = &status {
+            calls(&mut page, status);
+            ranges(&mut page, status);
+            disk(&mut page, status);
+        }
+        page.collect(&self.latency);
+        page.collect(&self.problems);
+        page.finish()
+    }
+
+    fn clock(&self, page: &mut Page, now: Now) {
+        let epsilon = now.interval.map_or(f64::INFINITY, |clock| clock.epsilon().as_secs_f64());
+        let offset = tally_clock::offset(now).map_or(f64::NAN, |nanos| nanos as f64 / 1e9);
+        let limit = self.epsilon_limit.as_secs_f64();
+        page.gauge("clock_epsilon_seconds", "Half the width of its clock's interval.", epsilon);
+        page.gauge("clock_epsilon_limit_seconds", "Beyond this it refuses to serve.", limit);
+        page.gauge("clock_offset_seconds", "The interval's middle, less system time.", offset);
+    }
+}
+
+fn calls(page: &mut Page, Status { counters, timings, gated, .. }: &Status) {
+    page.counter("commits", "Commit requests taken.", counters.commits);
+    page.counter("outcomes", "Outcomes given out, repeats included.", counters.outcomes);
+    page.counter("reads", "Read requests taken.", counters.reads);
+    page.counter("redirects", "Calls sent elsewhere.", counters.redirects);
+    page.counter("overloads", "Calls refused for overload.", counters.overloads);
+    page.counter("lookups", "Look-ups answered as the directory.", counters.lookups);
+    page.gauge("gated_replies", "Replies in commit wait.", *gated as f64);
+    page.histogram("commit_seconds", "A sample of commits, after the queue.", &timings.commits);
+    let stages = Stage::ALL.map(|stage| (stage.name(), timings.stage(stage)));
+    page.histograms("commit_stage_seconds", "The parts of a commit's time.", "stage", &stages);
+    page.histogram("turn_seconds", "Turns of the thread that holds all state.", &timings.turns);
+}
+
+fn ranges(page: &mut Page, status: &Status) {
+    for (name, help, count) in [
+        ("replicas", "Replicas that it holds.", status.replicas),
+        ("unconfirmed_replicas", "Those yet to catch up.", status.unconfirmed),
+        ("leaderless_replicas", "Those that hear from no leader.", status.leaderless),
+        ("leases", "Ranges that it leads.", status.leases),
+        ("moving_ranges", "Those that are changing their members.", status.moving),
+    ] {
+        page.gauge(name, help, count as f64);
+    }
+    let (lag, counters) = (status.safe_time_lag.as_secs_f64(), status.counters);
+    page.gauge("safe_time_lag_seconds", "The age of its oldest safe time.", lag);
+    for (name, help, count) in [
+        ("leases_opened", "Times that it began to serve a range.", counters.leases_opened),
+        ("leases_lost", "Leases that ended without a hand-over.", counters.leases_lost),
+        ("splits", "Splits applied.", counters.splits),
+        ("merges", "Merges applied.", counters.merges),
+        ("snapshots", "Replicas that arrived as a snapshot.", counters.snapshots),
+        ("snapshot_sent_bytes", "Data sent in snapshots.", counters.snapshot_bytes),
+    ] {
+        page.counter(name, help, count);
+    }
+}
+
+fn disk(page: &mut Page, status: &Status) {
+    let (stalled, backlog) = (status.log_stalled.as_secs_f64(), status.engine_backlog as f64);
+    page.histogram("log_write_seconds", "Writes to the log, with any sync.", &status.timings.log);
+    page.gauge("log_stall_seconds", "The age of the oldest unfinished one.", stalled);
+    page.gauge("engine_backlog_bytes", "Applied, and waiting for the engine.", backlog);
+}

@@ -1,0 +1,103 @@
+//! How long things take. All of it is plain counting, which one thread can afford on every turn.
+
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+
+use crate::Uptime;
+
+/// A part of a commit's time at its leaseholder. Each begins where the one before ends.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Stage {
+    /// Waiting for the node's thread, in the queue that all calls share.
+    Queue,
+    /// Asking the engine whether the id already has an outcome.
+    LookUp,
+    /// Loading this range's rows, and waiting for the intents in the way.
+    Locks,
+    /// Until the outcome is durable: this range's log, and the votes of the other ranges.
+    Replication,
+    /// What is then left of the wait for the timestamp to pass.
+    CommitWait,
+}
+
+impl Stage {
+    /// In order.
+    pub const ALL: [Self; 5] =
+        [Self::Queue, Self::LookUp, Self::Locks, Self::Replication, Self::CommitWait];
+
+    /// What metrics call it.
+    pub fn name(self) -> &'static str {
+        ["queue", "lookup", "locks", "replication", "commit_wait"][self as usize]
+    }
+}
+
+/// The top of each bucket, in microseconds. They are closest together where commits fall.
+const BOUNDS: [u32; 26] = [
+    50, 100, 250, 500, 1_000, 2_000, 3_000, 4_000, 6_000, 8_000, 10_000, 12_500, 15_000, 20_000,
+    25_000, 35_000, 50_000, 75_000, 100_000, 250_000, 500_000, 600_000, 1_000_000, 2_500_000,
+    5_000_000, 10_000_000,
+];
+
+/// Durations, counted in fixed buckets so that different nodes' can be added up.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Histogram {
+    /// How many fell at or below each of [`Self::bounds`] and no lower one, and then above all.
+    pub buckets: [u64; BOUNDS.len() + 1],
+    /// Their total.
+    pub sum: Duration,
+}
+
+impl Histogram {
+    /// The top of each bucket but the last.
+    pub fn bounds() -> impl Iterator<Item = Duration> {
+        BOUNDS.into_iter().map(|micros| Duration::from_micros(micros.into()))
+    }
+
+    /// Counts `times` things that each took so long.
+    pub fn add(&mut self, took: Duration, times: u32) {
+        let bucket = BOUNDS.partition_point(|top| Duration::from_micros((*top).into()) < took);
+        self.buckets[bucket] += u64::from(times);
+        self.sum = self.sum.saturating_add(took.saturating_mul(times));
+    }
+
+    /// How many it has counted.
+    pub fn count(&self) -> u64 {
+        self.buckets.iter().sum()
+    }
+}
+
+/// A node's running totals, which it sends to the directory so that one question shows them all.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Activity {
+    /// When they were read.
+    pub at: Uptime,
+    /// How far the middle of its interval is ahead of its machine's own clock, in nanoseconds.
+    pub clock_offset: i64,
+    /// Outcomes of transactions that it has given out.
+    pub outcomes: u64,
+    /// Reads that it has taken.
+    pub reads: u64,
+    /// Calls that it has sent elsewhere.
+    pub redirects: u64,
+    /// A sample of its commits, from leaving the queue to leaving the gate.
+    pub commits: Histogram,
+    /// For each [`Stage`], how many were timed and their total.
+    pub stages: [(u64, Duration); Stage::ALL.len()],
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_bucket_includes_its_top() {
+        let mut histogram = Histogram::default();
+        histogram.add(Duration::from_micros(50), 2);
+        histogram.add(Duration::from_nanos(50_001), 1);
+        assert_eq!(histogram.buckets[..3], [2, 1, 0]);
+        assert_eq!(histogram.sum, Duration::from_nanos(150_001));
+        histogram.add(Duration::MAX, 3);
+        assert_eq!((histogram.buckets.last(), histogram.count()), (Some(&3), 6));
+    }
+}
