@@ -13,6 +13,7 @@
 #
 # TALLYDB names the binary, LOGS the directory for logs, and UNCERTAINTY the least that a relay
 # claims. Nodes add their distance from the relays to it: 1 ms, if zones are 2 ms apart.
+# A node takes three ports from PORT [7400]. Founders use the default.
 set -euo pipefail
 
 tallydb=${TALLYDB:-target/release/tallydb}
@@ -50,6 +51,7 @@ esac
 id=$3 zone=$4 name=$5 reference=$6
 IFS=, read -ra founders <<<"$7"
 shift 7
+port=${PORT:-7400}
 seeds= relays=
 for index in "${!founders[@]}"; do
     seeds+=,$((index + 1))=${founders[index]}:7400
@@ -58,9 +60,9 @@ done
 settings=(
     --cluster test --id "$id" --zone "$zone" --data-dir "$dir/node"
     --seeds "${seeds#,}" --time-servers "${RELAYS:-${relays#,}}"
-    --peer-listen 0.0.0.0:7400 --peer-advertise "$name:7400"
-    --grpc-listen 0.0.0.0:7401 --grpc-advertise "$name:7401"
-    --http-listen 0.0.0.0:7402 --http-advertise "$name:7402"
+    --peer-listen "0.0.0.0:$port" --peer-advertise "$name:$port"
+    --grpc-listen "0.0.0.0:$((port + 1))" --grpc-advertise "$name:$((port + 1))"
+    --http-listen "0.0.0.0:$((port + 2))" --http-advertise "$name:$((port + 2))"
     "$@"
 )
 if ((id <= ${#founders[@]})); then
