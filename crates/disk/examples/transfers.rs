@@ -81,7 +81,7 @@ impl Workload {
     fn add(&mut self, account: u64, delta: i64, cause: Option<Key>) -> Change {
         let total = &mut self.balances[account as usize];
         *total += delta;
-        let row = Row { value: Value::new(b"USD\0"), total: *total, minimum: 0 };
+        let row = Row::new(Value::new(b"USD\0"), *total, 0);
         let head = Head { written: self.now, row: Some(row) };
         Change::Version(account_key(account, 1, &[]), Version { head, delta, cause })
     }

@@ -28,11 +28,18 @@ fn span() -> impl Strategy<Value = Span> {
 /// A change whose timestamp is still to be set.
 fn change() -> impl Strategy<Value = Change> {
     let value = || select(vec![&b""[..], b"a", &[7; 200]]).prop_map(Value::new);
-    let row = (value(), any::<i64>(), any::<i64>()).prop_map(|(value, total, minimum)| Row {
-        value,
-        total,
-        minimum,
-    });
+    let row =
+        (value(), any::<i64>(), any::<i64>(), 0..3u64).prop_map(|(value, total, minimum, n)| {
+            let mut row = Row::new(value, total, minimum);
+            for amount in 0..n {
+                row.reserved.add(Reservation {
+                    since: Timestamp(n),
+                    until: Timestamp::MAX,
+                    amount,
+                });
+            }
+            row
+        });
     let version = (option::weighted(0.9, row), any::<i64>(), option::of(key())).prop_map(
         |(row, delta, cause)| Version {
             head: Head { written: Timestamp::ZERO, row },

@@ -256,6 +256,10 @@ impl Reason {
             Refusal::Absent => Self::UnknownAccount,
             Refusal::BelowMinimum => Self::InsufficientFunds,
             Refusal::Overflow => Self::Overflow,
+            Refusal::TooLate
+            | Refusal::NotReserved
+            | Refusal::TooManyReservations
+            | Refusal::NotEmpty => return Err(Error::Unintelligible),
             Refusal::Mismatch { value, .. } => match parse_row_value(value)?.1 {
                 State::Open => Self::CurrencyMismatch,
                 State::Frozen => Self::AccountFrozen,

@@ -146,7 +146,7 @@ fn revealed(response: &Response) -> Timestamp {
     match response {
         Response::Record(Some(record)) => record.timestamp,
         Response::Written { timestamp, .. } => *timestamp,
-        Response::Row { head, .. } => head.written,
+        Response::Row { at, head } => head.changed_by(*at),
         Response::History { versions, .. } => {
             versions.first().map_or(Timestamp::ZERO, |newest| newest.head.written)
         }

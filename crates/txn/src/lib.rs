@@ -16,6 +16,12 @@
 //! Every row has a *floor*: the highest timestamp at which anyone has seen it. New intents are
 //! stamped above the floor, which is all that a read needs to stay true.
 //!
+//! A *reservation* sets part of the counter aside until a timestamp. It is judged as a subtraction
+//! is, and from then on counts against the others, until it is released or lapses.
+//!
+//! An exclusive operation waits until the row has no intents. Meanwhile newcomers wait behind it,
+//! so that a row which is never idle drains all the same.
+//!
 //! # Commit
 //!
 //! The leaseholder of a transaction's id coordinates, so it also meets every duplicate.
@@ -39,9 +45,9 @@
 //! # Left out
 //!
 //! Nothing here waits for the clock: effects carry a timestamp, and the node's gate holds them.
-//! Exclusive operations have no queue, so a put can starve on a row that is never idle.
 
 mod coordinator;
+mod escrow;
 mod locks;
 mod outbox;
 mod redo;

@@ -1,11 +1,11 @@
 //! The rules for one operation on one row: whether it may go ahead, and what it leaves.
 
 use tally_types::{
-    Action, Expect, Head, Key, Op, Refusal, Row, Timestamp, Version,
+    Action, Expect, Head, Key, MAX_RESERVATIONS, Op, Refusal, Reservation, Row, Timestamp, Version,
     probe::{Bug, planted},
 };
 
-use crate::timeline::Escrow;
+use crate::escrow::Escrow;
 
 /// Whether an operation stamped above the row's floor may go ahead.
 #[derive(Debug, PartialEq, Eq)]
@@ -18,7 +18,19 @@ pub(crate) enum Judgement {
     Wait,
 }
 
-pub(crate) fn judge(op: &Op, row: Option<&Row>, escrow: Escrow) -> Judgement {
+impl Judgement {
+    fn of(always: bool, perhaps: bool, why: Refusal) -> Self {
+        match (always, perhaps) {
+            (true, _) => Self::Admit,
+            (_, true) => Self::Wait,
+            _ => Self::Refuse(why),
+        }
+    }
+}
+
+/// A refusal is true at `at`. An admission stays true at any later timestamp, provided that the
+/// row's floor is raised to the last lapse before `at`: time only frees what is reserved.
+pub(crate) fn judge(op: &Op, at: Timestamp, row: Option<&Row>, escrow: &Escrow) -> Judgement {
     if escrow.exclusive {
         return Judgement::Wait;
     }
@@ -26,35 +38,60 @@ pub(crate) fn judge(op: &Op, row: Option<&Row>, escrow: Escrow) -> Judgement {
         Expect::Anything => true,
         Expect::Absent => row.is_none(),
         Expect::Value(value) => row.is_some_and(|row| row.value == *value),
+        Expect::OtherThan(value) => row.is_some_and(|row| row.value != *value),
     };
     match (&op.action, row) {
+        (action, _) if action.deadline().is_some_and(|deadline| deadline <= at) => {
+            Judgement::Refuse(Refusal::TooLate)
+        }
         (_, Some(row)) if !holds => {
             Judgement::Refuse(Refusal::Mismatch { value: row.value.clone(), minimum: row.minimum })
         }
-        (Action::Add(_), None) => Judgement::Refuse(Refusal::Absent),
         _ if !holds => Judgement::Refuse(Refusal::Absent),
-        (Action::Add(delta), Some(row)) => judge_addition(*delta, row, escrow),
+        (Action::Add(delta) | Action::AddBefore { delta, .. }, Some(row)) => {
+            judge_addition((*delta).into(), at, row, escrow)
+        }
+        (Action::Reserve { amount, .. }, Some(row)) => judge_reserving(*amount, at, row, escrow),
+        (Action::Release { reservation, .. }, Some(row)) => {
+            let there = row.reserved.in_force(at).any(|each| each == reservation);
+            let contested = escrow.releasing.contains(&reservation.since);
+            // One that has only just committed may still be among the intents.
+            let perhaps = there || escrow.reserving > 0;
+            Judgement::of(there && !contested, perhaps, Refusal::NotReserved)
+        }
         (action, _) if action.is_exclusive() && escrow.holders > 0 => Judgement::Wait,
-        _ => Judgement::Admit,
+        (Action::Relabel { if_empty: true, .. }, Some(row))
+            if row.total != 0 || row.unreserved(at) != 0 =>
+        {
+            Judgement::Refuse(Refusal::NotEmpty)
+        }
+        (Action::Check | Action::Put { .. } | Action::Delete, _) | (_, Some(_)) => Judgement::Admit,
+        (_, None) => Judgement::Refuse(Refusal::Absent),
     }
 }
 
-fn judge_addition(delta: i64, row: &Row, escrow: Escrow) -> Judgement {
-    let after = i128::from(row.total) + i128::from(delta);
+fn judge_addition(delta: i128, at: Timestamp, row: &Row, escrow: &Escrow) -> Judgement {
+    let after = delta + if delta < 0 { row.unreserved(at) } else { row.total.into() };
     let (lowest, highest) = (after + escrow.worst, after + escrow.best);
-    let (always_fits, may_fit, why) = if delta < 0 {
+    if delta < 0 {
         let minimum = i128::from(row.minimum);
         let lowest = if planted(Bug::DebitCountsPendingCredits) { highest } else { lowest };
         let why = if row.minimum == i64::MIN { Refusal::Overflow } else { Refusal::BelowMinimum };
-        (lowest >= minimum, highest >= minimum, why)
+        Judgement::of(lowest >= minimum, highest >= minimum, why)
     } else {
         let maximum = i128::from(i64::MAX);
-        (highest <= maximum, lowest <= maximum, Refusal::Overflow)
-    };
-    match (always_fits, may_fit) {
-        (true, _) => Judgement::Admit,
-        (_, true) => Judgement::Wait,
-        _ => Judgement::Refuse(why),
+        Judgement::of(highest <= maximum, lowest <= maximum, Refusal::Overflow)
+    }
+}
+
+fn judge_reserving(amount: u64, at: Timestamp, row: &Row, escrow: &Escrow) -> Judgement {
+    let count = row.reserved.in_force(at).count();
+    let most = count + escrow.reserving as usize;
+    let fewest = count.saturating_sub(escrow.releasing.len());
+    let full = Refusal::TooManyReservations;
+    match Judgement::of(most < MAX_RESERVATIONS, fewest < MAX_RESERVATIONS, full) {
+        Judgement::Admit => judge_addition(-i128::from(amount), at, row, escrow),
+        no_room => no_room,
     }
 }
 
@@ -65,39 +102,55 @@ pub(crate) fn perform(
     at: Timestamp,
     cause: Option<Key>,
 ) -> Option<Version> {
-    let mut delta = 0;
-    match action {
-        Action::Check => return None,
-        Action::Add(amount) => {
-            let row = head.row.as_mut().expect("an addition keeps its row from being deleted");
-            row.total = row.total.checked_add(amount).expect("escrow keeps the counter in bounds");
-            assert!(
-                amount >= 0 || row.total >= row.minimum || planted(Bug::DebitCountsPendingCredits),
-                "escrow let a counter fall below its minimum"
-            );
-            delta = amount;
-        }
-        Action::Put { value, minimum } => {
-            let total = head.row.as_ref().map_or(0, |row| row.total);
-            head.row = Some(Row { value, total, minimum });
-        }
-        Action::Delete => head.row = None,
+    let delta = action.delta();
+    match (action, &mut head.row) {
+        (Action::Check, _) => return None,
+        (Action::Delete, row) => *row = None,
+        (Action::Put { value, minimum }, row @ None) => *row = Some(Row::new(value, 0, minimum)),
+        (action, row) => change(row.as_mut().expect("an intent keeps its row"), action, at),
     }
     assert!(at > head.written, "versions must settle in timestamp order");
     head.written = at;
     Some(Version { head: head.clone(), delta, cause })
 }
 
+fn change(row: &mut Row, action: Action, at: Timestamp) {
+    let assert_covered = |row: &Row| {
+        let covered = row.unreserved(at) >= row.minimum.into();
+        assert!(covered || planted(Bug::DebitCountsPendingCredits), "escrow broke a minimum");
+    };
+    row.total = row.total.checked_add(action.delta()).expect("escrow keeps the counter in bounds");
+    row.reserved.retain(|each| at < each.until);
+    match action {
+        Action::Add(..0) | Action::AddBefore { delta: ..0, .. } => assert_covered(row),
+        Action::Reserve { amount, lasts } => {
+            row.reserved.add(Reservation { since: at, until: at + lasts, amount });
+            assert_covered(row);
+        }
+        Action::Release { reservation, taking } => {
+            let there = row.reserved.in_force(at).any(|each| *each == reservation);
+            assert!(there && taking <= reservation.amount, "took what was not reserved");
+            row.reserved.retain(|each| *each != reservation);
+        }
+        Action::Put { value, minimum } => (row.value, row.minimum) = (value, minimum),
+        Action::Relabel { value, .. } => row.value = value,
+        Action::Limit(minimum) => row.minimum = minimum,
+        Action::Add(_) | Action::AddBefore { .. } | Action::Check | Action::Delete => {}
+    }
+}
+
 #[cfg(test)]
 mod tests {
+    use std::time::Duration;
+
     use tally_types::Value;
 
     use super::*;
 
     fn add(delta: i64, total: i64, worst: i128, best: i128) -> Judgement {
         let op = Op { key: Key::default(), expect: Expect::Anything, action: Action::Add(delta) };
-        let row = Row { value: Value::default(), total, minimum: 0 };
-        judge(&op, Some(&row), Escrow { worst, best, holders: 1, exclusive: false })
+        let row = Row::new(Value::default(), total, 0);
+        judge(&op, Timestamp(1), Some(&row), &Escrow { worst, best, holders: 1, ..Escrow::NONE })
     }
 
     #[test]
@@ -110,9 +163,9 @@ mod tests {
 
     #[test]
     fn a_row_with_no_minimum_overflows_downwards() {
-        let row = Row { value: Value::default(), total: -1, minimum: i64::MIN };
-        let escrow = Escrow { worst: 0, best: 0, holders: 0, exclusive: false };
-        assert_eq!(judge_addition(i64::MIN, &row, escrow), Judgement::Refuse(Refusal::Overflow));
+        let row = Row::new(Value::default(), -1, i64::MIN);
+        let judgement = judge_addition(i64::MIN.into(), Timestamp(1), &row, &Escrow::NONE);
+        assert_eq!(judgement, Judgement::Refuse(Refusal::Overflow));
     }
 
     #[test]
@@ -120,5 +173,45 @@ mod tests {
         assert_eq!(add(5, i64::MAX - 10, -3, 5), Judgement::Admit);
         assert_eq!(add(13, i64::MAX - 10, -3, 5), Judgement::Wait);
         assert_eq!(add(14, i64::MAX - 10, -3, 5), Judgement::Refuse(Refusal::Overflow));
+    }
+
+    const HELD: Reservation = Reservation { since: Timestamp(1), until: Timestamp(10), amount: 60 };
+    const RELEASE: Action = Action::Release { reservation: HELD, taking: 50 };
+    const RESERVE: Action = Action::Reserve { amount: 1, lasts: Duration::from_secs(1) };
+
+    /// Judges `action` on a row of 100 that has `reserved`, and `pending` as its undecided intents.
+    fn on(reserved: &[Reservation], pending: &[Action], action: Action, at: u64) -> Judgement {
+        let (mut row, mut escrow) = (Row::new(Value::default(), 100, 0), Escrow::NONE);
+        reserved.iter().for_each(|each| row.reserved.add(*each));
+        pending.iter().for_each(|action| escrow.hold(action));
+        let op = Op { key: Key::default(), expect: Expect::Anything, action };
+        judge(&op, Timestamp(at), Some(&row), &escrow)
+    }
+
+    #[test]
+    fn what_is_reserved_can_be_released_before_it_lapses_and_spent_from_then_on() {
+        assert_eq!(on(&[HELD], &[], Action::Add(-41), 9), Judgement::Refuse(Refusal::BelowMinimum));
+        assert_eq!(on(&[HELD], &[], RELEASE, 9), Judgement::Admit);
+        assert_eq!(on(&[HELD], &[], Action::Add(-100), 10), Judgement::Admit);
+        assert_eq!(on(&[HELD], &[], RELEASE, 10), Judgement::Refuse(Refusal::TooLate));
+    }
+
+    #[test]
+    fn an_undecided_release_holds_up_its_rivals_and_whoever_needs_its_money() {
+        assert_eq!(on(&[HELD], &[RELEASE], RELEASE, 9), Judgement::Wait);
+        assert_eq!(on(&[HELD], &[RELEASE], Action::Add(-41), 9), Judgement::Wait);
+        assert_eq!(on(&[HELD], &[RELEASE], Action::Add(-51), 10), Judgement::Wait);
+        assert_eq!(on(&[], &[RESERVE], RELEASE, 9), Judgement::Wait);
+        assert_eq!(on(&[], &[], RELEASE, 9), Judgement::Refuse(Refusal::NotReserved));
+    }
+
+    #[test]
+    fn reservations_are_bounded_however_the_intents_end() {
+        let full = [Reservation { amount: 0, ..HELD }; MAX_RESERVATIONS];
+        assert_eq!(on(&full, &[], RESERVE, 9), Judgement::Refuse(Refusal::TooManyReservations));
+        assert_eq!(on(&full, &[RELEASE], RESERVE, 9), Judgement::Wait);
+        assert_eq!(on(&full[1..], &[RESERVE], RESERVE, 9), Judgement::Wait);
+        assert_eq!(on(&full[1..], &[], RESERVE, 9), Judgement::Admit);
+        assert_eq!(on(&full, &[], RESERVE, 10), Judgement::Admit);
     }
 }

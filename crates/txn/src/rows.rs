@@ -18,10 +18,11 @@ use self::{
 };
 use crate::{
     Turn,
+    escrow::Escrow,
     locks::{Intent, Table, Tape},
     outbox::{Asked, Effect, Outbox, Question},
     row::{Judgement, judge, perform},
-    timeline::{ALWAYS, Escrow, Slot},
+    timeline::{ALWAYS, Slot, Timeline},
 };
 
 /// How long an attempt waits for a younger one. Every deadlock has such a wait, so it ends them.
@@ -33,6 +34,8 @@ const LONGEST_WAIT: Duration = Duration::from_millis(1500);
 /// Intents pile up behind one that is in doubt, and requests behind them. These bound the piles.
 const MOST_INTENTS: usize = 200_000;
 const MOST_WAITERS: usize = 200_000;
+
+const IDLE: &Escrow = &Escrow::NONE;
 
 /// An intent, and how far its fate is known.
 #[derive(Debug)]
@@ -166,9 +169,16 @@ impl Rows {
         let floor = self.floor.max(row.floor).max(head.written);
         let offered = attempt.map(|attempt| attempt.0).filter(|offered| *offered > floor);
         let at = offered.unwrap_or_else(|| turn.stamper.stamp(turn.clock.latest, floor));
-        let escrow = row.timeline.as_ref().map_or(Escrow::default(), |timeline| timeline.escrow);
-        match (judge(op, head.row.as_ref(), escrow), writer.transaction()) {
+        let timeline = row.timeline.as_deref();
+        let escrow = timeline.map_or(IDLE, |timeline| &timeline.escrow);
+        let judgement = match judge(op, at, head.row.as_ref(), escrow) {
+            Judgement::Admit if timeline.is_some_and(Timeline::is_draining) => Judgement::Wait,
+            judgement => judgement,
+        };
+        match (judgement, writer.transaction()) {
             (Judgement::Admit, Some((id, attempt))) => {
+                // It may be spending a reservation that has lapsed, so none may release that now.
+                row.floor = row.floor.max(head.changed_by(at));
                 let intent = Intent { id: id.clone(), prepared: at, action: op.action.clone() };
                 row.timeline().hold(at, attempt, &intent.action);
                 out.draft.locks.hold(attempt, &op.key, &intent);
@@ -191,11 +201,16 @@ impl Rows {
                 reached("write waits on escrow");
                 // Later arrivals go above it, so it waits only for those already here.
                 row.floor = at;
-                if attempt.is_some_and(|attempt| attempt < row.timeline().youngest) {
+                let older = attempt.is_some_and(|attempt| attempt < row.timeline().youngest);
+                if older && !op.action.is_amendment() {
                     self.impatient.push_back((turn.uptime, op.key.clone(), at));
                 }
                 self.waiters += 1;
-                row.timeline().wait(at, waiter(writer));
+                if op.action.is_exclusive() {
+                    row.timeline().wait_for_all(at, waiter(writer));
+                } else {
+                    row.timeline().wait(at, waiter(writer));
+                }
             }
         }
     }
@@ -285,7 +300,7 @@ impl Rows {
                     out.effects.push((row.changed_in, reader.answer(key, at, head)))
                 }
                 // A write that waited only for the row to load has no timestamp yet.
-                Work::Write(write) => match judge(&write.1, head.row.as_ref(), Escrow::default()) {
+                Work::Write(write) => match judge(&write.1, at, head.row.as_ref(), IDLE) {
                     Judgement::Refuse(why) if at != Timestamp::ZERO => {
                         write.0.answer(at, Some(why), out)
                     }
@@ -296,6 +311,8 @@ impl Rows {
         if timeline.is_empty() {
             row.timeline = None;
         }
+        // Whoever has waited longest goes first, wherever its last try left it.
+        again.sort_by_key(|(_, since)| *since);
         for (write, since) in again {
             let (writer, op) = *write;
             if turn.uptime - since < LONGEST_WAIT {

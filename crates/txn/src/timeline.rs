@@ -4,6 +4,8 @@ use std::{collections::BTreeMap, ops::RangeInclusive};
 
 use tally_types::{Action, Attempt, Timestamp};
 
+use crate::escrow::Escrow;
+
 pub(crate) const ALWAYS: RangeInclusive<Timestamp> = Timestamp::ZERO..=Timestamp::MAX;
 
 /// One place in a [`Timeline`]. `W` is whatever waits.
@@ -17,19 +19,6 @@ pub(crate) enum Slot<W> {
     Waiting(W),
 }
 
-/// How the intents on a row could change its counter.
-#[derive(Clone, Copy, Debug, Default)]
-pub(crate) struct Escrow {
-    /// The change if every undecided subtraction commits, and no undecided addition does.
-    pub worst: i128,
-    /// The change if it goes the other way.
-    pub best: i128,
-    /// How many intents there are.
-    pub holders: u32,
-    /// Whether one of them may change the row's value.
-    pub exclusive: bool,
-}
-
 /// The intents and waiters of one row.
 #[derive(Debug)]
 pub(crate) struct Timeline<W> {
@@ -39,12 +28,14 @@ pub(crate) struct Timeline<W> {
     pub escrow: Escrow,
     /// No intent here belongs to a later attempt.
     pub youngest: Attempt,
+    /// The place of the last waiter that wanted the row to itself. It may have left.
+    claimant: Option<(Timestamp, u64)>,
 }
 
 impl<W> Default for Timeline<W> {
     fn default() -> Self {
         let youngest = Attempt(Timestamp::ZERO);
-        Self { slots: BTreeMap::new(), turns: 0, escrow: Escrow::default(), youngest }
+        Self { slots: BTreeMap::new(), turns: 0, escrow: Escrow::NONE, youngest, claimant: None }
     }
 }
 
@@ -59,11 +50,7 @@ impl<W> Timeline<W> {
     }
 
     pub fn hold(&mut self, prepared: Timestamp, attempt: Attempt, action: &Action) {
-        let (down, up) = parts(action);
-        self.escrow.worst += down;
-        self.escrow.best += up;
-        self.escrow.holders += 1;
-        self.escrow.exclusive |= action.is_exclusive();
+        self.escrow.hold(action);
         self.youngest = self.youngest.max(attempt);
         self.insert(prepared, Slot::Pending(attempt));
     }
@@ -71,27 +58,34 @@ impl<W> Timeline<W> {
     pub fn commit(&mut self, prepared: Timestamp, action: &Action, committed: Timestamp) {
         assert!(committed >= prepared);
         let attempt = self.remove_pending(prepared);
-        let (down, up) = parts(action);
-        self.escrow.worst += up;
-        self.escrow.best += down;
+        self.escrow.commit(action);
         self.insert(committed, Slot::Committed(attempt));
     }
 
     pub fn abort(&mut self, prepared: Timestamp, action: &Action) {
         self.remove_pending(prepared);
-        let (down, up) = parts(action);
-        self.leave(down, up);
+        self.escrow.leave(action, false);
     }
 
     /// Accounts for a committed intent that [`Self::pop`] gave out, and that is now in the row.
     pub fn settled(&mut self, action: &Action) {
-        let (down, up) = parts(action);
-        self.leave(down + up, down + up);
+        self.escrow.leave(action, true);
     }
 
     pub fn wait(&mut self, at: Timestamp, waiter: W) {
         self.turns += 1;
         self.slots.insert((at, self.turns), Slot::Waiting(waiter));
+    }
+
+    /// As [`Self::wait`], for a waiter that needs every intent to be gone.
+    pub fn wait_for_all(&mut self, at: Timestamp, waiter: W) {
+        self.wait(at, waiter);
+        self.claimant = Some((at, self.turns));
+    }
+
+    /// Whether such a waiter is here. A busy row would never be free for it, unless newcomers wait.
+    pub fn is_draining(&self) -> bool {
+        self.claimant.is_some_and(|place| self.slots.contains_key(&place))
     }
 
     /// Takes the first slot, unless it is undecided.
@@ -127,18 +121,4 @@ impl<W> Timeline<W> {
             _ => panic!("no undecided intent at {prepared}"),
         }
     }
-
-    fn leave(&mut self, worst: i128, best: i128) {
-        self.escrow.worst -= worst;
-        self.escrow.best -= best;
-        self.escrow.holders -= 1;
-        // An exclusive intent is the only one.
-        self.escrow.exclusive = false;
-    }
-}
-
-/// How far an action takes the counter down, and how far up. At least one is zero.
-fn parts(action: &Action) -> (i128, i128) {
-    let delta = if let Action::Add(delta) = action { i128::from(*delta) } else { 0 };
-    (delta.min(0), delta.max(0))
 }

@@ -1,21 +1,87 @@
 //! Rows and their versions.
 
-use serde::{Deserialize, Serialize};
+use std::fmt;
 
-use crate::{Key, SmallBytes, Timestamp};
+use serde::{Deserialize, Deserializer, Serialize, Serializer, de, ser::SerializeTuple};
+
+use crate::{Key, Reservations, SmallBytes, Timestamp};
 
 /// Bytes that mean something only to the schema that wrote them.
 pub type Value = SmallBytes<16>;
 
 /// A value and a bounded counter. Adding to the counter commutes; replacing the value does not.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Row {
     /// What conditions test, and what sums are grouped by.
     pub value: Value,
     /// The counter.
     pub total: i64,
-    /// No subtraction may take the counter below this.
+    /// No subtraction may take the counter, less what is reserved, below this.
     pub minimum: i64,
+    /// The parts of the counter that are set aside.
+    pub reserved: Reservations,
+}
+
+impl Row {
+    /// A row with nothing reserved.
+    pub fn new(value: Value, total: i64, minimum: i64) -> Self {
+        Self { value, total, minimum, reserved: Reservations::default() }
+    }
+
+    /// The counter, less what is reserved at `at`. The row must not have changed by then.
+    pub fn unreserved(&self, at: Timestamp) -> i128 {
+        let reserved = self.reserved.in_force(at).map(|each| i128::from(each.amount));
+        i128::from(self.total) - reserved.sum::<i128>()
+    }
+}
+
+/// Added to an encoded minimum to say that reservations follow. Few rows have any, and the rest,
+/// which every transfer stores and sends many times, then spend no byte on saying so.
+const HAS_RESERVATIONS: i128 = 1 << 64;
+
+impl Serialize for Row {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        let mut fields = serializer.serialize_tuple(4)?;
+        fields.serialize_element(&self.value)?;
+        fields.serialize_element(&self.total)?;
+        if self.reserved.is_empty() {
+            fields.serialize_element(&self.minimum)?;
+        } else {
+            fields.serialize_element(&(i128::from(self.minimum) + HAS_RESERVATIONS))?;
+            fields.serialize_element(&self.reserved)?;
+        }
+        fields.end()
+    }
+}
+
+impl<'de> Deserialize<'de> for Row {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        struct Visitor;
+
+        impl<'de> de::Visitor<'de> for Visitor {
+            type Value = Row;
+
+            fn expecting(&self, f: &mut fmt::Formatter) -> fmt::Result {
+                f.write_str("a row")
+            }
+
+            fn visit_seq<A: de::SeqAccess<'de>>(self, mut fields: A) -> Result<Row, A::Error> {
+                let malformed = || de::Error::custom("not a row");
+                let value = fields.next_element()?.ok_or_else(malformed)?;
+                let total = fields.next_element()?.ok_or_else(malformed)?;
+                let marked: i128 = fields.next_element()?.ok_or_else(malformed)?;
+                if let Ok(minimum) = marked.try_into() {
+                    return Ok(Row::new(value, total, minimum));
+                }
+                let minimum = marked.saturating_sub(HAS_RESERVATIONS).try_into();
+                let minimum = minimum.map_err(|_| malformed())?;
+                let reserved = fields.next_element()?.ok_or_else(malformed)?;
+                Ok(Row { value, total, minimum, reserved })
+            }
+        }
+
+        deserializer.deserialize_tuple(4, Visitor)
+    }
 }
 
 /// A row as of some timestamp.
@@ -27,6 +93,15 @@ pub struct Head {
     pub row: Option<Row>,
 }
 
+impl Head {
+    /// The last moment up to `at` at which the row changed, whether by a write or because a
+    /// reservation lapsed. A read at `at` reveals that this moment has passed.
+    pub fn changed_by(&self, at: Timestamp) -> Timestamp {
+        let lapsed = self.row.as_ref().map(|row| row.reserved.last_lapsed(at));
+        self.written.max(lapsed.unwrap_or_default())
+    }
+}
+
 /// One step in a row's history.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Version {
@@ -36,4 +111,21 @@ pub struct Version {
     pub delta: i64,
     /// The id of the transaction that made the step; `None` for a lone write.
     pub cause: Option<Key>,
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{Reservation, wire};
+
+    #[test]
+    fn only_a_row_with_reservations_spends_bytes_on_them() {
+        for minimum in [i64::MIN, -1, 0, i64::MAX] {
+            let mut row = Row::new(Value::new(b"v"), 7, minimum);
+            assert_eq!(wire::encode(&row), wire::encode(&(&row.value, row.total, minimum)));
+            assert_eq!(wire::decode::<Row>(&wire::encode(&row)).unwrap(), row);
+            row.reserved.add(Reservation { since: Timestamp(1), until: Timestamp(2), amount: 3 });
+            assert_eq!(wire::decode::<Row>(&wire::encode(&row)).unwrap(), row);
+        }
+    }
 }

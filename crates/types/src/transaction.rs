@@ -1,8 +1,10 @@
 //! One-shot transactions, their outcomes, and the messages that commit them.
 
+use std::time::Duration;
+
 use serde::{Deserialize, Serialize};
 
-use crate::{Key, Timestamp, Value};
+use crate::{Key, Reservation, Timestamp, Value};
 
 /// Operations that take effect together at one timestamp, or not at all, and at most once.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -35,6 +37,8 @@ pub enum Expect {
     Absent,
     /// The row exists and has this value.
     Value(Value),
+    /// The row exists and has any value but this.
+    OtherThan(Value),
 }
 
 /// A change to a row.
@@ -53,12 +57,68 @@ pub enum Action {
     },
     /// Removes the row.
     Delete,
+    /// Sets part of the counter aside, if that much could be subtracted.
+    Reserve {
+        /// How much.
+        amount: u64,
+        /// For how long, from the commit timestamp.
+        lasts: Duration,
+    },
+    /// Ends a reservation that is still in force, and subtracts some or none of it.
+    Release {
+        /// The reservation.
+        reservation: Reservation,
+        /// At most its amount.
+        taking: u64,
+    },
+    /// As `Add`, but only at a timestamp below the deadline.
+    AddBefore {
+        /// What to add.
+        delta: i64,
+        /// The first timestamp that is too late.
+        deadline: Timestamp,
+    },
+    /// Sets the value of a row that exists, and nothing else.
+    Relabel {
+        /// The new value.
+        value: Value,
+        /// Whether the counter must be zero, with nothing reserved.
+        if_empty: bool,
+    },
+    /// Sets the minimum of a row that exists, even to more than the counter.
+    Limit(i64),
 }
 
 impl Action {
-    /// Whether it must have the row to itself. Checks and additions share.
+    /// Whether it must have the row to itself. Checks, additions and reservations share.
     pub fn is_exclusive(&self) -> bool {
-        matches!(self, Self::Put { .. } | Self::Delete)
+        matches!(self, Self::Put { .. } | Self::Delete) || self.is_amendment()
+    }
+
+    /// Whether it changes the terms of a row that may be busy. Such an action never gives way to
+    /// others, so it must be the only one of its transaction, or it could be part of a deadlock.
+    pub fn is_amendment(&self) -> bool {
+        matches!(self, Self::Relabel { .. } | Self::Limit(_))
+    }
+
+    /// What it adds to the counter. A `Release` cannot take more than 64 bits can subtract.
+    pub fn delta(&self) -> i64 {
+        match self {
+            Self::Add(delta) | Self::AddBefore { delta, .. } => *delta,
+            Self::Release { taking, .. } => 0i64.saturating_sub_unsigned(*taking),
+            _ => 0,
+        }
+    }
+
+    /// The timestamp from which it is refused. A transaction commits at the timestamp of one of its
+    /// operations, so it meets a deadline if all of them have it. Then, and only then, may one of
+    /// them be a `Release`.
+    pub fn deadline(&self) -> Option<Timestamp> {
+        match self {
+            Self::Release { reservation, .. } => Some(reservation.until),
+            Self::AddBefore { deadline, .. } => Some(*deadline),
+            _ => None,
+        }
     }
 }
 
@@ -78,6 +138,14 @@ pub enum Refusal {
     BelowMinimum,
     /// The counter would not fit in 64 bits.
     Overflow,
+    /// The action's deadline has come.
+    TooLate,
+    /// The row does not have the reservation to release.
+    NotReserved,
+    /// The row has as many reservations as it can.
+    TooManyReservations,
+    /// The counter is not zero, or some of it is reserved.
+    NotEmpty,
 }
 
 /// How a transaction ended.

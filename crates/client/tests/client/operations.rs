@@ -28,7 +28,7 @@ struct Shifting {
 fn cluster(seed: u64) -> Shifting {
     let mut changes = Vec::new();
     let mut put = |account, written, total, delta, cause| {
-        let row = Some(Row { value: Value::new(b"USD\0"), total, minimum: i64::MIN });
+        let row = Some(Row::new(Value::new(b"USD\0"), total, i64::MIN));
         let version = Version { head: Head { written: Timestamp(written), row }, delta, cause };
         Change::Version(keys::account(AccountId(account)), version).append_to(&mut changes);
     };

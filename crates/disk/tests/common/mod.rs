@@ -29,7 +29,7 @@ pub fn record_key(row: u32, id: u64) -> Key {
 }
 
 pub fn version(row: u32, at: u64) -> Change {
-    let state = Row { value: Value::new(b"cash"), total: at as i64, minimum: 0 };
+    let state = Row::new(Value::new(b"cash"), at as i64, 0);
     let head = Head { written: Timestamp(at), row: Some(state) };
     Change::Version(row_key(row), Version { head, delta: 1, cause: Some(record_key(row, at)) })
 }

@@ -153,7 +153,7 @@ impl Node {
             return self.reject(caller, Rejection::Redirect(routes));
         }
         let (reveals, response) = match answer {
-            Answer::Head(head) => (head.written, Response::Row { at, head }),
+            Answer::Head(head) => (head.changed_by(at), Response::Row { at, head }),
             Answer::History(versions) => {
                 let last =
                     versions.get(limit as usize - 1).map(|last| last.head.written.previous());

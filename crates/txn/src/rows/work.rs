@@ -43,7 +43,8 @@ impl Reader {
         if self.limit.is_some() || head.written > at {
             return Effect::ReadPast(self.caller, Past { key: key.clone(), at, limit: self.limit });
         }
-        let revealed = if planted(Bug::ReadSkipsGate) { Timestamp::ZERO } else { head.written };
+        let revealed =
+            if planted(Bug::ReadSkipsGate) { Timestamp::ZERO } else { head.changed_by(at) };
         Effect::Reply(self.caller, Ok(Response::Row { at, head: head.clone() }), revealed)
     }
 }

@@ -17,7 +17,7 @@ impl Rows {
             Request::Clock(_) => Response::Clock(Interval::around(timestamp, Duration::ZERO)),
             Request::Scan { span, kind: ScanKind::Rows(limit), .. } => {
                 let mut rows = self.0.range(span.start.key.clone()..).map(|(key, value)| {
-                    let row = Some(Row { value: value.clone(), total: 0, minimum: 0 });
+                    let row = Some(Row::new(value.clone(), 0, 0));
                     (key.clone(), Head { written: timestamp, row })
                 });
                 let result = Scanned::Rows(rows.by_ref().take(*limit as usize).collect());
