@@ -16,6 +16,8 @@
 # A node takes three ports from PORT [7400]. Founders use the default.
 set -euo pipefail
 
+# No TLS and no tokens, so the hosts must be on a network of their own.
+export TALLYDB_INSECURE=true
 tallydb=${TALLYDB:-target/release/tallydb}
 role=$1 dir=$2
 logs=${LOGS:-$dir}

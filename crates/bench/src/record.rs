@@ -66,9 +66,11 @@ pub fn failure(error: &Error) -> Failure {
     match error {
         Error::OutcomeUnknown | Error::Unintelligible => Failure::Unknown,
         Error::IdConflict => Failure::Conflict,
-        Error::Invalid(_) | Error::Overloaded | Error::Unavailable | Error::ClockUncertain => {
-            Failure::Refused
-        }
+        Error::Invalid(_)
+        | Error::Denied(_)
+        | Error::Overloaded
+        | Error::Unavailable
+        | Error::ClockUncertain => Failure::Refused,
     }
 }
 

@@ -4,16 +4,20 @@ use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use futures::{StreamExt, future::select_ok, stream};
 use parking_lot::Mutex;
-use tally_types::{Call, Map, NodeId, wire};
+use tally_types::{Call, Denial, Map, NodeId, Rejection, Reply, wire};
 use tokio::{
     sync::{Notify, mpsc},
     task::JoinSet,
     time::{sleep, timeout},
 };
-use tonic::transport::{Channel, Endpoint};
+use tonic::{Code, Status};
 
 use self::proto::{Batch, MembersRequest, routing_client::RoutingClient};
-use crate::{Client, Inbox, Settings, Transport};
+pub use crate::channel::{Bearer, Channel, channel};
+use crate::{
+    Client, Credentials, Inbox, Settings, Transport,
+    channel::{CONNECT_TIMEOUT, Trouble},
+};
 
 /// The messages, client and server trait generated from `routing.proto`.
 #[allow(missing_docs, reason = "the definition has the comments")]
@@ -30,18 +34,34 @@ pub const WINDOW_BYTES: u32 = 16 << 20;
 const FULL_MESSAGE_BYTES: usize = 1 << 20;
 /// Messages that may wait for one node. Beyond them calls are dropped, as if lost on the way.
 const QUEUED_MESSAGES: usize = 4096;
-const CONNECT_TIMEOUT: Duration = Duration::from_secs(3);
 const RECONNECT_PAUSE: Duration = Duration::from_millis(50);
 const REFRESH_PAUSE: Duration = Duration::from_millis(250);
 
-type Trouble = Box<dyn std::error::Error + Send + Sync>;
-
-/// None of the given addresses led to a node.
+/// None of the given addresses led to a node that would serve this client.
 #[derive(Debug, thiserror::Error)]
-#[error("no node answered at {}", addresses.join(", "))]
+#[error("{} at {}", self.summary(), addresses.join(", "))]
 pub struct ConnectError {
     addresses: Vec<String>,
     source: Trouble,
+}
+
+impl ConnectError {
+    /// Why a node that was reached turned the client away, if that is what happened.
+    pub fn denial(&self) -> Option<Denial> {
+        denial(self.source.downcast_ref()?)
+    }
+
+    fn summary(&self) -> &'static str {
+        if self.denial().is_some() { "the token was refused" } else { "no node answered" }
+    }
+}
+
+fn denial(status: &Status) -> Option<Denial> {
+    match status.code() {
+        Code::Unauthenticated => Some(Denial::Unauthenticated),
+        Code::PermissionDenied => Some(Denial::Forbidden),
+        _ => None,
+    }
 }
 
 impl Client {
@@ -49,8 +69,16 @@ impl Client {
     pub async fn connect(
         addresses: impl IntoIterator<Item = impl Into<String>>,
     ) -> Result<Self, ConnectError> {
-        Self::connect_with(addresses.into_iter().map(Into::into).collect(), Settings::default())
-            .await
+        Self::connect_as(addresses, None).await
+    }
+
+    /// The same, with the credentials that a secure cluster needs.
+    pub async fn connect_as(
+        addresses: impl IntoIterator<Item = impl Into<String>>,
+        credentials: Option<Credentials>,
+    ) -> Result<Self, ConnectError> {
+        let settings = Settings { credentials, ..Settings::default() };
+        Self::connect_with(addresses.into_iter().map(Into::into).collect(), settings).await
     }
 
     /// The same, with other settings. The seeds are found out, and need not be given.
@@ -58,7 +86,8 @@ impl Client {
         addresses: Vec<String>,
         settings: Settings,
     ) -> Result<Self, ConnectError> {
-        let book = Arc::new(Book { given: addresses, ..Book::default() });
+        let credentials = settings.credentials.clone();
+        let book = Arc::new(Book { given: addresses, credentials, ..Book::default() });
         let refreshed = book.refresh().await;
         let seeds =
             refreshed.map_err(|source| ConnectError { addresses: book.given.clone(), source })?;
@@ -74,6 +103,7 @@ impl Client {
 #[derive(Default)]
 struct Book {
     given: Vec<String>,
+    credentials: Option<Credentials>,
     addresses: Mutex<BTreeMap<NodeId, String>>,
     /// A node was not in the book, or not at its address.
     doubted: Notify,
@@ -91,8 +121,8 @@ impl Book {
         if asked.is_empty() {
             return Err("no address was given".into());
         }
-        let answers = select_ok(asked.into_iter().map(|address| Box::pin(members(address))));
-        let (members, _) = timeout(CONNECT_TIMEOUT, answers).await??;
+        let answers = select_ok(asked.into_iter().map(|address| Box::pin(self.members(address))));
+        let members = timeout(CONNECT_TIMEOUT, answers).await??.0?;
         let mut addresses = self.addresses.lock();
         addresses.extend(members);
         Ok(addresses.keys().copied().collect())
@@ -107,27 +137,28 @@ impl Book {
             sleep(REFRESH_PAUSE).await;
         }
     }
-}
 
-async fn members(address: String) -> Result<Vec<(NodeId, String)>, Trouble> {
-    let answer = dial(&address).await?.members(MembersRequest {}).await?.into_inner();
-    let others = answer.members.into_iter().map(|member| (member.id, member.grpc));
-    // The address that has just worked beats the one that its node advertises.
-    let members = others.chain([(answer.node, address)]);
-    members.map(|(id, address)| Ok((NodeId(id.try_into()?), address))).collect()
-}
+    /// Who the node at `address` says that the members are. A denial is an answer too, which any
+    /// other node would repeat.
+    async fn members(
+        &self,
+        address: String,
+    ) -> Result<Result<Vec<(NodeId, String)>, Status>, Trouble> {
+        let answer = match self.dial(&address).await?.members(MembersRequest {}).await {
+            Err(status) if denial(&status).is_some() => return Ok(Err(status)),
+            answer => answer?.into_inner(),
+        };
+        let others = answer.members.into_iter().map(|member| (member.id, member.grpc));
+        // The address that has just worked beats the one that its node advertises.
+        let members = others.chain([(answer.node, address)]);
+        let members = members.map(|(id, address)| Ok((NodeId(id.try_into()?), address)));
+        members.collect::<Result<_, Trouble>>().map(Ok)
+    }
 
-async fn dial(address: &str) -> Result<RoutingClient<Channel>, Trouble> {
-    let scheme = if address.contains("://") { "" } else { "http://" };
-    let endpoint = Endpoint::from_shared(format!("{scheme}{address}"))?
-        .connect_timeout(CONNECT_TIMEOUT)
-        .tcp_nodelay(true)
-        .initial_stream_window_size(WINDOW_BYTES)
-        .initial_connection_window_size(WINDOW_BYTES)
-        // The router notices silence much sooner. This only replaces a connection that is dead.
-        .http2_keep_alive_interval(Duration::from_secs(2))
-        .keep_alive_timeout(Duration::from_secs(8));
-    Ok(RoutingClient::new(endpoint.connect().await?).max_decoding_message_size(MAX_MESSAGE_BYTES))
+    async fn dial(&self, address: &str) -> Result<RoutingClient<Channel>, Trouble> {
+        let channel = channel(address, self.credentials.as_ref()).await?;
+        Ok(RoutingClient::new(channel).max_decoding_message_size(MAX_MESSAGE_BYTES))
+    }
 }
 
 struct Streams {
@@ -180,13 +211,32 @@ impl Link {
         Ok(known().ok_or("its address is not known")?)
     }
 
+    /// Answers all the calls that wait, as the node would have.
+    fn deny(&self, first: Vec<Call>, queue: &mut mpsc::Receiver<Vec<Call>>, denial: Denial) {
+        let calls = first.into_iter().chain(std::iter::from_fn(|| queue.try_recv().ok()).flatten());
+        let replies =
+            calls.map(|call| Reply { id: call.id, result: Err(Rejection::Denied(denial)) });
+        self.inbox.replies(self.node, replies.collect());
+    }
+
     async fn converse(
         &self,
         mut calls: Vec<Call>,
         queue: &mut mpsc::Receiver<Vec<Call>>,
     ) -> Result<(), Trouble> {
-        let mut client = dial(&self.address().await?).await?;
+        let mut client = self.book.dial(&self.address().await?).await?;
         let (sender, mut batches) = mpsc::channel(1);
+        // Nothing is sent until the node has taken the token, so a refusal leaves no call in doubt.
+        let session = client.session(stream::poll_fn(move |context| batches.poll_recv(context)));
+        let mut replies = match session.await {
+            Ok(replies) => replies.into_inner(),
+            Err(status) => {
+                if let Some(denial) = denial(&status) {
+                    self.deny(calls, queue, denial);
+                }
+                return Err(status.into());
+            }
+        };
         let send = async {
             loop {
                 // Calls gather while the stream has no room, and then go as one message.
@@ -198,8 +248,6 @@ impl Link {
             }
         };
         let receive = async {
-            let batches = stream::poll_fn(move |context| batches.poll_recv(context));
-            let mut replies = client.session(batches).await?.into_inner();
             while let Some(batch) = replies.next().await {
                 self.inbox.replies(self.node, wire::decode(&batch?.payload)?);
             }

@@ -25,10 +25,11 @@
 //! - A [`Transport`] carries those messages: [`grpc`] streams from outside the cluster, or a
 //!   node's own links for its gateway.
 //!
-//! Left out: TLS and tokens.
+//! For a secure cluster, give [`Client::connect_as`] its [`Credentials`].
 
 mod admin;
 mod audit;
+mod channel;
 mod cluster;
 mod driver;
 pub mod grpc;
@@ -44,4 +45,5 @@ pub use tally_ledger::{
     Reason, Receipt, State, Statement, Status, Transfer, TransferId,
 };
 pub use tally_routing::Counters;
-pub use tally_types::{NodeId, RangeId, Timestamp, When};
+pub use tally_security::{Credentials, Token};
+pub use tally_types::{Denial, NodeId, RangeId, Timestamp, When};

@@ -9,7 +9,7 @@ use tally_types::{Failure, NodeId, Request, Response, When};
 use tokio::time::Instant;
 
 use crate::{
-    Client, Cluster, Inbox, Transport, Via,
+    Client, Cluster, Credentials, Inbox, Transport, Via,
     driver::{self, Completion, Lane, Submission},
 };
 
@@ -22,11 +22,13 @@ pub struct Settings {
     pub home: Option<NodeId>,
     /// Beyond this many unfinished requests, over the whole pool, new ones fail as overloaded.
     pub max_in_flight: usize,
+    /// For a secure cluster.
+    pub credentials: Option<Credentials>,
 }
 
 impl Default for Settings {
     fn default() -> Self {
-        Self { seeds: Vec::new(), home: None, max_in_flight: 1 << 18 }
+        Self { seeds: Vec::new(), home: None, max_in_flight: 1 << 18, credentials: None }
     }
 }
 

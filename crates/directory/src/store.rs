@@ -8,7 +8,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use serde::{Deserialize, Serialize};
 use tally_types::{
     Action, DIRECTORY_PREFIX, Descriptor, Duty, Expect, Failure, Key, Member, NodeId, Op, Position,
-    RangeId, Refusal, Request, Response, ScanKind, Scanned, Span, Timestamp, Value, wire,
+    RangeId, Refusal, Request, Response, ScanKind, Scanned, Span, TOKENS_KEY, Timestamp, Value,
+    wire,
 };
 
 const PAGE_ROWS: u32 = 1024;
@@ -105,7 +106,7 @@ impl Loader {
         Some(match self.cursor.clone() {
             None => Request::Clock(Position::first()),
             Some((at, start)) => {
-                let span = Box::new(Span { start, ..Span::of_prefix(DIRECTORY_PREFIX) });
+                let span = Box::new(Span { start, end: Position::of(Key::new(TOKENS_KEY)) });
                 Request::Scan { span, at, kind: ScanKind::Rows(PAGE_ROWS) }
             }
         })

@@ -1,6 +1,6 @@
 //! Why an operation has no answer. A decline is an answer, and is not here.
 
-use tally_types::Failure;
+use tally_types::{Denial, Failure};
 
 /// Input that can never be accepted.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -28,6 +28,9 @@ pub enum Error {
     /// The id belongs to a different account or transfer.
     #[error("the id is already in use, with other contents")]
     IdConflict,
+    /// The caller's token does not allow it.
+    #[error(transparent)]
+    Denied(#[from] Denial),
     /// The cluster, or this client, has too much to do.
     #[error("the cluster is overloaded")]
     Overloaded,
@@ -51,6 +54,8 @@ impl Error {
         match self {
             Self::Invalid(_) => "invalid",
             Self::IdConflict => "id_conflict",
+            Self::Denied(Denial::Unauthenticated) => "unauthenticated",
+            Self::Denied(Denial::Forbidden) => "forbidden",
             Self::Overloaded => "overloaded",
             Self::Unavailable => "unavailable",
             Self::ClockUncertain => "clock_uncertain",
@@ -78,6 +83,7 @@ impl From<Failure> for Error {
                 let (field, problem) = named.unwrap_or(("request", &reason));
                 Invalid::new(field, problem).into()
             }
+            Failure::Denied(denial) => denial.into(),
             Failure::OutcomeUnknown => Self::OutcomeUnknown,
         }
     }

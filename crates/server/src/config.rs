@@ -6,6 +6,7 @@ use anyhow::{Context, bail, ensure};
 use clap::{ArgMatches, Args, Command, FromArgMatches, error::ErrorKind, parser::ValueSource};
 use serde::{Deserialize, Serialize};
 use tally_directory::Policy;
+use tally_security::{Identity, Subject, TokenHash};
 use tally_types::{Member, NodeId};
 
 use crate::Faults;
@@ -52,6 +53,31 @@ pub struct Config {
     /// Time servers, as HOST:PORT. Three or more can outvote one that lies.
     #[arg(long, env = "TALLYDB_TIME_SERVERS", value_delimiter = ',')]
     pub time_servers: Vec<String>,
+
+    /// The directory that `tallydb cert node` wrote. With it every port speaks TLS, and clients
+    /// need tokens.
+    #[arg(long, env = "TALLYDB_CERTS", value_name = "DIR")]
+    pub certs: Option<PathBuf>,
+    /// The hash, from `tallydb token root`, of a token that this node takes for an admin's without
+    /// asking the cluster. It makes the first tokens, and still works when a majority is lost.
+    #[arg(long, env = "TALLYDB_ROOT_TOKEN_HASH", value_name = "HASH")]
+    pub root_token_hash: Option<TokenHash>,
+    /// How long the node goes on trusting its list of tokens when it cannot read it again.
+    #[arg(long, env = "TALLYDB_TOKEN_GRACE", default_value = "60s")]
+    #[arg(value_parser = humantime::parse_duration)]
+    #[serde(with = "humantime_serde")]
+    pub token_grace: Duration,
+    /// Listen beyond loopback without `certs`. Whoever reaches a port can then do anything.
+    #[arg(long, env = "TALLYDB_INSECURE")]
+    pub insecure: bool,
+    /// The most connections on each port for clients. More wait to be accepted.
+    #[arg(long, env = "TALLYDB_MAX_CONNECTIONS", default_value_t = 16_384)]
+    pub max_connections: u32,
+    /// How long a client may take over a handshake, a request's head, or its body.
+    #[arg(long, env = "TALLYDB_CLIENT_TIMEOUT", default_value = "30s")]
+    #[arg(value_parser = humantime::parse_duration)]
+    #[serde(with = "humantime_serde")]
+    pub client_timeout: Duration,
 
     /// The memory to aim for, in MiB.
     #[arg(long, env = "TALLYDB_MEMORY_MIB", default_value_t = 4096)]
@@ -138,8 +164,23 @@ impl Config {
             if advertise.is_none() && (listen.ip().is_unspecified() || listen.port() == 0) {
                 bail!("nobody can connect to {listen}, so `{port}_advertise` is needed");
             }
+            ensure!(
+                listen.ip().is_loopback() || self.certs.is_some() || self.insecure,
+                "`{port}_listen` is beyond loopback, so it needs `certs`, or else `--insecure`"
+            );
         }
+        ensure!(self.certs.is_none() || !self.insecure, "`certs` does not go with `insecure`");
+        ensure!(self.certs.is_some() || self.root_token_hash.is_none(), "tokens need `certs`");
+        ensure!(self.token_grace >= Duration::from_secs(3), "`token_grace` must be at least 3s");
+        ensure!(self.max_connections > 0, "`max_connections` must be at least 1");
+        ensure!(!self.client_timeout.is_zero(), "`client_timeout` must not be zero");
         Ok(())
+    }
+
+    /// This node's certificate, if it is secure.
+    pub(crate) fn identity(&self) -> anyhow::Result<Option<Identity>> {
+        let me = Subject::Node(NodeId(self.id));
+        self.certs.as_deref().map(|dir| Identity::load(dir, me)).transpose()
     }
 
     /// This node, as it describes itself to the others.

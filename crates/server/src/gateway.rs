@@ -23,7 +23,7 @@ const IN_FLIGHT: usize = 1 << 17;
 pub fn start(config: &Config, peers: Arc<Peers>, sessions: Arc<Sessions>) -> Client {
     let me = NodeId(config.id);
     let seeds = config.seed_ids().into_iter().filter(|seed| *seed != me).chain([me]).collect();
-    let settings = Settings { seeds, home: Some(me), max_in_flight: IN_FLIGHT };
+    let settings = Settings { seeds, home: Some(me), max_in_flight: IN_FLIGHT, credentials: None };
     Client::start(settings, |gateway| Links {
         link: Link { me, peers, sessions, gateway },
         queues: Map::default(),

@@ -21,9 +21,11 @@
 //! There is no orderly shutdown of the stores, only the recovery that a crash needs anyway. A store
 //! found corrupt is set aside, and the node rejoins empty.
 //!
-//! Left out: TLS and tokens, so every port must be on a trusted network; holds; limits on the
-//! number of connections. It runs only on Linux.
+//! With `certs`, every port speaks TLS and `access` checks each request's token.
+//!
+//! It runs only on Linux.
 
+mod access;
 mod api;
 mod config;
 mod data_dir;
@@ -34,6 +36,7 @@ mod grpc;
 mod http;
 mod metrics;
 mod peer;
+mod port;
 mod process;
 pub mod proto;
 mod server;

@@ -6,3 +6,14 @@ tonic::include_proto!("tallydb.v1");
 
 /// What gRPC reflection serves.
 pub(crate) const DESCRIPTORS: &[u8] = tonic::include_file_descriptor_set!("descriptors");
+
+/// Each method of ours, as `Service/Method`, and whether its caller sends a stream.
+pub(crate) fn methods() -> impl Iterator<Item = (String, bool)> {
+    let all: prost_types::FileDescriptorSet =
+        prost::Message::decode(DESCRIPTORS).expect("it was built in");
+    all.file.into_iter().flat_map(|file| file.service).flat_map(|service| {
+        let name = service.name().to_owned();
+        let methods = service.method.into_iter();
+        methods.map(move |method| (format!("{name}/{}", method.name()), method.client_streaming()))
+    })
+}

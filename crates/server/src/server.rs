@@ -3,9 +3,9 @@
 use std::{net::SocketAddr, sync::Arc, time::Duration};
 
 use anyhow::{Context, ensure};
-use axum::serve::ListenerExt;
-use futures::TryFutureExt;
+
 use tally_clock::Clock;
+use tally_security::Identity;
 use tally_types::NodeId;
 use tokio::{
     net::{TcpListener, TcpSocket},
@@ -23,6 +23,7 @@ use crate::{
     driver::{Driver, Inbox},
     gateway, grpc, http,
     peer::Peers,
+    port::Port,
     process,
     sessions::Sessions,
     store::{DiskHealth, Store},
@@ -73,8 +74,9 @@ pub fn run(config: Config) -> anyhow::Result<()> {
 struct Server {
     frame_runtime: Handle,
     peer: TcpListener,
-    grpc: TcpListener,
-    http: TcpListener,
+    grpc: Port,
+    http: Port,
+    identity: Option<Identity>,
     clock: Clock,
     signals: Signals,
 }
@@ -82,21 +84,27 @@ struct Server {
 impl Server {
     fn listen(config: &Config, frame_runtime: Handle) -> anyhow::Result<Self> {
         let signals = Signals([signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?]);
+        let identity = config.identity()?;
         let clock = Clock::start(NodeId(config.id), &config.clock())?;
-        let (grpc, http) = (bind(config.grpc_listen)?, bind(config.http_listen)?);
+        let grpc = Port::new(bind(config.grpc_listen)?, config, identity.as_ref(), "h2");
+        let http = Port::new(bind(config.http_listen)?, config, identity.as_ref(), "http/1.1");
         let peer = {
             let _on = frame_runtime.enter();
             bind(config.peer_listen)?
         };
+        if config.insecure {
+            tracing::warn!("insecure: whoever reaches a port can read and change everything");
+        }
         tracing::info!(cluster = config.cluster, member = ?config.member(), "listening");
-        Ok(Self { frame_runtime, peer, grpc, http, clock, signals })
+        Ok(Self { frame_runtime, peer, grpc, http, identity, clock, signals })
     }
 
     async fn serve(mut self, config: Config, dir: Arc<DataDir>) -> anyhow::Result<()> {
         let inbox = Arc::new(Inbox::new());
         let sessions = Sessions::new(inbox.clone());
         let (frames, calls) = (self.frame_runtime.clone(), Handle::current());
-        let peers = Peers::new(&config, inbox.clone(), sessions.clone(), frames, calls);
+        let peers =
+            Peers::new(&config, self.identity, inbox.clone(), sessions.clone(), frames, calls);
         self.frame_runtime.spawn(peers.clone().listen(self.peer));
 
         let gateway = gateway::start(&config, peers.clone(), sessions.clone());
@@ -109,18 +117,15 @@ impl Server {
         if let Some((lab, file)) = lab.clone().zip(config.file.clone()) {
             lab.reload_on_thaw(file)?;
         }
-        let listener = self.http.tap_io(|socket| drop(socket.set_nodelay(true)));
-        let http = axum::serve(listener, http::router(api.clone(), lab).into_make_service())
-            .with_graceful_shutdown(stop.clone().cancelled_owned());
+        let http = self.http.serve(http::router(api.clone(), lab), stop.clone());
         let routing = grpc::Routing {
             me: NodeId(config.id),
             peers: peers.clone(),
             sessions: sessions.clone(),
             stop: stop.clone(),
         };
-        let grpc = grpc::serve(self.grpc, api.clone(), routing);
-        let mut ports =
-            tokio::spawn(futures::future::try_join(http.into_future().err_into(), grpc));
+        let grpc = self.grpc.serve(grpc::router(api.clone(), routing).await?, stop.clone());
+        let mut ports = tokio::spawn(futures::future::join(http, grpc));
 
         let (replies, mut turns) = mpsc::unbounded_channel();
         tokio::spawn(async move {
@@ -132,7 +137,7 @@ impl Server {
         Driver { config, dir, disk, clock: self.clock, inbox, peers, replies }.start();
 
         tokio::select! {
-            ended = &mut ports => return ended?.map(drop),
+            ended = &mut ports => return Ok(ended.map(drop)?),
             () = self.signals.next() => tracing::info!("handing leases away"),
         }
         let leave = async {

@@ -208,6 +208,8 @@ fn failure(error: &Error) -> check::Failure {
         Error::IdConflict => check::Failure::Conflict,
         Error::OutcomeUnknown => check::Failure::Unknown,
         Error::Overloaded | Error::Unavailable | Error::ClockUncertain => check::Failure::Refused,
-        Error::Invalid(_) | Error::Unintelligible => panic!("a valid write failed: {error}"),
+        Error::Invalid(_) | Error::Denied(_) | Error::Unintelligible => {
+            panic!("a valid write failed: {error}")
+        }
     }
 }

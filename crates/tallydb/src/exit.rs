@@ -12,6 +12,7 @@ Exit codes:
   3  the answer is no: declined, not found, unbalanced or unwell
   4  the cluster could not serve it; nothing changed, so try again
   5  the outcome is unknown; run the same command again, with the same --id
+  6  the token is missing, wrong or revoked, or its role does not allow this
 
 TALLYDB_LOG sets what is logged to standard error, such as `debug` or `tally_server=trace`.";
 
@@ -25,9 +26,13 @@ pub fn code(error: &anyhow::Error) -> ExitCode {
         Some(Error::Invalid(_) | Error::IdConflict) => 2,
         Some(Error::Overloaded | Error::Unavailable | Error::ClockUncertain) => 4,
         Some(Error::OutcomeUnknown | Error::Unintelligible) => 5,
+        Some(Error::Denied(_)) => 6,
         None if error.is::<Invalid>() => 2,
         None if error.is::<No>() => 3,
-        None if error.is::<ConnectError>() => 4,
-        None => 1,
+        None => match error.downcast_ref().map(ConnectError::denial) {
+            Some(Some(_)) => 6,
+            Some(None) => 4,
+            None => 1,
+        },
     })
 }

@@ -15,6 +15,9 @@ pub type Key = SmallBytes<32>;
 /// The first byte of the directory's keys.
 pub const DIRECTORY_PREFIX: u8 = 0;
 
+/// The row that lists the clients' tokens. It is in the directory's range, after the keeper's rows.
+pub const TOKENS_KEY: &[u8] = &[DIRECTORY_PREFIX, b't'];
+
 /// A place in the key space: a key, and a moment in its history.
 ///
 /// Positions sort by key and then *newest first*. A range can therefore end in the middle of one

@@ -207,6 +207,19 @@ pub enum Rejection {
     Overloaded,
     /// The request can never succeed, for this reason, which may begin `field: `.
     Invalid(String),
+    /// The caller's token does not allow it.
+    Denied(Denial),
+}
+
+/// What is wrong with a caller's token.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+pub enum Denial {
+    /// It is missing, wrong or revoked.
+    #[error("the token is missing, wrong or revoked")]
+    Unauthenticated,
+    /// Its role may not do this.
+    #[error("the token's role does not allow this")]
+    Forbidden,
 }
 
 /// Why a request failed for good, after whatever retries its deadline allowed.
@@ -224,6 +237,9 @@ pub enum Failure {
     /// It changed nothing, and never will.
     #[error("{0}")]
     Invalid(String),
+    /// It changed nothing, and never will.
+    #[error(transparent)]
+    Denied(Denial),
     /// It may have taken effect, or may yet. Send it again unchanged.
     #[error("the outcome is unknown; send the request again unchanged")]
     OutcomeUnknown,

@@ -32,7 +32,7 @@ impl Transport for Direct {
 
 async fn warm(max_in_flight: usize) -> (Client, Nodes, Arc<Mutex<Wire>>) {
     let (nodes, wire) = (Nodes::new(), Arc::<Mutex<Wire>>::default());
-    let settings = Settings { seeds: vec![NodeId(2)], home: None, max_in_flight };
+    let settings = Settings { seeds: vec![NodeId(2)], max_in_flight, ..Settings::default() };
     let client = Client::start(settings, |inbox| Direct(nodes.clone(), inbox, wire.clone()));
     assert_eq!(server_of(&client, 1).await, Ok(1));
     wire.lock().messages.clear();

@@ -9,7 +9,9 @@ use std::{
 
 use rand::{RngExt, SeedableRng, rngs::Xoshiro256PlusPlus};
 use serde::{Deserialize, Serialize};
-use tally_types::{Call, Failure, Map, NodeId, Rejection, Reply, Request, Response, Route, Uptime};
+use tally_types::{
+    Call, Denial, Failure, Map, NodeId, Rejection, Reply, Request, Response, Route, Uptime,
+};
 
 use crate::{
     Routes,
@@ -335,6 +337,7 @@ impl<T> Router<T> {
         let eager = pending.copies <= EAGER_TRIES;
         match rejection {
             Rejection::Invalid(reason) => self.finish(now, serial, Err(Failure::Invalid(reason))),
+            Rejection::Denied(denial) => self.deny(now, serial, denial),
             Rejection::Overloaded if pending.may_have_written() => self.sleep(now, serial),
             Rejection::Overloaded => self.finish(now, serial, Err(Failure::Overloaded)),
             Rejection::Redirect(_) if pending.only.is_some() => {
@@ -354,6 +357,14 @@ impl<T> Router<T> {
                 self.sleep(now, serial);
             }
         }
+    }
+
+    /// Gives up on a request that its token does not allow. An earlier copy may have been allowed.
+    fn deny(&mut self, now: Uptime, serial: u64, denial: Denial) {
+        let Some(pending) = self.pending.get(&serial) else { return };
+        let in_doubt = pending.may_have_written();
+        let failure = if in_doubt { Failure::OutcomeUnknown } else { Failure::Denied(denial) };
+        self.finish(now, serial, Err(failure));
     }
 
     /// Redirects that were earned under one route are put down to the change that outdated it.

@@ -66,6 +66,12 @@ impl<T> Router<T> {
         answer: Option<(NodeId, &Rejection)>,
     ) {
         let Some(search) = self.searches.get_mut(&sought) else { return };
+        if let Some((_, &Rejection::Denied(denial))) = answer {
+            // A token that may not even probe would be refused wherever the search led.
+            let waiting = std::mem::take(&mut search.waiting);
+            self.searches.remove(&sought);
+            return waiting.into_iter().for_each(|serial| self.deny(now, serial, denial));
+        }
         if let Some((from, rejection)) = answer {
             search.rejected(from, rejection);
             // A leader that is too busy to be probed must still be able to refuse requests.

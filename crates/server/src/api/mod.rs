@@ -3,6 +3,7 @@
 mod cluster;
 mod ledger;
 mod problem;
+mod tokens;
 
 use std::{
     ops::Deref,
@@ -19,6 +20,7 @@ use tally_node::{Input, Status};
 
 use crate::{
     Config,
+    access::Guard,
     driver::Inbox,
     metrics::{Metrics, Reading},
     proto::Problem,
@@ -35,6 +37,9 @@ const PATIENCE: u32 = 5;
 pub struct Api(Arc<Parts>);
 
 pub struct Parts {
+    pub guard: Guard,
+    /// How long a request's body may take to arrive.
+    pub client_timeout: Duration,
     gateway: Client,
     clock: Clock,
     inbox: Arc<Inbox>,
@@ -61,7 +66,11 @@ impl Api {
         inbox: Arc<Inbox>,
         sessions: Arc<Sessions>,
     ) -> Self {
+        let guard = Guard::new(config);
+        tokio::spawn(guard.clone().follow(gateway.clone()));
         Self(Arc::new(Parts {
+            guard,
+            client_timeout: config.client_timeout,
             gateway: gateway.with_timeout(config.request_timeout),
             clock,
             inbox,
@@ -91,7 +100,8 @@ impl Api {
         }
         let reason = match self.inbox.status().await {
             _ if self.draining.load(Ordering::Relaxed) => "the node is draining",
-            Some(Status { ready: true, .. }) => return Ok(()),
+            Some(Status { ready: true, .. }) if self.guard.is_ready() => return Ok(()),
+            Some(Status { ready: true, .. }) => "the node cannot read the list of tokens",
             Some(Status { unconfirmed: 1.., .. }) => "the node is catching up",
             Some(_) => "the node is not in touch with the cluster",
             None => "the node is starting, or stuck",

@@ -5,6 +5,7 @@ use axum::{
     response::{IntoResponse, Response},
 };
 use tally_ledger::{Error, Invalid};
+use tally_types::Denial;
 use tonic::Code;
 
 use crate::proto::Problem;
@@ -52,6 +53,8 @@ impl From<Error> for Problem {
         let (status, field) = match &error {
             Error::Invalid(invalid) => (StatusCode::BAD_REQUEST, Some(invalid.field.clone())),
             Error::IdConflict => (StatusCode::CONFLICT, None),
+            Error::Denied(Denial::Unauthenticated) => (StatusCode::UNAUTHORIZED, None),
+            Error::Denied(Denial::Forbidden) => (StatusCode::FORBIDDEN, None),
             Error::Overloaded => (StatusCode::TOO_MANY_REQUESTS, None),
             Error::Unavailable | Error::ClockUncertain => (StatusCode::SERVICE_UNAVAILABLE, None),
             Error::OutcomeUnknown | Error::Unintelligible => (StatusCode::GATEWAY_TIMEOUT, None),
@@ -66,11 +69,22 @@ impl From<Invalid> for Problem {
     }
 }
 
+impl From<Denial> for Problem {
+    fn from(denial: Denial) -> Self {
+        Error::from(denial).into()
+    }
+}
+
 impl IntoResponse for Problem {
     fn into_response(self) -> Response {
         let status = self.http_status();
         let kind = [(header::CONTENT_TYPE, "application/problem+json")];
         let mut response = (status, kind, axum::Json(self)).into_response();
+        if status == StatusCode::UNAUTHORIZED {
+            response
+                .headers_mut()
+                .insert(header::WWW_AUTHENTICATE, HeaderValue::from_static("Bearer"));
+        }
         if status == StatusCode::TOO_MANY_REQUESTS {
             response.headers_mut().insert(header::RETRY_AFTER, HeaderValue::from_static("1"));
         }
@@ -83,6 +97,8 @@ impl From<Problem> for tonic::Status {
         let code = match problem.http_status() {
             StatusCode::BAD_REQUEST => Code::InvalidArgument,
             StatusCode::PAYLOAD_TOO_LARGE => Code::OutOfRange,
+            StatusCode::UNAUTHORIZED => Code::Unauthenticated,
+            StatusCode::FORBIDDEN => Code::PermissionDenied,
             StatusCode::NOT_FOUND => Code::NotFound,
             StatusCode::CONFLICT => Code::AlreadyExists,
             StatusCode::TOO_MANY_REQUESTS => Code::ResourceExhausted,

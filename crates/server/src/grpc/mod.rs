@@ -1,28 +1,26 @@
 //! The gRPC port: the gateway's two services, the routing service, health and reflection.
 
+mod limits;
 mod routing;
 
 use std::time::Duration;
 
-use tally_client::grpc::{WINDOW_BYTES, proto::routing_server::RoutingServer};
-use tokio::net::TcpListener;
-use tonic::{
-    Request, Response, Status,
-    transport::{Server, server::TcpIncoming},
-};
+use axum::Router;
+use tally_client::grpc::proto::routing_server::RoutingServer;
+use tonic::{Request, Response, Status, service::Routes};
 use tonic_health::{ServingStatus, server::HealthReporter};
 
 pub use self::routing::Routing;
 use crate::{
+    access,
     api::{Api, MAX_MESSAGE_BYTES},
-    proto::{cluster_server::*, ledger_server::*, *},
+    proto::{cluster_server::*, ledger_server::*, tokens_server::*, *},
 };
 
 /// Routing clients fill a batch to about a megabyte. A call can decode to many times its size.
 const MAX_BATCH_BYTES: usize = 4 << 20;
 
-/// Serves until `routing.stop`, and then finishes the calls under way.
-pub async fn serve(listener: TcpListener, api: Api, routing: Routing) -> anyhow::Result<()> {
+pub async fn router(api: Api, routing: Routing) -> anyhow::Result<Router> {
     let (reporter, health) = tonic_health::server::health_reporter();
     report_health(&reporter, ServingStatus::NotServing).await;
     tokio::spawn(watch_health(reporter, api.clone()));
@@ -31,21 +29,28 @@ pub async fn serve(listener: TcpListener, api: Api, routing: Routing) -> anyhow:
             .register_encoded_file_descriptor_set(DESCRIPTORS)
             .register_encoded_file_descriptor_set(tonic_health::pb::FILE_DESCRIPTOR_SET)
     };
-    let stop = routing.stop.clone().cancelled_owned();
-    Server::builder()
-        .initial_stream_window_size(WINDOW_BYTES)
-        .initial_connection_window_size(WINDOW_BYTES)
-        .max_concurrent_streams(16_384)
-        .http2_keepalive_interval(Some(Duration::from_secs(30)))
+    let routes = Routes::default()
         .add_service(LedgerServer::new(api.clone()).max_decoding_message_size(MAX_MESSAGE_BYTES))
-        .add_service(ClusterServer::new(api))
+        .add_service(ClusterServer::new(api.clone()))
+        .add_service(TokensServer::new(api.clone()))
         .add_service(RoutingServer::new(routing).max_decoding_message_size(MAX_BATCH_BYTES))
         .add_service(health)
         .add_service(reflection().build_v1()?)
-        .add_service(reflection().build_v1alpha()?)
-        .serve_with_incoming_shutdown(TcpIncoming::from(listener).with_nodelay(Some(true)), stop)
-        .await?;
-    Ok(())
+        .add_service(reflection().build_v1alpha()?);
+    let router = limits::layer(routes.into_axum_router(), api.client_timeout);
+    Ok(access::layers::grpc(router, &api.guard))
+}
+
+/// The method that a request calls, as `Service/Method`.
+pub fn method(request: &axum::extract::Request) -> &str {
+    let path = request.uri().path();
+    let service = path.get(1..).and_then(|path| path.split('/').next()).unwrap_or_default();
+    service.rfind('.').map_or("", |dot| &path[dot + 2..])
+}
+
+/// Answers a call that no service has seen.
+pub fn refusal(problem: Problem) -> axum::response::Response {
+    Status::from(problem).into_http()
 }
 
 /// Keeps the health service in step with `/readyz`.
@@ -104,4 +109,10 @@ service!(Cluster {
     recommission(DutyRequest) -> Done = Api::recommission;
     drain(DrainRequest) -> Done = Api::drain;
     compare_replicas(CompareReplicasRequest) -> Comparison = Api::compare_replicas;
+});
+
+service!(Tokens {
+    create_token(NewToken) -> CreatedToken = Api::create_token;
+    list_tokens(ListTokensRequest) -> TokenList = Api::list_tokens;
+    revoke_token(RevokeTokenRequest) -> TokenHolder = Api::revoke_token;
 });

@@ -1,20 +1,25 @@
 //! The service for clients that route for themselves. Their calls go straight to the node.
 
-use std::sync::Arc;
+use std::{net::SocketAddr, sync::Arc};
 
+use axum::extract::ConnectInfo;
 use futures::{StreamExt, stream, stream::BoxStream};
 use tally_client::grpc::proto::{
     Batch, MemberAddress, MembersRequest, MembersResponse, routing_server,
 };
+use tally_security::{Permission, Role};
 use tally_types::{
-    Call, NodeId, Rejection, Reply,
-    Request::{Commit, Find, History, Read, Write},
+    Call, Denial, DirectoryRequest, NodeId, Rejection, Reply,
+    Request::{Commit, Directory, Find, History, Read, Write},
     wire,
 };
 use tokio_util::sync::CancellationToken;
 use tonic::{Request, Response, Status, Streaming};
 
+use tracing::Span;
+
 use crate::{
+    access::{Grant, rules},
     peer::Peers,
     sessions::{Calls, Sessions},
 };
@@ -41,8 +46,21 @@ impl routing_server::Routing for Routing {
         let (calls, replies) = self.sessions.open();
         // A task of its own, so that a client that stops reading cannot stall it at the inbox.
         let stop = self.stop.clone();
+        let (_, mut extensions, batches) = request.into_parts();
+        let (grant, from) =
+            (extensions.remove::<Grant>(), extensions.remove::<ConnectInfo<SocketAddr>>());
+        let span =
+            grant.as_ref().zip(from).map_or_else(Span::none, |(grant, from)| grant.span(from.0));
+        let caller = Caller { role: grant.as_ref().map_or(Role::Admin, Grant::role), span };
         let receiver = tokio::spawn(async move {
-            let ending = stop.run_until_cancelled(receive(request.into_inner(), &calls)).await;
+            let session = async {
+                tokio::select! {
+                    biased;
+                    problem = Grant::lapse(grant.as_ref()) => Err(problem.into()),
+                    ending = receive(batches, &calls, &caller) => ending,
+                }
+            };
+            let ending = stop.run_until_cancelled(session).await;
             // A client that has merely finished calling still wants its replies.
             if !matches!(ending, Some(Ok(()))) {
                 calls.close();
@@ -67,7 +85,34 @@ impl routing_server::Routing for Routing {
     }
 }
 
-async fn receive(mut batches: Streaming<Batch>, calls: &Calls) -> Result<(), Status> {
+/// Who is calling. On a node without tokens, everybody is an admin.
+struct Caller {
+    role: Role,
+    span: Span,
+}
+
+impl Caller {
+    fn permit(&self, request: &tally_types::Request) -> Result<(), Rejection> {
+        let need = rules::of_request(request);
+        if !self.role.may(need) {
+            return Err(Rejection::Denied(Denial::Forbidden));
+        }
+        tally_ledger::admit(request).map_err(|invalid| Rejection::Invalid(invalid.to_string()))?;
+        if need == Permission::Administer
+            && let Directory(request) = request
+            && let DirectoryRequest::Order(order) = &**request
+        {
+            tracing::info!(parent: &self.span, ?order, "an operator's order");
+        }
+        Ok(())
+    }
+}
+
+async fn receive(
+    mut batches: Streaming<Batch>,
+    calls: &Calls,
+    caller: &Caller,
+) -> Result<(), Status> {
     let malformed = |error: wire::Malformed| Status::invalid_argument(error.to_string());
     while let Some(batch) = batches.message().await? {
         let mut bytes = &batch.payload[..];
@@ -76,7 +121,7 @@ async fn receive(mut batches: Streaming<Batch>, calls: &Calls) -> Result<(), Sta
             let count = left.min(CHUNK);
             left -= count;
             let (admitted, refused) =
-                admit(&mut bytes, count, calls.is_overloaded()).map_err(malformed)?;
+                admit(&mut bytes, count, caller, calls.is_overloaded()).map_err(malformed)?;
             if !refused.is_empty() {
                 calls.refuse(refused);
             }
@@ -94,6 +139,7 @@ async fn receive(mut batches: Streaming<Batch>, calls: &Calls) -> Result<(), Sta
 fn admit(
     bytes: &mut &[u8],
     count: usize,
+    caller: &Caller,
     overloaded: bool,
 ) -> Result<(Vec<Call>, Vec<Reply>), wire::Malformed> {
     let (mut admitted, mut refused) = (Vec::with_capacity(count), Vec::new());
@@ -104,8 +150,7 @@ fn admit(
             matches!(call.request, Commit(_) | Write(_) | Read { .. } | History { .. } | Find(_));
         let verdict = match overloaded && is_plentiful {
             true => Err(Rejection::Overloaded),
-            false => tally_ledger::admit(&call.request)
-                .map_err(|invalid| Rejection::Invalid(invalid.to_string())),
+            false => caller.permit(&call.request),
         };
         match verdict {
             Ok(()) => admitted.push(call),

@@ -15,12 +15,14 @@ use tokio::sync::{Semaphore, SemaphorePermit};
 use super::json::{self, decimal};
 use crate::{api::MAX_MESSAGE_BYTES, proto::Problem};
 
-/// How long a body may take to arrive.
-const BODY_TIMEOUT: Duration = Duration::from_secs(30);
 /// Bodies up to this size are always taken, so that large ones cannot crowd them out.
 const SMALL_BODY: usize = 16 << 10;
 /// The bytes of larger ones that the process holds at once.
 static LARGE_BODIES: Semaphore = Semaphore::const_new(8 * MAX_MESSAGE_BYTES);
+
+/// How long a body may take to arrive. Every request has it among its extensions.
+#[derive(Clone, Copy)]
+pub struct Patience(pub Duration);
 
 /// A body's bytes, which count against [`LARGE_BODIES`] until this is dropped.
 #[derive(Default)]
@@ -30,7 +32,8 @@ pub struct Text {
 }
 
 impl Text {
-    async fn read(body: Body) -> Result<Self, Problem> {
+    /// Reads a body, which may have to be `small`.
+    pub async fn read(body: Body, small: bool, patience: Duration) -> Result<Self, Problem> {
         let mut chunks = body.into_data_stream();
         let mut text = Ok(Self::default());
         // A refused body is still read to its end, or its sender might never see the answer.
@@ -38,7 +41,8 @@ impl Text {
             while let Some(chunk) = chunks.next().await {
                 let chunk = chunk.map_err(|error| Problem::invalid("body", error.to_string()))?;
                 if let Ok(so_far) = &mut text
-                    && let Err(problem) = so_far.push(&chunk)
+                    && let Err(problem) =
+                        so_far.push(&chunk, if small { SMALL_BODY } else { MAX_MESSAGE_BYTES })
                 {
                     text = Err(problem);
                 }
@@ -46,16 +50,14 @@ impl Text {
             Ok(())
         };
         let late = || Err(Problem::invalid("body", "took too long to arrive"));
-        let ending = tokio::time::timeout(BODY_TIMEOUT, read).await.unwrap_or_else(|_| late());
+        let ending = tokio::time::timeout(patience, read).await.unwrap_or_else(|_| late());
         text.and_then(|text| ending.map(|()| text))
     }
 
-    fn push(&mut self, chunk: &[u8]) -> Result<(), Problem> {
+    fn push(&mut self, chunk: &[u8], limit: usize) -> Result<(), Problem> {
         let size = self.bytes.len() + chunk.len();
-        if size > MAX_MESSAGE_BYTES {
-            return Err(Problem::too_large(format!(
-                "a body has at most {MAX_MESSAGE_BYTES} bytes"
-            )));
+        if size > limit {
+            return Err(Problem::too_large(format!("a body has at most {limit} bytes")));
         }
         if size > SMALL_BODY {
             let share = LARGE_BODIES.try_acquire_many(chunk.len() as u32);
@@ -74,7 +76,8 @@ impl<S: Sync> FromRequest<S> for Text {
     type Rejection = Problem;
 
     async fn from_request(request: Request, _: &S) -> Result<Self, Problem> {
-        Self::read(request.into_body()).await
+        let Patience(patience) = *request.extensions().get().expect("the router adds it");
+        Self::read(request.into_body(), false, patience).await
     }
 }
 
@@ -84,8 +87,8 @@ pub struct Payload<T>(pub T);
 impl<S: Sync, T: DeserializeOwned> FromRequest<S> for Payload<T> {
     type Rejection = Problem;
 
-    async fn from_request(request: Request, _: &S) -> Result<Self, Problem> {
-        let text = Text::read(request.into_body()).await?;
+    async fn from_request(request: Request, state: &S) -> Result<Self, Problem> {
+        let text = Text::from_request(request, state).await?;
         Ok(Self(json::parse(if text.bytes.is_empty() { b"{}" } else { &text.bytes })?))
     }
 }

@@ -1,13 +1,14 @@
 //! The HTTP interface: the gRPC services as JSON, and the pages that operators' tools expect.
 
 mod cluster;
-mod extract;
+pub mod extract;
 pub mod json;
 pub mod lab;
 mod ledger;
+mod tokens;
 
 use axum::{
-    Json, Router,
+    Extension, Json, Router,
     body::Bytes,
     extract::State,
     http::{Uri, header::CONTENT_TYPE},
@@ -20,7 +21,7 @@ use utoipa::{
 };
 use utoipa_axum::{router::OpenApiRouter, routes};
 
-use crate::{api::Api, proto::Problem};
+use crate::{access, api::Api, proto::Problem};
 
 type Answer<T> = Result<Json<T>, Problem>;
 
@@ -32,30 +33,39 @@ const ABOUT: &str = "Any node takes any request. Account ids, amounts and timest
 #[openapi(info(title = "TallyDB", description = ABOUT), components(schemas(Problem)))]
 struct Document;
 
-pub fn router(api: Api, lab: Option<lab::Controls>) -> Router {
-    let (router, document) = OpenApiRouter::with_openapi(Document::openapi())
+/// The routes that `/openapi.json` describes.
+pub fn routes() -> OpenApiRouter<Api> {
+    OpenApiRouter::with_openapi(Document::openapi())
         .merge(ledger::routes())
         .merge(cluster::routes())
+        .merge(tokens::routes())
         .routes(routes!(healthz))
         .routes(routes!(readyz))
         .routes(routes!(metrics))
-        .split_for_parts();
+}
+
+pub fn router(api: Api, lab: Option<lab::Controls>) -> Router {
+    let (router, document) = routes().split_for_parts();
     let document = Bytes::from(with_problems(document).to_json().expect("it is plain data"));
     let serve_document = async move || ([(CONTENT_TYPE, "application/json")], document);
-    router
+    let router = router
         .route("/openapi.json", get(serve_document))
         .route("/", get(Html(include_str!("status.html"))))
-        .with_state(api)
+        .with_state(api.clone())
         .merge(lab.map(lab::Controls::routes).unwrap_or_default())
         .fallback(async |uri: Uri| Problem::not_found(format!("there is no {}", uri.path())))
         .method_not_allowed_fallback(async || Problem::wrong_method())
+        .layer(Extension(extract::Patience(api.client_timeout)));
+    access::layers::http(router, &api.guard)
 }
 
 /// Says of every operation that it may end in a problem.
 fn with_problems(mut document: openapi::OpenApi) -> openapi::OpenApi {
     let content = Content::new(Some(Ref::from_schema_name("Problem")));
     let response = ResponseBuilder::new()
-        .description("400, 404, 409, 413, 429, 503 or 504. Only after 504 may it take effect.")
+        .description(
+            "400, 401, 403, 404, 409, 413, 429, 503 or 504. Only after 504 may it take effect.",
+        )
         .content("application/problem+json", content)
         .build();
     let paths = document.paths.paths.values_mut();

@@ -86,10 +86,6 @@ impl<R: AsyncRead + Unpin> Reader<R> {
         Self { socket, buffer: BytesMut::new() }
     }
 
-    pub fn socket(&self) -> &R {
-        &self.socket
-    }
-
     /// Waits for the next message.
     pub async fn next<T: DeserializeOwned>(&mut self) -> io::Result<T> {
         loop {

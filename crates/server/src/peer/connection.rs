@@ -9,17 +9,18 @@ use std::{
 use futures::{FutureExt, Stream, StreamExt};
 use parking_lot::RwLock;
 use serde::{Serialize, de::DeserializeOwned};
-use socket2::{SockRef, TcpKeepalive};
+use socket2::{SockRef, Socket, TcpKeepalive};
 use tally_types::Member;
 use tokio::{
-    io::AsyncWriteExt,
-    net::{
-        TcpStream,
-        tcp::{OwnedReadHalf, OwnedWriteHalf},
-    },
+    io::{AsyncWriteExt, ReadHalf, WriteHalf},
+    net::TcpStream,
 };
 
-use super::{codec, timer::Timer};
+use super::{
+    codec,
+    link::{self, Link},
+    timer::Timer,
+};
 use crate::NetworkFaults;
 
 /// One write carries messages until it is this large.
@@ -61,10 +62,11 @@ pub struct Path {
 
 impl Path {
     /// Takes over a socket on which hellos have been exchanged.
-    pub fn attach(self, socket: TcpStream) -> (Incoming, Outgoing) {
-        let (read, write) = socket.into_split();
-        let incoming = Incoming { reader: codec::Reader::new(read), path: self.clone() };
-        (incoming, Outgoing { socket: write, path: self })
+    pub fn attach(self, mut socket: Link) -> io::Result<(Incoming, Outgoing)> {
+        let options = SockRef::from(&*link::socket(&mut socket)).try_clone()?;
+        let (read, write) = tokio::io::split(socket);
+        let incoming = Incoming { reader: codec::Reader::new(read), options, path: self.clone() };
+        Ok((incoming, Outgoing { socket: write, path: self }))
     }
 
     /// How long a message takes to get there; `None` if it never does.
@@ -76,7 +78,9 @@ impl Path {
 }
 
 pub struct Incoming {
-    reader: codec::Reader<OwnedReadHalf>,
+    reader: codec::Reader<ReadHalf<Link>>,
+    /// The same socket, which the reader hides.
+    options: Socket,
     path: Path,
 }
 
@@ -87,7 +91,7 @@ impl Incoming {
             let message = self.reader.next().await?;
             // With no data going the other way, Linux would send a packet to acknowledge each
             // message. It forgets this option whenever the connection has been quiet.
-            SockRef::from(self.reader.socket().as_ref()).set_tcp_quickack(false)?;
+            self.options.set_tcp_quickack(false)?;
             if !self.path.faults.read().drop_from.contains(&self.path.remote.id) {
                 return Ok(message);
             }
@@ -96,7 +100,7 @@ impl Incoming {
 }
 
 pub struct Outgoing {
-    socket: OwnedWriteHalf,
+    socket: WriteHalf<Link>,
     path: Path,
 }
 
@@ -112,7 +116,7 @@ impl Outgoing {
         let mut last_write = Instant::now();
         loop {
             let first = if held.is_some() { held.take() } else { queue.next().await };
-            let Some(Sent { at, message }) = first else { return Ok(()) };
+            let Some(Sent { at, message }) = first else { return self.socket.shutdown().await };
             let Some(delay) = self.path.delay() else { continue };
             codec::append(&message, &mut bytes)?;
             drop(message);
@@ -130,6 +134,7 @@ impl Outgoing {
                 codec::append(&next.message, &mut bytes)?;
             }
             self.socket.write_all(&bytes).await?;
+            self.socket.flush().await?;
             bytes.clear();
             bytes.shrink_to(2 * WRITE_SIZE);
         }

@@ -6,11 +6,12 @@
 //!
 //! Addresses come from the seeds, then the directory, then the hellos of nodes that dial this one.
 //! A seed is asked for any other, since the way to the directory may lead through it.
-//! Anything that a stranger sends only closes its own connection. A node that knows the cluster's
-//! name is trusted: there is no authentication yet.
+//! Anything that a stranger sends only closes its own connection. On a secure cluster each end
+//! shows the certificate of the node that it claims to be. On any other, the cluster's name will do.
 
 mod codec;
 mod connection;
+mod link;
 #[cfg(test)]
 mod tests;
 mod timer;
@@ -25,12 +26,13 @@ use futures::{Stream, StreamExt, stream};
 use parking_lot::{Mutex, RwLock};
 use rand::seq::IteratorRandom;
 use tally_node::{Frame, Input};
+use tally_security::Identity;
 use tally_types::{Map, Member, NodeId};
 use tokio::{
     io::AsyncWriteExt,
     net::{TcpListener, TcpStream},
     runtime::Handle,
-    sync::mpsc,
+    sync::{Semaphore, SemaphorePermit, mpsc},
     time::{sleep, timeout},
 };
 
@@ -41,6 +43,7 @@ pub use self::{
 use self::{
     codec::{Hello, invalid},
     connection::Path,
+    link::Link,
 };
 use crate::{Config, NetworkFaults, driver::Inbox, sessions::Sessions};
 
@@ -48,12 +51,15 @@ use crate::{Config, NetworkFaults, driver::Inbox, sessions::Sessions};
 const QUEUE: usize = 2048;
 /// For connecting, and again for the other side's hello.
 const HANDSHAKE: Duration = Duration::from_secs(1);
+/// Connections that have yet to show that they are a node's. More wait to be accepted.
+static STRANGERS: Semaphore = Semaphore::const_new(1024);
 /// The pause after a connection has failed.
 pub const REDIAL: Duration = Duration::from_millis(50);
 
 pub struct Peers {
     cluster: String,
     me: Member,
+    identity: Option<Identity>,
     inbox: Arc<Inbox>,
     sessions: Arc<Sessions>,
     /// Frames have threads of their own, so that no load of calls can starve them.
@@ -86,6 +92,7 @@ impl AddressBook {
 impl Peers {
     pub fn new(
         config: &Config,
+        identity: Option<Identity>,
         inbox: Arc<Inbox>,
         sessions: Arc<Sessions>,
         frame_runtime: Handle,
@@ -95,6 +102,7 @@ impl Peers {
         Arc::new(Self {
             cluster: config.cluster.clone(),
             me: config.member(),
+            identity,
             inbox,
             sessions,
             frame_runtime,
@@ -204,14 +212,21 @@ impl Peers {
         to: NodeId,
         purpose: Purpose,
     ) -> io::Result<(Incoming, Outgoing)> {
-        let mut socket = timeout(HANDSHAKE, TcpStream::connect(address)).await??;
+        let socket = timeout(HANDSHAKE, TcpStream::connect(address)).await??;
         connection::tune(&socket)?;
-        socket.write_all(&self.hello(purpose)).await?;
+        let mut socket =
+            timeout(HANDSHAKE, link::connect(socket, self.identity.as_ref(), to)).await??;
+        self.greet(&mut socket, purpose).await?;
         let hello = timeout(HANDSHAKE, Hello::read(&mut socket)).await??;
         if hello.member.id != to {
             return Err(invalid(format!("{address} is node {}", hello.member.id)));
         }
-        Ok(self.meet(hello)?.attach(socket))
+        self.meet(hello)?.attach(socket)
+    }
+
+    async fn greet(&self, socket: &mut Link, purpose: Purpose) -> io::Result<()> {
+        socket.write_all(&self.hello(purpose)).await?;
+        socket.flush().await
     }
 
     fn hello(&self, purpose: Purpose) -> Vec<u8> {
@@ -234,38 +249,47 @@ impl Peers {
     /// Answers other nodes, for ever.
     pub async fn listen(self: Arc<Self>, listener: TcpListener) {
         loop {
+            let stranger = STRANGERS.acquire().await.expect("it is never closed");
             let Ok((socket, from)) = listener.accept().await else {
                 sleep(REDIAL).await;
                 continue;
             };
             let peers = self.clone();
             tokio::spawn(async move {
-                if let Err(error) = peers.answer(socket).await {
+                if let Err(error) = peers.answer(socket, stranger).await {
                     tracing::debug!(%from, %error, "a connection to the peer port ended");
                 }
             });
         }
     }
 
-    async fn answer(self: Arc<Self>, mut socket: TcpStream) -> io::Result<()> {
+    async fn answer(
+        self: Arc<Self>,
+        socket: TcpStream,
+        stranger: SemaphorePermit<'_>,
+    ) -> io::Result<()> {
         connection::tune(&socket)?;
+        let mut socket =
+            timeout(5 * HANDSHAKE, link::accept(socket, self.identity.as_ref())).await??;
         let hello = timeout(5 * HANDSHAKE, Hello::read(&mut socket)).await??;
+        link::verify(&socket, hello.member.id)?;
+        drop(stranger);
         let purpose = hello.purpose;
         // Even a node of another cluster gets a hello, so that it can tell its operator.
-        socket.write_all(&self.hello(purpose)).await?;
+        self.greet(&mut socket, purpose).await?;
         let path = self.meet(hello)?;
         match purpose {
             Purpose::Frames => {
-                let (mut incoming, _keep_open) = path.attach(socket);
+                let (mut incoming, _keep_open) = path.attach(socket)?;
                 loop {
                     self.inbox.post_frame(incoming.next().await?).await;
                 }
             }
             Purpose::Members => {
-                path.attach(socket).1.send_all(stream::iter([Sent::now(self.members())])).await
+                path.attach(socket)?.1.send_all(stream::iter([Sent::now(self.members())])).await
             }
             Purpose::Calls => {
-                let (socket, sessions) = (socket.into_std()?, self.sessions.clone());
+                let sessions = self.sessions.clone();
                 self.call_runtime.spawn(serve_gateway(path, socket, sessions)).await?
             }
         }
@@ -278,12 +302,9 @@ pub fn queued<T>(first: T, queue: &mut mpsc::Receiver<T>) -> impl Stream<Item = 
 }
 
 /// Serves another node's gateway, which has checked the calls already.
-async fn serve_gateway(
-    path: Path,
-    socket: std::net::TcpStream,
-    sessions: Arc<Sessions>,
-) -> io::Result<()> {
-    let (mut incoming, outgoing) = path.attach(TcpStream::from_std(socket)?);
+async fn serve_gateway(path: Path, mut socket: Link, sessions: Arc<Sessions>) -> io::Result<()> {
+    link::adopt(&mut socket)?;
+    let (mut incoming, outgoing) = path.attach(socket)?;
     let (calls, replies) = sessions.open();
     let receive = async {
         while calls.submit(incoming.next().await?).await {}

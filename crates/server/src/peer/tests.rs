@@ -22,7 +22,14 @@ impl TestNode {
         };
         let inbox = Arc::new(Inbox::new());
         let sessions = Sessions::new(inbox.clone());
-        let peers = Peers::new(&config, inbox, sessions, Handle::current(), Handle::current());
+        let peers = Peers::new(
+            &config,
+            config.identity().unwrap(),
+            inbox,
+            sessions,
+            Handle::current(),
+            Handle::current(),
+        );
         tokio::spawn(peers.clone().listen(listener));
         Self { peers, seed: Seed { id: NodeId(id), address: config.peer_listen.to_string() } }
     }

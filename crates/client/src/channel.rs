@@ -1,0 +1,57 @@
+//! One gRPC connection to one node, with the client's credentials.
+
+use std::time::Duration;
+
+use tonic::{
+    Request, Status,
+    metadata::AsciiMetadataValue,
+    service::{Interceptor, interceptor::InterceptedService},
+    transport::{self, Certificate, ClientTlsConfig, Endpoint},
+};
+
+use crate::{Credentials, grpc::WINDOW_BYTES};
+
+pub(crate) const CONNECT_TIMEOUT: Duration = Duration::from_secs(3);
+
+pub(crate) type Trouble = Box<dyn std::error::Error + Send + Sync>;
+
+/// What the generated client of any of a node's services can be made from.
+pub type Channel = InterceptedService<transport::Channel, Bearer>;
+
+/// Adds the token, if there is one, to each request.
+#[derive(Clone, Debug)]
+pub struct Bearer(Option<AsciiMetadataValue>);
+
+impl Interceptor for Bearer {
+    fn call(&mut self, mut request: Request<()>) -> Result<Request<()>, Status> {
+        if let Some(value) = &self.0 {
+            request.metadata_mut().insert("authorization", value.clone());
+        }
+        Ok(request)
+    }
+}
+
+/// Connects to the node at `address`: over TLS, and only so, if there are `credentials`.
+pub async fn channel(address: &str, credentials: Option<&Credentials>) -> Result<Channel, Trouble> {
+    let scheme = if credentials.is_some() { "https" } else { "http" };
+    let address = address.split_once("://").map_or(address, |(_, rest)| rest);
+    let mut endpoint = Endpoint::from_shared(format!("{scheme}://{address}"))?
+        .connect_timeout(CONNECT_TIMEOUT)
+        .tcp_nodelay(true)
+        .initial_stream_window_size(WINDOW_BYTES)
+        .initial_connection_window_size(WINDOW_BYTES)
+        // The router notices silence much sooner. This only replaces a connection that is dead.
+        .http2_keep_alive_interval(Duration::from_secs(2))
+        .keep_alive_timeout(Duration::from_secs(8));
+    let mut bearer = None;
+    if let Some(Credentials { ca, token }) = credentials {
+        let host = endpoint.uri().host().unwrap_or_default().trim_matches(['[', ']']);
+        let tls = ClientTlsConfig::new().ca_certificate(Certificate::from_pem(&**ca));
+        let tls = tls.domain_name(host).timeout(CONNECT_TIMEOUT);
+        endpoint = endpoint.tls_config(tls)?;
+        // No real token is unfit for a header, so the node may as well refuse this one.
+        let value = token.bearer().parse().unwrap_or(AsciiMetadataValue::from_static("Bearer ?"));
+        bearer.insert(value).set_sensitive(true);
+    }
+    Ok(InterceptedService::new(endpoint.connect().await?, Bearer(bearer)))
+}

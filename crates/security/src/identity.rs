@@ -1,0 +1,110 @@
+//! A process's own certificate, and the TLS settings that follow from it.
+
+use std::{fmt, path::Path, sync::Arc};
+
+use anyhow::{Context, ensure};
+use rustls::{
+    ClientConfig, CommonState, RootCertStore, ServerConfig,
+    client::{Resumption, WebPkiServerVerifier, danger::ServerCertVerifier, verify_server_name},
+    crypto::{CryptoProvider, ring},
+    pki_types::{CertificateDer, PrivateKeyDer, UnixTime, pem::PemObject},
+    server::{ParsedCertificate, WebPkiClientVerifier},
+    version::TLS13,
+};
+
+use crate::{
+    Subject,
+    authority::{CA_FILE, CERT_FILE, KEY_FILE},
+};
+
+/// A node's or a time server's certificate and key, and the authorities that it trusts.
+#[derive(Clone)]
+pub struct Identity {
+    for_clients: ServerConfig,
+    for_members: Arc<ServerConfig>,
+    to_members: Arc<ClientConfig>,
+}
+
+impl Identity {
+    /// Reads `ca.pem`, `cert.pem` and `key.pem`, and checks that others will take this for `me`.
+    pub fn load(dir: &Path, me: Subject) -> anyhow::Result<Self> {
+        Self::read(dir, me).with_context(|| format!("{} holds no identity of {me}", dir.display()))
+    }
+
+    fn read(dir: &Path, me: Subject) -> anyhow::Result<Self> {
+        let mut roots = RootCertStore::empty();
+        certificates(dir, CA_FILE)?.into_iter().try_for_each(|root| roots.add(root))?;
+        let (roots, provider) = (Arc::new(roots), Arc::new(provider()));
+        let chain = certificates(dir, CERT_FILE)?;
+        let key = PrivateKeyDer::from_pem_file(dir.join(KEY_FILE)).context(KEY_FILE)?;
+
+        let servers = WebPkiServerVerifier::builder_with_provider(roots.clone(), provider.clone());
+        let servers = servers.build()?;
+        servers.verify_server_cert(&chain[0], &chain[1..], &me.name(), &[], UnixTime::now())?;
+        let diallers = WebPkiClientVerifier::builder_with_provider(roots, provider.clone());
+
+        let server = ServerConfig::builder_with_provider(provider.clone());
+        let server = server.with_protocol_versions(&[&TLS13])?;
+        let for_clients = server.clone().with_no_client_auth();
+        let mut for_clients = for_clients.with_single_cert(chain.clone(), key.clone_key())?;
+        for_clients.ignore_client_order = true;
+        let for_members = server.with_client_cert_verifier(diallers.build()?);
+        let mut for_members = for_members.with_single_cert(chain.clone(), key.clone_key())?;
+        let mut to_members = ClientConfig::builder_with_provider(provider)
+            .with_protocol_versions(&[&TLS13])?
+            .with_webpki_verifier(servers)
+            .with_client_auth_cert(chain, key)?;
+        // Members show their certificates on every connection, so that expiry is noticed.
+        (for_members.send_tls13_tickets, to_members.resumption) = (0, Resumption::disabled());
+        Ok(Self { for_clients, for_members: for_members.into(), to_members: to_members.into() })
+    }
+
+    /// For a port of clients, which speaks these protocols. It asks for no certificate.
+    pub fn for_clients(&self, alpn: &[&str]) -> Arc<ServerConfig> {
+        let mut config = self.for_clients.clone();
+        config.alpn_protocols = alpn.iter().map(|name| name.as_bytes().to_vec()).collect();
+        Arc::new(config)
+    }
+
+    /// For a port that only the holders of the cluster's certificates can open. Which of them has,
+    /// [`Subject::is_at`] says.
+    pub fn for_members(&self) -> Arc<ServerConfig> {
+        self.for_members.clone()
+    }
+
+    /// For dialling such a port, by its [`Subject::name`].
+    pub fn to_members(&self) -> Arc<ClientConfig> {
+        self.to_members.clone()
+    }
+}
+
+impl fmt::Debug for Identity {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        f.write_str("Identity(..)")
+    }
+}
+
+impl Subject {
+    /// Whether the far end of a connection has proved to be this subject.
+    pub fn is_at(self, connection: &CommonState) -> bool {
+        let certificate = connection.peer_certificates().and_then(<[_]>::first);
+        let parsed = certificate.and_then(|der| ParsedCertificate::try_from(der).ok());
+        parsed.is_some_and(|parsed| verify_server_name(&parsed, &self.name()).is_ok())
+    }
+}
+
+/// Prefers the cipher that costs least on processors with AES instructions.
+#[allow(deprecated, reason = "ring has no post-quantum key exchange, but needs no cmake")]
+fn provider() -> CryptoProvider {
+    let mut provider = ring::default_provider();
+    let cheapest = ring::cipher_suite::TLS13_AES_128_GCM_SHA256;
+    provider.cipher_suites.sort_by_key(|suite| *suite != cheapest);
+    provider
+}
+
+fn certificates(dir: &Path, file: &'static str) -> anyhow::Result<Vec<CertificateDer<'static>>> {
+    let all = CertificateDer::pem_file_iter(dir.join(file)).and_then(Iterator::collect);
+    let all: Vec<_> = all.context(file)?;
+    ensure!(!all.is_empty(), "{file} has no certificate");
+    Ok(all)
+}

@@ -1,0 +1,23 @@
+//! Who is who: certificates for the machines of a cluster, and tokens for its clients.
+//!
+//! An [`Authority`] signs a certificate for each node and time server, which names its
+//! [`Subject`]. A process loads its own as an [`Identity`], and gets its TLS settings from that.
+//!
+//! Clients have no certificates, so nothing that a client holds can open a node's peer port. Their
+//! [`Credentials`] are the authority's certificate, to know the cluster by, and a [`Token`]. The
+//! cluster keeps only a token's [`TokenHash`], with a [`Role`], which has some [`Permission`]s.
+//!
+//! Left out: lists of revoked certificates, and TLS before 1.3. The server stores and checks
+//! tokens, and the clock uses an identity to sign its datagrams.
+
+mod authority;
+mod credentials;
+mod identity;
+mod role;
+mod token;
+
+pub use authority::{Authority, CA_FILE, Subject};
+pub use credentials::{CredentialArgs, Credentials};
+pub use identity::Identity;
+pub use role::{Permission, Role};
+pub use token::{Token, TokenHash};

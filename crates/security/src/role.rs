@@ -1,0 +1,61 @@
+//! What each kind of client may do.
+
+use std::{fmt, str::FromStr};
+
+use clap::ValueEnum;
+use serde::{Deserialize, Serialize};
+
+/// What a token's holder is for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ValueEnum)]
+#[serde(rename_all = "lowercase")]
+pub enum Role {
+    /// Does anything
+    Admin,
+    /// Moves money, and reads the accounts that it names
+    App,
+    /// Reads everything, and changes nothing
+    Auditor,
+}
+
+/// What an operation asks of its caller.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Permission {
+    /// Nothing, not even a token: probes of health, and files that are the same in every cluster.
+    Public,
+    /// To see how the cluster is doing. It shows no money.
+    Observe,
+    /// To read accounts, transfers or keys that the caller names.
+    Read,
+    /// To change them.
+    Write,
+    /// To go over all of the books.
+    Audit,
+    /// To change the cluster, or who may use it.
+    Administer,
+}
+
+impl Role {
+    /// Whether this role has `permission`.
+    pub fn may(self, permission: Permission) -> bool {
+        match permission {
+            Permission::Public | Permission::Observe | Permission::Read => true,
+            Permission::Write => self != Self::Auditor,
+            Permission::Audit => self != Self::App,
+            Permission::Administer => self == Self::Admin,
+        }
+    }
+}
+
+impl fmt::Display for Role {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        f.pad(self.to_possible_value().expect("no role is hidden").get_name())
+    }
+}
+
+impl FromStr for Role {
+    type Err = &'static str;
+
+    fn from_str(text: &str) -> Result<Self, Self::Err> {
+        ValueEnum::from_str(text, false).map_err(|_| "must be admin, app or auditor")
+    }
+}

@@ -1,0 +1,132 @@
+//! Puts a [`Guard`] in front of every route. A handler that is reached finds its [`Grant`] among
+//! the request's extensions, unless it needs none.
+
+use std::{
+    net::SocketAddr,
+    sync::Arc,
+    time::{Duration, Instant},
+};
+
+use axum::{
+    Router,
+    body::to_bytes,
+    extract::{ConnectInfo, MatchedPath, Request, State},
+    http::{HeaderMap, Method, header::AUTHORIZATION},
+    middleware::{Next, from_fn_with_state},
+    response::{IntoResponse, Response},
+};
+use parking_lot::Mutex;
+use tally_security::Permission;
+use tally_types::Map;
+use tokio::time::timeout;
+use tracing::Instrument;
+
+use super::{Grant, Guard, rules::OPERATIONS};
+use crate::{grpc, proto::Problem};
+
+/// Refusals are logged at most this often, so that a stranger cannot fill the disk.
+const COMPLAINTS: Duration = Duration::from_millis(100);
+/// This much of a refused body is read, for this long, or its sender might never see the answer.
+const COURTESY: (usize, Duration) = (64 << 10, Duration::from_secs(1));
+
+/// Guards the routes of the HTTP port.
+pub fn http(router: Router, guard: &Guard) -> Router {
+    let rules =
+        OPERATIONS.iter().filter_map(|(route, _, need)| Some((route.split_once(' ')?, *need)));
+    let rules: Map<_, _> = rules.collect();
+    let need = move |request: &Request| {
+        // An unknown path has only a 404 to show.
+        let Some(path) = request.extensions().get::<MatchedPath>() else {
+            return Permission::Observe;
+        };
+        let method = if request.method() == Method::HEAD { &Method::GET } else { request.method() };
+        rules.get(&(method.as_str(), path.as_str())).copied().unwrap_or(Permission::Administer)
+    };
+    Sentry::post(router, guard, need, Problem::into_response)
+}
+
+/// Guards the methods of the gRPC port.
+pub fn grpc(router: Router, guard: &Guard) -> Router {
+    let rules = OPERATIONS.iter().map(|(_, method, need)| (*method, *need));
+    let rules: Map<_, _> = rules.filter(|(method, _)| !method.is_empty()).collect();
+    let need = move |request: &Request| {
+        rules.get(grpc::method(request)).copied().unwrap_or(Permission::Administer)
+    };
+    Sentry::post(router, guard, need, grpc::refusal)
+}
+
+struct Sentry {
+    guard: Guard,
+    need: Box<dyn Fn(&Request) -> Permission + Send + Sync>,
+    refuse: fn(Problem) -> Response,
+    last_complaint: Mutex<Option<Instant>>,
+}
+
+impl Sentry {
+    fn post(
+        router: Router,
+        guard: &Guard,
+        need: impl Fn(&Request) -> Permission + Send + Sync + 'static,
+        refuse: fn(Problem) -> Response,
+    ) -> Router {
+        if !guard.is_secure() {
+            return router;
+        }
+        let sentry = Self {
+            guard: guard.clone(),
+            need: Box::new(need),
+            refuse,
+            last_complaint: None.into(),
+        };
+        router.layer(from_fn_with_state(Arc::new(sentry), Self::check))
+    }
+
+    async fn check(
+        State(sentry): State<Arc<Self>>,
+        ConnectInfo(from): ConnectInfo<SocketAddr>,
+        mut request: Request,
+        next: Next,
+    ) -> Response {
+        let need = (sentry.need)(&request);
+        let grant = match sentry.guard.authorize(bearer(request.headers()), need).await {
+            Ok(None) => return next.run(request).await,
+            Ok(Some(grant)) => grant,
+            Err(problem) => {
+                sentry.complain(from, &request, &problem);
+                if request.version() < axum::http::Version::HTTP_2 {
+                    let _ = timeout(COURTESY.1, to_bytes(request.into_body(), COURTESY.0)).await;
+                }
+                return (sentry.refuse)(problem);
+            }
+        };
+        let span = (need == Permission::Administer).then(|| grant.span(from));
+        request.extensions_mut().insert(grant);
+        let Some(span) = span else { return next.run(request).await };
+        // Before it runs, since it may take effect even if the client hangs up.
+        let (method, path) = (request.method(), request.uri().path());
+        tracing::info!(parent: &span, %method, path, "an administrative request");
+        next.run(request).instrument(span).await
+    }
+
+    fn complain(&self, from: SocketAddr, request: &Request, problem: &Problem) {
+        let mut last = self.last_complaint.lock();
+        if last.is_none_or(|last| last.elapsed() >= COMPLAINTS) {
+            *last = Some(Instant::now());
+            // The route's pattern, since the path itself is a stranger's text.
+            let route = request.extensions().get().map(MatchedPath::as_str);
+            tracing::warn!(%from, route, code = problem.code, "refused a request");
+        }
+    }
+}
+
+impl Grant {
+    /// Names the caller in whatever is logged within.
+    pub fn span(&self, from: SocketAddr) -> tracing::Span {
+        tracing::error_span!("caller", name = &*self.holder.name, %from)
+    }
+}
+
+fn bearer(headers: &HeaderMap) -> Option<&str> {
+    let (scheme, token) = headers.get(AUTHORIZATION)?.to_str().ok()?.split_once(' ')?;
+    scheme.eq_ignore_ascii_case("bearer").then_some(token.trim())
+}

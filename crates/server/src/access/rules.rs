@@ -1,0 +1,82 @@
+//! The permission that each operation needs. What is not listed here is for admins only.
+
+use tally_security::Permission::{self, *};
+use tally_types::{DirectoryRequest, Request, ScanKind};
+
+/// An operation's HTTP route, its gRPC method, and what both need. Either name may be empty.
+#[rustfmt::skip]
+pub const OPERATIONS: &[(&str, &str, Permission)] = &[
+    ("GET /healthz",                              "Health/Check",               Public),
+    ("GET /readyz",                               "Health/Watch",               Public),
+    ("GET /openapi.json",                         "",                           Public),
+    ("GET /",                                     "",                           Public),
+
+    ("",                                          "ServerReflection/ServerReflectionInfo", Observe),
+    ("GET /metrics",                              "",                           Observe),
+    ("GET /v1/clock",                             "Cluster/GetClock",           Observe),
+    ("GET /v1/ranges",                            "Cluster/ListRanges",         Observe),
+    ("GET /v1/nodes",                             "Cluster/ListNodes",          Observe),
+    ("",                                          "Routing/Members",            Observe),
+
+    // Each call in a session is then checked with `of_request`.
+    ("",                                          "Routing/Session",            Read),
+    ("GET /v1/accounts/{id}",                     "Ledger/GetAccount",          Read),
+    ("POST /v1/balances",                         "Ledger/GetBalances",         Read),
+    ("GET /v1/accounts/{id}/entries",             "Ledger/ListEntries",         Read),
+    ("GET /v1/accounts/{payer}/transfers/{id}",   "Ledger/GetTransfer",         Read),
+
+    ("POST /v1/accounts",                         "Ledger/OpenAccount",         Write),
+    ("POST /v1/accounts/batch",                   "Ledger/OpenAccounts",        Write),
+    ("POST /v1/transfers",                        "Ledger/CreateTransfer",      Write),
+    ("POST /v1/transfers/batch",                  "Ledger/CreateTransfers",     Write),
+
+    ("POST /v1/audits",                           "Ledger/RunAudit",            Audit),
+
+    ("POST /v1/admin/split",                      "Cluster/Split",              Administer),
+    ("POST /v1/admin/move",                       "Cluster/Move",               Administer),
+    ("POST /v1/admin/lease",                      "Cluster/Lease",              Administer),
+    ("POST /v1/admin/decommission",               "Cluster/Decommission",       Administer),
+    ("POST /v1/admin/recommission",               "Cluster/Recommission",       Administer),
+    ("POST /v1/admin/drain",                      "Cluster/Drain",              Administer),
+    ("POST /v1/admin/checksums",                  "Cluster/CompareReplicas",    Administer),
+    ("POST /v1/admin/tokens",                     "Tokens/CreateToken",         Administer),
+    ("GET /v1/admin/tokens",                      "Tokens/ListTokens",          Administer),
+    ("POST /v1/admin/tokens/revoke",              "Tokens/RevokeToken",         Administer),
+];
+
+/// What a routing client's call needs. [`tally_ledger::admit`] says which calls there are at all.
+pub fn of_request(request: &Request) -> Permission {
+    match request {
+        Request::Commit(_) | Request::Write(_) => Write,
+        Request::Read { .. } | Request::History { .. } | Request::Find(_) => Read,
+        Request::Scan { kind: ScanKind::Checksum, .. } => Administer,
+        Request::Scan { .. } => Audit,
+        Request::Describe(_) | Request::Clock(_) | Request::Ping => Observe,
+        Request::Directory(request) => match **request {
+            DirectoryRequest::Lookup { .. }
+            | DirectoryRequest::Ranges
+            | DirectoryRequest::Nodes => Observe,
+            _ => Administer,
+        },
+        _ => Administer,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn every_operation_is_listed() {
+        let document = serde_json::to_value(crate::http::routes().into_openapi()).unwrap();
+        for (path, methods) in document["paths"].as_object().unwrap() {
+            for method in methods.as_object().unwrap().keys() {
+                let route = format!("{} {path}", method.to_uppercase());
+                assert!(OPERATIONS.iter().any(|rule| rule.0 == route), "add {route} to OPERATIONS");
+            }
+        }
+        for (method, _) in crate::proto::methods() {
+            assert!(OPERATIONS.iter().any(|rule| rule.1 == method), "add {method} to OPERATIONS");
+        }
+    }
+}

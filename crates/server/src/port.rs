@@ -1,0 +1,146 @@
+//! A port for clients: how many may connect, their TLS, and how slow they may be.
+
+use std::{
+    io,
+    net::SocketAddr,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
+    time::Duration,
+};
+
+use axum::{Router, extract::ConnectInfo, http::Request};
+use hyper_util::{
+    rt::{TokioExecutor, TokioIo, TokioTimer},
+    server::{
+        conn::auto::Builder,
+        graceful::{GracefulShutdown, Watcher},
+    },
+    service::TowerToHyperService,
+};
+use socket2::SockRef;
+use tally_client::grpc::WINDOW_BYTES;
+use tally_security::Identity;
+use tokio::{
+    net::{TcpListener, TcpStream},
+    sync::Semaphore,
+    time::sleep,
+};
+use tokio_rustls::TlsAcceptor;
+use tokio_util::{either::Either, sync::CancellationToken};
+use tower::ServiceExt;
+
+use crate::Config;
+
+/// The most bytes in a request's head.
+const HEAD_BYTES: u32 = 64 << 10;
+/// A connection may rest between requests for this many of its timeouts.
+const IDLING: u32 = 4;
+/// The pause when the system has no socket to spare.
+const BACKOFF: Duration = Duration::from_millis(50);
+
+/// Serves HTTP/1.1 and HTTP/2, and so gRPC.
+pub struct Port {
+    listener: TcpListener,
+    seats: Arc<Semaphore>,
+    terms: Arc<Terms>,
+}
+
+struct Terms {
+    tls: Option<TlsAcceptor>,
+    timeout: Duration,
+    protocol: Builder<TokioExecutor>,
+}
+
+impl Port {
+    /// Under TLS, it offers the protocol `alpn`.
+    pub fn new(
+        listener: TcpListener,
+        config: &Config,
+        identity: Option<&Identity>,
+        alpn: &str,
+    ) -> Self {
+        let timeout = config.client_timeout;
+        let mut protocol = Builder::new(TokioExecutor::new());
+        protocol
+            .http1()
+            .timer(TokioTimer::new())
+            .header_read_timeout(IDLING * timeout)
+            .max_buf_size(HEAD_BYTES as usize);
+        protocol
+            .http2()
+            .timer(TokioTimer::new())
+            .max_header_list_size(HEAD_BYTES)
+            .initial_stream_window_size(WINDOW_BYTES)
+            .initial_connection_window_size(WINDOW_BYTES)
+            .max_concurrent_streams(16_384)
+            .keep_alive_interval(timeout);
+        let tls = identity.map(|identity| identity.for_clients(&[alpn]).into());
+        let seats = Arc::new(Semaphore::new(config.max_connections as usize));
+        Self { listener, seats, terms: Arc::new(Terms { tls, timeout, protocol }) }
+    }
+
+    /// Serves until `stop`, and then finishes the requests under way.
+    pub async fn serve(self, router: Router, stop: CancellationToken) {
+        let (router, connections) = (router.with_state(()), GracefulShutdown::new());
+        let accept = async {
+            loop {
+                let seat = self.seats.clone().acquire_owned().await;
+                let Ok((socket, from)) = self.listener.accept().await else {
+                    sleep(BACKOFF).await;
+                    continue;
+                };
+                let visit =
+                    self.terms.clone().attend(socket, from, router.clone(), connections.watcher());
+                tokio::spawn(async move {
+                    if let Err(error) = visit.await {
+                        tracing::debug!(%from, %error, "a client's connection ended");
+                    }
+                    drop(seat);
+                });
+            }
+        };
+        stop.run_until_cancelled::<_>(accept).await.unwrap_or(());
+        drop(self.listener);
+        connections.shutdown().await;
+    }
+}
+
+impl Terms {
+    async fn attend(
+        self: Arc<Self>,
+        socket: TcpStream,
+        from: SocketAddr,
+        router: Router,
+        watcher: Watcher,
+    ) -> io::Result<()> {
+        socket.set_nodelay(true)?;
+        // This is what drops a client that does not read its answers.
+        SockRef::from(&socket).set_tcp_user_timeout(Some(IDLING * self.timeout))?;
+        let has_asked = Arc::new(AtomicBool::new(false));
+        let service = router.map_request({
+            let has_asked = has_asked.clone();
+            move |mut request: Request<_>| {
+                has_asked.store(true, Relaxed);
+                request.extensions_mut().insert(ConnectInfo(from));
+                request
+            }
+        });
+        let serve = async {
+            let stream = match &self.tls {
+                Some(tls) => Either::Right(Box::new(tls.accept(socket).await?)),
+                None => Either::Left(socket),
+            };
+            let service = TowerToHyperService::new(service);
+            let connection = self.protocol.serve_connection(TokioIo::new(stream), service);
+            watcher.watch(connection).await.map_err(io::Error::other)
+        };
+        let mut serve = std::pin::pin!(serve);
+        match tokio::time::timeout(self.timeout, &mut serve).await {
+            Ok(ending) => ending,
+            Err(_) if has_asked.load(Relaxed) => serve.await,
+            Err(late) => Err(late.into()),
+        }
+    }
+}
