@@ -94,7 +94,7 @@ impl Subject {
 }
 
 /// Prefers the cipher that costs least on processors with AES instructions.
-#[allow(deprecated, reason = "ring has no post-quantum key exchange, but needs no cmake")]
+#[allow(deprecated, reason = "ring has no post-quantum key exchange, but is far smaller to build")]
 fn provider() -> CryptoProvider {
     let mut provider = ring::default_provider();
     let cheapest = ring::cipher_suite::TLS13_AES_128_GCM_SHA256;
