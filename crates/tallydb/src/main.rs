@@ -7,6 +7,7 @@ mod books;
 mod demo;
 mod exit;
 mod lab;
+mod memory;
 mod output;
 mod remote;
 mod time_server;
@@ -72,7 +73,10 @@ impl Command {
         start_logging(if serves { "info" } else { "error" });
         match self {
             Self::Demo => demo::run(),
-            Self::Start(ConfigArgs(config)) => tally_server::run(config),
+            Self::Start(ConfigArgs(config)) => {
+                memory::keep_ready((config.memory_mib.min(4096) << 20) / 8);
+                tally_server::run(config)
+            }
             Self::Init(ConfigArgs(config)) => tally_server::init(config),
             Self::TimeServer(args) => time_server::run(args),
             Self::Lab(args) => lab::run(args),
@@ -84,7 +88,10 @@ impl Command {
             Self::Range(remote) => remote.run(),
             Self::Node(remote) => remote.run(),
             Self::Status(remote) => remote.run(),
-            Self::Bench(args) => tally_bench::run(args),
+            Self::Bench(args) => {
+                memory::keep_ready(256 << 20);
+                tally_bench::run(args)
+            }
             Self::Check(args) => tally_check::run(args),
         }
     }
@@ -96,17 +103,8 @@ fn start_logging(default: &str) {
     logger.with_ansi(io::stderr().is_terminal()).init();
 }
 
-/// Keeps freed memory for reuse. On a virtual machine, touching pages again after giving them back
-/// has stalled a node for tens of milliseconds.
-#[allow(unsafe_code, reason = "the allocator has no safe way to set an option")]
-fn keep_freed_memory() {
-    const PURGE_DELAY: libmimalloc_sys::mi_option_t = 15;
-    // SAFETY: setting an option is only unsafe once there are other threads.
-    unsafe { libmimalloc_sys::mi_option_set(PURGE_DELAY, -1) }
-}
-
 fn main() -> ExitCode {
-    keep_freed_memory();
+    memory::keep_freed();
     match Command::parse().run() {
         Ok(()) => ExitCode::SUCCESS,
         Err(error) => {

@@ -7,6 +7,7 @@
 //! Old files are purged on another thread, which first copies forward what idle ranges still keep
 //! in them.
 
+mod files;
 mod outline;
 
 use std::{
@@ -23,7 +24,7 @@ use serde::{Deserialize, Serialize};
 use tally_storage::{Entry, Error, Log, LogWrite, Result, StoredLog};
 use tally_types::{Map, RangeId, wire};
 
-use self::outline::Outline;
+use self::{files::Files, outline::Outline};
 use crate::{format, io_error, witness::Witness};
 
 const FORMAT: &str = "tallydb log 1";
@@ -58,8 +59,11 @@ pub struct DiskLog {
     writer: Mutex<Writer>,
 }
 
+type Engine = raft_engine::Engine<Files>;
+
 struct Store {
-    engine: raft_engine::Engine,
+    engine: Engine,
+    files: Arc<Files>,
     /// Held throughout a purge.
     purging: Mutex<()>,
 }
@@ -136,8 +140,10 @@ impl Store {
             purge_threshold: ReadableSize(8 * options.file_bytes),
             ..Config::default()
         };
+        let files = Arc::new(Files::new(dir, options.file_bytes));
+        let open = || Engine::open_with_file_system(config, Arc::clone(&files));
         // raft-engine meets some damage, such as a gap in a range's entries, with a panic.
-        let engine = panic::catch_unwind(AssertUnwindSafe(|| raft_engine::Engine::open(config)))
+        let engine = panic::catch_unwind(AssertUnwindSafe(open))
             .map_err(|_| Error::Corrupt("the log's files contradict each other".into()))?
             .map_err(|error| match error {
                 // It tries to cut a damaged batch off an old file, which it has opened read-only.
@@ -146,7 +152,7 @@ impl Store {
                 }
                 error => log_error(error),
             })?;
-        Ok(Self { engine, purging: Mutex::new(()) })
+        Ok(Self { engine, files, purging: Mutex::new(()) })
     }
 
     fn purge(&self) -> Result<()> {
@@ -158,7 +164,7 @@ impl Store {
 
 impl Writer {
     /// Reads the outlines, and checks that they and their entries are all there.
-    fn load(&mut self, engine: &raft_engine::Engine, synced: u64) -> Result<()> {
+    fn load(&mut self, engine: &Engine, synced: u64) -> Result<()> {
         let lost = |what: String| Err(Error::Corrupt(format!("the log has lost {what}")));
         if self.seal.number < synced {
             return lost(format!("batches {} to {synced}", self.seal.number + 1));
@@ -236,6 +242,10 @@ impl Log for DiskLog {
         writer.fill_batch(writes).map_err(log_error)?;
         let written = self.store.engine.write(&mut writer.batch, sync).map_err(log_error)?;
         writer.written_since_purge += written as u64;
+        // A quiet node never gets this far, and is spared the room.
+        if writer.written_since_purge >= writer.purge_every / FILES_PER_PURGE / 4 {
+            self.store.files.keep_a_spare();
+        }
         if sync {
             writer.witness.note(writer.seal.number)?;
         }
