@@ -230,7 +230,7 @@ impl<C: Cluster> Client<C> {
         Comparison { range: range.id, checksums }
     }
 
-    async fn order(&self, order: Order) -> Result<(), Error> {
+    pub(crate) async fn order(&self, order: Order) -> Result<(), Error> {
         let request = Request::Directory(DirectoryRequest::Order(order).into());
         self.cluster.call(request, Via::RoutePatiently).await?;
         Ok(())

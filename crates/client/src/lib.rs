@@ -15,6 +15,8 @@
 //! # Ok(()) }
 //! ```
 //!
+//! [`Client::transact`] runs a general transaction, on keys of your own.
+//!
 //! There are three layers, and each of the lower two can be swapped:
 //!
 //! - The operations of [`Client`] turn into requests to a [`Cluster`]. They need no runtime, so the
@@ -33,13 +35,17 @@ mod channel;
 mod cluster;
 mod driver;
 pub mod grpc;
+mod keys;
 mod payments;
 mod session;
+mod transaction;
 
 pub use admin::{Comparison, RangeInfo};
 pub use cluster::{Client, Cluster, Via};
 pub use driver::{Inbox, Transport};
+pub use keys::Page;
 pub use session::{Session, Settings};
+pub use tally_kv::{Commit, Draft, Ending, KeyRange};
 pub use tally_ledger::{
     Account, AccountId, AsOf, Audit, Currency, Entry, Error, Invalid, Leg, NewAccount, Opened,
     Reason, Receipt, State, Statement, Status, Transfer, TransferId,
@@ -47,3 +53,4 @@ pub use tally_ledger::{
 pub use tally_routing::Counters;
 pub use tally_security::{Credentials, Token};
 pub use tally_types::{Denial, NodeId, RangeId, Timestamp, When};
+pub use transaction::{Runtime, Transaction, Unfinished};

@@ -150,3 +150,30 @@ fn the_space_of_a_range_that_left_comes_back() {
     });
     assert_eq!(contents(&engine).unwrap(), kept);
 }
+
+#[test]
+fn the_space_of_collected_versions_comes_back() {
+    let put = |row: u8, at: u64| {
+        let row_value = Some(Row::new(Value::new(&[row; 4000]), 0, 0));
+        let head = Head { written: Timestamp(at), row: row_value };
+        Change::Version(Key::new(&[COLLECTED_PREFIX, row]), Version { head, delta: 0, cause: None })
+    };
+    let (engine, dir) = engine_with((1..=100).flat_map(|at| (0..100).map(move |row| put(row, at))));
+    engine.flush().unwrap();
+    let (full, span, horizon) =
+        (bytes_in(dir.path()), Span::of_prefix(COLLECTED_PREFIX), Timestamp(98));
+    let seen = || {
+        [ScanKind::Rows(100), ScanKind::Checksum]
+            .map(|kind| scan(&engine, &span, horizon, kind).unwrap())
+    };
+    let before = seen();
+
+    let search = Query::Garbage { span: span.clone(), horizon, max_bytes: usize::MAX };
+    let Answer::Garbage { found, next: None } = engine.query(&search).unwrap() else { panic!() };
+    engine.write(&[changes(found.into_iter().map(Change::Forget))]).unwrap();
+    eventually(|| {
+        engine.flush().unwrap();
+        bytes_in(dir.path()) < full / 4
+    });
+    assert_eq!(seen(), before);
+}

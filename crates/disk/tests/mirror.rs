@@ -11,7 +11,7 @@ use tempfile::TempDir;
 
 /// Few keys, so that they meet; of the bytes that trip encodings; and often prefixes of each other.
 fn key() -> impl Strategy<Value = Key> {
-    let stem = prop_oneof![5 => Just(vec![1]), 1 => Just(vec![1; 6]), 1 => Just(vec![1; 33])];
+    let stem = prop_oneof![5 => Just(vec![1]), 1 => Just(vec![1; 6]), 1 => Just(vec![1; 33]), 2 => Just(vec![COLLECTED_PREFIX])];
     (stem, vec(select(&[0u8, 0xff][..]), 0..3)).prop_map(|(stem, end)| Key::concat(&[&stem, &end]))
 }
 
@@ -59,6 +59,7 @@ fn change() -> impl Strategy<Value = Change> {
     prop_oneof![
         3 => (key(), version).prop_map(|(key, version)| Change::Version(key, version)),
         1 => (key(), record).prop_map(|(key, record)| Change::Record(key, record)),
+        1 => (key(), any::<bool>()).prop_map(|(key, is_head)| Change::Forget(Garbage { key, written: Timestamp::ZERO, bytes: 0, is_head })),
     ]
 }
 
@@ -80,18 +81,21 @@ enum Step {
 }
 
 fn query() -> impl Strategy<Value = Query> {
-    let kinds = [ScanKind::Sum, ScanKind::Rows(1), ScanKind::Rows(4), ScanKind::Checksum];
+    let last_change = ScanKind::LastChange(Attempt(Timestamp::ZERO));
+    let kinds =
+        [last_change, ScanKind::Sum, ScanKind::Rows(1), ScanKind::Rows(4), ScanKind::Checksum];
     prop_oneof![
-        1 => key().prop_map(Query::Head),
-        1 => key().prop_map(Query::Record),
-        1 => (key(), time()).prop_map(|(key, at)| Query::HeadAt { key, at }),
-        2 => (key(), time(), 0..100u64, 0..6u32).prop_map(|(key, at, above, limit)| {
-            Query::History { key, at, above: Timestamp(above), limit }
-        }),
-        4 => (span(), time(), select(kinds.to_vec()))
-            .prop_map(|(span, at, kind)| Query::Scan { span, at, kind }),
-        1 => span().prop_map(Query::Measure),
-    ]
+            1 => key().prop_map(Query::Head),
+            1 => key().prop_map(Query::Record),
+            1 => (key(), time()).prop_map(|(key, at)| Query::HeadAt { key, at }),
+            2 => (key(), time(), 0..100u64, 0..6u32).prop_map(|(key, at, above, limit)| {
+                Query::History { key, at, above: Timestamp(above), limit }
+            }),
+            4 => (span(), time(), select(kinds.to_vec()))
+                .prop_map(|(span, at, kind)| Query::Scan { span, at, kind }),
+            1 => span().prop_map(Query::Measure),
+    1 => (span(), time(), 0..200usize).prop_map(|(span, horizon, max_bytes)| Query::Garbage { span, horizon, max_bytes }),
+        ]
 }
 
 fn step() -> impl Strategy<Value = Step> {
@@ -155,7 +159,7 @@ fn compare(disk: &dyn Engine, memory: &dyn Engine, query: &Query) {
 fn mirror_engines(steps: Vec<Step>) {
     let dir = TempDir::new().unwrap();
     let (mut disk, memory) = (DiskEngine::open(&dir, SMALL).unwrap(), MemoryEngine::default());
-    let (mut batch, mut clock) = (Vec::new(), Timestamp::ZERO);
+    let (mut batch, mut clock, mut oldest) = (Vec::new(), Timestamp::ZERO, Map::default());
     for step in steps.into_iter().chain([Step::Flush]) {
         if !matches!(step, Step::Changes(_) | Step::Plain(_)) {
             disk.write(&batch).unwrap();
@@ -166,8 +170,14 @@ fn mirror_engines(steps: Vec<Step>) {
                 for change in &mut new {
                     clock = clock.next();
                     match change {
-                        Change::Version(_, version) => version.head.written = clock,
+                        Change::Version(key, version) => {
+                            version.head.written = clock;
+                            oldest.entry(key.clone()).or_insert(clock);
+                        }
                         Change::Record(_, record) => record.timestamp = clock,
+                        Change::Forget(garbage) => {
+                            garbage.written = oldest.remove(&garbage.key).unwrap_or_default()
+                        }
                     }
                 }
                 batch.push(changes(new));

@@ -21,6 +21,9 @@ const MAX_KEY_BYTES: usize = 10 + MAX_ID_BYTES;
 /// separate question, which this does not answer.
 pub fn admit(request: &Request) -> Result<(), Invalid> {
     match request {
+        Request::Commit(transaction) if transaction.scanned.is_some() => {
+            Err(Invalid::new("scanned", "is not for the ledger"))
+        }
         Request::Commit(transaction) => admit_transfer(transaction),
         Request::Write(op) => require(is_opening(op), "op", "does not open an account"),
         Request::Find(key) => {
@@ -94,6 +97,7 @@ fn admit_scan(span: &Span, kind: ScanKind) -> Result<(), Invalid> {
     match kind {
         // A checksum shows nothing, so the directory's replicas can be compared too.
         ScanKind::Checksum => return Ok(()),
+        ScanKind::LastChange(_) => return Err(nodes_only()),
         ScanKind::Rows(limit) => admit_limit(limit, MAX_PAGE)?,
         ScanKind::Sum => {}
     }

@@ -23,5 +23,6 @@ pub use account::*;
 pub use admit::*;
 pub use audit::*;
 pub use error::*;
+pub use memo::END_OF_METADATA;
 pub use statement::*;
 pub use transfer::*;

@@ -2,12 +2,16 @@
 //!
 //! Every replica stores one of these per transfer for good, so it is small: a header, which is
 //! twice the number of legs plus one if they name their currencies; the legs, as variable-length
-//! integers; and then the metadata, to the end.
+//! integers; and then the metadata, to the end or to [`END_OF_METADATA`].
 
 use smallvec::SmallVec;
 use tally_types::{Value, wire};
 
 use crate::{AccountId, Currency, Leg, Legs, MAX_LEGS};
+
+/// Never a byte of text. What follows it in a memo is not the ledger's, but belongs to the general
+/// transaction that held the transfer.
+pub const END_OF_METADATA: u8 = 0xff;
 
 pub(crate) fn encode(legs: &[Leg], metadata: &str) -> Value {
     const INFALLIBLE: &str = "writing to memory cannot fail";
@@ -36,5 +40,6 @@ pub(crate) fn decode(mut bytes: &[u8]) -> Option<(Legs, &str)> {
             if named { Currency::from_bytes(bytes.split_off(..3)?)? } else { Currency::USD };
         legs.push(Leg { account: AccountId(account), amount, currency });
     }
-    Some((legs, str::from_utf8(bytes).ok()?))
+    let metadata = bytes.split(|byte| *byte == END_OF_METADATA).next()?;
+    Some((legs, str::from_utf8(metadata).ok()?))
 }

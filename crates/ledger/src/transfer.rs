@@ -135,6 +135,7 @@ impl Transfer {
             id: keys::transfer(self.payer(), &self.id),
             memo: memo::encode(&self.legs, &self.metadata),
             ops: self.legs.iter().map(Leg::op).collect(),
+            scanned: None,
         }))
     }
 
@@ -158,7 +159,8 @@ impl Transfer {
         Ok(Some((transfer, Receipt::from_record(&record)?)))
     }
 
-    pub(crate) fn from_memo(id: TransferId, memo: &[u8]) -> Result<Self, Invalid> {
+    /// The transfer that a transaction or a record with this memo stands for.
+    pub fn from_memo(id: TransferId, memo: &[u8]) -> Result<Self, Invalid> {
         let (legs, metadata) =
             memo::decode(memo).ok_or_else(|| Invalid::new("memo", "is not a list of legs"))?;
         check(&legs)?;
@@ -259,6 +261,7 @@ impl Reason {
             Refusal::TooLate
             | Refusal::NotReserved
             | Refusal::TooManyReservations
+            | Refusal::Changed
             | Refusal::NotEmpty => return Err(Error::Unintelligible),
             Refusal::Mismatch { value, .. } => match parse_row_value(value)?.1 {
                 State::Open => Self::CurrencyMismatch,

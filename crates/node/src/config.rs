@@ -19,6 +19,8 @@ pub struct Config {
     /// Counts this node's votes in full, though no leader has confirmed its disk. It brings a
     /// range back with a bare majority, and can lose commits if the disk is an old copy.
     pub trust_disk: bool,
+    /// How long the rows that are collected keep their old versions.
+    pub retention: Duration,
     /// Frames and replies leave at most this often, so that each packet carries more.
     pub send_every: Duration,
     /// The sizes of things.
@@ -40,6 +42,7 @@ impl Config {
             epsilon_limit,
             restored: false,
             trust_disk: false,
+            retention: Duration::from_secs(3600),
             send_every,
             limits,
             policy,

@@ -139,6 +139,7 @@ impl Node {
                 started: latest,
                 disk,
                 trust_disk: config.trust_disk,
+                retention: config.retention,
                 promised,
                 log_batch: 1,
                 log_pressure: LogPressure::Low,

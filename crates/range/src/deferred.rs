@@ -37,7 +37,10 @@ impl Deferred {
 
 fn interrupt(effects: Vec<(TenureId, Effect)>, out: &mut Actions) {
     for (tenure, effect) in effects {
-        if let Effect::Reply(caller, ..) | Effect::ReadPast(caller, _) = effect {
+        if let Effect::Reply(caller, ..)
+        | Effect::ReadPast(caller, _)
+        | Effect::ScanPast(caller, _) = effect
+        {
             reached("reply lost its entry");
             out.reply(tenure.range, caller, Err(Rejection::Interrupted(Vec::new())));
         }

@@ -1,6 +1,6 @@
 //! What a node shares with its replicas, and what they ask of it.
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
 use rand::rngs::SmallRng;
 use tally_storage::{Log, LogWrite, Write};
@@ -31,6 +31,8 @@ pub struct Host {
     pub disk: Disk,
     /// An operator vouches for the disk.
     pub trust_disk: bool,
+    /// How long collected rows keep their old versions.
+    pub retention: Duration,
     /// The highest timestamp that the node may ever have promised, for any range.
     pub promised: Timestamp,
     /// The number that the log batch now being filled will get.

@@ -126,10 +126,10 @@ impl Leader {
             }
             Phase::Opening(opened, floor) if applied >= opened && written + 1 >= opened => {
                 let Some(mut turn) = Self::turn(&self.lease, seat.host) else { return };
-                let RangeState { descriptor, locks, .. } = seat.state;
+                let RangeState { descriptor, locks, horizon, .. } = seat.state;
                 let floor = if planted(Bug::ForgottenFloor) { Timestamp::ZERO } else { floor };
-                let next = seat.group.last_index() + 1;
-                let tenure = Tenure::new(&mut turn, descriptor.span.clone(), floor, locks, next);
+                let (span, next) = (descriptor.span.clone(), seat.group.last_index() + 1);
+                let tenure = Tenure::new(&mut turn, span, floor, locks, *horizon, next);
                 self.phase =
                     Phase::Serving(TenureId { range: descriptor.id, opened }, Box::new(tenure));
                 self.traffic = Traffic::new(seat.host.uptime);

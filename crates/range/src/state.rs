@@ -75,6 +75,8 @@ pub struct RangeState {
     pub locks: Locks,
     /// Whether it is waiting to be absorbed.
     pub frozen: bool,
+    /// Its collected rows can be read at this timestamp and above.
+    pub horizon: Timestamp,
     /// The index of the `Open` of a tenure that has not been closed.
     pub(crate) opened: Option<u64>,
     /// The highest timestamp that any tenure has logged.
@@ -111,6 +113,7 @@ impl RangeState {
             applied: FIRST,
             locks: Locks::default(),
             frozen: false,
+            horizon: Timestamp::ZERO,
             opened: None,
             high: Timestamp::ZERO,
             promised: Timestamp::ZERO,
@@ -157,6 +160,7 @@ impl RangeState {
         merged.span.end = right.descriptor.span.end.clone();
         self.locks.absorb(right.locks);
         self.high = self.high.max(right.high);
+        self.horizon = self.horizon.max(right.horizon);
         self.end_since = right.end_since;
         self.retired = self.retired.max(right.retired).max(right.descriptor.id);
     }

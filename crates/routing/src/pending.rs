@@ -85,7 +85,8 @@ impl<T> Pending<T> {
             return Some(home);
         }
         // A read at a timestamp is mostly of one so recent that only the leaseholder can serve it.
-        let spread = matches!(self.request, Request::Scan { .. }) || leader.is_none();
+        let is_scan = matches!(self.request, Request::Scan { .. });
+        let spread = (is_scan && !self.request.is_prompt_scan()) || leader.is_none();
         spread.then(|| peers.pick(voters, serial + u64::from(self.copies)))?
     }
 }

@@ -15,7 +15,7 @@ use std::{
 use futures::Stream;
 use parking_lot::Mutex;
 use tally_node::ClientId;
-use tally_types::{Call, Map, Rejection, Reply, Response, Scanned};
+use tally_types::{Call, Head, Map, Rejection, Reply, Response, Scanned};
 use tokio::sync::{Notify, mpsc};
 
 use crate::{driver::Inbox, peer::Sent};
@@ -93,12 +93,19 @@ fn weight(reply: &Reply) -> usize {
     1 + match &reply.result {
         Ok(Response::Record(Some(record))) => record.memo.len() / 100,
         Ok(Response::History { versions, .. }) => versions.len(),
-        Ok(Response::Scanned { result: Scanned::Rows(rows), .. }) => rows.len(),
+        Ok(Response::Scanned { result: Scanned::Rows(rows), .. }) => {
+            rows.iter().map(|(key, head)| 1 + (key.len() + value_bytes(head)) / 100).sum()
+        }
+        Ok(Response::Row { head, .. }) => value_bytes(head) / 100,
         Ok(Response::Routes(routes)) | Err(Rejection::Redirect(routes)) => routes.len(),
         Ok(Response::Ranges(ranges)) => ranges.len(),
         Ok(Response::Nodes(nodes)) => nodes.len(),
         _ => 0,
     }
+}
+
+fn value_bytes(head: &Head) -> usize {
+    head.row.as_ref().map_or(0, |row| row.value.len())
 }
 
 impl Outbox {

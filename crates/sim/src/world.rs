@@ -338,7 +338,7 @@ impl World {
             // Only the nemesis asks to reshape a range, in the place of the directory.
             for call in calls.iter().filter(|call| !matches!(call.request, Request::Reshape { .. }))
             {
-                tally_ledger::admit(&call.request).expect("a server admits what a client sends");
+                tally_kv::admit(&call.request).expect("a server admits what a client sends");
             }
             machine.deliver(Input::Calls(id, calls), &mut self.agenda);
         }

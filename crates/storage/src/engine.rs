@@ -6,7 +6,7 @@ use tally_types::{
     Head, Key, Position, RangeId, Record, ScanKind, Scanned, Size, Span, Timestamp, Version, wire,
 };
 
-use crate::Result;
+use crate::{Garbage, Result};
 
 /// One blind write. The leaseholder has done all the reading, so that followers need do none.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -15,6 +15,8 @@ pub enum Change {
     Version(Key, Version),
     /// Adds a transaction's record.
     Record(Key, Record),
+    /// Removes a version that no read needs any more.
+    Forget(Garbage),
 }
 
 impl Change {
@@ -96,6 +98,9 @@ pub enum Query {
     /// Sets an exported chunk aside for [`Write::Install`]. Chunks come one at a time, in order.
     /// Answered with `Staged`, or with `Failed` if the chunk's checksum is wrong.
     Stage { area: Handle, chunk: Bytes },
+    /// Lists about `max_bytes` of the versions in a span that no read at or above `horizon` needs.
+    /// The span starts at a key, or where the last list ended. Answered with `Garbage`.
+    Garbage { span: Span, horizon: Timestamp, max_bytes: usize },
 }
 
 impl Query {
@@ -128,6 +133,8 @@ pub enum Answer {
     Staged,
     /// The query could not be done, through no fault of the disk.
     Failed,
+    /// What can go, and where to go on from if the search stopped before the span's end.
+    Garbage { found: Vec<Garbage>, next: Option<Position> },
 }
 
 /// The engine. One thread writes and another flushes, while many may query.

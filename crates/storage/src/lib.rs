@@ -9,11 +9,13 @@
 
 pub mod chunk;
 mod engine;
+mod garbage;
 mod log;
 mod memory;
 pub mod summary;
 
 pub use engine::*;
+pub use garbage::{Garbage, Sieve};
 pub use log::*;
 pub use memory::{MemoryEngine, MemoryLog};
 

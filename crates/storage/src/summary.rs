@@ -4,36 +4,46 @@ use std::collections::BTreeMap;
 
 use serde::Serialize;
 use tally_types::{
-    Head, Key, Position, Record, Scanned, Size, Sum, Timestamp, Value, Version, wire,
+    Head, Key, Position, Record, Scanned, Size, Sum, Timestamp, Value, Version, is_collected, wire,
 };
 use xxhash_rust::xxh3::xxh3_64;
+
+/// A list of rows is full once their values take this much.
+const PAGE_BYTES: usize = 1 << 20;
 
 /// Gathers the rows that a scan passes.
 #[derive(Debug)]
 pub enum Gathered {
     /// How many rows have each value, and the sum of their counters.
     Sums(BTreeMap<Value, (u64, i128)>),
-    /// The rows themselves, and how many are wanted.
-    Rows(Vec<(Key, Head)>, u32),
+    /// The rows themselves, how many are wanted, and the size of their values.
+    Rows(Vec<(Key, Head)>, u32, usize),
+    /// The newest write or deletion.
+    LastChange(Timestamp),
 }
 
 impl Gathered {
-    /// Takes in a row, if it exists.
+    /// Takes in a row.
     pub fn add(&mut self, key: &[u8], head: Head) {
         match (self, head.row) {
+            (Self::LastChange(last), _) => *last = head.written.max(*last),
             (_, None) => {}
             (Self::Sums(sums), Some(row)) => {
                 let (rows, total) = sums.entry(row.value).or_default();
                 *rows += 1;
                 *total += i128::from(row.total);
             }
-            (Self::Rows(rows, _), row) => rows.push((Key::new(key), Head { row, ..head })),
+            (Self::Rows(rows, _, bytes), Some(row)) => {
+                *bytes += row.value.len();
+                rows.push((Key::new(key), Head { row: Some(row), ..head }));
+            }
         }
     }
 
     /// Whether the scan must stop.
     pub fn is_full(&self) -> bool {
-        matches!(self, Self::Rows(rows, limit) if rows.len() >= *limit as usize)
+        let Self::Rows(rows, limit, bytes) = self else { return false };
+        rows.len() >= *limit as usize || *bytes >= PAGE_BYTES
     }
 
     /// The scan's result.
@@ -41,28 +51,45 @@ impl Gathered {
         let sum = |(value, (rows, total))| Sum { value, rows, total };
         match self {
             Self::Sums(sums) => Scanned::Sums(sums.into_iter().map(sum).collect()),
-            Self::Rows(rows, _) => Scanned::Rows(rows),
+            Self::Rows(rows, ..) => Scanned::Rows(rows),
+            Self::LastChange(last) => Scanned::LastChange(last),
         }
     }
 }
 
 /// A wrapping sum of hashes, so that it depends neither on order nor on where a span was cut.
+///
+/// Replicas differ in how much they have collected so far. So a collected row counts only as it
+/// was at the checksum's timestamp, and a scan must not stop inside its history.
 #[derive(Debug)]
 pub struct Checksum {
     at: Timestamp,
     sum: u64,
     scratch: Vec<u8>,
+    /// The last collected row that has been counted.
+    counted: Option<Key>,
 }
 
 impl Checksum {
     /// A checksum that leaves out whatever is newer than `at`.
     pub fn up_to(at: Timestamp) -> Self {
-        Self { at, sum: 0, scratch: Vec::new() }
+        Self { at, sum: 0, scratch: Vec::new(), counted: None }
     }
 
     /// Takes in a version.
     pub fn add_version(&mut self, key: &Key, version: &Version) {
+        if is_collected(key) && version.head.written <= self.at {
+            let is_hidden = self.counted.replace(key.clone()).as_ref() == Some(key);
+            if is_hidden || version.head.row.is_none() {
+                return;
+            }
+        }
         self.add(version.head.written, &(b'v', key, version));
+    }
+
+    /// Whether the scan may stop before the next version of `key`.
+    pub fn may_stop_at(&self, key: &Key) -> bool {
+        self.counted.as_ref() != Some(key)
     }
 
     /// Takes in a record.
@@ -99,7 +126,9 @@ pub fn size(items: &[(Position, u64)]) -> Size {
         ((!fair_key_start, imbalance), before, after)
     });
     let middle = cuts
-        .filter(|(_, before, after)| before.key != after.key || before.at != Timestamp::MAX)
+        .filter(|(_, before, after)| {
+            before.key != after.key || (before.at != Timestamp::MAX && !is_collected(&after.key))
+        })
         .min_by_key(|(rank, ..)| *rank)
         .map(|(_, before, after)| {
             let at = if before.key == after.key { before.at.previous() } else { Timestamp::MAX };
@@ -118,6 +147,12 @@ mod tests {
 
     fn middle(versions: &[(u8, u64)]) -> Option<Position> {
         size(&versions.iter().map(|&(key, time)| (at(key, time), 10)).collect::<Vec<_>>()).middle
+    }
+
+    #[test]
+    fn a_history_that_is_collected_is_never_cut() {
+        let key = tally_types::COLLECTED_PREFIX;
+        assert_eq!(middle(&[(key, 30), (key, 20), (key, 10)]), None);
     }
 
     #[test]

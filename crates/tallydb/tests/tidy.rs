@@ -7,8 +7,8 @@ use std::{
 };
 
 /// The crates that the simulator must be able to replay from a seed.
-const CORE: [&str; 8] =
-    ["types", "storage", "routing", "txn", "range", "directory", "node", "ledger"];
+const CORE: [&str; 9] =
+    ["types", "storage", "routing", "txn", "range", "directory", "node", "ledger", "kv"];
 
 /// Words by which time, chance or the machine could get into a core crate unseen.
 const AMBIENT: &[&str] = &[

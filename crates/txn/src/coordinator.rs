@@ -1,5 +1,6 @@
 //! The coordinator's side of a tenure: one outcome per transaction id, however often it is sent.
 
+mod recheck;
 mod round;
 
 use std::{collections::VecDeque, mem, sync::Arc, time::Duration};
@@ -7,11 +8,12 @@ use std::{collections::VecDeque, mem, sync::Arc, time::Duration};
 use smallvec::SmallVec;
 use tally_storage::Change;
 use tally_types::{
-    Attempt, Failure, Key, Map, Outcome, Record, Rejection, Request, Response, Span, Timestamp,
-    Transaction, Uptime, Verdict, Vote,
+    Attempt, Failure, Key, Map, Outcome, Record, Refusal, Rejection, Request, Response, Span,
+    Timestamp, Transaction, Uptime, Verdict, Vote,
     probe::{Bug, planted, reached},
 };
 
+pub(crate) use self::recheck::Recheck;
 use self::round::Round;
 use crate::{
     Turn,
@@ -61,6 +63,14 @@ struct Open {
     waiting: SmallVec<[Waiting; 1]>,
     /// Taken on arrival, so that commit wait runs while the engine looks.
     stamped: Option<Timestamp>,
+}
+
+/// The first caller that wants a commit, and its transaction, which is the one that gets run.
+fn first_commit(waiting: &[Waiting]) -> Option<(usize, &Arc<Transaction>)> {
+    waiting.iter().enumerate().find_map(|(place, waiting)| match &waiting.want {
+        Want::Commit(transaction) => Some((place, transaction)),
+        _ => None,
+    })
 }
 
 #[derive(Debug, Default)]
@@ -131,10 +141,7 @@ impl Coordinator {
 
     /// Goes on with an id that has no record, and no attempt under way.
     fn proceed(&mut self, id: &Key, mut open: Open, ground: &mut Ground) {
-        let next = open.waiting.iter().find_map(|waiting| match &waiting.want {
-            Want::Commit(transaction) => Some(transaction.clone()),
-            _ => None,
-        });
+        let next = first_commit(&open.waiting).map(|(_, transaction)| transaction.clone());
         // A look-up waits for the attempt, whose timestamp may be older than the look-up is.
         open.waiting.retain(|Waiting { caller, want, .. }| {
             let waits = next.is_some() && !matches!(want, Want::Verdict(_));
@@ -151,8 +158,11 @@ impl Coordinator {
 
     /// Counts a vote, or the failure to get one.
     pub fn vote(&mut self, ballot: Ballot, vote: Result<Vote, Failure>, ground: &mut Ground) {
-        let round = self.open.get_mut(&ballot.id).and_then(|open| open.round.as_mut());
-        let Some(round) = round.filter(|round| round.claim.attempt == ballot.attempt) else {
+        let open = self.open.get_mut(&ballot.id);
+        let open = open.and_then(|open| Some((open.round.as_mut()?, &open.waiting)));
+        let Some((round, waiting)) =
+            open.filter(|(round, _)| round.claim.attempt == ballot.attempt)
+        else {
             // The attempt ended without this vote, so it did not commit, and the row may have
             // been told before it prepared. Left to ask, it would hold its readers up.
             if let Ok(Vote::Prepared(_)) = vote {
@@ -164,13 +174,20 @@ impl Coordinator {
         };
         match vote {
             Ok(Vote::Prepared(at)) => {
-                if round.count(at, ground) {
-                    let at = round.highest;
-                    self.record(ballot.id, at, Outcome::Committed, ground);
+                if let Some((at, outcome)) = round.count(at, ground) {
+                    self.record(ballot.id, at, outcome, ground);
                 }
             }
+            Ok(Vote::Refused(at, Refusal::Changed)) => self.conflict(&ballot.id, at, ground),
             Ok(Vote::Refused(at, why)) => {
-                self.record(ballot.id, at, Outcome::Refused { op: ballot.op, why }, ground);
+                let outcome = Outcome::Refused { op: ballot.op, why };
+                if first_commit(waiting).is_some_and(|(_, transaction)| transaction.has_reads()) {
+                    // An id is not spent on what was worked out from stale reads.
+                    round.refused.get_or_insert(Box::new((at, outcome)));
+                    self.vote(ballot, Ok(Vote::Prepared(at)), ground);
+                } else {
+                    self.record(ballot.id, at, outcome, ground);
+                }
             }
             Ok(Vote::Unprepared) if round.is_recovery() => self.abort(&ballot.id, None, ground),
             // It gave way. Trying again at once, without the client's back-off, would keep up the jam.
@@ -212,6 +229,16 @@ impl Coordinator {
         round.end(&id, verdict(attempt, Some(&record)), ground);
         self.recent_order.push_back((recorded_in, id.clone()));
         self.recent.insert(id, (record, recorded_in));
+    }
+
+    /// Ends an attempt whose reads were stale at `at`. Other callers may have read later.
+    fn conflict(&mut self, id: &Key, at: Timestamp, ground: &mut Ground) {
+        reached("conflict");
+        let waiting = &mut self.open.get_mut(id).expect("a voted id is open").waiting;
+        let (place, _) = first_commit(waiting).expect("an attempt's caller waits for it");
+        let caller = waiting.remove(place).caller;
+        self.abort(id, None, ground);
+        ground.out.once_durable(Effect::Reply(caller, Ok(Response::Conflict), at));
     }
 
     /// Ends an attempt with no outcome. Tries again, unless there is a reason to give the callers.

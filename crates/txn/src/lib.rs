@@ -42,10 +42,27 @@
 //! never depends on something that may have been cleaned up. A late copy of a prepare that has
 //! already settled is stamped above the commit timestamp, and that is how it is known and dropped.
 //!
+//! # Transactions that have read
+//!
+//! Reading takes no locks. A transaction says what it read and when, and commits only if that is
+//! still so at its commit timestamp. For a row this is one more condition on an intent. A span has
+//! no row to hold one, so once all rows are prepared the coordinator *reads the span again* at the
+//! commit timestamp, which raises floors as any read does, and leaves nothing for a split or a
+//! successor to inherit. Such an attempt logs no claim: only its record commits it.
+//!
+//! A conflict is not recorded. It need not be, since rows never become unchanged again.
+//!
+//! # Collection
+//!
+//! The leaseholder has its engine look for versions that are older than the retention window and
+//! hidden by newer ones. It logs their removal along with a *horizon*, below which the range no
+//! longer reads those rows. Followers apply that as blindly as anything else.
+//!
 //! # Left out
 //!
 //! Nothing here waits for the clock: effects carry a timestamp, and the node's gate holds them.
 
+mod collector;
 mod coordinator;
 mod escrow;
 mod locks;
@@ -58,7 +75,7 @@ mod tenure;
 mod timeline;
 
 pub use locks::Locks;
-pub use outbox::{Caller, Effect, Laps, Origin, Past, Question};
+pub use outbox::{Caller, Effect, Laps, Origin, Past, PastScan, Question};
 pub use redo::Redo;
 pub use stamper::Stamper;
 pub use tenure::{Tenure, Turn};

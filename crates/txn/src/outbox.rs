@@ -2,9 +2,12 @@
 
 use std::collections::VecDeque;
 
-use tally_types::{Attempt, Key, NodeId, Rejection, Request, Response, Timestamp, Uptime, Vote};
+use tally_types::{
+    Attempt, Key, NodeId, Position, Rejection, Request, Response, ScanKind, Span, Timestamp,
+    Uptime, Vote,
+};
 
-use crate::redo::Draft;
+use crate::{coordinator::Recheck, redo::Draft};
 
 /// Where a call came from.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -32,6 +35,7 @@ pub struct Question(pub(crate) Asked);
 pub(crate) enum Asked {
     Vote(Box<Ballot>),
     Verdict { key: Box<Key>, attempt: Attempt },
+    LastChange(Box<Recheck>),
 }
 
 /// Names the vote on one operation of one attempt.
@@ -67,6 +71,19 @@ pub struct Laps {
     pub timestamp: Timestamp,
 }
 
+/// A scan of rows that can no longer change, which is a job for the engine.
+#[derive(Clone, Debug)]
+pub struct PastScan {
+    /// What the caller asked for.
+    pub span: Span,
+    /// Where to stop at the latest: the end of the range, as it was when the scan was let through.
+    pub until: Position,
+    /// The moment.
+    pub at: Timestamp,
+    /// What to compute.
+    pub kind: ScanKind,
+}
+
 /// Something to do once the log has committed up to the index that comes with it.
 #[derive(Debug)]
 pub enum Effect {
@@ -74,6 +91,8 @@ pub enum Effect {
     Reply(Caller, Result<Response, Rejection>, Timestamp),
     /// Answer a call from the engine, once the engine has caught up with that index.
     ReadPast(Caller, Past),
+    /// The same for a scan.
+    ScanPast(Caller, Box<PastScan>),
     /// Send a request, and bring the result to [`Tenure::hear`](crate::Tenure::hear).
     Ask(Question, Request),
     /// Send a request once, expecting no answer.
@@ -82,6 +101,8 @@ pub enum Effect {
     LoadRow(Key),
     /// Likewise an id's record.
     LoadRecord(Key),
+    /// Likewise some of the versions in a span that no read at or above the timestamp needs.
+    FindGarbage(Box<Span>, Timestamp),
     /// Count a commit that was sampled for the metrics. It comes with the reply.
     Timed(Laps),
 }

@@ -4,7 +4,7 @@ use std::mem;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use tally_storage::Change;
+use tally_storage::{Change, Garbage};
 use tally_types::Timestamp;
 
 use crate::locks::{Locks, Tape};
@@ -18,6 +18,8 @@ const TAPE_PER_LOCK: usize = 160;
 pub struct Redo {
     /// The highest timestamp involved. Later tenures stamp above it.
     pub high: Timestamp,
+    /// If it collects versions, the lowest timestamp that can still be read; otherwise zero.
+    pub horizon: Timestamp,
     locks: Bytes,
     /// Whether `locks` is all of them, rather than what has changed.
     restated: bool,
@@ -43,6 +45,7 @@ pub(crate) struct Draft {
     /// The log index that it will get.
     index: u64,
     high: Timestamp,
+    horizon: Timestamp,
     pub locks: Tape,
     /// Bytes of lock changes logged since they were last restated.
     taped: usize,
@@ -53,8 +56,16 @@ pub(crate) struct Draft {
 
 impl Draft {
     pub fn new(index: u64, locks: &Locks) -> Self {
-        let (high, taped) = (Timestamp::ZERO, locks.bytes());
-        Self { index, high, locks: Tape::default(), taped, restated: 0, changes: Vec::new() }
+        let (high, horizon, taped) = (Timestamp::ZERO, Timestamp::ZERO, locks.bytes());
+        Self {
+            index,
+            high,
+            horizon,
+            locks: Tape::default(),
+            taped,
+            restated: 0,
+            changes: Vec::new(),
+        }
     }
 
     pub fn is_empty(&self) -> bool {
@@ -73,6 +84,12 @@ impl Draft {
 
     pub fn write(&mut self, change: &Change) {
         change.append_to(&mut self.changes);
+    }
+
+    /// Removes a version that no read at or above `horizon` needs.
+    pub fn forget(&mut self, garbage: Garbage, horizon: Timestamp) {
+        self.horizon = self.horizon.max(horizon);
+        self.write(&Change::Forget(garbage));
     }
 
     /// Takes the work so far, which must become the log's entry number `index`. There are about
@@ -100,7 +117,8 @@ impl Draft {
             Bytes::from(mem::replace(buffer, room))
         };
         let (locks, changes) = (take(&mut self.locks.0), take(&mut self.changes));
-        Some(Redo { high: mem::take(&mut self.high), locks, restated, changes })
+        let (high, horizon) = (mem::take(&mut self.high), mem::take(&mut self.horizon));
+        Some(Redo { high, horizon, locks, restated, changes })
     }
 
     /// Makes room for an entry that the range logs by itself.

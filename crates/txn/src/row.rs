@@ -35,7 +35,8 @@ pub(crate) fn judge(op: &Op, at: Timestamp, row: Option<&Row>, escrow: &Escrow) 
         return Judgement::Wait;
     }
     let holds = match &op.expect {
-        Expect::Anything => true,
+        // The second is a matter of the row's history, and has been seen to.
+        Expect::Anything | Expect::Unchanged(_) => true,
         Expect::Absent => row.is_none(),
         Expect::Value(value) => row.is_some_and(|row| row.value == *value),
         Expect::OtherThan(value) => row.is_some_and(|row| row.value != *value),
@@ -93,6 +94,12 @@ fn judge_reserving(amount: u64, at: Timestamp, row: &Row, escrow: &Escrow) -> Ju
         Judgement::Admit => judge_addition(-i128::from(amount), at, row, escrow),
         no_room => no_room,
     }
+}
+
+/// Whether the row has been written since `op`'s author read it. Below the horizon a deletion may
+/// have left no trace. Both only rise, so no intent can change a yes.
+pub(crate) fn is_stale(op: &Op, head: &Head, horizon: Timestamp) -> bool {
+    matches!(op.expect, Expect::Unchanged(read) if read < head.written.max(horizon))
 }
 
 /// Does an admitted action to `head`, and returns the version that it makes, if any.

@@ -1,14 +1,15 @@
 //! The participant's side of a tenure: reading rows, preparing them, and settling their intents.
 
 mod cache;
+mod scan;
 mod work;
 
 use std::{collections::VecDeque, time::Duration};
 
 use tally_storage::Change;
 use tally_types::{
-    Attempt, Head, Key, Map, Op, Rejection, Request, Set, Timestamp, Uptime, Verdict, Vote,
-    probe::reached,
+    Attempt, Head, Key, Map, Op, Refusal, Rejection, Request, Set, Timestamp, Uptime, Verdict,
+    Vote, probe::reached,
 };
 
 pub(crate) use self::work::{Reader, Writer};
@@ -21,7 +22,7 @@ use crate::{
     escrow::Escrow,
     locks::{Intent, Table, Tape},
     outbox::{Asked, Effect, Outbox, Question},
-    row::{Judgement, judge, perform},
+    row::{Judgement, is_stale, judge, perform},
     timeline::{ALWAYS, Slot, Timeline},
 };
 
@@ -61,6 +62,8 @@ pub(crate) struct Rows {
     floor: Timestamp,
     /// The highest floor of any row.
     high: Timestamp,
+    /// Below this, collected rows may have lost versions, and even their heads.
+    pub horizon: Timestamp,
     waiters: usize,
     /// Attempts that wait for younger ones: when they began to, and where.
     impatient: VecDeque<(Uptime, Key, Timestamp)>,
@@ -68,8 +71,8 @@ pub(crate) struct Rows {
 
 impl Rows {
     pub fn new(floor: Timestamp, locks: &Table, now: Uptime, out: &mut Outbox) -> Self {
-        let (cache, held, impatient) = Default::default();
-        let mut rows = Self { cache, held, floor, high: floor, waiters: 0, impatient };
+        let (cache, held, horizon, impatient) = Default::default();
+        let mut rows = Self { cache, held, floor, high: floor, horizon, waiters: 0, impatient };
         // Timelines grow cheaply only at the back and shrink only at the front. In any other order
         // a hot row's pile takes longer to inherit than the lease lasts.
         let mut intents: Vec<_> = locks.intents.iter().collect();
@@ -109,6 +112,13 @@ impl Rows {
         self.cache.fetch(key, out);
     }
 
+    /// Whether the row has a newer version than `written`, which was the engine's newest when it
+    /// was asked. No row may have been evicted since.
+    pub fn written_since(&mut self, key: &Key, written: Timestamp) -> bool {
+        let head = self.cache.get(key).and_then(|row| row.head.as_ref());
+        head.is_some_and(|head| head.written > written)
+    }
+
     /// Reads at `at`, which the clock's `latest` has reached, or else now.
     pub fn read(
         &mut self,
@@ -126,7 +136,7 @@ impl Rows {
         self.high = self.high.max(at);
         match &row.head {
             Some(head) if !row.timeline.as_ref().is_some_and(|timeline| timeline.blocks(at)) => {
-                out.effects.push((row.changed_in, reader.answer(key, at, head)));
+                out.effects.push((row.changed_in, reader.answer(key, at, head, self.horizon)));
             }
             _ if self.waiters >= MOST_WAITERS => out.reject(reader.caller, Rejection::Overloaded),
             _ => {
@@ -172,6 +182,7 @@ impl Rows {
         let timeline = row.timeline.as_deref();
         let escrow = timeline.map_or(IDLE, |timeline| &timeline.escrow);
         let judgement = match judge(op, at, head.row.as_ref(), escrow) {
+            _ if is_stale(op, head, self.horizon) => Judgement::Refuse(Refusal::Changed),
             Judgement::Admit if timeline.is_some_and(Timeline::is_draining) => Judgement::Wait,
             judgement => judgement,
         };
@@ -274,7 +285,7 @@ impl Rows {
     /// Works through a row's timeline, up to its first undecided intent.
     fn advance(&mut self, turn: &mut Turn, key: &Key, out: &mut Outbox) {
         // Writes that could not be refused try again last, against all that has settled by then.
-        let mut again = Vec::new();
+        let (mut again, mut scans) = (Vec::new(), Vec::new());
         let row = self.cache.get(key).expect("a busy row stays cached");
         let (Some(head), Some(timeline)) = (&mut row.head, &mut row.timeline) else { return };
         while let Some((at, slot)) = timeline.pop() {
@@ -297,8 +308,9 @@ impl Rows {
             self.waiters -= 1;
             match work {
                 Work::Read(reader) => {
-                    out.effects.push((row.changed_in, reader.answer(key, at, head)))
+                    out.effects.push((row.changed_in, reader.answer(key, at, head, self.horizon)))
                 }
+                Work::Scan(caller, scan) => scans.push((caller, scan, since)),
                 // A write that waited only for the row to load has no timestamp yet.
                 Work::Write(write) => match judge(&write.1, at, head.row.as_ref(), IDLE) {
                     Judgement::Refuse(why) if at != Timestamp::ZERO => {
@@ -310,6 +322,9 @@ impl Rows {
         }
         if timeline.is_empty() {
             row.timeline = None;
+        }
+        for (caller, scan, since) in scans {
+            self.scan(turn, caller, scan, since, out);
         }
         // Whoever has waited longest goes first, wherever its last try left it.
         again.sort_by_key(|(_, since)| *since);
@@ -329,12 +344,11 @@ impl Rows {
         while let Some((_, key, at)) = self.impatient.pop_front_if(|next| now - next.0 >= PATIENCE)
         {
             let timeline = self.cache.get(&key).and_then(|row| row.timeline.as_mut());
-            let is_write = |waiter: &Waiter| matches!(waiter.work, Work::Write(_));
-            let waiter = timeline.and_then(|timeline| timeline.withdraw(at..=at, is_write).pop());
-            if let Some(Waiter { work: Work::Write(write), .. }) = waiter {
+            let may_deadlock = |waiter: &Waiter| waiter.work.may_deadlock();
+            if let Some(waiter) = timeline.and_then(|it| it.withdraw(at..=at, may_deadlock).pop()) {
                 reached("older attempt gave way");
                 self.waiters -= 1;
-                write.0.vote(Vote::Unprepared, out);
+                waiter.work.give_way(out);
             }
         }
     }

@@ -8,7 +8,8 @@ use tally_types::{
 };
 
 use crate::{
-    Caller, Effect, Locks, Question, Redo, Stamper,
+    Caller, Effect, Locks, PastScan, Question, Redo, Stamper,
+    collector::Collector,
     coordinator::{Coordinator, Ground, Want},
     outbox::{Asked, Outbox},
     redo::Draft,
@@ -41,23 +42,32 @@ pub struct Tenure {
     span: Span,
     rows: Rows,
     coordinator: Coordinator,
+    collector: Option<Collector>,
     out: Outbox,
 }
 
 impl Tenure {
     /// Begins above `floor`, with the log's next entry at `index`. The engine must have all earlier
-    /// entries, and `locks` must be what they left.
-    pub fn new(turn: &mut Turn, span: Span, floor: Timestamp, locks: &Locks, index: u64) -> Self {
+    /// entries, and `locks` and `horizon` must be what they left.
+    pub fn new(
+        turn: &mut Turn,
+        span: Span,
+        floor: Timestamp,
+        locks: &Locks,
+        horizon: Timestamp,
+        index: u64,
+    ) -> Self {
         let (mut out, locks) = (Outbox::new(Draft::new(index, locks)), &locks.decode());
         let mut rows = Rows::new(floor, locks, turn.uptime, &mut out);
+        rows.horizon = horizon;
         let mut ground = Ground { span: &span, rows: &mut rows, turn, out: &mut out };
         let coordinator = Coordinator::new(locks, &mut ground);
-        Self { span, rows, coordinator, out }
+        Self { collector: Collector::new(&span), span, rows, coordinator, out }
     }
 
     /// Takes a request about a row or a transaction id in this range.
     pub fn serve(&mut self, turn: &mut Turn, caller: Caller, request: Request) {
-        let Self { span, rows, coordinator, out } = self;
+        let Self { span, rows, coordinator, out, .. } = self;
         let mut read = |key, when, limit| {
             let at = if let When::At(at) = when { Some(at) } else { None };
             assert!(at <= Some(turn.clock.latest), "a read must wait for its timestamp");
@@ -66,6 +76,11 @@ impl Tenure {
         match request {
             Request::Read { ref key, when } => read(key, when, None),
             Request::History { ref key, when, limit } => read(key, when, Some(limit)),
+            Request::Scan { span: wanted, at, kind } => {
+                assert!(at <= turn.clock.latest, "a scan must wait for its timestamp");
+                let scan = PastScan { span: *wanted, until: span.end.clone(), at, kind };
+                rows.scan(turn, caller, Box::new(scan), turn.uptime, out);
+            }
             Request::Commit(transaction) if transaction.ops.is_empty() => {
                 out.reject(caller, Rejection::Invalid("a transaction needs an operation".into()));
             }
@@ -109,7 +124,7 @@ impl Tenure {
 
     /// Takes the result of an [`Effect::Ask`] of this tenure.
     pub fn hear(&mut self, turn: &mut Turn, question: Question, result: Result<Response, Failure>) {
-        let Self { span, rows, coordinator, out } = self;
+        let Self { span, rows, coordinator, out, .. } = self;
         match (question.0, result) {
             (Asked::Vote(ballot), result) => {
                 let vote = result.and_then(|response| match response {
@@ -122,17 +137,25 @@ impl Tenure {
                 rows.resolve(turn, &key, attempt, verdict, out);
             }
             (Asked::Verdict { key, attempt }, _) => rows.unanswered(*key, attempt),
+            (Asked::LastChange(recheck), result) => {
+                if let Some((ballot, vote)) = recheck.hear(result, out) {
+                    coordinator.vote(ballot, vote, &mut Ground { span, rows, turn, out });
+                }
+            }
         }
         self.count_local_votes(turn);
     }
 
-    /// Takes the answer to an [`Effect::LoadRow`] or [`Effect::LoadRecord`] of this tenure.
+    /// Takes the answer to something that this tenure asked of the engine.
     pub fn loaded(&mut self, turn: &mut Turn, key: &Key, answer: Answer) {
-        let Self { span, rows, coordinator, out } = self;
+        let Self { span, rows, coordinator, collector, out } = self;
         match answer {
             Answer::Head(head) => rows.loaded(turn, key, head, out),
             Answer::Record(record) => {
                 coordinator.loaded(key, record, &mut Ground { span, rows, turn, out });
+            }
+            Answer::Garbage { found, next } => {
+                collector.as_mut().expect("it asked").found(found, next, rows, out);
             }
             other => panic!("the engine answered a load with {other:?}"),
         }
@@ -155,8 +178,15 @@ impl Tenure {
         (self.out.draft.so_far(), settled.min(self.coordinator.recorded_through()))
     }
 
+    /// Call as often. Goes on collecting the versions that are older than `retention`.
+    pub fn collect(&mut self, turn: &Turn, retention: Duration) {
+        if let Some(collector) = &mut self.collector {
+            collector.search(turn.clock.earliest, retention, &mut self.out);
+        }
+    }
+
     fn count_local_votes(&mut self, turn: &mut Turn) {
-        let Self { span, rows, coordinator, out } = self;
+        let Self { span, rows, coordinator, out, .. } = self;
         while let Some((ballot, vote)) = out.votes.pop_front() {
             coordinator.vote(*ballot, Ok(vote), &mut Ground { span, rows, turn, out });
         }
@@ -166,7 +196,9 @@ impl Tenure {
     /// and up to `rows` idle rows.
     pub fn shrink(&mut self, written: u64, rows: usize) {
         self.coordinator.forget(written);
-        self.rows.evict(rows, written);
+        if !self.collector.as_ref().is_some_and(Collector::is_searching) {
+            self.rows.evict(rows, written);
+        }
     }
 
     /// The floor of every row, and the highest timestamp that it has served without logging it.

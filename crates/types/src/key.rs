@@ -18,6 +18,15 @@ pub const DIRECTORY_PREFIX: u8 = 0;
 /// The row that lists the clients' tokens. It is in the directory's range, after the keeper's rows.
 pub const TOKENS_KEY: &[u8] = &[DIRECTORY_PREFIX, b't'];
 
+/// The first byte of the rows whose old versions are collected. All other history is kept for good.
+pub const COLLECTED_PREFIX: u8 = 0x10;
+
+/// Whether the row at `key` loses its old versions. Its history is then never cut between ranges,
+/// since only the newer part could tell which of the older is still needed.
+pub fn is_collected(key: &[u8]) -> bool {
+    key.first() == Some(&COLLECTED_PREFIX)
+}
+
 /// A place in the key space: a key, and a moment in its history.
 ///
 /// Positions sort by key and then *newest first*. A range can therefore end in the middle of one
@@ -112,5 +121,11 @@ impl Span {
     /// Whether any position is inside both.
     pub fn overlaps(&self, other: &Span) -> bool {
         self.start < other.end && other.start < self.end
+    }
+
+    /// The positions that are inside both, if there are any.
+    pub fn within(&self, other: &Span) -> Option<Span> {
+        let (start, end) = ((&self.start).max(&other.start), (&self.end).min(&other.end));
+        (start < end).then(|| Span { start: start.clone(), end: end.clone() })
     }
 }

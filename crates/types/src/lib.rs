@@ -3,7 +3,7 @@
 //! The core of TallyDB is an ordered, versioned key-value store. It holds two kinds of thing:
 //!
 //! - A [`Row`] is a value and a bounded counter. Every change adds a [`Version`], and versions
-//!   are kept, so that a row can be read at any past timestamp.
+//!   are kept, so that a row can be read at any past timestamp, unless it [`is_collected`].
 //! - A [`Record`] is the outcome of a [`Transaction`], written once under the transaction's id
 //!   and kept for good. It makes retries safe, and it is the commit protocol's decision.
 //!

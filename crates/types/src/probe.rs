@@ -24,11 +24,17 @@ pub enum Bug {
     DebitCountsPendingCredits,
     /// A restarted node trusts its disk, however old it is.
     OldDiskVotes,
+    /// A scan at the leaseholder lets later writes be stamped below it.
+    ScanLeavesNoFloor,
+    /// A commit does not check the spans that were scanned.
+    UncheckedScans,
+    /// Rows are read at timestamps whose versions may have been collected.
+    ReadBelowHorizon,
 }
 
 impl Bug {
     /// All of them.
-    pub const ALL: [Self; 9] = [
+    pub const ALL: [Self; 12] = [
         Self::NoCommitWait,
         Self::ReadSkipsGate,
         Self::ServePastLease,
@@ -38,6 +44,9 @@ impl Bug {
         Self::ForgottenFloor,
         Self::DebitCountsPendingCredits,
         Self::OldDiskVotes,
+        Self::ScanLeavesNoFloor,
+        Self::UncheckedScans,
+        Self::ReadBelowHorizon,
     ];
 }
 

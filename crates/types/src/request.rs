@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use crate::{
     Attempt, Briefing, DirectoryRequest, Head, Interval, Key, NodeStatus, Op, Position,
     RangeStatus, Record, Refusal, Reshape, Route, Span, Timestamp, Transaction, Value, Verdict,
-    Version, Vote,
+    Version, Vote, is_collected,
 };
 
 /// A request, numbered by its sender.
@@ -45,7 +45,8 @@ pub enum When {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[allow(missing_docs, reason = "each variant's comment covers its fields")]
 pub enum Request {
-    /// Runs a transaction unless its id has a record. Answered with `Record`, the old or the new.
+    /// Runs a transaction unless its id has a record. Answered with `Record`, the old or the new,
+    /// or with `Conflict`.
     Commit(Arc<Transaction>),
     /// Looks up a transaction's id, after any attempt under way has ended. Answered with `Record`.
     Find(Key),
@@ -117,6 +118,13 @@ impl Request {
         }
     }
 
+    /// Whether it is a scan of the kind that transactions make. They cannot wait for the safe
+    /// time, so above it the leaseholder serves them.
+    pub fn is_prompt_scan(&self) -> bool {
+        let Self::Scan { span, kind, .. } = self else { return false };
+        is_collected(&span.start.key) && matches!(kind, ScanKind::Rows(_) | ScanKind::LastChange(_))
+    }
+
     /// Whether a replica without the lease may be able to answer.
     pub fn suits_follower(&self) -> bool {
         match self {
@@ -135,6 +143,9 @@ pub enum ScanKind {
     Rows(u32),
     /// Hashes every version and record up to the timestamp, to compare replicas.
     Checksum,
+    /// Finds when a row was last written or deleted, on behalf of an attempt that wants to commit
+    /// at the scan's timestamp. It does not wait for that attempt's own intents.
+    LastChange(Attempt),
 }
 
 /// The result of a scan, one variant per [`ScanKind`].
@@ -146,6 +157,8 @@ pub enum Scanned {
     Rows(Vec<(Key, Head)>),
     /// The same on every replica.
     Checksum(u64),
+    /// Nothing changed after this. Zero if nothing ever did.
+    LastChange(Timestamp),
 }
 
 /// The rows that share one value.
@@ -189,6 +202,9 @@ pub enum Response {
     Verdict(Verdict),
     /// Nothing to tell.
     Done,
+    /// What a transaction read has changed, so that no copy of it will ever have an effect. Its id
+    /// is still free.
+    Conflict,
 }
 
 /// Why one node did not answer one call. Except for `Interrupted`, the call changed nothing.
@@ -220,6 +236,15 @@ pub enum Denial {
     /// Its role may not do this.
     #[error("the token's role does not allow this")]
     Forbidden,
+}
+
+impl Rejection {
+    /// For a read of collected rows below `horizon`.
+    pub fn too_old(horizon: Timestamp) -> Self {
+        Self::Invalid(format!(
+            "at: is older than the history that is kept, which starts at {horizon}"
+        ))
+    }
 }
 
 /// Why a request failed for good, after whatever retries its deadline allowed.

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Key, Reservation, Timestamp, Value};
+use crate::{Key, Reservation, Span, Timestamp, Value};
 
 /// Operations that take effect together at one timestamp, or not at all, and at most once.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -15,6 +15,25 @@ pub struct Transaction {
     pub memo: Value,
     /// At least one, on distinct keys.
     pub ops: Vec<Op>,
+    /// The spans that its author scanned, if any.
+    pub scanned: Option<Box<ScannedSpans>>,
+}
+
+impl Transaction {
+    /// Whether it rests on earlier reads, and so can end in a conflict.
+    pub fn has_reads(&self) -> bool {
+        self.scanned.is_some()
+            || self.ops.iter().any(|op| matches!(op.expect, Expect::Unchanged(_)))
+    }
+}
+
+/// [`Expect::Unchanged`] for whole spans, and so also for rows that do not exist yet.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ScannedSpans {
+    /// When they were read.
+    pub at: Timestamp,
+    /// At least one.
+    pub spans: Vec<Span>,
 }
 
 /// A condition on one row, and what to do if it holds.
@@ -39,6 +58,8 @@ pub enum Expect {
     Value(Value),
     /// The row exists and has any value but this.
     OtherThan(Value),
+    /// The row has not been written since it was read at this timestamp.
+    Unchanged(Timestamp),
 }
 
 /// A change to a row.
@@ -146,6 +167,8 @@ pub enum Refusal {
     TooManyReservations,
     /// The counter is not zero, or some of it is reserved.
     NotEmpty,
+    /// The row has changed since it was read, or may have. This one is never recorded.
+    Changed,
 }
 
 /// How a transaction ended.

@@ -7,7 +7,7 @@
 use std::ops::Range;
 
 use rocksdb::{ColumnFamily, WriteBatch, WriteOptions};
-use tally_storage::{Change, Error, Result};
+use tally_storage::{Change, Error, Garbage, Result};
 use tally_types::{RangeId, Span, Timestamp, wire};
 
 use super::{
@@ -24,6 +24,8 @@ pub struct Batch {
     arena: Vec<u8>,
     versions: Vec<Pending>,
     records: Vec<Pending>,
+    /// About how much has been collected since the engine last took note.
+    pub forgotten: u64,
 }
 
 /// Offsets in the arena of a stored key, its value, and a version's own key, which lie in a row.
@@ -62,9 +64,9 @@ impl Pending {
 }
 
 impl Batch {
-    pub fn changes(&mut self, encoded: &[u8]) -> Result<()> {
-        let arena = &mut self.arena;
+    pub fn changes(&mut self, store: &Store, encoded: &[u8]) -> Result<()> {
         for change in Change::decode_all(encoded) {
+            let arena = &mut self.arena;
             let start = arena.len();
             match change? {
                 Change::Version(key, version) => {
@@ -81,8 +83,24 @@ impl Batch {
                     layout::append_record(&record, arena);
                     self.records.push(Pending::new(arena, [start, value, value, arena.len()]));
                 }
+                Change::Forget(garbage) => self.forget(store, &garbage)?,
             }
         }
+        Ok(())
+    }
+
+    fn forget(&mut self, store: &Store, garbage: &Garbage) -> Result<()> {
+        // A replica that is catching up may have been given the version in this very batch.
+        if !self.versions.is_empty() {
+            self.settle(store)?;
+        }
+        let position = layout::position(&garbage.key, garbage.written);
+        self.steps.delete_cf(store.family(Family::History), &position);
+        self.steps.delete_cf(store.family(Family::Sample), &position);
+        if garbage.is_head {
+            self.steps.delete_cf(store.family(Family::Heads), &*garbage.key);
+        }
+        self.forgotten += (position.len() + garbage.bytes) as u64;
         Ok(())
     }
 
@@ -133,7 +151,7 @@ impl Batch {
 
     /// Moves the gathered changes into `steps`.
     fn settle(&mut self, store: &Store) -> Result<()> {
-        let Self { steps, arena, versions, records } = self;
+        let Self { steps, arena, versions, records, .. } = self;
         for pending in [&mut *versions, &mut *records] {
             pending.sort_unstable_by(|a, b| {
                 a.rank.cmp(&b.rank).then_with(|| (a.key(arena), a.key).cmp(&(b.key(arena), b.key)))

@@ -183,7 +183,7 @@ impl Engine for DiskEngine {
         let (store, batch) = (&*self.store, &mut *self.batch.lock());
         for write in writes {
             match write {
-                Write::Changes(encoded) => batch.changes(encoded)?,
+                Write::Changes(encoded) => batch.changes(store, encoded)?,
                 Write::State(range, state) => {
                     batch.state(store, *range, state.as_deref());
                 }
@@ -194,6 +194,10 @@ impl Engine for DiskEngine {
             }
         }
         batch.commit(store)?;
+        if batch.forgotten >= reclaim::SLACK {
+            batch.forgotten = 0;
+            self.reclaimer.note_clear();
+        }
         for write in writes {
             match write {
                 Write::Pin(view) => drop(self.views.lock().insert(*view, View::of(&self.store))),
@@ -229,6 +233,9 @@ impl Engine for DiskEngine {
                 self.look_up(|data| data.history(key, *at, *above, *limit)).map(Answer::History)
             }
             Query::Scan { span, at, kind } => self.view().scan(span, *at, *kind),
+            Query::Garbage { span, horizon, max_bytes } => {
+                self.view().garbage(span, *horizon, *max_bytes)
+            }
             Query::Measure(span) => self.view().measure(span).map(Answer::Size),
             Query::Export { view, span, resume, max_bytes } => {
                 let view = self.views.lock().get(view).cloned();

@@ -1,6 +1,6 @@
-//! Getting back the space of ranges that have left.
+//! Getting back the space of ranges that have left, and of versions that were collected.
 //!
-//! Old history lies in large files that compaction may not touch for weeks. So after a `Clear` we
+//! Old history lies in large files that compaction may not touch for weeks. So after either we
 //! compare the files with what the sample says they should hold, and rewrite them if a third or more
 //! is garbage.
 
@@ -20,7 +20,7 @@ use super::{Store, engine_error, layout::Family, view::View};
 use crate::io_error;
 
 /// Less garbage than this is never worth it.
-const SLACK: u64 = 8 << 20;
+pub const SLACK: u64 = 8 << 20;
 
 pub struct Reclaimer {
     store: Arc<Store>,

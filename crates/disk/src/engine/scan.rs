@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use tally_storage::{
-    Answer, Result,
+    Answer, Result, Sieve,
     summary::{Checksum, Gathered},
 };
 use tally_types::{Key, Position, ScanKind, Span, Timestamp};
@@ -22,7 +22,8 @@ impl View {
     pub fn scan(&self, span: &Span, at: Timestamp, kind: ScanKind) -> Result<Answer> {
         let mut gathered = match kind {
             ScanKind::Sum => Gathered::Sums(BTreeMap::new()),
-            ScanKind::Rows(limit) => Gathered::Rows(Vec::new(), limit),
+            ScanKind::Rows(limit) => Gathered::Rows(Vec::new(), limit, 0),
+            ScanKind::LastChange(_) => Gathered::LastChange(Timestamp::ZERO),
             ScanKind::Checksum => return self.checksum(span, at),
         };
         let next = self.gather(span, at, &mut gathered)?;
@@ -54,11 +55,27 @@ impl View {
         Ok(None)
     }
 
+    pub fn garbage(&self, span: &Span, horizon: Timestamp, max_bytes: usize) -> Result<Answer> {
+        let mut sieve = Sieve::new(&span.start, horizon, max_bytes);
+        let mut history = self.cursor(Family::History, span);
+        while let Some((position, value)) = history.item()? {
+            let Position { key, at } = layout::read_position(position)?;
+            if let Some(next) = sieve.add(&key, &layout::read_version(&key, at, value)?.head) {
+                return Ok(sieve.finish(Some(next)));
+            }
+            history.advance();
+        }
+        Ok(sieve.finish(None))
+    }
+
     fn checksum(&self, span: &Span, at: Timestamp) -> Result<Answer> {
         let (mut checksum, mut items) = (Checksum::up_to(at), self.items(span));
-        for _ in 0..STEP / 2 {
+        for passed in 0u32.. {
             let Some(item) = items.peek()? else { break };
             let Position { key, at: written } = &item.position;
+            if passed >= STEP / 2 && checksum.may_stop_at(key) {
+                break;
+            }
             if item.family == Family::History {
                 checksum.add_version(key, &layout::read_version(key, *written, item.value)?);
             } else {

@@ -63,7 +63,7 @@ pub fn scan(
     kind: ScanKind,
 ) -> tally_storage::Result<Scanned> {
     let (mut sums, mut rows, mut checksum) = (BTreeMap::<_, (u64, i128)>::new(), Vec::new(), 0u64);
-    let mut start = Some(span.start.clone());
+    let (mut start, mut last) = (Some(span.start.clone()), Timestamp::ZERO);
     while let Some(from) = start {
         let rest = Span { start: from, end: span.end.clone() };
         let answer = engine.query(&Query::Scan { span: rest.clone(), at, kind })?;
@@ -79,6 +79,7 @@ pub fn scan(
                 rows.extend(piece);
             }
             Scanned::Checksum(piece) => checksum = checksum.wrapping_add(piece),
+            Scanned::LastChange(piece) => last = last.max(piece),
         }
         start = next;
     }
@@ -86,6 +87,7 @@ pub fn scan(
         ScanKind::Sum => Gathered::Sums(sums).finish(),
         ScanKind::Rows(_) => Scanned::Rows(rows),
         ScanKind::Checksum => Scanned::Checksum(checksum),
+        ScanKind::LastChange(_) => Scanned::LastChange(last),
     })
 }
 

@@ -166,6 +166,9 @@ impl Node {
             _ if !ahead.is_zero() => {
                 self.postpone(now + ahead, Postponed { caller, request, arrived })
             }
+            Request::Scan { .. } if request.is_prompt_scan() => {
+                self.with(range, |replica, host| replica.serve(caller, request, host));
+            }
             Request::Scan { .. } if now - arrived > LONGEST_SCAN_WAIT => {
                 self.reject(caller, Rejection::Unavailable);
             }
@@ -270,6 +273,7 @@ impl Node {
                 self.reply(caller, result, reveals);
             }
             Effect::ReadPast(caller, past) => self.read_past(caller, past),
+            Effect::ScanPast(caller, scan) => self.scan_past(caller, *scan),
             Effect::Ask(question, request) => {
                 self.send(request, ERRAND_DEADLINE, Errand::Tenure(tenure, question))
             }
@@ -279,6 +283,11 @@ impl Node {
             }
             Effect::LoadRecord(id) => {
                 self.queries.ask(0, Query::Record(id.clone()), Job::Load(tenure, id))
+            }
+            Effect::FindGarbage(span, horizon) => {
+                let (span, max_bytes) = (*span, self.config.limits.chunk_bytes / 4);
+                let job = Job::Load(tenure, span.start.key.clone());
+                self.queries.ask(0, Query::Garbage { span, horizon, max_bytes }, job)
             }
             Effect::Timed(laps) => {
                 self.stopwatch.durable(laps, self.host.uptime, self.monitor.believed(self.reading))

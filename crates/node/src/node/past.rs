@@ -1,9 +1,10 @@
 //! Reads of what can no longer change, which any replica answers from its engine.
 
 use tally_storage::{Answer, Query};
-use tally_txn::{Caller, Past};
+use tally_txn::{Caller, Past, PastScan};
 use tally_types::{
-    Position, RangeId, Rejection, Request, Response, ScanKind, Span, Timestamp, When,
+    COLLECTED_PREFIX, Position, RangeId, Rejection, Request, Response, ScanKind, Scanned, Span,
+    Timestamp, When, is_collected,
     probe::{Bug, planted, reached},
 };
 
@@ -25,6 +26,8 @@ pub(super) struct PastRead {
     limit: u32,
     /// Where the range ends, if the read would have gone on beyond that.
     beyond: Option<Position>,
+    /// Whether it reads rows that lose their old versions.
+    collected: bool,
 }
 
 impl Node {
@@ -42,8 +45,9 @@ impl Node {
         let (key, when, limit) = match request {
             Request::Read { key, when } => (key, *when, None),
             Request::History { key, when, limit } => (key, *when, Some(*limit)),
-            Request::Scan { span, at, kind } if *at <= safe => {
-                self.scan(range, caller, span, *at, *kind, index);
+            Request::Scan { span: wanted, at, kind } if *at <= safe => {
+                let (span, until) = ((**wanted).clone(), span.end.clone());
+                self.scan(range, caller, PastScan { span, until, at: *at, kind: *kind }, index);
                 return true;
             }
             _ => return false,
@@ -75,6 +79,23 @@ impl Node {
         }
     }
 
+    /// The same for a scan.
+    pub(super) fn scan_past(&mut self, caller: Caller, scan: PastScan) {
+        let Position { key, at } = &scan.span.start;
+        match self.replicas.find(key, *at).map(|hosted| hosted.replica.state()) {
+            Some(state) => self.scan(state.descriptor.id, caller, scan, state.applied.index),
+            None => self.reject(caller, Rejection::Unavailable),
+        }
+    }
+
+    /// The lowest timestamp at which a range's collected rows may be read. The window counts even
+    /// where nothing has been collected yet, so that a read does not work only by luck.
+    fn horizon(&self, range: RangeId) -> Timestamp {
+        let collected = self.replicas.get(range).map(|hosted| hosted.replica.state().horizon);
+        let window = self.host.clock.map(|clock| clock.earliest - self.host.retention);
+        collected.max(window).unwrap_or_default()
+    }
+
     fn read_row(
         &mut self,
         range: RangeId,
@@ -87,26 +108,26 @@ impl Node {
         let beyond = (end.key == key).then(|| end.clone());
         let above = beyond.as_ref().map_or(Timestamp::ZERO, |end| end.at);
         let limit = limit.map(|limit| limit.clamp(1, LONGEST_PAGE));
+        let collected = is_collected(&key);
         let query = match limit {
             Some(limit) => Query::History { key, at, above, limit },
             None => Query::HeadAt { key, at },
         };
-        let read =
-            PastRead { caller, shape: hosted.shape(), at, limit: limit.unwrap_or(0), beyond };
+        let read = PastRead {
+            caller,
+            shape: hosted.shape(),
+            at,
+            limit: limit.unwrap_or(0),
+            beyond,
+            collected,
+        };
         self.start_read(read, query, index);
     }
 
-    fn scan(
-        &mut self,
-        range: RangeId,
-        caller: Caller,
-        wanted: &Span,
-        at: Timestamp,
-        kind: ScanKind,
-        index: u64,
-    ) {
+    fn scan(&mut self, range: RangeId, caller: Caller, scan: PastScan, index: u64) {
+        let PastScan { span: wanted, until, at, kind } = scan;
         let Some(hosted) = self.replicas.get(range) else { return };
-        let end = &hosted.replica.descriptor().span.end;
+        let end = (&hosted.replica.descriptor().span.end).min(&until);
         let beyond = (*end < wanted.end).then(|| end.clone());
         let end = end.min(&wanted.end).max(&wanted.start).clone();
         let kind = if let ScanKind::Rows(rows) = kind {
@@ -114,9 +135,11 @@ impl Node {
         } else {
             kind
         };
-        let query = Query::Scan { span: Span { start: wanted.start.clone(), end }, at, kind };
+        let span = Span { start: wanted.start, end };
+        let collected = span.overlaps(&Span::of_prefix(COLLECTED_PREFIX));
+        let query = Query::Scan { span, at, kind };
         self.start_read(
-            PastRead { caller, shape: hosted.shape(), at, limit: 0, beyond },
+            PastRead { caller, shape: hosted.shape(), at, limit: 0, beyond, collected },
             query,
             index,
         );
@@ -144,13 +167,19 @@ impl Node {
     }
 
     pub(super) fn finish_read(&mut self, read: PastRead, answer: Answer) {
-        let PastRead { caller, shape, at, limit, beyond } = read;
+        let PastRead { caller, shape, at, limit, beyond, collected } = read;
         self.queries.reads -= 1;
         if !self.replicas.still(shape) {
             // The data may have been cleared under the query.
             reached("replica changed under a read");
             let routes = self.routes_around(shape.range);
             return self.reject(caller, Rejection::Redirect(routes));
+        }
+        // The horizon is looked at only now, since versions may have gone under the query.
+        let horizon = if collected { self.horizon(shape.range) } else { Timestamp::ZERO };
+        if at < horizon && !planted(Bug::ReadBelowHorizon) {
+            reached("read below the horizon");
+            return self.reject(caller, Rejection::too_old(horizon));
         }
         let (reveals, response) = match answer {
             Answer::Head(head) => (head.changed_by(at), Response::Row { at, head }),
@@ -161,7 +190,13 @@ impl Node {
                 let newest = versions.first().map(|first| first.head.written).unwrap_or_default();
                 (newest, Response::History { at, versions, next })
             }
-            Answer::Scanned { result, next } => {
+            Answer::Scanned { mut result, next } => {
+                if let (Scanned::LastChange(last), Some(hosted)) =
+                    (&mut result, self.replicas.get(shape.range))
+                {
+                    // A row that was deleted before then may have left no trace.
+                    *last = hosted.replica.state().horizon.max(*last);
+                }
                 (at, Response::Scanned { result, next: next.or(beyond).map(Box::new) })
             }
             _ => return self.reject(caller, Rejection::Unavailable),

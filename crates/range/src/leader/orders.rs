@@ -5,7 +5,8 @@
 
 use tally_txn::Caller;
 use tally_types::{
-    MERGE_LIMIT, NodeId, Position, RangeId, Rejection, Request, Reshape, Size, Uptime, wire,
+    MERGE_LIMIT, NodeId, Position, RangeId, Rejection, Request, Reshape, Size, Timestamp, Uptime,
+    is_collected, wire,
 };
 
 use super::lease::Lease;
@@ -93,6 +94,9 @@ impl Outlook<'_> {
             true if pinned && !descriptor.pinned => Step::Log(Command::Pin),
             true => Step::Done,
             false if descriptor.id == RangeId::DIRECTORY => invalid("the directory never splits"),
+            false if at.at != Timestamp::MAX && is_collected(&at.key) => {
+                invalid("a history that is collected stays whole")
+            }
             // An earlier copy of this order may have used the id, for a range since merged away.
             false if id <= self.state.retired => invalid("the new range's id may have been used"),
             false => Step::Log(Command::Split { at: at.clone(), id, pinned }),

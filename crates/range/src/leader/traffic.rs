@@ -30,6 +30,7 @@ impl Traffic {
     pub fn note(&mut self, request: &Request, span: &Span) {
         match request {
             Request::Read { key, .. } | Request::History { key, .. } => self.count(key, 1),
+            Request::Scan { span, .. } => self.count(&span.start.key, WRITE),
             Request::Write(op) | Request::Prepare { op, .. } => self.count(&op.key, WRITE),
             Request::Commit(transaction) => {
                 let before = self.units;

@@ -63,6 +63,7 @@ impl Replica {
                 // Bounds change only between tenures, so this checks them for every key inside.
                 assert_eq!(state.opened, Some(opened), "work of a tenure that is not open");
                 state.high = state.high.max(redo.high);
+                state.horizon = state.horizon.max(redo.horizon);
                 let changes = redo.apply_to(&mut state.locks);
                 if !changes.is_empty() {
                     host.out.engine.push(Write::Changes(changes));

@@ -11,9 +11,10 @@ use crate::{
 impl Replica {
     /// Call every [`BEAT`](crate::timing::BEAT). Lets up to `evict` idle rows go.
     pub fn sweep(&mut self, evict: usize, host: &mut Host) {
-        let written = self.written(host);
+        let (written, retention) = (self.written(host), host.retention);
         let safe = self.act(host).map(|(tenure, mut turn)| {
             tenure.shrink(written, evict);
+            tenure.collect(&turn, retention);
             tenure.sweep(&mut turn)
         });
         if let Some(leader) = &mut self.leader {

@@ -46,6 +46,7 @@ impl Replica {
             | Request::Prepare { .. }
             | Request::Read { .. }
             | Request::History { .. }
+            | Request::Scan { .. }
             | Request::Find(_)
                 if leader.congested =>
             {

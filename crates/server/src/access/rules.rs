@@ -44,7 +44,7 @@ pub const OPERATIONS: &[(&str, &str, Permission)] = &[
     ("POST /v1/admin/tokens/revoke",              "Tokens/RevokeToken",         Administer),
 ];
 
-/// What a routing client's call needs. [`tally_ledger::admit`] says which calls there are at all.
+/// What a routing client's call needs. [`tally_kv::admit`] says which calls there are at all.
 pub fn of_request(request: &Request) -> Permission {
     match request {
         Request::Commit(_) | Request::Write(_) => Write,

@@ -97,7 +97,7 @@ impl Caller {
         if !self.role.may(need) {
             return Err(Rejection::Denied(Denial::Forbidden));
         }
-        tally_ledger::admit(request).map_err(|invalid| Rejection::Invalid(invalid.to_string()))?;
+        tally_kv::admit(request).map_err(|invalid| Rejection::Invalid(invalid.to_string()))?;
         if need == Permission::Administer
             && let Directory(request) = request
             && let DirectoryRequest::Order(order) = &**request

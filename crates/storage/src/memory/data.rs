@@ -9,7 +9,7 @@ use tally_types::{
 };
 
 use crate::{
-    Answer, Change, Error, Result, Write, chunk,
+    Answer, Change, Error, Garbage, Result, Sieve, Write, chunk,
     summary::{self, Checksum, Gathered},
 };
 
@@ -78,6 +78,12 @@ impl Data {
             Change::Record(key, record) => {
                 self.items.insert((Position::of(key), Kind::Record), Item::Record(record));
             }
+            Change::Forget(Garbage { key, written, is_head, .. }) => {
+                if is_head {
+                    self.items.remove(&(Position::of(key.clone()), Kind::Head));
+                }
+                self.items.remove(&(Position { key, at: written }, Kind::Version));
+            }
         }
     }
 
@@ -119,7 +125,8 @@ impl Data {
     pub fn scan(&self, span: &Span, at: Timestamp, kind: ScanKind) -> Answer {
         let mut gathered = match kind {
             ScanKind::Sum => Gathered::Sums(BTreeMap::new()),
-            ScanKind::Rows(limit) => Gathered::Rows(Vec::new(), limit),
+            ScanKind::Rows(limit) => Gathered::Rows(Vec::new(), limit, 0),
+            ScanKind::LastChange(_) => Gathered::LastChange(Timestamp::ZERO),
             ScanKind::Checksum => return self.checksum(span, at),
         };
         let headless = (span.start.at != Timestamp::MAX).then_some(&span.start.key);
@@ -139,16 +146,26 @@ impl Data {
 
     fn checksum(&self, span: &Span, at: Timestamp) -> Answer {
         let mut checksum = Checksum::up_to(at);
-        let mut items = self.versions_and_records(span);
-        for (position, item) in items.by_ref().take(SCAN_STEP) {
+        for (passed, (position, item)) in self.versions_and_records(span).enumerate() {
+            if passed >= SCAN_STEP && checksum.may_stop_at(&position.key) {
+                return Answer::Scanned { result: checksum.finish(), next: Some(position.clone()) };
+            }
             match item {
                 Item::Version(version) => checksum.add_version(&position.key, version),
                 Item::Record(record) => checksum.add_record(&position.key, record),
                 Item::Head(_) => {}
             }
         }
-        let next = items.next().map(|(position, _)| position.clone());
-        Answer::Scanned { result: checksum.finish(), next }
+        Answer::Scanned { result: checksum.finish(), next: None }
+    }
+
+    pub fn garbage(&self, span: &Span, horizon: Timestamp, max_bytes: usize) -> Answer {
+        let mut sieve = Sieve::new(&span.start, horizon, max_bytes);
+        let next = self.versions_and_records(span).find_map(|(position, item)| match item {
+            Item::Version(version) => sieve.add(&position.key, &version.head),
+            _ => None,
+        });
+        sieve.finish(next)
     }
 
     pub fn measure(&self, span: &Span) -> Size {

@@ -96,6 +96,7 @@ impl Engine for MemoryEngine {
                 Answer::History(versions.take(*limit as usize).cloned().collect())
             }
             Query::Scan { span, at, kind } => data.scan(span, *at, *kind),
+            Query::Garbage { span, horizon, max_bytes } => data.garbage(span, *horizon, *max_bytes),
             Query::Measure(span) => Answer::Size(data.measure(span)),
             Query::Export { view, span, resume, max_bytes } => match views.get(view) {
                 Some(view) => view.export(span, resume.as_deref(), *max_bytes)?,

@@ -2,9 +2,9 @@
 
 use std::sync::Arc;
 
-use tally_types::{Attempt, Key, Request, Timestamp, Transaction, Uptime, Verdict};
+use tally_types::{Attempt, Key, Outcome, Request, Span, Timestamp, Transaction, Uptime, Verdict};
 
-use super::Ground;
+use super::{Ground, Recheck};
 use crate::{
     locks::Claim,
     outbox::{Asked, Ballot, Effect, Laps, Question},
@@ -17,6 +17,10 @@ enum Phase {
     Local(Arc<Transaction>),
     /// The claim is in this log entry, and the other rows have been asked.
     Remote(u64),
+    /// The other rows have been asked with no claim, since their intents alone will not commit it.
+    Unclaimed(Arc<Transaction>),
+    /// Every row has voted, and the spans that it scanned are being read again.
+    Rechecking,
     /// An earlier tenure logged the claim, and may have told the client that it committed.
     Recovery,
 }
@@ -28,7 +32,9 @@ pub(super) struct Round {
     /// Votes asked for and not yet had.
     missing: usize,
     /// The highest prepare timestamp so far.
-    pub highest: Timestamp,
+    highest: Timestamp,
+    /// A refusal that counts only if the other votes show that the transaction's reads were good.
+    pub refused: Option<Box<(Timestamp, Outcome)>>,
     began: Uptime,
     /// When this range's rows were prepared, once they are.
     locked: Uptime,
@@ -57,7 +63,8 @@ impl Round {
         let rows = transaction.ops.iter().map(|op| op.key.clone()).collect();
         let claim = Claim { attempt, memo: transaction.memo.clone(), rows };
         let (phase, began, locked) = (Phase::Local(transaction), turn.uptime, Uptime::MAX);
-        let mut round = Self { claim, phase, missing, highest: attempt.0, began, locked };
+        let mut round =
+            Self { claim, phase, missing, highest: attempt.0, refused: None, began, locked };
         round.ask_others(ground);
         round
     }
@@ -68,19 +75,45 @@ impl Round {
         }
         let (missing, highest) = (claim.rows.len(), claim.attempt.0);
         let now = ground.turn.uptime;
-        Self { claim, phase: Phase::Recovery, missing, highest, began: now, locked: now }
+        Self {
+            claim,
+            phase: Phase::Recovery,
+            missing,
+            highest,
+            refused: None,
+            began: now,
+            locked: now,
+        }
     }
 
     pub fn is_recovery(&self) -> bool {
         matches!(self.phase, Phase::Recovery)
     }
 
-    /// Counts a row as prepared, and returns whether all of them now are.
-    pub fn count(&mut self, prepared: Timestamp, ground: &mut Ground) -> bool {
+    /// Counts a vote, and returns the outcome if it was the last.
+    pub fn count(
+        &mut self,
+        prepared: Timestamp,
+        ground: &mut Ground,
+    ) -> Option<(Timestamp, Outcome)> {
         self.highest = self.highest.max(prepared);
         self.missing -= 1;
         self.ask_others(ground);
-        self.missing == 0
+        self.recheck(ground);
+        let committed = (self.highest, Outcome::Committed);
+        (self.missing == 0).then(|| self.refused.take().map_or(committed, |refused| *refused))
+    }
+
+    /// Once every row has voted the commit timestamp is known, and spans can be read at it.
+    fn recheck(&mut self, ground: &mut Ground) {
+        let (Phase::Unclaimed(transaction), 0) = (&self.phase, self.missing) else { return };
+        let scanned = transaction.scanned.as_ref().expect("only then is there no claim");
+        for Span { start, end } in scanned.spans.iter().cloned() {
+            let (id, attempt) = (transaction.id.clone(), self.claim.attempt);
+            let ballot = Ballot { id, attempt, op: 0, row: start.key.clone() };
+            Recheck { ballot, read: scanned.at, at: self.highest, end }.ask(start, ground.out);
+        }
+        (self.missing, self.phase) = (scanned.spans.len(), Phase::Rechecking);
     }
 
     /// Once this range's rows are prepared, claims the id and asks the rest, in the same breath.
@@ -102,7 +135,9 @@ impl Round {
                 out.at_once(Effect::Ask(question, prepare));
             }
         }
-        if self.missing > 0 {
+        if transaction.scanned.is_some() {
+            self.phase = Phase::Unclaimed(transaction.clone());
+        } else if self.missing > 0 {
             out.draft.locks.claim(id, &self.claim);
             self.phase = Phase::Remote(out.draft.so_far());
         }
@@ -111,7 +146,7 @@ impl Round {
     /// The log entry whose commit, with every vote in, commits the transaction without its record.
     pub fn claimed_in(&self) -> Option<u64> {
         match self.phase {
-            Phase::Local(_) => None,
+            Phase::Local(_) | Phase::Unclaimed(_) | Phase::Rechecking => None,
             Phase::Remote(index) => Some(index),
             Phase::Recovery => Some(0),
         }
@@ -124,14 +159,14 @@ impl Round {
 
     /// Gives up the claim and tells the rows. A record, if there is to be one, is in the draft.
     pub fn end(self, id: &Key, verdict: Verdict, Ground { span, rows, turn, out }: &mut Ground) {
-        let (claimed, attempt) = (self.claimed_in().is_some(), self.claim.attempt);
-        if claimed {
+        let (asked, attempt) = (!matches!(self.phase, Phase::Local(_)), self.claim.attempt);
+        if self.claimed_in().is_some() {
             out.draft.locks.unclaim(id);
         }
         for key in self.claim.rows {
             if span.contains_key(&key) {
                 rows.resolve(turn, &key, attempt, verdict, out);
-            } else if claimed {
+            } else if asked {
                 // A row that settled any sooner could be found bare by a recovery, and abort it.
                 out.once_durable(Effect::Tell(Request::Resolve { key, attempt, verdict }));
             }

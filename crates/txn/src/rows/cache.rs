@@ -4,7 +4,7 @@ use std::hash::BuildHasher;
 
 use foldhash::fast::FixedState;
 
-use tally_types::{Head, Key, Map, Timestamp, probe::reached};
+use tally_types::{Head, Key, Map, Timestamp, is_collected, probe::reached};
 
 use super::Waiter;
 use crate::{
@@ -40,11 +40,18 @@ pub(super) struct Cache {
     shards: [Map<Key, Cached>; SHARDS],
     /// The shard that was swept last.
     hand: usize,
+    /// The rows whose values may be large, which are not worth their room once they are idle.
+    bulky: Vec<Key>,
+}
+
+fn shard(key: &Key) -> usize {
+    // Another seed than the maps' own, or each shard would use few of its buckets.
+    FixedState::with_seed(1).hash_one(key) as usize % SHARDS
 }
 
 impl Default for Cache {
     fn default() -> Self {
-        Self { shards: std::array::from_fn(|_| Map::default()), hand: 0 }
+        Self { shards: std::array::from_fn(|_| Map::default()), hand: 0, bulky: Vec::new() }
     }
 }
 
@@ -53,24 +60,22 @@ impl Cache {
         self.shards.iter().map(Map::len).sum()
     }
 
-    fn shard(&mut self, key: &Key) -> &mut Map<Key, Cached> {
-        // Another seed than the maps' own, or each shard would use few of its buckets.
-        &mut self.shards[FixedState::with_seed(1).hash_one(key) as usize % SHARDS]
-    }
-
     pub fn get(&mut self, key: &Key) -> Option<&mut Cached> {
-        self.shard(key).get_mut(key)
+        self.shards[shard(key)].get_mut(key)
     }
 
     /// The row, which starts loading if it is new here.
     pub fn fetch(&mut self, key: &Key, out: &mut Outbox) -> &mut Cached {
-        self.shard(key).entry(key.clone()).or_insert_with(|| {
+        self.shards[shard(key)].entry(key.clone()).or_insert_with(|| {
             out.at_once(Effect::LoadRow(key.clone()));
+            if is_collected(key) {
+                self.bulky.push(key.clone());
+            }
             Cached::default()
         })
     }
 
-    /// Evicts up to `count` rows that the engine and the range's own floor can stand in for.
+    /// Evicts bulky rows, and up to `count` others, that the engine and the range's own floor can stand in for.
     /// That floor trails the clock, so rows in use stay.
     pub fn evict(&mut self, mut count: usize, floor: Timestamp, written: u64) {
         let is_idle = |_: &Key, row: &mut Cached| {
@@ -79,6 +84,14 @@ impl Cache {
                 && row.floor <= floor
                 && row.changed_in <= written
         };
+        self.bulky.retain(|key| {
+            let rows = &mut self.shards[shard(key)];
+            let stays = rows.get_mut(key).is_some_and(|row| !is_idle(key, row));
+            if !stays {
+                rows.remove(key);
+            }
+            stays
+        });
         for _ in 0..SHARDS {
             if count == 0 {
                 break;

@@ -5,7 +5,7 @@ use tally_types::{
     probe::{Bug, planted},
 };
 
-use crate::outbox::{Ballot, Caller, Effect, Outbox, Past};
+use crate::outbox::{Ballot, Caller, Effect, Outbox, Past, PastScan};
 
 /// A request that waits in a row's timeline.
 #[derive(Debug)]
@@ -18,14 +18,38 @@ pub(super) struct Waiter {
 pub(super) enum Work {
     Read(Reader),
     Write(Box<(Writer, Op)>),
+    Scan(Caller, Box<PastScan>),
 }
 
 impl Work {
     /// Ends the request with nothing done.
     pub fn give_up(self, rejection: Rejection, out: &mut Outbox) {
         match self {
-            Self::Read(reader) => out.reject(reader.caller, rejection),
+            Self::Read(Reader { caller, .. }) | Self::Scan(caller, _) => {
+                out.reject(caller, rejection)
+            }
             Self::Write(write) => write.0.give_up(rejection, out),
+        }
+    }
+
+    /// Whether it is part of an attempt, which may be holding other rows while it waits.
+    pub fn may_deadlock(&self) -> bool {
+        match self {
+            Self::Read(_) => false,
+            Self::Write(_) => true,
+            Self::Scan(_, scan) => scan.attempt().is_some(),
+        }
+    }
+
+    /// Has its attempt abort, and let go of those rows.
+    pub fn give_way(self, out: &mut Outbox) {
+        match self {
+            Self::Read(_) => unreachable!("a read holds nothing"),
+            Self::Write(write) => write.0.vote(Vote::Unprepared, out),
+            Self::Scan(caller, _) => {
+                let vote = Ok(Response::Vote(Vote::Unprepared));
+                out.at_once(Effect::Reply(caller, vote, Timestamp::ZERO));
+            }
         }
     }
 }
@@ -39,8 +63,14 @@ pub(crate) struct Reader {
 
 impl Reader {
     /// Answers for `at`, given that every intent at or below it has settled into `head`.
-    pub(super) fn answer(self, key: &Key, at: Timestamp, head: &Head) -> Effect {
-        if self.limit.is_some() || head.written > at {
+    pub(super) fn answer(
+        self,
+        key: &Key,
+        at: Timestamp,
+        head: &Head,
+        horizon: Timestamp,
+    ) -> Effect {
+        if self.limit.is_some() || head.written.max(horizon) > at {
             return Effect::ReadPast(self.caller, Past { key: key.clone(), at, limit: self.limit });
         }
         let revealed =

@@ -1,0 +1,93 @@
+//! Users' own keys: reads at a timestamp, and commits. Transactions are made of these.
+
+use futures::{StreamExt, TryStreamExt, stream};
+use tally_kv::{Commit, Ending, KeyRange, keys};
+use tally_ledger::{AsOf, Error, Invalid, MAX_PAGE};
+use tally_types::{Order, Position, Request, Response, ScanKind, Scanned, Timestamp, When};
+
+use crate::{Client, Cluster, Via, cluster::WINDOW};
+
+/// A page goes on into the next range only while it is smaller than this.
+const PAGE_BYTES: usize = 1 << 20;
+
+/// The start of a range of keys.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Page {
+    /// Keys and their values, in order.
+    pub items: Vec<(Vec<u8>, Vec<u8>)>,
+    /// What has not been looked at, which may turn out to hold nothing.
+    pub rest: Option<KeyRange>,
+}
+
+impl<C: Cluster> Client<C> {
+    /// Reads a key.
+    pub async fn get(&self, key: &[u8], when: When) -> Result<AsOf<Option<Vec<u8>>>, Error> {
+        let Response::Row { at, head } =
+            self.call(Request::Read { key: keys::row(key)?, when }).await?
+        else {
+            return Err(Error::Unintelligible);
+        };
+        Ok(AsOf { timestamp: at, value: head.row.map(|row| row.value.to_vec()) })
+    }
+
+    /// Reads keys at one moment, in the order given.
+    pub async fn get_many(
+        &self,
+        keys: &[Vec<u8>],
+        when: When,
+    ) -> Result<AsOf<Vec<Option<Vec<u8>>>>, Error> {
+        let first = keys.first().ok_or_else(|| Invalid::new("keys", "must not be empty"))?;
+        let AsOf { timestamp, value } = self.get(first, when).await?;
+        let rest = stream::iter(1..keys.len()).map(|i| self.get(&keys[i], When::At(timestamp)));
+        let rest: Vec<_> = rest.buffered(WINDOW).map_ok(|read| read.value).try_collect().await?;
+        Ok(AsOf { timestamp, value: [value].into_iter().chain(rest).collect() })
+    }
+
+    /// A timestamp above every commit acknowledged so far, from the range where `range` starts.
+    pub async fn snapshot(&self, range: &KeyRange) -> Result<Timestamp, Error> {
+        let start = range.span()?.unwrap_or_else(keys::span).start;
+        match self.call(Request::Clock(start)).await? {
+            Response::Clock(interval) => Ok(interval.latest),
+            _ => Err(Error::Unintelligible),
+        }
+    }
+
+    /// Reads the first `limit` keys of a range as of `at`, or fewer if they pass about a megabyte.
+    pub async fn page(&self, range: &KeyRange, at: Timestamp, limit: u32) -> Result<Page, Error> {
+        if !(1..=MAX_PAGE).contains(&limit) {
+            return Err(Invalid::new("limit", format!("must be 1 to {MAX_PAGE}")).into());
+        }
+        let user_key =
+            |key: &[u8]| keys::parse_row(key).map(Vec::from).ok_or(Error::Unintelligible);
+        let (mut items, mut bytes, mut rest) = (Vec::new(), 0, range.span()?);
+        while let Some(span) = rest.take_if(|_| bytes < PAGE_BYTES) {
+            let kind = ScanKind::Rows(limit - items.len() as u32);
+            let (Scanned::Rows(rows), more) = self.scan(span, at, kind, Via::Route).await? else {
+                return Err(Error::Unintelligible);
+            };
+            for (key, head) in rows {
+                let value = head.row.ok_or(Error::Unintelligible)?.value;
+                bytes += key.len() + value.len();
+                items.push((user_key(&key)?, value.to_vec()));
+            }
+            if let Some((last, _)) = items.get(limit as usize - 1) {
+                // No further, so that a transaction does not depend on keys that it never wanted.
+                let rest = range.from([last, &[0][..]].concat());
+                return Ok(Page { items, rest });
+            }
+            rest = more;
+        }
+        let next = rest.map(|span| user_key(&span.start.key)).transpose()?;
+        Ok(Page { items, rest: next.and_then(|next| range.from(next)) })
+    }
+
+    /// Sends a commit. Sending it again is safe, and is how an unknown outcome is found out.
+    pub async fn commit(&self, commit: &Commit) -> Result<Ending, Error> {
+        commit.ending(self.call(commit.request()).await?)
+    }
+
+    /// Returns once a range starts at `key`. It will not merge by itself.
+    pub async fn split_at_key(&self, key: &[u8]) -> Result<(), Error> {
+        self.order(Order::Split(Position::of(keys::row(key)?))).await
+    }
+}

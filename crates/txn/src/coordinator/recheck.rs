@@ -1,0 +1,54 @@
+//! Reading a scanned span again at the commit timestamp, range by range.
+
+use tally_types::{
+    Failure, Position, Refusal, Request, Response, ScanKind, Scanned, Span, Timestamp, Vote,
+    probe::{Bug, planted, reached},
+};
+
+use crate::outbox::{Asked, Ballot, Effect, Outbox, Question};
+
+/// The check of one span, which counts as one more vote.
+#[derive(Clone, Debug)]
+pub(crate) struct Recheck {
+    pub ballot: Ballot,
+    /// When the span was first read.
+    pub read: Timestamp,
+    /// The commit timestamp.
+    pub at: Timestamp,
+    pub end: Position,
+}
+
+impl Recheck {
+    pub fn ask(self, start: Position, out: &mut Outbox) {
+        let span = Box::new(Span { start, end: self.end.clone() });
+        let scan =
+            Request::Scan { span, at: self.at, kind: ScanKind::LastChange(self.ballot.attempt) };
+        out.at_once(Effect::Ask(Question(Asked::LastChange(Box::new(self))), scan));
+    }
+
+    /// Returns the span's vote, unless there is more of it to ask about.
+    pub fn hear(
+        self,
+        result: Result<Response, Failure>,
+        out: &mut Outbox,
+    ) -> Option<(Ballot, Result<Vote, Failure>)> {
+        let vote = match result {
+            Ok(Response::Scanned { result: Scanned::LastChange(last), next }) => match next {
+                // The answer was held until `at` had passed, so any later attempt will see it too.
+                _ if last > self.read && !planted(Bug::UncheckedScans) => {
+                    reached("scanned span changed");
+                    Ok(Vote::Refused(self.at, Refusal::Changed))
+                }
+                Some(next) if *next < self.end => {
+                    reached("scanned span checked in pieces");
+                    self.ask(*next, out);
+                    return None;
+                }
+                _ => Ok(Vote::Prepared(self.at)),
+            },
+            Ok(_) => Ok(Vote::Unprepared),
+            Err(failure) => Err(failure),
+        };
+        Some((self.ballot, vote))
+    }
+}

@@ -1,0 +1,63 @@
+//! Scans above the safe time, which only the leaseholder can let through.
+
+use tally_types::{
+    Attempt, Rejection, ScanKind, Uptime,
+    probe::{Bug, planted, reached},
+};
+
+use super::{MOST_WAITERS, Rows, Waiter, Work};
+use crate::{
+    Caller, Turn,
+    outbox::{Effect, Outbox, PastScan},
+};
+
+impl PastScan {
+    /// The attempt that is checking its reads, if it is one.
+    pub(super) fn attempt(&self) -> Option<Attempt> {
+        if let ScanKind::LastChange(attempt) = self.kind { Some(attempt) } else { None }
+    }
+}
+
+impl Rows {
+    /// Sees to it that nothing in the span will change at or below the scan's timestamp, which the
+    /// clock's `latest` has reached, and then leaves it to the engine. It was first tried at `since`.
+    pub fn scan(
+        &mut self,
+        turn: &Turn,
+        caller: Caller,
+        scan: Box<PastScan>,
+        since: Uptime,
+        out: &mut Outbox,
+    ) {
+        // Rows that do not exist yet have no floors of their own.
+        let (at, own) = (scan.at, scan.attempt());
+        if !planted(Bug::ScanLeavesNoFloor) {
+            self.floor = self.floor.max(at);
+        }
+        self.high = self.high.max(at);
+
+        let Self { held, cache, .. } = self;
+        let writes = held.iter().filter(|((attempt, key), held)| {
+            let intent = &held.intent;
+            let matters = intent.action.is_exclusive() && intent.prepared <= at;
+            matters && Some(*attempt) != own && scan.span.contains_key(key)
+        });
+        let undecided = writes.filter(|((_, key), _)| {
+            cache.get(key).expect("a row with an intent stays cached").timeline().blocks(at)
+        });
+        // The others have mostly settled by the time that the newest has.
+        let Some(((_, key), _)) = undecided.max_by_key(|(_, held)| held.intent.prepared) else {
+            return out.once_durable(Effect::ScanPast(caller, scan));
+        };
+        if self.waiters >= MOST_WAITERS {
+            return out.reject(caller, Rejection::Overloaded);
+        }
+        reached("scan waits for an intent");
+        let timeline = cache.get(key).expect("it was just looked at").timeline();
+        if own.is_some_and(|attempt| attempt < timeline.youngest) {
+            self.impatient.push_back((turn.uptime, key.clone(), at));
+        }
+        self.waiters += 1;
+        timeline.wait(at, Waiter { since, work: Work::Scan(caller, scan) });
+    }
+}
