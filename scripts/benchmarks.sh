@@ -25,6 +25,7 @@ The environment may set:
   DURATION    seconds measured in each case [20], after WARMUP seconds [3]
   SEED        picks the hot accounts, which are the same in every case [random]
   PATIENCE    seconds after which a case is abandoned [300 more than twice DURATION]
+  SECURE      if not empty, the lab uses TLS and tokens
   DETAIL      also print some of: timeline, threads, symbols (which needs perf)
 USAGE
     exit 2
@@ -130,7 +131,7 @@ work=$(mktemp -d)
 export TALLYDB_DIR=$work/lab
 trap 'lab down 2>/dev/null; rm -rf "$work"' EXIT
 trap 'exit 1' INT TERM
-lab up
+lab up ${SECURE:+--secure}
 
 for name in "$@"; do
     value=${name#*:}

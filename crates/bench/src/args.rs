@@ -6,6 +6,7 @@ use anyhow::{Context, ensure};
 use humantime::parse_duration;
 use serde::{Deserialize, Serialize};
 use tally_lab::Manifest;
+use tally_security::{CredentialArgs, Credentials};
 
 use crate::workload::{Mix, Plan, Trace, Workload};
 
@@ -22,6 +23,9 @@ pub struct Args {
     /// gRPC addresses of any cluster, in place of a lab
     #[arg(long, env = "TALLYDB_ADDRESS", value_delimiter = ',', value_name = "HOST:PORT")]
     pub address: Vec<String>,
+    #[command(flatten)]
+    #[allow(missing_docs, reason = "its fields are the flags")]
+    pub credentials: CredentialArgs,
     /// The traffic
     #[arg(long, value_enum, default_value = "standard")]
     pub workload: Workload,
@@ -124,6 +128,10 @@ impl Args {
     pub(crate) fn addresses(&self) -> anyhow::Result<Vec<String>> {
         let of_lab = |lab: Manifest| lab.nodes.iter().map(|node| node.grpc.to_string()).collect();
         Ok(self.lab()?.map_or_else(|| self.address.clone(), of_lab))
+    }
+
+    pub(crate) fn credentials(&self) -> anyhow::Result<Option<Credentials>> {
+        self.credentials.or(self.lab()?.map_or(Ok(None), |lab| lab.credentials())?)
     }
 
     pub(crate) fn warmup(&self) -> Duration {

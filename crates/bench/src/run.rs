@@ -135,7 +135,7 @@ pub fn assist(args: &Args, host: &str) -> anyhow::Result<()> {
     let (addresses, (file, _)) = (args.addresses()?, create_history(args)?);
     let history = HistoryFile::new(file.try_clone()?)?;
     let runtime = Builder::new_current_thread().enable_all().build()?;
-    let client = runtime.block_on(Client::connect(&addresses))?;
+    let client = runtime.block_on(Client::connect_as(&addresses, args.credentials()?))?;
     let stations = Station::all_of(seat.machine, args, &addresses, schedules)?;
     let origin = guest.start()?;
     let shift = Shift { args, origin: &origin, length, history: &history, ended: &Arc::default() };
@@ -194,7 +194,9 @@ impl Shift<'_> {
 
 /// Readies the cluster, and returns a patient client.
 async fn prepare(args: &Args, addresses: &[String], scope: &Scope) -> anyhow::Result<Client> {
-    let clients = try_join_all((0..SETUP_THREADS).map(|_| Client::connect(addresses))).await?;
+    let credentials = args.credentials()?;
+    let connect = |_| Client::connect_as(addresses, credentials.clone());
+    let clients = try_join_all((0..SETUP_THREADS).map(connect)).await?;
     let mut clients: Vec<_> = clients.iter().map(|it| it.with_timeout(PATIENCE / 4)).collect();
     let began = Instant::now();
     setup::split(&clients[0], scope.funded, args.ranges).await?;
@@ -237,7 +239,8 @@ impl Station {
     ) -> anyhow::Result<Self> {
         let runtime = Builder::new_current_thread().enable_all().build()?;
         let max_in_flight = args.max_in_flight.div_ceil(threads);
-        let settings = Settings { max_in_flight, ..Settings::default() };
+        let settings =
+            Settings { max_in_flight, credentials: args.credentials()?, ..Settings::default() };
         let count = (index..args.clients.map_or(threads, usize::from)).step_by(threads).count();
         let clients = runtime.block_on(async {
             let pool = Client::connect_with(addresses.to_vec(), settings).await?;

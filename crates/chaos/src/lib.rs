@@ -121,8 +121,8 @@ fn afflict(lab: &Lab, manifest: &Manifest, dir: &Path, args: &Args) -> anyhow::R
     };
     let runtime =
         tokio::runtime::Builder::new_multi_thread().worker_threads(1).enable_all().build()?;
-    let client =
-        runtime.block_on(Client::connect(manifest.nodes.iter().map(|it| it.grpc.to_string())))?;
+    let addresses = manifest.nodes.iter().map(|it| it.grpc.to_string());
+    let client = runtime.block_on(Client::connect_as(addresses, manifest.credentials()?))?;
     let mut nemesis = Nemesis::new(lab.clone(), manifest, seed);
     nemesis.skew_clocks()?;
 

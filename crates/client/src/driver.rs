@@ -11,7 +11,7 @@ use tokio::{
     time::{Instant, sleep_until},
 };
 
-use crate::Settings;
+use crate::{Credentials, Settings};
 
 const TICK: Duration = Duration::from_millis(10);
 
@@ -94,6 +94,7 @@ struct Shared {
     queue: Mutex<Queue>,
     wake: Notify,
     max_in_flight: usize,
+    credentials: Option<Credentials>,
 }
 
 impl Shared {
@@ -129,6 +130,10 @@ impl Lane {
         });
         shared.post_to(queue, Event::Open(tag));
         Self { shared, tag }
+    }
+
+    pub fn credentials(&self) -> Option<&Credentials> {
+        self.shared.credentials.as_ref()
     }
 
     pub fn sibling(&self) -> Self {
@@ -170,8 +175,13 @@ impl fmt::Debug for Lane {
 
 /// Starts a pool's task, and returns its first lane.
 pub(crate) fn start<T: Transport>(settings: Settings, transport: impl FnOnce(Inbox) -> T) -> Lane {
-    let max_in_flight = settings.max_in_flight;
-    let shared = Arc::new(Shared { queue: Mutex::default(), wake: Notify::new(), max_in_flight });
+    let (max_in_flight, credentials) = (settings.max_in_flight, settings.credentials.clone());
+    let shared = Arc::new(Shared {
+        queue: Mutex::default(),
+        wake: Notify::new(),
+        max_in_flight,
+        credentials,
+    });
     let lane = Lane::open(shared.clone());
     let driver = Driver {
         transport: transport(Inbox(shared.clone())),

@@ -105,6 +105,11 @@ impl Client {
         Self::over(Session { deadline: Some(deadline.into()), ..self.cluster.clone() })
     }
 
+    /// What it connected with.
+    pub fn credentials(&self) -> Option<&Credentials> {
+        self.cluster.lane.credentials()
+    }
+
     /// This client's redirects and look-ups so far, with those of its clones.
     pub async fn counters(&self) -> Counters {
         self.cluster.lane.counters().await

@@ -10,11 +10,13 @@ use std::{
 
 use parking_lot::RwLock;
 use serde::{Deserialize, Serialize};
+use tally_security::Identity;
 use tally_types::{Interval, NodeId, Now};
 
 use crate::{
     Drift, Reference, Sample, Tracker,
-    packet::{self, Answer, Question},
+    keys::{self, Key},
+    packet::{Answer, Question},
     uptime,
 };
 
@@ -52,6 +54,15 @@ pub struct Clock {
 impl Clock {
     /// Starts asking the time servers on behalf of `node`. There is no interval until most answer.
     pub fn start(node: NodeId, config: &Config) -> io::Result<Self> {
+        Self::start_as(node, config, None)
+    }
+
+    /// The same. With an `identity`, it believes only servers that the same authority has certified.
+    pub fn start_as(
+        node: NodeId,
+        config: &Config,
+        identity: Option<&Identity>,
+    ) -> io::Result<Self> {
         let mut servers = config.servers.clone();
         servers.sort();
         servers.dedup();
@@ -61,7 +72,9 @@ impl Clock {
         let drift = Drift { max_ppm: config.max_drift_ppm, silence_ppm: config.silence_ppm };
         let clock = Self::unfed(servers.len(), drift);
         for (index, address) in servers.into_iter().enumerate() {
-            let mut link = Link { node, address: address.clone(), socket: None };
+            let identity = identity.cloned();
+            let mut link =
+                Link { node, address: address.clone(), socket: None, identity, key: None };
             clock.feed(index, address, config.poll, move || link.ask())?;
         }
         Ok(clock)
@@ -137,22 +150,29 @@ impl Clock {
 struct Link {
     node: NodeId,
     address: String,
-    /// Dropped on any failure, so that the name is looked up again.
+    /// Dropped on any failure, so that the name is looked up again, and a new key is got.
     socket: Option<UdpSocket>,
+    identity: Option<Identity>,
+    key: Option<Key>,
 }
 
 impl Link {
     fn ask(&mut self) -> io::Result<Sample> {
         let socket = self.socket.take().map_or_else(|| self.connect(), Ok)?;
         let nonce = rand::random();
-        let question = Question { nonce, node: self.node }.encode();
+        let mut question = Question { nonce, node: self.node }.encode();
+        if let Some(key) = &self.key {
+            question = key.sign(question);
+        }
         let sent = uptime();
         socket.send(&question)?;
-        let mut buffer = [0; packet::SIZE + 1];
+        let mut buffer = [0; keys::SIZE + 1];
         while uptime() < sent + PATIENCE {
             let length = socket.recv(&mut buffer)?;
             let received = uptime();
-            if let Some(answer) = Answer::decode(&buffer[..length]).filter(|it| it.nonce == nonce) {
+            let datagram = &buffer[..length];
+            let packet = self.key.as_ref().map_or(Some(datagram), |key| key.open(datagram));
+            if let Some(answer) = packet.and_then(Answer::decode).filter(|it| it.nonce == nonce) {
                 self.socket = Some(socket);
                 return Ok(Sample { sent, received, interval: answer.interval });
             }
@@ -160,7 +180,13 @@ impl Link {
         Err(io::ErrorKind::TimedOut.into())
     }
 
-    fn connect(&self) -> io::Result<UdpSocket> {
+    fn connect(&mut self) -> io::Result<UdpSocket> {
+        if let Some(identity) = &self.identity {
+            // The old key is as good as ever, unless the server has restarted.
+            let key =
+                Key::fetch(&self.address, identity).or_else(|error| self.key.clone().ok_or(error));
+            self.key = Some(key?);
+        }
         let server = self.address.to_socket_addrs()?.next().ok_or(io::ErrorKind::NotFound)?;
         let any: IpAddr = if server.is_ipv4() {
             Ipv4Addr::UNSPECIFIED.into()

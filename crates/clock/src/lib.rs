@@ -20,12 +20,15 @@
 //! [`Drift::max_ppm`] of true time. A time daemon that slews the machine's clock slews uptime
 //! too, so limit it (chrony: `maxslewrate 100`). Leap seconds must be smeared upstream.
 //!
-//! What is left out: answers carry a nonce but no signature. The limit on ε, and comparing one
-//! node's interval with its peers', belong to the node.
+//! On a secure cluster every datagram is signed, with a key that came over mutual TLS (`keys.rs`).
+//!
+//! What is left out: the limit on ε, and comparing one node's interval with its peers', belong to
+//! the node.
 
 mod chrony;
 mod clock;
 mod fault;
+mod keys;
 mod packet;
 mod server;
 mod system;

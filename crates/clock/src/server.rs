@@ -3,16 +3,18 @@
 use std::{
     convert::Infallible,
     fs, io,
-    net::{SocketAddr, UdpSocket},
+    net::{TcpListener, UdpSocket},
     path::PathBuf,
     time::Duration,
 };
 
+use tally_security::Identity;
 use tally_types::{Interval, NodeId, Uptime};
 
 use crate::{
     Clock, Fault, Faults, Reference,
-    packet::{self, Answer, Question},
+    keys::{self, Keys},
+    packet::{Answer, Question},
     uptime,
 };
 
@@ -44,12 +46,19 @@ pub struct TimeServer {
     source: Source,
     uncertainty: Duration,
     faults: Option<FaultFile>,
+    keys: Option<Keys>,
 }
 
 impl TimeServer {
     /// A server that claims its source's ε, or `uncertainty` if that is more.
     pub fn new(socket: UdpSocket, source: Source, uncertainty: Duration) -> Self {
-        Self { socket, source, uncertainty, faults: None }
+        Self { socket, source, uncertainty, faults: None, keys: None }
+    }
+
+    /// Answers only the members of `identity`'s cluster, who get their keys from the same port by TCP.
+    pub fn secured(self, identity: &Identity) -> io::Result<Self> {
+        let listener = TcpListener::bind(self.socket.local_addr()?)?;
+        Ok(Self { keys: Some(Keys::offer(listener, identity)?), ..self })
     }
 
     /// Applies the [`Faults`] in this JSON file, and follows changes to it.
@@ -61,11 +70,14 @@ impl TimeServer {
 
     /// Answers until the socket fails, or the file of faults is gone, and with it the lab.
     pub fn serve(mut self) -> io::Result<Infallible> {
-        let mut buffer = [0; packet::SIZE + 1];
+        let mut buffer = [0; keys::SIZE + 1];
         self.socket.set_read_timeout(Some(RELOAD * 100))?;
         loop {
             match self.socket.recv_from(&mut buffer) {
-                Ok((length, from)) => self.answer(&buffer[..length], from),
+                Ok((length, from)) => {
+                    // An answer that cannot be sent is like one that is lost.
+                    let _ = self.reply(&buffer[..length]).map(|it| self.socket.send_to(&it, from));
+                }
                 Err(error) if is_transient(&error) => {}
                 Err(error) => return Err(error),
             }
@@ -76,13 +88,16 @@ impl TimeServer {
         }
     }
 
-    fn answer(&self, bytes: &[u8], from: SocketAddr) {
-        let Some(Question { nonce, node }) = Question::decode(bytes) else { return };
-        let fault = self.fault(node);
-        if let Some(interval) = self.source.read().and_then(|truth| fault.apply(truth)) {
-            // An answer that cannot be sent is like one that is lost.
-            let _ = self.socket.send_to(&Answer { nonce, interval }.encode(), from);
-        }
+    fn reply(&self, datagram: &[u8]) -> Option<Vec<u8>> {
+        let Some(keys) = &self.keys else { return self.answer(datagram) };
+        let key = keys.of(datagram)?;
+        Some(key.sign(self.answer(key.open(datagram)?)?))
+    }
+
+    fn answer(&self, packet: &[u8]) -> Option<Vec<u8>> {
+        let Question { nonce, node } = Question::decode(packet)?;
+        let interval = self.fault(node).apply(self.source.read()?)?;
+        Some(Answer { nonce, interval }.encode())
     }
 
     fn fault(&self, node: NodeId) -> Fault {

@@ -52,6 +52,9 @@ pub struct Args {
     /// The memory for each node to aim for
     #[arg(long, default_value_t = 1024)]
     memory_mib: usize,
+    /// Use TLS and tokens
+    #[arg(long)]
+    secure: bool,
     /// End with the findings as one line of JSON
     #[arg(long)]
     json: bool,

@@ -62,10 +62,11 @@ impl<'a> Stage<'a> {
         let runtime = Builder::new_multi_thread().worker_threads(1).enable_all().build()?;
         let lab = Lab::new(&dir)?;
         let (nodes, memory_mib) = (Some(nodes), Some(args.memory_mib));
-        let manifest = lab.up(Options { nodes, memory_mib, ..Options::default() })?;
+        let manifest =
+            lab.up(Options { nodes, memory_mib, secure: args.secure, ..Options::default() })?;
         let addresses = manifest.nodes.iter().map(|node| node.grpc.to_string());
-        let client =
-            runtime.block_on(Client::connect(addresses)).inspect_err(|_| _ = lab.down())?;
+        let connect = Client::connect_as(addresses, manifest.credentials()?);
+        let client = runtime.block_on(connect).inspect_err(|_| _ = lab.down())?;
         let (down, troubles) = Default::default();
         Ok(Self { args, seed, lab, client, runtime, dir, is_temporary, down, troubles })
     }

@@ -4,37 +4,67 @@ use std::time::Duration;
 
 use anyhow::Context;
 use serde::{Serialize, de::DeserializeOwned};
-use ureq::Agent;
+use tally_security::Credentials;
+use ureq::{
+    Agent, Body, SendBody,
+    config::ConfigBuilder,
+    http::{Request, header::AUTHORIZATION},
+    middleware::MiddlewareNext,
+    tls::{Certificate, TlsConfig},
+    typestate::AgentScope,
+};
 
 use crate::{Node, State};
 
-fn agent() -> Agent {
-    Agent::config_builder().proxy(None).timeout_global(Some(Duration::from_secs(2))).build().into()
+/// The settings of an HTTP client that presents `credentials`, if there are any.
+pub fn http_client(credentials: Option<&Credentials>) -> ConfigBuilder<AgentScope> {
+    let config = Agent::config_builder().proxy(None);
+    let Some(Credentials { ca, token }) = credentials else { return config };
+    let tls = TlsConfig::builder()
+        .unversioned_rustls_crypto_provider(tally_security::provider().into())
+        .root_certs(Certificate::from_pem(ca.as_bytes()).into());
+    let bearer = token.bearer();
+    let present = move |mut request: Request<SendBody>, next: MiddlewareNext| {
+        let bearer = bearer.parse().map_err(ureq::http::Error::from)?;
+        request.headers_mut().entry(AUTHORIZATION).or_insert(bearer);
+        next.handle(request)
+    };
+    config.tls_config(tls.build()).middleware(present)
 }
 
 impl Node {
     /// Whether it is running, caught up and serving.
     pub fn is_ready(&self) -> bool {
-        self.process.state() == State::Running && agent().get(self.url("/readyz")).call().is_ok()
+        self.process.state() == State::Running
+            && self.agent().get(self.url("/readyz")).call().is_ok()
     }
 
     /// The value of one of its metrics, such as `tallydb_leases_lost_total`.
     pub fn metric(&self, name: &str) -> anyhow::Result<f64> {
-        let text = agent().get(self.url("/metrics")).call()?.body_mut().read_to_string()?;
+        let text = self.agent().get(self.url("/metrics")).call()?.body_mut().read_to_string()?;
         let value = |line: &str| line.strip_prefix(name)?.strip_prefix(' ')?.parse().ok();
         text.lines().find_map(value).with_context(|| format!("node {} has no {name}", self.id))
     }
 
+    /// Where it serves `path`.
+    pub fn url(&self, path: &str) -> String {
+        format!("{}://{}{path}", if self.root.is_some() { "https" } else { "http" }, self.http)
+    }
+
     pub(crate) fn get<T: DeserializeOwned>(&self, path: &str) -> Result<T, ureq::Error> {
-        agent().get(self.url(path)).call()?.body_mut().read_json()
+        self.agent().get(self.url(path)).call()?.body_mut().read_json()
+    }
+
+    pub(crate) fn post(&self, path: &str, body: impl Serialize) -> Result<Body, ureq::Error> {
+        Ok(self.agent().post(self.url(path)).send_json(body)?.into_body())
     }
 
     pub(crate) fn put(&self, path: &str, body: impl Serialize) -> anyhow::Result<()> {
-        let result = agent().put(self.url(path)).send_json(body);
+        let result = self.agent().put(self.url(path)).send_json(body);
         result.map(drop).with_context(|| format!("node {} did not take {path}", self.id))
     }
 
-    fn url(&self, path: &str) -> String {
-        format!("http://{}{path}", self.http)
+    fn agent(&self) -> Agent {
+        http_client(self.root.as_ref()).timeout_global(Some(Duration::from_secs(2))).build().into()
     }
 }

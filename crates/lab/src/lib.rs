@@ -7,6 +7,7 @@
 //! lab.json             the manifest: processes, addresses, settings and the faults in force
 //! config/node1.toml    written from the manifest, so that a node starts with its faults
 //! config/clocks.json   likewise; the time servers follow it
+//! certs/node1/         in a secure lab; also ca/ and time/
 //! logs/node1.log       also time1.log, ...
 //! data/node1/          the node's data_dir, and nothing of the lab's
 //! ```
@@ -21,6 +22,7 @@ mod lifecycle;
 mod manifest;
 mod ports;
 mod process;
+mod security;
 
 use std::{
     path::{self, PathBuf},
@@ -30,9 +32,11 @@ use std::{
 
 use anyhow::Context;
 pub use clocks::{ClockChange, Target};
+pub use http::http_client;
 pub use lifecycle::Options;
 pub use manifest::{Manifest, Node, Partition, TimeServer};
 pub use process::{Process, State};
+pub use security::Security;
 pub use tally_server::DiskFaults;
 
 /// A handle on a lab. It holds no state, and dropping it leaves the lab running.

@@ -13,6 +13,7 @@ use anyhow::{Context, anyhow, bail, ensure};
 use serde::Deserialize;
 use tally_clock::{Fault, Reference};
 use tally_directory::placement::voters_for;
+use tally_security::Subject;
 use tally_server::{Config, DiskFaults};
 use tally_types::NodeId;
 
@@ -42,6 +43,8 @@ pub struct Options {
     pub uncertainty: Option<Duration>,
     /// For each node; by default a share of half the machine's memory.
     pub memory_mib: Option<usize>,
+    /// TLS and tokens, from now on. The lab must be new or down.
+    pub secure: bool,
 }
 
 impl Lab {
@@ -142,7 +145,8 @@ impl Lab {
         let dead = manifest.nodes.iter().filter(|node| node.process.state() == State::Dead);
         let dead: Vec<_> = dead.map(|node| node.id).collect();
         self.launch(manifest, &dead, sockets)?;
-        manifest.await_serving()
+        manifest.await_serving()?;
+        manifest.make_tokens()
     }
 
     /// Starts these nodes, and any dead time server: on one of `sockets`, if it is given one.
@@ -181,6 +185,9 @@ impl Lab {
         let mut command = Command::new(&self.binary);
         command.args(["time-server", "--socket-on-stdin", "--source", "reference"]);
         command.arg("--boot-time").arg(manifest.reference.boot.to_string());
+        if let Some(certs) = manifest.certs(Subject::TimeServer) {
+            command.arg("--certs").arg(certs);
+        }
         command.arg("--faults").arg(manifest.clocks_path()).stdin(OwnedFd::from(socket));
         Process::spawn(command, &manifest.dir.join(format!("logs/time{}.log", server.zone)))
     }
@@ -214,6 +221,7 @@ impl Manifest {
         let cores = std::thread::available_parallelism().map_or(1, usize::from);
         let mut manifest = Self {
             nodes: Vec::new(),
+            security: None,
             time_servers: (1..=zones.min(REPLICAS)).map(time_server).collect(),
             cluster: format!("lab-{:016x}", rand::random::<u64>()),
             zones,
@@ -242,6 +250,9 @@ impl Manifest {
         self.zone_rtt = options.zone_rtt.unwrap_or(self.zone_rtt);
         self.uncertainty = options.uncertainty.unwrap_or(self.uncertainty);
         self.memory_mib = options.memory_mib.unwrap_or(self.memory_mib);
+        if options.secure && self.security.is_none() {
+            self.make_secure()?;
+        }
         self.grow_to(nodes);
         self.partition = Partition::default();
         for node in &mut self.nodes {
@@ -274,7 +285,7 @@ impl Manifest {
         self.save()
     }
 
-    fn processes(&self) -> impl Iterator<Item = Process> {
+    pub(crate) fn processes(&self) -> impl Iterator<Item = Process> {
         let servers = self.time_servers.iter().map(|server| server.process);
         self.nodes.iter().map(|node| node.process).chain(servers)
     }

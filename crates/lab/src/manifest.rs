@@ -4,6 +4,7 @@ use std::{
     fs::{self, File},
     io::Write,
     net::SocketAddr,
+    os::unix::fs::OpenOptionsExt,
     path::{Path, PathBuf},
     time::Duration,
 };
@@ -11,18 +12,25 @@ use std::{
 use anyhow::Context;
 use serde::{Deserialize, Serialize};
 use tally_clock::{Fault, Reference};
+use tally_security::{CA_FILE, Credentials, Subject};
 use tally_server::{Config, DiskFaults, Faults, NetworkFaults, Seed};
 use tally_types::NodeId;
 
-use crate::{Process, ports::Block};
+use crate::{Process, Security, ports::Block};
 
 const FILE: &str = "lab.json";
+/// The modes of a file with tokens in it, and of any other.
+const PRIVATE: u32 = 0o600;
+const SHARED: u32 = 0o666;
 
 /// Everything that is known of a lab.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Manifest {
     /// In order of id, from 1.
     pub nodes: Vec<Node>,
+    /// In a secure lab.
+    #[serde(flatten)]
+    pub security: Option<Security>,
     /// One in each of the first five zones. Every node asks them all.
     pub time_servers: Vec<TimeServer>,
     /// The cluster's name, which is random, so that no node can join the wrong lab.
@@ -74,6 +82,9 @@ pub struct Node {
     pub clock: Fault,
     /// What is wrong with its disk.
     pub disk: DiskFaults,
+    /// In a secure lab.
+    #[serde(skip)]
+    pub(crate) root: Option<Credentials>,
 }
 
 /// A time server of a lab.
@@ -122,6 +133,7 @@ impl Manifest {
             (manifest.dir, manifest.boot_id) = (dir, boot_id);
             manifest.lay_out();
         }
+        manifest.share_root()?;
         Ok(manifest)
     }
 
@@ -159,12 +171,15 @@ impl Manifest {
             peer,
             clock: Fault::none(self.uncertainty),
             disk: DiskFaults::default(),
+            root: self.nodes.first().and_then(|node| node.root.clone()),
         });
         id
     }
 
     /// Brings paths and addresses into line with `dir` and `ports`.
     pub(crate) fn lay_out(&mut self) {
+        let ca = self.authority_dir().join(CA_FILE);
+        self.security.iter_mut().for_each(|security| security.ca = ca.clone());
         for node in &mut self.nodes {
             node.data_dir = data_dir(&self.dir, node.id);
             [node.http, node.grpc, node.peer] = self.ports.node(node.id);
@@ -196,6 +211,8 @@ impl Manifest {
             time_servers: self.time_servers.iter().map(|it| it.address.to_string()).collect(),
             memory_mib: self.memory_mib,
             cores: Some(self.cores),
+            certs: self.certs(Subject::Node(node.id)),
+            root_token_hash: self.security.as_ref().map(|it| it.root_token.hash()),
             lab: true,
             faults: self.faults(node),
             ..Config::default()
@@ -218,11 +235,18 @@ impl Manifest {
         for folder in ["config", "data", "logs"] {
             fs::create_dir_all(self.dir.join(folder))?;
         }
-        replace(&self.dir.join(FILE), &(serde_json::to_string_pretty(self)? + "\n"), true)?;
+        self.certify()?;
+        let mode = if self.security.is_some() { PRIVATE } else { SHARED };
+        replace(&self.dir.join(FILE), &(serde_json::to_string_pretty(self)? + "\n"), mode, true)?;
         let clocks: tally_clock::Faults = self.nodes.iter().map(|it| (it.id, it.clock)).collect();
-        replace(&self.clocks_path(), &serde_json::to_string_pretty(&clocks)?, false)?;
+        replace(&self.clocks_path(), &serde_json::to_string_pretty(&clocks)?, SHARED, false)?;
         self.nodes.iter().try_for_each(|node| {
-            replace(&self.config_path(node.id), &self.config(node, &self.nodes).to_toml(), false)
+            replace(
+                &self.config_path(node.id),
+                &self.config(node, &self.nodes).to_toml(),
+                SHARED,
+                false,
+            )
         })
     }
 }
@@ -236,13 +260,14 @@ pub(crate) fn boot_id() -> anyhow::Result<String> {
 }
 
 /// Readers see the old contents or the new. With `sync`, so do readers after a power cut.
-fn replace(path: &Path, contents: &str, sync: bool) -> anyhow::Result<()> {
+fn replace(path: &Path, contents: &str, mode: u32, sync: bool) -> anyhow::Result<()> {
     if fs::read(path).is_ok_and(|old| old == contents.as_bytes()) {
         return Ok(());
     }
     let draft = path.with_extension("new");
     let write = || {
-        let mut file = File::create(&draft)?;
+        let mut file =
+            File::options().write(true).create(true).truncate(true).mode(mode).open(&draft)?;
         file.write_all(contents.as_bytes())?;
         if sync {
             file.sync_all()?;

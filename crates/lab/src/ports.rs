@@ -18,7 +18,9 @@ use tally_types::NodeId;
 pub(crate) const MAX_NODES: u16 = 100;
 /// HTTP, gRPC, peers, and one to spare.
 const PORTS_PER_NODE: u16 = 4;
-const BLOCK: u16 = MAX_NODES * PORTS_PER_NODE;
+/// Time servers come first. In a secure lab they listen for TCP too.
+const TIME_PORTS: u16 = 8;
+const BLOCK: u16 = TIME_PORTS + MAX_NODES * PORTS_PER_NODE;
 const PORTS: Range<u16> = 10_000..32_400;
 
 /// A block of ports, named by its first.
@@ -49,7 +51,7 @@ impl Block {
 
     /// A node's HTTP, gRPC and peer addresses.
     pub fn node(self, id: NodeId) -> [SocketAddr; 3] {
-        [0, 1, 2].map(|index| self.address((id.0 - 1) * PORTS_PER_NODE + index))
+        [0, 1, 2].map(|index| self.address(TIME_PORTS + (id.0 - 1) * PORTS_PER_NODE + index))
     }
 
     fn address(self, index: u16) -> SocketAddr {

@@ -93,9 +93,9 @@ impl Subject {
     }
 }
 
-/// Prefers the cipher that costs least on processors with AES instructions.
+/// The cryptography for all of TallyDB. It prefers the cipher that costs least on processors with AES instructions.
 #[allow(deprecated, reason = "ring has no post-quantum key exchange, but is far smaller to build")]
-fn provider() -> CryptoProvider {
+pub fn provider() -> CryptoProvider {
     let mut provider = ring::default_provider();
     let cheapest = ring::cipher_suite::TLS13_AES_128_GCM_SHA256;
     provider.cipher_suites.sort_by_key(|suite| *suite != cheapest);

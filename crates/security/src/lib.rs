@@ -18,6 +18,6 @@ mod token;
 
 pub use authority::{Authority, CA_FILE, Subject};
 pub use credentials::{CredentialArgs, Credentials};
-pub use identity::Identity;
+pub use identity::{Identity, provider};
 pub use role::{Permission, Role};
 pub use token::{Token, TokenHash};

@@ -85,7 +85,7 @@ impl Server {
     fn listen(config: &Config, frame_runtime: Handle) -> anyhow::Result<Self> {
         let signals = Signals([signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?]);
         let identity = config.identity()?;
-        let clock = Clock::start(NodeId(config.id), &config.clock())?;
+        let clock = Clock::start_as(NodeId(config.id), &config.clock(), identity.as_ref())?;
         let grpc = Port::new(bind(config.grpc_listen)?, config, identity.as_ref(), "h2");
         let http = Port::new(bind(config.http_listen)?, config, identity.as_ref(), "http/1.1");
         let peer = {

@@ -6,13 +6,14 @@ use anyhow::{Context, ensure};
 use comfy_table::Table;
 use serde_json::{Value, json};
 use tally_client::{AccountId, Client, NodeId, RangeId, RangeInfo};
+use tally_server::proto::{DrainRequest, cluster_client::ClusterClient};
 use tally_types::{Duty, NodeStatus};
-use tokio::task::spawn_blocking;
+use tokio::time::timeout;
 
 use crate::{
     exit::No,
     output::{Output, bytes, millis, table},
-    remote::Verb,
+    remote::{Verb, answer, channel},
 };
 
 const DRAIN_PATIENCE: Duration = Duration::from_secs(60);
@@ -177,13 +178,12 @@ impl Verb for Nodes {
     }
 }
 
-/// Only the node itself can stop taking leases, so this goes to its own HTTP port.
+/// Only the node itself can stop taking leases, so this goes to its own port.
 async fn drain(client: &Client, id: NodeId) -> anyhow::Result<()> {
     let node = client.nodes().await?.into_iter().find(|node| node.member.id == id);
     let node = node.ok_or_else(|| No(format!("there is no node {id}")))?;
-    let request = ureq::post(format!("http://{}/v1/admin/drain", node.member.http));
-    let request = request.config().proxy(None).timeout_global(Some(DRAIN_PATIENCE)).build();
-    let answer = spawn_blocking(|| request.send_json(json!({}))).await?;
+    let mut service = ClusterClient::new(channel(client, &node.member).await?);
+    let answer = answer(timeout(DRAIN_PATIENCE, service.drain(DrainRequest {})).await?);
     answer.map(drop).with_context(|| format!("node {id} has not given up its leases"))
 }
 

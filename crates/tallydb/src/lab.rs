@@ -97,7 +97,7 @@ struct Up {
     /// The memory for each node to aim for [default: a share of half the machine's, up to 8192]
     #[arg(long)]
     memory_mib: Option<usize>,
-    /// TLS and tokens. Not built yet, so refused
+    /// TLS and tokens, from now on. lab.json gets the authority, and a token for each role
     #[arg(long)]
     secure: bool,
 }
@@ -158,8 +158,8 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     let lab = Lab::new(&dir)?;
     match args.command {
         Command::Up(Up { nodes, zones, zone_rtt, uncertainty, memory_mib, secure }) => {
-            ensure!(!secure, "--secure is not built yet: this version has no TLS and no tokens");
-            let manifest = lab.up(Options { nodes, zones, zone_rtt, uncertainty, memory_mib })?;
+            let manifest =
+                lab.up(Options { nodes, zones, zone_rtt, uncertainty, memory_mib, secure })?;
             show(&manifest, Output::default())
         }
         Command::Down => lab.down(),

@@ -4,6 +4,7 @@
 
 mod admin;
 mod books;
+mod cert;
 mod demo;
 mod exit;
 mod lab;
@@ -11,6 +12,7 @@ mod memory;
 mod output;
 mod remote;
 mod time_server;
+mod tokens;
 
 use std::{
     io::{self, IsTerminal},
@@ -40,6 +42,12 @@ enum Command {
     Init(ConfigArgs),
     /// Serve time, with an error bound, to nodes
     TimeServer(time_server::Args),
+    /// Make the certificates of a secure cluster
+    #[command(subcommand)]
+    Cert(cert::Command),
+    /// Make, list and revoke the tokens of a secure cluster's clients
+    #[command(visible_alias = "tokens")]
+    Token(Remote<tokens::Tokens>),
     /// Run a cluster on this machine, and inject faults
     Lab(lab::Args),
     /// Open and list accounts
@@ -79,6 +87,8 @@ impl Command {
             }
             Self::Init(ConfigArgs(config)) => tally_server::init(config),
             Self::TimeServer(args) => time_server::run(args),
+            Self::Cert(command) => cert::run(command),
+            Self::Token(remote) => remote.run(),
             Self::Lab(args) => lab::run(args),
             Self::Account(remote) => remote.run(),
             Self::Transfer(remote) => remote.run(),

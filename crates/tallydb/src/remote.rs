@@ -6,14 +6,25 @@ use std::{
 };
 
 use anyhow::Context;
-use tally_client::{Client, Timestamp};
+use tally_client::{
+    Client, Denial, Error, Invalid, Timestamp,
+    grpc::{self, Channel},
+};
 use tally_lab::Manifest;
+use tally_security::CredentialArgs;
+use tally_types::Member;
+use tonic::{Code, Response, Status};
 
-use crate::output::Output;
+use crate::{exit::No, output::Output};
 
 /// A command that needs a cluster.
 pub trait Verb: clap::Args {
     async fn run(self, client: &Client, output: Output) -> anyhow::Result<()>;
+
+    /// Runs it instead, if in this form it needs no cluster after all.
+    fn run_alone(&self, _: Output) -> Option<anyhow::Result<()>> {
+        None
+    }
 }
 
 #[derive(Debug, clap::Args)]
@@ -30,6 +41,8 @@ pub struct Remote<V: Verb> {
     #[arg(long, global = true, env = "TALLYDB_ADDRESS", help_heading = "Cluster")]
     #[arg(value_name = "HOST:PORT", value_delimiter = ',')]
     address: Vec<String>,
+    #[command(flatten)]
+    credentials: CredentialArgs,
     /// How long each request may take [default: 5s, or 30s for audits and moves]
     #[arg(long, global = true, value_parser = humantime::parse_duration, help_heading = "Cluster")]
     timeout: Option<Duration>,
@@ -37,8 +50,16 @@ pub struct Remote<V: Verb> {
 
 impl<V: Verb> Remote<V> {
     pub fn run(self) -> anyhow::Result<()> {
+        if let Some(result) = self.verb.run_alone(self.output) {
+            return result;
+        }
+        let mut of_lab = None;
         let addresses = match (self.dir, self.address) {
-            (Some(dir), none) if none.is_empty() => addresses(&Manifest::read(&dir)?),
+            (Some(dir), none) if none.is_empty() => {
+                let lab = Manifest::read(&dir)?;
+                of_lab = lab.credentials()?;
+                addresses(&lab)
+            }
             (Some(_), _) => anyhow::bail!("give --dir or --address, not both"),
             (None, none) if none.is_empty() => {
                 vec![tally_server::Config::default().grpc_listen.to_string()]
@@ -47,7 +68,7 @@ impl<V: Verb> Remote<V> {
         };
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
         runtime.block_on(async {
-            let mut client = Client::connect(addresses).await?;
+            let mut client = Client::connect_as(addresses, self.credentials.or(of_lab)?).await?;
             if let Some(timeout) = self.timeout {
                 client = client.with_timeout(timeout);
             }
@@ -58,6 +79,33 @@ impl<V: Verb> Remote<V> {
 
 pub fn addresses(lab: &Manifest) -> Vec<String> {
     lab.nodes.iter().map(|node| node.grpc.to_string()).collect()
+}
+
+/// A connection to one node, for the services that the client does not speak.
+pub async fn channel(client: &Client, node: &Member) -> anyhow::Result<Channel> {
+    let channel = grpc::channel(&node.grpc, client.credentials()).await;
+    channel
+        .map_err(anyhow::Error::from_boxed)
+        .with_context(|| format!("cannot reach node {}", node.id))
+}
+
+/// What such a service answered, or an error that leads to the right exit code.
+pub fn answer<T>(result: Result<Response<T>, Status>) -> anyhow::Result<T> {
+    result.map(Response::into_inner).map_err(|status| match status.code() {
+        Code::NotFound => No(status.message().into()).into(),
+        Code::InvalidArgument => Invalid::new("request", status.message()).into(),
+        Code::AlreadyExists => Error::IdConflict.into(),
+        Code::Unauthenticated => Error::Denied(Denial::Unauthenticated).into(),
+        Code::PermissionDenied => Error::Denied(Denial::Forbidden).into(),
+        _ if status
+            .metadata()
+            .get("tallydb-code")
+            .is_some_and(|code| code != "outcome_unknown") =>
+        {
+            Error::Unavailable.into()
+        }
+        _ => Error::OutcomeUnknown.into(),
+    })
 }
 
 /// Takes nanoseconds since the Unix epoch, or an RFC 3339 time in UTC.

@@ -5,6 +5,7 @@ use std::{io, net::UdpSocket, os::fd::AsFd, path::PathBuf, time::Duration};
 use anyhow::{Context, ensure};
 use clap::ValueEnum;
 use tally_clock::{Chrony, Clock, Config, Reference, Source, TimeServer};
+use tally_security::{Identity, Subject};
 use tally_types::{NodeId, Timestamp};
 
 #[derive(Debug, clap::Args)]
@@ -12,6 +13,13 @@ pub struct Args {
     /// The UDP address to answer on
     #[arg(long, default_value = "127.0.0.1:7403", value_name = "HOST:PORT")]
     listen: String,
+    /// The directory that `tallydb cert time-server` wrote. With it the server answers, and
+    /// follows, only its cluster's members, and also listens for TCP on the same port
+    #[arg(long, value_name = "DIR")]
+    certs: Option<PathBuf>,
+    /// Listen beyond loopback without --certs, so that its answers can be forged
+    #[arg(long, env = "TALLYDB_INSECURE", conflicts_with = "certs")]
+    insecure: bool,
     /// Where this server gets its own time
     #[arg(long, value_enum, default_value_t = Kind::Chrony)]
     source: Kind,
@@ -52,15 +60,25 @@ enum Kind {
 }
 
 pub fn run(args: Args) -> anyhow::Result<()> {
-    let source = args.source()?;
+    let identity = args.certs.as_ref().map(|dir| Identity::load(dir, Subject::TimeServer));
+    let identity = identity.transpose()?;
+    let source = args.source(identity.as_ref())?;
     let socket = if args.socket_on_stdin {
         UdpSocket::from(io::stdin().as_fd().try_clone_to_owned()?)
     } else {
         UdpSocket::bind(&args.listen)
             .with_context(|| format!("cannot listen on {}", args.listen))?
     };
-    tracing::info!(address = %socket.local_addr()?, source = ?args.source, "serving time");
+    let address = socket.local_addr()?;
+    ensure!(
+        address.ip().is_loopback() || identity.is_some() || args.insecure,
+        "{address} is beyond loopback, so it needs --certs, or else --insecure"
+    );
+    tracing::info!(%address, source = ?args.source, "serving time");
     let mut server = TimeServer::new(socket, source, args.uncertainty);
+    if let Some(identity) = &identity {
+        server = server.secured(identity).with_context(|| format!("cannot listen on {address}"))?;
+    }
     if let Some(path) = args.faults {
         server = server.with_faults(path).context("cannot read the faults")?;
     }
@@ -68,7 +86,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
 }
 
 impl Args {
-    fn source(&self) -> anyhow::Result<Source> {
+    fn source(&self, identity: Option<&Identity>) -> anyhow::Result<Source> {
         for (flag, given, kind) in [
             ("--chrony", self.chrony.is_some(), Kind::Chrony),
             ("--upstream", !self.upstream.is_empty(), Kind::Follow),
@@ -80,7 +98,7 @@ impl Args {
             Kind::Chrony => Source::Clock(Chrony { host: self.chrony.clone() }.follow()?),
             Kind::Follow => {
                 let config = Config { servers: self.upstream.clone(), ..Config::default() };
-                Source::Clock(Clock::start(NodeId(0), &config)?)
+                Source::Clock(Clock::start_as(NodeId(0), &config, identity)?)
             }
             Kind::Reference => {
                 let given = self.boot_time.map(|boot| Reference { boot: Timestamp(boot) });

@@ -249,7 +249,7 @@ fn clock_faults_hold_for_the_chosen_nodes_until_they_are_ended() {
 #[test]
 fn what_cannot_be_done_is_refused_before_anything_starts() {
     let lab = Lab::empty();
-    for command in ["lab up --secure", "lab up --nodes 0", "lab down", "lab heal", "status"] {
+    for command in ["lab up --nodes 0", "lab down", "lab heal", "status"] {
         lab.expect(1, command);
     }
     assert_eq!(fs::read_dir(lab.0.path()).unwrap().count(), 0);

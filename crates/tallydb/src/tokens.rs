@@ -1,0 +1,80 @@
+//! `tallydb token`.
+
+use anyhow::Context;
+use serde_json::json;
+use tally_client::{Client, grpc::Channel};
+use tally_security::{Role, Token};
+use tally_server::proto::{
+    ListTokensRequest, NewToken, RevokeTokenRequest, TokenHolder, tokens_client::TokensClient,
+};
+
+use crate::{
+    output::{Output, table},
+    remote::{Verb, answer, channel},
+};
+
+#[derive(Debug, clap::Args)]
+pub struct Tokens {
+    #[command(subcommand)]
+    command: Option<Command>,
+}
+
+#[derive(Debug, clap::Subcommand)]
+enum Command {
+    /// List the tokens' names and roles (the default)
+    List,
+    /// Make a token, and print it. It is never shown again
+    Create {
+        /// What logs will call its holder
+        name: String,
+        /// What it may do
+        #[arg(long, value_enum)]
+        role: Role,
+    },
+    /// End a token, on every node within about a second
+    Revoke { name: String },
+    /// Print a new token and its hash, for the nodes' --root-token-hash. It needs no cluster
+    Root,
+}
+
+impl Verb for Tokens {
+    fn run_alone(&self, output: Output) -> Option<anyhow::Result<()>> {
+        matches!(self.command, Some(Command::Root)).then(|| {
+            let token = Token::generate();
+            let text = format!("token  {}\nhash   {}", token.reveal(), token.hash());
+            output.print(text, json!({"token": token, "hash": token.hash()}))
+        })
+    }
+
+    async fn run(self, client: &Client, output: Output) -> anyhow::Result<()> {
+        let mut service = service(client).await?;
+        match self.command.unwrap_or(Command::List) {
+            Command::List => {
+                let list = answer(service.list_tokens(ListTokensRequest {}).await)?;
+                let mut rows = table(["name", "role"]);
+                rows.add_rows(list.tokens.iter().map(|TokenHolder { name, role }| [name, role]));
+                output.print(rows, json!(list))
+            }
+            Command::Create { name, role } => {
+                let request = NewToken { name, role: role.to_string() };
+                let created = answer(service.create_token(request).await)?;
+                output.print(&created.token, json!(created))
+            }
+            Command::Revoke { name } => {
+                let holder = answer(service.revoke_token(RevokeTokenRequest { name }).await)?;
+                output.print(format!("Revoked {}.", holder.name), json!(holder))
+            }
+            Command::Root => unreachable!("it ran alone"),
+        }
+    }
+}
+
+async fn service(client: &Client) -> anyhow::Result<TokensClient<Channel>> {
+    let mut result = None;
+    for node in client.nodes().await?.iter().filter(|node| node.health.is_some()) {
+        if result.insert(channel(client, &node.member).await).is_ok() {
+            break;
+        }
+    }
+    result.context("no node is live")?.map(TokensClient::new)
+}
