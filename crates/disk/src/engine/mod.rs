@@ -1,13 +1,15 @@
 //! The engine, on RocksDB with its write-ahead log off.
 //!
 //! [`layout`] says what is stored, [`batch`] writes it, [`view`] and [`scan`] read it, [`sample`]
-//! measures it and [`transfer`] moves it. [`reclaim`] frees the space of what was cleared.
+//! measures it and [`transfer`] moves it. [`reclaim`] frees the space of what was cleared, and
+//! [`shredder`] that of deleted files.
 
 mod batch;
 mod layout;
 mod reclaim;
 mod sample;
 mod scan;
+mod shredder;
 mod transfer;
 mod tuning;
 mod view;
@@ -31,6 +33,7 @@ use self::{
     batch::Batch,
     layout::Family,
     reclaim::Reclaimer,
+    shredder::Shredder,
     transfer::{Area, Tables},
     view::{Reader, View},
 };
@@ -52,6 +55,7 @@ pub struct DiskEngine {
     /// What queries see while an install is half done.
     before_install: RwLock<Option<Arc<View>>>,
     reclaimer: Reclaimer,
+    _shredder: Shredder,
     witness: Mutex<Witness>,
 }
 
@@ -94,6 +98,7 @@ impl DiskEngine {
         let engine = Self {
             witness: Mutex::new(witness),
             reclaimer: Reclaimer::new(Arc::clone(&store)),
+            _shredder: Shredder::start(dir).map_err(io_error)?,
             store,
             staging: dir.join("staging"),
             batch: Mutex::default(),

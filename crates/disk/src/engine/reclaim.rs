@@ -60,7 +60,8 @@ fn reclaim(store: &Arc<Store>) -> Result<()> {
             store.db.property_int_value_cf(store.family(family), properties::LIVE_SST_FILES_SIZE);
         stored += size.map_err(engine_error)?.unwrap_or(0);
     }
-    if stored > View::of(store).sampled_bytes()? * 3 / 2 + SLACK {
+    // The sample counts bytes before they are compressed.
+    if stored > View::of(store).sampled_bytes()? * 5 / 4 + SLACK {
         let mut options = CompactOptions::default();
         options.set_exclusive_manual_compaction(false);
         for family in Family::DATA {

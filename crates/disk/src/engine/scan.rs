@@ -32,7 +32,7 @@ impl View {
 
     /// Returns where it stopped, if that is short of the span's end.
     fn gather(&self, span: &Span, at: Timestamp, rows: &mut Gathered) -> Result<Option<Position>> {
-        let mut history = self.reader().cursor(Family::History, None, false);
+        let mut history = self.reader().row_cursor(None, false);
         let Position { key: first, at: cut } = &span.start;
         if *cut != Timestamp::MAX && span.contains_at(first, at) {
             if rows.is_full() {

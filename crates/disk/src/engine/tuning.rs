@@ -1,12 +1,17 @@
 //! RocksDB's settings. `journal/storage-engine.md` has the measurements behind them.
 
+use std::hash::{BuildHasher, RandomState};
+
 use rocksdb::{
     BlockBasedIndexType, BlockBasedOptions, Cache, DBCompactionStyle, DBCompressionType, Env,
-    LogLevel, Options, UniversalCompactOptions,
+    LogLevel, Options, SliceTransform, UniversalCompactOptions,
 };
 use tally_storage::Result;
 
-use super::{engine_error, layout::Family};
+use super::{
+    engine_error,
+    layout::{self, Family},
+};
 
 /// A [`DiskEngine`](crate::DiskEngine)'s settings.
 #[derive(Clone, Copy, Debug)]
@@ -26,10 +31,18 @@ impl Default for EngineOptions {
 /// How many write buffers a family may have: one that fills, and the rest on their way to disk.
 const BUFFERS: usize = 3;
 
+/// Flushes and compactions write at most this many bytes a second, which is about twice what the
+/// busiest node needs. Left to go as fast as they can, they starve the log for seconds.
+const BACKGROUND_RATE: i64 = 128 << 20;
+/// That rate is kept over this many microseconds, so that it comes in small writes.
+const RATE_PERIOD: i64 = 4_000;
+
 impl EngineOptions {
-    /// Three families are large, so their buffers take at most 3/8 of the memory.
+    /// Three families are large, so their buffers take at most 3/8 of the memory. Replicas are
+    /// given the same writes, and a size of their own keeps them from all compacting together.
     fn buffer_bytes(self) -> usize {
-        (self.memory_bytes / 8 / BUFFERS).max(64 << 10)
+        let percent = 70 + RandomState::new().hash_one(()) as usize % 31;
+        (self.memory_bytes / 8 / BUFFERS / 100 * percent).max(64 << 10)
     }
 
     pub(super) fn cache(self) -> Cache {
@@ -39,7 +52,7 @@ impl EngineOptions {
 
 pub fn database(settings: EngineOptions) -> Result<Options> {
     let mut options = Options::default();
-    // Nothing waits for a compaction, and all of a range's replicas begin theirs at the same moment.
+    // Nothing waits for a compaction.
     let mut threads = Env::new().map_err(engine_error)?;
     threads.lower_thread_pool_cpu_priority();
     options.set_env(&threads);
@@ -50,6 +63,7 @@ pub fn database(settings: EngineOptions) -> Result<Options> {
     options.set_max_background_jobs(settings.background_threads.clamp(2, 64) as i32);
     // The log's fsync would otherwise queue behind whole table files.
     options.set_bytes_per_sync(1 << 20);
+    options.set_ratelimiter(BACKGROUND_RATE, RATE_PERIOD, 10);
     options.set_avoid_unnecessary_blocking_io(true);
     options.set_max_file_opening_threads(4);
     options.set_log_level(LogLevel::Info);
@@ -59,32 +73,32 @@ pub fn database(settings: EngineOptions) -> Result<Options> {
 }
 
 pub fn family(family: Family, settings: EngineOptions, cache: &Cache) -> Result<Options> {
-    let mut options = Options::default();
-    let mut tables = tables(family);
-    tables.set_block_cache(cache);
-    options.set_block_based_table_factory(&tables);
-    options.set_compression_type(DBCompressionType::None);
+    let mut options = files(family, Some(cache));
     options.set_write_buffer_size(settings.buffer_bytes());
     options.set_max_write_buffer_number(BUFFERS as i32);
     options.set_target_file_size_base(256 << 20);
 
     // Keys arrive in no order and are kept for good, so levels would rewrite them many times over.
+    // Each commit looks for its record in every run, while history is seldom read.
     let mut tiers = UniversalCompactOptions::default();
-    let (runs, width) = match family {
-        Family::History | Family::Records => (12, 6),
-        _ => (6, 4),
+    let (runs, width, most_runs) = match family {
+        Family::History => (32, 16, 48),
+        Family::Records => (16, 8, 32),
+        _ => (6, 4, 6),
     };
     tiers.set_min_merge_width(width);
-    tiers.set_size_ratio(50);
     if matches!(family, Family::History | Family::Records) {
-        // Nothing here is overwritten, so merging everything would save no space.
+        // Little here is overwritten, so merging with older runs would save no space.
+        tiers.set_size_ratio(0);
         tiers.set_max_size_amplification_percent(100_000);
+    } else {
+        tiers.set_size_ratio(50);
     }
     options.set_compaction_style(DBCompactionStyle::Universal);
     options.set_universal_compaction_options(&tiers);
     options.set_level_zero_file_num_compaction_trigger(runs);
-    options.set_level_zero_slowdown_writes_trigger(64);
-    options.set_level_zero_stop_writes_trigger(96);
+    options.set_level_zero_slowdown_writes_trigger(128);
+    options.set_level_zero_stop_writes_trigger(192);
     options.set_soft_pending_compaction_bytes_limit(0);
     options.set_hard_pending_compaction_bytes_limit(0);
     if matches!(family, Family::Heads | Family::Records) {
@@ -93,15 +107,32 @@ pub fn family(family: Family, settings: EngineOptions, cache: &Cache) -> Result<
     }
     // One hint for all keys, so that each insertion's search starts from the one before.
     let hint = "memtable_insert_with_hint_prefix_extractor=rocksdb.CappedPrefix.0";
-    options.get_options_from_string(hint).map_err(engine_error)
+    let rest = format!("{hint};compaction_options_universal={{max_read_amp={most_runs}}}");
+    options.get_options_from_string(rest).map_err(engine_error)
 }
 
 /// For table files that are written outside the database.
 pub fn staged(family: Family) -> Options {
-    let mut options = Options::default();
-    options.set_block_based_table_factory(&tables(family));
-    options.set_compression_type(DBCompressionType::None);
+    files(family, None)
+}
+
+fn files(family: Family, cache: Option<&Cache>) -> Options {
+    let (mut options, mut tables) = (Options::default(), tables(family));
+    cache.inspect(|cache| tables.set_block_cache(cache));
+    options.set_block_based_table_factory(&tables);
+    options.set_compression_type(match family {
+        Family::History | Family::Records => DBCompressionType::Lz4,
+        _ => DBCompressionType::None,
+    });
+    if family == Family::History {
+        let has_row = |stored: &[u8]| layout::split_position(stored).is_ok();
+        options.set_prefix_extractor(SliceTransform::create("row", row_of, Some(has_row)));
+    }
     options
+}
+
+fn row_of(stored: &[u8]) -> &[u8] {
+    layout::split_position(stored).map_or(stored, |(row, _)| row)
 }
 
 fn tables(family: Family) -> BlockBasedOptions {
@@ -111,8 +142,10 @@ fn tables(family: Family) -> BlockBasedOptions {
     tables.set_cache_index_and_filter_blocks(true);
     tables.set_pin_top_level_index_and_filter(true);
     tables.set_block_size(if family == Family::Heads { 4 << 10 } else { 8 << 10 });
-    if matches!(family, Family::Heads | Family::Records) {
-        tables.set_bloom_filter(10.0, false);
+    if matches!(family, Family::Heads | Family::History | Family::Records) {
+        // Nearly every search for a record is in vain, and a false hit may cost a read of the disk.
+        tables.set_bloom_filter(if family == Family::Records { 14.0 } else { 10.0 }, false);
+        tables.set_whole_key_filtering(family != Family::History);
         tables.set_partition_filters(true);
     }
     tables

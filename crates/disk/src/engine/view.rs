@@ -34,6 +34,24 @@ impl<'a> Reader<'a> {
     /// A cursor that stops at `end`. It must seek before it is read.
     pub fn cursor(self, family: Family, end: Option<Vec<u8>>, fill_cache: bool) -> Cursor<'a> {
         let mut options = self.options();
+        options.set_total_order_seek(true);
+        self.open(family, options, end, fill_cache)
+    }
+
+    /// A cursor over history that stays in the row that it seeks, and skips the files without it.
+    pub fn row_cursor(self, end: Option<Vec<u8>>, fill_cache: bool) -> Cursor<'a> {
+        let mut options = self.options();
+        options.set_prefix_same_as_start(true);
+        self.open(Family::History, options, end, fill_cache)
+    }
+
+    fn open(
+        self,
+        family: Family,
+        mut options: ReadOptions,
+        end: Option<Vec<u8>>,
+        fill_cache: bool,
+    ) -> Cursor<'a> {
         options.fill_cache(fill_cache);
         if let Some(end) = end {
             options.set_iterate_upper_bound(end);
@@ -50,9 +68,7 @@ impl<'a> Reader<'a> {
     }
 
     pub fn head_at(self, key: &[u8], at: Timestamp) -> Result<Head> {
-        let mut end = layout::position(key, Timestamp::ZERO);
-        end.push(0);
-        self.cursor(Family::History, Some(end), true).head_at(key, at)
+        self.row_cursor(None, true).head_at(key, at)
     }
 
     pub fn history(
@@ -62,7 +78,7 @@ impl<'a> Reader<'a> {
         above: Timestamp,
         limit: u32,
     ) -> Result<Vec<Version>> {
-        let mut cursor = self.cursor(Family::History, Some(layout::position(key, above)), true);
+        let mut cursor = self.row_cursor(Some(layout::position(key, above)), true);
         cursor.seek(&layout::position(key, at));
         let mut versions = Vec::new();
         while versions.len() < limit as usize
