@@ -126,6 +126,16 @@ impl<C: Cluster> Client<C> {
         Ok(ranges)
     }
 
+    /// Every range as the directory last heard of it, which costs one call however many there are.
+    pub async fn reported_ranges(&self) -> Result<Vec<RangeInfo>, Error> {
+        let Response::Ranges(reports) =
+            self.call(Request::Directory(DirectoryRequest::Ranges.into())).await?
+        else {
+            return Err(Error::Unintelligible);
+        };
+        Ok(reports.into_iter().map(|report| RangeInfo::new(report, false)).collect())
+    }
+
     /// Every node that the directory knows.
     pub async fn nodes(&self) -> Result<Vec<NodeStatus>, Error> {
         match self.call(Request::Directory(DirectoryRequest::Nodes.into())).await? {

@@ -14,7 +14,7 @@ pub fn uptime() -> Uptime {
 
 /// How many nanoseconds the middle of a reading was ahead of the wall clock. It is only for show.
 pub fn offset(now: Now) -> Option<i64> {
-    let middle = now.interval.map(|it| it.earliest + it.epsilon())?;
+    let middle = now.interval?.middle();
     let wall = Reference::from_wall_clock().boot + (now.uptime - Uptime::ZERO);
     Some(middle.0.wrapping_sub(wall.0).cast_signed())
 }

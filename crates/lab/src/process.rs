@@ -57,7 +57,8 @@ impl Process {
         command.stdout(log.try_clone()?).stderr(log);
         // These would override the configuration file.
         for (name, _) in env::vars_os() {
-            if name.to_string_lossy().starts_with("TALLYDB_") && name != "TALLYDB_LOG" {
+            let text = name.to_string_lossy();
+            if text.starts_with("TALLYDB_") && !text.starts_with("TALLYDB_LOG") {
                 command.env_remove(name);
             }
         }

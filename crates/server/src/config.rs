@@ -9,7 +9,7 @@ use tally_directory::Policy;
 use tally_security::{Identity, Subject, TokenHash};
 use tally_types::{Member, NodeId};
 
-use crate::Faults;
+use crate::{Faults, LogFormat};
 
 /// A node's settings. In a TOML file they have the flags' names, with `_` for `-`.
 #[derive(Args, Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -110,6 +110,10 @@ pub struct Config {
     /// not, and two of them at once could otherwise lose commits. It is safe to leave on.
     #[arg(long, env = "TALLYDB_RESTORED", conflicts_with = "trust_disk")]
     pub restored: bool,
+
+    /// How to write the log, which goes to standard error. `TALLYDB_LOG` sets its level.
+    #[arg(long, env = "TALLYDB_LOG_FORMAT", value_enum, default_value = "text")]
+    pub log_format: LogFormat,
 
     /// When ranges split, merge and move. The same on every node. Only in the file.
     #[arg(skip)]

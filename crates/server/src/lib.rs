@@ -28,12 +28,14 @@
 mod access;
 mod api;
 mod config;
+mod console;
 mod data_dir;
 mod driver;
 mod faults;
 mod gateway;
 mod grpc;
 mod http;
+mod logging;
 mod metrics;
 mod peer;
 mod port;
@@ -44,5 +46,7 @@ mod sessions;
 mod store;
 
 pub use config::{Config, ConfigArgs, Seed};
+pub use console::{Act, Part, Stage};
 pub use faults::{DiskFaults, Faults, NetworkFaults};
+pub use logging::LogFormat;
 pub use server::{init, run};

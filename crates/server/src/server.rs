@@ -21,7 +21,7 @@ use crate::{
     api::Api,
     data_dir::DataDir,
     driver::{Driver, Inbox},
-    gateway, grpc, http,
+    gateway, grpc, http, logging,
     peer::Peers,
     port::Port,
     process,
@@ -117,7 +117,7 @@ impl Server {
         if let Some((lab, file)) = lab.clone().zip(config.file.clone()) {
             lab.reload_on_thaw(file)?;
         }
-        let http = self.http.serve(http::router(api.clone(), lab), stop.clone());
+        let http = self.http.serve(http::router(api.clone(), &config, lab), stop.clone());
         let routing = grpc::Routing {
             me: NodeId(config.id),
             peers: peers.clone(),
@@ -127,6 +127,7 @@ impl Server {
         let grpc = self.grpc.serve(grpc::router(api.clone(), routing).await?, stop.clone());
         let mut ports = tokio::spawn(futures::future::join(http, grpc));
 
+        tokio::spawn(logging::narrate(inbox.clone()));
         let (replies, mut turns) = mpsc::unbounded_channel();
         tokio::spawn(async move {
             while let Some(replies) = turns.recv().await {

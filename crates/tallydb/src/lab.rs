@@ -70,6 +70,7 @@ enum Command {
         #[arg(long)]
         full: bool,
     },
+    Show(crate::show::Args),
     Chaos(tally_chaos::Args),
     Drill(tally_drill::Args),
 }
@@ -183,6 +184,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
             lab.disk(NodeId(which.node), DiskFaults { delay, full })
         }
         Command::Drill(_) => unreachable!("a drill makes its own lab"),
+        Command::Show(args) => crate::show::run(&dir, args),
         Command::Chaos(args) => tally_chaos::run(&dir, args),
     }
 }

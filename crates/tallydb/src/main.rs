@@ -11,18 +11,15 @@ mod lab;
 mod memory;
 mod output;
 mod remote;
+mod show;
 mod time_server;
 mod tokens;
 
-use std::{
-    io::{self, IsTerminal},
-    process::ExitCode,
-};
+use std::process::ExitCode;
 
 use clap::Parser;
 use remote::Remote;
-use tally_server::ConfigArgs;
-use tracing_subscriber::EnvFilter;
+use tally_server::{ConfigArgs, LogFormat};
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
@@ -77,8 +74,11 @@ enum Command {
 
 impl Command {
     fn run(self) -> anyhow::Result<()> {
-        let serves = matches!(self, Self::Start(_) | Self::TimeServer(_));
-        start_logging(if serves { "info" } else { "error" });
+        match &self {
+            Self::Start(ConfigArgs(config)) => config.log_format.start("info"),
+            Self::TimeServer(args) => args.log_format.start("info"),
+            _ => LogFormat::Text.start("error"),
+        }
         match self {
             Self::Demo => demo::run(),
             Self::Start(ConfigArgs(config)) => {
@@ -105,12 +105,6 @@ impl Command {
             Self::Check(args) => tally_check::run(args),
         }
     }
-}
-
-fn start_logging(default: &str) {
-    let filter = EnvFilter::try_from_env("TALLYDB_LOG").unwrap_or_else(|_| default.into());
-    let logger = tracing_subscriber::fmt().with_env_filter(filter).with_writer(io::stderr);
-    logger.with_ansi(io::stderr().is_terminal()).init();
 }
 
 fn main() -> ExitCode {

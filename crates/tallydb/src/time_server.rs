@@ -10,6 +10,9 @@ use tally_types::{NodeId, Timestamp};
 
 #[derive(Debug, clap::Args)]
 pub struct Args {
+    /// How to write the log, which goes to standard error
+    #[arg(long, env = "TALLYDB_LOG_FORMAT", value_enum, default_value = "text")]
+    pub log_format: tally_server::LogFormat,
     /// The UDP address to answer on
     #[arg(long, default_value = "127.0.0.1:7403", value_name = "HOST:PORT")]
     listen: String,

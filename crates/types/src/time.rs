@@ -93,6 +93,11 @@ impl Interval {
         Self { earliest: middle - epsilon, latest: middle + epsilon }
     }
 
+    /// The best guess at true time. Nothing may depend on it.
+    pub fn middle(self) -> Timestamp {
+        self.earliest + self.epsilon()
+    }
+
     /// The uncertainty, ε: *half* the width, as in the Spanner paper.
     pub fn epsilon(self) -> Duration {
         (self.latest - self.earliest) / 2

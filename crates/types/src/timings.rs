@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use crate::Uptime;
+use crate::Timestamp;
 
 /// A part of a commit's time at its leaseholder. Each begins where the one before ends.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -32,11 +32,12 @@ impl Stage {
     }
 }
 
-/// The top of each bucket, in microseconds. They are closest together where commits fall.
-const BOUNDS: [u32; 26] = [
+/// The top of each bucket, in microseconds. They are closest together where commits fall, with
+/// a good clock and with a stalled one.
+const BOUNDS: [u32; 29] = [
     50, 100, 250, 500, 1_000, 2_000, 3_000, 4_000, 6_000, 8_000, 10_000, 12_500, 15_000, 20_000,
-    25_000, 35_000, 50_000, 75_000, 100_000, 250_000, 500_000, 600_000, 1_000_000, 2_500_000,
-    5_000_000, 10_000_000,
+    25_000, 35_000, 50_000, 75_000, 100_000, 150_000, 250_000, 475_000, 525_000, 750_000,
+    1_000_000, 1_500_000, 2_500_000, 5_000_000, 10_000_000,
 ];
 
 /// Durations, counted in fixed buckets so that different nodes' can be added up.
@@ -70,8 +71,8 @@ impl Histogram {
 /// A node's running totals, which it sends to the directory so that one question shows them all.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Activity {
-    /// When they were read.
-    pub at: Uptime,
+    /// When they were read, by the middle of its interval; zero if it had none.
+    pub at: Timestamp,
     /// How far the middle of its interval is ahead of its machine's own clock, in nanoseconds.
     pub clock_offset: i64,
     /// Outcomes of transactions that it has given out.

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use tally_range::{Replica, timing};
-use tally_types::{Activity, Descriptor, Now, RangeId, Stage};
+use tally_types::{Activity, Descriptor, Interval, Now, RangeId, Stage, Timestamp};
 
 use super::Node;
 use crate::{Counters, Status};
@@ -55,7 +55,8 @@ impl Node {
         let (Counters { outcomes, reads, redirects, .. }, timings) =
             (self.counters, &self.stopwatch.timings);
         let stages = Stage::ALL.map(|stage| timings.stage(stage)).map(|it| (it.count(), it.sum));
-        let (at, clock_offset) = (self.host.uptime, self.clock_offset);
+        let at = self.reading.map_or(Timestamp::ZERO, Interval::middle);
+        let clock_offset = self.clock_offset;
         Activity { at, clock_offset, outcomes, reads, redirects, commits: timings.commits, stages }
     }
 

@@ -10,9 +10,12 @@ pub const OPERATIONS: &[(&str, &str, Permission)] = &[
     ("GET /readyz",                               "Health/Watch",               Public),
     ("GET /openapi.json",                         "",                           Public),
     ("GET /",                                     "",                           Public),
+    ("GET /console/files/{*name}",                "",                           Public),
 
     ("",                                          "ServerReflection/ServerReflectionInfo", Observe),
     ("GET /metrics",                              "",                           Observe),
+    ("GET /console/overview",                     "",                           Observe),
+    ("GET /console/acts",                         "",                           Observe),
     ("GET /v1/clock",                             "Cluster/GetClock",           Observe),
     ("GET /v1/ranges",                            "Cluster/ListRanges",         Observe),
     ("GET /v1/nodes",                             "Cluster/ListNodes",          Observe),
@@ -32,6 +35,8 @@ pub const OPERATIONS: &[(&str, &str, Permission)] = &[
 
     ("POST /v1/audits",                           "Ledger/RunAudit",            Audit),
 
+    ("PUT /console/acts/{act}",                   "",                           Administer),
+    ("DELETE /console/acts/{act}",                "",                           Administer),
     ("POST /v1/admin/split",                      "Cluster/Split",              Administer),
     ("POST /v1/admin/move",                       "Cluster/Move",               Administer),
     ("POST /v1/admin/lease",                      "Cluster/Lease",              Administer),

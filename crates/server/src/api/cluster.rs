@@ -3,7 +3,7 @@
 use std::time::Instant;
 
 use tally_client::{AccountId, Error, NodeId, RangeId, RangeInfo};
-use tally_types::{Duty, NodeStatus};
+use tally_types::{Duty, NodeStatus, Timestamp};
 
 use super::{Api, PATIENCE};
 use crate::proto::*;
@@ -26,6 +26,13 @@ impl Api {
 
     pub async fn list_nodes(&self, _: ListNodesRequest) -> Result<Nodes> {
         Ok(Nodes { nodes: self.client().nodes().await?.into_iter().map(node).collect() })
+    }
+
+    /// The time, and what the directory last heard of every node and range.
+    pub async fn survey(&self) -> Result<(Timestamp, Vec<NodeStatus>, Vec<RangeInfo>)> {
+        let client = self.client();
+        let (nodes, ranges) = tokio::try_join!(client.nodes(), client.reported_ranges())?;
+        Ok((self.clock.now().interval.ok_or(Error::ClockUncertain)?.middle(), nodes, ranges))
     }
 
     pub async fn split(&self, request: SplitRequest) -> Result<Done> {

@@ -12,7 +12,7 @@ use axum::{
     body::Bytes,
     extract::State,
     http::{Uri, header::CONTENT_TYPE},
-    response::{Html, IntoResponse},
+    response::IntoResponse,
     routing::get,
 };
 use utoipa::{
@@ -21,7 +21,7 @@ use utoipa::{
 };
 use utoipa_axum::{router::OpenApiRouter, routes};
 
-use crate::{access, api::Api, proto::Problem};
+use crate::{Config, access, api::Api, console, proto::Problem};
 
 type Answer<T> = Result<Json<T>, Problem>;
 
@@ -44,14 +44,14 @@ pub fn routes() -> OpenApiRouter<Api> {
         .routes(routes!(metrics))
 }
 
-pub fn router(api: Api, lab: Option<lab::Controls>) -> Router {
+pub fn router(api: Api, config: &Config, lab: Option<lab::Controls>) -> Router {
     let (router, document) = routes().split_for_parts();
     let document = Bytes::from(with_problems(document).to_json().expect("it is plain data"));
     let serve_document = async move || ([(CONTENT_TYPE, "application/json")], document);
     let router = router
         .route("/openapi.json", get(serve_document))
-        .route("/", get(Html(include_str!("status.html"))))
         .with_state(api.clone())
+        .merge(console::routes(api.clone(), config))
         .merge(lab.map(lab::Controls::routes).unwrap_or_default())
         .fallback(async |uri: Uri| Problem::not_found(format!("there is no {}", uri.path())))
         .method_not_allowed_fallback(async || Problem::wrong_method())

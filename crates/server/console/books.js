@@ -1,0 +1,93 @@
+// An account's statement, and an audit. Both use the public API, so the token's role applies.
+
+import { call } from "./api.js";
+import { $, accountLink, el, figures, table } from "./dom.js";
+import { count, millis, moment, money, parseMoment } from "./format.js";
+
+const PAGE = 25;
+const problem = error => el("p.problem", { role: "alert" }, error.message);
+
+/** Ties a view's form to the address, so that every answer has a link. Returns how to open one. */
+function view(name, field, answer) {
+  const [form, output] = [$(`#view-${name} form`), $(`#view-${name} .answer`)];
+  let latest;
+  async function open(question) {
+    if (!question) return form[field].focus();
+    form[field].value = question === "now" ? "" : question;
+    output.replaceChildren(el("p.muted", "Asking…"));
+    const asked = (latest = answer(question).catch(error => [problem(error)]));
+    const parts = await asked;
+    if (asked === latest) output.replaceChildren(...parts);
+  }
+  form.onsubmit = event => {
+    event.preventDefault();
+    const question = form[field].value.trim() || "now";
+    history.pushState(null, "", `#${name}/${encodeURIComponent(question)}`);
+    open(question);
+  };
+  return open;
+}
+
+export const openStatement = view("statement", "account", async id => {
+  const path = `v1/accounts/${encodeURIComponent(id)}`;
+  const { balance, available, currency, timestamp } = await call("GET", path);
+  const summary = figures([
+    ["Balance", `${money(balance, currency)} ${currency}`],
+    ["Available", `${money(available, currency)} ${currency}`],
+    ["As of, in UTC", moment(timestamp).slice(0, 23)],
+  ]);
+  const card = el("div.card.scrolls");
+  const rows = [];
+  async function load(cursor) {
+    const { entries, next } = await call("GET", `${path}/entries?limit=${PAGE}&cursor=${cursor}`);
+    rows.push(...entries.map(entry => entryRow(entry, currency)));
+    const onclick = () => {
+      older.disabled = true;
+      load(next).catch(error => older.replaceWith(problem(error)));
+    };
+    const older = el("button", { onclick, hidden: !next }, "Older entries");
+    const headings = ["Committed, in UTC", "Transfer", "Payer", "#Amount", "#Balance"];
+    card.replaceChildren(rows.length ? table(headings, rows) : el("p.muted", "No entries yet."), older);
+  }
+  // Starting at the balance's timestamp makes the first entry agree with it.
+  await load(timestamp);
+  return [el("div.card", summary), card];
+});
+
+function entryRow({ timestamp, id, payer, amount, balance }, currency) {
+  const shown = money(amount, currency);
+  return [
+    el("a", { href: `#audit/${timestamp}`, title: "Audit the books at this moment" }, moment(timestamp)),
+    el("span.transfer-id", { title: id }, id),
+    accountLink(payer),
+    amount.startsWith("-") ? shown : el("span.credit", `+${shown}`),
+    money(balance, currency),
+  ];
+}
+
+export const openAudit = view("audit", "at", async when => {
+  const [body, began] = [when === "now" ? {} : { at: parseMoment(when) }, performance.now()];
+  const { timestamp, accounts, totals, balanced } = await call("POST", "v1/audits", { body, patience: 120_000 });
+  const sums = Object.entries(totals).map(([currency, total]) => [currency, money(total, currency)]);
+  return [el("div.card",
+    el("header",
+      el(`span.pill.${balanced ? "good" : "bad"}`, balanced ? "The books balance" : "The books do not balance"),
+      el("span.muted", `at timestamp ${timestamp}`)),
+    figures([["Moment, in UTC", moment(timestamp)], ["Accounts", count(accounts)], ["Took", millis(performance.now() - began)]]),
+    sums.length > 0 && table(["Currency", "#Sum of all balances"], sums))];
+});
+
+for (const button of document.querySelectorAll("[data-ago]")) {
+  button.onclick = () => {
+    const then = new Date(Date.now() - 1000 * button.dataset.ago);
+    button.form.at.value = then.toISOString().slice(0, 19).replace("T", " ");
+    button.form.requestSubmit();
+  };
+}
+
+/** Offers a visitor an account that is in use. */
+export function suggestAccount({ ranges }) {
+  const hint = $("#suggestion");
+  const busy = ranges.find(range => range.hottest) ?? ranges.findLast(range => range.load > 0 && range.start > 0);
+  if (busy && !hint.hasChildNodes()) hint.append("or try ", accountLink(busy.hottest ?? busy.start));
+}

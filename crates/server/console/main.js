@@ -1,0 +1,78 @@
+// The console. It asks its node for an overview of the cluster each second, and draws that.
+
+import { call } from "./api.js";
+import { openAudit, openStatement, suggestAccount } from "./books.js";
+import { charts } from "./charts.js";
+import { $, el } from "./dom.js";
+import { count, plural, timeOfDay } from "./format.js";
+import { heatMap } from "./heat.js";
+import { History } from "./history.js";
+import { showLab } from "./lab.js";
+import { rangeTable } from "./ranges.js";
+import { zones } from "./zones.js";
+
+/** The directory lists every range for each overview, so a large cluster is asked less often. */
+const pause = ranges => Math.min(5000, Math.max(1000, ranges / 2));
+
+const history = new History();
+const ranges = rangeTable();
+const panels = [...charts(history), heatMap(history), zones(ranges.chooseNode), ranges.show, showEvents];
+const views = { cluster: draw, statement: openStatement, audit: openAudit };
+let overview;
+
+function draw() {
+  if (overview && !$("#view-cluster").hidden && !document.hidden) panels.forEach(show => show(overview));
+}
+
+function showEvents() {
+  const item = ({ time, kind, text }) => el("li", el("time", timeOfDay(time)), el(`i.mark.${kind}`), text);
+  const nothing = el("li.muted", "Splits, moves and changes of lease will be listed here.");
+  $("#events").replaceChildren(...(history.events.length ? history.events.map(item) : [nothing]));
+}
+
+function showHealth(tone, text) {
+  Object.assign($("#health"), { className: `pill ${tone}`, textContent: text });
+}
+
+function summarise({ cluster, node, nodes, ranges }) {
+  $("#where").textContent = `${cluster} · ${plural(ranges.length, "range")} · seen from node ${node}`;
+  const members = nodes.filter(it => it.condition.name !== "retired");
+  const unwell = ["bad", "warn"].map(tone => members.find(it => it.condition.tone === tone)).find(Boolean);
+  if (!unwell) return showHealth("good", `${plural(members.length, "node")} serving`);
+  const { tone, name } = unwell.condition;
+  const alike = members.filter(it => it.condition.name === name).length;
+  showHealth(tone, `${count(alike)} of ${plural(members.length, "node")}: ${name}`);
+}
+
+async function poll() {
+  const began = performance.now();
+  const answer = await call("GET", "console/overview").catch(error => error);
+  setTimeout(poll, pause(overview?.ranges.length ?? 0) - (performance.now() - began));
+  $("#view-cluster").classList.toggle("stale", answer instanceof Error);
+  if (answer instanceof Error) {
+    showHealth("bad", answer.status >= 500 ? `No overview. ${answer.message}` : answer.message);
+  } else {
+    history.add((overview = answer));
+    summarise(overview);
+    suggestAccount(overview);
+    draw();
+  }
+  if (overview?.lab) showLab();
+}
+
+function route() {
+  const [asked, question = ""] = location.hash.slice(1).split("/");
+  const chosen = Object.hasOwn(views, asked) ? asked : "cluster";
+  for (const name of Object.keys(views)) {
+    $(`#view-${name}`).hidden = name !== chosen;
+    $(`nav [href="#${name}"]`).ariaCurrent = name === chosen ? "page" : null;
+  }
+  $("#tip").hidden = true;
+  views[chosen](decodeURIComponent(question));
+}
+
+addEventListener("hashchange", route);
+document.addEventListener("visibilitychange", draw);
+matchMedia("(prefers-color-scheme: dark)").addEventListener("change", draw);
+poll();
+route();

@@ -1,0 +1,155 @@
+//! The console: a page that is built into the binary, and the one question that it keeps asking.
+//!
+//! The page's files are in `console/`, and are served as they are written. It reads statements and
+//! audits through the ordinary API, with its user's token. The routes here are its own, and may
+//! change from one version to the next.
+
+mod overview;
+mod stage;
+
+use std::{
+    sync::Arc,
+    time::{Duration, Instant},
+};
+
+use axum::{
+    Router,
+    body::Bytes,
+    extract::State,
+    http::{StatusCode, header},
+    response::IntoResponse,
+    routing::{get, put},
+};
+use clap::ValueEnum;
+use tokio::sync::Mutex;
+
+use self::overview::Overview;
+pub use self::stage::{Act, Part, Stage};
+use crate::{Config, api::Api, http::extract::Segments, proto::Problem};
+
+/// However many consoles are open on a node, it asks the directory no more often than this.
+const REUSE_FOR: Duration = Duration::from_millis(400);
+/// The page may load nothing from elsewhere, and may not be framed.
+const POLICY: &str = "default-src 'self'; base-uri 'none'; frame-ancestors 'none'";
+
+macro_rules! files {
+    ($($name:literal),* $(,)?) => { &[$(($name, include_str!(concat!("../../console/", $name)))),*] };
+}
+
+const FILES: &[(&str, &str)] = files![
+    "index.html",
+    "console.css",
+    "icon.svg",
+    "main.js",
+    "api.js",
+    "books.js",
+    "charts.js",
+    "dom.js",
+    "format.js",
+    "heat.js",
+    "history.js",
+    "lab.js",
+    "ranges.js",
+    "zones.js",
+    "vendor/uPlot.iife.min.js",
+    "vendor/uPlot.min.css",
+    "vendor/uPlot.LICENSE",
+];
+
+struct Console {
+    api: Api,
+    cluster: String,
+    node: u16,
+    stage: Option<Stage>,
+    latest: Mutex<Option<(Instant, Result<Bytes, Problem>)>>,
+}
+
+pub fn routes(api: Api, config: &Config) -> Router {
+    let stage = config.file.as_deref().filter(|_| config.lab).and_then(Stage::of_config_file);
+    let (cluster, node, latest) = (config.cluster.clone(), config.id, Mutex::new(None));
+    Router::new()
+        .route("/", get(async || file("index.html")))
+        .route("/console/files/{*name}", get(async |Segments::<String>(name)| file(&name)))
+        .route("/console/overview", get(overview))
+        .route("/console/acts", get(acts))
+        .route("/console/acts/{act}", put(begin).delete(end))
+        .with_state(Arc::new(Console { api, cluster, node, stage, latest }))
+}
+
+fn file(name: &str) -> Result<impl IntoResponse + use<>, Problem> {
+    let (_, text) = FILES
+        .iter()
+        .find(|(known, _)| *known == name)
+        .ok_or_else(|| Problem::not_found("the console has no such file"))?;
+    let kind = match name.rsplit('.').next() {
+        Some("html") => "text/html; charset=utf-8",
+        Some("css") => "text/css; charset=utf-8",
+        Some("js") => "text/javascript; charset=utf-8",
+        Some("svg") => "image/svg+xml",
+        _ => "text/plain; charset=utf-8",
+    };
+    let headers = [
+        (header::CONTENT_TYPE, kind),
+        (header::CACHE_CONTROL, "no-cache"),
+        (header::CONTENT_SECURITY_POLICY, POLICY),
+        (header::X_CONTENT_TYPE_OPTIONS, "nosniff"),
+    ];
+    Ok((headers, *text))
+}
+
+async fn overview(State(console): State<Arc<Console>>) -> Result<impl IntoResponse, Problem> {
+    let mut latest = console.latest.lock().await;
+    let (_, answer) = match &mut *latest {
+        Some(recent) if recent.0.elapsed() < REUSE_FOR => recent,
+        stale => {
+            let answer = console.survey().await;
+            stale.insert((Instant::now(), answer))
+        }
+    };
+    Ok(([(header::CONTENT_TYPE, "application/json")], answer.clone()?))
+}
+
+async fn acts(State(console): State<Arc<Console>>) -> Result<impl IntoResponse, Problem> {
+    Ok(axum::Json(console.stage()?.programme()))
+}
+
+async fn begin(
+    State(console): State<Arc<Console>>,
+    Segments(name): Segments<String>,
+) -> Result<StatusCode, Problem> {
+    let (stage, act) = (console.stage()?, act(&name)?);
+    tracing::warn!(?act, "begun from the console");
+    stage.launch(act, console.node).map_err(|error| {
+        Problem::because(tally_client::Error::Unavailable, &format!("cannot begin: {error}"))
+    })?;
+    Ok(StatusCode::NO_CONTENT)
+}
+
+async fn end(
+    State(console): State<Arc<Console>>,
+    Segments(name): Segments<String>,
+) -> Result<StatusCode, Problem> {
+    console.stage()?.dismiss(act(&name)?);
+    Ok(StatusCode::NO_CONTENT)
+}
+
+fn act(name: &str) -> Result<Act, Problem> {
+    Act::from_str(name, false).map_err(|_| Problem::not_found("there is no such act"))
+}
+
+impl Console {
+    fn stage(&self) -> Result<&Stage, Problem> {
+        self.stage.as_ref().ok_or_else(|| Problem::not_found("this node is not in a lab"))
+    }
+
+    async fn survey(&self) -> Result<Bytes, Problem> {
+        let (at, nodes, ranges) = self.api.survey().await?;
+        let (cluster, node, lab) = (self.cluster.clone(), self.node, self.stage.is_some());
+        // Thousands of ranges take milliseconds, which calls on this thread should not wait for.
+        let encode = move || {
+            let overview = Overview { cluster, node, lab, ..Overview::of(at, &nodes, &ranges) };
+            serde_json::to_vec(&overview).expect("it is plain data")
+        };
+        Ok(tokio::task::spawn_blocking(encode).await.expect("a panic ends the process").into())
+    }
+}

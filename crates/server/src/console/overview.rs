@@ -1,0 +1,156 @@
+//! The whole cluster as the directory last heard of it. Times are in milliseconds.
+
+use std::{fmt::Write, time::Duration};
+
+use serde::Serialize;
+use tally_client::RangeInfo;
+use tally_ledger::keys;
+use tally_types::{Duty, Health, Histogram, NodeId, NodeStatus, Position, RangeId, Timestamp};
+
+#[derive(Default, Serialize)]
+pub struct Overview {
+    pub cluster: String,
+    /// The node that answers.
+    pub node: u16,
+    pub lab: bool,
+    pub at: f64,
+    /// The tops of the buckets in [`Report::latency`].
+    pub bounds: Vec<f64>,
+    pub nodes: Vec<Node>,
+    pub ranges: Vec<Range>,
+}
+
+#[derive(Serialize)]
+pub struct Node {
+    id: NodeId,
+    zone: u16,
+    http: String,
+    leaving: bool,
+    replicas: u32,
+    leases: u32,
+    bytes: u64,
+    load: f64,
+    /// Absent once it has stopped reporting.
+    report: Option<Report>,
+}
+
+/// The counts are running totals, so that a console that misses an answer loses nothing.
+#[derive(Serialize)]
+struct Report {
+    at: f64,
+    fit: bool,
+    /// Absent while its clock gives no interval.
+    epsilon: Option<f64>,
+    offset: f64,
+    outcomes: u64,
+    reads: u64,
+    redirects: u64,
+    latency: Vec<u64>,
+    /// For each stage, how many were timed and their total.
+    stages: Vec<(u64, f64)>,
+}
+
+#[derive(Serialize)]
+pub struct Range {
+    id: RangeId,
+    /// Text that sorts as the ranges' starts do.
+    place: String,
+    /// The first account that it can hold; absent past the last.
+    start: Option<String>,
+    leader: Option<NodeId>,
+    voters: Vec<NodeId>,
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    learners: Vec<NodeId>,
+    bytes: Option<u64>,
+    load: Option<f64>,
+    /// Its busiest account, if one has a tenth of its load.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    hottest: Option<String>,
+}
+
+impl Overview {
+    pub fn of(at: Timestamp, nodes: &[NodeStatus], ranges: &[RangeInfo]) -> Self {
+        Self {
+            at: millis(at - Timestamp::ZERO),
+            bounds: Histogram::bounds().map(millis).collect(),
+            nodes: nodes.iter().map(node).collect(),
+            ranges: ranges.iter().map(range).collect(),
+            ..Self::default()
+        }
+    }
+}
+
+fn node(node: &NodeStatus) -> Node {
+    Node {
+        id: node.member.id,
+        zone: node.member.zone,
+        http: node.member.http.clone(),
+        leaving: node.duty == Duty::Decommission,
+        replicas: node.replicas,
+        leases: node.leases,
+        bytes: node.bytes,
+        load: node.load.round(),
+        report: node.health.map(report),
+    }
+}
+
+fn report(Health { epsilon, fit, activity }: Health) -> Report {
+    Report {
+        at: millis(activity.at - Timestamp::ZERO),
+        fit,
+        epsilon: (epsilon < Duration::MAX).then(|| millis(epsilon)),
+        offset: activity.clock_offset as f64 / 1e6,
+        outcomes: activity.outcomes,
+        reads: activity.reads,
+        redirects: activity.redirects,
+        latency: activity.commits.buckets.into(),
+        stages: activity.stages.iter().map(|(count, sum)| (*count, millis(*sum))).collect(),
+    }
+}
+
+fn range(range: &RangeInfo) -> Range {
+    let load = range.status.load.as_ref();
+    let hottest = load.and_then(|load| load.hottest.as_ref()).filter(|(_, share)| *share >= 0.1);
+    Range {
+        id: range.id,
+        place: place(&range.span().start),
+        start: range.start.map(|account| account.0.to_string()),
+        leader: range.leader,
+        voters: range.replicas.clone(),
+        learners: range.status.route.descriptor.learners.clone(),
+        bytes: range.status.size.as_ref().map(|size| size.bytes),
+        load: load.map(|load| load.rate.round()),
+        hottest: hottest.and_then(|(key, _)| Some(keys::parse_account(key)?.0.to_string())),
+    }
+}
+
+fn place(position: &Position) -> String {
+    let mut text = String::new();
+    position.key.iter().for_each(|byte| _ = write!(text, "{byte:02x}"));
+    if position.at != Timestamp::MAX {
+        // A dot sorts before any digit, and newer comes first.
+        _ = write!(text, ".{:016x}", !position.at.0);
+    }
+    text
+}
+
+fn millis(span: Duration) -> f64 {
+    span.as_micros() as f64 / 1e3
+}
+
+#[cfg(test)]
+mod tests {
+    use tally_types::Key;
+
+    use super::*;
+
+    #[test]
+    fn places_sort_as_positions_do() {
+        let keys: [&[u8]; 6] = [&[], &[0], &[1], &[1, 0], &[1, 15], &[1, 16]];
+        let times = [Timestamp::MAX, Timestamp(1 << 60), Timestamp(5), Timestamp::ZERO];
+        let positions = keys.map(|key| times.map(|at| Position { key: Key::new(key), at }));
+        for pair in positions.as_flattened().windows(2) {
+            assert!(pair[0] < pair[1] && place(&pair[0]) < place(&pair[1]), "{pair:?}");
+        }
+    }
+}

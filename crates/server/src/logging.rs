@@ -1,0 +1,72 @@
+//! The log, and a line in it for each change in the node's condition.
+//!
+//! The protocol code cannot log, since it does no I/O. Its status is watched from here instead.
+
+use std::{
+    io::{self, IsTerminal},
+    sync::Arc,
+    time::Duration,
+};
+
+use serde::{Deserialize, Serialize};
+use tally_node::Status;
+use tracing_subscriber::EnvFilter;
+
+use crate::driver::Inbox;
+
+/// How log lines are written.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, clap::ValueEnum)]
+#[serde(rename_all = "lowercase")]
+pub enum LogFormat {
+    /// For people.
+    #[default]
+    Text,
+    /// One object on each line.
+    Json,
+}
+
+impl LogFormat {
+    /// Logs to standard error from now on, at `level` unless `TALLYDB_LOG` gives another filter.
+    pub fn start(self, level: &str) {
+        let filter = EnvFilter::try_from_env("TALLYDB_LOG").unwrap_or_else(|_| level.into());
+        let logger = tracing_subscriber::fmt().with_env_filter(filter).with_writer(io::stderr);
+        match self {
+            Self::Text => logger.with_ansi(io::stderr().is_terminal()).init(),
+            Self::Json => logger.json().flatten_event(true).init(),
+        }
+    }
+}
+
+/// Logs each second's changes together, so that no failure can flood the log.
+pub(crate) async fn narrate(inbox: Arc<Inbox>) {
+    let mut before = Status::default();
+    loop {
+        tokio::time::sleep(Duration::from_secs(1)).await;
+        if let Some(now) = inbox.status().await {
+            log_changes(&before, &now);
+            before = now;
+        }
+    }
+}
+
+fn log_changes(before: &Status, now: &Status) {
+    let (old, new) = (before.counters, now.counters);
+    let Status { fit, leases, replicas, leaderless, .. } = *now;
+    if fit != before.fit {
+        tracing::info!(fit, "fitness for leases changed");
+    }
+    if new.leases_lost > old.leases_lost {
+        tracing::warn!(lost = new.leases_lost - old.leases_lost, leases, "leases lost");
+    }
+    if leaderless > before.leaderless {
+        tracing::warn!(leaderless, replicas, "replicas hear from no leader");
+    }
+    if new.overloads > old.overloads {
+        tracing::warn!(refused = new.overloads - old.overloads, "overloaded");
+    }
+    let (splits, merges) = (new.splits - old.splits, new.merges - old.merges);
+    let (arrived, opened) = (new.snapshots - old.snapshots, new.leases_opened - old.leases_opened);
+    if splits + merges + arrived + opened > 0 {
+        tracing::info!(splits, merges, arrived, opened, replicas, leases, "ranges changed");
+    }
+}
