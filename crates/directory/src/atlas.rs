@@ -10,7 +10,7 @@ use std::{
     time::Duration,
 };
 
-use tally_types::{Descriptor, Map, Position, RangeId, RangeStatus, Route, Timestamp, Uptime};
+use tally_types::{Descriptor, Key, Map, Position, RangeId, RangeStatus, Route, Timestamp, Uptime};
 
 use crate::placement::Usage;
 
@@ -22,6 +22,9 @@ pub struct Entry {
     /// When the leaseholder last reported, if it has since the route last changed.
     pub reported: Option<Uptime>,
     pub usage: Usage,
+    /// A key with most of the load, and its share. It outlasts the report that named it, so that
+    /// the second cut around the key need not wait for a measurement after the first.
+    pub hot_key: Option<(Key, f64)>,
     /// When it last split, or else when this keeper first heard of it.
     pub split_at: Uptime,
     /// When its voters or its leaseholder last changed.
@@ -46,6 +49,18 @@ impl Entry {
         if new.span.end < old.span.end {
             self.split_at = now;
         }
+    }
+
+    /// Gives a new range on its right the load that it has presumably taken, and the hot key.
+    fn bequeath(&mut self, heir: &Descriptor) -> (Usage, Option<(Key, f64)>) {
+        let Some((key, share)) = self.hot_key.take() else { return (self.usage.give(0.5), None) };
+        self.usage.catch_up();
+        let (with, without) = ((1.0 + share) / 2.0, (1.0 - share) / 2.0);
+        if heir.span.contains_key(&key) {
+            return (self.usage.give(with), Some((key, share / with)));
+        }
+        self.hot_key = Some((key, share / with));
+        (self.usage.give(without), None)
     }
 
     fn set_leader(&mut self, now: Uptime, new: &Route) {
@@ -129,6 +144,9 @@ impl Atlas {
         let Some(entry) = self.entries.get_mut(&status.route.descriptor.span.start) else { return };
         if entry.status.route == status.route {
             entry.usage.measure(&status);
+            if let Some(load) = &status.load {
+                entry.hot_key = load.hottest.as_ref().filter(|(_, share)| *share >= 0.5).cloned();
+            }
             entry.reported = Some(now);
             let lease_expires = status.lease_expires.max(entry.status.lease_expires);
             entry.status = RangeStatus { lease_expires, ..status };
@@ -164,16 +182,16 @@ impl Atlas {
         self.changed.insert(*id);
     }
 
-    /// An entry for a new range, which is taken to be half of the one on its left.
+    /// An entry for a new range, which is taken to have split from the one on its left.
     fn offspring(&mut self, now: Uptime, descriptor: &Arc<Descriptor>) -> Entry {
         let left = self.entries.range_mut(..&descriptor.span.start).next_back();
         let parent = left.map(|(_, left)| left).filter(|left| {
             let has_just_split = left.split_at == now && !left.usage.is_measured();
             has_just_split || left.descriptor().span.contains(&descriptor.span.start)
         });
-        let usage = parent.map(|parent| parent.usage.halve()).unwrap_or_default();
+        let (usage, hot_key) = parent.map(|parent| parent.bequeath(descriptor)).unwrap_or_default();
         let route = Route { descriptor: descriptor.clone(), term: 0, leader: None };
         let status = RangeStatus { route, lease_expires: Timestamp::ZERO, size: None, load: None };
-        Entry { status, reported: None, usage, split_at: now, moved_at: None }
+        Entry { status, reported: None, usage, hot_key, split_at: now, moved_at: None }
     }
 }

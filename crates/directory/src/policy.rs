@@ -35,7 +35,7 @@ pub struct Policy {
     pub merge_bytes: u64,
     /// A range with fewer operations a second than this never splits for its load.
     pub split_rate: f64,
-    /// The gap between two nodes, as a fraction of their mean, that is not worth a change.
+    /// How far from even a node may be, as a fraction, before that is worth a change.
     pub tolerance: f64,
     /// How many replicas a node sends at once, and how many it receives.
     pub moves_per_node: u32,
@@ -55,7 +55,7 @@ impl Default for Policy {
             // Sizes are estimates, so stay clear of what a range would refuse.
             merge_bytes: MERGE_LIMIT / 2,
             split_rate: 100.0,
-            tolerance: 0.12,
+            tolerance: 0.1,
             moves_per_node: 2,
         }
     }

@@ -144,6 +144,7 @@ impl<C: Copy> Keeper<C> {
         let ranges = self.atlas.iter().map(|entry| RangeView {
             status: &entry.status,
             usage: entry.usage,
+            hot_key: entry.hot_key.as_ref().map(|(key, _)| key),
             pending: self.jobs.get(&entry.descriptor().id).map(|job| &job.step),
             freedom: self.freedom(now, entry),
             age: now - entry.split_at,

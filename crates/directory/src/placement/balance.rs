@@ -1,5 +1,7 @@
 //! The rules that move replicas for the sake of balance.
 
+use std::time::Duration;
+
 use super::{
     Freedom, Standing,
     cells::{Cell, CellIndex, Cells},
@@ -8,10 +10,22 @@ use super::{
 
 /// How many of the emptiest cells a full one tries.
 const TRIES: usize = 4;
+/// Cells get this part of the tolerance for load, since their nodes need the rest.
+const CELLS_PART: f64 = 0.6;
+/// So load weighs this much more than bytes, until bytes are this far from even, and from there
+/// on they weigh this much more again.
+const LOAD_WEIGHT: f64 = 4.0;
+const BYTES_BEND: f64 = 0.11;
+const BENT_WEIGHT: f64 = 50.0;
+/// A move must leave this part of the tolerance, so that noise cannot make the way back look good.
+const MARGIN: f64 = 0.2;
+/// A range that has split this lately is this much cheaper to move. Its clients have to learn a new
+/// route anyway, and it has no cached rows to lose.
+const FRESH: (Duration, f64) = (Duration::from_secs(10), 0.25);
 
 /// Moves a range that is too busy for any node of its cell to a cell with a much larger node.
 pub fn seek_larger_nodes(draft: &mut Draft, cells: &Cells) {
-    let fair = fair_load_per_core(draft);
+    let fair = draft.fair_per_core;
     for cell in &cells.all {
         let cores = most_cores(draft, cell);
         for &index in &cell.ranges {
@@ -39,11 +53,16 @@ pub fn seek_larger_nodes(draft: &mut Draft, cells: &Cells) {
 /// so that neither undoes what was done for the other.
 pub fn cells(draft: &mut Draft, cells: &Cells) {
     let mut scales = Scales::new(draft, cells);
-    for (measure, tolerance) in [(LOAD, draft.load_tolerance), (BYTES, draft.policy.tolerance)] {
+    let tolerance = draft.policy.tolerance;
+    let load_tolerance = draft.load_tolerance - tolerance * (1.0 - CELLS_PART);
+    for (measure, tolerance) in [(LOAD, load_tolerance), (BYTES, tolerance)] {
         let mut order: Vec<CellIndex> = (0..cells.all.len()).collect();
         let level = |cell: &CellIndex| scales.shares[*cell][measure].level();
         order.sort_by(|a, b| level(a).total_cmp(&level(b)));
         for &from in order.iter().rev() {
+            if cells.all[from].members.iter().any(|&node| draft.nodes[node].is_isolating) {
+                continue;
+            }
             let shares = &scales.shares;
             let emptier = order.iter().copied().filter(|&to| {
                 shares[from][measure].exceeds(shares[to][measure], tolerance)
@@ -94,7 +113,6 @@ const LOAD: usize = 1;
 struct Scales {
     shares: Vec<[Share; 2]>,
     totals: [f64; 2],
-    fair_per_core: f64,
     /// A range has one leaseholder, so it counts for no more load than one node should have.
     load_limit: f64,
     /// With more voters than zones a range may fit either of two cells, and any move can change
@@ -104,13 +122,11 @@ struct Scales {
 
 impl Scales {
     fn new(draft: &Draft, cells: &Cells) -> Self {
-        let fair_per_core = fair_load_per_core(draft);
         let largest = cells.all.iter().map(|cell| most_cores(draft, cell)).fold(1.0, f64::max);
-        let load_limit = fair_per_core * largest;
+        let load_limit = draft.fair_per_core * largest;
         let zones = draft.zones.iter().filter(|zone| !zone.is_empty()).count();
         let is_doubled = draft.ranges.iter().any(|range| range.voters.len() > zones);
-        let mut scales =
-            Self { shares: Vec::new(), totals: [1.0; 2], fair_per_core, load_limit, is_doubled };
+        let mut scales = Self { shares: Vec::new(), totals: [1.0; 2], load_limit, is_doubled };
         scales.totals = scales.sum(draft, 0..draft.ranges.len());
 
         // The mean, because the ranges of a cell with holes have their guests' cores as well.
@@ -139,7 +155,8 @@ impl Scales {
         weights.fold([0.0; 2], |sum, [bytes, load]| [sum[BYTES] + bytes, sum[LOAD] + load])
     }
 
-    /// The range whose move does the most good, among those that help with `measure`.
+    /// The range whose move does the most good for the bytes that it copies, among those that help
+    /// with `measure`. That is a hot key's, if the other cell has less else to do.
     fn best_move(
         &self,
         draft: &Draft,
@@ -153,20 +170,29 @@ impl Scales {
         let is_smaller = cores < most_cores(draft, source);
         let [giver, taker] = [source, target]
             .map(|cell| Share { amount: draft.nodes[cell.anchor()].bytes, capacity: 1.0 });
-        let gain = |&index: &RangeIndex| {
+        let worth = |&index: &RangeIndex| {
             let weights = self.weigh(draft, index);
             let gains = [BYTES, LOAD].map(|m| {
-                self.shares[from][m].gain(self.shares[to][m], weights[m], draft.policy.tolerance)
+                gain(
+                    m,
+                    self.shares[from][m],
+                    self.shares[to][m],
+                    weights[m],
+                    draft.policy.tolerance,
+                )
             });
             let total = gains[BYTES] + gains[LOAD];
-            let would_outgrow = is_smaller && draft.ranges[index].load > self.fair_per_core * cores;
+            let would_outgrow =
+                is_smaller && draft.ranges[index].load > draft.fair_per_core * cores;
             let backfires = self.is_doubled
                 && giver.gain(taker, draft.ranges[index].bytes, draft.policy.tolerance) <= 0.0;
             let is_good = gains[measure] > 0.0 && total > 0.0 && !would_outgrow && !backfires;
             let is_possible = || can_move(draft, cells, index) && can_enter(draft, target, index);
-            (is_good && is_possible()).then_some((index, total))
+            let range = &draft.ranges[index];
+            let cost = range.bytes * if range.view.age < FRESH.0 { FRESH.1 } else { 1.0 };
+            (is_good && is_possible()).then_some((index, total / cost))
         };
-        let best = source.ranges.iter().filter_map(gain).max_by(|a, b| a.1.total_cmp(&b.1));
+        let best = source.ranges.iter().filter_map(worth).max_by(|a, b| a.1.total_cmp(&b.1));
         best.map(|(index, _)| index)
     }
 
@@ -178,14 +204,16 @@ impl Scales {
     }
 }
 
-/// The load that each core would have, apart from that of keys too hot for any one node.
-fn fair_load_per_core(draft: &Draft) -> f64 {
-    let serving = || draft.nodes.iter().filter(|node| node.is_serving()).map(|node| node.cores);
-    let (cores, largest) = (serving().sum::<f64>().max(1.0), serving().fold(1.0, f64::max));
-    // Each round leaves out more of the excess.
-    (0..3).fold(f64::INFINITY, |fair, _| {
-        draft.ranges.iter().map(|range| range.load.min(fair * largest)).sum::<f64>() / cores
-    })
+/// The good that it does to give `amount` of a measure from one cell to another, less the margin.
+fn gain(measure: usize, from: Share, to: Share, amount: f64, tolerance: f64) -> f64 {
+    let weight = if measure == LOAD { LOAD_WEIGHT } else { 1.0 };
+    let harm = |share: Share, change: f64| {
+        let distance = ((share.amount + change) / share.capacity - 1.0).abs();
+        let bent = if measure == BYTES { (distance - BYTES_BEND).max(0.0) } else { 0.0 };
+        share.capacity * (weight * distance * distance + BENT_WEIGHT * bent * bent) / 2.0
+    };
+    let fall = harm(from, 0.0) + harm(to, 0.0) - harm(from, -amount) - harm(to, amount);
+    fall - weight * amount * tolerance * MARGIN
 }
 
 fn most_cores(draft: &Draft, cell: &Cell) -> f64 {

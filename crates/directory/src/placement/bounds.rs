@@ -9,12 +9,16 @@ use super::{
 };
 
 /// A node's fair share of load is to come in at least this many ranges, so that it can be had.
-const RANGES_PER_NODE: f64 = 6.0;
+const RANGES_PER_NODE: f64 = 4.0;
 /// Likewise a cell's share of bytes.
 const RANGES_PER_CELL: u64 = 12;
 /// Once a range has rested from its last split, its load must be this far over the limit. Noise
 /// would otherwise pick off the ranges just under it, one by one, for many minutes.
 const RELUCTANCE: f64 = 1.3;
+/// No range is refined that has less than this part of the limit on load, and two merge only if
+/// together they have less than the second.
+const FINEST: f64 = 1.0 / 5.0;
+const COLD: f64 = 1.0 / 8.0;
 const SPLITS_AT_ONCE: usize = 64;
 const MERGES_AT_ONCE: usize = 16;
 
@@ -42,6 +46,13 @@ impl Limits {
 /// Splits the ranges that are too busy or too large.
 pub fn split(draft: &mut Draft, cells: &Cells) {
     let limits = Limits::new(draft, cells);
+    for range in draft.ranges.iter().filter(|range| range.view.usage.latest > limits.rate) {
+        let is_due = range.view.hot_key.is_some() && cut(range).is_some();
+        if let Some(leader) = range.leader.filter(|_| is_due && range.view.freedom != Freedom::Held)
+        {
+            draft.nodes[leader].is_isolating = true;
+        }
+    }
     let cuts = draft.ranges.iter().enumerate().filter_map(|(index, range)| {
         let at = cut_by_load(draft, index, limits).or_else(|| cut_by_size(range, limits))?;
         (range.is(Freedom::Resting) && !range.is_directory()).then_some((index, at))
@@ -49,6 +60,19 @@ pub fn split(draft: &mut Draft, cells: &Cells) {
     for (index, at) in cuts.take(SPLITS_AT_ONCE).collect::<Vec<_>>() {
         draft.propose(index, Step::Split { at, pinned: false });
     }
+}
+
+/// Splits the least busy of `ranges` that is worth it, so that load can be moved in smaller pieces.
+pub fn refine(draft: &mut Draft, cells: &Cells, ranges: &[RangeIndex]) -> bool {
+    let least = draft.policy.split_rate.max(Limits::new(draft, cells).rate * FINEST);
+    let cuts = ranges.iter().filter_map(|&index| {
+        let range = &draft.ranges[index];
+        let is_worth_it = range.view.usage.smooth > least && !is_running_away(draft, index);
+        Some((range.load, index, cut(range).filter(|_| is_worth_it && range.is(Freedom::Resting))?))
+    });
+    let Some((_, index, at)) = cuts.min_by(|a, b| a.0.total_cmp(&b.0)) else { return false };
+    draft.propose(index, Step::Split { at, pinned: false });
+    true
 }
 
 /// Merges a small range into its left neighbour if the two together are far from splitting.
@@ -71,7 +95,7 @@ pub fn merge(draft: &mut Draft, cells: &Cells) {
         if merges < MERGES_AT_ONCE
             && b.bytes <= draft.policy.merge_bytes
             && a.bytes + b.bytes <= limits.bytes / 2
-            && a.peak + b.peak <= limits.rate / 4.0
+            && a.peak + b.peak <= limits.rate * COLD
             && !right.descriptor().pinned
             && left.descriptor().span.end == right.descriptor().span.start
             && is_still(draft, index - 1)
@@ -95,16 +119,17 @@ fn cut_by_load(draft: &Draft, index: RangeIndex, limits: Limits) -> Option<Posit
     if usage.latest.min(usage.smooth) <= limits.rate * reluctance {
         return None;
     }
-    let (load, span) = (range.view.status.load.as_ref()?, &range.descriptor().span);
-    match &load.hottest {
-        // Cut before the key and after it, and then there is nowhere left to cut.
-        Some((key, share)) if *share >= 0.5 => {
-            let cuts = [Some(key.clone()), successor(key)].into_iter().flatten();
-            cuts.map(Position::of).find(|at| is_inside(at, span))
-        }
-        _ if is_running_away(draft, index) => None,
-        _ => load.middle.clone().map(Position::of).filter(|at| is_inside(at, span)),
-    }
+    cut(range).filter(|_| range.view.hot_key.is_some() || !is_running_away(draft, index))
+}
+
+/// Where to divide a range's load.
+fn cut(range: &Range) -> Option<Position> {
+    // Before a hot key and after it, and then there is nowhere left to cut.
+    let keys = match range.view.hot_key {
+        Some(key) => [Some(key.clone()), successor(key)],
+        None => [range.view.status.load.as_ref()?.middle.clone(), None],
+    };
+    keys.into_iter().flatten().map(Position::of).find(|at| is_inside(at, &range.descriptor().span))
 }
 
 /// Whether a range has all the load that it lately shared with its left neighbour. That is what

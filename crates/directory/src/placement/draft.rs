@@ -35,6 +35,9 @@ pub struct Node {
     receiving: u32,
     /// The hand-overs that it is a party to.
     pub handing: u32,
+    /// A hot key is being cut out of one of its ranges. What else should go depends on where the
+    /// key does, so nothing is taken from it yet.
+    pub is_isolating: bool,
 }
 
 impl Node {
@@ -87,6 +90,8 @@ pub struct Draft<'a> {
     pub zones: [Vec<NodeIndex>; VOTERS],
     /// The cluster's load, as measured or as averaged, whichever is more.
     pub total_rate: f64,
+    /// The load that each core would have, apart from that of keys too hot for any one node.
+    pub fair_per_core: f64,
     /// The policy's tolerance, widened while the cluster's load is changing.
     pub load_tolerance: f64,
     /// By node id.
@@ -105,6 +110,7 @@ impl<'a> Draft<'a> {
             ranges: Vec::with_capacity(view.ranges.len()),
             zones: Default::default(),
             total_rate: latest.max(smooth),
+            fair_per_core: 0.0,
             load_tolerance: policy.tolerance + (latest - smooth).abs() / (smooth + idle),
             indices: vec![None; view.nodes.last().map_or(0, |node| usize::from(node.id.0) + 1)],
             changes: Vec::new(),
@@ -119,6 +125,7 @@ impl<'a> Draft<'a> {
             draft.add(range, idle / view.ranges.len() as f64);
         }
         (0..VOTERS).for_each(|zone| draft.sort(zone));
+        draft.fair_per_core = draft.fair_load_per_core();
         draft
     }
 
@@ -128,6 +135,11 @@ impl<'a> Draft<'a> {
 
     pub fn index(&self, id: NodeId) -> Option<NodeIndex> {
         *self.indices.get(usize::from(id.0))?
+    }
+
+    /// How far a node's load is above its fair share, as a fraction of that.
+    pub fn excess(&self, node: NodeIndex) -> f64 {
+        self.nodes[node].load / self.nodes[node].cores / self.fair_per_core - 1.0
     }
 
     /// Whether every voter of a range is reporting. Only then is it moved without need.
@@ -232,6 +244,15 @@ impl<'a> Draft<'a> {
         }
     }
 
+    fn fair_load_per_core(&self) -> f64 {
+        let serving = || self.nodes.iter().filter(|node| node.is_serving()).map(|node| node.cores);
+        let (cores, largest) = (serving().sum::<f64>().max(1.0), serving().fold(1.0, f64::max));
+        // Each round leaves out more of the excess.
+        (0..3).fold(f64::INFINITY, |fair, _| {
+            self.ranges.iter().map(|range| range.load.min(fair * largest)).sum::<f64>() / cores
+        })
+    }
+
     fn sort(&mut self, zone: usize) {
         self.zones[zone].sort_by(|&a, &b| self.nodes[a].bytes.total_cmp(&self.nodes[b].bytes));
     }
@@ -249,6 +270,7 @@ fn nodes(view: &View) -> Vec<Node> {
         sending: 0,
         receiving: 0,
         handing: 0,
+        is_isolating: false,
     });
     nodes.collect()
 }

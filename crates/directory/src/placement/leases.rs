@@ -1,18 +1,22 @@
 //! The rule that hands leases over.
 //!
-//! A hot key needs no rule of its own. Its range is too heavy to be worth moving, so everything
-//! else leaves its leaseholder instead.
+//! A hot key needs no rule of its own. Its range goes to the node that has least else to do, and
+//! is then too heavy to be worth moving, so everything else leaves that node instead.
 
 use super::{
-    Freedom, Standing, Step,
+    Freedom, Standing, Step, bounds,
+    cells::Cells,
     draft::{Draft, NodeIndex, RangeIndex, Share},
 };
 
 /// How many hand-overs a node is a party to at once.
 const HAND_OVERS: u32 = 4;
+/// How many times the tolerance a node must be from even, for a range to be split on that account:
+/// while leases are being moved anyway, and once they have come to rest.
+const LAST_RESORT: [f64; 2] = [0.8, 1.3];
 
 /// Evens out the load on each core, and takes every lease from a node that is leaving.
-pub fn balance(draft: &mut Draft) {
+pub fn balance(draft: &mut Draft, cells: &Cells) {
     let mut leases = vec![Vec::new(); draft.nodes.len()];
     let mut is_stirred = vec![false; draft.nodes.len()];
     for (index, range) in draft.ranges.iter().enumerate() {
@@ -25,28 +29,57 @@ pub fn balance(draft: &mut Draft) {
         }
     }
     let mut busiest: Vec<NodeIndex> = (0..draft.nodes.len()).collect();
-    busiest.sort_by(|&a, &b| share(draft, b).level().total_cmp(&share(draft, a).level()));
-    for from in busiest {
-        // Once begun, go on for as long as it does good. Nodes left at the very edge of the
-        // tolerance would be pushed over it by noise, again and again.
-        let least_gap = if is_stirred[from] { 0.0 } else { draft.load_tolerance };
-        while let Some((range, to)) = best_hand_over(draft, from, &leases[from], least_gap) {
+    busiest.sort_by(|&a, &b| draft.excess(b).total_cmp(&draft.excess(a)));
+    for &from in &busiest {
+        while let Some((range, to)) = best_hand_over(draft, from, &leases[from], is_stirred[from]) {
             draft.propose(range, Step::Lease(draft.nodes[to].id));
         }
     }
+
+    // One split at a time, and only as a last resort: when all else is done, and has been measured.
+    let mut is_still = vec![true; draft.nodes.len()];
+    for range in draft.ranges.iter().filter(|it| it.taken || it.view.status.load.is_none()) {
+        range.voters.iter().for_each(|&voter| is_still[voter] = false);
+    }
+    let is_stuck = |&from: &NodeIndex| {
+        is_still[from] && is_stuck(draft, from, &leases[from], is_stirred[from])
+    };
+    let stuck: Vec<_> = busiest.into_iter().filter(is_stuck).collect();
+    _ = stuck.into_iter().any(|from| bounds::refine(draft, cells, &leases[from]));
+}
+
+/// Whether a node should give up some load, though each of its ranges is too much to give.
+fn is_stuck(draft: &Draft, from: NodeIndex, leases: &[RangeIndex], is_stirred: bool) -> bool {
+    let (source, tolerance) = (share(draft, from), draft.load_tolerance);
+    let is_fit = |node: NodeIndex| draft.nodes[node].standing == Standing::Fit;
+    let offers = leases.iter().map(|&index| &draft.ranges[index]).flat_map(|range| {
+        range.voters.iter().filter(|&&to| is_fit(to)).map(|&to| (range.load, to))
+    });
+    let is_needed = |(_, to): (f64, NodeIndex)| {
+        is_uneven(draft, from, to, tolerance * LAST_RESORT[usize::from(!is_stirred)])
+            && source.exceeds(share(draft, to), tolerance)
+    };
+    let is_good =
+        |(load, to): (f64, NodeIndex)| source.gain(share(draft, to), load, tolerance) > 0.0;
+    is_fit(from) && offers.clone().any(is_needed) && !offers.clone().any(is_good)
+}
+
+/// Nodes are judged by the whole cluster, or their gaps would come on top of those between cells.
+fn is_uneven(draft: &Draft, from: NodeIndex, to: NodeIndex, tolerance: f64) -> bool {
+    draft.excess(from) > tolerance || draft.excess(to) < -tolerance
 }
 
 fn best_hand_over(
     draft: &Draft,
     from: NodeIndex,
     leases: &[RangeIndex],
-    least_gap: f64,
+    is_stirred: bool,
 ) -> Option<(RangeIndex, NodeIndex)> {
     let is_leaving = draft.nodes[from].standing == Standing::Leaving;
     let is_ready = |node: NodeIndex| draft.nodes[node].handing < HAND_OVERS;
     let is_fit = |node: NodeIndex| draft.nodes[node].standing == Standing::Fit;
     // An unfit node sheds its leases by itself.
-    if !is_ready(from) || !(is_fit(from) || is_leaving) {
+    if !is_ready(from) || !(is_fit(from) && !draft.nodes[from].is_isolating || is_leaving) {
         return None;
     }
     let source = share(draft, from);
@@ -56,7 +89,10 @@ fn best_hand_over(
         for &to in range.voters.iter().filter(|&&to| is_fit(to) && is_ready(to)) {
             let target = share(draft, to);
             let gain = source.gain(target, range.load, draft.load_tolerance);
-            let is_good = is_leaving || gain > 0.0 && source.exceeds(target, least_gap);
+            // Once begun, go on for as long as it does good. Nodes left at the very edge of the
+            // tolerance would be pushed over it by noise, again and again.
+            let is_due = is_stirred || is_uneven(draft, from, to, draft.load_tolerance);
+            let is_good = is_leaving || gain > 0.0 && is_due;
             if is_good && best.is_none_or(|(most, _)| gain > most) {
                 best = Some((gain, (index, to)));
             }

@@ -24,9 +24,9 @@
 //!
 //! # Why it comes to rest
 //!
-//! Each balancing move must lower a sum of squares, by a margin, and none is considered until two
-//! nodes differ by more than the tolerance. While the cluster's load is rising or falling, reports
-//! of different ages disagree, and the tolerance widens to match.
+//! Each balancing move must lower a sum of squares, by a margin, and none is considered until
+//! something is further from even than the tolerance. While the cluster's load is rising or
+//! falling, reports of different ages disagree, and the tolerance widens to match.
 //!
 //! Left out: disks are taken to be of one size. More than five zones are folded into five, which
 //! keeps replicas apart but leaves the nodes of a folded zone emptier than the rest.
@@ -61,7 +61,7 @@ pub fn plan(policy: &Policy, view: &View) -> Vec<Change> {
     balance::seek_larger_nodes(&mut draft, &cells);
     balance::cells(&mut draft, &cells);
     balance::guests(&mut draft, &mut cells);
-    leases::balance(&mut draft);
+    leases::balance(&mut draft, &cells);
     bounds::merge(&mut draft, &cells);
 
     draft.into_changes()

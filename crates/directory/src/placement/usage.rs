@@ -51,11 +51,23 @@ impl Usage {
         self.measured = false;
     }
 
-    /// Gives half away.
-    pub(crate) fn halve(&mut self) -> Self {
-        let [latest, smooth, peak] = [self.latest, self.smooth, self.peak].map(|rate| rate / 2.0);
-        *self = Self { bytes: self.bytes / 2, latest, smooth, peak, measured: false };
-        *self
+    /// Gives away half of its bytes, and this part of its load.
+    pub(crate) fn give(&mut self, part: f64) -> Self {
+        let scaled = |part: f64| Self {
+            bytes: self.bytes / 2,
+            latest: self.latest * part,
+            smooth: self.smooth * part,
+            peak: self.peak * part,
+            measured: false,
+        };
+        let given = scaled(part);
+        *self = scaled(1.0 - part);
+        given
+    }
+
+    /// Takes a rise in load to be lasting, without waiting for the average to show it.
+    pub(crate) fn catch_up(&mut self) {
+        self.smooth = self.smooth.max(self.latest);
     }
 
     pub(crate) fn absorb(&mut self, other: &Self) {

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use tally_types::{NodeId, Position, RangeId, RangeStatus};
+use tally_types::{Key, NodeId, Position, RangeId, RangeStatus};
 
 use super::Usage;
 
@@ -50,6 +50,8 @@ pub struct RangeView<'a> {
     pub status: &'a RangeStatus,
     /// Its size and load, estimated where the report has none.
     pub usage: Usage,
+    /// A key with most of that load.
+    pub hot_key: Option<&'a Key>,
     /// The change that it is making.
     pub pending: Option<&'a Step>,
     /// What may be done with it.

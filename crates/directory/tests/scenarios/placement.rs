@@ -5,7 +5,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use tally_directory::Policy;
-use tally_types::{Duty, NodeId, Order, Position, RangeId, Reshape};
+use tally_types::{Descriptor, Duty, NodeId, Order, Position, RangeId, Reshape};
 
 use crate::toy::{Heat, KEYS, Range, Toy, at, number, seconds};
 
@@ -50,6 +50,11 @@ fn settle(toy: &mut Toy, what: &str) {
 
 fn sets(toy: &Toy) -> usize {
     toy.ranges.iter().map(|range| &range.descriptor().voters).collect::<BTreeSet<_>>().len()
+}
+
+/// The ranges that `old` has become.
+fn heirs<'a>(toy: &'a Toy, old: &'a Descriptor) -> impl Iterator<Item = &'a Descriptor> {
+    toy.ranges.iter().map(Range::descriptor).filter(|range| range.span.overlaps(&old.span))
 }
 
 /// Of every node that holds a replica.
@@ -123,6 +128,38 @@ fn load_that_comes_and_goes_does_not_disturb_a_balanced_cluster() {
         toy.run(seconds(20));
     }
     assert!(toy.asked.len() <= before + 2, "{:?}", &toy.asked[before..]);
+}
+
+/// The benchmark's standard mix on a million accounts, which are scattered as `seed` says.
+fn standard_mix(transfers: f64, seed: u64) -> Vec<Heat> {
+    let account = |rank: u64| {
+        let key = (rank + seed * 1000).pow(3) % 59_999_999;
+        key..key + 1
+    };
+    // Payers, most payees, and reads follow Zipf's law.
+    let popular = transfers * (1.0 + 0.7 + 14.0 / 3.0 / 4.0);
+    let weight = |rank: u64| popular * (rank as f64).powf(-0.9) / 30.4;
+    let mut heats: Vec<_> = (1..=40).map(|rank| Heat(account(rank * 7), weight(rank))).collect();
+    let rest = popular - heats.iter().map(|heat| heat.1).sum::<f64>();
+    let merchants = [Heat(account(500), transfers * 0.3), Heat(account(600), transfers * 0.1)];
+    heats.extend(merchants.into_iter().chain([Heat(0..KEYS, rest)]));
+    heats
+}
+
+#[test]
+fn skewed_load_on_a_freshly_filled_cluster_takes_few_changes() {
+    let mut changes = 0;
+    for seed in 1..=10 {
+        let mut toy = Toy::new(Policy::default(), 5, 5);
+        fill(&mut toy, 61, |_| (1..=5).map(NodeId).collect());
+        toy.run(seconds(15));
+        let before = toy.asked.len();
+        toy.traffic.heats = standard_mix(100_000.0, seed);
+        settle(&mut toy, "the standard mix arrives");
+        assert_even(loads(&toy), 5);
+        changes += toy.asked.len() - before;
+    }
+    assert!(changes <= 80, "{changes}");
 }
 
 #[test]
@@ -271,8 +308,7 @@ fn a_hot_range_splits_and_its_halves_move() {
     toy.run(seconds(3));
     assert_ne!(toy.range(hot.id).descriptor().span, hot.span);
     settle(&mut toy, "a hot range");
-    let mut parts = toy.ranges.iter().filter(|range| range.descriptor().span.overlaps(&hot.span));
-    assert!(parts.any(|part| part.descriptor().voters != hot.voters));
+    assert!(heirs(&toy, &hot).any(|part| part.voters != hot.voters));
     assert_even(bytes(&toy), 15);
     assert_even(loads(&toy), 15);
 }
@@ -280,16 +316,62 @@ fn a_hot_range_splits_and_its_halves_move() {
 #[test]
 fn a_hot_key_gets_a_range_and_a_leaseholder_of_its_own() {
     let mut toy = busy(15, 5);
-    let before = toy.ranges.iter().count();
+    let cold = toy.ranges.find(&at(MERCHANT)).descriptor().clone();
     toy.traffic.heats.push(Heat(MERCHANT..MERCHANT + 1, 90_000.0));
     settle(&mut toy, "a hot key");
     let hot = toy.ranges.find(&at(MERCHANT));
     let span = &hot.descriptor().span;
     assert_eq!((number(&span.start), number(&span.end)), (MERCHANT, MERCHANT + 1));
-    assert!(toy.ranges.iter().count() <= before + 2);
+    assert_eq!(heirs(&toy, &cold).count(), 3);
     let mut loads = loads(&toy);
     assert_eq!(loads.remove(&hot.leader()), Some(toy.traffic.rate(span) / 4.0));
     assert_even(loads, 14);
+}
+
+#[test]
+fn a_hot_key_moves_if_another_cell_has_less_to_do_and_else_its_neighbours_do() {
+    for (others, key_moves) in [(0.96, true), (1.04, false)] {
+        let mut toy = Toy::new(Policy::default(), 10, 5);
+        fill(&mut toy, 50, |index| {
+            (1..=5).map(|n| NodeId(n + 5 * u16::from(index >= 25))).collect()
+        });
+        toy.traffic.bytes_per_key = 10;
+        let halves = [Heat(0..KEYS / 2, 100_000.0), Heat(KEYS / 2..KEYS, 100_000.0 * others)];
+        toy.traffic.heats = halves.into();
+        settle(&mut toy, "two cells that are nearly even");
+        let cold = toy.ranges.find(&at(MERCHANT)).descriptor().clone();
+        toy.traffic.heats.push(Heat(MERCHANT..MERCHANT + 1, 20_000.0));
+        settle(&mut toy, "a hot key in one of them");
+        assert_eq!(toy.ranges.find(&at(MERCHANT)).descriptor().voters != cold.voters, key_moves);
+        assert!(heirs(&toy, &cold).any(|part| part.voters != cold.voters));
+        assert_even(loads(&toy), 10);
+    }
+}
+
+#[test]
+fn the_gaps_between_cells_and_between_their_nodes_do_not_add_up() {
+    for seed in 1..=12 {
+        let mut toy = Toy::new(Policy::default(), 15, 5);
+        toy.traffic.bytes_per_key = 2;
+        // Without the merchant, who would be too much for a node.
+        toy.traffic.heats = standard_mix(5000.0, seed);
+        toy.traffic.heats.retain(|heat| heat.1 != 1500.0);
+        settle(&mut toy, "skewed load on 15 nodes");
+        assert_even(loads(&toy), 15);
+        (1..=5).for_each(|id| _ = toy.order(Order::Assign(NodeId(id), Duty::Decommission)));
+        settle(&mut toy, "and on 10");
+        assert_even(loads(&toy), 10);
+        assert_even(bytes(&toy), 10);
+    }
+}
+
+#[test]
+fn a_node_of_twice_the_size_gets_twice_the_load() {
+    let mut toy = busy(15, 5);
+    toy.node(8).member.cores = 8;
+    settle(&mut toy, "a node of twice the size");
+    assert_even(loads(&toy), 15);
+    assert_even(bytes(&toy), 15);
 }
 
 #[test]
