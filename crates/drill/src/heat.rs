@@ -17,6 +17,7 @@ const CLIENTS: u32 = 5000;
 /// Seconds of even load, in which placement comes to rest and the clients fill their caches.
 const CALM: u32 = 40;
 const HEAT: f64 = 40.0;
+const LOOKUPS: &str = "tallydb_lookups_total";
 
 pub fn run(stage: &Stage, workload: Workload) -> anyhow::Result<Report> {
     let spot = workload.hot_spot(stage.args.accounts, stage.seed);
@@ -28,6 +29,7 @@ pub fn run(stage: &Stage, workload: Workload) -> anyhow::Result<Report> {
         let range = || Ok::<_, anyhow::Error>(scene.runtime.block_on(scene.client.range_of(spot))?);
         scene.sleep_until(span.start - 0.2);
         let (cold, before, counted) = (range()?, scene.ranges()?, counters(scene));
+        let asked = scene.total(LOOKUPS)?;
         scene.sleep_until(span.start);
         scene.announce(format_args!("range {} turns hot, at account {}", cold.id, spot.0));
 
@@ -37,7 +39,12 @@ pub fn run(stage: &Stage, workload: Workload) -> anyhow::Result<Report> {
             Figure::new("time until it split", split.map(|at| at - span.start), "s").at_most(10.0),
         ];
         figures.extend(dispersal(&cold, &before, &scene.ranges()?));
+        let is_new = |node: &&_| !cold.replicas.contains(node);
+        let moved = range()?.replicas.iter().filter(is_new).count();
+        figures.push(Figure::count("replicas of the hottest spot itself that moved", moved));
         figures.extend(routing(&counted, &counters(scene)));
+        let asked = (scene.total(LOOKUPS)? - asked) as u64;
+        figures.push(Figure::count("look-ups that the directory saw, nodes' included", asked));
         Ok(figures)
     })?;
     let worst = worst_second(&load, &span, stage.args.rate);
@@ -83,7 +90,7 @@ fn routing(before: &[Counters], after: &[Counters]) -> [Figure; 6] {
         Figure::count("  a second", ranks[1]),
         Figure::count("  a third", ranks[2]),
         Figure::count("the most redirects that one change cost a client", per_change).at_most(2.0),
-        Figure::count("look-ups in all", lookups.iter().sum::<u64>()),
+        Figure::count("look-ups by clients", lookups.iter().sum::<u64>()),
         Figure::count("the most look-ups by a client", lookups.into_iter().max().unwrap_or(0))
             .at_most(1.0),
     ]

@@ -2,6 +2,7 @@
 
 mod calls;
 mod directory;
+mod guide;
 mod lifecycle;
 mod merges;
 mod past;

@@ -14,9 +14,10 @@
 //!
 //! If a range's leader is unknown, silent, or denies it, the range's requests wait together in a
 //! *search*. One `Describe` at a time probes its replicas, with a jittered back-off, so the cost of
-//! an election does not grow with the load. Keys with no route at all share one more search, which
-//! probes the seeds. Only when probes teach nothing is the directory asked, once, for many routes;
-//! traffic on known routes never depends on it.
+//! an election does not grow with the load. Each gap in the cache has a search too, which probes
+//! the replicas of the range before it, and then the seeds. Only when probes teach nothing is the
+//! directory asked, once, for many routes; traffic on known routes never depends on it. A node that
+//! is probed by a client finds the route out for it, so the directory hears mostly from nodes.
 //!
 //! # Silence
 //!

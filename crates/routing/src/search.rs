@@ -2,9 +2,9 @@
 
 use std::time::Duration;
 
-use tally_types::{NodeId, RangeId, Rejection, Route, Uptime};
+use tally_types::{NodeId, RangeId, Rejection, Route, Timestamp, Uptime};
 
-use crate::peers::Peers;
+use crate::{Routes, peers::Peers};
 
 /// While probes get nowhere, the directory is asked this often. It is longer than an election,
 /// which the directory would hear of only after the replicas.
@@ -13,10 +13,20 @@ const LOOKUP_EVERY: Duration = Duration::from_secs(2);
 /// What a search is for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Sought {
-    /// Routes for keys that have none.
-    Routes,
+    /// Routes for the keys in the gap that follows this range, or that comes before all.
+    Gap(Option<RangeId>),
     /// The leaseholder of a range.
     Leader(RangeId),
+}
+
+impl Sought {
+    /// The gap that a position with no route lies in. Each has a search of its own, so that a
+    /// cache which is being filled asks for more and more routes at once.
+    pub fn gap(routes: &Routes, key: &[u8], at: Timestamp) -> Self {
+        let before = routes.floor(key, at).map(|route| route.descriptor.id);
+        // The directory's route comes first, and is the one that every node tells of.
+        Self::Gap(before.filter(|range| *range != RangeId::DIRECTORY))
+    }
 }
 
 /// A route in brief, to notice when it has changed.
@@ -133,10 +143,5 @@ impl Search {
 
     pub fn looked_up(&mut self, now: Uptime) {
         (self.lookup_at, self.looked_up) = (now + LOOKUP_EVERY, true);
-    }
-
-    /// Starts afresh for the requests that still have no route, after others have got theirs.
-    pub fn progressed(&mut self, now: Uptime) {
-        (self.probes, self.probe_at, self.looked_up) = (0, now, false);
     }
 }

@@ -7,11 +7,12 @@ use tally_range::TenureId;
 use tally_storage::Query;
 use tally_txn::{Caller, Effect, Origin, Question};
 use tally_types::{
-    Interval, RangeId, Rejection, Reply, Request, Response, Route, Timestamp, Uptime, When,
+    Interval, Position, RangeId, Rejection, Reply, Request, Response, Route, Timestamp, Uptime,
+    When,
     probe::{Bug, planted},
 };
 
-use super::{MOST_BACKLOG, Node, queries::Job};
+use super::{MOST_BACKLOG, Node, guide::PAGE, queries::Job};
 use crate::{ClientId, gate::Gate};
 
 /// How long a tenure's request to another range may take. It outlasts a failover there.
@@ -39,6 +40,8 @@ pub(super) enum Errand {
     /// A report that listed these ranges as strays.
     Report(Vec<RangeId>),
     Merge(RangeId),
+    /// A client wants to know the way there.
+    Guide(Caller, Position),
 }
 
 /// A call that is early.
@@ -141,12 +144,7 @@ impl Node {
         let found = self.replicas.layout().find(key, at);
         let found =
             if planted(Bug::NoBoundsCheck) { self.replicas.misplace(key, at) } else { found };
-        let Some(range) = found else {
-            let known =
-                [self.router.routes().find(key, at), self.router.routes().get(RangeId::DIRECTORY)];
-            let routes = known.into_iter().flatten().cloned().collect();
-            return self.reject(caller, Rejection::Redirect(routes));
-        };
+        let Some(range) = found else { return self.show_the_way(caller, request) };
         if request.suits_follower() && self.read_safely(range, caller, &request) {
             return;
         }
@@ -325,6 +323,7 @@ impl Node {
                     self.with(id.range, |replica, host| replica.hear(id, question, result, host));
                 }
                 Errand::Notice => {}
+                Errand::Guide(caller, position) => self.give_routes(caller, &position, PAGE),
                 Errand::Keeper(task) => self.keeper_heard(task, result),
                 Errand::Report(strays) => self.briefed(result, strays),
                 Errand::Merge(range) => self.absorbed(range, result.is_ok()),

@@ -283,14 +283,15 @@ impl<T> Router<T> {
         } else {
             let (key, at) = pending.request.target();
             let Some(route) = self.routes.find(key, at) else {
-                return self.wait(now, serial, None);
+                let gap = Sought::gap(&self.routes, key, at);
+                return self.wait(now, serial, gap, None);
             };
             let edition = Edition::of(route);
             let held = self.searches.get(&Sought::Leader(edition.range)).is_some_and(|s| s.holds);
             let leader = route.leader.filter(|leader| !held && self.peers.usable(*leader));
             let follower = pending.follower(serial, route, leader, self.home, &mut self.peers);
             let Some(node) = follower.or(leader) else {
-                return self.wait(now, serial, Some(edition));
+                return self.wait(now, serial, Sought::Leader(edition.range), Some(edition));
             };
             (node, Some(edition))
         };

@@ -20,16 +20,26 @@ const ERRAND: Duration = Duration::from_secs(2);
 const LOOKUP_LIMIT: u32 = 1024;
 
 impl<T> Router<T> {
-    /// The search that is due when a route of this edition, or the lack of one, leads nowhere.
-    fn search(&mut self, now: Uptime, edition: Option<Edition>) -> (Sought, &mut Search) {
-        let sought = edition.map_or(Sought::Routes, |edition| Sought::Leader(edition.range));
+    /// The search that is due when a route of this edition leads nowhere.
+    fn search(&mut self, now: Uptime, edition: Edition) -> (Sought, &mut Search) {
+        let sought = Sought::Leader(edition.range);
+        (sought, self.open(now, sought, Some(edition)))
+    }
+
+    fn open(&mut self, now: Uptime, sought: Sought, edition: Option<Edition>) -> &mut Search {
         let new = || Search::new(now, edition, self.rng.random::<u32>().into());
-        (sought, self.searches.entry(sought).or_insert_with(new))
+        self.searches.entry(sought).or_insert_with(new)
     }
 
     /// Has a request wait in a search.
-    pub(super) fn wait(&mut self, now: Uptime, serial: u64, edition: Option<Edition>) {
-        let (sought, search) = self.search(now, edition);
+    pub(super) fn wait(
+        &mut self,
+        now: Uptime,
+        serial: u64,
+        sought: Sought,
+        edition: Option<Edition>,
+    ) {
+        let search = self.open(now, sought, edition);
         search.holds = true;
         search.waiting.push(serial);
         if let Some(pending) = self.pending.get_mut(&serial) {
@@ -40,7 +50,7 @@ impl<T> Router<T> {
 
     /// The supposed leader has turned the request `serial` away, and knows of no other.
     pub(super) fn leader_denies(&mut self, now: Uptime, edition: Edition, serial: u64) {
-        let (sought, search) = self.search(now, Some(edition));
+        let (sought, search) = self.search(now, edition);
         search.holds = true;
         search.asked = search.asked.or(edition.leader);
         self.advance(now, sought, serial);
@@ -49,7 +59,7 @@ impl<T> Router<T> {
     /// The leader cannot answer the request `serial` yet. A probe will tell whether that is the
     /// whole range's trouble, or only that of a row with a prepare in doubt.
     pub(super) fn leader_stalls(&mut self, now: Uptime, edition: Edition, serial: u64) {
-        let (sought, _) = self.search(now, Some(edition));
+        let (sought, _) = self.search(now, edition);
         self.advance(now, sought, serial);
     }
 
@@ -72,7 +82,9 @@ impl<T> Router<T> {
             self.searches.remove(&sought);
             return waiting.into_iter().for_each(|serial| self.deny(now, serial, denial));
         }
-        if let Some((from, rejection)) = answer {
+        // An older probe of a gap was for a key that may have a route by now.
+        let is_apt = search.edition.is_some() || search.probe == Some(probe);
+        if let Some((from, rejection)) = answer.filter(|_| is_apt) {
             search.rejected(from, rejection);
             // A leader that is too busy to be probed must still be able to refuse requests.
             search.holds = *rejection != Rejection::Overloaded;
@@ -95,26 +107,18 @@ impl<T> Router<T> {
         if !std::mem::take(&mut self.news) {
             return;
         }
-        let outdated = self.searches.iter().filter(|(_, search)| {
-            search.edition.is_some_and(|e| self.routes.get(e.range).map(Edition::of) != Some(e))
-        });
-        let outdated: Vec<_> = outdated.map(|(sought, _)| *sought).collect();
+        let has_moved_on = |sought: &Sought, serial: &u64| {
+            let target = self.pending.get(serial).map(|pending| pending.request.target());
+            target.is_some_and(|(key, at)| {
+                self.routes.find(key, at).is_some() || Sought::gap(&self.routes, key, at) != *sought
+            })
+        };
         // All end before any request moves, so that none waits again in a search about to end.
-        let ended = outdated.iter().filter_map(|sought| self.searches.remove(sought));
-        let mut released: Vec<_> = ended.flat_map(|search| search.waiting).collect();
-
-        if let Some(search) = self.searches.get_mut(&Sought::Routes) {
-            let before = released.len();
-            released.extend(search.waiting.extract_if(.., |serial| {
-                let target = self.pending.get(serial).map(|pending| pending.request.target());
-                target.is_none_or(|(key, at)| self.routes.find(key, at).is_some())
-            }));
-            if search.waiting.is_empty() {
-                self.searches.remove(&Sought::Routes);
-            } else if released.len() > before {
-                search.progressed(now);
-            }
-        }
+        let ended = self.searches.extract_if(.., |sought, search| match search.edition {
+            Some(old) => self.routes.get(old.range).map(Edition::of) != Some(old),
+            None => search.waiting.iter().any(|serial| has_moved_on(sought, serial)),
+        });
+        let released: Vec<_> = ended.flat_map(|(_, search)| search.waiting).collect();
         released.into_iter().for_each(|serial| self.dispatch(now, serial));
         self.advance_searches(now);
     }
@@ -149,15 +153,16 @@ impl<T> Router<T> {
         let position = Position { key: Key::new(key), at };
 
         // Where there is a gap, the range to its left has most likely split.
-        let route = self.routes.floor(key, at);
+        let route = self.routes.floor(key, at).filter(|_| sought != Sought::Gap(None));
         let mut others: Vec<_> = route.iter().flat_map(|r| r.descriptor.members()).collect();
         let (favourite, enough) = match search.edition {
             Some(edition) => (edition.leader, others.len()),
-            // A cold cache is best filled in one go. For a later gap some node usually has the route.
-            None if self.counters.lookups == 0 => (self.home, 1),
+            // A node that cannot help a cold cache is as cold itself.
+            None if route.is_none() && self.counters.lookups == 0 => (self.home, 1),
             None => (self.home, others.len().max(1)),
         };
-        if search.edition.is_none() || search.probes as usize >= 2 * others.len() {
+        let rounds = if search.edition.is_some() { 2 } else { 1 };
+        if search.probes as usize >= rounds * others.len() {
             // One seed each round: a search among hundreds must still come back to the replicas.
             let count = if search.edition.is_none() { self.seeds.len() } else { 1 };
             let first = self.rng.random_range(0..self.seeds.len().max(1));

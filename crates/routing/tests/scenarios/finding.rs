@@ -74,6 +74,16 @@ fn the_gap_that_a_split_leaves_is_filled_without_the_directory() {
 }
 
 #[test]
+fn answers_that_fill_one_gap_do_not_count_against_the_next() {
+    let mut world = World::new(None);
+    world.router.learn(route(2, 1, 1..255, &[5, 6, 7]));
+    (1..50).for_each(|key| world.publish(&route(1 + u64::from(key), 2, key..key + 1, &[5, 6, 7])));
+    let tokens: Vec<_> = (1..50).map(|key| world.submit(write(key))).collect();
+    tokens.into_iter().for_each(|token| assert_eq!(world.finish(token).1, DONE));
+    assert_eq!(world.router.counters().lookups, 0);
+}
+
+#[test]
 fn a_range_that_left_all_its_old_nodes_is_found_through_the_directory() {
     let mut world = World::new(None);
     world.router.learn(route(2, 1, 1..255, &[1, 2, 3]));

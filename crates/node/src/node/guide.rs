@@ -1,0 +1,43 @@
+//! Answering calls about positions that the node has no replica for.
+//!
+//! Clients far outnumber nodes, so nodes are the directory's cache. One that a client probes gives
+//! it a page of routes, once it has asked the leaseholder for the one that is wanted.
+
+use std::time::Duration;
+
+use tally_txn::{Caller, Origin};
+use tally_types::{Key, Position, RangeId, Rejection, Request};
+
+use super::{Node, calls::Errand};
+
+/// Routes in the answer to a probe.
+pub(super) const PAGE: usize = 32;
+/// How long the node tries to find out, if it has no route at all, and if it has one that may do.
+const PATIENCE: [Duration; 2] = [Duration::from_secs(1), Duration::from_millis(50)];
+/// With this many requests of its own under way, the node says only what it knows.
+const MOST_PENDING: usize = 1 << 16;
+
+impl Node {
+    pub(super) fn show_the_way(&mut self, caller: Caller, request: Request) {
+        let Request::Describe(position) = request else {
+            let (key, at) = request.target();
+            return self.give_routes(caller, &Position { key: Key::new(key), at }, 1);
+        };
+        // Another node finds out for itself, or two could wait for each other.
+        if matches!(caller.origin, Origin::Client(_)) && self.router.pending() < MOST_PENDING {
+            let has_route = self.router.routes().find(&position.key, position.at).is_some();
+            let errand = Errand::Guide(caller, position.clone());
+            self.send(Request::Describe(position), PATIENCE[usize::from(has_route)], errand);
+        } else {
+            self.give_routes(caller, &position, PAGE);
+        }
+    }
+
+    /// Redirects with up to `limit` routes from a position on, and with the directory's.
+    pub(super) fn give_routes(&mut self, caller: Caller, position: &Position, limit: usize) {
+        let known = self.router.routes();
+        let page = known.find(&position.key, position.at).map(|_| known.iter_from(position));
+        let routes = page.into_iter().flatten().take(limit).chain(known.get(RangeId::DIRECTORY));
+        self.reject(caller, Rejection::Redirect(routes.cloned().collect()));
+    }
+}
