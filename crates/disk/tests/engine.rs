@@ -154,7 +154,8 @@ fn the_space_of_a_range_that_left_comes_back() {
 #[test]
 fn the_space_of_collected_versions_comes_back() {
     let put = |row: u8, at: u64| {
-        let row_value = Some(Row::new(Value::new(&[row; 4000]), 0, 0));
+        let incompressible = entry(at, row.into(), 4000).data;
+        let row_value = Some(Row::new(Value::new(&incompressible), 0, 0));
         let head = Head { written: Timestamp(at), row: row_value };
         Change::Version(Key::new(&[COLLECTED_PREFIX, row]), Version { head, delta: 0, cause: None })
     };
