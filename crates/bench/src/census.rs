@@ -7,8 +7,9 @@ use futures::{StreamExt, TryStreamExt, stream};
 use tally_check::{Event, Op, Recorder};
 use tally_client::{Account, AccountId, Client, Error, Timestamp, When};
 use tally_ledger::MAX_PAGE;
+use tally_scribe as record;
 
-use crate::{persist, progress, record, workload::Scope};
+use crate::{persist, progress, workload::Scope};
 
 const SEGMENT: u64 = 50_000;
 const PARALLEL_SEGMENTS: usize = 16;

@@ -18,7 +18,7 @@ mod args;
 mod census;
 mod crew;
 mod meter;
-mod record;
+
 mod run;
 mod setup;
 mod summary;

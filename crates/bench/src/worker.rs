@@ -14,6 +14,7 @@ use tally_client::{
     AccountId, Client, Counters, Error, Receipt, Status, Timestamp, Transfer, When,
 };
 use tally_ledger::keys;
+use tally_scribe::{self as record, Chore, Done};
 use tally_types::Request;
 
 use crate::{
@@ -21,7 +22,6 @@ use crate::{
     crew::HostClock,
     is_passing,
     meter::{Ending, Meter},
-    record,
     timer::Timer,
     workload::{Action, Moment, Schedule},
 };
@@ -50,14 +50,16 @@ pub struct Desk {
     in_flight: usize,
     unknown: Vec<Transfer>,
     refused: Vec<Transfer>,
+    /// Those of unknown outcome.
+    chores: Vec<Chore>,
     findings: Findings,
 }
 
 impl Desk {
     pub fn new(origin: &Origin, meter: Meter, recorder: Recorder) -> Self {
-        let (in_flight, unknown, refused, findings) = Default::default();
+        let (in_flight, unknown, refused, chores, findings) = Default::default();
         let (origin, host) = (origin.instant, origin.host.clone());
-        Self { origin, host, meter, recorder, in_flight, unknown, refused, findings }
+        Self { origin, host, meter, recorder, in_flight, unknown, refused, chores, findings }
     }
 
     /// Returns when the request ended.
@@ -118,6 +120,18 @@ impl Ticket {
         }
         self.close(Ok(op), ending, ending);
     }
+}
+
+/// Does a chore and records it. Returns whether it has an answer, or else why not.
+async fn attend(desk: &Mutex<Desk>, client: &Client, chore: &Chore) -> Result<(), Error> {
+    let start = desk.lock().origin.elapsed();
+    let Done { op, result } = chore.run(client).await;
+    let mut desk = desk.lock();
+    desk.findings.unintelligible += u64::from(result == Err(Error::Unintelligible));
+    if let Some(op) = op {
+        desk.record(start, op);
+    }
+    result.map(drop)
 }
 
 /// What a worker has to tell, beyond its meter and its history.
@@ -207,6 +221,16 @@ impl Worker {
                         .read(answer.map_err(Error::from).and_then(|it| record::statement(id, it)));
                 });
             }
+            Action::Chore(mut chore, moment) => {
+                chore.read_at(when(moment));
+                let client = client.clone();
+                tokio::spawn(async move {
+                    let result = attend(&ticket.desk, &client, &chore).await;
+                    let mut desk = ticket.desk.lock();
+                    desk.in_flight -= 1;
+                    desk.chores.extend((result == Err(Error::OutcomeUnknown)).then_some(*chore));
+                });
+            }
             Action::Audit(moment) => {
                 let (client, when) = (client.with_timeout(PATIENCE / 4), when(moment));
                 tokio::spawn(async move {
@@ -238,6 +262,15 @@ impl Worker {
                     tokio::time::sleep(Duration::from_millis(100)).await;
                 }
             });
+        resends.await;
+        let chores = std::mem::take(&mut self.desk.lock().chores);
+        let resends = stream::iter(chores).for_each_concurrent(PARALLEL_SETTLING, async |chore| {
+            while Instant::now() < deadline
+                && attend(&self.desk, client, &chore).await.is_err_and(|error| is_passing(&error))
+            {
+                tokio::time::sleep(Duration::from_millis(100)).await;
+            }
+        });
         resends.await;
         let refused = std::mem::take(&mut self.desk.lock().refused);
         let lookups =
@@ -271,7 +304,7 @@ fn read(client: &Client, ids: &[AccountId], when: When, ticket: Ticket) {
 fn unsent(action: &Action) -> Ending {
     match action {
         Action::Transfer(_) => Ending::Failed("unsent"),
-        Action::Repeat(_) | Action::Open(_) => Ending::Other,
+        Action::Repeat(_) | Action::Open(_) | Action::Chore(..) => Ending::Other,
         Action::Lookup(..) | Action::Read(..) | Action::Statement(..) => Ending::ReadFailed,
         Action::Audit(_) => Ending::AuditFailed,
     }

@@ -48,6 +48,85 @@ pub enum Op {
     /// At `timestamp` there were this many accounts that the history never touches. An audit
     /// between two such counts may find any number in between.
     Strangers { timestamp: u64, accounts: u64 },
+    /// Sending anything else that has an id. A void or a change has one leg, of zero, which names
+    /// its account. A hold and its endings have the same id.
+    Act { id: TransferId, act: Act, legs: Legs, answer: Result<Outcome, Failure> },
+    /// Reading something other than a balance, as of `timestamp`.
+    Seen { when: When, timestamp: u64, fact: Fact },
+}
+
+/// What a request with an id asks for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[allow(missing_docs, reason = "the names are the API's")]
+pub enum Act {
+    /// A plain transfer.
+    Pay,
+    /// A hold that expires this many nanoseconds after its timestamp.
+    Hold {
+        lasts: u64,
+    },
+    Capture,
+    Void,
+    Freeze,
+    Unfreeze,
+    Close,
+    /// Setting the credit limit.
+    Limit(i64),
+    /// Setting the metadata, to something with this digest.
+    Annotate(u64),
+}
+
+impl Act {
+    /// Acts with the same id are the same request only if they agree in this.
+    pub(crate) fn namespace(self) -> u8 {
+        match self {
+            Self::Pay | Self::Hold { .. } => 0,
+            Self::Capture => 1,
+            Self::Void => 2,
+            _ => 3,
+        }
+    }
+}
+
+/// Something that a read saw.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[allow(missing_docs, reason = "each variant's comment covers its fields")]
+pub enum Fact {
+    /// What an account could do.
+    Standing { account: u64, available: i64, credit_limit: i64, state: State },
+    /// What had become of a hold; `None` if it had not been placed, or was declined.
+    Hold { id: TransferId, stage: Option<Stage> },
+    /// A digest of an account's metadata; zero if it had none.
+    Metadata { account: u64, digest: u64 },
+}
+
+impl Fact {
+    pub(crate) fn account(self) -> u64 {
+        match self {
+            Self::Standing { account, .. } | Self::Metadata { account, .. } => account,
+            Self::Hold { id, .. } => id.payer,
+        }
+    }
+}
+
+/// Whether an account takes part in transfers.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[allow(missing_docs, reason = "the names are the API's")]
+pub enum State {
+    #[default]
+    Open,
+    Frozen,
+    Closed,
+}
+
+/// What has become of a hold, and at which timestamp.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[allow(missing_docs, reason = "the names are the API's")]
+pub enum Stage {
+    Held,
+    Captured(u64),
+    Voided(u64),
+    Expired,
 }
 
 /// Which moment a read asked for.
@@ -169,6 +248,12 @@ pub enum Reason {
     AccountClosed,
     CurrencyMismatch,
     Overflow,
+    TooManyHolds,
+    UnknownHold,
+    HoldCaptured,
+    HoldVoided,
+    HoldExpired,
+    AccountNotEmpty,
 }
 
 /// Why a write got no outcome.

@@ -3,16 +3,17 @@
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Failure, Legs, Outcome, TransferId, Violation,
+    Act, Failure, Legs, Outcome, TransferId, Violation,
     block::Timed,
     step::{Claim, Step},
     survey::Survey,
 };
 
-/// A request that names a transfer.
+/// A request that names a transfer, or some other act.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Mention {
     pub id: TransferId,
+    pub act: Act,
     pub start: u64,
     pub end: u64,
     pub legs: Legs,
@@ -38,6 +39,14 @@ impl Mention {
         }
     }
 
+    fn identity(&self) -> (TransferId, u8) {
+        (self.id, self.act.namespace())
+    }
+
+    fn asks_as(&self, other: &Self) -> bool {
+        self.act == other.act && self.legs == other.legs
+    }
+
     fn may_have_run(&self) -> bool {
         matches!(self.said, Said::Sent(Ok(_)) | UNKNOWN)
     }
@@ -57,8 +66,8 @@ impl Timed for Mention {
 /// mentions or none. With `inherited` books, an identity may have been taken before the history.
 pub fn resolve(mut mentions: Vec<Mention>, inherited: bool, mut step: impl FnMut(Step)) -> Survey {
     let mut survey = Survey::default();
-    mentions.sort_unstable_by_key(|mention| (mention.id, mention.end));
-    for story in mentions.chunk_by(|a, b| a.id == b.id).map(Story) {
+    mentions.sort_unstable_by_key(|mention| (mention.identity(), mention.end));
+    for story in mentions.chunk_by(|a, b| a.identity() == b.identity()).map(Story) {
         match story.0.iter().find_map(|mention| Some((mention.end, mention.outcome()?))) {
             Some((known, outcome)) => {
                 story.decided(known, outcome, &mut survey).into_iter().for_each(&mut step);
@@ -88,11 +97,11 @@ impl<'a> Story<'a> {
         if let Some(second) = self.0.iter().filter_map(Mention::outcome).find(|o| *o != outcome) {
             survey.report.add(Violation::TwoOutcomes { id, first: outcome, second });
         }
-        let legs = self.legs(outcome, survey)?;
-        if self.saying(CONFLICT).any(|mention| mention.legs == *legs) {
+        let winner = self.winner(outcome, survey)?;
+        if self.saying(CONFLICT).any(|mention| mention.asks_as(winner)) {
             survey.report.add(Violation::FalseConflict { id });
         }
-        let causes = self.0.iter().filter(|sent| sent.may_have_run() && sent.legs == *legs);
+        let causes = self.0.iter().filter(|sent| sent.may_have_run() && sent.asks_as(winner));
         let mut start = causes.map(|mention| mention.start).min().unwrap_or_else(|| {
             survey.report.add(self.uncaused(outcome));
             0
@@ -105,27 +114,28 @@ impl<'a> Story<'a> {
             asked => start = start.max(asked),
         }
         let Outcome { timestamp, declined } = outcome;
-        let claim = Claim::Transfer { id, legs: Box::new(legs.clone()), declined };
+        let (act, legs) = (winner.act, Box::new(winner.legs.clone()));
+        let claim = Claim::Transfer { id, act, legs, declined };
         Some(Step { timestamp, start, end: known, claim })
     }
 
-    /// The legs that took the identity.
-    fn legs(self, outcome: Outcome, survey: &mut Survey) -> Option<&'a Legs> {
+    /// A request like the one that took the identity.
+    fn winner(self, outcome: Outcome, survey: &mut Survey) -> Option<&'a Mention> {
         let mut told =
             self.0.iter().filter(|told| told.outcome().is_some() && !told.legs.is_empty());
         if let Some(first) = told.next() {
-            if told.any(|other| other.legs != first.legs) {
+            if told.any(|other| !other.asks_as(first)) {
                 survey.report.add(Violation::TwoBodies { id: first.id });
             }
-            return Some(&first.legs);
+            return Some(first);
         }
-        let beaten = |legs: &Legs| self.saying(CONFLICT).any(|loser| loser.legs == *legs);
-        let mut candidates = self.saying(UNKNOWN).map(|sent| &sent.legs).filter(|l| !beaten(l));
+        let beaten = |sent: &Mention| self.saying(CONFLICT).any(|loser| loser.asks_as(sent));
+        let mut candidates = self.saying(UNKNOWN).filter(|sent| !beaten(sent));
         let Some(first) = candidates.next() else {
             survey.report.add(self.uncaused(outcome));
             return None;
         };
-        if candidates.any(|other| other != first) {
+        if candidates.any(|other| !other.asks_as(first)) {
             self.unsettled(survey);
             return None;
         }
@@ -143,7 +153,7 @@ impl<'a> Story<'a> {
     fn undecided(self, inherited: bool, survey: &mut Survey) {
         let denied = self.last_denied();
         let settled = |sent: &Mention| {
-            sent.end <= denied || self.saying(CONFLICT).any(|loser| loser.legs == sent.legs)
+            sent.end <= denied || self.saying(CONFLICT).any(|loser| loser.asks_as(sent))
         };
         if !self.saying(UNKNOWN).all(settled) {
             self.unsettled(survey);

@@ -7,7 +7,8 @@
 //! 1. `survey` turns each read, statement and audit into steps: assertions about one timestamp.
 //! 2. `identity` gathers every request that names one transfer. They must agree on one outcome,
 //!    which becomes a step too.
-//! 3. `replay` takes the steps in timestamp order through a plain model of the books.
+//! 3. `replay` takes the steps in timestamp order through a plain model of the books, in which a
+//!    hold expires when the replay gets there.
 //!
 //! Real-time order falls out of the replay. It remembers the latest *start* among the operations
 //! that it has passed. If a commit was acknowledged, or seen by a read, before that start, then
@@ -15,20 +16,20 @@
 //! be in the future when it returns, so a read vouches only for the commits that it saw.
 //!
 //! [`check`] does all this in memory. [`check_file`] does the same to a [`HistoryFile`] on every
-//! core, in memory that grows with the number of accounts and not with the length of the run.
+//! core, in memory that grows with the number of accounts and holds, and not with that of transfers.
 //!
 //! # What a recorder must do
 //!
 //! - Use one clock. Read it before sending for `start`, and after receiving for `end`. A machine
 //!   that knows that clock only roughly gives the earliest `start` and the latest `end` possible.
-//! - Settle each transfer of unknown outcome, by sending it again or looking it up.
+//! - Settle each write of unknown outcome, by sending it again or looking it up.
 //! - Finish by reading every account, as [`When::Closing`].
 //! - If the books were not empty, begin with a [`Op::Baseline`].
 //!
 //! # What is left out
 //!
-//! Holds, and frozen and closed accounts. Nothing here judges speed, or whether a request deserved
-//! to fail.
+//! Holds, states and credit limits from before the baseline. Nothing here judges speed, or whether
+//! a request deserved to fail.
 
 mod block;
 mod command;

@@ -1,11 +1,14 @@
 //! The third stage: a model of the books, taken through the steps in timestamp order.
 
+mod life;
+
 use std::collections::{HashMap, HashSet};
 
 use foldhash::fast::FixedState;
 
+use self::life::{Life, Lives};
 use crate::{
-    Entry, Leg, Reason, Report, Terms, TransferId, Violation, Witness,
+    Act, Entry, Leg, Reason, Report, State, Terms, TransferId, Violation, Witness,
     step::{Claim, Step},
     survey::Survey,
 };
@@ -26,27 +29,42 @@ struct Account {
 
 impl Account {
     /// What this account has against `leg`.
-    fn objection(&self, leg: &Leg) -> Option<Reason> {
-        [Reason::CurrencyMismatch, Reason::InsufficientFunds, Reason::Overflow]
+    fn objection(&self, life: &Life, leg: &Leg) -> Option<Reason> {
+        use Reason::*;
+        [AccountFrozen, AccountClosed, CurrencyMismatch, InsufficientFunds, Overflow]
             .into_iter()
-            .find(|reason| self.objects(leg, *reason) == Some(true))
+            .find(|reason| self.objects(life, leg, *reason) == Some(true))
     }
 
     /// Whether `reason` is true of `leg`, if that can be known.
-    fn objects(&self, leg: &Leg, reason: Reason) -> Option<bool> {
-        let after = self.balance.checked_add(leg.amount);
+    fn objects(&self, life: &Life, leg: &Leg, reason: Reason) -> Option<bool> {
+        let held = if leg.amount < 0 { life.held } else { 0 };
+        let after = i64::try_from(i128::from(self.balance) - held + i128::from(leg.amount)).ok();
         match reason {
             Reason::UnknownAccount if self.doubtful => None,
             Reason::InsufficientFunds | Reason::Overflow if self.tainted => None,
             Reason::CurrencyMismatch => Some(self.terms.currency != leg.currency),
             Reason::InsufficientFunds => {
                 // Even an account that may be overdrawn ends at the lowest 64-bit number.
-                let short = after.is_none_or(|after| after < 0 && !self.terms.allow_negative);
-                Some(leg.amount < 0 && short)
+                let overdrawn = |after| after < -life.credit_limit && !self.terms.allow_negative;
+                Some(leg.amount < 0 && after.is_none_or(overdrawn))
             }
             Reason::Overflow => Some(after.is_none()),
-            Reason::UnknownAccount | Reason::AccountFrozen | Reason::AccountClosed => Some(false),
+            Reason::AccountFrozen => Some(life.state == State::Frozen),
+            Reason::AccountClosed => Some(life.state == State::Closed),
+            _ => Some(false),
         }
+    }
+
+    fn post(
+        &mut self,
+        transfer: TransferId,
+        amount: i64,
+        changed @ (timestamp, _): (u64, Witness),
+    ) {
+        self.balance = self.balance.wrapping_add(amount);
+        self.newest = Some(Entry { transfer, amount, balance: self.balance, timestamp });
+        self.changed = changed;
     }
 }
 
@@ -62,6 +80,7 @@ pub struct Replay {
     /// Sorted.
     tainted: Vec<u64>,
     witness: Witness,
+    lives: Lives,
 }
 
 impl Replay {
@@ -78,6 +97,7 @@ impl Replay {
             strangers,
             tainted,
             witness: Witness::default(),
+            lives: Lives::default(),
         };
         for (account, terms, balance) in inherited {
             replay.insert(account, Account { terms, balance, ..Account::default() });
@@ -107,6 +127,7 @@ impl Replay {
         if wrote && Some(at) <= self.baseline {
             return;
         }
+        self.lives.expire(at, self.witness);
         if step.start > self.witness.start {
             self.witness = Witness { start: step.start, timestamp: at, account: step.account() };
         }
@@ -119,10 +140,11 @@ impl Replay {
         match &step.claim {
             Claim::Created { account, terms } => self.create(*account, *terms, at),
             Claim::Existed { account, terms } => self.existed(*account, *terms, at),
-            Claim::Transfer { id, legs, declined: None } => self.commit(*id, legs, at),
-            Claim::Transfer { id, legs, declined: Some(reason) } => {
-                self.decline(*id, legs, *reason, at);
+            Claim::Transfer { id, act, legs, declined: None } => self.act(*id, *act, legs, at),
+            Claim::Transfer { id, act, legs, declined: Some(reason) } => {
+                self.decline(*id, *act, legs, *reason, at);
             }
+            Claim::Fact(fact) => self.fact(step, **fact),
             Claim::Balances { balances, closing } => {
                 for &(account, found) in balances {
                     self.read(step, account, found, *closing);
@@ -172,36 +194,43 @@ impl Replay {
         }
     }
 
-    fn commit(&mut self, id: TransferId, legs: &[Leg], at: u64) {
+    fn pay(&mut self, id: TransferId, legs: &[Leg], at: u64) {
         self.report.counts.committed += 1;
         let witness = self.witness;
         for leg in legs {
-            let ambiguous = self.ambiguous.contains(&leg.account);
-            let objection =
-                self.seen(leg.account).map_or(Some(Reason::UnknownAccount), |account| {
-                    let objection = account.objection(leg).filter(|_| !ambiguous);
-                    let balance = account.balance.wrapping_add(leg.amount);
-                    account.balance = balance;
-                    account.newest =
-                        Some(Entry { transfer: id, amount: leg.amount, balance, timestamp: at });
-                    account.changed = (at, witness);
-                    objection
-                });
-            if let Some(reason) = objection {
-                self.report.add(Violation::WrongCommit { id, at, account: leg.account, reason });
+            if let Some(account) = self.admit(id, leg, at) {
+                account.post(id, leg.amount, (at, witness));
             }
         }
     }
 
-    fn decline(&mut self, id: TransferId, legs: &[Leg], reason: Reason, at: u64) {
-        self.report.counts.declined += 1;
-        let may_be_true = |leg: &Leg| match self.accounts.get(&leg.account) {
+    /// Reports whatever the account has against a leg that went through, and returns the account.
+    fn admit(&mut self, id: TransferId, leg: &Leg, at: u64) -> Option<&mut Account> {
+        let mut known = self.accounts.get_mut(&leg.account);
+        let objection = known.as_mut().map_or(Some(Reason::UnknownAccount), |account| {
+            self.doubtful -= u64::from(std::mem::take(&mut account.doubtful));
+            let objection = account.objection(&self.lives.of(leg.account), leg);
+            objection.filter(|_| !self.ambiguous.contains(&leg.account))
+        });
+        if let Some(reason) = objection {
+            self.report.add(Violation::WrongCommit { id, at, account: leg.account, reason });
+        }
+        known
+    }
+
+    fn decline(&mut self, id: TransferId, act: Act, legs: &[Leg], reason: Reason, at: u64) {
+        let counts = &mut self.report.counts;
+        *(if act == Act::Pay { &mut counts.declined } else { &mut counts.acts }) += 1;
+        if !self.excuses(id, act, legs, reason) {
+            self.report.add(Violation::WrongDecline { id, at, reason });
+        }
+    }
+
+    fn may_object(&self, leg: &Leg, reason: Reason) -> bool {
+        match self.accounts.get(&leg.account) {
             None => reason == Reason::UnknownAccount,
             Some(_) if self.ambiguous.contains(&leg.account) => true,
-            Some(account) => account.objects(leg, reason) != Some(false),
-        };
-        if !legs.iter().any(may_be_true) {
-            self.report.add(Violation::WrongDecline { id, at, reason });
+            Some(known) => known.objects(&self.lives.of(leg.account), leg, reason) != Some(false),
         }
     }
 

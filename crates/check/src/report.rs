@@ -4,7 +4,7 @@ use std::fmt;
 
 use serde::Serialize;
 
-use crate::{Currency, Entry, Outcome, Reason, TransferId};
+use crate::{Act, Currency, Entry, Fact, Outcome, Reason, TransferId};
 
 /// One bug breaks many answers, and the first few say the most.
 const KEPT_VIOLATIONS: usize = 20;
@@ -93,6 +93,12 @@ pub enum Violation {
     Unbalanced { at: u64, currency: Currency, total: i128 },
     #[error("the audit at {at} counted {found} accounts, not {least} to {most}")]
     WrongCount { at: u64, found: u64, least: u64, most: u64 },
+    #[error("hold {id} was ended at {at} by {act:?}, though it was not in force: {reason:?}")]
+    WrongEnding { id: TransferId, at: u64, act: Act, reason: Reason },
+    #[error("the capture of hold {id} at {at} went beyond what it held on account {account}")]
+    Overcaptured { id: TransferId, at: u64, account: u64 },
+    #[error("a read at {at} saw {found:?}, not {expected:?}")]
+    WrongFact { at: u64, found: Fact, expected: Fact },
 }
 
 impl Violation {
@@ -106,6 +112,7 @@ impl Violation {
             OutOfOrder { .. } => Promise::Order,
             WrongMoment { .. } | WrongCommit { .. } | WrongDecline { .. } => Promise::Snapshots,
             WrongBalance { .. } | WrongEntry { .. } | Unbalanced { .. } => Promise::Snapshots,
+            WrongEnding { .. } | Overcaptured { .. } | WrongFact { .. } => Promise::Snapshots,
             MissingAccount { .. } | PhantomAccount { .. } | OpenedTwice { .. } => Promise::Keys,
             WrongCount { .. } | NeverSent { .. } | FalseConflict { .. } => Promise::Keys,
             RefusedButDone { .. } => Promise::NoGuessing,
@@ -128,6 +135,10 @@ pub struct Counts {
     pub entries: u64,
     /// Audits compared.
     pub audits: u64,
+    /// Distinct holds, endings and changes to accounts that took effect or were declined.
+    pub acts: u64,
+    /// Reads of holds, metadata and what is available, compared.
+    pub facts: u64,
     /// Transfers whose outcome the recorder never learned. Their accounts cannot be checked.
     pub unsettled: u64,
 }
@@ -173,13 +184,16 @@ impl Report {
 
 impl fmt::Display for Report {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
-        let Counts { events, committed, declined, balances, entries, audits, unsettled } =
-            self.counts;
+        let Counts { events, committed, declined, balances, entries, audits, .. } = self.counts;
+        let Counts { acts, facts, unsettled, .. } = self.counts;
         write!(
             f,
             "checked {events} events: {committed} commits, {declined} declines, \
              {balances} balances, {entries} entries, {audits} audits"
         )?;
+        if acts + facts > 0 {
+            write!(f, ", {acts} steps of holds and changes to accounts, {facts} reads of them")?;
+        }
         for promise in Promise::ALL {
             match self.broken(promise) {
                 0 => write!(f, "\n  kept    {promise}")?,

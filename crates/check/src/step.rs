@@ -4,7 +4,7 @@ use std::cmp::Reverse;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Balances, Entry, Legs, Reason, Terms, TransferId, block::Timed};
+use crate::{Act, Balances, Entry, Fact, Legs, Reason, Terms, TransferId, block::Timed};
 
 /// A claim, and when it was made.
 #[derive(Debug, Serialize, Deserialize)]
@@ -29,6 +29,7 @@ pub enum Claim {
     },
     Transfer {
         id: TransferId,
+        act: Act,
         legs: Box<Legs>,
         declined: Option<Reason>,
     },
@@ -45,6 +46,7 @@ pub enum Claim {
     Audit {
         accounts: u64,
     },
+    Fact(Box<Fact>),
 }
 
 impl Step {
@@ -65,6 +67,7 @@ impl Step {
             Claim::Transfer { id, .. } => id.payer,
             Claim::Balances { balances, .. } => balances.first().map_or(0, |first| first.0),
             Claim::Audit { .. } => 0,
+            Claim::Fact(fact) => fact.account(),
         }
     }
 }

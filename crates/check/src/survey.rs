@@ -1,7 +1,7 @@
 //! The first stage: sorts events into steps, mentions of transfers, and what the replay starts from.
 
 use crate::{
-    Entry, Event, Failure, Op, Opened, Report, Terms, Violation, When,
+    Act, Entry, Event, Failure, Op, Opened, Report, Terms, Violation, When,
     identity::{Mention, Said},
     step::{Claim, Step},
 };
@@ -42,10 +42,16 @@ impl Survey {
                 Err(Failure::Refused | Failure::Conflict) => {}
             },
             Op::Transfer { id, legs, answer } => {
-                mention(Mention { id, start, end, legs, said: Said::Sent(answer) });
+                mention(Mention { id, act: Act::Pay, start, end, legs, said: Said::Sent(answer) });
             }
             Op::Lookup { id, legs, answer } => {
-                mention(Mention { id, start, end, legs, said: Said::Found(answer) });
+                mention(Mention { id, act: Act::Pay, start, end, legs, said: Said::Found(answer) });
+            }
+            Op::Act { id, act, legs, answer } => {
+                mention(Mention { id, act, start, end, legs, said: Said::Sent(answer) });
+            }
+            Op::Seen { when, timestamp, fact } => {
+                claim(timestamp, self.bound(when, timestamp, start), Claim::Fact(Box::new(fact)));
             }
             Op::Read { when, timestamp, balances } => {
                 let (start, closing) = (self.bound(when, timestamp, start), when == When::Closing);

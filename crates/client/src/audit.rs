@@ -56,7 +56,7 @@ impl<C: Cluster> Client<C> {
             for (key, head) in rows {
                 let (id, row) =
                     keys::parse_account(&key).zip(head.row).ok_or(Error::Unintelligible)?;
-                accounts.push(Account::from_row(id, &row)?);
+                accounts.push(Account::from_row(id, &row, at)?);
             }
             rest = more;
         }

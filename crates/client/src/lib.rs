@@ -35,6 +35,7 @@ mod channel;
 mod cluster;
 mod driver;
 pub mod grpc;
+mod holds;
 mod keys;
 mod payments;
 mod session;
@@ -47,8 +48,9 @@ pub use keys::Page;
 pub use session::{Session, Settings};
 pub use tally_kv::{Commit, Draft, Ending, KeyRange};
 pub use tally_ledger::{
-    Account, AccountId, AsOf, Audit, Currency, Entry, Error, Invalid, Leg, NewAccount, Opened,
-    Reason, Receipt, State, Statement, Status, Transfer, TransferId,
+    Account, AccountId, AsOf, Audit, Change, Currency, Entry, Error, Hold, HoldEnding, HoldState,
+    Invalid, Leg, NewAccount, Opened, Placed, Portion, Reason, Receipt, State, Statement, Status,
+    Transfer, TransferId,
 };
 pub use tally_routing::Counters;
 pub use tally_security::{Credentials, Token};

@@ -32,13 +32,19 @@ impl<C: Cluster> Client<C> {
         commits.buffered(WINDOW).collect().await
     }
 
-    /// Looks a transfer up. `None` says that it has no outcome yet, not that it never will.
+    /// Looks a transfer up. `None` says that it has no outcome yet, not that it never will. A hold
+    /// counts as a transfer once it is captured.
     pub async fn find_transfer(
         &self,
         payer: AccountId,
         id: &TransferId,
     ) -> Result<Option<(Transfer, Receipt)>, Error> {
-        Transfer::found(id, self.call(Transfer::find_request(payer, id)).await?)
+        let response = self.call(Transfer::find_request(payer, id)).await?;
+        let taken = matches!(response, Response::Record(Some(_)));
+        match Transfer::found(id, response)? {
+            None if taken => self.find_capture(payer, id).await,
+            found => Ok(found),
+        }
     }
 
     /// Reads an account: `None` if it did not exist at that moment.
@@ -75,14 +81,48 @@ impl<C: Cluster> Client<C> {
         limit: u32,
         cursor: Option<Timestamp>,
     ) -> Result<Option<Statement>, Error> {
+        self.entries(id, limit, Timestamp::ZERO, cursor.map_or(When::Now, When::At)).await
+    }
+
+    /// As [`Self::statement`], but only the entries above `after` and at or below `through`, which
+    /// are what tells the balances at those two moments apart. Later pages have the `cursor` too.
+    pub async fn statement_between(
+        &self,
+        id: AccountId,
+        (after, through): (Option<Timestamp>, Option<Timestamp>),
+        limit: u32,
+        cursor: Option<Timestamp>,
+    ) -> Result<Option<Statement>, Error> {
+        let after = after.unwrap_or_default();
+        if through.is_some_and(|through| through < after) {
+            return Err(Invalid::new("through", "must not be before `after`").into());
+        }
+        let newest = cursor.into_iter().chain(through).min();
+        match self.entries(id, limit, after, newest.map_or(When::Now, When::At)).await {
+            // Nodes refuse to wait for a moment that is far ahead, such as the end of this month.
+            Err(Error::Invalid(refusal)) if cursor.is_none() && refusal.field == "cursor" => {
+                self.entries(id, limit, after, When::Now).await
+            }
+            page => page,
+        }
+    }
+
+    async fn entries(
+        &self,
+        id: AccountId,
+        limit: u32,
+        after: Timestamp,
+        newest: When,
+    ) -> Result<Option<Statement>, Error> {
         if !(1..=MAX_ENTRIES).contains(&limit) {
             return Err(Invalid::new("limit", format!("must be 1 to {MAX_ENTRIES}")).into());
         }
-        let (mut entries, mut exists) = (Vec::new(), false);
-        let mut from = Some(cursor.map_or(When::Now, When::At));
+        let (mut entries, mut seen, mut from) = (Vec::new(), 0, Some(newest));
         // One entry more than was asked for tells whether there is another page, and where.
         while let Some(when) = from.filter(|_| entries.len() <= limit as usize) {
-            let limit = limit + 1 - entries.len() as u32;
+            // Holds make versions that are no entries. The more there have been, the more to expect.
+            let (wanted, skipped) = (limit + 1 - entries.len() as u32, seen - entries.len());
+            let limit = (wanted as usize + skipped).min(MAX_ENTRIES as usize + 1) as u32;
             let response =
                 self.call(Request::History { key: keys::account(id), when, limit }).await;
             let Response::History { versions, next, .. } =
@@ -90,14 +130,14 @@ impl<C: Cluster> Client<C> {
             else {
                 return Err(Error::Unintelligible);
             };
-            exists |= !versions.is_empty();
-            for version in &versions {
+            seen += versions.len();
+            for version in versions.iter().filter(|version| version.head.written > after) {
                 entries.extend(Entry::from_version(version)?);
             }
-            from = next.map(When::At);
+            from = next.filter(|next| *next > after || seen == 0).map(When::At);
         }
         let next = entries.get(limit as usize).map(|entry| entry.timestamp);
         entries.truncate(limit as usize);
-        Ok(exists.then_some(Statement { entries, next }))
+        Ok((seen > 0).then_some(Statement { entries, next }))
     }
 }

@@ -73,6 +73,17 @@ pub enum State {
     Closed = 2,
 }
 
+impl State {
+    /// The name that the HTTP and gRPC interfaces give it.
+    pub fn as_str(self) -> &'static str {
+        match self {
+            Self::Open => "open",
+            Self::Frozen => "frozen",
+            Self::Closed => "closed",
+        }
+    }
+}
+
 /// The value of an account's row. A leg expects it whole, which tests both parts at once.
 pub(crate) fn row_value(currency: Currency, state: State) -> Value {
     let [a, b, c] = currency.0;
@@ -140,7 +151,9 @@ impl NewAccount {
                 timestamp,
                 refusal: Some(Refusal::Mismatch { value, minimum }),
             } => {
-                let same = parse_row_value(&value)?.0 == self.currency && minimum == self.minimum();
+                // A credit limit comes later, and is no part of the opening.
+                let same = parse_row_value(&value)?.0 == self.currency
+                    && (minimum == i64::MIN) == self.allow_negative;
                 same.then_some(Opened { timestamp, created: false }).ok_or(Error::IdConflict)
             }
             _ => Err(Error::Unintelligible),
@@ -164,12 +177,16 @@ pub struct Account {
     pub id: AccountId,
     /// Its currency.
     pub currency: Currency,
-    /// Whether its balance may fall below zero.
+    /// Whether its balance may fall below zero without limit.
     pub allow_negative: bool,
+    /// Otherwise, how far below zero a debit or a hold may take what is available.
+    pub credit_limit: i64,
     /// Whether it takes part in transfers.
     pub state: State,
     /// In minor units.
     pub balance: i64,
+    /// The balance, less the holds in force.
+    pub available: i64,
 }
 
 impl Account {
@@ -181,13 +198,21 @@ impl Account {
     /// Reads the answer to [`Self::request`]: `None` if the account did not exist.
     pub fn from_response(id: AccountId, response: Response) -> Result<AsOf<Option<Self>>, Error> {
         let Response::Row { at, head } = response else { return Err(Error::Unintelligible) };
-        let value = head.row.map(|row| Self::from_row(id, &row)).transpose()?;
+        let value = head.row.map(|row| Self::from_row(id, &row, at)).transpose()?;
         Ok(AsOf { timestamp: at, value })
     }
 
-    /// Reads an account's row.
-    pub fn from_row(id: AccountId, row: &Row) -> Result<Self, Error> {
+    /// Reads an account's row as of `at`, which decides which of its holds have expired.
+    pub fn from_row(id: AccountId, row: &Row, at: Timestamp) -> Result<Self, Error> {
         let (currency, state) = parse_row_value(&row.value)?;
-        Ok(Self { id, currency, allow_negative: row.minimum < 0, state, balance: row.total })
+        Ok(Self {
+            id,
+            currency,
+            allow_negative: row.minimum == i64::MIN,
+            credit_limit: row.minimum.checked_neg().unwrap_or(0),
+            state,
+            balance: row.total,
+            available: row.unreserved(at).try_into().or(Err(Error::Unintelligible))?,
+        })
     }
 }

@@ -5,14 +5,17 @@ use tally_types::{
 };
 
 use crate::{
-    Invalid, MAX_ENTRIES, MAX_ID_BYTES, NewAccount, Transfer, keys, memo, parse_row_value,
+    Amendment, Hold, HoldEnding, Invalid, MAX_ENTRIES, MAX_ID_BYTES, NewAccount, Transfer,
+    keys::{self, Step},
+    memo::{self, Special},
+    parse_row_value,
 };
 
 /// The most rows or routes that one request may ask for.
 pub const MAX_PAGE: u32 = 10_000;
 
 /// The longest key of the ledger: that of a record.
-const MAX_KEY_BYTES: usize = 10 + MAX_ID_BYTES;
+const MAX_KEY_BYTES: usize = 12 + MAX_ID_BYTES;
 
 /// Checks a request from a client that is not trusted.
 ///
@@ -24,11 +27,15 @@ pub fn admit(request: &Request) -> Result<(), Invalid> {
         Request::Commit(transaction) if transaction.scanned.is_some() => {
             Err(Invalid::new("scanned", "is not for the ledger"))
         }
+        Request::Commit(transaction) if memo::is_special(&transaction.memo) => {
+            admit_special(transaction)
+        }
         Request::Commit(transaction) => admit_transfer(transaction),
         Request::Write(op) => require(is_opening(op), "op", "does not open an account"),
         Request::Find(key) => {
-            require(keys::parse_transfer(key).is_some(), "key", "does not name a transfer")
+            require(keys::parse_record(key).is_some(), "key", "does not name a record")
         }
+        Request::Read { key, .. } if keys::parse_metadata(key).is_some() => Ok(()),
         Request::Read { key, .. } => admit_account(key),
         Request::History { key, limit, .. } => {
             // A statement looks one entry ahead, to learn whether there is another page.
@@ -66,6 +73,22 @@ fn admit_transfer(transaction: &Transaction) -> Result<(), Invalid> {
     require(canonical, "memo", "is not in its shortest form")?;
     let same = legs.len() == ops.len() && legs.iter().zip(ops).all(|(leg, op)| leg.op() == *op);
     require(same, "ops", "are not the legs in the memo")
+}
+
+/// An ending that misquotes its hold passes, but finds no such reservation in the rows.
+fn admit_special(transaction: &Transaction) -> Result<(), Invalid> {
+    let Transaction { id, memo, .. } = transaction;
+    let (account, id, step) =
+        keys::parse_record(id).ok_or_else(|| Invalid::new("id", "does not name a record"))?;
+    let honest = match (step, Special::decode(memo)) {
+        (None, Some(Special::Hold { lasts, transfer })) => {
+            Hold::from_memo(id, lasts, &transfer)?.transaction()
+        }
+        (None, _) => return Err(memo::malformed()),
+        (Some(Step::Capture | Step::Void), _) => HoldEnding::from_memo(id, memo)?.transaction(),
+        (Some(Step::Change), _) => Amendment::from_memo(account, id, memo)?.transaction(),
+    };
+    require(honest == *transaction, "ops", "are not what the memo says")
 }
 
 fn is_opening(op: &Op) -> bool {

@@ -1,24 +1,40 @@
 //! Where the ledger keeps things.
 //!
 //! ```text
-//! 01 | account, big-endian | 00 | transfer id    the record of a transfer that this account paid
-//! 01 | account, big-endian | 01                  the account's row, and behind it its history
+//! 01 | account, big-endian | 00 | id            the record of a transfer or hold that it paid
+//! 01 | account, big-endian | 00 | id | ff 00    that of the hold's capture
+//! 01 | account, big-endian | 00 | id | ff 01    that of the hold's void
+//! 01 | account, big-endian | 00 | id | ff 02    that of a change to the account
+//! 01 | account, big-endian | 01                 the account's row, and behind it its history
+//! 02 | account, big-endian                      a row with its metadata
 //! ```
 //!
 //! A payer's records lie beside its row, so the range that coordinates a transfer usually holds
-//! its first leg as well.
+//! its first leg as well. An id is text, and so never holds `ff`. Metadata lies apart, so that an
+//! audit meets no rows but accounts.
 
 use tally_types::{Key, Position, Span};
 
 use crate::{AccountId, TransferId};
 
-/// The first byte of every key of the ledger.
+/// The first byte of every key of the ledger, but for those of metadata.
 pub const PREFIX: u8 = 1;
+/// The first byte of those.
+pub const METADATA_PREFIX: u8 = 2;
 
 const RECORD: u8 = 0;
 const ROW: u8 = 1;
+const STEP: u8 = 0xff;
 
-/// All of the ledger's keys.
+/// What a record is of, if not of a transfer or the placing of a hold.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Step {
+    Capture = 0,
+    Void = 1,
+    Change = 2,
+}
+
+/// All accounts and records.
 pub fn span() -> Span {
     Span::of_prefix(PREFIX)
 }
@@ -39,6 +55,21 @@ pub fn transfer(payer: AccountId, id: &TransferId) -> Key {
     Key::concat(&[&stem(payer, RECORD), id.as_bytes()])
 }
 
+pub(crate) fn step(account: AccountId, id: &TransferId, step: Step) -> Key {
+    Key::concat(&[&stem(account, RECORD), id.as_bytes(), &[STEP, step as u8]])
+}
+
+/// The key of an account's metadata.
+pub fn metadata(account: AccountId) -> Key {
+    Key::concat(&[&[METADATA_PREFIX], &account.0.to_be_bytes()])
+}
+
+/// The account, if `key` is that of its metadata.
+pub fn parse_metadata(key: &[u8]) -> Option<AccountId> {
+    let id = key.strip_prefix(&[METADATA_PREFIX])?.try_into().ok()?;
+    Some(AccountId(u64::from_be_bytes(id)))
+}
+
 /// Where to split so that a range starts with everything of this account's.
 pub fn start_of(account: AccountId) -> Position {
     Position::of(Key::new(&stem(account, ROW)[..9]))
@@ -55,11 +86,23 @@ pub fn parse_account(key: &[u8]) -> Option<AccountId> {
     owner(key).and_then(|(account, rest)| (rest == [ROW]).then_some(account))
 }
 
-/// The payer and the id, if `key` is that of a record.
+/// The payer and the id, if `key` is that of the record of a transfer or hold.
 pub fn parse_transfer(key: &[u8]) -> Option<(AccountId, TransferId)> {
     let (payer, rest) = owner(key)?;
     let id = str::from_utf8(rest.strip_prefix(&[RECORD])?).ok()?;
     Some((payer, TransferId::new(id).ok()?))
+}
+
+/// The account, the id and the step, if `key` is that of any record.
+pub(crate) fn parse_record(key: &[u8]) -> Option<(AccountId, TransferId, Option<Step>)> {
+    let (key, step) = match key.split_last_chunk() {
+        Some((rest, [STEP, step])) if rest.len() > 10 => {
+            let steps = [Step::Capture, Step::Void, Step::Change];
+            (rest, Some(*steps.get(usize::from(*step))?))
+        }
+        _ => (key, None),
+    };
+    parse_transfer(key).map(|(account, id)| (account, id, step))
 }
 
 /// The lowest account whose balance lies at or after `position`; `None` past the last account.

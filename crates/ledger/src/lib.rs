@@ -8,21 +8,31 @@
 //! This crate only translates: it builds requests and reads responses, and sends nothing. Clients
 //! build requests themselves, so a server passes each one through [`admit`] first.
 //!
-//! Left out: holds, and the requests that freeze or close an account.
+//! A [`Hold`] is a reservation in each row that it debits, and an [`Amendment`] changes a row's
+//! value or its minimum. Neither adds a check to a transfer: a leg already expects an open account
+//! and stays above the minimum.
+//!
+//! Left out: extending a hold, capturing one twice, and listing those of an account.
 
 mod account;
 mod admit;
 mod audit;
+mod change;
 mod error;
+mod hold;
 pub mod keys;
 mod memo;
+mod receipt;
 mod statement;
 mod transfer;
 
 pub use account::*;
 pub use admit::*;
 pub use audit::*;
+pub use change::*;
 pub use error::*;
+pub use hold::*;
 pub use memo::END_OF_METADATA;
+pub use receipt::*;
 pub use statement::*;
 pub use transfer::*;

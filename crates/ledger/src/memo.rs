@@ -2,12 +2,16 @@
 //!
 //! Every replica stores one of these per transfer for good, so it is small: a header, which is
 //! twice the number of legs plus one if they name their currencies; the legs, as variable-length
-//! integers; and then the metadata, to the end or to [`END_OF_METADATA`].
+//! integers; and then the metadata, to the end or to [`END_OF_METADATA`]. Any other record starts
+//! with a zero, and is [`Special`].
 
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
-use tally_types::{Value, wire};
+use tally_types::{Timestamp, Value, wire};
 
-use crate::{AccountId, Currency, Leg, Legs, MAX_LEGS};
+use crate::{AccountId, Change, Currency, Invalid, Leg, Legs, MAX_LEGS};
 
 /// Never a byte of text. What follows it in a memo is not the ledger's, but belongs to the general
 /// transaction that held the transfer.
@@ -42,4 +46,30 @@ pub(crate) fn decode(mut bytes: &[u8]) -> Option<(Legs, &str)> {
     }
     let metadata = bytes.split(|byte| *byte == END_OF_METADATA).next()?;
     Some((legs, str::from_utf8(metadata).ok()?))
+}
+
+/// The memo of anything but a transfer. Each `transfer` is the memo of the transfer that is held.
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) enum Special {
+    Hold { lasts: Duration, transfer: Value },
+    Ending { since: Timestamp, lasts: Duration, transfer: Value, amounts: Vec<i64> },
+    Change { currency: [u8; 3], change: Change },
+}
+
+impl Special {
+    pub fn encode(&self) -> Value {
+        Value::concat(&[&[0], &wire::encode(self)])
+    }
+
+    pub fn decode(memo: &[u8]) -> Option<Self> {
+        wire::decode(memo.strip_prefix(&[0])?).ok()
+    }
+}
+
+pub(crate) fn is_special(memo: &[u8]) -> bool {
+    memo.first() == Some(&0)
+}
+
+pub(crate) fn malformed() -> Invalid {
+    Invalid::new("memo", "is malformed")
 }

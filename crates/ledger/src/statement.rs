@@ -17,7 +17,7 @@ pub struct Statement {
     pub next: Option<Timestamp>,
 }
 
-/// What one committed transfer did to one account.
+/// What one committed transfer, or capture of a hold, did to one account.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Entry {
     /// The transfer's payer.
@@ -33,10 +33,12 @@ pub struct Entry {
 }
 
 impl Entry {
-    /// Reads a version of an account's row: `None` if no transfer made it, as with the opening.
+    /// Reads a version of an account's row: `None` if no money moved, as with a hold.
     pub fn from_version(version: &Version) -> Result<Option<Self>, Error> {
-        let Some(cause) = &version.cause else { return Ok(None) };
-        let (payer, id) = keys::parse_transfer(cause).ok_or(Error::Unintelligible)?;
+        let Some(cause) = version.cause.as_ref().filter(|_| version.delta != 0) else {
+            return Ok(None);
+        };
+        let (payer, id, _) = keys::parse_record(cause).ok_or(Error::Unintelligible)?;
         let balance = version.head.row.as_ref().ok_or(Error::Unintelligible)?.total;
         Ok(Some(Self {
             payer,

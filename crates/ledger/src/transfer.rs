@@ -3,12 +3,13 @@
 use std::{fmt, sync::Arc};
 
 use smallvec::SmallVec;
-use tally_types::{
-    Action, Expect, Op, Outcome, Record, Refusal, Request, Response, SmallBytes, Timestamp,
-    Transaction,
-};
+use tally_types::{Action, Expect, Op, Record, Request, Response, SmallBytes, Transaction, Value};
 
-use crate::{AccountId, Currency, Error, Invalid, State, keys, memo, parse_row_value, row_value};
+use crate::{
+    AccountId, Currency, Error, HoldEnding, Invalid, Receipt, State,
+    keys::{self, Step},
+    memo, row_value,
+};
 
 /// The most legs that a transfer can have.
 pub const MAX_LEGS: usize = 4096;
@@ -71,10 +72,15 @@ impl Leg {
     }
 
     pub(crate) fn op(&self) -> Op {
+        self.doing(Action::Add(self.amount))
+    }
+
+    /// An operation that needs the account open, and in this currency.
+    pub(crate) fn doing(&self, action: Action) -> Op {
         Op {
             key: keys::account(self.account),
             expect: Expect::Value(row_value(self.currency, State::Open)),
-            action: Action::Add(self.amount),
+            action,
         }
     }
 }
@@ -102,10 +108,7 @@ impl Transfer {
     /// retry with other metadata gets the first outcome, and the first metadata stays.
     pub fn with_metadata(self, metadata: impl Into<String>) -> Result<Self, Invalid> {
         let metadata = metadata.into();
-        if metadata.len() > MAX_METADATA_BYTES {
-            let problem = format!("must be at most {MAX_METADATA_BYTES} bytes long");
-            return Err(Invalid::new("metadata", problem));
-        }
+        check_metadata(&metadata)?;
         Ok(Self { metadata, ..self })
     }
 
@@ -129,11 +132,15 @@ impl Transfer {
         &self.metadata
     }
 
+    pub(crate) fn memo(&self) -> Value {
+        memo::encode(&self.legs, &self.metadata)
+    }
+
     /// The request that commits it.
     pub fn request(&self) -> Request {
         Request::Commit(Arc::new(Transaction {
             id: keys::transfer(self.payer(), &self.id),
-            memo: memo::encode(&self.legs, &self.metadata),
+            memo: self.memo(),
             ops: self.legs.iter().map(Leg::op).collect(),
             scanned: None,
         }))
@@ -142,6 +149,9 @@ impl Transfer {
     /// Reads the answer to [`Self::request`].
     pub fn receipt(&self, response: Response) -> Result<Receipt, Error> {
         let Response::Record(Some(record)) = response else { return Err(Error::Unintelligible) };
+        if memo::is_special(&record.memo) {
+            return Err(Error::IdConflict);
+        }
         let (legs, _) = memo::decode(&record.memo).ok_or(Error::Unintelligible)?;
         if legs == self.legs { Receipt::from_record(&record) } else { Err(Error::IdConflict) }
     }
@@ -151,20 +161,45 @@ impl Transfer {
         Request::Find(keys::transfer(payer, id))
     }
 
-    /// Reads the answer to [`Self::find_request`].
+    /// Reads the answer to [`Self::find_request`]: `None` also if the id is that of a hold.
     pub fn found(id: &TransferId, response: Response) -> Result<Option<(Self, Receipt)>, Error> {
         let Response::Record(record) = response else { return Err(Error::Unintelligible) };
-        let Some(record) = record else { return Ok(None) };
-        let transfer = Self::from_memo(id.clone(), &record.memo).or(Err(Error::Unintelligible))?;
-        Ok(Some((transfer, Receipt::from_record(&record)?)))
+        record.map_or(Ok(None), |record| Self::plain(id.clone(), &record))
+    }
+
+    /// Reads any record of the ledger: `None` unless it is a transfer, or a capture that committed.
+    pub fn from_record(key: &[u8], record: &Record) -> Result<Option<(Self, Receipt)>, Error> {
+        match keys::parse_record(key).ok_or(Error::Unintelligible)? {
+            (_, id, None) => Self::plain(id, record),
+            (_, id, Some(Step::Capture)) => HoldEnding::from_record(id, record)
+                .map(|(ending, receipt)| ending.captured(receipt)),
+            (_, _, Some(Step::Void | Step::Change)) => Ok(None),
+        }
+    }
+
+    fn plain(id: TransferId, record: &Record) -> Result<Option<(Self, Receipt)>, Error> {
+        if memo::is_special(&record.memo) {
+            return Ok(None);
+        }
+        let transfer = Self::from_memo(id, &record.memo).or(Err(Error::Unintelligible))?;
+        Ok(Some((transfer, Receipt::from_record(record)?)))
     }
 
     /// The transfer that a transaction or a record with this memo stands for.
     pub fn from_memo(id: TransferId, memo: &[u8]) -> Result<Self, Invalid> {
-        let (legs, metadata) =
-            memo::decode(memo).ok_or_else(|| Invalid::new("memo", "is not a list of legs"))?;
+        let (legs, metadata) = memo::decode(memo).ok_or_else(memo::malformed)?;
         check(&legs)?;
         Self { id, legs, metadata: String::new() }.with_metadata(metadata)
+    }
+}
+
+pub(crate) fn check_metadata(metadata: &str) -> Result<(), Invalid> {
+    match metadata.len() {
+        ..=MAX_METADATA_BYTES => Ok(()),
+        _ => Err(Invalid::new(
+            "metadata",
+            format!("must be at most {MAX_METADATA_BYTES} bytes long"),
+        )),
     }
 }
 
@@ -200,92 +235,4 @@ fn check(legs: &[Leg]) -> Result<(), Invalid> {
         }
     }
     Ok(())
-}
-
-/// The first and only outcome of a transfer.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Receipt {
-    /// When it committed, or when its decline was true of the books.
-    pub timestamp: Timestamp,
-    /// Which of the two.
-    pub status: Status,
-}
-
-/// How a transfer ended.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Status {
-    /// The money moved.
-    Committed,
-    /// It did not, and never will under this id.
-    Declined {
-        /// The index of a leg that could not be done.
-        leg: u32,
-        /// Why not.
-        reason: Reason,
-    },
-}
-
-/// Why a transfer was declined.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
-pub enum Reason {
-    /// The debit would overdraw the account.
-    InsufficientFunds,
-    /// The account does not exist.
-    UnknownAccount,
-    /// The account is frozen.
-    AccountFrozen,
-    /// The account is closed.
-    AccountClosed,
-    /// The account is in another currency.
-    CurrencyMismatch,
-    /// The balance would not fit in 64 bits.
-    Overflow,
-}
-
-impl Receipt {
-    fn from_record(record: &Record) -> Result<Self, Error> {
-        let status = match &record.outcome {
-            Outcome::Committed => Status::Committed,
-            Outcome::Refused { op, why } => Status::Declined { leg: *op, reason: Reason::of(why)? },
-        };
-        Ok(Self { timestamp: record.timestamp, status })
-    }
-}
-
-impl Reason {
-    fn of(refusal: &Refusal) -> Result<Self, Error> {
-        Ok(match refusal {
-            Refusal::Absent => Self::UnknownAccount,
-            Refusal::BelowMinimum => Self::InsufficientFunds,
-            Refusal::Overflow => Self::Overflow,
-            Refusal::TooLate
-            | Refusal::NotReserved
-            | Refusal::TooManyReservations
-            | Refusal::Changed
-            | Refusal::NotEmpty => return Err(Error::Unintelligible),
-            Refusal::Mismatch { value, .. } => match parse_row_value(value)?.1 {
-                State::Open => Self::CurrencyMismatch,
-                State::Frozen => Self::AccountFrozen,
-                State::Closed => Self::AccountClosed,
-            },
-        })
-    }
-
-    /// The name that the HTTP and gRPC interfaces give it.
-    pub fn as_str(self) -> &'static str {
-        match self {
-            Self::InsufficientFunds => "insufficient_funds",
-            Self::UnknownAccount => "unknown_account",
-            Self::AccountFrozen => "account_frozen",
-            Self::AccountClosed => "account_closed",
-            Self::CurrencyMismatch => "currency_mismatch",
-            Self::Overflow => "overflow",
-        }
-    }
-}
-
-impl fmt::Display for Reason {
-    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
-        f.pad(self.as_str())
-    }
 }

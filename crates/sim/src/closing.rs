@@ -8,7 +8,7 @@ use futures::{
     stream,
 };
 use tally_check::{Counts, When};
-use tally_client::{AccountId, Comparison, Error, Transfer};
+use tally_client::{AccountId, Comparison, Error};
 use tally_range::Replica;
 use tally_types::{Descriptor, NodeId, Position, RangeId};
 
@@ -180,7 +180,11 @@ async fn close_books(teller: Teller) -> Result<(), Error> {
     // First all at once, for the checker. Those that wait on each other for funds go one by one,
     // so a crowd may miss its deadline. A few at a time must not.
     join_all(unknown.iter().map(|(transfer, _)| teller.transfer(transfer))).await;
-    let resends = stream::iter(unknown).map(|(transfer, _)| resend(&teller, transfer));
+    let resends =
+        stream::iter(unknown).map(|(transfer, _)| resend(&teller, || teller.transfer(transfer)));
+    resends.buffer_unordered(16).try_collect::<()>().await?;
+    let doubtful = std::mem::take(&mut teller.history.borrow_mut().doubtful);
+    let resends = stream::iter(&doubtful).map(|chore| resend(&teller, || teller.attend(chore)));
     resends.buffer_unordered(16).try_collect::<()>().await?;
     try_join_all(sent.iter().map(|(transfer, _)| teller.find(transfer))).await?;
 
@@ -195,9 +199,12 @@ async fn close_books(teller: Teller) -> Result<(), Error> {
 }
 
 /// A node with shrunken limits takes only a few commits at once.
-async fn resend(teller: &Teller, transfer: &Transfer) -> Result<(), Error> {
+async fn resend<T, F: Future<Output = Result<T, Error>>>(
+    teller: &Teller,
+    send: impl Fn() -> F,
+) -> Result<(), Error> {
     loop {
-        match teller.transfer(transfer).await {
+        match send().await {
             Ok(_) | Err(Error::IdConflict) => return Ok(()),
             Err(Error::Overloaded) => teller.terminal().sleep(ms(50)).await,
             Err(error) => return Err(error),

@@ -19,6 +19,11 @@ impl Dice {
         Self::new(self.seed())
     }
 
+    /// The generator itself, for code that takes any.
+    pub(crate) fn rng(&mut self) -> &mut impl Rng {
+        &mut self.0
+    }
+
     /// Any 64 bits.
     pub fn seed(&mut self) -> u64 {
         self.0.next_u64()

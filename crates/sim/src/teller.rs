@@ -4,10 +4,11 @@ use std::{cell::RefCell, rc::Rc, time::Duration};
 
 use tally_check::{self as check, Event, Op};
 use tally_client::{
-    AccountId, AsOf, Audit, Client, Cluster, Currency, Entry, Error, NewAccount, Opened, Reason,
-    Receipt, Status, Transfer, TransferId, Via,
+    AccountId, AsOf, Audit, Client, Cluster, Entry, Error, NewAccount, Opened, Receipt, Transfer,
+    Via,
 };
 use tally_ledger::keys;
+use tally_scribe::{self as scribe, Chore, Done};
 use tally_types::{Request, Response, Timestamp, When};
 
 use crate::Terminal;
@@ -19,6 +20,8 @@ pub(crate) struct History {
     /// Every transfer that was sent, and whether its outcome stayed unknown.
     pub sent: Vec<(Transfer, bool)>,
     pub accounts: Vec<AccountId>,
+    /// The chores whose outcome stayed unknown.
+    pub doubtful: Vec<Chore>,
 }
 
 /// The production client, with a pen.
@@ -44,43 +47,44 @@ impl Teller {
     pub async fn open(&self, new: NewAccount) -> Result<Opened, Error> {
         self.history.borrow_mut().accounts.push(new.id);
         let start = self.terminal().time();
-        let result = self.client.open_account(new).await;
-        let terms =
-            check::Terms { currency: currency(new.currency), allow_negative: new.allow_negative };
-        let answer = result.as_ref().map_err(failure).map(|opened| match opened.created {
-            true => check::Opened::Created(opened.timestamp.0),
-            false => check::Opened::Existed(opened.timestamp.0),
-        });
-        self.record(start, Op::Open { account: new.id.0, terms, answer });
+        let result = valid(self.client.open_account(new).await);
+        self.record(start, scribe::open(new, &result));
         result
     }
 
     /// Sends a transfer.
     pub async fn transfer(&self, transfer: &Transfer) -> Result<Receipt, Error> {
         let start = self.terminal().time();
-        let result = self.client.transfer(transfer).await;
-        let (id, legs) = (identity(transfer.payer(), transfer.id()), legs(transfer));
-        let answer = result.as_ref().map(outcome).map_err(failure);
-        self.record(start, Op::Transfer { id, legs, answer });
-        let unknown = answer == Err(check::Failure::Unknown);
+        let result = valid(self.client.transfer(transfer).await);
+        self.record(start, scribe::transfer(transfer, &result));
+        let unknown = result == Err(Error::OutcomeUnknown);
         self.history.borrow_mut().sent.push((transfer.clone(), unknown));
         result
+    }
+
+    /// Does something about a hold, or the life of an account.
+    pub async fn attend(&self, chore: &Chore) -> Result<Option<Receipt>, Error> {
+        let start = self.terminal().time();
+        let Done { op, result } = chore.run(&self.client).await;
+        op.into_iter().for_each(|op| self.record(start, op));
+        if result == Err(Error::OutcomeUnknown) {
+            self.history.borrow_mut().doubtful.push(chore.clone());
+        }
+        understood(result)
     }
 
     /// Looks up the identity of a transfer.
     pub async fn find(&self, sought: &Transfer) -> Result<Option<Receipt>, Error> {
         let start = self.terminal().time();
         let found = understood(self.client.find_transfer(sought.payer(), sought.id()).await)?;
-        let id = identity(sought.payer(), sought.id());
-        let legs = found.as_ref().map(|(transfer, _)| legs(transfer)).unwrap_or_default();
-        let receipt = found.map(|(_, receipt)| receipt);
-        self.record(start, Op::Lookup { id, legs, answer: receipt.as_ref().map(outcome) });
+        let receipt = found.as_ref().map(|(_, receipt)| *receipt);
+        self.record(start, scribe::lookup(sought.payer(), sought.id(), found));
         Ok(receipt)
     }
 
     /// Reads balances at one moment.
     pub async fn read(&self, ids: &[AccountId], when: When) -> Result<Vec<Option<i64>>, Error> {
-        self.read_as(ids, when, moment(when)).await
+        self.read_as(ids, when, scribe::moment(when)).await
     }
 
     pub(crate) async fn read_as(
@@ -126,9 +130,7 @@ impl Teller {
     pub async fn audit(&self, at: Option<Timestamp>) -> Result<Audit, Error> {
         let start = self.terminal().time();
         let audit = understood(self.client.audit(at).await)?;
-        let totals = audit.totals.iter().map(|(code, total)| (currency(*code), *total)).collect();
-        let (when, timestamp) = (moment(at.map_or(When::Now, When::At)), audit.timestamp.0);
-        self.record(start, Op::Audit { when, timestamp, accounts: audit.accounts, totals });
+        self.record(start, scribe::audit(at.map_or(When::Now, When::At), audit.clone()));
         Ok(audit)
     }
 
@@ -140,13 +142,7 @@ impl Teller {
         entries: Vec<Entry>,
         next: Option<Timestamp>,
     ) {
-        let entries = entries.iter().map(|entry| check::Entry {
-            transfer: identity(entry.payer, &entry.id),
-            amount: entry.amount,
-            balance: entry.balance,
-            timestamp: entry.timestamp.0,
-        });
-        let (entries, complete) = (entries.collect(), next.is_none());
+        let (entries, complete) = (entries.iter().map(scribe::entry).collect(), next.is_none());
         let page = Op::Statement { account: account.0, when, timestamp: at.0, entries, complete };
         self.record(start, page);
     }
@@ -163,53 +159,8 @@ fn understood<T>(result: Result<T, Error>) -> Result<T, Error> {
     result
 }
 
-fn identity(payer: AccountId, id: &TransferId) -> check::TransferId {
-    check::TransferId::new(payer.0, id.as_bytes())
-}
-
-fn currency(currency: Currency) -> check::Currency {
-    check::Currency::new(currency.as_str())
-}
-
-fn legs(transfer: &Transfer) -> check::Legs {
-    let legs = transfer.legs().iter().map(|leg| check::Leg {
-        account: leg.account.0,
-        amount: leg.amount,
-        currency: currency(leg.currency),
-    });
-    legs.collect()
-}
-
-fn moment(when: When) -> check::When {
-    match when {
-        When::Now => check::When::Strong,
-        When::At(at) => check::When::At(at.0),
-        When::Within(staleness) => check::When::Within(staleness.as_nanos() as u64),
-    }
-}
-
-fn outcome(receipt: &Receipt) -> check::Outcome {
-    let declined = match receipt.status {
-        Status::Committed => None,
-        Status::Declined { reason, .. } => Some(match reason {
-            Reason::InsufficientFunds => check::Reason::InsufficientFunds,
-            Reason::UnknownAccount => check::Reason::UnknownAccount,
-            Reason::AccountFrozen => check::Reason::AccountFrozen,
-            Reason::AccountClosed => check::Reason::AccountClosed,
-            Reason::CurrencyMismatch => check::Reason::CurrencyMismatch,
-            Reason::Overflow => check::Reason::Overflow,
-        }),
-    };
-    check::Outcome { timestamp: receipt.timestamp.0, declined }
-}
-
-fn failure(error: &Error) -> check::Failure {
-    match error {
-        Error::IdConflict => check::Failure::Conflict,
-        Error::OutcomeUnknown => check::Failure::Unknown,
-        Error::Overloaded | Error::Unavailable | Error::ClockUncertain => check::Failure::Refused,
-        Error::Invalid(_) | Error::Denied(_) | Error::Unintelligible => {
-            panic!("a valid write failed: {error}")
-        }
-    }
+/// The workloads send nothing that is invalid.
+fn valid<T>(result: Result<T, Error>) -> Result<T, Error> {
+    assert!(!matches!(result, Err(Error::Invalid(_) | Error::Denied(_))), "a valid write failed");
+    understood(result)
 }

@@ -4,6 +4,7 @@ use std::{cell::RefCell, rc::Rc, time::Duration};
 
 use futures::future::join_all;
 use tally_client::{AccountId, Currency, Leg, NewAccount, Transfer, TransferId};
+use tally_scribe::{Chore, Chores};
 use tally_types::{Timestamp, When};
 
 use crate::{Dice, Teller};
@@ -26,6 +27,8 @@ pub struct Workload {
     pub gap: Duration,
     /// Amounts go up to this, and so do top-ups from the bank.
     pub largest: u64,
+    /// The share of requests that are about holds and the life of accounts.
+    pub chores: f64,
 }
 
 impl Workload {
@@ -36,6 +39,7 @@ impl Workload {
             writes: dice.pick(&[0.3, 0.5, 0.8]),
             gap: Duration::from_millis(dice.pick(&[8, 15, 30, 60])),
             largest: dice.pick(&[3, 10, 10, 1000, i64::MAX as u64 / 5]),
+            chores: dice.pick(&[0.0, 0.0, 0.3, 0.7]),
         }
     }
 
@@ -43,7 +47,8 @@ impl Workload {
     pub(crate) async fn run(self, tellers: Vec<Teller>, dice: Dice, end: Timestamp) {
         let terminal = tellers[0].terminal().clone();
         let gap = self.gap;
-        let mind = Mind { shape: self, tellers, dice, recent: Vec::new(), moments: Vec::new() };
+        let (recent, moments, chores, lent) = Default::default();
+        let mind = Mind { shape: self, tellers, dice, recent, moments, chores, lent };
         let mind = Rc::new(RefCell::new(mind));
         let openings = mind.borrow_mut().openings();
         for errand in openings {
@@ -74,6 +79,7 @@ enum Errand {
     Read(Vec<AccountId>, When),
     Statement(AccountId, u32),
     Audit(Option<Timestamp>),
+    Chore(Chore),
 }
 
 /// Does an errand, and often another straight after it, which is what tests real-time order.
@@ -93,6 +99,15 @@ async fn follow(mind: Rc<RefCell<Mind>>, mut errand: Errand) {
             Errand::Read(accounts, when) => teller.read(&accounts, when).await.is_ok(),
             Errand::Statement(account, limit) => teller.statement(account, limit, 3).await.is_ok(),
             Errand::Audit(at) => teller.audit(at).await.is_ok(),
+            Errand::Chore(chore) => {
+                let result = teller.attend(&chore).await;
+                if let Ok(Some(receipt)) = result {
+                    let lasts =
+                        if let Chore::Hold(hold) = chore { hold.lasts() } else { Duration::ZERO };
+                    mind.borrow_mut().moments.push(receipt.timestamp + lasts);
+                }
+                result.is_ok()
+            }
         };
         let mut mind = mind.borrow_mut();
         if !answered || mind.dice.chance(0.6) {
@@ -108,8 +123,11 @@ struct Mind {
     tellers: Vec<Teller>,
     dice: Dice,
     recent: Vec<Transfer>,
-    /// The timestamps of outcomes so far.
+    /// The timestamps of outcomes so far, and those at which holds expire.
     moments: Vec<Timestamp>,
+    chores: Chores,
+    /// How many ids have gone to chores.
+    lent: u64,
 }
 
 impl Mind {
@@ -126,6 +144,9 @@ impl Mind {
     }
 
     fn errand(&mut self, time: Timestamp) -> Errand {
+        if self.dice.chance(self.shape.chores) {
+            return Errand::Chore(self.chore(time));
+        }
         if self.dice.chance(self.shape.writes) {
             return Errand::Transfer(self.transfer(), self.dice.pick(&[1, 1, 1, 1, 1, 2, 3]));
         }
@@ -140,6 +161,17 @@ impl Mind {
             16..=17 if !self.recent.is_empty() => Errand::Find(self.earlier()),
             _ => Errand::Open(opening(self.account())),
         }
+    }
+
+    fn chore(&mut self, time: Timestamp) -> Chore {
+        self.lent += 1;
+        let id = TransferId::new(&format!("c{:015x}", self.lent)).expect("a valid id");
+        let count = self.dice.pick(&[2, 2, 2, 3]);
+        let accounts = self.accounts(count);
+        let fresh = Transfer::new(id, self.legs(&accounts)).expect("a valid transfer");
+        let mut chore = self.chores.next(self.dice.rng(), fresh);
+        chore.read_at(self.when(time));
+        chore
     }
 
     fn account(&mut self) -> AccountId {

@@ -34,7 +34,7 @@ impl Gathered {
                 *total += i128::from(row.total);
             }
             (Self::Rows(rows, _, bytes), Some(row)) => {
-                *bytes += row.value.len();
+                *bytes += row.bytes();
                 rows.push((Key::new(key), Head { row: Some(row), ..head }));
             }
         }

@@ -11,6 +11,7 @@ use tally_client::{
 
 use crate::{
     exit::No,
+    holds::LifeCommand,
     output::{Output, table, time},
     remote::{Verb, parse_time},
 };
@@ -44,6 +45,8 @@ enum AccountCommand {
         #[arg(long, value_parser = parse_time)]
         at: Option<Timestamp>,
     },
+    #[command(flatten)]
+    Life(LifeCommand),
 }
 
 impl Verb for Accounts {
@@ -53,6 +56,7 @@ impl Verb for Accounts {
                 let new = |id| NewAccount { id: AccountId(id), currency, allow_negative };
                 open(client, &accounts.into_iter().map(new).collect::<Vec<_>>(), output).await
             }
+            AccountCommand::Life(command) => command.run(client, output).await,
             AccountCommand::List { from, limit, at } => {
                 let at = match at {
                     Some(at) => at,
@@ -102,16 +106,24 @@ impl Verb for Balances {
     }
 }
 
-fn missing(account: AccountId) -> No {
+pub fn missing(account: AccountId) -> No {
     No(format!("there is no account {account}"))
 }
 
 fn show_balances(at: Timestamp, accounts: &[Account], output: Output) -> anyhow::Result<()> {
-    let (mut rows, mut balances) = (table(["account", "balance", "currency"]), Vec::new());
-    for Account { id, balance, currency, allow_negative, .. } in accounts {
-        rows.add_row([id.to_string(), balance.to_string(), currency.to_string()]);
+    let (mut rows, mut balances) =
+        (table(["account", "balance", "available", "currency", "state"]), Vec::new());
+    for Account { id, balance, available, currency, allow_negative, state, .. } in accounts {
+        rows.add_row([
+            id.to_string(),
+            balance.to_string(),
+            available.to_string(),
+            currency.to_string(),
+            state.as_str().into(),
+        ]);
         balances.push(json!({
             "account": id.to_string(), "balance": balance.to_string(),
+            "available": available.to_string(), "state": state.as_str(),
             "currency": currency.as_str(), "allow_negative": allow_negative,
         }));
     }
@@ -147,7 +159,7 @@ enum TransferCommand {
     },
 }
 
-fn parse_leg(text: &str) -> anyhow::Result<Leg> {
+pub fn parse_leg(text: &str) -> anyhow::Result<Leg> {
     let (account, rest) =
         text.split_once('=').context("expected ACCOUNT=AMOUNT, such as 1=-500")?;
     let (amount, currency) = rest.split_once(':').unwrap_or((rest, "USD"));
@@ -162,12 +174,11 @@ impl Verb for Transfers {
     async fn run(self, client: &Client, output: Output) -> anyhow::Result<()> {
         match self.command {
             TransferCommand::Send { legs, id, metadata } => {
-                let random = || TransferId::new(&format!("{:032x}", rand::random::<u128>()));
-                let transfer = Transfer::new(id.map_or_else(random, Ok)?, legs)?;
+                let transfer = Transfer::new(id_or_random(id), legs)?;
                 let transfer = transfer.with_metadata(metadata)?;
                 let receipt = client.transfer(&transfer).await;
                 let receipt = receipt.with_context(|| format!("transfer {}", transfer.id()))?;
-                let (text, json) = describe(&transfer, receipt);
+                let (text, json) = describe("Transfer", transfer.id(), "committed", receipt);
                 output.print(text, json)?;
                 ensure!(receipt.status == Status::Committed, No("no money moved".into()));
                 Ok(())
@@ -177,20 +188,9 @@ impl Verb for Transfers {
                 let Some((transfer, receipt)) = found else {
                     bail!(No(format!("account {payer} has no transfer {id}")));
                 };
-                let (text, mut json) = describe(&transfer, receipt);
-                let (mut rows, mut legs) = (table(["account", "amount", "currency"]), Vec::new());
-                for leg in transfer.legs() {
-                    let row @ [account, amount, currency] = &[
-                        leg.account.to_string(),
-                        leg.amount.to_string(),
-                        leg.currency.to_string(),
-                    ];
-                    legs.push(
-                        json!({ "account": account, "amount": amount, "currency": currency }),
-                    );
-                    rows.add_row(row);
-                }
-                (json["legs"], json["metadata"]) = (legs.into(), transfer.metadata().into());
+                let (text, mut json) = describe("Transfer", transfer.id(), "committed", receipt);
+                let (rows, legs) = show_legs(transfer.legs());
+                (json["legs"], json["metadata"]) = (legs, transfer.metadata().into());
                 output
                     .print(format!("{text}\n\n{rows}\n\n{}", transfer.metadata()).trim_end(), json)
             }
@@ -198,17 +198,34 @@ impl Verb for Transfers {
     }
 }
 
-fn describe(transfer: &Transfer, receipt: Receipt) -> (String, Value) {
-    let (id, at) = (transfer.id(), time(receipt.timestamp));
+pub fn id_or_random(id: Option<TransferId>) -> TransferId {
+    let random = || TransferId::new(&format!("{:032x}", rand::random::<u128>()));
+    id.unwrap_or_else(|| random().expect("it is 32 bytes long"))
+}
+
+pub fn show_legs(legs: &[Leg]) -> (String, Value) {
+    let (mut rows, mut json) = (table(["account", "amount", "currency"]), Vec::new());
+    for leg in legs {
+        let row @ [account, amount, currency] =
+            &[leg.account.to_string(), leg.amount.to_string(), leg.currency.to_string()];
+        json.push(json!({ "account": account, "amount": amount, "currency": currency }));
+        rows.add_row(row);
+    }
+    (rows.to_string(), json.into())
+}
+
+/// `done` is what happened to the `thing`, unless it was declined.
+pub fn describe(thing: &str, id: &TransferId, done: &str, receipt: Receipt) -> (String, Value) {
+    let at = time(receipt.timestamp);
     let mut json = json!({ "id": id.as_str(), "timestamp": receipt.timestamp.to_string() });
     let text = match receipt.status {
         Status::Committed => {
-            json["status"] = "committed".into();
-            format!("Transfer {id} committed at {at}.")
+            json["status"] = done.into();
+            format!("{thing} {id} {done} at {at}.")
         }
         Status::Declined { reason, .. } => {
             (json["status"], json["reason"]) = ("declined".into(), reason.as_str().into());
-            format!("Transfer {id} declined at {at}: {reason}.")
+            format!("{thing} {id} declined at {at}: {reason}.")
         }
     };
     (text, json)
@@ -222,12 +239,19 @@ pub struct Statement {
     /// Go on from where an earlier page ended, or from any timestamp or RFC 3339 time
     #[arg(long, value_parser = parse_time)]
     cursor: Option<Timestamp>,
+    /// Only entries later than this timestamp or RFC 3339 time
+    #[arg(long, value_parser = parse_time)]
+    after: Option<Timestamp>,
+    /// Only entries at or before this one
+    #[arg(long, value_parser = parse_time)]
+    through: Option<Timestamp>,
 }
 
 impl Verb for Statement {
     async fn run(self, client: &Client, output: Output) -> anyhow::Result<()> {
         let account = AccountId(self.account);
-        let page = client.statement(account, self.limit, self.cursor).await?;
+        let period = (self.after, self.through);
+        let page = client.statement_between(account, period, self.limit, self.cursor).await?;
         let page = page.ok_or_else(|| missing(account))?;
         let mut rows = table(["time", "payer", "id", "amount", "balance"]);
         let mut entries = Vec::new();

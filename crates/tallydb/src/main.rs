@@ -7,6 +7,7 @@ mod books;
 mod cert;
 mod demo;
 mod exit;
+mod holds;
 mod lab;
 mod memory;
 mod output;
@@ -47,12 +48,15 @@ enum Command {
     Token(Remote<tokens::Tokens>),
     /// Run a cluster on this machine, and inject faults
     Lab(lab::Args),
-    /// Open and list accounts
+    /// Open, list, freeze and close accounts
     #[command(visible_alias = "accounts")]
     Account(Remote<books::Accounts>),
     /// Move money, and look transfers up
     #[command(visible_alias = "transfers")]
     Transfer(Remote<books::Transfers>),
+    /// Set money aside, and then capture or void it
+    #[command(visible_alias = "holds")]
+    Hold(Remote<holds::Holds>),
     /// Read balances, all at one moment
     #[command(visible_alias = "balances")]
     Balance(Remote<books::Balances>),
@@ -92,6 +96,7 @@ impl Command {
             Self::Lab(args) => lab::run(args),
             Self::Account(remote) => remote.run(),
             Self::Transfer(remote) => remote.run(),
+            Self::Hold(remote) => remote.run(),
             Self::Balance(remote) => remote.run(),
             Self::Statement(remote) => remote.run(),
             Self::Audit(remote) => remote.run(),

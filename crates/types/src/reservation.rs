@@ -33,7 +33,7 @@ impl Reservations {
         self.0.is_none()
     }
 
-    fn all(&self) -> &[Reservation] {
+    pub(crate) fn all(&self) -> &[Reservation] {
         self.0.as_deref().map_or(&[], Vec::as_slice)
     }
 

@@ -28,6 +28,11 @@ impl Row {
         Self { value, total, minimum, reserved: Reservations::default() }
     }
 
+    /// About how much room its value and its reservations take, by which pages are bounded.
+    pub fn bytes(&self) -> usize {
+        self.value.len() + size_of_val(self.reserved.all())
+    }
+
     /// The counter, less what is reserved at `at`. The row must not have changed by then.
     pub fn unreserved(&self, at: Timestamp) -> i128 {
         let reserved = self.reserved.in_force(at).map(|each| i128::from(each.amount));

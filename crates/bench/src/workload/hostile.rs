@@ -4,6 +4,7 @@ use std::{ops::Range, time::Duration};
 
 use rand::RngExt;
 use tally_ledger::{AccountId, Leg, NewAccount, Transfer};
+use tally_scribe::Chores;
 
 use super::{Action, Moment, crowd::other_than, mix::Dice};
 
@@ -33,11 +34,12 @@ pub fn bunch(due: f64) -> f64 {
 pub struct Hostile {
     pockets: Range<u64>,
     recent: Vec<Transfer>,
+    chores: Chores,
 }
 
 impl Hostile {
     pub fn new(salt: u64) -> Self {
-        Self { pockets: pockets(salt), recent: Vec::new() }
+        Self { pockets: pockets(salt), recent: Vec::new(), chores: Chores::default() }
     }
 
     pub fn write(&mut self, dice: &mut Dice, due: f64) -> Action {
@@ -82,9 +84,19 @@ impl Hostile {
             6..12 => (dice.rng.random_range(2..=6), Moment::Now),
             12..20 => (dice.rng.random_range(1..=3), Moment::Ago(age)),
             20..28 => (dice.rng.random_range(1..=3), Moment::Within(age)),
+            28..32 => return self.chore(dice, due, Moment::Now),
+            32 => return self.chore(dice, due, Moment::Ago(age)),
             _ => (1, Moment::Now),
         };
         Action::Read(self.distinct(dice, due, count).into(), moment)
+    }
+
+    /// Only pockets are held or frozen, since the next run has others and would not know.
+    fn chore(&mut self, dice: &mut Dice, due: f64, moment: Moment) -> Action {
+        let payer = self.pocket(dice);
+        let payee = other_than(&[payer], || self.any(dice, due));
+        let fresh = dice.ids.pay(payer, payee, dice.crowd.amount(&mut dice.rng));
+        Action::Chore(Box::new(self.chores.next(&mut dice.rng, fresh)), moment)
     }
 
     fn pocket(&self, dice: &mut Dice) -> AccountId {

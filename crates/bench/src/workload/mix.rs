@@ -35,7 +35,8 @@ pub enum Workload {
     HotRange,
     /// 30% of transfers credit one account, and all else is uniform
     HotAccount,
-    /// Moving hot spots, nearly empty accounts, wide transfers, bursts, retries, reads of the past
+    /// Moving hot spots, nearly empty accounts, wide transfers, bursts, retries, reads of the past,
+    /// holds, and accounts that are frozen and closed
     Hostile,
 }
 

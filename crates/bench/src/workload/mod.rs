@@ -10,6 +10,7 @@ use std::{collections::BTreeSet, ops::RangeInclusive, time::Duration};
 pub use mix::{Mix, Workload};
 use smallvec::SmallVec;
 use tally_ledger::{AccountId, NewAccount, Transfer, TransferId};
+use tally_scribe::Chore;
 pub use trace::Trace;
 
 /// One request.
@@ -23,6 +24,8 @@ pub enum Action {
     Read(SmallVec<[AccountId; 2]>, Moment),
     Statement(AccountId, u32),
     Audit(Moment),
+    /// Something about a hold, or the life of an account. If it is a read, of that moment.
+    Chore(Box<Chore>, Moment),
 }
 
 /// Which moment a read is of.

@@ -3,8 +3,8 @@
 use tally_storage::{Answer, Query};
 use tally_txn::{Caller, Past, PastScan};
 use tally_types::{
-    COLLECTED_PREFIX, Position, RangeId, Rejection, Request, Response, ScanKind, Scanned, Span,
-    Timestamp, When, is_collected,
+    COLLECTED_PREFIX, Position, RangeId, Rejection, Request, Response, Row, ScanKind, Scanned,
+    Span, Timestamp, Version, When, is_collected,
     probe::{Bug, planted, reached},
 };
 
@@ -13,6 +13,8 @@ use crate::replicas::Shape;
 
 /// The most versions or rows in one reply.
 const LONGEST_PAGE: u32 = 10_000;
+/// A page of versions ends early, once their rows take this much.
+const PAGE_BYTES: usize = 1 << 20;
 /// The most reads that wait for the engine.
 const MOST_READS: usize = 1 << 16;
 
@@ -183,9 +185,10 @@ impl Node {
         }
         let (reveals, response) = match answer {
             Answer::Head(head) => (head.changed_by(at), Response::Row { at, head }),
-            Answer::History(versions) => {
-                let last =
-                    versions.get(limit as usize - 1).map(|last| last.head.written.previous());
+            Answer::History(mut versions) => {
+                let limit = fitting(&versions).unwrap_or(limit as usize);
+                versions.truncate(limit);
+                let last = versions.get(limit - 1).map(|last| last.head.written.previous());
                 let next = last.or(beyond.map(|end| end.at));
                 let newest = versions.first().map(|first| first.head.written).unwrap_or_default();
                 (newest, Response::History { at, versions, next })
@@ -204,4 +207,14 @@ impl Node {
         let reveals = if planted(Bug::ReadSkipsGate) { Timestamp::ZERO } else { reveals };
         self.reply(caller, Ok(response), reveals);
     }
+}
+
+/// How many of the versions fill a page, if they do.
+fn fitting(versions: &[Version]) -> Option<usize> {
+    let mut bytes = 0;
+    let last = versions.iter().position(|version| {
+        bytes += version.head.row.as_ref().map_or(0, Row::bytes);
+        bytes >= PAGE_BYTES
+    });
+    last.map(|last| last + 1)
 }

@@ -27,11 +27,21 @@ pub const OPERATIONS: &[(&str, &str, Permission)] = &[
     ("POST /v1/balances",                         "Ledger/GetBalances",         Read),
     ("GET /v1/accounts/{id}/entries",             "Ledger/ListEntries",         Read),
     ("GET /v1/accounts/{payer}/transfers/{id}",   "Ledger/GetTransfer",         Read),
+    ("GET /v1/accounts/{payer}/holds/{id}",        "Ledger/GetHold",             Read),
+    ("GET /v1/accounts/{account}/metadata",        "Ledger/GetMetadata",         Read),
 
     ("POST /v1/accounts",                         "Ledger/OpenAccount",         Write),
     ("POST /v1/accounts/batch",                   "Ledger/OpenAccounts",        Write),
     ("POST /v1/transfers",                        "Ledger/CreateTransfer",      Write),
     ("POST /v1/transfers/batch",                  "Ledger/CreateTransfers",     Write),
+    ("POST /v1/holds",                             "Ledger/PlaceHold",           Write),
+    ("POST /v1/accounts/{payer}/holds/{id}/capture", "Ledger/CaptureHold",         Write),
+    ("POST /v1/accounts/{payer}/holds/{id}/void",  "Ledger/VoidHold",            Write),
+    ("POST /v1/accounts/{account}/freeze",         "Ledger/FreezeAccount",       Write),
+    ("POST /v1/accounts/{account}/unfreeze",       "Ledger/UnfreezeAccount",     Write),
+    ("POST /v1/accounts/{account}/close",          "Ledger/CloseAccount",        Write),
+    ("POST /v1/accounts/{account}/credit_limit",   "Ledger/SetCreditLimit",      Write),
+    ("POST /v1/accounts/{account}/metadata",       "Ledger/SetMetadata",         Write),
 
     ("POST /v1/audits",                           "Ledger/RunAudit",            Audit),
 

@@ -73,14 +73,10 @@ impl Api {
             found.ok_or_else(|| Problem::not_found(format!("account {payer} has paid no {id:?}")))
         };
         let (transfer, outcome) = self.metrics.observe("get_transfer", find).await?;
-        let Receipt { status, timestamp, reason } = receipt(outcome);
-        let legs = transfer.legs().iter().map(|leg| Leg {
-            account: leg.account.0,
-            amount: leg.amount,
-            currency: Some(leg.currency.to_string()),
-        });
+        let Receipt { status, timestamp, reason } = receipt_as("committed", outcome);
+        let legs = shown_legs(transfer.legs());
         let metadata = Some(transfer.metadata().to_owned()).filter(|text| !text.is_empty());
-        Ok(RecordedTransfer { status, timestamp, reason, legs: legs.collect(), metadata })
+        Ok(RecordedTransfer { status, timestamp, reason, legs, metadata })
     }
 
     pub async fn get_account(
@@ -93,10 +89,12 @@ impl Api {
             Ok(Account {
                 id,
                 balance: account.balance,
-                available: account.balance,
+                available: account.available,
                 timestamp: read.timestamp.0,
                 currency: account.currency.to_string(),
                 allow_negative: account.allow_negative,
+                state: account.state.as_str().into(),
+                credit_limit: account.credit_limit,
             })
         };
         self.metrics.observe("get_account", read).await
@@ -120,7 +118,9 @@ impl Api {
     pub async fn list_entries(&self, request: ListEntriesRequest) -> Result<Statement> {
         let read = async {
             let (id, limit) = (AccountId(request.account), request.limit.unwrap_or(DEFAULT_PAGE));
-            let page = self.client().statement(id, limit, request.cursor.map(Timestamp)).await?;
+            let period = (request.after.map(Timestamp), request.through.map(Timestamp));
+            let cursor = request.cursor.map(Timestamp);
+            let page = self.client().statement_between(id, period, limit, cursor).await?;
             page.ok_or_else(|| no_account(request.account))
         };
         let page = self.metrics.observe("list_entries", read).await?;
@@ -189,20 +189,39 @@ async fn open(client: &Client, account: NewAccount) -> Result<OpenedAccount> {
     Ok(OpenedAccount { id, status, timestamp: opened.timestamp.0 })
 }
 
-async fn commit(client: &Client, Transfer { id, legs, metadata }: Transfer) -> Result<Receipt> {
+async fn commit(client: &Client, transfer: Transfer) -> Result<Receipt> {
+    Ok(receipt_as("committed", client.transfer(&checked_transfer(transfer)?).await?))
+}
+
+pub(super) fn checked_transfer(
+    Transfer { id, legs, metadata }: Transfer,
+) -> Result<ledger::Transfer> {
+    let transfer = ledger::Transfer::new(TransferId::new(&id)?, checked_legs(legs)?)?;
+    Ok(transfer.with_metadata(metadata.unwrap_or_default())?)
+}
+
+pub(super) fn checked_legs(legs: Vec<Leg>) -> Result<Vec<ledger::Leg>> {
     let legs = legs.into_iter().enumerate().map(|(index, leg)| {
         let currency = currency(leg.currency)
             .map_err(|wrong| Problem::invalid(&format!("legs[{index}].currency"), wrong.problem))?;
         Ok(ledger::Leg { account: AccountId(leg.account), amount: leg.amount, currency })
     });
-    let transfer = ledger::Transfer::new(TransferId::new(&id)?, legs.collect::<Result<Vec<_>>>()?)?
-        .with_metadata(metadata.unwrap_or_default())?;
-    Ok(receipt(client.transfer(&transfer).await?))
+    legs.collect()
 }
 
-fn receipt(receipt: ledger::Receipt) -> Receipt {
+pub(super) fn shown_legs(legs: &[ledger::Leg]) -> Vec<Leg> {
+    let legs = legs.iter().map(|leg| Leg {
+        account: leg.account.0,
+        amount: leg.amount,
+        currency: Some(leg.currency.to_string()),
+    });
+    legs.collect()
+}
+
+/// `done` is the status, unless it was declined.
+pub(super) fn receipt_as(done: &str, receipt: ledger::Receipt) -> Receipt {
     let (status, reason) = match receipt.status {
-        Status::Committed => ("committed", None),
+        Status::Committed => (done, None),
         Status::Declined { reason, .. } => ("declined", Some(reason.to_string())),
     };
     Receipt { status: status.into(), timestamp: receipt.timestamp.0, reason }
@@ -212,7 +231,7 @@ fn currency(code: Option<String>) -> std::result::Result<ledger::Currency, Inval
     code.map_or(Ok(ledger::Currency::USD), |code| code.parse())
 }
 
-fn when(at: Option<u64>, max_staleness_ms: Option<u64>) -> Result<When> {
+pub(super) fn when(at: Option<u64>, max_staleness_ms: Option<u64>) -> Result<When> {
     match (at, max_staleness_ms) {
         (None, None | Some(0)) => Ok(When::Now),
         (None, Some(ms)) => Ok(When::Within(Duration::from_millis(ms))),
@@ -221,6 +240,6 @@ fn when(at: Option<u64>, max_staleness_ms: Option<u64>) -> Result<When> {
     }
 }
 
-fn no_account(id: u64) -> Problem {
+pub(super) fn no_account(id: u64) -> Problem {
     Problem::not_found(format!("there is no account {id}"))
 }

@@ -1,6 +1,7 @@
 //! The operations that HTTP and gRPC both offer, on the messages that both use.
 
 mod cluster;
+mod holds;
 mod ledger;
 mod problem;
 mod tokens;

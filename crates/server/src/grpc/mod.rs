@@ -96,6 +96,16 @@ service!(Ledger {
     get_balances(GetBalancesRequest) -> Balances = Api::get_balances;
     list_entries(ListEntriesRequest) -> Statement = Api::list_entries;
     run_audit(AuditRequest) -> Audit = Api::run_audit;
+    place_hold(Hold) -> HoldReceipt = Api::place_hold;
+    capture_hold(CaptureHoldRequest) -> Receipt = Api::capture_hold;
+    void_hold(VoidHoldRequest) -> Receipt = Api::void_hold;
+    get_hold(GetHoldRequest) -> RecordedHold = Api::get_hold;
+    freeze_account(ChangeStateRequest) -> Receipt = Api::freeze_account;
+    unfreeze_account(ChangeStateRequest) -> Receipt = Api::unfreeze_account;
+    close_account(ChangeStateRequest) -> Receipt = Api::close_account;
+    set_credit_limit(SetCreditLimitRequest) -> Receipt = Api::set_credit_limit;
+    set_metadata(SetMetadataRequest) -> Receipt = Api::set_metadata;
+    get_metadata(GetAccountRequest) -> AccountMetadata = Api::get_metadata;
 });
 
 service!(Cluster {

@@ -29,6 +29,13 @@ pub fn routes() -> OpenApiRouter<Api> {
         .routes(routes!(run_audit))
 }
 
+/// The answer to a write that may be declined.
+pub type Outcome<T> = Result<(StatusCode, Json<T>), Problem>;
+
+pub fn status_of(reason: &Option<String>) -> StatusCode {
+    if reason.is_some() { StatusCode::UNPROCESSABLE_ENTITY } else { StatusCode::OK }
+}
+
 /// Reads each item of a batch by itself, so that a malformed one fails alone.
 fn items<T: DeserializeOwned>(
     raw: Vec<&RawValue>,
@@ -68,10 +75,9 @@ async fn open_accounts(State(api): State<Api>, text: Text) -> Answer<OpenAccount
 async fn create_transfer(
     State(api): State<Api>,
     Payload(transfer): Payload<Transfer>,
-) -> Result<(StatusCode, Json<Receipt>), Problem> {
+) -> Outcome<Receipt> {
     let receipt = api.create_transfer(transfer).await?;
-    let declined = receipt.reason.is_some();
-    Ok((if declined { StatusCode::UNPROCESSABLE_ENTITY } else { StatusCode::OK }, Json(receipt)))
+    Ok((status_of(&receipt.reason), Json(receipt)))
 }
 
 /// Commits or declines many transfers, each independently and in no particular order.
@@ -128,7 +134,9 @@ async fn get_balances(
     params(
         ("id" = String, Path),
         ("limit" = Option<u32>, Query, description = "1 to 1,000; 100 by default."),
-        ("cursor" = Option<String>, Query, description = "The `next` of the previous page.")),
+        ("cursor" = Option<String>, Query, description = "The `next` of the previous page."),
+        ("after" = Option<String>, Query, description = "Only entries above this timestamp."),
+        ("through" = Option<String>, Query, description = "Only entries at or below this one.")),
     responses((status = 200, body = Statement, description = "Done.")))]
 async fn list_entries(
     State(api): State<Api>,
@@ -139,6 +147,8 @@ async fn list_entries(
         account: number("id", &id)?,
         limit: parameter(&query, "limit")?,
         cursor: parameter(&query, "cursor")?,
+        after: parameter(&query, "after")?,
+        through: parameter(&query, "through")?,
     };
     api.list_entries(request).await.map(Json)
 }

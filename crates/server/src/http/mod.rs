@@ -2,6 +2,7 @@
 
 mod cluster;
 pub mod extract;
+mod holds;
 pub mod json;
 pub mod lab;
 mod ledger;
@@ -37,6 +38,7 @@ struct Document;
 pub fn routes() -> OpenApiRouter<Api> {
     OpenApiRouter::with_openapi(Document::openapi())
         .merge(ledger::routes())
+        .merge(holds::routes())
         .merge(cluster::routes())
         .merge(tokens::routes())
         .routes(routes!(healthz))

@@ -1,5 +1,11 @@
 //! Puts the client's requests and answers into the checker's terms.
+//!
+//! The checker shares no code with the database, so something has to translate. The simulator and
+//! the load generator both use this, and draw their holds and changes to accounts from [`Chores`].
 
+mod chore;
+
+pub use chore::{Chore, Chores, Done};
 use tally_check::{self as check, Failure, Op, Outcome};
 use tally_client::{
     Account, AccountId, Audit, Currency, Entry, Error, NewAccount, Opened, Reason, Receipt, Status,
@@ -7,6 +13,7 @@ use tally_client::{
 };
 use tally_types::Response;
 
+/// The opening of an account.
 pub fn open(account: NewAccount, answer: &Result<Opened, Error>) -> Op {
     let answer = answer.as_ref().map_err(failure).map(|opened| match opened.created {
         true => check::Opened::Created(opened.timestamp.0),
@@ -16,16 +23,19 @@ pub fn open(account: NewAccount, answer: &Result<Opened, Error>) -> Op {
     Op::Open { account: account.id.0, terms, answer }
 }
 
+/// The sending of a transfer.
 pub fn transfer(transfer: &Transfer, answer: &Result<Receipt, Error>) -> Op {
     let answer = answer.as_ref().map(outcome).map_err(failure);
     Op::Transfer { id: identity(transfer.payer(), transfer.id()), legs: legs(transfer), answer }
 }
 
+/// The look-up of a transfer.
 pub fn lookup(payer: AccountId, id: &TransferId, found: Option<(Transfer, Receipt)>) -> Op {
     let (legs, answer) = found.map(|(it, receipt)| (legs(&it), outcome(&receipt))).unzip();
     Op::Lookup { id: identity(payer, id), legs: legs.unwrap_or_default(), answer }
 }
 
+/// A read of balances.
 pub fn read(
     when: When,
     at: Timestamp,
@@ -42,26 +52,34 @@ pub fn statement(account: AccountId, response: Response) -> Result<Op, Error> {
     };
     let mut entries = Vec::new();
     for version in &versions {
-        entries.extend(Entry::from_version(version)?.map(|entry| check::Entry {
-            transfer: identity(entry.payer, &entry.id),
-            amount: entry.amount,
-            balance: entry.balance,
-            timestamp: entry.timestamp.0,
-        }));
+        entries.extend(Entry::from_version(version)?.as_ref().map(entry));
     }
     let (when, complete) = (check::When::Strong, next.is_none());
     Ok(Op::Statement { account: account.0, when, timestamp: at.0, entries, complete })
 }
 
+/// One line of a statement.
+pub fn entry(entry: &Entry) -> check::Entry {
+    check::Entry {
+        transfer: identity(entry.payer, &entry.id),
+        amount: entry.amount,
+        balance: entry.balance,
+        timestamp: entry.timestamp.0,
+    }
+}
+
+/// An audit.
 pub fn audit(when: When, audit: Audit) -> Op {
     let totals = audit.totals.into_iter().map(|(code, total)| (currency(code), total)).collect();
     Op::Audit { when: moment(when), timestamp: audit.timestamp.0, accounts: audit.accounts, totals }
 }
 
+/// What an account was opened with.
 pub fn terms(code: Currency, allow_negative: bool) -> check::Terms {
     check::Terms { currency: currency(code), allow_negative }
 }
 
+/// What an error says of a write.
 pub fn failure(error: &Error) -> Failure {
     match error {
         Error::OutcomeUnknown | Error::Unintelligible => Failure::Unknown,
@@ -91,7 +109,8 @@ fn legs(transfer: &Transfer) -> check::Legs {
     legs.collect()
 }
 
-fn moment(when: When) -> check::When {
+/// Which moment a read asked for.
+pub fn moment(when: When) -> check::When {
     match when {
         When::Now => check::When::Strong,
         When::At(at) => check::When::At(at.0),
@@ -109,6 +128,12 @@ fn outcome(receipt: &Receipt) -> Outcome {
             Reason::AccountClosed => check::Reason::AccountClosed,
             Reason::CurrencyMismatch => check::Reason::CurrencyMismatch,
             Reason::Overflow => check::Reason::Overflow,
+            Reason::TooManyHolds => check::Reason::TooManyHolds,
+            Reason::UnknownHold => check::Reason::UnknownHold,
+            Reason::HoldCaptured => check::Reason::HoldCaptured,
+            Reason::HoldVoided => check::Reason::HoldVoided,
+            Reason::HoldExpired => check::Reason::HoldExpired,
+            Reason::AccountNotEmpty => check::Reason::AccountNotEmpty,
         }),
     };
     Outcome { timestamp: receipt.timestamp.0, declined }

@@ -1,0 +1,144 @@
+//! Changes to an account: freezing, closing, its credit limit and its metadata.
+//!
+//! Each is a transaction with an id and a record. A lone write would do the same work, but a late
+//! copy of a freeze could then undo the unfreeze that followed it.
+
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+use tally_types::{
+    Action, Expect, Op, Outcome, Refusal, Request, Response, Transaction, Value, When,
+};
+
+use crate::{
+    Account, AccountId, AsOf, Currency, Error, Invalid, Receipt, State, Status, TransferId,
+    check_metadata, hold,
+    keys::{self, Step},
+    memo::{self, Special},
+    row_value,
+};
+
+/// What to do to an account. Nothing can be done to one that is closed.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Change {
+    /// Have every transfer, hold and capture that touches it declined. Its holds can still be
+    /// voided, and still expire.
+    Freeze,
+    /// Undo that.
+    Unfreeze,
+    /// Close it for good, if it is not frozen, its balance is zero, and it has nothing held.
+    Close,
+    /// Let what is available fall this far below zero. A limit may be set below what is owed
+    /// already: the account then pays nothing new, but its holds can still be captured.
+    CreditLimit(i64),
+    /// Replace its metadata.
+    Metadata(String),
+}
+
+/// A change to one account, made at most once for each id.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Amendment {
+    account: AccountId,
+    currency: Currency,
+    id: TransferId,
+    change: Change,
+}
+
+impl Amendment {
+    /// Checks that `change` suits the account, of which only what never changes is used.
+    pub fn new(account: &Account, id: TransferId, change: Change) -> Result<Self, Invalid> {
+        if account.allow_negative && matches!(change, Change::CreditLimit(_)) {
+            return Err(Invalid::new("credit_limit", "cannot go with `allow_negative`"));
+        }
+        Self { account: account.id, currency: account.currency, id, change }.checked()
+    }
+
+    fn checked(self) -> Result<Self, Invalid> {
+        match &self.change {
+            Change::CreditLimit(..0) => Err(Invalid::new("credit_limit", "must not be negative")),
+            Change::Metadata(text) => check_metadata(text).map(|()| self),
+            _ => Ok(self),
+        }
+    }
+
+    pub(crate) fn from_memo(
+        account: AccountId,
+        id: TransferId,
+        memo: &[u8],
+    ) -> Result<Self, Invalid> {
+        let Some(Special::Change { currency, change }) = Special::decode(memo) else {
+            return Err(memo::malformed());
+        };
+        let currency = Currency::from_bytes(&currency).ok_or_else(memo::malformed)?;
+        Self { account, currency, id, change }.checked()
+    }
+
+    /// The state that it leaves, and the one that it starts from, if it changes the state.
+    fn states(&self) -> Option<[Value; 2]> {
+        let states = match self.change {
+            Change::Freeze => [State::Frozen, State::Open],
+            Change::Unfreeze => [State::Open, State::Frozen],
+            Change::Close => [State::Closed, State::Open],
+            Change::CreditLimit(_) | Change::Metadata(_) => return None,
+        };
+        Some(states.map(|state| row_value(self.currency, state)))
+    }
+
+    pub(crate) fn transaction(&self) -> Transaction {
+        let on_account = |expect, action| Op { key: keys::account(self.account), expect, action };
+        let unclosed = Expect::OtherThan(row_value(self.currency, State::Closed));
+        let ops = match (&self.change, self.states()) {
+            (change, Some([value, old])) => {
+                let if_empty = *change == Change::Close;
+                vec![on_account(Expect::Value(old), Action::Relabel { value, if_empty })]
+            }
+            (Change::CreditLimit(limit), _) => vec![on_account(unclosed, Action::Limit(-limit))],
+            (Change::Metadata(text), _) => {
+                let action = Action::Put { value: Value::new(text.as_bytes()), minimum: 0 };
+                let put =
+                    Op { key: keys::metadata(self.account), expect: Expect::Anything, action };
+                vec![on_account(unclosed, Action::Check), put]
+            }
+            (_, None) => unreachable!("the others change the state"),
+        };
+        let memo = Special::Change { currency: self.currency.0, change: self.change.clone() };
+        Transaction {
+            id: keys::step(self.account, &self.id, Step::Change),
+            memo: memo.encode(),
+            ops,
+            scanned: None,
+        }
+    }
+
+    /// The request that makes it.
+    pub fn request(&self) -> Request {
+        Request::Commit(Arc::new(self.transaction()))
+    }
+
+    /// Reads the answer to [`Self::request`]. To find the account in the state wanted is success.
+    pub fn receipt(&self, response: Response) -> Result<Receipt, Error> {
+        let record = hold::record(response)?.ok_or(Error::Unintelligible)?;
+        let first = Self::from_memo(self.account, self.id.clone(), &record.memo);
+        match (&record.outcome, self.states()) {
+            _ if first.or(Err(Error::Unintelligible))? != *self => Err(Error::IdConflict),
+            (Outcome::Refused { why: Refusal::Mismatch { value, .. }, .. }, Some([wanted, _]))
+                if *value == wanted =>
+            {
+                Ok(Receipt { timestamp: record.timestamp, status: Status::Committed })
+            }
+            _ => Receipt::from_record(&record),
+        }
+    }
+}
+
+/// The request that reads an account's metadata.
+pub fn metadata_request(account: AccountId, when: When) -> Request {
+    Request::Read { key: keys::metadata(account), when }
+}
+
+/// Reads the answer to [`metadata_request`]: empty if there was none.
+pub fn metadata_from_response(response: Response) -> Result<AsOf<String>, Error> {
+    let Response::Row { at, head } = response else { return Err(Error::Unintelligible) };
+    let text = head.row.map(|row| row.value.to_vec()).unwrap_or_default();
+    Ok(AsOf { timestamp: at, value: String::from_utf8(text).or(Err(Error::Unintelligible))? })
+}

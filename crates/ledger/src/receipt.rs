@@ -1,0 +1,112 @@
+//! Outcomes: of transfers, of the steps of a hold, and of changes to accounts.
+
+use std::fmt;
+
+use tally_types::{Outcome, Record, Refusal, Timestamp};
+
+use crate::{Error, State, parse_row_value};
+
+/// The first and only outcome of a transfer, or of some other write with an id.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Receipt {
+    /// When it committed, or when its decline was true of the books.
+    pub timestamp: Timestamp,
+    /// Which of the two.
+    pub status: Status,
+}
+
+/// How it ended.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Status {
+    /// It took effect.
+    Committed,
+    /// It did not, and never will under this id.
+    Declined {
+        /// The index of a leg that could not be done.
+        leg: u32,
+        /// Why not.
+        reason: Reason,
+    },
+}
+
+/// Why it was declined.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum Reason {
+    /// The debit would overdraw the account.
+    InsufficientFunds,
+    /// The account does not exist.
+    UnknownAccount,
+    /// The account is frozen.
+    AccountFrozen,
+    /// The account is closed.
+    AccountClosed,
+    /// The account is in another currency.
+    CurrencyMismatch,
+    /// The balance would not fit in 64 bits.
+    Overflow,
+    /// The account has as many holds in force as it can.
+    TooManyHolds,
+    /// There is no such hold, or it was declined.
+    UnknownHold,
+    /// The hold has been captured.
+    HoldCaptured,
+    /// The hold has been voided.
+    HoldVoided,
+    /// The hold has expired.
+    HoldExpired,
+    /// The account has a balance, or a hold in force, and so cannot be closed.
+    AccountNotEmpty,
+}
+
+impl Receipt {
+    pub(crate) fn from_record(record: &Record) -> Result<Self, Error> {
+        let status = match &record.outcome {
+            Outcome::Committed => Status::Committed,
+            Outcome::Refused { op, why } => Status::Declined { leg: *op, reason: Reason::of(why)? },
+        };
+        Ok(Self { timestamp: record.timestamp, status })
+    }
+}
+
+impl Reason {
+    fn of(refusal: &Refusal) -> Result<Self, Error> {
+        Ok(match refusal {
+            Refusal::Absent => Self::UnknownAccount,
+            Refusal::BelowMinimum => Self::InsufficientFunds,
+            Refusal::Overflow => Self::Overflow,
+            Refusal::TooLate | Refusal::NotReserved => Self::HoldExpired,
+            Refusal::TooManyReservations => Self::TooManyHolds,
+            Refusal::Changed => return Err(Error::Unintelligible),
+            Refusal::NotEmpty => Self::AccountNotEmpty,
+            Refusal::Mismatch { value, .. } => match parse_row_value(value)?.1 {
+                State::Open => Self::CurrencyMismatch,
+                State::Frozen => Self::AccountFrozen,
+                State::Closed => Self::AccountClosed,
+            },
+        })
+    }
+
+    /// The name that the HTTP and gRPC interfaces give it.
+    pub fn as_str(self) -> &'static str {
+        match self {
+            Self::InsufficientFunds => "insufficient_funds",
+            Self::UnknownAccount => "unknown_account",
+            Self::AccountFrozen => "account_frozen",
+            Self::AccountClosed => "account_closed",
+            Self::CurrencyMismatch => "currency_mismatch",
+            Self::Overflow => "overflow",
+            Self::TooManyHolds => "too_many_holds",
+            Self::UnknownHold => "unknown_hold",
+            Self::HoldCaptured => "hold_captured",
+            Self::HoldVoided => "hold_voided",
+            Self::HoldExpired => "hold_expired",
+            Self::AccountNotEmpty => "account_not_empty",
+        }
+    }
+}
+
+impl fmt::Display for Reason {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        f.pad(self.as_str())
+    }
+}

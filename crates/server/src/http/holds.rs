@@ -1,0 +1,208 @@
+//! The routes that hold money and change accounts.
+//!
+//! A body here is the gRPC request, less the fields that are in the path.
+
+use axum::{
+    Json,
+    extract::{RawQuery, State},
+    http::StatusCode,
+};
+use serde::Deserialize;
+use utoipa::ToSchema;
+use utoipa_axum::{router::OpenApiRouter, routes};
+
+use super::{
+    Answer,
+    extract::{Payload, Segments, number, parameter},
+    json::{self, decimal, verbatim},
+    ledger::{Outcome, status_of},
+};
+use crate::{api::Api, proto::*};
+
+pub fn routes() -> OpenApiRouter<Api> {
+    OpenApiRouter::new()
+        .routes(routes!(place_hold))
+        .routes(routes!(capture_hold))
+        .routes(routes!(void_hold))
+        .routes(routes!(get_hold))
+        .routes(routes!(freeze_account))
+        .routes(routes!(unfreeze_account))
+        .routes(routes!(close_account))
+        .routes(routes!(set_credit_limit))
+        .routes(routes!(get_metadata, set_metadata))
+}
+
+/// How much of a hold to capture. With neither field, all of it. The rest is given back.
+#[derive(Default, Deserialize, ToSchema)]
+#[serde(default, deny_unknown_fields)]
+struct Capture {
+    /// This much, of a hold with two legs.
+    #[serde(with = "decimal")]
+    #[schema(value_type = Option<String>)]
+    amount: Option<i64>,
+    /// Or these legs: the payer's first, and none larger than the hold's on the same account.
+    #[serde(deserialize_with = "json::objects")]
+    legs: Vec<Leg>,
+}
+
+#[derive(Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+struct Void {}
+
+#[derive(Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+struct StateChange {
+    /// Names the change, so that it is made once however often it is sent.
+    id: Option<String>,
+}
+
+#[derive(Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+struct CreditLimitChange {
+    /// Names the change, so that it is made once however often it is sent.
+    id: Option<String>,
+    /// How far below zero a debit or a hold may take what is available.
+    #[serde(with = "decimal")]
+    #[schema(value_type = String)]
+    credit_limit: i64,
+}
+
+#[derive(Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+struct MetadataChange {
+    /// Names the change, so that it is made once however often it is sent.
+    id: Option<String>,
+    /// Any JSON value of up to 16 KiB. Null removes it.
+    #[serde(with = "verbatim")]
+    #[schema(value_type = serde_json::Value)]
+    metadata: Option<String>,
+}
+
+fn outcome(receipt: Receipt) -> (StatusCode, Json<Receipt>) {
+    (status_of(&receipt.reason), Json(receipt))
+}
+
+/// Sets a transfer's debits aside, once however often it is sent.
+#[utoipa::path(post, path = "/v1/holds", request_body = Hold, responses(
+    (status = 200, body = HoldReceipt, description = "Held, whatever has become of it since."),
+    (status = 422, body = HoldReceipt, description = "Declined, for good.")))]
+async fn place_hold(State(api): State<Api>, Payload(hold): Payload<Hold>) -> Outcome<HoldReceipt> {
+    let receipt = api.place_hold(hold).await?;
+    Ok((status_of(&receipt.reason), Json(receipt)))
+}
+
+/// Moves some or all of what a hold set aside, once however often it is sent.
+#[utoipa::path(post, path = "/v1/accounts/{payer}/holds/{id}/capture", request_body = Capture,
+    params(("payer" = String, Path), ("id" = String, Path)), responses(
+    (status = 200, body = Receipt, description = "Captured."),
+    (status = 422, body = Receipt, description = "Declined.")))]
+async fn capture_hold(
+    State(api): State<Api>,
+    Segments((payer, id)): Segments<(String, String)>,
+    Payload(Capture { amount, legs }): Payload<Capture>,
+) -> Outcome<Receipt> {
+    let request = CaptureHoldRequest { payer: number("payer", &payer)?, id, amount, legs };
+    api.capture_hold(request).await.map(outcome)
+}
+
+/// Gives back what a hold set aside.
+#[utoipa::path(post, path = "/v1/accounts/{payer}/holds/{id}/void", request_body = Void,
+    params(("payer" = String, Path), ("id" = String, Path)), responses(
+    (status = 200, body = Receipt, description = "Voided."),
+    (status = 422, body = Receipt, description = "Declined.")))]
+async fn void_hold(
+    State(api): State<Api>,
+    Segments((payer, id)): Segments<(String, String)>,
+    Payload(Void {}): Payload<Void>,
+) -> Outcome<Receipt> {
+    api.void_hold(VoidHoldRequest { payer: number("payer", &payer)?, id }).await.map(outcome)
+}
+
+/// Looks a hold up, now or at a past timestamp.
+#[utoipa::path(get, path = "/v1/accounts/{payer}/holds/{id}",
+    params(("payer" = String, Path), ("id" = String, Path),
+        ("at" = Option<String>, Query, description = "A timestamp.")),
+    responses((status = 200, body = RecordedHold, description = "Done.")))]
+async fn get_hold(
+    State(api): State<Api>,
+    Segments((payer, id)): Segments<(String, String)>,
+    RawQuery(query): RawQuery,
+) -> Answer<RecordedHold> {
+    let (payer, at) = (number("payer", &payer)?, parameter(&query, "at")?);
+    api.get_hold(GetHoldRequest { payer, id, at }).await.map(Json)
+}
+
+/// Defines the route of a change of state.
+macro_rules! state_change {
+    ($(#[doc = $doc:literal])* $name:ident, $path:literal) => {
+        $(#[doc = $doc])*
+        #[utoipa::path(post, path = $path, request_body = StateChange,
+            params(("account" = String, Path)), responses(
+            (status = 200, body = Receipt, description = "It is so, or already was."),
+            (status = 422, body = Receipt, description = "Declined.")))]
+        async fn $name(
+            State(api): State<Api>,
+            Segments(account): Segments<String>,
+            Payload(StateChange { id }): Payload<StateChange>,
+        ) -> Outcome<Receipt> {
+            let account = number("account", &account)?;
+            api.$name(ChangeStateRequest { account, id }).await.map(outcome)
+        }
+    };
+}
+
+state_change! {
+    /// Has every transfer, hold and capture that touches an account declined.
+    freeze_account, "/v1/accounts/{account}/freeze"
+}
+
+state_change! {
+    /// Undoes a freeze.
+    unfreeze_account, "/v1/accounts/{account}/unfreeze"
+}
+
+state_change! {
+    /// Closes an account for good, if its balance is zero and it has nothing held.
+    close_account, "/v1/accounts/{account}/close"
+}
+
+/// Sets how far an account may be overdrawn.
+#[utoipa::path(post, path = "/v1/accounts/{account}/credit_limit",
+    request_body = CreditLimitChange, params(("account" = String, Path)), responses(
+    (status = 200, body = Receipt, description = "Set."),
+    (status = 422, body = Receipt, description = "Declined.")))]
+async fn set_credit_limit(
+    State(api): State<Api>,
+    Segments(account): Segments<String>,
+    Payload(CreditLimitChange { id, credit_limit }): Payload<CreditLimitChange>,
+) -> Outcome<Receipt> {
+    let request = SetCreditLimitRequest { account: number("account", &account)?, id, credit_limit };
+    api.set_credit_limit(request).await.map(outcome)
+}
+
+/// Replaces an account's metadata.
+#[utoipa::path(post, path = "/v1/accounts/{account}/metadata",
+    request_body = MetadataChange, params(("account" = String, Path)), responses(
+    (status = 200, body = Receipt, description = "Set."),
+    (status = 422, body = Receipt, description = "Declined.")))]
+async fn set_metadata(
+    State(api): State<Api>,
+    Segments(account): Segments<String>,
+    Payload(MetadataChange { id, metadata }): Payload<MetadataChange>,
+) -> Outcome<Receipt> {
+    let request = SetMetadataRequest { account: number("account", &account)?, id, metadata };
+    api.set_metadata(request).await.map(outcome)
+}
+
+/// Reads an account's metadata, now or at a past timestamp.
+#[utoipa::path(get, path = "/v1/accounts/{account}/metadata",
+    params(("account" = String, Path), ("at" = Option<String>, Query, description = "A timestamp.")),
+    responses((status = 200, body = AccountMetadata, description = "Done.")))]
+async fn get_metadata(
+    State(api): State<Api>,
+    Segments(account): Segments<String>,
+    RawQuery(query): RawQuery,
+) -> Answer<AccountMetadata> {
+    let (id, at) = (number("account", &account)?, parameter(&query, "at")?);
+    api.get_metadata(GetAccountRequest { id, at }).await.map(Json)
+}
