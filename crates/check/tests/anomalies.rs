@@ -263,3 +263,97 @@ fn a_history_may_start_from_a_baseline() {
     assert!(!run(past(50, 2, Some(7))));
     assert!(!run(read([50, 60], When::Strong, 5, 2, Some(0))));
 }
+
+/// Account 1 does something with the id 5, and is answered at once.
+fn act(at: u64, act: Act, amount: i64, declined: Option<Reason>) -> Event {
+    let (id, answer) = (TransferId { payer: 1, id: 5 }, Ok(Outcome { timestamp: at, declined }));
+    event([at - 1, at + 1], Op::Act { id, act, legs: legs(1, 2, amount), answer })
+}
+
+/// Account 1 holds 60 of its 100, from timestamp 30 until 80.
+fn held() -> Event {
+    act(30, Act::Hold { lasts: 50 }, 60, None)
+}
+
+fn pay_at(at: u64, amount: i64, declined: Option<Reason>) -> Event {
+    pay([at - 1, at + 1], amount, Ok(Outcome { timestamp: at, declined }))
+}
+
+fn seen(at: u64, fact: Fact) -> Event {
+    event([900, 901], Op::Seen { when: When::At(at), timestamp: at, fact })
+}
+
+fn available(available: i64) -> Fact {
+    Fact::Standing { account: 1, available, credit_limit: 0, state: State::Open }
+}
+
+#[test]
+fn a_hold_ends_at_most_once() {
+    let (captured, beaten) = (act(40, Act::Capture, 25, None), Some(Reason::HoldCaptured));
+    passes(&[held(), captured.clone(), act(50, Act::Void, 0, beaten), past(50, 2, Some(25))]);
+    finds!(WrongEnding { .. }, [held(), captured.clone(), act(50, Act::Void, 0, None)]);
+    finds!(WrongEnding { .. }, [held(), act(35, Act::Void, 0, None), captured.clone()]);
+    finds!(TwoOutcomes { .. }, [held(), captured.clone(), act(50, Act::Capture, 25, None)]);
+    finds!(WrongDecline { .. }, [held(), act(35, Act::Void, 0, beaten), captured.clone()]);
+    finds!(WrongEnding { reason: Reason::UnknownHold, .. }, [captured]);
+}
+
+#[test]
+fn a_hold_is_captured_only_before_it_expires() {
+    let expired = Some(Reason::HoldExpired);
+    passes(&[held(), act(79, Act::Capture, 60, None)]);
+    passes(&[held(), act(80, Act::Capture, 60, expired)]);
+    finds!(WrongEnding { .. }, [held(), act(80, Act::Capture, 60, None)]);
+    finds!(WrongDecline { .. }, [held(), act(79, Act::Capture, 60, expired)]);
+}
+
+#[test]
+fn what_is_held_is_not_spent_and_no_more_is_captured() {
+    let short = Some(Reason::InsufficientFunds);
+    passes(&[held(), pay_at(79, 41, short)]);
+    passes(&[held(), pay_at(80, 100, None)]);
+    finds!(WrongCommit { .. }, [held(), pay_at(79, 41, None)]);
+    finds!(WrongCommit { .. }, [pay_at(25, 41, None), held()]);
+    finds!(WrongDecline { .. }, [held(), pay_at(80, 100, short)]);
+    let greedy = report(&[held(), act(40, Act::Capture, 61, None)]);
+    assert!(matches!(greedy.violations[..], [Overcaptured { .. }, ..]), "{greedy}");
+}
+
+#[test]
+fn every_snapshot_agrees_about_an_expiry() {
+    let stage = |stage| Fact::Hold { id: TransferId { payer: 1, id: 5 }, stage };
+    passes(&[held(), seen(79, available(40)), seen(80, available(100)), seen(29, stage(None))]);
+    finds!(WrongFact { .. }, [held(), seen(79, available(100))]);
+    finds!(WrongFact { .. }, [held(), seen(80, stage(Some(Stage::Held)))]);
+
+    // One read saw the expiry, and one that started later did not.
+    let strong = |span, at, fact| event(span, Op::Seen { when: When::Strong, timestamp: at, fact });
+    let reads = [strong([60, 65], 85, available(100)), strong([70, 75], 78, available(40))];
+    finds!(OutOfOrder { .. }, [&[held()], &reads[..]].concat());
+}
+
+#[test]
+fn a_frozen_or_closed_account_moves_nothing() {
+    let (freeze, frozen) = (act(30, Act::Freeze, 0, None), Some(Reason::AccountFrozen));
+    passes(&[freeze.clone(), pay_at(40, 1, frozen)]);
+    finds!(
+        WrongCommit { reason: Reason::AccountFrozen, .. },
+        [freeze.clone(), pay_at(40, 1, None)]
+    );
+    finds!(WrongDecline { .. }, [pay_at(25, 1, frozen), freeze]);
+    finds!(
+        WrongCommit { .. },
+        [held(), act(35, Act::Freeze, 0, None), act(40, Act::Capture, 1, None)]
+    );
+
+    let close = act(40, Act::Close, 0, None);
+    passes(&[pay_at(30, 100, None), close.clone()]);
+    finds!(WrongCommit { reason: Reason::AccountNotEmpty, .. }, [pay_at(30, 99, None), close]);
+}
+
+#[test]
+fn a_credit_limit_counts_from_its_timestamp() {
+    passes(&[act(30, Act::Limit(10), 0, None), pay_at(40, 110, None)]);
+    finds!(WrongCommit { .. }, [act(30, Act::Limit(10), 0, None), pay_at(40, 111, None)]);
+    finds!(WrongCommit { .. }, [pay_at(30, 110, None), act(40, Act::Limit(10), 0, None)]);
+}

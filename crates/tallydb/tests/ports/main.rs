@@ -1,6 +1,7 @@
 //! A node's three ports and its process, tested from outside on a lab.
 
 mod grpc;
+mod holds;
 mod http;
 mod process;
 

@@ -1,0 +1,111 @@
+//! What may be captured, and that no forged step of a hold or change gets past the rules.
+
+use std::{sync::Arc, time::Duration};
+
+use proptest::prelude::*;
+use tally_ledger::*;
+use tally_types::*;
+
+fn legs(legs: &[(u64, i64)]) -> Vec<Leg> {
+    legs.iter().map(|&(account, amount)| Leg::new(AccountId(account), amount)).collect()
+}
+
+/// Accounts 1 and 2 are to pay account 3, with a fee to account 4.
+fn placed() -> Placed {
+    let held = legs(&[(1, -70), (2, -30), (3, 95), (4, 5)]);
+    let transfer = Transfer::new(TransferId::new("h").unwrap(), held).unwrap();
+    let hold = Hold::new(transfer, Duration::from_secs(1)).unwrap();
+    Placed { hold, receipt: Receipt { timestamp: Timestamp(9), status: Status::Committed } }
+}
+
+fn capture(taken: &[(u64, i64)]) -> Result<HoldEnding, Invalid> {
+    placed().capture(&Portion::Legs(legs(taken)))
+}
+
+fn change(change: Change) -> Request {
+    let row = Row::new(Value::new(b"USD\0"), 0, 0);
+    let account = Account::from_row(AccountId(1), &row, Timestamp::ZERO).unwrap();
+    Amendment::new(&account, TransferId::new("c").unwrap(), change).unwrap().request()
+}
+
+fn requests() -> Vec<Request> {
+    let ends = [capture(&[(1, -50), (4, 5), (3, 45)]).unwrap(), placed().void()];
+    let changes = [Change::Close, Change::CreditLimit(5), Change::Metadata("m".into())];
+    let rest = ends.iter().map(HoldEnding::request).chain(changes.map(change));
+    rest.chain([placed().hold.request()]).collect()
+}
+
+fn transaction(request: Request) -> Transaction {
+    let Request::Commit(transaction) = request else { panic!("not a commit") };
+    Arc::unwrap_or_clone(transaction)
+}
+
+#[test]
+fn a_capture_takes_no_more_than_was_held_on_any_leg() {
+    let cases: [(&[(u64, i64)], &str); 6] = [
+        (&[(1, -71), (3, 71)], "legs[0].amount"),
+        (&[(1, -6), (4, 6)], "legs[1].amount"),
+        (&[(1, -5), (2, 5)], "legs[1].amount"),
+        (&[(1, -5), (5, 5)], "legs[1]"),
+        (&[(2, -5), (3, 5)], "legs[0].account"),
+        (&[(1, -5), (3, 4)], "legs"),
+    ];
+    for (taken, field) in cases {
+        assert_eq!(capture(taken).unwrap_err().field, field);
+    }
+    assert_eq!(placed().capture(&Portion::Amount(5)).unwrap_err().field, "amount");
+}
+
+#[test]
+fn only_a_capture_that_committed_is_a_transfer() {
+    let read = |request, outcome| {
+        let (Transaction { id, memo, .. }, timestamp) = (transaction(request), Timestamp(10));
+        let record = Record { timestamp, attempt: Attempt(timestamp), outcome, memo };
+        Transfer::from_record(&id, &record).unwrap().map(|(made, _)| made.legs().to_vec())
+    };
+    let made = requests().into_iter().filter_map(|request| read(request, Outcome::Committed));
+    assert_eq!(made.collect::<Vec<_>>(), [legs(&[(1, -50), (3, 45), (4, 5)])]);
+    assert_eq!(read(requests().remove(0), Outcome::Refused { op: 0, why: Refusal::TooLate }), None);
+}
+
+#[test]
+fn a_tampered_step_is_not_admitted() {
+    let tricks: [fn(&mut Transaction); 4] = [
+        |t| t.ops.last_mut().unwrap().action = Action::Add(5),
+        |t| t.ops[0].expect = Expect::Absent,
+        |t| drop(t.ops.pop()),
+        |t| t.id = keys::transfer(AccountId(2), &TransferId::new("h").unwrap()),
+    ];
+    for honest in requests() {
+        assert_eq!(admit(&honest), Ok(()));
+        for trick in tricks {
+            let mut forged = transaction(honest.clone());
+            trick(&mut forged);
+            assert!(admit(&Request::Commit(forged.clone().into())).is_err(), "{forged:?}");
+        }
+    }
+}
+
+/// A client can rewrite the memo and the operations alike. Flipping the same byte in both does so.
+fn damaged(request: &Request, from: u8, to: u8) -> Option<Request> {
+    let bytes = wire::encode(request).into_iter().map(|byte| if byte == from { to } else { byte });
+    wire::decode(&bytes.collect::<Vec<_>>()).ok()
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig::with_cases(5000))]
+
+    #[test]
+    fn whatever_is_admitted_balances_and_has_one_deadline(
+        honest in prop::sample::select(requests()),
+        from in any::<prop::sample::Index>(),
+        to in any::<u8>(),
+    ) {
+        let forged = damaged(&honest, *from.get(&wire::encode(&honest)), to);
+        if let Some(request @ Request::Commit(_)) = forged.filter(|it| admit(it).is_ok()) {
+            let actions: Vec<_> = transaction(request).ops.into_iter().map(|op| op.action).collect();
+            prop_assert_eq!(actions.iter().map(|it| i128::from(it.delta())).sum::<i128>(), 0);
+            prop_assert!(actions.iter().all(|it| it.deadline() == actions[0].deadline()));
+        }
+    }
+}

@@ -1,0 +1,295 @@
+//! The races of holds and of the life of accounts, one at a time. All times here are simulated.
+
+use std::time::Duration;
+
+use futures::future::{RemoteHandle, join_all};
+use tally_client::{
+    Account, AccountId, Change, Error, Hold, Leg, Reason, Receipt, Status, Transfer, TransferId,
+};
+use tally_scribe::Chore;
+use tally_sim::{Layout, Scene, ms};
+use tally_types::{MAX_RESERVATIONS, NodeId, Timestamp, When};
+
+const ALICE: u64 = 10;
+const BOB: u64 = 20;
+const CAROL: u64 = 30;
+const ALL: i64 = Scene::FUNDS;
+const HOUR: Duration = Duration::from_secs(3600);
+
+/// Nodes 2, 3 and 4 serve Alice, Bob and Carol. Each hop takes `latency`.
+fn scene(latency: Duration) -> Scene {
+    Scene::new(&Layout { latency, ..Layout::plain(5) }, &[(ALICE, 2), (BOB, 3), (CAROL, 4)])
+}
+
+fn set_epsilon(scene: &mut Scene, epsilon: Duration) {
+    scene.nodes().into_iter().for_each(|node| scene.machine(node).clock.epsilon = Some(epsilon));
+    scene.run_for(ms(1000));
+}
+
+fn id(name: &str) -> TransferId {
+    TransferId::new(name).unwrap()
+}
+
+fn alice_pays_bob(name: &str, amount: i64) -> Transfer {
+    let legs = [Leg::new(AccountId(ALICE), -amount), Leg::new(AccountId(BOB), amount)];
+    Transfer::new(id(name), legs).unwrap()
+}
+
+fn hold(name: &str, amount: i64, lasts: Duration) -> Chore {
+    Chore::Hold(Hold::new(alice_pays_bob(name, amount), lasts).unwrap())
+}
+
+fn capture(name: &str, amount: i64) -> Chore {
+    Chore::Capture(alice_pays_bob(name, amount))
+}
+
+fn void(name: &str) -> Chore {
+    Chore::Void(AccountId(ALICE), id(name))
+}
+
+fn change(account: u64, name: &str, change: Change) -> Chore {
+    Chore::Change(AccountId(account), id(name), change)
+}
+
+/// Sends a chore after `delay`, and again for as long as its outcome is unknown.
+fn begin(scene: &Scene, delay: Duration, chore: Chore) -> RemoteHandle<Receipt> {
+    let teller = scene.teller.clone();
+    scene.teller.terminal().spawn(async move {
+        teller.terminal().sleep(delay).await;
+        loop {
+            match teller.attend(&chore).await {
+                Err(Error::OutcomeUnknown) => {}
+                result => return result.unwrap().unwrap(),
+            }
+        }
+    })
+}
+
+fn send(scene: &mut Scene, chore: Chore) -> Receipt {
+    let sent = begin(scene, ms(0), chore);
+    scene.finish(sent)
+}
+
+fn declined(receipt: Receipt) -> Option<Reason> {
+    if let Status::Declined { reason, .. } = receipt.status { Some(reason) } else { None }
+}
+
+/// Sends a chore that must take effect, and returns its timestamp.
+#[track_caller]
+fn must(scene: &mut Scene, chore: Chore) -> Timestamp {
+    let receipt = send(scene, chore);
+    assert_eq!(receipt.status, Status::Committed);
+    receipt.timestamp
+}
+
+fn refusal(scene: &mut Scene, chore: Chore) -> Option<Reason> {
+    declined(send(scene, chore))
+}
+
+fn pay(scene: &mut Scene, from: u64, to: u64, amount: i64) -> Option<Reason> {
+    declined(scene.pay(from, to, amount).result.unwrap())
+}
+
+fn alice(scene: &mut Scene, when: When) -> Account {
+    let read = scene.ask(async move |teller| teller.client.balance(AccountId(ALICE), when).await);
+    read.value.unwrap()
+}
+
+#[test]
+fn a_partial_capture_gives_the_rest_back_and_every_step_can_be_repeated() {
+    let mut scene = scene(ms(1));
+    let held = must(&mut scene, hold("h", 700, HOUR));
+    assert_eq!(pay(&mut scene, ALICE, CAROL, ALL - 699), Some(Reason::InsufficientFunds));
+    let captured = must(&mut scene, capture("h", 300));
+
+    assert_eq!(must(&mut scene, hold("h", 700, HOUR)), held);
+    assert_eq!(must(&mut scene, capture("h", 300)), captured);
+    assert_eq!(refusal(&mut scene, void("h")), Some(Reason::HoldCaptured));
+    let figures = [held.previous(), held, captured.previous(), captured].map(|at| {
+        let Account { balance, available, .. } = alice(&mut scene, When::At(at));
+        [ALL - balance, ALL - available]
+    });
+    assert_eq!(figures, [[0, 0], [0, 700], [0, 700], [300, 300]]);
+    scene.verify();
+}
+
+#[test]
+fn of_a_capture_and_a_void_exactly_one_wins() {
+    let (mut scene, mut captures) = (scene(ms(1)), 0);
+    for lead in 0..20 {
+        let name = &lead.to_string();
+        must(&mut scene, hold(name, 10, HOUR));
+        let race =
+            [begin(&scene, ms(5), capture(name, 10)), begin(&scene, ms(lead) / 2, void(name))];
+        match scene.finish(join_all(race)).into_iter().map(declined).collect::<Vec<_>>()[..] {
+            [None, Some(Reason::HoldCaptured)] => captures += 1,
+            [Some(Reason::HoldVoided), None] => {}
+            ref both => panic!("{both:?}"),
+        }
+    }
+    assert!((1..20).contains(&captures), "the race was never close");
+    assert_eq!(scene.balance(BOB), ALL + 10 * captures);
+    scene.verify();
+}
+
+#[test]
+fn an_expired_hold_is_spendable_without_any_write_and_every_snapshot_agrees() {
+    let mut scene = scene(ms(1));
+    let expires = must(&mut scene, hold("h", ALL, ms(500))) + ms(500);
+    // The first pair of reads waits at the leaseholder. The second is below the safe time.
+    for _ in 0..2 {
+        let reads = [expires.previous(), expires].map(|at| alice(&mut scene, When::At(at)));
+        assert_eq!(reads.map(|read| read.available), [0, ALL]);
+        scene.run_for(ms(1000));
+    }
+    assert_eq!(refusal(&mut scene, capture("h", ALL)), Some(Reason::HoldExpired));
+    assert_eq!(pay(&mut scene, ALICE, CAROL, ALL), None);
+    scene.verify();
+}
+
+#[test]
+fn a_capture_that_reaches_the_payee_too_late_is_declined() {
+    let mut scene = scene(ms(10));
+    let expires = must(&mut scene, hold("h", 10, ms(500))) + ms(500);
+    // Alice's row prepares in time. Bob's is read at the expiry before the prepare gets there.
+    let delay = expires - scene.time() - ms(40);
+    let sent = begin(&scene, delay, capture("h", 10));
+    scene.ask(async move |teller| teller.read(&[AccountId(BOB)], When::At(expires)).await);
+    assert_eq!(scene.finish(sent).status, Status::Declined { leg: 1, reason: Reason::HoldExpired });
+    scene.verify();
+}
+
+#[test]
+fn a_capture_from_a_slow_clock_cannot_take_what_was_spent_after_the_expiry() {
+    let mut scene = scene(ms(1));
+    // Carol's fast clock stamps her transfer beyond the expiry. The bank is slow to vote,
+    // so it stays undecided while the capture, stamped below the expiry, finds the hold in force.
+    let legs = [(CAROL, -1), (ALICE, -ALL), (1, ALL + 1)];
+    let spending = Transfer::new(id("s"), legs.map(|(id, amount)| Leg::new(AccountId(id), amount)));
+    scene.machine(NodeId(2)).clock.skew_percent = -100;
+    scene.machine(NodeId(4)).clock.skew_percent = 100;
+    set_epsilon(&mut scene, ms(200));
+    must(&mut scene, hold("h", ALL, ms(600)));
+    scene.pause(NodeId(1));
+    let teller = scene.teller.clone();
+    let spent = scene.teller.terminal().spawn(async move { teller.transfer(&spending?).await });
+    let captured = begin(&scene, ms(20), capture("h", ALL));
+    scene.run_for(ms(60));
+    scene.resume(NodeId(1));
+    assert_eq!(declined(scene.finish(spent).unwrap()), None);
+    assert_eq!(declined(scene.finish(captured)), Some(Reason::HoldExpired));
+    scene.verify();
+}
+
+#[test]
+fn a_read_shows_an_expiry_only_once_it_has_happened() {
+    let mut scene = scene(ms(1));
+    set_epsilon(&mut scene, ms(200));
+    let expires = must(&mut scene, hold("h", 10, ms(1000))) + ms(1000);
+    // This read is stamped beyond the expiry, which is still 100 ms away.
+    let early = expires - scene.time() - ms(100);
+    scene.run_for(early);
+    assert_eq!(alice(&mut scene, When::Now).available, ALL);
+    assert!(scene.time() > expires);
+}
+
+#[test]
+fn a_hold_ends_once_whenever_its_leaseholder_dies() {
+    for delay in (0..70).step_by(7) {
+        let mut scene = scene(ms(10));
+        must(&mut scene, hold("h", 10, HOUR));
+        let race = [begin(&scene, ms(0), capture("h", 10)), begin(&scene, ms(5), void("h"))];
+        scene.run_for(ms(20 + delay));
+        scene.kill(NodeId(2));
+        let receipts = scene.finish(join_all(race));
+        assert_eq!(receipts.iter().filter(|it| it.status == Status::Committed).count(), 1);
+        let Account { balance, available, .. } = alice(&mut scene, When::Now);
+        assert_eq!(balance, available);
+        scene.start(NodeId(2));
+        scene.verify();
+    }
+}
+
+#[test]
+fn an_account_takes_only_so_many_holds() {
+    let mut scene = scene(ms(1));
+    let crowd = (0..MAX_RESERVATIONS + 5).map(|n| hold(&n.to_string(), 1, HOUR));
+    let crowd = join_all(crowd.map(|hold| begin(&scene, ms(0), hold)));
+    let refusals: Vec<_> = scene.finish(crowd).into_iter().filter_map(declined).collect();
+    assert_eq!(refusals, [Reason::TooManyHolds; 5]);
+    // Its statement must get past them all, though they fill many pages of versions.
+    let page = scene.ask(async |teller| teller.client.statement(AccountId(ALICE), 1, None).await);
+    assert_eq!(page.unwrap().entries[0].amount, ALL);
+}
+
+#[test]
+fn a_frozen_account_moves_nothing_but_gets_its_holds_back() {
+    let mut scene = scene(ms(1));
+    must(&mut scene, hold("h", 10, HOUR));
+    let frozen = must(&mut scene, change(ALICE, "f", Change::Freeze));
+    assert_eq!(pay(&mut scene, CAROL, ALICE, 1), Some(Reason::AccountFrozen));
+    assert_eq!(refusal(&mut scene, hold("i", 10, HOUR)), Some(Reason::AccountFrozen));
+    assert_eq!(refusal(&mut scene, capture("h", 10)), Some(Reason::AccountFrozen));
+    must(&mut scene, void("h"));
+
+    // A late copy of the freeze changes nothing.
+    must(&mut scene, change(ALICE, "u", Change::Unfreeze));
+    assert_eq!(must(&mut scene, change(ALICE, "f", Change::Freeze)), frozen);
+    assert_eq!(pay(&mut scene, ALICE, CAROL, ALL), None);
+    scene.verify();
+}
+
+#[test]
+fn an_account_closes_only_with_no_balance_and_no_holds() {
+    let mut scene = scene(ms(1));
+    let not_empty = Some(Reason::AccountNotEmpty);
+    assert_eq!(refusal(&mut scene, change(ALICE, "1", Change::Close)), not_empty);
+    scene.pay(ALICE, CAROL, ALL);
+    must(&mut scene, change(ALICE, "2", Change::CreditLimit(10)));
+    must(&mut scene, hold("h", 10, ms(500)));
+    assert_eq!(refusal(&mut scene, change(ALICE, "3", Change::Close)), not_empty);
+    scene.run_for(ms(500));
+    must(&mut scene, change(ALICE, "4", Change::Close));
+
+    let closed = Some(Reason::AccountClosed);
+    assert_eq!(pay(&mut scene, CAROL, ALICE, 1), closed);
+    assert_eq!(refusal(&mut scene, change(ALICE, "5", Change::Unfreeze)), closed);
+    assert_eq!(refusal(&mut scene, change(ALICE, "6", Change::CreditLimit(0))), closed);
+    scene.verify();
+}
+
+#[test]
+fn a_lower_credit_limit_stops_new_debits_but_not_what_was_held() {
+    let mut scene = scene(ms(1));
+    must(&mut scene, change(ALICE, "1", Change::CreditLimit(100)));
+    assert_eq!(refusal(&mut scene, hold("g", ALL + 101, HOUR)), Some(Reason::InsufficientFunds));
+    must(&mut scene, hold("h", ALL + 60, HOUR));
+    must(&mut scene, change(ALICE, "2", Change::CreditLimit(0)));
+    assert_eq!(pay(&mut scene, ALICE, CAROL, 1), Some(Reason::InsufficientFunds));
+    must(&mut scene, capture("h", ALL + 60));
+    assert_eq!(scene.balance(ALICE), -60);
+    scene.verify();
+}
+
+/// Bob is paid every 200 µs, and each payment is undecided for 4 ms, so his row is never idle.
+#[test]
+fn a_merchant_that_is_never_idle_is_frozen_and_unfrozen_promptly() {
+    let mut scene = scene(ms(1));
+    let start = scene.time();
+    let freeze = begin(&scene, ms(200), change(BOB, "f", Change::Freeze));
+    let unfreeze = begin(&scene, ms(400), change(BOB, "u", Change::Unfreeze));
+    let limit = begin(&scene, ms(600), change(BOB, "l", Change::CreditLimit(5)));
+    let payments = scene.keep_paying(ALICE, BOB, 5000, ms(1) / 5);
+
+    let changes = scene.finish(join_all([freeze, unfreeze, limit]));
+    for (change, sent) in changes.iter().zip([200, 400, 600]) {
+        assert!(change.timestamp < start + ms(sent + 40), "{:?}", change.timestamp - start);
+    }
+    for paid in payments {
+        let receipt = paid.result.unwrap();
+        let frozen = (changes[0].timestamp..changes[1].timestamp).contains(&receipt.timestamp);
+        assert_eq!(declined(receipt), frozen.then_some(Reason::AccountFrozen));
+        assert!(paid.took < ms(100), "{:?}", paid.took);
+    }
+    scene.verify();
+}

@@ -1,0 +1,42 @@
+//! A row that is never idle must still let a put through.
+
+use tally_storage::Answer;
+use tally_txn::{Caller, Effect, Locks, Origin, Stamper, Tenure, Turn};
+use tally_types::*;
+
+#[test]
+fn additions_wait_behind_a_put_that_waits() {
+    let stamper = &mut Stamper::new(NodeId(1), Timestamp::ZERO);
+    let clock = Interval { earliest: Timestamp(1), latest: Timestamp(2) };
+    let turn = &mut Turn { uptime: Uptime::ZERO, clock, lease_end: Timestamp::MAX, stamper };
+    let (key, zero) = (Key::new(&[1]), Timestamp::ZERO);
+    let mut tenure = Tenure::new(turn, Span::of_prefix(1), zero, &Locks::default(), zero, 1);
+
+    let op = |action| Box::new(Op { key: key.clone(), expect: Expect::Anything, action });
+    let attempt = |number: u64| Attempt(Timestamp(number * 100_000));
+    let add = |n| Request::Prepare { id: key.clone(), attempt: attempt(n), op: op(Action::Add(1)) };
+    let caller = |id| Caller { origin: Origin::Client(1), id };
+    let answered = |tenure: &mut Tenure| -> Vec<u64> {
+        let replies = tenure.take_effects().filter_map(|(_, effect)| match effect {
+            Effect::Reply(caller, Ok(_), _) => Some(caller.id),
+            _ => None,
+        });
+        replies.collect()
+    };
+
+    tenure.serve(turn, caller(1), add(1));
+    let row = Some(Row::new(Value::default(), 0, 0));
+    tenure.loaded(turn, &key, Answer::Head(Head { written: Timestamp(1), row }));
+    let put = Action::Put { value: Value::new(b"new"), minimum: 0 };
+    tenure.serve(turn, caller(2), Request::Write(op(put)));
+    tenure.serve(turn, caller(3), add(3));
+    assert_eq!(answered(&mut tenure), [1]);
+
+    let verdict = Verdict::Commit(attempt(2).0);
+    tenure.serve(
+        turn,
+        caller(0),
+        Request::Resolve { key: key.clone(), attempt: attempt(1), verdict },
+    );
+    assert_eq!(answered(&mut tenure), [2, 3]);
+}
