@@ -26,6 +26,7 @@ The environment may set:
   SEED        picks the hot accounts, which are the same in every case [random]
   PATIENCE    seconds after which a case is abandoned [300 more than twice DURATION]
   SECURE      if not empty, the lab uses TLS and tokens
+  WATCHED     if not empty, every node is scraped each second, and one is polled as by a console
   DETAIL      also print some of: timeline, threads, symbols (which needs perf)
 USAGE
     exit 2
@@ -85,19 +86,39 @@ symbols() {
             } END { print "" }'
 }
 
+# Asks what Prometheus and an open console ask, once a second, each on a connection that stays open.
+watch() {
+    local lab=$TALLYDB_DIR/lab.json url flags=()
+    [ -z "${SECURE:-}" ] ||
+        flags=(--cacert "$(jq -r .ca "$lab")" --oauth2-bearer "$(jq -r .tokens.auditor "$lab")")
+    for url in $(jq -r '.nodes | .[].http + "/metrics", .[0].http + "/console/" + ("overview", "acts")' "$lab"); do
+        curl --silent --noproxy '*' --rate 1/s --output /dev/null --write-out '%{stderr}%{http_code}\n' \
+            "${flags[@]}" "http${SECURE:+s}://$url?[1-$patience]" 2>>"$work/watched" &
+        watchers+=($!)
+    done
+}
+
+unwatch() {
+    [ ${#watchers[@]} = 0 ] || kill "${watchers[@]}" 2>/dev/null || true
+    watchers=()
+}
+
 # Runs one generator, and the command in $meanwhile beside its load.
 bench() {
     : >"$work/log" >"$work/detail"
-    rm -f "$work/perf"
+    rm -f "$work/perf" "$work/watched"
+    [ -z "${WATCHED:-}" ] || watch
     timeout --foreground -k 2 "$patience" "$tallydb" bench --accounts "$accounts" --seconds "$duration" \
         --warmup "$warmup" --seed "$seed" --quiet --json "$@" >"$work/json" 2>"$work/log" &
     local generator=$!
     await_load $generator
     ${meanwhile:-observe}
     wait $generator || true
+    unwatch
     tail -n 1 "$work/json" | jq -er --arg name "$name" "$figures" 2>/dev/null ||
         echo "$name no result: $(tail -n 1 "$work/log" | cut -c 1-120)"
     if wants timeline; then tail -n 1 "$work/json" | jq -r "$timeline" 2>/dev/null || true; fi
+    [ -z "${WATCHED:-}" ] || echo "  watched $(grep -o 200 "$work/watched" | wc -l) of $(wc -l <"$work/watched") answered"
     cat "$work/detail"
     if [ -s "$work/perf" ]; then symbols || true; fi
 }
@@ -129,7 +150,8 @@ timeline='"  p99/s " + ([.timeline[] | select(.warmup | not) | .commit_p99_ms | 
 [ $# -gt 0 ] || usage
 work=$(mktemp -d)
 export TALLYDB_DIR=$work/lab
-trap 'lab down 2>/dev/null; rm -rf "$work"' EXIT
+watchers=()
+trap 'unwatch; lab down 2>/dev/null; rm -rf "$work"' EXIT
 trap 'exit 1' INT TERM
 lab up ${SECURE:+--secure}
 

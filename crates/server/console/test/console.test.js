@@ -1,0 +1,162 @@
+// The console in a real browser, on a secure lab. `make test-console` runs it.
+// With SCREENSHOTS=DIR it leaves a picture of the page after each test.
+
+import assert from "node:assert/strict";
+import { execFileSync } from "node:child_process";
+import { readFileSync } from "node:fs";
+import { after, test } from "node:test";
+import { chromium } from "playwright-core";
+
+import { HOT_RANGE, SILENT_NODE, largeCluster } from "./large-cluster.js";
+
+const { TALLYDB, TALLYDB_DIR, LAB_HTTP, CHROMIUM, SCREENSHOTS } = process.env;
+const { tokens } = JSON.parse(readFileSync(`${TALLYDB_DIR}/lab.json`));
+const home = `https://${LAB_HTTP}/`;
+const tallydb = (...words) => execFileSync(TALLYDB, words, { encoding: "utf8" });
+
+const browser = await chromium.launch({
+  executablePath: CHROMIUM ?? execFileSync("which", ["chromium"], { encoding: "utf8" }).trim(),
+  args: ["--disable-background-networking", "--disable-gpu"],
+});
+after(() => browser.close());
+
+/** A test with a page of its own, which may neither throw nor fetch from anywhere else. */
+function visit(name, steps) {
+  test(name, async () => {
+    // The browser does not know the lab's CA.
+    const page = await browser.newPage({ ignoreHTTPSErrors: true, viewport: { width: 1440, height: 1000 } });
+    const faults = [];
+    page.setDefaultTimeout(120_000);
+    page.on("pageerror", error => faults.push(error.stack));
+    page.on("console", line => /Content Security Policy/.test(line.text()) && faults.push(line.text()));
+    page.on("request", request => request.url().startsWith(home) || faults.push(request.url()));
+    const see = (selector, text) => page.locator(selector, { hasText: text }).first().waitFor();
+    const signIn = async token => {
+      await page.getByLabel("Token").fill(token);
+      await page.getByRole("button", { name: "Sign in" }).click();
+    };
+    try {
+      await steps({ page, see, signIn });
+    } finally {
+      if (SCREENSHOTS) await page.screenshot({ path: `${SCREENSHOTS}/${name}.png`, fullPage: true });
+      await page.close();
+      assert.deepEqual(faults, []);
+    }
+  });
+}
+
+visit("nothing shows without a good token, and a revoked one stops working", async ({ page, see, signIn }) => {
+  await page.goto(home);
+  await signIn("wrong");
+  await see("dialog", "unknown, or has been revoked");
+  assert.equal(await page.locator(".zone").count(), 0);
+
+  await signIn(JSON.parse(tallydb("token", "create", "visitor", "--role", "auditor", "--json")).token);
+  await see("#health", "3 nodes serving");
+  assert.equal(await page.locator(".zone").count(), 3);
+  await see(".node", /ε 4\.\d ms/);
+  tallydb("token", "revoke", "visitor");
+  await see("dialog[open]", "unknown, or has been revoked");
+});
+
+visit("an application may watch, but may not audit or cause a failure", async ({ page, see, signIn }) => {
+  await page.goto(home);
+  await signIn(tokens.app);
+  await page.getByRole("button", { name: "Stall" }).click();
+  await see("[data-act=stall] output", "Only an admin");
+  await page.goto(`${home}#audit/now`);
+  await see("#view-audit .problem", /role/);
+});
+
+visit("an auditor follows a statement to the books at that moment", async ({ page, see, signIn }) => {
+  const [mint, wallet] = ["18446744073709551615", "9007199254740993"];
+  const post = async (path, data) => {
+    const answer = await page.request.post(home + path, { data, headers: { authorization: `Bearer ${tokens.app}` } });
+    return [429, 503, 504].includes(answer.status()) ? post(path, data) : assert.ok(answer.ok(), await answer.text());
+  };
+  const pay = (id, amount) =>
+    post("v1/transfers", { id, legs: [{ account: mint, amount: `-${amount}` }, { account: wallet, amount }] });
+  await post("v1/accounts/batch", { accounts: [{ id: mint, allow_negative: true }, { id: wallet }] });
+  await pay("<b>first</b>", "9007199254740993");
+  for (let i = 0; i < 25; i++) await pay(`later-${i}`, "1");
+  await post("v1/accounts", { id: 7 });
+
+  await page.goto(`${home}#statement`);
+  await signIn(tokens.auditor);
+  await page.getByLabel("Account", { exact: true }).fill("404");
+  await page.keyboard.press("Enter");
+  await see("#view-statement .problem", /account/);
+  await page.getByLabel("Account", { exact: true }).fill(wallet);
+  await page.keyboard.press("Enter");
+  await see("#view-statement dd", "90,071,992,547,410.18 USD");
+  await page.getByRole("button", { name: "Older entries" }).click();
+  const first = page.locator("tr", { hasText: "<b>first</b>" });
+  assert.match(await first.innerText(), /\+90,071,992,547,409\.93/);
+
+  const moment = await first.getByRole("link").first().innerText();
+  await first.getByRole("link").first().click();
+  await see("#view-audit .pill", "The books balance");
+  const shown = () => page.locator("#view-audit dd").allInnerTexts();
+  assert.deepEqual((await shown()).slice(0, 2), [moment, "2"]);
+  for (const [typed, selector, text] of [["", "dd", /^3$/], [moment, "dd", moment], ["2027-02-31", ".problem", "Give a time"]]) {
+    await page.getByLabel("Moment").fill(typed);
+    await page.keyboard.press("Enter");
+    await see(`#view-audit ${selector}`, text);
+  }
+});
+
+visit("a visitor starts traffic and watches the three failures", async ({ page, see, signIn }) => {
+  const press = name => page.getByRole("button", { name, exact: true }).click();
+  await page.goto(home);
+  await signIn(tokens.admin);
+  await press("Start");
+  await see("#throughput dd", /^[1-9][\d,]{2,}$/);
+  await see("#events li", /split/);
+  await see("#events li", /lease/);
+
+  await press("Heat");
+  await see("[data-act=merchant] output", /[1-9][\d,]* answered/);
+
+  await press("Pause");
+  await see("#events li", /fell silent/);
+  await see("[data-act=pause] output", /woke after/);
+
+  await press("Stall");
+  await see(".node", /ε 25\d ms/);
+  await see("#stages dl > :last-child dd", /^[1-9]\d\d$/);
+  await see("[data-act=stall] output", "The clocks are back");
+  await press("Stop");
+  await see("[data-act=traffic]:not(.running) button", "Start");
+  await see("#health", "3 nodes serving");
+  await page.goto(`${home}#audit/now`);
+  await see("#view-audit .pill", "The books balance");
+});
+
+visit("one silent node and one hot range stand out among thousands", async ({ page, see, signIn }) => {
+  let second = 0;
+  await page.route("**/console/overview", async route => {
+    const real = await route.fetch();
+    if (!real.ok()) return route.fulfill({ response: real });
+    await route.fulfill({ json: largeCluster((second += 4), (await real.json()).bounds) });
+  });
+  await page.goto(home);
+  await signIn(tokens.admin);
+  await see("#health", "1 of 400 nodes: silent");
+  await see(".ailing", `Node ${SILENT_NODE}: silent`);
+  await see("#throughput dd", "149,625");
+  await see("#ranges tbody tr:first-child td", String(HOT_RANGE));
+  assert.ok(await page.locator("#lab").isHidden());
+
+  const reddest = await page.locator("#heat canvas").evaluate(canvas => {
+    const { data } = canvas.getContext("2d").getImageData(canvas.width - 8, 0, 1, canvas.height);
+    const redness = Array.from({ length: canvas.height }, (_, y) => data[4 * y] - data[4 * y + 1]);
+    return redness.indexOf(Math.max(...redness));
+  });
+  const { x, y, width } = await page.locator("#heat canvas").boundingBox();
+  await page.mouse.move(x + width - 8, y + reddest + 1);
+  await see("#tip", `Range ${HOT_RANGE}`);
+
+  await page.getByLabel("Holding account").fill("30001");
+  await see("#ranges tbody tr:only-child", "30000");
+  await page.unrouteAll({ behavior: "ignoreErrors" });
+});

@@ -1,0 +1,239 @@
+# Each alert must fire for the fault that it is about, and not for the harmless case beside it.
+rule_files: [alerts.yml]
+
+tests:
+  - name: b only restarts
+    interval: 1m
+    input_series:
+      - {series: 'up{job="tallydb", instance="a"}', values: 0x10}
+      - {series: 'up{job="tallydb", instance="b"}', values: 1x8 0 0}
+      - {series: 'up{job="another"}', values: 0x10}
+    alert_rule_test:
+      - alertname: TallyDBNodeDown
+        eval_time: 10m
+        exp_alerts:
+          - exp_labels: {severity: ticket, job: tallydb, instance: a}
+            exp_annotations: {summary: "a does not answer."}
+
+  - name: b takes five minutes to catch up
+    interval: 1m
+    input_series:
+      - {series: 'tallydb_ready{job="tallydb", instance="a"}', values: 0x15}
+      - {series: 'tallydb_ready{job="tallydb", instance="b"}', values: 1x9 0x5}
+    alert_rule_test:
+      - alertname: TallyDBNodeNotReady
+        eval_time: 15m
+        exp_alerts:
+          - exp_labels: {severity: ticket, job: tallydb, instance: a}
+            exp_annotations: {summary: "a is running, but not serving."}
+
+  - name: a and b share a zone, and d has left for good, so it is only c that makes two
+    interval: 1m
+    input_series:
+      - {series: 'tallydb_info{job="tallydb", instance="a", zone="1"}', values: 1 stale}
+      - {series: 'up{job="tallydb", instance="a"}', values: 1 0x20}
+      - {series: 'tallydb_info{job="tallydb", instance="b", zone="1"}', values: 1x20}
+      - {series: 'up{job="tallydb", instance="b"}', values: 1x20}
+      - {series: 'tallydb_ready{job="tallydb", instance="b"}', values: 0x20}
+      - {series: 'tallydb_info{job="tallydb", instance="c", zone="2"}', values: 1x20}
+      - {series: 'up{job="tallydb", instance="c"}', values: 1x20}
+      - {series: 'tallydb_ready{job="tallydb", instance="c"}', values: 1x12 0x7}
+      - {series: 'tallydb_info{job="tallydb", instance="d", zone="3"}', values: 1 stale}
+      - {series: 'up{job="tallydb", instance="d"}', values: 1 stale}
+    alert_rule_test:
+      - {alertname: TallyDBTwoZonesImpaired, eval_time: 12m, exp_alerts: []}
+      - alertname: TallyDBTwoZonesImpaired
+        eval_time: 20m
+        exp_alerts:
+          - exp_labels: {severity: page, job: tallydb}
+            exp_annotations: {summary: "Nodes in 2 zones are not serving. A range needs three of its five."}
+
+  - name: b has an election, and c is cut off
+    interval: 1m
+    input_series:
+      - {series: 'tallydb_leaderless_replicas{job="tallydb", instance="a"}', values: 1x5}
+      - {series: 'tallydb_ready{job="tallydb", instance="a"}', values: 1x5}
+      - {series: 'tallydb_leaderless_replicas{job="tallydb", instance="b"}', values: 0x4 9}
+      - {series: 'tallydb_ready{job="tallydb", instance="b"}', values: 1x5}
+      - {series: 'tallydb_leaderless_replicas{job="tallydb", instance="c"}', values: 9x5}
+      - {series: 'tallydb_ready{job="tallydb", instance="c"}', values: 0x5}
+    alert_rule_test:
+      - alertname: TallyDBRangeWithoutLeader
+        eval_time: 5m
+        exp_alerts:
+          - exp_labels: {severity: page, job: tallydb, instance: a}
+            exp_annotations: {summary: "a holds ranges that have no leader."}
+
+  - name: clients' own mistakes do not count
+    interval: 1m
+    input_series:
+      - {series: 'tallydb_request_seconds_count{job="tallydb", instance="a"}', values: 0+6000x10}
+      - {series: 'tallydb_request_problems_total{job="tallydb", instance="a", code="unavailable"}', values: 0+300x10}
+      - {series: 'tallydb_request_problems_total{job="tallydb", instance="a", code="invalid"}', values: 0+900x10}
+    alert_rule_test:
+      - alertname: TallyDBRequestsFailing
+        eval_time: 10m
+        exp_alerts:
+          - exp_labels: {severity: page, job: tallydb}
+            exp_annotations: {summary: "5% of HTTP and gRPC requests fail."}
+
+  - name: b loses many, but only once
+    interval: 1m
+    input_series:
+      - {series: 'tallydb_leases_lost_total{job="tallydb", instance="a"}', values: 0+1x15}
+      - {series: 'tallydb_leases_lost_total{job="tallydb", instance="b"}', values: 0x4 50x10}
+    alert_rule_test:
+      - alertname: TallyDBLeasesFlapping
+        eval_time: 15m
+        exp_alerts:
+          - exp_labels: {severity: ticket, job: tallydb, instance: a}
+            exp_annotations: {summary: "a keeps losing leases."}
+
+  - name: b is well
+    interval: 1m
+    input_series:
+      - {series: 'tallydb_clock_epsilon_seconds{job="tallydb", instance="a"}', values: 0.25x10}
+      - {series: 'tallydb_clock_epsilon_seconds{job="tallydb", instance="b"}', values: 0.004x10}
+    alert_rule_test:
+      - alertname: TallyDBClockUncertain
+        eval_time: 10m
+        exp_alerts:
+          - exp_labels: {severity: ticket, job: tallydb, instance: a}
+            exp_annotations: {summary: "a has a wide clock, and its commits wait twice its ε."}
+
+  - name: one bad clock is not enough, but then b follows
+    interval: 1m
+    input_series:
+      - {series: 'tallydb_clock_epsilon_seconds{job="tallydb", instance="a"}', values: 9x10}
+      - {series: 'tallydb_clock_epsilon_seconds{job="tallydb", instance="b"}', values: 0.004x5 0.25x4}
+      - {series: 'tallydb_clock_epsilon_seconds{job="tallydb", instance="c"}', values: 0.004x10}
+      - {series: 'tallydb_clock_epsilon_limit_seconds{job="tallydb", instance="a"}', values: 0.5x10}
+      - {series: 'tallydb_clock_epsilon_limit_seconds{job="tallydb", instance="b"}', values: 0.5x10}
+      - {series: 'tallydb_clock_epsilon_limit_seconds{job="tallydb", instance="c"}', values: 0.5x10}
+    alert_rule_test:
+      - {alertname: TallyDBClocksNearLimit, eval_time: 5m, exp_alerts: []}
+      - alertname: TallyDBClocksNearLimit
+        eval_time: 10m
+        exp_alerts:
+          - exp_labels: {severity: page, job: tallydb}
+            exp_annotations: {summary: "Most clocks are nearing the uncertainty at which nodes refuse to serve."}
+
+  - name: b is well
+    interval: 1m
+    input_series:
+      - {series: 'tallydb_safe_time_lag_seconds{job="tallydb", instance="a"}', values: 0+60x5}
+      - {series: 'tallydb_safe_time_lag_seconds{job="tallydb", instance="b"}', values: 0.2x5}
+    alert_rule_test:
+      - alertname: TallyDBSafeTimeLagging
+        eval_time: 5m
+        exp_alerts:
+          - exp_labels: {severity: ticket, job: tallydb, instance: a}
+            exp_annotations: {summary: "a cannot serve audits or stale reads of the last seconds."}
+
+  - name: 2% are slow, and in the other cluster 0.5%
+    interval: 1m
+    input_series:
+      - {series: 'tallydb_commit_seconds_bucket{job="tallydb", le="0.05"}', values: 0+980x20}
+      - {series: 'tallydb_commit_seconds_bucket{job="tallydb", le="0.1"}', values: 0+1000x20}
+      - {series: 'tallydb_commit_seconds_bucket{job="tallydb", le="+Inf"}', values: 0+1000x20}
+      - {series: 'tallydb_commit_seconds_bucket{job="tallydb-2", le="0.05"}', values: 0+995x20}
+      - {series: 'tallydb_commit_seconds_bucket{job="tallydb-2", le="0.1"}', values: 0+1000x20}
+      - {series: 'tallydb_commit_seconds_bucket{job="tallydb-2", le="+Inf"}', values: 0+1000x20}
+    alert_rule_test:
+      - alertname: TallyDBCommitsSlow
+        eval_time: 20m
+        exp_alerts:
+          - exp_labels: {severity: ticket, job: tallydb}
+            exp_annotations: {summary: "More than 1% of commits take over 50 ms."}
+
+  - name: b has one burst
+    interval: 1m
+    input_series:
+      - {series: 'tallydb_overloads_total{job="tallydb", instance="a"}', values: 0+600x10}
+      - {series: 'tallydb_overloads_total{job="tallydb", instance="b"}', values: 0x8 9000 9000}
+    alert_rule_test:
+      - alertname: TallyDBOverloaded
+        eval_time: 10m
+        exp_alerts:
+          - exp_labels: {severity: page, job: tallydb, instance: a}
+            exp_annotations: {summary: "a is refusing work."}
+
+  - name: b is half idle
+    interval: 1m
+    input_series:
+      - {series: 'tallydb_turn_seconds_sum{job="tallydb", instance="a"}', values: 0+57x20}
+      - {series: 'tallydb_turn_seconds_sum{job="tallydb", instance="b"}', values: 0+30x20}
+    alert_rule_test:
+      - alertname: TallyDBNodeThreadBusy
+        eval_time: 20m
+        exp_alerts:
+          - exp_labels: {severity: ticket, job: tallydb, instance: a}
+            exp_annotations: {summary: "a is near the most that one node can do."}
+
+  - name: the other cluster is all but idle
+    interval: 1m
+    input_series:
+      - {series: 'tallydb_redirects_total{job="tallydb"}', values: 0+30000x10}
+      - {series: 'tallydb_commits_total{job="tallydb"}', values: 0+60000x10}
+      - {series: 'tallydb_reads_total{job="tallydb"}', values: 0+120000x10}
+      - {series: 'tallydb_redirects_total{job="tallydb-2"}', values: 0+60x10}
+      - {series: 'tallydb_commits_total{job="tallydb-2"}', values: 0+60x10}
+      - {series: 'tallydb_reads_total{job="tallydb-2"}', values: 0+60x10}
+    alert_rule_test:
+      - alertname: TallyDBRedirectStorm
+        eval_time: 10m
+        exp_alerts:
+          - exp_labels: {severity: ticket, job: tallydb}
+            exp_annotations: {summary: "Over 5% of calls go to the wrong node."}
+
+  - name: b's move is only long
+    interval: 1m
+    input_series:
+      - {series: 'tallydb_moving_ranges{job="tallydb", instance="a"}', values: 1x25}
+      - {series: 'tallydb_snapshot_sent_bytes_total{job="tallydb", instance="a"}', values: 7x25}
+      - {series: 'tallydb_moving_ranges{job="tallydb", instance="b"}', values: 1x25}
+      - {series: 'tallydb_snapshot_sent_bytes_total{job="tallydb", instance="b"}', values: 0+1000x25}
+    alert_rule_test:
+      - alertname: TallyDBMoveStuck
+        eval_time: 25m
+        exp_alerts:
+          - exp_labels: {severity: ticket, job: tallydb, instance: a}
+            exp_annotations: {summary: "a is moving a replica, but sends no data."}
+
+  - name: a's disk hangs, so that no write ends
+    interval: 1m
+    input_series:
+      - {series: 'tallydb_log_stall_seconds{job="tallydb", instance="a"}', values: 0+60x10}
+      - {series: 'tallydb_log_stall_seconds{job="tallydb", instance="b"}', values: 0.001x10}
+    alert_rule_test:
+      - alertname: TallyDBDiskSlow
+        eval_time: 10m
+        exp_alerts:
+          - exp_labels: {severity: ticket, job: tallydb, instance: a}
+            exp_annotations: {summary: "a is slow to write its log."}
+
+  - name: a has a day left, and b a year
+    interval: 1m
+    input_series:
+      - {series: 'tallydb_disk_free_bytes{job="tallydb", instance="a"}', values: 1500-1x120}
+      - {series: 'tallydb_disk_free_bytes{job="tallydb", instance="b"}', values: 500000-1x120}
+    alert_rule_test:
+      - alertname: TallyDBDiskFilling
+        eval_time: 2h
+        exp_alerts:
+          - exp_labels: {severity: ticket, job: tallydb, instance: a}
+            exp_annotations: {summary: "a will run out of space within a week."}
+
+  - name: b has room
+    interval: 1m
+    input_series:
+      - {series: 'tallydb_disk_free_bytes{job="tallydb", instance="a"}', values: 5x10}
+      - {series: 'tallydb_disk_size_bytes{job="tallydb", instance="a"}', values: 100x10}
+      - {series: 'tallydb_disk_free_bytes{job="tallydb", instance="b"}', values: 50x10}
+      - {series: 'tallydb_disk_size_bytes{job="tallydb", instance="b"}', values: 100x10}
+    alert_rule_test:
+      - alertname: TallyDBDiskNearlyFull
+        eval_time: 10m
+        exp_alerts:
+          - exp_labels: {severity: page, job: tallydb, instance: a}
+            exp_annotations: {summary: "a has 5% of its disk left."}

@@ -1,0 +1,16 @@
+# An example. List every node's HTTP port.
+global:
+  scrape_interval: 15s
+  evaluation_interval: 15s
+
+rule_files:
+  - alerts.yml
+
+scrape_configs:
+  - job_name: tallydb
+    static_configs:
+      - targets: [node1:7402, node2:7402, node3:7402, node4:7402, node5:7402]
+    # On a secure cluster, with a token of any role:
+    # scheme: https
+    # tls_config: {ca_file: ca.pem}
+    # authorization: {credentials_file: token}
