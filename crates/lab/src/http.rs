@@ -18,18 +18,24 @@ use crate::{Node, State};
 
 /// The settings of an HTTP client that presents `credentials`, if there are any.
 pub fn http_client(credentials: Option<&Credentials>) -> ConfigBuilder<AgentScope> {
-    let config = Agent::config_builder().proxy(None);
-    let Some(Credentials { ca, token }) = credentials else { return config };
-    let tls = TlsConfig::builder()
-        .unversioned_rustls_crypto_provider(tally_security::provider().into())
-        .root_certs(Certificate::from_pem(ca.as_bytes()).into());
+    let Some(Credentials { ca, token }) = credentials else {
+        return Agent::config_builder().proxy(None);
+    };
     let bearer = token.bearer();
     let present = move |mut request: Request<SendBody>, next: MiddlewareNext| {
         let bearer = bearer.parse().map_err(ureq::http::Error::from)?;
         request.headers_mut().entry(AUTHORIZATION).or_insert(bearer);
         next.handle(request)
     };
-    config.tls_config(tls.build()).middleware(present)
+    https_client(ca).middleware(present)
+}
+
+/// The settings of one that trusts the authority `ca`, and presents nothing.
+pub fn https_client(ca: &str) -> ConfigBuilder<AgentScope> {
+    let tls = TlsConfig::builder()
+        .unversioned_rustls_crypto_provider(tally_security::provider().into())
+        .root_certs(Certificate::from_pem(ca.as_bytes()).into());
+    http_client(None).tls_config(tls.build())
 }
 
 impl Node {

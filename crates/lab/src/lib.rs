@@ -32,7 +32,7 @@ use std::{
 
 use anyhow::Context;
 pub use clocks::{ClockChange, Target};
-pub use http::http_client;
+pub use http::{http_client, https_client};
 pub use lifecycle::Options;
 pub use manifest::{Manifest, Node, Partition, TimeServer};
 pub use process::{Process, State};

@@ -158,3 +158,11 @@ fn a_short_spell_of_chaos_passes() {
     let report = fs::read_to_string(lab.dir().join("chaos.html")).unwrap();
     assert_eq!(report.matches("<b class=good>kept</b>").count(), 5);
 }
+
+#[test]
+fn a_short_spell_of_chaos_passes_on_a_secure_lab() {
+    let lab = Lab(tempfile::tempdir().unwrap());
+    lab.run("lab up --memory-mib 256 --secure");
+    let findings = lab.run("lab chaos --json --seconds 25 --seed 2 --rate 100 --accounts 200");
+    assert!(findings["episodes"][0]["recovered"].is_number(), "{findings}");
+}

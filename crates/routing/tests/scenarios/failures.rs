@@ -91,6 +91,7 @@ fn each_rejection_becomes_its_failure_unless_an_earlier_copy_was_interrupted() {
         (Rejection::ClockUncertain, Failure::ClockUncertain),
         (Rejection::Overloaded, Failure::Overloaded),
         (Rejection::Invalid("no".into()), Failure::Invalid("no".into())),
+        (Rejection::Denied(Denial::Forbidden), Failure::Denied(Denial::Forbidden)),
     ];
     for (rejection, failure) in cases {
         let (mut world, _) = World::warm(None);
@@ -104,6 +105,13 @@ fn each_rejection_becomes_its_failure_unless_an_earlier_copy_was_interrupted() {
         assert_eq!(world.finish(write).1, Err(Failure::OutcomeUnknown));
         assert_eq!(world.finish(read).1, Err(failure));
     }
+}
+
+#[test]
+fn a_refused_token_ends_a_search_for_routes() {
+    let mut world = World::new(None);
+    world.set(1..=5, Mood::Rejecting(Rejection::Denied(Denial::Unauthenticated)));
+    assert_eq!(world.ask(write(5)), Err(Failure::Denied(Denial::Unauthenticated)));
 }
 
 #[test]

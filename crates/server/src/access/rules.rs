@@ -1,7 +1,7 @@
 //! The permission that each operation needs. What is not listed here is for admins only.
 
 use tally_security::Permission::{self, *};
-use tally_types::{DirectoryRequest, Request, ScanKind};
+use tally_types::{DirectoryRequest, Request, ScanKind, Span};
 
 /// An operation's HTTP route, its gRPC method, and what both need. Either name may be empty.
 #[rustfmt::skip]
@@ -65,6 +65,8 @@ pub fn of_request(request: &Request) -> Permission {
         Request::Commit(_) | Request::Write(_) => Write,
         Request::Read { .. } | Request::History { .. } | Request::Find(_) => Read,
         Request::Scan { kind: ScanKind::Checksum, .. } => Administer,
+        // Users' keys are an application's own data, and it may page through them.
+        Request::Scan { span, .. } if is_among_users(span) => Read,
         Request::Scan { .. } => Audit,
         Request::Describe(_) | Request::Clock(_) | Request::Ping => Observe,
         Request::Directory(request) => match **request {
@@ -75,6 +77,11 @@ pub fn of_request(request: &Request) -> Permission {
         },
         _ => Administer,
     }
+}
+
+fn is_among_users(span: &Span) -> bool {
+    let users = tally_kv::keys::span();
+    users.start <= span.start && span.end <= users.end
 }
 
 #[cfg(test)]

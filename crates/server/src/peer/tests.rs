@@ -1,4 +1,13 @@
+use tally_security::{Authority, Subject};
 use tally_types::{Call, Request};
+
+use tokio_rustls::{
+    TlsConnector,
+    rustls::{
+        self,
+        pki_types::{CertificateDer, pem::PemObject},
+    },
+};
 
 use super::*;
 use crate::{Seed, driver::Batch};
@@ -11,6 +20,10 @@ struct TestNode {
 impl TestNode {
     /// Each node is in a zone of its own.
     async fn start(cluster: &str, id: u16, seeds: &[&Seed]) -> Self {
+        Self::start_as(cluster, id, seeds, None).await
+    }
+
+    async fn start_as(cluster: &str, id: u16, seeds: &[&Seed], identity: Option<Identity>) -> Self {
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
         let config = Config {
             cluster: cluster.into(),
@@ -22,14 +35,8 @@ impl TestNode {
         };
         let inbox = Arc::new(Inbox::new());
         let sessions = Sessions::new(inbox.clone());
-        let peers = Peers::new(
-            &config,
-            config.identity().unwrap(),
-            inbox,
-            sessions,
-            Handle::current(),
-            Handle::current(),
-        );
+        let peers =
+            Peers::new(&config, identity, inbox, sessions, Handle::current(), Handle::current());
         tokio::spawn(peers.clone().listen(listener));
         Self { peers, seed: Seed { id: NodeId(id), address: config.peer_listen.to_string() } }
     }
@@ -111,4 +118,55 @@ async fn a_lab_delays_messages_in_order_and_drops_them_at_either_end() {
     near.call(&far, &[2]).await.unwrap();
     far.call(&near, &[3]).await.unwrap();
     assert_eq!([far.received(), near.received()], [vec![], vec![3]]);
+}
+
+#[tokio::test]
+async fn only_a_nodes_own_certificate_opens_a_secure_peer_port() {
+    const HOUR: Duration = Duration::from_secs(3600);
+    let [ours, theirs] = [(); 2].map(|()| tempfile::tempdir().unwrap());
+    let authorities = [&ours, &theirs].map(|dir| Authority::create(dir.path(), HOUR).unwrap());
+    // One that is not wary trusts both, so that it is the port that refuses, and not the dialler.
+    let identity = |authority: usize, subject, wary: bool| {
+        let dir = tempfile::tempdir().unwrap();
+        authorities[authority].issue(subject, &[], HOUR, dir.path()).unwrap();
+        if !wary {
+            let both = [&ours, &theirs].map(|it| std::fs::read(it.path().join("ca.pem")).unwrap());
+            std::fs::write(dir.path().join("ca.pem"), both.concat()).unwrap();
+        }
+        Some(Identity::load(dir.path(), subject).unwrap())
+    };
+    let node = |id| Subject::Node(NodeId(id));
+    let one = TestNode::start_as("east", 1, &[], identity(0, node(1), true)).await;
+    for (case, identity) in [
+        ("no TLS", None),
+        ("another authority's", identity(1, node(2), false)),
+        ("another node's", identity(0, node(3), false)),
+        ("a time server's", identity(0, Subject::TimeServer, false)),
+    ] {
+        let impostor = TestNode::start_as("east", 2, &[&one.seed], identity).await;
+        assert!(impostor.call(&one, &[1]).await.is_err(), "{case}");
+    }
+
+    // What a client has: the authority's certificate, and none of its own.
+    let two = TestNode::start_as("east", 2, &[&one.seed], identity(0, node(2), true)).await;
+    let mut roots = rustls::RootCertStore::empty();
+    roots.add(CertificateDer::from_pem_file(ours.path().join("ca.pem")).unwrap()).unwrap();
+    let client = rustls::ClientConfig::builder_with_provider(tally_security::provider().into());
+    let client =
+        client.with_safe_default_protocol_versions().unwrap().with_root_certificates(roots);
+    let socket = TcpStream::connect(&one.seed.address).await.unwrap();
+    let client = TlsConnector::from(Arc::new(client.with_no_client_auth()));
+    let mut socket = client.connect(node(1).name(), socket).await.unwrap();
+    let _ = socket.write_all(&two.peers.hello(Purpose::Calls)).await;
+    assert!(Hello::read(&mut socket).await.is_err());
+
+    two.call(&one, &[2]).await.unwrap();
+    assert_eq!(one.received(), [2]);
+
+    // Nor is a node that answers at another's address taken for it.
+    let posing = TestNode::start_as("east", 4, &[], identity(0, node(5), true)).await;
+    let misled = TestNode::start_as("east", 3, &[&posing.seed], identity(0, node(3), true)).await;
+    assert!(
+        misled.call(&posing, &[3]).await.unwrap_err().to_string().contains("not valid for name")
+    );
 }

@@ -4,6 +4,7 @@ mod grpc;
 mod holds;
 mod http;
 mod process;
+mod security;
 
 use std::{
     fs, thread,
@@ -14,6 +15,7 @@ use serde_json::{Value, json};
 use tally_lab::{Lab, Node, Options};
 use tally_types::NodeId;
 use tempfile::TempDir;
+use ureq::{config::ConfigBuilder, typestate::AgentScope};
 
 /// A lab in which account 1 has paid 1000 to account 2, and account 300 is empty.
 struct Cluster {
@@ -102,10 +104,12 @@ impl Answer {
 }
 
 fn send_once(node: &Node, method: &str, path: &str, body: &str) -> Answer {
-    let config = ureq::config::Config::builder().proxy(None).http_status_as_error(false);
-    let request = ureq::http::Request::builder().method(method);
-    let request = request.uri(format!("http://{}{path}", node.http)).body(body).unwrap();
-    let mut response = config.build().new_agent().run(request).unwrap();
+    exchange(tally_lab::http_client(None), method, &node.url(path), body)
+}
+
+fn exchange(client: ConfigBuilder<AgentScope>, method: &str, url: &str, body: &str) -> Answer {
+    let request = ureq::http::Request::builder().method(method).uri(url).body(body).unwrap();
+    let mut response = client.http_status_as_error(false).build().new_agent().run(request).unwrap();
     let kind = response.headers()["content-type"].to_str().unwrap().to_owned();
     let text = response.body_mut().read_to_string().unwrap();
     let json = serde_json::from_str(&text).unwrap_or_default();
