@@ -14,7 +14,7 @@ use std::{
 
 use parking_lot::Mutex;
 use rocksdb::{CompactOptions, properties};
-use tally_storage::{Error, Result};
+use tally_storage::Result;
 
 use super::{Store, engine_error, layout::Family, view::View};
 use crate::io_error;
@@ -53,23 +53,13 @@ impl Reclaimer {
     }
 }
 
-/// The bytes in a family's files, counted as the sample counts them: before compression.
-fn held_in_files(store: &Store, family: Family) -> Result<u64> {
-    /// What RocksDB adds to each key.
-    const TRAILER: u64 = 8;
-    let name = properties::AGGREGATED_TABLE_PROPERTIES;
-    let text = store.db.property_value_cf(store.family(family), name).map_err(engine_error)?;
-    let figure = |name| {
-        let mut items = text.iter().flat_map(|text| text.split("; "));
-        let found = items.find_map(|item| item.strip_prefix(name)?.parse::<u64>().ok());
-        found.ok_or_else(|| Error::Io(format!("the engine does not report {name:?}")))
-    };
-    let raw = figure("raw key size=")? + figure("raw value size=")?;
-    Ok(raw.saturating_sub(TRAILER * figure("# entries=")?))
-}
-
 fn reclaim(store: &Arc<Store>) -> Result<()> {
-    let stored = held_in_files(store, Family::History)? + held_in_files(store, Family::Records)?;
+    let mut stored = 0;
+    for family in [Family::History, Family::Records] {
+        let size =
+            store.db.property_int_value_cf(store.family(family), properties::LIVE_SST_FILES_SIZE);
+        stored += size.map_err(engine_error)?.unwrap_or(0);
+    }
     if stored > View::of(store).sampled_bytes()? * 3 / 2 + SLACK {
         let mut options = CompactOptions::default();
         options.set_exclusive_manual_compaction(false);

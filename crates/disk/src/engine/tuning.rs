@@ -3,8 +3,8 @@
 use std::hash::{BuildHasher, RandomState};
 
 use rocksdb::{
-    BlockBasedIndexType, BlockBasedOptions, Cache, DBCompactionStyle, DBCompressionType, Env,
-    LogLevel, Options, SliceTransform, UniversalCompactOptions,
+    BlockBasedIndexType, BlockBasedOptions, BlockBasedTablePinningTier, Cache, DBCompactionStyle,
+    DBCompressionType, Env, LogLevel, Options, SliceTransform, UniversalCompactOptions,
 };
 use tally_storage::Result;
 
@@ -79,21 +79,17 @@ pub fn family(family: Family, settings: EngineOptions, cache: &Cache) -> Result<
     options.set_target_file_size_base(256 << 20);
 
     // Keys arrive in no order and are kept for good, so levels would rewrite them many times over.
-    // Each commit looks for its record in every run, while history is seldom read.
     let mut tiers = UniversalCompactOptions::default();
-    let (runs, width, most_runs) = match family {
-        Family::History => (32, 16, 48),
-        Family::Records => (16, 8, 32),
-        _ => (6, 4, 6),
-    };
-    tiers.set_min_merge_width(width);
-    if matches!(family, Family::History | Family::Records) {
+    let (runs, width, most_runs) = if matches!(family, Family::History | Family::Records) {
         // Little here is overwritten, so merging with older runs would save no space.
         tiers.set_size_ratio(0);
         tiers.set_max_size_amplification_percent(100_000);
+        (16, 8, 32)
     } else {
         tiers.set_size_ratio(50);
-    }
+        (6, 4, 6)
+    };
+    tiers.set_min_merge_width(width);
     options.set_compaction_style(DBCompactionStyle::Universal);
     options.set_universal_compaction_options(&tiers);
     options.set_level_zero_file_num_compaction_trigger(runs);
@@ -120,10 +116,7 @@ fn files(family: Family, cache: Option<&Cache>) -> Options {
     let (mut options, mut tables) = (Options::default(), tables(family));
     cache.inspect(|cache| tables.set_block_cache(cache));
     options.set_block_based_table_factory(&tables);
-    options.set_compression_type(match family {
-        Family::History | Family::Records => DBCompressionType::Lz4,
-        _ => DBCompressionType::None,
-    });
+    options.set_compression_type(DBCompressionType::None);
     if family == Family::History {
         let has_row = |stored: &[u8]| layout::split_position(stored).is_ok();
         options.set_prefix_extractor(SliceTransform::create("row", row_of, Some(has_row)));
@@ -141,6 +134,9 @@ fn tables(family: Family) -> BlockBasedOptions {
     tables.set_index_type(BlockBasedIndexType::TwoLevelIndexSearch);
     tables.set_cache_index_and_filter_blocks(true);
     tables.set_pin_top_level_index_and_filter(true);
+    // Most runs are single flushes, and there are only so many of those.
+    tables.set_partition_pinning_tier(BlockBasedTablePinningTier::FlushAndSimilar);
+    tables.set_metadata_block_size(if family == Family::Records { 32 << 10 } else { 4 << 10 });
     tables.set_block_size(if family == Family::Heads { 4 << 10 } else { 8 << 10 });
     if matches!(family, Family::Heads | Family::History | Family::Records) {
         // Nearly every search for a record is in vain, and a false hit may cost a read of the disk.
