@@ -194,11 +194,11 @@ impl Link {
         while let Some(calls) = queue.recv().await {
             if let Err(error) = self.converse(calls, &mut queue).await {
                 tracing::debug!(node = %self.node, %error, "lost the connection");
+                // The routers are about to send these elsewhere.
+                while queue.try_recv().is_ok() {}
+                self.inbox.disconnected(self.node);
+                self.book.doubted.notify_one();
             }
-            // The routers are about to send these elsewhere.
-            while queue.try_recv().is_ok() {}
-            self.inbox.disconnected(self.node);
-            self.book.doubted.notify_one();
             sleep(RECONNECT_PAUSE).await;
         }
     }
@@ -219,6 +219,7 @@ impl Link {
         self.inbox.replies(self.node, replies.collect());
     }
 
+    /// Carries calls until the connection is lost, or else returns once they have been denied.
     async fn converse(
         &self,
         mut calls: Vec<Call>,
@@ -231,10 +232,8 @@ impl Link {
         let mut replies = match session.await {
             Ok(replies) => replies.into_inner(),
             Err(status) => {
-                if let Some(denial) = denial(&status) {
-                    self.deny(calls, queue, denial);
-                }
-                return Err(status.into());
+                self.deny(calls, queue, denial(&status).ok_or(status)?);
+                return Ok(());
             }
         };
         let send = async {

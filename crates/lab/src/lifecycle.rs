@@ -31,7 +31,7 @@ const PATIENCE: Duration = Duration::from_secs(180);
 const GRACE: Duration = Duration::from_secs(5);
 
 /// The shape of a lab. What is left out keeps its value, or in a new lab takes the default.
-#[derive(Clone, Copy, Debug, Default)]
+#[derive(Clone, Debug, Default)]
 pub struct Options {
     /// 5 by default. An existing lab can only grow.
     pub nodes: Option<u16>,
@@ -45,6 +45,8 @@ pub struct Options {
     pub memory_mib: Option<usize>,
     /// TLS and tokens, from now on. The lab must be new or down.
     pub secure: bool,
+    /// More flags for each node that starts from now on.
+    pub flags: Vec<String>,
 }
 
 impl Lab {
@@ -55,7 +57,7 @@ impl Lab {
         fs::create_dir_all(&self.dir)
             .with_context(|| format!("cannot create {}", self.dir.display()))?;
         let _lock = self.take_lock()?;
-        let (mut manifest, sockets) = self.claim(options)?;
+        let (mut manifest, sockets) = self.claim(&options)?;
         manifest.reshape(options)?;
         let was_down = !sockets.is_empty();
         let result = self.bring_up(&mut manifest, sockets);
@@ -116,7 +118,7 @@ impl Lab {
     }
 
     /// The lab's manifest, old or new, and its time servers' sockets if it had to claim its ports.
-    fn claim(&self, options: Options) -> anyhow::Result<(Manifest, Vec<UdpSocket>)> {
+    fn claim(&self, options: &Options) -> anyhow::Result<(Manifest, Vec<UdpSocket>)> {
         if !Manifest::exists(&self.dir) {
             return Manifest::create(&self.dir, options);
         }
@@ -169,7 +171,8 @@ impl Lab {
         }
         for &id in nodes {
             let mut command = Command::new(&self.binary);
-            command.args(["start", "--config"]).arg(manifest.config_path(id)).stdin(Stdio::null());
+            command.args(["start", "--config"]).arg(manifest.config_path(id));
+            command.args(&manifest.flags).stdin(Stdio::null());
             manifest.node_mut(id)?.process = Process::spawn(command, &manifest.log(id))?;
             manifest.save()?;
         }
@@ -194,7 +197,7 @@ impl Lab {
 }
 
 impl Options {
-    fn validate(self) -> anyhow::Result<()> {
+    fn validate(&self) -> anyhow::Result<()> {
         let counts = 1..=MAX_NODES;
         ensure!(counts.contains(&self.nodes.unwrap_or(1)), "a lab has 1 to {MAX_NODES} nodes");
         ensure!(counts.contains(&self.zones.unwrap_or(1)), "a lab has 1 to {MAX_NODES} zones");
@@ -206,7 +209,7 @@ impl Options {
 }
 
 impl Manifest {
-    fn create(dir: &Path, options: Options) -> anyhow::Result<(Self, Vec<UdpSocket>)> {
+    fn create(dir: &Path, options: &Options) -> anyhow::Result<(Self, Vec<UdpSocket>)> {
         let data = dir.join("data");
         ensure!(!holds_files(&data), "{} is not empty, but there is no lab.json", data.display());
         let nodes = options.nodes.unwrap_or(REPLICAS);
@@ -222,6 +225,7 @@ impl Manifest {
         let mut manifest = Self {
             nodes: Vec::new(),
             security: None,
+            flags: Vec::new(),
             time_servers: (1..=zones.min(REPLICAS)).map(time_server).collect(),
             cluster: format!("lab-{:016x}", rand::random::<u64>()),
             zones,
@@ -250,6 +254,9 @@ impl Manifest {
         self.zone_rtt = options.zone_rtt.unwrap_or(self.zone_rtt);
         self.uncertainty = options.uncertainty.unwrap_or(self.uncertainty);
         self.memory_mib = options.memory_mib.unwrap_or(self.memory_mib);
+        if !options.flags.is_empty() {
+            self.flags = options.flags;
+        }
         if options.secure && self.security.is_none() {
             self.make_secure()?;
         }

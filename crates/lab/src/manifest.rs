@@ -48,6 +48,9 @@ pub struct Manifest {
     /// The cores that each node claims. It stays as the lab grows, or placement would take the
     /// later nodes for smaller machines.
     pub cores: u16,
+    /// More flags for `tallydb start`.
+    #[serde(default)]
+    pub flags: Vec<String>,
     /// The partition in force.
     pub partition: Partition,
     /// True time, as far as this lab is concerned.

@@ -101,6 +101,9 @@ struct Up {
     /// TLS and tokens, from now on. lab.json gets the authority, and a token for each role
     #[arg(long)]
     secure: bool,
+    /// More flags of `tallydb start`, for nodes that start from now on [default: as before]
+    #[arg(last = true)]
+    flags: Vec<String>,
 }
 
 #[derive(Debug, clap::Args)]
@@ -158,9 +161,9 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     let dir = args.dir.context("say which lab, with --dir")?;
     let lab = Lab::new(&dir)?;
     match args.command {
-        Command::Up(Up { nodes, zones, zone_rtt, uncertainty, memory_mib, secure }) => {
+        Command::Up(Up { nodes, zones, zone_rtt, uncertainty, memory_mib, secure, flags }) => {
             let manifest =
-                lab.up(Options { nodes, zones, zone_rtt, uncertainty, memory_mib, secure })?;
+                lab.up(Options { nodes, zones, zone_rtt, uncertainty, memory_mib, secure, flags })?;
             show(&manifest, Output::default())
         }
         Command::Down => lab.down(),

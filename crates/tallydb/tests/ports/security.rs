@@ -35,13 +35,15 @@ const NO_TOKEN: &str = "";
 struct Secure(Cluster);
 
 impl Secure {
-    /// `settings` reach the nodes through the environment.
-    fn start(nodes: u16, settings: &[(&str, &str)]) -> Self {
+    fn start(nodes: u16) -> Self {
+        Self::up(&format!("--secure --nodes {nodes}"), "info")
+    }
+
+    fn up(flags: &str, log: &str) -> Self {
         let dir = tempfile::tempdir().unwrap();
-        let lab = Lab::with_binary(dir.path(), TALLYDB).unwrap();
-        let secure = Self(Cluster { lab, dir });
-        let mut up = secure.command(&format!("lab up --secure --memory-mib 256 --nodes {nodes}"));
-        let output = up.envs(settings.iter().copied()).output().unwrap();
+        let secure = Self(Cluster { lab: Lab::with_binary(dir.path(), TALLYDB).unwrap(), dir });
+        let mut up = secure.command(&format!("lab up --memory-mib 256 {flags}"));
+        let output = up.env("TALLYDB_LOG", log).output().unwrap();
         assert!(output.status.success(), "{output:?}");
         secure
     }
@@ -172,7 +174,7 @@ fn methods() -> Vec<String> {
 
 #[test]
 fn http_refuses_a_missing_wrong_revoked_or_lesser_token() {
-    let secure = Secure::start(1, &[]);
+    let secure = Secure::start(1);
     let [admin, app, auditor] = [Role::Admin, Role::App, Role::Auditor].map(|it| secure.token(it));
     let ask = |token: &str, route: &str, body| secure.ask(1, token, route, body);
     let routes = routes(&secure);
@@ -213,7 +215,7 @@ fn http_refuses_a_missing_wrong_revoked_or_lesser_token() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn grpc_refuses_a_missing_wrong_revoked_or_lesser_token() {
-    let secure = Secure::start(1, &[]);
+    let secure = Secure::start(1);
     let (app, auditor) = (secure.token(Role::App), secure.token(Role::Auditor));
     assert!(methods().len() > 20);
     for token in secure.bad_tokens() {
@@ -247,7 +249,7 @@ async fn grpc_refuses_a_missing_wrong_revoked_or_lesser_token() {
 #[tokio::test(flavor = "multi_thread")]
 async fn a_routing_client_keeps_to_its_role_and_loses_its_session_with_its_token() {
     const FORBIDDEN: Option<Error> = Some(Error::Denied(Denial::Forbidden));
-    let secure = Secure::start(3, &[]);
+    let secure = Secure::start(3);
     let app = secure.connect(&secure.create("till", Role::App)).await.unwrap();
     let auditor = secure.connect(&secure.token(Role::Auditor)).await.unwrap();
     let account = |id| NewAccount::new(AccountId(id));
@@ -283,7 +285,7 @@ async fn a_routing_client_keeps_to_its_role_and_loses_its_session_with_its_token
 
 #[test]
 fn a_node_that_is_cut_off_stops_trusting_its_list_of_tokens() {
-    let secure = Secure::start(3, &[("TALLYDB_TOKEN_GRACE", "3s")]);
+    let secure = Secure::up("--secure --nodes 3 -- --token-grace 3s", "info");
     let token = secure.create("till", Role::App);
     let opened = secure.ask(3, &token, "POST /v1/accounts", json!({"id": 1})).ok();
     // A read of the past needs no other node.
@@ -309,7 +311,7 @@ fn a_node_that_is_cut_off_stops_trusting_its_list_of_tokens() {
 
 #[test]
 fn orders_are_logged_by_name_and_no_secret_is_logged_or_stored() {
-    let secure = Secure::start(1, &[("TALLYDB_LOG", "trace")]);
+    let secure = Secure::up("--secure --nodes 1", "trace");
     let run = |words: &str, token: &str| {
         let output = secure.command(words).env("TALLYDB_TOKEN", token).output().unwrap();
         (output.status.code().unwrap(), String::from_utf8(output.stdout).unwrap())
@@ -371,11 +373,8 @@ fn nothing_listens_beyond_loopback_in_the_clear_unless_told_to() {
 
 #[test]
 fn slow_senders_are_dropped_and_make_room_for_those_that_wait() {
-    let limits = [("TALLYDB_MAX_CONNECTIONS", "4"), ("TALLYDB_CLIENT_TIMEOUT", "2s")];
-    let dir = tempfile::tempdir().unwrap();
-    let cluster = Secure(Cluster { lab: Lab::with_binary(dir.path(), TALLYDB).unwrap(), dir });
-    let mut up = cluster.command("lab up --memory-mib 256 --nodes 1");
-    assert!(up.envs(limits).output().unwrap().status.success());
+    // In the clear, since the limits are the same and a test can stop anywhere in a request.
+    let cluster = Secure::up("--nodes 1 -- --max-connections 4 --client-timeout 2s", "info");
     let node = cluster.0.node(1);
     let open = |address, opening: &str| {
         let mut socket = TcpStream::connect(address).unwrap();
