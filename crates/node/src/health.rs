@@ -82,10 +82,12 @@ impl Monitor {
         self.hung = stalled > HUNG_SYNC;
 
         let epsilon = |vitals: Vitals| vitals.clock.map_or(Duration::MAX, Interval::epsilon);
-        let worse = self.is_worse(own, epsilon, 2, Duration::from_millis(8))
-            || self.is_worse(own, |vitals| vitals.sync_time, 4, Duration::from_millis(20));
+        // When every disk stalls, as a shared one does, moving leases only adds to the trouble.
+        let slower = self.is_worse(own, |vitals| vitals.sync_time, 4, Duration::from_millis(20));
+        let worse = slower || self.is_worse(own, epsilon, 2, Duration::from_millis(8));
         self.worse_since = self.worse_since.or(Some(now)).filter(|_| worse);
-        if stalled > SLOW_SYNC || self.worse_since.is_some_and(|since| now - since > PATIENCE) {
+        let lasting = self.worse_since.is_some_and(|since| now - since > PATIENCE);
+        if lasting || (slower && stalled > SLOW_SYNC) {
             reached("node unfit");
             self.unfit_until = now + CONVALESCENCE;
         }

@@ -1,6 +1,7 @@
 //! The participant's side of a tenure: reading rows, preparing them, and settling their intents.
 
 mod cache;
+mod recent;
 mod scan;
 mod work;
 
@@ -15,6 +16,7 @@ use tally_types::{
 pub(crate) use self::work::{Reader, Writer};
 use self::{
     cache::Cache,
+    recent::Recent,
     work::{Waiter, Work},
 };
 use crate::{
@@ -57,6 +59,7 @@ enum Fate {
 #[derive(Debug)]
 pub(crate) struct Rows {
     cache: Cache,
+    recent: Recent,
     held: Map<(Attempt, Key), Held>,
     /// The floor of every row at once.
     floor: Timestamp,
@@ -71,8 +74,9 @@ pub(crate) struct Rows {
 
 impl Rows {
     pub fn new(floor: Timestamp, locks: &Table, now: Uptime, out: &mut Outbox) -> Self {
-        let (cache, held, horizon, impatient) = Default::default();
-        let mut rows = Self { cache, held, floor, high: floor, horizon, waiters: 0, impatient };
+        let (cache, recent, held, horizon, impatient) = Default::default();
+        let mut rows =
+            Self { cache, recent, held, floor, high: floor, horizon, waiters: 0, impatient };
         // Timelines grow cheaply only at the back and shrink only at the front. In any other order
         // a hot row's pile takes longer to inherit than the lease lasts.
         let mut intents: Vec<_> = locks.intents.iter().collect();
@@ -136,6 +140,7 @@ impl Rows {
         self.high = self.high.max(at);
         match &row.head {
             Some(head) if !row.timeline.as_ref().is_some_and(|timeline| timeline.blocks(at)) => {
+                let head = self.recent.find(head, row.before, at).unwrap_or(head);
                 out.effects.push((row.changed_in, reader.answer(key, at, head, self.horizon)));
             }
             _ if self.waiters >= MOST_WAITERS => out.reject(reader.caller, Rejection::Overloaded),
@@ -198,6 +203,7 @@ impl Rows {
                 writer.answer(at, None, out);
             }
             (Judgement::Admit, None) => {
+                self.recent.keep(head.clone(), at, &mut row.before);
                 let version = perform(head, op.action.clone(), at, None);
                 let version = version.expect("a lone write is a put or a delete");
                 out.draft.write(&Change::Version(op.key.clone(), version));
@@ -296,7 +302,9 @@ impl Rows {
                     let held = self.held.remove(&(attempt, key.clone()));
                     let Intent { id, action, .. } = held.expect("a slot has its intent").intent;
                     timeline.settled(&action);
+                    let before = head.clone();
                     if let Some(version) = perform(head, action, at, Some(id)) {
+                        self.recent.keep(before, at, &mut row.before);
                         out.draft.write(&Change::Version(key.clone(), version));
                     }
                     out.draft.locks.release(attempt, key);
@@ -382,6 +390,7 @@ impl Rows {
     pub fn close(&mut self, floor: Timestamp) -> Timestamp {
         self.floor = self.floor.max(floor);
         self.high = self.high.max(floor);
+        self.recent.forget(floor);
         let below_intents = self.held.values().map(|held| held.intent.prepared.previous());
         below_intents.fold(floor, Timestamp::min)
     }

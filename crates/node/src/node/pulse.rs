@@ -99,7 +99,8 @@ impl Node {
     }
 
     fn vitals(&self) -> Vitals {
-        Vitals { clock: self.reading, sync_time: self.log.sync_time }
+        let sync_time = self.log.sync_time.max(self.log.stalled(self.host.uptime));
+        Vitals { clock: self.reading, sync_time }
     }
 
     fn measure(&mut self) {

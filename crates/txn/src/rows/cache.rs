@@ -6,7 +6,7 @@ use foldhash::fast::FixedState;
 
 use tally_types::{Head, Key, Map, Timestamp, is_collected, probe::reached};
 
-use super::Waiter;
+use super::{Waiter, recent::Link};
 use crate::{
     outbox::{Effect, Outbox},
     timeline::{ALWAYS, Timeline},
@@ -17,6 +17,8 @@ use crate::{
 pub(super) struct Cached {
     /// `None` until the engine answers. Nothing settles before then, so the answer is current.
     pub head: Option<Head>,
+    /// The head before that.
+    pub before: Link,
     /// The highest timestamp at which the row was read, refused, or committed to.
     pub floor: Timestamp,
     /// The log entry that last changed what a reader would see.
