@@ -271,25 +271,29 @@ fn a_lower_credit_limit_stops_new_debits_but_not_what_was_held() {
     scene.verify();
 }
 
-/// Bob is paid every 200 µs, and each payment is undecided for 4 ms, so his row is never idle.
+/// Bob is paid every millisecond, and each payment is undecided for 30, so his row is never idle.
+/// The payer's clock is ahead of his, so a change also finds younger attempts there.
 #[test]
 fn a_merchant_that_is_never_idle_is_frozen_and_unfrozen_promptly() {
-    let mut scene = scene(ms(1));
+    let mut scene = scene(ms(5));
+    scene.machine(NodeId(2)).clock.skew_percent = 100;
+    scene.machine(NodeId(3)).clock.skew_percent = -100;
+    set_epsilon(&mut scene, ms(20));
     let start = scene.time();
-    let freeze = begin(&scene, ms(200), change(BOB, "f", Change::Freeze));
-    let unfreeze = begin(&scene, ms(400), change(BOB, "u", Change::Unfreeze));
-    let limit = begin(&scene, ms(600), change(BOB, "l", Change::CreditLimit(5)));
-    let payments = scene.keep_paying(ALICE, BOB, 5000, ms(1) / 5);
+    let freeze = begin(&scene, ms(500), change(BOB, "f", Change::Freeze));
+    let unfreeze = begin(&scene, ms(1000), change(BOB, "u", Change::Unfreeze));
+    let limit = begin(&scene, ms(1500), change(BOB, "l", Change::CreditLimit(5)));
+    let payments = scene.keep_paying(ALICE, BOB, 3000, ms(1));
 
     let changes = scene.finish(join_all([freeze, unfreeze, limit]));
-    for (change, sent) in changes.iter().zip([200, 400, 600]) {
-        assert!(change.timestamp < start + ms(sent + 40), "{:?}", change.timestamp - start);
+    for (change, sent) in changes.iter().zip([500, 1000, 1500]) {
+        assert!(change.timestamp < start + ms(sent + 200), "{:?}", change.timestamp - start);
     }
     for paid in payments {
         let receipt = paid.result.unwrap();
         let frozen = (changes[0].timestamp..changes[1].timestamp).contains(&receipt.timestamp);
         assert_eq!(declined(receipt), frozen.then_some(Reason::AccountFrozen));
-        assert!(paid.took < ms(100), "{:?}", paid.took);
+        assert!(paid.took < ms(200), "{:?}", paid.took);
     }
     scene.verify();
 }
