@@ -25,6 +25,13 @@ pub struct Frame {
     pub(crate) replies: Vec<Reply>,
 }
 
+impl Frame {
+    /// Its Raft messages, calls and replies, for the simulator to count.
+    pub fn contents(&self) -> (&[RaftMessage], &[Call], &[Reply]) {
+        (&self.raft, &self.calls, &self.replies)
+    }
+}
+
 /// A sign of life, with a beat for each range that the sender leads and the receiver follows.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Pulse {

@@ -100,8 +100,8 @@ impl RangeState {
             (RangeId::DIRECTORY, Position::first(), divide.clone()),
             (RangeId::FIRST_DATA, divide, Position::last()),
         ];
-        ranges.map(|(id, start, end)| Self {
-            descriptor: Arc::new(Descriptor {
+        ranges.map(|(id, start, end)| {
+            Self::first(Descriptor {
                 id,
                 generation: 1,
                 span: Span { start, end },
@@ -109,7 +109,14 @@ impl RangeState {
                 outgoing: Vec::new(),
                 learners: Vec::new(),
                 pinned: true,
-            }),
+            })
+        })
+    }
+
+    /// The state of a range that a cluster is founded with.
+    pub fn first(descriptor: Descriptor) -> Self {
+        Self {
+            descriptor: Arc::new(descriptor),
             applied: FIRST,
             locks: Locks::default(),
             frozen: false,
@@ -119,7 +126,7 @@ impl RangeState {
             promised: Timestamp::ZERO,
             end_since: 1,
             retired: RangeId::FIRST_DATA,
-        })
+        }
     }
 
     /// The form in which it is saved and sent.

@@ -124,7 +124,7 @@ impl World {
     }
 
     /// The leaseholders' descriptors, if they cover the key space exactly.
-    fn tiling(&self) -> Result<Vec<&Descriptor>, String> {
+    pub(crate) fn tiling(&self) -> Result<Vec<&Descriptor>, String> {
         let (mut ranges, mut reached) = (Vec::new(), Position::first());
         for (_, replica) in self.leaseholders() {
             let descriptor = &**replica.descriptor();

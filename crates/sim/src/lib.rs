@@ -11,6 +11,7 @@
 //!
 //! A [`World`] is a cluster that can be tampered with, and a [`Scene`] scripts one. A [`Plan`]
 //! draws a [`Layout`], a [`Workload`] and some kinds of [`Fault`] from a seed, and lets them loose.
+//! [`Scale`] counts what a cluster of hundreds of nodes sends.
 //!
 //! # What is checked
 //!
@@ -37,6 +38,7 @@ mod machine;
 mod nemesis;
 mod network;
 mod run;
+mod scale;
 mod scene;
 mod teller;
 mod terminal;
@@ -54,6 +56,7 @@ pub use machine::Machine;
 pub use nemesis::Fault;
 pub use network::{Network, Weather};
 pub use run::{Outcome, Plan};
+pub use scale::{Scale, Second};
 pub use scene::{Paid, Scene};
 pub use teller::Teller;
 pub use terminal::Terminal;

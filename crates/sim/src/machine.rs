@@ -2,7 +2,7 @@
 
 use std::{mem, time::Duration};
 
-use tally_node::{Config, Input, Node, Output, Status};
+use tally_node::{Config, Input, LogBatch, Node, Output, Status};
 use tally_types::{NodeId, Now, Timestamp};
 
 use crate::{
@@ -180,8 +180,9 @@ impl Machine {
         let Process { node, inbox, backlog, .. } = self.process.as_mut().expect("it is running");
         inbox.drain(..inputs).for_each(|input| node.handle(now, input));
         let mut output = node.poll(polled);
+        // The world is left a batch with no writes, to count its sync.
         backlog.add(
-            output.log.take(),
+            output.log.as_mut().map(|it| LogBatch { writes: mem::take(&mut it.writes), ..*it }),
             mem::take(&mut output.engine),
             mem::take(&mut output.queries),
         );

@@ -14,7 +14,7 @@ use std::{
 };
 
 use clap::Parser;
-use tally_sim::{Fault, Outcome, Plan, Trace};
+use tally_sim::{Fault, Outcome, Plan, Scale, Trace};
 use tally_types::probe::Bug;
 
 #[global_allocator]
@@ -23,6 +23,8 @@ static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 /// Runs simulated clusters under faults, and checks that they keep their promises.
 #[derive(Parser)]
 struct Args {
+    #[command(subcommand)]
+    command: Option<Command>,
     /// The seeds to run, such as 0..1000.
     #[arg(long, value_parser = parse_seeds, default_value = "0..1000")]
     seeds: Range<u64>,
@@ -41,6 +43,11 @@ struct Args {
     /// How many seeds run at once. The default is one per core.
     #[arg(long)]
     jobs: Option<usize>,
+}
+
+#[derive(clap::Subcommand)]
+enum Command {
+    Scale(Scale),
 }
 
 fn parse_seeds(text: &str) -> Result<Range<u64>, &'static str> {
@@ -75,6 +82,10 @@ impl Args {
 
 fn main() -> ExitCode {
     let args = Args::parse();
+    if let Some(Command::Scale(scale)) = &args.command {
+        scale.run();
+        return ExitCode::SUCCESS;
+    }
     let passed = match args.seed {
         Some(seed) => replay(seed, &args),
         None => sweep(&args),

@@ -3,7 +3,13 @@
 //! A connection keeps its order and never repeats a message, but it can break at any moment, and
 //! calls that were on their way may still arrive after that.
 
-use std::{cell::RefCell, collections::BTreeMap, mem, rc::Rc, time::Duration};
+use std::{
+    cell::RefCell,
+    collections::{BTreeMap, BTreeSet},
+    mem,
+    rc::Rc,
+    time::Duration,
+};
 
 use futures::{
     FutureExt,
@@ -105,6 +111,9 @@ pub(crate) struct Terminals {
     seats: Vec<Seat>,
     connections: Vec<Connection>,
     ticking: bool,
+    /// The seats that may have calls or results, and those that may have requests pending.
+    touched: BTreeSet<usize>,
+    busy: BTreeSet<usize>,
 }
 
 /// Clients have perfect timers. Nothing that they promise depends on it.
@@ -135,6 +144,7 @@ impl Terminals {
 
     pub fn receive(&mut self, time: Timestamp, id: ClientId, replies: Vec<Reply>) {
         let Connection { terminal, node, .. } = *self.connection(id);
+        self.touched.insert(terminal);
         let Seat { router, connected, .. } = &mut self.seats[terminal];
         if connected.get(&node) == Some(&id) {
             replies.into_iter().for_each(|reply| router.receive(uptime(time), node, reply));
@@ -144,6 +154,7 @@ impl Terminals {
     /// Tells a client that its connection has broken.
     pub fn reset(&mut self, time: Timestamp, id: ClientId) {
         let Connection { terminal, node, .. } = *self.connection(id);
+        self.touched.insert(terminal);
         let Seat { router, connected, .. } = &mut self.seats[terminal];
         if connected.get(&node) == Some(&id) {
             connected.remove(&node);
@@ -153,9 +164,9 @@ impl Terminals {
 
     pub fn tick(&mut self, time: Timestamp) {
         self.ticking = false;
-        for seat in self.seats.iter_mut().filter(|seat| seat.router.pending() > 0) {
-            seat.router.tick(uptime(time));
-        }
+        self.busy.retain(|&seat| self.seats[seat].router.pending() > 0);
+        self.busy.iter().for_each(|&seat| self.seats[seat].router.tick(uptime(time)));
+        self.touched.extend(&self.busy);
     }
 
     /// Runs the tasks until all of them wait, and returns the calls to send.
@@ -163,8 +174,11 @@ impl Terminals {
         self.counter.borrow_mut().time = agenda.time();
         let now = uptime(agenda.time());
         loop {
-            for seat in &mut self.seats {
-                seat.router.take_finished().for_each(|(done, result)| drop(done.send(result)));
+            for &seat in &self.touched {
+                self.seats[seat]
+                    .router
+                    .take_finished()
+                    .for_each(|(done, result)| drop(done.send(result)));
             }
             self.tasks.run_until_stalled();
             let requests = mem::take(&mut self.counter.borrow_mut().requests);
@@ -172,6 +186,8 @@ impl Terminals {
                 break;
             }
             for (terminal, request, via, timeout, done) in requests {
+                self.touched.insert(terminal);
+                self.busy.insert(terminal);
                 let router = &mut self.seats[terminal].router;
                 match via {
                     Via::Node(node) => router.submit_to(now, node, request, now + timeout, done),
@@ -182,7 +198,7 @@ impl Terminals {
         for (time, wake) in self.counter.borrow_mut().naps.drain(..) {
             agenda.after(time, Event::Wake(wake));
         }
-        if !self.ticking && self.seats.iter().any(|seat| seat.router.pending() > 0) {
+        if !self.ticking && self.busy.iter().any(|&seat| self.seats[seat].router.pending() > 0) {
             self.ticking = true;
             agenda.after(TICK, Event::Tick);
         }
@@ -191,7 +207,8 @@ impl Terminals {
 
     fn take_calls(&mut self) -> BTreeMap<ClientId, Vec<Call>> {
         let mut calls = BTreeMap::<_, Vec<_>>::new();
-        for (terminal, Seat { router, beside, connected }) in self.seats.iter_mut().enumerate() {
+        for terminal in mem::take(&mut self.touched) {
+            let Seat { router, beside, connected } = &mut self.seats[terminal];
             for (node, call) in router.take_calls() {
                 let id = connected.entry(node).or_insert_with(|| {
                     self.connections.push(Connection {

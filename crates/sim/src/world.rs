@@ -12,11 +12,13 @@ use futures::{FutureExt, channel::oneshot, task::LocalSpawnExt};
 use serde::{Serialize, de::DeserializeOwned};
 use tally_client::Client;
 use tally_node::{ClientId, Frame, Input, Output, Status};
-use tally_types::{Call, NodeId, Reply, Request, Timestamp, wire};
+use tally_range::RangeState;
+use tally_storage::{Engine, Write};
+use tally_types::{Call, Descriptor, NodeId, Reply, Request, Timestamp, wire};
 
 use crate::{
     Clock, Dice, Disk, Layout, Machine, Network, Teller, agenda::Agenda, clock::DRIFT_LIMIT_PPM,
-    machine::Job, teller::History, terminal::Terminals, watch::Watch,
+    machine::Job, scale::meter::Meter, teller::History, terminal::Terminals, watch::Watch,
 };
 
 /// When every run begins.
@@ -58,6 +60,7 @@ pub struct World {
     pub(crate) watch: Watch,
     /// Set it to collect copies of the messages that are encoded.
     pub wiretap: Option<Vec<Vec<u8>>>,
+    pub(crate) meter: Option<Meter>,
     agenda: Agenda<Event>,
     terminals: Terminals,
     dice: Dice,
@@ -66,31 +69,49 @@ pub struct World {
 
 impl World {
     /// Founds a cluster and starts its voters. The spare nodes stay down until started.
-    pub fn new(layout: &Layout, mut dice: Dice) -> Self {
-        let founders = layout.founders();
-        let machines = layout.nodes().into_iter().map(|node| {
-            let drift = dice.pick(&[-DRIFT_LIMIT_PPM, 0, DRIFT_LIMIT_PPM]);
-            let clock = Clock::new(DAWN, layout.epsilon, drift);
-            Machine::new(layout.config(node), clock, dice.fork())
-        });
-        let mut world = Self {
-            machines: machines.collect(),
-            network: Network::new(layout.latency, layout.jitter),
-            trace: Trace::Off,
-            history: Rc::default(),
-            watch: Watch::default(),
-            wiretap: None,
-            agenda: Agenda::new(DAWN),
-            terminals: Terminals::default(),
-            dice,
-            fingerprint: DefaultHasher::new(),
-        };
+    pub fn new(layout: &Layout, dice: Dice) -> Self {
+        let (mut world, founders) = (Self::blank(layout, dice), layout.founders());
         for &node in &founders {
             let engine = &world.machine(node).disk.engine;
             tally_node::found(node, &founders, engine).expect("an empty disk can be founded");
             world.start(node);
         }
         world
+    }
+
+    /// Founds a cluster that has these ranges from the first, and starts all its nodes.
+    pub(crate) fn with_ranges(layout: &Layout, dice: Dice, ranges: &[Descriptor]) -> Self {
+        let mut world = Self::blank(layout, dice);
+        for range in ranges {
+            let state = [Write::State(range.id, Some(RangeState::first(range.clone()).encode()))];
+            for &voter in &range.voters {
+                let engine = &world.machine(voter).disk.engine;
+                engine.write(&state).and_then(|()| engine.flush()).expect("a disk can be founded");
+            }
+        }
+        layout.nodes().into_iter().for_each(|node| world.start(node));
+        world
+    }
+
+    fn blank(layout: &Layout, mut dice: Dice) -> Self {
+        let machines = layout.nodes().into_iter().map(|node| {
+            let drift = dice.pick(&[-DRIFT_LIMIT_PPM, 0, DRIFT_LIMIT_PPM]);
+            let clock = Clock::new(DAWN, layout.epsilon, drift);
+            Machine::new(layout.config(node), clock, dice.fork())
+        });
+        Self {
+            machines: machines.collect(),
+            network: Network::new(layout.latency, layout.jitter),
+            trace: Trace::Off,
+            history: Rc::default(),
+            watch: Watch::default(),
+            wiretap: None,
+            meter: None,
+            agenda: Agenda::new(DAWN),
+            terminals: Terminals::default(),
+            dice,
+            fingerprint: DefaultHasher::new(),
+        }
     }
 
     /// True time.
@@ -274,6 +295,7 @@ impl World {
     /// Checks what a node has just done, and sends what it has to send.
     fn stepped(&mut self, from: NodeId, output: Output) {
         self.watch_step(from, &output);
+        self.meter.iter_mut().for_each(|meter| meter.sent_by_node(&output));
         for (to, frame) in output.frames {
             let Some((delay, again)) = self.network.fate(&mut self.dice) else { continue };
             if index(to) >= self.machines.len() || self.network.is_cut(from, to) {
@@ -293,6 +315,8 @@ impl World {
 
     fn run_clients(&mut self) {
         for (id, calls) in self.terminals.run(&mut self.agenda) {
+            let to = self.terminals.connection(id).node;
+            self.meter.iter_mut().for_each(|meter| meter.sent_by_client(to, &calls));
             let calls = self.transmit(calls);
             self.carry(id, Event::Calls(id, calls));
         }
