@@ -27,8 +27,10 @@ pub struct Entry {
     pub hot_key: Option<(Key, f64)>,
     /// When it last split, or else when this keeper first heard of it.
     pub split_at: Uptime,
-    /// When its voters or its leaseholder last changed.
+    /// When its voters last changed.
     pub moved_at: Option<Uptime>,
+    /// When its leaseholder did.
+    pub handed_at: Option<Uptime>,
 }
 
 impl Entry {
@@ -67,7 +69,7 @@ impl Entry {
         let old = &mut self.status.route;
         if (new.term, new.leader.is_some()) > (old.term, old.leader.is_some()) {
             if old.leader.is_some() && old.leader != new.leader {
-                self.moved_at = Some(now);
+                self.handed_at = Some(now);
             }
             (old.term, old.leader) = (new.term, new.leader);
             self.reported = None;
@@ -192,6 +194,14 @@ impl Atlas {
         let (usage, hot_key) = parent.map(|parent| parent.bequeath(descriptor)).unwrap_or_default();
         let route = Route { descriptor: descriptor.clone(), term: 0, leader: None };
         let status = RangeStatus { route, lease_expires: Timestamp::ZERO, size: None, load: None };
-        Entry { status, reported: None, usage, hot_key, split_at: now, moved_at: None }
+        Entry {
+            status,
+            reported: None,
+            usage,
+            hot_key,
+            split_at: now,
+            moved_at: None,
+            handed_at: None,
+        }
     }
 }

@@ -154,12 +154,15 @@ impl<C: Copy> Keeper<C> {
 
     fn freedom(&self, now: Uptime, entry: &Entry) -> Freedom {
         let id = &entry.descriptor().id;
+        let is_recent = |at: Option<Uptime>| at.is_some_and(|at| now < at + self.policy.rest);
         if entry.reported.is_none_or(|at| now - at > STALE) || self.setbacks.contains_key(id) {
             Freedom::Stuck
         } else if self.holds.contains_key(id) {
             Freedom::Held
-        } else if entry.moved_at.is_some_and(|at| now < at + self.policy.rest) {
+        } else if is_recent(entry.moved_at) {
             Freedom::Resting
+        } else if is_recent(entry.handed_at) {
+            Freedom::Handed
         } else {
             Freedom::Free
         }

@@ -21,7 +21,7 @@ const BENT_WEIGHT: f64 = 50.0;
 const MARGIN: f64 = 0.2;
 /// A range that has split this lately is this much cheaper to move. Its clients have to learn a new
 /// route anyway, and it has no cached rows to lose.
-const FRESH: (Duration, f64) = (Duration::from_secs(10), 0.25);
+const FRESH: (Duration, f64) = (Duration::from_secs(20), 0.1);
 
 /// Moves a range that is too busy for any node of its cell to a cell with a much larger node.
 pub fn seek_larger_nodes(draft: &mut Draft, cells: &Cells) {
@@ -223,7 +223,7 @@ fn most_cores(draft: &Draft, cell: &Cell) -> f64 {
 /// The directory stays put, since clients that have lost their way need it most during moves.
 fn can_move(draft: &Draft, cells: &Cells, index: RangeIndex) -> bool {
     let range = &draft.ranges[index];
-    range.is(Freedom::Free)
+    range.is(Freedom::Handed)
         && !range.is_directory()
         && draft.can_send(index)
         && draft.is_healthy(index)

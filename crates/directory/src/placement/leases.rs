@@ -20,7 +20,7 @@ pub fn balance(draft: &mut Draft, cells: &Cells) {
     let mut leases = vec![Vec::new(); draft.nodes.len()];
     let mut is_stirred = vec![false; draft.nodes.len()];
     for (index, range) in draft.ranges.iter().enumerate() {
-        if range.view.freedom == Freedom::Resting {
+        if matches!(range.view.freedom, Freedom::Resting | Freedom::Handed) {
             range.voters.iter().for_each(|&voter| is_stirred[voter] = true);
         }
         // Handing the directory over would end this keeper, and cost the next its warm-up.

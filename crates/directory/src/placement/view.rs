@@ -69,6 +69,8 @@ pub enum Freedom {
     Held,
     /// It has just moved, so it is not moved again merely for balance.
     Resting,
+    /// Its lease has just moved, so only its replicas are moved for balance.
+    Handed,
     /// Anything.
     Free,
 }

@@ -316,13 +316,14 @@ fn a_hot_range_splits_and_its_halves_move() {
 #[test]
 fn a_hot_key_gets_a_range_and_a_leaseholder_of_its_own() {
     let mut toy = busy(15, 5);
-    let cold = toy.ranges.find(&at(MERCHANT)).descriptor().clone();
+    let before = toy.ranges.iter().count();
     toy.traffic.heats.push(Heat(MERCHANT..MERCHANT + 1, 90_000.0));
     settle(&mut toy, "a hot key");
     let hot = toy.ranges.find(&at(MERCHANT));
     let span = &hot.descriptor().span;
     assert_eq!((number(&span.start), number(&span.end)), (MERCHANT, MERCHANT + 1));
-    assert_eq!(heirs(&toy, &cold).count(), 3);
+    // Two cuts around it, and at most one for each of the nodes that share out its node's work.
+ assert!(toy.ranges.iter().count() <= before + 2 + 4);
     let mut loads = loads(&toy);
     assert_eq!(loads.remove(&hot.leader()), Some(toy.traffic.rate(span) / 4.0));
     assert_even(loads, 14);
@@ -344,6 +345,26 @@ fn a_hot_key_moves_if_another_cell_has_less_to_do_and_else_its_neighbours_do() {
         settle(&mut toy, "a hot key in one of them");
         assert_eq!(toy.ranges.find(&at(MERCHANT)).descriptor().voters != cold.voters, key_moves);
         assert!(heirs(&toy, &cold).any(|part| part.voters != cold.voters));
+        assert_even(loads(&toy), 10);
+    }
+}
+
+#[test]
+fn the_load_that_leaves_a_hot_keys_cell_comes_first_from_the_range_that_was_cut() {
+    for seed in 1..=20 {
+        let mut toy = Toy::new(Policy::default(), 10, 5);
+        toy.traffic.bytes_per_key = 1;
+        toy.traffic.heats = vec![Heat(0..KEYS, 15_000.0)];
+        toy.run(seconds(40) + seconds(seed) / 20);
+        let key = seed.pow(9) % KEYS;
+        let cold = toy.ranges.find(&at(key)).descriptor().clone();
+        // The first report covers only a part of a second of the heat.
+        for rate in [600.0, 900.0] {
+            toy.traffic.heats.push(Heat(key..key + 1, rate));
+            toy.run(seconds(2));
+        }
+        toy.run(seconds(20));
+        assert!(heirs(&toy, &cold).any(|part| part.voters != cold.voters), "{seed}");
         assert_even(loads(&toy), 10);
     }
 }
