@@ -16,7 +16,7 @@ use std::{mem, sync::Arc, time::Duration};
 use rand::{RngExt, SeedableRng, rngs::SmallRng};
 use tally_range::{Actions, Disk, Host, LogPressure, RangeState, Replica, Standing, timing};
 use tally_routing::Router;
-use tally_storage::{Engine, Log, Write};
+use tally_storage::{Engine, Log, LogWrite, Write};
 use tally_txn::{Caller, Origin, Stamper};
 use tally_types::{Interval, NodeId, Now, RangeId, Uptime, wire};
 
@@ -195,7 +195,8 @@ impl Node {
     /// Does what the inputs and the time call for, and returns what the driver must do.
     pub fn poll(&mut self, now: Now) -> Output {
         self.set_time(now);
-        if now.uptime >= self.due.tick {
+        let ticks = now.uptime >= self.due.tick;
+        if ticks {
             self.due.tick = now.uptime + timing::TICK;
             self.tick();
         }
@@ -228,7 +229,7 @@ impl Node {
         Output {
             frames,
             replies,
-            log: self.cut_log_batch(),
+            log: self.cut_log_batch(ticks),
             engine: mem::take(&mut self.engine.ready),
             queries: self.queries.take(),
             members: self.directory.take_members(),
@@ -356,8 +357,12 @@ impl Node {
         }
     }
 
-    fn cut_log_batch(&mut self) -> Option<LogBatch> {
-        if self.host.out.log.is_empty() {
+    /// Nothing waits for a new commit index, so it goes with the next entries, or at the next tick.
+    fn cut_log_batch(&mut self, ticks: bool) -> Option<LogBatch> {
+        let Actions { log, sync, .. } = &self.host.out;
+        let can_wait =
+            !sync && log.iter().all(|(_, write)| matches!(write, LogWrite::HardState(_)));
+        if log.is_empty() || (can_wait && !ticks) {
             return None;
         }
         let (number, sync) = (self.host.log_batch, mem::take(&mut self.host.out.sync));
