@@ -39,6 +39,7 @@ if [ "${1:-}" = postgres ]; then
     has jq || packages+=(jq)
 fi
 has_libclang || packages+=(libclang-dev)
+has systemd-analyze || packages+=(systemd)
 find_rust || packages+=(ca-certificates rustc-web cargo-web rust-web-clippy rustfmt-web)
 has_chrony() { PATH=$PATH:$tools && has chronyd && has chronyc; }
 

@@ -2,9 +2,10 @@
 
 use std::time::Duration;
 
+use tally_types::FORMATS;
 use tonic::{
     Request, Status,
-    metadata::AsciiMetadataValue,
+    metadata::{AsciiMetadataValue, MetadataMap},
     service::{Interceptor, interceptor::InterceptedService},
     transport::{self, Certificate, ClientTlsConfig, Endpoint},
 };
@@ -18,17 +19,34 @@ pub(crate) type Trouble = Box<dyn std::error::Error + Send + Sync>;
 /// What the generated client of any of a node's services can be made from.
 pub type Channel = InterceptedService<transport::Channel, Bearer>;
 
-/// Adds the token, if there is one, to each request.
+/// Adds the format, and the token if there is one, to each request.
 #[derive(Clone, Debug)]
 pub struct Bearer(Option<AsciiMetadataValue>);
 
 impl Interceptor for Bearer {
     fn call(&mut self, mut request: Request<()>) -> Result<Request<()>, Status> {
+        state_format(request.metadata_mut());
         if let Some(value) = &self.0 {
             request.metadata_mut().insert("authorization", value.clone());
         }
         Ok(request)
     }
+}
+
+/// Names the format of the routing service's payloads.
+const FORMAT: &str = "tallydb-format";
+
+/// Says which format this end of a routing session writes.
+pub fn state_format(headers: &mut MetadataMap) {
+    headers.insert(FORMAT, u16::from(FORMATS.writes).into());
+}
+
+/// Refuses the other end unless this one reads what it writes. The first format had no header.
+pub fn check_format(headers: &MetadataMap) -> Result<(), Status> {
+    let format = headers.get(FORMAT).and_then(|value| value.to_str().ok()?.parse().ok());
+    FORMATS
+        .check(format.unwrap_or(1))
+        .map_err(|error| Status::failed_precondition(error.to_string()))
 }
 
 /// Connects to the node at `address`: over TLS, and only so, if there are `credentials`.

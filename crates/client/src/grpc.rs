@@ -13,7 +13,7 @@ use tokio::{
 use tonic::{Code, Status};
 
 use self::proto::{Batch, MembersRequest, routing_client::RoutingClient};
-pub use crate::channel::{Bearer, Channel, channel};
+pub use crate::channel::{Bearer, Channel, channel, check_format, state_format};
 use crate::{
     Client, Credentials, Inbox, Settings, Transport,
     channel::{CONNECT_TIMEOUT, Trouble},
@@ -52,7 +52,11 @@ impl ConnectError {
     }
 
     fn summary(&self) -> &'static str {
-        if self.denial().is_some() { "the token was refused" } else { "no node answered" }
+        match self.source.downcast_ref().map(Status::code) {
+            Some(Code::Unauthenticated | Code::PermissionDenied) => "the token was refused",
+            Some(Code::FailedPrecondition) => "this client's release was refused",
+            _ => "no node answered",
+        }
     }
 }
 
@@ -230,7 +234,11 @@ impl Link {
         // Nothing is sent until the node has taken the token, so a refusal leaves no call in doubt.
         let session = client.session(stream::poll_fn(move |context| batches.poll_recv(context)));
         let mut replies = match session.await {
-            Ok(replies) => replies.into_inner(),
+            Ok(replies) => {
+                check_format(replies.metadata())
+                    .inspect_err(|error| tracing::error!(node = %self.node, %error))?;
+                replies.into_inner()
+            }
             Err(status) => {
                 self.deny(calls, queue, denial(&status).ok_or(status)?);
                 return Ok(());

@@ -3,7 +3,7 @@
 //! | Name | What it is |
 //! |---|---|
 //! | `lock` | Locked for as long as a process uses the directory. |
-//! | `identity` | The layout's version, the cluster and the node, under a checksum. |
+//! | `identity` | The newest format written here, the cluster and the node, under a checksum. |
 //! | `store/` | The log and the engine. |
 //! | `store/seal` | Names its own inode, and is replaced twice a second, so no copy matches. |
 //! | `corrupt` | Says why the store cannot be trusted. The next start sets the store aside. |
@@ -19,8 +19,8 @@ use std::{
 };
 
 use anyhow::{Context, bail, ensure};
+use tally_types::{FORMATS, Formats};
 
-const FORMAT: u32 = 1;
 /// It lies in the store, so that it shares the fate of a store that is put back alone.
 const SEAL: &str = "store/seal";
 /// A process that was just killed keeps its lock until the kernel has taken it apart.
@@ -40,7 +40,7 @@ impl DataDir {
             fs::create_dir_all(path)?;
             File::open(path.join(".."))?.sync_all()?;
             let dir = Self { path: path.to_owned(), _lock: lock(&path.join("lock"))? };
-            dir.claim(&format!("format {FORMAT}, cluster {cluster:?}, node {node}"))?;
+            dir.claim(&format!("cluster {cluster:?}, node {node}"), FORMATS)?;
             dir.heed_mark()?;
             anyhow::Ok(dir)
         };
@@ -104,16 +104,22 @@ impl DataDir {
         File::open(&self.path)?.sync_all()
     }
 
-    fn claim(&self, identity: &str) -> anyhow::Result<()> {
+    fn claim(&self, me: &str, formats: Formats) -> anyhow::Result<()> {
         let seal = |text: &str| format!("{text}\n{:08x}\n", crc32fast::hash(text.as_bytes()));
-        if let Some(found) = read(&self.path.join("identity"))?
-            && let Some(owner) = found.lines().next().filter(|owner| seal(owner) == found)
-        {
-            ensure!(owner == identity, "it is for {owner}; this is {identity}");
-            return Ok(());
+        let found = read(&self.path.join("identity"))?.unwrap_or_default();
+        if let Some(line) = found.lines().next().filter(|line| seal(line) == found) {
+            let parts = line.strip_prefix("format ").and_then(|rest| rest.split_once(", "));
+            let (format, owner) = parts.with_context(|| format!("it is marked `{line}`"))?;
+            let format = format.parse()?;
+            formats.check(format)?;
+            ensure!(owner == me, "it is for {line}; this is {me}");
+            if format >= formats.writes {
+                return Ok(());
+            }
+        } else {
+            self.set_aside("the identity file was missing or damaged")?;
         }
-        self.set_aside("the identity file was missing or damaged")?;
-        Ok(self.write("identity", &seal(identity))?)
+        Ok(self.write("identity", &seal(&format!("format {}, {me}", formats.writes)))?)
     }
 
     /// Replaces a file, durably and all at once.
@@ -214,12 +220,31 @@ mod tests {
     fn only_its_owner_may_use_a_directory_and_only_once() {
         let root = used();
         assert!(
-            start(root.path(), "west", 1).unwrap_err().contains("is for format 1, cluster \"east")
+            start(root.path(), "west", 1)
+                .unwrap_err()
+                .contains("cluster \"east\", node 1; this is")
         );
         assert!(start(root.path(), "east", 2).unwrap_err().contains("node 1; this is"));
         let owner = start(root.path(), "east", 1).unwrap();
         assert!(start(root.path(), "east", 1).unwrap_err().contains("another process"));
         assert!(owner.store().join("books").exists());
+    }
+
+    #[test]
+    fn a_release_opens_its_neighbours_disks_and_leaves_any_other_untouched() {
+        let root = used();
+        let dir = start(root.path(), "east", 1).unwrap();
+        let (now, me) = (FORMATS.newest, "cluster \"east\", node 1");
+        let reader = Formats { newest: now + 1, ..FORMATS };
+        let writer = Formats { writes: now + 1, ..reader };
+        for release in [reader, FORMATS, reader, writer, reader] {
+            dir.claim(me, release).unwrap();
+        }
+        let refusal = dir.claim(me, FORMATS).unwrap_err().to_string();
+        assert!(refusal.starts_with(&format!("format {} is too new", now + 1)), "{refusal}");
+        let distant = Formats { writes: now + 2, oldest: now + 2, newest: now + 2 };
+        assert!(dir.claim(me, distant).unwrap_err().to_string().contains("too old"));
+        assert!(dir.store().join("books").exists());
     }
 
     #[test]

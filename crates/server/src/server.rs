@@ -95,7 +95,8 @@ impl Server {
         if config.insecure {
             tracing::warn!("insecure: whoever reaches a port can read and change everything");
         }
-        tracing::info!(cluster = config.cluster, member = ?config.member(), "listening");
+        let release = format!("{} {}", env!("CARGO_PKG_VERSION"), tally_types::FORMATS);
+        tracing::info!(cluster = config.cluster, member = ?config.member(), release, "listening");
         Ok(Self { frame_runtime, peer, grpc, http, identity, clock, signals })
     }
 

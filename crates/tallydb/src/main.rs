@@ -30,7 +30,7 @@ static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 /// To see it work, run `tallydb demo`. For a cluster to play with, run `tallydb lab up --dir D`,
 /// and give the other commands the same --dir.
 #[derive(Debug, Parser)]
-#[command(name = "tallydb", version, after_long_help = exit::HELP)]
+#[command(name = "tallydb", version, long_version = release(), after_long_help = exit::HELP)]
 enum Command {
     /// Start a cluster, move money, fail a node, audit, and clean up
     Demo,
@@ -74,6 +74,10 @@ enum Command {
     Status(Remote<admin::Status>),
     Bench(tally_bench::Args),
     Check(tally_check::Args),
+}
+
+fn release() -> &'static str {
+    format!("{}, which {}", env!("CARGO_PKG_VERSION"), tally_types::FORMATS).leak()
 }
 
 impl Command {

@@ -12,6 +12,7 @@
 
 mod bytes;
 mod cluster;
+mod format;
 mod key;
 pub mod probe;
 mod range;
@@ -25,6 +26,7 @@ pub mod wire;
 
 pub use bytes::SmallBytes;
 pub use cluster::*;
+pub use format::*;
 pub use key::*;
 pub use range::*;
 pub use request::*;

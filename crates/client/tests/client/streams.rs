@@ -26,10 +26,13 @@ impl Routing for Service {
 
     async fn session(&self, calls: Request<Streaming<Batch>>) -> Answer<Self::SessionStream> {
         let (node, nodes) = (self.0, self.1.clone());
-        Ok(Response::new(Box::pin(calls.into_inner().map(move |batch| {
-            let replies = nodes.answer(node, wire::decode(&batch?.payload).unwrap());
-            Ok(Batch { payload: wire::encode(&replies).into() })
-        }))))
+        let mut response =
+            Response::<Self::SessionStream>::new(Box::pin(calls.into_inner().map(move |batch| {
+                let replies = nodes.answer(node, wire::decode(&batch?.payload).unwrap());
+                Ok(Batch { payload: wire::encode(&replies).into() })
+            })));
+        tally_client::grpc::state_format(response.metadata_mut());
+        Ok(response)
     }
 
     async fn members(&self, _: Request<MembersRequest>) -> Answer<MembersResponse> {

@@ -7,6 +7,7 @@ use futures::{StreamExt, stream, stream::BoxStream};
 use tally_client::grpc::proto::{
     Batch, MemberAddress, MembersRequest, MembersResponse, routing_server,
 };
+use tally_client::grpc::{check_format, state_format};
 use tally_security::{Permission, Role};
 use tally_types::{
     Call, Denial, DirectoryRequest, NodeId, Rejection, Reply,
@@ -43,6 +44,7 @@ impl routing_server::Routing for Routing {
         &self,
         request: Request<Streaming<Batch>>,
     ) -> Result<Response<Self::SessionStream>, Status> {
+        check_format(request.metadata())?;
         let (calls, replies) = self.sessions.open();
         // A task of its own, so that a client that stops reading cannot stall it at the inbox.
         let stop = self.stop.clone();
@@ -69,13 +71,16 @@ impl routing_server::Routing for Routing {
         });
         let replies = replies.map(|sent| Ok(Batch { payload: wire::encode(&sent.message).into() }));
         let error = stream::once(receiver).filter_map(async |ending| ending.ok()?.map(Err));
-        Ok(Response::new(replies.chain(error).boxed()))
+        let mut response = Response::new(replies.chain(error).boxed());
+        state_format(response.metadata_mut());
+        Ok(response)
     }
 
     async fn members(
         &self,
-        _: Request<MembersRequest>,
+        request: Request<MembersRequest>,
     ) -> Result<Response<MembersResponse>, Status> {
+        check_format(request.metadata())?;
         let members = self.peers.members().into_iter().map(|member| MemberAddress {
             id: member.id.0.into(),
             zone: member.zone.into(),

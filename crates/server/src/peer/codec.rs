@@ -1,17 +1,18 @@
 //! Bytes on a peer connection.
 //!
-//! Each side opens with [`MAGIC`], [`VERSION`] and a [`Hello`]. Every message, the hello too, is a
-//! length and a CRC-32, both little-endian `u32`, and then its [`wire`] encoding.
+//! Each side opens with [`MAGIC`], the format that it writes and a [`Hello`]. Every message, the
+//! hello too, is a length and a CRC-32, both little-endian `u32`, and then its
+//! [`wire`] encoding.
 
 use std::io::{self, ErrorKind};
 
 use bytes::{Buf, BytesMut};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
-use tally_types::{Member, wire};
+use tally_types::{FORMATS, Member, wire};
 use tokio::io::{AsyncRead, AsyncReadExt};
 
 const MAGIC: [u8; 7] = *b"tallydb";
-const VERSION: u8 = 1;
+
 const HEADER: usize = 8;
 const HELLO_LIMIT: usize = 4096;
 const MESSAGE_LIMIT: usize = 64 << 20;
@@ -39,7 +40,7 @@ pub enum Purpose {
 
 impl Hello {
     pub fn encode(&self) -> Vec<u8> {
-        let mut bytes = [&MAGIC[..], &[VERSION]].concat();
+        let mut bytes = [&MAGIC[..], &[FORMATS.writes]].concat();
         append(self, &mut bytes).expect("a hello is small");
         bytes
     }
@@ -50,8 +51,9 @@ impl Hello {
         socket.read_exact(&mut opening).await?;
         match opening {
             [magic @ .., _] if magic != MAGIC => return Err(invalid("not a TallyDB node")),
-            [.., VERSION] => {}
-            [.., version] => return Err(invalid(format!("unknown protocol version {version}"))),
+            [.., format] => FORMATS
+                .check(format)
+                .map_err(|error| io::Error::new(ErrorKind::Unsupported, error))?,
         }
         let mut message = vec![0; HEADER];
         socket.read_exact(&mut message).await?;
@@ -163,6 +165,6 @@ mod tests {
     #[tokio::test]
     async fn an_unknown_version_is_named() {
         let error = Hello::read(&mut &b"tallydb\x09"[..]).await.unwrap_err();
-        assert_eq!(error.to_string(), "unknown protocol version 9");
+        assert!(error.to_string().starts_with("format 9 is too new for this release"), "{error}");
     }
 }

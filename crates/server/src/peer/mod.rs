@@ -271,7 +271,13 @@ impl Peers {
         connection::tune(&socket)?;
         let mut socket =
             timeout(5 * HANDSHAKE, link::accept(socket, self.identity.as_ref())).await??;
-        let hello = timeout(5 * HANDSHAKE, Hello::read(&mut socket)).await??;
+        let hello = timeout(5 * HANDSHAKE, Hello::read(&mut socket)).await?;
+        if hello.as_ref().is_err_and(|error| error.kind() == ErrorKind::Unsupported) {
+            // The dialler logs why it has no connection, so show it the format, and let it hang up.
+            self.greet(&mut socket, Purpose::Members).await?;
+            timeout(HANDSHAKE, tokio::io::copy(&mut socket, &mut tokio::io::sink())).await??;
+        }
+        let hello = hello?;
         link::verify(&socket, hello.member.id)?;
         drop(stranger);
         let purpose = hello.purpose;

@@ -1,4 +1,8 @@
-use std::time::Duration;
+use std::{
+    io::{Read, Write},
+    net::TcpStream,
+    time::Duration,
+};
 
 use futures::stream;
 use tally_client::{
@@ -97,7 +101,8 @@ async fn health_and_reflection_answer() {
 #[tokio::test]
 async fn a_routing_client_cannot_mint_money_or_hurt_the_node() {
     let cluster = Cluster::start(1);
-    let mut routing = RoutingClient::new(connect(&cluster).await);
+    let channel = tally_client::grpc::channel(&cluster.node(1).grpc.to_string(), None).await;
+    let mut routing = RoutingClient::new(channel.unwrap());
     let mut converse = async |payload: Vec<u8>| {
         let batch = stream::iter([Batch { payload: payload.into() }]);
         routing.session(batch).await.unwrap().into_inner()
@@ -124,4 +129,19 @@ async fn a_routing_client_cannot_mint_money_or_hurt_the_node() {
     let read =
         client.with_timeout(Duration::from_secs(90)).balance(AccountId(300), When::Now).await;
     assert_eq!(read.unwrap().value.unwrap().balance, 0);
+}
+
+#[tokio::test]
+async fn a_client_or_a_peer_of_a_distant_release_is_told_so() {
+    let cluster = Cluster::start(1);
+    let mut request = tonic::Request::new(stream::empty::<Batch>());
+    request.metadata_mut().insert("tallydb-format", 99.into());
+    let refusal = RoutingClient::new(connect(&cluster).await).session(request).await.unwrap_err();
+    assert_eq!(refusal.code(), Code::FailedPrecondition);
+    assert!(refusal.message().starts_with("format 99 is too new"), "{refusal}");
+
+    let (mut peer, mut opening) = (TcpStream::connect(cluster.node(1).peer).unwrap(), [0; 8]);
+    peer.write_all(b"tallydb\x63 and a hello that cannot be read").unwrap();
+    peer.read_exact(&mut opening).unwrap();
+    assert_eq!(opening[7], tally_types::FORMATS.writes);
 }

@@ -30,10 +30,11 @@ impl Cluster {
 fn garbage_on_any_port_closes_only_its_connection() {
     let cluster = Cluster::start(1);
     let node = cluster.node(1);
+    let hello = [&b"tallydb"[..], &[tally_types::FORMATS.writes, 0x20, 0, 0, 0]].concat();
     let openings: [&[u8]; 6] = [
         b"",
-        b"tallydb\x01",
-        b"tallydb\x01\x20\0\0\0",
+        &hello[..8],
+        &hello,
         b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n",
         b"POST /v1/transfers HTTP/1.1\r\nContent-Length: 99999999999\r\n\r\n",
         b"POST /v1/transfers HTTP/1.1\r\nTransfer-Encoding: chunked\r\n\r\n",

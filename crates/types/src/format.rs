@@ -1,0 +1,50 @@
+//! The version of everything that [`wire`](crate::wire) encodes: between nodes, with routing
+//! clients, and on disk, where the same bytes end up.
+//!
+//! A change takes two releases. The first learns to read the new format, and the second writes it.
+//! Each release can then run beside the one before, and can be replaced by it again, so a cluster
+//! is upgraded one node at a time with nothing to agree on. A release must go on reading whatever
+//! an earlier one may have stored, since history is never rewritten.
+
+use std::fmt;
+
+/// Which formats a release writes and reads.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Formats {
+    /// The one that it writes.
+    pub writes: u8,
+    /// The oldest that it reads.
+    pub oldest: u8,
+    /// The newest that it reads.
+    pub newest: u8,
+}
+
+/// This release's.
+pub const FORMATS: Formats = Formats { writes: 1, oldest: 1, newest: 1 };
+
+const _: () = assert!(FORMATS.oldest <= FORMATS.writes && FORMATS.writes <= FORMATS.newest);
+
+impl Formats {
+    /// Refuses a peer, a client or a disk that writes or holds a format which it cannot read.
+    pub fn check(self, found: u8) -> Result<(), UnknownFormat> {
+        let known = (self.oldest..=self.newest).contains(&found);
+        known.then_some(()).ok_or(UnknownFormat { found, ours: self })
+    }
+}
+
+impl fmt::Display for Formats {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        write!(f, "writes format {}, and reads {} to {}", self.writes, self.oldest, self.newest)
+    }
+}
+
+/// Something from a release that is too far from this one.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[error(
+    "format {found} is too {} for this release, which {ours}",
+    if *found < ours.oldest { "old" } else { "new" }
+)]
+pub struct UnknownFormat {
+    found: u8,
+    ours: Formats,
+}
