@@ -11,8 +11,12 @@ use prost_types::{
 use tonic_prost_build::Builder;
 
 const ROOT: &str = "../../proto";
-const FILES: &[&str] =
-    &["tallydb/v1/tokens.proto", "tallydb/v1/ledger.proto", "tallydb/v1/cluster.proto"];
+const FILES: &[&str] = &[
+    "tallydb/v1/tokens.proto",
+    "tallydb/v1/ledger.proto",
+    "tallydb/v1/keys.proto",
+    "tallydb/v1/cluster.proto",
+];
 const DERIVE: &str = "#[derive(serde::Serialize, serde::Deserialize, utoipa::ToSchema)]";
 /// The result of an item in a batch is a `oneof`, but in JSON it is like the answer to that item.
 const RESULTS: [(&str, &str, &str); 2] = [

@@ -43,6 +43,8 @@ pub struct Options {
     pub uncertainty: Option<Duration>,
     /// For each node; by default a share of half the machine's memory.
     pub memory_mib: Option<usize>,
+    /// How long users' own keys keep their old versions; an hour by default.
+    pub retention: Option<Duration>,
     /// TLS and tokens, from now on. The lab must be new or down.
     pub secure: bool,
     /// More flags for each node that starts from now on.
@@ -231,6 +233,7 @@ impl Manifest {
             zones,
             zone_rtt: Duration::from_millis(2),
             uncertainty: Duration::from_millis(4),
+            retention: Config::default().retention,
             memory_mib: (half_of_memory / usize::from(nodes)).clamp(128, 8192),
             cores: cores.div_ceil(nodes.into()).max(2) as u16,
             partition: Partition::default(),
@@ -260,6 +263,7 @@ impl Manifest {
         if options.secure && self.security.is_none() {
             self.make_secure()?;
         }
+        self.retention = options.retention.unwrap_or(self.retention);
         self.grow_to(nodes);
         self.partition = Partition::default();
         for node in &mut self.nodes {

@@ -45,6 +45,9 @@ pub struct Manifest {
     pub uncertainty: Duration,
     /// The memory that each node aims for.
     pub memory_mib: usize,
+    /// How long users' own keys keep their old versions.
+    #[serde(with = "humantime_serde")]
+    pub retention: Duration,
     /// The cores that each node claims. It stays as the lab grows, or placement would take the
     /// later nodes for smaller machines.
     pub cores: u16,
@@ -213,6 +216,7 @@ impl Manifest {
             seeds: seeds.iter().map(seed).collect(),
             time_servers: self.time_servers.iter().map(|it| it.address.to_string()).collect(),
             memory_mib: self.memory_mib,
+            retention: self.retention,
             cores: Some(self.cores),
             certs: self.certs(Subject::Node(node.id)),
             root_token_hash: self.security.as_ref().map(|it| it.root_token.hash()),

@@ -90,6 +90,11 @@ pub struct Config {
     #[arg(value_parser = humantime::parse_duration)]
     #[serde(with = "humantime_serde")]
     pub epsilon_limit: Duration,
+    /// How long users' own keys keep their old versions. The ledger keeps its history for good.
+    #[arg(long, env = "TALLYDB_RETENTION", default_value = "1h")]
+    #[arg(value_parser = humantime::parse_duration)]
+    #[serde(with = "humantime_serde")]
+    pub retention: Duration,
     /// How long a request over HTTP or gRPC may take. Audits and moves get longer.
     #[arg(long, env = "TALLYDB_REQUEST_TIMEOUT", default_value = "5s")]
     #[arg(value_parser = humantime::parse_duration)]
@@ -151,6 +156,7 @@ impl Config {
         ensure!(self.zone > 0, "`zone` counts from 1");
         ensure!(self.cores != Some(0), "`cores` must be at least 1");
         ensure!(self.send_every <= Duration::from_millis(10), "`send_every` must be at most 10ms");
+        ensure!(self.retention >= Duration::from_secs(1), "`retention` must be at least 1s");
         ensure!(self.memory_mib >= 64, "`memory_mib` must be at least 64");
         ensure!(!self.seeds.is_empty(), "`seeds` must name at least one node");
         ensure!(!self.time_servers.is_empty(), "`time_servers` must name at least one server");
@@ -214,6 +220,7 @@ impl Config {
         const BYTES_PER_CACHED_ROW: usize = 256;
         let mut node = tally_node::Config::new(self.member(), self.seed_ids(), rand::random());
         node.epsilon_limit = self.epsilon_limit;
+        node.retention = self.retention;
         node.trust_disk = self.trust_disk;
         node.restored = self.restored;
         node.send_every = self.send_every;

@@ -23,6 +23,8 @@ pub struct Layout {
     pub jitter: Duration,
     /// How often a node sends, at most.
     pub send_every: Duration,
+    /// How long users' keys keep their old versions.
+    pub retention: Duration,
     /// Every node's limits.
     pub limits: Limits,
     /// The directory's thresholds.
@@ -39,6 +41,7 @@ impl Layout {
             latency: ms(1),
             jitter: ms(1) / 10,
             send_every: Duration::ZERO,
+            retention: Duration::from_secs(3600),
             limits: Limits::default(),
             policy: Policy { automatic: false, ..Policy::default() },
         }
@@ -78,6 +81,7 @@ impl Layout {
             send_every: ms(dice.pick(&[0, 0, 0, 4])),
             limits,
             policy,
+            retention: ms(dice.pick(&[1000, 1000, 3000, 3_600_000])),
         }
     }
 
@@ -95,6 +99,7 @@ impl Layout {
         let (limits, policy) = (self.limits, self.policy.clone());
         Config {
             send_every: self.send_every,
+            retention: self.retention,
             limits,
             policy,
             ..Config::new(member, self.nodes(), 0)

@@ -33,6 +33,7 @@ mod clock;
 mod closing;
 mod dice;
 mod disk;
+mod general;
 mod layout;
 mod machine;
 mod nemesis;

@@ -3,6 +3,7 @@
 use std::{collections::BTreeMap, time::Duration};
 
 use tally_client::{AccountId, Cluster, Via};
+use tally_isolation::LANDMARKS;
 use tally_ledger::keys;
 use tally_types::{
     Descriptor, NodeId, Position, RangeId, RangeStatus, Request, Reshape, Route, Timestamp,
@@ -334,6 +335,10 @@ impl<'a> Nemesis<'a> {
             let account = AccountId(self.dice.between(1..=self.accounts));
             let mut places = vec![keys::start_of(account), Position::of(keys::account(account))];
             places.extend(size.and_then(|size| size.middle));
+            if self.world.history.borrow().has_general {
+                let key = tally_kv::keys::row(self.dice.pick(&LANDMARKS).as_bytes());
+                places.extend(vec![Position::of(key.expect("a valid key")); 2]);
+            }
             // Far above the ids that the directory hands out.
             let id = RangeId((1 << 30) + self.reshapes.len() as u64);
             (self.dice.pick(&places), Reshape::Split { id, pinned: false })

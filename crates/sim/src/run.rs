@@ -9,7 +9,7 @@ use std::{
 use tally_check::Counts;
 use tally_types::probe::{self, Bug};
 
-use crate::{Dice, Fault, Layout, Trace, Workload, World, ms, nemesis::Nemesis};
+use crate::{Dice, Fault, Layout, Trace, Workload, World, general::General, ms, nemesis::Nemesis};
 
 /// All that a seed decides before its run begins.
 #[derive(Clone, Debug)]
@@ -18,6 +18,8 @@ pub struct Plan {
     pub layout: Layout,
     /// The traffic.
     pub workload: Workload,
+    /// How many clients run general transactions beside it.
+    pub transactors: usize,
     /// The kinds of trouble. One that is listed twice is twice as likely.
     pub faults: Vec<Fault>,
     /// About how far apart faults come.
@@ -52,6 +54,7 @@ impl Plan {
             faults: Fault::draw(&mut dice.fork()),
             gap: ms(dice.pick(&[400, 1000, 1000, 2500])),
             length: Duration::from_secs(dice.pick(&[10, 15, 25])),
+            transactors: Dice::new(!seed).pick(&[0, 0, 2, 6]),
             bug: None,
             trace: Trace::Off,
             dice,
@@ -80,10 +83,14 @@ impl Plan {
         let places = places.into_iter().chain([None; 16]);
         let tellers: Vec<_> = places.map(|beside| world.teller(beside)).collect();
         let terminal = tellers[0].terminal().clone();
+        let general = (self.transactors > 0).then(|| General::start(self, &tellers, end));
         let traffic = terminal.spawn(self.workload.clone().run(tellers, dice.fork(), end));
         let nemesis = Nemesis::new(world, &self.layout, self.workload.accounts, dice.fork());
         nemesis.run(&self.faults, self.gap, end);
         world.finish(traffic);
+        if let Some(general) = general {
+            general.verify(world);
+        }
         world.verify()
     }
 }

@@ -7,6 +7,7 @@ use tally_client::{
     AccountId, AsOf, Audit, Client, Cluster, Entry, Error, NewAccount, Opened, Receipt, Transfer,
     Via,
 };
+use tally_isolation::Payment;
 use tally_ledger::keys;
 use tally_scribe::{self as scribe, Chore, Done};
 use tally_types::{Request, Response, Timestamp, When};
@@ -22,6 +23,8 @@ pub(crate) struct History {
     pub accounts: Vec<AccountId>,
     /// The chores whose outcome stayed unknown.
     pub doubtful: Vec<Chore>,
+    /// Whether anybody uses keys of their own.
+    pub has_general: bool,
 }
 
 /// The production client, with a pen.
@@ -71,6 +74,14 @@ impl Teller {
             self.history.borrow_mut().doubtful.push(chore.clone());
         }
         understood(result)
+    }
+
+    /// Writes down a transfer that was part of a general transaction, whose fate is known.
+    pub fn note_transfer(&self, Payment { start, end, transfer, answer }: Payment) {
+        let op = scribe::transfer(&transfer, &answer);
+        let mut history = self.history.borrow_mut();
+        history.events.push(Event { start, end, op });
+        history.sent.push((transfer, false));
     }
 
     /// Looks up the identity of a transfer.

@@ -18,12 +18,12 @@ use futures::{
     future::RemoteHandle,
     task::LocalSpawnExt,
 };
-use tally_client::{Cluster, Via};
+use tally_client::{Cluster, Runtime, Via};
 use tally_node::ClientId;
 use tally_routing::Router;
 use tally_types::{Call, Failure, NodeId, Reply, Request, Response, Timestamp, Uptime};
 
-use crate::{agenda::Agenda, world::Event};
+use crate::{Dice, agenda::Agenda, world::Event};
 
 const TICK: Duration = Duration::from_millis(10);
 
@@ -35,6 +35,8 @@ struct Counter {
     time: Timestamp,
     requests: Vec<(usize, Request, Via, Duration, Done)>,
     naps: Vec<(Duration, oneshot::Sender<()>)>,
+    /// Seeded by the first client.
+    dice: Option<Dice>,
 }
 
 /// What a task uses to reach the cluster and to pass the time. Clones share one router.
@@ -84,6 +86,18 @@ impl Cluster for Terminal {
     }
 }
 
+impl Runtime for Terminal {
+    async fn pause(&self, time: Duration) {
+        self.sleep(time).await;
+    }
+
+    fn random(&self) -> u128 {
+        let mut counter = self.counter.borrow_mut();
+        let dice = counter.dice.as_mut().expect("this is a client");
+        u128::from(dice.seed()) << 64 | u128::from(dice.seed())
+    }
+}
+
 pub(crate) struct Connection {
     terminal: usize,
     /// The node whose place in the network the client shares, if any.
@@ -123,6 +137,7 @@ fn uptime(time: Timestamp) -> Uptime {
 
 impl Terminals {
     pub fn add(&mut self, seeds: Vec<NodeId>, beside: Option<NodeId>, seed: u64) -> Terminal {
+        self.counter.borrow_mut().dice.get_or_insert_with(|| Dice::new(!seed));
         let router = Router::new(seeds, beside, seed);
         self.seats.push(Seat { router, beside, connected: BTreeMap::new() });
         let (counter, spawner) = (self.counter.clone(), self.tasks.spawner());

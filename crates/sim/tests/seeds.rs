@@ -112,3 +112,34 @@ fn a_debit_that_counts_pending_credits_is_caught() {
 fn trusting_an_old_disk_is_caught() {
     assert_caught(Bug::OldDiskVotes, &[Fault::Betrayal]);
 }
+
+/// As [`assert_caught`], with general transactions, whose checks must say `finding`.
+#[track_caller]
+fn assert_caught_as(bug: Bug, faults: &[Fault], finding: &str) {
+    for mut plan in (0..200).map(Plan::new) {
+        (plan.faults, plan.gap, plan.length) = (faults.to_vec(), ms(2500), ms(15_000));
+        (plan.layout.retention, plan.transactors, plan.bug) = (ms(1000), 8, Some(bug));
+        if plan.run().verdict.is_err_and(|problem| problem.contains(finding)) {
+            plan.bug = None;
+            plan.run().verdict.unwrap();
+            return;
+        }
+    }
+    panic!("{bug:?} went unnoticed");
+}
+
+#[test]
+fn a_phantom_is_caught_as_a_cycle_and_as_an_overfull_shift() {
+    assert_caught_as(Bug::UncheckedScans, &[Fault::Carve], "G2-item");
+    assert_caught_as(Bug::UncheckedScans, &[Fault::Carve], "overfull");
+}
+
+#[test]
+fn a_scan_that_leaves_no_floor_is_caught() {
+    assert_caught_as(Bug::ScanLeavesNoFloor, &[Fault::Carve, Fault::Skew], "was not true at");
+}
+
+#[test]
+fn a_read_of_collected_versions_is_caught() {
+    assert_caught_as(Bug::ReadBelowHorizon, &[Fault::HandOver], "was not true at");
+}

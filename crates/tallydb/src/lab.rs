@@ -98,6 +98,9 @@ struct Up {
     /// The memory for each node to aim for [default: a share of half the machine's, up to 8192]
     #[arg(long)]
     memory_mib: Option<usize>,
+    /// How long your own keys keep their old versions [default: 1h]
+    #[arg(long, value_parser = parse_duration)]
+    retention: Option<Duration>,
     /// TLS and tokens, from now on. lab.json gets the authority, and a token for each role
     #[arg(long)]
     secure: bool,
@@ -161,9 +164,26 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     let dir = args.dir.context("say which lab, with --dir")?;
     let lab = Lab::new(&dir)?;
     match args.command {
-        Command::Up(Up { nodes, zones, zone_rtt, uncertainty, memory_mib, secure, flags }) => {
-            let manifest =
-                lab.up(Options { nodes, zones, zone_rtt, uncertainty, memory_mib, secure, flags })?;
+        Command::Up(Up {
+            nodes,
+            zones,
+            zone_rtt,
+            uncertainty,
+            retention,
+            memory_mib,
+            secure,
+            flags,
+        }) => {
+            let manifest = lab.up(Options {
+                nodes,
+                zones,
+                zone_rtt,
+                uncertainty,
+                retention,
+                memory_mib,
+                secure,
+                flags,
+            })?;
             show(&manifest, Output::default())
         }
         Command::Down => lab.down(),

@@ -238,15 +238,6 @@ pub enum Denial {
     Forbidden,
 }
 
-impl Rejection {
-    /// For a read of collected rows below `horizon`.
-    pub fn too_old(horizon: Timestamp) -> Self {
-        Self::Invalid(format!(
-            "at: is older than the history that is kept, which starts at {horizon}"
-        ))
-    }
-}
-
 /// Why a request failed for good, after whatever retries its deadline allowed.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Failure {

@@ -90,12 +90,31 @@ impl Node {
         }
     }
 
-    /// The lowest timestamp at which a range's collected rows may be read. The window counts even
-    /// where nothing has been collected yet, so that a read does not work only by luck.
-    fn horizon(&self, range: RangeId) -> Timestamp {
-        let collected = self.replicas.get(range).map(|hosted| hosted.replica.state().horizon);
-        let window = self.host.clock.map(|clock| clock.earliest - self.host.retention);
-        collected.max(window).unwrap_or_default()
+    /// Refuses an answer about collected rows that may have lost versions at `at`. It is asked only
+    /// after the query, since they may have gone while it ran.
+    fn check_horizon(
+        &self,
+        range: RangeId,
+        at: Timestamp,
+        answer: &mut Answer,
+    ) -> Result<(), Rejection> {
+        let mut horizon =
+            self.replicas.get(range).expect("it is still here").replica.state().horizon;
+        match (answer, self.host.clock) {
+            // A row that was deleted before then may have left no trace.
+            (Answer::Scanned { result: Scanned::LastChange(last), .. }, _) => {
+                *last = horizon.max(*last)
+            }
+            (Answer::Scanned { result: Scanned::Checksum(_), .. }, _) | (_, None) => {}
+            // Even if nothing has been collected yet, so that a user's read does not work by luck.
+            (_, Some(clock)) => horizon = horizon.max(clock.earliest - self.host.retention),
+        }
+        if at < horizon && !planted(Bug::ReadBelowHorizon) {
+            reached("read below the horizon");
+            let problem = "is older than the history that is kept, which starts at";
+            return Err(Rejection::Invalid(format!("at: {problem} {horizon}")));
+        }
+        Ok(())
     }
 
     fn read_row(
@@ -168,7 +187,7 @@ impl Node {
         self.queries.ask(after, query, Job::Read(Box::new(read)));
     }
 
-    pub(super) fn finish_read(&mut self, read: PastRead, answer: Answer) {
+    pub(super) fn finish_read(&mut self, read: PastRead, mut answer: Answer) {
         let PastRead { caller, shape, at, limit, beyond, collected } = read;
         self.queries.reads -= 1;
         if !self.replicas.still(shape) {
@@ -177,11 +196,8 @@ impl Node {
             let routes = self.routes_around(shape.range);
             return self.reject(caller, Rejection::Redirect(routes));
         }
-        // The horizon is looked at only now, since versions may have gone under the query.
-        let horizon = if collected { self.horizon(shape.range) } else { Timestamp::ZERO };
-        if at < horizon && !planted(Bug::ReadBelowHorizon) {
-            reached("read below the horizon");
-            return self.reject(caller, Rejection::too_old(horizon));
+        if collected && let Err(rejection) = self.check_horizon(shape.range, at, &mut answer) {
+            return self.reject(caller, rejection);
         }
         let (reveals, response) = match answer {
             Answer::Head(head) => (head.changed_by(at), Response::Row { at, head }),
@@ -193,13 +209,7 @@ impl Node {
                 let newest = versions.first().map(|first| first.head.written).unwrap_or_default();
                 (newest, Response::History { at, versions, next })
             }
-            Answer::Scanned { mut result, next } => {
-                if let (Scanned::LastChange(last), Some(hosted)) =
-                    (&mut result, self.replicas.get(shape.range))
-                {
-                    // A row that was deleted before then may have left no trace.
-                    *last = hosted.replica.state().horizon.max(*last);
-                }
+            Answer::Scanned { result, next } => {
                 (at, Response::Scanned { result, next: next.or(beyond).map(Box::new) })
             }
             _ => return self.reject(caller, Rejection::Unavailable),

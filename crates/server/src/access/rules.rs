@@ -43,6 +43,10 @@ pub const OPERATIONS: &[(&str, &str, Permission)] = &[
     ("POST /v1/accounts/{account}/credit_limit",   "Ledger/SetCreditLimit",      Write),
     ("POST /v1/accounts/{account}/metadata",       "Ledger/SetMetadata",         Write),
 
+    ("",                                          "Keys/Get",                   Read),
+    ("",                                          "Keys/Scan",                  Read),
+    ("",                                          "Keys/Commit",                Write),
+
     ("POST /v1/audits",                           "Ledger/RunAudit",            Audit),
 
     ("PUT /console/acts/{act}",                   "",                           Administer),

@@ -2,6 +2,7 @@
 
 mod cluster;
 mod holds;
+mod keys;
 mod ledger;
 mod problem;
 mod tokens;

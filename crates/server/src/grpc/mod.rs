@@ -14,7 +14,7 @@ pub use self::routing::Routing;
 use crate::{
     access,
     api::{Api, MAX_MESSAGE_BYTES},
-    proto::{cluster_server::*, ledger_server::*, tokens_server::*, *},
+    proto::{cluster_server::*, keys_server::*, ledger_server::*, tokens_server::*, *},
 };
 
 /// Routing clients fill a batch to about a megabyte. A call can decode to many times its size.
@@ -31,6 +31,7 @@ pub async fn router(api: Api, routing: Routing) -> anyhow::Result<Router> {
     };
     let routes = Routes::default()
         .add_service(LedgerServer::new(api.clone()).max_decoding_message_size(MAX_MESSAGE_BYTES))
+        .add_service(KeysServer::new(api.clone()))
         .add_service(ClusterServer::new(api.clone()))
         .add_service(TokensServer::new(api.clone()))
         .add_service(RoutingServer::new(routing).max_decoding_message_size(MAX_BATCH_BYTES))
@@ -69,7 +70,9 @@ async fn watch_health(reporter: HealthReporter, api: Api) {
 }
 
 async fn report_health(reporter: &HealthReporter, status: ServingStatus) {
-    for service in ["", ledger_server::SERVICE_NAME, cluster_server::SERVICE_NAME] {
+    for service in
+        ["", ledger_server::SERVICE_NAME, keys_server::SERVICE_NAME, cluster_server::SERVICE_NAME]
+    {
         reporter.set_service_status(service, status).await;
     }
 }
@@ -106,6 +109,12 @@ service!(Ledger {
     set_credit_limit(SetCreditLimitRequest) -> Receipt = Api::set_credit_limit;
     set_metadata(SetMetadataRequest) -> Receipt = Api::set_metadata;
     get_metadata(GetAccountRequest) -> AccountMetadata = Api::get_metadata;
+});
+
+service!(Keys {
+    get(GetKeysRequest) -> GetKeysResponse = Api::get_keys;
+    scan(ScanKeysRequest) -> ScanKeysResponse = Api::scan_keys;
+    commit(CommitRequest) -> CommitResponse = Api::commit_keys;
 });
 
 service!(Cluster {

@@ -20,13 +20,13 @@ use tonic_reflection::pb::v1::{
 
 use crate::Cluster;
 
-async fn connect(cluster: &Cluster) -> Channel {
+pub async fn connect(cluster: &Cluster) -> Channel {
     let address = format!("http://{}", cluster.node(1).grpc);
     Channel::from_shared(address).unwrap().connect().await.unwrap()
 }
 
 /// Calls again while the answer says to, as it may on a busy machine.
-async fn settle<T>(
+pub async fn settle<T>(
     mut call: impl AsyncFnMut() -> Result<tonic::Response<T>, Status>,
 ) -> Result<T, Status> {
     let passing = [Code::Unavailable, Code::DeadlineExceeded, Code::ResourceExhausted];
@@ -39,7 +39,7 @@ async fn settle<T>(
     panic!("the call never settled");
 }
 
-fn pay(id: &str, debit: i64, credit: i64) -> Transfer {
+pub fn pay(id: &str, debit: i64, credit: i64) -> Transfer {
     let leg = |account, amount| Leg { account, amount, currency: None };
     Transfer { id: id.into(), legs: vec![leg(2, -debit), leg(300, credit)], metadata: None }
 }

@@ -4,6 +4,7 @@ mod deploy;
 mod grpc;
 mod holds;
 mod http;
+mod keys;
 mod process;
 mod security;
 

@@ -1,0 +1,64 @@
+//! What clients did, and what they were told.
+
+use tally_client::{Error, KeyRange, Receipt, Timestamp, Transfer};
+
+/// One run of a transaction. Times are nanoseconds on a clock that all clients share.
+#[derive(Clone, Debug, Default)]
+pub struct Run {
+    /// When it began.
+    pub start: u64,
+    /// When its fate was known.
+    pub end: u64,
+    /// The timestamp that it read at, if it read.
+    pub snapshot: Option<Timestamp>,
+    /// If it asked for a moment in the past, a time before that moment.
+    pub past: Option<u64>,
+    /// In order.
+    pub steps: Vec<Step>,
+    /// How it ended.
+    pub fate: Fate,
+}
+
+/// Something that a run did. Keys and values are text.
+#[derive(Clone, Debug)]
+pub enum Step {
+    /// Got a key, and this value.
+    Get(String, Option<String>),
+    /// Scanned a range for up to this many keys, and got these.
+    Scan(KeyRange, usize, Vec<(String, String)>),
+    /// Put a value, or deleted a key.
+    Write(String, Option<String>),
+    /// Says what the steps just before meant for a list: it had these numbers.
+    Listed(String, Vec<u64>),
+    /// Likewise: it gained this one.
+    Appended(String, u64),
+}
+
+/// How a run ended.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub enum Fate {
+    /// Its writes took effect at this timestamp.
+    Committed(Timestamp),
+    /// It wrote nothing.
+    Read,
+    /// It was told that it had no effect.
+    #[default]
+    Failed,
+    /// It was told that its snapshot was too old.
+    Expired,
+    /// It was told something that it never should be, or nothing even in the end.
+    Absurd(String),
+}
+
+/// A transfer that was part of a run.
+#[derive(Clone, Debug)]
+pub struct Payment {
+    /// As for the run.
+    pub start: u64,
+    /// As for the run.
+    pub end: u64,
+    /// The transfer.
+    pub transfer: Transfer,
+    /// What the run learned of it.
+    pub answer: Result<Receipt, Error>,
+}

@@ -1,0 +1,94 @@
+//! The `Keys` service.
+
+use tally_client::{self as client, Draft, Ending, Timestamp, When};
+
+use super::{Api, ledger};
+use crate::proto::*;
+
+/// The most keys in one `Get`, whose answer then fits in the largest message.
+const MAX_GET: usize = 256;
+const DEFAULT_PAGE: u32 = 100;
+
+type Result<T> = std::result::Result<T, Problem>;
+
+impl Api {
+    pub async fn get_keys(
+        &self,
+        GetKeysRequest { keys, at }: GetKeysRequest,
+    ) -> Result<GetKeysResponse> {
+        let read = async {
+            if keys.len() > MAX_GET {
+                return Err(Problem::too_large(format!("`keys` has at most {MAX_GET} items")));
+            }
+            Ok(self.client().get_many(&keys, at.map(Timestamp).map_or(When::Now, When::At)).await?)
+        };
+        let read = self.metrics.observe("get_keys", read).await?;
+        let items = keys.into_iter().zip(read.value).map(|(key, value)| KeyValue { key, value });
+        Ok(GetKeysResponse { timestamp: read.timestamp.0, items: items.collect() })
+    }
+
+    pub async fn scan_keys(&self, request: ScanKeysRequest) -> Result<ScanKeysResponse> {
+        let (client, range) = (self.client(), request.range.unwrap_or_default().into());
+        let read = async {
+            let at = match request.at {
+                Some(at) => Timestamp(at),
+                None => client.snapshot(&range).await?,
+            };
+            Ok((at, client.page(&range, at, request.limit.unwrap_or(DEFAULT_PAGE)).await?))
+        };
+        let (at, page) = self.metrics.observe("scan_keys", read).await?;
+        let items = page.items.into_iter().map(|(key, value)| KeyValue { key, value: Some(value) });
+        Ok(ScanKeysResponse {
+            timestamp: at.0,
+            items: items.collect(),
+            scanned: Some(range.before(page.rest.as_ref()).into()),
+            rest: page.rest.map(Into::into),
+        })
+    }
+
+    pub async fn commit_keys(&self, request: CommitRequest) -> Result<CommitResponse> {
+        let done = |status: &str, at: Timestamp| {
+            Ok(CommitResponse { status: status.into(), timestamp: at.0, reason: None })
+        };
+        let commit = async {
+            match self.client().commit(&seal(request)?).await? {
+                Ending::Committed(at) => done("committed", at),
+                Ending::Duplicate(at) => done("duplicate", at),
+                Ending::Declined(declined) => {
+                    let Receipt { status, timestamp, reason, .. } =
+                        ledger::receipt_as("committed", declined);
+                    Ok(CommitResponse { status, timestamp, reason })
+                }
+                Ending::Conflict => Err(Problem::conflict()),
+            }
+        };
+        self.metrics.observe("commit_keys", commit).await
+    }
+}
+
+fn seal(request: CommitRequest) -> Result<client::Commit> {
+    let CommitRequest { id, snapshot, reads, scans, writes, transfer } = request;
+    if id.is_some() && transfer.is_some() {
+        return Err(Problem::invalid("id", "cannot go with a transfer, which has its own"));
+    }
+    let mut draft = Draft::default();
+    draft.snapshot = snapshot.map(Timestamp);
+    draft.transfer = transfer.map(ledger::checked_transfer).transpose()?;
+    reads.iter().try_for_each(|key| draft.read(key))?;
+    scans.into_iter().try_for_each(|range| draft.scanned(range.into()))?;
+    writes.iter().try_for_each(|write| draft.write(&write.key, write.value.as_deref()))?;
+    let commit = draft.seal(id.unwrap_or_default().as_bytes())?;
+    commit.ok_or_else(|| Problem::invalid("writes", "must not be empty: reads need no commit"))
+}
+
+impl From<KeyRange> for client::KeyRange {
+    fn from(KeyRange { start, end }: KeyRange) -> Self {
+        Self { start, end }
+    }
+}
+
+impl From<client::KeyRange> for KeyRange {
+    fn from(client::KeyRange { start, end }: client::KeyRange) -> Self {
+        Self { start, end }
+    }
+}

@@ -1,0 +1,300 @@
+//! Races of general transactions, one at a time.
+
+use std::{cell::Cell, rc::Rc};
+
+use futures::future::{join, join_all};
+use tally_client::{
+    AccountId, Client, Cluster, Commit, Ending, Error, KeyRange, Leg, Runtime, Transaction,
+    Transfer, TransferId, Unfinished, Via,
+};
+use tally_sim::{Layout, Scene, Terminal, ms};
+use tally_types::{Failure, NodeId, RangeId, Request, ScanKind, Timestamp, When};
+
+type Txn = Transaction<Terminal>;
+
+const ALICE: u64 = 2;
+const BOB: u64 = 3;
+
+/// Alice is at node 2. Bob and the keys below "m" are at node 3, and the other keys at node 1.
+fn scene_with(layout: Layout) -> Scene {
+    let mut scene = Scene::new(&layout, &[(ALICE, 2), (BOB, 3)]);
+    scene.ask(async |teller| teller.client.split_at_key(b"m").await);
+    let range = range_of(&mut scene, "m");
+    scene.ask(async move |teller| teller.client.move_lease(range, NodeId(1)).await);
+    scene
+}
+
+fn scene() -> Scene {
+    scene_with(Layout::plain(3))
+}
+
+fn range_of(scene: &mut Scene, key: &str) -> RangeId {
+    let key = tally_kv::keys::row(key.as_bytes()).unwrap();
+    let ranges = scene.ask(async |teller| teller.client.ranges().await);
+    ranges.iter().find(|range| range.span().contains_key(&key)).unwrap().id
+}
+
+/// Does a transaction's reads and writes, and stops short of committing.
+fn draft(scene: &mut Scene, body: impl AsyncFnOnce(&Txn) -> Result<(), Error> + 'static) -> Commit {
+    scene.ask(async |teller| {
+        let txn = teller.client.begin();
+        body(&txn).await?;
+        Ok(txn.seal(&teller.terminal().random().to_be_bytes())?.unwrap())
+    })
+}
+
+fn commit(scene: &mut Scene, commit: &Commit) -> Ending {
+    let commit = commit.clone();
+    scene.ask(async move |teller| teller.client.commit(&commit).await)
+}
+
+fn write(scene: &mut Scene, key: &'static str, value: Option<&'static str>) -> Timestamp {
+    let write = draft(scene, async move |txn| value.map_or(txn.delete(key), |it| txn.put(key, it)));
+    let Ending::Committed(at) = commit(scene, &write) else { panic!("a blind write commits") };
+    at
+}
+
+fn get(scene: &mut Scene, key: &'static str) -> Option<String> {
+    let read = scene.ask(async |teller| teller.client.get(key.as_bytes(), When::Now).await);
+    read.value.map(|value| String::from_utf8(value).unwrap())
+}
+
+fn payment(id: &str, amount: i64) -> Transfer {
+    let legs = [Leg::new(AccountId(ALICE), -amount), Leg::new(AccountId(BOB), amount)];
+    Transfer::new(TransferId::new(id).unwrap(), legs).unwrap()
+}
+
+/// Takes a seat, having seen that all of them, in two ranges, are free.
+fn take_seat(scene: &mut Scene, seat: &'static str) -> Commit {
+    draft(scene, async move |txn| {
+        assert_eq!(txn.scan(KeyRange::between("k", "p"), 10).await?, []);
+        txn.put(seat, "taken")
+    })
+}
+
+#[test]
+fn of_two_that_read_a_key_and_write_it_one_conflicts_for_good() {
+    let mut scene = scene();
+    let [first, second] = ["first", "second"].map(|name| {
+        draft(&mut scene, async move |txn| txn.get("a").await.and_then(|_| txn.put("a", name)))
+    });
+    let won = commit(&mut scene, &first);
+    assert!(matches!(won, Ending::Committed(_)));
+    assert_eq!(commit(&mut scene, &second), Ending::Conflict);
+
+    // The key is as the loser saw it again, but a late copy must not land after a "no".
+    write(&mut scene, "a", None);
+    assert_eq!(commit(&mut scene, &second), Ending::Conflict);
+    assert_eq!(commit(&mut scene, &first), won);
+    assert_eq!(get(&mut scene, "a"), None);
+}
+
+#[test]
+fn a_phantom_is_noticed_whatever_becomes_of_the_range_meanwhile() {
+    let changes: [fn(&mut Scene); 4] = [
+        |scene| scene.ask(async |teller| teller.client.split_at_key(b"n").await),
+        |scene| {
+            let range = range_of(scene, "m");
+            scene.ask(async move |teller| teller.client.merge(range).await);
+        },
+        |scene| {
+            let range = range_of(scene, "m");
+            scene.ask(async move |teller| teller.client.move_lease(range, NodeId(2)).await);
+        },
+        |scene| scene.kill(NodeId(1)),
+    ];
+    for change in changes {
+        let mut scene = scene();
+        let [first, second] = ["o", "l"].map(|seat| take_seat(&mut scene, seat));
+        change(&mut scene);
+        assert!(matches!(commit(&mut scene, &first), Ending::Committed(_)));
+        assert_eq!(commit(&mut scene, &second), Ending::Conflict);
+    }
+}
+
+#[test]
+fn of_two_that_wait_in_each_others_scans_exactly_one_commits() {
+    let mut scene = scene();
+    let [first, second] = ["o", "l"].map(|seat| take_seat(&mut scene, seat));
+    let client = scene.teller.client.clone();
+    let (a, b) =
+        scene.finish(async move { join(client.commit(&first), client.commit(&second)).await });
+    let conflicts = [a, b].into_iter().filter(|ending| ending.clone().unwrap() == Ending::Conflict);
+    assert_eq!(conflicts.count(), 1);
+}
+
+#[test]
+fn a_scan_sees_its_own_writes_and_depends_only_on_what_it_reached() {
+    let mut scene = scene();
+    ["a", "b", "n", "x"].into_iter().for_each(|key| _ = write(&mut scene, key, Some("old")));
+    let first_two = draft(&mut scene, async |txn| {
+        txn.delete("a")?;
+        txn.put("b", "new")?;
+        let expected = [("b", "new"), ("n", "old")].map(|(key, value)| (key.into(), value.into()));
+        assert_eq!(txn.scan(KeyRange::default(), 2).await?, expected);
+        Ok(())
+    });
+    write(&mut scene, "o", Some("beyond the last key that it got"));
+    assert!(matches!(commit(&mut scene, &first_two), Ending::Committed(_)));
+}
+
+#[test]
+fn a_transfer_and_its_writes_happen_together_and_once() {
+    let mut scene = scene();
+    let pay = |scene: &mut Scene, id, amount, state: &'static str| {
+        let order = draft(scene, async move |txn| {
+            txn.put("order", state)?;
+            txn.transfer(payment(id, amount))
+        });
+        commit(scene, &order)
+    };
+    assert!(matches!(pay(&mut scene, "dear", Scene::FUNDS + 1, "paid"), Ending::Declined(_)));
+    assert_eq!(get(&mut scene, "order"), None);
+
+    let Ending::Committed(at) = pay(&mut scene, "cheap", 5, "paid") else { panic!() };
+    assert_eq!(pay(&mut scene, "cheap", 5, "paid"), Ending::Committed(at));
+    assert_eq!(pay(&mut scene, "cheap", 5, "paid twice"), Ending::Duplicate(at));
+    let alone = scene.ask(async |teller| teller.client.transfer(&payment("cheap", 5)).await);
+    assert_eq!(alone.timestamp, at);
+    assert_eq!(get(&mut scene, "order").unwrap(), "paid");
+    assert_eq!(scene.balance(BOB), Scene::FUNDS + 5);
+}
+
+#[test]
+fn a_transfer_is_not_declined_on_the_strength_of_a_stale_read() {
+    let mut scene = scene();
+    let too_dear = draft(&mut scene, async |txn| {
+        txn.get("price").await?;
+        txn.transfer(payment("order", Scene::FUNDS + 1))
+    });
+    write(&mut scene, "price", Some("5"));
+    assert_eq!(commit(&mut scene, &too_dear), Ending::Conflict);
+    scene.ask(async |teller| teller.client.transfer(&payment("order", 5)).await);
+    assert_eq!(scene.balance(BOB), Scene::FUNDS + 5);
+}
+
+/// All its rows hold intents before the scan is checked, so a successor must not go by those.
+#[test]
+fn a_stale_scan_is_not_committed_by_the_successor_of_its_coordinator() {
+    for (moment, is_stale) in (0..16).flat_map(|moment| [(ms(moment), true), (ms(moment), false)]) {
+        let mut scene = scene();
+        let order = draft(&mut scene, async |txn| {
+            txn.scan(KeyRange::prefix("order/"), 10).await?;
+            txn.put("order/2", "paid")?;
+            txn.transfer(payment("order", 5))
+        });
+        if is_stale {
+            write(&mut scene, "order/1", Some("paid"));
+        }
+        let client = scene.teller.client.clone();
+        let sent = scene.teller.terminal().spawn(async move { client.commit(&order).await });
+        scene.run_for(moment);
+        scene.kill(NodeId(2));
+        assert_eq!(scene.finish(sent).unwrap() == Ending::Conflict, is_stale);
+        assert_eq!(get(&mut scene, "order/2").is_none(), is_stale);
+        assert_eq!(scene.balance(BOB) == Scene::FUNDS, is_stale);
+    }
+}
+
+async fn increment(txn: Txn, runs: &Cell<u32>) -> Result<(), Error> {
+    runs.set(runs.get() + 1);
+    let count = txn.get("count").await?.map_or(0, |count| count.len());
+    txn.put("count", "|".repeat(count + 1))
+}
+
+#[test]
+fn a_closure_is_not_run_again_while_its_commit_is_in_doubt() {
+    // Commit wait outlasts the client's patience.
+    let mut scene = scene_with(Layout { epsilon: ms(100), ..Layout::plain(3) });
+    let (client, runs) = (scene.teller.with_timeout(ms(50)).client, Rc::new(Cell::new(0)));
+    get(&mut scene, "count");
+    let counted = runs.clone();
+    let result = scene.finish(async move { client.transact(|txn| increment(txn, &counted)).await });
+    let Err(Unfinished::InDoubt(sent)) = result else { panic!("{result:?}") };
+    assert!(matches!(commit(&mut scene, &sent), Ending::Committed(_)));
+    assert_eq!((runs.get(), get(&mut scene, "count").unwrap().len()), (1, 1));
+}
+
+#[test]
+fn everyone_in_a_crowd_on_one_key_gets_through() {
+    let mut scene = scene();
+    let clients: Vec<Client<Terminal>> = (0..64).map(|_| scene.teller(None).client).collect();
+    scene.finish(join_all(clients.into_iter().map(async |client| {
+        for _ in 0..10 {
+            let runs = Cell::new(0);
+            client.transact(|txn| increment(txn, &runs)).await.unwrap();
+            eprintln!("RUNS {} {}", runs.get(), client.cluster().time());
+        }
+    })));
+    assert_eq!(get(&mut scene, "count").unwrap().len(), 640);
+}
+
+#[test]
+fn a_crowd_that_scans_all_that_it_writes_gets_through() {
+    let mut scene = scene();
+    let clients: Vec<Client<Terminal>> = (0..32).map(|_| scene.teller(None).client).collect();
+    let places =
+        scene.finish(join_all(clients.into_iter().zip(b'a'..).map(async |(client, name)| {
+            let queue_up = async |txn: Txn| {
+                let ahead = txn.scan(KeyRange::default(), usize::MAX).await?.len();
+                txn.put([name], "").map(|()| ahead)
+            };
+            client.transact(queue_up).await.unwrap().value
+        })));
+    assert!((0..32).all(|place| places.contains(&place)));
+}
+
+#[test]
+fn below_the_window_every_replica_refuses_and_the_ledger_still_answers() {
+    let mut scene = scene_with(Layout { retention: ms(2000), ..Layout::plain(3) });
+    let old = write(&mut scene, "a", Some("old"));
+    let new = write(&mut scene, "a", Some("new"));
+    let ask_each = |scene: &mut Scene, at| {
+        let (key, span) = (tally_kv::keys::row(b"a").unwrap(), Box::new(tally_kv::keys::span()));
+        let reads = [
+            Request::Read { key, when: When::At(at) },
+            Request::Scan { span, at, kind: ScanKind::Rows(9) },
+        ];
+        let (terminal, nodes) = (scene.teller.terminal().clone(), scene.nodes());
+        scene.finish(async move {
+            let each = nodes
+                .iter()
+                .flat_map(|node| reads.clone().map(|read| terminal.call(read, Via::Node(*node))));
+            join_all(each).await
+        })
+    };
+    scene.run_for(ms(1000));
+    assert!(ask_each(&mut scene, old).iter().all(Result::is_ok));
+    assert!(scene.has_garbage(new));
+
+    scene.run_for(ms(3000));
+    assert!(!scene.has_garbage(new));
+    for answer in ask_each(&mut scene, old) {
+        assert!(matches!(&answer, Err(Failure::Invalid(why)) if why.starts_with("at: is older")));
+    }
+    assert_eq!(get(&mut scene, "a").unwrap(), "new");
+    assert!(scene.ask(async move |teller| teller.audit(Some(old)).await).balanced());
+}
+
+#[test]
+fn a_deletion_that_has_left_no_trace_is_still_a_conflict() {
+    let mut scene = scene_with(Layout { retention: ms(1000), ..Layout::plain(3) });
+    write(&mut scene, "a", Some("here"));
+    let got = draft(&mut scene, async |txn| txn.get("a").await.and_then(|_| txn.put("x", "")));
+    let scanned = draft(&mut scene, async |txn| {
+        txn.scan(KeyRange::prefix("a"), 10).await.and_then(|_| txn.put("x", ""))
+    });
+    let deleted = write(&mut scene, "a", None);
+    scene.run_for(ms(3000));
+    assert!(!scene.has_garbage(deleted));
+    scene.kill(NodeId(3));
+    assert_eq!([&got, &scanned].map(|stale| commit(&mut scene, stale)), [Ending::Conflict; 2]);
+}
+
+#[test]
+fn replicas_can_be_compared_though_that_takes_longer_than_the_window() {
+    let mut scene = scene_with(Layout { retention: ms(50), ..Layout::plain(3) });
+    write(&mut scene, "a", Some("here"));
+    let comparisons = scene.ask(async |teller| teller.client.compare_replicas().await);
+    assert!(comparisons.iter().all(|range| range.agree()), "{comparisons:?}");
+}
