@@ -131,3 +131,6 @@ None gave a wrong answer. The tests are in `crates/sim/tests/regressions.rs`.
 - **Two members that needed snapshots never got them,** when one chunk cost the throttle more than the 3 s
   that a receiver waits. A chunk is now at most an eighth of a second's worth. The default limits never
   came near this. Seeds 26064 and 47477.
+- **Replicas could not be compared if that took longer than the retention window,** even with nothing
+  collected, because the window was applied to checksums as it is to users' reads. Checksums are now
+  refused only below what has really gone. Seed 17821, with a window of a second.

@@ -3,7 +3,10 @@
 use std::{
     fs::File,
     path::{Path, PathBuf},
-    sync::{Arc, OnceLock},
+    sync::{
+        Arc, OnceLock,
+        mpsc::{Receiver, Sender, channel},
+    },
     thread,
     time::{Duration, Instant},
 };
@@ -12,7 +15,7 @@ use anyhow::Context;
 use futures::future::try_join_all;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use tally_check::{HistoryFile, check_file};
+use tally_check::{Event, HistoryFile, check_file};
 use tally_client::{Client, Settings, Timestamp};
 use tokio::{
     runtime::{Builder, Runtime},
@@ -70,9 +73,18 @@ pub struct Load {
     /// The clients that send it.
     pub clients: Vec<Client>,
     ended: Arc<OnceLock<Duration>>,
+    enlisted: Arc<Mutex<Vec<Receiver<Event>>>>,
 }
 
 impl Load {
+    /// Lets another client use the run's accounts, provided that it tells all that it does with
+    /// them. The books are closed only once the sender is dropped.
+    pub fn enlist(&self) -> Sender<Event> {
+        let (sender, receiver) = channel();
+        self.enlisted.lock().push(receiver);
+        sender
+    }
+
     /// Ends the load now, ahead of its time. The run goes on to its check.
     pub fn end(&self) {
         self.ended.get_or_init(|| self.origin.elapsed());
@@ -97,13 +109,19 @@ pub fn measure(args: &Args, started: impl FnOnce(Load)) -> anyhow::Result<Summar
     host.await_guests()?;
     let now = runtime.block_on(crate::persist(|| client.clock()))?;
     let (origin, setup) = (host.start(now.earliest.max(baseline))?, began.elapsed());
-    let ended = Arc::new(OnceLock::new());
+    let (ended, enlisted) = (Arc::new(OnceLock::new()), Arc::new(Mutex::default()));
     let clients = stations.iter().flat_map(|station| station.clients.clone()).collect();
-    started(Load { origin: origin.instant, clients, ended: ended.clone() });
+    started(Load {
+        origin: origin.instant,
+        clients,
+        ended: ended.clone(),
+        enlisted: enlisted.clone(),
+    });
 
     let shift = Shift { args, origin: &origin, length, history: &history, ended: &ended };
     let mut share = shift.work(stations, &runtime, &client)?;
     host.collect(&mut share)?;
+    enlisted.lock().drain(..).flatten().for_each(|event| recorder.record(event));
 
     let unclosed =
         runtime.block_on(census::close(&client, &scope, &mut recorder, origin.instant)).err();

@@ -4,6 +4,7 @@
 //! an order that the seed picks, and every kind comes once before any comes twice. Each is
 //! injected, held, and mended; the next waits until every node is ready again. Throughout, the
 //! clocks are skewed both ways, and ranges are split and their leases and replicas moved.
+//! General transactions run beside the load, with the checks of [`tally_isolation`].
 //!
 //! A run passes if the history does, no node ends unasked, the cluster recovers from every fault,
 //! and the replicas of every range agree at the end. `report` draws it all as one HTML page.
@@ -15,6 +16,7 @@
 mod churn;
 mod damage;
 mod fault;
+mod general;
 mod nemesis;
 mod report;
 
@@ -79,6 +81,7 @@ struct Findings {
     episodes: Vec<Episode>,
     /// Splits, hand-overs and moves that were ordered and done.
     reshapes: u64,
+    transactions: tally_isolation::Report,
     load: Summary,
 }
 
@@ -95,6 +98,7 @@ pub fn run(dir: &Path, args: Args) -> anyhow::Result<()> {
     fs::write(&path, report::Page(&findings).to_string())
         .with_context(|| format!("cannot write {}", path.display()))?;
     eprintln!("{}", findings.load);
+    eprintln!("general transactions: {}", findings.transactions);
     findings.troubles.iter().for_each(|trouble| eprintln!("TROUBLE: {trouble}"));
     eprintln!("the report is in {}", path.display());
     if args.json {
@@ -126,23 +130,39 @@ fn afflict(lab: &Lab, manifest: &Manifest, dir: &Path, args: &Args) -> anyhow::R
     let mut nemesis = Nemesis::new(lab.clone(), manifest, seed);
     nemesis.skew_clocks()?;
 
-    let (started, start) = mpsc::channel::<Instant>();
-    let (load, reshapes) = thread::scope(|scope| {
-        let load =
-            scope.spawn(|| tally_bench::measure(&load, move |it| _ = started.send(it.origin)));
-        let reshapes = start.recv().ok().map(|origin| {
+    let (started, start) = mpsc::channel::<(Instant, _)>();
+    let (load, beside) = thread::scope(|scope| {
+        let load = scope.spawn(|| {
+            tally_bench::measure(&load, move |it| _ = started.send((it.origin, it.enlist())))
+        });
+        let beside = start.recv().ok().map(|(origin, books)| {
             let end = origin + Duration::from_secs(args.seconds.into());
             let churn = runtime.spawn(churn::run(client.clone(), args.accounts, seed, end));
+            let (runtime, client) = (&runtime, client.clone());
+            let general = scope.spawn(move || {
+                runtime.block_on(general::run(
+                    client,
+                    manifest,
+                    args.accounts,
+                    (origin, end),
+                    books,
+                ))
+            });
             nemesis.run(&args.faults, origin, end);
-            runtime.block_on(churn).expect("the churn panicked")
+            let reshapes = runtime.block_on(churn).expect("the churn panicked");
+            (reshapes, general.join().expect("the transactions panicked"))
         });
-        (load.join().expect("the load panicked"), reshapes.unwrap_or(0))
+        (load.join().expect("the load panicked"), beside)
     });
     let load = load?;
+    let (reshapes, transactions) = beside.expect("a load that was measured has started");
     let (episodes, mut troubles) = nemesis.finish();
+    let transactions =
+        transactions.map_err(|error| troubles.push(format!("{error:#}"))).unwrap_or_default();
+    troubles.extend(transactions.problems());
     troubles.extend(runtime.block_on(disagreements(&client)));
     let passed = load.verified && troubles.is_empty();
-    Ok(Findings { passed, troubles, episodes, reshapes, load })
+    Ok(Findings { passed, troubles, episodes, reshapes, transactions, load })
 }
 
 /// Compares the replicas of every range, and describes those that do not agree. A replica that was

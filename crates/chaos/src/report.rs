@@ -28,6 +28,7 @@ impl Display for Page<'_> {
         let verdict = verdict(*passed, "passed", "FAILED");
         write!(f, "<style>{STYLE}</style><h1>TallyDB under faults: {verdict}</h1>")?;
         write!(f, "<p>Seed {}, with {reshapes} splits, hand-overs and moves on order.", load.seed)?;
+        write!(f, "<p>General transactions: {}.", self.0.transactions)?;
         self.promises(f)?;
         for problem in troubles.iter().chain(&load.problems) {
             write!(f, "<pre class=bad>{}</pre>", escape(problem))?;
@@ -68,7 +69,10 @@ impl Page<'_> {
             write!(f, "<tr><td>{promise}<td>{verdict}")?;
         }
         let verdict = verdict(self.0.troubles.is_empty(), "yes", "no");
-        write!(f, "<tr><td>no node crashed, all recovered, and replicas agree<td>{verdict}</table>")
+        write!(
+            f,
+            "<tr><td>no node crashed, all recovered, replicas agree, and transactions were isolated<td>{verdict}</table>"
+        )
     }
 
     fn faults(&self, f: &mut Formatter) -> fmt::Result {

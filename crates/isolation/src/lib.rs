@@ -25,7 +25,7 @@ mod pen;
 mod replay;
 mod workload;
 
-use std::time::Duration;
+use std::{fmt, time::Duration};
 
 pub use history::{Fate, Payment, Run, Step};
 use serde::Serialize;
@@ -54,6 +54,15 @@ impl Report {
     /// The first few findings of each kind.
     pub fn problems(&self) -> Vec<String> {
         self.cycles.iter().take(5).chain(self.wrong.iter().take(5)).cloned().collect()
+    }
+}
+
+impl fmt::Display for Report {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        let Self { committed, read, failed, expired, given_to_adya, cycles, wrong } = self;
+        write!(f, "{committed} committed, {read} only read, {failed} had no effect, ")?;
+        write!(f, "{expired} were too old; {} wrong answers; ", wrong.len())?;
+        write!(f, "adya found {} anomalies among {given_to_adya}", cycles.len())
     }
 }
 

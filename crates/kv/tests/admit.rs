@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use tally_kv::*;
-use tally_ledger::{AccountId, Leg, Transfer, TransferId};
+use tally_ledger::{AccountId, Invalid, Leg, Transfer, TransferId};
 use tally_types::*;
 
 fn full(transfer: bool) -> Draft {
@@ -80,19 +80,18 @@ fn reads_stay_among_users_keys() {
 
 #[test]
 fn every_size_is_bounded() {
-    let fits =
-        |count: usize, add: &dyn Fn(&mut Draft, [u8; 4]) -> Result<(), tally_ledger::Invalid>| {
-            let mut draft = Draft::default();
-            let added =
-                (0..=count as u32).take_while(|n| add(&mut draft, (n * 2).to_be_bytes()).is_ok());
-            assert_eq!(added.count(), count);
-        };
-    fits(MAX_KEYS, &|draft, key| draft.read(&key));
-    fits(MAX_SCANS, &|draft, key| draft.scanned(KeyRange::prefix(key)));
-    fits(15, &|draft, key| draft.write(&key, Some(&[0; MAX_VALUE_BYTES])));
-    fits(0, &|draft, key| draft.write(&key, Some(&[0; MAX_VALUE_BYTES + 1])));
-    fits(0, &|draft, _| draft.read(&[0; MAX_KEY_BYTES + 1]));
-    fits(0, &|draft, _| draft.read(&[]));
+    let fits = |count: usize, add: fn(&mut Draft, [u8; 4]) -> Result<(), Invalid>| {
+        let mut draft = Draft::default();
+        let added =
+            (0..=count as u32).take_while(|n| add(&mut draft, (n * 2).to_be_bytes()).is_ok());
+        assert_eq!(added.count(), count);
+    };
+    fits(MAX_KEYS, |draft, key| draft.read(&key));
+    fits(MAX_SCANS, |draft, key| draft.scanned(KeyRange::prefix(key)));
+    fits(15, |draft, key| draft.write(&key, Some(&[0; MAX_VALUE_BYTES])));
+    fits(0, |draft, key| draft.write(&key, Some(&[0; MAX_VALUE_BYTES + 1])));
+    fits(0, |draft, _| draft.read(&[0; MAX_KEY_BYTES + 1]));
+    fits(0, |draft, _| draft.read(&[]));
 }
 
 #[test]

@@ -20,13 +20,14 @@
 //! - Once the faults stop: every node gets ready, the ranges tile the key space, and no lock, stray
 //!   replica, snapshot or half-made move is left. Every request is then answered.
 //! - At the end: the clients' history passes [`tally_check`], and replicas have equal checksums.
+//! - Half of the seeds also run general transactions. Those pass [`tally_isolation`], and leave no
+//!   old version behind once the retention window has gone by.
 //!
 //! # What is left out
 //!
 //! The server's threads and sockets, the real stores, and the time service. A store in memory
 //! never corrupts a byte or fills up, and in random runs no clock lies. At most one disk at a
-//! time is old or empty, which is all that is promised. Traffic is the ledger's, so deletes and
-//! transactions that replace a value come only from the directory.
+//! time is old or empty, which is all that is promised.
 
 mod agenda;
 mod clock;

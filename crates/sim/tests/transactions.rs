@@ -223,7 +223,6 @@ fn everyone_in_a_crowd_on_one_key_gets_through() {
         for _ in 0..10 {
             let runs = Cell::new(0);
             client.transact(|txn| increment(txn, &runs)).await.unwrap();
-            eprintln!("RUNS {} {}", runs.get(), client.cluster().time());
         }
     })));
     assert_eq!(get(&mut scene, "count").unwrap().len(), 640);

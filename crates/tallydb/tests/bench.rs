@@ -155,6 +155,7 @@ fn a_short_spell_of_chaos_passes() {
     let lab = Lab::up(5);
     let findings = lab.run("lab chaos --json --seconds 40 --seed 1 --rate 100 --accounts 200");
     assert!(findings["episodes"][0]["recovered"].is_number(), "{findings}");
+    assert!(findings["transactions"]["given_to_adya"].as_u64() > Some(0), "{findings}");
     let report = fs::read_to_string(lab.dir().join("chaos.html")).unwrap();
     assert_eq!(report.matches("<b class=good>kept</b>").count(), 5);
 }
