@@ -134,3 +134,6 @@ None gave a wrong answer. The tests are in `crates/sim/tests/regressions.rs`.
 - **Replicas could not be compared if that took longer than the retention window,** even with nothing
   collected, because the window was applied to checksums as it is to users' reads. Checksums are now
   refused only below what has really gone. Seed 17821, with a window of a second.
+- **A merge could leave another range's data on a node for good.** A node that still had an old, wider
+  replica over the absorbed span forgot it without clearing the part beyond. Nothing read that data, so it
+  cost only space. The check that old versions go from every disk found it. Seed 4335.

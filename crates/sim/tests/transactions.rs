@@ -297,3 +297,22 @@ fn replicas_can_be_compared_though_that_takes_longer_than_the_window() {
     let comparisons = scene.ask(async |teller| teller.client.compare_replicas().await);
     assert!(comparisons.iter().all(|range| range.agree()), "{comparisons:?}");
 }
+
+/// Node 3 still has Bob's range as it was, when a merge brings it only the start of that span.
+#[test]
+fn a_replica_that_a_merge_replaces_in_part_leaves_no_data_behind() {
+    let layout = Layout { spares: 1, retention: ms(10_000), ..Layout::plain(3) };
+    let mut scene = Scene::new(&layout, &[(ALICE, 1), (BOB, 1)]);
+    let [alices, bobs] = [ALICE, BOB].map(|account| scene.range_of(account));
+    scene.ask(async move |teller| teller.client.move_replica(alices, NodeId(3), NodeId(4)).await);
+    scene.run_for(ms(3000));
+    write(&mut scene, "a", Some("here"));
+    let deleted = write(&mut scene, "a", None);
+    scene.ask(async move |teller| {
+        teller.client.merge(bobs).await?;
+        teller.client.split(AccountId(BOB + 1)).await?;
+        teller.client.merge(alices).await
+    });
+    scene.run_for(ms(15_000));
+    assert!(!scene.has_garbage(deleted));
+}

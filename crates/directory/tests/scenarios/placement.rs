@@ -323,7 +323,7 @@ fn a_hot_key_gets_a_range_and_a_leaseholder_of_its_own() {
     let span = &hot.descriptor().span;
     assert_eq!((number(&span.start), number(&span.end)), (MERCHANT, MERCHANT + 1));
     // Two cuts around it, and at most one for each of the nodes that share out its node's work.
- assert!(toy.ranges.iter().count() <= before + 2 + 4);
+    assert!(toy.ranges.iter().count() <= before + 2 + 4);
     let mut loads = loads(&toy);
     assert_eq!(loads.remove(&hot.leader()), Some(toy.traffic.rate(span) / 4.0));
     assert_even(loads, 14);

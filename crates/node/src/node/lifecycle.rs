@@ -4,7 +4,7 @@ use std::{collections::VecDeque, mem, sync::Arc};
 
 use tally_range::{Event, Replica};
 use tally_storage::{LogPoint, LogWrite, StoredLog, Write};
-use tally_types::{Descriptor, Map, RangeId, probe::reached};
+use tally_types::{Descriptor, Map, RangeId, Span, probe::reached};
 
 use super::Node;
 
@@ -85,9 +85,13 @@ impl Node {
                 }
                 Event::Absorbed(right) => {
                     self.counters.merges += 1;
-                    // Their data has been replaced, so there is nothing of theirs to clear.
                     for obsolete in self.superseded_by(&right, range) {
-                        self.forget(obsolete);
+                        // Its data has been replaced, but only as far as the absorbed range reached.
+                        let (start, end) = (right.span.end.clone(), obsolete.span.end.clone());
+                        if start < end {
+                            self.host.out.engine.push(Write::Clear(Span { start, end }));
+                        }
+                        self.forget(obsolete.id);
                     }
                 }
                 Event::Overtaken => {
@@ -115,15 +119,13 @@ impl Node {
     }
 
     /// The replicas, other than that of `except`, that overlap `newer`.
-    fn superseded_by(&self, newer: &Descriptor, except: RangeId) -> Vec<RangeId> {
+    fn superseded_by(&self, newer: &Descriptor, except: RangeId) -> Vec<Arc<Descriptor>> {
         let here = self
             .replicas
             .iter()
             .map(Replica::descriptor)
             .chain(self.snapshots.installing_in(&newer.span));
-        here.filter(|here| here.id != except && here.span.overlaps(&newer.span))
-            .map(|here| here.id)
-            .collect()
+        here.filter(|here| here.id != except && here.span.overlaps(&newer.span)).cloned().collect()
     }
 
     /// Removes a replica and its data.
