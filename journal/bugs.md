@@ -137,3 +137,10 @@ None gave a wrong answer. The tests are in `crates/sim/tests/regressions.rs`.
 - **A merge could leave another range's data on a node for good.** A node that still had an old, wider
   replica over the absorbed span forgot it without clearing the part beyond. Nothing read that data, so it
   cost only space. The check that old versions go from every disk found it. Seed 4335.
+
+## Found while scaling out
+
+- **With every disk slow, leases changed hands for ever.** An idle node made no syncs, so after 3 s it
+  thought itself well, was handed the leases, and fell ill again. `slow_disks_still_elect` had passed by luck:
+  at 28 of 60 other timings a range had no lease. A node now retries a slow disk before it says that it is well.
+  Test `leases_stay_put_when_every_disk_is_slow`.

@@ -5,7 +5,7 @@
 #   host.sh reference DIR
 #       The machine whose oscillator defines the time. Pick one that no test will kill.
 #   host.sh relay DIR REFERENCE
-#       A time server alone. Every node asks each one 20 times a second, so a large cluster does
+#       A time server alone. Every node asks each one five times a second, so a large cluster does
 #       well to keep them off its founders: give its nodes RELAYS=HOST:7403,...
 #   host.sh node DIR ID ZONE NAME REFERENCE FOUNDERS [FLAG...]
 #       A node that others reach as NAME. FOUNDERS are the comma-separated names of nodes 1, 2, ...,

@@ -71,6 +71,12 @@ pub struct Args {
     /// A thread sends at most this often. The wait counts as latency
     #[arg(long, default_value = "1ms", value_parser = parse_duration)]
     pub tick: Duration,
+    /// The zone that this machine is in [default: each thread adopts one]
+    #[arg(long)]
+    pub zone: Option<u16>,
+    /// In a cluster of more nodes than this, call through replicas in that zone
+    #[arg(long, default_value_t = tally_client::RELAY_ABOVE, value_name = "NODES")]
+    pub relay_above: usize,
     /// How long a request may take
     #[arg(long, default_value = "5s", value_parser = parse_duration)]
     pub timeout: Duration,
@@ -116,8 +122,11 @@ impl Args {
 
     /// The flags that must be the same on every machine.
     pub(crate) fn common_flags(&self) -> String {
-        let (dir, address, history, listen, join, quiet, json) = Default::default();
-        format!("{:?}", Self { dir, address, history, listen, join, quiet, json, ..self.clone() })
+        let (dir, address, zone, history, listen, join, quiet, json) = Default::default();
+        format!(
+            "{:?}",
+            Self { dir, address, zone, history, listen, join, quiet, json, ..self.clone() }
+        )
     }
 
     /// The lab as it is now, unless the cluster was given by address.

@@ -257,8 +257,14 @@ impl Station {
     ) -> anyhow::Result<Self> {
         let runtime = Builder::new_current_thread().enable_all().build()?;
         let max_in_flight = args.max_in_flight.div_ceil(threads);
-        let settings =
-            Settings { max_in_flight, credentials: args.credentials()?, ..Settings::default() };
+        let Args { zone, relay_above, .. } = *args;
+        let settings = Settings {
+            max_in_flight,
+            zone,
+            relay_above,
+            credentials: args.credentials()?,
+            ..Settings::default()
+        };
         let count = (index..args.clients.map_or(threads, usize::from)).step_by(threads).count();
         let clients = runtime.block_on(async {
             let pool = Client::connect_with(addresses.to_vec(), settings).await?;

@@ -25,7 +25,7 @@ struct Mirror(Inbox);
 
 impl Transport for Mirror {
     fn send(&mut self, node: NodeId, calls: Vec<Call>) {
-        let reply = |Call { id, request }| match request {
+        let reply = |Call { id, request, .. }| match request {
             Request::Describe(_) => {
                 Reply { id, result: Err(Rejection::Redirect((0..RANGES).map(route).collect())) }
             }

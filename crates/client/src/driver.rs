@@ -4,7 +4,8 @@ use std::{collections::BTreeSet, fmt, mem, sync::Arc, time::Duration};
 
 use futures::channel::oneshot;
 use parking_lot::Mutex;
-use tally_routing::{Counters, Router, tag_of};
+use rand::seq::IndexedRandom;
+use tally_routing::{Counters, Relays, Router, tag_of};
 use tally_types::{Call, Failure, Map, NodeId, Reply, Request, Response, Uptime};
 use tokio::{
     sync::Notify,
@@ -35,6 +36,11 @@ impl Inbox {
     /// Tells that the connection to a node broke or was refused.
     pub fn disconnected(&self, node: NodeId) {
         self.0.post(Event::Disconnected(node));
+    }
+
+    /// Tells which zone each node is in.
+    pub fn set_zones(&self, zones: Vec<(NodeId, u16)>) {
+        self.0.post(Event::Zones(zones));
     }
 
     /// Replaces the nodes that are asked for routes.
@@ -77,6 +83,7 @@ enum Event {
     Replies(NodeId, Vec<Reply>),
     Disconnected(NodeId),
     Seeds(Vec<NodeId>),
+    Zones(Vec<(NodeId, u16)>),
 }
 
 #[derive(Default)]
@@ -187,6 +194,7 @@ pub(crate) fn start<T: Transport>(settings: Settings, transport: impl FnOnce(Inb
         transport: transport(Inbox(shared.clone())),
         shared,
         settings,
+        relays: Relays::default(),
         started: Instant::now(),
         slots: Map::default(),
         busy: Vec::new(),
@@ -213,6 +221,7 @@ struct Driver<T> {
     shared: Arc<Shared>,
     transport: T,
     settings: Settings,
+    relays: Relays,
     started: Instant,
     slots: Map<u16, Slot>,
     /// The routers that have had requests since the last tick. Only they are ticked.
@@ -264,7 +273,8 @@ impl<T: Transport> Driver<T> {
         match event {
             Event::Open(tag) => {
                 let Settings { seeds, home, .. } = &self.settings;
-                let router = Router::new(seeds.clone(), *home, rand::random()).tagged(tag);
+                let mut router = Router::new(seeds.clone(), *home, rand::random()).tagged(tag);
+                router.set_relays(self.relays.clone());
                 self.slots.insert(tag, Slot { router, busy: false, touched: false, closed: false });
             }
             Event::Close(tag) => {
@@ -293,6 +303,14 @@ impl<T: Transport> Driver<T> {
             Event::Seeds(seeds) => {
                 self.slots.values_mut().for_each(|slot| slot.router.set_seeds(seeds.clone()));
                 self.settings.seeds = seeds;
+            }
+            Event::Zones(zones) => {
+                let Some((_, any)) = zones.choose(&mut rand::rng()) else { return };
+                let zone = *self.settings.zone.get_or_insert(*any);
+                self.relays = Relays::new(zone, zones, self.settings.relay_above);
+                self.slots
+                    .values_mut()
+                    .for_each(|slot| slot.router.set_relays(self.relays.clone()));
             }
         }
     }

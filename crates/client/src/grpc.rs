@@ -96,6 +96,7 @@ impl Client {
         let seeds =
             refreshed.map_err(|source| ConnectError { addresses: book.given.clone(), source })?;
         Ok(Self::start(Settings { seeds, ..settings }, |inbox| {
+            inbox.set_zones(book.zones());
             let mut tasks = JoinSet::new();
             tasks.spawn(book.clone().keep_current(inbox.clone()));
             Streams { book, inbox, queues: Map::default(), tasks }
@@ -109,6 +110,7 @@ struct Book {
     given: Vec<String>,
     credentials: Option<Credentials>,
     addresses: Mutex<BTreeMap<NodeId, String>>,
+    zones: Mutex<BTreeMap<NodeId, u16>>,
     /// A node was not in the book, or not at its address.
     doubted: Notify,
 }
@@ -128,8 +130,15 @@ impl Book {
         let answers = select_ok(asked.into_iter().map(|address| Box::pin(self.members(address))));
         let members = timeout(CONNECT_TIMEOUT, answers).await??.0?;
         let mut addresses = self.addresses.lock();
-        addresses.extend(members);
+        for (id, zone, address) in members {
+            addresses.insert(id, address);
+            self.zones.lock().insert(id, zone);
+        }
         Ok(addresses.keys().copied().collect())
+    }
+
+    fn zones(&self) -> Vec<(NodeId, u16)> {
+        self.zones.lock().iter().map(|(id, zone)| (*id, *zone)).collect()
     }
 
     async fn keep_current(self: Arc<Self>, inbox: Inbox) {
@@ -137,6 +146,7 @@ impl Book {
             self.doubted.notified().await;
             if let Ok(seeds) = self.refresh().await {
                 inbox.set_seeds(seeds);
+                inbox.set_zones(self.zones());
             }
             sleep(REFRESH_PAUSE).await;
         }
@@ -147,15 +157,16 @@ impl Book {
     async fn members(
         &self,
         address: String,
-    ) -> Result<Result<Vec<(NodeId, String)>, Status>, Trouble> {
+    ) -> Result<Result<Vec<(NodeId, u16, String)>, Status>, Trouble> {
         let answer = match self.dial(&address).await?.members(MembersRequest {}).await {
             Err(status) if denial(&status).is_some() => return Ok(Err(status)),
             answer => answer?.into_inner(),
         };
-        let others = answer.members.into_iter().map(|member| (member.id, member.grpc));
-        // The address that has just worked beats the one that its node advertises.
-        let members = others.chain([(answer.node, address)]);
-        let members = members.map(|(id, address)| Ok((NodeId(id.try_into()?), address)));
+        let members = answer.members.into_iter().map(|member| {
+            // The address that has just worked beats the one that its node advertises.
+            let grpc = if member.id == answer.node { address.clone() } else { member.grpc };
+            Ok((NodeId(member.id.try_into()?), member.zone.try_into()?, grpc))
+        });
         members.collect::<Result<_, Trouble>>().map(Ok)
     }
 
@@ -211,6 +222,7 @@ impl Link {
         let known = || self.book.addresses.lock().get(&self.node).cloned();
         if known().is_none() {
             self.inbox.set_seeds(self.book.refresh().await?);
+            self.inbox.set_zones(self.book.zones());
         }
         Ok(known().ok_or("its address is not known")?)
     }

@@ -4,7 +4,7 @@ use std::{sync::Arc, time::Duration};
 
 use futures::channel::oneshot;
 use tally_ledger::{Account, AccountId, AsOf, Error, NewAccount, Opened, Receipt, Transfer};
-use tally_routing::Counters;
+use tally_routing::{Counters, RELAY_ABOVE};
 use tally_types::{Failure, NodeId, Request, Response, When};
 use tokio::time::Instant;
 
@@ -20,6 +20,10 @@ pub struct Settings {
     pub seeds: Vec<NodeId>,
     /// The node that is cheapest to reach, such as a gateway's own.
     pub home: Option<NodeId>,
+    /// The zone that the program runs in. If it is not given, the pool adopts one at random.
+    pub zone: Option<u16>,
+    /// In a cluster of more nodes than this, calls go through replicas in that zone.
+    pub relay_above: usize,
     /// Beyond this many unfinished requests, over the whole pool, new ones fail as overloaded.
     pub max_in_flight: usize,
     /// For a secure cluster.
@@ -28,7 +32,14 @@ pub struct Settings {
 
 impl Default for Settings {
     fn default() -> Self {
-        Self { seeds: Vec::new(), home: None, max_in_flight: 1 << 18, credentials: None }
+        Self {
+            seeds: Vec::new(),
+            home: None,
+            zone: None,
+            relay_above: RELAY_ABOVE,
+            max_in_flight: 1 << 18,
+            credentials: None,
+        }
     }
 }
 

@@ -23,13 +23,16 @@ use crate::{
 /// How long to wait for one answer.
 const PATIENCE: Duration = Duration::from_millis(250);
 
+/// The first answers come ten times as often, since one slow exchange alone makes a wide interval.
+const HASTY_ANSWERS: u32 = 10;
+
 /// Where a clock gets its time.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct Config {
     /// Time servers, as `host:port`. A majority of them must agree.
     pub servers: Vec<String>,
-    /// The pause between questions to each server.
+    /// The pause between questions to each server. ε grows by the drift over it: 40 µs by default.
     #[serde(with = "humantime_serde")]
     pub poll: Duration,
     /// See [`Drift::max_ppm`].
@@ -41,7 +44,7 @@ pub struct Config {
 impl Default for Config {
     fn default() -> Self {
         let Drift { max_ppm: max_drift_ppm, silence_ppm } = Drift::USUAL;
-        Self { servers: Vec::new(), poll: Duration::from_millis(50), max_drift_ppm, silence_ppm }
+        Self { servers: Vec::new(), poll: Duration::from_millis(200), max_drift_ppm, silence_ppm }
     }
 }
 
@@ -123,7 +126,7 @@ impl Clock {
         mut ask: impl FnMut() -> io::Result<Sample> + Send + 'static,
     ) -> io::Result<()> {
         let tracker = Arc::downgrade(&self.tracker);
-        let mut answering = true;
+        let (mut answering, mut answers) = (true, 0u32);
         let poll = move || {
             loop {
                 let result = ask();
@@ -134,12 +137,13 @@ impl Clock {
                     _ => {}
                 }
                 answering = result.is_ok();
+                answers = if answering { answers.saturating_add(1) } else { 0 };
                 if let Ok(sample) = result {
                     let mut tracker = tracker.write();
                     tracker.record(index, sample, uptime());
                 }
                 drop(tracker);
-                thread::sleep(pause);
+                thread::sleep(if answers < HASTY_ANSWERS { pause / 10 } else { pause });
             }
         };
         thread::Builder::new().name("clock".into()).spawn(poll).map(drop)

@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeMap, time::Duration};
 
-use tally_types::{Duty, Health, Member, NodeId, Uptime, wire};
+use tally_types::{Duty, Health, Member, NodeId, RangeStatus, Uptime, wire};
 
 /// Nodes report every second. A report older than this no longer says how things are.
 pub const STALE: Duration = Duration::from_secs(3);
@@ -15,6 +15,8 @@ pub struct Node {
     pub duty: Duty,
     /// Its last report to this keeper.
     pub heard: Option<(Uptime, Health)>,
+    /// The last list of leases that it sent in full, and its edition.
+    pub leases: Option<(u64, Vec<RangeStatus>)>,
 }
 
 impl Node {

@@ -23,6 +23,8 @@ pub struct Config {
     pub retention: Duration,
     /// Frames and replies leave at most this often, so that each packet carries more.
     pub send_every: Duration,
+    /// In a cluster of more nodes than this, calls go through a replica in the caller's zone.
+    pub relay_above: usize,
     /// The sizes of things.
     pub limits: Limits,
     /// How ranges are placed, while this node keeps the directory.
@@ -44,6 +46,7 @@ impl Config {
             trust_disk: false,
             retention: Duration::from_secs(3600),
             send_every,
+            relay_above: tally_routing::RELAY_ABOVE,
             limits,
             policy,
             seed,

@@ -29,6 +29,8 @@ pub(crate) struct LogQueue {
     pub last_done: u64,
     /// A moving average of how long one takes.
     pub sync_time: Duration,
+    /// The longest that one has taken since that was last asked.
+    slowest: Duration,
 }
 
 impl LogQueue {
@@ -47,10 +49,16 @@ impl LogQueue {
         let mut ranges = Vec::new();
         while let Some((_, began, waiting)) = self.batches.pop_front_if(|next| next.0 <= number) {
             self.sync_time = (self.sync_time * 7 + (now - began)) / 8;
+            self.slowest = self.slowest.max(now - began);
             timings.add(now - began, 1);
             ranges.extend(waiting);
         }
         ranges
+    }
+
+    /// The longest that a batch has taken since this was last asked.
+    pub fn take_slowest(&mut self) -> Duration {
+        std::mem::take(&mut self.slowest)
     }
 
     /// The age of the oldest.

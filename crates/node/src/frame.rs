@@ -4,9 +4,11 @@ use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use tally_range::{Beat, RaftMessage, Renewal, Support};
+use tally_range::{Beat, RaftMessage, Renewal, Support, Times};
 use tally_storage::LogPoint;
 use tally_types::{Call, Descriptor, Interval, Map, NodeId, Reply};
+
+use crate::listing::Listing;
 
 /// Everything that one node has to say to another at one moment.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -30,20 +32,28 @@ impl Frame {
     pub fn contents(&self) -> (&[RaftMessage], &[Call], &[Reply]) {
         (&self.raft, &self.calls, &self.replies)
     }
+
+    /// Whether it has more than idle nodes send.
+    pub(crate) fn has_work(&self) -> bool {
+        !(self.raft.is_empty() && self.transfers.is_empty() && self.calls.is_empty())
+    }
 }
 
 /// A sign of life, with a beat for each range that the sender leads and the receiver follows.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Pulse {
     pub renewal: Renewal,
-    pub beats: Vec<Beat>,
+    /// Without their times, which change at every beat.
+    pub beats: Listing<Beat>,
+    /// Those times, each with the number of beats in a row that share it.
+    pub times: Vec<(u32, Times)>,
 }
 
 /// The answer to a [`Pulse`].
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Echo {
     pub renewal: Renewal,
-    pub supports: Vec<Support>,
+    pub supports: Listing<Support>,
     pub vitals: Vitals,
 }
 
@@ -117,6 +127,10 @@ impl Post {
         frame.for_life.is_some_and(|life| life != self.life)
     }
 
+    pub fn is_for_this_life(&self, frame: &Frame) -> bool {
+        frame.for_life == Some(self.life)
+    }
+
     pub fn is_empty(&self) -> bool {
         self.frames.is_empty()
     }
@@ -136,7 +150,8 @@ mod tests {
         let [late, current] = [10, 11].map(|life| Post::new(peer, life).to(me).clone());
         let mut post = Post::new(me, 1);
         post.has_restarted(&current);
-        post.to(peer).pulses.push(Pulse { renewal: Renewal::default(), beats: Vec::new() });
+        let beats = crate::listing::Exchange::<_, Support>::new(0).send(Vec::new());
+        post.to(peer).pulses.push(Pulse { renewal: Renewal::default(), beats, times: Vec::new() });
 
         assert!(post.has_restarted(&late));
         assert!(post.to(peer).pulses.is_empty());

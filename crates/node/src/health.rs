@@ -35,6 +35,8 @@ pub(crate) struct Monitor {
     hung: bool,
     worse_since: Option<Uptime>,
     unfit_until: Uptime,
+    /// When to try a disk that was slow, so that it is not thought well merely for being idle.
+    retest_at: Option<Uptime>,
     pub draining: bool,
 }
 
@@ -49,6 +51,7 @@ impl Monitor {
             hung,
             worse_since,
             unfit_until,
+            retest_at: None,
             draining,
         }
     }
@@ -91,6 +94,17 @@ impl Monitor {
             reached("node unfit");
             self.unfit_until = now + CONVALESCENCE;
         }
+    }
+
+    /// Takes the time that the slowest sync since the last call took. Returns whether to make one.
+    pub fn review_disk(&mut self, slowest: Duration, now: Uptime) -> bool {
+        // A disk that is near the limit must not be well and ill by turns.
+        let limit = if now < self.unfit_until { SLOW_SYNC / 2 } else { SLOW_SYNC };
+        if slowest > limit {
+            self.unfit_until = now + CONVALESCENCE;
+            self.retest_at = Some(now + CONVALESCENCE / 2);
+        }
+        self.retest_at.take_if(|at| now >= *at).is_some()
     }
 
     /// Whether a measure is well above that of the better half of the peers.

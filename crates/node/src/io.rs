@@ -118,6 +118,8 @@ pub struct Counters {
     pub reads: u64,
     /// Calls sent elsewhere.
     pub redirects: u64,
+    /// Calls passed on to a leaseholder.
+    pub relayed: u64,
     /// Calls refused for overload.
     pub overloads: u64,
     /// Look-ups answered as the directory.

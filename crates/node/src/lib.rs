@@ -9,10 +9,12 @@
 //! which commit wait has to spare.
 //!
 //! - `node/calls` finds the replica for a call, or the way to one.
+//! - `node/relay` passes calls on to a leaseholder, in a large cluster.
 //! - `node/past` answers from the engine whatever can no longer change.
 //! - `gate` holds *every* reply until the timestamps that it reveals have certainly passed.
 //! - `node/pulse` renews all the leases shared with a peer at once, and `health` decides from
 //!   the peers' pulses whether this node's clock and disk are good enough to hold any.
+//!   `listing` leaves out of them what has not changed, so idle ranges add nothing to the traffic.
 //! - `node/snapshots` and `node/merges` carry a range's data to another node or range.
 //! - `node/directory` reports to the directory, and keeps it while this node holds its lease.
 //!
@@ -25,6 +27,7 @@ mod frame;
 mod gate;
 mod health;
 mod io;
+mod listing;
 mod node;
 mod replicas;
 mod timings;

@@ -8,6 +8,7 @@ mod merges;
 mod past;
 mod pulse;
 mod queries;
+mod relay;
 mod snapshots;
 mod status;
 
@@ -17,7 +18,7 @@ use rand::{RngExt, SeedableRng, rngs::SmallRng};
 use tally_range::{Actions, Disk, Host, LogPressure, RangeState, Replica, Standing, timing};
 use tally_routing::Router;
 use tally_storage::{Engine, Log, LogWrite, Write};
-use tally_txn::{Caller, Origin, Stamper};
+use tally_txn::{Origin, Stamper};
 use tally_types::{Interval, NodeId, Now, RangeId, Uptime, wire};
 
 use self::{
@@ -25,7 +26,9 @@ use self::{
     directory::Directory,
     lifecycle::Shelf,
     merges::Merges,
+    pulse::Pulses,
     queries::Queries,
+    relay::Relay,
     snapshots::Snapshots,
 };
 use crate::{
@@ -40,6 +43,9 @@ use crate::{
 /// Ranges log their work at most this often. Everything that costs per entry, message or sync is
 /// shared by all that arrived in between, and commit wait hides the delay.
 const PROPOSE_EVERY: Duration = Duration::from_micros(1500);
+
+/// Longer than it takes to fail over, which may leave a node with nothing to hear meanwhile.
+const IDLE_AFTER: Duration = Duration::from_secs(2);
 
 /// With this much waiting for the engine, the node takes no more entries and no more commits.
 const MOST_BACKLOG: u64 = 128 << 20;
@@ -63,7 +69,9 @@ pub struct Node {
     shelf: Shelf,
 
     post: Post,
+    pulses: Pulses,
     router: Router<Errand>,
+    relay: Relay,
     calls: Calls,
     log: LogQueue,
     engine: EngineQueue,
@@ -84,6 +92,8 @@ pub struct Node {
 struct Due {
     tick: Uptime,
     beat: Uptime,
+    /// When the node counts as idle, unless it is stirred first.
+    rest: Uptime,
     sending: Uptime,
     proposal: Uptime,
     /// The ranges that have work to log then.
@@ -118,12 +128,15 @@ impl Node {
             replicas: Replicas::default(),
             shelf: Shelf::new(log.recover()?),
             post: Post::new(id, rng.random()),
-            router: Router::new(config.seeds.clone(), Some(id), rng.random()),
+            pulses: Pulses::new(rng.random()),
+            router: Router::new(config.seeds.clone(), Some(id), rng.random())
+                .tagged(relay::OWN_TAG),
+            relay: Relay::new(rng.random()),
             calls: Calls::new(),
             log: LogQueue::default(),
             engine: EngineQueue::default(),
             queries: Queries::default(),
-            directory: Directory::default(),
+            directory: Directory::new(rng.random()),
             snapshots: Snapshots::new(now.uptime),
             merges: Merges::default(),
             due: Due::default(),
@@ -169,9 +182,10 @@ impl Node {
         self.set_time(now);
         match input {
             Input::Frame(frame) => self.receive(frame),
-            Input::Calls(client, calls) => calls.into_iter().for_each(|call| {
-                self.call(Caller { origin: Origin::Client(client.0), id: call.id }, call.request);
-            }),
+            Input::Calls(client, calls) => {
+                self.stir();
+                calls.into_iter().for_each(|call| self.take_call(Origin::Client(client.0), call));
+            }
             Input::Logged(batch) => {
                 for range in self.log.done(batch, now.uptime, &mut self.stopwatch.timings.log) {
                     self.with(range, |replica, host| replica.synced(batch, host));
@@ -187,23 +201,21 @@ impl Node {
             Input::Answers(answers) => {
                 answers.into_iter().for_each(|(number, answer)| self.answered(number, answer));
             }
-            Input::Disconnected(peer) => self.router.disconnected(now.uptime, peer),
-            Input::Drain => self.monitor.draining = true,
+            Input::Disconnected(peer) => {
+                self.router.disconnected(now.uptime, peer);
+                self.give_up_on(peer);
+            }
+            Input::Drain => {
+                self.stir();
+                self.monitor.draining = true;
+            }
         }
     }
 
     /// Does what the inputs and the time call for, and returns what the driver must do.
     pub fn poll(&mut self, now: Now) -> Output {
         self.set_time(now);
-        let ticks = now.uptime >= self.due.tick;
-        if ticks {
-            self.due.tick = now.uptime + timing::TICK;
-            self.tick();
-        }
-        if now.uptime >= self.due.beat {
-            self.due.beat = now.uptime + timing::BEAT;
-            self.beat();
-        }
+        let ticks = self.run_timers();
         self.release_calls();
         // A few rounds see most local exchanges through. More would keep the driver waiting.
         for _ in 0..4 {
@@ -270,6 +282,11 @@ impl Node {
     fn receive(&mut self, frame: Frame) {
         let (from, now) = (frame.from, self.host.uptime);
         self.router.heard(now, from);
+        self.relay.heard(now, from);
+        if frame.has_work() {
+            self.stir();
+        }
+        let is_for_us = self.post.is_for_this_life(&frame);
         if self.post.has_restarted(&frame) {
             self.with_each(|replica, _| replica.forget_member(from));
         }
@@ -295,14 +312,58 @@ impl Node {
             frame.transfers.into_iter().for_each(|(id, step)| self.transfer_step(from, id, step));
         }
         for call in frame.calls {
-            self.call(Caller { origin: Origin::Node(from), id: call.id }, call.request);
+            self.take_peers_call(from, frame.life, is_for_us, call);
         }
-        frame.replies.into_iter().for_each(|reply| self.router.receive(now, from, reply));
+        frame.replies.into_iter().for_each(|reply| self.take_reply(from, reply));
+    }
+
+    /// Returns whether it ticked.
+    fn run_timers(&mut self) -> bool {
+        let now = self.host.uptime;
+        let is_tick = now >= self.due.tick;
+        if is_tick {
+            self.due.tick = now + timing::TICK;
+            self.tick();
+        }
+        if now >= self.due.beat {
+            self.due.beat = now + timing::BEAT;
+            self.beat();
+        }
+        if is_tick && self.is_idle() {
+            self.due.beat = self.due.beat.min(self.next_common_beat());
+            self.due.tick = self.due.beat;
+        }
+        is_tick
+    }
+
+    /// Idle nodes beat together, when their clocks show a whole number of beats, so that each wakes
+    /// once for all its peers' pulses.
+    fn next_common_beat(&self) -> Uptime {
+        let beat = timing::BEAT.as_nanos() as u64;
+        let middle = self.reading.map_or(0, |clock| clock.earliest.0.midpoint(clock.latest.0));
+        let left = Duration::from_nanos(beat - middle % beat);
+        // It may have woken a little early for this one.
+        self.host.uptime + if left < timing::TICK { timing::BEAT } else { left }
+    }
+
+    /// Notes that there is work, whose timers may need every tick.
+    fn stir(&mut self) {
+        self.due.rest = self.host.uptime + IDLE_AFTER;
+        self.due.tick = self.due.tick.min(self.host.uptime + timing::TICK);
+    }
+
+    /// Whether one tick for each beat will do. That can make a timer late, and never unsafe.
+    fn is_idle(&self) -> bool {
+        let is_led = |replica: &Replica| replica.leaderless_for(&self.host) < timing::BEAT * 3;
+        self.host.uptime >= self.due.rest
+            && self.router.pending() == 0
+            && self.replicas.iter().all(is_led)
     }
 
     fn tick(&mut self) {
         self.with_each(Replica::tick);
         self.router.tick(self.host.uptime);
+        self.tick_relay();
         self.tick_directory();
         self.tick_snapshots();
         self.tick_merges();
@@ -362,7 +423,7 @@ impl Node {
         let Actions { log, sync, .. } = &self.host.out;
         let can_wait =
             !sync && log.iter().all(|(_, write)| matches!(write, LogWrite::HardState(_)));
-        if log.is_empty() || (can_wait && !ticks) {
+        if can_wait && (log.is_empty() || !ticks) {
             return None;
         }
         let (number, sync) = (self.host.log_batch, mem::take(&mut self.host.out.sync));

@@ -50,7 +50,7 @@ pub mod timing;
 
 pub use group::Standing;
 pub use host::{Actions, Event, Host, LogPressure, TenureId};
-pub use message::{Beat, RaftMessage, Renewal, Stance, Support};
+pub use message::{Beat, RaftMessage, Renewal, Stance, Support, Times};
 pub use quorum::Disk;
 pub use replica::Replica;
 pub use state::{Child, Command, RangeState, Remains};

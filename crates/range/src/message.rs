@@ -18,7 +18,7 @@ pub struct Renewal {
 }
 
 /// A leader's heartbeat for one range.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Beat {
     /// The range.
     pub range: RangeId,
@@ -35,8 +35,28 @@ pub struct Beat {
     pub(crate) safe: Safe,
 }
 
+/// All that changes from one [`Beat`] of an idle range to the next.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Times {
+    proven: Timestamp,
+    safe: Timestamp,
+}
+
+impl Beat {
+    /// Takes its times out, and leaves zeros, which claim nothing.
+    pub fn take_times(&mut self) -> Times {
+        let [proven, safe] = [&mut self.proven, &mut self.safe.time].map(std::mem::take);
+        Times { proven, safe }
+    }
+
+    /// Puts them back.
+    pub fn with_times(self, Times { proven, safe }: Times) -> Self {
+        Self { proven, safe: Safe { time: safe, ..self.safe }, ..self }
+    }
+}
+
 /// The answer to a [`Beat`].
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Support {
     /// The range.
     pub range: RangeId,
@@ -52,7 +72,7 @@ impl Support {
 }
 
 /// What a follower makes of a beat.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Stance {
     /// It makes the promise.
     Follows(Follower),
@@ -63,7 +83,7 @@ pub enum Stance {
 }
 
 /// A follower's account of itself.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Follower {
     /// The highest timestamp that it promised in any earlier term.
     pub(crate) promised_before: Timestamp,

@@ -1,6 +1,8 @@
 //! Quorums that forgetful members cannot spoil.
 
 use serde::{Deserialize, Serialize};
+use std::cmp::Reverse;
+
 use tally_types::{Descriptor, NodeId};
 
 /// What a node could tell about its disk when it started.
@@ -50,10 +52,15 @@ pub(crate) fn agreed<T: Ord + Copy>(
     descriptor: &Descriptor,
     reached: impl Fn(NodeId) -> Option<(T, Voice)>,
 ) -> Option<T> {
-    let values = descriptor.members().filter_map(&reached).map(|(value, _)| value);
-    let at_least =
-        |node, bar| reached(node).and_then(|(value, voice)| (value >= bar).then_some(voice));
-    values.filter(|bar| is_sound(descriptor, |node| at_least(node, *bar))).max()
+    let mut members: Vec<_> =
+        descriptor.members().filter_map(|node| Some((node, reached(node)?))).collect();
+    members.sort_unstable_by_key(|(_, (value, _))| Reverse(*value));
+    let at_least = |node, bar| {
+        let (_, (value, voice)) = members.iter().find(|(member, _)| *member == node)?;
+        (*value >= bar).then_some(*voice)
+    };
+    let mut bars = members.iter().map(|(_, (value, _))| *value);
+    bars.find(|bar| is_sound(descriptor, |node| at_least(node, *bar)))
 }
 
 #[cfg(test)]

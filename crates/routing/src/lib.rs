@@ -10,6 +10,13 @@
 //! redirect, which carries better routes, and the request goes on at once. Routes are replaced
 //! only by newer ones, so two stale nodes cannot bounce a request between them.
 //!
+//! # In a large cluster
+//!
+//! If every caller sent to every leaseholder, packets would carry less and less as nodes were
+//! added. Given [`Relays`], a request's first copy goes to the range's replica in the caller's own
+//! zone, which passes it on in a frame that it was sending anyway. A caller then talks to one zone
+//! only. If anything goes wrong the next copy goes directly, and that relay is avoided for a while.
+//!
 //! # When there is nowhere to go
 //!
 //! If a range's leader is unknown, silent, or denies it, the range's requests wait together in a
@@ -31,15 +38,16 @@
 //! `OutcomeUnknown`. Every other failure means that each copy was turned away. Because probes are
 //! reads and suspects get no writes, a range that has lost its majority mostly gives the latter.
 //!
-//! Left out: a bound on the number of pending requests, which is for the caller to keep; and any
-//! preference for near replicas, beyond the caller's own node.
+//! Left out: a bound on the number of pending requests, which is for the caller to keep.
 
 mod backoff;
 mod peers;
 mod pending;
+mod relays;
 mod router;
 mod routes;
 mod search;
 
+pub use relays::{RELAY_ABOVE, Relays};
 pub use router::{Counters, Router, tag_of};
 pub use routes::Routes;

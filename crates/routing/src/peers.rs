@@ -10,6 +10,11 @@ const QUIET: Duration = Duration::from_millis(150);
 /// last reply, keeps a router that was itself paused from suspecting everyone when it wakes.
 const PATIENCE: Duration = Duration::from_millis(450);
 
+/// A relay that owes replies gets no more calls after this much silence.
+const PROMPT: Duration = Duration::from_millis(50);
+/// A relay that has failed a call gets none for this long.
+const SHUNNED: Duration = Duration::from_secs(1);
+
 #[derive(Debug, Default)]
 struct Peer {
     /// Calls that it has not answered.
@@ -21,12 +26,15 @@ struct Peer {
     suspected: bool,
     /// A call went elsewhere because of the suspicion, so it is worth finding out if that holds.
     missed: bool,
+    shunned_until: Uptime,
 }
 
 /// What a tick found.
 #[derive(Debug, Default)]
 pub(crate) struct Findings {
     pub to_ping: Vec<NodeId>,
+    /// Those of them that have not answered the last ping.
+    pub overdue: Vec<NodeId>,
     pub newly_suspected: Vec<NodeId>,
 }
 
@@ -58,7 +66,8 @@ impl Peers {
 
     pub fn heard(&mut self, now: Uptime, node: NodeId) {
         let peer = self.peer(node);
-        *peer = Peer { owed: peer.owed, quiet_since: now, ..Peer::default() };
+        let Peer { owed, shunned_until, .. } = *peer;
+        *peer = Peer { owed, shunned_until, quiet_since: now, ..Peer::default() };
     }
 
     /// Returns whether the node owes replies.
@@ -75,6 +84,18 @@ impl Peers {
         !peer.suspected
     }
 
+    /// Whether a call that could do without `node` should go through it.
+    pub fn relays_well(&mut self, now: Uptime, node: NodeId) -> bool {
+        let peer = self.peer(node);
+        let is_prompt =
+            peer.owed == 0 || (peer.pinged.is_none() && now - peer.quiet_since < PROMPT);
+        is_prompt && now >= peer.shunned_until && self.usable(node)
+    }
+
+    pub fn shun(&mut self, now: Uptime, relay: NodeId) {
+        self.peer(relay).shunned_until = now + SHUNNED;
+    }
+
     /// The first usable node of `nodes`, going round from the one at `turn`.
     pub fn pick(&mut self, nodes: &[NodeId], turn: u64) -> Option<NodeId> {
         let (before, after) = nodes.split_at(turn.checked_rem(nodes.len() as u64)? as usize);
@@ -89,7 +110,9 @@ impl Peers {
             }
             if (peer.owed > 0 || peer.missed) && now - peer.quiet_since >= QUIET {
                 (peer.quiet_since, peer.missed) = (now, false);
-                peer.pinged.get_or_insert(now);
+                if *peer.pinged.get_or_insert(now) < now && peer.owed > 0 {
+                    findings.overdue.push(node);
+                }
                 findings.to_ping.push(node);
             }
         }

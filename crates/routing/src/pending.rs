@@ -41,6 +41,8 @@ pub(crate) struct Pending<T> {
     pub place: Place,
     /// How many copies have been sent.
     pub copies: u32,
+    /// The newest went through a relay.
+    pub relayed: bool,
     /// A copy's fate is unknown.
     pub in_doubt: bool,
     /// A node has refused because of its clock.
@@ -59,6 +61,22 @@ impl<T> Pending<T> {
             Request::Scan { .. } => RESEND_AFTER * self.copies.clamp(1, 5),
             _ => RESEND_AFTER,
         }
+    }
+
+    /// Whether the next copy may go through a relay. Requests that are few gain nothing by it.
+    pub fn suits_relay(&self) -> bool {
+        use Request::{Commit, Find, History, Prepare, Read, Resolve, Write};
+        let is_plentiful = matches!(
+            self.request,
+            Commit(_)
+                | Find(_)
+                | Write(_)
+                | Read { .. }
+                | History { .. }
+                | Prepare { .. }
+                | Resolve { .. }
+        );
+        self.copies == 0 && is_plentiful
     }
 
     /// A replica to try before the leader, or for want of one. Once each has had its turn the

@@ -23,7 +23,9 @@ const IN_FLIGHT: usize = 1 << 17;
 pub fn start(config: &Config, peers: Arc<Peers>, sessions: Arc<Sessions>) -> Client {
     let me = NodeId(config.id);
     let seeds = config.seed_ids().into_iter().filter(|seed| *seed != me).chain([me]).collect();
-    let settings = Settings { seeds, home: Some(me), max_in_flight: IN_FLIGHT, credentials: None };
+    let (home, zone, relay_above) = (Some(me), Some(config.zone), config.relay_above);
+    let settings =
+        Settings { seeds, home, zone, relay_above, max_in_flight: IN_FLIGHT, credentials: None };
     Client::start(settings, |gateway| Links {
         link: Link { me, peers, sessions, gateway },
         queues: Map::default(),
@@ -40,6 +42,9 @@ impl Transport for Links {
         let queue = self.queues.entry(node).or_insert_with(|| {
             let (sender, queue) = mpsc::channel(QUEUE);
             tokio::spawn(self.link.clone().carry(node, queue));
+            // A gateway that calls a new node may be in a cluster that has grown.
+            let members = self.link.peers.members();
+            self.link.gateway.set_zones(members.iter().map(|it| (it.id, it.zone)).collect());
             sender
         });
         let _ = queue.try_send(Sent::now(calls));

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use tally_directory::Policy;
 use tally_node::{Config, Limits};
+use tally_routing::Relays;
 use tally_types::{Member, NodeId};
 
 use crate::{Dice, ms};
@@ -25,6 +26,8 @@ pub struct Layout {
     pub send_every: Duration,
     /// How long users' keys keep their old versions.
     pub retention: Duration,
+    /// Whether calls go through relays, as they do in a large cluster.
+    pub relays: bool,
     /// Every node's limits.
     pub limits: Limits,
     /// The directory's thresholds.
@@ -42,6 +45,7 @@ impl Layout {
             jitter: ms(1) / 10,
             send_every: Duration::ZERO,
             retention: Duration::from_secs(3600),
+            relays: false,
             limits: Limits::default(),
             policy: Policy { automatic: false, ..Policy::default() },
         }
@@ -79,6 +83,7 @@ impl Layout {
             latency: dice.pick(&[Duration::from_micros(50), ms(1), ms(1), ms(10)]),
             jitter: dice.pick(&[Duration::ZERO, ms(1) / 10, ms(3)]),
             send_every: ms(dice.pick(&[0, 0, 0, 4])),
+            relays: dice.chance(0.4),
             limits,
             policy,
             retention: ms(dice.pick(&[1000, 1000, 3000, 3_600_000])),
@@ -93,13 +98,28 @@ impl Layout {
         (1..=self.voters + self.spares).map(NodeId).collect()
     }
 
+    fn zone(&self, id: NodeId) -> u16 {
+        (id.0 - 1) % self.voters + 1
+    }
+
+    fn relay_above(&self) -> usize {
+        if self.relays { 0 } else { usize::MAX }
+    }
+
+    /// For a client in the zone of `node`.
+    pub(crate) fn relays_beside(&self, node: NodeId) -> Relays {
+        let zones = self.nodes().into_iter().map(|id| (id, self.zone(id)));
+        Relays::new(self.zone(node), zones, self.relay_above())
+    }
+
     pub(crate) fn config(&self, id: NodeId) -> Config {
-        let (zone, [peer, grpc, http]) = ((id.0 - 1) % self.voters + 1, Default::default());
+        let (zone, [peer, grpc, http]) = (self.zone(id), Default::default());
         let member = Member { id, zone, cores: 1, peer, grpc, http };
         let (limits, policy) = (self.limits, self.policy.clone());
         Config {
             send_every: self.send_every,
             retention: self.retention,
+            relay_above: self.relay_above(),
             limits,
             policy,
             ..Config::new(member, self.nodes(), 0)

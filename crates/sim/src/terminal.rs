@@ -20,7 +20,7 @@ use futures::{
 };
 use tally_client::{Cluster, Runtime, Via};
 use tally_node::ClientId;
-use tally_routing::Router;
+use tally_routing::{Relays, Router};
 use tally_types::{Call, Failure, NodeId, Reply, Request, Response, Timestamp, Uptime};
 
 use crate::{Dice, agenda::Agenda, world::Event};
@@ -136,9 +136,16 @@ fn uptime(time: Timestamp) -> Uptime {
 }
 
 impl Terminals {
-    pub fn add(&mut self, seeds: Vec<NodeId>, beside: Option<NodeId>, seed: u64) -> Terminal {
+    pub fn add(
+        &mut self,
+        seeds: Vec<NodeId>,
+        beside: Option<NodeId>,
+        relays: Relays,
+        seed: u64,
+    ) -> Terminal {
         self.counter.borrow_mut().dice.get_or_insert_with(|| Dice::new(!seed));
-        let router = Router::new(seeds, beside, seed);
+        let mut router = Router::new(seeds, beside, seed);
+        router.set_relays(relays);
         self.seats.push(Seat { router, beside, connected: BTreeMap::new() });
         let (counter, spawner) = (self.counter.clone(), self.tasks.spawner());
         Terminal { number: self.seats.len() - 1, timeout: None, counter, spawner }

@@ -61,6 +61,7 @@ pub struct World {
     /// Set it to collect copies of the messages that are encoded.
     pub wiretap: Option<Vec<Vec<u8>>>,
     pub(crate) meter: Option<Meter>,
+    layout: Layout,
     agenda: Agenda<Event>,
     terminals: Terminals,
     dice: Dice,
@@ -106,6 +107,7 @@ impl World {
             history: Rc::default(),
             watch: Watch::default(),
             wiretap: None,
+            layout: layout.clone(),
             meter: None,
             agenda: Agenda::new(DAWN),
             terminals: Terminals::default(),
@@ -136,7 +138,8 @@ impl World {
 
     /// A new client, with no routes. One that is `beside` a node is cut off when that node is.
     pub fn teller(&mut self, beside: Option<NodeId>) -> Teller {
-        let terminal = self.terminals.add(self.nodes(), beside, self.dice.seed());
+        let relays = self.layout.relays_beside(beside.unwrap_or(NodeId(2)));
+        let terminal = self.terminals.add(self.nodes(), beside, relays, self.dice.seed());
         Teller { client: Client::over(terminal), history: self.history.clone() }
     }
 

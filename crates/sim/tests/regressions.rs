@@ -241,3 +241,20 @@ fn a_node_that_has_just_left_a_range_gets_no_vote_before_it_has_a_new_replica() 
     assert_eq!(scene.status(N3).unwrap().counters.snapshots, 1);
     scene.verify();
 }
+
+#[test]
+fn leases_stay_put_when_every_disk_is_slow() {
+    let mut scene = Scene::new(&Layout::plain(5), &[(10, 2), (20, 3)]);
+    for node in scene.nodes() {
+        scene.machine(node).pace.log = ms(450);
+    }
+    scene.kill(NodeId(2));
+    scene.run_for(ms(15_000));
+    let holders = |scene: &Scene| [10, 20].map(|account| scene.leaseholder(account));
+    let settled = holders(&scene);
+    assert!(settled.iter().all(Option::is_some));
+    for _ in 0..300 {
+        scene.run_for(ms(100));
+        assert_eq!(holders(&scene), settled);
+    }
+}

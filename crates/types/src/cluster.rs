@@ -4,7 +4,7 @@ use std::{fmt, sync::Arc, time::Duration};
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Activity, Descriptor, Position, RangeId, RangeStatus, Route};
+use crate::{Activity, Descriptor, Position, RangeId, RangeStatus, Route, Timestamp};
 
 /// Names a node, from 1 to [`NodeId::LIMIT`] - 1. A node keeps its id when its disk is replaced.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -69,6 +69,10 @@ pub struct Report {
     pub health: Health,
     /// The ranges whose lease it holds.
     pub leases: Vec<RangeStatus>,
+    /// Numbers that list. It changes whenever the list does, apart from the ends of the leases.
+    pub edition: u64,
+    /// Set in place of the list, if the directory has this edition: when the first lease now ends.
+    pub renewed: Option<Timestamp>,
     /// Replicas that have heard from no leader for a while, and may have been left behind.
     pub strays: Vec<Arc<Descriptor>>,
     /// It started on an empty or restored disk, and has yet to get back all that it should hold.

@@ -7,7 +7,7 @@ use std::{sync::Arc, time::Duration};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Attempt, Briefing, DirectoryRequest, Head, Interval, Key, NodeStatus, Op, Position,
+    Attempt, Briefing, DirectoryRequest, Head, Interval, Key, NodeId, NodeStatus, Op, Position,
     RangeStatus, Record, Refusal, Reshape, Route, Span, Timestamp, Transaction, Value, Verdict,
     Version, Vote, is_collected,
 };
@@ -19,6 +19,15 @@ pub struct Call {
     pub id: u64,
     /// What is asked.
     pub request: Request,
+    /// The leaseholder to pass it on to, if the receiver is only to relay it.
+    pub onward: Option<NodeId>,
+}
+
+impl Call {
+    /// A call for the node that it is sent to.
+    pub fn new(id: u64, request: Request) -> Self {
+        Self { id, request, onward: None }
+    }
 }
 
 /// The answer to a [`Call`]. Replies come in any order, and a node that fails may send none.

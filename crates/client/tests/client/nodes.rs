@@ -39,7 +39,7 @@ impl Nodes {
     /// A read's timestamp is the id of the node that served it.
     pub fn answer(&self, node: NodeId, calls: Vec<Call>) -> Vec<Reply> {
         let routes = self.0.lock();
-        let answer = |Call { id, request }| {
+        let answer = |Call { id, request, .. }| {
             let (key, at) = Request::target(&request);
             let route = routes.find(key, at).expect("the routes leave no gap");
             let result = match request {

@@ -3,7 +3,8 @@
 use std::{collections::BTreeMap, time::Duration};
 
 use tally_types::{
-    Briefing, DirectoryRequest, NodeId, NodeStatus, Rejection, Report, Response, Uptime,
+    Briefing, DirectoryRequest, NodeId, NodeStatus, RangeStatus, Rejection, Report, Response,
+    Uptime,
 };
 
 use super::Keeper;
@@ -15,7 +16,8 @@ const QUESTIONS_LIMIT: usize = 16_384;
 
 impl<C: Copy> Keeper<C> {
     pub(super) fn hear(&mut self, now: Uptime, report: Report) -> Result<Response, Rejection> {
-        let Report { member, health, leases, strays, recovering, members_digest } = report;
+        let Report { member, health, leases, edition, renewed, strays, recovering, members_digest } =
+            report;
         let node = member.id;
         if !(1..NodeId::LIMIT).contains(&member.id.0) {
             return Err(Rejection::Invalid(format!("{} is not a valid node id", member.id)));
@@ -24,8 +26,16 @@ impl<C: Copy> Keeper<C> {
         if self.roster.describe(&member) {
             self.store.put(Fact::Member(member));
         }
+        let known = &mut self.roster.meet(node).leases;
+        if renewed.is_none() {
+            *known = Some((edition, leases));
+        }
+        let Some((_, leases)) = known.as_ref().filter(|(known, _)| *known == edition) else {
+            return Err(Rejection::Invalid("the leases must be listed in full".into()));
+        };
         for status in leases {
-            self.atlas.hear(now, status);
+            let lease_expires = renewed.unwrap_or(status.lease_expires);
+            self.atlas.hear(now, RangeStatus { lease_expires, ..status.clone() });
         }
 
         // Until the rows are read the list lacks members, and the node's own is better.

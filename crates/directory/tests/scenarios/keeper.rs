@@ -39,6 +39,8 @@ fn report(toy: &mut Toy, edit: impl FnOnce(&mut Report)) -> Briefing {
         member,
         health,
         leases: vec![],
+        edition: 0,
+        renewed: None,
         strays: vec![],
         recovering: false,
         members_digest: 0,

@@ -122,7 +122,7 @@ impl Node {
     }
 
     /// Whether other nodes' prepares alone keep it busy. Refusing them is how their clients learn.
-    fn is_swamped(&self) -> bool {
+    pub(super) fn is_swamped(&self) -> bool {
         self.calls.busy_since.is_some_and(|since| self.host.uptime - since > SWAMPED_AFTER)
     }
 
@@ -228,7 +228,7 @@ impl Node {
         }
     }
 
-    fn deliver(&mut self, origin: Origin, reply: Reply) {
+    pub(super) fn deliver(&mut self, origin: Origin, reply: Reply) {
         match origin {
             Origin::Client(client) => {
                 self.calls.replies.entry(ClientId(client)).or_default().push(reply)

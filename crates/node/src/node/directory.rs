@@ -4,13 +4,15 @@ use std::time::Duration;
 
 use tally_directory::{Keeper, Task};
 use tally_range::{Disk, Replica, TenureId};
+use tally_routing::Relays;
 use tally_txn::Caller;
 use tally_types::{
-    DirectoryRequest, Failure, Health, Interval, Member, RangeId, Rejection, Report, Request,
-    Response, Route, Timestamp, Uptime, probe::reached,
+    DirectoryRequest, Failure, Health, Interval, Member, RangeId, RangeStatus, Rejection, Report,
+    Request, Response, Route, Timestamp, Uptime, probe::reached,
 };
 
 use super::{Node, calls::Errand};
+use crate::Config;
 
 const REPORT_EVERY: Duration = Duration::from_secs(1);
 /// The least time between reports, when ranges are changing.
@@ -25,6 +27,9 @@ pub(super) struct Directory {
     reported: Uptime,
     reporting: bool,
     has_news: bool,
+    /// The leases that were last listed in full, with their edition, and whether that was answered.
+    listed: (u64, Vec<RangeStatus>),
+    is_listed: bool,
     /// The node has held, confirmed, every range that the directory expects of it.
     recovered: bool,
     /// The digest of the last list of members, once there has been a briefing.
@@ -33,8 +38,27 @@ pub(super) struct Directory {
 }
 
 impl Directory {
+    /// Editions count up from `life`, which differs between runs.
+    pub fn new(life: u64) -> Self {
+        Self { listed: (life, Vec::new()), ..Self::default() }
+    }
+
     pub fn report_soon(&mut self) {
         self.has_news = true;
+    }
+
+    /// What a report says of `leases`. An idle node's list is left out, so its size does not matter.
+    fn list(&mut self, leases: Vec<RangeStatus>) -> (Vec<RangeStatus>, u64, Option<Timestamp>) {
+        let (edition, listed) = &mut self.listed;
+        let alike = |(a, b): (&RangeStatus, &RangeStatus)| {
+            (&a.route, &a.size, &a.load) == (&b.route, &b.size, &b.load)
+        };
+        if self.is_listed && leases.len() == listed.len() && leases.iter().zip(&*listed).all(alike)
+        {
+            return (Vec::new(), *edition, leases.iter().map(|lease| lease.lease_expires).min());
+        }
+        (*edition, *listed) = (edition.wrapping_add(1), leases.clone());
+        (leases, *edition, None)
     }
 
     pub fn was_reached(&self) -> bool {
@@ -107,6 +131,8 @@ impl Node {
         }
         (self.directory.reported, self.directory.reporting, self.directory.has_news) =
             (now, true, false);
+        let (leases, edition, renewed) =
+            self.directory.list(self.replicas.iter().filter_map(Replica::status).collect());
         let strays = self.replicas.iter().filter(|replica| self.is_stray(replica));
         let report = Report {
             member: self.config.member.clone(),
@@ -115,7 +141,9 @@ impl Node {
                 fit: self.host.wants_leases(),
                 activity: self.activity(),
             },
-            leases: self.replicas.iter().filter_map(Replica::status).collect(),
+            leases,
+            edition,
+            renewed,
             strays: strays.map(|replica| replica.descriptor().clone()).collect(),
             recovering: self.is_recovering(),
             members_digest: members_digest.unwrap_or(0),
@@ -127,6 +155,10 @@ impl Node {
 
     pub(super) fn briefed(&mut self, result: Result<Response, Failure>, strays: Vec<RangeId>) {
         self.directory.reporting = false;
+        self.directory.is_listed = result.is_ok();
+        if matches!(result, Err(Failure::Invalid(_))) {
+            return self.directory.report_soon();
+        }
         let Ok(Response::Briefing(briefing)) = result else {
             // The directory cannot speak for its own range.
             return self.rescue(RangeId::DIRECTORY);
@@ -137,6 +169,9 @@ impl Node {
             briefing.expected.is_some_and(|ranges| ranges.iter().all(is_back));
         if let Some(members) = briefing.members {
             self.router.set_seeds(members.iter().map(|member| member.id).collect());
+            let zones = members.iter().map(|member| (member.id, member.zone));
+            let Config { member, relay_above, .. } = &self.config;
+            self.router.set_relays(Relays::new(member.zone, zones, *relay_above));
             self.directory.members = Some(members);
         }
         for route in briefing.routes {

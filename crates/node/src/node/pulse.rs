@@ -1,18 +1,55 @@
 //! The exchange with each peer, ten times a second, that renews leases and compares clocks.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{collections::BTreeMap, iter::repeat_n, time::Duration};
 
 use tally_range::{Beat, LogPressure, Renewal, Support, timing};
 use tally_storage::Query;
-use tally_types::{NodeId, RangeId, probe::reached};
+use tally_types::{Map, NodeId, RangeId, probe::reached};
 
 use super::{MOST_BACKLOG, Node, queries::Job};
-use crate::frame::{Echo, Pulse, Vitals};
+use crate::{
+    frame::{Echo, Pulse, Vitals},
+    listing::Exchange,
+};
 
 /// A changing range's size is estimated this often.
 const MEASURE_EVERY: Duration = Duration::from_secs(3);
 /// Rows evicted at one beat, which keeps the pause short, unless that is not keeping up.
 const EVICTIONS: usize = 20_000;
+
+/// The lists that the node trades with each peer: as a leader, and as a follower.
+#[derive(Debug)]
+pub(super) struct Pulses {
+    life: u64,
+    leading: Map<NodeId, Exchange<Beat, Support>>,
+    following: Map<NodeId, Exchange<Support, Beat>>,
+}
+
+impl Pulses {
+    pub fn new(life: u64) -> Self {
+        Self { life, leading: Map::default(), following: Map::default() }
+    }
+
+    fn leading(&mut self, peer: NodeId) -> &mut Exchange<Beat, Support> {
+        self.leading.entry(peer).or_insert_with(|| Exchange::new(self.life))
+    }
+
+    fn following(&mut self, peer: NodeId) -> &mut Exchange<Support, Beat> {
+        self.following.entry(peer).or_insert_with(|| Exchange::new(self.life))
+    }
+
+    fn pack(&mut self, peer: NodeId, renewal: Renewal, mut beats: Vec<Beat>) -> Pulse {
+        let times: Vec<_> = beats.iter_mut().map(Beat::take_times).collect();
+        let times = times.chunk_by(|a, b| a == b).map(|run| (run.len() as u32, run[0])).collect();
+        Pulse { renewal, beats: self.leading(peer).send(beats), times }
+    }
+
+    fn unpack(&mut self, peer: NodeId, Pulse { beats, times, .. }: Pulse) -> Vec<Beat> {
+        let times = times.into_iter().flat_map(|(count, times)| repeat_n(times, count as usize));
+        let beats = self.following(peer).receive(beats);
+        beats.into_iter().zip(times).map(|(beat, times)| beat.with_times(times)).collect()
+    }
+}
 
 impl Node {
     pub(super) fn beat(&mut self) {
@@ -22,6 +59,7 @@ impl Node {
             self.host.behind = now;
         }
         self.monitor.review(self.vitals(), self.log.stalled(now), now);
+        self.host.out.sync |= self.monitor.review_disk(self.log.take_slowest(), now);
 
         let log_bytes: u64 = self.replicas.iter().map(|replica| replica.log_bytes()).sum();
         self.host.log_pressure = match log_bytes / self.config.limits.log_bytes.max(1) {
@@ -61,11 +99,12 @@ impl Node {
             }
         }
         for (peer, beats) in beats {
-            self.post.to(peer).pulses.push(Pulse { renewal, beats });
+            self.post.to(peer).pulses.push(self.pulses.pack(peer, renewal, beats));
         }
     }
 
-    pub(super) fn feel_pulse(&mut self, from: NodeId, Pulse { renewal, mut beats }: Pulse) {
+    pub(super) fn feel_pulse(&mut self, from: NodeId, pulse: Pulse) {
+        let (renewal, mut beats) = (pulse.renewal, self.pulses.unpack(from, pulse));
         // A restart assumes that no promise reached further than this.
         let furthest = timing::longest_promise(self.config.epsilon_limit);
         let clock = self.monitor.believed(self.reading);
@@ -85,13 +124,18 @@ impl Node {
                 Support::missing(beat)
             })
         });
-        let echo = Echo { renewal, supports: supports.collect(), vitals: self.vitals() };
+        let supports = supports.collect();
+        let echo = Echo {
+            renewal,
+            supports: self.pulses.following(from).send(supports),
+            vitals: self.vitals(),
+        };
         self.post.to(from).echoes.push(echo);
     }
 
     pub(super) fn hear_echo(&mut self, from: NodeId, Echo { renewal, supports, vitals }: Echo) {
         self.monitor.hear(from, renewal, vitals, self.reading, self.host.uptime);
-        for support in supports {
+        for support in self.pulses.leading(from).receive(supports) {
             self.with(support.range, |replica, host| {
                 replica.supported(from, renewal, support, host)
             });

@@ -14,7 +14,7 @@ use tally_types::{
 };
 
 use crate::{
-    Routes,
+    Relays, Routes,
     backoff::backoff,
     peers::Peers,
     pending::{Owner, Pending, Place, RESEND_AFTER},
@@ -73,6 +73,7 @@ impl std::ops::AddAssign for Counters {
 pub struct Router<T> {
     seeds: Vec<NodeId>,
     home: Option<NodeId>,
+    relays: Relays,
     rng: Xoshiro256PlusPlus,
     serial: u64,
     routes: Routes,
@@ -103,6 +104,7 @@ impl<T> Router<T> {
         Self {
             seeds,
             home,
+            relays: Relays::default(),
             serial: rng.random::<u64>() >> COPY_BITS,
             rng,
             routes: Routes::new(),
@@ -180,14 +182,18 @@ impl<T> Router<T> {
     /// Notes that the connection to a node broke or was refused, and moves its calls elsewhere.
     pub fn disconnected(&mut self, now: Uptime, node: NodeId) {
         if self.peers.suspect(node) {
-            let owed = self.select(|p| matches!(p.place, Place::Sent { to, .. } if to == node));
-            owed.into_iter().for_each(|serial| self.unanswered(now, serial));
+            self.recall(now, node, |_| true);
         }
     }
 
     /// Replaces the nodes that are asked when there is no route.
     pub fn set_seeds(&mut self, seeds: Vec<NodeId>) {
         self.seeds = seeds;
+    }
+
+    /// Replaces the order in which replicas are chosen as relays.
+    pub fn set_relays(&mut self, relays: Relays) {
+        self.relays = relays;
     }
 
     /// Takes a route from elsewhere. Requests that waited for it go on by the next tick.
@@ -206,7 +212,10 @@ impl<T> Router<T> {
         let findings = self.peers.tick(now);
         for node in findings.to_ping {
             let id = self.next_serial() << COPY_BITS;
-            self.calls.push((node, Call { id, request: Request::Ping }));
+            self.calls.push((node, Call::new(id, Request::Ping)));
+        }
+        for node in findings.overdue {
+            self.recall(now, node, |pending| pending.relayed);
         }
         for node in findings.newly_suspected {
             self.disconnected(now, node);
@@ -262,6 +271,7 @@ impl<T> Router<T> {
             only,
             place: Place::Sleeping,
             copies: 0,
+            relayed: false,
             in_doubt: false,
             clock_uncertain: false,
         };
@@ -275,11 +285,11 @@ impl<T> Router<T> {
         if now >= pending.deadline {
             return self.expire(now, serial);
         }
-        let (node, edition) = if let Some(node) = pending.only {
+        let (node, onward, edition) = if let Some(node) = pending.only {
             if !self.peers.usable(node) {
                 return self.sleep(now, serial);
             }
-            (node, None)
+            (node, None, None)
         } else {
             let (key, at) = pending.request.target();
             let Some(route) = self.routes.find(key, at) else {
@@ -293,12 +303,20 @@ impl<T> Router<T> {
             let Some(node) = follower.or(leader) else {
                 return self.wait(now, serial, Sought::Leader(edition.range), Some(edition));
             };
-            (node, Some(edition))
+            let relay = (follower.is_none() && pending.suits_relay()).then(|| {
+                let fit = |voter| voter == node || self.peers.relays_well(now, voter);
+                self.relays.nearest(&route.descriptor.voters, fit)
+            });
+            match relay.flatten().filter(|relay| *relay != node && Some(*relay) != self.home) {
+                Some(relay) => (relay, Some(node), Some(edition)),
+                None => (node, None, Some(edition)),
+            }
         };
 
         pending.copies += 1;
+        pending.relayed = onward.is_some();
         let id = call_id(serial, pending.copies);
-        self.calls.push((node, Call { id, request: pending.request.clone() }));
+        self.calls.push((node, Call { id, request: pending.request.clone(), onward }));
         pending.place = Place::Sent { to: node, at: now, edition };
         self.peers.sent(now, node);
         self.sweep_at = self.sweep_at.min(now + RESEND_AFTER);
@@ -339,6 +357,13 @@ impl<T> Router<T> {
         match rejection {
             Rejection::Invalid(reason) => self.finish(now, serial, Err(Failure::Invalid(reason))),
             Rejection::Denied(denial) => self.deny(now, serial, denial),
+            // It may be the relay's own trouble. The leaseholder will say if it is not.
+            Rejection::Overloaded | Rejection::Unavailable | Rejection::ClockUncertain
+                if pending.relayed =>
+            {
+                self.peers.shun(now, from);
+                self.dispatch(now, serial);
+            }
             Rejection::Overloaded if pending.may_have_written() => self.sleep(now, serial),
             Rejection::Overloaded => self.finish(now, serial, Err(Failure::Overloaded)),
             Rejection::Redirect(_) if pending.only.is_some() => {
@@ -379,6 +404,13 @@ impl<T> Router<T> {
         self.counters.redirects_by_rank[count.min(RANKS) - 1] += 1;
     }
 
+    /// Takes back the requests with `node` that pass `test`, and tries them again.
+    fn recall(&mut self, now: Uptime, node: NodeId, test: impl Fn(&Pending<T>) -> bool) {
+        let owed =
+            self.select(|p| matches!(p.place, Place::Sent { to, .. } if to == node) && test(p));
+        owed.into_iter().for_each(|serial| self.unanswered(now, serial));
+    }
+
     /// Gives up on the copy that is with a node, and tries again.
     fn unanswered(&mut self, now: Uptime, serial: u64) {
         let Some(pending) = self.pending.get_mut(&serial) else { return };
@@ -388,6 +420,9 @@ impl<T> Router<T> {
         }
         self.peers.settled(to);
         self.counters.resends += 1;
+        if pending.relayed {
+            self.peers.shun(now, to);
+        }
         (pending.place, pending.in_doubt) = (Place::Sleeping, true);
         self.dispatch(now, serial);
     }

@@ -3,4 +3,5 @@
 mod cache;
 mod failures;
 mod finding;
+mod relays;
 mod world;

@@ -179,7 +179,7 @@ impl World {
         }
     }
 
-    fn deliver(&mut self, node: NodeId, Call { id, request }: Call) {
+    fn deliver(&mut self, node: NodeId, Call { id, request, onward }: Call) {
         let light = matches!(request, Request::Ping | Request::Describe(_));
         let (delay, result) = match self.nodes[&node.0].mood.clone() {
             Mood::Frozen => return,
@@ -190,7 +190,7 @@ impl World {
                 (0, Err(Rejection::Unavailable))
             }
             Mood::Slow(delay) if !light => (delay, self.serve(node, &request)),
-            _ => (0, self.serve(node, &request)),
+            _ => (0, self.serve(onward.unwrap_or(node), &request)),
         };
         self.arriving.push((self.now + 2 + delay, node, Reply { id, result }));
     }

@@ -156,7 +156,7 @@ mod tests {
     use super::*;
 
     fn post(inbox: &Inbox, count: usize) -> Option<()> {
-        let calls = vec![Call { id: 0, request: Request::Ping }; count];
+        let calls = vec![Call::new(0, Request::Ping); count];
         inbox.post_calls(ClientId(1), calls).now_or_never()
     }
 

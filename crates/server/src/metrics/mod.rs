@@ -101,6 +101,7 @@ fn calls(page: &mut Page, Status { counters, timings, gated, .. }: &Status) {
     page.counter("outcomes", "Outcomes given out, repeats included.", counters.outcomes);
     page.counter("reads", "Read requests taken.", counters.reads);
     page.counter("redirects", "Calls sent elsewhere.", counters.redirects);
+    page.counter("relayed_calls", "Calls passed on to a leaseholder.", counters.relayed);
     page.counter("overloads", "Calls refused for overload.", counters.overloads);
     page.counter("lookups", "Look-ups answered as the directory.", counters.lookups);
     page.gauge("gated_replies", "Replies in commit wait.", *gated as f64);

@@ -44,7 +44,7 @@ impl TestNode {
     /// Sends numbered calls over a connection of their own, and waits for the far end to close it.
     async fn call(&self, to: &Self, ids: &[u64]) -> io::Result<()> {
         let (mut incoming, outgoing) = self.peers.dial(to.seed.id, Purpose::Calls).await?;
-        let calls = ids.iter().map(|&id| Sent::now(vec![Call { id, request: Request::Ping }]));
+        let calls = ids.iter().map(|&id| Sent::now(vec![Call::new(id, Request::Ping)]));
         outgoing.send_all(stream::iter(calls.collect::<Vec<_>>())).await?;
         incoming.next::<()>().await.unwrap_err();
         Ok(())
@@ -90,7 +90,7 @@ async fn the_wrong_cluster_or_node_is_refused_at_both_ends() {
     // One that carries on regardless.
     let mut socket = TcpStream::connect(&east.seed.address).await.unwrap();
     let mut bytes = west.peers.hello(Purpose::Calls);
-    codec::append(&vec![Call { id: 2, request: Request::Ping }], &mut bytes).unwrap();
+    codec::append(&vec![Call::new(2, Request::Ping)], &mut bytes).unwrap();
     socket.write_all(&bytes).await.unwrap();
     let _ = tokio::io::copy(&mut socket, &mut tokio::io::sink()).await;
     assert!(east.received().is_empty());

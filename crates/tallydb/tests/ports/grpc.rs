@@ -111,7 +111,7 @@ async fn a_routing_client_cannot_mint_money_or_hurt_the_node() {
     let key = tally_ledger::keys::account(AccountId(300));
     let mint =
         Request::Write(Box::new(Op { key, expect: Expect::Anything, action: Action::Add(1) }));
-    let calls = vec![Call { id: 1, request: mint }, Call { id: 2, request: Request::Ping }];
+    let calls = vec![Call::new(1, mint), Call::new(2, Request::Ping)];
     let (mut session, mut replies) = (converse(wire::encode(&calls)).await, Vec::<Reply>::new());
     while replies.len() < 2 {
         let batch = session.message().await.unwrap().unwrap();

@@ -206,6 +206,8 @@ impl Toy {
                 }
             };
             let report = Report {
+                edition: 0,
+                renewed: None,
                 member: node.member.clone(),
                 health: Health {
                     epsilon: Duration::from_millis(4),

@@ -1,0 +1,81 @@
+//! Lists that are sent again and again, and on an idle node never change.
+//!
+//! A list gets a number when it changes. Once the peer has said that it holds that number, the
+//! number is sent alone. It stands for exactly the same items, so losing, repeating or reordering
+//! messages can only cost the receiver a list, as losing the message would have.
+
+use serde::{Deserialize, Serialize};
+
+/// A list, as it travels.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Listing<T> {
+    edition: u64,
+    /// `None` if the receiver has them.
+    items: Option<Vec<T>>,
+    /// The edition of the receiver's own list that the sender holds.
+    holds: u64,
+}
+
+/// What one node keeps of a list that it sends to a peer, and of the one that it gets in return.
+#[derive(Debug)]
+pub(crate) struct Exchange<Sent, Got> {
+    sent: (u64, Vec<Sent>),
+    is_held: bool,
+    got: (u64, Vec<Got>),
+}
+
+impl<Sent: Clone + PartialEq, Got: Clone> Exchange<Sent, Got> {
+    /// Editions count up from `life`, which differs between runs.
+    pub fn new(life: u64) -> Self {
+        Self { sent: (life, Vec::new()), is_held: false, got: (0, Vec::new()) }
+    }
+
+    pub fn send(&mut self, items: Vec<Sent>) -> Listing<Sent> {
+        if items != self.sent.1 {
+            (self.sent, self.is_held) = ((self.sent.0.wrapping_add(1), items.clone()), false);
+        }
+        Listing { edition: self.sent.0, items: (!self.is_held).then_some(items), holds: self.got.0 }
+    }
+
+    /// Nothing, if the listing names an edition that is not here. The next one sent says so.
+    pub fn receive(&mut self, Listing { edition, items, holds }: Listing<Got>) -> Vec<Got> {
+        self.is_held = holds == self.sent.0;
+        if let Some(items) = items {
+            self.got = (edition, items);
+        }
+        if edition == self.got.0 { self.got.1.clone() } else { Vec::new() }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn round(asker: &mut Exchange<u8, u8>, answerer: &mut Exchange<u8, u8>) -> (bool, Vec<u8>) {
+        let listing = asker.send(vec![1, 2]);
+        let (in_full, got) = (listing.items.is_some(), answerer.receive(listing));
+        asker.receive(answerer.send(Vec::new()));
+        (in_full, got)
+    }
+
+    #[test]
+    fn a_list_is_sent_in_full_until_it_is_held_and_again_to_a_peer_that_has_forgotten_it() {
+        let (mut asker, mut answerer) = (Exchange::new(10), Exchange::new(20));
+        let _lost = asker.send(vec![1, 2]);
+        assert_eq!(round(&mut asker, &mut answerer), (true, vec![1, 2]));
+        assert_eq!(round(&mut asker, &mut answerer), (false, vec![1, 2]));
+
+        let mut restarted = Exchange::new(30);
+        assert_eq!(round(&mut asker, &mut restarted), (false, vec![]));
+        assert_eq!(round(&mut asker, &mut restarted), (true, vec![1, 2]));
+    }
+
+    #[test]
+    fn a_late_list_is_never_taken_for_a_newer_one() {
+        let (mut asker, mut answerer) = (Exchange::new(10), Exchange::new(20));
+        let late = asker.send(vec![9]);
+        round(&mut asker, &mut answerer);
+        assert_eq!(answerer.receive(late), [9]);
+        assert_eq!(round(&mut asker, &mut answerer), (false, vec![]));
+    }
+}

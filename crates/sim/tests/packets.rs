@@ -1,0 +1,85 @@
+//! What keeps a large cluster's packets few and small: relays, and idle ranges that say nothing.
+
+use tally_sim::{Layout, Scene, Weather, ms};
+use tally_types::NodeId;
+
+const ALICE: u64 = 10;
+const BOB: u64 = 20;
+/// The client is in this node's zone.
+const RELAY: NodeId = NodeId(2);
+
+fn relayed() -> Scene {
+    let mut scene =
+        Scene::new(&Layout { relays: true, ..Layout::plain(5) }, &[(ALICE, 3), (BOB, 4)]);
+    scene.run_for(ms(1500));
+    let count = |scene: &Scene| scene.status(RELAY).unwrap().counters.relayed;
+    let before = count(&scene);
+    scene.pay(ALICE, BOB, 1).result.unwrap();
+    assert_eq!(count(&scene), before + 1);
+    scene
+}
+
+/// Pays for a second, and checks that each payment was answered within `limit` milliseconds.
+#[track_caller]
+fn pays_within(scene: &mut Scene, limit: u64) {
+    for paid in scene.keep_paying(ALICE, BOB, 100, ms(10)) {
+        assert!(paid.result.is_ok() && paid.took < ms(limit), "{paid:?}");
+    }
+    assert_eq!(scene.balance(BOB), Scene::FUNDS + 101);
+}
+
+#[test]
+fn a_relay_that_dies_is_hardly_noticed() {
+    let mut scene = relayed();
+    scene.kill(RELAY);
+    pays_within(&mut scene, 25);
+    scene.start(RELAY);
+    scene.verify();
+}
+
+#[test]
+fn a_relay_that_freezes_or_loses_the_leaseholder_delays_calls_less_than_a_failover() {
+    let mut scene = relayed();
+    scene.pause(RELAY);
+    pays_within(&mut scene, 350);
+    scene.resume(RELAY);
+    scene.verify();
+
+    let mut scene = relayed();
+    scene.network.cut(&[RELAY], &[NodeId(3)]);
+    pays_within(&mut scene, 350);
+    scene.network.heal();
+    scene.verify();
+}
+
+#[test]
+fn a_leaseholder_takes_a_relayed_call_once_however_often_its_frame_comes() {
+    let mut scene = relayed();
+    scene.network.weather =
+        Weather { duplicates: 1.0, longest_delay: ms(50), ..Weather::default() };
+    let taken = |scene: &Scene| scene.status(NodeId(3)).unwrap().counters.commits;
+    let before = taken(&scene);
+    // The duplicate may be turned away before the first copy is answered, and the client then
+    // sends its own second copy.
+    for _ in 0..20 {
+        scene.pay(ALICE, BOB, 1).result.unwrap();
+    }
+    scene.network.weather = Weather::default();
+    scene.run_for(ms(100));
+    assert!(taken(&scene) - before < 40);
+    scene.verify();
+}
+
+#[test]
+fn idle_ranges_add_nothing_to_the_traffic() {
+    let bytes_with = |ranges: u64| {
+        let accounts: Vec<_> = (0..ranges).map(|n| (10 + n, n as u16 % 5 + 1)).collect();
+        let mut scene = Scene::new(&Layout::plain(5), &accounts);
+        scene.run_for(ms(10_000));
+        scene.wiretap = Some(Vec::new());
+        scene.run_for(ms(20_000));
+        scene.wiretap.take().unwrap().iter().map(Vec::len).max().unwrap()
+    };
+    let (few, many) = (bytes_with(5), bytes_with(100));
+    assert!(many < few * 2, "the largest message grew from {few} to {many} bytes");
+}
