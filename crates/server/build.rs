@@ -86,6 +86,11 @@ fn attributes(field: &FieldDescriptorProto) -> String {
     if optional && field.r#type() == Type::String {
         serde.push(r#"skip_serializing_if = "Option::is_none""#);
     }
-    let schema = schema.map(|shape| format!("#[schema(value_type = {shape})]"));
+    let pattern = match field.r#type() {
+        Type::Sint64 if as_string => r#", pattern = "^-?[0-9]{1,19}$""#,
+        _ if as_string => r#", pattern = "^[0-9]{1,20}$""#,
+        _ => "",
+    };
+    let schema = schema.map(|shape| format!("#[schema(value_type = {shape}{pattern})]"));
     format!("#[serde({})] {}", serde.join(", "), schema.unwrap_or_default())
 }

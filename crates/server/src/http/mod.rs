@@ -6,6 +6,7 @@ mod holds;
 pub mod json;
 pub mod lab;
 mod ledger;
+mod openapi;
 mod tokens;
 
 use axum::{
@@ -16,10 +17,7 @@ use axum::{
     response::IntoResponse,
     routing::get,
 };
-use utoipa::{
-    OpenApi,
-    openapi::{self, Content, Ref, ResponseBuilder},
-};
+use utoipa::OpenApi;
 use utoipa_axum::{router::OpenApiRouter, routes};
 
 use crate::{Config, access, api::Api, console, proto::Problem};
@@ -48,7 +46,8 @@ pub fn routes() -> OpenApiRouter<Api> {
 
 pub fn router(api: Api, config: &Config, lab: Option<lab::Controls>) -> Router {
     let (router, document) = routes().split_for_parts();
-    let document = Bytes::from(with_problems(document).to_json().expect("it is plain data"));
+    let document = openapi::complete(document, api.guard.is_secure());
+    let document = Bytes::from(document.to_json().expect("it is plain data"));
     let serve_document = async move || ([(CONTENT_TYPE, "application/json")], document);
     let router = router
         .route("/openapi.json", get(serve_document))
@@ -59,22 +58,6 @@ pub fn router(api: Api, config: &Config, lab: Option<lab::Controls>) -> Router {
         .method_not_allowed_fallback(async || Problem::wrong_method())
         .layer(Extension(extract::Patience(api.client_timeout)));
     access::layers::http(router, &api.guard)
-}
-
-/// Says of every operation that it may end in a problem.
-fn with_problems(mut document: openapi::OpenApi) -> openapi::OpenApi {
-    let content = Content::new(Some(Ref::from_schema_name("Problem")));
-    let response = ResponseBuilder::new()
-        .description(
-            "400, 401, 403, 404, 409, 413, 429, 503 or 504. Only after 504 may it take effect.",
-        )
-        .content("application/problem+json", content)
-        .build();
-    let paths = document.paths.paths.values_mut();
-    for operation in paths.flat_map(|path| [&mut path.get, &mut path.post]).flatten() {
-        operation.responses.responses.insert("default".into(), response.clone().into());
-    }
-    document
 }
 
 /// Answers while the process is alive.
