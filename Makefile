@@ -3,6 +3,10 @@ CARGO := scripts/cargo
 
 .PHONY: build test lint demo setup conformance compare-postgres
 
+# The tests that use other people's tools, each on a lab of its own.
+OUTSIDE := test-monitoring test-console test-openapi test-examples
+.PHONY: $(OUTSIDE) outside-tools debug-binary
+
 ## Leaves target/release/tallydb. Built alone, it gets none of the simulator's planted bugs.
 build: setup
 	$(CARGO) build --locked --release --package tallydb
@@ -10,10 +14,36 @@ build: setup
 ## Runs the lints and every test.
 test: lint
 	$(CARGO) test --locked --workspace --no-fail-fast
+	$(MAKE) --keep-going --output-sync --jobs $$((($$(nproc) + 3) / 4)) --assume-old debug-binary $(OUTSIDE)
 
 lint: setup
 	$(CARGO) fmt --all --check
 	$(CARGO) clippy --locked --workspace --all-targets -- -D warnings
+
+$(OUTSIDE): outside-tools debug-binary
+
+## Checks the alert rules and a live scrape with promtool.
+test-monitoring:
+	TALLYDB_LOG_FORMAT=json scripts/with-lab.sh monitoring/test.sh
+
+## Uses the console in Chromium. SCREENSHOTS=DIR keeps pictures.
+test-console:
+	cd crates/server/console/test && npm ci --silent
+	LAB_FLAGS=--secure scripts/with-lab.sh node --test crates/server/console/test/console.test.js
+
+## Runs Schemathesis on the HTTP interface. EXAMPLES=500 SEED=7 digs deeper.
+test-openapi:
+	LAB_FLAGS=--secure scripts/with-lab.sh scripts/openapi/test.sh
+
+## Runs examples/ in four languages. With a wide clock, even a slow client hangs up before its answer.
+test-examples:
+	LAB_FLAGS='--secure --uncertainty 100ms' scripts/with-lab.sh examples/test.sh
+
+outside-tools:
+	@scripts/setup.sh outside
+
+debug-binary: setup
+	$(CARGO) build --locked --package tallydb
 
 ## Starts a cluster, moves money, fails a node, audits, and cleans up.
 demo: build

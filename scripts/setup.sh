@@ -2,6 +2,7 @@
 # Installs, from Debian's packages, what the build and the tests need and this machine lacks.
 # With the argument `go`, that includes Go, which only conformance/ needs, and with
 # `postgres`, what only the comparison with PostgreSQL needs.
+# With `outside`, it includes what the tests of the console, the alerts and the examples need.
 set -euo pipefail
 cd "$(dirname "$0")/.."
 . scripts/toolchain.sh
@@ -19,16 +20,21 @@ has_libclang() {
     } >/dev/null
 }
 
-# Installing chrony would start it, let it set the clock, and remove any other time daemon.
-# The tests only need its two programs, so those are unpacked where the tests look for them.
+# Installing chrony would start it, let it set the clock, and remove any other time daemon, and
+# Prometheus would start too. The tests only need some of their programs, so those are unpacked
+# where the tests look for them.
+unpack() {
+    local package=$1 scratch
+    shift
+    scratch=$(mktemp -d)
+    mkdir -p "$tools"
+    (cd "$scratch" && apt-get -o APT::Sandbox::User=root download "$package" && dpkg-deb -x ./*.deb . && cp "$@" "$tools")
+    rm -r "$scratch"
+}
+
 unpack_chrony() {
     install libcap2 libedit2 libgnutls30 libnettle8 libseccomp2
-    local scratch
-    scratch=$(mktemp -d)
-    (cd "$scratch" && apt-get -o APT::Sandbox::User=root download chrony && dpkg-deb -x chrony_*.deb .)
-    mkdir -p "$tools"
-    cp "$scratch/usr/sbin/chronyd" "$scratch/usr/bin/chronyc" "$tools"
-    rm -r "$scratch"
+    unpack chrony usr/sbin/chronyd usr/bin/chronyc
 }
 
 packages=()
@@ -38,22 +44,32 @@ if [ "${1:-}" = postgres ]; then
     compgen -G '/usr/lib/postgresql/*/bin/pgbench' >/dev/null || packages+=(postgresql)
     has jq || packages+=(jq)
 fi
+lacks_promtool=
+if [ "${1:-}" = outside ]; then
+    for need in chromium:chromium curl:curl go:golang-go javac:default-jdk-headless jq:jq mvn:maven \
+        npm:npm protoc:protobuf-compiler; do
+        has "${need%:*}" || packages+=("${need#*:}")
+    done
+    python3 -c 'import ensurepip' 2>/dev/null || packages+=(python3-venv)
+    PATH=$PATH:$tools has promtool || lacks_promtool=yes
+fi
 has_libclang || packages+=(libclang-dev)
 has systemd-analyze || packages+=(systemd)
 find_rust || packages+=(ca-certificates rustc-web cargo-web rust-web-clippy rustfmt-web)
 has_chrony() { PATH=$PATH:$tools && has chronyd && has chronyc; }
 
-if [ ${#packages[@]} = 0 ] && has_chrony; then
+if [ ${#packages[@]} = 0 ] && has_chrony && [ -z "$lacks_promtool" ]; then
     exit 0
 fi
 if ! has apt-get; then
-    echo "Install chrony, and your system's equivalent of: ${packages[*]}" >&2
+    echo "Install chrony${lacks_promtool:+ and promtool}, and your system's equivalent of: ${packages[*]}" >&2
     exit 1
 fi
 # One unreachable source need not stop the install, which fails by itself if it has to.
 as_root apt-get update || true
 [ ${#packages[@]} = 0 ] || install "${packages[@]}"
 has_chrony || unpack_chrony
+[ -z "$lacks_promtool" ] || unpack prometheus usr/bin/promtool
 if ! find_rust; then
     echo "No Rust as new as Cargo.toml's rust-version was found; see https://rustup.rs" >&2
     exit 1
