@@ -6,7 +6,10 @@ import { compact, count, millis, tenths, timeOfDay } from "./format.js";
 /** Seconds without an overview that are drawn as a gap. */
 export const GAP = 8;
 
-export function axis(more) {
+/** Leaves out a label that the right edge would cut. */
+const times = (plot, all) => all.map(time => (plot.valToPos(time, "x") < plot.bbox.width / uPlot.pxRatio - 20 ? timeOfDay(time) : ""));
+
+function axis(more) {
   const font = `11px ${getComputedStyle(document.body).fontFamily}`;
   const grid = { stroke: () => colour("grid"), width: 1 };
   return { font, stroke: () => colour("muted"), grid, ticks: { show: false }, gap: 6, ...more };
@@ -21,7 +24,7 @@ export function timePlot(host, history, { yAxis, yScale, series, ...more }) {
     cursor: { y: false, points: { show: false }, drag: { x: false }, sync: { key: "time" } },
     scales: { x: { time: false, range: () => history.window }, y: yScale },
     axes: [
-      axis({ size: 22, space: 90, incrs: [10, 15, 30, 60, 120, 300], values: (_, all) => all.map(timeOfDay) }),
+      axis({ size: 22, space: 90, incrs: [10, 15, 30, 60, 120, 300], values: times }),
       axis(yAxis),
     ],
     series: [{}, ...series],

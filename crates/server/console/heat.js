@@ -6,10 +6,12 @@ import { GAP, timePlot } from "./charts.js";
 import { $, colour, explain } from "./dom.js";
 import { count, startOf, timeOfDay } from "./format.js";
 
-/** Rows lower than this many pixels get no borders, and their marks shrink. */
+/** Rows lower than this many pixels get no borders. */
 const ROOMY = 4;
 /** No range is drawn thinner than this many pixels. */
 const THINNEST = 3;
+/** With more marks than this in view, they shrink to dots. */
+const MOST_MARKS = 300;
 const MARK_COLOURS = { split: "ink", merge: "grey", move: "violet", lease: "blue" };
 
 export function heatMap(history) {
@@ -65,13 +67,14 @@ export function heatMap(history) {
     });
     ctx.strokeStyle = colour("card");
     ctx.lineWidth = scale;
+    const areFew = history.marks.length <= MOST_MARKS;
     for (const [kind, hue] of Object.entries(MARK_COLOURS).reverse()) {
       ctx.fillStyle = colour(hue);
       for (const { time, place } of history.marks.filter(mark => mark.kind === kind && rowOf.has(mark.place))) {
         // A split or a merge happens at a border, and the others to a whole range.
         const row = rowOf.get(place) + (kind === "move" || kind === "lease" ? 0.5 : 0);
-        outline(ctx, kind, xOf(time - 0.5), y + (row * height) / rows.length, (isRoomy ? 3.2 : 1.3) * scale);
-        if (isRoomy) ctx.stroke();
+        outline(ctx, kind, xOf(time - 0.5), y + (row * height) / rows.length, (areFew ? 2.8 : 1.5) * scale);
+        if (areFew) ctx.stroke();
         ctx.fill();
       }
     }
@@ -110,17 +113,19 @@ export function heatMap(history) {
     rows = [...byPlace.keys()].sort().map(place => byPlace.get(place));
     rowOf = new Map(rows.map(({ place }, row) => [place, row]));
     shapes.forEach(shape => (shape.row = rowOf.get(shape.place)));
-    top = fullHeat(history.frames);
+    top = fullHeat(history.frames, top);
     $("#ramp-top").textContent = `${count(top)}+ ops/s`;
     plot.setData([history.frames.map(it => it.time), history.frames.map(() => null)]);
   };
 }
 
-/** The load that gets the hottest colour: several times that of a typical busy range. */
-function fullHeat(frames) {
+/** The load that gets the hottest colour: several times that of a typical busy range.
+ * It keeps its `present` value while that is close enough, or the whole map would flicker. */
+function fullHeat(frames, present) {
   const { loads } = frames.findLast(frame => frame.loads.some(load => load > 0)) ?? { loads: [] };
   const busy = loads.filter(load => load > 0).sort();
   const wanted = Math.max(100, 6 * (busy[busy.length >> 1] ?? 0));
+  if (wanted / 1.5 < present && present < wanted * 3) return present;
   const decade = 10 ** Math.floor(Math.log10(wanted));
   return [1, 2, 5, 10].map(step => step * decade).find(round => round >= wanted);
 }

@@ -94,7 +94,7 @@ export class History {
 
   #tell(time, kind, changes) {
     changes.forEach(([{ place }]) => this.marks.push({ time, kind, place }));
-    const crowd = { split: "ranges split", merge: "ranges merged", move: "ranges moved a replica", lease: "leases changed hands" };
+    const crowd = { split: "ranges split", merge: "ranges merged", move: "ranges moved", lease: "leases changed hands" };
     const texts = changes.length < A_CROWD ? changes.map(it => it[1]) : [`${changes.length} ${crowd[kind]}`];
     this.events.unshift(...texts.map(text => ({ time, kind, text })));
   }
@@ -104,8 +104,9 @@ function noteChanges(old, now, changes) {
   const only = (a, b) => a.voters.filter(node => !b.voters.includes(node)).join(", ");
   const [left, joined] = [only(old, now), only(now, old)];
   if (left || joined) {
-    const way = `${left && ` from node ${left}`}${joined && ` to node ${joined}`}`;
-    changes.move.push([now, `Range ${now.id} moved a replica${way}`]);
+    const nodes = list => `${list.includes(",") ? "nodes" : "node"} ${list}`;
+    const way = `${left && ` from ${nodes(left)}`}${joined && ` to ${nodes(joined)}`}`;
+    changes.move.push([now, `Range ${now.id} moved${way}`]);
   }
   if (now.leader !== null && now.leader !== old.leader) {
     changes.lease.push([now, `Range ${now.id}'s lease went to node ${now.leader}`]);

@@ -128,7 +128,7 @@ impl Show {
             .context("no other node holds a lease yet; start the traffic first")?;
         let (id, leases) = (victim.member.id, victim.leases);
         self.lab.pause(id)?;
-        self.say(format!("Node {id} is frozen. Leases that it held: {leases}."));
+        self.say(format!("Node {id} froze, holding {leases} of the leases."));
         let began = Instant::now();
         self.hold(LEASE + PAST_THE_LEASE).await;
         self.lab.resume(id)?;
