@@ -20,7 +20,7 @@ pub const MAX_METADATA_BYTES: usize = 16 << 10;
 
 /// Names a transfer among those of its payer. The client chooses it.
 #[derive(Clone, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub struct TransferId(SmallBytes<24>);
+pub struct TransferId(SmallBytes<38>);
 
 impl TransferId {
     /// Takes any text of 1 to [`MAX_ID_BYTES`] bytes.

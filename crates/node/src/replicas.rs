@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use tally_range::Replica;
-use tally_types::{Descriptor, Map, RangeId, Route, Timestamp, Uptime};
+use tally_types::{Descriptor, Map, RangeId, Route, Timestamp, Uptime, rank};
 
 /// A replica, and the node's notes on it.
 pub(crate) struct Hosted {
@@ -32,15 +32,24 @@ impl Hosted {
 
 /// The replicas' spans, in order. They never overlap.
 #[derive(Default)]
-pub(crate) struct Layout(Vec<Arc<Descriptor>>);
+pub(crate) struct Layout {
+    ranges: Vec<Arc<Descriptor>>,
+    /// The rank of each one's end, which settles most searches in a cache line or two.
+    ends: Vec<u128>,
+}
 
 impl Layout {
     fn place(&self, key: &[u8], at: Timestamp) -> usize {
-        self.0.partition_point(|range| range.span.end.cmp_to(key, at).is_le())
+        let rank = rank(key);
+        let below = self.ends.partition_point(|end| *end < rank);
+        if self.ends.get(below) != Some(&rank) {
+            return below;
+        }
+        below + self.ranges[below..].partition_point(|range| range.span.end.cmp_to(key, at).is_le())
     }
 
     pub fn find(&self, key: &[u8], at: Timestamp) -> Option<RangeId> {
-        let range = self.0.get(self.place(key, at))?;
+        let range = self.ranges.get(self.place(key, at))?;
         range.span.start.cmp_to(key, at).is_le().then_some(range.id)
     }
 
@@ -49,7 +58,7 @@ impl Layout {
         other: &'a Descriptor,
     ) -> impl Iterator<Item = &'a Arc<Descriptor>> {
         let first = self.place(&other.span.start.key, other.span.start.at);
-        self.0[first..].iter().take_while(|range| range.span.overlaps(&other.span))
+        self.ranges[first..].iter().take_while(|range| range.span.overlaps(&other.span))
     }
 }
 
@@ -95,7 +104,8 @@ impl Replicas {
     /// For the planted bug that skips the bounds check: the last replica that starts at or below
     /// the key, wherever it ends.
     pub fn misplace(&self, key: &[u8], at: Timestamp) -> Option<RangeId> {
-        let below = self.layout.0.iter().rfind(|range| range.span.start.cmp_to(key, at).is_le());
+        let below =
+            self.layout.ranges.iter().rfind(|range| range.span.start.cmp_to(key, at).is_le());
         below.map(|range| range.id)
     }
 
@@ -147,7 +157,8 @@ impl Replicas {
         for pair in ranges.windows(2) {
             assert!(pair[0].span.end <= pair[1].span.start, "replicas overlap: {pair:?}");
         }
-        self.layout = Layout(ranges);
+        let ends = ranges.iter().map(|range| range.span.end.key.rank()).collect();
+        self.layout = Layout { ranges, ends };
     }
 
     /// The routes of a replica and those next to it here, which are what a split or merge made.
@@ -155,7 +166,7 @@ impl Replicas {
         let Some(hosted) = self.get(range) else { return Vec::new() };
         let span = &hosted.replica.descriptor().span;
         let place = self.layout.place(&span.start.key, span.start.at);
-        let near = self.layout.0.iter().skip(place.saturating_sub(1)).take(3);
+        let near = self.layout.ranges.iter().skip(place.saturating_sub(1)).take(3);
         near.filter(|near| {
             near.id == range || near.span.end == span.start || near.span.start == span.end
         })

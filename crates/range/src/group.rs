@@ -16,7 +16,6 @@ use tally_storage::{Entry, LogPoint, StoredLog};
 use tally_types::{
     Descriptor, NodeId, RangeId, Uptime,
     probe::{Bug, planted, reached},
-    wire,
 };
 
 pub(crate) use self::progress::MemberChange;
@@ -209,7 +208,7 @@ impl Group {
 
     /// Appends to the log, and returns the entry's index. The caller leads, and is not handing over.
     pub fn propose(&mut self, command: &Command) -> u64 {
-        self.node.propose(Vec::new(), wire::encode(command)).expect("a leader can propose");
+        self.node.propose(Vec::new(), command.encode()).expect("a leader can propose");
         self.last_index()
     }
 

@@ -45,6 +45,28 @@ pub enum Command {
     Absorb(Box<Remains>),
 }
 
+impl Command {
+    /// The data of its log entry.
+    pub fn encode(&self) -> Vec<u8> {
+        let body = if let Self::Redo { redo, .. } = self { &redo.body[..] } else { &[] };
+        let mut data = Vec::with_capacity(body.len() + 48);
+        wire::append(self, &mut data);
+        data.extend_from_slice(body);
+        data
+    }
+
+    /// Reads a log entry's data.
+    pub fn decode(data: &Bytes) -> Result<Self, wire::Malformed> {
+        let mut rest = &data[..];
+        let mut command = wire::take(&mut rest)?;
+        match &mut command {
+            Self::Redo { redo, .. } => redo.body = data.slice_ref(rest),
+            _ => wire::decode(rest)?,
+        }
+        Ok(command)
+    }
+}
+
 /// All of a frozen range.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Remains {

@@ -12,13 +12,6 @@ pub struct Routes {
     starts: Map<RangeId, Position>,
 }
 
-fn prefix(key: &[u8]) -> u128 {
-    let mut bytes = [0; 16];
-    let len = key.len().min(16);
-    bytes[..len].copy_from_slice(&key[..len]);
-    u128::from_be_bytes(bytes)
-}
-
 impl Routes {
     /// An empty cache.
     pub fn new() -> Self {
@@ -47,7 +40,7 @@ impl Routes {
             take_leader(&mut route, old);
         }
         let start = route.descriptor.span.start.clone();
-        self.prefixes.splice(first..end, [prefix(&start.key)]);
+        self.prefixes.splice(first..end, [start.key.rank()]);
         for old in self.routes.splice(first..end, [route]) {
             self.starts.remove(&old.descriptor.id);
         }
@@ -65,7 +58,7 @@ impl Routes {
 
     /// How many routes start at or before a position.
     fn rank(&self, key: &[u8], at: Timestamp) -> usize {
-        let prefix = prefix(key);
+        let prefix = tally_types::rank(key);
         let below = self.prefixes.partition_point(|start| *start < prefix);
         if self.prefixes.get(below) != Some(&prefix) {
             return below;

@@ -42,7 +42,7 @@ fn decodes<T: Serialize + DeserializeOwned>(bytes: &[u8]) -> bool {
 
 /// Says which of the decoders took the bytes.
 fn decode_as_everything(bytes: &[u8]) -> [bool; 5] {
-    if let Ok(Command::Redo { redo, .. }) = wire::decode(bytes) {
+    if let Ok(Command::Redo { redo, .. }) = Command::decode(&bytes.to_vec().into()) {
         Change::decode_all(&redo.apply_to(&mut Locks::default())).for_each(drop);
     }
     Change::decode_all(bytes).for_each(drop);

@@ -10,8 +10,10 @@ use tally_types::Timestamp;
 use crate::locks::{Locks, Tape};
 
 /// Locks are restated once their changes take this much room for each lock that is left, which is
-/// two or three times what a lock takes. That bounds both the followers' copy and the leader's work.
-const TAPE_PER_LOCK: usize = 160;
+/// about six times what a lock takes. That bounds both the followers' copy and the leader's work.
+const TAPE_PER_LOCK: usize = 400;
+/// A draft's buffers keep this much room from one entry to the next.
+const KEPT_ROOM: usize = 64 << 10;
 
 /// What a tenure did between two log entries. Applying it takes no reads and no decisions.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -20,22 +22,25 @@ pub struct Redo {
     pub high: Timestamp,
     /// If it collects versions, the lowest timestamp that can still be read; otherwise zero.
     pub horizon: Timestamp,
-    locks: Bytes,
-    /// Whether `locks` is all of them, rather than what has changed.
+    /// How much of `body` is locks.
+    lock_bytes: usize,
+    /// Whether those are all of them, rather than what has changed.
     restated: bool,
-    changes: Bytes,
+    /// Locks and then changes. It ends the log entry, from where it is used without being copied.
+    #[serde(skip)]
+    pub body: Bytes,
 }
 
 impl Redo {
     /// Brings `locks` up to date, and returns encoded [`Change`]s for the engine.
-    pub fn apply_to(self, locks: &mut Locks) -> Bytes {
-        locks.extend(self.locks, self.restated);
-        self.changes
+    pub fn apply_to(mut self, locks: &mut Locks) -> Bytes {
+        locks.extend(self.body.split_to(self.lock_bytes.min(self.body.len())), self.restated);
+        self.body
     }
 
     /// How much it gives the engine.
     pub fn stored_bytes(&self) -> usize {
-        self.changes.len()
+        self.body.len() - self.lock_bytes
     }
 }
 
@@ -112,13 +117,13 @@ impl Draft {
             restate(&mut self.locks);
             (self.taped, self.restated) = (0, self.locks.0.len());
         }
-        let take = |buffer: &mut Vec<u8>| {
-            let room = Vec::with_capacity(buffer.len() * 2);
-            Bytes::from(mem::replace(buffer, room))
-        };
-        let (locks, changes) = (take(&mut self.locks.0), take(&mut self.changes));
+        let (lock_bytes, body) = (self.locks.0.len(), [&*self.locks.0, &*self.changes].concat());
+        for buffer in [&mut self.locks.0, &mut self.changes] {
+            buffer.clear();
+            buffer.shrink_to(KEPT_ROOM);
+        }
         let (high, horizon) = (mem::take(&mut self.high), mem::take(&mut self.horizon));
-        Some(Redo { high, horizon, locks, restated, changes })
+        Some(Redo { high, horizon, lock_bytes, restated, body: body.into() })
     }
 
     /// Makes room for an entry that the range logs by itself.

@@ -37,6 +37,7 @@ const LONGEST_WAIT: Duration = Duration::from_millis(1500);
 /// Intents pile up behind one that is in doubt, and requests behind them. These bound the piles.
 const MOST_INTENTS: usize = 200_000;
 const MOST_WAITERS: usize = 200_000;
+const SPARE_TIMELINES: usize = 64;
 
 const IDLE: &Escrow = &Escrow::NONE;
 
@@ -60,6 +61,9 @@ enum Fate {
 pub(crate) struct Rows {
     cache: Cache,
     recent: Recent,
+    /// Empty timelines. Most rows need one for a single intent, and they are dear to make.
+    #[allow(clippy::vec_box, reason = "the boxes are what is kept")]
+    spare: Vec<Box<Timeline<Waiter>>>,
     held: Map<(Attempt, Key), Held>,
     /// The floor of every row at once.
     floor: Timestamp,
@@ -74,9 +78,9 @@ pub(crate) struct Rows {
 
 impl Rows {
     pub fn new(floor: Timestamp, locks: &Table, now: Uptime, out: &mut Outbox) -> Self {
-        let (cache, recent, held, horizon, impatient) = Default::default();
+        let (cache, recent, spare, held, horizon, impatient) = Default::default();
         let mut rows =
-            Self { cache, recent, held, floor, high: floor, horizon, waiters: 0, impatient };
+            Self { cache, recent, spare, held, floor, high: floor, horizon, waiters: 0, impatient };
         // Timelines grow cheaply only at the back and shrink only at the front. In any other order
         // a hot row's pile takes longer to inherit than the lease lasts.
         let mut intents: Vec<_> = locks.intents.iter().collect();
@@ -196,7 +200,8 @@ impl Rows {
                 // It may be spending a reservation that has lapsed, so none may release that now.
                 row.floor = row.floor.max(head.changed_by(at));
                 let intent = Intent { id: id.clone(), prepared: at, action: op.action.clone() };
-                row.timeline().hold(at, attempt, &intent.action);
+                let spare = || self.spare.pop().unwrap_or_default();
+                row.timeline.get_or_insert_with(spare).hold(at, attempt, &intent.action);
                 out.draft.locks.hold(attempt, &op.key, &intent);
                 let held = Held { intent, fate: Fate::Awaited, since: turn.uptime };
                 self.held.insert((attempt, op.key.clone()), held);
@@ -328,8 +333,11 @@ impl Rows {
                 },
             }
         }
-        if timeline.is_empty() {
-            row.timeline = None;
+        if let Some(mut done) = row.timeline.take_if(|timeline| timeline.is_empty())
+            && self.spare.len() < SPARE_TIMELINES
+        {
+            done.youngest = Attempt(Timestamp::ZERO);
+            self.spare.push(done);
         }
         for (caller, scan, since) in scans {
             self.scan(turn, caller, scan, since, out);

@@ -1,40 +1,106 @@
 //! Byte strings that stay off the heap while they are short.
+//!
+//! Copying and comparing keys is much of a node's work. A short string is padded with zeros, so
+//! that both take a fixed few instructions, and no call.
 
-use std::{fmt, ops::Deref};
+use std::{
+    cmp::Ordering,
+    fmt,
+    hash::{Hash, Hasher},
+    ops::Deref,
+};
 
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
-use smallvec::SmallVec;
 
 /// An immutable byte string, stored inline up to `N` bytes.
-#[derive(Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub struct SmallBytes<const N: usize>(SmallVec<[u8; N]>);
+#[derive(Clone, PartialEq, Eq)]
+pub struct SmallBytes<const N: usize>(Kept<N>);
+
+#[derive(Clone, PartialEq, Eq)]
+enum Kept<const N: usize> {
+    Inline(u8, [u8; N]),
+    /// Always longer than `N`.
+    Heap(Box<[u8]>),
+}
 
 impl<const N: usize> SmallBytes<N> {
     /// Copies `bytes`.
     pub fn new(bytes: &[u8]) -> Self {
-        Self(SmallVec::from_slice(bytes))
+        Self::concat(&[bytes])
     }
 
     /// Copies `parts`, one after another.
+    #[inline]
     pub fn concat(parts: &[&[u8]]) -> Self {
-        let mut bytes = SmallVec::with_capacity(parts.iter().map(|part| part.len()).sum());
-        parts.iter().for_each(|part| bytes.extend_from_slice(part));
-        Self(bytes)
+        const { assert!(N <= u8::MAX as usize) };
+        if parts.iter().map(|part| part.len()).sum::<usize>() > N {
+            return Self(Kept::Heap(parts.concat().into()));
+        }
+        let (mut length, mut padded) = (0, [0; N]);
+        for part in parts {
+            padded[length..][..part.len()].copy_from_slice(part);
+            length += part.len();
+        }
+        Self(Kept::Inline(length as u8, padded))
+    }
+
+    /// As [`rank`], but quicker.
+    #[inline]
+    pub fn rank(&self) -> u128 {
+        match &self.0 {
+            Kept::Inline(_, padded) => rank(padded),
+            Kept::Heap(bytes) => rank(bytes),
+        }
     }
 }
 
-// The derived clone would copy byte by byte.
-impl<const N: usize> Clone for SmallBytes<N> {
-    fn clone(&self) -> Self {
-        Self::new(self)
+/// A string's first sixteen bytes as a number. Strings whose ranks differ sort as those do.
+#[inline]
+pub fn rank(bytes: &[u8]) -> u128 {
+    match (bytes.first_chunk(), bytes.first_chunk().zip(bytes.last_chunk())) {
+        (Some(first), _) => u128::from_be_bytes(*first),
+        // The two halves overlap, where they agree.
+        (None, Some((first, last))) => {
+            let [first, last] = [first, last].map(|half| u128::from(u64::from_be_bytes(*half)));
+            first << 64 | last << (8 * (16 - bytes.len()))
+        }
+        _ => bytes.iter().zip((0..16).rev()).map(|(byte, at)| u128::from(*byte) << (8 * at)).sum(),
+    }
+}
+
+impl<const N: usize> Default for SmallBytes<N> {
+    fn default() -> Self {
+        Self(Kept::Inline(0, [0; N]))
     }
 }
 
 impl<const N: usize> Deref for SmallBytes<N> {
     type Target = [u8];
 
+    #[inline]
     fn deref(&self) -> &[u8] {
-        &self.0
+        match &self.0 {
+            Kept::Inline(length, padded) => &padded[..usize::from(*length).min(N)],
+            Kept::Heap(bytes) => bytes,
+        }
+    }
+}
+
+impl<const N: usize> Ord for SmallBytes<N> {
+    fn cmp(&self, other: &Self) -> Ordering {
+        self.rank().cmp(&other.rank()).then_with(|| (**self).cmp(other))
+    }
+}
+
+impl<const N: usize> PartialOrd for SmallBytes<N> {
+    fn partial_cmp(&self, other: &Self) -> Option<Ordering> {
+        Some(self.cmp(other))
+    }
+}
+
+impl<const N: usize> Hash for SmallBytes<N> {
+    fn hash<H: Hasher>(&self, hasher: &mut H) {
+        (**self).hash(hasher);
     }
 }
 
@@ -67,5 +133,26 @@ impl<'de, const N: usize> Deserialize<'de> for SmallBytes<N> {
         }
 
         deserializer.deserialize_bytes(Visitor)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn short_and_long_strings_compare_as_their_bytes_do() {
+        let ending_in =
+            |last| (0..24).map(move |zeros| [&[7][..], &vec![0; zeros], &[last]].concat());
+        let strings: Vec<_> = ending_in(0).chain(ending_in(1)).chain([vec![], vec![8]]).collect();
+        for a in &strings {
+            let mut padded = a.clone();
+            padded.resize(16, 0);
+            assert_eq!(rank(a).to_be_bytes(), *padded);
+            for b in &strings {
+                let [small_a, small_b] = [a, b].map(|bytes| SmallBytes::<20>::new(bytes));
+                assert_eq!((small_a.cmp(&small_b), small_a == small_b), (a.cmp(b), a == b));
+            }
+        }
     }
 }

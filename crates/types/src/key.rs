@@ -4,13 +4,13 @@ use std::cmp::Ordering;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{SmallBytes, Timestamp};
+use crate::{SmallBytes, Timestamp, rank};
 
 /// The name of a row or a record.
 ///
 /// The first byte says whose key it is: [`DIRECTORY_PREFIX`], or a schema's own prefix below
 /// `0xff`.
-pub type Key = SmallBytes<32>;
+pub type Key = SmallBytes<38>;
 
 /// The first byte of the directory's keys.
 pub const DIRECTORY_PREFIX: u8 = 0;
@@ -70,8 +70,9 @@ impl Position {
     }
 
     /// Compares with a position that need not be built first.
+    #[inline]
     pub fn cmp_to(&self, key: &[u8], at: Timestamp) -> Ordering {
-        (*self.key).cmp(key).then(at.cmp(&self.at))
+        self.key.rank().cmp(&rank(key)).then_with(|| (*self.key).cmp(key)).then(at.cmp(&self.at))
     }
 }
 

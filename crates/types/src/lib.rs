@@ -24,7 +24,7 @@ mod timings;
 mod transaction;
 pub mod wire;
 
-pub use bytes::SmallBytes;
+pub use bytes::{SmallBytes, rank};
 pub use cluster::*;
 pub use format::*;
 pub use key::*;

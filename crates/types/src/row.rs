@@ -7,7 +7,7 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer, de, ser::Serialize
 use crate::{Key, Reservations, SmallBytes, Timestamp};
 
 /// Bytes that mean something only to the schema that wrote them.
-pub type Value = SmallBytes<16>;
+pub type Value = SmallBytes<22>;
 
 /// A value and a bounded counter. Adding to the counter commutes; replacing the value does not.
 #[derive(Clone, Debug, PartialEq, Eq)]

@@ -1,5 +1,6 @@
 //! The one encoding used between nodes, with the routing client, and in the log.
 
+use postcard::ser_flavors::Flavor;
 use serde::{Serialize, de::DeserializeOwned};
 
 /// Bytes that are not the encoding of the expected type.
@@ -16,7 +17,33 @@ pub fn encode<T: Serialize + ?Sized>(value: &T) -> Vec<u8> {
 
 /// Encodes `value` at the end of `bytes`.
 pub fn append<T: Serialize + ?Sized>(value: &T, bytes: &mut Vec<u8>) {
-    postcard::to_io(value, bytes).expect("writing to memory cannot fail");
+    postcard::serialize_with_flavor(value, Appender(bytes)).expect("writing to memory cannot fail");
+}
+
+/// Quicker than postcard's own ways to a vector, which copy a single byte as they would many.
+struct Appender<'a>(&'a mut Vec<u8>);
+
+impl Flavor for Appender<'_> {
+    type Output = ();
+
+    #[inline]
+    fn try_push(&mut self, byte: u8) -> postcard::Result<()> {
+        self.0.push(byte);
+        Ok(())
+    }
+
+    #[inline]
+    fn try_extend(&mut self, bytes: &[u8]) -> postcard::Result<()> {
+        match bytes {
+            [byte] => self.0.push(*byte),
+            _ => self.0.extend_from_slice(bytes),
+        }
+        Ok(())
+    }
+
+    fn finalize(self) -> postcard::Result<()> {
+        Ok(())
+    }
 }
 
 /// Decodes one value that fills `bytes` exactly.

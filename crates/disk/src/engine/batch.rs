@@ -8,7 +8,7 @@ use std::ops::Range;
 
 use rocksdb::{ColumnFamily, WriteBatch, WriteOptions};
 use tally_storage::{Change, Error, Garbage, Result};
-use tally_types::{RangeId, Span, Timestamp, wire};
+use tally_types::{RangeId, Span, Timestamp, rank, wire};
 
 use super::{
     Store, engine_error,
@@ -48,10 +48,7 @@ impl Pending {
     fn new(arena: &[u8], offsets: [usize; 4]) -> Self {
         let end = u32::try_from(arena.len()).expect("a batch is far below 4 GiB");
         let [key, value, row_end, row_key] = offsets.map(|offset| offset as u32);
-        let (stored_key, mut rank) = (part(arena, key..value), [0; 16]);
-        let ranked = stored_key.len().min(rank.len());
-        rank[..ranked].copy_from_slice(&stored_key[..ranked]);
-        Self { rank: u128::from_be_bytes(rank), key, value, row_end, row_key, end }
+        Self { rank: rank(part(arena, key..value)), key, value, row_end, row_key, end }
     }
 
     fn key<'a>(&self, arena: &'a [u8]) -> &'a [u8] {

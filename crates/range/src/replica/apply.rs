@@ -32,7 +32,7 @@ impl Replica {
                     return ControlFlow::Break(Event::Obsolete);
                 }
             } else if !entry.data.is_empty() {
-                let command = wire::decode(&entry.data).expect("a leader encoded it");
+                let command = Command::decode(&entry.data).expect("a leader encoded it");
                 self.obey(command, host, &may_absorb)?;
             }
             self.deferred.applied(self.state.applied, &mut host.out);
