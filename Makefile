@@ -9,16 +9,17 @@ OUTSIDE := test-monitoring test-console test-openapi test-examples
 
 ## Leaves target/release/tallydb. Built alone, it gets none of the simulator's planted bugs.
 build: setup
-	$(CARGO) build --locked --release --package tallydb
+	$(CARGO) build --locked --release --package tallydb --features sql
 
 ## Runs the lints and every test.
 test: lint
-	$(CARGO) test --locked --workspace --no-fail-fast
+	@scripts/setup.sh sql
+	$(CARGO) test --locked --workspace --features tallydb/sql --no-fail-fast
 	$(MAKE) --keep-going --output-sync --jobs $$((($$(nproc) + 3) / 4)) --assume-old debug-binary $(OUTSIDE)
 
 lint: setup
 	$(CARGO) fmt --all --check
-	$(CARGO) clippy --locked --workspace --all-targets -- -D warnings
+	$(CARGO) clippy --locked --workspace --features tallydb/sql --all-targets -- -D warnings
 
 $(OUTSIDE): outside-tools debug-binary
 

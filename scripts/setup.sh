@@ -3,6 +3,7 @@
 # With the argument `go`, that includes Go, which only conformance/ needs, and with
 # `postgres`, what only the comparison with PostgreSQL needs.
 # With `outside`, it includes what the tests of the console, the alerts and the examples need.
+# With `sql`, it includes the clients that the SQL port is tested with.
 set -euo pipefail
 cd "$(dirname "$0")/.."
 . scripts/toolchain.sh
@@ -52,6 +53,12 @@ if [ "${1:-}" = outside ]; then
     done
     python3 -c 'import ensurepip' 2>/dev/null || packages+=(python3-venv)
     PATH=$PATH:$tools has promtool || lacks_promtool=yes
+fi
+if [ "${1:-}" = sql ]; then
+    has psql || packages+=(postgresql-client)
+    has javac || packages+=(default-jdk-headless)
+    /usr/bin/python3 -c 'import psycopg' 2>/dev/null || packages+=(python3-psycopg)
+    [ -f /usr/share/java/postgresql.jar ] || packages+=(libpostgresql-jdbc-java)
 fi
 has_libclang || packages+=(libclang-dev)
 has systemd-analyze || packages+=(systemd)

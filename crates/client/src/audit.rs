@@ -1,6 +1,6 @@
 //! Scans over all accounts.
 
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::{Stream, StreamExt, TryStreamExt, stream};
 use tally_ledger::{Account, AccountId, Audit, Error, Invalid, MAX_PAGE, keys};
 use tally_types::{
     DirectoryRequest, Interval, Position, Request, Response, ScanKind, Scanned, Span, Sum,
@@ -65,7 +65,7 @@ impl<C: Cluster> Client<C> {
 
     /// Cuts a span where the directory thinks that ranges start. The pieces cover it exactly
     /// whatever the directory says, so a stale answer, or none, costs only parallelism.
-    async fn pieces(&self, span: Span) -> Vec<Span> {
+    pub async fn pieces(&self, span: Span) -> Vec<Span> {
         let lookup = DirectoryRequest::Lookup { from: span.start.clone(), limit: MAX_PAGE };
         let response =
             self.cluster.call(Request::Directory(lookup.into()), Via::RouteBriefly).await;
@@ -80,6 +80,20 @@ impl<C: Cluster> Client<C> {
         cuts.sort();
         cuts.dedup();
         cuts.windows(2).map(|pair| Span { start: pair[0].clone(), end: pair[1].clone() }).collect()
+    }
+
+    /// Scans all of `span`, in order, a page at a time.
+    pub fn pages(
+        self,
+        span: Span,
+        at: Timestamp,
+        kind: ScanKind,
+    ) -> impl Stream<Item = Result<Scanned, Error>> {
+        stream::try_unfold((self, Some(span)), move |(client, rest)| async move {
+            let Some(span) = rest else { return Ok(None) };
+            let (page, rest) = client.scan(span, at, kind, Via::RoutePatiently).await?;
+            Ok(Some((page, (client, rest))))
+        })
     }
 
     async fn sum(&self, span: Span, at: Timestamp) -> Result<Vec<Sum>, Error> {

@@ -85,17 +85,24 @@ fn query() -> impl Strategy<Value = Query> {
     let kinds =
         [last_change, ScanKind::Sum, ScanKind::Rows(1), ScanKind::Rows(4), ScanKind::Checksum];
     prop_oneof![
-            1 => key().prop_map(Query::Head),
-            1 => key().prop_map(Query::Record),
-            1 => (key(), time()).prop_map(|(key, at)| Query::HeadAt { key, at }),
-            2 => (key(), time(), 0..100u64, 0..6u32).prop_map(|(key, at, above, limit)| {
-                Query::History { key, at, above: Timestamp(above), limit }
-            }),
-            4 => (span(), time(), select(kinds.to_vec()))
-                .prop_map(|(span, at, kind)| Query::Scan { span, at, kind }),
-            1 => span().prop_map(Query::Measure),
-    1 => (span(), time(), 0..200usize).prop_map(|(span, horizon, max_bytes)| Query::Garbage { span, horizon, max_bytes }),
-        ]
+        1 => key().prop_map(Query::Head),
+        1 => key().prop_map(Query::Record),
+        1 => (key(), time()).prop_map(|(key, at)| Query::HeadAt { key, at }),
+        2 => (key(), time(), 0..100u64, 0..6u32).prop_map(|(key, at, above, limit)| {
+            Query::History { key, at, above: Timestamp(above), limit }
+        }),
+        4 => (span(), time(), select(kinds.to_vec()))
+            .prop_map(|(span, at, kind)| Query::Scan { span, at, kind }),
+        2 => (span(), time(), (0..60u64).prop_map(Timestamp), any::<bool>()).prop_map(
+            |(span, at, after, versions)| {
+                let kind = if versions { ScanKind::Versions } else { ScanKind::Records };
+                Query::Scan { span, at, kind: kind(after) }
+            }
+        ),
+        1 => span().prop_map(Query::Measure),
+        1 => (span(), time(), 0..200usize)
+            .prop_map(|(span, horizon, max_bytes)| Query::Garbage { span, horizon, max_bytes }),
+    ]
 }
 
 fn step() -> impl Strategy<Value = Step> {

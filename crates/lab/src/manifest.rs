@@ -82,6 +82,8 @@ pub struct Node {
     pub http: SocketAddr,
     /// Where it serves gRPC.
     pub grpc: SocketAddr,
+    /// Where it serves SQL.
+    pub pg: SocketAddr,
     /// Where it listens for other nodes.
     pub peer: SocketAddr,
     /// What the time servers tell it.
@@ -166,7 +168,7 @@ impl Manifest {
     /// Lists one more node, by default in the next zone in turn.
     pub(crate) fn push_node(&mut self, zone: Option<u16>) -> NodeId {
         let id = NodeId(self.nodes.len() as u16 + 1);
-        let [http, grpc, peer] = self.ports.node(id);
+        let [http, grpc, peer, pg] = self.ports.node(id);
         self.nodes.push(Node {
             id,
             zone: zone.unwrap_or((id.0 - 1) % self.zones + 1),
@@ -174,6 +176,7 @@ impl Manifest {
             data_dir: data_dir(&self.dir, id),
             http,
             grpc,
+            pg,
             peer,
             clock: Fault::none(self.uncertainty),
             disk: DiskFaults::default(),
@@ -188,7 +191,7 @@ impl Manifest {
         self.security.iter_mut().for_each(|security| security.ca = ca.clone());
         for node in &mut self.nodes {
             node.data_dir = data_dir(&self.dir, node.id);
-            [node.http, node.grpc, node.peer] = self.ports.node(node.id);
+            [node.http, node.grpc, node.peer, node.pg] = self.ports.node(node.id);
         }
         for server in &mut self.time_servers {
             server.address = self.ports.time_server(server.zone);
@@ -213,6 +216,7 @@ impl Manifest {
             peer_listen: node.peer,
             grpc_listen: node.grpc,
             http_listen: node.http,
+            pg_listen: Some(node.pg),
             seeds: seeds.iter().map(seed).collect(),
             time_servers: self.time_servers.iter().map(|it| it.address.to_string()).collect(),
             memory_mib: self.memory_mib,

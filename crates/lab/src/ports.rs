@@ -16,7 +16,7 @@ use serde::{Deserialize, Serialize};
 use tally_types::NodeId;
 
 pub(crate) const MAX_NODES: u16 = 100;
-/// HTTP, gRPC, peers, and one to spare.
+/// HTTP, gRPC, peers and SQL.
 const PORTS_PER_NODE: u16 = 4;
 /// Time servers come first. In a secure lab they listen for TCP too.
 const TIME_PORTS: u16 = 8;
@@ -49,9 +49,9 @@ impl Block {
         self.address(zone - 1)
     }
 
-    /// A node's HTTP, gRPC and peer addresses.
-    pub fn node(self, id: NodeId) -> [SocketAddr; 3] {
-        [0, 1, 2].map(|index| self.address(TIME_PORTS + (id.0 - 1) * PORTS_PER_NODE + index))
+    /// A node's HTTP, gRPC, peer and SQL addresses.
+    pub fn node(self, id: NodeId) -> [SocketAddr; 4] {
+        [0, 1, 2, 3].map(|index| self.address(TIME_PORTS + (id.0 - 1) * PORTS_PER_NODE + index))
     }
 
     fn address(self, index: u16) -> SocketAddr {

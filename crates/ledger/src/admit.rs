@@ -122,7 +122,7 @@ fn admit_scan(span: &Span, kind: ScanKind) -> Result<(), Invalid> {
         ScanKind::Checksum => return Ok(()),
         ScanKind::LastChange(_) => return Err(nodes_only()),
         ScanKind::Rows(limit) => admit_limit(limit, MAX_PAGE)?,
-        ScanKind::Sum => {}
+        ScanKind::Sum | ScanKind::Versions(_) | ScanKind::Records(_) => {}
     }
     let ledger = keys::span();
     require(ledger.start <= span.start && span.end <= ledger.end, "span", "is outside the ledger")

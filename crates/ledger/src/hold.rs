@@ -328,6 +328,21 @@ impl HoldEnding {
         record(response)?.map(|record| Self::from_record(id.clone(), &record)).transpose()
     }
 
+    /// Reads any record, as a scan finds it: `None` unless it is that of a capture or a void.
+    pub fn scanned(key: &[u8], record: &Record) -> Result<Option<(Self, Receipt)>, Error> {
+        match keys::parse_record(key) {
+            Some((_, id, Some(Step::Capture | Step::Void))) => {
+                Self::from_record(id, record).map(Some)
+            }
+            _ => Ok(None),
+        }
+    }
+
+    /// The hold that it ends.
+    pub fn hold(&self) -> &Hold {
+        &self.hold
+    }
+
     pub(crate) fn from_record(id: TransferId, record: &Record) -> Result<(Self, Receipt), Error> {
         let ending = Self::from_memo(id, &record.memo).or(Err(Error::Unintelligible))?;
         let mut receipt = Receipt::from_record(record)?;

@@ -38,6 +38,9 @@ pub struct Config {
     /// Where to listen for HTTP.
     #[arg(long, env = "TALLYDB_HTTP_LISTEN", default_value = "127.0.0.1:7402")]
     pub http_listen: SocketAddr,
+    /// Where to listen for read-only SQL, over the Postgres protocol [default: nowhere].
+    #[arg(long, env = "TALLYDB_PG_LISTEN")]
+    pub pg_listen: Option<SocketAddr>,
     /// The HOST:PORT at which other nodes reach this one, if not the one it listens on.
     #[arg(long, env = "TALLYDB_PEER_ADVERTISE")]
     pub peer_advertise: Option<String>,
@@ -82,6 +85,9 @@ pub struct Config {
     /// The memory to aim for, in MiB.
     #[arg(long, env = "TALLYDB_MEMORY_MIB", default_value_t = 4096)]
     pub memory_mib: usize,
+    /// The memory that running SQL queries may hold together, in MiB, on top of that.
+    #[arg(long, env = "TALLYDB_SQL_MEMORY_MIB", default_value_t = 1024)]
+    pub sql_memory_mib: usize,
     /// The processor cores to size thread pools for [default: all].
     #[arg(long, env = "TALLYDB_CORES")]
     pub cores: Option<u16>,
@@ -178,16 +184,22 @@ impl Config {
             if advertise.is_none() && (listen.ip().is_unspecified() || listen.port() == 0) {
                 bail!("nobody can connect to {listen}, so `{port}_advertise` is needed");
             }
-            ensure!(
-                listen.ip().is_loopback() || self.certs.is_some() || self.insecure,
-                "`{port}_listen` is beyond loopback, so it needs `certs`, or else `--insecure`"
-            );
+            self.may_listen(port, listen)?;
         }
+        self.pg_listen.map_or(Ok(()), |listen| self.may_listen("pg", listen))?;
         ensure!(self.certs.is_none() || !self.insecure, "`certs` does not go with `insecure`");
         ensure!(self.certs.is_some() || self.root_token_hash.is_none(), "tokens need `certs`");
         ensure!(self.token_grace >= Duration::from_secs(3), "`token_grace` must be at least 3s");
         ensure!(self.max_connections > 0, "`max_connections` must be at least 1");
         ensure!(!self.client_timeout.is_zero(), "`client_timeout` must not be zero");
+        Ok(())
+    }
+
+    fn may_listen(&self, port: &str, listen: SocketAddr) -> anyhow::Result<()> {
+        ensure!(
+            listen.ip().is_loopback() || self.certs.is_some() || self.insecure,
+            "`{port}_listen` is beyond loopback, so it needs `certs`, or else `--insecure`"
+        );
         Ok(())
     }
 

@@ -43,6 +43,7 @@ mod process;
 pub mod proto;
 mod server;
 mod sessions;
+mod sql;
 mod store;
 
 pub use config::{Config, ConfigArgs, Seed};

@@ -95,6 +95,9 @@ impl Server {
         if config.insecure {
             tracing::warn!("insecure: whoever reaches a port can read and change everything");
         }
+        if let Some(address) = config.pg_listen {
+            crate::sql::watch(bind(address)?.into_std()?, config);
+        }
         let release = format!("{} {}", env!("CARGO_PKG_VERSION"), tally_types::FORMATS);
         tracing::info!(cluster = config.cluster, member = ?config.member(), release, "listening");
         Ok(Self { frame_runtime, peer, grpc, http, identity, clock, signals })

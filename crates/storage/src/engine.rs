@@ -88,7 +88,7 @@ pub enum Query {
     ///
     /// A checksum covers instead every version and record that lies in the span and is no newer
     /// than `at`. Replicas may stop at different places, so add the pieces up, wrapping, and
-    /// compare only the totals.
+    /// compare only the totals. A list of versions or of records is also of those in the span.
     Scan { span: Span, at: Timestamp, kind: ScanKind },
     /// Estimates a span's size, cheaply. Answered with `Size`.
     Measure(Span),

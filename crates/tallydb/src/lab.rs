@@ -213,7 +213,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
 }
 
 pub fn show(manifest: &Manifest, output: Output) -> anyhow::Result<()> {
-    let mut rows = table(["node", "zone", "state", "pid", "http", "grpc", "ε", "faults"]);
+    let mut rows = table(["node", "zone", "state", "pid", "http", "grpc", "pg", "ε", "faults"]);
     let mut nodes = Vec::new();
     for node in &manifest.nodes {
         let (state, ready, faults) =
@@ -228,12 +228,13 @@ pub fn show(manifest: &Manifest, output: Output) -> anyhow::Result<()> {
             pid.map(|pid| pid.to_string()).unwrap_or_default(),
             node.http.to_string(),
             node.grpc.to_string(),
+            node.pg.to_string(),
             epsilon.map(millis).unwrap_or_default(),
             faults.join(", "),
         ]);
         nodes.push(json!({
             "id": node.id, "zone": node.zone, "state": state, "ready": ready, "pid": pid,
-            "http": node.http, "grpc": node.grpc, "faults": faults,
+            "http": node.http, "grpc": node.grpc, "pg": node.pg, "faults": faults,
             "epsilon_ms": epsilon.map(|it| it.as_secs_f64() * 1e3),
         }));
     }

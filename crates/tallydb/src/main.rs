@@ -46,6 +46,10 @@ enum Command {
     /// Make, list and revoke the tokens of a secure cluster's clients
     #[command(visible_alias = "tokens")]
     Token(Remote<tokens::Tokens>),
+    /// Serve a node's SQL port. Nodes run this themselves
+    #[cfg(feature = "sql")]
+    #[command(hide = true)]
+    SqlServer(tally_sql::Args),
     /// Run a cluster on this machine, and inject faults
     Lab(lab::Args),
     /// Open, list, freeze and close accounts
@@ -97,6 +101,8 @@ impl Command {
             Self::TimeServer(args) => time_server::run(args),
             Self::Cert(command) => cert::run(command),
             Self::Token(remote) => remote.run(),
+            #[cfg(feature = "sql")]
+            Self::SqlServer(args) => tally_sql::run(args),
             Self::Lab(args) => lab::run(args),
             Self::Account(remote) => remote.run(),
             Self::Transfer(remote) => remote.run(),

@@ -155,6 +155,10 @@ pub enum ScanKind {
     /// Finds when a row was last written or deleted, on behalf of an attempt that wants to commit
     /// at the scan's timestamp. It does not wait for that attempt's own intents.
     LastChange(Attempt),
+    /// Returns the versions written after this timestamp, and up to the scan's.
+    Versions(Timestamp),
+    /// The same for records.
+    Records(Timestamp),
 }
 
 /// The result of a scan, one variant per [`ScanKind`].
@@ -168,6 +172,10 @@ pub enum Scanned {
     Checksum(u64),
     /// Nothing changed after this. Zero if nothing ever did.
     LastChange(Timestamp),
+    /// In order of position.
+    Versions(Vec<(Key, Version)>),
+    /// In order of key.
+    Records(Vec<(Key, Record)>),
 }
 
 /// The rows that share one value.

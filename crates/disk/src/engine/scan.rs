@@ -1,4 +1,4 @@
-//! Scans: audits, listings and checksums.
+//! Scans: audits, listings, checksums, and the whole past.
 
 use std::collections::BTreeMap;
 
@@ -6,7 +6,7 @@ use tally_storage::{
     Answer, Result, Sieve,
     summary::{Checksum, Gathered},
 };
-use tally_types::{Key, Position, ScanKind, Span, Timestamp};
+use tally_types::{Key, Position, ScanKind, Scanned, Span, Timestamp};
 
 use super::{
     layout::{self, Family},
@@ -17,6 +17,8 @@ use super::{
 const STEP: u32 = 1 << 17;
 /// What a seek in the history costs, roughly, in the same unit.
 const SEEK: u32 = 32;
+/// The stored bytes after which a page of versions or records is full.
+const PAGE_BYTES: usize = 256 << 10;
 
 impl View {
     pub fn scan(&self, span: &Span, at: Timestamp, kind: ScanKind) -> Result<Answer> {
@@ -25,6 +27,8 @@ impl View {
             ScanKind::Rows(limit) => Gathered::Rows(Vec::new(), limit, 0),
             ScanKind::LastChange(_) => Gathered::LastChange(Timestamp::ZERO),
             ScanKind::Checksum => return self.checksum(span, at),
+            ScanKind::Versions(after) => return self.versions(span, after, at),
+            ScanKind::Records(after) => return self.records(span, after, at),
         };
         let next = self.gather(span, at, &mut gathered)?;
         Ok(Answer::Scanned { result: gathered.finish(), next })
@@ -66,6 +70,52 @@ impl View {
             history.advance();
         }
         Ok(sieve.finish(None))
+    }
+
+    fn versions(&self, span: &Span, after: Timestamp, at: Timestamp) -> Result<Answer> {
+        let mut versions = Vec::new();
+        let next = self.page(Family::History, span, |stored, value| {
+            let written = layout::split_position(stored)?.1;
+            let wanted = after < written && written <= at;
+            if wanted {
+                let key = layout::read_position(stored)?.key;
+                let version = layout::read_version(&key, written, value)?;
+                versions.push((key, version));
+            }
+            Ok(wanted)
+        })?;
+        let next = next.map(|stored| layout::read_position(&stored)).transpose()?;
+        Ok(Answer::Scanned { result: Scanned::Versions(versions), next })
+    }
+
+    fn records(&self, span: &Span, after: Timestamp, at: Timestamp) -> Result<Answer> {
+        let mut records = Vec::new();
+        let next = self.page(Family::Records, span, |key, value| {
+            let record = layout::read_record(value)?;
+            let wanted = after < record.timestamp && record.timestamp <= at;
+            records.extend(wanted.then(|| (Key::new(key), record)));
+            Ok(wanted)
+        })?;
+        Ok(Answer::Scanned { result: Scanned::Records(records), next: next.map(Position::of) })
+    }
+
+    /// Offers items to `take` until it has taken a page. Returns the stored key to go on from.
+    fn page(
+        &self,
+        family: Family,
+        span: &Span,
+        mut take: impl FnMut(&[u8], &[u8]) -> Result<bool>,
+    ) -> Result<Option<Key>> {
+        let (mut cursor, mut work, mut bytes) = (self.cursor(family, span), 0, 0);
+        while let Some((key, value)) = cursor.item()? {
+            if work >= STEP || bytes >= PAGE_BYTES {
+                return Ok(Some(Key::new(key)));
+            }
+            work += 1;
+            bytes += if take(key, value)? { key.len() + value.len() } else { 0 };
+            cursor.advance();
+        }
+        Ok(None)
     }
 
     fn checksum(&self, span: &Span, at: Timestamp) -> Result<Answer> {

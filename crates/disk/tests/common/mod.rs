@@ -64,6 +64,7 @@ pub fn scan(
 ) -> tally_storage::Result<Scanned> {
     let (mut sums, mut rows, mut checksum) = (BTreeMap::<_, (u64, i128)>::new(), Vec::new(), 0u64);
     let (mut start, mut last) = (Some(span.start.clone()), Timestamp::ZERO);
+    let (mut versions, mut records) = (Vec::new(), Vec::new());
     while let Some(from) = start {
         let rest = Span { start: from, end: span.end.clone() };
         let answer = engine.query(&Query::Scan { span: rest.clone(), at, kind })?;
@@ -80,6 +81,8 @@ pub fn scan(
             }
             Scanned::Checksum(piece) => checksum = checksum.wrapping_add(piece),
             Scanned::LastChange(piece) => last = last.max(piece),
+            Scanned::Versions(piece) => versions.extend(piece),
+            Scanned::Records(piece) => records.extend(piece),
         }
         start = next;
     }
@@ -88,6 +91,8 @@ pub fn scan(
         ScanKind::Rows(_) => Scanned::Rows(rows),
         ScanKind::Checksum => Scanned::Checksum(checksum),
         ScanKind::LastChange(_) => Scanned::LastChange(last),
+        ScanKind::Versions(_) => Scanned::Versions(versions),
+        ScanKind::Records(_) => Scanned::Records(records),
     })
 }
 

@@ -5,7 +5,7 @@ use std::{collections::BTreeMap, ops::Range};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tally_types::{
-    Head, Key, Position, RangeId, Record, ScanKind, Size, Span, Timestamp, Version, wire,
+    Head, Key, Position, RangeId, Record, ScanKind, Scanned, Size, Span, Timestamp, Version, wire,
 };
 
 use crate::{
@@ -128,6 +128,22 @@ impl Data {
             ScanKind::Rows(limit) => Gathered::Rows(Vec::new(), limit, 0),
             ScanKind::LastChange(_) => Gathered::LastChange(Timestamp::ZERO),
             ScanKind::Checksum => return self.checksum(span, at),
+            ScanKind::Versions(after) => {
+                return self.page(span, Scanned::Versions, |item| match item {
+                    Item::Version(it) if after < it.head.written && it.head.written <= at => {
+                        Some(it.clone())
+                    }
+                    _ => None,
+                });
+            }
+            ScanKind::Records(after) => {
+                return self.page(span, Scanned::Records, |item| match item {
+                    Item::Record(it) if after < it.timestamp && it.timestamp <= at => {
+                        Some(it.clone())
+                    }
+                    _ => None,
+                });
+            }
         };
         let headless = (span.start.at != Timestamp::MAX).then_some(&span.start.key);
         let heads = self.items.range(places(span)).filter(|((_, kind), _)| *kind == Kind::Head);
@@ -142,6 +158,19 @@ impl Data {
             gathered.add(key, head.unwrap_or_else(|| self.head_at(key, at)));
         }
         Answer::Scanned { result: gathered.finish(), next: None }
+    }
+
+    fn page<T>(
+        &self,
+        span: &Span,
+        result: fn(Vec<(Key, T)>) -> Scanned,
+        pick: impl Fn(&Item) -> Option<T>,
+    ) -> Answer {
+        let mut items = self.versions_and_records(span);
+        let picked = (items.by_ref().take(SCAN_STEP))
+            .filter_map(|(position, item)| Some((position.key.clone(), pick(item)?)));
+        let result = result(picked.collect());
+        Answer::Scanned { result, next: items.next().map(|(position, _)| position.clone()) }
     }
 
     fn checksum(&self, span: &Span, at: Timestamp) -> Answer {

@@ -7,6 +7,8 @@ mod http;
 mod keys;
 mod process;
 mod security;
+#[cfg(feature = "sql")]
+mod sql;
 
 use std::{
     fs, thread,

@@ -1,0 +1,120 @@
+//! Which values of a column can pass a query's filters.
+//!
+//! The answer may be too wide, since DataFusion applies the filters again, but never too narrow.
+
+use std::ops::RangeInclusive;
+
+use datafusion::{
+    common::ScalarValue,
+    logical_expr::{BinaryExpr, Expr, Operator},
+};
+
+/// In order, and with gaps between them.
+pub type Bounds = Vec<RangeInclusive<u64>>;
+
+pub fn of(column: &str, filters: &[Expr]) -> Bounds {
+    filters.iter().fold(all(), |bounds, filter| intersect(&bounds, &allowed(column, filter)))
+}
+
+fn all() -> Bounds {
+    vec![0..=u64::MAX]
+}
+
+fn allowed(column: &str, filter: &Expr) -> Bounds {
+    let is_column = |side: &Expr| matches!(side, Expr::Column(it) if it.name == column);
+    let narrowed = match filter {
+        Expr::BinaryExpr(BinaryExpr { left, op, right }) => match op {
+            Operator::And => Some(intersect(&allowed(column, left), &allowed(column, right))),
+            Operator::Or => Some(unite([allowed(column, left), allowed(column, right)].concat())),
+            _ if is_column(left) => compare(*op, right),
+            _ if is_column(right) => op.swap().and_then(|op| compare(op, left)),
+            _ => None,
+        },
+        Expr::InList(list) if !list.negated && is_column(&list.expr) => {
+            let points = list.list.iter().map(|item| compare(Operator::Eq, item));
+            points.collect::<Option<Vec<_>>>().map(|points| unite(points.concat()))
+        }
+        _ => None,
+    };
+    narrowed.unwrap_or_else(all)
+}
+
+fn compare(operator: Operator, with: &Expr) -> Option<Bounds> {
+    let value = match with.as_literal()? {
+        ScalarValue::Decimal128(value, _, 0) => (*value)?,
+        ScalarValue::Int64(value) => (*value)?.into(),
+        _ => return None,
+    };
+    let (first, last) = match operator {
+        Operator::Eq => (value, value),
+        Operator::Lt => (0, value.saturating_sub(1)),
+        Operator::LtEq => (0, value),
+        Operator::Gt => (value.saturating_add(1), i128::MAX),
+        Operator::GtEq => (value, i128::MAX),
+        _ => return None,
+    };
+    let (first, last) = (first.max(0), last.min(u64::MAX.into()));
+    Some(if first <= last { vec![first as u64..=last as u64] } else { Vec::new() })
+}
+
+fn intersect(these: &Bounds, those: &Bounds) -> Bounds {
+    let overlaps = these.iter().flat_map(|this| {
+        let from = those.partition_point(|that| that.end() < this.start());
+        let near = those[from..].iter().take_while(|that| that.start() <= this.end());
+        near.map(|that| *this.start().max(that.start())..=*this.end().min(that.end()))
+    });
+    overlaps.collect()
+}
+
+fn unite(mut bounds: Bounds) -> Bounds {
+    bounds.sort_by_key(|range| *range.start());
+    bounds.dedup_by(|next, kept| {
+        let touches = *next.start() <= kept.end().saturating_add(1);
+        if touches {
+            *kept = *kept.start()..=*kept.end().max(next.end());
+        }
+        touches
+    });
+    bounds
+}
+
+#[cfg(test)]
+mod tests {
+    use datafusion::prelude::{col, lit};
+
+    use super::*;
+
+    fn id(value: i128) -> Expr {
+        lit(ScalarValue::Decimal128(Some(value), 21, 0))
+    }
+
+    #[test]
+    fn comparisons_lists_and_alternatives_narrow_a_scan() {
+        let between = col("id").gt(id(4)).and(id(9).gt_eq(col("id")));
+        let listed = col("id").in_list(vec![id(20), id(7), id(10), id(-1), id(20)], false);
+        assert_eq!(of("id", &[between.clone().or(listed.clone())]), [5..=10, 20..=20]);
+        assert_eq!(of("id", &[between, listed]), [7..=7]);
+    }
+
+    #[test]
+    fn values_beyond_the_ids_allow_none_or_all() {
+        let last = i128::from(u64::MAX);
+        assert_eq!(of("id", &[col("id").gt(id(last))]), []);
+        assert_eq!(of("id", &[col("id").lt(id(0))]), []);
+        assert_eq!(of("id", &[col("id").gt_eq(id(last))]), [u64::MAX..=u64::MAX]);
+        assert_eq!(of("id", &[col("id").lt(id(last + 9)), col("id").gt(id(-9))]), all());
+    }
+
+    #[test]
+    fn what_is_not_understood_narrows_nothing() {
+        for filter in [
+            col("id").eq(id(1)).or(col("balance").eq(id(2))),
+            col("id").in_list(vec![id(1)], true),
+            col("id").in_list(vec![id(1), col("balance")], false),
+            col("id").not_eq(id(1)),
+            col("id").lt(lit(ScalarValue::Decimal128(Some(15), 21, 1))),
+        ] {
+            assert_eq!(of("id", &[filter]), all());
+        }
+    }
+}

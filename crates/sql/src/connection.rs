@@ -1,0 +1,219 @@
+//! One client's messages, and the simple protocol.
+//!
+//! pgwire reads and writes the messages. Its own loop over them is not used, since that gathers a
+//! whole result in memory for the extended protocol, and cannot cancel one that is being read.
+
+use std::{collections::HashMap, future::pending, io, sync::Arc, time::Duration};
+
+use futures::{SinkExt, StreamExt};
+use pgwire::{
+    api::{ClientInfo, PgWireConnectionState, portal::Format, results::Tag},
+    messages::{
+        PgWireBackendMessage as Answer, PgWireFrontendMessage as Message,
+        response::{EmptyQueryResponse, ReadyForQuery, TransactionStatus},
+    },
+    tokio::server::{MaybeTls, PgWireMessageServerCodec, negotiate_tls},
+};
+use tokio::{
+    io::Interest,
+    net::TcpStream,
+    time::{sleep, timeout},
+};
+use tokio_util::codec::Framed;
+
+use crate::{
+    error::{Error, Result},
+    login::{Seat, login},
+    query::{Portal, Prepared, Work},
+    server::Server,
+    session::Session,
+    statement::{self, Command, Statement},
+};
+
+/// How often a running query checks that its client is still there.
+const WATCH_EVERY: Duration = Duration::from_secs(1);
+
+pub type Socket = Framed<MaybeTls, PgWireMessageServerCodec<()>>;
+
+pub struct Connection {
+    pub socket: Socket,
+    pub seat: Seat,
+    pub session: Session,
+    pub statements: HashMap<String, Arc<Prepared>>,
+    pub portals: HashMap<String, Portal>,
+}
+
+impl Connection {
+    pub async fn serve(server: Arc<Server>, socket: TcpStream) -> io::Result<()> {
+        let socket = socket.into_std()?;
+        let watched = TcpStream::from_std(socket.try_clone()?)?;
+        let opening = negotiate_tls(TcpStream::from_std(socket)?, server.tls.clone());
+        let patience = server.args.client_timeout;
+        let Some(mut socket) = timeout(patience, opening).await?? else { return Ok(()) };
+        let (session, seat) = match timeout(patience, login(server, &mut socket)).await? {
+            Ok(Some(admitted)) => admitted,
+            Ok(None) => return socket.close().await,
+            Err(error) => return socket.send(error.message("FATAL")).await,
+        };
+        socket.set_state(PgWireConnectionState::ReadyForQuery);
+        let (statements, portals) = Default::default();
+        Self { socket, seat, session, statements, portals }.converse(&watched).await
+    }
+
+    async fn converse(mut self, watched: &TcpStream) -> io::Result<()> {
+        self.ready().await?;
+        // After an error in the extended protocol, all is ignored up to the next `Sync`.
+        let mut skipping = false;
+        while let Some(Ok(message)) = self.socket.next().await {
+            let simple = matches!(message, Message::Query(_));
+            match message {
+                Message::Terminate(_) => break,
+                Message::Sync(_) => {
+                    skipping = false;
+                    self.ready().await?;
+                }
+                _ if skipping => {}
+                message => {
+                    if let Err(error) = self.answer_unless_stopped(message, watched).await {
+                        self.session.fail();
+                        self.portals.clear();
+                        self.socket.send(error.message("ERROR")).await?;
+                        skipping = !simple;
+                    }
+                    if simple {
+                        self.ready().await?;
+                    }
+                }
+            }
+        }
+        Ok(())
+    }
+
+    async fn ready(&mut self) -> io::Result<()> {
+        let status = self.session.status();
+        if status == TransactionStatus::Idle {
+            self.portals.clear();
+        }
+        self.socket.send(Answer::ReadyForQuery(ReadyForQuery::new(status))).await
+    }
+
+    async fn answer_unless_stopped(&mut self, message: Message, watched: &TcpStream) -> Result<()> {
+        let cancel = self.seat.cancel.clone();
+        tokio::select! {
+            biased;
+            () = cancel.notified() => Err(Error::Canceled("user request")),
+            () = hung_up(watched) => Err(Error::Canceled("a lost connection")),
+            result = self.answer(message) => result,
+        }
+    }
+
+    async fn answer(&mut self, message: Message) -> Result<()> {
+        match message {
+            Message::Query(query) => self.simple(&query.query).await,
+            Message::Parse(parse) => self.parse(parse).await,
+            Message::Bind(bind) => self.bind(bind).await,
+            Message::Describe(describe) => self.describe(describe).await,
+            Message::Execute(execute) => self.execute(execute).await,
+            Message::Close(close) => self.close(close).await,
+            Message::Flush(_) => Ok(self.socket.flush().await?),
+            _ => Err(Error::Protocol("unexpected message")),
+        }
+    }
+
+    async fn simple(&mut self, text: &str) -> Result<()> {
+        let statements = statement::parse(&self.seat.server.engine, text)?;
+        if statements.is_empty() {
+            self.send(Answer::EmptyQueryResponse(EmptyQueryResponse::new())).await?;
+        }
+        for statement in statements {
+            let prepared = self.prepare(statement, &[]).await?;
+            let mut portal = prepared.bind(&self.seat.server.engine, None, &Format::UnifiedText)?;
+            if !portal.fields.is_empty() {
+                self.send_description(&portal.fields).await?;
+            }
+            self.run(&mut portal, usize::MAX).await?;
+        }
+        Ok(())
+    }
+
+    pub async fn prepare(&self, statement: Statement, declared: &[u32]) -> Result<Prepared> {
+        if !matches!(statement, Statement::Command(Command::Commit | Command::Rollback)) {
+            self.refuse_if_failed()?;
+        }
+        Prepared::new(&self.seat.server.engine, statement, declared).await
+    }
+
+    fn refuse_if_failed(&self) -> Result<()> {
+        if self.session.status() == TransactionStatus::Error { Err(Error::Aborted) } else { Ok(()) }
+    }
+
+    /// Runs a portal until it ends, or has sent `most` rows.
+    pub async fn run(&mut self, portal: &mut Portal, most: usize) -> Result<()> {
+        match &portal.work {
+            Work::Nothing => {
+                return self.send(Answer::EmptyQueryResponse(EmptyQueryResponse::new())).await;
+            }
+            Work::Command(command) => {
+                let tag = Tag::new(self.obey(command)?);
+                return self.send(Answer::CommandComplete(tag.into())).await;
+            }
+            Work::Show(_) | Work::Query(_) => self.refuse_if_failed()?,
+        }
+        let limit = self.session.timeout();
+        let overdue = async {
+            match limit {
+                Some(limit) => sleep(limit).await,
+                None => pending().await,
+            }
+        };
+        let (engine, session) = (&self.seat.server.engine, &mut self.session);
+        tokio::select! {
+            biased;
+            () = overdue => Err(Error::Canceled("statement timeout")),
+            result = portal.send(engine, session, &mut self.socket, most) => result,
+        }
+    }
+
+    /// Returns the command's tag.
+    fn obey(&mut self, command: &Command) -> Result<&'static str> {
+        if let Command::Commit | Command::Rollback = command {
+            self.portals.clear();
+            let committed = self.session.end(matches!(command, Command::Commit));
+            return Ok(if committed { "COMMIT" } else { "ROLLBACK" });
+        }
+        self.refuse_if_failed()?;
+        Ok(match command {
+            Command::Begin => {
+                self.session.begin();
+                "BEGIN"
+            }
+            Command::Set { name, value, local } => {
+                self.session.set(name, value.as_deref(), *local)?;
+                if value.is_some() { "SET" } else { "RESET" }
+            }
+            Command::ResetAll => self.session.reset_all().map(|()| "RESET")?,
+            Command::Deallocate(name) => {
+                self.statements.retain(|kept, _| name.as_ref().is_some_and(|name| name != kept));
+                "DEALLOCATE"
+            }
+            Command::DiscardAll => {
+                self.statements.clear();
+                self.session.reset_all().map(|()| "DISCARD ALL")?
+            }
+            Command::SetTransaction | Command::Commit | Command::Rollback => "SET",
+        })
+    }
+
+    pub async fn send(&mut self, answer: Answer) -> Result<()> {
+        Ok(self.socket.feed(answer).await?)
+    }
+}
+
+async fn hung_up(socket: &TcpStream) {
+    loop {
+        sleep(WATCH_EVERY).await;
+        if socket.ready(Interest::READABLE).await.map_or(true, |ready| ready.is_read_closed()) {
+            return;
+        }
+    }
+}

@@ -1,0 +1,105 @@
+//! DataFusion, set up to read the tables and nothing else.
+
+use std::sync::Arc;
+
+use datafusion::{
+    arrow::datatypes::DataType,
+    common::{
+        Result, ScalarValue,
+        tree_node::{Transformed, TreeNode},
+    },
+    execution::{
+        SendableRecordBatchStream, SessionState,
+        disk_manager::{DiskManagerBuilder, DiskManagerMode},
+        object_store::ObjectStoreUrl,
+        runtime_env::RuntimeEnvBuilder,
+    },
+    logical_expr::{ColumnarValue, LogicalPlan, Volatility, create_udf},
+    physical_plan::{ExecutionPlan, coop::CooperativeExec, execute_stream},
+    prelude::{SQLOptions, SessionConfig, SessionContext},
+    sql::{parser, sqlparser::ast},
+};
+use datafusion_pg_catalog::{
+    pg_catalog::context::EmptyContextProvider, setup_pg_catalog, sql::PostgresCompatibilityParser,
+};
+
+use crate::{session::Snapshot, tables};
+
+pub const DATABASE: &str = "tallydb";
+/// The Postgres whose catalog is imitated. Clients choose their queries by it.
+pub const VERSION: &str = concat!("16.0 (TallyDB ", env!("CARGO_PKG_VERSION"), ")");
+
+pub struct Engine {
+    context: SessionContext,
+    /// Bends the catalog queries of known tools into ones that DataFusion can plan.
+    pub lenient: PostgresCompatibilityParser,
+}
+
+impl Engine {
+    pub async fn new(memory_bytes: usize, threads: usize) -> Result<Self> {
+        let runtime = RuntimeEnvBuilder::new()
+            .with_memory_limit(memory_bytes, 1.0)
+            .with_disk_manager_builder(
+                DiskManagerBuilder::default().with_mode(DiskManagerMode::Disabled),
+            )
+            .build_arc()?;
+        runtime.deregister_object_store(ObjectStoreUrl::local_filesystem().as_ref())?;
+        let config = SessionConfig::new()
+            .with_default_catalog_and_schema(DATABASE, "public")
+            .with_information_schema(true)
+            .with_target_partitions(threads)
+            .set_str("datafusion.execution.time_zone", "+00:00")
+            .set_bool("datafusion.sql_parser.parse_float_as_decimal", true);
+        let context = SessionContext::new_with_config_rt(config, runtime);
+        tables::register(&context).await?;
+        setup_pg_catalog(&context, DATABASE, EmptyContextProvider).map_err(|error| *error)?;
+
+        let version = ColumnarValue::Scalar(ScalarValue::from(format!("PostgreSQL {VERSION}")));
+        let version = Arc::new(move |_: &[ColumnarValue]| Ok(version.clone()));
+        context.register_udf(create_udf(
+            "version",
+            Vec::new(),
+            DataType::Utf8,
+            Volatility::Stable,
+            version,
+        ));
+        Ok(Self { context, lenient: PostgresCompatibilityParser::new() })
+    }
+
+    pub async fn plan(&self, query: ast::Statement) -> Result<LogicalPlan> {
+        let query = parser::Statement::Statement(Box::new(query));
+        let plan = self.context.state().statement_to_plan(query).await?;
+        // The parser has refused writes already. This holds even if it missed one.
+        let reads = SQLOptions::new().with_allow_ddl(false).with_allow_dml(false);
+        reads.with_allow_statements(false).verify_plan(&plan)?;
+        Ok(plan)
+    }
+
+    /// Settles a plan's types and pushes its filters down.
+    pub fn optimize(&self, plan: &LogicalPlan) -> Result<LogicalPlan> {
+        self.context.state().optimize(plan)
+    }
+
+    /// Starts an optimized plan. Dropping the stream stops it.
+    pub async fn run(
+        &self,
+        plan: &LogicalPlan,
+        snapshot: Arc<Snapshot>,
+    ) -> Result<SendableRecordBatchStream> {
+        let mut state: SessionState = self.context.state();
+        state.config_mut().set_extension(snapshot);
+        let plan = state.query_planner().create_physical_plan(plan, &state).await?;
+        execute_stream(interruptible(plan)?, state.task_ctx())
+    }
+}
+
+/// DataFusion yields only where it reads, and a join can go on for hours between two reads.
+fn interruptible(plan: Arc<dyn ExecutionPlan>) -> Result<Arc<dyn ExecutionPlan>> {
+    let wrapped = plan.transform_up(|step| {
+        Ok(match step.children().len() {
+            2 => Transformed::yes(Arc::new(CooperativeExec::new(step)) as _),
+            _ => Transformed::no(step),
+        })
+    });
+    Ok(wrapped?.data)
+}

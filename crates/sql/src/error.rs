@@ -1,0 +1,133 @@
+//! Errors, with the codes by which Postgres's clients know them.
+
+use std::io;
+
+use datafusion::{arrow::error::ArrowError, common::DataFusionError, sql::sqlparser};
+use pgwire::{
+    error::{ErrorInfo, PgWireError},
+    messages::PgWireBackendMessage,
+};
+use tally_types::Denial;
+
+pub type Result<T, E = Error> = std::result::Result<T, E>;
+
+#[derive(Debug, thiserror::Error)]
+pub enum Error {
+    #[error("cannot execute {0}: SQL on TallyDB is read-only")]
+    ReadOnly(String),
+    #[error("{0} is not supported")]
+    Unsupported(String),
+    #[error("invalid value for {name}: {problem}")]
+    Setting { name: String, problem: &'static str },
+    #[error("unrecognized configuration parameter \"{0}\"")]
+    NoSetting(String),
+    #[error("tallydb.as_of must be set before the transaction's first query; end it first")]
+    SnapshotTaken,
+    #[error("current transaction is aborted, commands ignored until end of transaction block")]
+    Aborted,
+    #[error("canceling statement due to {0}")]
+    Canceled(&'static str),
+    #[error("prepared statement \"{0}\" does not exist")]
+    NoStatement(String),
+    #[error("portal \"{0}\" does not exist")]
+    NoPortal(String),
+    #[error("database \"{0}\" does not exist; the only one is \"tallydb\"")]
+    NoDatabase(String),
+    #[error("this node accepts only TLS; set sslmode=verify-full")]
+    Plaintext,
+    #[error("password authentication failed: the password must be a valid token")]
+    Password,
+    #[error("too many connections")]
+    Crowded,
+    #[error("{0}")]
+    Limit(&'static str),
+    #[error("{0}")]
+    Protocol(&'static str),
+    #[error(transparent)]
+    Connect(#[from] tally_client::grpc::ConnectError),
+    #[error(transparent)]
+    Cluster(#[from] tally_client::Error),
+    #[error(transparent)]
+    Syntax(#[from] sqlparser::parser::ParserError),
+    #[error("{}", explain(.0))]
+    Query(#[from] DataFusionError),
+    #[error("{}", if let PgWireError::UserError(it) = .0 { it.message.clone() } else { .0.to_string() })]
+    Wire(#[from] PgWireError),
+    #[error(transparent)]
+    Socket(#[from] io::Error),
+}
+
+impl Error {
+    /// The SQLSTATE.
+    fn code(&self) -> &str {
+        match self {
+            Self::ReadOnly(_) => "25006",
+            Self::Unsupported(_) => "0A000",
+            Self::Setting { .. } => "22023",
+            Self::NoSetting(_) => "42704",
+            Self::SnapshotTaken => "25001",
+            Self::Aborted => "25P02",
+            Self::Canceled(_) => "57014",
+            Self::NoStatement(_) => "26000",
+            Self::NoPortal(_) => "34000",
+            Self::NoDatabase(_) => "3D000",
+            Self::Plaintext => "28000",
+            Self::Password => "28P01",
+            Self::Crowded => "53300",
+            Self::Limit(_) => "54000",
+            Self::Connect(_) => "57P03",
+            Self::Cluster(error) => cluster_code(error),
+            Self::Syntax(_) => "42601",
+            Self::Query(error) => query_code(error),
+            Self::Wire(PgWireError::UserError(info)) => &info.code,
+            Self::Wire(PgWireError::FailedToParseParameter(_)) => "22P02",
+            Self::Protocol(_) | Self::Wire(_) | Self::Socket(_) => "08P01",
+        }
+    }
+
+    pub fn message(&self, severity: &str) -> PgWireBackendMessage {
+        let info = ErrorInfo::new(severity.into(), self.code().into(), self.to_string());
+        PgWireBackendMessage::ErrorResponse(info.into())
+    }
+}
+
+/// Carries a scan's failure through DataFusion.
+pub fn from_scan(error: tally_client::Error) -> DataFusionError {
+    DataFusionError::External(error.blaming("tallydb.as_of").into())
+}
+
+fn cluster_code(error: &tally_client::Error) -> &'static str {
+    match error {
+        tally_client::Error::Invalid(_) => "22023",
+        tally_client::Error::Denied(Denial::Unauthenticated) => "28000",
+        tally_client::Error::Denied(Denial::Forbidden) => "42501",
+        tally_client::Error::Unintelligible => "XX000",
+        // Worth trying again.
+        _ => "57P03",
+    }
+}
+
+fn query_code(error: &DataFusionError) -> &'static str {
+    match error.find_root() {
+        DataFusionError::External(cause) => cause.downcast_ref().map_or("XX000", cluster_code),
+        DataFusionError::ResourcesExhausted(_) => "53200",
+        DataFusionError::NotImplemented(_) => "0A000",
+        DataFusionError::SchemaError(..) => "42703",
+        DataFusionError::Plan(why) if why.starts_with("table '") => "42P01",
+        DataFusionError::Plan(_) | DataFusionError::SQL(..) => "42000",
+        DataFusionError::ArrowError(cause, _) if matches!(**cause, ArrowError::DivideByZero) => {
+            "22012"
+        }
+        DataFusionError::ArrowError(..) | DataFusionError::Execution(_) => "22000",
+        _ => "XX000",
+    }
+}
+
+fn explain(error: &DataFusionError) -> String {
+    match error.find_root() {
+        DataFusionError::ResourcesExhausted(_) => {
+            "out of memory: the running queries need more than the node's sql_memory_mib".into()
+        }
+        root => root.message().into_owned(),
+    }
+}

@@ -1,0 +1,108 @@
+//! The extended protocol, in which a statement is parsed, bound and executed in separate messages.
+
+use std::sync::Arc;
+
+use pgwire::{
+    api::{portal::Format, results::FieldInfo},
+    messages::{
+        PgWireBackendMessage as Answer,
+        data::{NoData, ParameterDescription, RowDescription},
+        extendedquery::{
+            Bind, BindComplete, Close, CloseComplete, Describe, Execute, Parse, ParseComplete,
+            TARGET_TYPE_BYTE_STATEMENT,
+        },
+    },
+};
+
+use crate::{
+    connection::Connection,
+    error::{Error, Result},
+    query::Prepared,
+    statement,
+};
+
+const MOST_STATEMENTS: usize = 1000;
+const MOST_PORTALS: usize = 32;
+
+impl Connection {
+    pub async fn parse(&mut self, parse: Parse) -> Result<()> {
+        let name = parse.name.unwrap_or_default();
+        self.statements.remove(&name);
+        if self.statements.len() >= MOST_STATEMENTS {
+            return Err(Error::Limit("too many prepared statements"));
+        }
+        let mut statements = statement::parse(&self.seat.server.engine, &parse.query)?;
+        let prepared = match (statements.pop(), statements.is_empty()) {
+            (None, _) => Prepared::default(),
+            (Some(statement), true) => self.prepare(statement, &parse.type_oids).await?,
+            _ => return Err(Error::Protocol("a prepared statement holds only one command")),
+        };
+        self.statements.insert(name, Arc::new(prepared));
+        self.send(Answer::ParseComplete(ParseComplete::new())).await
+    }
+
+    pub async fn bind(&mut self, bind: Bind) -> Result<()> {
+        let prepared = self.statement(bind.statement_name.clone())?;
+        let name = bind.portal_name.clone().unwrap_or_default();
+        self.portals.remove(&name);
+        if self.portals.len() >= MOST_PORTALS {
+            return Err(Error::Limit("too many open portals"));
+        }
+        let format = match &bind.result_column_format_codes[..] {
+            [] => Format::UnifiedText,
+            [code] => Format::from(*code),
+            codes => Format::Individual(codes.to_vec()),
+        };
+        let portal = prepared.bind(&self.seat.server.engine, Some(&bind), &format)?;
+        self.portals.insert(name, portal);
+        self.send(Answer::BindComplete(BindComplete::new())).await
+    }
+
+    pub async fn describe(&mut self, describe: Describe) -> Result<()> {
+        let fields = if describe.target_type == TARGET_TYPE_BYTE_STATEMENT {
+            let prepared = self.statement(describe.name)?;
+            let fields = prepared.fields(&self.seat.server.engine)?;
+            let types = prepared.parameters.iter().map(|kind| kind.oid()).collect();
+            self.send(Answer::ParameterDescription(ParameterDescription::new(types))).await?;
+            fields
+        } else {
+            let name = describe.name.unwrap_or_default();
+            self.portals.get(&name).ok_or(Error::NoPortal(name))?.fields.clone()
+        };
+        self.send_description(&fields).await
+    }
+
+    pub async fn execute(&mut self, execute: Execute) -> Result<()> {
+        let name = execute.name.unwrap_or_default();
+        let mut portal = self.portals.remove(&name).ok_or_else(|| Error::NoPortal(name.clone()))?;
+        let most = usize::try_from(execute.max_rows).ok().filter(|most| *most > 0);
+        self.run(&mut portal, most.unwrap_or(usize::MAX)).await?;
+        self.portals.insert(name, portal);
+        Ok(())
+    }
+
+    pub async fn close(&mut self, close: Close) -> Result<()> {
+        let name = close.name.unwrap_or_default();
+        if close.target_type == TARGET_TYPE_BYTE_STATEMENT {
+            self.statements.remove(&name);
+        } else {
+            self.portals.remove(&name);
+        }
+        self.send(Answer::CloseComplete(CloseComplete::new())).await
+    }
+
+    pub async fn send_description(&mut self, fields: &[FieldInfo]) -> Result<()> {
+        self.send(match fields {
+            [] => Answer::NoData(NoData::new()),
+            _ => {
+                Answer::RowDescription(RowDescription::new(fields.iter().map(Into::into).collect()))
+            }
+        })
+        .await
+    }
+
+    fn statement(&self, name: Option<String>) -> Result<Arc<Prepared>> {
+        let name = name.unwrap_or_default();
+        self.statements.get(&name).cloned().ok_or(Error::NoStatement(name))
+    }
+}

@@ -1,0 +1,73 @@
+//! Read-only SQL for auditors, over the Postgres wire protocol.
+//!
+//! ```text
+//! psql ─▶ connection ─▶ session ─▶ DataFusion ─▶ tables ─▶ client ─▶ any replica of each range
+//!         messages      snapshot   plans, joins   bounds,
+//!         and portals   settings   and sums       pages
+//! ```
+//!
+//! This runs in a process of its own, which a node starts when someone connects, and which leaves
+//! when nobody has been connected for a minute. It has the lowest priority and a ceiling on its
+//! memory, so the worst that a query can do is to end the other queries.
+//!
+//! To the cluster it is an ordinary client, one per session, with no rights but those of the token
+//! that the user gave as a password. It holds no data. A table is a scan at the session's
+//! timestamp, cut down to the accounts that the filters allow, and read a page at a time.
+//!
+//! Ids and amounts are `numeric`, because DataFusion's integers wrap around without a word.
+//!
+//! Left out: writes, cursors, savepoints, `COPY`, time zones, and spilling to disk.
+
+mod bounds;
+mod connection;
+mod engine;
+mod error;
+mod extended;
+mod login;
+mod process;
+mod query;
+mod server;
+mod session;
+mod statement;
+mod table;
+mod tables;
+
+use std::{io, net::TcpListener, os::fd::AsFd, path::PathBuf, time::Duration};
+
+/// What a node tells its SQL process.
+#[derive(Debug, clap::Args)]
+#[command(about = None, long_about = None)]
+pub struct Args {
+    /// The node's process, which this one must not outlive.
+    #[arg(long)]
+    parent: i32,
+    /// The node's id.
+    #[arg(long)]
+    id: u16,
+    /// The node's certificates. With them, clients need TLS and a token.
+    #[arg(long)]
+    certs: Option<PathBuf>,
+    /// The most sockets, whether logged in or not.
+    #[arg(long)]
+    max_connections: usize,
+    /// How long a client may take to log in.
+    #[arg(long, value_parser = humantime::parse_duration)]
+    client_timeout: Duration,
+    /// The node's gRPC address.
+    #[arg(long)]
+    node: String,
+    /// The memory that running queries may hold together.
+    #[arg(long)]
+    memory_mib: usize,
+    /// How many threads run queries.
+    #[arg(long)]
+    threads: usize,
+}
+
+/// Serves the listening socket that is standard input, until it has been idle for a while. Call it
+/// before the process has other threads or files.
+pub fn run(args: Args) -> anyhow::Result<()> {
+    let runtime = process::confine(&args)?;
+    let listener = TcpListener::from(io::stdin().as_fd().try_clone_to_owned()?);
+    runtime.block_on(server::serve(listener, args))
+}

@@ -1,0 +1,118 @@
+//! From a new socket to a session.
+
+use std::{collections::BTreeMap, io, path::Path, sync::Arc, time::Duration};
+
+use bytes::Bytes;
+use futures::{SinkExt, StreamExt};
+use pgwire::{
+    api::{ClientInfo, PgWireConnectionState, auth::protocol_negotiation},
+    messages::{
+        PgWireBackendMessage as Answer, PgWireFrontendMessage as Message,
+        startup::{Authentication, BackendKeyData, ParameterStatus, SecretKey},
+    },
+};
+use tally_client::{AccountId, Client, Timestamp};
+use tally_security::{CA_FILE, Credentials};
+use tokio::sync::{Notify, OwnedSemaphorePermit};
+
+use crate::{
+    connection::Socket,
+    engine::DATABASE,
+    error::{Error, Result},
+    server::Server,
+    session::{FIXED, Session},
+};
+
+const PROBE: Duration = Duration::from_secs(2);
+
+/// A session's place among the others, until it is dropped.
+pub struct Seat {
+    pub server: Arc<Server>,
+    /// Notified when another connection asks to cancel this one's query.
+    pub cancel: Arc<Notify>,
+    key: (i32, Bytes),
+    _permit: OwnedSemaphorePermit,
+}
+
+impl Drop for Seat {
+    fn drop(&mut self) {
+        self.server.cancels.lock().remove(&self.key);
+    }
+}
+
+/// `None` if the connection came only to cancel a query, or has left.
+pub async fn login(server: Arc<Server>, socket: &mut Socket) -> Result<Option<(Session, Seat)>> {
+    let startup = match socket.next().await.transpose()? {
+        Some(Message::Startup(startup)) => startup,
+        Some(Message::CancelRequest(request)) => {
+            let key = (request.pid, request.secret_key.to_bytes());
+            server.cancels.lock().get(&key).inspect(|cancel| cancel.notify_waiters());
+            return Ok(None);
+        }
+        _ => return Ok(None),
+    };
+    protocol_negotiation(socket, &startup).await?;
+    socket.set_state(PgWireConnectionState::AuthenticationInProgress);
+
+    let client = match &server.args.certs {
+        Some(certs) => authenticate(&server.args.node, certs, socket).await?,
+        None => Client::connect([&server.args.node]).await?,
+    };
+    if let Some(other) = startup.parameters.get("database").filter(|name| *name != DATABASE) {
+        return Err(Error::NoDatabase(other.clone()));
+    }
+    let session = Session::new(client, &settings(&startup.parameters))?;
+
+    let _permit = server.seats.clone().try_acquire_owned().or(Err(Error::Crowded))?;
+    let (number, secret) = (rand::random_range(1..i32::MAX), SecretKey::I32(rand::random()));
+    let seat = Seat { server, cancel: Arc::default(), key: (number, secret.to_bytes()), _permit };
+    seat.server.cancels.lock().insert(seat.key.clone(), seat.cancel.clone());
+
+    socket.feed(Answer::Authentication(Authentication::Ok)).await?;
+    for (name, value) in FIXED {
+        let status = ParameterStatus::new(name.into(), value.into());
+        socket.feed(Answer::ParameterStatus(status)).await?;
+    }
+    socket.feed(Answer::BackendKeyData(BackendKeyData::new(number, secret))).await?;
+    Ok(Some((session, seat)))
+}
+
+/// Asks for a password, and lets the cluster judge it as a token, now and with every later call.
+async fn authenticate(node: &str, certs: &Path, socket: &mut Socket) -> Result<Client> {
+    if !socket.is_secure() {
+        return Err(Error::Plaintext);
+    }
+    socket.send(Answer::Authentication(Authentication::CleartextPassword)).await?;
+    let Some(Message::PasswordMessageFamily(answer)) = socket.next().await.transpose()? else {
+        return Err(Error::Protocol("expected a password"));
+    };
+    let password = answer.into_password()?.password;
+    if password.is_empty() || !password.bytes().all(|byte| byte.is_ascii_graphic()) {
+        return Err(Error::Password);
+    }
+    let Ok(token) = password.parse();
+    let credentials = Credentials::new(&certs.join(CA_FILE), token).map_err(io::Error::other)?;
+    let client = match Client::connect_as([node], Some(credentials)).await {
+        Err(error) if error.denial().is_some() => return Err(Error::Password),
+        connected => connected?,
+    };
+    // The least of scans, to turn a role away now that could not read any table later.
+    match client.with_timeout(PROBE).accounts(AccountId(u64::MAX), Timestamp::ZERO, 1).await {
+        Err(denied @ tally_client::Error::Denied(_)) => Err(denied.into()),
+        _ => Ok(client),
+    }
+}
+
+/// The settings in a startup message, with those in its `options`, such as `-c name=value`.
+fn settings(parameters: &BTreeMap<String, String>) -> Vec<(String, String)> {
+    let options = parameters.get("options").map_or("", String::as_str).replace("\\ ", "\0");
+    let options = options.split_whitespace().filter_map(|option| {
+        option.trim_start_matches("-c").trim_start_matches("--").split_once('=')
+    });
+    (parameters.iter().map(|(name, value)| (name.as_str(), value.as_str())))
+        .chain(options)
+        .map(|(name, value)| (name.to_lowercase(), value.replace('\0', " ")))
+        // Drivers send their machine's zone unasked. They are told that it is UTC.
+        .filter(|(name, _)| name != "timezone")
+        .collect()
+}

@@ -1,0 +1,52 @@
+//! Keeps this process from harming the node that started it.
+
+use std::fs;
+
+use anyhow::ensure;
+use rustix::process::{self, Pid, Resource, Rlimit, Signal};
+use tokio::runtime::{Builder, Runtime};
+
+use crate::Args;
+
+const LOWEST_PRIORITY: i32 = 19;
+/// Planning recurses as deep as the query nests.
+const STACK_MIB: usize = 32;
+/// For what DataFusion does not count: pages on their way, plans, and the allocator's reserve.
+const HEADROOM_MIB: usize = 1536;
+
+/// Sets the process's limits, and returns a runtime whose threads are under them.
+pub fn confine(args: &Args) -> anyhow::Result<Runtime> {
+    process::set_parent_process_death_signal(Some(Signal::KILL))?;
+    ensure!(process::getppid() == Pid::from_raw(args.parent), "the node has gone");
+    close_inherited_files()?;
+    process::nice(LOWEST_PRIORITY)?;
+
+    let mib = args.memory_mib * 2 + args.threads * STACK_MIB + HEADROOM_MIB;
+    for (resource, most) in [(Resource::Data, (mib as u64) << 20), (Resource::Core, 0)] {
+        let most = Some(most.min(process::getrlimit(resource).maximum.unwrap_or(u64::MAX)));
+        process::setrlimit(resource, Rlimit { current: most, maximum: most })?;
+    }
+    // Should the machine run out of memory all the same, this is the process to kill.
+    for (setting, value) in [("oom_score_adj", "1000"), ("comm", "tallydb-sql")] {
+        if let Err(error) = fs::write(format!("/proc/self/{setting}"), value) {
+            tracing::warn!(%error, "cannot set {setting}");
+        }
+    }
+    Ok(Builder::new_multi_thread()
+        .worker_threads(args.threads)
+        .thread_name("tally-query")
+        .thread_stack_size(STACK_MIB << 20)
+        .enable_all()
+        .build()?)
+}
+
+/// The log's files are open across `exec`, and would keep their space after the node deleted them.
+fn close_inherited_files() -> anyhow::Result<()> {
+    let names = fs::read_dir("/proc/self/fd")?.flatten().map(|entry| entry.file_name());
+    let open: Vec<i32> = names.filter_map(|name| name.to_str()?.parse().ok()).collect();
+    for descriptor in open.into_iter().filter(|descriptor| *descriptor > 2) {
+        // One of them was the listing's own.
+        let _ = nix::unistd::close(descriptor);
+    }
+    Ok(())
+}

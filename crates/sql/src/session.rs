@@ -1,0 +1,198 @@
+//! A session's settings, its transaction block, and so the timestamp that each query sees.
+
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
+
+use datafusion::arrow::compute::kernels::cast_utils::string_to_timestamp_nanos;
+use pgwire::messages::response::TransactionStatus;
+use tally_client::{Client, Timestamp};
+use tokio::sync::OnceCell;
+
+use crate::{
+    engine::VERSION,
+    error::{Error, Result},
+};
+
+const AS_OF: &str = "tallydb.as_of";
+/// Shows the timestamp that queries see.
+const SNAPSHOT: &str = "tallydb.snapshot";
+const TIMEOUT: &str = "statement_timeout";
+const MOST_SETTINGS: usize = 100;
+
+/// Settings that have one value only. A client is told them as it logs in.
+pub const FIXED: [(&str, &str); 11] = [
+    ("server_version", VERSION),
+    ("server_encoding", "UTF8"),
+    ("client_encoding", "UTF8"),
+    ("DateStyle", "ISO, MDY"),
+    ("IntervalStyle", "postgres"),
+    ("TimeZone", "UTC"),
+    ("integer_datetimes", "on"),
+    ("standard_conforming_strings", "on"),
+    ("default_transaction_read_only", "on"),
+    ("transaction_read_only", "on"),
+    ("transaction_isolation", "serializable"),
+];
+
+/// One moment of the books. If it is "now", the first read decides when that is.
+#[derive(Debug)]
+pub struct Snapshot {
+    pub client: Client,
+    at: OnceCell<Timestamp>,
+}
+
+impl Snapshot {
+    pub async fn timestamp(&self) -> Result<Timestamp, tally_client::Error> {
+        let now = || async { Ok(self.client.clock().await?.latest) };
+        self.at.get_or_try_init(now).await.copied()
+    }
+}
+
+#[derive(Clone, Default)]
+struct Settings {
+    as_of: Option<Timestamp>,
+    timeout: Option<Duration>,
+    /// All that were set, as given. Drivers set many that mean nothing here.
+    texts: BTreeMap<String, String>,
+}
+
+impl Settings {
+    fn set(&mut self, name: &str, value: Option<&str>) -> Result<()> {
+        let value = value.filter(|value| !value.is_empty());
+        let invalid = |problem| Error::Setting { name: name.into(), problem };
+        match (name, value) {
+            (AS_OF, _) => {
+                let problem = "expected nanoseconds since 1970, or an RFC 3339 time";
+                self.as_of = value.map(|it| parse_time(it).ok_or(invalid(problem))).transpose()?;
+            }
+            (TIMEOUT, _) => {
+                let problem = "expected milliseconds, or a duration such as 30s";
+                let limit = value.map(|it| parse_duration(it).ok_or(invalid(problem)));
+                self.timeout = limit.transpose()?.filter(|limit| !limit.is_zero());
+            }
+            ("timezone", Some(zone)) if !zone.eq_ignore_ascii_case("utc") => {
+                return Err(invalid("times are always in UTC"));
+            }
+            // A misspelt `as_of` must not pass for one that took effect.
+            _ if name.starts_with("tallydb") || name.contains("as_of") => {
+                return Err(Error::NoSetting(name.into()));
+            }
+            _ if self.texts.len() >= MOST_SETTINGS => {
+                return Err(Error::Limit("too many settings"));
+            }
+            _ => {}
+        }
+        match value {
+            Some(value) => self.texts.insert(name.into(), value.into()),
+            None => self.texts.remove(name),
+        };
+        Ok(())
+    }
+}
+
+fn parse_time(text: &str) -> Option<Timestamp> {
+    let dated = || string_to_timestamp_nanos(text).ok()?.try_into().ok();
+    text.parse().ok().or_else(dated).map(Timestamp)
+}
+
+fn parse_duration(text: &str) -> Option<Duration> {
+    text.parse().map(Duration::from_millis).ok().or_else(|| humantime::parse_duration(text).ok())
+}
+
+/// From `BEGIN` to its end.
+struct Block {
+    /// Taken by the first query.
+    snapshot: Option<Arc<Snapshot>>,
+    failed: bool,
+    on_commit: Settings,
+    on_rollback: Settings,
+}
+
+pub struct Session {
+    client: Client,
+    /// As they were given at login.
+    defaults: Settings,
+    settings: Settings,
+    block: Option<Block>,
+}
+
+impl Session {
+    pub fn new(client: Client, given: &[(String, String)]) -> Result<Self> {
+        let mut defaults = Settings::default();
+        given.iter().try_for_each(|(name, value)| defaults.set(name, Some(value)))?;
+        Ok(Self { client, settings: defaults.clone(), defaults, block: None })
+    }
+
+    pub fn status(&self) -> TransactionStatus {
+        match &self.block {
+            None => TransactionStatus::Idle,
+            Some(Block { failed: false, .. }) => TransactionStatus::Transaction,
+            Some(Block { failed: true, .. }) => TransactionStatus::Error,
+        }
+    }
+
+    pub fn timeout(&self) -> Option<Duration> {
+        self.settings.timeout
+    }
+
+    /// What the next query sees.
+    pub fn snapshot(&mut self) -> Arc<Snapshot> {
+        let at = OnceCell::new_with(self.settings.as_of);
+        let fresh = Arc::new(Snapshot { client: self.client.clone(), at });
+        match &mut self.block {
+            Some(block) => block.snapshot.get_or_insert(fresh).clone(),
+            None => fresh,
+        }
+    }
+
+    pub fn begin(&mut self) {
+        let (on_commit, on_rollback) = (self.settings.clone(), self.settings.clone());
+        self.block.get_or_insert(Block { snapshot: None, failed: false, on_commit, on_rollback });
+    }
+
+    pub fn fail(&mut self) {
+        self.block.iter_mut().for_each(|block| block.failed = true);
+    }
+
+    /// Ends the block, and returns whether it committed.
+    pub fn end(&mut self, commit: bool) -> bool {
+        let Some(block) = self.block.take() else { return commit };
+        let commit = commit && !block.failed;
+        self.settings = if commit { block.on_commit } else { block.on_rollback };
+        commit
+    }
+
+    pub fn set(&mut self, name: &str, value: Option<&str>, local: bool) -> Result<()> {
+        let value = value.or(self.defaults.texts.get(name).map(String::as_str));
+        let mut settings = self.settings.clone();
+        settings.set(name, value)?;
+        match &mut self.block {
+            Some(block) if block.snapshot.is_some() && settings.as_of != self.settings.as_of => {
+                return Err(Error::SnapshotTaken);
+            }
+            Some(block) if !local => block.on_commit.set(name, value)?,
+            None if local => return Err(Error::Unsupported("SET LOCAL outside a block".into())),
+            _ => {}
+        }
+        self.settings = settings;
+        Ok(())
+    }
+
+    pub fn reset_all(&mut self) -> Result<()> {
+        let names = self.settings.texts.keys().chain(self.defaults.texts.keys());
+        let names: Vec<_> = names.cloned().collect();
+        names.iter().try_for_each(|name| self.set(name, None, false))
+    }
+
+    pub async fn show(&mut self, name: &str) -> Result<String> {
+        let fixed = FIXED.iter().find(|(fixed, _)| fixed.eq_ignore_ascii_case(name));
+        Ok(match (name, fixed, self.settings.texts.get(name)) {
+            (SNAPSHOT, ..) => self.snapshot().timestamp().await?.to_string(),
+            (_, Some((_, value)), _) => (*value).into(),
+            (_, _, Some(value)) => value.clone(),
+            (AS_OF | "application_name", ..) => String::new(),
+            (TIMEOUT, ..) => "0".into(),
+            ("search_path", ..) => "public".into(),
+            _ => return Err(Error::NoSetting(name.into())),
+        })
+    }
+}

@@ -1,0 +1,172 @@
+//! Sorts statements into queries, the session's own business, and what is refused.
+
+use std::ops::ControlFlow;
+
+use datafusion::sql::sqlparser::{
+    ast::{self, ContextModifier, Expr, Reset, Set, SetExpr, Value, Visit, Visitor},
+    dialect::PostgreSqlDialect,
+    parser::Parser,
+    tokenizer::{Token, Tokenizer},
+};
+
+use crate::{
+    engine::Engine,
+    error::{Error, Result},
+    tables,
+};
+
+const MOST_BYTES: usize = 1 << 20;
+
+/// The words with which a statement begins if it would change something, or reach a file.
+const WRITES: &[&str] = &[
+    "ALTER", "ANALYZE", "CALL", "CLUSTER", "COMMENT", "COPY", "CREATE", "DELETE", "DO", "DROP",
+    "GRANT", "IMPORT", "INSERT", "LOAD", "MERGE", "REFRESH", "REINDEX", "REVOKE", "TRUNCATE",
+    "UPDATE", "VACUUM",
+];
+
+#[derive(Clone, Debug)]
+pub enum Statement {
+    Query(Box<ast::Statement>),
+    Show(String),
+    Command(Command),
+    /// It fails when its turn comes, as the statements before it in the same message run first.
+    Write(String),
+    Unsupported(String),
+}
+
+/// A statement that returns no rows.
+#[derive(Clone, Debug)]
+pub enum Command {
+    Begin,
+    Commit,
+    Rollback,
+    /// With no value, back to the default. A local one lasts until the block ends.
+    Set {
+        name: String,
+        value: Option<String>,
+        local: bool,
+    },
+    /// Every isolation level is met by a snapshot.
+    SetTransaction,
+    ResetAll,
+    /// One prepared statement, or all.
+    Deallocate(Option<String>),
+    DiscardAll,
+}
+
+pub fn parse(engine: &Engine, text: &str) -> Result<Vec<Statement>> {
+    if text.len() > MOST_BYTES {
+        return Err(Error::Limit("the statement is longer than 1 MiB"));
+    }
+    // The lenient parser changes what queries mean: it turns a correlated subquery into NULL.
+    // That will do for a description of the tables, but never for their contents.
+    let parsed = match Parser::parse_sql(&PostgreSqlDialect {}, text) {
+        Ok(statements) if reads_tables(&statements) => statements,
+        strict => match (strict, engine.lenient.parse(text)) {
+            (Err(error), Ok(statements)) if reads_tables(&statements) => return Err(error.into()),
+            (_, Ok(statements)) => statements,
+            (strict, Err(_)) => strict.map_err(|error| match first_word(text) {
+                word if WRITES.contains(&word.as_str()) => Error::ReadOnly(word),
+                _ => error.into(),
+            })?,
+        },
+    };
+    Ok(parsed.into_iter().map(sort).collect())
+}
+
+fn reads_tables(statements: &Vec<ast::Statement>) -> bool {
+    let found = ast::visit_relations(statements, |name| {
+        let name = name.0.last().and_then(|part| part.as_ident());
+        match name.is_some_and(|name| tables::NAMES.contains(&&*name.value.to_lowercase())) {
+            true => ControlFlow::Break(()),
+            false => ControlFlow::Continue(()),
+        }
+    });
+    found.is_break()
+}
+
+fn first_word(text: &str) -> String {
+    let tokens = Tokenizer::new(&PostgreSqlDialect {}, text).tokenize().unwrap_or_default();
+    let word = tokens.into_iter().find_map(|token| match token {
+        Token::Word(word) => Some(word.value.to_uppercase()),
+        _ => None,
+    });
+    word.unwrap_or_default()
+}
+
+fn sort(statement: ast::Statement) -> Statement {
+    use ast::Statement as Sql;
+    if let ControlFlow::Break(write) = statement.visit(&mut FindWrite) {
+        return Statement::Write(write);
+    }
+    let set = |name: &dyn ToString, value, local| Command::Set {
+        name: name.to_string().replace('"', "").to_lowercase(),
+        value,
+        local,
+    };
+    Statement::Command(match &statement {
+        Sql::Query(_) | Sql::Explain { .. } => return Statement::Query(Box::new(statement)),
+        Sql::ShowVariable { variable } => {
+            let words: Vec<_> = variable.iter().map(|word| word.value.to_lowercase()).collect();
+            return Statement::Show(match words.join(".").as_str() {
+                "transaction.isolation.level" => "transaction_isolation".into(),
+                "time.zone" => "timezone".into(),
+                name => name.into(),
+            });
+        }
+        Sql::StartTransaction { statements, .. } if statements.is_empty() => Command::Begin,
+        Sql::Commit { chain: false, .. } => Command::Commit,
+        Sql::Rollback { chain: false, savepoint: None } => Command::Rollback,
+        Sql::Set(Set::SingleAssignment { scope, variable, values, .. }) => {
+            set(variable, setting(values), *scope == Some(ContextModifier::Local))
+        }
+        Sql::Set(Set::SetTimeZone { local, value }) => {
+            set(&"timezone", setting(std::slice::from_ref(value)), *local)
+        }
+        Sql::Set(Set::SetTransaction { snapshot: None, .. }) => Command::SetTransaction,
+        Sql::Reset(reset) => match &reset.reset {
+            Reset::ALL => Command::ResetAll,
+            Reset::ConfigurationParameter(name) => set(name, None, false),
+        },
+        Sql::Deallocate { name, .. } => Command::Deallocate(
+            Some(name.value.clone()).filter(|it| !it.eq_ignore_ascii_case("all")),
+        ),
+        Sql::Discard { object_type: ast::DiscardObject::ALL } => Command::DiscardAll,
+        _ => return Statement::Unsupported(statement.to_string().chars().take(40).collect()),
+    })
+}
+
+fn setting(values: &[Expr]) -> Option<String> {
+    let text = |value: &Expr| match value {
+        Expr::Identifier(word) if word.value.eq_ignore_ascii_case("default") => None,
+        Expr::Identifier(word) => Some(word.value.clone()),
+        Expr::Value(it) if let Value::SingleQuotedString(text) = &it.value => Some(text.clone()),
+        other => Some(other.to_string()),
+    };
+    Some(values.iter().map(text).collect::<Option<Vec<_>>>()?.join(", "))
+}
+
+/// Finds a write however deep it lies: behind `EXPLAIN`, in a `WITH`, or as `SELECT INTO`.
+struct FindWrite;
+
+impl Visitor for FindWrite {
+    type Break = String;
+
+    fn pre_visit_statement(&mut self, statement: &ast::Statement) -> ControlFlow<String> {
+        if let ast::Statement::Query(_) = statement {
+            return ControlFlow::Continue(());
+        }
+        match first_word(&statement.to_string()) {
+            word if WRITES.contains(&word.as_str()) => ControlFlow::Break(word),
+            _ => ControlFlow::Continue(()),
+        }
+    }
+
+    fn pre_visit_query(&mut self, query: &ast::Query) -> ControlFlow<String> {
+        match &*query.body {
+            SetExpr::Select(it) if it.into.is_some() => ControlFlow::Break("SELECT INTO".into()),
+            _ if !query.locks.is_empty() => ControlFlow::Break("SELECT FOR UPDATE".into()),
+            _ => ControlFlow::Continue(()),
+        }
+    }
+}

@@ -1,0 +1,234 @@
+//! What all tables have in common: typed columns, and scans in parallel.
+
+use std::{fmt, sync::Arc};
+
+use async_trait::async_trait;
+use datafusion::{
+    arrow::{
+        array::{
+            ArrayRef, BooleanArray, Decimal128Array, Int64Array, ListArray, RecordBatch,
+            RecordBatchOptions, StringArray, TimestampMicrosecondArray,
+        },
+        datatypes::{Field, Int64Type, Schema, SchemaRef},
+    },
+    catalog::{Session, TableProvider},
+    common::Result,
+    datasource::TableType,
+    execution::{SendableRecordBatchStream, TaskContext},
+    logical_expr::{Expr, TableProviderFilterPushDown},
+    physical_plan::{
+        ExecutionPlan,
+        stream::RecordBatchStreamAdapter,
+        streaming::{PartitionStream, StreamingTableExec},
+    },
+};
+use futures::{
+    StreamExt, TryStreamExt,
+    future::BoxFuture,
+    stream::{self, BoxStream},
+};
+use tally_client::{AccountId, Client, Error, Timestamp};
+use tally_ledger::keys;
+use tally_types::{ScanKind, Scanned, Span};
+
+use crate::{bounds, error::from_scan, session::Snapshot};
+
+/// How many ranges one scan reads at once. Each has one page on its way.
+const PARALLEL_SCANS: usize = 8;
+
+/// A column's type, and how to get it from a `T`.
+pub enum Column<T> {
+    Id(fn(&T) -> u64),
+    MaybeId(fn(&T) -> Option<u64>),
+    Amount(fn(&T) -> i64),
+    Number(fn(&T) -> u64),
+    MaybeNumber(fn(&T) -> Option<u64>),
+    Numbers(fn(&T) -> Vec<u64>),
+    Text(fn(&T) -> &str),
+    MaybeText(fn(&T) -> Option<&str>),
+    Flag(fn(&T) -> bool),
+    Time(fn(&T) -> Timestamp),
+}
+
+impl<T> Column<T> {
+    fn array(&self, rows: &[T]) -> ArrayRef {
+        let numeric = |array: Decimal128Array| -> ArrayRef {
+            Arc::new(array.with_precision_and_scale(20, 0).expect("20 digits are allowed"))
+        };
+        let (rows, number) = (rows.iter(), |it: u64| i64::try_from(it).unwrap_or(i64::MAX));
+        match self {
+            Self::Id(get) => numeric(rows.map(|it| i128::from(get(it))).collect()),
+            Self::MaybeId(get) => numeric(rows.map(|it| get(it).map(i128::from)).collect()),
+            Self::Amount(get) => numeric(rows.map(|it| i128::from(get(it))).collect()),
+            Self::Number(get) => Arc::new(Int64Array::from_iter_values(rows.map(get).map(number))),
+            Self::MaybeNumber(get) => {
+                Arc::new(Int64Array::from_iter(rows.map(|it| get(it).map(number))))
+            }
+            Self::Numbers(get) => Arc::new(ListArray::from_iter_primitive::<Int64Type, _, _>(
+                rows.map(|it| Some(get(it).into_iter().map(number).map(Some))),
+            )),
+            Self::Text(get) => Arc::new(StringArray::from_iter_values(rows.map(get))),
+            Self::MaybeText(get) => Arc::new(StringArray::from_iter(rows.map(get))),
+            Self::Flag(get) => Arc::new(BooleanArray::from_iter(rows.map(|it| Some(get(it))))),
+            Self::Time(get) => {
+                let times = rows.map(|it| number(get(it).0 / 1000));
+                Arc::new(TimestampMicrosecondArray::from_iter_values(times).with_timezone("+00:00"))
+            }
+        }
+    }
+
+    fn field(&self, name: &str) -> Field {
+        let nullable = matches!(self, Self::MaybeId(_) | Self::MaybeNumber(_) | Self::MaybeText(_));
+        Field::new(name, self.array(&[]).data_type().clone(), nullable)
+    }
+}
+
+/// Where a table's rows come from.
+pub enum Source<T> {
+    /// From the ledger, at the query's timestamp.
+    Scan {
+        /// The column with the account that the rows lie under.
+        key: &'static str,
+        /// The scan, given a timestamp at or before which no row is wanted.
+        kind: fn(Timestamp) -> ScanKind,
+        /// Reads a page of a scan at this timestamp.
+        read: fn(Scanned, Timestamp) -> Result<Vec<T>, Error>,
+    },
+    /// From the cluster as it is now.
+    Present(fn(Client) -> BoxFuture<'static, Result<Vec<T>, Error>>),
+}
+
+pub struct Table<T: 'static> {
+    pub columns: &'static [(&'static str, Column<T>)],
+    pub source: Source<T>,
+}
+
+type Pages<T> = BoxStream<'static, Result<Vec<T>, Error>>;
+
+impl<T: Send + 'static> Table<T> {
+    /// One reader for each part that can be read beside the others.
+    async fn readers(
+        &self,
+        snapshot: &Snapshot,
+        filters: &[Expr],
+    ) -> Result<Vec<Box<dyn Fn() -> Pages<T> + Send + Sync>>, Error> {
+        let client = snapshot.client.clone();
+        let (key, kind, read) = match self.source {
+            Source::Scan { key, kind, read } => (key, kind, read),
+            Source::Present(list) => {
+                return Ok(vec![Box::new(move || stream::once(list(client.clone())).boxed())]);
+            }
+        };
+        let at = snapshot.timestamp().await?;
+        let earliest = bounds::of("timestamp", filters).first().map_or(0, |it| *it.start());
+        let kind = kind(Timestamp(earliest).previous());
+        let pieces = pieces(&client, bounds::of(key, filters)).await;
+        let readers = (0..pieces.len().clamp(1, PARALLEL_SCANS)).map(|first| {
+            let share: Vec<_> =
+                pieces.iter().skip(first).step_by(PARALLEL_SCANS).cloned().collect();
+            let client = client.clone();
+            Box::new(move || {
+                let client = client.clone();
+                let pages = stream::iter(share.clone())
+                    .flat_map(move |piece| client.clone().pages(piece, at, kind));
+                pages.map(move |page| read(page?, at)).boxed()
+            }) as _
+        });
+        Ok(readers.collect())
+    }
+}
+
+/// The keys of some accounts, cut where ranges start.
+async fn pieces(client: &Client, accounts: bounds::Bounds) -> Vec<Span> {
+    let span = |first: u64, last: u64| Span {
+        start: keys::start_of(AccountId(first)),
+        end: last.checked_add(1).map_or(keys::span().end, |next| keys::start_of(AccountId(next))),
+    };
+    let wanted = accounts.iter().map(|range| span(*range.start(), *range.end()));
+    if accounts.iter().all(|range| range.start() == range.end()) {
+        return wanted.collect();
+    }
+    let ranges = client.pieces(span(*accounts[0].start(), u64::MAX)).await;
+    let cut = wanted.flat_map(|wanted| {
+        let touched = ranges.iter().filter(|range| range.overlaps(&wanted));
+        let parts = touched.map(|range| Span {
+            start: (&range.start).max(&wanted.start).clone(),
+            end: (&range.end).min(&wanted.end).clone(),
+        });
+        parts.collect::<Vec<_>>()
+    });
+    cut.collect()
+}
+
+#[async_trait]
+impl<T: Send + 'static> TableProvider for Table<T> {
+    fn schema(&self) -> SchemaRef {
+        let fields = self.columns.iter().map(|(name, column)| column.field(name));
+        Arc::new(Schema::new(fields.collect::<Vec<_>>()))
+    }
+
+    fn table_type(&self) -> TableType {
+        TableType::Base
+    }
+
+    fn supports_filters_pushdown(
+        &self,
+        filters: &[&Expr],
+    ) -> Result<Vec<TableProviderFilterPushDown>> {
+        Ok(vec![TableProviderFilterPushDown::Inexact; filters.len()])
+    }
+
+    async fn scan(
+        &self,
+        session: &dyn Session,
+        projection: Option<&Vec<usize>>,
+        filters: &[Expr],
+        limit: Option<usize>,
+    ) -> Result<Arc<dyn ExecutionPlan>> {
+        let snapshot = session.config().get_extension().expect("every query has a snapshot");
+        let chosen = projection.cloned().unwrap_or_else(|| (0..self.columns.len()).collect());
+        let schema = Arc::new(self.schema().project(&chosen)?);
+        let columns: Arc<[_]> = chosen.iter().map(|index| &self.columns[*index].1).collect();
+        let readers = self.readers(&snapshot, filters).await.map_err(from_scan)?;
+        let parts = readers.into_iter().map(|reader| {
+            Arc::new(Part { schema: schema.clone(), columns: columns.clone(), reader }) as _
+        });
+        let parts = parts.collect();
+        Ok(Arc::new(StreamingTableExec::try_new(schema, parts, None, [], false, limit)?))
+    }
+}
+
+struct Part<T: 'static> {
+    schema: SchemaRef,
+    columns: Arc<[&'static Column<T>]>,
+    reader: Box<dyn Fn() -> Pages<T> + Send + Sync>,
+}
+
+impl<T: Send + 'static> PartitionStream for Part<T> {
+    fn schema(&self) -> &SchemaRef {
+        &self.schema
+    }
+
+    fn execute(&self, _: Arc<TaskContext>) -> SendableRecordBatchStream {
+        let (schema, columns) = (self.schema.clone(), self.columns.clone());
+        let batches = (self.reader)().map_err(from_scan).map(move |rows| {
+            let rows = rows?;
+            let arrays = columns.iter().map(|column| column.array(&rows)).collect();
+            let counted = RecordBatchOptions::new().with_row_count(Some(rows.len()));
+            Ok(RecordBatch::try_new_with_options(schema.clone(), arrays, &counted)?)
+        });
+        Box::pin(RecordBatchStreamAdapter::new(self.schema.clone(), batches))
+    }
+}
+
+impl<T> fmt::Debug for Table<T> {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        f.debug_list().entries(self.columns.iter().map(|(name, _)| name)).finish()
+    }
+}
+
+impl<T> fmt::Debug for Part<T> {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        self.schema.fmt(f)
+    }
+}

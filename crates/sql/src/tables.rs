@@ -1,0 +1,216 @@
+//! The tables and their columns.
+
+use std::sync::Arc;
+
+use datafusion::{catalog::TableProvider, common::Result, prelude::SessionContext};
+use futures::FutureExt;
+use tally_client::RangeInfo;
+use tally_ledger::{
+    Account, Entry, Error, HoldEnding, HoldState, Placed, Receipt, State, Status, Transfer, keys,
+};
+use tally_types::{Duty, Key, NodeStatus, Record, Response, ScanKind, Scanned, Timestamp};
+
+use crate::table::{
+    Column::{Amount, Flag, Id, MaybeId, MaybeNumber, MaybeText, Number, Numbers, Text, Time},
+    Source, Table,
+};
+
+pub const NAMES: [&str; 6] = ["accounts", "entries", "transfers", "holds", "ranges", "nodes"];
+
+pub async fn register(context: &SessionContext) -> Result<()> {
+    let tables: [Arc<dyn TableProvider>; NAMES.len()] = [
+        Arc::new(ACCOUNTS),
+        Arc::new(ENTRIES),
+        Arc::new(TRANSFERS),
+        holds(context).await?,
+        Arc::new(RANGES),
+        Arc::new(NODES),
+    ];
+    let mut named = NAMES.into_iter().zip(tables);
+    named.try_for_each(|(name, table)| context.register_table(name, table).map(drop))
+}
+
+const ACCOUNTS: Table<Account> = Table {
+    columns: &[
+        ("id", Id(|it| it.id.0)),
+        ("currency", Text(|it| it.currency.as_str())),
+        ("balance", Amount(|it| it.balance)),
+        ("available", Amount(|it| it.available)),
+        ("credit_limit", Amount(|it| it.credit_limit)),
+        ("allow_negative", Flag(|it| it.allow_negative)),
+        ("state", Text(|it| state(it.state))),
+    ],
+    source: Source::Scan { key: "id", kind: |_| ScanKind::Rows(8192), read: accounts },
+};
+
+fn state(state: State) -> &'static str {
+    match state {
+        State::Open => "open",
+        State::Frozen => "frozen",
+        State::Closed => "closed",
+    }
+}
+
+fn accounts(page: Scanned, at: Timestamp) -> Result<Vec<Account>, Error> {
+    let Scanned::Rows(rows) = page else { return Err(Error::Unintelligible) };
+    let rows =
+        rows.iter().filter_map(|(key, head)| keys::parse_account(key).zip(head.row.as_ref()));
+    rows.map(|(id, row)| Account::from_row(id, row, at)).collect()
+}
+
+/// Each comes with its account as the entry left it.
+const ENTRIES: Table<(Account, Entry)> = Table {
+    columns: &[
+        ("account", Id(|(account, _)| account.id.0)),
+        ("payer", Id(|(_, entry)| entry.payer.0)),
+        ("id", Text(|(_, entry)| entry.id.as_str())),
+        ("currency", Text(|(account, _)| account.currency.as_str())),
+        ("amount", Amount(|(_, entry)| entry.amount)),
+        ("balance", Amount(|(_, entry)| entry.balance)),
+        ("timestamp", Number(|(_, entry)| entry.timestamp.0)),
+        ("time", Time(|(_, entry)| entry.timestamp)),
+    ],
+    source: Source::Scan { key: "account", kind: ScanKind::Versions, read: entries },
+};
+
+fn entries(page: Scanned, _: Timestamp) -> Result<Vec<(Account, Entry)>, Error> {
+    let Scanned::Versions(versions) = page else { return Err(Error::Unintelligible) };
+    let mut entries = Vec::with_capacity(versions.len());
+    for (key, version) in versions {
+        if let Some((id, row)) = keys::parse_account(&key).zip(version.head.row.as_ref())
+            && let Some(entry) = Entry::from_version(&version)?
+        {
+            entries.push((Account::from_row(id, row, entry.timestamp)?, entry));
+        }
+    }
+    Ok(entries)
+}
+
+const TRANSFERS: Table<(Transfer, Receipt)> = Table {
+    columns: &[
+        ("payer", Id(|(it, _)| it.payer().0)),
+        ("id", Text(|(it, _)| it.id().as_str())),
+        ("status", Text(|(_, it)| reason(it).map_or("committed", |_| "declined"))),
+        ("reason", MaybeText(|(_, it)| reason(it))),
+        ("currency", Text(|(it, _)| it.legs()[0].currency.as_str())),
+        ("amount", Id(|(it, _)| it.legs()[0].amount.unsigned_abs())),
+        ("legs", Number(|(it, _)| it.legs().len() as u64)),
+        ("metadata", MaybeText(|(it, _)| metadata(it))),
+        ("timestamp", Number(|(_, it)| it.timestamp.0)),
+        ("time", Time(|(_, it)| it.timestamp)),
+    ],
+    source: Source::Scan {
+        key: "payer",
+        kind: ScanKind::Records,
+        read: |page, _| records(page, |key, record| Transfer::from_record(&key, &record)),
+    },
+};
+
+fn metadata(transfer: &Transfer) -> Option<&str> {
+    Some(transfer.metadata()).filter(|text| !text.is_empty())
+}
+
+fn reason(receipt: &Receipt) -> Option<&'static str> {
+    match receipt.status {
+        Status::Committed => None,
+        Status::Declined { reason, .. } => Some(reason.as_str()),
+    }
+}
+
+fn records<T>(
+    page: Scanned,
+    read: impl Fn(Key, Record) -> Result<Option<T>, Error>,
+) -> Result<Vec<T>, Error> {
+    let Scanned::Records(records) = page else { return Err(Error::Unintelligible) };
+    records.into_iter().filter_map(|(key, record)| read(key, record).transpose()).collect()
+}
+
+/// A hold and its ending are two records, which need not be on one page, or in one range.
+async fn holds(context: &SessionContext) -> Result<Arc<dyn TableProvider>> {
+    const VIEW: &str = "
+        SELECT p.payer, p.id, coalesce(e.status, p.status) AS status, reason, currency, amount,
+            captured, legs, metadata, timestamp, time, expires, ended
+        FROM placed p LEFT JOIN endings e ON p.payer = e.payer AND p.id = e.id";
+    context.register_table("placed", Arc::new(PLACED))?;
+    context.register_table("endings", Arc::new(ENDINGS))?;
+    let view = context.sql(VIEW).await?.into_view();
+    context.deregister_table("placed")?;
+    context.deregister_table("endings")?;
+    Ok(view)
+}
+
+/// Each comes with the state that it would be in if nobody had ended it.
+const PLACED: Table<(Placed, HoldState)> = Table {
+    columns: &[
+        ("payer", Id(|(it, _)| it.hold.transfer().payer().0)),
+        ("id", Text(|(it, _)| it.hold.transfer().id().as_str())),
+        ("status", Text(|(_, state)| state.as_str())),
+        ("reason", MaybeText(|(it, _)| reason(&it.receipt))),
+        ("currency", Text(|(it, _)| it.hold.transfer().legs()[0].currency.as_str())),
+        ("amount", Id(|(it, _)| it.hold.transfer().legs()[0].amount.unsigned_abs())),
+        ("legs", Number(|(it, _)| it.hold.transfer().legs().len() as u64)),
+        ("metadata", MaybeText(|(it, _)| metadata(it.hold.transfer()))),
+        ("timestamp", Number(|(it, _)| it.receipt.timestamp.0)),
+        ("time", Time(|(it, _)| it.receipt.timestamp)),
+        ("expires", Time(|(it, _)| it.expires())),
+    ],
+    source: Source::Scan {
+        key: "payer",
+        kind: ScanKind::Records,
+        read: |page, at| {
+            records(page, |key, record| {
+                let Some((_, id)) = keys::parse_transfer(&key) else { return Ok(None) };
+                let placed = Placed::found(&id, Response::Record(Some(record)))?;
+                Ok(placed.and_then(|it| it.state(at, None, None).map(|state| (it, state))))
+            })
+        },
+    },
+};
+
+const ENDINGS: Table<(HoldEnding, Receipt)> = Table {
+    columns: &[
+        ("payer", Id(|(it, _)| it.hold().transfer().payer().0)),
+        ("id", Text(|(it, _)| it.hold().transfer().id().as_str())),
+        ("status", Text(|(it, _)| if it.taken().is_empty() { "voided" } else { "captured" })),
+        ("captured", MaybeId(|(it, _)| Some(it.taken().first()?.amount.unsigned_abs()))),
+        ("ended", Time(|(_, it)| it.timestamp)),
+    ],
+    source: Source::Scan {
+        key: "payer",
+        kind: ScanKind::Records,
+        read: |page, _| {
+            let won = |(_, receipt): &(_, Receipt)| receipt.status == Status::Committed;
+            records(page, |key, record| Ok(HoldEnding::scanned(&key, &record)?.filter(won)))
+        },
+    },
+};
+
+const RANGES: Table<RangeInfo> = Table {
+    columns: &[
+        ("id", Number(|it| it.id.0)),
+        ("generation", Number(|it| it.generation)),
+        ("start_account", MaybeId(|it| it.start.map(|account| account.0))),
+        ("end_account", MaybeId(|it| it.end.map(|account| account.0))),
+        ("replicas", Numbers(|it| it.replicas.iter().map(|node| node.0.into()).collect())),
+        ("leader", MaybeNumber(|it| it.leader.map(|node| node.0.into()))),
+        ("lease_expires", Time(|it| it.lease_expires)),
+        ("bytes", MaybeNumber(|it| it.status.size.as_ref().map(|size| size.bytes))),
+    ],
+    source: Source::Present(|client| async move { client.ranges().await }.boxed()),
+};
+
+const NODES: Table<NodeStatus> = Table {
+    columns: &[
+        ("id", Number(|it| it.member.id.0.into())),
+        ("zone", Number(|it| it.member.zone.into())),
+        ("live", Flag(|it| it.health.is_some())),
+        ("decommissioning", Flag(|it| it.duty == Duty::Decommission)),
+        ("epsilon_ns", MaybeNumber(|it| Some(it.health?.epsilon.as_nanos() as u64))),
+        ("replicas", Number(|it| it.replicas.into())),
+        ("leases", Number(|it| it.leases.into())),
+        ("bytes", Number(|it| it.bytes)),
+        ("http", Text(|it| &it.member.http)),
+        ("grpc", Text(|it| &it.member.grpc)),
+    ],
+    source: Source::Present(|client| async move { client.nodes().await }.boxed()),
+};

@@ -1,0 +1,118 @@
+"""What psycopg sees. The arguments are a connection string and a node's HTTP address."""
+
+import json
+import sys
+import threading
+import time
+import urllib.error
+import urllib.request
+from datetime import datetime, timezone
+from decimal import Decimal
+
+import psycopg
+from psycopg import errors
+
+DSN, HTTP = sys.argv[1:]
+LAST_ID = 2**64 - 1
+ENDLESS = "SELECT max(a.value + b.value) FROM range(1000000) a, range(1000000000) b"
+
+
+def pay(id, amount):
+    legs = [{"account": 2, "amount": -amount}, {"account": 300, "amount": amount}]
+    body = json.dumps({"id": id, "legs": legs}).encode()
+    web = urllib.request.build_opener(urllib.request.ProxyHandler({}))
+    for _ in range(20):
+        try:
+            return int(json.load(web.open(f"http://{HTTP}/v1/transfers", body))["timestamp"])
+        except urllib.error.HTTPError as error:
+            assert error.code in (429, 503, 504), error
+    raise TimeoutError(id)
+
+
+def one(query, *parameters, **options):
+    [(value,)] = db.execute(query, parameters or None, **options).fetchall()
+    return value
+
+
+def fails(error, query):
+    try:
+        db.execute(query)
+    except error:
+        return
+    raise AssertionError(f"{query} did not fail")
+
+
+def balance():
+    return one("SELECT balance FROM accounts WHERE id = %s", 300)
+
+
+db = psycopg.connect(DSN, autocommit=True)
+
+# Parameters and results are exact, as text and in binary, prepared or not.
+for options in [{}, {"binary": True}, {"prepare": True}]:
+    assert one("SELECT id FROM accounts WHERE id = %s", LAST_ID, **options) == LAST_ID
+    assert one("SELECT id FROM accounts WHERE id = %s", str(LAST_ID), **options) == LAST_ID
+    assert one("SELECT sum(balance) FROM accounts WHERE id > %s", 300, **options) == 2**64 - 2
+    assert one("SELECT count(*) FROM accounts WHERE id <= %s", Decimal("1.5"), **options) == 1
+    assert one("SELECT count(*) FROM accounts WHERE id > %s", -1, **options) == 7
+    assert one("SELECT id FROM accounts ORDER BY id LIMIT %s", 1, **options) == 1
+    assert one("SELECT amount FROM transfers WHERE id = %s", "funding", **options) == 1000
+    assert one("SELECT %s + 1", 41, **options) == 42
+    now = datetime.now(timezone.utc)
+    assert one("SELECT min(time) FROM entries WHERE time < %s", now, **options) < now
+    assert one("SELECT replicas FROM ranges WHERE id = 1", **options) == [1]
+
+# A block sees one timestamp, and cannot be given another.
+with db.transaction():
+    assert balance() == 0
+    first = pay("first", 5)
+    assert balance() == 0
+    assert one("SELECT count(*) FROM entries WHERE account = 300") == 0
+    assert int(one("SHOW tallydb.snapshot")) < first
+    fails(errors.ActiveSqlTransaction, f"SET tallydb.as_of = '{first}'")
+    fails(errors.InFailedSqlTransaction, "SELECT 1")
+assert balance() == 5
+
+# A setting ends with its block if it is local, or rolled back.
+with db.transaction():
+    db.execute(f"SET LOCAL tallydb.as_of = '{first - 1}'")
+    assert balance() == 0
+with db.transaction(force_rollback=True):
+    db.execute(f"SET tallydb.as_of = '{first - 1}'")
+assert balance() == 5
+
+# A prepared statement is not tied to the moment at which it was prepared.
+for paid in range(6, 9):
+    pay(f"up-to-{paid}", 1)
+    assert one("SELECT balance FROM accounts WHERE id = %s", 300, prepare=True) == paid
+
+# Rows come while the query is still running, and it can be cancelled then, or before any come.
+rows = db.cursor().stream("SELECT value FROM range(1000000000000)")
+assert next(rows) == (0,)
+db.cancel()
+try:
+    assert sum(1 for _ in rows) is None
+except errors.QueryCanceled:
+    pass
+
+
+def keep_cancelling():
+    while not cancelled:
+        time.sleep(0.3)
+        db.cancel()
+
+
+cancelled = False
+canceller = threading.Thread(target=keep_cancelling)
+canceller.start()
+fails(errors.QueryCanceled, ENDLESS)
+cancelled = True
+canceller.join()
+
+db.execute("SET statement_timeout = 300")
+fails(errors.QueryCanceled, ENDLESS)
+db.execute("RESET statement_timeout")
+
+fails(errors.ReadOnlySqlTransaction, "UPDATE accounts SET balance = 0")
+fails(errors.UndefinedTable, "SELECT * FROM nowhere")
+assert balance() == 8

@@ -1,0 +1,311 @@
+//! The SQL port, through the real psql, psycopg and JDBC.
+
+use std::{
+    fs,
+    process::Command,
+    sync::atomic::{AtomicBool, AtomicU64, Ordering},
+    thread,
+};
+
+use serde_json::json;
+use tally_lab::{Lab, Node, Options};
+use tally_security::Role;
+use tally_types::NodeId;
+
+use crate::{Cluster, eventually, transfer};
+
+const HERE: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/ports/sql");
+
+fn dsn(node: &Node) -> String {
+    format!("host={} port={} dbname=tallydb user=auditor", node.pg.ip(), node.pg.port())
+}
+
+fn run(command: &mut Command) -> Result<String, String> {
+    let output = command.output().expect("scripts/setup.sh sql installs the clients");
+    let text = |bytes| String::from_utf8_lossy(bytes).trim_end().to_owned();
+    if output.status.success() { Ok(text(&output.stdout)) } else { Err(text(&output.stderr)) }
+}
+
+fn psql(dsn: &str, sql: &str) -> Result<String, String> {
+    run(Command::new("psql").args(["-XAtqw", "--set=VERBOSITY=verbose", dsn, "-c", sql]))
+}
+
+impl Cluster {
+    /// Adds two accounts as full as can be, at the very end of the ids, and two that paid them.
+    fn with_extremes(self) -> Self {
+        for (from, to) in [(10, u64::MAX), (11, u64::MAX - 1)] {
+            self.post("/v1/accounts", json!({"id": from, "allow_negative": true})).ok();
+            self.post("/v1/accounts", json!({"id": to})).ok();
+            self.post("/v1/transfers", transfer("all", from, to, i64::MAX)).ok();
+        }
+        self.post("/v1/admin/split", json!({"account": 11})).ok();
+        self
+    }
+
+    #[track_caller]
+    fn sql(&self, sql: &str) -> String {
+        psql(&dsn(&self.node(1)), sql).unwrap_or_else(|error| panic!("{sql}: {error}"))
+    }
+
+    #[track_caller]
+    fn refuses(&self, sql: &str, code: &str) {
+        let answer = psql(&dsn(&self.node(1)), sql);
+        assert!(answer.as_ref().is_err_and(|error| error.contains(code)), "{sql}: {answer:?}");
+    }
+
+    /// The processes that node 1 has started.
+    fn children(&self) -> Vec<String> {
+        let threads =
+            fs::read_dir(format!("/proc/{}/task", self.node(1).process.pid.unwrap())).unwrap();
+        let lists = threads.flat_map(|thread| fs::read_to_string(thread?.path().join("children")));
+        lists.collect::<String>().split_whitespace().map(String::from).collect()
+    }
+}
+
+#[test]
+fn psql_lists_the_tables_and_reads_them_exactly() {
+    let cluster = Cluster::start(1).with_extremes();
+    let tables = cluster.sql(r"\dt");
+    for table in ["accounts", "entries", "transfers", "ranges", "nodes"] {
+        assert!(tables.contains(&format!("public|{table}|table")), "{tables}");
+        assert!(cluster.sql(&format!(r"\d {table}")).contains("id|"));
+    }
+    assert!(cluster.sql(r"\d accounts").contains("balance|numeric"));
+    assert!(cluster.sql(r"\d").contains("accounts"));
+
+    let decline = cluster.post("/v1/transfers", transfer("too-much", 2, 300, 1001)).expect(422);
+    let declined = format!("insufficient_funds|1001|{}", decline["timestamp"].as_str().unwrap());
+    for (sql, answer) in [
+        ("SELECT currency, sum(balance) FROM accounts GROUP BY currency", "USD|0"),
+        ("SELECT sum(balance) FROM accounts WHERE balance > 1000", "18446744073709551614"),
+        ("SELECT balance + balance FROM accounts WHERE id = 10", "-18446744073709551614"),
+        ("SELECT max(id), count(*) FROM accounts", "18446744073709551615|7"),
+        ("SELECT payer FROM entries WHERE account = 18446744073709551615", "10"),
+        ("SELECT payer FROM entries WHERE account = '18446744073709551614'", "11"),
+        ("SELECT count(*) FROM accounts WHERE id > 18446744073709551615", "0"),
+        ("SELECT id FROM accounts WHERE id IN (2, 3, 4, 300) OR id < 2 ORDER BY 1", "1\n2\n300"),
+        ("SELECT reason, amount, timestamp FROM transfers WHERE status = 'declined'", &declined),
+        (
+            "SELECT (SELECT sum(amount) FROM entries WHERE account = a.id) FROM accounts a WHERE id = 2",
+            "1000",
+        ),
+        ("SELECT end_account FROM ranges WHERE start_account = 0 AND id > 1", "11"),
+        ("SELECT id, zone FROM nodes", "1|1"),
+    ] {
+        assert_eq!(cluster.sql(sql), answer, "{sql}");
+    }
+
+    // The filter is given only the rows that the scan was narrowed to.
+    let plan = cluster.sql("EXPLAIN ANALYZE SELECT * FROM accounts WHERE id BETWEEN 2 AND 11");
+    assert!(plan.contains("(3/3)"), "{plan}");
+}
+
+#[test]
+fn as_of_shows_the_books_at_that_nanosecond() {
+    let cluster = Cluster::start(1);
+    let paid = cluster.post("/v1/transfers", transfer("rent", 2, 300, 7)).ok();
+    let paid: u64 = paid["timestamp"].as_str().unwrap().parse().unwrap();
+    let books = "SELECT balance FROM accounts WHERE id = 300; SELECT count(*) FROM entries; \
+        SELECT count(*) FROM transfers";
+    let as_of = |time: &dyn ToString| {
+        cluster.sql(&format!("SET tallydb.as_of = '{}'; {books}", time.to_string()))
+    };
+    let date = |at| {
+        humantime::format_rfc3339_nanos(std::time::UNIX_EPOCH + std::time::Duration::from_nanos(at))
+    };
+    assert_eq!([as_of(&(paid - 1)), as_of(&date(paid - 1))], ["0\n2\n1"; 2]);
+    assert_eq!([as_of(&paid), as_of(&date(paid)), as_of(&"")], ["7\n4\n2"; 3]);
+    assert_eq!(as_of(&"2001-02-03T04:05:06+02:00"), "0\n0");
+    let at_login = format!("{} options='-c tallydb.as_of={}'", dsn(&cluster.node(1)), paid - 1);
+    assert_eq!(psql(&at_login, books).unwrap(), "0\n2\n1");
+    for (filter, count) in [(">=", "2"), (">", "0"), ("=", "2"), ("<", "2")] {
+        let sql = format!("SELECT count(*) FROM entries WHERE timestamp {filter} {paid}");
+        assert_eq!(cluster.sql(&sql), count, "{sql}");
+    }
+
+    cluster.refuses("SET tallydb.as_of = 'yesterday'", "22023");
+    cluster.refuses("SET tallydb.asof = '1'", "42704");
+    cluster.refuses("SET tallydb.as_of = '2200-01-01T00:00:00Z'; SELECT * FROM accounts", "future");
+}
+
+#[test]
+fn a_hold_is_listed_as_it_stood_and_its_capture_is_a_transfer() {
+    let cluster = Cluster::start(1);
+    let mut placed = String::new();
+    for (id, amount, lasts) in
+        [("a", 10, 600_000), ("ab", 20, 600_000), ("b", 5000, 1), ("c", 40, 1), ("d", 80, 600_000)]
+    {
+        let mut hold = transfer(id, 2, 300, amount);
+        hold["expires_in_ms"] = lasts.into();
+        placed = cluster.post("/v1/holds", hold).json["timestamp"].to_string().replace('"', "'");
+    }
+    cluster.post("/v1/accounts/2/holds/a/capture", json!({"amount": 7})).ok();
+    cluster.post("/v1/accounts/2/holds/a/void", json!({})).expect(422);
+    cluster.post("/v1/accounts/2/holds/ab/void", json!({})).ok();
+
+    let holds = "SELECT status, amount, captured FROM holds WHERE payer = 2 ORDER BY id; \
+        SELECT balance, available FROM accounts WHERE id = 2";
+    let unended = "declined|5000|\nexpired|40|\nheld|80|";
+    assert_eq!(cluster.sql(holds), format!("captured|10|7\nvoided|20|\n{unended}\n993|913"));
+    let before = cluster.sql(&format!("SET tallydb.as_of = {placed}; {holds}"));
+    assert_eq!(before, format!("held|10|\nheld|20|\n{unended}\n1000|890"));
+    assert_eq!(cluster.sql("SELECT id, amount FROM transfers WHERE payer = 2"), "a|7");
+    assert_eq!(cluster.sql(RECONCILE), "0\n0\n0\n2");
+}
+
+#[test]
+fn no_statement_changes_the_books_or_reaches_a_file_or_harms_the_node() {
+    let cluster = Cluster::start(1);
+    assert_eq!(cluster.children(), [""; 0], "nothing runs until someone connects");
+    let file = cluster.dir.path().join("stolen.csv").display().to_string();
+    for write in [
+        "INSERT INTO accounts (id) VALUES (5)",
+        "UPDATE accounts SET balance = 1",
+        "SELECT 1; DELETE FROM entries",
+        "TRUNCATE transfers",
+        "DROP TABLE accounts",
+        "CREATE VIEW mine AS SELECT 1",
+        "SELECT * INTO mine FROM accounts",
+        "WITH gone AS (DELETE FROM accounts RETURNING id) SELECT * FROM gone",
+        "EXPLAIN ANALYZE DELETE FROM accounts",
+        "CREATE EXTERNAL TABLE users STORED AS CSV LOCATION '/etc/passwd'",
+        "COPY accounts FROM '/etc/passwd'",
+        &format!("COPY accounts TO '{file}'"),
+        &format!("COPY (SELECT 1) TO '{file}' STORED AS CSV"),
+    ] {
+        cluster.refuses(write, "25006");
+    }
+    assert!(!fs::exists(file).unwrap());
+    cluster.refuses("SELECT * FROM '/etc/passwd'", "42P01");
+    cluster.refuses("SELECT pg_read_file('/etc/passwd')", "Invalid function");
+    let elsewhere = psql(&format!("{} dbname=postgres", dsn(&cluster.node(1))), "SELECT 1");
+    assert!(elsewhere.unwrap_err().contains("does not exist"));
+
+    // The first is counted, and stopped at the limit. The second ends the SQL process.
+    cluster.refuses("SELECT repeat('x', 2000) || value FROM range(1000000000) ORDER BY 1", "53200");
+    cluster.refuses("SELECT array_resize([1], 1000000000, 1)", "connection to server was lost");
+    let answer = eventually(|| psql(&dsn(&cluster.node(1)), "SELECT count(*) FROM accounts").ok());
+    assert_eq!((answer.as_str(), cluster.balance(2)), ("3", json!("1000")));
+
+    let [child] = &cluster.children()[..] else { panic!("one process serves SQL") };
+    cluster.lab.kill(NodeId(1)).unwrap();
+    let running = || fs::read(format!("/proc/{child}/cmdline")).is_ok_and(|it| !it.is_empty());
+    eventually(|| (!running()).then_some(()));
+}
+
+#[test]
+fn psycopg_works() {
+    let cluster = Cluster::start(1).with_extremes();
+    let node = cluster.node(1);
+    let arguments = [format!("{HERE}/auditor.py"), dsn(&node), node.http.to_string()];
+    // Debian's packages are seen only by Debian's Python.
+    run(Command::new("/usr/bin/python3").args(arguments)).unwrap_or_else(|error| panic!("{error}"));
+}
+
+#[test]
+fn jdbc_works() {
+    let cluster = Cluster::start(1).with_extremes();
+    let url = format!("jdbc:postgresql://{}/tallydb?user=auditor", cluster.node(1).pg);
+    let driver = ["-ea", "-cp", "/usr/share/java/postgresql.jar"];
+    run(Command::new("java").args(driver).args([format!("{HERE}/Auditor.java"), url]))
+        .unwrap_or_else(|error| panic!("{error}"));
+}
+
+#[test]
+fn a_secure_node_wants_tls_and_a_live_token_that_may_audit() {
+    const BINARY: &str = env!("CARGO_BIN_EXE_tallydb");
+    let dir = tempfile::tempdir().unwrap();
+    let cluster = Cluster { lab: Lab::with_binary(dir.path(), BINARY).unwrap(), dir };
+    let options = Options { nodes: Some(1), memory_mib: Some(256), ..Options::default() };
+    let lab = cluster.lab.up(Options { secure: true, ..options }).unwrap();
+    let security = lab.security.as_ref().unwrap();
+    let verified = format!("sslmode=verify-full sslrootcert={}", security.ca.display());
+    let login = |token: &str| format!("{} {verified} password='{token}'", dsn(&cluster.node(1)));
+    let token = |role| security.tokens[&role].reveal();
+    let count = "SELECT count(*) FROM accounts";
+
+    assert_eq!(psql(&login(token(Role::Auditor)), count).unwrap(), "0");
+    assert_eq!(psql(&login(token(Role::Admin)), count).unwrap(), "0");
+    for (dsn, refusal) in [
+        (login(""), "no password"),
+        (login("guess"), "authentication failed"),
+        (login(tally_security::Token::generate().reveal()), "authentication failed"),
+        (login(token(Role::App)), "role"),
+        (login(token(Role::Auditor)) + " sslmode=disable", "only TLS"),
+    ] {
+        let error = psql(&dsn, "SELECT 1").unwrap_err();
+        assert!(error.contains(refusal), "{error}");
+    }
+
+    // A session that is open when its token is revoked.
+    let tokens = format!("{BINARY} token --dir {}", cluster.dir.path().display());
+    let made = run(Command::new("sh").args(["-c", &format!("{tokens} create ann --role auditor")]));
+    let ann = login(&made.unwrap());
+    let revoke = format!(r"\! {tokens} revoke ann");
+    let mut session = Command::new("psql");
+    session.args(["-XAtqw", "--set=ON_ERROR_STOP=1", "--set=VERBOSITY=verbose", &ann]);
+    session.args(["-c", count, "-c", &revoke]);
+    session.args([["-c", count, "-c", r"\! sleep 0.2"]; 200].concat());
+    let error = run(&mut session).unwrap_err();
+    assert!(error.starts_with("ERROR:  28000"), "{error}");
+    assert!(psql(&ann, "SELECT 1").unwrap_err().contains("authentication failed"));
+}
+
+/// Each line is zero in books that are whole, and the last is how many transfers they hold.
+const RECONCILE: &str = "BEGIN;
+    SELECT sum(balance) FROM accounts;
+    SELECT count(*) FROM accounts a
+        LEFT JOIN (SELECT account, sum(amount) AS total FROM entries GROUP BY 1) e ON account = a.id
+        WHERE balance <> coalesce(total, 0);
+    SELECT count(*) FROM (SELECT * FROM transfers WHERE status = 'committed') t
+        FULL JOIN (SELECT payer, id, timestamp, count(*) AS legs FROM entries GROUP BY 1, 2, 3) e
+        ON t.payer = e.payer AND t.id = e.id AND t.timestamp = e.timestamp AND t.legs = e.legs
+        WHERE t.id IS NULL OR e.id IS NULL;
+    SELECT count(*) FROM transfers;
+    COMMIT";
+
+#[test]
+fn the_tables_agree_with_each_other_under_load_and_through_a_failure() {
+    let cluster = Cluster::start(3);
+    for account in 3..20 {
+        cluster
+            .post("/v1/accounts", json!({"id": account, "allow_negative": account % 2 == 0}))
+            .ok();
+    }
+    let (stop, paid) = (AtomicBool::new(false), AtomicU64::new(1));
+    let pay = |round: u64| {
+        let batch = (round * 20..round * 20 + 20)
+            .map(|n| transfer(&n.to_string(), 1 + n % 19, 1 + (n % 19 + 1 + n % 7) % 19, 3));
+        let batch = json!({"transfers": batch.collect::<Vec<_>>()});
+        let settled = |result: &serde_json::Value| result["timestamp"].is_string();
+        eventually(|| {
+            let answer = cluster.post("/v1/transfers/batch", batch.clone()).ok();
+            answer["results"].as_array().unwrap().iter().all(settled).then_some(())
+        });
+        paid.fetch_add(20, Ordering::SeqCst);
+    };
+    let reconcile = |node| {
+        let acknowledged = paid.load(Ordering::SeqCst);
+        let answer = eventually(|| match psql(&dsn(&cluster.node(node)), RECONCILE) {
+            Err(error) if error.contains("57P03") => None,
+            answer => Some(answer.unwrap()),
+        });
+        let (checks, transfers) = answer.rsplit_once('\n').unwrap();
+        assert_eq!(checks, "0\n0\n0");
+        assert!(transfers.parse::<u64>().unwrap() >= acknowledged);
+    };
+    thread::scope(|scope| {
+        scope.spawn(|| (0..2000).take_while(|_| !stop.load(Ordering::SeqCst)).for_each(pay));
+        for (account, node) in [(5, 1), (10, 2), (15, 3)] {
+            cluster.post("/v1/admin/split", json!({"account": account})).ok();
+            reconcile(node);
+        }
+        scope.spawn(|| cluster.lab.kill(NodeId(3)).unwrap());
+        [1, 2, 1].into_iter().for_each(reconcile);
+        cluster.lab.start(NodeId(3)).unwrap();
+        reconcile(3);
+        stop.store(true, Ordering::SeqCst);
+    });
+    let count = cluster.sql("SELECT count(*) FROM transfers");
+    assert_eq!(count, paid.into_inner().to_string());
+}

@@ -1,0 +1,44 @@
+# Where SQL runs, and how much of it is borrowed
+
+**The problem.** Auditors want SQL, and DataFusion gives it. But a node ends its process on any panic, never
+gives memory back, and holds leases. A query engine runs whatever someone types.
+
+## In the node, or beside it
+
+The first plan was a runtime of low priority inside the node, with DataFusion's memory pool as the limit. It
+was dropped before it was written. The pool counts sorts, joins and groups, but not values:
+`SELECT array_resize([1], 1000000000, 1)` asks for 8 GB outside it, and a failed allocation cannot be caught.
+That query is now a test. It ends the SQL process, and the node goes on.
+
+So the node holds the listening socket, and starts a child when someone connects. The child is an ordinary
+client that presents the user's token. That needed no code for roles or revocation, and pages go straight
+from a replica to the child without passing through its node.
+
+| Debug build, three nodes on a busy machine, 100,002 accounts | |
+|---|---|
+| The node's sleeping thread, after a 5 s benchmark | switched out once, at its start |
+| First connection and `SELECT 1`, with starting the child | 0.21 s |
+| The child's resident memory then, and after 36 lines of queries | 150 MiB, 291 MiB |
+| One account, as of now | 0.11 s, nearly all of it waiting for the safe time |
+| The sum of all balances | 0.23 s |
+
+## What was borrowed
+
+| | Used | Why |
+|---|---|---|
+| `datafusion-postgres` | No | One context for all sessions, and built on the loop below. |
+| `pgwire`'s messages, and its TLS negotiation | Yes | |
+| `pgwire`'s loop over them | No | `Execute` gathers the whole result before it sends a row, and a cancel is heard only until the stream of rows is made, not while it is read. |
+| `arrow-pg` | Yes | Values, as text and in binary. |
+| `datafusion-pg-catalog`'s tables | Yes | `\d` and JDBC's metadata worked at once. It turns on all of DataFusion's default features, Parquet included. |
+| Its parser | Only for statements that name none of our tables | It replaces a correlated subquery with `NULL`, and gives other scalar subqueries a `LIMIT 1`. On the books, those are wrong answers. |
+
+## Types
+
+DataFusion's integers wrap: `9223372036854775807 + 1` is negative, with no error. So ids and amounts are
+`numeric(20)`, whose sums get ten more digits. Timestamps are `bigint`, since nobody adds them up.
+
+## The build
+
+DataFusion brings about 160 packages. `.cargo/config.toml` lowers their optimisation, and the feature `sql`
+keeps them out of builds that do not need them. What the lower level costs a query was not measured.
