@@ -254,3 +254,24 @@ fn what_cannot_be_done_is_refused_before_anything_starts() {
     }
     assert_eq!(fs::read_dir(lab.0.path()).unwrap().count(), 0);
 }
+
+#[test]
+fn the_command_line_holds_money_and_changes_accounts() {
+    let lab = Lab::funded("--nodes 1 --zones 1");
+    lab.ask("hold place --id room --expires-in 1h 2=-600 300=600");
+    lab.ask("hold place --id taxi --expires-in 1h 2=-100 300=100");
+    assert_eq!(lab.ask("balance 2")["balances"][0]["available"], "300");
+    lab.ask("hold capture 2 room 2=-450 300=450");
+    assert_eq!(lab.ask("hold show 2 room")["captured"][1]["amount"], "450");
+    lab.ask("hold void 2 taxi");
+    assert_eq!(lab.answer(3, "hold capture 2 taxi --amount 5")["reason"], "hold_voided");
+
+    lab.ask("account set-limit 2 50");
+    lab.ask("account set-metadata 2 Alice");
+    lab.ask("account freeze 2");
+    let shown = lab.ask("account show 2");
+    let fields = ["available", "credit_limit", "metadata", "state"].map(|field| &shown[field]);
+    assert_eq!(fields, ["550", "50", "Alice", "frozen"]);
+    lab.ask("account unfreeze 2");
+    assert_eq!(lab.answer(3, "account close 2")["reason"], "account_not_empty");
+}

@@ -127,7 +127,9 @@ fn change(row: &mut Row, action: Action, at: Timestamp) {
         assert!(covered || planted(Bug::DebitCountsPendingCredits), "escrow broke a minimum");
     };
     row.total = row.total.checked_add(action.delta()).expect("escrow keeps the counter in bounds");
-    row.reserved.retain(|each| at < each.until);
+    if !row.reserved.is_empty() {
+        row.reserved.retain(|each| at < each.until);
+    }
     match action {
         Action::Add(..0) | Action::AddBefore { delta: ..0, .. } => assert_covered(row),
         Action::Reserve { amount, lasts } => {

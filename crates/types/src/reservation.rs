@@ -29,6 +29,7 @@ pub struct Reservations(Option<Arc<Vec<Reservation>>>);
 
 impl Reservations {
     /// Whether there are none, not even lapsed ones.
+    #[inline]
     pub fn is_empty(&self) -> bool {
         self.0.is_none()
     }

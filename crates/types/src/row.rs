@@ -34,6 +34,7 @@ impl Row {
     }
 
     /// The counter, less what is reserved at `at`. The row must not have changed by then.
+    #[inline]
     pub fn unreserved(&self, at: Timestamp) -> i128 {
         let reserved = self.reserved.in_force(at).map(|each| i128::from(each.amount));
         i128::from(self.total) - reserved.sum::<i128>()
@@ -101,9 +102,12 @@ pub struct Head {
 impl Head {
     /// The last moment up to `at` at which the row changed, whether by a write or because a
     /// reservation lapsed. A read at `at` reveals that this moment has passed.
+    #[inline]
     pub fn changed_by(&self, at: Timestamp) -> Timestamp {
-        let lapsed = self.row.as_ref().map(|row| row.reserved.last_lapsed(at));
-        self.written.max(lapsed.unwrap_or_default())
+        match &self.row {
+            Some(row) if !row.reserved.is_empty() => self.written.max(row.reserved.last_lapsed(at)),
+            _ => self.written,
+        }
     }
 }
 

@@ -123,6 +123,7 @@ impl Action {
     }
 
     /// What it adds to the counter. A `Release` cannot take more than 64 bits can subtract.
+    #[inline]
     pub fn delta(&self) -> i64 {
         match self {
             Self::Add(delta) | Self::AddBefore { delta, .. } => *delta,

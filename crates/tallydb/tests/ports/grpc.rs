@@ -145,3 +145,24 @@ async fn a_client_or_a_peer_of_a_distant_release_is_told_so() {
     peer.read_exact(&mut opening).unwrap();
     assert_eq!(opening[7], tally_types::FORMATS.writes);
 }
+
+#[tokio::test]
+async fn grpc_holds_money_and_freezes_accounts() {
+    let cluster = Cluster::start(1);
+    let mut ledger = LedgerClient::new(connect(&cluster).await);
+    let Transfer { id, legs, metadata } = pay("room", 600, 600);
+    let hold = Hold { id: id.clone(), legs, metadata, expires_in_ms: 3_600_000 };
+    let held = settle(async || ledger.place_hold(hold.clone()).await).await.unwrap();
+    assert_eq!(held.expires_at(), held.timestamp + 3_600_000_000_000);
+
+    let freeze = ChangeStateRequest { account: 300, id: Some("fraud".into()) };
+    settle(async || ledger.freeze_account(freeze.clone()).await).await.unwrap();
+    let capture = CaptureHoldRequest { payer: 2, id: id.clone(), ..Default::default() };
+    let captured = settle(async || ledger.capture_hold(capture.clone()).await).await.unwrap();
+    assert_eq!(captured.reason(), "account_frozen");
+    let void = VoidHoldRequest { payer: 2, id };
+    assert_eq!(
+        settle(async || ledger.void_hold(void.clone()).await).await.unwrap().status,
+        "voided"
+    );
+}
