@@ -9,6 +9,7 @@ mod past;
 mod pulse;
 mod queries;
 mod relay;
+mod sending;
 mod snapshots;
 mod status;
 
@@ -29,6 +30,7 @@ use self::{
     pulse::Pulses,
     queries::Queries,
     relay::Relay,
+    sending::Sending,
     snapshots::Snapshots,
 };
 use crate::{
@@ -69,6 +71,7 @@ pub struct Node {
     shelf: Shelf,
 
     post: Post,
+    sending: Sending,
     pulses: Pulses,
     router: Router<Errand>,
     relay: Relay,
@@ -94,7 +97,6 @@ struct Due {
     beat: Uptime,
     /// When the node counts as idle, unless it is stirred first.
     rest: Uptime,
-    sending: Uptime,
     proposal: Uptime,
     /// The ranges that have work to log then.
     proposers: Vec<RangeId>,
@@ -128,6 +130,7 @@ impl Node {
             replicas: Replicas::default(),
             shelf: Shelf::new(log.recover()?),
             post: Post::new(id, rng.random()),
+            sending: Sending::default(),
             pulses: Pulses::new(rng.random()),
             router: Router::new(config.seeds.clone(), Some(id), rng.random())
                 .tagged(relay::OWN_TAG),
@@ -233,11 +236,7 @@ impl Node {
         for (peer, message) in self.host.out.messages.drain(..) {
             self.post.to(peer).raft.push(message);
         }
-        let (mut frames, mut replies) = Default::default();
-        if now.uptime >= self.due.sending && self.has_mail() {
-            self.due.sending = now.uptime + self.config.send_every;
-            (frames, replies) = (self.post.take(), self.calls.take_replies());
-        }
+        let (frames, replies) = self.take_mail();
         Output {
             frames,
             replies,
@@ -258,13 +257,9 @@ impl Node {
         self.host.fit = self.host.able && self.monitor.is_willing(now.uptime);
     }
 
-    fn has_mail(&self) -> bool {
-        !self.post.is_empty() || self.calls.has_replies()
-    }
-
     /// An entry that could not be sent yet may as well go on growing.
     fn proposal_due(&self) -> Option<Uptime> {
-        (!self.due.proposers.is_empty()).then_some(self.due.proposal.max(self.due.sending))
+        (!self.due.proposers.is_empty()).then_some(self.due.proposal.max(self.sending.across))
     }
 
     fn wake_at(&self) -> Uptime {
@@ -272,7 +267,7 @@ impl Node {
         let times = [
             self.replicas.any_touched().then_some(now),
             self.proposal_due(),
-            self.has_mail().then_some(self.due.sending),
+            self.sending_due(),
             self.host.out.hurry.then(|| self.engine.due_at(true)),
             self.calls.next_due(self.monitor.believed(self.reading), now),
         ];
@@ -330,20 +325,11 @@ impl Node {
             self.beat();
         }
         if is_tick && self.is_idle() {
-            self.due.beat = self.due.beat.min(self.next_common_beat());
+            // Idle nodes beat together, so that each wakes once for all its peers.
+            self.due.beat = self.due.beat.min(self.next_common(timing::BEAT, Duration::ZERO));
             self.due.tick = self.due.beat;
         }
         is_tick
-    }
-
-    /// Idle nodes beat together, when their clocks show a whole number of beats, so that each wakes
-    /// once for all its peers' pulses.
-    fn next_common_beat(&self) -> Uptime {
-        let beat = timing::BEAT.as_nanos() as u64;
-        let middle = self.reading.map_or(0, |clock| clock.earliest.0.midpoint(clock.latest.0));
-        let left = Duration::from_nanos(beat - middle % beat);
-        // It may have woken a little early for this one.
-        self.host.uptime + if left < timing::TICK { timing::BEAT } else { left }
     }
 
     /// Notes that there is work, whose timers may need every tick.

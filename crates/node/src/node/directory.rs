@@ -172,6 +172,7 @@ impl Node {
             let zones = members.iter().map(|member| (member.id, member.zone));
             let Config { member, relay_above, .. } = &self.config;
             self.router.set_relays(Relays::new(member.zone, zones, *relay_above));
+            self.plan_sending(&members);
             self.directory.members = Some(members);
         }
         for route in briefing.routes {
