@@ -144,3 +144,7 @@ None gave a wrong answer. The tests are in `crates/sim/tests/regressions.rs`.
   thought itself well, was handed the leases, and fell ill again. `slow_disks_still_elect` had passed by luck:
   at 28 of 60 other timings a range had no lease. A node now retries a slow disk before it says that it is well.
   Test `leases_stay_put_when_every_disk_is_slow`.
+- **A flood of large values cost a node its leases.** Admission counted requests and not bytes, so 200
+  transactions of a megabyte made a frame of 99 MB, which could not be sent. One log entry could have grown
+  as large, and then never been replicated. Nodes now take users' bytes at a limited rate, and an entry
+  takes no new work beyond 16 MiB. Found by flooding a lab.

@@ -79,6 +79,7 @@ impl<C: Runtime> Client<C> {
     ///
     /// If something that it read changes before it commits, it is run again from the start. So it
     /// should do nothing that cannot be repeated, other than through the [`Transaction`].
+    /// Write it as `async |txn| { .. }`, or as `move |txn| async move { .. }` if it must own things.
     ///
     /// ```no_run
     /// # use tally_client::*;

@@ -30,6 +30,7 @@ mod health;
 mod io;
 mod listing;
 mod node;
+mod quota;
 mod replicas;
 mod timings;
 

@@ -316,3 +316,22 @@ fn a_replica_that_a_merge_replaces_in_part_leaves_no_data_behind() {
     scene.run_for(ms(15_000));
     assert!(!scene.has_garbage(deleted));
 }
+
+#[test]
+fn a_flood_of_large_values_is_shed_while_the_rest_goes_on() {
+    let mut scene = scene();
+    let client = scene.teller.client.clone();
+    let flood = scene.teller.terminal().spawn(join_all((0..40u8).map(move |writer| {
+        let client = client.clone();
+        let fill = move |txn: Txn| async move {
+            (0..15).try_for_each(|key| txn.put([b'x', writer, key], [0; 1 << 16]))
+        };
+        async move { client.transact(fill).await }
+    })));
+    scene.run_for(ms(2));
+    scene.pay(1, ALICE, 5).result.unwrap();
+write(&mut scene, "x", Some("small"));
+    let (taken, shed): (Vec<_>, Vec<_>) = scene.finish(flood).into_iter().partition(Result::is_ok);
+    assert!((1..=8).contains(&taken.len()));
+    assert!(shed.iter().all(|result| matches!(result, Err(Unfinished::Failed(Error::Overloaded)))));
+}

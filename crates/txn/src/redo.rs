@@ -12,6 +12,8 @@ use crate::locks::{Locks, Tape};
 /// Locks are restated once their changes take this much room for each lock that is left, which is
 /// about six times what a lock takes. That bounds both the followers' copy and the leader's work.
 const TAPE_PER_LOCK: usize = 400;
+/// An entry must fit in one message, or it could never be replicated.
+const MOST_BYTES: usize = 16 << 20;
 /// A draft's buffers keep this much room from one entry to the next.
 const KEPT_ROOM: usize = 64 << 10;
 
@@ -75,6 +77,11 @@ impl Draft {
 
     pub fn is_empty(&self) -> bool {
         self.high == Timestamp::ZERO && self.locks.0.is_empty() && self.changes.is_empty()
+    }
+
+    /// Whether it must take no new work.
+    pub fn is_full(&self) -> bool {
+        self.locks.0.len() + self.changes.len() >= MOST_BYTES
     }
 
     /// The index whose commit makes everything done so far durable.

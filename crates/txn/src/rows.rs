@@ -157,7 +157,7 @@ impl Rows {
 
     /// Prepares an operation, or does a lone write.
     pub fn write(&mut self, turn: &mut Turn, writer: Writer, op: &Op, out: &mut Outbox) {
-        if self.held.len() >= MOST_INTENTS || self.waiters >= MOST_WAITERS {
+        if self.held.len() >= MOST_INTENTS || self.waiters >= MOST_WAITERS || out.draft.is_full() {
             return writer.give_up(Rejection::Overloaded, out);
         }
         self.attempt(turn, writer, op, turn.uptime, out);
@@ -346,7 +346,7 @@ impl Rows {
         again.sort_by_key(|(_, since)| *since);
         for (write, since) in again {
             let (writer, op) = *write;
-            if turn.uptime - since < LONGEST_WAIT {
+            if turn.uptime - since < LONGEST_WAIT && !out.draft.is_full() {
                 self.attempt(turn, writer, &op, since, out);
             } else {
                 // Its attempt may be long over. A queue of such would each hold the row in turn.

@@ -1,6 +1,6 @@
 //! The way of a call through the node, and of its reply out again.
 
-use std::{collections::BTreeMap, mem, time::Duration};
+use std::{collections::BTreeMap, mem, slice, time::Duration};
 
 use tally_directory::Task;
 use tally_range::TenureId;
@@ -13,7 +13,7 @@ use tally_types::{
 };
 
 use super::{MOST_BACKLOG, Node, guide::PAGE, queries::Job};
-use crate::{ClientId, gate::Gate};
+use crate::{ClientId, gate::Gate, quota::Quota};
 
 /// How long a tenure's request to another range may take. It outlasts a failover there.
 const ERRAND_DEADLINE: Duration = Duration::from_secs(3);
@@ -28,6 +28,8 @@ const GATE_GRAIN: Duration = Duration::from_micros(200);
 const BUSY_QUERIES: usize = 2048;
 /// A node that has been busy for longer than this is not just working through a burst.
 const SWAMPED_AFTER: Duration = Duration::from_millis(300);
+/// Bytes of users' keys and values a second, in the commits that a node takes.
+const VALUE_RATE: u32 = 16 << 20;
 const MOST_GATED: usize = 1 << 20;
 const MOST_POSTPONED: usize = 1 << 17;
 
@@ -60,6 +62,8 @@ pub(super) struct Calls {
     postponements: u64,
     /// Counted at each tick, and raised for each commit taken since.
     open_commits: usize,
+    commit_quota: Quota,
+    prepare_quota: Quota,
     busy_since: Option<Uptime>,
     replies: BTreeMap<ClientId, Vec<Reply>>,
     /// An empty list of effects, kept for its room.
@@ -74,6 +78,9 @@ impl Calls {
             postponed,
             postponements,
             open_commits,
+            commit_quota: Quota::new(VALUE_RATE),
+            // Refusing a prepare wastes more.
+            prepare_quota: Quota::new(VALUE_RATE * 2),
             busy_since: None,
             replies,
             spare,
@@ -103,6 +110,16 @@ impl Node {
                 return self.reject(caller, Rejection::Overloaded);
             }
             Request::Prepare { .. } if self.is_swamped() => {
+                return self.reject(caller, Rejection::Overloaded);
+            }
+            Request::Commit(ref it)
+                if !self.calls.commit_quota.spend(&it.ops, self.host.uptime) =>
+            {
+                return self.reject(caller, Rejection::Overloaded);
+            }
+            Request::Prepare { ref op, .. }
+                if !self.calls.prepare_quota.spend(slice::from_ref(op), self.host.uptime) =>
+            {
                 return self.reject(caller, Rejection::Overloaded);
             }
             Request::Commit(_) => {
