@@ -148,3 +148,11 @@ None gave a wrong answer. The tests are in `crates/sim/tests/regressions.rs`.
   transactions of a megabyte made a frame of 99 MB, which could not be sent. One log entry could have grown
   as large, and then never been replicated. Nodes now take users' bytes at a limited rate, and an entry
   takes no new work beyond 16 MiB. Found by flooding a lab.
+
+## Found by watching the console
+
+- **A node that woke from a pause stalled its peers.** It answered all the beats that it had missed at once, and
+  for each answer its leaders read the same entries from disk again, on the node's thread. In a debug build on a
+  busy machine, turns took up to 455 ms, and once a healthy node lost its leases. Entries are now resent at most
+  twice a beat: 8 reads and not 86 in `a_follower_that_wakes_is_not_sent_its_entries_once_for_each_beat_that_it_missed`.
+  Five more pauses cost no peer a lease, but one turn still took 161 ms, since the remaining reads are on that thread.

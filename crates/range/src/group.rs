@@ -5,7 +5,7 @@ mod log;
 mod progress;
 mod standing;
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 
 use protobuf::Message as _;
 use raft::{
@@ -36,6 +36,8 @@ pub(crate) struct Group {
     pub standing: Standing,
     election: Election,
     unsynced: VecDeque<Unsynced>,
+    /// When each follower that was far behind last had entries resent.
+    resent: BTreeMap<NodeId, Uptime>,
 }
 
 impl Group {
@@ -61,7 +63,8 @@ impl Group {
         let silent = slog::Logger::root(slog::Discard, slog::o!());
         let node = RawNode::new(&config, log, &silent).expect("the configuration is valid");
         let election = Election::new(eager, host.uptime);
-        Self { range: state.descriptor.id, node, standing, election, unsynced: VecDeque::new() }
+        let (unsynced, resent) = Default::default();
+        Self { range: state.descriptor.id, node, standing, election, unsynced, resent }
     }
 
     pub fn term(&self) -> u64 {

@@ -5,7 +5,7 @@ use tally_client::{AccountId, Cluster, Leg, Transfer, TransferId, Via};
 use tally_ledger::keys;
 use tally_range::Replica;
 use tally_sim::{BANK, Dice, Disk, Fault, Layout, Plan, Scene, World, ms};
-use tally_types::{NodeId, RangeId, Request, Reshape};
+use tally_types::{NodeId, RangeId, Request, Reshape, probe};
 
 const ALICE: u64 = 10;
 const BOB: u64 = 20;
@@ -257,4 +257,22 @@ fn leases_stay_put_when_every_disk_is_slow() {
         scene.run_for(ms(100));
         assert_eq!(holders(&scene), settled);
     }
+}
+
+#[test]
+fn a_follower_that_wakes_is_not_sent_its_entries_once_for_each_beat_that_it_missed() {
+    let mut scene = Scene::new(&Layout::plain(3), &[(ALICE, 1), (BOB, 1)]);
+    scene.pause(N3);
+    scene.keep_paying(ALICE, BOB, 800, ms(5));
+    probe::take_reached();
+    scene.resume(N3);
+    scene.run_for(ms(500));
+
+    let reads = probe::take_reached()["entries read from disk"];
+    assert!(reads < 20, "{reads} reads, for 40 missed beats");
+    let range = scene.range_of(BOB);
+    let mut applied =
+        |node| scene.machine(node).node()?.replica(range).map(|it| it.state().applied);
+    assert_eq!(applied(N3), applied(N1));
+    scene.verify();
 }
