@@ -3,7 +3,7 @@
 # With the argument `go`, that includes Go, which only conformance/ needs, and with
 # `postgres`, what only the comparison with PostgreSQL needs.
 # With `outside`, it includes what the tests of the console, the alerts and the examples need.
-# With `sql`, it includes the clients that the SQL port is tested with.
+# With `sql`, it includes the clients that the SQL port and the tutorial are tested with.
 set -euo pipefail
 cd "$(dirname "$0")/.."
 . scripts/toolchain.sh
@@ -56,6 +56,8 @@ if [ "${1:-}" = outside ]; then
 fi
 if [ "${1:-}" = sql ]; then
     has psql || packages+=(postgresql-client)
+    has curl || packages+=(curl)
+    has jq || packages+=(jq)
     has javac || packages+=(default-jdk-headless)
     /usr/bin/python3 -c 'import psycopg' 2>/dev/null || packages+=(python3-psycopg)
     [ -f /usr/share/java/postgresql.jar ] || packages+=(libpostgresql-jdbc-java)

@@ -9,6 +9,8 @@ mod process;
 mod security;
 #[cfg(feature = "sql")]
 mod sql;
+#[cfg(feature = "sql")]
+mod tutorial;
 
 use std::{
     fs, thread,
