@@ -93,7 +93,7 @@ watch() {
         flags=(--cacert "$(jq -r .ca "$lab")" --oauth2-bearer "$(jq -r .tokens.auditor "$lab")")
     for url in $(jq -r '.nodes | .[].http + "/metrics", .[0].http + "/console/" + ("overview", "acts")' "$lab"); do
         curl --silent --noproxy '*' --rate 1/s --output /dev/null --write-out '%{stderr}%{http_code}\n' \
-            "${flags[@]}" "http${SECURE:+s}://$url?[1-$patience]" 2>>"$work/watched" &
+            "${flags[@]}" "http${SECURE:+s}://$url?[1-$patience]" 2>"$work/watched${#watchers[@]}" &
         watchers+=($!)
     done
 }
@@ -106,7 +106,7 @@ unwatch() {
 # Runs one generator, and the command in $meanwhile beside its load.
 bench() {
     : >"$work/log" >"$work/detail"
-    rm -f "$work/perf" "$work/watched"
+    rm -f "$work/perf"
     [ -z "${WATCHED:-}" ] || watch
     timeout --foreground -k 2 "$patience" "$tallydb" bench --accounts "$accounts" --seconds "$duration" \
         --warmup "$warmup" --seed "$seed" --quiet --json "$@" >"$work/json" 2>"$work/log" &
@@ -118,7 +118,7 @@ bench() {
     tail -n 1 "$work/json" | jq -er --arg name "$name" "$figures" 2>/dev/null ||
         echo "$name no result: $(tail -n 1 "$work/log" | cut -c 1-120)"
     if wants timeline; then tail -n 1 "$work/json" | jq -r "$timeline" 2>/dev/null || true; fi
-    [ -z "${WATCHED:-}" ] || echo "  watched $(grep -o 200 "$work/watched" | wc -l) of $(wc -l <"$work/watched") answered"
+    [ -z "${WATCHED:-}" ] || awk '{ ok += $1 == 200 } END { print "  watched", ok, "of", NR, "answered" }' "$work"/watched*
     cat "$work/detail"
     if [ -s "$work/perf" ]; then symbols || true; fi
 }
