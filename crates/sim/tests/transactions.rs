@@ -330,7 +330,7 @@ fn a_flood_of_large_values_is_shed_while_the_rest_goes_on() {
     })));
     scene.run_for(ms(2));
     scene.pay(1, ALICE, 5).result.unwrap();
-write(&mut scene, "x", Some("small"));
+    write(&mut scene, "x", Some("small"));
     let (taken, shed): (Vec<_>, Vec<_>) = scene.finish(flood).into_iter().partition(Result::is_ok);
     assert!((1..=8).contains(&taken.len()));
     assert!(shed.iter().all(|result| matches!(result, Err(Unfinished::Failed(Error::Overloaded)))));
