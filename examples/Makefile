@@ -3,13 +3,15 @@
 export TALLYDB_ADDRESS ?= 127.0.0.1:7401
 PROTO := tallydb/v1/ledger.proto
 
-.PHONY: python go java typescript
+.PHONY: python python-order go java typescript
 
-python: python/.venv/ready
+python: PROGRAM := pay.py
+python-order: PROGRAM := order.py
+python python-order: python/.venv/ready
 	mkdir -p python/generated
-	cd python && .venv/bin/python -m grpc_tools.protoc -I ../../proto $(PROTO) \
+	cd python && .venv/bin/python -m grpc_tools.protoc -I ../../proto $(PROTO) tallydb/v1/keys.proto \
 		--python_out=generated --pyi_out=generated --grpc_python_out=generated
-	cd python && PYTHONPATH=generated .venv/bin/python pay.py
+	cd python && PYTHONPATH=generated .venv/bin/python $(PROGRAM)
 
 python/.venv/ready: python/requirements.txt
 	python3 -m venv python/.venv

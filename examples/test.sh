@@ -16,3 +16,7 @@ for language in python go java typescript; do
     diff <(echo "$expected") <(echo "$printed")
     echo "examples: $language ok"
 done
+
+printed=$(make --silent --no-print-directory python-order)
+diff <(sed -n '/^```text/,/^```$/{/```/!p}' ../docs/transactions.md) <(echo "$printed")
+echo "examples: python-order ok"

@@ -136,7 +136,7 @@ None gave a wrong answer. The tests are in `crates/sim/tests/regressions.rs`.
   refused only below what has really gone. Seed 17821, with a window of a second.
 - **A merge could leave another range's data on a node for good.** A node that still had an old, wider
   replica over the absorbed span forgot it without clearing the part beyond. Nothing read that data, so it
-  cost only space. The check that old versions go from every disk found it. Seed 4335.
+  cost only space. The check that old versions go from every disk found it. Seeds 4335 and 3131.
 
 ## Found while scaling out
 

@@ -41,23 +41,28 @@ def transfer(id, payer, payee, cents):
     return Transfer(id=id, legs=legs)
 
 
-ledger = LedgerStub(connect())
-bank, alice, shop = (random.getrandbits(63) for _ in range(3))
-for id in (bank, alice, shop):
-    retry(ledger.OpenAccount, NewAccount(id=id, allow_negative=id == bank))
-print("top-up:", retry(ledger.CreateTransfer, transfer("top-up-1", bank, alice, 10_000)).status)
+def main():
+    ledger = LedgerStub(connect())
+    bank, alice, shop = (random.getrandbits(63) for _ in range(3))
+    for id in (bank, alice, shop):
+        retry(ledger.OpenAccount, NewAccount(id=id, allow_negative=id == bank))
+    print("top-up:", retry(ledger.CreateTransfer, transfer("top-up-1", bank, alice, 10_000)).status)
 
-# Give up before the answer can come. The money may or may not have moved.
-payment = transfer("order-1", alice, shop, 2_500)
-try:
-    ledger.CreateTransfer(payment, timeout=0.005)
-except grpc.RpcError:
-    print("payment: no answer")
+    # Give up before the answer can come. The money may or may not have moved.
+    payment = transfer("order-1", alice, shop, 2_500)
+    try:
+        ledger.CreateTransfer(payment, timeout=0.005)
+    except grpc.RpcError:
+        print("payment: no answer")
 
-# The id makes it the same payment, so this either commits it or returns its first outcome.
-receipt = retry(ledger.CreateTransfer, payment)
-print("payment, sent again:", receipt.status)
-print("balance:", retry(ledger.GetAccount, GetAccountRequest(id=alice)).balance)
+    # The id makes it the same payment, so this either commits it or returns its first outcome.
+    receipt = retry(ledger.CreateTransfer, payment)
+    print("payment, sent again:", receipt.status)
+    print("balance:", retry(ledger.GetAccount, GetAccountRequest(id=alice)).balance)
 
-audit = retry(ledger.RunAudit, AuditRequest(at=receipt.timestamp))
-print("sum of all USD at the payment:", audit.totals["USD"])
+    audit = retry(ledger.RunAudit, AuditRequest(at=receipt.timestamp))
+    print("sum of all USD at the payment:", audit.totals["USD"])
+
+
+if __name__ == "__main__":
+    main()

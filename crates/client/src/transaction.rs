@@ -10,10 +10,10 @@ use tally_types::{Timestamp, When};
 use crate::{Client, Cluster, Session};
 
 /// How often a closure is run before [`Unfinished::Contended`].
-const MOST_RUNS: u32 = 200;
+const MOST_RUNS: u32 = 100;
 /// The pause after a conflict is random, up to a limit that doubles from the first to the second.
 const SHORTEST_PAUSE: Duration = Duration::from_millis(2);
-const LONGEST_PAUSE: Duration = Duration::from_millis(250);
+const LONGEST_PAUSE: Duration = Duration::from_secs(1);
 
 /// A [`Cluster`] that also has the time and the chance that retries need.
 pub trait Runtime: Cluster + Clone {

@@ -7,7 +7,8 @@ use futures::future::join_all;
 use proptest::{prelude::*, sample::Index};
 use serde::{Serialize, de::DeserializeOwned};
 use tally_client::{AccountId, Cluster, Leg, NewAccount, Transfer, TransferId, Via};
-use tally_ledger::{admit, keys};
+use tally_kv::{Draft, KeyRange, admit};
+use tally_ledger::keys;
 use tally_node::Frame;
 use tally_range::{Command, RangeState};
 use tally_sim::{Disk, Layout, Scene, ms};
@@ -115,7 +116,8 @@ fn position() -> impl Strategy<Value = Position> {
     let any_key = prop::collection::vec(prop::sample::select(&[0, 1, 2, 0xff]), 0..12);
     let key = prop_oneof![account().prop_map(keys::account), any_key.prop_map(|k| Key::new(&k))];
     let anywhere = (key, timestamp()).prop_map(|(key, at)| Position { key, at });
-    prop_oneof![account().prop_map(keys::start_of), anywhere]
+    let users = users_key().prop_map(|key| Position::of(tally_kv::keys::row(&key).unwrap()));
+    prop_oneof![2 => account().prop_map(keys::start_of), 2 => anywhere, 1 => users]
 }
 
 fn transfer() -> impl Strategy<Value = Request> {
@@ -127,6 +129,32 @@ fn transfer() -> impl Strategy<Value = Request> {
             Some(Transfer::new(TransferId::new(&id).ok()?, legs).ok()?.request())
         },
     )
+}
+
+fn users_key() -> impl Strategy<Value = Vec<u8>> {
+    (prop::sample::select(&[0u8, 0xff]), prop::sample::select(&[1, 2, 256]))
+        .prop_map(|(byte, length)| vec![byte; length])
+}
+
+fn on_users_keys() -> impl Strategy<Value = Request> {
+    let range = || {
+        (users_key(), prop::option::of(users_key()))
+            .prop_map(|(start, end)| KeyRange { start, end })
+    };
+    let commit = ("[a-z]", timestamp(), users_key(), range(), users_key(), prop::option::of("x?"));
+    let commit = commit.prop_map(|(id, snapshot, got, scanned, written, value)| {
+        let mut draft = Draft::default();
+        draft.snapshot = Some(snapshot);
+        draft.read(&got).and(draft.scanned(scanned)).unwrap();
+        draft.write(&written, value.as_ref().map(String::as_bytes)).unwrap();
+        draft.seal(id.as_bytes()).unwrap().unwrap().request()
+    });
+    let read = (users_key(), when())
+        .prop_map(|(key, when)| Request::Read { key: tally_kv::keys::row(&key).unwrap(), when });
+    let scan = (range(), timestamp()).prop_filter_map("not empty", |(range, at)| {
+        Some(Request::Scan { span: Box::new(range.span().ok()??), at, kind: ScanKind::Rows(1) })
+    });
+    prop_oneof![commit, read, scan]
 }
 
 fn directory_request() -> impl Strategy<Value = DirectoryRequest> {
@@ -149,6 +177,7 @@ fn request() -> impl Strategy<Value = Request> {
     });
     let row = || (account().prop_map(keys::account), when());
     let awkward = prop_oneof![
+        on_users_keys(),
         transfer(),
         account()
             .prop_map(|id| NewAccount { allow_negative: true, ..NewAccount::new(id) }.request()),

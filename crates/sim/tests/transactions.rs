@@ -2,7 +2,7 @@
 
 use std::{cell::Cell, rc::Rc};
 
-use futures::future::{join, join_all};
+use futures::future::{join, join_all, try_join_all};
 use tally_client::{
     AccountId, Client, Cluster, Commit, Ending, Error, KeyRange, Leg, Runtime, Transaction,
     Transfer, TransferId, Unfinished, Via,
@@ -226,6 +226,26 @@ fn everyone_in_a_crowd_on_one_key_gets_through() {
         }
     })));
     assert_eq!(get(&mut scene, "count").unwrap().len(), 640);
+}
+
+/// Each holds two keys for reading that others want to write, so they keep having to give way.
+#[test]
+fn a_crowd_that_would_deadlock_gets_through() {
+    let mut scene = scene();
+    scene.ask(async |teller| teller.client.split_at_key(b"f").await);
+    let keys = ["a", "g", "n"];
+    let clients: Vec<Client<Terminal>> = (0..64).map(|_| scene.teller(None).client).collect();
+    scene.finish(join_all(clients.into_iter().zip(keys.into_iter().cycle()).map(
+        move |(client, own)| async move {
+            let copy = async |txn: Txn| {
+                let values = try_join_all(keys.map(|key| txn.get(key))).await?;
+                txn.put(own, values.len().to_string())
+            };
+            for _ in 0..5 {
+                client.transact(copy).await.unwrap();
+            }
+        },
+    )));
 }
 
 #[test]

@@ -164,25 +164,16 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     let dir = args.dir.context("say which lab, with --dir")?;
     let lab = Lab::new(&dir)?;
     match args.command {
-        Command::Up(Up {
-            nodes,
-            zones,
-            zone_rtt,
-            uncertainty,
-            retention,
-            memory_mib,
-            secure,
-            flags,
-        }) => {
+        Command::Up(up) => {
             let manifest = lab.up(Options {
-                nodes,
-                zones,
-                zone_rtt,
-                uncertainty,
-                retention,
-                memory_mib,
-                secure,
-                flags,
+                nodes: up.nodes,
+                zones: up.zones,
+                zone_rtt: up.zone_rtt,
+                uncertainty: up.uncertainty,
+                retention: up.retention,
+                memory_mib: up.memory_mib,
+                secure: up.secure,
+                flags: up.flags,
             })?;
             show(&manifest, Output::default())
         }
