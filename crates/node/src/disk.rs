@@ -14,7 +14,7 @@ const WRITE_EVERY: Duration = Duration::from_millis(100);
 const HURRIED_EVERY: Duration = Duration::from_millis(4);
 /// Each batch saves every changed range's locks. When they pile up, batches are spaced out to keep
 /// to this many bytes of them a second.
-const STATE_RATE: f64 = 256e6;
+const STATE_RATE: f64 = 24e6;
 /// The engine is flushed at least this often, so that the log can be truncated.
 const FLUSH_EVERY: Duration = Duration::from_secs(60);
 /// And at most this often, when ranges have changed shape.

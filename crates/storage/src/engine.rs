@@ -80,6 +80,8 @@ pub enum Query {
     /// A row as of `at`, from its history alone, since its head may be in another range.
     /// Answered with `Head`.
     HeadAt { key: Key, at: Timestamp },
+    /// The same for a row whose head is in the range, which is quicker if it has not changed since.
+    RowAt { key: Key, at: Timestamp },
     /// Up to `limit` of a row's versions, newest first, from `at` down to but not including
     /// `above`. Answered with `History`.
     History { key: Key, at: Timestamp, above: Timestamp, limit: u32 },
@@ -103,13 +105,25 @@ pub enum Query {
     Garbage { span: Span, horizon: Timestamp, max_bytes: usize },
 }
 
+/// How soon a [`Query`] is needed. Those of one kind must not hold up those of an earlier kind.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Urgency {
+    /// A commit may be waiting for it. It takes microseconds.
+    LookUp,
+    /// A read of one row's past, which may have to search many files.
+    Past,
+    /// It goes over a span.
+    Bulk,
+}
+
 impl Query {
-    /// Whether it may take long, and so must not hold up the look-ups that commits wait for.
-    pub fn is_bulk(&self) -> bool {
-        !matches!(
-            self,
-            Self::Head(_) | Self::Record(_) | Self::HeadAt { .. } | Self::History { .. }
-        )
+    /// How soon it is needed.
+    pub fn urgency(&self) -> Urgency {
+        match self {
+            Self::Head(_) | Self::Record(_) => Urgency::LookUp,
+            Self::HeadAt { .. } | Self::RowAt { .. } | Self::History { .. } => Urgency::Past,
+            _ => Urgency::Bulk,
+        }
     }
 }
 

@@ -56,6 +56,8 @@ pub struct Past {
     pub at: Timestamp,
     /// How many versions to list; `None` for just the row.
     pub limit: Option<u32>,
+    /// The log index up to which the engine must have the range.
+    pub needs: u64,
 }
 
 /// When a commit passed each point on its way to an outcome.

@@ -10,8 +10,8 @@ use tally_types::Timestamp;
 use crate::locks::{Locks, Tape};
 
 /// Locks are restated once their changes take this much room for each lock that is left, which is
-/// about six times what a lock takes. That bounds both the followers' copy and the leader's work.
-const TAPE_PER_LOCK: usize = 400;
+/// three or four times what a lock takes. That bounds both the followers' copy and the leader's work.
+const TAPE_PER_LOCK: usize = 240;
 /// An entry must fit in one message, or it could never be replicated.
 const MOST_BYTES: usize = 16 << 20;
 /// A draft's buffers keep this much room from one entry to the next.

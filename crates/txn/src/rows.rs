@@ -145,7 +145,7 @@ impl Rows {
         match &row.head {
             Some(head) if !row.timeline.as_ref().is_some_and(|timeline| timeline.blocks(at)) => {
                 let head = self.recent.find(head, row.before, at).unwrap_or(head);
-                out.effects.push((row.changed_in, reader.answer(key, at, head, self.horizon)));
+                out.effects.push(reader.answer(key, at, head, row.changed_in, self.horizon));
             }
             _ if self.waiters >= MOST_WAITERS => out.reject(reader.caller, Rejection::Overloaded),
             _ => {
@@ -321,7 +321,7 @@ impl Rows {
             self.waiters -= 1;
             match work {
                 Work::Read(reader) => {
-                    out.effects.push((row.changed_in, reader.answer(key, at, head, self.horizon)))
+                    out.effects.push(reader.answer(key, at, head, row.changed_in, self.horizon))
                 }
                 Work::Scan(caller, scan) => scans.push((caller, scan, since)),
                 // A write that waited only for the row to load has no timestamp yet.

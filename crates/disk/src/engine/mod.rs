@@ -234,6 +234,9 @@ impl Engine for DiskEngine {
             Query::HeadAt { key, at } => {
                 self.look_up(|data| data.head_at(key, *at)).map(Answer::Head)
             }
+            Query::RowAt { key, at } => {
+                self.look_up(|data| data.row_at(key, *at)).map(Answer::Head)
+            }
             Query::History { key, at, above, limit } => {
                 self.look_up(|data| data.history(key, *at, *above, *limit)).map(Answer::History)
             }

@@ -71,6 +71,11 @@ impl<'a> Reader<'a> {
         self.row_cursor(None, true).head_at(key, at)
     }
 
+    pub fn row_at(self, key: &[u8], at: Timestamp) -> Result<Head> {
+        let head = self.head(key)?;
+        if head.written <= at { Ok(head) } else { self.head_at(key, at) }
+    }
+
     pub fn history(
         self,
         key: &[u8],

@@ -287,7 +287,7 @@ impl Node {
                 }
                 self.reply(caller, result, reveals);
             }
-            Effect::ReadPast(caller, past) => self.read_past(caller, past),
+            Effect::ReadPast(caller, past) => self.read_past(tenure.range, caller, past),
             Effect::ScanPast(caller, scan) => self.scan_past(caller, *scan),
             Effect::Ask(question, request) => {
                 self.send(request, ERRAND_DEADLINE, Errand::Tenure(tenure, question))

@@ -68,14 +68,18 @@ impl Node {
             return false;
         }
         reached("read below the safe time");
-        self.read_row(range, caller, Past { key: key.clone(), at, limit }, index);
+        self.read_row(range, caller, Past { key: key.clone(), at, limit, needs: index });
         true
     }
 
     /// Finishes a read for a tenure, which has seen to it that the answer is final and applied.
-    pub(super) fn read_past(&mut self, caller: Caller, past: Past) {
+    pub(super) fn read_past(&mut self, range: RangeId, caller: Caller, past: Past) {
         match self.replicas.find(&past.key, past.at).map(|hosted| hosted.replica.state()) {
-            Some(state) => self.read_row(state.descriptor.id, caller, past, state.applied.index),
+            Some(state) if state.descriptor.id == range => self.read_row(range, caller, past),
+            Some(state) => {
+                let past = Past { needs: state.applied.index, ..past };
+                self.read_row(state.descriptor.id, caller, past);
+            }
             // A read of now can fall below a cut in the row's history, if a faster clock made it.
             None => self.reject(caller, Rejection::Unavailable),
         }
@@ -117,21 +121,16 @@ impl Node {
         Ok(())
     }
 
-    fn read_row(
-        &mut self,
-        range: RangeId,
-        caller: Caller,
-        Past { key, at, limit }: Past,
-        index: u64,
-    ) {
+    fn read_row(&mut self, range: RangeId, caller: Caller, Past { key, at, limit, needs }: Past) {
         let Some(hosted) = self.replicas.get(range) else { return };
-        let end = &hosted.replica.descriptor().span.end;
-        let beyond = (end.key == key).then(|| end.clone());
+        let span = &hosted.replica.descriptor().span;
+        let beyond = (span.end.key == key).then(|| span.end.clone());
         let above = beyond.as_ref().map_or(Timestamp::ZERO, |end| end.at);
         let limit = limit.map(|limit| limit.clamp(1, LONGEST_PAGE));
         let collected = is_collected(&key);
         let query = match limit {
             Some(limit) => Query::History { key, at, above, limit },
+            None if span.contains_key(&key) => Query::RowAt { key, at },
             None => Query::HeadAt { key, at },
         };
         let read = PastRead {
@@ -142,7 +141,7 @@ impl Node {
             beyond,
             collected,
         };
-        self.start_read(read, query, index);
+        self.start_read(read, query, needs);
     }
 
     fn scan(&mut self, range: RangeId, caller: Caller, scan: PastScan, index: u64) {

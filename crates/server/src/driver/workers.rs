@@ -7,13 +7,11 @@ use std::{iter, sync::Arc};
 
 use crossbeam_channel::{Receiver, Sender, unbounded};
 use tally_node::{EngineBatch, Input, LogBatch};
-use tally_storage::{Log, Query};
+use tally_storage::{Log, Query, Urgency};
 
 use super::{Inbox, timed};
 use crate::{process::spawn, store::Store};
 
-/// Quick queries are answered in batches of up to this many, so that the pool shares a large one.
-const QUERY_BATCH: usize = 64;
 /// Bulk queries run at this niceness, to yield the processor to commits.
 const BULK_NICENESS: i32 = 10;
 
@@ -37,22 +35,22 @@ impl Workers {
         let (log, log_queue) = unbounded();
         let (engine, engine_queue) = unbounded();
         let (flush, flush_queue) = unbounded();
-        let (queries, quick_queue) = unbounded();
-        let (bulk, bulk_queue) = unbounded();
+        let (look_ups, past, bulk) = (Pool::new(64), Pool::new(8), Pool::new(1));
 
         let worker = Worker { store, inbox };
         worker.spawn("log", move |worker| worker.write_log(&log_queue));
         worker.spawn("engine", move |worker| worker.write_engine(&engine_queue, &flush));
         worker.spawn("flush", move |worker| worker.flush_engine(&flush_queue));
         for _ in 0..(cores / 2).clamp(2, 8) {
-            let (queue, share, bulk) = (quick_queue.clone(), queries.clone(), bulk.clone());
-            worker.spawn("query", move |worker| worker.answer_quick(&queue, &share, &bulk));
+            let (look_ups, past, bulk) = (look_ups.clone(), past.clone(), bulk.clone());
+            worker.spawn("query", move |worker| worker.answer_look_ups(&look_ups, &past, &bulk));
         }
         for _ in 0..(cores / 2).clamp(2, 8) {
-            let queue = bulk_queue.clone();
-            worker.spawn("bulk", move |worker| worker.answer_bulk(&queue));
+            let (past, bulk) = (past.clone(), bulk.clone());
+            worker.spawn("past", move |worker| past.batches().for_each(|it| worker.answer(it)));
+            worker.spawn("bulk", move |worker| worker.answer_bulk(&bulk));
         }
-        Self { log, engine, queries }
+        Self { log, engine, queries: look_ups.sender }
     }
 
     /// Hands work over, without looking inside it.
@@ -110,46 +108,63 @@ impl Worker {
         }
     }
 
-    fn answer_quick(
-        &self,
-        queue: &Receiver<Queries>,
-        share: &Sender<Queries>,
-        bulk: &Sender<(u64, Query)>,
-    ) {
-        for mut queries in queue {
-            while queries.len() < QUERY_BATCH
-                && let Ok(more) = queue.try_recv()
-            {
-                queries.extend(more);
-            }
-            while queries.len() > QUERY_BATCH {
-                send(share, queries.split_off(queries.len() / 2));
-            }
-            let mut answers = Vec::with_capacity(queries.len());
-            for (number, query) in queries {
-                if query.is_bulk() {
-                    send(bulk, (number, query));
-                } else {
-                    answers.push((
-                        number,
-                        self.store.or_stop(timed("look-up", || self.store.engine().query(&query))),
-                    ));
+    /// All queries come here first, so that the node has only one thread to wake.
+    fn answer_look_ups(&self, look_ups: &Pool, past: &Pool, bulk: &Pool) {
+        for mut queries in look_ups.batches() {
+            for (pool, urgency) in [(past, Urgency::Past), (bulk, Urgency::Bulk)] {
+                let theirs: Queries =
+                    queries.extract_if(.., |(_, query)| query.urgency() == urgency).collect();
+                if !theirs.is_empty() {
+                    send(&pool.sender, theirs);
                 }
             }
-            if !answers.is_empty() {
-                self.inbox.post(Input::Answers(answers));
-            }
+            timed("look-up", || self.answer(queries));
         }
     }
 
-    fn answer_bulk(&self, queue: &Receiver<(u64, Query)>) {
+    fn answer_bulk(&self, bulk: &Pool) {
         // On Linux this affects only the calling thread.
         if let Err(error) = rustix::process::nice(BULK_NICENESS) {
             tracing::warn!(%error, "audits will compete with commits for the processor");
         }
-        for (number, query) in queue {
-            let answer = self.store.or_stop(self.store.engine().query(&query));
-            self.inbox.post(Input::Answers(vec![(number, answer)]));
+        bulk.batches().for_each(|queries| self.answer(queries));
+    }
+
+    fn answer(&self, queries: Queries) {
+        let answer =
+            |(number, query)| (number, self.store.or_stop(self.store.engine().query(&query)));
+        if !queries.is_empty() {
+            self.inbox.post(Input::Answers(queries.into_iter().map(answer).collect()));
         }
+    }
+}
+
+/// The queue of some threads that answer queries.
+#[derive(Clone)]
+struct Pool {
+    sender: Sender<Queries>,
+    queue: Receiver<Queries>,
+    /// A thread takes no more than this at once, and leaves the rest for the others.
+    most: usize,
+}
+
+impl Pool {
+    fn new(most: usize) -> Self {
+        let (sender, queue) = unbounded();
+        Self { sender, queue, most }
+    }
+
+    fn batches(&self) -> impl Iterator<Item = Queries> {
+        self.queue.iter().map(|mut queries| {
+            while queries.len() < self.most
+                && let Ok(more) = self.queue.try_recv()
+            {
+                queries.extend(more);
+            }
+            while queries.len() > self.most {
+                send(&self.sender, queries.split_off(queries.len() / 2));
+            }
+            queries
+        })
     }
 }

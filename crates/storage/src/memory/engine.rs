@@ -90,7 +90,9 @@ impl Engine for MemoryEngine {
         Ok(match query {
             Query::Head(key) => Answer::Head(data.head(key)),
             Query::Record(key) => Answer::Record(data.record(key)),
-            Query::HeadAt { key, at } => Answer::Head(data.head_at(key, *at)),
+            Query::HeadAt { key, at } | Query::RowAt { key, at } => {
+                Answer::Head(data.head_at(key, *at))
+            }
             Query::History { key, at, above, limit } => {
                 let versions = data.history(key, *at).take_while(|v| v.head.written > *above);
                 Answer::History(versions.take(*limit as usize).cloned().collect())

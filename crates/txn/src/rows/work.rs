@@ -68,14 +68,17 @@ impl Reader {
         key: &Key,
         at: Timestamp,
         head: &Head,
+        changed_in: u64,
         horizon: Timestamp,
-    ) -> Effect {
+    ) -> (u64, Effect) {
         if self.limit.is_some() || head.written.max(horizon) > at {
-            return Effect::ReadPast(self.caller, Past { key: key.clone(), at, limit: self.limit });
+            let past = Past { key: key.clone(), at, limit: self.limit, needs: changed_in };
+            return (changed_in, Effect::ReadPast(self.caller, past));
         }
         let revealed =
             if planted(Bug::ReadSkipsGate) { Timestamp::ZERO } else { head.changed_by(at) };
-        Effect::Reply(self.caller, Ok(Response::Row { at, head: head.clone() }), revealed)
+        let row = Response::Row { at, head: head.clone() };
+        (changed_in, Effect::Reply(self.caller, Ok(row), revealed))
     }
 }
 
