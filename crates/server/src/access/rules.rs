@@ -7,12 +7,13 @@ use tally_types::{DirectoryRequest, Request, ScanKind, Span};
 #[rustfmt::skip]
 pub const OPERATIONS: &[(&str, &str, Permission)] = &[
     ("GET /healthz",                              "Health/Check",               Public),
-    ("GET /readyz",                               "Health/Watch",               Public),
+    ("GET /readyz",                               "",                           Public),
     ("GET /openapi.json",                         "",                           Public),
     ("GET /",                                     "",                           Public),
     ("GET /console/files/{*name}",                "",                           Public),
 
     ("",                                          "ServerReflection/ServerReflectionInfo", Observe),
+    ("",                                          "Health/Watch",               Observe),
     ("GET /metrics",                              "",                           Observe),
     ("GET /console/overview",                     "",                           Observe),
     ("GET /console/acts",                         "",                           Observe),

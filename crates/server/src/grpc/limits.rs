@@ -8,10 +8,15 @@ use axum::{
     middleware::{Next, from_fn_with_state},
     response::Response,
 };
+use tally_client::Error;
 use tally_types::Set;
+use tokio::sync::Semaphore;
 
 use super::{method, refusal};
 use crate::{http::extract::Text, proto};
+
+/// Questions about health that are under way.
+static PROBES: Semaphore = Semaphore::const_new(256);
 
 struct Limits {
     /// The methods whose callers send a stream, which lasts as long as they like.
@@ -29,8 +34,11 @@ async fn limit(State(limits): State<Arc<Limits>>, request: Request, next: Next) 
     if limits.streams.contains(method(&request)) {
         return next.run(request).await;
     }
-    // Anybody may ask about health, and must not use up the room for large messages.
-    let small = method(&request).starts_with("Health/");
+    // Anybody may ask about health, and must not be able to use up memory by asking slowly.
+let small = method(&request).starts_with("Health/");
+let Ok(_probe) = small.then(|| PROBES.try_acquire()).transpose() else {
+return refusal(Error::Overloaded.into());
+};
     let (head, body) = request.into_parts();
     match Text::read(body, small, limits.timeout).await {
         Ok(mut text) => {

@@ -142,10 +142,11 @@ impl Secure {
     }
 }
 
-/// Every route in the OpenAPI document, with its variables filled in, and the lab's own.
+/// Every route in the OpenAPI document, with its variables filled in, and the lab's and the console's.
 fn routes(secure: &Secure) -> Vec<String> {
     let document = secure.ask(1, NO_TOKEN, "GET /openapi.json", Value::Null).ok();
     let mut routes = vec!["PUT /lab/faults/disk".to_owned(), "GET /lab/faults".to_owned()];
+routes.extend(["GET /console/overview", "PUT /console/acts/pause"].map(String::from));
     for (path, methods) in document["paths"].as_object().unwrap() {
         let fill = |segment| if str::starts_with(segment, '{') { "1" } else { segment };
         let path = path.split('/').map(fill).collect::<Vec<_>>().join("/");
@@ -184,7 +185,7 @@ fn http_refuses_a_missing_wrong_revoked_or_lesser_token() {
             ask(&token, route, json!({})).problem(401, "unauthenticated");
         }
     }
-    for route in routes.iter().filter(|it| it.contains("/admin/") || it.contains("/lab/")) {
+    for route in routes.iter().filter(|it| ["/admin/", "/lab/", "/acts/"].iter().any(|part| it.contains(part))) {
         ask(&app, route, json!({})).problem(403, "forbidden");
         ask(&auditor, route, json!({})).problem(403, "forbidden");
     }
@@ -358,7 +359,7 @@ fn nothing_listens_beyond_loopback_in_the_clear_unless_told_to() {
         (output.status.success(), String::from_utf8(output.stderr).unwrap())
     };
     let node = "--cluster a --id 1 --seeds 1=a:1 --time-servers t:1";
-    for port in ["peer", "grpc", "http"] {
+    for port in ["peer", "grpc", "http", "pg"] {
         let (started, said) = run(&format!("start {node} --{port}-listen 192.0.2.1:7400"));
         assert!(!started && said.contains("--insecure"), "{said}");
     }
