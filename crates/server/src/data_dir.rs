@@ -3,13 +3,14 @@
 //! | Name | What it is |
 //! |---|---|
 //! | `lock` | Locked for as long as a process uses the directory. |
-//! | `identity` | The newest format written here, the cluster and the node, under a checksum. |
+//! | `identity` | Its `Mark`, the cluster and the node, under a checksum. |
 //! | `store/` | The log and the engine. |
 //! | `store/seal` | Names its own inode, and is replaced twice a second, so no copy matches. |
 //! | `corrupt` | Says why the store cannot be trusted. The next start sets the store aside. |
 //! | `damaged-N/` | A store that was set aside. Only an operator deletes it. |
 
 use std::{
+    fmt,
     fs::{self, File, TryLockError},
     io::{self, ErrorKind, Write},
     os::unix::fs::MetadataExt,
@@ -107,19 +108,21 @@ impl DataDir {
     fn claim(&self, me: &str, formats: Formats) -> anyhow::Result<()> {
         let seal = |text: &str| format!("{text}\n{:08x}\n", crc32fast::hash(text.as_bytes()));
         let found = read(&self.path.join("identity"))?.unwrap_or_default();
+        let mut mark = Mark { holds: formats.writes, ready_for: formats.newest };
         if let Some(line) = found.lines().next().filter(|line| seal(line) == found) {
-            let parts = line.strip_prefix("format ").and_then(|rest| rest.split_once(", "));
-            let (format, owner) = parts.with_context(|| format!("it is marked `{line}`"))?;
-            let format = format.parse()?;
-            formats.check(format)?;
-            ensure!(owner == me, "it is for {line}; this is {me}");
-            if format >= formats.writes {
-                return Ok(());
-            }
+            let (old, owner) =
+                Mark::parse(line).with_context(|| format!("it is marked `{line}`"))?;
+            old.admit(formats)?;
+            ensure!(owner == me, "it is for {owner}; this is {me}");
+            mark.holds = mark.holds.max(old.holds);
         } else {
             self.set_aside("the identity file was missing or damaged")?;
         }
-        Ok(self.write("identity", &seal(&format!("format {}, {me}", formats.writes)))?)
+        let identity = seal(&format!("{mark}, {me}"));
+        if identity != found {
+            self.write("identity", &identity)?;
+        }
+        Ok(())
     }
 
     /// Replaces a file, durably and all at once.
@@ -139,6 +142,44 @@ impl DataDir {
         file.sync_all()?;
         fs::rename(draft, &path)?;
         File::open(path.parent().expect("it lies in the data directory"))?.sync_all()
+    }
+}
+
+/// What the releases that have run on a directory leave for the next to check.
+struct Mark {
+    /// The newest format that any of them wrote.
+    holds: u8,
+    /// The newest that the last of them read.
+    ready_for: u8,
+}
+
+impl Mark {
+    /// Reads one off the start of a line, and returns the rest too.
+    fn parse(line: &str) -> Option<(Self, &str)> {
+        let (mark, rest) = line.strip_prefix("format ")?.split_once(", ")?;
+        let (holds, ready_for) = mark.split_once(" and ready for ").unwrap_or((mark, mark));
+        Some((Self { holds: holds.parse().ok()?, ready_for: ready_for.parse().ok()? }, rest))
+    }
+
+    /// A release that skips one could read the disk, but its peers would refuse it, and by then it
+    /// would have closed the way back.
+    fn admit(&self, formats: Formats) -> anyhow::Result<()> {
+        formats.check(self.holds)?;
+        ensure!(
+            formats.writes <= self.ready_for,
+            "the last release here cannot read format {}, which this one writes; run the one between",
+            formats.writes
+        );
+        Ok(())
+    }
+}
+
+impl fmt::Display for Mark {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        match (self.holds, self.ready_for) {
+            (holds, newer) if newer > holds => write!(f, "format {holds} and ready for {newer}"),
+            (holds, _) => write!(f, "format {holds}"),
+        }
     }
 }
 
@@ -237,7 +278,8 @@ mod tests {
         let (now, me) = (FORMATS.newest, "cluster \"east\", node 1");
         let reader = Formats { newest: now + 1, ..FORMATS };
         let writer = Formats { writes: now + 1, ..reader };
-        for release in [reader, FORMATS, reader, writer, reader] {
+        assert!(dir.claim(me, writer).unwrap_err().to_string().contains("run the one between"));
+        for release in [FORMATS, reader, FORMATS, reader, writer, reader] {
             dir.claim(me, release).unwrap();
         }
         let refusal = dir.claim(me, FORMATS).unwrap_err().to_string();

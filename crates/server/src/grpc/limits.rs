@@ -35,10 +35,10 @@ async fn limit(State(limits): State<Arc<Limits>>, request: Request, next: Next) 
         return next.run(request).await;
     }
     // Anybody may ask about health, and must not be able to use up memory by asking slowly.
-let small = method(&request).starts_with("Health/");
-let Ok(_probe) = small.then(|| PROBES.try_acquire()).transpose() else {
-return refusal(Error::Overloaded.into());
-};
+    let small = method(&request).starts_with("Health/");
+    let Ok(_probe) = small.then(|| PROBES.try_acquire()).transpose() else {
+        return refusal(Error::Overloaded.into());
+    };
     let (head, body) = request.into_parts();
     match Text::read(body, small, limits.timeout).await {
         Ok(mut text) => {

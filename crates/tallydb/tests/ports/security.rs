@@ -146,7 +146,7 @@ impl Secure {
 fn routes(secure: &Secure) -> Vec<String> {
     let document = secure.ask(1, NO_TOKEN, "GET /openapi.json", Value::Null).ok();
     let mut routes = vec!["PUT /lab/faults/disk".to_owned(), "GET /lab/faults".to_owned()];
-routes.extend(["GET /console/overview", "PUT /console/acts/pause"].map(String::from));
+    routes.extend(["GET /console/overview", "PUT /console/acts/pause"].map(String::from));
     for (path, methods) in document["paths"].as_object().unwrap() {
         let fill = |segment| if str::starts_with(segment, '{') { "1" } else { segment };
         let path = path.split('/').map(fill).collect::<Vec<_>>().join("/");
@@ -185,7 +185,10 @@ fn http_refuses_a_missing_wrong_revoked_or_lesser_token() {
             ask(&token, route, json!({})).problem(401, "unauthenticated");
         }
     }
-    for route in routes.iter().filter(|it| ["/admin/", "/lab/", "/acts/"].iter().any(|part| it.contains(part))) {
+    for route in routes
+        .iter()
+        .filter(|it| ["/admin/", "/lab/", "/acts/"].iter().any(|part| it.contains(part)))
+    {
         ask(&app, route, json!({})).problem(403, "forbidden");
         ask(&auditor, route, json!({})).problem(403, "forbidden");
     }

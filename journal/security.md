@@ -1,0 +1,59 @@
+# Security
+
+Every port was open to whoever reached it. The constraint on closing them was the main job: a transfer has
+a few tens of microseconds, and ε is paid twice by every commit. Only the chosen options were built, so the
+others have reasons and no numbers.
+
+## Where tokens live
+
+| Option | Verdict |
+|---|---|
+| Signed tokens, checked without a store | They cannot be revoked without a list, which is the same problem again |
+| A row for each token, read on use and cached | A stranger's guesses become reads, and an open stream must poll for itself |
+| In the directory's briefings | Puts secrets and a clock of their own into the protocol code |
+| One row, which every node reads each second | Chosen. It is an ordinary read and compare-and-swap, with no new message |
+
+A check is then a SHA-256 and a look-up for each HTTP or gRPC request. A routing session is checked when it
+opens and when the copy changes, so a call on it costs one `match`. Over 20 revocations on five nodes, the last
+request let in by another node came 0.05 to 0.96 s after the answer.
+
+A node that cannot read the row must choose between a revoked token and an outage. Stopping at once would turn
+every election of the directory into one. Never stopping would let a partition keep a token alive, since any
+replica serves the past. So it stops after a minute. The first tokens need a way in that is not the row, and so does a lab
+that has to heal a partition: that is the root token. A client certificate would have done, but then clients
+would hold something signed by the nodes' authority.
+
+## Time
+
+TLS over TCP would put retransmissions into the round trip that bounds ε. Signing each answer with the
+server's key would put a signature into it. So the design is that of NTS: TLS once, for a key, and then an HMAC.
+A lab's ε was 4.06 to 4.07 ms with it and without.
+
+All time servers have one subject. As first sketched, a node checked only that, and one stolen key could have
+answered for all five. It now checks the host's name too.
+
+## What it costs
+
+Runs taken one after another on a busy machine were useless: 242, 265 and 302 µs a transfer in the clear, and
+305, 293 and 179 with TLS, the last while overloaded. Running the two labs at the same time gave 0 to 4.5% more,
+1.8% on average, and a profile gave 2.4%. [docs/security.md](../docs/security.md#what-it-costs) has the runs.
+Calls and frames were batched already, so there are few records to seal.
+
+## Formats
+
+| Option | Verdict |
+|---|---|
+| Refuse any other version, as before | No upgrade without stopping the cluster |
+| Agree on a version for each connection | Log entries and snapshots are passed on as bytes, so two nodes cannot agree for the rest |
+| A cluster version that an operator raises | Works, but needs a replicated switch that every encoder consults |
+| One release reads a format, and the next writes it | Chosen. Each side checks one number |
+
+## Wrong guesses
+
+- That ending a revoked client's stream was enough. The client took the node for dead, and reported `unavailable`
+  at its deadline. It now waits for a session to be accepted before it sends, and answers its own calls if not.
+- That a release which can read a disk may open it. One that skipped a release marked the disk as its own, was
+  refused by its peers, and left a disk that the old release refused. The disk now remembers what its last release read.
+- That three empty disks would be filled from the other two once all five nodes were up. They are not, by design, until
+  one of them restarts. The runbook says so.
+- That a library's `rustls` feature was harmless. `ureq`'s brought in a second provider of cryptography.
