@@ -33,6 +33,8 @@ pub struct Replica {
     deferred: Deferred,
     /// Calls that wait for a leaseholder, here or elsewhere.
     queue: VecDeque<Queued>,
+    /// Those that only ask who that is. They wait from sooner, and for longer.
+    probes: VecDeque<Queued>,
     /// Every member has the log up to here, as far as the leader cares.
     shared: u64,
 }
@@ -58,17 +60,28 @@ impl Replica {
     }
 
     fn new(state: RangeState, group: Group, safe_time: Timestamp, host: &Host) -> Self {
-        let (saves, deferred, queue) = Default::default();
+        let (saves, deferred, queue, probes) = Default::default();
         let promises = Promises::assuming(host.promised);
         let safe = SafeTime::new(state.applied.index, safe_time);
-        Self { state, group, leader: None, promises, safe, saves, deferred, queue, shared: 0 }
+        Self {
+            state,
+            group,
+            leader: None,
+            promises,
+            safe,
+            saves,
+            deferred,
+            queue,
+            probes,
+            shared: 0,
+        }
     }
 
     /// Sends every caller elsewhere, and returns its log as it will be once all is written.
     pub fn close(mut self, host: &mut Host) -> StoredLog {
         self.resign(host);
         self.deferred.abandon(&mut host.out);
-        self.retry_queue(host);
+        self.retry_queue(true, host);
         self.group.log().stored().clone()
     }
 
@@ -209,9 +222,7 @@ impl Replica {
             leader.carry_out_orders(seat);
             leader.drain_effects(seat);
         });
-        if self.tenure().is_some() || self.led_elsewhere(host) {
-            self.retry_queue(host);
-        }
+        self.retry_queue(false, host);
         self.group.has_work()
     }
 

@@ -26,6 +26,10 @@ pub const CAMPAIGN: Duration = ms(1200);
 pub const DOUBT: Duration = ms(1300);
 /// How long a call waits at a replica for a leaseholder to appear.
 pub const QUEUE: Duration = ms(400);
+/// A follower that has heard nothing for this long keeps probes, rather than name its leader.
+pub const SUSPICION: Duration = ms(250);
+/// And for up to this long, so that one probe sees an election through.
+pub const PROBE_QUEUE: Duration = ms(1200);
 /// How long a hand-over may take before the leader carries on.
 pub const HAND_OVER: Duration = ms(400);
 /// A node that was far behind takes no lease until it has kept up for this long.

@@ -99,6 +99,16 @@ impl Routes {
         self.routes[first..].iter()
     }
 
+    /// The route that holds a position, with those around it. Pages begin at multiples of `size`,
+    /// so that a cache which is filled from them has no scraps left to ask for.
+    pub fn page(&self, key: &[u8], at: Timestamp, size: usize) -> &[Route] {
+        if self.find(key, at).is_none() {
+            return &[];
+        }
+        let first = (self.rank(key, at) - 1) / size * size;
+        &self.routes[first..self.routes.len().min(first + size)]
+    }
+
     /// How many routes there are.
     pub fn len(&self) -> usize {
         self.routes.len()

@@ -118,8 +118,12 @@ impl Search {
     }
 
     /// Takes note of an answer to a probe that did not end the search.
-    pub fn rejected(&mut self, from: NodeId, rejection: &Rejection) {
+    pub fn rejected(&mut self, now: Uptime, from: NodeId, rejection: &Rejection) {
         self.promising = *rejection == Rejection::Unavailable;
+        if self.promising && self.edition.is_none() {
+            // That node is asking the directory already, or has the range.
+            self.lookup_at = now + LOOKUP_EVERY;
+        }
         match rejection {
             Rejection::Redirect(routes) | Rejection::Interrupted(routes) => {
                 let range = self.edition.map(|edition| edition.range);
@@ -135,10 +139,16 @@ impl Search {
         }
     }
 
+    /// Whether the last node to answer knew nothing of the range.
+    pub fn is_disowned(&self) -> bool {
+        self.disowned > 0
+    }
+
     /// Whether to ask the directory now: at once when `enough` nodes have not known the range, and
-    /// otherwise only now and then.
-    pub fn wants_lookup(&self, now: Uptime, enough: usize) -> bool {
-        now >= self.lookup_at || (!self.looked_up && self.disowned >= enough)
+    /// otherwise only now and then, counting from the `last` time that any search did.
+    pub fn wants_lookup(&self, now: Uptime, enough: usize, last: Option<Uptime>) -> bool {
+        let is_due = now >= self.lookup_at && last.is_none_or(|at| now >= at + LOOKUP_EVERY);
+        is_due || (!self.looked_up && self.disowned >= enough)
     }
 
     pub fn looked_up(&mut self, now: Uptime) {

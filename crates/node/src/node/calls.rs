@@ -12,7 +12,7 @@ use tally_types::{
     probe::{Bug, planted},
 };
 
-use super::{MOST_BACKLOG, Node, guide::PAGE, queries::Job};
+use super::{MOST_BACKLOG, Node, queries::Job};
 use crate::{ClientId, gate::Gate, quota::Quota};
 
 /// How long a tenure's request to another range may take. It outlasts a failover there.
@@ -340,7 +340,7 @@ impl Node {
                     self.with(id.range, |replica, host| replica.hear(id, question, result, host));
                 }
                 Errand::Notice => {}
-                Errand::Guide(caller, position) => self.give_routes(caller, &position, PAGE),
+                Errand::Guide(caller, position) => self.guide(caller, &position),
                 Errand::Keeper(task) => self.keeper_heard(task, result),
                 Errand::Report(strays) => self.briefed(result, strays),
                 Errand::Merge(range) => self.absorbed(range, result.is_ok()),

@@ -6,12 +6,12 @@
 use std::time::Duration;
 
 use tally_txn::{Caller, Origin};
-use tally_types::{Key, Position, RangeId, Rejection, Request};
+use tally_types::{Position, RangeId, Rejection, Request, Timestamp};
 
 use super::{Node, calls::Errand};
 
 /// Routes in the answer to a probe.
-pub(super) const PAGE: usize = 32;
+const PAGE: usize = 32;
 /// How long the node tries to find out, if it has no route at all, and if it has one that may do.
 const PATIENCE: [Duration; 2] = [Duration::from_secs(1), Duration::from_millis(50)];
 /// With this many requests of its own under way, the node says only what it knows.
@@ -21,7 +21,7 @@ impl Node {
     pub(super) fn show_the_way(&mut self, caller: Caller, request: Request) {
         let Request::Describe(position) = request else {
             let (key, at) = request.target();
-            return self.give_routes(caller, &Position { key: Key::new(key), at }, 1);
+            return self.give_routes(caller, key, at, 1);
         };
         // Another node finds out for itself, or two could wait for each other.
         if matches!(caller.origin, Origin::Client(_)) && self.router.pending() < MOST_PENDING {
@@ -29,15 +29,23 @@ impl Node {
             let errand = Errand::Guide(caller, position.clone());
             self.send(Request::Describe(position), PATIENCE[usize::from(has_route)], errand);
         } else {
-            self.give_routes(caller, &position, PAGE);
+            self.give_routes(caller, &position.key, position.at, PAGE);
         }
     }
 
-    /// Redirects with up to `limit` routes from a position on, and with the directory's.
-    pub(super) fn give_routes(&mut self, caller: Caller, position: &Position, limit: usize) {
+    /// Answers a client's probe, now that the node has found out what it could.
+    pub(super) fn guide(&mut self, caller: Caller, Position { key, at }: &Position) {
+        match self.router.routes().find(key, *at) {
+            Some(_) => self.give_routes(caller, key, *at, PAGE),
+            // To say that it does not know would send every client to the directory.
+            None => self.reject(caller, Rejection::Unavailable),
+        }
+    }
+
+    /// Redirects with a page of routes around a position, and with the directory's.
+    fn give_routes(&mut self, caller: Caller, key: &[u8], at: Timestamp, size: usize) {
         let known = self.router.routes();
-        let page = known.find(&position.key, position.at).map(|_| known.iter_from(position));
-        let routes = page.into_iter().flatten().take(limit).chain(known.get(RangeId::DIRECTORY));
+        let routes = known.page(key, at, size).iter().chain(known.get(RangeId::DIRECTORY));
         self.reject(caller, Rejection::Redirect(routes.cloned().collect()));
     }
 }

@@ -1,5 +1,7 @@
 //! Deciding who answers a call: the tenure, the engine, another node, or nobody yet.
 
+use std::time::Duration;
+
 use tally_storage::Answer;
 use tally_txn::{Caller, Question, Tenure, Turn};
 use tally_types::{Failure, Key, Rejection, Request, Response, Timestamp, Uptime, probe::reached};
@@ -8,7 +10,7 @@ use super::Replica;
 use crate::{
     Host, TenureId,
     leader::{Leader, Order},
-    timing::{LOYALTY, QUEUE},
+    timing::{LOYALTY, PROBE_QUEUE, QUEUE, SUSPICION},
 };
 
 /// How many calls may wait at one replica for a leaseholder.
@@ -70,31 +72,50 @@ impl Replica {
     /// Takes a call that the replica cannot serve now. A short wait for an election, a split or a
     /// hand-over lets the caller be served, or be sent straight to the right node.
     pub fn serve_later(&mut self, caller: Caller, request: Request, host: &mut Host) {
-        let rejection = if self.led_elsewhere(host) {
+        let is_probe = matches!(request, Request::Describe(_));
+        let is_led = self.led_elsewhere(if is_probe { SUSPICION } else { LOYALTY }, host);
+        let queue = if is_probe { &mut self.probes } else { &mut self.queue };
+        let rejection = if is_led {
             Rejection::Redirect(Vec::new())
         } else if host.clock.is_none() {
             Rejection::ClockUncertain
-        } else if self.queue.len() >= MOST_QUEUED {
+        } else if queue.len() >= MOST_QUEUED {
             Rejection::Unavailable
         } else {
-            return self.queue.push_back(Queued { caller, request, since: host.uptime });
+            return queue.push_back(Queued { caller, request, since: host.uptime });
         };
         host.out.reply(self.state.descriptor.id, caller, Err(rejection));
     }
 
-    pub(super) fn led_elsewhere(&self, host: &Host) -> bool {
+    /// Whether another node leads, and has been heard from within this time.
+    fn led_elsewhere(&self, within: Duration, host: &Host) -> bool {
         self.group.leader().is_some_and(|leader| leader != host.id)
-            && self.leaderless_for(host) < LOYALTY
+            && self.leaderless_for(host) < within
     }
 
-    pub(super) fn retry_queue(&mut self, host: &mut Host) {
-        host.out.retries.extend(self.queue.drain(..).map(|queued| (queued.caller, queued.request)));
+    /// Lets go of the calls that can now be served or redirected, or of all if it is `closing`.
+    pub(super) fn retry_queue(&mut self, closing: bool, host: &mut Host) {
+        if self.queue.is_empty() && self.probes.is_empty() {
+            return;
+        }
+        let is_over = closing || self.tenure().is_some();
+        let due = [LOYALTY, SUSPICION].map(|within| is_over || self.led_elsewhere(within, host));
+        for (queue, _) in [&mut self.queue, &mut self.probes].into_iter().zip(due).filter(|it| it.1)
+        {
+            host.out.retries.extend(queue.drain(..).map(|queued| (queued.caller, queued.request)));
+        }
     }
 
     pub(super) fn expire_queue(&mut self, host: &mut Host) {
-        while let Some(queued) = self.queue.pop_front_if(|next| host.uptime - next.since > QUEUE) {
-            reached("no leaseholder appeared");
-            host.out.reply(self.state.descriptor.id, queued.caller, Err(Rejection::Unavailable));
+        for (queue, longest) in [(&mut self.queue, QUEUE), (&mut self.probes, PROBE_QUEUE)] {
+            while let Some(queued) = queue.pop_front_if(|next| host.uptime - next.since > longest) {
+                reached("no leaseholder appeared");
+                host.out.reply(
+                    self.state.descriptor.id,
+                    queued.caller,
+                    Err(Rejection::Unavailable),
+                );
+            }
         }
     }
 

@@ -88,6 +88,8 @@ pub struct Router<T> {
     /// Whether the routes have changed since the searches last looked.
     news: bool,
     looking_up: bool,
+    /// When the directory was last asked.
+    looked_up: Option<Uptime>,
     calls: Vec<(NodeId, Call)>,
     finished: Vec<(T, Result<Response, Failure>)>,
     counters: Counters,
@@ -116,6 +118,7 @@ impl<T> Router<T> {
             searches: BTreeMap::new(),
             news: false,
             looking_up: false,
+            looked_up: None,
             calls: Vec::new(),
             finished: Vec::new(),
             counters: Counters::default(),

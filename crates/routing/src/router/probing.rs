@@ -14,9 +14,13 @@ use crate::{
 
 /// A search goes on to the next node after this long, though it still takes a late answer.
 const PROBE_PATIENCE: Duration = Duration::from_millis(200);
+/// Replicas keep probes until they know more, so when many ranges are down at once it pays to
+/// wait: this long for each search, up to the second. That bounds the probes of one router.
+const PATIENCE_EACH: (Duration, Duration) =
+    (Duration::from_millis(20), Duration::from_millis(1300));
 /// The deadline of a probe or a look-up.
 const ERRAND: Duration = Duration::from_secs(2);
-/// Routes per look-up.
+/// Routes per look-up, for a gap.
 const LOOKUP_LIMIT: u32 = 1024;
 
 impl<T> Router<T> {
@@ -85,7 +89,7 @@ impl<T> Router<T> {
         // An older probe of a gap was for a key that may have a route by now.
         let is_apt = search.edition.is_some() || search.probe == Some(probe);
         if let Some((from, rejection)) = answer.filter(|_| is_apt) {
-            search.rejected(from, rejection);
+            search.rejected(now, from, rejection);
             // A leader that is too busy to be probed must still be able to refuse requests.
             search.holds = *rejection != Rejection::Overloaded;
             if !search.holds && search.edition.is_some_and(|e| e.leader == Some(from)) {
@@ -93,7 +97,13 @@ impl<T> Router<T> {
             }
         }
         if search.probe.take_if(|newest| *newest == probe).is_some() {
-            search.probe_at = now + backoff(search.probes.saturating_sub(1), &mut self.rng);
+            // If the leader is dead, the replicas will not notice for a while.
+            let is_dead = |leader| !self.peers.usable(leader);
+            let is_early = search.edition.and_then(|it| it.leader).is_some_and(is_dead)
+                && matches!(answer, Some((_, Rejection::Redirect(_))))
+                && !search.is_disowned();
+            let pause = backoff(search.probes.saturating_sub(1), &mut self.rng);
+            search.probe_at = now + if is_early { PROBE_PATIENCE + pause } else { pause };
         }
     }
 
@@ -141,6 +151,8 @@ impl<T> Router<T> {
 
     /// Sends the next probe if it is due, for the position of the request `serial`.
     fn advance(&mut self, now: Uptime, sought: Sought, serial: u64) {
+        let searches = u32::try_from(self.searches.len()).unwrap_or(u32::MAX);
+        let patience = (PATIENCE_EACH.0 * searches).clamp(PROBE_PATIENCE, PATIENCE_EACH.1);
         let (Some(search), Some(pending)) =
             (self.searches.get_mut(&sought), self.pending.get(&serial))
         else {
@@ -158,7 +170,7 @@ impl<T> Router<T> {
         let (favourite, enough) = match search.edition {
             Some(edition) => (edition.leader, others.len()),
             // A node that cannot help a cold cache is as cold itself.
-            None if route.is_none() && self.counters.lookups == 0 => (self.home, 1),
+            None if route.is_none() && self.looked_up.is_none() => (self.home, 1),
             None => (self.home, others.len().max(1)),
         };
         let rounds = if search.edition.is_some() { 2 } else { 1 };
@@ -168,13 +180,16 @@ impl<T> Router<T> {
             let first = self.rng.random_range(0..self.seeds.len().max(1));
             others.extend(self.seeds.iter().cycle().skip(first).take(count));
         }
+        // A probe that is being kept means that there is no leaseholder.
+        search.holds |= search.probe.is_some();
         let node = search.choose(favourite, &others, &mut self.peers);
         search.probe_at = match node {
-            Some(_) => now + PROBE_PATIENCE,
+            Some(_) => now + patience,
             None => now + backoff(search.probes, &mut self.rng),
         };
         let for_directory = matches!(pending.request, Request::Directory(_));
-        let look_up = !self.looking_up && !for_directory && search.wants_lookup(now, enough);
+        let is_free = !self.looking_up && !for_directory;
+        let look_up = is_free && search.wants_lookup(now, enough, self.looked_up);
         if look_up {
             search.looked_up(now);
         }
@@ -183,7 +198,7 @@ impl<T> Router<T> {
             self.probe(now, sought, node, position.clone());
         }
         if look_up {
-            self.look_up(now, position);
+            self.look_up(now, sought, position);
         }
     }
 
@@ -195,12 +210,17 @@ impl<T> Router<T> {
         self.dispatch(now, probe);
     }
 
-    fn look_up(&mut self, now: Uptime, wanted: Position) {
-        // In all but the largest clusters the first look-up fetches every route there is.
-        let from = if self.counters.lookups == 0 { Position::first() } else { wanted };
+    fn look_up(&mut self, now: Uptime, sought: Sought, wanted: Position) {
+        let (from, limit) = match sought {
+            // In all but the largest clusters this fetches every route there is.
+            Sought::Gap(None) if self.looked_up.is_none() => (Position::first(), LOOKUP_LIMIT),
+            Sought::Gap(_) => (wanted, LOOKUP_LIMIT),
+            Sought::Leader(_) => (wanted, 1),
+        };
+        self.looked_up = Some(now);
         self.counters.lookups += 1;
         self.looking_up = true;
-        let request = Box::new(DirectoryRequest::Lookup { from, limit: LOOKUP_LIMIT });
+        let request = Box::new(DirectoryRequest::Lookup { from, limit });
         let lookup = self.enter(Request::Directory(request), Owner::Lookup, now + ERRAND, None);
         self.dispatch(now, lookup);
     }

@@ -130,7 +130,11 @@ impl Story<'_> {
         let zone: Vec<_> = nodes.iter().filter(|node| node.0 % ZONES == keeper.0 % ZONES).collect();
         zone.iter().for_each(|&&node| self.world.kill(node));
         self.watch_until("a zone lost", 5, World::is_all_served);
-        zone.iter().for_each(|&&node| self.world.start(node));
+        for &node in zone {
+            // Connections that were tried meanwhile would have been refused.
+            self.world.break_connections(node);
+            self.world.start(node);
+        }
         self.watch_until("and back", 4, World::is_all_ready);
         self.watch_until("leases spread", 0, World::has_even_leases);
 
