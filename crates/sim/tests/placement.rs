@@ -1,0 +1,41 @@
+//! Placement and routing on whole simulated clusters.
+
+use tally_ledger::{AccountId, keys};
+use tally_sim::{Layout, Scale, Scene, Second, ms};
+
+#[test]
+fn a_hot_account_is_cut_out_and_its_history_splits_off_behind_it() {
+    let (payer, merchant) = (10, 20);
+    let mut layout = Layout::plain(5);
+    (layout.policy.automatic, layout.policy.split_bytes) = (true, 40_000);
+    let mut scene = Scene::new(&layout, &[(payer, 1), (merchant, 2)]);
+    assert!(scene.keep_paying(payer, merchant, 4000, ms(3)).iter().all(|it| it.result.is_ok()));
+
+    let row = keys::account(AccountId(merchant));
+    let span = scene.serving(merchant).unwrap().1.descriptor().span.clone();
+    assert_eq!((&span.start.key, &span.end.key), (&row, &row), "it holds the newest versions only");
+    scene.verify();
+}
+
+#[test]
+fn cold_clients_and_lost_zones_cause_no_storm() {
+    let scale = Scale {
+        nodes: 15,
+        ranges: 20,
+        clients: 1.0,
+        rate: 40.0,
+        scatter: false,
+        repair: false,
+        seed: 1,
+    };
+    let seconds = scale.run();
+    let offered = 15 * 40 * 17 / 3;
+    for Second { label, served, meter } in &seconds {
+        assert_eq!(served.failed, 0, "{label}");
+        // Those that wait for everything to start are all sent in the second that it does.
+        assert!(meter.probes <= 3 * offered, "{label}: {meter:?}");
+    }
+    // Each node fetches the routes once, and no client does.
+    let cold = seconds.iter().filter(|second| second.label == "cold clients");
+    assert!(cold.map(|second| second.meter.directory_routes).sum::<u64>() <= 15 * 301);
+}
