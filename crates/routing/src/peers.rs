@@ -64,10 +64,12 @@ impl Peers {
         self.peer(node).owed -= 1;
     }
 
-    pub fn heard(&mut self, now: Uptime, node: NodeId) {
+    /// Returns whether the node was suspected.
+    pub fn heard(&mut self, now: Uptime, node: NodeId) -> bool {
         let peer = self.peer(node);
-        let Peer { owed, shunned_until, .. } = *peer;
+        let Peer { owed, shunned_until, suspected, .. } = *peer;
         *peer = Peer { owed, shunned_until, quiet_since: now, ..Peer::default() };
+        suspected
     }
 
     /// Returns whether the node owes replies.

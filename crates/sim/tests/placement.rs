@@ -8,6 +8,7 @@ fn a_hot_account_is_cut_out_and_its_history_splits_off_behind_it() {
     let (payer, merchant) = (10, 20);
     let mut layout = Layout::plain(5);
     (layout.policy.automatic, layout.policy.split_bytes) = (true, 40_000);
+    layout.policy.hold = ms(100);
     let mut scene = Scene::new(&layout, &[(payer, 1), (merchant, 2)]);
     assert!(scene.keep_paying(payer, merchant, 4000, ms(3)).iter().all(|it| it.result.is_ok()));
 

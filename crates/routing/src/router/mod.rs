@@ -157,7 +157,7 @@ impl<T> Router<T> {
 
     /// Takes a node's reply.
     pub fn receive(&mut self, now: Uptime, from: NodeId, reply: Reply) {
-        self.peers.heard(now, from);
+        self.heard(now, from);
         let serial = reply.id >> COPY_BITS;
         match reply.result {
             // An answer is good whichever copy earned it, and however late.
@@ -175,11 +175,6 @@ impl<T> Router<T> {
             }
         }
         self.spread_news(now);
-    }
-
-    /// Notes a sign of life from a node, other than a reply.
-    pub fn heard(&mut self, now: Uptime, from: NodeId) {
-        self.peers.heard(now, from);
     }
 
     /// Notes that the connection to a node broke or was refused, and moves its calls elsewhere.

@@ -63,8 +63,19 @@ impl<T> Router<T> {
     /// The leader cannot answer the request `serial` yet. A probe will tell whether that is the
     /// whole range's trouble, or only that of a row with a prepare in doubt.
     pub(super) fn leader_stalls(&mut self, now: Uptime, edition: Edition, serial: u64) {
-        let (sought, _) = self.search(now, edition);
+        let (sought, search) = self.search(now, edition);
+        // A leaseholder would have answered the probe by now.
+        search.holds |= search.probe.is_some();
         self.advance(now, sought, serial);
+    }
+
+    /// Notes a sign of life from a node, other than a reply.
+    pub fn heard(&mut self, now: Uptime, from: NodeId) {
+        if self.peers.heard(now, from) {
+            let is_its =
+                |search: &&mut Search| search.edition.is_some_and(|it| it.leader == Some(from));
+            self.searches.values_mut().filter(is_its).for_each(|search| search.probe_at = now);
+        }
     }
 
     pub(super) fn leader_found(&mut self, now: Uptime, range: RangeId, leader: NodeId) {
@@ -180,8 +191,7 @@ impl<T> Router<T> {
             let first = self.rng.random_range(0..self.seeds.len().max(1));
             others.extend(self.seeds.iter().cycle().skip(first).take(count));
         }
-        // A probe that is being kept means that there is no leaseholder.
-        search.holds |= search.probe.is_some();
+
         let node = search.choose(favourite, &others, &mut self.peers);
         search.probe_at = match node {
             Some(_) => now + patience,
