@@ -15,7 +15,7 @@ const CELLS_PART: f64 = 0.6;
 /// So load weighs this much more than bytes, until bytes are this far from even, and from there
 /// on they weigh this much more again.
 const LOAD_WEIGHT: f64 = 4.0;
-const BYTES_BEND: f64 = 0.11;
+const BYTES_BEND: f64 = 0.1;
 const BENT_WEIGHT: f64 = 50.0;
 /// A move must leave this part of the tolerance, so that noise cannot make the way back look good.
 const MARGIN: f64 = 0.2;

@@ -196,7 +196,7 @@ impl<'a> Draft<'a> {
             taken: voters.len() < route.descriptor.voters.len(),
             voters,
             leader: route.leader.and_then(|id| self.index(id)),
-            bytes: (view.usage.bytes + self.policy.split_bytes / 512 + 1) as f64,
+            bytes: (view.usage.bytes + self.policy.split_bytes / 16_384 + 1) as f64,
             load: view.usage.smooth + idle,
         };
         range.voters.iter().for_each(|&voter| self.nodes[voter].bytes += range.bytes);

@@ -36,7 +36,7 @@ pub fn balance(draft: &mut Draft, cells: &Cells) {
         }
     }
 
-    // One split at a time, and only as a last resort: when all else is done, and has been measured.
+    // One more change at a time, and only as a last resort: when all else is done, and has been measured.
     let mut is_still = vec![true; draft.nodes.len()];
     for range in draft.ranges.iter().filter(|it| it.taken || it.view.status.load.is_none()) {
         range.voters.iter().for_each(|&voter| is_still[voter] = false);
@@ -45,7 +45,33 @@ pub fn balance(draft: &mut Draft, cells: &Cells) {
         is_still[from] && is_stuck(draft, from, &leases[from], is_stirred[from])
     };
     let stuck: Vec<_> = busiest.into_iter().filter(is_stuck).collect();
-    _ = stuck.into_iter().any(|from| bounds::refine(draft, cells, &leases[from]));
+    _ = stuck.into_iter().any(|from| {
+        part_hot_keys(draft, from, &leases) || bounds::refine(draft, cells, &leases[from])
+    });
+}
+
+/// Hands on one of several hot keys that are too much for a node, though it is then too much for
+/// the next. That one can make room, since the rest of its load comes in smaller pieces.
+fn part_hot_keys(draft: &mut Draft, from: NodeIndex, leases: &[Vec<RangeIndex>]) -> bool {
+    let hot = |node: NodeIndex| {
+        let ranges = leases[node].iter().map(|&index| (index, &draft.ranges[index]));
+        ranges.filter(|(_, range)| range.view.hot_key.is_some())
+    };
+    let room = |node: NodeIndex| {
+        let taken: f64 = hot(node).map(|(_, range)| range.load).sum();
+        draft.fair_per_core * draft.nodes[node].cores - taken
+    };
+    let is_crowded =
+        room(from) < -draft.load_tolerance * draft.fair_per_core * draft.nodes[from].cores;
+    let offers = hot(from).filter(|(_, range)| is_crowded && range.is(Freedom::Free));
+    let offers = offers.flat_map(|(index, range)| {
+        let fit = range.voters.iter().filter(|&&to| draft.nodes[to].standing == Standing::Fit);
+        fit.map(move |&to| (room(to) - range.load, index, to))
+    });
+    let best = offers.filter(|(left, ..)| *left > 0.0).max_by(|a, b| a.0.total_cmp(&b.0));
+    let Some((_, index, to)) = best else { return false };
+    draft.propose(index, Step::Lease(draft.nodes[to].id));
+    true
 }
 
 /// Whether a node should give up some load, though each of its ranges is too much to give.

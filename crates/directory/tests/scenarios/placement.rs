@@ -373,12 +373,14 @@ fn the_load_that_leaves_a_hot_keys_cell_comes_first_from_the_range_that_was_cut(
 fn the_gaps_between_cells_and_between_their_nodes_do_not_add_up() {
     for seed in 1..=12 {
         let mut toy = Toy::new(Policy::default(), 15, 5);
-        toy.traffic.bytes_per_key = 2;
-        // Without the merchant, who would be too much for a node.
+        toy.traffic.bytes_per_key = 1;
         toy.traffic.heats = standard_mix(5000.0, seed);
-        toy.traffic.heats.retain(|heat| heat.1 != 1500.0);
         settle(&mut toy, "skewed load on 15 nodes");
-        assert_even(loads(&toy), 15);
+        // The merchant is too much for one node of fifteen.
+        let mut others = loads(&toy);
+        others.retain(|_, load| *load * 4.0 < 1500.0);
+        assert_even(others, 14);
+        assert_even(bytes(&toy), 15);
         (1..=5).for_each(|id| _ = toy.order(Order::Assign(NodeId(id), Duty::Decommission)));
         settle(&mut toy, "and on 10");
         assert_even(loads(&toy), 10);
