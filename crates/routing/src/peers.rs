@@ -6,6 +6,8 @@ use tally_types::{NodeId, Uptime};
 
 /// A node that owes replies is pinged after this much silence, and then as often again.
 const QUIET: Duration = Duration::from_millis(150);
+/// Or after this much, if it was sent only probes, which it may be keeping through an election.
+const QUIET_IF_PROBED: Duration = Duration::from_millis(750);
 /// It is suspected this long after the first of those pings. Counting from a ping, not from the
 /// last reply, keeps a router that was itself paused from suspecting everyone when it wakes.
 const PATIENCE: Duration = Duration::from_millis(450);
@@ -19,6 +21,8 @@ const SHUNNED: Duration = Duration::from_secs(1);
 struct Peer {
     /// Calls that it has not answered.
     owed: u32,
+    /// It has been sent more than probes since it last owed nothing.
+    is_urgent: bool,
     /// When it was last heard or pinged, or began to owe.
     quiet_since: Uptime,
     /// The oldest ping since it was last heard.
@@ -51,8 +55,9 @@ impl Peers {
         &mut self.0[index]
     }
 
-    pub fn sent(&mut self, now: Uptime, node: NodeId) {
+    pub fn sent(&mut self, now: Uptime, node: NodeId, is_probe: bool) {
         let peer = self.peer(node);
+        peer.is_urgent = peer.is_urgent && peer.owed > 0 || !is_probe;
         if peer.owed == 0 && peer.pinged.is_none() {
             peer.quiet_since = now;
         }
@@ -67,8 +72,8 @@ impl Peers {
     /// Returns whether the node was suspected.
     pub fn heard(&mut self, now: Uptime, node: NodeId) -> bool {
         let peer = self.peer(node);
-        let Peer { owed, shunned_until, suspected, .. } = *peer;
-        *peer = Peer { owed, shunned_until, quiet_since: now, ..Peer::default() };
+        let Peer { owed, is_urgent, shunned_until, suspected, .. } = *peer;
+        *peer = Peer { owed, is_urgent, shunned_until, quiet_since: now, ..Peer::default() };
         suspected
     }
 
@@ -110,7 +115,9 @@ impl Peers {
             if peer.owed > 0 && peer.pinged.is_some_and(|pinged| now - pinged >= PATIENCE) {
                 findings.newly_suspected.push(node);
             }
-            if (peer.owed > 0 || peer.missed) && now - peer.quiet_since >= QUIET {
+            let is_calm = !peer.is_urgent && !peer.missed && peer.pinged.is_none();
+            let quiet = if is_calm { QUIET_IF_PROBED } else { QUIET };
+            if (peer.owed > 0 || peer.missed) && now - peer.quiet_since >= quiet {
                 (peer.quiet_since, peer.missed) = (now, false);
                 if *peer.pinged.get_or_insert(now) < now && peer.owed > 0 {
                     findings.overdue.push(node);

@@ -298,7 +298,8 @@ impl World {
     /// Checks what a node has just done, and sends what it has to send.
     fn stepped(&mut self, from: NodeId, output: Output) {
         self.watch_step(from, &output);
-        self.meter.iter_mut().for_each(|meter| meter.sent_by_node(&output));
+        let is_up = |node| self.machines[index(node)].node().is_some();
+        self.meter.iter_mut().for_each(|meter| meter.sent_by_node(&output, is_up));
         for (to, frame) in output.frames {
             let Some((delay, again)) = self.network.fate(&mut self.dice) else { continue };
             if index(to) >= self.machines.len() || self.network.is_cut(from, to) {
@@ -318,8 +319,6 @@ impl World {
 
     fn run_clients(&mut self) {
         for (id, calls) in self.terminals.run(&mut self.agenda) {
-            let to = self.terminals.connection(id).node;
-            self.meter.iter_mut().for_each(|meter| meter.sent_by_client(to, &calls));
             let calls = self.transmit(calls);
             self.carry(id, Event::Calls(id, calls));
         }
@@ -367,6 +366,7 @@ impl World {
             {
                 tally_kv::admit(&call.request).expect("a server admits what a client sends");
             }
+            self.meter.iter_mut().for_each(|meter| meter.sent_by_client(machine.id(), &calls));
             machine.deliver(Input::Calls(id, calls), &mut self.agenda);
         }
     }

@@ -316,7 +316,7 @@ impl<T> Router<T> {
         let id = call_id(serial, pending.copies);
         self.calls.push((node, Call { id, request: pending.request.clone(), onward }));
         pending.place = Place::Sent { to: node, at: now, edition };
-        self.peers.sent(now, node);
+        self.peers.sent(now, node, matches!(pending.owner, Owner::Probe(_)));
         self.sweep_at = self.sweep_at.min(now + RESEND_AFTER);
         if matches!(pending.request, Request::Resolve { .. }) {
             self.finish(now, serial, Ok(Response::Done));

@@ -7,7 +7,7 @@ use tally_types::{Call, NodeId, Rejection, Reply, Request, Response};
 
 use super::Second;
 
-/// What was sent in some span of time. A call that a node makes to itself is not sent.
+/// What was sent in some span of time, leaving out calls to the caller itself and to dead nodes.
 #[derive(Clone, Debug, Default)]
 pub struct Meter {
     /// Clients' calls, with the probes and pings among them.
@@ -33,9 +33,9 @@ pub struct Meter {
 }
 
 impl Meter {
-    pub(crate) fn sent_by_node(&mut self, output: &Output) {
+    pub(crate) fn sent_by_node(&mut self, output: &Output, is_up: impl Fn(NodeId) -> bool) {
         self.syncs += u64::from(output.log.as_ref().is_some_and(|batch| batch.sync));
-        for (to, frame) in &output.frames {
+        for (to, frame) in output.frames.iter().filter(|(to, _)| is_up(*to)) {
             let (raft, calls, replies) = frame.contents();
             self.frames += 1;
             self.raft += raft.len() as u64;
