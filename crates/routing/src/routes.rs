@@ -25,8 +25,9 @@ impl Routes {
         if span.start >= span.end {
             return false;
         }
-        let first = self.routes.partition_point(|old| old.descriptor.span.end <= span.start);
-        let end = self.routes.partition_point(|old| old.descriptor.span.start < span.end);
+        let first = self.first_after(&span.start);
+        let overlaps = |old: &&Route| old.descriptor.span.start < span.end;
+        let end = first + self.routes[first..].iter().take_while(overlaps).count();
         let overlapped = &mut self.routes[first..end];
         let newest =
             overlapped.iter().all(|old| old.descriptor.generation < route.descriptor.generation);
@@ -46,6 +47,36 @@ impl Routes {
         }
         self.starts.insert(id, start);
         true
+    }
+
+    /// Learns each of `routes`. Those that fill one gap in order go in together, or filling a cache
+    /// would take time in the square of its size.
+    pub fn learn_all(&mut self, mut routes: &[Route]) -> bool {
+        let mut news = false;
+        while let [route, rest @ ..] = routes {
+            let place = self.first_after(&route.descriptor.span.start);
+            let next = self.routes.get(place).map(|next| &next.descriptor.span.start);
+            let mut reached = &route.descriptor.span.start;
+            let fitting = routes.iter().map(|route| &route.descriptor.span).take_while(|span| {
+                let follows = *std::mem::replace(&mut reached, &span.end) <= span.start;
+                follows && span.start < span.end && next.is_none_or(|next| span.end <= *next)
+            });
+            let (run, after) = routes.split_at(fitting.count());
+            let starts = run.iter().map(|it| (it.descriptor.id, it.descriptor.span.start.clone()));
+            self.prefixes.splice(place..place, starts.clone().map(|(_, start)| start.key.rank()));
+            self.routes.splice(place..place, run.iter().cloned());
+            self.starts.extend(starts);
+            news |= !run.is_empty() || self.learn(route.clone());
+            routes = if run.is_empty() { rest } else { after };
+        }
+        news
+    }
+
+    /// The index of the first route that ends after a position.
+    fn first_after(&self, position: &Position) -> usize {
+        let rank = self.rank(&position.key, position.at);
+        let reaches = |floor: &Route| floor.descriptor.span.end > *position;
+        rank - usize::from(self.routes[..rank].last().is_some_and(reaches))
     }
 
     /// Believes a node that has just answered as a range's leaseholder, whatever the terms say. A
@@ -95,8 +126,7 @@ impl Routes {
 
     /// The route that holds `from`, if there is one, and then all later ones.
     pub fn iter_from<'a>(&'a self, from: &Position) -> impl Iterator<Item = &'a Route> + use<'a> {
-        let first = self.routes.partition_point(|route| route.descriptor.span.end <= *from);
-        self.routes[first..].iter()
+        self.routes[self.first_after(from)..].iter()
     }
 
     /// The route that holds a position, with those around it. Pages begin at multiples of `size`,

@@ -169,7 +169,7 @@ impl<T> Router<T> {
             }
             Err(rejection) => {
                 if let Rejection::Redirect(routes) | Rejection::Interrupted(routes) = &rejection {
-                    routes.iter().for_each(|route| self.learn(route.clone()));
+                    self.news |= self.routes.learn_all(routes);
                 }
                 self.rejected(now, from, reply.id, rejection);
             }
@@ -509,7 +509,7 @@ impl<T> Router<T> {
 
     fn learn_from(&mut self, response: &Response) {
         match response {
-            Response::Routes(routes) => routes.iter().for_each(|route| self.learn(route.clone())),
+            Response::Routes(routes) => self.news |= self.routes.learn_all(routes),
             Response::Ranges(ranges) => ranges.iter().for_each(|r| self.learn(r.route.clone())),
             Response::Briefing(briefing) => {
                 briefing.routes.iter().for_each(|route| self.learn(route.clone()));

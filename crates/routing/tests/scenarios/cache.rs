@@ -39,6 +39,25 @@ fn a_cut_inside_a_history_sends_old_reads_to_the_right() {
 
 proptest! {
     #[test]
+    fn learning_many_routes_is_learning_each(
+        pages in prop::collection::vec(prop::collection::vec((0..3u8, 1..4u8, 1..4u64), 0..8), 0..6),
+    ) {
+        let (mut together, mut singly) = (Routes::new(), Routes::new());
+        for page in pages {
+            let page = page.into_iter().scan(2, |end, (step, length, generation)| {
+                let start = *end + step - 1;
+                *end = start + length;
+                Some(route(start.into(), generation, start..*end, &[1]))
+            });
+            let page: Vec<_> = page.collect();
+            let news = page.iter().fold(false, |news, route| news | singly.learn(route.clone()));
+            prop_assert_eq!(together.learn_all(&page), news);
+            prop_assert!(together.iter().eq(singly.iter()));
+            prop_assert!((1..50).map(RangeId).all(|id| together.get(id) == singly.get(id)));
+        }
+    }
+
+    #[test]
     fn the_cache_agrees_with_a_plain_list(
         told in prop::collection::vec((1..20u8, 1..6u8, 1..12u64), 0..40),
     ) {
