@@ -75,7 +75,8 @@ fn balance(scene: &Scene, label: &str, since: f64) -> anyhow::Result<[Figure; 3]
     // One account that has more than a node's share cannot be evened out, so its node is set aside.
     let fair = load.values().sum::<f64>() / load.len() as f64 / f64::from(SAMPLES);
     load.retain(|node, _| hottest.get(node).is_none_or(|rate| *rate <= fair));
-    scene.announce(format_args!("{label}: the load of {} is compared", load.len()));
+    let rates: Vec<_> = load.values().map(|sum| sum / f64::from(SAMPLES)).collect();
+    scene.announce(format_args!("{label}: the load of {} is compared: {rates:.0?}", load.len()));
     Ok([
         Figure::new(format!("{label}: time to come to rest"), rested.map(|at| at - since), "s"),
         Figure::new(format!("{label}: bytes, furthest from even"), skew(&bytes), "%").at_most(15.0),

@@ -7,6 +7,7 @@ use super::{
     cells::Cells,
     draft::{Draft, Range, RangeIndex},
 };
+use crate::Policy;
 
 /// A node's fair share of load is to come in at least this many ranges, so that it can be had.
 const RANGES_PER_NODE: f64 = 4.0;
@@ -41,12 +42,17 @@ impl Limits {
         };
         Self { bytes: bytes.clamp(policy.split_bytes / 128, policy.split_bytes), rate }
     }
+
+    fn rate_of(self, range: &Range, policy: &Policy) -> f64 {
+        self.rate * if range.view.age > policy.rest { RELUCTANCE } else { 1.0 }
+    }
 }
 
 /// Splits the ranges that are too busy or too large.
 pub fn split(draft: &mut Draft, cells: &Cells) {
     let limits = Limits::new(draft, cells);
-    for range in draft.ranges.iter().filter(|range| range.view.usage.latest > limits.rate) {
+    let is_busy = |range: &&Range| range.view.usage.latest > limits.rate_of(range, draft.policy);
+    for range in draft.ranges.iter().filter(is_busy) {
         let is_due = range.view.hot_key.is_some() && cut(range).is_some();
         if let Some(leader) = range.leader.filter(|_| is_due && range.view.freedom != Freedom::Held)
         {
@@ -115,8 +121,7 @@ fn cut_by_size(range: &Range, limits: Limits) -> Option<Position> {
 fn cut_by_load(draft: &Draft, index: RangeIndex, limits: Limits) -> Option<Position> {
     let range = &draft.ranges[index];
     let usage = range.view.usage;
-    let reluctance = if range.view.age > draft.policy.rest { RELUCTANCE } else { 1.0 };
-    if usage.latest.min(usage.smooth) <= limits.rate * reluctance {
+    if usage.latest.min(usage.smooth) <= limits.rate_of(range, draft.policy) {
         return None;
     }
     cut(range).filter(|_| range.view.hot_key.is_some() || !is_running_away(draft, index))

@@ -389,6 +389,19 @@ fn the_gaps_between_cells_and_between_their_nodes_do_not_add_up() {
 }
 
 #[test]
+fn a_key_that_is_nearly_hot_enough_to_cut_out_does_not_hold_up_its_node() {
+    let mut toy = Toy::new(Policy::default(), 5, 5);
+    fill(&mut toy, 100, |_| (1..=5).map(NodeId).collect());
+    toy.traffic.heats = vec![Heat(0..KEYS, 100_000.0)];
+    toy.run(seconds(15));
+    let node = toy.ranges.find(&at(MERCHANT)).leader();
+    toy.traffic.heats.push(Heat(MERCHANT..MERCHANT + 1, 5200.0));
+    toy.run(seconds(10));
+    assert!(toy.ranges.led_by(node).count() < 20);
+    assert_even(loads(&toy), 5);
+}
+
+#[test]
 fn a_node_of_twice_the_size_gets_twice_the_load() {
     let mut toy = busy(15, 5);
     toy.node(8).member.cores = 8;
