@@ -190,12 +190,11 @@ impl Group {
     pub fn tick(&mut self, descriptor: &Descriptor, host: &mut Host) {
         if self.is_leader() {
             self.election.heard = host.uptime;
+        } else if !host.able {
+            self.election.stand_by(host.uptime);
         } else if self.election.is_due(descriptor, host) {
             let settled = self.unsynced.is_empty() && !self.node.has_ready();
-            if !host.able {
-                // So that nodes which become able together still take turns.
-                self.election.make_way(host);
-            } else if settled && self.node.raft.promotable() {
+            if settled && self.node.raft.promotable() {
                 self.node.campaign().expect("a voter can campaign");
                 self.changed_role(host);
             }

@@ -19,6 +19,18 @@ fn a_hot_account_is_cut_out_and_its_history_splits_off_behind_it() {
 }
 
 #[test]
+fn nodes_that_start_together_share_the_leases_without_help() {
+    let accounts: Vec<_> = (10..40).map(|account| (account, 1)).collect();
+    let mut scene = Scene::new(&Layout::plain(5), &accounts);
+    let nodes = scene.nodes();
+    nodes.iter().for_each(|&node| scene.kill(node));
+    nodes.iter().for_each(|&node| scene.start(node));
+    scene.settle();
+    let leases: Vec<_> = nodes.iter().map(|&node| scene.status(node).unwrap().leases).collect();
+    assert!(leases.iter().all(|count| (4..=9).contains(count)), "{leases:?}");
+}
+
+#[test]
 fn cold_clients_and_lost_zones_cause_no_storm() {
     let scale = Scale {
         nodes: 15,

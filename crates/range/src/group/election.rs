@@ -60,6 +60,14 @@ impl Election {
         self.deferred = (host.uptime, round.mul_f32(host.rng.random_range(0.7..1.0)));
     }
 
+    /// Keeps turns from passing while the node cannot lead. Otherwise, of nodes that become able
+    /// together, the first would find every turn overdue and take every range.
+    pub fn stand_by(&mut self, now: Uptime) {
+        if now - self.deferred.0 >= self.deferred.1 {
+            self.deferred = (now, Duration::ZERO);
+        }
+    }
+
     pub fn begin_term(&mut self) {
         self.fruitless += 1;
     }
