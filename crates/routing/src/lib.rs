@@ -51,3 +51,6 @@ mod search;
 pub use relays::{RELAY_ABOVE, Relays};
 pub use router::{Counters, Router, tag_of};
 pub use routes::Routes;
+
+/// How many routes to ask the directory for at once.
+pub const LOOKUP_LIMIT: u32 = 1024;

@@ -6,7 +6,7 @@ use tally_types::{NodeId, Uptime};
 
 /// A node that owes replies is pinged after this much silence, and then as often again.
 const QUIET: Duration = Duration::from_millis(150);
-/// Or after this much, if it was sent only probes, which it may be keeping through an election.
+/// Or after this much, if it owes only probes, which it may be keeping through an election.
 const QUIET_IF_PROBED: Duration = Duration::from_millis(750);
 /// It is suspected this long after the first of those pings. Counting from a ping, not from the
 /// last reply, keeps a router that was itself paused from suspecting everyone when it wakes.
@@ -21,8 +21,8 @@ const SHUNNED: Duration = Duration::from_secs(1);
 struct Peer {
     /// Calls that it has not answered.
     owed: u32,
-    /// It has been sent more than probes since it last owed nothing.
-    is_urgent: bool,
+    /// How many of those are probes.
+    probes: u32,
     /// When it was last heard or pinged, or began to owe.
     quiet_since: Uptime,
     /// The oldest ping since it was last heard.
@@ -57,23 +57,26 @@ impl Peers {
 
     pub fn sent(&mut self, now: Uptime, node: NodeId, is_probe: bool) {
         let peer = self.peer(node);
-        peer.is_urgent = peer.is_urgent && peer.owed > 0 || !is_probe;
-        if peer.owed == 0 && peer.pinged.is_none() {
+
+        if (peer.owed == 0 || !is_probe && peer.owed == peer.probes) && peer.pinged.is_none() {
             peer.quiet_since = now;
         }
         peer.owed += 1;
+        peer.probes += u32::from(is_probe);
     }
 
     /// A call is no longer waiting for this node, whether or not it was answered.
-    pub fn settled(&mut self, node: NodeId) {
-        self.peer(node).owed -= 1;
+    pub fn settled(&mut self, node: NodeId, is_probe: bool) {
+        let peer = self.peer(node);
+        peer.owed -= 1;
+        peer.probes -= u32::from(is_probe);
     }
 
     /// Returns whether the node was suspected.
     pub fn heard(&mut self, now: Uptime, node: NodeId) -> bool {
         let peer = self.peer(node);
-        let Peer { owed, is_urgent, shunned_until, suspected, .. } = *peer;
-        *peer = Peer { owed, is_urgent, shunned_until, quiet_since: now, ..Peer::default() };
+        let Peer { owed, probes, shunned_until, suspected, .. } = *peer;
+        *peer = Peer { owed, probes, shunned_until, quiet_since: now, ..Peer::default() };
         suspected
     }
 
@@ -115,7 +118,7 @@ impl Peers {
             if peer.owed > 0 && peer.pinged.is_some_and(|pinged| now - pinged >= PATIENCE) {
                 findings.newly_suspected.push(node);
             }
-            let is_calm = !peer.is_urgent && !peer.missed && peer.pinged.is_none();
+            let is_calm = peer.owed == peer.probes && !peer.missed && peer.pinged.is_none();
             let quiet = if is_calm { QUIET_IF_PROBED } else { QUIET };
             if (peer.owed > 0 || peer.missed) && now - peer.quiet_since >= quiet {
                 (peer.quiet_since, peer.missed) = (now, false);

@@ -50,6 +50,10 @@ pub(crate) struct Pending<T> {
 }
 
 impl<T> Pending<T> {
+    pub fn is_probe(&self) -> bool {
+        matches!(self.owner, Owner::Probe(_))
+    }
+
     pub fn may_have_written(&self) -> bool {
         self.in_doubt && self.request.may_write()
     }

@@ -9,8 +9,9 @@ use super::{
     draft::{Draft, NodeIndex, RangeIndex, Share},
 };
 
-/// How many hand-overs a node is a party to at once.
-const HAND_OVERS: u32 = 4;
+/// How many hand-overs a node is a party to at once: this many, or one for this many of its fair
+/// share of leases, since placement runs less often the more ranges there are.
+const HAND_OVERS: (usize, usize) = (4, 3);
 /// How many times the tolerance a node must be from even, for a range to be split on that account:
 /// while leases are being moved anyway, and once they have come to rest.
 const LAST_RESORT: [f64; 2] = [0.8, 1.3];
@@ -102,7 +103,8 @@ fn best_hand_over(
     is_stirred: bool,
 ) -> Option<(RangeIndex, NodeIndex)> {
     let is_leaving = draft.nodes[from].standing == Standing::Leaving;
-    let is_ready = |node: NodeIndex| draft.nodes[node].handing < HAND_OVERS;
+    let most = HAND_OVERS.0.max(draft.ranges.len() / draft.nodes.len() / HAND_OVERS.1);
+    let is_ready = |node: NodeIndex| (draft.nodes[node].handing as usize) < most;
     let is_fit = |node: NodeIndex| draft.nodes[node].standing == Standing::Fit;
     // An unfit node sheds its leases by itself.
     if !is_ready(from) || !(is_fit(from) && !draft.nodes[from].is_isolating || is_leaving) {

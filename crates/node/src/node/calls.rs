@@ -44,6 +44,7 @@ pub(super) enum Errand {
     Merge(RangeId),
     /// A client wants to know the way there.
     Guide(Caller, Position),
+    Routes,
 }
 
 /// A call that is early.
@@ -340,6 +341,7 @@ impl Node {
                     self.with(id.range, |replica, host| replica.hear(id, question, result, host));
                 }
                 Errand::Notice => {}
+                Errand::Routes => self.fetched_routes(result),
                 Errand::Guide(caller, position) => self.guide(caller, &position),
                 Errand::Keeper(task) => self.keeper_heard(task, result),
                 Errand::Report(strays) => self.briefed(result, strays),

@@ -7,8 +7,8 @@ use tally_range::{Disk, Replica, TenureId};
 use tally_routing::Relays;
 use tally_txn::Caller;
 use tally_types::{
-    DirectoryRequest, Failure, Health, Interval, Member, RangeId, RangeStatus, Rejection, Report,
-    Request, Response, Route, Timestamp, Uptime, probe::reached,
+    DirectoryRequest, Failure, Health, Interval, Member, Position, RangeId, RangeStatus, Rejection,
+    Report, Request, Response, Route, Timestamp, Uptime, probe::reached,
 };
 
 use super::{Node, calls::Errand};
@@ -163,7 +163,9 @@ impl Node {
             // The directory cannot speak for its own range.
             return self.rescue(RangeId::DIRECTORY);
         };
-        self.directory.members_digest = Some(briefing.members_digest);
+        if self.directory.members_digest.replace(briefing.members_digest).is_none() {
+            self.fetch_routes(Position::first());
+        }
         let is_back = |range: &RangeId| self.replica(*range).is_some_and(Replica::is_confirmed);
         self.directory.recovered |=
             briefing.expected.is_some_and(|ranges| ranges.iter().all(is_back));

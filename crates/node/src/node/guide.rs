@@ -5,8 +5,11 @@
 
 use std::time::Duration;
 
+use tally_routing::LOOKUP_LIMIT;
 use tally_txn::{Caller, Origin};
-use tally_types::{Position, RangeId, Rejection, Request, Timestamp};
+use tally_types::{
+    DirectoryRequest, Failure, Position, RangeId, Rejection, Request, Response, Timestamp,
+};
 
 use super::{Node, calls::Errand};
 
@@ -30,6 +33,22 @@ impl Node {
             self.send(Request::Describe(position), PATIENCE[usize::from(has_route)], errand);
         } else {
             self.give_routes(caller, &position.key, position.at, PAGE);
+        }
+    }
+
+    /// Fetches every route from here on, a page at a time. It saves a node that has just started
+    /// from finding each one while a request waits.
+    pub(super) fn fetch_routes(&mut self, from: Position) {
+        let lookup = DirectoryRequest::Lookup { from, limit: LOOKUP_LIMIT };
+        self.send(Request::Directory(Box::new(lookup)), PATIENCE[0], Errand::Routes);
+    }
+
+    /// The router has learned them already. After a failure the rest are found as they are needed.
+    pub(super) fn fetched_routes(&mut self, result: Result<Response, Failure>) {
+        if let Ok(Response::Routes(routes)) = result
+            && let Some(last) = routes.last().filter(|it| it.descriptor.span.end < Position::last())
+        {
+            self.fetch_routes(last.descriptor.span.end.clone());
         }
     }
 

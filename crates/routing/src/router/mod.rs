@@ -316,7 +316,7 @@ impl<T> Router<T> {
         let id = call_id(serial, pending.copies);
         self.calls.push((node, Call { id, request: pending.request.clone(), onward }));
         pending.place = Place::Sent { to: node, at: now, edition };
-        self.peers.sent(now, node, matches!(pending.owner, Owner::Probe(_)));
+        self.peers.sent(now, node, pending.is_probe());
         self.sweep_at = self.sweep_at.min(now + RESEND_AFTER);
         if matches!(pending.request, Request::Resolve { .. }) {
             self.finish(now, serial, Ok(Response::Done));
@@ -337,7 +337,7 @@ impl<T> Router<T> {
         if to != from || id != call_id(serial, pending.copies) {
             return;
         }
-        self.peers.settled(from);
+        self.peers.settled(from, pending.is_probe());
         pending.place = Place::Sleeping;
         pending.in_doubt |= matches!(rejection, Rejection::Interrupted(_));
         pending.clock_uncertain |= rejection == Rejection::ClockUncertain;
@@ -413,10 +413,10 @@ impl<T> Router<T> {
     fn unanswered(&mut self, now: Uptime, serial: u64) {
         let Some(pending) = self.pending.get_mut(&serial) else { return };
         let Place::Sent { to, .. } = pending.place else { return };
-        if matches!(pending.owner, Owner::Probe(_)) {
+        if pending.is_probe() {
             return self.expire(now, serial);
         }
-        self.peers.settled(to);
+        self.peers.settled(to, pending.is_probe());
         self.counters.resends += 1;
         if pending.relayed {
             self.peers.shun(now, to);
@@ -473,7 +473,7 @@ impl<T> Router<T> {
     fn withdraw(&mut self, serial: u64) -> Option<Pending<T>> {
         let mut pending = self.pending.remove(&serial)?;
         if let Place::Sent { to, .. } = pending.place {
-            self.peers.settled(to);
+            self.peers.settled(to, pending.is_probe());
             pending.in_doubt = true;
         }
         Some(pending)

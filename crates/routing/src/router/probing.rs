@@ -7,6 +7,7 @@ use tally_types::{DirectoryRequest, Key, NodeId, Position, RangeId, Rejection, R
 
 use super::Router;
 use crate::{
+    LOOKUP_LIMIT,
     backoff::backoff,
     pending::{Owner, Place},
     search::{Edition, Search, Sought},
@@ -20,8 +21,6 @@ const PATIENCE_EACH: (Duration, Duration) =
     (Duration::from_millis(20), Duration::from_millis(1300));
 /// The deadline of a probe or a look-up.
 const ERRAND: Duration = Duration::from_secs(2);
-/// Routes per look-up, for a gap.
-const LOOKUP_LIMIT: u32 = 1024;
 
 impl<T> Router<T> {
     /// The search that is due when a route of this edition leads nowhere.

@@ -113,7 +113,7 @@ impl Story<'_> {
         println!("Every range had a leaseholder {:.1?} after founding", self.world.time() - took);
         let opening = crowd::open_accounts(self.world.teller(None), self.scale.accounts());
         self.world.finish(opening);
-        self.world.run_for(SECOND * 3);
+        self.world.run_for(SECOND * 2);
         self.world.meter = Some(Meter::default());
         println!("\n{}", Second::heading());
         self.watch("idle", 1);
@@ -145,6 +145,7 @@ impl Story<'_> {
         self.watch_until("everything cold", 7, |world| {
             world.is_all_served() && world.is_all_ready()
         });
+        self.watch_until("leases spread", 0, World::has_even_leases);
         crowd
     }
 
@@ -194,6 +195,9 @@ impl Story<'_> {
     /// Watches for at least `seconds` and until `done`, and says how long that took.
     fn watch_until(&mut self, label: &'static str, seconds: u32, done: impl Fn(&World) -> bool) {
         let (began, mut took) = (self.world.time(), None);
+        if seconds == 0 && done(&self.world) {
+            return println!("{label}: settled already");
+        }
         for second in 1..=PATIENCE {
             for _ in 0..10 {
                 self.world.run_for(POLL);
