@@ -138,7 +138,11 @@ impl World {
 
     /// A new client, with no routes. One that is `beside` a node is cut off when that node is.
     pub fn teller(&mut self, beside: Option<NodeId>) -> Teller {
-        let relays = self.layout.relays_beside(beside.unwrap_or(NodeId(2)));
+        self.teller_in_zone_of(beside.unwrap_or(NodeId(2)), beside)
+    }
+
+    pub(crate) fn teller_in_zone_of(&mut self, node: NodeId, beside: Option<NodeId>) -> Teller {
+        let relays = self.layout.relays_beside(node);
         let terminal = self.terminals.add(self.nodes(), beside, relays, self.dice.seed());
         Teller { client: Client::over(terminal), history: self.history.clone() }
     }

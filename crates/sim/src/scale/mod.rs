@@ -18,6 +18,7 @@ mod sets;
 use std::{cell::RefCell, rc::Rc, time::Duration};
 
 use tally_directory::Policy;
+use tally_routing::RELAY_ABOVE;
 use tally_types::{NodeId, RangeId};
 
 use self::{
@@ -42,10 +43,10 @@ pub struct Scale {
     #[arg(long, default_value_t = 50)]
     pub ranges: u64,
     /// How many clients for each node, each with its own routes
-    #[arg(long, default_value_t = 2.5)]
+    #[arg(long, default_value_t = 1.0)]
     pub clients: f64,
     /// Transfers a second for each node, with 14 reads for every 3
-    #[arg(long, default_value_t = 75.0)]
+    #[arg(long, default_value_t = 15.0)]
     pub rate: f64,
     /// Puts each range on random nodes, one in each zone, and not on a cell
     #[arg(long)]
@@ -86,6 +87,8 @@ impl Scale {
         let mut layout = Layout { spares: self.nodes - ZONES, ..Layout::plain(ZONES) };
         layout.policy = Policy { repair_after: self.repair_after(), ..Policy::default() };
 
+        layout.relays = usize::from(self.nodes) > RELAY_ABOVE;
+        layout.policy.scatter = self.scatter;
         let mut world = World::with_ranges(&layout, dice.fork(), &ranges);
         world.watch.blind = true;
         let (served, seconds) = Default::default();
@@ -93,7 +96,7 @@ impl Scale {
 
         story.begin();
         let crowd = story.gather();
-        story.watch("cold clients", 5);
+        story.watch("cold clients", 4);
         story.watch("steady", 2);
         let crowd = if self.repair { story.lose_a_node(crowd) } else { story.lose_all(crowd) };
         drop(crowd);
@@ -121,7 +124,8 @@ impl Story<'_> {
 
     fn gather(&mut self) -> Crowd {
         let count = (self.scale.clients * f64::from(self.scale.nodes)).max(1.0) as usize;
-        let tellers = (0..count).map(|_| self.world.teller(None)).collect();
+        let zones = (1..=ZONES).cycle().map(NodeId).take(count);
+        let tellers = zones.map(|node| self.world.teller_in_zone_of(node, None)).collect();
         Crowd::start(self.scale, tellers, self.dice.fork(), self.served.clone())
     }
 
@@ -129,7 +133,7 @@ impl Story<'_> {
         let (nodes, keeper) = (self.world.nodes(), self.keeper());
         let zone: Vec<_> = nodes.iter().filter(|node| node.0 % ZONES == keeper.0 % ZONES).collect();
         zone.iter().for_each(|&&node| self.world.kill(node));
-        self.watch_until("a zone lost", 5, World::is_all_served);
+        self.watch_until("a zone lost", 4, World::is_all_served);
         for &node in zone {
             // Connections that were tried meanwhile would have been refused.
             self.world.break_connections(node);
@@ -142,7 +146,7 @@ impl Story<'_> {
         nodes.iter().for_each(|&node| self.world.cut_power(node));
         nodes.iter().for_each(|&node| self.world.start(node));
         let crowd = self.gather();
-        self.watch_until("everything cold", 7, |world| {
+        self.watch_until("everything cold", 6, |world| {
             world.is_all_served() && world.is_all_ready()
         });
         self.watch_until("leases spread", 0, World::has_even_leases);
