@@ -39,8 +39,6 @@ pub struct Policy {
     pub tolerance: f64,
     /// How many replicas a node sends at once, and how many it receives.
     pub moves_per_node: u32,
-    /// Forms no cells, but gives each replica to the emptiest node of its zone.
-    pub scatter: bool,
 }
 
 impl Default for Policy {
@@ -59,7 +57,6 @@ impl Default for Policy {
             split_rate: 100.0,
             tolerance: 0.1,
             moves_per_node: 2,
-            scatter: false,
         }
     }
 }

@@ -42,7 +42,7 @@ impl Cells {
             zones[node.zone].push(index);
         }
         let mut cells = Self { homes: vec![None; draft.ranges.len()], ..Self::default() };
-        if draft.policy.scatter || zones.iter().filter(|zone| !zone.is_empty()).count() < 3 {
+        if zones.iter().filter(|zone| !zone.is_empty()).count() < 3 {
             return cells;
         }
         cells.anchor_zone = (0..VOTERS).min_by_key(|&zone| Reverse(zones[zone].len())).unwrap_or(0);

@@ -48,9 +48,6 @@ pub struct Scale {
     /// Transfers a second for each node, with 14 reads for every 3
     #[arg(long, default_value_t = 15.0)]
     pub rate: f64,
-    /// Puts each range on random nodes, one in each zone, and not on a cell
-    #[arg(long)]
-    pub scatter: bool,
     /// Loses one node for good, in place of the other faults, and waits for its repair
     #[arg(long)]
     pub repair: bool,
@@ -88,7 +85,7 @@ impl Scale {
         layout.policy = Policy { repair_after: self.repair_after(), ..Policy::default() };
 
         layout.relays = usize::from(self.nodes) > RELAY_ABOVE;
-        layout.policy.scatter = self.scatter;
+
         let mut world = World::with_ranges(&layout, dice.fork(), &ranges);
         world.watch.blind = true;
         let (served, seconds) = Default::default();

@@ -25,22 +25,17 @@ impl Scale {
 pub fn lay_out(scale: &Scale, dice: &mut Dice) -> Vec<Descriptor> {
     assert!(scale.nodes.is_multiple_of(ZONES), "the zones are of one size");
     let (count, cells) = (scale.ranges * u64::from(scale.nodes), u64::from(scale.nodes / ZONES));
-    let mut deal = || dice.shuffled((0..count).map(|range| (range % cells) as u16));
-    let shared = deal();
-    let zones: Vec<_> =
-        (0..ZONES).map(|_| if scale.scatter { deal() } else { shared.clone() }).collect();
+    let homes = dice.shuffled((0..count).map(|range| (range % cells) as u16));
+    let cell = |cell: u16| (1..=ZONES).map(|zone| NodeId(cell * ZONES + zone)).collect::<Vec<_>>();
 
-    let first_cell: Vec<_> = (1..=ZONES).map(NodeId).collect();
-    let [directory, data] = RangeState::founding(&first_cell).map(|it| (*it.descriptor).clone());
+    let [directory, data] = RangeState::founding(&cell(0)).map(|it| (*it.descriptor).clone());
     let bound = |range: u64| match range {
         0 => data.span.start.clone(),
         _ if range == count => Position::last(),
         _ => keys::start_of(AccountId(range * ACCOUNTS_PER_RANGE + 1)),
     };
     let ranges = (0..count).map(|range| {
-        let node = |(zone, cells): (u16, &Vec<u16>)| NodeId(cells[range as usize] * ZONES + zone);
-        let mut voters: Vec<_> = (1..).zip(&zones).map(node).collect();
-        voters.sort();
+        let voters = cell(homes[range as usize]);
         let span = Span { start: bound(range), end: bound(range + 1) };
         Descriptor { id: RangeId(FIRST_ID + range), span, voters, ..data.clone() }
     });
