@@ -131,16 +131,12 @@ impl Post {
         frame.for_life == Some(self.life)
     }
 
-    /// Those that a frame is being filled for.
-    pub fn peers(&self) -> impl Iterator<Item = NodeId> {
-        self.frames.keys().copied()
+    pub fn is_empty(&self) -> bool {
+        self.frames.is_empty()
     }
 
-    pub fn take(
-        &mut self,
-        wanted: impl Fn(NodeId) -> bool,
-    ) -> impl Iterator<Item = (NodeId, Frame)> {
-        self.frames.extract_if(.., move |peer, _| wanted(*peer))
+    pub fn take(&mut self) -> Vec<(NodeId, Frame)> {
+        std::mem::take(&mut self.frames).into_iter().collect()
     }
 }
 

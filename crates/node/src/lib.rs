@@ -9,8 +9,7 @@
 //! which commit wait has to spare.
 //!
 //! - `node/calls` finds the replica for a call, or the way to one.
-//! - `node/relay` passes calls on to a leaseholder, in a large cluster, and `node/sending`
-//!   times the packets to suit.
+//! - `node/relay` passes calls on to a leaseholder, in a large cluster.
 //! - `node/past` answers from the engine whatever can no longer change.
 //! - `gate` holds *every* reply until the timestamps that it reveals have certainly passed.
 //! - `node/pulse` renews all the leases shared with a peer at once, and `health` decides from

@@ -9,7 +9,6 @@ mod past;
 mod pulse;
 mod queries;
 mod relay;
-mod sending;
 mod snapshots;
 mod status;
 
@@ -30,7 +29,6 @@ use self::{
     pulse::Pulses,
     queries::Queries,
     relay::Relay,
-    sending::Sending,
     snapshots::Snapshots,
 };
 use crate::{
@@ -71,7 +69,6 @@ pub struct Node {
     shelf: Shelf,
 
     post: Post,
-    sending: Sending,
     pulses: Pulses,
     router: Router<Errand>,
     relay: Relay,
@@ -85,6 +82,8 @@ pub struct Node {
     merges: Merges,
 
     due: Due,
+    /// The setting, or what suits the size of the cluster.
+    send_every: Duration,
     counters: Counters,
     stopwatch: Stopwatch,
     clock_offset: i64,
@@ -97,6 +96,7 @@ struct Due {
     beat: Uptime,
     /// When the node counts as idle, unless it is stirred first.
     rest: Uptime,
+    sending: Uptime,
     proposal: Uptime,
     /// The ranges that have work to log then.
     proposers: Vec<RangeId>,
@@ -130,7 +130,6 @@ impl Node {
             replicas: Replicas::default(),
             shelf: Shelf::new(log.recover()?),
             post: Post::new(id, rng.random()),
-            sending: Sending::default(),
             pulses: Pulses::new(rng.random()),
             router: Router::new(config.seeds.clone(), Some(id), rng.random())
                 .tagged(relay::OWN_TAG),
@@ -143,6 +142,7 @@ impl Node {
             snapshots: Snapshots::new(now.uptime),
             merges: Merges::default(),
             due: Due::default(),
+            send_every: config.send_every,
             counters: Counters::default(),
             stopwatch: Stopwatch::new(),
             clock_offset: 0,
@@ -236,7 +236,11 @@ impl Node {
         for (peer, message) in self.host.out.messages.drain(..) {
             self.post.to(peer).raft.push(message);
         }
-        let (frames, replies) = self.take_mail();
+        let (mut frames, mut replies) = Default::default();
+        if now.uptime >= self.due.sending && self.has_mail() {
+            self.due.sending = now.uptime + self.send_every;
+            (frames, replies) = (self.post.take(), self.calls.take_replies());
+        }
         Output {
             frames,
             replies,
@@ -257,9 +261,13 @@ impl Node {
         self.host.fit = self.host.able && self.monitor.is_willing(now.uptime);
     }
 
+    fn has_mail(&self) -> bool {
+        !self.post.is_empty() || self.calls.has_replies()
+    }
+
     /// An entry that could not be sent yet may as well go on growing.
     fn proposal_due(&self) -> Option<Uptime> {
-        (!self.due.proposers.is_empty()).then_some(self.due.proposal.max(self.sending.across))
+        (!self.due.proposers.is_empty()).then_some(self.due.proposal.max(self.due.sending))
     }
 
     fn wake_at(&self) -> Uptime {
@@ -267,7 +275,7 @@ impl Node {
         let times = [
             self.replicas.any_touched().then_some(now),
             self.proposal_due(),
-            self.sending_due(),
+            self.has_mail().then_some(self.due.sending),
             self.host.out.hurry.then(|| self.engine.due_at(true)),
             self.calls.next_due(self.monitor.believed(self.reading), now),
         ];
@@ -325,11 +333,20 @@ impl Node {
             self.beat();
         }
         if is_tick && self.is_idle() {
-            // Idle nodes beat together, so that each wakes once for all its peers.
-            self.due.beat = self.due.beat.min(self.next_common(timing::BEAT, Duration::ZERO));
+            self.due.beat = self.due.beat.min(self.next_common_beat());
             self.due.tick = self.due.beat;
         }
         is_tick
+    }
+
+    /// Idle nodes beat together, when their clocks show a whole number of beats, so that each wakes
+    /// once for all its peers' pulses.
+    fn next_common_beat(&self) -> Uptime {
+        let beat = timing::BEAT.as_nanos() as u64;
+        let middle = self.reading.map_or(0, |clock| clock.earliest.0.midpoint(clock.latest.0));
+        let left = Duration::from_nanos(beat - middle % beat);
+        // It may have woken a little early for this one.
+        self.host.uptime + if left < timing::TICK { timing::BEAT } else { left }
     }
 
     /// Notes that there is work, whose timers may need every tick.

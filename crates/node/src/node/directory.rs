@@ -17,6 +17,8 @@ use crate::Config;
 const REPORT_EVERY: Duration = Duration::from_secs(1);
 /// The least time between reports, when ranges are changing.
 const PROMPT_REPORT_EVERY: Duration = Duration::from_millis(30);
+/// How often a node sends in a cluster large enough for relays, unless it is told otherwise.
+const LARGE_SEND_EVERY: Duration = Duration::from_millis(3);
 const KEEPER_DEADLINE: Duration = Duration::from_secs(10);
 /// A replica with no leader for this long asks whether its range has moved on without it.
 const STRAY_AFTER: Duration = Duration::from_secs(2);
@@ -172,9 +174,10 @@ impl Node {
         if let Some(members) = briefing.members {
             self.router.set_seeds(members.iter().map(|member| member.id).collect());
             let zones = members.iter().map(|member| (member.id, member.zone));
-            let Config { member, relay_above, .. } = &self.config;
+            let Config { member, relay_above, send_every, .. } = &self.config;
             self.router.set_relays(Relays::new(member.zone, zones, *relay_above));
-            self.plan_sending(&members);
+            let is_large = members.len() > *relay_above && send_every.is_zero();
+            self.send_every = if is_large { LARGE_SEND_EVERY } else { *send_every };
             self.directory.members = Some(members);
         }
         for route in briefing.routes {
