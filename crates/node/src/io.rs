@@ -2,7 +2,8 @@
 
 use std::time::Duration;
 
-use tally_storage::{Answer, LogWrite, Query, Write};
+pub use tally_range::Fetch;
+use tally_storage::{Answer, Entry, LogWrite, Query, Write};
 use tally_types::{Call, Member, NodeId, RangeId, Reply, Uptime};
 
 use crate::{Frame, Timings};
@@ -26,6 +27,8 @@ pub enum Input {
     Flushed(u64),
     /// Answers to queries, by number.
     Answers(Vec<(u64, Answer)>),
+    /// What [`Fetch::read`] returned.
+    Fetched(Fetch, Vec<Entry>),
     /// The connection to a node broke or was refused. Only a hint.
     Disconnected(NodeId),
     /// Hand every lease away and take no more, so that the process can stop unnoticed.
@@ -64,6 +67,8 @@ pub struct Output {
     pub replies: Vec<(ClientId, Vec<Reply>)>,
     /// For the log.
     pub log: Option<LogBatch>,
+    /// Reads of the log.
+    pub fetches: Vec<Fetch>,
     /// For the engine.
     pub engine: Vec<EngineBatch>,
     /// Queries for the engine, by number.

@@ -204,6 +204,9 @@ impl Node {
             Input::Answers(answers) => {
                 answers.into_iter().for_each(|(number, answer)| self.answered(number, answer));
             }
+            Input::Fetched(fetch, entries) => {
+                self.with(fetch.range, |replica, _| replica.fetched(fetch, entries));
+            }
             Input::Disconnected(peer) => {
                 self.router.disconnected(now.uptime, peer);
                 self.give_up_on(peer);
@@ -245,6 +248,7 @@ impl Node {
             frames,
             replies,
             log: self.cut_log_batch(ticks),
+            fetches: mem::take(&mut self.host.out.fetches),
             engine: mem::take(&mut self.engine.ready),
             queries: self.queries.take(),
             members: self.directory.take_members(),

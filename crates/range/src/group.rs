@@ -1,11 +1,12 @@
 //! A replica's seat in its Raft group. This is the only module that talks to the Raft library.
 
 mod election;
+mod fetch;
 mod log;
 mod progress;
 mod standing;
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::VecDeque;
 
 use protobuf::Message as _;
 use raft::{
@@ -19,8 +20,8 @@ use tally_types::{
 };
 
 pub(crate) use self::progress::MemberChange;
-pub use self::standing::Standing;
 use self::{election::Election, log::RangeLog};
+pub use self::{fetch::Fetch, standing::Standing};
 use crate::{Beat, Command, Host, RaftMessage, RangeState, message::node_id};
 
 /// What Raft handed out at one time, until the log batch that holds it is synced.
@@ -36,8 +37,6 @@ pub(crate) struct Group {
     pub standing: Standing,
     election: Election,
     unsynced: VecDeque<Unsynced>,
-    /// When each follower that was far behind last had entries resent.
-    resent: BTreeMap<NodeId, Uptime>,
 }
 
 impl Group {
@@ -63,8 +62,8 @@ impl Group {
         let silent = slog::Logger::root(slog::Discard, slog::o!());
         let node = RawNode::new(&config, log, &silent).expect("the configuration is valid");
         let election = Election::new(eager, host.uptime);
-        let (unsynced, resent) = Default::default();
-        Self { range: state.descriptor.id, node, standing, election, unsynced, resent }
+
+        Self { range: state.descriptor.id, node, standing, election, unsynced: VecDeque::new() }
     }
 
     pub fn term(&self) -> u64 {
@@ -227,6 +226,19 @@ impl Group {
         let hard_state = self.node.raft.hard_state();
         self.log_mut().set_hard_state(hard_state, host);
         host.out.sync = true;
+    }
+
+    /// Passes on the reads of the log that Raft has asked for.
+    pub fn start_fetches(&mut self, host: &mut Host) {
+        host.out.fetches.extend(self.log_mut().fetches.take_unsent());
+    }
+
+    /// Sends the entries that a fetch has brought, if they are still wanted.
+    pub fn fetched(&mut self, fetch: Fetch, entries: Vec<Entry>) {
+        if let Some(asker) = self.log_mut().fetches.arrived(fetch, entries) {
+            self.node.on_entries_fetched(asker);
+        }
+        self.log_mut().fetches.forget();
     }
 
     pub fn has_work(&self) -> bool {

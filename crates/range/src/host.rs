@@ -9,7 +9,7 @@ use tally_types::{
     Descriptor, Interval, NodeId, RangeId, Rejection, Request, Response, Timestamp, Uptime,
 };
 
-use crate::{Child, Disk, RaftMessage, timing::CAUGHT_UP};
+use crate::{Child, Disk, Fetch, RaftMessage, timing::CAUGHT_UP};
 
 /// The node, as a replica sees it.
 pub struct Host {
@@ -90,6 +90,8 @@ pub struct Actions {
     pub log: Vec<(RangeId, LogWrite)>,
     /// Whether that batch must be synced.
     pub sync: bool,
+    /// Reads of the log.
+    pub fetches: Vec<Fetch>,
     /// For the engine batch being filled.
     pub engine: Vec<Write>,
     /// Whether something is waiting for that batch.

@@ -48,7 +48,7 @@ mod saves;
 mod state;
 pub mod timing;
 
-pub use group::Standing;
+pub use group::{Fetch, Standing};
 pub use host::{Actions, Event, Host, LogPressure, TenureId};
 pub use message::{Beat, RaftMessage, Renewal, Stance, Support, Times};
 pub use quorum::Disk;

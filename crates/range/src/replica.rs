@@ -6,12 +6,12 @@ mod serve;
 
 use std::{collections::VecDeque, sync::Arc, time::Duration};
 
-use tally_storage::{LogPoint, StoredLog, Write};
+use tally_storage::{Entry, LogPoint, StoredLog, Write};
 use tally_types::{Descriptor, NodeId, RangeStatus, Route, Size, Timestamp};
 
 use self::serve::Queued;
 use crate::{
-    Child, Event, Host, RaftMessage, RangeState, TenureId,
+    Child, Event, Fetch, Host, RaftMessage, RangeState, TenureId,
     deferred::Deferred,
     group::{Group, Standing},
     leader::{Leader, Seat},
@@ -177,6 +177,11 @@ impl Replica {
         self.group.synced(batch, host);
     }
 
+    /// Takes the result of a read of its log.
+    pub fn fetched(&mut self, fetch: Fetch, entries: Vec<Entry>) {
+        self.group.fetched(fetch, entries);
+    }
+
     /// Call every [`TICK`](crate::timing::TICK).
     pub fn tick(&mut self, host: &mut Host) {
         if self.leader.as_ref().is_some_and(|leader| host.uptime - leader.lease.renewed > SILENCE) {
@@ -223,6 +228,7 @@ impl Replica {
             leader.drain_effects(seat);
         });
         self.retry_queue(false, host);
+        self.group.start_fetches(host);
         self.group.has_work()
     }
 

@@ -11,6 +11,7 @@ use std::{
 
 use parking_lot::{Condvar, Mutex};
 use tally_disk::{DiskEngine, DiskLog, EngineOptions};
+use tally_node::Fetch;
 use tally_storage::{Engine, Entry, Error, Log, LogWrite, Result, StoredLog};
 use tally_types::RangeId;
 
@@ -41,6 +42,11 @@ impl Store {
 
     pub fn engine(&self) -> &dyn Engine {
         &self.engine
+    }
+
+    /// Unlike other reads, this may fail without the disk being at fault.
+    pub fn fetch(&self, fetch: Fetch) -> Vec<Entry> {
+        fetch.read(&self.log)
     }
 
     pub fn flush_engine(&self) -> Result<()> {

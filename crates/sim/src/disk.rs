@@ -2,8 +2,8 @@
 
 use std::{collections::VecDeque, mem, sync::Arc, time::Duration};
 
-use tally_node::{EngineBatch, Input, LogBatch};
-use tally_storage::{Answer, Engine, Log, MemoryEngine, MemoryLog, Query};
+use tally_node::{EngineBatch, Fetch, Input, LogBatch};
+use tally_storage::{Engine, Log, MemoryEngine, MemoryLog, Query};
 
 use crate::Dice;
 
@@ -68,11 +68,16 @@ impl Pace {
 /// Work that ends at some later time.
 #[derive(Debug)]
 pub(crate) enum Chore {
-    Sync { number: u64, sync: bool },
+    Sync {
+        number: u64,
+        sync: bool,
+    },
     Write,
     Flush(u64),
     Query(u64, Query),
-    Answer(u64, Answer),
+    Fetch(Fetch),
+    /// A result on its way back to the node.
+    Report(Box<Input>),
 }
 
 /// The work that one run of a process has given its disk. It dies with the process.
@@ -91,11 +96,13 @@ impl Backlog {
     pub fn add(
         &mut self,
         log: Option<LogBatch>,
+        fetches: Vec<Fetch>,
         engine: Vec<EngineBatch>,
         asks: Vec<(u64, Query)>,
     ) {
         self.log.extend(log);
         self.engine.extend(engine);
+        self.begun.extend(fetches.into_iter().map(Chore::Fetch));
         self.begun.extend(asks.into_iter().map(|(number, query)| Chore::Query(number, query)));
     }
 
@@ -122,7 +129,7 @@ impl Backlog {
                 Chore::Sync { .. } => pace.log / 2 + dice.up_to(pace.log / 2),
                 Chore::Write => dice.up_to(pace.engine),
                 Chore::Flush(_) => dice.up_to(pace.engine * 20),
-                Chore::Query(..) | Chore::Answer(..) => dice.any_scale(pace.query),
+                Chore::Query(..) | Chore::Fetch(_) | Chore::Report(_) => dice.any_scale(pace.query),
             };
             (time, chore)
         })
@@ -157,10 +164,15 @@ impl Backlog {
             }
             Chore::Query(number, query) => {
                 let answer = disk.engine.query(&query).expect(INFALLIBLE);
-                self.begun.push(Chore::Answer(number, answer));
+                self.begun.push(Chore::Report(Input::Answers(vec![(number, answer)]).into()));
                 None
             }
-            Chore::Answer(number, answer) => Some(Input::Answers(vec![(number, answer)])),
+            Chore::Fetch(fetch) => {
+                self.begun
+                    .push(Chore::Report(Input::Fetched(fetch, fetch.read(&*disk.log)).into()));
+                None
+            }
+            Chore::Report(input) => Some(*input),
         }
     }
 }

@@ -183,6 +183,7 @@ impl Machine {
         // The world is left a batch with no writes, to count its sync.
         backlog.add(
             output.log.as_mut().map(|it| LogBatch { writes: mem::take(&mut it.writes), ..*it }),
+            mem::take(&mut output.fetches),
             mem::take(&mut output.engine),
             mem::take(&mut output.queries),
         );

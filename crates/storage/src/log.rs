@@ -66,8 +66,8 @@ pub trait Log: Send + Sync {
     /// made, which includes every call that returned with `sync` set.
     fn write(&self, writes: &[(RangeId, LogWrite)], sync: bool) -> Result<()>;
 
-    /// Reads entries that are present, from `from` up to but not including `to`. Stops early once
-    /// it has `max_bytes`, but returns at least one.
+    /// Reads entries from `from` up to but not including `to`, and fails if any is missing. Stops
+    /// early once it has `max_bytes`, but returns at least one.
     fn read(&self, range: RangeId, from: u64, to: u64, max_bytes: usize) -> Result<Vec<Entry>>;
 
     /// Describes every range's log.

@@ -9,6 +9,7 @@ use raft::{
 use tally_storage::{Entry, HardState, Log, LogPoint, LogWrite, StoredLog};
 use tally_types::{RangeId, probe::reached};
 
+use super::fetch::{Fetch, Fetches};
 use crate::{Host, RangeState};
 
 /// What an entry costs beyond its data: headers on disk, and an index in memory.
@@ -22,6 +23,7 @@ pub(crate) struct RangeLog {
     /// on disk at the start.
     recent: VecDeque<Entry>,
     disk: Arc<dyn Log>,
+    pub(super) fetches: Fetches,
     bytes: u64,
 }
 
@@ -45,7 +47,15 @@ impl RangeLog {
         }
         let bytes = (stored.last_index - stored.base.index) * 4 * ENTRY_OVERHEAD;
         let (members, disk) = (state.members(), host.log.clone());
-        Self { range, stored, members, recent: VecDeque::new(), disk, bytes }
+        Self {
+            range,
+            stored,
+            members,
+            recent: VecDeque::new(),
+            disk,
+            fetches: Fetches::default(),
+            bytes,
+        }
     }
 
     pub fn base(&self) -> u64 {
@@ -82,6 +92,24 @@ impl RangeLog {
         host.out.log.push((self.range, LogWrite::Append(entries)));
     }
 
+    /// Reads from the disk; `None` if the asker can wait, and must.
+    fn read(&self, fetch: Fetch, asker: GetEntriesContext) -> Option<Vec<Entry>> {
+        let Fetch { range, from, to, max_bytes } = fetch;
+        let fetched = if asker.can_async() { self.fetches.get(fetch, asker)? } else { &[] };
+        reached("entries read from disk");
+        // The log may have been rewritten since. An entry with the same index and term is the same.
+        let holds = |entry: &&Entry| {
+            entry.index < to && self.stored.term_at(entry.index) == Some(entry.term)
+        };
+        let entries: Vec<_> = fetched.iter().take_while(holds).cloned().collect();
+        if !entries.is_empty() {
+            return Some(entries);
+        }
+        // These entries should be there, so now a failure does mean damage.
+        let read = self.disk.read(range, from, to, max_bytes);
+        Some(read.unwrap_or_else(|error| panic!("range {range}: {error}")))
+    }
+
     /// Drops applied entries up to `index` from memory.
     pub fn evict(&mut self, index: u64) {
         while self.recent.pop_front_if(|entry| entry.index <= index).is_some() {}
@@ -114,7 +142,7 @@ impl raft::Storage for RangeLog {
         from: u64,
         to: u64,
         max_bytes: impl Into<Option<u64>>,
-        _: GetEntriesContext,
+        asker: GetEntriesContext,
     ) -> raft::Result<Vec<Entry>> {
         if from <= self.base() {
             return Err(StorageError::Compacted.into());
@@ -123,9 +151,8 @@ impl raft::Storage for RangeLog {
         let in_memory = self.recent.front().map_or(u64::MAX, |entry| entry.index);
         let mut entries = Vec::new();
         if from < in_memory.min(to) {
-            reached("entries read from disk");
-            let read = self.disk.read(self.range, from, in_memory.min(to), room);
-            entries = read.unwrap_or_else(|error| panic!("range {}: {error}", self.range));
+            let fetch = Fetch { range: self.range, from, to: in_memory.min(to), max_bytes: room };
+            entries = self.read(fetch, asker).ok_or(StorageError::LogTemporarilyUnavailable)?;
             room = room.saturating_sub(entries.iter().map(|entry| entry.data.len()).sum());
         }
         if let Some(skip) = (from + entries.len() as u64).checked_sub(in_memory) {

@@ -7,7 +7,7 @@ use raft::{
 use tally_types::{NodeId, Timestamp, wire};
 
 use super::Group;
-use crate::{Host, timing::BEAT};
+use crate::Host;
 
 /// Appends in flight to one follower.
 pub(super) const WINDOW: usize = 128;
@@ -61,14 +61,6 @@ impl Group {
         }
         // Behind what is committed, so that those whom the next commit needs are never held back.
         let far_behind = last_index + FAR_BEHIND < self.committed();
-        if far_behind {
-            // One that wakes answers all the beats that it missed at once, and each answer would
-            // have the same entries read from disk again.
-            if self.resent.get(&member).is_some_and(|at| host.uptime - *at < BEAT / 2) {
-                return;
-            }
-            self.resent.insert(member, host.uptime);
-        }
         let window = if far_behind { CATCH_UP_WINDOW } else { WINDOW };
         if self.progress(member).is_some_and(|progress| progress.ins.count() > window) {
             // They were most likely lost, and Raft would give up on only one of them at each beat.

@@ -2,8 +2,8 @@
 //!
 //! Each turn takes everything in the inbox, reads the clock, lets the node work, and hands the
 //! output to other threads. This thread bounds the node's throughput, so it leaves the
-//! encoding of messages to others, and makes no system call except to sleep, to wake others, and to
-//! read old log entries.
+//! encoding of messages to others, and makes no system call except to sleep, to wake others, and
+//! after a restart to read the entries that it has yet to apply.
 
 mod inbox;
 mod seal;
@@ -124,10 +124,10 @@ impl Driver {
             }
             timed("inputs", || batch.inputs.drain(..).for_each(|input| node.handle(now, input)));
             let now = self.clock.now();
-            let Output { frames, replies, log, engine, queries, members, busy, wake_at } =
+            let Output { frames, replies, log, fetches, engine, queries, members, busy, wake_at } =
                 timed("poll", || node.poll(now));
             was_busy = busy;
-            workers.submit(log, engine, queries);
+            workers.submit(log, fetches, engine, queries);
             if let Some(members) = members {
                 self.peers.list(members);
             }

@@ -6,7 +6,7 @@
 use std::{iter, sync::Arc};
 
 use crossbeam_channel::{Receiver, Sender, unbounded};
-use tally_node::{EngineBatch, Input, LogBatch};
+use tally_node::{EngineBatch, Fetch, Input, LogBatch};
 use tally_storage::{Log, Query, Urgency};
 
 use super::{Inbox, timed};
@@ -19,6 +19,7 @@ type Queries = Vec<(u64, Query)>;
 
 pub struct Workers {
     log: Sender<LogBatch>,
+    fetches: Sender<Fetch>,
     engine: Sender<Vec<EngineBatch>>,
     queries: Sender<Queries>,
 }
@@ -33,6 +34,7 @@ struct Worker {
 impl Workers {
     pub fn start(store: Arc<Store>, inbox: Arc<Inbox>, cores: usize) -> Self {
         let (log, log_queue) = unbounded();
+        let (fetches, fetch_queue) = unbounded();
         let (engine, engine_queue) = unbounded();
         let (flush, flush_queue) = unbounded();
         let (look_ups, past, bulk) = (Pool::new(64), Pool::new(8), Pool::new(1));
@@ -41,6 +43,10 @@ impl Workers {
         worker.spawn("log", move |worker| worker.write_log(&log_queue));
         worker.spawn("engine", move |worker| worker.write_engine(&engine_queue, &flush));
         worker.spawn("flush", move |worker| worker.flush_engine(&flush_queue));
+        for _ in 0..(cores / 4).clamp(1, 4) {
+            let queue = fetch_queue.clone();
+            worker.spawn("fetch", move |worker| worker.read_log(&queue));
+        }
         for _ in 0..(cores / 2).clamp(2, 8) {
             let (look_ups, past, bulk) = (look_ups.clone(), past.clone(), bulk.clone());
             worker.spawn("query", move |worker| worker.answer_look_ups(&look_ups, &past, &bulk));
@@ -50,17 +56,24 @@ impl Workers {
             worker.spawn("past", move |worker| past.batches().for_each(|it| worker.answer(it)));
             worker.spawn("bulk", move |worker| worker.answer_bulk(&bulk));
         }
-        Self { log, engine, queries: look_ups.sender }
+        Self { log, fetches, engine, queries: look_ups.sender }
     }
 
     /// Hands work over, without looking inside it.
-    pub fn submit(&self, log: Option<LogBatch>, engine: Vec<EngineBatch>, queries: Queries) {
+    pub fn submit(
+        &self,
+        log: Option<LogBatch>,
+        fetches: Vec<Fetch>,
+        engine: Vec<EngineBatch>,
+        queries: Queries,
+    ) {
         if let Some(batch) = log {
             send(&self.log, batch);
         }
         if !queries.is_empty() {
             send(&self.queries, queries);
         }
+        fetches.into_iter().for_each(|fetch| send(&self.fetches, fetch));
         if !engine.is_empty() {
             send(&self.engine, engine);
         }
@@ -87,6 +100,12 @@ impl Worker {
             }
             self.store.or_stop(timed("log write", || self.store.write(&group.writes, group.sync)));
             self.inbox.post(Input::Logged(group.number));
+        }
+    }
+
+    fn read_log(&self, queue: &Receiver<Fetch>) {
+        for fetch in queue {
+            self.inbox.post(Input::Fetched(fetch, self.store.fetch(fetch)));
         }
     }
 

@@ -3,7 +3,7 @@ use std::collections::{BTreeMap, VecDeque};
 use parking_lot::Mutex;
 use tally_types::RangeId;
 
-use crate::{Entry, HardState, Log, LogPoint, LogWrite, Result, StoredLog};
+use crate::{Entry, Error, HardState, Log, LogPoint, LogWrite, Result, StoredLog};
 
 /// A [`Log`] in memory. It panics when its caller breaks the contract.
 #[derive(Debug, Default)]
@@ -57,7 +57,12 @@ impl Log for MemoryLog {
 
     fn read(&self, range: RangeId, from: u64, to: u64, max_bytes: usize) -> Result<Vec<Entry>> {
         let state = self.0.lock();
-        let log = &state.visible[&range];
+        let held = |log: &&RangeLog| {
+            log.base.index < from && to <= log.base.index + 1 + log.entries.len() as u64
+        };
+        let missing =
+            || Error::Corrupt(format!("range {range} lacks some of entries {from}..{to}"));
+        let log = state.visible.get(&range).filter(held).ok_or_else(missing)?;
         let (mut entries, mut bytes) = (Vec::new(), 0);
         for entry in log.entries.range(log.offset(from)..log.offset(to)) {
             entries.push(entry.clone());
