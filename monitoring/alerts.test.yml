@@ -237,3 +237,15 @@ tests:
         exp_alerts:
           - exp_labels: {severity: page, job: tallydb, instance: a}
             exp_annotations: {summary: "a has 5% of its disk left."}
+
+  - name: b has two months
+    interval: 1m
+    input_series:
+      - {series: 'tallydb_certificate_left_seconds{job="tallydb", instance="a"}', values: 2000000x1}
+      - {series: 'tallydb_certificate_left_seconds{job="tallydb", instance="b"}', values: 5200000x1}
+    alert_rule_test:
+      - alertname: TallyDBCertificateExpiring
+        eval_time: 1m
+        exp_alerts:
+          - exp_labels: {severity: ticket, job: tallydb, instance: a}
+            exp_annotations: {summary: "a has a certificate that expires within a month."}

@@ -129,3 +129,9 @@ groups:
         labels: {severity: page}
         annotations:
           summary: "{{ $labels.instance }} has {{ $value | humanizePercentage }} of its disk left."
+
+      - alert: TallyDBCertificateExpiring
+        expr: tallydb_certificate_left_seconds < 30 * 86400
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} has a certificate that expires within a month."

@@ -1,6 +1,6 @@
 //! A process's own certificate, and the TLS settings that follow from it.
 
-use std::{fmt, path::Path, sync::Arc};
+use std::{fmt, path::Path, sync::Arc, time::SystemTime};
 
 use anyhow::{Context, ensure};
 use rustls::{
@@ -23,6 +23,7 @@ pub struct Identity {
     for_clients: ServerConfig,
     for_members: Arc<ServerConfig>,
     to_members: Arc<ClientConfig>,
+    expires: SystemTime,
 }
 
 impl Identity {
@@ -41,6 +42,8 @@ impl Identity {
         let servers = WebPkiServerVerifier::builder_with_provider(roots.clone(), provider.clone());
         let servers = servers.build()?;
         servers.verify_server_cert(&chain[0], &chain[1..], &me.name(), &[], UnixTime::now())?;
+        let expires = x509_parser::parse_x509_certificate(&chain[0])?.1.validity().not_after;
+        let expires = expires.to_datetime().into();
         let diallers = WebPkiClientVerifier::builder_with_provider(roots, provider.clone());
 
         let server = ServerConfig::builder_with_provider(provider.clone());
@@ -56,7 +59,17 @@ impl Identity {
             .with_client_auth_cert(chain, key)?;
         // Members show their certificates on every connection, so that expiry is noticed.
         (for_members.send_tls13_tickets, to_members.resumption) = (0, Resumption::disabled());
-        Ok(Self { for_clients, for_members: for_members.into(), to_members: to_members.into() })
+        Ok(Self {
+            for_clients,
+            for_members: for_members.into(),
+            to_members: to_members.into(),
+            expires,
+        })
+    }
+
+    /// When others will stop taking its certificate.
+    pub fn expires(&self) -> SystemTime {
+        self.expires
     }
 
     /// For a port of clients, which speaks these protocols. It asks for no certificate.

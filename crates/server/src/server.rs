@@ -22,6 +22,7 @@ use crate::{
     data_dir::DataDir,
     driver::{Driver, Inbox},
     gateway, grpc, http, logging,
+    metrics::Metrics,
     peer::Peers,
     port::Port,
     process,
@@ -107,12 +108,26 @@ impl Server {
         let inbox = Arc::new(Inbox::new());
         let sessions = Sessions::new(inbox.clone());
         let (frames, calls) = (self.frame_runtime.clone(), Handle::current());
-        let peers =
-            Peers::new(&config, self.identity, inbox.clone(), sessions.clone(), frames, calls);
+        let peers = Peers::new(
+            &config,
+            self.identity.clone(),
+            inbox.clone(),
+            sessions.clone(),
+            frames,
+            calls,
+        );
         self.frame_runtime.spawn(peers.clone().listen(self.peer));
 
         let gateway = gateway::start(&config, peers.clone(), sessions.clone());
-        let api = Api::new(&config, gateway, self.clock.clone(), inbox.clone(), sessions.clone());
+        let metrics = Metrics::new(&config, self.identity.as_ref());
+        let api = Api::new(
+            &config,
+            metrics,
+            gateway,
+            self.clock.clone(),
+            inbox.clone(),
+            sessions.clone(),
+        );
         let disk = DiskHealth::new(config.faults.disk);
         let stop = CancellationToken::new();
 

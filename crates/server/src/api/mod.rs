@@ -63,6 +63,7 @@ impl Deref for Api {
 impl Api {
     pub fn new(
         config: &Config,
+        metrics: Metrics,
         gateway: Client,
         clock: Clock,
         inbox: Arc<Inbox>,
@@ -77,7 +78,7 @@ impl Api {
             clock,
             inbox,
             sessions,
-            metrics: Metrics::new(config),
+            metrics,
             timeout: config.request_timeout,
             epsilon_limit: config.epsilon_limit,
             draining: AtomicBool::new(false),

@@ -6,10 +6,11 @@
 mod page;
 mod space;
 
-use std::time::{Duration, Instant};
+use std::time::{Duration, Instant, SystemTime};
 
 use prometheus::{HistogramOpts, HistogramVec, IntCounterVec, Opts};
 use tally_node::Status;
+use tally_security::Identity;
 use tally_types::{Histogram, Now, Stage};
 
 use self::{page::Page, space::SpaceWatch};
@@ -21,6 +22,7 @@ pub struct Metrics {
     space: SpaceWatch,
     identity: [(&'static str, String); 4],
     epsilon_limit: Duration,
+    certificate_expires: Option<SystemTime>,
 }
 
 /// The node at one moment.
@@ -33,7 +35,7 @@ pub struct Reading {
 }
 
 impl Metrics {
-    pub fn new(config: &Config) -> Self {
+    pub fn new(config: &Config, identity: Option<&Identity>) -> Self {
         let latency = HistogramOpts::new("tallydb_request_seconds", "The gateway's requests.")
             .buckets(Histogram::bounds().map(|top| top.as_secs_f64()).collect());
         let problems = Opts::new("tallydb_request_problems_total", "Those that failed.");
@@ -48,6 +50,7 @@ impl Metrics {
                 ("zone", config.zone.to_string()),
             ],
             epsilon_limit: config.epsilon_limit,
+            certificate_expires: identity.map(Identity::expires),
         }
     }
 
@@ -73,6 +76,9 @@ impl Metrics {
         page.gauge("ready", "Whether the node is caught up and serving.", ready.into());
         page.gauge("fit", "Whether it would take a lease.", fit.into());
         page.gauge("sessions", "Routing clients and gateways connected.", sessions as f64);
+        let left = self.certificate_expires.map(|at| at.duration_since(SystemTime::now()));
+        let left = left.map_or(f64::INFINITY, |left| left.unwrap_or_default().as_secs_f64());
+        page.gauge("certificate_left_seconds", "Until its certificate expires.", left);
         self.clock(&mut page, now);
         self.space.show(&mut page);
         // Zeros from a node that is too busy to answer would look like a restart.

@@ -213,6 +213,9 @@ fn http_refuses_a_missing_wrong_revoked_or_lesser_token() {
         ask(NO_TOKEN, &format!("GET {path}"), Value::Null).ok();
     }
 
+    let left = secure.0.node(1).metric("tallydb_certificate_left_seconds").unwrap();
+    assert_eq!((left / 86_400.0 / 365.0).round(), 10.0);
+
     let plain = format!("http://{}/healthz", secure.0.node(1).http);
     assert!(tally_lab::http_client(None).build().new_agent().get(plain).call().is_err());
 }
