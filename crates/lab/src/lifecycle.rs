@@ -234,7 +234,7 @@ impl Manifest {
             zone_rtt: Duration::from_millis(2),
             uncertainty: Duration::from_millis(4),
             retention: Config::default().retention,
-            memory_mib: (half_of_memory / usize::from(nodes)).clamp(128, 8192),
+            memory_mib: (half_of_memory / usize::from(nodes)).clamp(128, 4096),
             cores: cores.div_ceil(nodes.into()).max(2) as u16,
             partition: Partition::default(),
             reference: Reference::from_wall_clock(),

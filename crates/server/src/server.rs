@@ -58,7 +58,8 @@ pub fn run(config: Config) -> anyhow::Result<()> {
     process::prepare();
     let dir = Arc::new(DataDir::open(&config.data_dir, &config.cluster, config.id)?);
     let cores = usize::from(config.member().cores);
-    let frames = process::runtime("frames", (cores / 3).clamp(1, 4))?;
+    // One thread is enough, and several spend much of their time waking each other.
+    let frames = process::runtime("frames", 1)?;
     let calls = process::runtime("calls", (cores / 2).clamp(2, 16))?;
     calls.block_on(async {
         let server = Server::listen(&config, frames.handle().clone())?;

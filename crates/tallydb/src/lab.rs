@@ -95,7 +95,7 @@ struct Up {
     /// Every clock's ε, which is half its interval [default: 4ms, or as before]
     #[arg(long, value_parser = parse_duration)]
     uncertainty: Option<Duration>,
-    /// The memory for each node to aim for [default: a share of half the machine's, up to 8192]
+    /// The memory for each node to aim for [default: a share of half the machine's, up to 4096]
     #[arg(long)]
     memory_mib: Option<usize>,
     /// How long your own keys keep their old versions [default: 1h]
