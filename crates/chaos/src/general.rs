@@ -39,7 +39,7 @@ pub async fn run(
         now: Box::new(move || origin.elapsed().as_nanos() as u64),
     });
     tokio::time::sleep_until(origin.into()).await;
-    let transactors = (0..CLIENTS).map(async |_| {
+    let transactors = (0..CLIENTS).map(|_| async {
         let client = client.sibling().with_timeout(TIMEOUT);
         while Instant::now() < end {
             workload.step(&client).await;

@@ -219,7 +219,7 @@ fn a_closure_is_not_run_again_while_its_commit_is_in_doubt() {
 fn everyone_in_a_crowd_on_one_key_gets_through() {
     let mut scene = scene();
     let clients: Vec<Client<Terminal>> = (0..64).map(|_| scene.teller(None).client).collect();
-    scene.finish(join_all(clients.into_iter().map(async |client| {
+    scene.finish(join_all(clients.into_iter().map(|client| async move {
         for _ in 0..10 {
             let runs = Cell::new(0);
             client.transact(|txn| increment(txn, &runs)).await.unwrap();
@@ -253,7 +253,7 @@ fn a_crowd_that_scans_all_that_it_writes_gets_through() {
     let mut scene = scene();
     let clients: Vec<Client<Terminal>> = (0..32).map(|_| scene.teller(None).client).collect();
     let places =
-        scene.finish(join_all(clients.into_iter().zip(b'a'..).map(async |(client, name)| {
+        scene.finish(join_all(clients.into_iter().zip(b'a'..).map(|(client, name)| async move {
             let queue_up = async |txn: Txn| {
                 let ahead = txn.scan(KeyRange::default(), usize::MAX).await?.len();
                 txn.put([name], "").map(|()| ahead)
