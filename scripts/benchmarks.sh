@@ -12,10 +12,12 @@ RATE is the transfers offered per second. The cases:
   transfers   its transfers alone
   reads       its reads alone, at RATE
   uniform     transfers alone, between any two accounts
+  idle        the same with reads, which so hardly ever meet a write
   credit      one account receives every transfer
   debit       one account pays every transfer
   hostile     moving hot spots, empty accounts, wide transfers, bursts and retries
   kill        the standard mix; a node is killed a third of the way through
+  surge       the standard mix, at four times RATE during the warm-up
   epsilon:MS  no load: sets every clock's uncertainty for the cases after it
   rtt:MS      no load: restarts the lab with this round trip between zones
 
@@ -162,10 +164,12 @@ for name in "$@"; do
         transfers:*) bench --rate "$value" --no-reads --no-audits ;;
         reads:*) bench --rate 0 --read-rate "$value" --no-audits ;;
         uniform:*) bench --rate "$value" --workload uniform --no-reads --no-audits ;;
+        idle:*) bench --rate "$value" --workload uniform ;;
         credit:*) bench --rate "$value" --workload hot-payee --no-reads --no-audits ;;
         debit:*) bench --rate "$value" --workload hot-payer --no-reads --no-audits ;;
         hostile:*) bench --rate "$value" --workload hostile ;;
         kill:*) meanwhile=kill_a_node DETAIL=timeline bench --rate "$value"; lab start 2 ;;
+        surge:*) DETAIL=timeline bench --rate "$value" --surge 4 ;;
         epsilon:*) lab clock --uncertainty "${value}ms"; echo "$name"; sleep 2 ;;
         rtt:*) lab down; lab up --zone-rtt "${value}ms"; echo "$name" ;;
         *) usage ;;

@@ -44,6 +44,9 @@ pub struct Args {
     /// Seconds of load before that, which are checked but not counted
     #[arg(long, default_value_t = 0, value_name = "SECONDS")]
     pub warmup: u32,
+    /// Offer this many times the load during the warm-up, to see the recovery from an overload
+    #[arg(long, default_value_t = 1, value_name = "TIMES", value_parser = clap::value_parser!(u8).range(1..))]
+    pub surge: u8,
     /// Offer uniform transfers for this long, before those of the workload
     #[arg(long, default_value_t = 0, value_name = "SECONDS")]
     pub calm: u32,
@@ -173,10 +176,11 @@ impl Args {
             audits: !self.no_audits,
             length: self.warmup() + Duration::from_secs_f64(self.seconds),
             calm: Duration::from_secs(self.calm.into()),
+            surge: (self.warmup(), self.surge.into()),
             seed: draw.seed,
             salt: draw.salt,
         };
-        mix.plan(self.threads(self.rate + reads, draw))
+        mix.plan(self.threads((self.rate + reads) * f64::from(self.surge), draw))
     }
 
     /// On all machines together.

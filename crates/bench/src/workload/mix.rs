@@ -53,6 +53,8 @@ pub struct Mix {
     pub length: Duration,
     /// Transfers are uniform until then.
     pub calm: Duration,
+    /// Until then, requests come this many times as fast.
+    pub surge: (Duration, f64),
     pub seed: u64,
     /// Differs between runs even when the seed does not, so that their transfers are distinct.
     pub salt: u64,
@@ -213,6 +215,8 @@ impl Iterator for Generator {
     fn next(&mut self) -> Option<Self::Item> {
         let dues = self.paces.iter().map(Pace::due).enumerate();
         let (kind, even) = dues.min_by(|a, b| a.1.total_cmp(&b.1))?;
+        let (until, times) = self.mix.surge;
+        let even = (even / times).max(even - until.as_secs_f64() * (times - 1.0));
         if even >= self.mix.length.as_secs_f64() {
             return None;
         }
@@ -243,6 +247,7 @@ mod tests {
             audits: true,
             length,
             calm: Duration::ZERO,
+            surge: (Duration::ZERO, 1.0),
             seed: 1,
             salt: 2,
         }
