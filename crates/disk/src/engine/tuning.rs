@@ -4,7 +4,7 @@ use std::hash::{BuildHasher, RandomState};
 
 use rocksdb::{
     BlockBasedIndexType, BlockBasedOptions, BlockBasedTablePinningTier, Cache, DBCompactionStyle,
-    DBCompressionType, Env, LogLevel, Options, SliceTransform, UniversalCompactOptions,
+    DBCompressionType, LogLevel, Options, SliceTransform, UniversalCompactOptions,
 };
 use tally_storage::Result;
 
@@ -50,12 +50,8 @@ impl EngineOptions {
     }
 }
 
-pub fn database(settings: EngineOptions) -> Result<Options> {
+pub fn database(settings: EngineOptions) -> Options {
     let mut options = Options::default();
-    // Nothing waits for a compaction.
-    let mut threads = Env::new().map_err(engine_error)?;
-    threads.lower_thread_pool_cpu_priority();
-    options.set_env(&threads);
     // With no write-ahead log, this is what makes a crash leave whole batches.
     options.set_atomic_flush(true);
     options.set_paranoid_checks(true);
@@ -69,7 +65,7 @@ pub fn database(settings: EngineOptions) -> Result<Options> {
     options.set_log_level(LogLevel::Info);
     options.set_max_log_file_size(8 << 20);
     options.set_keep_log_file_num(4);
-    Ok(options)
+    options
 }
 
 pub fn family(family: Family, settings: EngineOptions, cache: &Cache) -> Result<Options> {
@@ -93,8 +89,9 @@ pub fn family(family: Family, settings: EngineOptions, cache: &Cache) -> Result<
     options.set_compaction_style(DBCompactionStyle::Universal);
     options.set_universal_compaction_options(&tiers);
     options.set_level_zero_file_num_compaction_trigger(runs);
-    options.set_level_zero_slowdown_writes_trigger(128);
-    options.set_level_zero_stop_writes_trigger(192);
+    // Every look-up pays for each run, so writes must slow down before there are very many.
+    options.set_level_zero_slowdown_writes_trigger(48);
+    options.set_level_zero_stop_writes_trigger(96);
     options.set_soft_pending_compaction_bytes_limit(0);
     options.set_hard_pending_compaction_bytes_limit(0);
     if matches!(family, Family::Heads | Family::Records) {

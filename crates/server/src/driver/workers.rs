@@ -12,6 +12,8 @@ use tally_storage::{Log, Query, Urgency};
 use super::{Inbox, timed};
 use crate::{process::spawn, store::Store};
 
+/// However few cores there are: on a large store these threads mostly wait for the disk.
+const LOOK_UP_THREADS: usize = 8;
 /// Bulk queries run at this niceness, to yield the processor to commits.
 const BULK_NICENESS: i32 = 10;
 
@@ -47,7 +49,7 @@ impl Workers {
             let queue = fetch_queue.clone();
             worker.spawn("fetch", move |worker| worker.read_log(&queue));
         }
-        for _ in 0..(cores / 2).clamp(2, 8) {
+        for _ in 0..LOOK_UP_THREADS {
             let (look_ups, past, bulk) = (look_ups.clone(), past.clone(), bulk.clone());
             worker.spawn("query", move |worker| worker.answer_look_ups(&look_ups, &past, &bulk));
         }
