@@ -40,7 +40,7 @@ fn cold_clients_and_lost_zones_cause_no_storm() {
         // Those that wait for everything to start are all sent in the second that it does.
         assert!(meter.probes <= 3 * offered, "{label}: {meter:?}");
     }
-    // Each node fetches the routes once, and no client does.
+    // The nodes fetched their routes as they started, and the clients get theirs from the nodes.
     let cold = seconds.iter().filter(|second| second.label == "cold clients");
-    assert!(cold.map(|second| second.meter.directory_routes).sum::<u64>() <= 15 * 301);
+    assert!(cold.map(|second| second.meter.directory_routes).sum::<u64>() < 300);
 }

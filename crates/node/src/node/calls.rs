@@ -44,7 +44,8 @@ pub(super) enum Errand {
     Merge(RangeId),
     /// A client wants to know the way there.
     Guide(Caller, Position),
-    Routes,
+    /// A page of all the routes, from there on.
+    Routes(Position),
 }
 
 /// A call that is early.
@@ -341,7 +342,7 @@ impl Node {
                     self.with(id.range, |replica, host| replica.hear(id, question, result, host));
                 }
                 Errand::Notice => {}
-                Errand::Routes => self.fetched_routes(result),
+                Errand::Routes(from) => self.fetched_routes(from, result),
                 Errand::Guide(caller, position) => self.guide(caller, &position),
                 Errand::Keeper(task) => self.keeper_heard(task, result),
                 Errand::Report(strays) => self.briefed(result, strays),

@@ -37,6 +37,8 @@ pub(super) struct Directory {
     /// The digest of the last list of members, once there has been a briefing.
     members_digest: Option<u64>,
     members: Option<Vec<Member>>,
+    /// Where to go on fetching routes from, at the next briefing.
+    pub unfetched: Option<Position>,
 }
 
 impl Directory {
@@ -166,7 +168,10 @@ impl Node {
             return self.rescue(RangeId::DIRECTORY);
         };
         if self.directory.members_digest.replace(briefing.members_digest).is_none() {
-            self.fetch_routes(Position::first());
+            self.directory.unfetched = Some(Position::first());
+        }
+        if let Some(from) = self.directory.unfetched.take() {
+            self.fetch_routes(from);
         }
         let is_back = |range: &RangeId| self.replica(*range).is_some_and(Replica::is_confirmed);
         self.directory.recovered |=

@@ -39,16 +39,19 @@ impl Node {
     /// Fetches every route from here on, a page at a time. It saves a node that has just started
     /// from finding each one while a request waits.
     pub(super) fn fetch_routes(&mut self, from: Position) {
-        let lookup = DirectoryRequest::Lookup { from, limit: LOOKUP_LIMIT };
-        self.send(Request::Directory(Box::new(lookup)), PATIENCE[0], Errand::Routes);
+        let lookup = DirectoryRequest::Lookup { from: from.clone(), limit: LOOKUP_LIMIT };
+        self.send(Request::Directory(Box::new(lookup)), PATIENCE[0], Errand::Routes(from));
     }
 
-    /// The router has learned them already. After a failure the rest are found as they are needed.
-    pub(super) fn fetched_routes(&mut self, result: Result<Response, Failure>) {
-        if let Ok(Response::Routes(routes)) = result
-            && let Some(last) = routes.last().filter(|it| it.descriptor.span.end < Position::last())
-        {
-            self.fetch_routes(last.descriptor.span.end.clone());
+    /// The router has learned them already. A directory that has just started may lack some.
+    pub(super) fn fetched_routes(&mut self, from: Position, result: Result<Response, Failure>) {
+        let routes = if let Ok(Response::Routes(routes)) = result { routes } else { Vec::new() };
+        let spans = routes.iter().map(|route| &route.descriptor.span);
+        let reached = spans.fold(&from, |at, span| if span.contains(at) { &span.end } else { at });
+        if *reached == from {
+            self.directory.unfetched = Some(from);
+        } else if *reached < Position::last() {
+            self.fetch_routes(reached.clone());
         }
     }
 
