@@ -78,6 +78,7 @@ struct Story<'a> {
 impl Scale {
     /// Tells the story as it goes, and returns its seconds. A broken promise is a panic.
     pub fn run(&self) -> Vec<Second> {
+        assert!(!self.repair || self.nodes > ZONES, "a repair needs a node to go to");
         let mut dice = Dice::new(self.seed);
         let ranges = sets::lay_out(self, &mut dice);
         sets::describe(&ranges, self.nodes, &mut dice);
