@@ -7,12 +7,14 @@ use tally_types::{Histogram, RangeId, Uptime};
 
 use crate::EngineBatch;
 
-/// Applied entries go to the engine at least this often. Large batches cost it less, and most
-/// intents come and go between two of them without ever being written.
+/// A range's applied entries go to the engine at least this often. Large batches cost it less, and
+/// most intents come and go between two of them without ever being written.
 const WRITE_EVERY: Duration = Duration::from_millis(100);
-/// And at most this often, when a read or a new tenure is waiting.
+/// Ranges take turns, this far apart.
+const TURN: Duration = Duration::from_millis(10);
+/// A batch can be this soon after the last, when a read or a new tenure is waiting.
 const HURRIED_EVERY: Duration = Duration::from_millis(4);
-/// Each batch saves every changed range's locks. When they pile up, batches are spaced out to keep
+/// Each batch saves its ranges' locks. When they pile up, batches are spaced out to keep
 /// to this many bytes of them a second.
 const STATE_RATE: f64 = 24e6;
 /// The engine is flushed at least this often, so that the log can be truncated.
@@ -103,10 +105,17 @@ impl EngineQueue {
         self.unwritten.iter().map(|(_, bytes)| bytes).sum()
     }
 
-    /// When to cut the next batch. One is in flight at a time unless the engine is far behind.
+    /// When to cut the next batch.
     pub fn due_at(&self, hurry: bool) -> Uptime {
-        let every = if hurry && self.unwritten.is_empty() { HURRIED_EVERY } else { WRITE_EVERY };
+        let every = if hurry && self.unwritten.is_empty() { HURRIED_EVERY } else { TURN };
         self.cut_at + every.max(Duration::from_secs_f64(self.state_bytes as f64 / STATE_RATE))
+    }
+
+    /// Tells which ranges' turns have come since the last batch.
+    pub fn turns(&self, now: Uptime) -> impl Fn(RangeId) -> bool + use<> {
+        let [last, turn] = [self.cut_at, now].map(|time| time.0 / TURN.as_nanos() as u64);
+        let round = (WRITE_EVERY.as_nanos() / TURN.as_nanos()) as u64;
+        move |range| (last + range.0 % round) / round < (turn + range.0 % round) / round
     }
 
     pub fn wants_flush(&self, flushed: u64, flush_bytes: u64, now: Uptime) -> bool {

@@ -232,8 +232,8 @@ impl Node {
                 break;
             }
         }
-        if now.uptime >= self.engine.due_at(self.host.out.hurry) {
-            self.cut_engine_batch();
+        if now.uptime >= self.engine.due_at(self.host.out.engine.is_hurried()) {
+            self.cut_engine_batch(self.engine.turns(now.uptime));
         }
 
         for (peer, message) in self.host.out.messages.drain(..) {
@@ -280,7 +280,7 @@ impl Node {
             self.replicas.any_touched().then_some(now),
             self.proposal_due(),
             self.has_mail().then_some(self.due.sending),
-            self.host.out.hurry.then(|| self.engine.due_at(true)),
+            self.host.out.engine.is_hurried().then(|| self.engine.due_at(true)),
             self.calls.next_due(self.monitor.believed(self.reading), now),
         ];
         times.into_iter().flatten().fold(self.due.tick, Uptime::min)
@@ -439,15 +439,16 @@ impl Node {
         Some(LogBatch { number, writes: mem::take(&mut self.host.out.log), sync })
     }
 
-    /// Hands the engine all that has been applied, with the states that match it, as one batch.
-    fn cut_engine_batch(&mut self) {
+    /// Hands the engine all that these ranges have applied, with the states that match it.
+    fn cut_engine_batch(&mut self, has_turn: impl Fn(RangeId) -> bool) {
         let (batch, now) = (self.engine.filling(), self.host.uptime);
-        for hosted in self.replicas.iter_mut() {
-            hosted.replica.save(batch, &mut self.host);
-        }
+        let (mut writes, goes) = self.host.out.engine.take(has_turn);
+        let replicas = self.replicas.iter_mut().map(|hosted| &mut hosted.replica);
+        let going =
+            replicas.filter(|replica| replica.is_unsaved() && goes(replica.descriptor().id));
+        writes.extend(going.filter_map(|replica| replica.save(batch, &self.host)));
         let flush = self.engine.wants_flush(self.host.flushed, self.config.limits.flush_bytes, now);
-        self.host.out.hurry = false;
-        self.engine.cut(mem::take(&mut self.host.out.engine), flush, now);
+        self.engine.cut(writes, flush, now);
     }
 
     fn written(&mut self, batch: u64) {

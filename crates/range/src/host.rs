@@ -3,13 +3,13 @@
 use std::{sync::Arc, time::Duration};
 
 use rand::rngs::SmallRng;
-use tally_storage::{Log, LogWrite, Write};
+use tally_storage::{Log, LogWrite};
 use tally_txn::{Caller, Effect, Stamper};
 use tally_types::{
     Descriptor, Interval, NodeId, RangeId, Rejection, Request, Response, Timestamp, Uptime,
 };
 
-use crate::{Child, Disk, Fetch, RaftMessage, timing::CAUGHT_UP};
+use crate::{Child, Disk, Fetch, RaftMessage, Writes, timing::CAUGHT_UP};
 
 /// The node, as a replica sees it.
 pub struct Host {
@@ -92,10 +92,8 @@ pub struct Actions {
     pub sync: bool,
     /// Reads of the log.
     pub fetches: Vec<Fetch>,
-    /// For the engine batch being filled.
-    pub engine: Vec<Write>,
-    /// Whether something is waiting for that batch.
-    pub hurry: bool,
+    /// For the engine.
+    pub engine: Writes,
     /// Effects whose log entries have committed.
     pub effects: Vec<(TenureId, Effect)>,
     /// Calls that waited at a replica, to be dispatched afresh.

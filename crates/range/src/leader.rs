@@ -121,7 +121,7 @@ impl Leader {
             Phase::Closed if applied == seat.group.last_index() && !seat.state.frozen => {
                 if let Some(floor) = self.floor(seat) {
                     self.phase = Phase::Opening(seat.group.propose(&Command::Open), floor);
-                    seat.host.out.hurry = true;
+                    seat.host.out.engine.hurry(seat.state.descriptor.id);
                 }
             }
             Phase::Opening(opened, floor) if applied >= opened && written + 1 >= opened => {

@@ -47,6 +47,7 @@ mod safe_time;
 mod saves;
 mod state;
 pub mod timing;
+mod writes;
 
 pub use group::{Fetch, Standing};
 pub use host::{Actions, Event, Host, LogPressure, TenureId};
@@ -54,3 +55,4 @@ pub use message::{Beat, RaftMessage, Renewal, Stance, Support, Times};
 pub use quorum::Disk;
 pub use replica::Replica;
 pub use state::{Child, Command, RangeState, Remains};
+pub use writes::Writes;

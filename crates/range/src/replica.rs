@@ -232,12 +232,12 @@ impl Replica {
         self.group.has_work()
     }
 
-    /// Adds its state to the engine batch being filled, unless the engine has it.
-    pub fn save(&mut self, batch: u64, host: &mut Host) {
-        if self.is_unsaved() {
-            host.out.engine.push(Write::State(self.state.descriptor.id, Some(self.state.encode())));
+    /// Its state, for the engine batch that has all that it has applied, unless the engine has it.
+    pub fn save(&mut self, batch: u64, host: &Host) -> Option<Write> {
+        self.is_unsaved().then(|| {
             self.saves.add(batch, &self.state, host);
-        }
+            Write::State(self.state.descriptor.id, Some(self.state.encode()))
+        })
     }
 
     /// Whether it has applied anything since it was last saved.

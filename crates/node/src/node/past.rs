@@ -177,7 +177,7 @@ impl Node {
         let after = if replica.written(&self.host) >= index {
             0
         } else if replica.is_unsaved() {
-            self.host.out.hurry = true;
+            self.host.out.engine.hurry(read.shape.range);
             self.engine.filling()
         } else {
             self.engine.filling() - 1

@@ -87,7 +87,7 @@ impl Node {
     pub(super) fn pin(&mut self) -> Handle {
         let view = self.queries.new_handle();
         self.host.out.engine.push(Write::Pin(view));
-        self.cut_engine_batch();
+        self.cut_engine_batch(|_| true);
         view
     }
 }

@@ -45,6 +45,8 @@ impl Replica {
         if self.descriptor().generation != generation {
             self.group.announce_commit();
             self.group.sync_commit(host);
+            // In time for the flush that follows.
+            host.out.engine.hurry(self.descriptor().id);
             host.out.events.push(Event::Reshaped);
         }
         ControlFlow::Continue(())
@@ -66,7 +68,7 @@ impl Replica {
                 state.horizon = state.horizon.max(redo.horizon);
                 let changes = redo.apply_to(&mut state.locks);
                 if !changes.is_empty() {
-                    host.out.engine.push(Write::Changes(changes));
+                    host.out.engine.change(state.descriptor.id, changes);
                 }
             }
             Command::Open => state.opened = Some(state.applied.index),
@@ -81,6 +83,10 @@ impl Replica {
                     confirmed: self.is_confirmed(),
                     leader: self.group.leader(),
                 };
+                // The halves share what was applied so far, so they must reach the engine together.
+                [self.state.descriptor.id, id]
+                    .into_iter()
+                    .for_each(|half| host.out.engine.hurry(half));
                 self.forget_size();
                 host.out.events.push(Event::Split(Box::new(child)));
             }
@@ -98,7 +104,7 @@ impl Replica {
     fn absorb(&mut self, Remains { state: right, chunks }: Remains, host: &mut Host) {
         reached("range absorbed");
         host.out.engine.push(Write::Clear(right.descriptor.span.clone()));
-        host.out.engine.extend(chunks.into_iter().map(Write::Import));
+        chunks.into_iter().for_each(|chunk| host.out.engine.push(Write::Import(chunk)));
         host.out.events.push(Event::Absorbed(right.descriptor.clone()));
         self.state.absorb(right);
         self.safe = SafeTime::new(self.state.applied.index, Timestamp::ZERO);

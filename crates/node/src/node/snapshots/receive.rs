@@ -130,7 +130,7 @@ impl Node {
                 self.destroy(old.id);
             }
         }
-        self.cut_engine_batch();
+        self.cut_engine_batch(|_| true);
         let standing = self.replicas.get(range).map(|old| old.replica.standing());
         self.shelve(range);
         self.replicas.lay_out();
