@@ -26,9 +26,9 @@ refused() { if "$@" &>/dev/null; then return 1; fi; }
 ready() { curl -sf --cacert "$TALLYDB_CA" "https://$(host "$1"):7402/readyz"; }
 ended() { refused kill -0 "${pids[node$1]}"; }
 
-run() { local name=$1 log=$2; shift 2; { "$@" >>"$log" 2>&1 & pids[$name]=$!; }; }
-end() { kill -s "$1" "${pids[$2]}"; { wait "${pids[$2]}" 2>/dev/null || true; }; }
-start() { run "node$1" "db$1/node.log" "$tallydb" start --config "db$1/tallydb.toml"; }
+run() { local name=$1 log=$2; shift 2; "$@" >>"$log" 2>&1 & pids[$name]=$!; }
+end() { kill -s "$1" "${pids[$2]}"; wait "${pids[$2]}" 2>/dev/null || true; }
+start() { run "node$1" "db$1/node.log" "$tallydb" start --config "db$1/tallydb.toml" "${@:2}"; }
 start_time() {
     run "time$1" "db$1/time.log" "$tallydb" time-server --listen "$(host "$1"):7403" \
         --certs "db$1/time" --source chrony --chrony "$work/db$1/chrony.sock"
@@ -125,7 +125,16 @@ lose_majority() {
     for n in 2 3 6; do end KILL node$n; done
     sleep 2; refused "$tallydb" balance 1
     say "  with their disks, two of the three are enough"
-    start 2; start 3; await "$tallydb" balance 1; start 6; await "$tallydb" range verify
+    start 2; start 3
+    await "$tallydb" audit
+    say "  or one, with --trust-disk"
+    for n in 2 3; do end KILL node$n; done
+    start 2; sleep 5
+    refused "$tallydb" balance 1
+    end KILL node2; start 2 --trust-disk
+    await "$tallydb" audit
+    start 3; start 6
+    await "$tallydb" range verify
     for n in 2 3 6; do end KILL node$n; rm -r db$n/disk/node; done
     say "  without their disks, it waits until one of them is restarted again"
     for n in 2 3 6; do start $n; done
