@@ -187,6 +187,7 @@ impl Node {
             Input::Frame(frame) => self.receive(frame),
             Input::Calls(client, calls) => {
                 self.stir();
+                self.warm_rows(&calls);
                 calls.into_iter().for_each(|call| self.take_call(Origin::Client(client.0), call));
             }
             Input::Logged(batch) => {
@@ -318,6 +319,7 @@ impl Node {
             frame.echoes.into_iter().for_each(|echo| self.hear_echo(from, echo));
             frame.transfers.into_iter().for_each(|(id, step)| self.transfer_step(from, id, step));
         }
+        self.warm_rows(&frame.calls);
         for call in frame.calls {
             self.take_peers_call(from, frame.life, is_for_us, call);
         }

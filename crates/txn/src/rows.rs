@@ -115,6 +115,10 @@ impl Rows {
         self.cache.len()
     }
 
+    pub fn warmer<'a>(&'a self, key: &'a Key) -> impl Fn() + 'a {
+        self.cache.warmer(key)
+    }
+
     /// Starts loading a row that will soon be wanted.
     pub fn prefetch(&mut self, key: &Key, out: &mut Outbox) {
         self.cache.fetch(key, out);

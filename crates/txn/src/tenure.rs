@@ -206,6 +206,11 @@ impl Tenure {
         (self.rows.floor(), self.rows.high())
     }
 
+    /// Returns a step that brings a row into the processor's cache, and does nothing else.
+    pub fn warmer<'a>(&'a self, key: &'a Key) -> impl Fn() + 'a {
+        self.rows.warmer(key)
+    }
+
     /// How many rows are in memory.
     pub fn cached_rows(&self) -> usize {
         self.rows.cached()

@@ -7,8 +7,8 @@ use tally_range::TenureId;
 use tally_storage::Query;
 use tally_txn::{Caller, Effect, Origin, Question};
 use tally_types::{
-    Interval, Position, RangeId, Rejection, Reply, Request, Response, Route, Timestamp, Uptime,
-    When,
+    Call, Interval, Position, RangeId, Rejection, Reply, Request, Response, Route, Timestamp,
+    Uptime, When,
     probe::{Bug, planted},
 };
 
@@ -104,6 +104,21 @@ impl Calls {
 }
 
 impl Node {
+    /// Finding a row is mostly waiting for memory. Done back to back, many such waits overlap.
+    pub(super) fn warm_rows(&self, calls: &[Call]) {
+        let warmers = calls.iter().filter_map(|call| {
+            let key = match &call.request {
+                Request::Read { key, .. } => key,
+                Request::Prepare { op, .. } => &op.key,
+                Request::Commit(transaction) => &transaction.ops.first()?.key,
+                _ => return None,
+            };
+            let (_, tenure) = self.replicas.find(key, Timestamp::MAX)?.replica.tenure()?;
+            Some(tenure.warmer(key))
+        });
+        warmers.collect::<Vec<_>>().into_iter().for_each(|warm| warm());
+    }
+
     pub(super) fn call(&mut self, caller: Caller, request: Request) {
         match request {
             Request::Ping => return self.reply(caller, Ok(Response::Done), Timestamp::ZERO),

@@ -1,6 +1,6 @@
 //! The rows that a tenure has in memory.
 
-use std::hash::BuildHasher;
+use std::{hash::BuildHasher, hint::black_box};
 
 use foldhash::fast::FixedState;
 
@@ -64,6 +64,12 @@ impl Cache {
 
     pub fn get(&mut self, key: &Key) -> Option<&mut Cached> {
         self.shards[shard(key)].get_mut(key)
+    }
+
+    /// Returns a step that brings the row into the processor's cache, and does nothing else.
+    pub fn warmer<'a>(&'a self, key: &'a Key) -> impl Fn() + 'a {
+        let shard = &self.shards[shard(key)];
+        move || _ = black_box(shard.get(key).map(|row| (row.floor, row.head.is_some())))
     }
 
     /// The row, which starts loading if it is new here.
