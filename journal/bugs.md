@@ -156,3 +156,10 @@ None gave a wrong answer. The tests are in `crates/sim/tests/regressions.rs`.
   busy machine, turns took up to 455 ms, and once a healthy node lost its leases. Entries are now resent at most
   twice a beat: 8 reads and not 86 in `a_follower_that_wakes_is_not_sent_its_entries_once_for_each_beat_that_it_missed`.
   Five more pauses cost no peer a lease, but one turn still took 161 ms, since the remaining reads are on that thread.
+
+## Found by review
+
+- **A burst of transfers could wedge the range of an account with many holds.** Each version lists the holds in
+  force, and settling was not held to the limit on an entry. With 1,024 holds, 4,000 credits settled into one entry of
+  82 MB, which no leaseholder could have sent. Such a row now takes fewer intents at once, and what does not fit
+  in an entry settles in the next (`crates/txn/tests/entries.rs`).

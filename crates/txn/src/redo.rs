@@ -79,7 +79,7 @@ impl Draft {
         self.high == Timestamp::ZERO && self.locks.0.is_empty() && self.changes.is_empty()
     }
 
-    /// Whether it must take no new work.
+    /// Whether it must take no new work, and settle no more of the old.
     pub fn is_full(&self) -> bool {
         self.locks.0.len() + self.changes.len() >= MOST_BYTES
     }

@@ -7,6 +7,9 @@ use tally_types::{
 
 use crate::escrow::Escrow;
 
+/// How many reservations, at about 20 bytes each, the versions of a row's intents may list in all.
+const MOST_LISTED: usize = 128 * MAX_RESERVATIONS;
+
 /// Whether an operation stamped above the row's floor may go ahead.
 #[derive(Debug, PartialEq, Eq)]
 pub(crate) enum Judgement {
@@ -94,6 +97,12 @@ fn judge_reserving(amount: u64, at: Timestamp, row: &Row, escrow: &Escrow) -> Ju
         Judgement::Admit => judge_addition(-i128::from(amount), at, row, escrow),
         no_room => no_room,
     }
+}
+
+/// Whether the row's intents will already take all the room that they may when they settle.
+pub(crate) fn is_crowded(at: Timestamp, row: Option<&Row>, escrow: &Escrow) -> bool {
+    let in_force = row.map_or(0, |row| row.reserved.in_force(at).count());
+    escrow.holders as usize * (in_force + escrow.reserving as usize) >= MOST_LISTED
 }
 
 /// Whether the row has been written since `op`'s author read it. Below the horizon a deletion may

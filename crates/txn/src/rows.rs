@@ -5,7 +5,11 @@ mod recent;
 mod scan;
 mod work;
 
-use std::{collections::VecDeque, time::Duration};
+use std::{
+    collections::{BTreeSet, VecDeque},
+    mem,
+    time::Duration,
+};
 
 use tally_storage::Change;
 use tally_types::{
@@ -24,7 +28,7 @@ use crate::{
     escrow::Escrow,
     locks::{Intent, Table, Tape},
     outbox::{Asked, Effect, Outbox, Question},
-    row::{Judgement, is_stale, judge, perform},
+    row::{Judgement, is_crowded, is_stale, judge, perform},
     timeline::{ALWAYS, Slot, Timeline},
 };
 
@@ -74,13 +78,25 @@ pub(crate) struct Rows {
     waiters: usize,
     /// Attempts that wait for younger ones: when they began to, and where.
     impatient: VecDeque<(Uptime, Key, Timestamp)>,
+    /// Rows that may have intents to settle, for which the draft had no room.
+    put_off: BTreeSet<Key>,
 }
 
 impl Rows {
     pub fn new(floor: Timestamp, locks: &Table, now: Uptime, out: &mut Outbox) -> Self {
-        let (cache, recent, spare, held, horizon, impatient) = Default::default();
-        let mut rows =
-            Self { cache, recent, spare, held, floor, high: floor, horizon, waiters: 0, impatient };
+        let (cache, recent, spare, held, horizon, impatient, put_off) = Default::default();
+        let mut rows = Self {
+            cache,
+            recent,
+            spare,
+            held,
+            floor,
+            high: floor,
+            horizon,
+            waiters: 0,
+            impatient,
+            put_off,
+        };
         // Timelines grow cheaply only at the back and shrink only at the front. In any other order
         // a hot row's pile takes longer to inherit than the lease lasts.
         let mut intents: Vec<_> = locks.intents.iter().collect();
@@ -197,6 +213,7 @@ impl Rows {
         let judgement = match judge(op, at, head.row.as_ref(), escrow) {
             _ if is_stale(op, head, self.horizon) => Judgement::Refuse(Refusal::Changed),
             Judgement::Admit if timeline.is_some_and(Timeline::is_draining) => Judgement::Wait,
+            Judgement::Admit if is_crowded(at, head.row.as_ref(), escrow) => Judgement::Wait,
             judgement => judgement,
         };
         match (judgement, writer.transaction()) {
@@ -303,7 +320,7 @@ impl Rows {
         let (mut again, mut scans) = (Vec::new(), Vec::new());
         let row = self.cache.get(key).expect("a busy row stays cached");
         let (Some(head), Some(timeline)) = (&mut row.head, &mut row.timeline) else { return };
-        while let Some((at, slot)) = timeline.pop() {
+        while let Some((at, slot)) = timeline.pop(!out.draft.is_full()) {
             let Waiter { since, work } = match slot {
                 Slot::Waiting(waiter) => waiter,
                 Slot::Pending(_) => unreachable!("an undecided intent is never popped"),
@@ -337,6 +354,9 @@ impl Rows {
                 },
             }
         }
+        if out.draft.is_full() && !timeline.is_empty() {
+            self.put_off.insert(key.clone());
+        }
         if let Some(mut done) = row.timeline.take_if(|timeline| timeline.is_empty())
             && self.spare.len() < SPARE_TIMELINES
         {
@@ -355,6 +375,15 @@ impl Rows {
             } else {
                 // Its attempt may be long over. A queue of such would each hold the row in turn.
                 writer.give_up(Rejection::Unavailable, out);
+            }
+        }
+    }
+
+    /// Settles what an earlier draft had no room for.
+    pub fn resume(&mut self, turn: &mut Turn, out: &mut Outbox) {
+        for key in mem::take(&mut self.put_off) {
+            if self.cache.get(&key).is_some() {
+                self.advance(turn, &key, out);
             }
         }
     }

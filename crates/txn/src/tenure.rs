@@ -164,6 +164,7 @@ impl Tenure {
 
     /// Call every few milliseconds.
     pub fn tick(&mut self, turn: &mut Turn) {
+        self.rows.resume(turn, &mut self.out);
         self.rows.break_deadlocks(turn.uptime, &mut self.out);
         self.count_local_votes(turn);
     }

@@ -88,10 +88,13 @@ impl<W> Timeline<W> {
         self.claimant.is_some_and(|place| self.slots.contains_key(&place))
     }
 
-    /// Takes the first slot, unless it is undecided.
-    pub fn pop(&mut self) -> Option<(Timestamp, Slot<W>)> {
-        let first =
-            self.slots.first_entry().filter(|first| !matches!(first.get(), Slot::Pending(_)))?;
+    /// Takes the first slot, unless it is undecided, or is an intent and there is no `room` for it.
+    pub fn pop(&mut self, room: bool) -> Option<(Timestamp, Slot<W>)> {
+        let first = self.slots.first_entry().filter(|first| match first.get() {
+            Slot::Pending(_) => false,
+            Slot::Committed(_) => room,
+            Slot::Waiting(_) => true,
+        })?;
         Some((first.key().0, first.remove()))
     }
 

@@ -1,0 +1,79 @@
+//! Each version of a row lists its reservations, so small intents can settle into a lot of bytes.
+//! An entry that is too large to send could never be replicated, by this leaseholder or the next.
+
+use tally_storage::Answer;
+use tally_txn::{Caller, Effect, Locks, Origin, Stamper, Tenure, Turn};
+use tally_types::*;
+
+const NOW: Timestamp = Timestamp(1 << 60);
+const CREDITS: u64 = 4000;
+/// Half of what a message can take, since the range's locks may have to go with it.
+const MOST_BYTES: usize = 32 << 20;
+
+fn full_row() -> Answer {
+    let mut row = Row::new(Value::default(), 1 << 20, 0);
+    for number in 0..MAX_RESERVATIONS as u64 {
+        let since = Timestamp(NOW.0 - 1 - number);
+        row.reserved.add(Reservation { since, until: Timestamp::MAX, amount: 100 });
+    }
+    Answer::Head(Head { written: NOW.previous(), row: Some(row) })
+}
+
+/// Credits `rows` full rows in turn, and commits all that they have prepared at once, over and over.
+/// Returns the largest entry, and the most that were prepared together.
+fn credit(rows: u64) -> (usize, usize) {
+    let stamper = &mut Stamper::new(NodeId(1), NOW);
+    let clock = Interval { earliest: NOW, latest: NOW };
+    let turn = &mut Turn { uptime: Uptime::ZERO, clock, lease_end: Timestamp::MAX, stamper };
+    let zero = Timestamp::ZERO;
+    let mut tenure = Tenure::new(turn, Span::of_prefix(1), zero, &Locks::default(), zero, 1);
+    let key = |number: u64| Key::concat(&[&[1], &(number % rows).to_be_bytes()]);
+    let caller = |id| Caller { origin: Origin::Client(1), id };
+
+    for number in 0..CREDITS {
+        let (id, attempt) = (key(number), Attempt(Timestamp(number)));
+        let op = Box::new(Op { key: id.clone(), expect: Expect::Anything, action: Action::Add(1) });
+        tenure.serve(turn, caller(number), Request::Prepare { id, attempt, op });
+    }
+    (0..rows).for_each(|row| tenure.loaded(turn, &key(row), full_row()));
+
+    let (mut index, mut largest, mut most, mut committed) = (1, 0, 0, 0);
+    while let Some(redo) = tenure.take_redo(index) {
+        let votes = tenure.take_effects().filter_map(|(_, effect)| match effect {
+            Effect::Reply(caller, Ok(Response::Vote(Vote::Prepared(at))), _) => {
+                Some((caller.id, at))
+            }
+            _ => None,
+        });
+        let votes: Vec<_> = votes.collect();
+        (index, largest, most) = (index + 1, largest.max(redo.body.len()), most.max(votes.len()));
+        committed += votes.len() as u64;
+        tenure.tick(turn);
+        for (number, at) in votes {
+            let (attempt, verdict) = (Attempt(Timestamp(number)), Verdict::Commit(at));
+            tenure.serve(turn, caller(0), Request::Resolve { key: key(number), attempt, verdict });
+        }
+    }
+
+    assert_eq!(committed, CREDITS);
+    tenure.serve(turn, caller(0), Request::Read { key: key(rows - 1), when: When::Now });
+    let total = tenure.take_effects().find_map(|(_, effect)| match effect {
+        Effect::Reply(_, Ok(Response::Row { head, .. }), _) => Some(head.row?.total),
+        _ => None,
+    });
+    assert_eq!(total, Some((1 << 20) + (CREDITS / rows) as i64));
+    (largest, most)
+}
+
+#[test]
+fn intents_do_not_pile_up_on_a_row_with_many_reservations() {
+    let (largest, together) = credit(1);
+    assert!(largest < MOST_BYTES / 4, "an entry of {largest} bytes, after {together} prepares");
+}
+
+#[test]
+fn what_does_not_fit_in_one_entry_settles_in_the_next() {
+    let (largest, together) = credit(100);
+    assert_eq!(together as u64, CREDITS);
+    assert!(largest < MOST_BYTES, "an entry of {largest} bytes");
+}
