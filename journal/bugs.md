@@ -163,3 +163,7 @@ None gave a wrong answer. The tests are in `crates/sim/tests/regressions.rs`.
   force, and settling was not held to the limit on an entry. With 1,024 holds, 4,000 credits settled into one entry of
   82 MB, which no leaseholder could have sent. Such a row now takes fewer intents at once, and what does not fit
   in an entry settles in the next (`crates/txn/tests/entries.rs`).
+- **Reads could make a message that was too large to send,** which breaks its connection. A thousand relayed reads
+  of a large value were answered in one frame, and so were any number of large entries for a follower. A
+  session's batches did not count rows' holds, nor pages of versions and records. Each of these is now bounded
+  (`relayed_reads_of_large_values_do_not_swell_a_frame`, and tests in `frame.rs` and `sessions.rs`).

@@ -6,9 +6,14 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tally_range::{Beat, RaftMessage, Renewal, Support, Times};
 use tally_storage::LogPoint;
-use tally_types::{Call, Descriptor, Interval, Map, NodeId, Reply};
+use tally_types::{Call, Descriptor, Interval, Map, NodeId, Rejection, Reply};
 
 use crate::listing::Listing;
+
+/// A frame that is too large to send breaks its connection. Entries beyond this go in another.
+const ENTRY_BYTES: usize = 8 << 20;
+/// Relayed reads beyond this are refused, since beats would wait behind them.
+const READ_BYTES: usize = 2 << 20;
 
 /// Everything that one node has to say to another at one moment.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -25,9 +30,27 @@ pub struct Frame {
     pub(crate) transfers: Vec<(u64, Transfer)>,
     pub(crate) calls: Vec<Call>,
     pub(crate) replies: Vec<Reply>,
+    #[serde(skip)]
+    bytes_read: usize,
 }
 
 impl Frame {
+    fn new(from: NodeId, life: u64, for_life: Option<u64>) -> Self {
+        let (raft, pulses, echoes, transfers, calls, replies, bytes_read) = Default::default();
+        Self { from, life, for_life, raft, pulses, echoes, transfers, calls, replies, bytes_read }
+    }
+
+    /// Takes out the first of its Raft messages, if all of them are too much for one frame.
+    fn shed(&mut self) -> Option<Self> {
+        let mut bytes = 0;
+        let too_much = self.raft.iter().position(|message| {
+            bytes += message.bytes();
+            bytes > ENTRY_BYTES
+        });
+        let raft = self.raft.drain(..too_much?.max(1)).collect();
+        Some(Self { raft, ..Self::new(self.from, self.life, self.for_life) })
+    }
+
     /// Its Raft messages, calls and replies, for the simulator to count.
     pub fn contents(&self) -> (&[RaftMessage], &[Call], &[Reply]) {
         (&self.raft, &self.calls, &self.replies)
@@ -97,17 +120,17 @@ impl Post {
     }
 
     pub fn to(&mut self, peer: NodeId) -> &mut Frame {
-        self.frames.entry(peer).or_insert_with(|| Frame {
-            from: self.from,
-            life: self.life,
-            for_life: self.lives.get(&peer).copied(),
-            raft: Vec::new(),
-            pulses: Vec::new(),
-            echoes: Vec::new(),
-            transfers: Vec::new(),
-            calls: Vec::new(),
-            replies: Vec::new(),
-        })
+        let frame = || Frame::new(self.from, self.life, self.lives.get(&peer).copied());
+        self.frames.entry(peer).or_insert_with(frame)
+    }
+
+    pub fn reply(&mut self, peer: NodeId, mut reply: Reply) {
+        let frame = self.to(peer);
+        match reply.bytes_read() {
+            1.. if frame.bytes_read >= READ_BYTES => reply.result = Err(Rejection::Overloaded),
+            bytes => frame.bytes_read += bytes,
+        }
+        frame.replies.push(reply);
     }
 
     /// Notes who sent `frame`, and returns whether that is another run than the one last heard.
@@ -136,13 +159,36 @@ impl Post {
     }
 
     pub fn take(&mut self) -> Vec<(NodeId, Frame)> {
-        std::mem::take(&mut self.frames).into_iter().collect()
+        let mut frames = Vec::with_capacity(self.frames.len());
+        for (peer, mut frame) in std::mem::take(&mut self.frames) {
+            frames.extend(std::iter::from_fn(|| Some((peer, frame.shed()?))));
+            frames.push((peer, frame));
+        }
+        frames
     }
 }
 
 #[cfg(test)]
 mod tests {
+    use tally_types::wire;
+
     use super::*;
+
+    #[test]
+    fn large_entries_travel_in_frames_of_their_own_and_in_order() {
+        // An append with one entry, as it is on the wire.
+        let append = |bytes: usize| {
+            let entry = (1u64, Bytes::from(vec![0; bytes]), None::<Bytes>);
+            wire::decode::<RaftMessage>(&wire::encode(&([0u8; 8], vec![entry], 0u8))).unwrap()
+        };
+        let (sizes, mut post) =
+            ([1, 2, 2 * ENTRY_BYTES, ENTRY_BYTES, 3, 4], Post::new(NodeId(1), 1));
+        post.to(NodeId(2)).raft.extend(sizes.map(append));
+        let sizes_in =
+            |(_, frame): &(_, Frame)| frame.raft.iter().map(RaftMessage::bytes).collect();
+        let frames: Vec<Vec<_>> = post.take().iter().map(sizes_in).collect();
+        assert_eq!(frames, [&sizes[..2], &sizes[2..3], &sizes[3..4], &sizes[4..]]);
+    }
 
     #[test]
     fn no_beat_outlives_the_run_it_was_for() {

@@ -15,7 +15,7 @@ use std::{
 use futures::Stream;
 use parking_lot::Mutex;
 use tally_node::ClientId;
-use tally_types::{Call, Head, Map, Rejection, Reply, Response, Scanned};
+use tally_types::{Call, Map, Rejection, Reply, Response};
 use tokio::sync::{Notify, mpsc};
 
 use crate::{driver::Inbox, peer::Sent};
@@ -92,20 +92,11 @@ impl Sessions {
 fn weight(reply: &Reply) -> usize {
     1 + match &reply.result {
         Ok(Response::Record(Some(record))) => record.memo.len() / 100,
-        Ok(Response::History { versions, .. }) => versions.len(),
-        Ok(Response::Scanned { result: Scanned::Rows(rows), .. }) => {
-            rows.iter().map(|(key, head)| 1 + (key.len() + value_bytes(head)) / 100).sum()
-        }
-        Ok(Response::Row { head, .. }) => value_bytes(head) / 100,
         Ok(Response::Routes(routes)) | Err(Rejection::Redirect(routes)) => routes.len(),
         Ok(Response::Ranges(ranges)) => ranges.len(),
         Ok(Response::Nodes(nodes)) => nodes.len(),
-        _ => 0,
+        _ => reply.bytes_read() / 100,
     }
-}
-
-fn value_bytes(head: &Head) -> usize {
-    head.row.as_ref().map_or(0, |row| row.value.len())
 }
 
 impl Outbox {
@@ -191,6 +182,7 @@ impl Drop for Replies {
 #[cfg(test)]
 mod tests {
     use futures::{FutureExt, StreamExt};
+    use tally_types::{Head, MAX_RESERVATIONS, Reservation, Row, Timestamp, Value, wire};
 
     use super::*;
 
@@ -210,6 +202,20 @@ mod tests {
         let first = replies.next().now_or_never().flatten().unwrap();
         assert!(first.message.len() <= BATCH);
         assert_eq!(submit.now_or_never(), Some(true));
+    }
+
+    #[test]
+    fn batches_stay_small_though_each_row_lists_many_reservations() {
+        let sessions = Sessions::new(Arc::new(Inbox::new()));
+        let (calls, mut replies) = sessions.open();
+        let (mut row, at) = (Row::new(Value::default(), 0, 0), Timestamp::MAX);
+        let reservation = Reservation { since: at, until: at, amount: 1 };
+        (0..MAX_RESERVATIONS).for_each(|_| row.reserved.add(reservation));
+        let result = Ok(Response::Row { at, head: Head { written: at, row: Some(row) } });
+        sessions.deliver(vec![(calls.id, vec![Reply { id: 0, result }; 2000])]);
+
+        let first = replies.next().now_or_never().flatten().unwrap();
+        assert!(wire::encode(&first.message).len() < 1 << 20);
     }
 
     #[test]

@@ -1,7 +1,9 @@
 //! What keeps a large cluster's packets few and small: relays, and idle ranges that say nothing.
 
+use futures::future::try_join_all;
+use tally_kv::MAX_VALUE_BYTES;
 use tally_sim::{Layout, Scene, Weather, ms};
-use tally_types::NodeId;
+use tally_types::{NodeId, When};
 
 const ALICE: u64 = 10;
 const BOB: u64 = 20;
@@ -82,4 +84,21 @@ fn idle_ranges_add_nothing_to_the_traffic() {
     };
     let (few, many) = (bytes_with(5), bytes_with(100));
     assert!(many < few * 2, "the largest message grew from {few} to {many} bytes");
+}
+
+#[test]
+fn relayed_reads_of_large_values_do_not_swell_a_frame() {
+    let mut scene = relayed();
+    let value = vec![7; MAX_VALUE_BYTES];
+    scene.ask(async |teller| {
+        let txn = teller.client.begin();
+        txn.put("large", value)?;
+        teller.client.commit(&txn.seal(b"id")?.unwrap()).await
+    });
+    let found = scene.ask(async |teller| {
+        try_join_all((0..1100).map(|_| teller.client.get(b"large", When::Now))).await
+    });
+    assert!(found.iter().all(|it| it.value.as_ref().unwrap().len() == MAX_VALUE_BYTES));
+    // All of them would be more than a frame can take, so most must have been asked for directly.
+    assert!(scene.status(NodeId(4)).unwrap().counters.overloads > 1000);
 }

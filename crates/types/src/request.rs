@@ -8,8 +8,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     Attempt, Briefing, DirectoryRequest, Head, Interval, Key, NodeId, NodeStatus, Op, Position,
-    RangeStatus, Record, Refusal, Reshape, Route, Span, Timestamp, Transaction, Value, Verdict,
-    Version, Vote, is_collected,
+    RangeStatus, Record, Refusal, Reshape, Route, Row, Span, Timestamp, Transaction, Value,
+    Verdict, Version, Vote, is_collected,
 };
 
 /// A request, numbered by its sender.
@@ -37,6 +37,30 @@ pub struct Reply {
     pub id: u64,
     /// The answer.
     pub result: Result<Response, Rejection>,
+}
+
+impl Reply {
+    /// About how many bytes of rows it has read. The rest of a reply is small.
+    pub fn bytes_read(&self) -> usize {
+        const ITEM: usize = 100;
+        let row = |head: &Head| head.row.as_ref().map_or(0, Row::bytes);
+        let item = |key: &Key, bytes| ITEM + key.len() + bytes;
+        match &self.result {
+            Ok(Response::Row { head, .. }) => row(head),
+            Ok(Response::History { versions, .. }) => {
+                versions.iter().map(|version| ITEM + row(&version.head)).sum()
+            }
+            Ok(Response::Scanned { result, .. }) => match result {
+                Scanned::Rows(all) => all.iter().map(|(key, it)| item(key, row(it))).sum(),
+                Scanned::Versions(all) => {
+                    all.iter().map(|(key, it)| item(key, row(&it.head))).sum()
+                }
+                Scanned::Records(all) => all.iter().map(|(key, it)| item(key, it.memo.len())).sum(),
+                Scanned::Sums(_) | Scanned::Checksum(_) | Scanned::LastChange(_) => 0,
+            },
+            _ => 0,
+        }
+    }
 }
 
 /// Which moment a read is of.

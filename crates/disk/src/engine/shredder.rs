@@ -68,8 +68,12 @@ impl Held {
     }
 
     fn take_unlinked(&mut self) -> Vec<File> {
-        let is_unlinked = |file: &File| file.metadata().is_ok_and(|file| file.nlink() == 0);
-        self.files.extract_if(.., |_, file| is_unlinked(file)).map(|(_, file)| file).collect()
+        // Some file systems give no count of links, and say zero.
+        let is_unlinked = |path: &PathBuf, file: &mut File| {
+            file.metadata().is_ok_and(|file| file.nlink() == 0)
+                && matches!(path.try_exists(), Ok(false))
+        };
+        self.files.extract_if(.., is_unlinked).map(|(_, file)| file).collect()
     }
 }
 

@@ -270,7 +270,7 @@ impl Node {
             Origin::Node(node) if node == self.host.id => {
                 self.router.receive(self.host.uptime, node, reply)
             }
-            Origin::Node(node) => self.post.to(node).replies.push(reply),
+            Origin::Node(node) => self.post.reply(node, reply),
         }
     }
 
