@@ -99,6 +99,6 @@ fn relayed_reads_of_large_values_do_not_swell_a_frame() {
         try_join_all((0..1100).map(|_| teller.client.get(b"large", When::Now))).await
     });
     assert!(found.iter().all(|it| it.value.as_ref().unwrap().len() == MAX_VALUE_BYTES));
-    // All of them would be more than a frame can take, so most must have been asked for directly.
-    assert!(scene.status(NodeId(4)).unwrap().counters.overloads > 1000);
+    // All of them would be more than a frame can take, so most had to be asked for again, directly.
+    assert!(scene.status(NodeId(4)).unwrap().counters.reads > 2100);
 }
