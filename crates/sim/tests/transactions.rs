@@ -173,6 +173,23 @@ fn a_transfer_is_not_declined_on_the_strength_of_a_stale_read() {
     assert_eq!(scene.balance(BOB), Scene::FUNDS + 5);
 }
 
+#[test]
+fn what_a_declined_transfer_read_stays_unchanged_up_to_its_timestamp() {
+    let mut scene = scene();
+    let too_dear = draft(&mut scene, async |txn| {
+        txn.get("price").await?;
+        txn.transfer(payment("order", Scene::FUNDS + 1))
+    });
+    // Alice's node stamps the decline far ahead of what the price's node will stamp next.
+    scene.machine(NodeId(2)).clock.epsilon = Some(ms(200));
+    let client = scene.teller.client.clone();
+    let sent = scene.teller.terminal().spawn(async move { client.commit(&too_dear).await });
+    scene.run_for(ms(50));
+    let changed = write(&mut scene, "price", Some("5"));
+    let Ok(Ending::Declined(decline)) = scene.finish(sent) else { panic!() };
+    assert!(decline.timestamp < changed);
+}
+
 /// All its rows hold intents before the scan is checked, so a successor must not go by those.
 #[test]
 fn a_stale_scan_is_not_committed_by_the_successor_of_its_coordinator() {

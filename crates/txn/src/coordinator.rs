@@ -297,11 +297,10 @@ impl Coordinator {
 }
 
 fn verdict(attempt: Attempt, record: Option<&Record>) -> Verdict {
-    match record {
-        Some(record) if record.attempt == attempt && record.outcome == Outcome::Committed => {
-            Verdict::Commit(record.timestamp)
-        }
-        _ => Verdict::Abort,
+    match record.filter(|record| record.attempt == attempt) {
+        Some(Record { outcome: Outcome::Committed, timestamp, .. }) => Verdict::Commit(*timestamp),
+        Some(refusal) => Verdict::Refuse(refusal.timestamp),
+        None => Verdict::Abort,
     }
 }
 

@@ -287,8 +287,13 @@ impl Rows {
                 held.fate = Fate::Committed;
             }
             _ => {
-                if verdict != Verdict::Abort {
-                    reached("late copy of a prepare dropped");
+                match verdict {
+                    Verdict::Commit(_) => reached("late copy of a prepare dropped"),
+                    Verdict::Refuse(at) => {
+                        row.floor = row.floor.max(at);
+                        out.draft.witness(at);
+                    }
+                    Verdict::Abort => {}
                 }
                 row.timeline().abort(*prepared, action);
                 self.held.remove(&name);

@@ -221,4 +221,6 @@ pub enum Verdict {
     Commit(Timestamp),
     /// It never will.
     Abort,
+    /// It was refused at this timestamp, up to which what it checked must stay as it was.
+    Refuse(Timestamp),
 }
