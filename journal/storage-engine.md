@@ -7,6 +7,8 @@ Every replica stores one record, two versions and two heads for each transfer. W
 that writes has 6.7 µs per transfer before it falls behind. We wanted at most 12 µs and 250 bytes
 per transfer per replica, in bounded memory.
 
+Compaction was tuned again later, for the tail: see [stalls.md](stalls.md). The figures here are from before that.
+
 ## How it was measured
 
     cargo run --release -p tally-disk --example transfers -- --seconds 60

@@ -57,19 +57,10 @@ no reads, the same build's p99 climbed steadily to the 5 s deadline, again and a
 A follower that is far behind gets two appends at a time, so that catching up does not flood the leader. I
 measured "behind" from the end of the log. After one long stall every follower was, so the quorum itself was
 throttled, and the log grew faster than it could commit. My first guess, a slow participant, was at most part
-of it. The load on the machine differed between these runs, and none has been repeated on a quiet one.
+of it. The load on the machine differed between these runs.
+
+That was a real bug, but it was not the cause: ten minutes on a quiet machine stalled just as before.
+[stalls.md](stalls.md) has what was.
 
 Batches every 50 ms had been meant to shorten the wait of a new tenure. They took the engine's writer from
-about 65% to 80% of a core at 110,000 a second, so they went back.
-
-## Not yet tried
-
-In the order that I would try them:
-
-1. **Waking other threads** was 43% of the node's thread at 75,000 a second, and 14% at 150,000. One
-   wake-up a turn, with another thread to fan it out, should remove most of that.
-2. **Compaction starts on all five replicas together,** and on a shared disk log syncs then take tens of
-   milliseconds. A rate limit, or different triggers on each node.
-3. **A tenure drops its row cache** at a split, though the same node usually carries on.
-4. **Heads are written with every batch.** Writing them only at a flush would spare the engine's writer, the next
-   limit, about a third of its insertions.
+about 65% to 80% of a core at 110,000 a second, so they went back. [one-thread.md](one-thread.md) has what did work.
