@@ -10,6 +10,7 @@ import (
 	"syscall"
 	"time"
 
+	"tallydb/conformance/api"
 	"tallydb/conformance/check"
 	"tallydb/conformance/lab"
 	"tallydb/conformance/scenario"
@@ -33,8 +34,19 @@ func main() {
 		s := s
 		runs[s.Name] = func(cluster *lab.Lab) check.Violations { return s.Run(cluster, *seed, *duration) }
 	}
+	for _, s := range scenario.WithFeatures {
+		s := s
+		names = append(names, s.Name)
+		runs[s.Name] = func(cluster *lab.Lab) check.Violations { return s.Run(cluster, *seed, *duration) }
+	}
+	flag.StringVar(&api.ProtoDir, "proto", "../proto", "where the .proto files are")
 	chosen := flag.String("scenario", strings.Join(names, ","), "which to run")
+	list := flag.Bool("list", false, "name the scenarios, and run none")
 	flag.Parse()
+	if *list {
+		fmt.Println(strings.Join(names, "\n"))
+		return
+	}
 
 	names = strings.Split(*chosen, ",")
 	for _, name := range names {

@@ -1,4 +1,4 @@
-// Package api speaks HTTP to a node, and names the JSON that goes back and forth.
+// Package api speaks HTTP, gRPC and SQL to a node, and names the JSON that goes back and forth.
 //
 // Every 64-bit field is tagged as a string, so an answer that writes a number fails to decode.
 package api
@@ -22,9 +22,6 @@ const (
 	LongDeadline = 150 * time.Second // for audits and administration
 )
 
-// The transport never sends a POST twice, so one call is one attempt.
-var client = &http.Client{Transport: &http.Transport{MaxIdleConnsPerHost: 256}}
-
 // A Node is the HOST:PORT of a node's HTTP listener.
 type Node string
 
@@ -39,30 +36,44 @@ type Reply struct {
 func (n Node) Get(path string) Reply { return n.Send(http.MethodGet, path, nil) }
 
 // Post sends a string as it is, and any other body as JSON.
-func (n Node) Post(path string, body any) Reply {
+func (n Node) Post(path string, body any) Reply { return n.Send(http.MethodPost, path, encode(body)) }
+
+// PostAs shows another token than the admin's.
+func (n Node) PostAs(token, path string, body any) Reply {
+	return n.sendAs(token, http.MethodPost, path, encode(body))
+}
+
+func encode(body any) []byte {
 	if text, ok := body.(string); ok {
-		return n.Send(http.MethodPost, path, []byte(text))
+		return []byte(text)
 	}
 	encoded, err := json.Marshal(body)
 	if err != nil {
 		panic(err)
 	}
-	return n.Send(http.MethodPost, path, encoded)
+	return encoded
 }
 
 func (n Node) Send(method, path string, body []byte) Reply {
-	deadline := Deadline
+	return n.sendAs(n.Admin(), method, path, body)
+}
+
+func (n Node) sendAs(token, method, path string, body []byte) Reply {
+	access, deadline := accessTo(string(n)), Deadline
 	if path == "/v1/audits" || strings.HasPrefix(path, "/v1/admin/") {
 		deadline = LongDeadline
 	}
 	ctx, cancel := context.WithTimeout(context.Background(), deadline)
 	defer cancel()
-	request, err := http.NewRequestWithContext(ctx, method, "http://"+string(n)+path, bytes.NewReader(body))
+	request, err := http.NewRequestWithContext(ctx, method, access.scheme()+string(n)+path, bytes.NewReader(body))
 	if err != nil {
 		return Reply{Err: err}
 	}
 	request.Header.Set("Content-Type", "application/json")
-	response, err := client.Do(request)
+	if token != "" {
+		request.Header.Set("Authorization", "Bearer "+token)
+	}
+	response, err := access.http.Do(request)
 	if err != nil {
 		return Reply{Err: err}
 	}

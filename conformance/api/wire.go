@@ -99,10 +99,12 @@ type Problem struct {
 	Status int    `json:"status"`
 	Code   string `json:"code"`
 	Field  string `json:"field"`
+	Detail string `json:"detail"`
 }
 
 var statusOf = map[string]int{
-	"invalid": 400, "not_found": 404, "method_not_allowed": 405, "id_conflict": 409, "too_large": 413,
+	"invalid": 400, "unauthenticated": 401, "forbidden": 403,
+	"not_found": 404, "method_not_allowed": 405, "id_conflict": 409, "too_large": 413,
 	"overloaded": 429, "unavailable": 503, "clock_uncertain": 503, "outcome_unknown": 504,
 }
 

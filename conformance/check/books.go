@@ -17,12 +17,13 @@ type account struct {
 }
 
 type books struct {
-	accounts map[uint64]*account
-	found    *Violations
+	accounts  map[uint64]*account
+	strangers int
+	found     *Violations
 }
 
 func newBooks(ops []history.Op, fates fates, found *Violations) books {
-	b := books{map[uint64]*account{}, found}
+	b := books{accounts: map[uint64]*account{}, found: found}
 	b.open(ops)
 	var commits []*fate
 	for _, f := range fates {
@@ -42,8 +43,11 @@ func newBooks(ops []history.Op, fates fates, found *Violations) books {
 	return b
 }
 
-func (b books) open(ops []history.Op) {
+func (b *books) open(ops []history.Op) {
 	for _, op := range ops {
+		if op.Kind == history.Strangers {
+			b.strangers = op.Audit.Accounts
+		}
 		if op.Kind == history.Open && op.MayHaveActed() {
 			b.accounts[op.Account.ID] = &account{Account: *op.Account, present: math.MaxInt64}
 		}

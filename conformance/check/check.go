@@ -30,6 +30,14 @@ const (
 	Interface    Promise = "interface"
 	Linearizable Promise = "linearizable"
 	Recovers     Promise = "recovers"
+	Holds        Promise = "holds"
+	Accounts     Promise = "accounts"
+	Serializable Promise = "serializable"
+	Retention    Promise = "retention"
+	Tokens       Promise = "tokens"
+	Backups      Promise = "backups"
+	Bench        Promise = "bench"
+	Exercised    Promise = "exercised"
 )
 
 type Violation struct {

@@ -61,7 +61,7 @@ func (b books) checkPage(op history.Op) {
 
 func (b books) checkAudit(op history.Op) {
 	audit := op.Audit
-	least, most := 0, 0
+	least, most := b.strangers, b.strangers
 	for _, a := range b.accounts {
 		if a.present <= audit.Timestamp {
 			least++

@@ -3,6 +3,7 @@ package history
 
 import (
 	"encoding/json"
+	"fmt"
 	"os"
 	"sync"
 	"time"
@@ -22,6 +23,8 @@ const (
 	Clock     Kind = "clock"
 	// Outage is no request, but a span in which the cluster must not decide any transfer.
 	Outage Kind = "outage"
+	// Strangers is no request either. Its Audit counts the accounts that were there before the load.
+	Strangers Kind = "strangers"
 )
 
 type Result string
@@ -102,7 +105,7 @@ func (r *Recorder) Ops() []Op {
 }
 
 // Save writes one line of JSON for each operation.
-func Save(path string, ops []Op) error {
+func Save[T fmt.Stringer](path string, ops []T) error {
 	var lines []byte
 	for _, op := range ops {
 		lines = append(append(lines, op.String()...), '\n')

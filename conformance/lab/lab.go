@@ -31,8 +31,15 @@ type Node struct {
 type Lab struct {
 	Binary, Dir string
 
-	mu    sync.Mutex
-	nodes []Node
+	mu   sync.Mutex
+	file file
+}
+
+// A file is lab.json.
+type file struct {
+	Nodes  []Node
+	CA     string
+	Tokens map[string]string // by role
 }
 
 type Failure struct{ error }
@@ -81,17 +88,54 @@ func (l *Lab) Try(verb string, args ...any) error {
 	if output, err := exec.CommandContext(ctx, l.Binary, words...).CombinedOutput(); err != nil {
 		return fmt.Errorf("%s: %w: %s", strings.Join(words, " "), err, output)
 	}
-	var file struct{ Nodes []Node }
+	var file file
 	text, err := os.ReadFile(filepath.Join(l.Dir, "lab.json"))
 	if err == nil {
 		err = json.Unmarshal(text, &file)
 	}
+	if err == nil && verb == "up" {
+		err = file.introduce()
+	}
 	if err == nil {
 		l.mu.Lock()
-		l.nodes = file.Nodes
+		l.file = file
 		l.mu.Unlock()
 	}
 	return err
+}
+
+func (f file) introduce() error {
+	var addresses []string
+	for _, node := range f.Nodes {
+		addresses = append(addresses, string(node.HTTP), node.GRPC, node.PG)
+	}
+	return api.Introduce(addresses, f.CA, f.Tokens["admin"])
+}
+
+// Token is the lab's own for a role, or "" if it is not secure.
+func (l *Lab) Token(role string) string {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.file.Tokens[role]
+}
+
+// Tool runs `tallydb VERB --dir D --json ARGS`, and decodes its last line even if it fails.
+func (l *Lab) Tool(patience time.Duration, answer any, verb string, args ...any) error {
+	words := []string{verb, "--dir", l.Dir, "--json"}
+	for _, arg := range args {
+		words = append(words, fmt.Sprint(arg))
+	}
+	ctx, cancel := context.WithTimeout(context.Background(), patience)
+	defer cancel()
+	var complaints strings.Builder
+	command := exec.CommandContext(ctx, l.Binary, words...)
+	command.Stderr = &complaints
+	output, err := command.Output()
+	lines := strings.Split(strings.TrimSpace(string(output)), "\n")
+	if unread := json.Unmarshal([]byte(lines[len(lines)-1]), answer); err != nil || unread != nil {
+		return fmt.Errorf("%s: %v: %s%s", strings.Join(words, " "), err, &complaints, output)
+	}
+	return nil
 }
 
 func (l *Lab) Run(verb string, args ...any) { Must(l.Try(verb, args...)) }
@@ -101,7 +145,7 @@ func (l *Lab) Up(nodes int) { l.Run("up", "--nodes", nodes, "--memory-mib", 1024
 func (l *Lab) Nodes() []Node {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	return l.nodes
+	return l.file.Nodes
 }
 
 func (l *Lab) Node(id int) Node { return l.Nodes()[id-1] }

@@ -120,15 +120,15 @@ func (a *actor) trade(size int) {
 		from, to, amount := a.market[pair[0]], a.market[pair[1]], 1+a.Int63n(100)
 		switch roll := a.Intn(100); {
 		case roll < 30:
-			to = Merchant
+			to = a.Base + Merchant
 		case roll < 50:
-			from = mint
+			from = a.Base + mint
 		case roll < 55:
-			from, amount = Merchant, 12*amount
+			from, amount = a.Base+Merchant, 12*amount
 		case roll < 58:
-			to = newcomers + a.opened.Load() + uint64(a.Intn(2))
+			to = a.Base + newcomers + a.opened.Load() + uint64(a.Intn(2))
 		case roll < 59:
-			to = euros
+			to = a.Base + euros
 		}
 		transfers[i] = api.Transfer{ID: a.newID(), Legs: []api.Leg{{Account: from, Amount: -amount}, {Account: to, Amount: amount}}}
 	}
@@ -136,13 +136,13 @@ func (a *actor) trade(size int) {
 }
 
 func (a *actor) watchMarket() {
-	accounts := []uint64{Merchant, mint, newcomers + a.opened.Load()}
+	accounts := []uint64{a.Base + Merchant, a.Base + mint, a.Base + newcomers + a.opened.Load()}
 	a.read(append(accounts, a.market[a.Intn(marketSize):]...))
 }
 
 // welcome opens an account, and reads it from just before, to pin down what audits must count.
 func (a *actor) welcome() {
-	id := newcomers + a.opened.Add(1)
+	id := a.Base + newcomers + a.opened.Add(1)
 	if op := a.open(api.Account{ID: id}); op.Result == history.Answered {
 		a.balances([]uint64{id}, op.Receipt.Timestamp-1, 0)
 	}

@@ -2,6 +2,8 @@ package load
 
 import (
 	"errors"
+	"fmt"
+	"math"
 
 	"tallydb/conformance/api"
 	"tallydb/conformance/history"
@@ -29,7 +31,7 @@ func (l *Load) Finish() {
 		}
 	})
 	for i := uint64(0); i <= l.opened.Load()+1; i++ {
-		ids = append(ids, newcomers+i)
+		ids = append(ids, l.Base+newcomers+i)
 	}
 	for _, node := range l.lab.Nodes() {
 		c := client{l, node.ID}
@@ -88,4 +90,18 @@ func each[T any](l *Load, items []T, do func(client, T)) {
 		}
 	}
 	lab.Must(failure)
+}
+
+// ReadRestored reads a restored cluster's books at its backup's timestamp, and its statements.
+func (l *Load) ReadRestored(cluster *lab.Lab, at int64) {
+	restored := &Load{History: l.History, lab: cluster}
+	each(restored, l.accounts(), func(c client, account api.Account) {
+		c.insist(func() history.Op { return c.balances([]uint64{account.ID}, at, 0) })
+		page := history.Op{Before: at + 1, Page: &api.Page{Next: fmt.Sprint(int64(math.MaxInt64))}}
+		for page.Page.Next != "" {
+			page = c.insist(func() history.Op { return c.page(account.ID, 1000, &page) })
+		}
+	})
+	c := client{restored, 1}
+	c.insist(func() history.Op { return c.audit(at) })
 }

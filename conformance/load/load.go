@@ -38,6 +38,9 @@ type Load struct {
 	History *history.Recorder
 	Groups  []check.Group
 
+	// Base is added to every account id, to keep clear of the accounts of `tallydb bench`.
+	Base uint64
+
 	lab     *lab.Lab
 	market  []uint64
 	seed    atomic.Int64
@@ -47,23 +50,23 @@ type Load struct {
 	running sync.WaitGroup
 }
 
-func New(cluster *lab.Lab, seed int64) *Load {
-	l := &Load{History: history.NewRecorder(), lab: cluster}
+func New(cluster *lab.Lab, seed int64, base uint64) *Load {
+	l := &Load{History: history.NewRecorder(), Base: base, lab: cluster}
 	l.seed.Store(seed << 20)
 	l.Groups = make([]check.Group, groupCount)
 	for g := range l.Groups {
 		for member := range l.Groups[g] {
-			l.Groups[g][member] = uint64((g+member)%Bands*BandWidth + 40*g)
+			l.Groups[g][member] = base + uint64((g+member)%Bands*BandWidth+40*g)
 		}
 	}
 	for i := 0; i < marketSize; i++ {
-		l.market = append(l.market, uint64(i%Bands*BandWidth+600+i))
+		l.market = append(l.market, base+uint64(i%Bands*BandWidth+600+i))
 	}
 	return l
 }
 
 func (l *Load) accounts() []api.Account {
-	all := []api.Account{{ID: mint, AllowNegative: true}, {ID: Merchant}, {ID: euros, Currency: "EUR"}}
+	all := []api.Account{{ID: l.Base + mint, AllowNegative: true}, {ID: l.Base + Merchant}, {ID: l.Base + euros, Currency: "EUR"}}
 	for _, group := range l.Groups {
 		for member, id := range group {
 			all = append(all, api.Account{ID: id, AllowNegative: member == 0})
@@ -77,10 +80,8 @@ func (l *Load) accounts() []api.Account {
 
 // Start opens the accounts, and sets the clients going.
 func (l *Load) Start() {
-	each(l, l.accounts(), func(c client, account api.Account) {
-		c.insist(func() history.Op { return c.open(account) })
-	})
-	for _, node := range l.lab.Nodes() {
+	l.Open(l.accounts())
+	for _, node := range l.Gateways() {
 		for _, group := range l.Groups {
 			group := group
 			l.repeat(node.ID, 30*time.Millisecond, func(a *actor) { a.inGroup(group) })
@@ -146,7 +147,7 @@ func (l *Load) Flood(node int) {
 
 // AwaitProgress commits, through a node, a transfer that touches every band.
 func (l *Load) AwaitProgress(node int) {
-	transfer := api.Transfer{ID: l.newID(), Legs: []api.Leg{{Account: mint, Amount: -int64(Bands)}}}
+	transfer := api.Transfer{ID: l.newID(), Legs: []api.Leg{{Account: l.Base + mint, Amount: -int64(Bands)}}}
 	for _, id := range l.market[:Bands] {
 		transfer.Legs = append(transfer.Legs, api.Leg{Account: id, Amount: 1})
 	}

@@ -38,11 +38,11 @@ func (r *run) admin(verb string, order func() body) {
 // spreadRanges gives each band of accounts a range, and a leader of its own.
 func (r *run) spreadRanges() {
 	for band := 1; band < load.Bands; band++ {
-		r.splitAt(uint64(band * load.BandWidth))
+		r.splitAt(r.load.Base + uint64(band*load.BandWidth))
 	}
 	for band := 0; band < load.Bands; band++ {
 		r.admin("lease", func() body {
-			held := r.rangeOf(uint64(band * load.BandWidth))
+			held := r.rangeOf(r.load.Base + uint64(band*load.BandWidth))
 			return body{"range": held.ID, "to": held.Replicas[band%len(held.Replicas)]}
 		})
 	}
@@ -134,10 +134,10 @@ func hotMerchant(r *run) {
 	over := time.After(surge)
 	r.load.Surge(surge)
 	r.sleep(5000, 8000)
-	r.admin("move", func() body { return r.moveOrder(load.Merchant) })
+	r.admin("move", func() body { return r.moveOrder(r.load.Base + load.Merchant) })
 	oldDisk(liveCopy)(r)
 	r.lab.AwaitReady()
-	r.pause(r.rangeOf(load.Merchant).Leader)
+	r.pause(r.rangeOf(r.load.Base + load.Merchant).Leader)
 	<-over
 }
 

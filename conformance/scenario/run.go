@@ -62,28 +62,35 @@ var Control = Scenario{"lying-clock", 5, []fault{lyingClock}}
 
 type run struct {
 	*rand.Rand
-	lab     *lab.Lab
-	load    *load.Load
-	found   check.Violations
-	journal []string
-	splits  []uint64
-	inPlace bool // how old disks are brought back
+	lab      *lab.Lab
+	load     *load.Load
+	found    check.Violations
+	journal  []string
+	splits   []uint64
+	inPlace  bool      // how old disks are brought back
+	features *features // nil if there is only the load
 }
 
 // Run goes through the scenario's faults in a random order, once and then until the time is up.
 func (s Scenario) Run(cluster *lab.Lab, seed int64, duration time.Duration) check.Violations {
-	r := &run{Rand: rand.New(rand.NewSource(seed)), lab: cluster, load: load.New(cluster, seed)}
-	faults := 0
-	err := lab.Catch(func() {
-		defer r.load.Stop()
+	r := &run{Rand: rand.New(rand.NewSource(seed)), lab: cluster, load: load.New(cluster, seed, 0)}
+	return s.play(r, duration, func() {
 		cluster.Up(s.nodes)
 		r.spreadRanges()
 		r.load.Start()
+	})
+}
+
+func (s Scenario) play(r *run, duration time.Duration, begin func()) check.Violations {
+	faults := 0
+	err := lab.Catch(func() {
+		defer r.load.Stop()
+		begin()
 		order := r.Perm(len(s.faults))
 		for end := time.Now().Add(duration); faults < len(order) || time.Now().Before(end); faults++ {
 			r.sleep(500, 1500)
 			s.faults[order[faults%len(order)]](r)
-			cluster.AwaitReady()
+			r.lab.AwaitReady()
 			r.load.AwaitProgress(r.anyNode())
 		}
 	})
@@ -102,6 +109,9 @@ func (r *run) judge(healthy bool) {
 			r.lab.Run("up")
 		}
 		r.load.Finish()
+		if r.features != nil {
+			r.features.finish(r)
+		}
 	})
 	ops := r.load.History.Ops()
 	printCounts(ops)
@@ -109,6 +119,9 @@ func (r *run) judge(healthy bool) {
 		found, count := check.Linearize(ops, r.load.Groups, lab.Patience)
 		fmt.Printf("  Porcupine was given %d operations in %d groups\n", count, len(r.load.Groups))
 		r.found = append(append(r.found, check.Replay(ops)...), found...)
+		if r.features != nil {
+			r.features.judge(r, ops)
+		}
 		err = lab.Catch(r.checkRanges)
 	} else {
 		r.found = append(r.found, check.Losses(ops)...)
@@ -120,6 +133,9 @@ func (r *run) judge(healthy bool) {
 		err := os.WriteFile(filepath.Join(r.lab.Dir, "faults.txt"), []byte(strings.Join(r.journal, "")), 0o644)
 		if err == nil {
 			err = history.Save(filepath.Join(r.lab.Dir, "history.jsonl"), ops)
+		}
+		if err == nil && r.features != nil {
+			err = r.features.save(r.lab.Dir)
 		}
 		if err != nil {
 			fmt.Println("  the evidence was not saved:", err)
@@ -174,12 +190,15 @@ func (r *run) outage(why string) {
 func (r *run) burst(nodes ...int) {
 	for _, node := range nodes {
 		r.load.Burst(node)
+		if r.features != nil {
+			r.features.burst(node)
+		}
 	}
 }
 
 func (r *run) anyNode() int { return 1 + r.Intn(len(r.lab.Nodes())) }
 
-func (r *run) anyAccount() uint64 { return uint64(r.Intn(load.Bands * load.BandWidth)) }
+func (r *run) anyAccount() uint64 { return r.load.Base + uint64(r.Intn(load.Bands*load.BandWidth)) }
 
 // shuffled lists the nodes at random, except that the first holds a lease.
 func (r *run) shuffled() []int {

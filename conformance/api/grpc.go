@@ -1,0 +1,114 @@
+package api
+
+import (
+	"context"
+	"fmt"
+	"net/http"
+	"sync"
+	"time"
+
+	"github.com/bufbuild/protocompile"
+	"github.com/bufbuild/protocompile/linker"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/backoff"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/credentials"
+	"google.golang.org/grpc/credentials/insecure"
+	"google.golang.org/grpc/metadata"
+	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/encoding/protojson"
+	"google.golang.org/protobuf/reflect/protoreflect"
+	"google.golang.org/protobuf/types/dynamicpb"
+)
+
+// ProtoDir holds the .proto files, which are read at the first call so that nothing is generated.
+var ProtoDir string
+
+var (
+	compileOnce sync.Once
+	protos      linker.Files
+)
+
+func describe(method string) protoreflect.MethodDescriptor {
+	compileOnce.Do(func() {
+		compiler := protocompile.Compiler{Resolver: &protocompile.SourceResolver{ImportPaths: []string{ProtoDir}}}
+		var err error
+		if protos, err = compiler.Compile(context.Background(), "tallydb/v1/ledger.proto", "tallydb/v1/keys.proto"); err != nil {
+			panic(err)
+		}
+	})
+	found, err := protos.AsResolver().FindDescriptorByName(protoreflect.FullName("tallydb.v1." + method))
+	if err != nil {
+		panic(err)
+	}
+	return found.(protoreflect.MethodDescriptor)
+}
+
+func connect(address string) *grpc.ClientConn {
+	a := accessTo(address)
+	if conn, ok := a.grpc.Load(address); ok {
+		return conn.(*grpc.ClientConn)
+	}
+	transport := insecure.NewCredentials()
+	if a.tls != nil {
+		transport = credentials.NewTLS(a.tls)
+	}
+	const redial = 200 * time.Millisecond
+	conn, err := grpc.NewClient("passthrough:///"+address, grpc.WithTransportCredentials(transport), grpc.WithNoProxy(),
+		grpc.WithConnectParams(grpc.ConnectParams{Backoff: backoff.Config{BaseDelay: redial, Multiplier: 1, MaxDelay: redial}, MinConnectTimeout: Deadline}))
+	if err != nil {
+		panic(err)
+	}
+	first, _ := a.grpc.LoadOrStore(address, conn)
+	return first.(*grpc.ClientConn)
+}
+
+var grpcStatusOf = map[string]codes.Code{
+	"invalid": codes.InvalidArgument, "too_large": codes.OutOfRange, "not_found": codes.NotFound,
+	"id_conflict": codes.AlreadyExists, "overloaded": codes.ResourceExhausted, "unavailable": codes.Unavailable,
+	"clock_uncertain": codes.Unavailable, "outcome_unknown": codes.DeadlineExceeded,
+	"unauthenticated": codes.Unauthenticated, "forbidden": codes.PermissionDenied,
+}
+
+// Aborted stands for a transaction's conflict, which HTTP does not have.
+const Aborted = http.StatusPreconditionFailed
+
+// Call makes a gRPC call such as "Keys.Get". It takes JSON, and dresses the answer as HTTP's would be.
+func Call(address, token, name string, body any) Reply {
+	method := describe(name)
+	request, response := dynamicpb.NewMessage(method.Input()), dynamicpb.NewMessage(method.Output())
+	if err := protojson.Unmarshal(encode(body), request); err != nil {
+		panic(err)
+	}
+	// The node is not told the deadline, so it has to answer in time by itself.
+	ctx, cancel := context.WithCancel(context.Background())
+	defer cancel()
+	defer time.AfterFunc(Deadline, cancel).Stop()
+	if token != "" {
+		ctx = metadata.AppendToOutgoingContext(ctx, "authorization", "Bearer "+token)
+	}
+	var trailer metadata.MD
+	path := fmt.Sprintf("/%s/%s", method.Parent().FullName(), method.Name())
+	err := connect(address).Invoke(ctx, path, request, response, grpc.Trailer(&trailer))
+	switch {
+	case err == nil:
+		answer, err := protojson.MarshalOptions{UseProtoNames: true}.Marshal(response)
+		return Reply{Status: http.StatusOK, Body: answer, Err: err}
+	case ctx.Err() != nil:
+		return Reply{Err: context.DeadlineExceeded}
+	case len(trailer["tallydb-code"]) == 0:
+		return Reply{Err: err}
+	}
+	problem := Problem{Code: trailer["tallydb-code"][0], Detail: status.Convert(err).Message()}
+	if fields := trailer["tallydb-field"]; len(fields) > 0 {
+		problem.Field = fields[0]
+	}
+	if problem.Code == "conflict" && status.Code(err) == codes.Aborted {
+		return Reply{Status: Aborted}
+	}
+	if grpcStatusOf[problem.Code] == status.Code(err) {
+		problem.Status = statusOf[problem.Code]
+	}
+	header := http.Header{"Content-Type": {"application/problem+json"}, "Retry-After": {"1"}}
+	return Reply{Status: problem.Status, Header: header, Body: encode(problem)}
+}

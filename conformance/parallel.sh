@@ -1,0 +1,17 @@
+#!/usr/bin/env bash
+# Runs every scenario, a few labs at a time, and prints each one's report. It wants about 32 cores.
+# usage: parallel.sh BINARY [SEED]     LABS=8 says how many at once; SCENARIOS='kill pause' which.
+set -euo pipefail
+binary=$(realpath "$1") seed=${2:-$(date +%s)} logs=$(mktemp -d)
+cd "$(dirname "$0")"
+go build -o "$logs/conformance" .
+echo "The reports gather in $logs" >&2
+status=0
+printf '%s\n' ${SCENARIOS:-$("$logs/conformance" -list | tac)} |
+    xargs -P "${LABS:-6}" -I{} sh -c '"$0/conformance" -binary "$1" -seed "$2" -scenario {} > "$0/{}.log" 2>&1' \
+        "$logs" "$binary" "$seed" || status=1
+cat "$logs"/*.log
+awk '/^  [0-9]+ faults/ { faults += $1 } /^  [0-9]+ operations/ { operations += $1 }
+    /^  Porcupine/ { ordered += $4 } / passed, / { passed += $1; failed += $3 }
+    END { print "In all:", faults, "faults,", operations, "operations,", ordered, "given to Porcupine;", passed, "passed,", failed, "failed" }' "$logs"/*.log
+exit $status

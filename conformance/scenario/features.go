@@ -1,0 +1,220 @@
+package scenario
+
+import (
+	"fmt"
+	"math/rand"
+	"path/filepath"
+	"sort"
+	"strings"
+	"syscall"
+	"time"
+
+	"tallydb/conformance/check"
+	"tallydb/conformance/history"
+	"tallydb/conformance/keys"
+	"tallydb/conformance/lab"
+	"tallydb/conformance/load"
+	"tallydb/conformance/tokens"
+	"tallydb/conformance/wallet"
+)
+
+// A Featured scenario has holds, changes to accounts, SQL and general transactions beside the load.
+type Featured struct {
+	Scenario
+	options
+}
+
+type options struct {
+	memoryMiB int
+	retention time.Duration
+	secure    bool
+	bench     bool
+}
+
+const (
+	grace  = 5 * time.Second
+	brief  = 8 * time.Second // a retention that a scenario outlasts
+	remote = 1 << 40         // beyond the accounts of `tallydb bench`
+)
+
+var WithFeatures = []Featured{
+	{Scenario{"features-crash", 5, []fault{killLeader, killKeeper, killMajority, killAll, pauseLeader, pauseKeeper, pauseSlowLeader,
+		isolateLeader, shatter}}, options{1024, brief, false, false}},
+	{Scenario{"features-disk", 5, []fault{oldDisk(frozenCopy), oldDisk(liveCopy), allRestartOneOld, wipeInTurn,
+		loneWitness(frozenCopy, false), inPlace(turncoat)}}, options{1024, brief, false, false}},
+	{Scenario{"features-reshape", 7, []fault{heatKeys, skewed(split), skewed(handOver), skewed(move), moveKeys, skewed(pauseKeeper),
+		skew(250 * time.Millisecond), reshapeWhileKilling, outdated}}, options{1024, brief, false, false}},
+	{Scenario{"features-storm", 5, []fault{storm, skewed(storm)}}, options{1024, brief, false, false}},
+	{Scenario{"secure", 5, []fault{outlastGrace(cutOne), outlastGrace(freezeOne), killAll, killMajority, oldDisk(frozenCopy),
+		oldDisk(noCopy), split, handOver}}, options{1024, brief, true, false}},
+	{Scenario{"thirty-nodes", 30, []fault{killLeader, pauseLeader, isolateLeader, pauseRelays, killZone, oldDisk(frozenCopy),
+		oldDisk(noCopy), split, move}}, options{256, brief, false, false}},
+	{Scenario{"beside-bench", 7, []fault{killLeader, killMinority, pauseLeader, isolateLeader, oldDisk(frozenCopy), oldDisk(noCopy),
+		split, move}}, options{1024, brief, false, true}},
+	{Scenario{"backup", 5, []fault{backUpDuring(killLeader), backUpDuring(pauseLeader), backUpDuring(isolateLeader),
+		backUpDuring(oldDisk(frozenCopy)), backUpDuring(split)}}, options{1024, time.Hour, false, false}},
+}
+
+type features struct {
+	options
+	wallets    *wallet.Wallets
+	keys       *keys.Keys
+	tokens     *tokens.Tokens // idle unless it is secure
+	firstFault time.Duration
+	backups    []backup
+	complaints history.Log[string] // of bench
+}
+
+func (s Featured) Run(cluster *lab.Lab, seed int64, duration time.Duration) check.Violations {
+	r := &run{Rand: rand.New(rand.NewSource(seed)), lab: cluster, load: load.New(cluster, seed, remote)}
+	f := &features{options: s.options, wallets: wallet.New(cluster, r.load)}
+	f.keys, f.tokens, r.features = keys.New(cluster, r.load, f.wallets), tokens.New(cluster, r.load, f.wallets), f
+	return s.play(r, duration, func() {
+		flags := []any{"--nodes", s.nodes, "--memory-mib", s.memoryMiB, "--retention", s.retention}
+		if s.secure {
+			flags = append(flags, "--secure", "--", "--token-grace", grace)
+		}
+		cluster.Run("up", flags...)
+		r.spreadRanges()
+		if s.bench {
+			r.startBench()
+		}
+		r.load.Start()
+		f.wallets.Start()
+		f.keys.Start()
+		if s.secure {
+			f.tokens.Start()
+			time.Sleep(3 * tokens.Soon) // to time revocations in a cluster that is well
+		}
+		f.firstFault = r.load.History.Now()
+	})
+}
+
+func (f *features) burst(node int) {
+	f.wallets.Burst(node)
+	f.keys.Burst(node)
+	if f.secure {
+		f.tokens.Burst(node)
+	}
+}
+
+func (f *features) finish(r *run) {
+	f.keys.Finish(f.retention)
+	f.wallets.Finish()
+	r.restoreBackups()
+}
+
+func (f *features) judge(r *run, ops []history.Op) {
+	inWallets, moments := wallet.Check(f.wallets.Accounts(), f.wallets.Log.Ops())
+	inKeys, more := keys.Check(f.keys.Log.Ops(), f.retention)
+	inTokens, longest := tokens.Check(f.tokens.Log.Ops(), grace, f.firstFault)
+	for _, b := range f.backups {
+		moments = append(moments, check.Read(b.Attempt, 0, b.Timestamp, true, b))
+	}
+	for _, found := range []check.Violations{inWallets, inKeys, inTokens, check.Order(append(moments, more...), ops)} {
+		r.found = append(r.found, found...)
+	}
+	for _, complaint := range f.complaints.Ops() {
+		r.found.Add(check.Bench, "%s", complaint)
+	}
+	counts := tally{}
+	total := count(counts, f.wallets.Log.Ops()) + count(counts, f.keys.Log.Ops()) + count(counts, f.tokens.Log.Ops())
+	fmt.Printf("  %d operations on the features\n%v", total, counts)
+	wanted := [][2]string{{"capture", "captured"}, {"capture", "hold_expired"}, {"void", "voided"}, {"pay", "account_frozen"},
+		{"read period", "answered"}, {"read block", "answered"}, {"paying commit", "committed"}, {"commit", "aborted"}}
+	if f.secure {
+		fmt.Printf("  a revoked token was let in for %v at most\n", longest)
+		wanted = append(wanted, [2]string{"token: read by HTTP", "answered"}, [2]string{"token: read by HTTP", "denied"})
+	}
+	for _, w := range wanted {
+		if counts[w[0]][w[1]] == 0 {
+			r.found.Add(check.Exercised, "no %s ended as %s", w[0], w[1])
+		}
+	}
+}
+
+func (f *features) save(dir string) error {
+	err := history.Save(filepath.Join(dir, "wallets.jsonl"), f.wallets.Log.Ops())
+	if err == nil {
+		err = history.Save(filepath.Join(dir, "keys.jsonl"), f.keys.Log.Ops())
+	}
+	if err == nil {
+		err = history.Save(filepath.Join(dir, "tokens.jsonl"), f.tokens.Log.Ops())
+	}
+	return err
+}
+
+// A tally counts operations by kind and outcome.
+type tally map[string]map[string]int
+
+func count[T interface{ Kind() (string, string) }](counts tally, ops []T) int {
+	for _, op := range ops {
+		kind, outcome := op.Kind()
+		if counts[kind] == nil {
+			counts[kind] = map[string]int{}
+		}
+		counts[kind][outcome]++
+	}
+	return len(ops)
+}
+
+func (t tally) String() string {
+	var lines []string
+	for kind, outcomes := range t {
+		lines = append(lines, fmt.Sprintf("    %-21s%s\n", kind, strings.Trim(fmt.Sprint(outcomes)[len("map"):], "[]")))
+	}
+	sort.Strings(lines)
+	return strings.Join(lines, "")
+}
+
+// outlastGrace keeps a node from hearing of revocations for longer than it may trust its list.
+func outlastGrace(hide func(r *run, node int) (undo func())) fault {
+	return func(r *run) {
+		node := r.anyNode()
+		undo := hide(r, node)
+		time.Sleep(grace + 3*time.Second)
+		r.burst(node)
+		r.sleep(100, 100)
+		undo()
+	}
+}
+
+func cutOne(r *run, node int) func() {
+	r.command("partition", node)
+	return func() { r.command("heal") }
+}
+
+func freezeOne(r *run, node int) func() {
+	r.signal(syscall.SIGSTOP, node)
+	return func() { r.signal(syscall.SIGCONT, node) }
+}
+
+// pauseRelays freezes two followers of a range until the calls that they were to pass on are overdue.
+func pauseRelays(r *run) {
+	held := r.rangeOf(r.anyAccount())
+	var relays []int
+	for _, i := range r.Perm(len(held.Replicas)) {
+		if held.Replicas[i] != held.Leader && len(relays) < 2 {
+			relays = append(relays, held.Replicas[i])
+		}
+	}
+	r.signal(syscall.SIGSTOP, relays...)
+	r.sleep(6000, 7000)
+	r.signal(syscall.SIGCONT, relays...)
+}
+
+func killZone(r *run) {
+	var dead, living []int
+	zone := r.lab.Node(r.shuffled()[0]).Zone
+	for _, node := range r.lab.Nodes() {
+		if node.Zone == zone {
+			dead = append(dead, node.ID)
+		} else {
+			living = append(living, node.ID)
+		}
+	}
+	r.kill(dead...)
+	r.load.AwaitProgress(living[r.Intn(len(living))])
+	r.sleep(1000, 2000)
+	r.start(dead...)
+}
