@@ -4,7 +4,7 @@ CARGO := scripts/cargo
 .PHONY: build test lint demo setup conformance compare-postgres
 
 # The tests that use other people's tools, each on a lab of its own.
-OUTSIDE := test-monitoring test-console test-openapi test-examples
+OUTSIDE := test-monitoring test-console test-openapi test-examples test-s3
 .PHONY: $(OUTSIDE) outside-tools debug-binary
 
 ## Leaves target/release/tallydb. Built alone, it gets none of the simulator's planted bugs.
@@ -39,6 +39,10 @@ test-openapi:
 ## Runs examples/ in four languages. With a wide clock, even a slow client hangs up before its answer.
 test-examples:
 	LAB_FLAGS='--secure --uncertainty 100ms' scripts/with-lab.sh examples/test.sh
+
+## Backs up to a local S3 server, and restores from it.
+test-s3:
+	scripts/with-lab.sh scripts/s3/test.sh
 
 outside-tools:
 	@scripts/setup.sh outside

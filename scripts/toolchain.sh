@@ -24,3 +24,12 @@ find_rust() {
     done
     return 1
 }
+
+# Sets `venv` to a Python environment that has the packages in a requirements file.
+needs() {
+    venv=$cache/python-$(sha256sum <"$1" | cut -c 1-16)
+    [ ! -f "$venv/complete" ] || return 0
+    python3 -m venv "$venv"
+    "$venv/bin/pip" install --quiet --disable-pip-version-check --requirement "$1"
+    touch "$venv/complete"
+}

@@ -5,12 +5,7 @@ set -euo pipefail
 cd "$(dirname "$0")/../.."
 . scripts/toolchain.sh
 here=$PWD/scripts/openapi
-
-venv=$cache/schemathesis-$(sha256sum <"$here/requirements.txt" | cut -c 1-16)
-if [ ! -x "$venv/bin/st" ]; then
-    python3 -m venv "$venv"
-    "$venv/bin/pip" install --quiet --disable-pip-version-check --requirement "$here/requirements.txt"
-fi
+needs "$here/requirements.txt"
 
 cd "$TALLYDB_DIR"
 # The root token is the one that a generated request cannot revoke.

@@ -111,7 +111,7 @@ impl<C: Cluster> Client<C> {
     }
 
     /// Scans as much of `span` as one replica will, and returns what is left.
-    pub(crate) async fn scan(
+    pub async fn scan(
         &self,
         span: Span,
         at: Timestamp,

@@ -38,6 +38,7 @@ pub mod grpc;
 mod holds;
 mod keys;
 mod payments;
+mod restore;
 mod session;
 mod transaction;
 

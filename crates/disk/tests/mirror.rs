@@ -57,7 +57,10 @@ fn change() -> impl Strategy<Value = Change> {
         },
     );
     prop_oneof![
-        3 => (key(), version).prop_map(|(key, version)| Change::Version(key, version)),
+        4 => (key(), version, 0..4).prop_map(|(key, version, turn)| match turn {
+            0 => Change::Older(key, version),
+            _ => Change::Version(key, version),
+        }),
         1 => (key(), record).prop_map(|(key, record)| Change::Record(key, record)),
         1 => (key(), any::<bool>()).prop_map(|(key, is_head)| Change::Forget(Garbage { key, written: Timestamp::ZERO, bytes: 0, is_head })),
     ]
@@ -177,7 +180,7 @@ fn mirror_engines(steps: Vec<Step>) {
                 for change in &mut new {
                     clock = clock.next();
                     match change {
-                        Change::Version(key, version) => {
+                        Change::Version(key, version) | Change::Older(key, version) => {
                             version.head.written = clock;
                             oldest.entry(key.clone()).or_insert(clock);
                         }

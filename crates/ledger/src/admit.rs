@@ -1,7 +1,8 @@
 //! What a server lets a routing client send.
 
 use tally_types::{
-    Action, DirectoryRequest, NodeId, Op, Order, Position, Request, ScanKind, Span, Transaction,
+    Action, COLLECTED_PREFIX, DirectoryRequest, NodeId, Op, Order, Position, Request, ScanKind,
+    Span, Transaction,
 };
 
 use crate::{
@@ -46,6 +47,11 @@ pub fn admit(request: &Request) -> Result<(), Invalid> {
         Request::Describe(position) | Request::Clock(position) => admit_position(position),
         Request::Directory(request) => admit_directory(request),
         Request::Ping => Ok(()),
+        // Only an admin may send it, and only a range that was blank will take it.
+        Request::Restore(step) => {
+            let inside = Span::of_schemas().contains(step.position());
+            require(inside, "position", "is outside the key space")
+        }
         Request::Prepare { .. }
         | Request::Probe { .. }
         | Request::Resolve { .. }
@@ -122,7 +128,13 @@ fn admit_scan(span: &Span, kind: ScanKind) -> Result<(), Invalid> {
         ScanKind::Checksum => return Ok(()),
         ScanKind::LastChange(_) => return Err(nodes_only()),
         ScanKind::Rows(limit) => admit_limit(limit, MAX_PAGE)?,
-        ScanKind::Sum | ScanKind::Versions(_) | ScanKind::Records(_) => {}
+        // A backup takes other schemas' keys too.
+        ScanKind::Versions(_) | ScanKind::Records(_) => {
+            let lasting = Span::of_schemas().contains(&span.start)
+                && !span.overlaps(&Span::of_prefix(COLLECTED_PREFIX));
+            return require(lasting, "span", "has keys whose past is not kept");
+        }
+        ScanKind::Sum => {}
     }
     let ledger = keys::span();
     require(ledger.start <= span.start && span.end <= ledger.end, "span", "is outside the ledger")

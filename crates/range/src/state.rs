@@ -7,7 +7,9 @@ use raft::eraftpb::ConfState;
 use serde::{Deserialize, Serialize};
 use tally_storage::LogPoint;
 use tally_txn::{Locks, Redo};
-use tally_types::{DIRECTORY_PREFIX, Descriptor, NodeId, Position, RangeId, Span, Timestamp, wire};
+use tally_types::{
+    Contents, DIRECTORY_PREFIX, Descriptor, NodeId, Position, RangeId, Span, Timestamp, wire,
+};
 
 use crate::message::node_id;
 
@@ -43,6 +45,8 @@ pub enum Command {
     Freeze,
     /// The range takes over its frozen right neighbour.
     Absorb(Box<Remains>),
+    /// A restore takes the range on to these contents, unless a write has got there first.
+    Advance(Contents),
 }
 
 impl Command {
@@ -99,6 +103,8 @@ pub struct RangeState {
     pub frozen: bool,
     /// Its collected rows can be read at this timestamp and above.
     pub horizon: Timestamp,
+    /// Whether it is blank, or being restored.
+    pub contents: Contents,
     /// The index of the `Open` of a tenure that has not been closed.
     pub(crate) opened: Option<u64>,
     /// The highest timestamp that any tenure has logged.
@@ -143,6 +149,7 @@ impl RangeState {
             locks: Locks::default(),
             frozen: false,
             horizon: Timestamp::ZERO,
+            contents: Contents::Blank,
             opened: None,
             high: Timestamp::ZERO,
             promised: Timestamp::ZERO,
@@ -163,6 +170,17 @@ impl RangeState {
 
     pub(crate) fn pin(&mut self) {
         self.next_descriptor().pinned = true;
+    }
+
+    pub(crate) fn advance(&mut self, contents: Contents) {
+        assert!(self.opened.is_none(), "only a closed range is shut or restored");
+        // Reads that are under way see the new generation, and start again.
+        self.next_descriptor();
+        self.contents = contents;
+        if let Contents::Restored(backup) = contents {
+            // A backup has no old versions of the rows that lose them.
+            self.horizon = self.horizon.max(backup);
+        }
     }
 
     pub(crate) fn split(&mut self, at: Position, id: RangeId, pinned: bool) -> Self {
@@ -190,6 +208,7 @@ impl RangeState {
         self.locks.absorb(right.locks);
         self.high = self.high.max(right.high);
         self.horizon = self.horizon.max(right.horizon);
+        self.contents = self.contents.max(right.contents);
         self.end_since = right.end_since;
         self.retired = self.retired.max(right.retired).max(right.descriptor.id);
     }

@@ -17,6 +17,8 @@ pub enum Change {
     Record(Key, Record),
     /// Removes a version that no read needs any more.
     Forget(Garbage),
+    /// Adds a version to a row's history, and leaves its head alone.
+    Older(Key, Version),
 }
 
 impl Change {

@@ -105,6 +105,11 @@ impl Checksum {
         }
     }
 
+    /// The sum so far.
+    pub fn sum(&self) -> u64 {
+        self.sum
+    }
+
     /// The scan's result.
     pub fn finish(self) -> Scanned {
         Scanned::Checksum(self.sum)

@@ -3,6 +3,7 @@
 //! Each module parses one family of commands, calls the crate that does the work, and prints.
 
 mod admin;
+mod backup;
 mod books;
 mod cert;
 mod demo;
@@ -68,6 +69,10 @@ enum Command {
     Statement(Remote<books::Statement>),
     /// Sum every balance at one moment
     Audit(Remote<books::Audit>),
+    /// Copy the whole database, as of one moment, to a directory or to S3
+    Backup(Remote<backup::Backup>),
+    /// Fill an empty cluster from a backup
+    Restore(Remote<backup::Restore>),
     /// List, split, move and verify ranges
     #[command(visible_alias = "ranges")]
     Range(Remote<admin::Ranges>),
@@ -110,6 +115,8 @@ impl Command {
             Self::Balance(remote) => remote.run(),
             Self::Statement(remote) => remote.run(),
             Self::Audit(remote) => remote.run(),
+            Self::Backup(remote) => remote.run(),
+            Self::Restore(remote) => remote.run(),
             Self::Range(remote) => remote.run(),
             Self::Node(remote) => remote.run(),
             Self::Status(remote) => remote.run(),

@@ -2,9 +2,9 @@
 
 use std::time::Duration;
 
-use tally_storage::Answer;
+use tally_storage::{Answer, Change};
 use tally_types::{
-    Failure, Interval, Key, Rejection, Request, Response, Span, Timestamp, Uptime, When,
+    Failure, Interval, Item, Key, Rejection, Request, Response, Span, Timestamp, Uptime, When,
 };
 
 use crate::{
@@ -120,6 +120,20 @@ impl Tenure {
             _ => out.reject(caller, Rejection::Invalid("not a request that a row serves".into())),
         }
         self.count_local_votes(turn);
+    }
+
+    /// Stores a restore's items, up to the first that is not this range's. The range must have been
+    /// shut since before this tenure began, so that it has no row in memory that they would outdate.
+    pub fn restore(&mut self, caller: Caller, items: &[Item]) {
+        let count = items.iter().take_while(|item| item.is_in(&self.span)).count();
+        for item in items[..count].iter().cloned() {
+            self.out.draft.write(&match item {
+                Item::Newest(key, version) => Change::Version(key, version),
+                Item::Older(key, version) => Change::Older(key, version),
+                Item::Record(key, record) => Change::Record(key, record),
+            });
+        }
+        self.out.once_durable(Effect::Reply(caller, Ok(Response::Loaded(count)), Timestamp::ZERO));
     }
 
     /// Takes the result of an [`Effect::Ask`] of this tenure.

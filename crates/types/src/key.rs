@@ -104,6 +104,11 @@ impl Span {
         Self { start, end }
     }
 
+    /// Every key but the directory's.
+    pub fn of_schemas() -> Self {
+        Self { start: Self::of_prefix(DIRECTORY_PREFIX).end, end: Position::last() }
+    }
+
     /// Whether `position` is inside.
     pub fn contains(&self, position: &Position) -> bool {
         self.contains_at(&position.key, position.at)

@@ -7,9 +7,9 @@ use std::{sync::Arc, time::Duration};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Attempt, Briefing, DirectoryRequest, Head, Interval, Key, NodeId, NodeStatus, Op, Position,
-    RangeStatus, Record, Refusal, Reshape, Route, Row, Span, Timestamp, Transaction, Value,
-    Verdict, Version, Vote, is_collected,
+    Attempt, Briefing, Contents, DirectoryRequest, Head, Interval, Key, NodeId, NodeStatus, Op,
+    Position, RangeStatus, Record, Refusal, Reshape, Restore, Route, Row, Span, Timestamp,
+    Transaction, Value, Verdict, Version, Vote, is_collected,
 };
 
 /// A request, numbered by its sender.
@@ -116,6 +116,9 @@ pub enum Request {
     /// Gives a frozen range's encoded remains to the range at this position, if that ends where
     /// the frozen one starts. Answered with `Routes`.
     Absorb { position: Position, remains: Arc<Value> },
+
+    /// A step of a restore, which an operator sends.
+    Restore(Arc<Restore>),
 }
 
 impl Request {
@@ -137,6 +140,7 @@ impl Request {
             | Self::Clock(position)
             | Self::Reshape { position, .. }
             | Self::Absorb { position, .. } => (&position.key, position.at),
+            Self::Restore(step) => (&step.position().key, step.position().at),
             Self::Directory(_) | Self::Ping => (&[], Timestamp::MAX),
         }
     }
@@ -145,7 +149,7 @@ impl Request {
     pub fn may_write(&self) -> bool {
         match self {
             Self::Commit(_) | Self::Write(_) | Self::Prepare { .. } => true,
-            Self::Reshape { .. } | Self::Absorb { .. } => true,
+            Self::Reshape { .. } | Self::Absorb { .. } | Self::Restore(_) => true,
             Self::Directory(request) => matches!(**request, DirectoryRequest::Order(_)),
             _ => false,
         }
@@ -246,6 +250,10 @@ pub enum Response {
     /// What a transaction read has changed, so that no copy of it will ever have an effect. Its id
     /// is still free.
     Conflict,
+    /// What a range holds, and where it ends.
+    Contents { contents: Contents, end: Box<Position> },
+    /// How many of a restore's items the range took.
+    Loaded(usize),
 }
 
 /// Why one node did not answer one call. Except for `Interrupted`, the call changed nothing.

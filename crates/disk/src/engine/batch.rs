@@ -23,6 +23,8 @@ pub struct Batch {
     /// The bytes of the changes that are not in `steps` yet.
     arena: Vec<u8>,
     versions: Vec<Pending>,
+    /// Versions that are not to be heads.
+    older: Vec<Pending>,
     records: Vec<Pending>,
     /// About how much has been collected since the engine last took note.
     pub forgotten: u64,
@@ -74,6 +76,12 @@ impl Batch {
                     arena.extend_from_slice(&key);
                     self.versions.push(Pending::new(arena, [start, value, row_end, row_key]));
                 }
+                Change::Older(key, version) => {
+                    layout::append_position(&key, version.head.written, arena);
+                    let value = arena.len();
+                    layout::append_version(&key, &version, arena);
+                    self.older.push(Pending::new(arena, [start, value, value, arena.len()]));
+                }
                 Change::Record(key, record) => {
                     arena.extend_from_slice(&key);
                     let value = arena.len();
@@ -88,7 +96,7 @@ impl Batch {
 
     fn forget(&mut self, store: &Store, garbage: &Garbage) -> Result<()> {
         // A replica that is catching up may have been given the version in this very batch.
-        if !self.versions.is_empty() {
+        if !self.versions.is_empty() || !self.older.is_empty() {
             self.settle(store)?;
         }
         let position = layout::position(&garbage.key, garbage.written);
@@ -148,7 +156,7 @@ impl Batch {
 
     /// Moves the gathered changes into `steps`.
     fn settle(&mut self, store: &Store) -> Result<()> {
-        let Self { steps, arena, versions, records, .. } = self;
+        let Self { steps, arena, versions, older, records, .. } = self;
         for pending in [&mut *versions, &mut *records] {
             pending.sort_unstable_by(|a, b| {
                 a.rank.cmp(&b.rank).then_with(|| (a.key(arena), a.key).cmp(&(b.key(arena), b.key)))
@@ -169,7 +177,7 @@ impl Batch {
                 steps.put_cf(heads, row_key, &head);
             }
         }
-        for version in versions.drain(..) {
+        for version in versions.drain(..).chain(older.drain(..)) {
             let (key, value) = (version.key(arena), version.value(arena));
             steps.put_cf(history, key, value);
             if let Some(weight) = sample::weight(key, value) {

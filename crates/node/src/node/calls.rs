@@ -123,7 +123,9 @@ impl Node {
         match request {
             Request::Ping => return self.reply(caller, Ok(Response::Done), Timestamp::ZERO),
             Request::Read { .. } | Request::History { .. } => self.counters.reads += 1,
-            Request::Commit(_) | Request::Write(_) if self.is_overloaded() => {
+            Request::Commit(_) | Request::Write(_) | Request::Restore(_)
+                if self.is_overloaded() =>
+            {
                 return self.reject(caller, Rejection::Overloaded);
             }
             Request::Prepare { .. } if self.is_swamped() => {

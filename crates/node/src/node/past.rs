@@ -3,8 +3,8 @@
 use tally_storage::{Answer, Query};
 use tally_txn::{Caller, Past, PastScan};
 use tally_types::{
-    COLLECTED_PREFIX, Position, RangeId, Rejection, Request, Response, Row, ScanKind, Scanned,
-    Span, Timestamp, Version, When, is_collected,
+    BLANK_FOR, COLLECTED_PREFIX, Contents, Position, RangeId, Rejection, Request, Response, Row,
+    ScanKind, Scanned, Span, Timestamp, Version, When, is_collected,
     probe::{Bug, planted, reached},
 };
 
@@ -44,6 +44,13 @@ impl Node {
             return false;
         };
         let ((safe, index), span) = (replica.safe_time(), &replica.descriptor().span);
+        let may_answer = match replica.state().contents {
+            Contents::Blank => self.host.clock.is_some_and(|now| now.latest - safe <= BLANK_FOR),
+            contents => !contents.is_shut(),
+        };
+        if !may_answer {
+            return false;
+        }
         let (key, when, limit) = match request {
             Request::Read { key, when } => (key, *when, None),
             Request::History { key, when, limit } => (key, *when, Some(*limit)),

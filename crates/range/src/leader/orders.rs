@@ -5,8 +5,8 @@
 
 use tally_txn::Caller;
 use tally_types::{
-    MERGE_LIMIT, NodeId, Position, RangeId, Rejection, Request, Reshape, Size, Timestamp, Uptime,
-    is_collected, wire,
+    Contents, MERGE_LIMIT, NodeId, Position, RangeId, Rejection, Request, Reshape, Response,
+    Restore, Size, Timestamp, Uptime, is_collected, wire,
 };
 
 use super::lease::Lease;
@@ -22,7 +22,7 @@ pub(crate) const CLOSE_BEHIND: u64 = 256;
 /// Locks travel in the same entry as a merging range's data.
 const MOST_LOCK_BYTES: usize = 1 << 20;
 
-/// A `Reshape` or `Absorb` request that has not been answered.
+/// A `Reshape`, an `Absorb` or a restore's `Advance` that has not been answered.
 #[derive(Debug)]
 pub(crate) struct Order {
     pub caller: Caller,
@@ -34,6 +34,7 @@ pub(crate) struct Order {
 pub(crate) enum Step {
     /// The wanted state holds.
     Done,
+    Answer(Box<Response>),
     Reject(Rejection),
     /// The order's position has gone to another range.
     Elsewhere,
@@ -66,6 +67,9 @@ impl Outlook<'_> {
         }
         let (position, change) = match request {
             Request::Absorb { remains, .. } => return self.absorb(remains),
+            Request::Restore(step) if let Restore::Advance(_, next) = **step => {
+                return self.advance(next);
+            }
             Request::Reshape { position, change } => (position, &**change),
             _ => unreachable!("only reshaping requests become orders"),
         };
@@ -86,6 +90,15 @@ impl Outlook<'_> {
             Reshape::Lease { to, .. } if self.could_lead(to) => Step::HandOver(to),
             Reshape::Lease { .. } => Step::Wait,
         }
+    }
+
+    fn advance(&self, next: Contents) -> Step {
+        let RangeState { contents, descriptor, .. } = self.state;
+        if contents.leads_to(next) {
+            return Step::Log(Command::Advance(next));
+        }
+        let end = Box::new(descriptor.span.end.clone());
+        Step::Answer(Box::new(Response::Contents { contents: *contents, end }))
     }
 
     fn split(&self, at: &Position, id: RangeId, pinned: bool) -> Step {

@@ -36,6 +36,7 @@ impl Leader {
                 if steady { self.outlook(seat).next_step(&order.request) } else { Step::Wait };
             let result = match step {
                 Step::Done => Ok(Response::Routes(Vec::new())),
+                Step::Answer(response) => Ok(*response),
                 Step::Reject(rejection) => Err(rejection),
                 Step::Wait if now - order.since > LONGEST_ORDER => {
                     Err(Rejection::Interrupted(Vec::new()))
@@ -100,7 +101,7 @@ impl Leader {
                 }
             }
             Step::HandOver(successor) => self.hand_over(successor, seat),
-            Step::Wait | Step::Done | Step::Reject(_) | Step::Elsewhere => {}
+            Step::Wait | Step::Done | Step::Answer(_) | Step::Reject(_) | Step::Elsewhere => {}
         }
     }
 }

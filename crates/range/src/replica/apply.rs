@@ -4,7 +4,7 @@ use std::ops::ControlFlow;
 
 use raft::eraftpb::EntryType;
 use tally_storage::{Entry, LogPoint, Write};
-use tally_types::{Descriptor, Timestamp, probe::reached, wire};
+use tally_types::{Contents, Descriptor, Timestamp, probe::reached, wire};
 
 use super::Replica;
 use crate::{Child, Command, Event, Host, Remains, safe_time::SafeTime};
@@ -65,6 +65,9 @@ impl Replica {
                 // Bounds change only between tenures, so this checks them for every key inside.
                 assert_eq!(state.opened, Some(opened), "work of a tenure that is not open");
                 state.high = state.high.max(redo.high);
+                if state.contents == Contents::Blank {
+                    state.contents = Contents::Written;
+                }
                 state.horizon = state.horizon.max(redo.horizon);
                 let changes = redo.apply_to(&mut state.locks);
                 if !changes.is_empty() {
@@ -74,6 +77,12 @@ impl Replica {
             Command::Open => state.opened = Some(state.applied.index),
             Command::Close(high) => state.close(high),
             Command::Pin => state.pin(),
+            Command::Advance(contents) if state.contents.leads_to(contents) => {
+                state.advance(contents);
+                // The past has changed, so reads of it must wait for the engine to get this far.
+                self.safe = SafeTime::new(state.applied.index, Timestamp::ZERO);
+            }
+            Command::Advance(_) => reached("restore overtaken by a write"),
             Command::Freeze => state.frozen = true,
             Command::Split { at, id, pinned } => {
                 reached(if at.at == Timestamp::MAX { "range split" } else { "history split" });

@@ -4,7 +4,9 @@ use std::time::Duration;
 
 use tally_storage::Answer;
 use tally_txn::{Caller, Question, Tenure, Turn};
-use tally_types::{Failure, Key, Rejection, Request, Response, Timestamp, Uptime, probe::reached};
+use tally_types::{
+    Failure, Key, Rejection, Request, Response, Restore, Timestamp, Uptime, probe::reached,
+};
 
 use super::Replica;
 use crate::{
@@ -38,8 +40,19 @@ impl Replica {
             return self.serve_later(caller, request, host);
         };
         leader.traffic.note(&request, &self.state.descriptor.span);
+        let contents = self.state.contents;
         match request {
-            Request::Reshape { .. } | Request::Absorb { .. } => {
+            Request::Restore(ref step) if let Restore::Load(_, layer, items) = &**step => {
+                if *layer != contents || !contents.is_shut() {
+                    let reason = "restore: the range is not taking that layer".into();
+                    host.out.reply(range, caller, Err(Rejection::Invalid(reason)));
+                } else if leader.congested {
+                    host.out.reply(range, caller, Err(Rejection::Overloaded));
+                } else {
+                    leader.act(host).expect("the lease was just checked").0.restore(caller, items);
+                }
+            }
+            Request::Reshape { .. } | Request::Absorb { .. } | Request::Restore(_) => {
                 let order = Order { caller, request, since: host.uptime };
                 self.lead(host, |leader, seat| leader.take_order(order, seat));
             }
@@ -50,9 +63,11 @@ impl Replica {
             | Request::History { .. }
             | Request::Scan { .. }
             | Request::Find(_)
-                if leader.congested =>
+                if leader.congested || contents.is_shut() =>
             {
-                host.out.reply(range, caller, Err(Rejection::Overloaded));
+                let why =
+                    if contents.is_shut() { Rejection::Unavailable } else { Rejection::Overloaded };
+                host.out.reply(range, caller, Err(why));
             }
             Request::Describe(_) => {
                 let status = self.status().into_iter().collect();

@@ -75,6 +75,10 @@ impl Data {
                     .insert((Position::of(key), Kind::Head), Item::Head(version.head.clone()));
                 self.items.insert((position, Kind::Version), Item::Version(version));
             }
+            Change::Older(key, version) => {
+                let position = Position { key, at: version.head.written };
+                self.items.insert((position, Kind::Version), Item::Version(version));
+            }
             Change::Record(key, record) => {
                 self.items.insert((Position::of(key), Kind::Record), Item::Record(record));
             }

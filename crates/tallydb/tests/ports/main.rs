@@ -1,5 +1,6 @@
 //! A node's three ports and its process, tested from outside on a lab.
 
+mod backup;
 mod deploy;
 mod grpc;
 mod holds;
@@ -37,12 +38,17 @@ struct Answer {
 }
 
 impl Cluster {
-    fn start(nodes: u16) -> Self {
+    fn empty(nodes: u16, options: Options) -> Self {
         let dir = tempfile::tempdir().unwrap();
         let lab = Lab::with_binary(dir.path(), env!("CARGO_BIN_EXE_tallydb")).unwrap();
         let cluster = Self { lab, dir };
-        let options = Options { nodes: Some(nodes), memory_mib: Some(256), ..Options::default() };
+        let options = Options { nodes: Some(nodes), memory_mib: Some(256), ..options };
         cluster.lab.up(options).unwrap();
+        cluster
+    }
+
+    fn start(nodes: u16) -> Self {
+        let cluster = Self::empty(nodes, Options::default());
         for id in [1, 2, 300] {
             cluster.post("/v1/accounts", json!({"id": id, "allow_negative": id == 1})).ok();
         }

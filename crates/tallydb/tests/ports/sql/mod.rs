@@ -8,7 +8,7 @@ use std::{
 };
 
 use serde_json::json;
-use tally_lab::{Lab, Node, Options};
+use tally_lab::{Node, Options};
 use tally_security::Role;
 use tally_types::NodeId;
 
@@ -214,10 +214,8 @@ fn jdbc_works() {
 #[test]
 fn a_secure_node_wants_tls_and_a_live_token_that_may_audit() {
     const BINARY: &str = env!("CARGO_BIN_EXE_tallydb");
-    let dir = tempfile::tempdir().unwrap();
-    let cluster = Cluster { lab: Lab::with_binary(dir.path(), BINARY).unwrap(), dir };
-    let options = Options { nodes: Some(1), memory_mib: Some(256), ..Options::default() };
-    let lab = cluster.lab.up(Options { secure: true, ..options }).unwrap();
+    let cluster = Cluster::empty(1, Options { secure: true, ..Options::default() });
+    let lab = cluster.lab.manifest().unwrap();
     let security = lab.security.as_ref().unwrap();
     let verified = format!("sslmode=verify-full sslrootcert={}", security.ca.display());
     let login = |token: &str| format!("{} {verified} password='{token}'", dsn(&cluster.node(1)));

@@ -1,0 +1,159 @@
+//! Taking a backup.
+
+use std::{cell::Cell, mem};
+
+use futures::{StreamExt, TryStreamExt, stream};
+use tally_client::Client;
+use tally_types::{
+    COLLECTED_PREFIX, Contents, Item, Key, ScanKind, Scanned, Span, Timestamp, Version,
+};
+
+use crate::{
+    Archive, Error, Progress, Result, Summary,
+    cluster::{self, PARALLEL, patiently},
+    manifest::{Manifest, Part},
+};
+
+/// A part ends with the page that takes it past this, before compression.
+const PART_BYTES: usize = 8 << 20;
+const PAGE_ROWS: u32 = 10_000;
+
+/// Copies all that was acknowledged before now. An incremental backup is a layer on the newest
+/// complete one in the archive.
+pub async fn backup(
+    client: &Client,
+    archive: &Archive,
+    incremental: bool,
+    progress: &dyn Progress,
+) -> Result<Summary> {
+    for contents in patiently(async || client.contents().await).await? {
+        if let Contents::Loading { backup, .. } = contents {
+            return Err(Error::Restoring(backup));
+        }
+    }
+    let base = if incremental { Some(newest(archive).await?) } else { None };
+    let at = patiently(async || client.clock().await).await?.latest;
+    if let Some(base) = base.as_ref().filter(|base| base.timestamp >= at) {
+        return Err(Error::FromTheFuture(base.timestamp));
+    }
+    let job = Job { client, archive, progress, at, parts: Cell::new(0), checksum: Cell::new(0) };
+    let manifest = match job.run(base.as_ref()).await {
+        Ok(manifest) => manifest,
+        Err(error) => {
+            // If this fails too, what is left has no manifest, and so is never restored.
+            let _ = archive.discard(at).await;
+            return Err(error);
+        }
+    };
+    archive.write(&Manifest::name(at), manifest.encode()).await?;
+    let parts = || manifest.history.iter().chain(&manifest.rows);
+    let (items, bytes) = (parts().map(|it| it.items).sum(), parts().map(|it| it.bytes).sum());
+    Ok(Summary { timestamp: at, base: manifest.base, items, bytes })
+}
+
+/// The newest complete backup. A layer on one that has lost a file would be worth nothing.
+async fn newest(archive: &Archive) -> Result<Manifest> {
+    for timestamp in archive.list().await? {
+        let mut layers = match archive.layers(timestamp).await {
+            Err(Error::Unfinished(_)) => continue,
+            layers => layers?,
+        };
+        let parts = stream::iter(layers.iter().flat_map(|layer| &layer.history)).map(Ok);
+        parts.try_for_each_concurrent(PARALLEL, |part| archive.glance_at(part)).await?;
+        return layers.pop().ok_or(Error::NoBackup);
+    }
+    Err(Error::NoBackup)
+}
+
+struct Job<'a> {
+    client: &'a Client,
+    archive: &'a Archive,
+    progress: &'a dyn Progress,
+    at: Timestamp,
+    /// How many have been begun.
+    parts: Cell<u64>,
+    /// Of the history written so far.
+    checksum: Cell<u64>,
+}
+
+impl Job<'_> {
+    async fn run(&self, base: Option<&Manifest>) -> Result<Manifest> {
+        // These come first, while their old versions are still there.
+        let pieces = self.client.pieces(Span::of_prefix(COLLECTED_PREFIX)).await;
+        let rows = self.copy_all("copying keys", pieces, &[ScanKind::Rows(PAGE_ROWS)]).await?;
+
+        let (after, below) = base.map_or((Timestamp::ZERO, 0), |it| (it.timestamp, it.checksum));
+        self.checksum.set(below);
+        let kinds = [ScanKind::Versions(after), ScanKind::Records(after)];
+        let history =
+            self.copy_all("copying history", cluster::lasting(self.client).await, &kinds).await?;
+
+        let checksum = cluster::checksum(self.client, self.at, self.progress).await?;
+        if checksum != self.checksum.get() {
+            return Err(if base.is_some() { Error::OtherHistory } else { Error::Mismatch });
+        }
+        Ok(Manifest {
+            timestamp: self.at,
+            base: base.map(|it| it.timestamp),
+            checksum,
+            history,
+            rows,
+        })
+    }
+
+    async fn copy_all(
+        &self,
+        phase: &'static str,
+        pieces: Vec<Span>,
+        kinds: &[ScanKind],
+    ) -> Result<Vec<Part>> {
+        self.progress.begin(phase, (pieces.len() * kinds.len()) as u64);
+        let scans = pieces.iter().flat_map(|piece| kinds.iter().map(move |kind| (piece, *kind)));
+        let copies = stream::iter(scans).map(|(piece, kind)| self.copy(piece.clone(), kind));
+        copies.buffer_unordered(PARALLEL).try_concat().await
+    }
+
+    async fn copy(&self, piece: Span, kind: ScanKind) -> Result<Vec<Part>> {
+        let (mut parts, mut items, mut bytes) = (Vec::new(), Vec::new(), 0);
+        let (mut rest, mut row) = (Some(piece), None);
+        while let Some(page) = cluster::page(self.client, &mut rest, self.at, kind).await? {
+            let page = itemize(page, &mut row)?;
+            bytes += page.iter().map(Item::bytes).sum::<usize>();
+            items.extend(page);
+            if !items.is_empty() && (bytes >= PART_BYTES || rest.is_none()) {
+                parts.push(self.write(mem::take(&mut items)).await?);
+                bytes = 0;
+            }
+        }
+        self.progress.advance(1, 0);
+        Ok(parts)
+    }
+
+    async fn write(&self, items: Vec<Item>) -> Result<Part> {
+        self.checksum.update(|sum| sum.wrapping_add(cluster::checksum_of(&items)));
+        let number = self.parts.replace(self.parts.get() + 1);
+        let (part, bytes) = Part::encode(format!("{}/{number:08}.part", self.at), &items);
+        self.archive.write(&part.name, bytes).await?;
+        self.progress.advance(0, part.bytes);
+        Ok(part)
+    }
+}
+
+/// `row` is the key of the last version so far. A row's versions come newest first.
+fn itemize(page: Scanned, row: &mut Option<Key>) -> Result<Vec<Item>> {
+    Ok(match page {
+        Scanned::Versions(versions) => (versions.into_iter())
+            .map(|(key, version)| match row.replace(key.clone()) {
+                Some(last) if last == key => Item::Older(key, version),
+                _ => Item::Newest(key, version),
+            })
+            .collect(),
+        Scanned::Records(records) => {
+            records.into_iter().map(|(key, record)| Item::Record(key, record)).collect()
+        }
+        Scanned::Rows(rows) => (rows.into_iter())
+            .map(|(key, head)| Item::Newest(key, Version { head, delta: 0, cause: None }))
+            .collect(),
+        _ => return Err(tally_client::Error::Unintelligible.into()),
+    })
+}

@@ -1,0 +1,97 @@
+//! What both directions need of the cluster.
+
+use std::time::Duration;
+
+use futures::{StreamExt, TryStreamExt, stream};
+use tally_client::{Client, Error, Via};
+use tally_storage::summary::Checksum;
+use tally_types::{COLLECTED_PREFIX, Item, Position, ScanKind, Scanned, Span, Timestamp};
+use tokio::time::{Instant, sleep};
+
+use crate::Progress;
+
+/// How many ranges or parts are worked on at once.
+pub const PARALLEL: usize = 8;
+/// How long one step is tried for. Hours of work should outlast an election or a restart.
+const PATIENCE: Duration = Duration::from_secs(120);
+const PAUSE: Duration = Duration::from_millis(100);
+
+/// Repeats a step, which must be safe to repeat, while its failures may pass.
+pub async fn patiently<T>(step: impl AsyncFn() -> Result<T, Error>) -> Result<T, Error> {
+    let deadline = Instant::now() + PATIENCE;
+    loop {
+        match step().await {
+            Err(
+                Error::Unavailable
+                | Error::Overloaded
+                | Error::ClockUncertain
+                | Error::OutcomeUnknown,
+            ) if Instant::now() < deadline => sleep(PAUSE).await,
+            result => return result,
+        }
+    }
+}
+
+/// The next page of what is left of a scan.
+pub async fn page(
+    client: &Client,
+    rest: &mut Option<Span>,
+    at: Timestamp,
+    kind: ScanKind,
+) -> Result<Option<Scanned>, Error> {
+    let Some(span) = rest.take() else { return Ok(None) };
+    let scan = async || client.scan(span.clone(), at, kind, Via::RoutePatiently).await;
+    let (page, more) = patiently(scan).await?;
+    *rest = more;
+    Ok(Some(page))
+}
+
+/// The keys whose whole past is kept, cut where ranges start but never within a row's history.
+pub async fn lasting(client: &Client) -> Vec<Span> {
+    let (all, collected) = (Span::of_schemas(), Span::of_prefix(COLLECTED_PREFIX));
+    let mut pieces = client.pieces(Span { start: all.start, end: collected.start }).await;
+    pieces.extend(client.pieces(Span { start: collected.end, end: all.end }).await);
+    let whole_rows =
+        |Span { start, end }| Span { start: Position::of(start.key), end: Position::of(end.key) };
+    pieces.into_iter().map(whole_rows).filter(|piece| piece.start < piece.end).collect()
+}
+
+/// The cluster's own checksum of those keys.
+pub async fn checksum(
+    client: &Client,
+    at: Timestamp,
+    progress: &dyn Progress,
+) -> Result<u64, Error> {
+    let pieces = lasting(client).await;
+    progress.begin("comparing with the cluster", pieces.len() as u64);
+    let sums = stream::iter(pieces).map(async |piece| {
+        let (mut sum, mut rest) = (0u64, Some(piece));
+        while let Some(page) = page(client, &mut rest, at, ScanKind::Checksum).await? {
+            let Scanned::Checksum(part) = page else { return Err(Error::Unintelligible) };
+            sum = sum.wrapping_add(part);
+        }
+        progress.advance(1, 0);
+        Ok(sum)
+    });
+    sums.buffer_unordered(PARALLEL).try_fold(0, async |all, sum| Ok(sum.wrapping_add(all))).await
+}
+
+/// What some items add to that checksum.
+pub fn checksum_of(items: &[Item]) -> u64 {
+    let mut checksum = Checksum::up_to(Timestamp::MAX);
+    for item in items {
+        match item {
+            Item::Newest(key, it) | Item::Older(key, it) => checksum.add_version(key, it),
+            Item::Record(key, record) => checksum.add_record(key, record),
+        }
+    }
+    checksum.sum()
+}
+
+/// Waits until `moment` has certainly passed.
+pub async fn outlast(client: &Client, moment: Timestamp) -> Result<(), Error> {
+    while patiently(async || client.clock().await).await?.earliest <= moment {
+        sleep(PAUSE).await;
+    }
+    Ok(())
+}

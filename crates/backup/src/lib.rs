@@ -1,0 +1,87 @@
+//! Backups at one timestamp, and their restore into an empty cluster.
+//!
+//! The cluster never rewrites its past, so a backup is only a scan: every version and record up to
+//! one timestamp, read from any replica while work goes on. An incremental backup takes those
+//! since the last one, and is a *layer* on top of it. Rows that lose their old versions are the
+//! exception, and every backup has all of them as they were at its timestamp. Nothing here knows
+//! what an account is.
+//!
+//! ```text
+//! URL/1799000000000000000/00000000.part    parts: compressed lists of items
+//!                         00000001.part ...
+//!                         manifest.json    written last: each part's SHA-256, and the layer below
+//! ```
+//!
+//! Both ends check their work with the checksum by which replicas are compared. It is a sum over
+//! versions and records, so the layers' sums must add up to what the cluster says of itself.
+//!
+//! A restore reads every part before it changes anything. It then shuts all ranges, loads the
+//! layers in turn, and opens the ranges again; [`tally_types::Contents`] has the rules.
+//!
+//! Left out: the directory, and so tokens and manual splits; encryption; deleting old backups.
+
+mod archive;
+mod backup;
+mod cluster;
+mod manifest;
+mod restore;
+
+pub use archive::Archive;
+pub use backup::backup;
+pub use restore::restore;
+use tally_types::{Timestamp, UnknownFormat};
+
+/// What was backed up or restored.
+#[derive(Clone, Copy, Debug)]
+pub struct Summary {
+    /// The moment of which it is a copy.
+    pub timestamp: Timestamp,
+    /// For an incremental backup, that of the one below it.
+    pub base: Option<Timestamp>,
+    /// Versions and records.
+    pub items: u64,
+    /// Their size in the archive.
+    pub bytes: u64,
+}
+
+/// Hears how far the work has got.
+pub trait Progress {
+    /// A phase of this many steps begins.
+    fn begin(&self, phase: &'static str, steps: u64);
+    /// Some of them are done, and some bytes have been moved.
+    fn advance(&self, steps: u64, bytes: u64);
+}
+
+/// Why a backup or a restore failed.
+#[derive(Debug, thiserror::Error)]
+#[allow(missing_docs, reason = "each message says it")]
+pub enum Error {
+    #[error("{0} is not a directory, or a file:// or s3:// URL")]
+    Url(String),
+    #[error("there is no complete backup there")]
+    NoBackup,
+    #[error("backup {0} is missing or unfinished: it has no manifest; --at chooses another")]
+    Unfinished(Timestamp),
+    #[error("the backup is damaged: {file} {problem}")]
+    Damaged { file: String, problem: &'static str },
+    #[error("the backup's {0}")]
+    Format(UnknownFormat),
+    #[error("the cluster is not empty")]
+    NotEmpty,
+    #[error("the cluster is part of the way through a restore of backup {0}")]
+    Restoring(Timestamp),
+    #[error("backup {0} is ahead of this cluster's clocks")]
+    FromTheFuture(Timestamp),
+    #[error("the earlier backups there are of another history; take a full one")]
+    OtherHistory,
+    #[error("the cluster's checksum differs from the backup's, so one of them must not be used")]
+    Mismatch,
+    #[error(transparent)]
+    Cluster(#[from] tally_client::Error),
+    #[error(transparent)]
+    Store(#[from] object_store::Error),
+    #[error(transparent)]
+    Disk(#[from] std::io::Error),
+}
+
+type Result<T> = std::result::Result<T, Error>;

@@ -1,0 +1,101 @@
+//! What a backup is made of, and how that is checked.
+
+use serde::{Deserialize, Serialize};
+use serde_json::value::RawValue;
+use tally_types::{FORMATS, Item, Timestamp, wire};
+
+use crate::{Error, Result};
+
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Manifest {
+    pub timestamp: Timestamp,
+    /// The backup that this is a layer on.
+    pub base: Option<Timestamp>,
+    /// The cluster's checksum of all that it keeps for good, up to `timestamp`.
+    pub checksum: u64,
+    /// The versions and records since `base`.
+    pub history: Vec<Part>,
+    /// The rows that lose their old versions. These replace the base's.
+    pub rows: Vec<Part>,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Part {
+    pub name: String,
+    pub items: u64,
+    pub bytes: u64,
+    sha256: String,
+}
+
+/// The part of a manifest that no format will change.
+#[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+struct Envelope {
+    format: u8,
+    sha256: String,
+    backup: Box<RawValue>,
+}
+
+fn sha256(bytes: &[u8]) -> String {
+    hex::encode(ring::digest::digest(&ring::digest::SHA256, bytes))
+}
+
+pub fn damaged(file: impl ToString, problem: &'static str) -> Error {
+    Error::Damaged { file: file.to_string(), problem }
+}
+
+impl Manifest {
+    pub fn name(timestamp: Timestamp) -> String {
+        format!("{timestamp}/manifest.json")
+    }
+
+    pub fn encode(&self) -> Vec<u8> {
+        let backup = serde_json::value::to_raw_value(self).expect("it has no maps");
+        let sha256 = sha256(backup.get().as_bytes());
+        serde_json::to_vec(&Envelope { format: FORMATS.writes, sha256, backup }).expect("nor this")
+    }
+
+    pub fn decode(timestamp: Timestamp, bytes: &[u8]) -> Result<Self> {
+        let damaged = |problem| damaged(Self::name(timestamp), problem);
+        let envelope: Envelope = serde_json::from_slice(bytes).or(Err(damaged("is unreadable")))?;
+        FORMATS.check(envelope.format).map_err(Error::Format)?;
+        let text = envelope.backup.get();
+        if sha256(text.as_bytes()) != envelope.sha256 {
+            return Err(damaged("fails its checksum"));
+        }
+        let manifest: Self = serde_json::from_str(text).or(Err(damaged("is unreadable")))?;
+        let belongs = manifest.timestamp == timestamp && manifest.base < Some(timestamp);
+        belongs.then_some(manifest).ok_or(damaged("is another backup's"))
+    }
+}
+
+impl Part {
+    pub fn encode(name: String, items: &[Item]) -> (Self, Vec<u8>) {
+        let bytes = lz4_flex::compress_prepend_size(&wire::encode(&items));
+        let (items, sha256) = (items.len() as u64, sha256(&bytes));
+        (Self { name, items, bytes: bytes.len() as u64, sha256 }, bytes)
+    }
+
+    pub fn decode(&self, bytes: &[u8]) -> Result<Vec<Item>> {
+        if sha256(bytes) != self.sha256 {
+            return Err(damaged(&self.name, "fails its checksum"));
+        }
+        let plain = lz4_flex::decompress_size_prepended(bytes).ok();
+        let items = plain.and_then(|plain| wire::decode(&plain).ok());
+        items.ok_or_else(|| damaged(&self.name, "is unreadable"))
+    }
+}
+
+#[test]
+fn no_flipped_bit_in_a_manifest_goes_unnoticed() {
+    let (timestamp, history) = (Timestamp(17), vec![Part::encode("17/0".into(), &[]).0]);
+    let manifest = Manifest { timestamp, base: None, checksum: 5, history, rows: Vec::new() };
+    let whole = manifest.encode();
+    assert!(Manifest::decode(timestamp, &whole).is_ok());
+    assert!(Manifest::decode(timestamp.next(), &whole).is_err());
+    for bit in 0..whole.len() * 8 {
+        let mut bytes = whole.clone();
+        bytes[bit / 8] ^= 1 << (bit % 8);
+        assert!(Manifest::decode(timestamp, &bytes).is_err(), "bit {bit}");
+    }
+}

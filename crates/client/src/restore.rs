@@ -1,0 +1,63 @@
+//! The steps of a restore. Each is safe to repeat, and so is the whole.
+
+use std::sync::Arc;
+
+use tally_ledger::Error;
+use tally_types::{Contents, Item, Position, Request, Response, Restore, Span};
+
+use crate::{Client, Cluster, Via};
+
+impl<C: Cluster> Client<C> {
+    /// What each range but the directory's holds, in order of key.
+    pub async fn contents(&self) -> Result<Vec<Contents>, Error> {
+        self.walk(Contents::Blank, |_| true).await
+    }
+
+    /// Takes the ranges on to `next`, in order of key, so that the first decides between rivals.
+    /// Stops at a range that has other contents and cannot get there, and returns those.
+    pub async fn advance(&self, next: Contents) -> Result<Option<Contents>, Error> {
+        let reached = self.walk(next, |found| found == next).await?;
+        Ok(reached.last().copied().filter(|last| *last != next))
+    }
+
+    /// Opens whichever ranges a restore has shut but not begun to load. Only for a cluster that is
+    /// not empty: they will never take a restore again.
+    pub async fn call_off_restore(&self) -> Result<(), Error> {
+        self.walk(Contents::Written, |_| true).await.map(drop)
+    }
+
+    async fn walk(
+        &self,
+        next: Contents,
+        go_on: impl Fn(Contents) -> bool,
+    ) -> Result<Vec<Contents>, Error> {
+        let (mut all, mut position) = (Vec::new(), Span::of_schemas().start);
+        while position < Position::last() && all.last().copied().is_none_or(&go_on) {
+            match self.restore(Restore::Advance(position.clone(), next)).await? {
+                Response::Contents { contents, end } if *end > position => {
+                    all.push(contents);
+                    position = *end;
+                }
+                _ => return Err(Error::Unintelligible),
+            }
+        }
+        Ok(all)
+    }
+
+    /// Stores items, which should be in order, in ranges that have all been advanced to `layer`.
+    pub async fn load(&self, layer: Contents, mut items: &[Item]) -> Result<(), Error> {
+        while let Some(first) = items.first() {
+            match self.restore(Restore::Load(first.position(), layer, items.to_vec())).await? {
+                Response::Loaded(count) if (1..=items.len()).contains(&count) => {
+                    items = &items[count..];
+                }
+                _ => return Err(Error::Unintelligible),
+            }
+        }
+        Ok(())
+    }
+
+    async fn restore(&self, step: Restore) -> Result<Response, Error> {
+        Ok(self.cluster.call(Request::Restore(Arc::new(step)), Via::RoutePatiently).await?)
+    }
+}

@@ -1,0 +1,169 @@
+//! The races of a restore, which is the one thing that changes a range's past.
+
+use tally_client::{AccountId, Cluster, Error, NewAccount, Via};
+use tally_ledger::{Account, keys};
+use tally_sim::{Dice, Layout, Teller, World, ms};
+use tally_types::{BLANK_FOR, Contents, Head, Item, NodeId, Row, Timestamp, Value, Version, When};
+
+const ALICE: AccountId = AccountId(10);
+const BOB: AccountId = AccountId(20);
+const BACKUP: Timestamp = Timestamp(1000);
+
+/// An empty cluster in which Alice's range and Bob's are leased to node 1.
+struct Target {
+    world: World,
+    teller: Teller,
+}
+
+impl Target {
+    fn new() -> Self {
+        let mut world = World::new(&Layout::plain(5), Dice::new(0));
+        world.nodes().into_iter().for_each(|node| world.start(node));
+        world.settle();
+        let mut target = Self { teller: world.teller(None), world };
+        let led = target.ask(async |teller| {
+            teller.client.split(BOB).await?;
+            for range in teller.client.ranges().await? {
+                teller.client.move_lease(range.id, NodeId(1)).await?;
+            }
+            Ok(())
+        });
+        led.unwrap();
+        target.world.run_for(ms(500));
+        target
+    }
+
+    fn ask<T: 'static>(
+        &mut self,
+        task: impl AsyncFnOnce(Teller) -> Result<T, Error> + 'static,
+    ) -> Result<T, Error> {
+        let teller = self.teller.clone();
+        self.world.finish(async move { task(teller).await })
+    }
+
+    fn advance(&mut self, next: Contents) -> Option<Contents> {
+        self.ask(async move |teller| teller.client.advance(next).await).unwrap()
+    }
+
+    fn load(&mut self, layer: u32, items: Vec<Item>) -> Result<(), Error> {
+        self.ask(async move |teller| teller.client.load(loading(layer), &items).await)
+    }
+
+    fn balance(&mut self, id: AccountId, when: When, via: Via) -> Result<Option<i64>, Error> {
+        self.ask(async move |teller| {
+            let response = teller.terminal().call(Account::request(id, when), via).await?;
+            Ok(Account::from_response(id, response)?.value.map(|account| account.balance))
+        })
+    }
+
+    fn open(&mut self, id: AccountId) -> Result<(), Error> {
+        self.ask(async move |teller| {
+            teller.client.open_account(NewAccount::new(id)).await.map(drop)
+        })
+    }
+}
+
+fn loading(layer: u32) -> Contents {
+    Contents::Loading { layer, backup: BACKUP }
+}
+
+/// A version whose balance is its timestamp.
+fn version(at: i64) -> Version {
+    let row = Some(Row::new(Value::new(b"USD\0"), at, 0));
+    Version { head: Head { written: Timestamp(at as u64), row }, delta: 0, cause: None }
+}
+
+fn newest(account: AccountId, at: i64) -> Item {
+    Item::Newest(keys::account(account), version(at))
+}
+
+#[test]
+fn half_restored_books_are_not_served_even_after_a_power_cut() {
+    let mut target = Target::new();
+    assert_eq!([target.advance(loading(0)), target.advance(loading(1))], [None; 2]);
+    target.load(1, vec![newest(ALICE, 5)]).unwrap();
+    for node in target.world.nodes() {
+        target.world.cut_power(node);
+        target.world.start(node);
+    }
+    target.world.settle();
+    for when in [When::Now, When::At(BACKUP), When::Within(ms(60_000))] {
+        assert_eq!(target.balance(ALICE, when, Via::Route), Err(Error::Unavailable));
+    }
+    assert!(target.ask(async |teller| teller.client.audit(Some(BACKUP)).await).is_err());
+    assert_eq!(target.open(BOB), Err(Error::Unavailable));
+
+    target.load(1, vec![newest(ALICE, 5), newest(BOB, 6)]).unwrap();
+    assert_eq!(target.advance(Contents::Restored(BACKUP)), None);
+    assert_eq!(target.balance(BOB, When::Now, Via::Route), Ok(Some(6)));
+}
+
+#[test]
+fn a_replica_that_missed_the_restore_does_not_say_that_the_books_were_empty() {
+    let (mut target, past, lagger) = (Target::new(), When::At(BACKUP), NodeId(5));
+    assert_eq!(target.balance(ALICE, past, Via::Node(lagger)), Ok(None));
+    target.world.network.cut(&[lagger], &[1, 2, 3, 4].map(NodeId));
+    assert_eq!([target.advance(loading(0)), target.advance(loading(1))], [None; 2]);
+    target.load(1, vec![newest(ALICE, 5)]).unwrap();
+    target.world.run_for(BLANK_FOR);
+    assert_eq!(target.advance(Contents::Restored(BACKUP)), None);
+
+    assert!(target.balance(ALICE, past, Via::Node(lagger)).is_err());
+    target.world.network.heal();
+    // It catches up, and then hears a safe time.
+    target.world.settle();
+    target.world.run_for(ms(500));
+    assert_eq!(target.balance(ALICE, past, Via::Node(lagger)), Ok(Some(5)));
+}
+
+#[test]
+fn late_copies_of_old_versions_do_not_take_a_balance_back() {
+    let mut target = Target::new();
+    assert_eq!([target.advance(loading(0)), target.advance(loading(1))], [None; 2]);
+    target.load(1, vec![newest(ALICE, 5)]).unwrap();
+    assert_eq!(target.advance(loading(2)), None);
+    target.load(2, vec![newest(ALICE, 9)]).unwrap();
+    target.load(2, vec![Item::Older(keys::account(ALICE), version(7))]).unwrap();
+    assert!(target.load(1, vec![newest(ALICE, 5)]).is_err());
+    assert_eq!(target.advance(loading(1)), Some(loading(2)));
+    assert_eq!(target.advance(Contents::Restored(BACKUP)), None);
+    assert!(target.load(2, vec![newest(ALICE, 11)]).is_err());
+
+    for (when, balance) in
+        [(When::Now, 9), (When::At(Timestamp(8)), 7), (When::At(Timestamp(6)), 5)]
+    {
+        assert_eq!(target.balance(ALICE, when, Via::Route), Ok(Some(balance)));
+    }
+}
+
+#[test]
+fn a_write_that_races_with_the_shutting_either_stops_the_restore_or_is_refused() {
+    let mut outcomes = Vec::new();
+    for lead in 0..30 {
+        let mut target = Target::new();
+        let teller = target.teller.clone();
+        let write = target.teller.terminal().spawn(async move {
+            teller.terminal().sleep(ms(lead)).await;
+            teller.client.open_account(NewAccount::new(BOB)).await
+        });
+        let obstacle = target.advance(loading(0));
+        let written = target.world.finish(write).is_ok();
+        assert_eq!(obstacle, written.then_some(Contents::Written), "after {lead} ms");
+        if written {
+            target.ask(async |teller| teller.client.call_off_restore().await).unwrap();
+            target.open(ALICE).unwrap();
+        }
+        outcomes.push(written);
+    }
+    assert!(outcomes.contains(&true) && outcomes.contains(&false), "{outcomes:?}");
+}
+
+#[test]
+fn of_two_restores_the_first_keeps_the_cluster() {
+    let mut target = Target::new();
+    assert_eq!(target.advance(loading(0)), None);
+    for layer in [0, 1] {
+        let rival = Contents::Loading { layer, backup: BACKUP.next() };
+        assert_eq!(target.advance(rival), Some(loading(0)));
+    }
+}

@@ -1,0 +1,323 @@
+//! `tallydb backup` and `tallydb restore`, between real clusters.
+
+use std::{
+    cell::Cell,
+    fs,
+    path::{Path, PathBuf},
+    process::Command,
+    sync::atomic::{AtomicBool, Ordering},
+    thread,
+    time::Duration,
+};
+
+use serde_json::{Value, json};
+use tally_backup::{Archive, Progress};
+use tally_client::{
+    Account, AccountId, Client, Commit, Draft, Ending, Entry, Error, Leg, NewAccount, Receipt,
+    Timestamp, Transfer, TransferId, When,
+};
+use tally_lab::Options;
+use tally_security::Role;
+use tally_types::NodeId;
+use tokio::{runtime::Runtime, sync::Notify};
+
+use crate::{Cluster, eventually, send_once, transfer};
+
+/// The exit codes of a refusal.
+const NO: i32 = 3;
+const DENIED: i32 = 6;
+
+impl Cluster {
+    /// What a command printed as JSON, or else its exit code and its complaint.
+    fn command(&self, words: &[&str], archive: &Path) -> Result<Value, (i32, String)> {
+        let mut command = Command::new(env!("CARGO_BIN_EXE_tallydb"));
+        command.args(words).arg(archive).arg("--json").arg("--dir").arg(self.dir.path());
+        let output = command.output().unwrap();
+        match output.status.code().unwrap() {
+            0 => Ok(serde_json::from_slice(&output.stdout).unwrap()),
+            code => Err((code, String::from_utf8_lossy(&output.stderr).into())),
+        }
+    }
+
+    #[track_caller]
+    fn back_up(&self, flags: &[&str], archive: &Path) -> Timestamp {
+        let saved = self.command(&[&["backup"], flags, &["--to"]].concat(), archive).unwrap();
+        timestamp(&saved)
+    }
+
+    #[track_caller]
+    fn refuses_restore(&self, archive: &Path, why: &str) {
+        let (code, complaint) = self.command(&["restore", "--from"], archive).unwrap_err();
+        assert!(code == NO && complaint.contains(why), "{code}: {complaint}");
+    }
+
+    fn connect(&self) -> Blocking {
+        let (runtime, lab) = (Runtime::new().unwrap(), self.lab.manifest().unwrap());
+        let addresses = lab.nodes.iter().map(|node| node.grpc.to_string());
+        Blocking { client: runtime.block_on(Client::connect(addresses)).unwrap(), runtime }
+    }
+}
+
+fn timestamp(answer: &Value) -> Timestamp {
+    Timestamp(answer["timestamp"].as_str().unwrap().parse().unwrap())
+}
+
+struct Blocking {
+    client: Client,
+    runtime: Runtime,
+}
+
+impl Blocking {
+    /// Asks again until there is an answer.
+    fn ask<T>(&self, question: impl AsyncFn(&Client) -> Result<T, Error>) -> T {
+        eventually(|| self.runtime.block_on(question(&self.client)).ok())
+    }
+
+    /// Every account at one moment, with all its entries.
+    fn books(&self, at: Timestamp) -> Vec<(Account, Vec<Entry>)> {
+        let accounts = self.ask(async |client| client.accounts(AccountId(0), at, 10_000).await);
+        let entries = |id| {
+            let (mut entries, mut cursor) = (Vec::new(), Some(at));
+            while cursor.is_some() {
+                let page =
+                    self.ask(async |client| client.statement(id, 1000, cursor).await).unwrap();
+                entries.extend(page.entries);
+                cursor = page.next;
+            }
+            entries
+        };
+        accounts.into_iter().map(|account| (account, entries(account.id))).collect()
+    }
+
+    fn pay(&self, transfers: &[Transfer]) -> Vec<Receipt> {
+        self.ask(async |client| client.transfers(transfers).await.into_iter().collect())
+    }
+
+    fn write(&self, id: &str, writes: &[(&str, Option<&str>)]) -> (Commit, Ending) {
+        let mut draft = Draft::default();
+        for (key, value) in writes {
+            draft.write(key.as_bytes(), value.map(str::as_bytes)).unwrap();
+        }
+        let commit = draft.seal(id.as_bytes()).unwrap().unwrap();
+        let ending = self.ask(async |client| client.commit(&commit).await);
+        (commit, ending)
+    }
+
+    fn get(&self, key: &str) -> Option<String> {
+        let found = self.ask(async |client| client.get(key.as_bytes(), When::Now).await);
+        found.value.map(|value| String::from_utf8(value).unwrap())
+    }
+}
+
+/// A third of these go to one account, and many are declined.
+fn payment(number: u64) -> Transfer {
+    let to = if number.is_multiple_of(3) { 300 } else { 1020 + number % 19 };
+    let legs = [Leg::new(AccountId(1000 + number % 20), -7), Leg::new(AccountId(to), 7)];
+    Transfer::new(TransferId::new(&number.to_string()).unwrap(), legs).unwrap()
+}
+
+/// Pays until told to stop, and returns each transfer with its outcome.
+fn keep_paying(books: &Blocking, stop: &AtomicBool) -> Vec<(Transfer, Receipt)> {
+    let rounds = (0..2000).take_while(|_| !stop.load(Ordering::SeqCst)).flat_map(|round| {
+        let transfers: Vec<_> = (round * 50..round * 50 + 50).map(payment).collect();
+        let receipts = books.pay(&transfers);
+        transfers.into_iter().zip(receipts)
+    });
+    rounds.collect()
+}
+
+#[test]
+fn a_backup_taken_under_load_and_faults_restores_to_the_same_books() {
+    let (source, archive) = (Cluster::start(3), tempfile::tempdir().unwrap());
+    let (old, archive, stop) = (source.connect(), archive.path(), AtomicBool::new(false));
+    let account = |id| NewAccount { allow_negative: id % 4 != 0, ..NewAccount::new(AccountId(id)) };
+    let accounts: Vec<_> = (1000..1040).map(account).collect();
+    old.ask(async |it| {
+        it.open_accounts(&accounts).await.into_iter().collect::<Result<Vec<_>, _>>()
+    });
+
+    let (paid, full, last) = thread::scope(|scope| {
+        let payer = scope.spawn(|| keep_paying(&old, &stop));
+        let split =
+            |account| drop(source.post("/v1/admin/split", json!({"account": account})).ok());
+        split(1010);
+        scope.spawn(|| source.lab.kill(NodeId(3)).unwrap());
+        let full = source.back_up(&[], archive);
+        source.lab.start(NodeId(3)).unwrap();
+        eventually(|| source.node(3).is_ready().then_some(()));
+        scope.spawn(move || [1005, 1025].map(split));
+        source.back_up(&["--incremental"], archive);
+        source.lab.pause(NodeId(2)).unwrap();
+        let last = source.back_up(&["--incremental"], archive);
+        source.lab.resume(NodeId(2)).unwrap();
+        stop.store(true, Ordering::SeqCst);
+        (payer.join().unwrap(), full, last)
+    });
+
+    let target = Cluster::empty(5, Options::default());
+    target.post("/v1/admin/split", json!({"account": 1030})).ok();
+    let restored = thread::scope(|scope| {
+        scope.spawn(|| target.lab.kill(NodeId(2)).unwrap());
+        target.command(&["restore", "--from"], archive).unwrap()
+    });
+    assert_eq!(timestamp(&restored), last);
+    let new = target.connect();
+    let books = old.books(last);
+    assert!(books != old.books(full) && books.len() == 43);
+    assert_eq!(new.books(new.ask(async |it| it.clock().await).latest), books);
+    assert_eq!(new.books(full), old.books(full));
+    assert_eq!(
+        new.ask(async |it| it.audit(Some(last)).await),
+        old.ask(async |it| it.audit(Some(last)).await)
+    );
+
+    // What the backup saw keeps its outcome, and what came after it is new here.
+    let (transfers, receipts): (Vec<_>, Vec<_>) = paid.into_iter().unzip();
+    for (again, first) in new.pay(&transfers).into_iter().zip(receipts) {
+        assert!(if first.timestamp <= last { again == first } else { again.timestamp > last });
+    }
+    assert!(new.ask(async |it| it.audit(None).await).balanced());
+}
+
+#[test]
+fn holds_states_metadata_and_users_keys_are_restored() {
+    let (source, archive) = (Cluster::start(1), tempfile::tempdir().unwrap());
+    let (old, archive) = (source.connect(), archive.path());
+    let mut hold = transfer("held", 2, 1, 40);
+    hold["expires_in_ms"] = 3_600_000.into();
+    source.post("/v1/holds", hold).ok();
+    let (commit, ending) = old.write("one", &[("kept", Some("old")), ("gone", Some("soon"))]);
+    let full = source.back_up(&[], archive);
+    source.post("/v1/accounts/300/freeze", json!({})).ok();
+    source.post("/v1/accounts/2/metadata", json!({"metadata": {"name": "Ann"}})).ok();
+    old.write("two", &[("kept", Some("new")), ("gone", None)]);
+    source.back_up(&["--incremental"], archive);
+
+    let target = Cluster::empty(1, Options::default());
+    target.command(&["restore", "--from"], archive).unwrap();
+    let new = target.connect();
+    assert_eq!(new.ask(async |client| client.commit(&commit).await), ending);
+    assert_eq!([new.get("kept"), new.get("gone")], [Some("new".into()), None]);
+    let forgotten = new.runtime.block_on(new.client.get(b"gone", When::At(full)));
+    assert!(matches!(forgotten, Err(Error::Invalid(_))), "{forgotten:?}");
+    assert_eq!(target.get("/v1/accounts/2").ok()["available"], "960");
+    assert_eq!(target.get("/v1/accounts/2/metadata").ok()["metadata"]["name"], "Ann");
+    let declined = target.post("/v1/transfers", transfer("late", 2, 300, 1)).expect(422);
+    assert_eq!(declined["reason"], "account_frozen");
+    target.post("/v1/accounts/2/holds/held/capture", json!({})).ok();
+    assert_eq!(target.balance(2), "960");
+
+    // The restored cluster has the same history, so its backups can go on top.
+    target.back_up(&["--incremental"], archive);
+    let (code, complaint) =
+        source.command(&["backup", "--incremental", "--to"], archive).unwrap_err();
+    assert!(code == NO && complaint.contains("another history"), "{complaint}");
+    assert_eq!(fs::read_dir(archive).unwrap().count(), 3);
+}
+
+fn files(archive: &Path) -> Vec<PathBuf> {
+    let list = |dir: &Path| fs::read_dir(dir).unwrap().map(|entry| entry.unwrap().path());
+    list(archive).flat_map(|backup| list(&backup)).collect()
+}
+
+#[test]
+fn a_damaged_backup_or_a_used_cluster_is_refused_before_anything_changes() {
+    let (source, archive) = (Cluster::start(1), tempfile::tempdir().unwrap());
+    let (target, archive) = (Cluster::empty(1, Options::default()), archive.path());
+    target.refuses_restore(&archive.join("nothing"), "no complete backup");
+    let full = source.back_up(&[], archive).to_string();
+    source.post("/v1/transfers", transfer("later", 2, 300, 1)).ok();
+    source.back_up(&["--incremental"], archive);
+
+    assert_eq!(files(archive).len(), 6);
+    for file in files(archive) {
+        let whole = fs::read(&file).unwrap();
+        let mut flipped = whole.clone();
+        flipped[whole.len() / 2] ^= 1;
+        for damaged in [&flipped[..], &whole[..whole.len() - 1]] {
+            fs::write(&file, damaged).unwrap();
+            target.refuses_restore(archive, "damaged");
+        }
+        fs::remove_file(&file).unwrap();
+        target.refuses_restore(archive, "missing");
+        fs::write(&file, whole).unwrap();
+        assert_eq!(target.post("/v1/audits", json!({})).ok()["accounts"], 0);
+    }
+    source.refuses_restore(archive, "not empty");
+    assert_eq!(source.balance(2), "999");
+
+    target.command(&["restore", "--at", &full, "--from"], archive).unwrap();
+    target.refuses_restore(archive, "not empty");
+    assert_eq!(target.balance(2), "1000");
+}
+
+/// Asks for the work to stop after some events: the start of a layer, or the end of a part.
+struct Fuse {
+    loading: Cell<bool>,
+    events: Cell<u64>,
+    blown: Notify,
+}
+
+impl Progress for Fuse {
+    fn begin(&self, phase: &'static str, _: u64) {
+        self.loading.set(phase == "loading");
+        self.advance(0, 0);
+    }
+
+    fn advance(&self, _: u64, _: u64) {
+        if self.loading.get() && self.events.replace(self.events.get().saturating_sub(1)) == 1 {
+            self.blown.notify_one();
+        }
+    }
+}
+
+#[test]
+fn an_interrupted_restore_serves_nothing_until_it_is_run_again() {
+    let (source, archive) = (Cluster::start(1), tempfile::tempdir().unwrap());
+    let full = source.back_up(&[], archive.path()).to_string();
+    source.post("/v1/transfers", transfer("later", 2, 300, 1)).ok();
+    source.back_up(&["--incremental"], archive.path());
+
+    let target = Cluster::empty(1, Options::default());
+    // The first stop is before any data, and the second within the second layer.
+    for events in [1, 5] {
+        let Blocking { client, runtime } = target.connect();
+        let archive = Archive::open(archive.path().to_str().unwrap()).unwrap();
+        let fuse = Fuse { loading: false.into(), events: events.into(), blown: Notify::new() };
+        runtime.block_on(async {
+            tokio::select! {
+                biased;
+                () = fuse.blown.notified() => {}
+                ended = tally_backup::restore(&client, &archive, None, &fuse) => panic!("{ended:?}"),
+            }
+            let client = client.with_timeout(Duration::from_secs(2));
+            assert_eq!(client.audit(None).await, Err(Error::Unavailable));
+        });
+        target.lab.kill(NodeId(1)).unwrap();
+        target.lab.start(NodeId(1)).unwrap();
+    }
+    eventually(|| target.node(1).is_ready().then_some(()));
+    send_once(&target.node(1), "GET", "/v1/accounts/2", "").problem(503, "unavailable");
+    for other in [&["backup", "--to"][..], &["restore", "--at", &full, "--from"]] {
+        let (_, complaint) = target.command(other, archive.path()).unwrap_err();
+        assert!(complaint.contains("part of the way"), "{complaint}");
+    }
+
+    target.command(&["restore", "--from"], archive.path()).unwrap();
+    assert_eq!([1, 2, 300].map(|id| target.balance(id)), ["-1000", "999", "1"]);
+}
+
+#[test]
+fn only_an_admin_may_back_up_or_restore() {
+    let cluster = Cluster::empty(1, Options { secure: true, ..Options::default() });
+    let (tokens, archive) = (
+        cluster.lab.manifest().unwrap().security.unwrap().tokens,
+        cluster.dir.path().join("saved"),
+    );
+    for [verb, flag] in [["backup", "--to"], ["restore", "--from"]] {
+        let run =
+            |role| cluster.command(&[verb, "--token", tokens[&role].reveal(), flag], &archive);
+        assert_eq!([Role::App, Role::Auditor].map(|role| run(role).unwrap_err().0), [DENIED; 2]);
+        run(Role::Admin).unwrap();
+    }
+}

@@ -1,0 +1,111 @@
+//! Filling a new cluster with another's past.
+//!
+//! A restore is the one thing that writes below a range's safe time. So each range is first shut,
+//! in its own log, and serves nothing until the restore has loaded *all* ranges and opens it again.
+
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+
+use crate::{Key, Position, Record, Row, Span, Timestamp, Version};
+
+/// A replica says that a blank range is empty only if its safe time is this fresh, since it might
+/// have missed a restore. A restore lets as long go by between shutting the ranges and opening one.
+pub const BLANK_FOR: Duration = Duration::from_secs(2);
+
+/// Where a range's data comes from. It only ever moves down this list, and a merge takes the lower.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[allow(missing_docs, reason = "each variant's comment covers its fields")]
+pub enum Contents {
+    /// Nothing was ever written to it.
+    Blank,
+    /// It is shut, to take one layer of the backup that has this timestamp. The layers before are
+    /// complete in every range. Layer zero has no data.
+    Loading { layer: u32, backup: Timestamp },
+    /// It began with this backup.
+    Restored(Timestamp),
+    /// It began empty.
+    Written,
+}
+
+impl Contents {
+    /// Whether the range refuses reads and writes.
+    pub fn is_shut(self) -> bool {
+        matches!(self, Self::Loading { .. })
+    }
+
+    /// Whether a restore can take a range from this to `next`.
+    pub fn leads_to(self, next: Self) -> bool {
+        match (self, next) {
+            (Self::Blank, Self::Loading { layer: 0, .. }) => true,
+            // Another range turned out not to be blank.
+            (Self::Loading { layer: 0, .. }, Self::Written) => true,
+            (Self::Loading { backup, .. }, Self::Loading { backup: same, .. })
+            | (Self::Loading { backup, .. }, Self::Restored(same)) => backup == same && self < next,
+            _ => false,
+        }
+    }
+}
+
+/// One piece of the past. A layer has one `Newest` for each row that it changes, so its items can
+/// be loaded in any order, and any number of times.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Item {
+    /// A version that becomes the row's head.
+    Newest(Key, Version),
+    /// One that does not.
+    Older(Key, Version),
+    /// A transaction's record.
+    Record(Key, Record),
+}
+
+impl Item {
+    /// The position that decides which range takes it.
+    pub fn position(&self) -> Position {
+        match self {
+            Self::Newest(key, _) | Self::Record(key, _) => Position::of(key.clone()),
+            Self::Older(key, version) => Position { key: key.clone(), at: version.head.written },
+        }
+    }
+
+    /// About how much room it takes.
+    pub fn bytes(&self) -> usize {
+        const NUMBERS: usize = 24;
+        NUMBERS
+            + match self {
+                Self::Newest(key, version) | Self::Older(key, version) => {
+                    let cause = version.cause.as_ref().map_or(0, |cause| cause.len());
+                    key.len() + cause + version.head.row.as_ref().map_or(0, Row::bytes)
+                }
+                Self::Record(key, record) => key.len() + record.memo.len(),
+            }
+    }
+
+    /// Whether all that it writes lies in `span`.
+    pub fn is_in(&self, span: &Span) -> bool {
+        let version_fits = match self {
+            Self::Newest(key, version) => span.contains_at(key, version.head.written),
+            _ => true,
+        };
+        version_fits && span.contains(&self.position())
+    }
+}
+
+/// One step of a restore, for the range at a position.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Restore {
+    /// Moves the range on to these contents if its own lead to them. Either way, answered with
+    /// `Contents`.
+    Advance(Position, Contents),
+    /// Stores items in a range that has these contents, up to the first that is not the range's.
+    /// Answered with `Loaded`.
+    Load(Position, Contents, Vec<Item>),
+}
+
+impl Restore {
+    /// Which range it is for.
+    pub fn position(&self) -> &Position {
+        let (Self::Advance(position, _) | Self::Load(position, ..)) = self;
+        position
+    }
+}
