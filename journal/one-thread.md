@@ -62,3 +62,4 @@ for its own row's last change, and the past has its own threads.
   core at 140,000 a second, and perhaps half of that is its skip list.
 - **Preparing scarce accounts first.** In the hostile mix, transfers with several debits hold a busy row while they wait
   for a nearly empty one. At 60,000 a second that convoy grew without end, and without those transfers it did not.
+  Making any such waiter give way after 60 ms was no better, in one noisy pair of runs at 50,000: p99 947 ms against 667.
