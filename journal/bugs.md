@@ -149,6 +149,14 @@ None gave a wrong answer. The tests are in `crates/sim/tests/regressions.rs`.
   as large, and then never been replicated. Nodes now take users' bytes at a limited rate, and an entry
   takes no new work beyond 16 MiB. Found by flooding a lab.
 
+## Found by simulating 400 nodes
+
+- **After a cold start one node of each cell held every lease.** Voters' turns to campaign passed while none was able
+  to, so the first to become able found them all overdue. `nodes_that_start_together_share_the_leases_without_help`.
+- **Filling a cache of routes took time in the square of its size**: each route shifted all after it. A page now goes in at once.
+- **Clients' probes grew with the ranges that were down**, and their look-ups with the gaps that they had filled.
+  `cold_clients_and_lost_zones_cause_no_storm`, `answers_that_fill_one_gap_do_not_count_against_the_next`.
+
 ## Found by watching the console
 
 - **A node that woke from a pause stalled its peers.** It answered all the beats that it had missed at once, and

@@ -22,7 +22,8 @@ Considered on paper only:
 
 Built: the cells are read off the replicas at every run, and a range belongs to the cell of its
 replica in the largest zone. Balancing moves only that one, and the others follow. A half-finished
-move then needs no memory. Random placement was not measured against this.
+move then needs no memory. [cells-or-random.md](cells-or-random.md) measures this against random placement. The table is from
+before the changes under *Within 15%*.
 
 | Scenario | Time | Moves | Hand-overs | Replica sets | Bytes within | Load within |
 |---|---|---|---|---|---|---|
@@ -63,17 +64,60 @@ directory's node will show in its latency, and the first thing to fix at ten tim
   range is known by its left neighbour, which was hot a moment ago and is cold now. Two minutes of
   it cause 3 splits.
 - I expected load to come within 15% per core with one node four times the size of the rest. It
-  stops at 18%, with bytes at 12%: when load follows the data, a cell cannot have more of one
-  without more of the other. The test now asks for evenness within that node's cell.
+  stops at 19%, with bytes at 12%, and cells cannot do it. When load follows the data, that node's
+  cell needs 38.7% of it for load to be within 15%, and bytes are within 15% only up to 38.3%. The test
+  asks for 15% within that cell, and for 15% on both counts with a node of twice the size.
 - Zones of unequal size cannot be even in bytes, since each holds a whole copy: 40% with 7 nodes.
+
+## Within 15%
+
+A drill ended with load 16.9% from even, and a hot account's range never moved. I blamed the tolerance,
+12% between cells and again between nodes. That was one cause of five, and drills or the toy found each of the rest
+after the one before it was mended.
+
+1. **Tolerances added up.** A node is now judged against the whole cluster, at 10%, and cells at 6%.
+2. **A move between cells paid its margin twice,** for load and for bytes, so cells with even bytes
+   could stay 19% apart in load. The margin is smaller, and load counts four times as much as bytes until
+   bytes are 10% from even.
+3. **Ranges can be too coarse to balance.** A node that cannot give any away now splits one, as a last resort.
+4. **Two hot keys on one node stayed there** (21% from even in the toy), since either would overload any other node.
+   One now goes anyway, to a node whose other load comes in small pieces.
+5. **Every range counted as a megabyte more than it held,** so that empty ones would spread. That is more
+   than a drill's ranges hold, and bytes ended 22% and 15.1% from even. It is now 32 KiB.
+
+Over 200 seeds of the standard mix on 15 toy nodes and then 10, load on the ten ended at most 12% from even,
+and bytes on the fifteen at most 10%.
+
+## A hot key, and calm
+
+Moving a hot key does not help by itself: whichever cell has it must shed as much. So there is no rule
+that moves it. Moves are ranked by the good that they do for each byte copied, and the key's own range,
+which is tiny, comes first when another cell has less else to do. Otherwise the pieces that were cut from around it
+come first, since their clients must learn new routes anyway. In the drills it has so far always been those.
+
+That took two tries. At first the pieces' leases were handed over before the cells were seen to differ,
+which made them rest, and other ranges went. A hand-over no longer bars a move.
+
+The key is cut out in two steps, and the second no longer waits for a measurement. Until then nothing leaves
+its node. My first version also held a node whose key was hot but not quite enough to be cut out, for good, and a
+drill ended 26% from even.
+
+With splits on demand, a node's share can come in four ranges and not six. Ten runs of the standard mix
+arriving on a toy cluster of five nodes and 61 ranges:
+
+| | Splits, mean | Hand-overs, mean | Last change after |
+|---|---|---|---|
+| Before | 5.1 | 4.9 | 6 to 55 s |
+| The new rules, with six | 5.8 | 6.2 | 5 to 59 s |
+| The new rules, with four | 2.1 | 4.5 | 4 to 7 s |
+
+A wrong guess: I took a stream of hand-overs under light load for noise, and widened the tolerance to match. The toy made
+none with or without that. They came from a cold start, at which one node of each cell had won every lease.
 
 ## On real processes
 
 [docs/drills.md](../docs/drills.md) has the figures.
 
-- **A hot account's own replicas did not move in any of four runs.** It is cut out within three
-  seconds, and then other ranges' leases leave its node and, in some runs, their replicas leave its cell.
-  Moving it instead would only tip the balance the other way, so this was left as it is.
 - **A lab's late nodes claimed fewer cores than its first,** each a share of the machine as it was then
   divided, and placement balances load by the core. All of a lab's nodes now claim the same.
 - A node receives two replicas at once, and with two nodes in a zone all of a dead one's go to the

@@ -98,7 +98,7 @@ second, on a machine with a load average of 80 to 200.
 - **Gaps went to the directory too soon.** One node that did not know a route was enough for a look-up.
   Two runs had 788 and 537 look-ups in the 40 s of heat, and one client made two. A client that has
   looked up before now first asks as many nodes as the range beside the gap has replicas. Four later runs
-  had 7 to 241, and no client made more than one. Nothing enforces that limit: it is only likely.
+  had 7 to 241, and no client made more than one. Two later runs did, for the reason below.
 - **Counting redirects per change took three tries.** Putting them down to the route that they *taught*
   charged a redirect that taught nothing to the change before. Putting them down to the route that
   *earned* them is right, but a running maximum could not tell the heat from the cold start before it.
@@ -108,3 +108,32 @@ second, on a machine with a load average of 80 to 200.
   the same node, and had the replica hold them until the successor was known. The test written for that
   passed without it: the router already probes, and does not resend, when a leader names no other. It
   was taken out again.
+
+## Nodes as the directory's cache
+
+A line logged at each look-up showed why some clients made two. All gaps shared one search, and every redirect counted as
+a node that did not know, even one that had just filled a gap. In one run 5,000 clients made 4,242 look-ups, of up to
+1,024 routes each, and 124 of them were second ones.
+
+Counting correctly would not have been enough, since at 20,000 ranges no client should fetch them all from one node.
+So clients ask nodes, and nodes ask the directory:
+
+| A node that is probed about a range that it does not hold | Clients' look-ups in 40 s of heat |
+|---|---|
+| Says what it knows | 153 |
+| Gives a page of 32 routes, and first finds out if it has none | 9, 8 |
+| Always asks the leaseholder first, since its own route may be stale | 0 in every run |
+
+Each gap has its own search, so a cache that is being filled doubles its probes with each round trip.
+A node fetches every route as it starts. While it found them on demand, commit p99 in the first second of load on 400 simulated
+nodes was 293 ms, and it is now 41.
+
+## Many ranges down at once
+
+A search costs a dozen probes in an election, whatever the load. That looked cheap, but it is paid by each
+client for each range, and a zone takes a fifth of the ranges with it. [docs/scale.md](../docs/scale.md#in-the-simulator) has the counts.
+
+- A replica whose leader has been quiet for 250 ms keeps a probe for up to 1.2 s, and answers when it knows more.
+- A router waits longer for a probe the more searches it has, and does not hurry to ask again about a leader that it knows is dead.
+- That pause cost 200 ms when the suspect had in fact come back, until hearing from it was made to end the pause.
+- A look-up for a leader fetches one route and not 1,024, and a router makes one in two seconds.
