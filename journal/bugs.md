@@ -183,3 +183,6 @@ None gave a wrong answer. The tests are in `crates/sim/tests/regressions.rs`.
   had been read were then released as for any abort, and a slower clock stamped a write below the decline. No money or
   key was wrong. A refusal's verdict now carries its timestamp, and raises those rows' floors:
   `what_a_declined_transfer_read_stays_unchanged_up_to_its_timestamp`.
+- **A node that had served SQL could not be restarted at once after `SIGKILL`.** The outside check found it. Its pg port
+  was still in use, presumably by its SQL process, which is slow to die at the lowest priority. The node now starts, and
+  takes the port when it is free: `a_node_starts_while_its_sql_port_is_still_held_and_takes_it_later`.

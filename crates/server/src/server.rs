@@ -1,6 +1,6 @@
 //! Puts the parts together, and takes them down politely.
 
-use std::{net::SocketAddr, sync::Arc, time::Duration};
+use std::{io, net::SocketAddr, sync::Arc, time::Duration};
 
 use anyhow::{Context, ensure};
 
@@ -98,7 +98,7 @@ impl Server {
             tracing::warn!("insecure: whoever reaches a port can read and change everything");
         }
         if let Some(address) = config.pg_listen {
-            crate::sql::watch(bind(address)?.into_std()?, config);
+            listen_for_sql(address, config.clone())?;
         }
         let release = format!("{} {}", env!("CARGO_PKG_VERSION"), tally_types::FORMATS);
         tracing::info!(cluster = config.cluster, member = ?config.member(), release, "listening");
@@ -186,6 +186,29 @@ impl Signals {
             _ = terminate.recv() => {}
             _ = interrupt.recv() => {}
         }
+    }
+}
+
+/// The SQL process of a node that was just killed can hold its port for a while, since it runs at
+/// the lowest priority. The node does not wait for that.
+fn listen_for_sql(address: SocketAddr, config: Config) -> anyhow::Result<()> {
+    let listen = move || {
+        crate::sql::watch(bind(address)?.into_std()?, &config);
+        anyhow::Ok(())
+    };
+    match listen() {
+        Err(error)
+            if error.downcast_ref().map(io::Error::kind) == Some(io::ErrorKind::AddrInUse) =>
+        {
+            tracing::warn!(%address, "the SQL port is in use; serving SQL once it is free");
+            tokio::spawn(async move {
+                while listen().is_err() {
+                    sleep(Duration::from_millis(100)).await;
+                }
+            });
+            Ok(())
+        }
+        result => result,
     }
 }
 

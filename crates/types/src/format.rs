@@ -20,7 +20,7 @@ pub struct Formats {
 }
 
 /// This release's.
-pub const FORMATS: Formats = Formats { writes: 1, oldest: 1, newest: 1 };
+pub const FORMATS: Formats = Formats { writes: 2, oldest: 2, newest: 2 };
 
 const _: () = assert!(FORMATS.oldest <= FORMATS.writes && FORMATS.writes <= FORMATS.newest);
 

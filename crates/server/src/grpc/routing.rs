@@ -1,6 +1,9 @@
 //! The service for clients that route for themselves. Their calls go straight to the node.
 
-use std::{net::SocketAddr, sync::Arc};
+use std::{
+    net::SocketAddr,
+    sync::{Arc, Once},
+};
 
 use axum::extract::ConnectInfo;
 use futures::{StreamExt, stream, stream::BoxStream};
@@ -10,8 +13,8 @@ use tally_client::grpc::proto::{
 use tally_client::grpc::{check_format, state_format};
 use tally_security::{Permission, Role};
 use tally_types::{
-    Call, Denial, DirectoryRequest, NodeId, Rejection, Reply,
-    Request::{Commit, Directory, Find, History, Read, Write},
+    Call, Denial, NodeId, Rejection, Reply,
+    Request::{Commit, Directory, Find, History, Read, Scan, Write},
     wire,
 };
 use tokio_util::sync::CancellationToken;
@@ -53,7 +56,8 @@ impl routing_server::Routing for Routing {
             (extensions.remove::<Grant>(), extensions.remove::<ConnectInfo<SocketAddr>>());
         let span =
             grant.as_ref().zip(from).map_or_else(Span::none, |(grant, from)| grant.span(from.0));
-        let caller = Caller { role: grant.as_ref().map_or(Role::Admin, Grant::role), span };
+        let role = grant.as_ref().map_or(Role::Admin, Grant::role);
+        let caller = Caller { role, span, first_errand: Once::new(), first_refusal: Once::new() };
         let receiver = tokio::spawn(async move {
             let session = async {
                 tokio::select! {
@@ -94,22 +98,35 @@ impl routing_server::Routing for Routing {
 struct Caller {
     role: Role,
     span: Span,
+    /// Comparing replicas and restoring take many calls, so a session logs only its first.
+    first_errand: Once,
+    first_refusal: Once,
 }
 
 impl Caller {
     fn permit(&self, request: &tally_types::Request) -> Result<(), Rejection> {
         let need = rules::of_request(request);
         if !self.role.may(need) {
+            self.first_refusal
+                .call_once(|| tracing::warn!(parent: &self.span, ?need, "refused a call"));
             return Err(Rejection::Denied(Denial::Forbidden));
         }
         tally_kv::admit(request).map_err(|invalid| Rejection::Invalid(invalid.to_string()))?;
-        if need == Permission::Administer
-            && let Directory(request) = request
-            && let DirectoryRequest::Order(order) = &**request
-        {
-            tracing::info!(parent: &self.span, ?order, "an operator's order");
+        if need == Permission::Administer {
+            self.log(request);
         }
         Ok(())
+    }
+
+    fn log(&self, request: &tally_types::Request) {
+        let errand = match request {
+            Directory(order) => {
+                return tracing::info!(parent: &self.span, ?order, "an operator's order");
+            }
+            Scan { .. } => "compares replicas",
+            _ => "restores a backup",
+        };
+        self.first_errand.call_once(|| tracing::info!(parent: &self.span, "an operator {errand}"));
     }
 }
 

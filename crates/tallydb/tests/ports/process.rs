@@ -1,7 +1,7 @@
 use std::{
     fs,
     io::{Read, Write},
-    net::{Shutdown, TcpStream, UdpSocket},
+    net::{Shutdown, TcpListener, TcpStream, UdpSocket},
     path::Path,
     process::Stdio,
     time::Duration,
@@ -135,4 +135,15 @@ fn a_node_with_no_clock_and_no_lab_listens_refuses_and_hides_its_fault_controls(
     send_once(&node, "GET", "/v1/clock", "").problem(503, "clock_uncertain");
     send_once(&node, "GET", "/v1/accounts/2", "").problem(503, "clock_uncertain");
     send_once(&node, "PUT", DiskFaults::PATH, "{}").problem(404, "not_found");
+}
+
+#[test]
+fn a_node_starts_while_its_sql_port_is_still_held_and_takes_it_later() {
+    let cluster = Cluster::start(1);
+    cluster.lab.kill(NodeId(1)).unwrap();
+    let held = eventually(|| TcpListener::bind(cluster.node(1).pg).ok());
+    cluster.lab.start(NodeId(1)).unwrap();
+    assert_eq!(cluster.balance(2), "1000");
+    drop(held);
+    eventually(|| TcpStream::connect(cluster.node(1).pg).ok());
 }
