@@ -96,6 +96,25 @@ fn damage_to_a_log_is_never_served() {
     assert!(damage_each_file(dir.path(), 12, whole_log) > 20);
 }
 
+#[test]
+fn a_crash_just_as_the_spare_file_is_put_to_use_loses_nothing() {
+    let dir = TempDir::new().unwrap();
+    let is_log = |file: &PathBuf| file.extension().is_some_and(|kind| kind == "raftlog");
+    for first in [1, 21, 41] {
+        let log = DiskLog::open_with(&dir, OPTIONS).unwrap();
+        (first..first + 20).for_each(|index| append(&log, 1, index, true));
+        drop(log);
+        // It has its new name and still its old one, but no header yet.
+        let last = files(dir.path()).into_iter().rfind(is_log).unwrap();
+        let number: u64 = last.file_stem().unwrap().to_str().unwrap().parse().unwrap();
+        let next = dir.path().join(format!("{:016}.raftlog", number + 1));
+        fs::write(&next, [0; 16 << 10]).unwrap();
+        fs::hard_link(&next, dir.path().join("SPARE")).unwrap();
+    }
+    let expected: Vec<_> = (1..=60).map(|index| entry(index, 1, 200)).collect();
+    assert!(whole_log(dir.path()).unwrap()[0].2 == expected);
+}
+
 /// Reopens copies of a log whose end never reached the disk, for each length in `bytes`.
 fn tear(dir: &Path, bytes: Range<usize>) -> impl Iterator<Item = Result<StoredLog>> {
     let is_log = |file: &PathBuf| file.extension().is_some_and(|kind| kind == "raftlog");

@@ -70,6 +70,21 @@ fn a_measure_counts_what_is_unflushed_and_not_what_is_cleared() {
     assert_eq!(measure(&engine, &everything()).bytes, 460);
 }
 
+/// A filter comes in pieces, and a search for a moment may begin in the piece before the row's.
+#[test]
+fn no_filter_hides_a_rows_past() {
+    let written = |row: u32| (1..=if row % 1000 == 0 { 300 } else { 2 }).map(|nth| nth * 10);
+    let all = (0..20_000).flat_map(|row| written(row).map(move |at| version(row, at)));
+    let (engine, _dir) = engine_with(all);
+    engine.flush().unwrap();
+    for (row, at) in (0..20_000).flat_map(|row| [5, 10, 15, 2995, u64::MAX].map(|at| (row, at))) {
+        let query = Query::HeadAt { key: row_key(row), at: Timestamp(at) };
+        let Answer::Head(head) = engine.query(&query).unwrap() else { panic!() };
+        let expected = written(row).take_while(|written| *written <= at).last().unwrap_or(0);
+        assert_eq!(head.written.0, expected, "row {row} at {at}");
+    }
+}
+
 #[test]
 fn long_scans_come_in_pieces_that_add_up() {
     let all = || (1..=2).flat_map(|at| (0..70_000).map(move |row| version(row, at)));

@@ -91,6 +91,7 @@ fn query() -> impl Strategy<Value = Query> {
         1 => key().prop_map(Query::Head),
         1 => key().prop_map(Query::Record),
         1 => (key(), time()).prop_map(|(key, at)| Query::HeadAt { key, at }),
+        1 => (key(), time()).prop_map(|(key, at)| Query::RowAt { key, at }),
         2 => (key(), time(), 0..100u64, 0..6u32).prop_map(|(key, at, above, limit)| {
             Query::History { key, at, above: Timestamp(above), limit }
         }),

@@ -81,7 +81,8 @@ fn admit_transfer(transaction: &Transaction) -> Result<(), Invalid> {
     require(same, "ops", "are not the legs in the memo")
 }
 
-/// An ending that misquotes its hold passes, but finds no such reservation in the rows.
+/// An ending that misquotes its hold's times or debits passes, but finds no such reservation in the
+/// rows. Those do not name the id or the payees, so a client that may write is trusted with these.
 fn admit_special(transaction: &Transaction) -> Result<(), Invalid> {
     let Transaction { id, memo, .. } = transaction;
     let (account, id, step) =

@@ -331,12 +331,23 @@ fn a_hot_key_gets_a_range_and_a_leaseholder_of_its_own() {
     let mut toy = busy(15, 5);
     let before = toy.ranges.iter().count();
     toy.traffic.heats.push(Heat(MERCHANT..MERCHANT + 1, 90_000.0));
+    let is_alone = |toy: &Toy| {
+        let span = &toy.ranges.find(&at(MERCHANT)).descriptor().span;
+        (number(&span.start), number(&span.end)) == (MERCHANT, MERCHANT + 1)
+    };
+    for _ in 0..500 {
+        toy.run(seconds(1) / 50);
+        if is_alone(&toy) {
+            break;
+        }
+    }
+    assert_eq!(toy.ranges.iter().count(), before + 2, "it takes two cuts, and they come first");
     settle(&mut toy, "a hot key");
     let hot = toy.ranges.find(&at(MERCHANT));
     let span = &hot.descriptor().span;
-    assert_eq!((number(&span.start), number(&span.end)), (MERCHANT, MERCHANT + 1));
-    // Two cuts around it, and at most one for each of the nodes that share out its node's work.
-    assert!(toy.ranges.iter().count() <= before + 2 + 4);
+    assert!(is_alone(&toy), "{span:?}");
+    // The rest make pieces that are small enough to share out its node's other work.
+    assert!(toy.ranges.iter().count() <= before + 2 + 3);
     let mut loads = loads(&toy);
     assert_eq!(loads.remove(&hot.leader()), Some(toy.traffic.rate(span) / 4.0));
     assert_even(loads, 14);

@@ -52,7 +52,7 @@ fn fill(path: &Path, bytes: u64) -> Result<()> {
     // After a crash the name may still be a link to a file of the log, which must not be emptied.
     drop(fs::remove_file(path));
     let mut file = File::create_new(path)?;
-    for count in 1..=bytes / ZEROS.len() as u64 {
+    for count in 1..=bytes.div_ceil(ZEROS.len() as u64) {
         file.write_all(&ZEROS)?;
         if count % WRITES_PER_SYNC == 0 {
             file.sync_data()?;

@@ -90,6 +90,10 @@ impl Engine for MemoryEngine {
         Ok(match query {
             Query::Head(key) => Answer::Head(data.head(key)),
             Query::Record(key) => Answer::Record(data.record(key)),
+            // As the disk's does, so that the simulator notices a head that should not be trusted.
+            Query::RowAt { key, at } if data.head(key).written <= *at => {
+                Answer::Head(data.head(key))
+            }
             Query::HeadAt { key, at } | Query::RowAt { key, at } => {
                 Answer::Head(data.head_at(key, *at))
             }
