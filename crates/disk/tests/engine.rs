@@ -73,7 +73,8 @@ fn a_measure_counts_what_is_unflushed_and_not_what_is_cleared() {
 /// A filter comes in pieces, and a search for a moment may begin in the piece before the row's.
 #[test]
 fn no_filter_hides_a_rows_past() {
-    let written = |row: u32| (1..=if row % 1000 == 0 { 300 } else { 2 }).map(|nth| nth * 10);
+    let written =
+        |row: u32| (1..=if row.is_multiple_of(1000) { 300 } else { 2 }).map(|nth| nth * 10);
     let all = (0..20_000).flat_map(|row| written(row).map(move |at| version(row, at)));
     let (engine, _dir) = engine_with(all);
     engine.flush().unwrap();

@@ -297,3 +297,20 @@ fn a_merchant_that_is_never_idle_is_frozen_and_unfrozen_promptly() {
     }
     scene.verify();
 }
+
+#[test]
+fn an_account_with_all_the_holds_it_can_have_takes_a_burst_through_a_failover() {
+    let mut scene = scene(ms(1));
+    let holds =
+        (0..MAX_RESERVATIONS).map(|n| begin(&scene, ms(0), hold(&format!("h{n}"), 1, HOUR)));
+    let holds = join_all(holds);
+    assert!(scene.finish(holds).iter().all(|held| held.status == Status::Committed));
+
+    let burst = join_all((0..1000).map(|_| scene.begin_paying(BOB, ALICE, 1)));
+    scene.run_for(ms(10));
+    scene.kill(NodeId(2));
+    assert!(scene.finish(burst).iter().all(|paid| paid.result.is_ok()));
+    assert_eq!(scene.balance(ALICE), ALL + 1000);
+    scene.start(NodeId(2));
+    scene.verify();
+}
