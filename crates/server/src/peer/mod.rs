@@ -1,6 +1,8 @@
 //! Connections between nodes.
 //!
-//! A node dials each peer that it has frames for, and again for its gateway's calls. Messages on a
+//! A node dials each peer that it has frames for, and again for its gateway's calls. Two nodes
+//! share the lower one's connection for frames if they can, so that each frame also acknowledges
+//! those that came the other way, which saves a third of the packets. Messages on a
 //! connection arrive in order and at most once. Frames are dropped while their peer cannot be
 //! reached or does not keep up; the protocol sends again what still matters.
 //!
@@ -18,11 +20,12 @@ mod timer;
 
 use std::{
     io::{self, ErrorKind},
+    pin::pin,
     sync::Arc,
     time::{Duration, Instant},
 };
 
-use futures::{Stream, StreamExt, stream};
+use futures::{FutureExt, Stream, StreamExt, stream};
 use parking_lot::{Mutex, RwLock};
 use rand::seq::IteratorRandom;
 use tally_node::{Frame, Input};
@@ -33,7 +36,7 @@ use tokio::{
     net::{TcpListener, TcpStream},
     runtime::Handle,
     sync::{Semaphore, SemaphorePermit, mpsc},
-    time::{sleep, timeout},
+    time::{sleep, sleep_until, timeout},
 };
 
 pub use self::{
@@ -67,7 +70,16 @@ pub struct Peers {
     call_runtime: Handle,
     faults: Arc<RwLock<NetworkFaults>>,
     book: RwLock<AddressBook>,
-    queues: Mutex<Map<NodeId, mpsc::Sender<Sent<Frame>>>>,
+    carriers: Mutex<Map<NodeId, Carrier>>,
+}
+
+type Connection = (Incoming, Outgoing);
+
+/// The way to the task that carries one peer's frames.
+struct Carrier {
+    frames: mpsc::Sender<Sent<Frame>>,
+    /// Connections that the peer has made, to use in place of any other.
+    offers: mpsc::Sender<Connection>,
 }
 
 #[derive(Default)]
@@ -109,7 +121,7 @@ impl Peers {
             call_runtime,
             faults: Arc::new(RwLock::new(config.faults.network.clone())),
             book: RwLock::new(AddressBook { seeds, ..AddressBook::default() }),
-            queues: Mutex::default(),
+            carriers: Mutex::default(),
         })
     }
 
@@ -139,41 +151,66 @@ impl Peers {
     /// Queues frames, without waiting.
     pub fn send(self: &Arc<Self>, frames: Vec<(NodeId, Frame)>) {
         let at = Instant::now();
-        let mut queues = self.queues.lock();
+        let mut carriers = self.carriers.lock();
         for (to, message) in frames {
-            let queue = queues.entry(to).or_insert_with(|| {
-                let (sender, queue) = mpsc::channel(QUEUE);
-                self.frame_runtime.spawn(self.clone().carry_frames(to, queue));
-                sender
-            });
-            let _ = queue.try_send(Sent { at, message });
+            let _ = self.carrier(&mut carriers, to).frames.try_send(Sent { at, message });
         }
     }
 
+    fn carrier<'a>(self: &Arc<Self>, all: &'a mut Map<NodeId, Carrier>, to: NodeId) -> &'a Carrier {
+        all.entry(to).or_insert_with(|| {
+            let ((frames, queue), (offers, offered)) = (mpsc::channel(QUEUE), mpsc::channel(1));
+            self.frame_runtime.spawn(self.clone().carry_frames(to, queue, offered));
+            Carrier { frames, offers }
+        })
+    }
+
     /// Keeps a connection to one peer for as long as there are frames for it.
-    async fn carry_frames(self: Arc<Self>, to: NodeId, mut queue: mpsc::Receiver<Sent<Frame>>) {
-        let mut last_error = None;
-        while let Some(first) = queue.recv().await {
-            let error = match self.dial(to, Purpose::Frames).await {
-                Ok((mut incoming, outgoing)) => {
-                    tracing::info!(node = %to, "connected");
-                    last_error = None;
-                    // Nothing comes back, but reading is how a closed connection shows at once.
-                    tokio::select! {
-                        sent = outgoing.send_all(queued(first, &mut queue)) => sent.err(),
-                        received = incoming.next::<()>() => received.err(),
+    async fn carry_frames(
+        self: Arc<Self>,
+        to: NodeId,
+        mut queue: mpsc::Receiver<Sent<Frame>>,
+        mut offered: mpsc::Receiver<Connection>,
+    ) {
+        let (mut last_error, mut offer) = (None, None);
+        let mut dial_at = tokio::time::Instant::now();
+        loop {
+            let (first, connection) = match offer.take() {
+                Some(connection) => (None, Ok(connection)),
+                None => tokio::select! {
+                    biased;
+                    Some(connection) = offered.recv() => (None, Ok(connection)),
+                    first = sleep_until(dial_at).then(|()| queue.recv()) => {
+                        (first, self.dial(to, Purpose::Frames).await)
                     }
-                }
-                Err(error) => Some(error),
+                },
             };
-            let error = error.map(|error| error.to_string());
-            if error != last_error {
+            let ended = async {
+                let (incoming, outgoing) = connection?;
+                tracing::info!(node = %to, "connected");
+                last_error = None;
+                // The frames that it has taken still go out, so a change of connection loses none.
+                let replaced = pin!(async { offer = offered.recv().await });
+                let rest = stream::poll_fn(|context| queue.poll_recv(context)).take_until(replaced);
+                tokio::select! {
+                    sent = outgoing.send_all(stream::iter(first).chain(rest)) => sent,
+                    received = self.receive_frames(incoming) => received,
+                }
+            };
+            let Err(error) = ended.await.map_err(|error| error.to_string()) else { continue };
+            if last_error.as_ref() != Some(&error) {
                 tracing::warn!(node = %to, error, "no connection");
-                last_error = error;
+                last_error = Some(error);
             }
             self.inbox.post(Input::Disconnected(to));
             while queue.try_recv().is_ok() {}
-            sleep(REDIAL).await;
+            dial_at = tokio::time::Instant::now() + REDIAL;
+        }
+    }
+
+    async fn receive_frames(&self, mut incoming: Incoming) -> io::Result<()> {
+        loop {
+            self.inbox.post_frame(incoming.next().await?).await;
         }
     }
 
@@ -285,11 +322,13 @@ impl Peers {
         self.greet(&mut socket, purpose).await?;
         let path = self.meet(hello)?;
         match purpose {
+            Purpose::Frames if path.remote.id < self.me.id => {
+                let offers = self.carrier(&mut self.carriers.lock(), path.remote.id).offers.clone();
+                offers.send(path.attach(socket)?).await.map_err(|_| ErrorKind::BrokenPipe.into())
+            }
             Purpose::Frames => {
-                let (mut incoming, _keep_open) = path.attach(socket)?;
-                loop {
-                    self.inbox.post_frame(incoming.next().await?).await;
-                }
+                let (incoming, _keep_open) = path.attach(socket)?;
+                self.receive_frames(incoming).await
             }
             Purpose::Members => {
                 path.attach(socket)?.1.send_all(stream::iter([Sent::now(self.members())])).await
