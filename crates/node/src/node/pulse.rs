@@ -55,7 +55,8 @@ impl Node {
     pub(super) fn beat(&mut self) {
         let now = self.host.uptime;
         self.log.forgive();
-        if self.engine.backlog() > MOST_BACKLOG / 8 {
+        // A node that refuses its calls reports little load, and would be given ever more leases.
+        if self.engine.backlog() > MOST_BACKLOG / 8 || self.is_swamped() {
             self.host.behind = now;
         }
         self.monitor.review(self.vitals(), self.log.stalled(now), now);
