@@ -357,7 +357,7 @@ impl<T: Transport> Driver<T> {
         });
         let heard = mem::take(&mut self.heard);
         self.each_busy(|router| {
-            heard.iter().for_each(|node| router.heard(now, *node));
+            router.heard_any(now, |node| heard.contains(&node));
             router.tick(now);
         });
     }

@@ -31,6 +31,7 @@ struct Peer {
     /// A call went elsewhere because of the suspicion, so it is worth finding out if that holds.
     missed: bool,
     shunned_until: Uptime,
+    is_watched: bool,
 }
 
 /// What a tick found.
@@ -44,19 +45,34 @@ pub(crate) struct Findings {
 
 /// Every node's record, by id.
 #[derive(Debug, Default)]
-pub(crate) struct Peers(Vec<Peer>);
+pub(crate) struct Peers {
+    all: Vec<Peer>,
+    /// Those that owe replies or are in doubt, which are few however large the cluster.
+    watched: Vec<NodeId>,
+}
 
 impl Peers {
     fn peer(&mut self, node: NodeId) -> &mut Peer {
         let index = usize::from(node.0);
-        if index >= self.0.len() {
-            self.0.resize_with(index + 1, Peer::default);
+        if index >= self.all.len() {
+            self.all.resize_with(index + 1, Peer::default);
         }
-        &mut self.0[index]
+        &mut self.all[index]
+    }
+
+    fn watch(&mut self, node: NodeId) -> &mut Peer {
+        if !std::mem::replace(&mut self.peer(node).is_watched, true) {
+            self.watched.push(node);
+        }
+        self.peer(node)
+    }
+
+    pub fn watched(&self) -> &[NodeId] {
+        &self.watched
     }
 
     pub fn sent(&mut self, now: Uptime, node: NodeId, is_probe: bool) {
-        let peer = self.peer(node);
+        let peer = self.watch(node);
 
         if (peer.owed == 0 || !is_probe && peer.owed == peer.probes) && peer.pinged.is_none() {
             peer.quiet_since = now;
@@ -75,14 +91,15 @@ impl Peers {
     /// Returns whether the node was suspected.
     pub fn heard(&mut self, now: Uptime, node: NodeId) -> bool {
         let peer = self.peer(node);
-        let Peer { owed, probes, shunned_until, suspected, .. } = *peer;
-        *peer = Peer { owed, probes, shunned_until, quiet_since: now, ..Peer::default() };
+        let Peer { owed, probes, shunned_until, is_watched, suspected, .. } = *peer;
+        *peer =
+            Peer { owed, probes, shunned_until, is_watched, quiet_since: now, ..Peer::default() };
         suspected
     }
 
     /// Returns whether the node owes replies.
     pub fn suspect(&mut self, node: NodeId) -> bool {
-        let peer = self.peer(node);
+        let peer = self.watch(node);
         peer.suspected = true;
         peer.owed > 0
     }
@@ -114,7 +131,8 @@ impl Peers {
 
     pub fn tick(&mut self, now: Uptime) -> Findings {
         let mut findings = Findings::default();
-        for (node, peer) in (0..=u16::MAX).map(NodeId).zip(&mut self.0) {
+        self.watched.retain(|&node| {
+            let peer = &mut self.all[usize::from(node.0)];
             if peer.owed > 0 && peer.pinged.is_some_and(|pinged| now - pinged >= PATIENCE) {
                 findings.newly_suspected.push(node);
             }
@@ -127,7 +145,9 @@ impl Peers {
                 }
                 findings.to_ping.push(node);
             }
-        }
+            peer.is_watched = peer.owed > 0 || peer.suspected || peer.pinged.is_some();
+            peer.is_watched
+        });
         findings
     }
 }

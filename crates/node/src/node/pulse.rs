@@ -56,7 +56,7 @@ impl Node {
         let now = self.host.uptime;
         self.log.forgive();
         // A node that refuses its calls reports little load, and would be given ever more leases.
-        if self.engine.backlog() > MOST_BACKLOG / 8 || self.is_swamped() {
+        if self.engine.backlog() > MOST_BACKLOG / 8 || self.is_swamped() || self.is_recovering() {
             self.host.behind = now;
         }
         self.monitor.review(self.vitals(), self.log.stalled(now), now);

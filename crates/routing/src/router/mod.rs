@@ -177,6 +177,16 @@ impl<T> Router<T> {
         self.spread_news(now);
     }
 
+    /// [`Self::heard`] for each node that passes `was_heard`, at a cost that does not grow with them.
+    pub fn heard_any(&mut self, now: Uptime, was_heard: impl Fn(NodeId) -> bool) {
+        for index in 0..self.peers.watched().len() {
+            let node = self.peers.watched()[index];
+            if was_heard(node) {
+                self.heard(now, node);
+            }
+        }
+    }
+
     /// Notes that the connection to a node broke or was refused, and moves its calls elsewhere.
     pub fn disconnected(&mut self, now: Uptime, node: NodeId) {
         if self.peers.suspect(node) {
