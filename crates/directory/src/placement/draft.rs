@@ -14,6 +14,8 @@ pub const VOTERS: usize = 5;
 /// Operations a second, for each node, that are shared out among all ranges on top of their real
 /// load. On an idle cluster they are all there is, so leases balance by count.
 const IDLE_RATE: f64 = 50.0;
+/// The tolerance is at least this many standard deviations of one second's count at a node.
+const NOISE: f64 = 3.0;
 
 /// An index into [`Draft::nodes`].
 pub type NodeIndex = usize;
@@ -92,7 +94,7 @@ pub struct Draft<'a> {
     pub total_rate: f64,
     /// The load that each core would have, apart from that of keys too hot for any one node.
     pub fair_per_core: f64,
-    /// The policy's tolerance, widened while the cluster's load is changing.
+    /// The policy's tolerance, widened while the cluster's load is light, or changing.
     pub load_tolerance: f64,
     /// By node id.
     indices: Vec<Option<NodeIndex>>,
@@ -104,6 +106,8 @@ impl<'a> Draft<'a> {
         let idle = IDLE_RATE * view.nodes.len() as f64;
         let latest: f64 = view.ranges.iter().map(|range| range.usage.latest).sum();
         let smooth: f64 = view.ranges.iter().map(|range| range.usage.smooth).sum();
+        // A count of random arrivals is uncertain by its square root, which matters if it is small.
+        let noise = NOISE * (smooth * view.nodes.len() as f64).sqrt() / (smooth + idle);
         let mut draft = Self {
             policy,
             nodes: nodes(view),
@@ -111,7 +115,7 @@ impl<'a> Draft<'a> {
             zones: Default::default(),
             total_rate: latest.max(smooth),
             fair_per_core: 0.0,
-            load_tolerance: policy.tolerance + (latest - smooth).abs() / (smooth + idle),
+            load_tolerance: policy.tolerance.max(noise) + (latest - smooth).abs() / (smooth + idle),
             indices: vec![None; view.nodes.last().map_or(0, |node| usize::from(node.id.0) + 1)],
             changes: Vec::new(),
         };

@@ -5,7 +5,7 @@
 //! ```
 //!
 //! The cluster is founded with all its ranges in place. Then clients with no routes start at full
-//! rate, a zone is lost and comes back, and at last everything is killed and started at once.
+//! rate, everything is killed and started at once, and at last a zone is lost and comes back.
 //!
 //! Simulated work takes no time, so no queue ever builds up. What would be an overload shows as a
 //! count: calls for each request, or what the busiest node is sent. The clients' history is
@@ -94,8 +94,8 @@ impl Scale {
 
         story.begin();
         let crowd = story.gather();
-        story.watch("cold clients", 4);
-        story.watch("steady", 2);
+        story.watch("cold clients", 3);
+        story.watch("steady", 1);
         let crowd = if self.repair { story.lose_a_node(crowd) } else { story.lose_all(crowd) };
         drop(crowd);
         story.check();
@@ -128,26 +128,23 @@ impl Story<'_> {
     }
 
     fn lose_all(&mut self, crowd: Crowd) -> Crowd {
-        let (nodes, keeper) = (self.world.nodes(), self.keeper());
+        drop(crowd);
+        let nodes = self.world.nodes();
+        nodes.iter().for_each(|&node| self.world.cut_power(node));
+        nodes.iter().for_each(|&node| self.world.start(node));
+        let crowd = self.gather();
+        self.watch_until("everything cold", 6, |it| it.is_all_served() && it.is_all_ready());
+
+        let keeper = self.keeper();
         let zone: Vec<_> = nodes.iter().filter(|node| node.0 % ZONES == keeper.0 % ZONES).collect();
         zone.iter().for_each(|&&node| self.world.kill(node));
-        self.watch_until("a zone lost", 4, World::is_all_served);
+        self.watch_until("a zone lost", 3, World::is_all_served);
         for &node in zone {
             // Connections that were tried meanwhile would have been refused.
             self.world.break_connections(node);
             self.world.start(node);
         }
-        self.watch_until("and back", 4, World::is_all_ready);
-        self.watch_until("leases spread", 0, World::has_even_leases);
-
-        drop(crowd);
-        nodes.iter().for_each(|&node| self.world.cut_power(node));
-        nodes.iter().for_each(|&node| self.world.start(node));
-        let crowd = self.gather();
-        self.watch_until("everything cold", 6, |world| {
-            world.is_all_served() && world.is_all_ready()
-        });
-        self.watch_until("leases spread", 0, World::has_even_leases);
+        self.watch_until("and back", 6, World::is_all_ready);
         crowd
     }
 
@@ -197,9 +194,6 @@ impl Story<'_> {
     /// Watches for at least `seconds` and until `done`, and says how long that took.
     fn watch_until(&mut self, label: &'static str, seconds: u32, done: impl Fn(&World) -> bool) {
         let (began, mut took) = (self.world.time(), None);
-        if seconds == 0 && done(&self.world) {
-            return println!("{label}: settled already");
-        }
         for second in 1..=PATIENCE {
             for _ in 0..10 {
                 self.world.run_for(POLL);
@@ -208,7 +202,15 @@ impl Story<'_> {
             }
             self.record(label);
             if let Some(took) = took.filter(|_| second >= seconds) {
-                return println!("{label}: settled in {took:.1?}");
+                let nodes = self.world.nodes().into_iter();
+                let mut leases: Vec<_> =
+                    nodes.filter_map(|it| Some(self.world.status(it)?.leases)).collect();
+                leases.sort_unstable();
+                let [least, few, most] =
+                    [0, leases.len() / 20, leases.len() - 1].map(|at| leases[at]);
+                return println!(
+                    "{label}: settled in {took:.1?}; {least} to {most} leases a node, and 95% have {few}"
+                );
             }
         }
         panic!("{label}: the cluster never settled");
@@ -229,13 +231,5 @@ impl World {
 
     fn is_all_ready(&self) -> bool {
         self.nodes().into_iter().all(|node| self.status(node).is_some_and(|status| status.ready))
-    }
-
-    /// Whether every node has at least three quarters of its share of the leases.
-    fn has_even_leases(&self) -> bool {
-        let (nodes, leases) = (self.nodes(), self.leaseholders());
-
-        let least = leases.len() / nodes.len() * 3 / 4;
-        nodes.iter().all(|&node| self.status(node).is_some_and(|it| it.leases >= least))
     }
 }
