@@ -136,11 +136,14 @@ lose_majority() {
     start 3; start 6
     await "$tallydb" range verify
     for n in 2 3 6; do end KILL node$n; rm -r db$n/disk/node; done
-    say "  without their disks, it waits until one of them is restarted again"
+    say "  without their disks, it waits, even after a restart, until one of them is trusted"
     for n in 2 3 6; do start $n; done
     sleep 20
     refused "$tallydb" balance 1
     end TERM node6; start 6
+    sleep 10
+    refused "$tallydb" balance 1
+    end TERM node6; start 6 --trust-disk
     await "$tallydb" range verify
     [[ $("$tallydb" account list --json | jq -c 'del(.timestamp)') == "$before" ]]
 }

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use tally_directory::Policy;
+pub use tally_range::Disk;
 use tally_types::{Member, NodeId};
 
 /// A node's settings.
@@ -14,8 +15,8 @@ pub struct Config {
     pub seeds: Vec<NodeId>,
     /// Beyond this uncertainty the node refuses to serve. The same on every node.
     pub epsilon_limit: Duration,
-    /// The disk is known to have been put back from a copy, or not yet to have been repaired.
-    pub restored: bool,
+    /// What the driver knows of the disk's past.
+    pub disk: Disk,
     /// Counts this node's votes in full, though no leader has confirmed its disk. It brings a
     /// range back with a bare majority, and can lose commits if the disk is an old copy.
     pub trust_disk: bool,
@@ -42,7 +43,7 @@ impl Config {
             member,
             seeds,
             epsilon_limit,
-            restored: false,
+            disk: Disk::Own,
             trust_disk: false,
             retention: Duration::from_secs(3600),
             send_every,

@@ -117,13 +117,7 @@ impl Node {
         let promised = latest + timing::longest_promise(config.epsilon_limit);
         let mut rng = SmallRng::seed_from_u64(config.seed ^ latest.0);
         let states = engine.recover()?;
-        let disk = if states.is_empty() {
-            Disk::Blank
-        } else if config.restored {
-            Disk::Restored
-        } else {
-            Disk::Own
-        };
+        let disk = if states.is_empty() { Disk::Blank } else { config.disk };
         let mut node = Self {
             reading: now.interval,
             monitor: Monitor::new(config.epsilon_limit, stamped),

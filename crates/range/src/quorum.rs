@@ -12,7 +12,7 @@ pub enum Disk {
     Own,
     /// It had been put back from a copy.
     Restored,
-    /// It was empty.
+    /// It was empty, at this start or at one since which the node has not caught up.
     Blank,
 }
 

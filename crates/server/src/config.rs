@@ -6,6 +6,7 @@ use anyhow::{Context, bail, ensure};
 use clap::{ArgMatches, Args, Command, FromArgMatches, error::ErrorKind, parser::ValueSource};
 use serde::{Deserialize, Serialize};
 use tally_directory::Policy;
+use tally_node::Disk;
 use tally_security::{Identity, Subject, TokenHash};
 use tally_types::{Member, NodeId};
 
@@ -239,7 +240,7 @@ impl Config {
         node.epsilon_limit = self.epsilon_limit;
         node.retention = self.retention;
         node.trust_disk = self.trust_disk;
-        node.restored = self.restored;
+        node.disk = if self.restored { Disk::Restored } else { Disk::Own };
         node.send_every = self.send_every;
         node.relay_above = self.relay_above;
         node.policy = self.policy.clone();

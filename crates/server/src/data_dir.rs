@@ -6,6 +6,7 @@
 //! | `identity` | Its `Mark`, the cluster and the node, under a checksum. |
 //! | `store/` | The log and the engine. |
 //! | `store/seal` | Names its own inode, and is replaced twice a second, so no copy matches. |
+//! | `blank` | The node started with no store, and has not caught up since. |
 //! | `corrupt` | Says why the store cannot be trusted. The next start sets the store aside. |
 //! | `damaged-N/` | A store that was set aside. Only an operator deletes it. |
 
@@ -24,6 +25,7 @@ use tally_types::{FORMATS, Formats};
 
 /// It lies in the store, so that it shares the fate of a store that is put back alone.
 const SEAL: &str = "store/seal";
+const BLANK: &str = "blank";
 /// A process that was just killed keeps its lock until the kernel has taken it apart.
 const LOCK_PATIENCE: Duration = Duration::from_secs(3);
 
@@ -61,7 +63,17 @@ impl DataDir {
     /// Notes that the directory, as it lies here now, holds all that the node should know. A copy
     /// of the seal is another file, and an old seal written over this one names another file.
     pub fn seal(&self) -> io::Result<()> {
-        self.write_with(SEAL, fingerprint)
+        self.write_with(SEAL, fingerprint)?;
+        if self.is_blank() { fs::remove_file(self.path.join(BLANK)) } else { Ok(()) }
+    }
+
+    /// Notes that the node has no past of its own, which a restart must not let it forget.
+    pub fn mark_blank(&self) -> io::Result<()> {
+        if self.is_blank() { Ok(()) } else { self.write(BLANK, "") }
+    }
+
+    pub fn is_blank(&self) -> bool {
+        self.path.join(BLANK).exists()
     }
 
     pub fn unseal(&self) -> io::Result<()> {

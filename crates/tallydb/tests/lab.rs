@@ -207,6 +207,24 @@ fn a_node_that_lost_its_disk_catches_up() {
 }
 
 #[test]
+fn a_restart_does_not_pass_an_empty_disk_off_as_one_with_a_past() {
+    let lab = Lab::funded("");
+    for id in 3..=5 {
+        lab.run(&format!("lab kill {id}"));
+        fs::remove_dir_all(lab.node(id).data_dir).unwrap();
+    }
+    // A leader that lived on would know every commit, and could repair the three.
+    (1..=2).for_each(|id| lab.run(&format!("lab kill {id}")));
+    (1..=5).for_each(|id| lab.run(&format!("lab start {id}")));
+    // Time to copy the survivors' replicas, which may lack what only the lost disks held.
+    let refuses = || !lab.output("balance 2 --timeout 12s").status.success();
+    assert!(refuses());
+    lab.run("lab kill 5");
+    lab.run("lab start 5");
+    assert!(refuses());
+}
+
+#[test]
 fn partitions_reach_nodes_that_were_dead_or_frozen() {
     let lab = Lab::funded("");
     lab.run("lab kill 1");

@@ -12,7 +12,7 @@ mod workers;
 use std::{mem, sync::Arc, thread, time::Duration};
 
 use tally_clock::Clock;
-use tally_node::{ClientId, Input, Node, Output};
+use tally_node::{ClientId, Disk, Input, Node, Output};
 use tally_storage::Error;
 use tally_types::{Now, Rejection, Reply, Uptime};
 use tokio::sync::mpsc;
@@ -70,9 +70,15 @@ impl Driver {
         let mut config = self.config.node();
         // An empty disk has forgotten its votes, whatever the operator believes.
         config.trust_disk &= self.dir.store().exists();
-        config.restored |= !self.dir.is_sealed();
-        if config.restored {
-            self.dir.unseal().map_err(|error| Error::Io(error.to_string()))?;
+        let io_error = |error: std::io::Error| Error::Io(error.to_string());
+        if !self.dir.store().exists() {
+            self.dir.mark_blank().map_err(io_error)?;
+        }
+        if !self.dir.is_sealed() {
+            config.disk = if self.dir.is_blank() { Disk::Blank } else { Disk::Restored };
+        }
+        if config.disk != Disk::Own {
+            self.dir.unseal().map_err(io_error)?;
             tracing::warn!("the data directory is new or a copy; peers will bring it up to date");
         }
         let store = Arc::new(Store::open(self.dir.clone(), &self.config, self.disk.clone())?);

@@ -25,10 +25,11 @@ impl Sealer {
     pub fn start(dir: Arc<DataDir>) -> Self {
         let (sealed, (changes, news)) = (dir.is_sealed(), mpsc::channel());
         process::spawn("seal", move || {
-            let mut wanted = sealed;
+            let (mut wanted, was_blank) = (sealed, !sealed && dir.is_blank());
+            let withdraw = || if was_blank { dir.mark_blank() } else { Ok(()) }.and(dir.unseal());
             loop {
                 // On a full disk the last seal stands.
-                let _ = if wanted { dir.seal() } else { dir.unseal() };
+                let _ = if wanted { dir.seal() } else { withdraw() };
                 wanted = match news.recv_timeout(SEAL_EVERY) {
                     Ok(changed) => changed,
                     Err(mpsc::RecvTimeoutError::Timeout) => wanted,
