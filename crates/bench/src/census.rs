@@ -67,9 +67,9 @@ pub async fn list(
 /// The first page of `ids`.
 async fn page(client: &Client, ids: RangeInclusive<u64>, at: Timestamp) -> Result<Page, Error> {
     let (from, end) = ids.into_inner();
-    let mut accounts = persist(|| client.accounts(AccountId(from), at, MAX_PAGE)).await?;
-    let last = accounts.get(MAX_PAGE as usize - 1).map_or(end, |last| last.id.0.min(end));
-    accounts.retain(|account| account.id.0 <= last);
+    let ids = AccountId(from)..=AccountId(end);
+    let accounts = persist(|| client.accounts_among(ids.clone(), at, MAX_PAGE)).await?;
+    let last = accounts.get(MAX_PAGE as usize - 1).map_or(end, |last| last.id.0);
     Ok(Page { ids: from..=last, accounts })
 }
 

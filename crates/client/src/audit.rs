@@ -1,5 +1,7 @@
 //! Scans over all accounts.
 
+use std::ops::RangeInclusive;
+
 use futures::{Stream, StreamExt, TryStreamExt, stream};
 use tally_ledger::{Account, AccountId, Audit, Error, Invalid, MAX_PAGE, keys};
 use tally_types::{
@@ -43,11 +45,24 @@ impl<C: Cluster> Client<C> {
         at: Timestamp,
         limit: u32,
     ) -> Result<Vec<Account>, Error> {
+        self.accounts_among(from..=AccountId(u64::MAX), at, limit).await
+    }
+
+    /// The same, but of these ids only, so that it does not go on through ranges that are empty.
+    pub async fn accounts_among(
+        &self,
+        ids: RangeInclusive<AccountId>,
+        at: Timestamp,
+        limit: u32,
+    ) -> Result<Vec<Account>, Error> {
         if !(1..=MAX_PAGE).contains(&limit) {
             return Err(Invalid::new("limit", format!("must be 1 to {MAX_PAGE}")).into());
         }
         let mut accounts = Vec::new();
-        let mut rest = Some(Span { start: keys::start_of(from), end: keys::span().end });
+        let after = ids.end().0.checked_add(1).map(AccountId);
+        let end = after.map_or(keys::span().end, keys::start_of);
+        let mut rest =
+            Some(Span { start: keys::start_of(*ids.start()), end }).filter(|it| it.start < it.end);
         while let Some(span) = rest.take().filter(|_| accounts.len() < limit as usize) {
             let kind = ScanKind::Rows(limit - accounts.len() as u32);
             let (Scanned::Rows(rows), more) = self.scan(span, at, kind, Via::Route).await? else {
