@@ -11,7 +11,7 @@ pub fn find(runs: &[Run]) -> (usize, Vec<String>) {
     for (process, run) in runs.iter().enumerate() {
         let kind = match run.fate {
             Fate::Committed(_) | Fate::Read => "ok",
-            Fate::Failed | Fate::Expired => "fail",
+            Fate::Declined(_) | Fate::Failed | Fate::Expired => "fail",
             Fate::Absurd(_) => "info",
         };
         let event = |kind: &str| {

@@ -39,6 +39,8 @@ pub enum Step {
 pub enum Fate {
     /// Its writes took effect at this timestamp.
     Committed(Timestamp),
+    /// Its transfer was declined at this timestamp, in this run or in another.
+    Declined(Timestamp),
     /// It wrote nothing.
     Read,
     /// It was told that it had no effect.

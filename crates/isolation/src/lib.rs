@@ -73,7 +73,7 @@ pub fn check(runs: &[Run], retention: Duration) -> Report {
     Report {
         committed: count(|fate| matches!(fate, Fate::Committed(_))),
         read: count(|fate| *fate == Fate::Read),
-        failed: count(|fate| *fate == Fate::Failed),
+        failed: count(|fate| matches!(fate, Fate::Failed | Fate::Declined(_))),
         expired: count(|fate| *fate == Fate::Expired),
         given_to_adya,
         cycles,

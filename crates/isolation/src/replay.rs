@@ -33,7 +33,19 @@ pub fn find(runs: &[Run], retention: Duration) -> Vec<String> {
         let floor = before.last().map_or(Timestamp::ZERO, |(_, highest)| *highest);
         Some(format!("{}, in {run:?}", judge(run, &versions, floor, retention).err()?))
     });
-    judged.collect()
+    judged.chain(stale_declines(runs, &versions)).collect()
+}
+
+/// Of the runs that were told of a decline, one brought it about, and its reads were true then.
+fn stale_declines(runs: &[Run], versions: &Versions) -> Vec<String> {
+    let mut declines = BTreeMap::new();
+    for run in runs {
+        let Fate::Declined(at) = run.fate else { continue };
+        let agrees = versions.agree(run, at).map_err(|stale| format!("{stale}, in {run:?}"));
+        let any = declines.remove(&at).map_or(agrees.clone(), |others| agrees.or(others));
+        declines.insert(at, any);
+    }
+    declines.into_values().filter_map(Result::err).collect()
 }
 
 /// `floor` is the highest timestamp that was acknowledged before the run began.

@@ -192,6 +192,7 @@ impl Workload {
             _ if matches!(run.fate, Fate::Absurd(_)) => run.fate,
             Ok(Ending::Committed(at)) if wrote => Fate::Committed(*at),
             Ok(Ending::Committed(_)) => Fate::Read,
+            Ok(Ending::Declined(receipt)) => Fate::Declined(receipt.timestamp),
             Ok(_) | Err(Error::Overloaded | Error::Unavailable | Error::ClockUncertain) => {
                 Fate::Failed
             }

@@ -76,6 +76,13 @@ fn a_phantom_fails_the_replay() {
 }
 
 #[test]
+fn a_decline_on_a_stale_read_fails_the_replay() {
+    let declined =
+        Run { fate: Fate::Declined(Timestamp(4)), ..run(1, 4, [Step::Get("x".into(), None)]) };
+    assert_finds(report(&[declined, run(2, 3, [put("x")])]).wrong, "was not true at 4");
+}
+
+#[test]
 fn a_read_may_expire_only_after_the_window() {
     let expired = |end| [Run { fate: Fate::Expired, ..run(1, end, []) }];
     assert_eq!(report(&expired(101)).wrong, [""; 0]);
