@@ -75,7 +75,8 @@ pub struct Output {
     pub queries: Vec<(u64, Query)>,
     /// The cluster's members, when they have changed.
     pub members: Option<Vec<Member>>,
-    /// The engine is behind. Calls are best left waiting outside, where they can still be refused.
+    /// The engine, or other nodes, are behind. Calls are best left waiting outside, where they can
+    /// still be refused.
     pub busy: bool,
     /// When to poll again if nothing happens first.
     pub wake_at: Uptime,

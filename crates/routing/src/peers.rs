@@ -71,6 +71,14 @@ impl Peers {
         &self.watched
     }
 
+    /// The calls that are owed by nodes that are answering.
+    pub fn under_way(&self, now: Uptime) -> usize {
+        let peers = self.watched.iter().map(|node| &self.all[usize::from(node.0)]);
+        let answering =
+            peers.filter(|peer| peer.pinged.is_none() && now - peer.quiet_since < QUIET);
+        answering.map(|peer| peer.owed as usize).sum()
+    }
+
     pub fn sent(&mut self, now: Uptime, node: NodeId, is_probe: bool) {
         let peer = self.watch(node);
 

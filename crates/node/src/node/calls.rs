@@ -26,6 +26,9 @@ const SCAN_RETRY: Duration = Duration::from_millis(20);
 const GATE_GRAIN: Duration = Duration::from_micros(200);
 /// This many queries are a few milliseconds of work for the engine.
 const BUSY_QUERIES: usize = 2048;
+/// With this many prepares unanswered, more commits would only queue at other nodes, where they
+/// hold locks and can no longer be refused cheaply. It is some 60 ms of a busy node's.
+const WINDOW: usize = 2048;
 /// A node that has been busy for longer than this is not just working through a burst.
 const SWAMPED_AFTER: Duration = Duration::from_millis(300);
 /// Bytes of users' keys and values a second, in the commits that a node takes.
@@ -150,11 +153,11 @@ impl Node {
         self.dispatch(caller, request, self.host.uptime);
     }
 
-    /// Whether the engine is behind, so that the driver should hold clients' calls back.
+    /// Whether the engine or other nodes are behind, so that the driver should hold clients' calls back.
     pub(super) fn note_busy(&mut self) -> bool {
         let busy = self.queries.len() > BUSY_QUERIES || self.engine.backlog() > MOST_BACKLOG / 4;
         self.calls.busy_since = self.calls.busy_since.or(Some(self.host.uptime)).filter(|_| busy);
-        busy
+        busy || self.router.under_way(self.host.uptime) > WINDOW
     }
 
     /// Whether other nodes' prepares alone keep it busy. Refusing them is how their clients learn.

@@ -253,6 +253,12 @@ impl<T> Router<T> {
         self.submitted
     }
 
+    /// How many requests are at nodes that are answering. It grows when those are slow, and not
+    /// when they are dead or cut off.
+    pub fn under_way(&self, now: Uptime) -> usize {
+        self.peers.under_way(now)
+    }
+
     /// What it has done so far.
     pub fn counters(&self) -> Counters {
         self.counters
