@@ -27,6 +27,7 @@ The environment may set:
   DURATION    seconds measured in each case [20], after WARMUP seconds [3]
   SEED        picks the hot accounts, which are the same in every case [random]
   PATIENCE    seconds after which a case is abandoned [300 more than twice DURATION]
+  HISTORY     a file for each case's history, if the lab's disk has no room for it too
   SECURE      if not empty, the lab uses TLS and tokens
   WATCHED     if not empty, every node is scraped each second, and one is polled as by a console
   DETAIL      also print some of: timeline, threads, symbols (which needs perf)
@@ -111,7 +112,8 @@ bench() {
     rm -f "$work/perf"
     [ -z "${WATCHED:-}" ] || watch
     timeout --foreground -k 2 "$patience" "$tallydb" bench --accounts "$accounts" --seconds "$duration" \
-        --warmup "$warmup" --seed "$seed" --quiet --json "$@" >"$work/json" 2>"$work/log" &
+        --warmup "$warmup" --seed "$seed" --quiet --json ${HISTORY:+--history "$HISTORY"} "$@" \
+        >"$work/json" 2>"$work/log" &
     local generator=$!
     await_load $generator
     ${meanwhile:-observe}
