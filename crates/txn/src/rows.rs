@@ -13,8 +13,8 @@ use std::{
 
 use tally_storage::Change;
 use tally_types::{
-    Attempt, Head, Key, Map, Op, Refusal, Rejection, Request, Set, Timestamp, Uptime, Verdict,
-    Vote, probe::reached,
+    Attempt, Head, Key, Map, Op, Refusal, Rejection, Request, Row, Set, Timestamp, Uptime, Verdict,
+    Vote, is_collected, probe::reached,
 };
 
 pub(crate) use self::work::{Reader, Writer};
@@ -167,7 +167,9 @@ impl Rows {
                 let head = self.recent.find(head, row.before, at).unwrap_or(head);
                 out.effects.push(reader.answer(key, at, head, row.changed_in, self.horizon));
             }
-            _ if self.waiters >= MOST_WAITERS => out.reject(reader.caller, Rejection::Overloaded),
+            _ if self.waiters >= most_readers(key, row.head.as_ref()) => {
+                out.reject(reader.caller, Rejection::Overloaded)
+            }
             _ => {
                 self.waiters += 1;
                 row.timeline().wait(at, Waiter { since: turn.uptime, work: Work::Read(reader) });
@@ -452,6 +454,12 @@ impl Rows {
         }
         self.high
     }
+}
+
+/// Each read that waits will get a copy of the row, so fewer may wait if that can be large.
+fn most_readers(key: &Key, head: Option<&Head>) -> usize {
+    let bytes = head.and_then(|head| head.row.as_ref()).map_or(0, Row::bytes);
+    if is_collected(key) || bytes > 1024 { MOST_WAITERS / 64 } else { MOST_WAITERS }
 }
 
 impl Held {

@@ -1,4 +1,4 @@
-//! A row that is never idle must still let a put through.
+//! Requests that wait at a row.
 
 use tally_storage::Answer;
 use tally_txn::{Caller, Effect, Locks, Origin, Stamper, Tenure, Turn};
@@ -39,4 +39,21 @@ fn additions_wait_behind_a_put_that_waits() {
         Request::Resolve { key: key.clone(), attempt: attempt(1), verdict },
     );
     assert_eq!(answered(&mut tenure), [2, 3]);
+}
+
+#[test]
+fn only_so_many_reads_wait_for_a_row_that_may_be_large() {
+    let stamper = &mut Stamper::new(NodeId(1), Timestamp::ZERO);
+    let clock = Interval { earliest: Timestamp(1), latest: Timestamp(2) };
+    let turn = &mut Turn { uptime: Uptime::ZERO, clock, lease_end: Timestamp::MAX, stamper };
+    let (span, zero) = (Span::of_prefix(COLLECTED_PREFIX), Timestamp::ZERO);
+    let mut tenure = Tenure::new(turn, span, zero, &Locks::default(), zero, 1);
+
+    for id in 0..10_000 {
+        let read = Request::Read { key: Key::new(&[COLLECTED_PREFIX, 1]), when: When::Now };
+        tenure.serve(turn, Caller { origin: Origin::Client(1), id }, read);
+    }
+    let refused =
+        |effect: &_| matches!(effect, (_, Effect::Reply(_, Err(Rejection::Overloaded), _)));
+    assert!((5_000..9_000).contains(&tenure.take_effects().filter(refused).count()));
 }
