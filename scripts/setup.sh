@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Installs, from Debian's packages, what the build and the tests need and this machine lacks.
+# Installs, from Debian's packages, what the build, the tests and the README need and this machine lacks.
 # With the argument `go`, that includes Go, which only conformance/ needs, and with
 # `postgres`, what only the comparison with PostgreSQL needs.
 # With `outside`, it includes what the tests of the console, the alerts and the examples need.
@@ -40,6 +40,7 @@ unpack_chrony() {
 
 packages=()
 has c++ || packages+=(g++)
+has curl || packages+=(curl)
 [ "${1:-}" != go ] || has go || packages+=(ca-certificates golang-go)
 if [ "${1:-}" = postgres ]; then
     compgen -G '/usr/lib/postgresql/*/bin/pgbench' >/dev/null || packages+=(postgresql)
@@ -47,7 +48,7 @@ if [ "${1:-}" = postgres ]; then
 fi
 lacks_promtool=
 if [ "${1:-}" = outside ]; then
-    for need in chromium:chromium curl:curl go:golang-go javac:default-jdk-headless jq:jq mvn:maven \
+    for need in chromium:chromium go:golang-go javac:default-jdk-headless jq:jq mvn:maven \
         npm:npm protoc:protobuf-compiler; do
         has "${need%:*}" || packages+=("${need#*:}")
     done
@@ -56,7 +57,6 @@ if [ "${1:-}" = outside ]; then
 fi
 if [ "${1:-}" = sql ]; then
     has psql || packages+=(postgresql-client)
-    has curl || packages+=(curl)
     has jq || packages+=(jq)
     has javac || packages+=(default-jdk-headless)
     /usr/bin/python3 -c 'import psycopg' 2>/dev/null || packages+=(python3-psycopg)

@@ -141,7 +141,7 @@ pub struct Transfers {
 enum TransferCommand {
     /// Commit a transfer, exactly once for each payer and id
     Send {
-        /// ACCOUNT=AMOUNT[:CURRENCY] in minor units, the payer first, such as `1=-500 2=500`
+        /// `ACCOUNT=AMOUNT[:CURRENCY]` in minor units, the payer first, such as `1=-500 2=500`
         #[arg(required = true, value_parser = parse_leg)]
         legs: Vec<Leg>,
         /// Sending the same id again repeats the outcome, not the payment [default: a random one]

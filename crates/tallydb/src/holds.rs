@@ -33,7 +33,7 @@ struct Name {
 enum HoldCommand {
     /// Set a transfer's debits aside, exactly once for each payer and id
     Place {
-        /// ACCOUNT=AMOUNT[:CURRENCY] in minor units, the payer first, such as `1=-500 2=500`
+        /// `ACCOUNT=AMOUNT[:CURRENCY]` in minor units, the payer first, such as `1=-500 2=500`
         #[arg(required = true, value_parser = parse_leg)]
         legs: Vec<Leg>,
         /// Such as `15min` or `7days`, from the hold's timestamp
