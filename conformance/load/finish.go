@@ -3,7 +3,6 @@ package load
 import (
 	"errors"
 	"fmt"
-	"math"
 
 	"tallydb/conformance/api"
 	"tallydb/conformance/history"
@@ -97,7 +96,10 @@ func (l *Load) ReadRestored(cluster *lab.Lab, at int64) {
 	restored := &Load{History: l.History, lab: cluster}
 	each(restored, l.accounts(), func(c client, account api.Account) {
 		c.insist(func() history.Op { return c.balances([]uint64{account.ID}, at, 0) })
-		page := history.Op{Before: at + 1, Page: &api.Page{Next: fmt.Sprint(int64(math.MaxInt64))}}
+		page := c.insist(func() history.Op { // Its head has to be where the backup ends.
+			op := history.Op{Kind: history.Statement, Account: &account, Limit: 1000, Before: at + 1, Page: new(api.Page)}
+			return c.do(op, fmt.Sprintf("/v1/accounts/%d/entries?limit=1000", account.ID), nil, op.Page)
+		})
 		for page.Page.Next != "" {
 			page = c.insist(func() history.Op { return c.page(account.ID, 1000, &page) })
 		}
