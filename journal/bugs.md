@@ -185,7 +185,8 @@ None gave a wrong answer. The tests are in `crates/sim/tests/regressions.rs`.
   `what_a_declined_transfer_read_stays_unchanged_up_to_its_timestamp`.
 - **A node that had served SQL could not be restarted at once after `SIGKILL`.** The outside check found it. Its pg port
   was still in use, presumably by its SQL process, which is slow to die at the lowest priority. The node now starts, and
-  takes the port when it is free: `a_node_starts_while_its_sql_port_is_still_held_and_takes_it_later`.
+  takes the port when it is free: `a_node_starts_while_its_sql_port_is_still_held_and_takes_it_later`. And the SQL
+  process is now given only connections, never the port: `no_statement_changes_the_books_or_reaches_a_file_or_harms_the_node`.
 - **With three disks lost, restarting a replacement made the cluster go on from the two survivors,** which may lack
   acknowledged commits. By then it had copied their replicas, so its disk no longer looked empty, only restored. Found while
   rehearsing the runbook. A directory now remembers that it began blank until it has caught up, and going on takes

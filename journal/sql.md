@@ -10,7 +10,7 @@ was dropped before it was written. The pool counts sorts, joins and groups, but 
 `SELECT array_resize([1], 1000000000, 1)` asks for 8 GB outside it, and a failed allocation cannot be caught.
 That query is now a test. It ends the SQL process, and the node goes on.
 
-So the node holds the listening socket, and starts a child when someone connects. The child is an ordinary
+So the node starts a child when someone connects, and passes it each connection. The child is an ordinary
 client that presents the user's token. That needed no code for roles or revocation, and pages go straight
 from a replica to the child without passing through its node.
 
@@ -21,6 +21,9 @@ from a replica to the child without passing through its node.
 | The child's resident memory then, and after 36 lines of queries | 150 MiB, 291 MiB |
 | One account, as of now | 0.11 s, nearly all of it waiting for the safe time |
 | The sum of all balances | 0.23 s |
+
+At first the child was given the listening socket itself. A killed node takes its child with it, but a child of the
+lowest priority on a busy machine dies slowly, and the restarted node found its port in use.
 
 ## What was borrowed
 

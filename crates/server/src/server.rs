@@ -189,11 +189,10 @@ impl Signals {
     }
 }
 
-/// The SQL process of a node that was just killed can hold its port for a while, since it runs at
-/// the lowest priority. The node does not wait for that.
+/// Transfers do not need SQL, so the node does not wait for a port that something else holds.
 fn listen_for_sql(address: SocketAddr, config: Config) -> anyhow::Result<()> {
     let listen = move || {
-        crate::sql::watch(bind(address)?.into_std()?, &config);
+        crate::sql::watch(bind(address)?.into_std()?, &config)?;
         anyhow::Ok(())
     };
     match listen() {

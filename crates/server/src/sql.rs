@@ -1,28 +1,38 @@
 //! The SQL port, which a child process serves.
 //!
 //! A query engine runs whatever an auditor types, so it gets a process of its own, where running
-//! out of memory or stack costs no lease. The node keeps the listening socket and sleeps on it. At
-//! the first connection it starts `tallydb sql-server` with that socket as its standard input, and
-//! when the child has been idle for a while, and has exited, it sleeps on the socket again.
+//! out of memory or stack costs no lease. The node accepts each connection and passes it to
+//! `tallydb sql-server` through that process's standard input. If there is no such process, or it
+//! has stopped listening because it was idle, the node starts one.
+//!
+//! The child never holds the port itself. It can outlive a killed node by a moment, and the node
+//! could then not start again.
 
 use std::{
-    io,
-    net::TcpListener,
-    os::{fd::OwnedFd, unix::process::CommandExt},
-    process::{Command, ExitStatus},
+    io::{self, IoSlice},
+    mem::MaybeUninit,
+    net::{TcpListener, TcpStream},
+    os::{
+        fd::{AsFd, OwnedFd},
+        unix::{net::UnixStream, process::CommandExt},
+    },
+    process::Command,
     thread,
     time::Duration,
 };
 
-use rustix::event::{PollFd, PollFlags, poll};
+use rustix::{
+    io::{Errno, retry_on_intr},
+    net::{SendAncillaryBuffer, SendAncillaryMessage, SendFlags, sendmsg},
+};
 
 use crate::{Config, process};
 
 const NO_SUCH_COMMAND: i32 = 2;
 const PAUSE_AFTER_FAILURE: Duration = Duration::from_millis(200);
 
-/// Has every connection to `listener`, which must not block, served from now on.
-pub fn watch(listener: TcpListener, config: &Config) {
+/// Has every connection to `listener` served from now on.
+pub fn watch(listener: TcpListener, config: &Config) -> io::Result<()> {
     let member = config.member();
     let mut arguments = vec![
         format!("--id={}", config.id),
@@ -33,31 +43,59 @@ pub fn watch(listener: TcpListener, config: &Config) {
         format!("--threads={}", (member.cores / 2).clamp(2, 8)),
     ];
     arguments.extend(config.certs.iter().map(|dir| format!("--certs={}", dir.display())));
+    listener.set_nonblocking(false)?;
     process::spawn("sql", move || {
-        loop {
-            match serve_for_a_while(&listener, &arguments) {
-                Ok(status) if status.success() => continue,
-                Ok(status) if status.code() == Some(NO_SUCH_COMMAND) => {
-                    tracing::warn!("this program was built without the feature `sql`");
-                }
-                Ok(status) => tracing::warn!("the SQL process ended with {status}"),
-                Err(error) if error.kind() == io::ErrorKind::Interrupted => continue,
-                Err(error) => tracing::warn!(%error, "cannot start the SQL process"),
+        let mut child = None;
+        for socket in listener.incoming() {
+            if let Err(error) = socket.and_then(|it| hand_over(&it, &mut child, &arguments)) {
+                tracing::warn!(%error, "cannot serve a SQL connection");
+                thread::sleep(PAUSE_AFTER_FAILURE);
             }
-            // If it fails every time, those who wait must hear of it, and not be tried for ever.
-            while listener.accept().is_ok() {}
-            thread::sleep(PAUSE_AFTER_FAILURE);
         }
     });
+    Ok(())
 }
 
-fn serve_for_a_while(listener: &TcpListener, arguments: &[String]) -> io::Result<ExitStatus> {
-    poll(&mut [PollFd::new(listener, PollFlags::IN)], None)?;
+fn hand_over(
+    socket: &TcpStream,
+    child: &mut Option<UnixStream>,
+    arguments: &[String],
+) -> io::Result<()> {
+    match child.as_ref().map(|child| pass(socket, child)) {
+        None | Some(Err(Errno::PIPE | Errno::CONNRESET)) => {}
+        Some(result) => return Ok(result?),
+    }
+    Ok(pass(socket, child.insert(start(arguments)?))?)
+}
+
+/// Waits while the child has too many connections.
+fn pass(socket: &TcpStream, child: &UnixStream) -> Result<(), Errno> {
+    let (sockets, mut room) =
+        ([socket.as_fd()], [MaybeUninit::uninit(); rustix::cmsg_space!(ScmRights(1))]);
+    let mut attached = SendAncillaryBuffer::new(&mut room);
+    assert!(attached.push(SendAncillaryMessage::ScmRights(&sockets)));
+    let byte = [IoSlice::new(&[0])];
+    retry_on_intr(|| sendmsg(child, &byte, &mut attached, SendFlags::NOSIGNAL)).map(drop)
+}
+
+fn start(arguments: &[String]) -> io::Result<UnixStream> {
+    let (ours, theirs) = UnixStream::pair()?;
     // This is the node's own program even after an upgrade has replaced the file.
-    Command::new("/proc/self/exe")
-        .arg0("tallydb")
-        .args(["sql-server", &format!("--parent={}", std::process::id())])
-        .args(arguments)
-        .stdin(OwnedFd::from(listener.try_clone()?))
-        .status()
+    let mut command = Command::new("/proc/self/exe");
+    command.arg0("tallydb").args(["sql-server", &format!("--parent={}", std::process::id())]);
+    command.args(arguments).stdin(OwnedFd::from(theirs));
+    // The child is killed when the thread that started it ends, so that thread is the one to wait.
+    thread::Builder::new().name("tally-sql".into()).spawn(move || {
+        let child = command.spawn();
+        drop(command);
+        match child.and_then(|mut child| child.wait()) {
+            Ok(status) if status.success() => {}
+            Ok(status) if status.code() == Some(NO_SUCH_COMMAND) => {
+                tracing::warn!("this program was built without the feature `sql`");
+            }
+            Ok(status) => tracing::warn!("the SQL process ended with {status}"),
+            Err(error) => tracing::warn!(%error, "cannot start the SQL process"),
+        }
+    })?;
+    Ok(ours)
 }

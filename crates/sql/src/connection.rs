@@ -3,7 +3,7 @@
 //! pgwire reads and writes the messages. Its own loop over them is not used, since that gathers a
 //! whole result in memory for the extended protocol, and cannot cancel one that is being read.
 
-use std::{collections::HashMap, future::pending, io, sync::Arc, time::Duration};
+use std::{collections::HashMap, future::pending, io, net, sync::Arc, time::Duration};
 
 use futures::{SinkExt, StreamExt};
 use pgwire::{
@@ -44,8 +44,8 @@ pub struct Connection {
 }
 
 impl Connection {
-    pub async fn serve(server: Arc<Server>, socket: TcpStream) -> io::Result<()> {
-        let socket = socket.into_std()?;
+    pub async fn serve(server: Arc<Server>, socket: net::TcpStream) -> io::Result<()> {
+        socket.set_nonblocking(true)?;
         let watched = TcpStream::from_std(socket.try_clone()?)?;
         let opening = negotiate_tls(TcpStream::from_std(socket)?, server.tls.clone());
         let patience = server.args.client_timeout;

@@ -32,7 +32,12 @@ mod statement;
 mod table;
 mod tables;
 
-use std::{io, net::TcpListener, os::fd::AsFd, path::PathBuf, time::Duration};
+use std::{
+    io,
+    os::{fd::AsFd, unix::net::UnixStream},
+    path::PathBuf,
+    time::Duration,
+};
 
 /// What a node tells its SQL process.
 #[derive(Debug, clap::Args)]
@@ -64,10 +69,10 @@ pub struct Args {
     threads: usize,
 }
 
-/// Serves the listening socket that is standard input, until it has been idle for a while. Call it
-/// before the process has other threads or files.
+/// Serves the connections that come through standard input, until it has been idle for a while.
+/// Call it before the process has other threads or files.
 pub fn run(args: Args) -> anyhow::Result<()> {
     let runtime = process::confine(&args)?;
-    let listener = TcpListener::from(io::stdin().as_fd().try_clone_to_owned()?);
-    runtime.block_on(server::serve(listener, args))
+    let node = UnixStream::from(io::stdin().as_fd().try_clone_to_owned()?);
+    runtime.block_on(server::serve(node, args))
 }

@@ -188,7 +188,16 @@ fn no_statement_changes_the_books_or_reaches_a_file_or_harms_the_node() {
     assert_eq!((answer.as_str(), cluster.balance(2)), ("3", json!("1000")));
 
     let [child] = &cluster.children()[..] else { panic!("one process serves SQL") };
+    // It has the lowest priority and may be slow to die, so it must not hold the node's port.
+    let (table, port) = (fs::read_to_string("/proc/net/tcp").unwrap(), cluster.node(1).pg.port());
+    let listening = format!("0100007F:{port:04X} 00000000:0000 0A");
+    let listener = table.lines().find(|line| line.contains(&listening)).unwrap();
+    let listener = format!("socket:[{}]", listener.split_whitespace().nth(9).unwrap());
+    let mut open = fs::read_dir(format!("/proc/{child}/fd")).unwrap().flatten();
+    assert!(!open.any(|file| fs::read_link(file.path()).is_ok_and(|it| it == *listener)));
+
     cluster.lab.kill(NodeId(1)).unwrap();
+    cluster.lab.start(NodeId(1)).unwrap();
     let running = || fs::read(format!("/proc/{child}/cmdline")).is_ok_and(|it| !it.is_empty());
     eventually(|| (!running()).then_some(()));
 }
