@@ -64,3 +64,20 @@ That was a real bug, but it was not the cause: ten minutes on a quiet machine st
 
 Batches every 50 ms had been meant to shorten the wait of a new tenure. They took the engine's writer from
 about 65% to 80% of a core at 110,000 a second, so they went back. [one-thread.md](one-thread.md) has what did work.
+
+## Collapse, again
+
+Once the node's thread was quicker, overload collapsed again: offered 450,000 a second, 9f6264f committed 90,000, at a p99 of
+4.6 s. The door knew only its own node, and now the bottleneck was another one. The metrics put 96% of a commit's time in
+replication, which includes waiting for other ranges' votes.
+
+A lower limit on open commits is still the wrong tool, since a dead participant fills it. But the router knows which
+prepares are with nodes that are *answering*. The door now shuts while there are 2,048 of those, which a dead node does
+not cause and a slow one does. On the shared machine, offered 350,000 a second, one run each:
+
+| | Committed/s | p99 | Memory |
+|---|---|---|---|
+| The door watches its own node | 92,000 | 4.4 s | 2.7 GiB |
+| And its unanswered prepares | 162,000 | 0.36 s | 2.0 GiB |
+
+I tried no other size of window. It caps a node at 2,048 prepares a round trip, which would matter between continents.
