@@ -144,6 +144,11 @@ None gave a wrong answer. The tests are in `crates/sim/tests/regressions.rs`.
   thought itself well, was handed the leases, and fell ill again. `slow_disks_still_elect` had passed by luck:
   at 28 of 60 other timings a range had no lease. A node now retries a slow disk before it says that it is well.
   Test `leases_stay_put_when_every_disk_is_slow`.
+- **Placement gave an overloaded node 79 of 97 leases.** It refused its calls, so its ranges looked idle. A node
+  that is swamped, or under repair, now takes no more. Found on separate machines, with a store larger than memory.
+  There is no test, and that run was not repeated.
+- **The benchmark's census of an empty cluster took time in the square of its ranges,** since each page went on
+  through all the empty ones after it. Found on 400 nodes, where it was stopped after three minutes.
 - **A flood of large values cost a node its leases.** Admission counted requests and not bytes, so 200
   transactions of a megabyte made a frame of 99 MB, which could not be sent. One log entry could have grown
   as large, and then never been replicated. Nodes now take users' bytes at a limited rate, and an entry

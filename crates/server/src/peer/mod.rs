@@ -2,7 +2,7 @@
 //!
 //! A node dials each peer that it has frames for, and again for its gateway's calls. Two nodes
 //! share the lower one's connection for frames if they can, so that each frame also acknowledges
-//! those that came the other way, which saves a third of the packets. Messages on a
+//! those that came the other way, which saves a fifth of the packets. Messages on a
 //! connection arrive in order and at most once. Frames are dropped while their peer cannot be
 //! reached or does not keep up; the protocol sends again what still matters.
 //!
