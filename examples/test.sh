@@ -2,6 +2,8 @@
 # Runs each example on a lab, and compares what it prints with the README. Run by `make test-examples`.
 set -euo pipefail
 cd "$(dirname "$0")"
+# The make that runs this does not share its jobs with the ones below, which would warn of it.
+unset MAKEFLAGS
 
 export TALLYDB_ADDRESS=$LAB_GRPC
 if ca=$(jq -er .ca "$TALLYDB_DIR/lab.json"); then
