@@ -15,7 +15,7 @@ use crate::{
 /// About how much goes into one log entry.
 const LOAD_BYTES: usize = 512 << 10;
 /// A backup that is further ahead of the cluster's clocks than this is not waited for.
-const LONGEST_WAIT: Duration = Duration::from_secs(10);
+const FURTHEST_AHEAD: Duration = Duration::from_secs(10);
 
 /// Fills an empty cluster with the backup taken `at`, or else the newest. If it is cut short, the
 /// ranges that are not complete serve nothing, and the same call finishes the work.
@@ -36,7 +36,7 @@ pub async fn restore(
     let job = Job { client, archive, progress, backup };
 
     let reached = job.reached().await?;
-    if backup > patiently(async || client.clock().await).await?.latest + LONGEST_WAIT {
+    if backup > patiently(async || client.clock().await).await?.latest + FURTHEST_AHEAD {
         return Err(Error::FromTheFuture(backup));
     }
     job.verify(&layers, top).await?;

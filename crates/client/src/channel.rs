@@ -34,16 +34,16 @@ impl Interceptor for Bearer {
 }
 
 /// Names the format of the routing service's payloads.
-const FORMAT: &str = "tallydb-format";
+const FORMAT_HEADER: &str = "tallydb-format";
 
 /// Says which format this end of a routing session writes.
 pub fn state_format(headers: &mut MetadataMap) {
-    headers.insert(FORMAT, u16::from(FORMATS.writes).into());
+    headers.insert(FORMAT_HEADER, u16::from(FORMATS.writes).into());
 }
 
 /// Refuses the other end unless this one reads what it writes. The first format had no header.
 pub fn check_format(headers: &MetadataMap) -> Result<(), Status> {
-    let format = headers.get(FORMAT).and_then(|value| value.to_str().ok()?.parse().ok());
+    let format = headers.get(FORMAT_HEADER).and_then(|value| value.to_str().ok()?.parse().ok());
     FORMATS
         .check(format.unwrap_or(1))
         .map_err(|error| Status::failed_precondition(error.to_string()))

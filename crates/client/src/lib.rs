@@ -28,6 +28,9 @@
 //!   node's own links for its gateway.
 //!
 //! For a secure cluster, give [`Client::connect_as`] its [`Credentials`].
+//!
+//! Left out: remembering anything across the program's own restart. A write whose outcome was still
+//! unknown at its deadline is for the caller to send again, with the same id.
 
 mod admin;
 mod audit;

@@ -1,4 +1,4 @@
-//! Accounts and transfers, as a schema on the key-value core.
+//! Accounts, transfers and holds, as a schema on the key-value core.
 //!
 //! An account is a row: its counter is the balance, and its value is the currency and a state.
 //! A transfer is a transaction that adds to one row per leg. Its record lies next to the payer's

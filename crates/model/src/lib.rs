@@ -12,9 +12,9 @@
 //! Each has *flaws* that can be switched on, to show that its properties can fail and that each
 //! rule of the protocol is needed.
 //!
-//! Left out: Raft itself, changes of members, merges, old disks, commit wait, and contention
-//! between transactions. The models are written by hand from `tally-range` and `tally-txn`, and
-//! nothing but review keeps them true to that code.
+//! Left out: Raft itself, changes of members, merges, old disks, commit wait, holds, scans, and
+//! contention between transactions. The models are written by hand from `tally-range` and
+//! `tally-txn`, and nothing but review keeps them true to that code.
 
 pub mod commit;
 pub mod lease;

@@ -8,18 +8,24 @@
 //! peer travels in one [`Frame`]. Ranges log their work together every couple of milliseconds,
 //! which commit wait has to spare.
 //!
-//! - `node/calls` finds the replica for a call, or the way to one.
+//! - `node/admission` holds new work back, or refuses it, while the node is behind.
+//! - `node/calls` finds the replica for a call. If there is none, `node/guide` shows the way.
 //! - `node/relay` passes calls on to a leaseholder, in a large cluster.
 //! - `node/past` answers from the engine whatever can no longer change.
 //! - `gate` holds *every* reply until the timestamps that it reveals have certainly passed.
 //! - `node/pulse` renews all the leases shared with a peer at once, and `health` decides from
 //!   the peers' pulses whether this node's clock and disk are good enough to hold any.
 //!   `listing` leaves out of them what has not changed, so idle ranges add nothing to the traffic.
+//! - `disk` says when the next batches are due, and `node/queries` keeps what the engine was asked.
+//! - `node/lifecycle` opens and destroys replicas, as ranges split, merge and move.
 //! - `node/snapshots` and `node/merges` carry a range's data to another node or range.
 //! - `node/directory` reports to the directory, and keeps it while this node holds its lease.
 //!
 //! The node asks other ranges for things, as a coordinator or as the directory, through the same
 //! router that clients use.
+//!
+//! Left out: threads and sockets, and knowing who is calling. The driver bounds the calls that wait
+//! outside, and checks that a client may make them.
 
 mod config;
 mod disk;

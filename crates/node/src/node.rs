@@ -1,5 +1,6 @@
 //! The node's parts, and its two entry points.
 
+mod admission;
 mod calls;
 mod directory;
 mod guide;
@@ -22,6 +23,7 @@ use tally_txn::{Origin, Stamper};
 use tally_types::{Interval, NodeId, Now, RangeId, Uptime, wire};
 
 use self::{
+    admission::{Admission, BACKLOG_STOPS_ENTRIES},
     calls::{Calls, Errand},
     directory::Directory,
     lifecycle::Shelf,
@@ -47,9 +49,6 @@ const PROPOSE_EVERY: Duration = Duration::from_micros(1500);
 /// Longer than it takes to fail over, which may leave a node with nothing to hear meanwhile.
 const IDLE_AFTER: Duration = Duration::from_secs(2);
 
-/// With this much waiting for the engine, the node takes no more entries and no more commits.
-const MOST_BACKLOG: u64 = 128 << 20;
-
 /// Makes `engine` one of the founders of a new cluster. Do it once, on each of `voters`.
 pub fn found(me: NodeId, voters: &[NodeId], engine: &dyn Engine) -> tally_storage::Result<()> {
     assert!(voters.contains(&me), "only a voter founds a cluster");
@@ -72,6 +71,7 @@ pub struct Node {
     pulses: Pulses,
     router: Router<Errand>,
     relay: Relay,
+    admission: Admission,
     calls: Calls,
     log: LogQueue,
     engine: EngineQueue,
@@ -128,6 +128,7 @@ impl Node {
             router: Router::new(config.seeds.clone(), Some(id), rng.random())
                 .tagged(relay::OWN_TAG),
             relay: Relay::new(rng.random()),
+            admission: Admission::new(),
             calls: Calls::new(),
             log: LogQueue::default(),
             engine: EngineQueue::default(),
@@ -296,7 +297,7 @@ impl Node {
             // Any frame tells the sender that this is a new run.
             self.post.to(from);
         } else {
-            let backed_up = self.engine.backlog() > MOST_BACKLOG;
+            let backed_up = self.engine.backlog() > BACKLOG_STOPS_ENTRIES;
             for message in
                 frame.raft.into_iter().filter(|message| !(backed_up && message.has_entries()))
             {

@@ -30,6 +30,11 @@
 //! A node that knows its disk was emptied or restored can only be that one more, unless no voter is
 //! missing, so any number of those are safe while one holder of each commit remembers it.
 //!
+//! # The engine
+//!
+//! Applying an entry reads nothing. Its changes wait in [`Writes`] for the range's turn, and reach
+//! the engine in one batch with the range's state. A new tenure starts once the engine has them.
+//!
 //! # Left out
 //!
 //! Raft's own timers, heartbeats and snapshots are unused: beats replace the first two, and the

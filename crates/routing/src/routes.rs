@@ -124,11 +124,6 @@ impl Routes {
         self.routes.iter()
     }
 
-    /// The route that holds `from`, if there is one, and then all later ones.
-    pub fn iter_from<'a>(&'a self, from: &Position) -> impl Iterator<Item = &'a Route> + use<'a> {
-        self.routes[self.first_after(from)..].iter()
-    }
-
     /// The route that holds a position, with those around it. Pages begin at multiples of `size`,
     /// so that a cache which is filled from them has no scraps left to ask for.
     pub fn page(&self, key: &[u8], at: Timestamp, size: usize) -> &[Route] {

@@ -2,6 +2,8 @@
 //!
 //! The checker shares no code with the database, so something has to translate. The simulator and
 //! the load generator both use this, and draw their holds and changes to accounts from [`Chores`].
+//!
+//! Left out: general transactions, which `tally-isolation` records and checks by itself.
 
 mod chore;
 

@@ -1,4 +1,4 @@
-//! Runs a node on a real machine: its threads, its disk and its three ports.
+//! Runs a node on a real machine: its threads, its disk and its ports.
 //!
 //! ```text
 //! HTTP, gRPC ─▶ api ─▶ gateway ─┬─▶ other nodes' sessions
@@ -7,13 +7,13 @@
 //! other nodes' gateways ───────┘       ▼        │
 //! other nodes' frames ─────────────▶ inbox ─▶ NODE ─▶ frames ─▶ peers
 //!                                      ▲        │
-//!                                      └────────┴─ log, engine, flush, query and bulk threads
+//!                                      └────────┴─ threads for the log, the engine and queries
 //! ```
 //!
 //! The node is one thread that runs [`tally_node::Node`], and never waits for anything but its
 //! inbox. Frames are encoded and decoded on one tokio runtime and clients are served on another, so
-//! that no load of calls delays an election or a lease. When the node falls behind, sessions stop
-//! reading their sockets.
+//! that no load of calls delays an election or a lease. When the node falls behind, calls queue in
+//! its inbox. If that goes on, routing clients are refused, and gateways wait.
 //!
 //! The gateway is the ordinary [`tally_client`], so a request over HTTP is routed, retried and
 //! given up on just as a Rust program's is. The messages of [`proto`] serve both gRPC and HTTP.
@@ -21,9 +21,10 @@
 //! There is no orderly shutdown of the stores, only the recovery that a crash needs anyway. A store
 //! found corrupt is set aside, and the node rejoins empty.
 //!
-//! With `certs`, every port speaks TLS and `access` checks each request's token.
+//! With `certs`, every port speaks TLS and `access` checks each request's token. `sql` leaves the
+//! Postgres port to a child process. `metrics`, `console` and `logging` show what the node is doing.
 //!
-//! It runs only on Linux.
+//! Left out: any system but Linux, and changing settings or certificates without a restart.
 
 mod access;
 mod api;

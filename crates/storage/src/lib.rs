@@ -6,6 +6,8 @@
 //!
 //! [`MemoryLog`] and [`MemoryEngine`] are the plainest things that keep these contracts, and can be
 //! made to crash. The simulator runs on them, and the real stores are tested against them.
+//!
+//! Left out: the real stores, which are in `tally-disk`, and deciding when to write or flush.
 
 pub mod chunk;
 mod engine;

@@ -23,7 +23,7 @@ use crate::{
 };
 
 /// A caller that has waited this long for a recovery is sent back, to ask again if it still cares.
-const LONGEST_WAIT: Duration = Duration::from_millis(1500);
+const LONGEST_RECOVERY_WAIT: Duration = Duration::from_millis(1500);
 /// How many callers may wait on one id.
 const MOST_WAITING: usize = 8192;
 /// One commit in this many is timed. It is prime, so as not to fall in step with batches.
@@ -266,7 +266,7 @@ impl Coordinator {
         for open in self.open.values_mut() {
             if open.round.as_ref().is_some_and(Round::is_recovery) {
                 open.waiting.retain(|waiting| {
-                    let overdue = now - waiting.since >= LONGEST_WAIT;
+                    let overdue = now - waiting.since >= LONGEST_RECOVERY_WAIT;
                     if overdue {
                         out.reject(waiting.caller, Rejection::Interrupted(Vec::new()));
                     }

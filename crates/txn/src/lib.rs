@@ -50,7 +50,8 @@
 //! commit timestamp, which raises floors as any read does, and leaves nothing for a split or a
 //! successor to inherit. Such an attempt logs no claim: only its record commits it.
 //!
-//! A conflict is not recorded. It need not be, since rows never become unchanged again.
+//! A conflict is not recorded. It need not be, since rows never become unchanged again. A refusal
+//! is, so it counts only if the reads were good, and it raises their rows' floors to keep them so.
 //!
 //! # Collection
 //!
@@ -61,6 +62,9 @@
 //! # Left out
 //!
 //! Nothing here waits for the clock: effects carry a timestamp, and the node's gate holds them.
+//! Nothing here checks the lease, which is the range's job. Deadlocks are not detected: an attempt
+//! that waits for a younger one soon gives way. Conflicts are not fair, so a slow transaction can
+//! lose every time. Records are never collected.
 
 mod collector;
 mod coordinator;

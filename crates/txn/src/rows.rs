@@ -37,7 +37,7 @@ const PATIENCE: Duration = Duration::from_millis(5);
 /// An intent that has had no verdict for this long asks for it.
 const INQUIRE_AFTER: Duration = Duration::from_millis(250);
 /// A request that intents have held up for this long is sent back.
-const LONGEST_WAIT: Duration = Duration::from_millis(1500);
+const LONGEST_INTENT_WAIT: Duration = Duration::from_millis(1500);
 /// Intents pile up behind one that is in doubt, and requests behind them. These bound the piles.
 const MOST_INTENTS: usize = 200_000;
 const MOST_WAITERS: usize = 200_000;
@@ -210,14 +210,7 @@ impl Rows {
         let floor = self.floor.max(row.floor).max(head.written);
         let offered = attempt.map(|attempt| attempt.0).filter(|offered| *offered > floor);
         let at = offered.unwrap_or_else(|| turn.stamper.stamp(turn.clock.latest, floor));
-        let timeline = row.timeline.as_deref();
-        let escrow = timeline.map_or(IDLE, |timeline| &timeline.escrow);
-        let judgement = match judge(op, at, head.row.as_ref(), escrow) {
-            _ if is_stale(op, head, self.horizon) => Judgement::Refuse(Refusal::Changed),
-            Judgement::Admit if timeline.is_some_and(Timeline::is_draining) => Judgement::Wait,
-            Judgement::Admit if is_crowded(at, head.row.as_ref(), escrow) => Judgement::Wait,
-            judgement => judgement,
-        };
+        let judgement = weigh(op, at, head, row.timeline.as_deref(), self.horizon);
         match (judgement, writer.transaction()) {
             (Judgement::Admit, Some((id, attempt))) => {
                 // It may be spending a reservation that has lapsed, so none may release that now.
@@ -377,7 +370,7 @@ impl Rows {
         again.sort_by_key(|(_, since)| *since);
         for (write, since) in again {
             let (writer, op) = *write;
-            if turn.uptime - since < LONGEST_WAIT && !out.draft.is_full() {
+            if turn.uptime - since < LONGEST_INTENT_WAIT && !out.draft.is_full() {
                 self.attempt(turn, writer, &op, since, out);
             } else {
                 // Its attempt may be long over. A queue of such would each hold the row in turn.
@@ -418,14 +411,14 @@ impl Rows {
             if held.fate == Fate::Awaited && now - held.since >= INQUIRE_AFTER {
                 held.inquire(key, *attempt, out);
             }
-            if held.fate != Fate::Committed && now - held.since >= LONGEST_WAIT {
+            if held.fate != Fate::Committed && now - held.since >= LONGEST_INTENT_WAIT {
                 in_doubt.insert(key);
             }
         }
         for key in in_doubt {
             let row = self.cache.get(key).expect("a row with an intent stays cached");
             for waiter in
-                row.timeline().withdraw(ALWAYS, |waiter| now - waiter.since >= LONGEST_WAIT)
+                row.timeline().withdraw(ALWAYS, |waiter| now - waiter.since >= LONGEST_INTENT_WAIT)
             {
                 reached("request held up by an intent in doubt");
                 self.waiters -= 1;
@@ -460,6 +453,23 @@ impl Rows {
 fn most_readers(key: &Key, head: Option<&Head>) -> usize {
     let bytes = head.and_then(|head| head.row.as_ref()).map_or(0, Row::bytes);
     if is_collected(key) || bytes > 1024 { MOST_WAITERS / 64 } else { MOST_WAITERS }
+}
+
+/// Judges an operation against the row's head, its intents, and whoever waits for it already.
+fn weigh(
+    op: &Op,
+    at: Timestamp,
+    head: &Head,
+    timeline: Option<&Timeline<Waiter>>,
+    horizon: Timestamp,
+) -> Judgement {
+    let escrow = timeline.map_or(IDLE, |timeline| &timeline.escrow);
+    match judge(op, at, head.row.as_ref(), escrow) {
+        _ if is_stale(op, head, horizon) => Judgement::Refuse(Refusal::Changed),
+        Judgement::Admit if timeline.is_some_and(Timeline::is_draining) => Judgement::Wait,
+        Judgement::Admit if is_crowded(at, head.row.as_ref(), escrow) => Judgement::Wait,
+        judgement => judgement,
+    }
 }
 
 impl Held {

@@ -1,6 +1,6 @@
 //! The way of a call through the node, and of its reply out again.
 
-use std::{collections::BTreeMap, mem, slice, time::Duration};
+use std::{collections::BTreeMap, mem, time::Duration};
 
 use tally_directory::Task;
 use tally_range::TenureId;
@@ -12,8 +12,8 @@ use tally_types::{
     probe::{Bug, planted},
 };
 
-use super::{MOST_BACKLOG, Node, queries::Job};
-use crate::{ClientId, gate::Gate, quota::Quota};
+use super::{Node, queries::Job};
+use crate::{ClientId, gate::Gate};
 
 /// How long a tenure's request to another range may take. It outlasts a failover there.
 const ERRAND_DEADLINE: Duration = Duration::from_secs(3);
@@ -24,16 +24,6 @@ const LONGEST_SCAN_WAIT: Duration = Duration::from_millis(1500);
 const SCAN_RETRY: Duration = Duration::from_millis(20);
 /// Replies leave the gate in groups at least this far apart, rather than a wake-up each.
 const GATE_GRAIN: Duration = Duration::from_micros(200);
-/// This many queries are a few milliseconds of work for the engine.
-const BUSY_QUERIES: usize = 2048;
-/// With this many prepares unanswered, more commits would only queue at other nodes, where they
-/// hold locks and can no longer be refused cheaply. It is some 60 ms of a busy node's.
-const WINDOW: usize = 2048;
-/// A node that has been busy for longer than this is not just working through a burst.
-const SWAMPED_AFTER: Duration = Duration::from_millis(300);
-/// Bytes of users' keys and values a second, in the commits that a node takes.
-const VALUE_RATE: u32 = 16 << 20;
-const MOST_GATED: usize = 1 << 20;
 const MOST_POSTPONED: usize = 1 << 17;
 
 /// Why the node sent a request.
@@ -65,11 +55,6 @@ pub(super) struct Calls {
     pub gate: Gate<(Origin, Reply)>,
     postponed: BTreeMap<(Uptime, u64), Postponed>,
     postponements: u64,
-    /// Counted at each tick, and raised for each commit taken since.
-    open_commits: usize,
-    commit_quota: Quota,
-    prepare_quota: Quota,
-    busy_since: Option<Uptime>,
     replies: BTreeMap<ClientId, Vec<Reply>>,
     /// An empty list of effects, kept for its room.
     spare: Vec<(TenureId, Effect)>,
@@ -77,19 +62,8 @@ pub(super) struct Calls {
 
 impl Calls {
     pub fn new() -> Self {
-        let (postponed, postponements, open_commits, replies, spare) = Default::default();
-        Self {
-            gate: Gate::new(),
-            postponed,
-            postponements,
-            open_commits,
-            commit_quota: Quota::new(VALUE_RATE),
-            // Refusing a prepare wastes more.
-            prepare_quota: Quota::new(VALUE_RATE * 2),
-            busy_since: None,
-            replies,
-            spare,
-        }
+        let (postponed, postponements, replies, spare) = Default::default();
+        Self { gate: Gate::new(), postponed, postponements, replies, spare }
     }
 
     pub fn next_due(&self, clock: Option<Interval>, now: Uptime) -> Option<Uptime> {
@@ -123,59 +97,16 @@ impl Node {
     }
 
     pub(super) fn call(&mut self, caller: Caller, request: Request) {
+        if !self.admit(&request) {
+            return self.reject(caller, Rejection::Overloaded);
+        }
         match request {
             Request::Ping => return self.reply(caller, Ok(Response::Done), Timestamp::ZERO),
             Request::Read { .. } | Request::History { .. } => self.counters.reads += 1,
-            Request::Commit(_) | Request::Write(_) | Request::Restore(_)
-                if self.is_overloaded() =>
-            {
-                return self.reject(caller, Rejection::Overloaded);
-            }
-            Request::Prepare { .. } if self.is_swamped() => {
-                return self.reject(caller, Rejection::Overloaded);
-            }
-            Request::Commit(ref it)
-                if !self.calls.commit_quota.spend(&it.ops, self.host.uptime) =>
-            {
-                return self.reject(caller, Rejection::Overloaded);
-            }
-            Request::Prepare { ref op, .. }
-                if !self.calls.prepare_quota.spend(slice::from_ref(op), self.host.uptime) =>
-            {
-                return self.reject(caller, Rejection::Overloaded);
-            }
-            Request::Commit(_) => {
-                self.counters.commits += 1;
-                self.calls.open_commits += 1;
-            }
+            Request::Commit(_) => self.counters.commits += 1,
             _ => {}
         }
         self.dispatch(caller, request, self.host.uptime);
-    }
-
-    /// Whether the engine or other nodes are behind, so that the driver should hold clients' calls back.
-    pub(super) fn note_busy(&mut self) -> bool {
-        let busy = self.queries.len() > BUSY_QUERIES || self.engine.backlog() > MOST_BACKLOG / 4;
-        self.calls.busy_since = self.calls.busy_since.or(Some(self.host.uptime)).filter(|_| busy);
-        busy || self.router.under_way(self.host.uptime) > WINDOW
-    }
-
-    /// Whether other nodes' prepares alone keep it busy. Refusing them is how their clients learn.
-    pub(super) fn is_swamped(&self) -> bool {
-        self.calls.busy_since.is_some_and(|since| self.host.uptime - since > SWAMPED_AFTER)
-    }
-
-    /// New work is refused first. Prepares and verdicts finish work that was already taken.
-    fn is_overloaded(&mut self) -> bool {
-        let most = self.config.limits.open_commits;
-        self.calls.open_commits >= most
-            || self.calls.gate.len() >= MOST_GATED
-            || self.engine.backlog() > MOST_BACKLOG / 2
-    }
-
-    pub(super) fn count_open_commits(&mut self) {
-        let tenures = self.replicas.iter().filter_map(|replica| replica.tenure());
-        self.calls.open_commits = tenures.map(|(_, tenure)| tenure.open_commits()).sum();
     }
 
     fn dispatch(&mut self, caller: Caller, request: Request, arrived: Uptime) {

@@ -15,8 +15,10 @@ use super::{Node, calls::Errand};
 
 /// Routes in the answer to a probe.
 const PAGE: usize = 32;
-/// How long the node tries to find out, if it has no route at all, and if it has one that may do.
-const PATIENCE: [Duration; 2] = [Duration::from_secs(1), Duration::from_millis(50)];
+/// How long the node tries to find a route that it lacks.
+const FIND_WITHIN: Duration = Duration::from_secs(1);
+/// And to confirm one that it has, which may do as it is.
+const CONFIRM_WITHIN: Duration = Duration::from_millis(50);
 /// With this many requests of its own under way, the node says only what it knows.
 const MOST_PENDING: usize = 1 << 16;
 
@@ -29,8 +31,9 @@ impl Node {
         // Another node finds out for itself, or two could wait for each other.
         if matches!(caller.origin, Origin::Client(_)) && self.router.pending() < MOST_PENDING {
             let has_route = self.router.routes().find(&position.key, position.at).is_some();
+            let within = if has_route { CONFIRM_WITHIN } else { FIND_WITHIN };
             let errand = Errand::Guide(caller, position.clone());
-            self.send(Request::Describe(position), PATIENCE[usize::from(has_route)], errand);
+            self.send(Request::Describe(position), within, errand);
         } else {
             self.give_routes(caller, &position.key, position.at, PAGE);
         }
@@ -40,7 +43,7 @@ impl Node {
     /// from finding each one while a request waits.
     pub(super) fn fetch_routes(&mut self, from: Position) {
         let lookup = DirectoryRequest::Lookup { from: from.clone(), limit: LOOKUP_LIMIT };
-        self.send(Request::Directory(Box::new(lookup)), PATIENCE[0], Errand::Routes(from));
+        self.send(Request::Directory(Box::new(lookup)), FIND_WITHIN, Errand::Routes(from));
     }
 
     /// The router has learned them already. A directory that has just started may lack some.

@@ -6,7 +6,7 @@ use tally_range::{Beat, LogPressure, Renewal, Support, timing};
 use tally_storage::Query;
 use tally_types::{Map, NodeId, RangeId, probe::reached};
 
-use super::{MOST_BACKLOG, Node, queries::Job};
+use super::{Node, admission::BACKLOG_STOPS_LEASES, queries::Job};
 use crate::{
     frame::{Echo, Pulse, Vitals},
     listing::Exchange,
@@ -56,7 +56,8 @@ impl Node {
         let now = self.host.uptime;
         self.log.forgive();
         // A node that refuses its calls reports little load, and would be given ever more leases.
-        if self.engine.backlog() > MOST_BACKLOG / 8 || self.is_swamped() || self.is_recovering() {
+        if self.engine.backlog() > BACKLOG_STOPS_LEASES || self.is_swamped() || self.is_recovering()
+        {
             self.host.behind = now;
         }
         self.monitor.review(self.vitals(), self.log.stalled(now), now);

@@ -24,7 +24,7 @@ const SILENCE: Duration = Duration::from_millis(250);
 /// By then the caller has sent the call again.
 const FORGET_AFTER: Duration = Duration::from_millis(2500);
 /// Calls that one leaseholder may owe. Beyond that, callers join its own queue, which can refuse them.
-const WINDOW: u32 = 1 << 14;
+const MOST_OWED: u32 = 1 << 14;
 
 #[derive(Debug)]
 struct Passed {
@@ -118,7 +118,7 @@ impl Node {
         let mut id = UNAWAITED;
         // A verdict has no answer, so there is no telling its sender to take it elsewhere.
         if !matches!(request, Request::Resolve { .. }) {
-            let ready = |it: &&mut Neighbour| it.heard.is_some() && it.owed < WINDOW;
+            let ready = |it: &&mut Neighbour| it.heard.is_some() && it.owed < MOST_OWED;
             let neighbour = neighbours.get_mut(&to).filter(ready);
             let Some(neighbour) = neighbour.filter(|_| self.host.wants_leases()) else {
                 reached("relay declined");

@@ -20,7 +20,7 @@ use crate::{
 /// second of a busy range's log, since news of a follower is up to a beat old.
 pub(crate) const CLOSE_BEHIND: u64 = 256;
 /// Locks travel in the same entry as a merging range's data.
-const MOST_LOCK_BYTES: usize = 1 << 20;
+const MOST_MERGED_LOCK_BYTES: usize = 1 << 20;
 
 /// A `Reshape`, an `Absorb` or a restore's `Advance` that has not been answered.
 #[derive(Debug)]
@@ -127,7 +127,7 @@ impl Outlook<'_> {
             _ if descriptor.id <= RangeId::FIRST_DATA => invalid("the directory never merges"),
             _ if descriptor.pinned && !ordered => invalid("the range is pinned"),
             Some(size) if size.bytes > MERGE_LIMIT => invalid("the range is too large to merge"),
-            Some(_) if settled && self.state.locks.bytes() < MOST_LOCK_BYTES => {
+            Some(_) if settled && self.state.locks.bytes() < MOST_MERGED_LOCK_BYTES => {
                 Step::Log(Command::Freeze)
             }
             _ => Step::Wait,

@@ -73,13 +73,12 @@ proptest! {
             }
         }
         list.sort_by_key(|route| route.descriptor.id);
+        prop_assert!(routes.iter().eq(&list));
         for key in 1..30 {
             let holder = list.iter().find(|route| route.descriptor.span.contains_key(&[key]));
             prop_assert_eq!(routes.find(&[key], Timestamp::MAX), holder);
             let id = RangeId(key.into());
             prop_assert_eq!(routes.get(id), list.iter().find(|route| route.descriptor.id == id));
-            let later = list.iter().filter(|route| route.descriptor.span.end > position(key));
-            prop_assert!(routes.iter_from(&position(key)).eq(later));
         }
     }
 }

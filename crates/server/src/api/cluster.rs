@@ -5,7 +5,7 @@ use std::time::Instant;
 use tally_client::{AccountId, Error, NodeId, RangeId, RangeInfo};
 use tally_types::{Duty, NodeStatus, Timestamp};
 
-use super::{Api, PATIENCE};
+use super::{Api, LONG_TIMEOUTS};
 use crate::proto::*;
 
 type Result<T> = std::result::Result<T, Problem>;
@@ -61,13 +61,13 @@ impl Api {
     }
 
     pub async fn drain(&self, request: DrainRequest) -> Result<Done> {
-        let drained = self.shed_leases(PATIENCE * self.timeout).await;
+        let drained = self.shed_leases(LONG_TIMEOUTS * self.timeout).await;
         logged(request, drained.then_some(()).ok_or(Error::OutcomeUnknown))
     }
 
     pub async fn compare_replicas(&self, _: CompareReplicasRequest) -> Result<Comparison> {
         // A dead voter holds each of its ranges up for one timeout, so that is the usual one.
-        let client = self.gateway.with_deadline(Instant::now() + 2 * PATIENCE * self.timeout);
+        let client = self.gateway.with_deadline(Instant::now() + 2 * LONG_TIMEOUTS * self.timeout);
         let ranges = client.compare_replicas().await?.into_iter().map(|range| RangeChecksums {
             range: range.range.0,
             agree: range.agree(),

@@ -32,7 +32,7 @@ use crate::{
 /// The largest request body or message.
 pub const MAX_MESSAGE_BYTES: usize = 16 << 20;
 /// Audits and operators' orders get this many times the usual timeout.
-const PATIENCE: u32 = 5;
+const LONG_TIMEOUTS: u32 = 5;
 
 /// Cheap to clone.
 #[derive(Clone)]
@@ -92,7 +92,7 @@ impl Api {
     }
 
     fn patient_client(&self) -> Client {
-        let timeout = PATIENCE * self.timeout;
+        let timeout = LONG_TIMEOUTS * self.timeout;
         self.gateway.with_timeout(timeout).with_deadline(Instant::now() + timeout)
     }
 

@@ -1,4 +1,4 @@
-//! The gRPC port: the gateway's two services, the routing service, health and reflection.
+//! The gRPC port: the gateway's services, the routing service, health and reflection.
 
 mod limits;
 mod routing;

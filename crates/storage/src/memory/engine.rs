@@ -1,3 +1,5 @@
+//! An engine in memory.
+
 use std::collections::BTreeMap;
 
 use bytes::Bytes;

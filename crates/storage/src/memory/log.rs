@@ -1,3 +1,5 @@
+//! A log in memory.
+
 use std::collections::{BTreeMap, VecDeque};
 
 use parking_lot::Mutex;

@@ -1,3 +1,5 @@
+//! The gRPC port, for gateways' clients and for those that route.
+
 use std::{
     io::{Read, Write},
     net::TcpStream,

@@ -1,3 +1,5 @@
+//! Holds, changes to accounts and statements, over HTTP.
+
 use serde_json::{Value, json};
 
 use crate::{Cluster, eventually, transfer};

@@ -1,3 +1,5 @@
+//! The ledger over HTTP, and its errors.
+
 use serde_json::{Value, json};
 use tally_lab::{ClockChange, Partition, Target};
 use tally_types::NodeId;

@@ -1,3 +1,5 @@
+//! General transactions, on real processes.
+
 use std::time::Duration;
 
 use tally_client::{Client, Error, Unfinished, When};

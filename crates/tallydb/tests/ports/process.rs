@@ -1,3 +1,5 @@
+//! How a node starts and stops, and meets garbage and a bad disk.
+
 use std::{
     fs,
     io::{Read, Write},
