@@ -20,6 +20,9 @@ replicas. The machine was busy with other work, and its load average was between
 | Lists left out, slow ticks, a slower clock | 2.28, 2.74 | 1.35, 1.03, 0.25 | 7,626, 7,605 |
 | **And beats together, and a cheaper quorum** (100 nodes) | 1.10, 1.48 | 0.78, 0.39, 0.12 | 7,781, 7,955 |
 
+A second run at 2,000 ranges, on the later build that ran 400 nodes, gave a median of 1.83%, and 2.17% for the busiest node
+but one. So the margin is thin on a busy machine.
+
 The directory's node took 2.7% and 4.0%, so it misses the target. It hears 100 reports a second, and runs placement.
 
 ## What was done
