@@ -196,3 +196,5 @@ None gave a wrong answer. The tests are in `crates/sim/tests/regressions.rs`.
   acknowledged commits. By then it had copied their replicas, so its disk no longer looked empty, only restored. Found while
   rehearsing the runbook. A directory now remembers that it began blank until it has caught up, and going on takes
   `--trust-disk`: `a_restart_does_not_pass_an_empty_disk_off_as_one_with_a_past`.
+- **The same happened if the stores were emptied in place.** Only a missing `store/` was marked blank, and an emptied one even
+  kept its seal. Found in review. The engine's contents now decide: `a_store_that_was_emptied_in_place_counts_as_an_empty_disk`.

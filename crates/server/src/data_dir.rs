@@ -6,7 +6,7 @@
 //! | `identity` | Its `Mark`, the cluster and the node, under a checksum. |
 //! | `store/` | The log and the engine. |
 //! | `store/seal` | Names its own inode, and is replaced twice a second, so no copy matches. |
-//! | `blank` | The node started with no store, and has not caught up since. |
+//! | `blank` | The node started with no replicas, and has not caught up since. |
 //! | `corrupt` | Says why the store cannot be trusted. The next start sets the store aside. |
 //! | `damaged-N/` | A store that was set aside. Only an operator deletes it. |
 

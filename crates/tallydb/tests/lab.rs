@@ -2,6 +2,7 @@
 
 use std::{
     fs,
+    path::Path,
     process::{Command, Output},
     thread,
     time::{Duration, Instant},
@@ -208,10 +209,22 @@ fn a_node_that_lost_its_disk_catches_up() {
 
 #[test]
 fn a_restart_does_not_pass_an_empty_disk_off_as_one_with_a_past() {
+    stays_down_after_three_disks_are_lost(|dir| fs::remove_dir_all(dir).unwrap());
+}
+
+#[test]
+fn a_store_that_was_emptied_in_place_counts_as_an_empty_disk() {
+    stays_down_after_three_disks_are_lost(|dir| {
+        fs::remove_dir_all(dir.join("store/engine")).unwrap();
+        fs::remove_dir_all(dir.join("store/log")).unwrap();
+    });
+}
+
+fn stays_down_after_three_disks_are_lost(lose: fn(&Path)) {
     let lab = Lab::funded("");
     for id in 3..=5 {
         lab.run(&format!("lab kill {id}"));
-        fs::remove_dir_all(lab.node(id).data_dir).unwrap();
+        lose(&lab.node(id).data_dir);
     }
     // A leader that lived on would know every commit, and could repair the three.
     (1..=2).for_each(|id| lab.run(&format!("lab kill {id}")));

@@ -68,20 +68,21 @@ impl Driver {
 
     fn recover(&self) -> tally_storage::Result<(Node, Arc<Store>)> {
         let mut config = self.config.node();
-        // An empty disk has forgotten its votes, whatever the operator believes.
-        config.trust_disk &= self.dir.store().exists();
         let io_error = |error: std::io::Error| Error::Io(error.to_string());
-        if !self.dir.store().exists() {
-            self.dir.mark_blank().map_err(io_error)?;
+        if config.disk != Disk::Own {
+            self.dir.unseal().map_err(io_error)?;
+        }
+        let store = Arc::new(Store::open(self.dir.clone(), &self.config, self.disk.clone())?);
+        // Only its contents tell, since a store can be emptied and keep its directory and its seal.
+        if store.engine().recover()?.is_empty() {
+            // It has forgotten its votes, whatever the operator believes.
+            config.trust_disk = false;
+            self.dir.mark_blank().and_then(|()| self.dir.unseal()).map_err(io_error)?;
         }
         if !self.dir.is_sealed() {
             config.disk = if self.dir.is_blank() { Disk::Blank } else { Disk::Restored };
-        }
-        if config.disk != Disk::Own {
-            self.dir.unseal().map_err(io_error)?;
             tracing::warn!("the data directory is new or a copy; peers will bring it up to date");
         }
-        let store = Arc::new(Store::open(self.dir.clone(), &self.config, self.disk.clone())?);
         let node = Node::start(config, store.clone(), store.engine(), self.await_clock())?;
         store.enter_service();
         Ok((node, store))
