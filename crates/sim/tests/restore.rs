@@ -110,9 +110,20 @@ fn a_replica_that_missed_the_restore_does_not_say_that_the_books_were_empty() {
 
     assert!(target.balance(ALICE, past, Via::Node(lagger)).is_err());
     target.world.network.heal();
-    // It catches up, and then hears a safe time.
-    target.world.settle();
-    target.world.run_for(ms(500));
+    // It may refuse until it has caught up and heard a safe time, but at no moment may it be wrong.
+    let (teller, mut asked) = (target.teller.clone(), Vec::new());
+    for _ in 0..500 {
+        let asker = teller.clone();
+        asked.push(teller.terminal().spawn(async move {
+            let request = Account::request(ALICE, past);
+            Account::from_response(ALICE, asker.terminal().call(request, Via::Node(lagger)).await?)
+        }));
+        target.world.run_for(ms(1));
+    }
+    for answer in asked {
+        let answer = target.world.finish(answer).map(|read| read.value.map(|it| it.balance));
+        assert!(matches!(answer, Err(_) | Ok(Some(5))), "{answer:?}");
+    }
     assert_eq!(target.balance(ALICE, past, Via::Node(lagger)), Ok(Some(5)));
 }
 

@@ -131,6 +131,19 @@ fn load_that_comes_and_goes_does_not_disturb_a_balanced_cluster() {
 }
 
 #[test]
+fn the_noise_of_light_load_moves_nothing() {
+    for rate in [50.0, 250.0, 1000.0] {
+        let mut toy = Toy::new(Policy { merge_after: seconds(3600), ..Policy::default() }, 5, 5);
+        fill(&mut toy, 100, |_| (1..=5).map(NodeId).collect());
+        toy.run(seconds(15));
+        let before = toy.asked.len();
+        toy.traffic.heats = vec![Heat(0..KEYS, rate)];
+        toy.run(seconds(600));
+        assert_eq!(toy.asked.len(), before, "at {rate} a second");
+    }
+}
+
+#[test]
 fn the_noise_of_light_load_does_not_keep_leases_moving() {
     for rate in [20.0, 50.0, 200.0] {
         let mut toy = Toy::new(Policy { merge_after: seconds(3600), ..Policy::default() }, 20, 5);
