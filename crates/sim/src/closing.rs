@@ -12,7 +12,7 @@ use tally_client::{AccountId, Comparison, Error};
 use tally_range::Replica;
 use tally_types::{Descriptor, NodeId, Position, RangeId};
 
-use crate::{Teller, World, ms, watch::describe};
+use crate::{Teller, World, ms, scans::Extract, watch::describe};
 
 /// How long a cluster may take to mend itself, not counting time in which it copies a range.
 const MENDING: Duration = Duration::from_secs(60);
@@ -80,8 +80,10 @@ impl World {
         self.settle();
         let teller = self.teller(None);
         self.finish(close_books(teller.clone())).expect("a mended cluster answers");
+        let all = self.finish(Extract::closing(teller.clone())).expect("a mended cluster answers");
         let report = tally_check::check(self.history.borrow().events.clone());
         assert!(report.passed(), "the history is wrong: {report}");
+        all.verify(&teller);
         self.compare_replicas(&teller);
         report.counts
     }

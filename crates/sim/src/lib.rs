@@ -20,6 +20,8 @@
 //! - Once the faults stop: every node gets ready, the ranges tile the key space, and no lock, stray
 //!   replica, snapshot or half-made move is left. Every request is then answered.
 //! - At the end: the clients' history passes [`tally_check`], and replicas have equal checksums.
+//! - A closing scan of all versions and records, which is what SQL and backups read, is part of that
+//!   history. Half of the seeds also scan under faults, and must find their part of the same.
 //! - Half of the seeds also run general transactions. Those pass [`tally_isolation`], and leave no
 //!   old version behind once the retention window has gone by.
 //!
@@ -41,6 +43,7 @@ mod nemesis;
 mod network;
 mod run;
 mod scale;
+mod scans;
 mod scene;
 mod teller;
 mod terminal;

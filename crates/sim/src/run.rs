@@ -9,7 +9,9 @@ use std::{
 use tally_check::Counts;
 use tally_types::probe::{self, Bug};
 
-use crate::{Dice, Fault, Layout, Trace, Workload, World, general::General, ms, nemesis::Nemesis};
+use crate::{
+    Dice, Fault, Layout, Trace, Workload, World, general::General, ms, nemesis::Nemesis, scans,
+};
 
 /// All that a seed decides before its run begins.
 #[derive(Clone, Debug)]
@@ -31,6 +33,8 @@ pub struct Plan {
     /// How much to print.
     pub trace: Trace,
     dice: Dice,
+    /// The dice of the client that scans under faults, if there is one.
+    scanner: Option<Dice>,
 }
 
 /// How a run went.
@@ -47,7 +51,7 @@ pub struct Outcome {
 impl Plan {
     /// The plan of one seed.
     pub fn new(seed: u64) -> Self {
-        let mut dice = Dice::new(seed);
+        let (mut dice, mut scanner) = (Dice::new(seed), Dice::new(seed ^ 1 << 63));
         Self {
             layout: Layout::draw(&mut dice.fork()),
             workload: Workload::draw(&mut dice.fork()),
@@ -58,6 +62,7 @@ impl Plan {
             bug: None,
             trace: Trace::Off,
             dice,
+            scanner: scanner.chance(0.5).then_some(scanner),
         }
     }
 
@@ -84,10 +89,13 @@ impl Plan {
         let tellers: Vec<_> = places.map(|beside| world.teller(beside)).collect();
         let terminal = tellers[0].terminal().clone();
         let general = (self.transactors > 0).then(|| General::start(self, &tellers, end));
+        let scan = |dice| terminal.spawn(scans::keep_scanning(tellers.clone(), dice, end));
+        let scanner = self.scanner.clone().map(scan);
         let traffic = terminal.spawn(self.workload.clone().run(tellers, dice.fork(), end));
         let nemesis = Nemesis::new(world, &self.layout, self.workload.accounts, dice.fork());
         nemesis.run(&self.faults, self.gap, end);
         world.finish(traffic);
+        scanner.into_iter().for_each(|scanner| world.finish(scanner));
         if let Some(general) = general {
             general.verify(world);
         }

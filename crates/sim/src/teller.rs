@@ -12,7 +12,7 @@ use tally_ledger::keys;
 use tally_scribe::{self as scribe, Chore, Done};
 use tally_types::{Request, Response, Timestamp, When};
 
-use crate::Terminal;
+use crate::{Terminal, scans::Extract};
 
 /// What all tellers have seen.
 #[derive(Debug, Default)]
@@ -23,6 +23,8 @@ pub(crate) struct History {
     pub accounts: Vec<AccountId>,
     /// The chores whose outcome stayed unknown.
     pub doubtful: Vec<Chore>,
+    /// What scans found while faults went on.
+    pub extracts: Vec<Extract>,
     /// Whether anybody uses keys of their own.
     pub has_general: bool,
 }
@@ -145,7 +147,7 @@ impl Teller {
         Ok(audit)
     }
 
-    fn record_page(
+    pub(crate) fn record_page(
         &self,
         start: Timestamp,
         account: AccountId,
@@ -158,14 +160,14 @@ impl Teller {
         self.record(start, page);
     }
 
-    fn record(&self, start: Timestamp, op: Op) {
+    pub(crate) fn record(&self, start: Timestamp, op: Op) {
         // What a task starts on getting an answer comes after it, though no time has passed.
         let (start, end) = (start.0 + 1, self.terminal().time().0);
         self.history.borrow_mut().events.push(Event { start, end: end.max(start), op });
     }
 }
 
-fn understood<T>(result: Result<T, Error>) -> Result<T, Error> {
+pub(crate) fn understood<T>(result: Result<T, Error>) -> Result<T, Error> {
     assert!(!matches!(result, Err(Error::Unintelligible)), "a node's answer made no sense");
     result
 }
