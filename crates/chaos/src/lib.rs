@@ -4,7 +4,8 @@
 //! an order that the seed picks, and every kind comes once before any comes twice. Each is
 //! injected, held, and mended; the next waits until every node is ready again. Throughout, the
 //! clocks are skewed both ways, and ranges are split and their leases and replicas moved.
-//! General transactions run beside the load, with the checks of [`tally_isolation`].
+//! General transactions run beside the load, with the checks of [`tally_isolation`], and so do
+//! audits in SQL.
 //!
 //! A run passes if the history does, no node ends unasked, the cluster recovers from every fault,
 //! and the replicas of every range agree at the end. `report` draws it all as one HTML page.
@@ -18,7 +19,9 @@ mod damage;
 mod fault;
 mod general;
 mod nemesis;
+mod postgres;
 mod report;
+mod sql;
 
 use std::{
     fs,
@@ -82,15 +85,25 @@ struct Findings {
     /// Splits, hand-overs and moves that were ordered and done.
     reshapes: u64,
     transactions: tally_isolation::Report,
+    /// `None` if the program has no SQL.
+    sql: Option<sql::Report>,
     load: Summary,
 }
 
-/// Runs chaos on the lab in `dir`. Fails unless the run passed.
-pub fn run(dir: &Path, args: Args) -> anyhow::Result<()> {
+impl Findings {
+    fn sql(&self) -> String {
+        let none = || "none was run, since this program was built without the feature `sql`".into();
+        self.sql.as_ref().map_or_else(none, ToString::to_string)
+    }
+}
+
+/// Runs chaos on the lab in `dir`. Fails unless the run passed. `has_sql` says whether this program,
+/// and so the lab's nodes, can answer SQL.
+pub fn run(dir: &Path, args: Args, has_sql: bool) -> anyhow::Result<()> {
     let lab = Lab::new(dir)?;
     let was_up = lab.manifest().is_ok_and(|it| it.nodes.iter().any(|node| node.is_ready()));
     let manifest = lab.up(Options::default())?;
-    let findings = afflict(&lab, &manifest, dir, &args);
+    let findings = afflict(&lab, &manifest, dir, &args, has_sql);
     let left = if was_up { lab.up(Options::default()).map(drop) } else { lab.down() };
     let findings = findings?;
 
@@ -99,6 +112,7 @@ pub fn run(dir: &Path, args: Args) -> anyhow::Result<()> {
         .with_context(|| format!("cannot write {}", path.display()))?;
     eprintln!("{}", findings.load);
     eprintln!("general transactions: {}", findings.transactions);
+    eprintln!("SQL: {}", findings.sql());
     findings.troubles.iter().for_each(|trouble| eprintln!("TROUBLE: {trouble}"));
     eprintln!("the report is in {}", path.display());
     if args.json {
@@ -108,7 +122,13 @@ pub fn run(dir: &Path, args: Args) -> anyhow::Result<()> {
     left
 }
 
-fn afflict(lab: &Lab, manifest: &Manifest, dir: &Path, args: &Args) -> anyhow::Result<Findings> {
+fn afflict(
+    lab: &Lab,
+    manifest: &Manifest,
+    dir: &Path,
+    args: &Args,
+    has_sql: bool,
+) -> anyhow::Result<Findings> {
     ensure!(manifest.zones >= 5, "these faults are chosen for five replicas, so five zones");
     let seed = args.seed.unwrap_or_else(|| rand::random::<u32>().into());
     eprintln!("seed {seed}");
@@ -148,21 +168,25 @@ fn afflict(lab: &Lab, manifest: &Manifest, dir: &Path, args: &Args) -> anyhow::R
                     books,
                 ))
             });
+            let audits = move || runtime.block_on(sql::run(manifest, args.accounts, (origin, end)));
+            let sql = has_sql.then(|| scope.spawn(audits));
             nemesis.run(&args.faults, origin, end);
             let reshapes = runtime.block_on(churn).expect("the churn panicked");
-            (reshapes, general.join().expect("the transactions panicked"))
+            let sql = sql.map(|it| it.join().expect("the auditors panicked"));
+            (reshapes, general.join().expect("the transactions panicked"), sql)
         });
         (load.join().expect("the load panicked"), beside)
     });
     let load = load?;
-    let (reshapes, transactions) = beside.expect("a load that was measured has started");
+    let (reshapes, transactions, sql) = beside.expect("a load that was measured has started");
     let (episodes, mut troubles) = nemesis.finish();
     let transactions =
         transactions.map_err(|error| troubles.push(format!("{error:#}"))).unwrap_or_default();
     troubles.extend(transactions.problems());
+    troubles.extend(sql.iter().flat_map(|it| it.wrong.clone()));
     troubles.extend(runtime.block_on(disagreements(&client)));
     let passed = load.verified && troubles.is_empty();
-    Ok(Findings { passed, troubles, episodes, reshapes, transactions, load })
+    Ok(Findings { passed, troubles, episodes, reshapes, transactions, sql, load })
 }
 
 /// Compares the replicas of every range, and describes those that do not agree. A replica that was

@@ -29,6 +29,7 @@ impl Display for Page<'_> {
         write!(f, "<style>{STYLE}</style><h1>TallyDB under faults: {verdict}</h1>")?;
         write!(f, "<p>Seed {}, with {reshapes} splits, hand-overs and moves on order.", load.seed)?;
         write!(f, "<p>General transactions: {}.", self.0.transactions)?;
+        write!(f, "<p>SQL: {}.", escape(&self.0.sql()))?;
         self.promises(f)?;
         for problem in troubles.iter().chain(&load.problems) {
             write!(f, "<pre class=bad>{}</pre>", escape(problem))?;
@@ -71,7 +72,7 @@ impl Page<'_> {
         let verdict = verdict(self.0.troubles.is_empty(), "yes", "no");
         write!(
             f,
-            "<tr><td>no node crashed, all recovered, replicas agree, and transactions were isolated<td>{verdict}</table>"
+            "<tr><td>no node crashed, all recovered, replicas agree, transactions were isolated, and no SQL answer was wrong<td>{verdict}</table>"
         )
     }
 

@@ -199,7 +199,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         }
         Command::Drill(_) => unreachable!("a drill makes its own lab"),
         Command::Show(args) => crate::show::run(&dir, args),
-        Command::Chaos(args) => tally_chaos::run(&dir, args),
+        Command::Chaos(args) => tally_chaos::run(&dir, args, cfg!(feature = "sql")),
     }
 }
 

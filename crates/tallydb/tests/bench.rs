@@ -150,6 +150,12 @@ fn a_run_is_verified_across_the_death_of_every_node() {
     assert!(run["failed"] != 0 && run["committed"] != 0, "{run}");
 }
 
+#[track_caller]
+fn assert_sql_was_checked(findings: &Value) {
+    let was_checked = findings["sql"]["checked"].as_u64() >= Some(3);
+    assert_eq!(was_checked, cfg!(feature = "sql"), "{findings}");
+}
+
 #[test]
 fn a_short_spell_of_chaos_passes() {
     let lab = Lab::up(5);
@@ -158,6 +164,8 @@ fn a_short_spell_of_chaos_passes() {
     assert!(findings["transactions"]["given_to_adya"].as_u64() > Some(0), "{findings}");
     let report = fs::read_to_string(lab.dir().join("chaos.html")).unwrap();
     assert_eq!(report.matches("<b class=good>kept</b>").count(), 5);
+    assert_sql_was_checked(&findings);
+    assert_eq!(report.contains("SQL: none was run"), !cfg!(feature = "sql"));
 }
 
 #[test]
@@ -165,5 +173,6 @@ fn a_short_spell_of_chaos_passes_on_a_secure_lab() {
     let lab = Lab(tempfile::tempdir().unwrap());
     lab.run("lab up --memory-mib 256 --secure");
     let findings = lab.run("lab chaos --json --seconds 25 --seed 2 --rate 100 --accounts 200");
+    assert_sql_was_checked(&findings);
     assert!(findings["episodes"][0]["recovered"].is_number(), "{findings}");
 }
