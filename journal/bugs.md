@@ -198,3 +198,7 @@ None gave a wrong answer. The tests are in `crates/sim/tests/regressions.rs`.
   `--trust-disk`: `a_restart_does_not_pass_an_empty_disk_off_as_one_with_a_past`.
 - **The same happened if the stores were emptied in place.** Only a missing `store/` was marked blank, and an emptied one even
   kept its seal. Found in review. The engine's contents now decide: `a_store_that_was_emptied_in_place_counts_as_an_empty_disk`.
+- **A replica that applied two merges in one step lost the second range's data,** and audits that it answered missed those
+  accounts. Its node still had an old replica that covered both. The part of that beyond the first merge was cleared only after
+  the second had been imported there. Now only what lies beyond both is cleared. Seed 1050; test
+  `a_node_that_applies_two_merges_at_once_keeps_the_data_of_both`.

@@ -1,7 +1,7 @@
 //! One scenario for each bug that random runs found. See `journal/bugs.md`.
 
 use futures::future::{join_all, try_join_all};
-use tally_client::{AccountId, Cluster, Leg, Transfer, TransferId, Via};
+use tally_client::{AccountId, Cluster, Leg, NewAccount, Transfer, TransferId, Via};
 use tally_ledger::keys;
 use tally_range::Replica;
 use tally_sim::{BANK, Dice, Disk, Fault, Layout, Plan, Scene, World, ms};
@@ -275,4 +275,26 @@ fn a_follower_that_wakes_is_not_sent_its_entries_once_for_each_beat_that_it_miss
         |node| scene.machine(node).node()?.replica(range).map(|it| it.state().applied);
     assert_eq!(applied(N3), applied(N1));
     scene.verify();
+}
+
+#[test]
+fn a_node_that_applies_two_merges_at_once_keeps_the_data_of_both() {
+    const CAROL: u64 = 30;
+    let mut scene = Scene::new(&Layout { spares: 1, ..Layout::plain(3) }, &[(ALICE, 1), (BOB, 1)]);
+    scene.ask(async |teller| teller.open(NewAccount::new(AccountId(CAROL))).await);
+    scene.run_for(ms(3000));
+    // Node 3 misses the move and the split, and so keeps a replica that covers both halves.
+    scene.network.cut(&[N3], &[N1, N2, N4]);
+    scene.network.cut(&[N1, N2, N4], &[N3]);
+    let range = scene.range_of(BOB);
+    scene.ask(async move |teller| teller.client.move_replica(range, N3, N4).await);
+    scene.ask(async |teller| teller.client.split(AccountId(CAROL)).await);
+    for account in [BOB, CAROL] {
+        let range = scene.range_of(account);
+        scene.ask(async move |teller| teller.client.merge(range).await);
+    }
+    probe::take_reached();
+    scene.network.heal();
+    scene.verify();
+    assert!(probe::take_reached().contains_key("two merges replace one replica"));
 }

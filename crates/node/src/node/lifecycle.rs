@@ -63,7 +63,8 @@ impl Node {
             return;
         }
         let mut reshaped = false;
-        for event in mem::take(&mut self.host.out.events) {
+        let mut events = mem::take(&mut self.host.out.events).into_iter();
+        while let Some(event) = events.next() {
             match event {
                 Event::Elected => self.send_pulses(&[range]),
                 Event::Opened => {
@@ -83,17 +84,7 @@ impl Node {
                     ));
                     self.handle_events(id);
                 }
-                Event::Absorbed(right) => {
-                    self.counters.merges += 1;
-                    for obsolete in self.superseded_by(&right, range) {
-                        // Its data has been replaced, but only as far as the absorbed range reached.
-                        let (start, end) = (right.span.end.clone(), obsolete.span.end.clone());
-                        if start < end {
-                            self.host.out.engine.push(Write::Clear(Span { start, end }));
-                        }
-                        self.forget(obsolete.id);
-                    }
-                }
+                Event::Absorbed(right) => self.supersede(range, &right, events.as_slice()),
                 Event::Overtaken => {
                     self.destroy(range);
                     // It is still a member, and others may count on the entries that it took.
@@ -109,6 +100,28 @@ impl Node {
             self.replicas.lay_out();
             self.engine.flush_wanted = true;
             self.announce(range);
+        }
+    }
+
+    /// Drops the replicas that `range` made obsolete by absorbing `right`. Their data has been
+    /// replaced as far as `right` reached, or as far as a merge among the `later` events did, since
+    /// those have been applied already. Only what lies beyond that is cleared.
+    fn supersede(&mut self, range: RangeId, right: &Descriptor, later: &[Event]) {
+        self.counters.merges += 1;
+        let ends = later.iter().filter_map(|event| match event {
+            Event::Absorbed(next) => Some(&next.span.end),
+            _ => None,
+        });
+        let replaced = ends.fold(&right.span.end, Ord::max);
+        for obsolete in self.superseded_by(right, range) {
+            if right.span.end < *replaced.min(&obsolete.span.end) {
+                reached("two merges replace one replica");
+            }
+            let (start, end) = (replaced.clone(), obsolete.span.end.clone());
+            if start < end {
+                self.host.out.engine.push(Write::Clear(Span { start, end }));
+            }
+            self.forget(obsolete.id);
         }
     }
 
