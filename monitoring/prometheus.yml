@@ -9,7 +9,7 @@ rule_files:
 scrape_configs:
   - job_name: tallydb
     static_configs:
-      - targets: [node1:7402, node2:7402, node3:7402, node4:7402, node5:7402]
+      - targets: [db1:7402, db2:7402, db3:7402, db4:7402, db5:7402]
     # On a secure cluster, with a token of any role:
     # scheme: https
     # tls_config: {ca_file: ca.pem}
