@@ -31,8 +31,8 @@ impl Default for EngineOptions {
 /// How many write buffers a family may have: one that fills, and the rest on their way to disk.
 const BUFFERS: usize = 3;
 
-/// Flushes and compactions write at most this many bytes a second, which is about twice what the
-/// busiest node needs. Left to go as fast as they can, they starve the log for seconds.
+/// Flushes and compactions write at most this many bytes a second.
+/// Left to go as fast as they can, they starve the log for seconds.
 const BACKGROUND_RATE: i64 = 128 << 20;
 /// That rate is kept over this many microseconds, so that it comes in small writes.
 const RATE_PERIOD: i64 = 4_000;
@@ -80,7 +80,8 @@ pub fn family(family: Family, settings: EngineOptions, cache: &Cache) -> Result<
         // Little here is overwritten, so merging with older runs would save no space.
         tiers.set_size_ratio(0);
         tiers.set_max_size_amplification_percent(100_000);
-        (16, 8, 32)
+        // Each commit looks for its record in every run, while history is seldom read.
+        if family == Family::History { (32, 16, 48) } else { (16, 8, 32) }
     } else {
         tiers.set_size_ratio(50);
         (6, 4, 6)
@@ -90,8 +91,8 @@ pub fn family(family: Family, settings: EngineOptions, cache: &Cache) -> Result<
     options.set_universal_compaction_options(&tiers);
     options.set_level_zero_file_num_compaction_trigger(runs);
     // Every look-up pays for each run, so writes must slow down before there are very many.
-    options.set_level_zero_slowdown_writes_trigger(48);
-    options.set_level_zero_stop_writes_trigger(96);
+    options.set_level_zero_slowdown_writes_trigger(most_runs + 32);
+    options.set_level_zero_stop_writes_trigger(most_runs + 80);
     options.set_soft_pending_compaction_bytes_limit(0);
     options.set_hard_pending_compaction_bytes_limit(0);
     if matches!(family, Family::Heads | Family::Records) {
