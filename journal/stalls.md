@@ -40,17 +40,21 @@ minutes RocksDB's tiers cascaded into a merge of everything. A model of its pick
 | Trigger, least width, size ratio | Bytes written per byte, after 130; 400; 2,000 flushes | Runs, on average |
 |---|---|---|
 | 12, 6, 50%, as it was | 3.3; 4.3; 5.3 | 7 |
-| **16, 8, 0, chosen** | 2.6; 3.5; 4.2 | 9 |
-| 32, 16, 0 | 2.4; 2.9; 3.7 | 17 |
+| **16, 8, 0, for records** | 2.6; 3.5; 4.2 | 9 |
+| **32, 16, 0, for history** | 2.4; 2.9; 3.7 | 17 |
 | 12, 12, merging only runs of like size | 2.0; 11; 84 | 38 |
 
 With that, flushes and compactions are held to 128 MiB/s, each node picks its own size of write buffer, and history has
 a filter by row. On the quiet machine seven minutes at 100,000 a second then had a p99 of 44 ms, and no second's was
 over 147 ms. I changed these together, so I do not know what each is worth alone.
 
-That run had 32 runs of history, and LZ4 (968d811). Both went again. LZ4 kept 165 to 176 bytes a transfer against
+That run had 32 runs of history, and LZ4 (968d811). I took both out. LZ4 kept 165 to 176 bytes a transfer against
 190 to 210, with random ids; with both, a busy row's past took 200 to 310 µs to read, and without, 140 to 200. It was
 36 µs when there were only a few runs, so reads of the past have paid for this.
+
+With 16 runs, ten minutes at 100,000 a second were good for six, and then had stalls of 2 to 3 s (5046145). By my arithmetic
+compaction then needs nearly all of its 128 MiB/s, which I had thought twice enough. So history has 32 runs again (663640f). That guess
+was wrong, or not enough: ten minutes at 75,000 were good for seven, and then stalled in the same way, after about as many transfers.
 
 Deleting is work too, on a file system that discards freed blocks. Five writers that did nothing but sync:
 

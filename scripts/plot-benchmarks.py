@@ -19,7 +19,7 @@ def x(rate):
 
 
 def y(ms):
-    return round(340 - math.log10(ms / 10) * 145)
+    return round(340 - math.log10(ms / 10) * 112)
 
 
 def runs(path):
@@ -40,7 +40,7 @@ print('<svg xmlns="http://www.w3.org/2000/svg" viewBox="0 0 690 390" font-family
 print('<rect width="690" height="390" fill="white"/>')
 text(360, 18, "Commit p99 in the standard mix: a dot for each run, a line through the medians")
 text(360, 380, "transfers committed per second")
-for ms in (10, 20, 50, 100, 200, 500, 1000):
+for ms in (10, 20, 50, 100, 200, 500, 1000, 5000):
     print(f'<path d="M60 {y(ms)}H660" stroke="{"#c00" if ms == 50 else "#ddd"}"/>')
     text(54, y(ms) + 4, f"{ms} ms", "end")
 for rate in range(0, 180_000, 25_000):
