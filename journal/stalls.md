@@ -81,3 +81,10 @@ a whole batch. Killing a node for 8 s at 80,000 a second:
   and then every look-up waited for it. Its rate is limited now, and its priority is ordinary.
 - A node gave its leases away when a sync took 400 ms. When all share a disk, that was 60 hand-overs in the middle of a
   stall. It now does so only if its peers are doing better.
+
+## The stall that is left
+
+One run of 663640f at 130,000 a second for 340 s, on the otherwise idle development machine, had it too: p99 was 84 ms overall, and
+up to 2 s in seconds 303 to 310, with about 40 GB written. It began with log syncs of 350 to 480 ms. RocksDB reported no stall of
+its own, and the node's steps stayed under 60 ms. So it starts at the disk. The first merges of history of 3 to 4 GB fall about then, but I
+have not shown that they are the cause. Next I would cap the size of a merge, and watch the device's queue and its discards during one.
