@@ -22,7 +22,8 @@
 //! found corrupt is set aside, and the node rejoins empty.
 //!
 //! With `certs`, every port speaks TLS and `access` checks each request's token. `sql` leaves the
-//! Postgres port to a child process. `metrics`, `console` and `logging` show what the node is doing.
+//! Postgres port to a child process. `health`, `metrics`, `console` and `logging` show what the node
+//! is doing, and `lab` lets a test spoil it.
 //!
 //! Left out: any system but Linux, and changing settings or certificates without a restart.
 
@@ -32,10 +33,11 @@ mod config;
 mod console;
 mod data_dir;
 mod driver;
-mod faults;
 mod gateway;
 mod grpc;
+mod health;
 mod http;
+mod lab;
 mod logging;
 mod metrics;
 mod peer;
@@ -48,7 +50,7 @@ mod sql;
 mod store;
 
 pub use config::{Config, ConfigArgs, Seed};
-pub use console::{Act, Part, Stage};
-pub use faults::{DiskFaults, Faults, NetworkFaults};
+
+pub use lab::{Act, Acts, DiskFaults, Faults, NetworkFaults, RunningAct};
 pub use logging::LogFormat;
 pub use server::{init, run};

@@ -3,7 +3,6 @@
 use std::{io, net::SocketAddr, sync::Arc, time::Duration};
 
 use anyhow::{Context, ensure};
-
 use tally_clock::Clock;
 use tally_security::Identity;
 use tally_types::NodeId;
@@ -18,10 +17,15 @@ use tokio_util::sync::CancellationToken;
 
 use crate::{
     Config,
+    access::Guard,
     api::Api,
     data_dir::DataDir,
     driver::{Driver, Inbox},
-    gateway, grpc, http, logging,
+    gateway, grpc,
+    health::Health,
+    http,
+    lab::Controls,
+    logging,
     metrics::Metrics,
     peer::Peers,
     port::Port,
@@ -120,20 +124,21 @@ impl Server {
         self.frame_runtime.spawn(peers.clone().listen(self.peer));
 
         let gateway = gateway::start(&config, peers.clone(), sessions.clone());
-        let metrics = Metrics::new(&config, self.identity.as_ref());
-        let api = Api::new(
+        let guard = Guard::new(&config);
+        tokio::spawn(guard.clone().follow(gateway.clone()));
+        let health = Health::new(
             &config,
-            metrics,
-            gateway,
             self.clock.clone(),
             inbox.clone(),
             sessions.clone(),
+            guard.clone(),
         );
+        let metrics = Metrics::new(&config, self.identity.as_ref());
+        let api = Arc::new(Api::new(&gateway, config.request_timeout, guard, health, metrics));
         let disk = DiskHealth::new(config.faults.disk);
         let stop = CancellationToken::new();
 
-        let lab =
-            config.lab.then(|| http::lab::Controls { peers: peers.clone(), disk: disk.clone() });
+        let lab = config.lab.then(|| Controls { peers: peers.clone(), disk: disk.clone() });
         if let Some((lab, file)) = lab.clone().zip(config.file.clone()) {
             lab.reload_on_thaw(file)?;
         }
@@ -144,7 +149,8 @@ impl Server {
             sessions: sessions.clone(),
             stop: stop.clone(),
         };
-        let grpc = self.grpc.serve(grpc::router(api.clone(), routing).await?, stop.clone());
+        let grpc =
+            self.grpc.serve(grpc::router(api.clone(), &config, routing).await?, stop.clone());
         let mut ports = tokio::spawn(futures::future::join(http, grpc));
 
         tokio::spawn(logging::narrate(inbox.clone()));
@@ -162,7 +168,7 @@ impl Server {
             () = self.signals.next() => tracing::info!("handing leases away"),
         }
         let leave = async {
-            if !api.shed_leases(SHEDDING).await {
+            if !api.health.shed_leases(SHEDDING).await {
                 tracing::warn!("no other node took all the leases, so they will run out");
             }
             sleep(LINGER).await;

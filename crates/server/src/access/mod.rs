@@ -85,6 +85,12 @@ impl Guard {
         self.0.as_ref().is_none_or(|shared| shared.is_fresh(&shared.copy.borrow()))
     }
 
+    /// How old its copy of the roll is: zero if it needs none, and `None` if it has none yet.
+    pub fn age(&self) -> Option<Duration> {
+        let Some(shared) = &self.0 else { return Some(Duration::ZERO) };
+        shared.copy.borrow().as_of.map(|as_of| as_of.elapsed())
+    }
+
     /// Keeps the copy of the roll current, for ever.
     pub async fn follow(self, gateway: Client) {
         let Some(shared) = &self.0 else { return };

@@ -5,14 +5,12 @@ use std::time::Instant;
 use tally_client::{AccountId, Error, NodeId, RangeId, RangeInfo};
 use tally_types::{Duty, NodeStatus, Timestamp};
 
-use super::{Api, LONG_TIMEOUTS};
+use super::{Api, LONG_TIMEOUTS, Result};
 use crate::proto::*;
-
-type Result<T> = std::result::Result<T, Problem>;
 
 impl Api {
     pub async fn get_clock(&self, _: ClockRequest) -> Result<ClockInterval> {
-        let now = self.clock.now().interval.ok_or(Error::ClockUncertain)?;
+        let now = self.health.clock()?;
         Ok(ClockInterval { earliest: now.earliest.0, latest: now.latest.0 })
     }
 
@@ -32,7 +30,7 @@ impl Api {
     pub async fn survey(&self) -> Result<(Timestamp, Vec<NodeStatus>, Vec<RangeInfo>)> {
         let client = self.client();
         let (nodes, ranges) = tokio::try_join!(client.nodes(), client.reported_ranges())?;
-        Ok((self.clock.now().interval.ok_or(Error::ClockUncertain)?.middle(), nodes, ranges))
+        Ok((self.health.clock()?.middle(), nodes, ranges))
     }
 
     pub async fn split(&self, request: SplitRequest) -> Result<Done> {
@@ -61,7 +59,7 @@ impl Api {
     }
 
     pub async fn drain(&self, request: DrainRequest) -> Result<Done> {
-        let drained = self.shed_leases(LONG_TIMEOUTS * self.timeout).await;
+        let drained = self.health.shed_leases(LONG_TIMEOUTS * self.timeout).await;
         logged(request, drained.then_some(()).ok_or(Error::OutcomeUnknown))
     }
 

@@ -2,14 +2,11 @@
 
 use tally_client::{self as client, Draft, Ending, Timestamp, When};
 
-use super::{Api, ledger};
+use super::{Api, DEFAULT_PAGE, Result};
 use crate::proto::*;
 
 /// The most keys in one `Get`, whose answer then fits in the largest message.
 const MAX_GET: usize = 256;
-const DEFAULT_PAGE: u32 = 100;
-
-type Result<T> = std::result::Result<T, Problem>;
 
 impl Api {
     pub async fn get_keys(
@@ -56,7 +53,7 @@ impl Api {
                 Ending::Duplicate(at) => done("duplicate", at),
                 Ending::Declined(declined) => {
                     let Receipt { status, timestamp, reason, .. } =
-                        ledger::receipt_as("committed", declined);
+                        Receipt::new("committed", declined);
                     Ok(CommitResponse { status, timestamp, reason })
                 }
                 Ending::Conflict => Err(Problem::conflict()),
@@ -73,22 +70,10 @@ fn seal(request: CommitRequest) -> Result<client::Commit> {
     }
     let mut draft = Draft::default();
     draft.snapshot = snapshot.map(Timestamp);
-    draft.transfer = transfer.map(ledger::checked_transfer).transpose()?;
+    draft.transfer = transfer.map(TryInto::try_into).transpose()?;
     reads.iter().try_for_each(|key| draft.read(key))?;
     scans.into_iter().try_for_each(|range| draft.scanned(range.into()))?;
     writes.iter().try_for_each(|write| draft.write(&write.key, write.value.as_deref()))?;
     let commit = draft.seal(id.unwrap_or_default().as_bytes())?;
     commit.ok_or_else(|| Problem::invalid("writes", "must not be empty: reads need no commit"))
-}
-
-impl From<KeyRange> for client::KeyRange {
-    fn from(KeyRange { start, end }: KeyRange) -> Self {
-        Self { start, end }
-    }
-}
-
-impl From<client::KeyRange> for KeyRange {
-    fn from(client::KeyRange { start, end }: client::KeyRange) -> Self {
-        Self { start, end }
-    }
 }

@@ -1,22 +1,15 @@
 //! The `Ledger` service.
 
-use std::time::Duration;
-
 use futures::{StreamExt, stream};
-use tally_client::{
-    self as ledger, AccountId, Client, Invalid, Status, Timestamp, TransferId, When,
-};
+use tally_client::{AccountId, Client, Timestamp, TransferId};
 
-use super::Api;
+use super::{Api, DEFAULT_PAGE, Result, convert::when};
 use crate::proto::*;
 
 /// The most items in one request.
 const MAX_BATCH: usize = 1 << 16;
 /// How many items of one batch are under way at once.
 const WINDOW: usize = 4096;
-const DEFAULT_PAGE: u32 = 100;
-
-type Result<T> = std::result::Result<T, Problem>;
 
 impl Api {
     pub async fn open_account(&self, account: NewAccount) -> Result<OpenedAccount> {
@@ -73,10 +66,7 @@ impl Api {
             found.ok_or_else(|| Problem::not_found(format!("account {payer} has paid no {id:?}")))
         };
         let (transfer, outcome) = self.metrics.observe("get_transfer", find).await?;
-        let Receipt { status, timestamp, reason } = receipt_as("committed", outcome);
-        let legs = shown_legs(transfer.legs());
-        let metadata = Some(transfer.metadata().to_owned()).filter(|text| !text.is_empty());
-        Ok(RecordedTransfer { status, timestamp, reason, legs, metadata })
+        Ok(RecordedTransfer::new(&transfer, outcome))
     }
 
     pub async fn get_account(
@@ -85,17 +75,7 @@ impl Api {
     ) -> Result<Account> {
         let read = async {
             let read = self.client().balance(AccountId(id), when(at, None)?).await?;
-            let account = read.value.ok_or_else(|| no_account(id))?;
-            Ok(Account {
-                id,
-                balance: account.balance,
-                available: account.available,
-                timestamp: read.timestamp.0,
-                currency: account.currency.to_string(),
-                allow_negative: account.allow_negative,
-                state: account.state.as_str().into(),
-                credit_limit: account.credit_limit,
-            })
+            Ok(Account::new(&read.value.ok_or_else(|| Problem::no_account(id))?, read.timestamp))
         };
         self.metrics.observe("get_account", read).await
     }
@@ -121,29 +101,14 @@ impl Api {
             let period = (request.after.map(Timestamp), request.through.map(Timestamp));
             let cursor = request.cursor.map(Timestamp);
             let page = self.client().statement_between(id, period, limit, cursor).await?;
-            page.ok_or_else(|| no_account(request.account))
+            page.ok_or_else(|| Problem::no_account(request.account))
         };
-        let page = self.metrics.observe("list_entries", read).await?;
-        let entries = page.entries.into_iter().map(|entry| Entry {
-            payer: entry.payer.0,
-            id: entry.id.to_string(),
-            amount: entry.amount,
-            balance: entry.balance,
-            timestamp: entry.timestamp.0,
-        });
-        Ok(Statement { entries: entries.collect(), next: page.next.map(|next| next.0) })
+        self.metrics.observe("list_entries", read).await.map(Statement::from)
     }
 
     pub async fn run_audit(&self, request: AuditRequest) -> Result<Audit> {
         let run = async { Ok(self.patient_client().audit(request.at.map(Timestamp)).await?) };
-        let audit = self.metrics.observe("run_audit", run).await?;
-        let totals = audit.totals.iter().map(|(code, sum)| (code.to_string(), sum.to_string()));
-        Ok(Audit {
-            timestamp: audit.timestamp.0,
-            accounts: audit.accounts,
-            totals: totals.collect(),
-            balanced: audit.balanced(),
-        })
+        self.metrics.observe("run_audit", run).await.map(Audit::from)
     }
 }
 
@@ -178,68 +143,12 @@ fn limit(field: &str, items: usize) -> Result<()> {
 }
 
 async fn open(client: &Client, account: NewAccount) -> Result<OpenedAccount> {
-    let NewAccount { id, allow_negative, .. } = account;
-    let account = ledger::NewAccount {
-        id: AccountId(id),
-        currency: currency(account.currency)?,
-        allow_negative: allow_negative.unwrap_or_default(),
-    };
-    let opened = client.open_account(account).await?;
+    let id = account.id;
+    let opened = client.open_account(account.try_into()?).await?;
     let status = if opened.created { "created" } else { "exists" }.into();
     Ok(OpenedAccount { id, status, timestamp: opened.timestamp.0 })
 }
 
 async fn commit(client: &Client, transfer: Transfer) -> Result<Receipt> {
-    Ok(receipt_as("committed", client.transfer(&checked_transfer(transfer)?).await?))
-}
-
-pub(super) fn checked_transfer(
-    Transfer { id, legs, metadata }: Transfer,
-) -> Result<ledger::Transfer> {
-    let transfer = ledger::Transfer::new(TransferId::new(&id)?, checked_legs(legs)?)?;
-    Ok(transfer.with_metadata(metadata.unwrap_or_default())?)
-}
-
-pub(super) fn checked_legs(legs: Vec<Leg>) -> Result<Vec<ledger::Leg>> {
-    let legs = legs.into_iter().enumerate().map(|(index, leg)| {
-        let currency = currency(leg.currency)
-            .map_err(|wrong| Problem::invalid(&format!("legs[{index}].currency"), wrong.problem))?;
-        Ok(ledger::Leg { account: AccountId(leg.account), amount: leg.amount, currency })
-    });
-    legs.collect()
-}
-
-pub(super) fn shown_legs(legs: &[ledger::Leg]) -> Vec<Leg> {
-    let legs = legs.iter().map(|leg| Leg {
-        account: leg.account.0,
-        amount: leg.amount,
-        currency: Some(leg.currency.to_string()),
-    });
-    legs.collect()
-}
-
-/// `done` is the status, unless it was declined.
-pub(super) fn receipt_as(done: &str, receipt: ledger::Receipt) -> Receipt {
-    let (status, reason) = match receipt.status {
-        Status::Committed => (done, None),
-        Status::Declined { reason, .. } => ("declined", Some(reason.to_string())),
-    };
-    Receipt { status: status.into(), timestamp: receipt.timestamp.0, reason }
-}
-
-fn currency(code: Option<String>) -> std::result::Result<ledger::Currency, Invalid> {
-    code.map_or(Ok(ledger::Currency::USD), |code| code.parse())
-}
-
-pub(super) fn when(at: Option<u64>, max_staleness_ms: Option<u64>) -> Result<When> {
-    match (at, max_staleness_ms) {
-        (None, None | Some(0)) => Ok(When::Now),
-        (None, Some(ms)) => Ok(When::Within(Duration::from_millis(ms))),
-        (Some(at), None) => Ok(When::At(Timestamp(at))),
-        (Some(_), Some(_)) => Err(Problem::invalid("max_staleness_ms", "cannot go with `at`")),
-    }
-}
-
-pub(super) fn no_account(id: u64) -> Problem {
-    Problem::not_found(format!("there is no account {id}"))
+    Ok(Receipt::new("committed", client.transfer(&transfer.try_into()?).await?))
 }

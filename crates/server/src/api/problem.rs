@@ -33,6 +33,10 @@ impl Problem {
         Self::new(StatusCode::NOT_FOUND, "not_found", detail)
     }
 
+    pub(crate) fn no_account(id: u64) -> Self {
+        Self::not_found(format!("there is no account {id}"))
+    }
+
     pub(crate) fn conflict() -> Self {
         let detail = "something that the transaction read has changed; run it again";
         Self::new(StatusCode::PRECONDITION_FAILED, "conflict", detail)

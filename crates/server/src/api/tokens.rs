@@ -2,13 +2,11 @@
 
 use tally_security::Token;
 
-use super::Api;
+use super::{Api, Result};
 use crate::{
     access::{Holder, Roll},
     proto::*,
 };
-
-type Result<T> = std::result::Result<T, Problem>;
 
 impl Api {
     pub async fn create_token(&self, NewToken { name, role }: NewToken) -> Result<CreatedToken> {

@@ -5,7 +5,6 @@
 //! change from one version to the next.
 
 mod overview;
-mod stage;
 
 use std::{
     sync::Arc,
@@ -24,8 +23,8 @@ use clap::ValueEnum;
 use tokio::sync::Mutex;
 
 use self::overview::Overview;
-pub use self::stage::{Act, Part, Stage};
-use crate::{Config, api::Api, http::extract::Segments, proto::Problem};
+
+use crate::{Act, Acts, Config, api::Api, http::extract::Segments, proto::Problem};
 
 /// However many consoles are open on a node, it asks the directory no more often than this.
 const REUSE_FOR: Duration = Duration::from_millis(400);
@@ -57,23 +56,23 @@ const FILES: &[(&str, &str)] = files![
 ];
 
 struct Console {
-    api: Api,
+    api: Arc<Api>,
     cluster: String,
     node: u16,
-    stage: Option<Stage>,
+    acts: Option<Acts>,
     latest: Mutex<Option<(Instant, Result<Bytes, Problem>)>>,
 }
 
-pub fn routes(api: Api, config: &Config) -> Router {
-    let stage = config.file.as_deref().filter(|_| config.lab).and_then(Stage::of_config_file);
+pub fn routes(api: Arc<Api>, config: &Config) -> Router {
+    let acts = config.file.as_deref().filter(|_| config.lab).and_then(Acts::of_config_file);
     let (cluster, node, latest) = (config.cluster.clone(), config.id, Mutex::new(None));
     Router::new()
         .route("/", get(async || file("index.html")))
         .route("/console/files/{*name}", get(async |Segments::<String>(name)| file(&name)))
         .route("/console/overview", get(overview))
-        .route("/console/acts", get(acts))
+        .route("/console/acts", get(progress))
         .route("/console/acts/{act}", put(begin).delete(end))
-        .with_state(Arc::new(Console { api, cluster, node, stage, latest }))
+        .with_state(Arc::new(Console { api, cluster, node, acts, latest }))
 }
 
 fn file(name: &str) -> Result<impl IntoResponse + use<>, Problem> {
@@ -109,17 +108,17 @@ async fn overview(State(console): State<Arc<Console>>) -> Result<impl IntoRespon
     Ok(([(header::CONTENT_TYPE, "application/json")], answer.clone()?))
 }
 
-async fn acts(State(console): State<Arc<Console>>) -> Result<impl IntoResponse, Problem> {
-    Ok(axum::Json(console.stage()?.programme()))
+async fn progress(State(console): State<Arc<Console>>) -> Result<impl IntoResponse, Problem> {
+    Ok(axum::Json(console.acts()?.progress()))
 }
 
 async fn begin(
     State(console): State<Arc<Console>>,
     Segments(name): Segments<String>,
 ) -> Result<StatusCode, Problem> {
-    let (stage, act) = (console.stage()?, act(&name)?);
+    let (acts, act) = (console.acts()?, act(&name)?);
     tracing::warn!(?act, "begun from the console");
-    stage.launch(act, console.node).map_err(|error| {
+    acts.launch(act, console.node).map_err(|error| {
         Problem::because(tally_client::Error::Unavailable, &format!("cannot begin: {error}"))
     })?;
     Ok(StatusCode::NO_CONTENT)
@@ -129,7 +128,7 @@ async fn end(
     State(console): State<Arc<Console>>,
     Segments(name): Segments<String>,
 ) -> Result<StatusCode, Problem> {
-    console.stage()?.dismiss(act(&name)?);
+    console.acts()?.dismiss(act(&name)?);
     Ok(StatusCode::NO_CONTENT)
 }
 
@@ -138,13 +137,13 @@ fn act(name: &str) -> Result<Act, Problem> {
 }
 
 impl Console {
-    fn stage(&self) -> Result<&Stage, Problem> {
-        self.stage.as_ref().ok_or_else(|| Problem::not_found("this node is not in a lab"))
+    fn acts(&self) -> Result<&Acts, Problem> {
+        self.acts.as_ref().ok_or_else(|| Problem::not_found("this node is not in a lab"))
     }
 
     async fn survey(&self) -> Result<Bytes, Problem> {
         let (at, nodes, ranges) = self.api.survey().await?;
-        let (cluster, node, lab) = (self.cluster.clone(), self.node, self.stage.is_some());
+        let (cluster, node, lab) = (self.cluster.clone(), self.node, self.acts.is_some());
         // Thousands of ranges take milliseconds, which calls on this thread should not wait for.
         let encode = move || {
             let overview = Overview { cluster, node, lab, ..Overview::of(at, &nodes, &ranges) };

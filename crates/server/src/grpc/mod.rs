@@ -3,7 +3,7 @@
 mod limits;
 mod routing;
 
-use std::time::Duration;
+use std::{sync::Arc, time::Duration};
 
 use axum::Router;
 use tally_client::grpc::proto::routing_server::RoutingServer;
@@ -12,7 +12,7 @@ use tonic_health::{ServingStatus, server::HealthReporter};
 
 pub use self::routing::Routing;
 use crate::{
-    access,
+    Config, access,
     api::{Api, MAX_MESSAGE_BYTES},
     proto::{cluster_server::*, keys_server::*, ledger_server::*, tokens_server::*, *},
 };
@@ -20,7 +20,7 @@ use crate::{
 /// Routing clients fill a batch to about a megabyte. A call can decode to many times its size.
 const MAX_BATCH_BYTES: usize = 4 << 20;
 
-pub async fn router(api: Api, routing: Routing) -> anyhow::Result<Router> {
+pub async fn router(api: Arc<Api>, config: &Config, routing: Routing) -> anyhow::Result<Router> {
     let (reporter, health) = tonic_health::server::health_reporter();
     report_health(&reporter, ServingStatus::NotServing).await;
     tokio::spawn(watch_health(reporter, api.clone()));
@@ -30,15 +30,17 @@ pub async fn router(api: Api, routing: Routing) -> anyhow::Result<Router> {
             .register_encoded_file_descriptor_set(tonic_health::pb::FILE_DESCRIPTOR_SET)
     };
     let routes = Routes::default()
-        .add_service(LedgerServer::new(api.clone()).max_decoding_message_size(MAX_MESSAGE_BYTES))
-        .add_service(KeysServer::new(api.clone()))
-        .add_service(ClusterServer::new(api.clone()))
-        .add_service(TokensServer::new(api.clone()))
+        .add_service(
+            LedgerServer::from_arc(api.clone()).max_decoding_message_size(MAX_MESSAGE_BYTES),
+        )
+        .add_service(KeysServer::from_arc(api.clone()))
+        .add_service(ClusterServer::from_arc(api.clone()))
+        .add_service(TokensServer::from_arc(api.clone()))
         .add_service(RoutingServer::new(routing).max_decoding_message_size(MAX_BATCH_BYTES))
         .add_service(health)
         .add_service(reflection().build_v1()?)
         .add_service(reflection().build_v1alpha()?);
-    let router = limits::layer(routes.into_axum_router(), api.client_timeout);
+    let router = limits::layer(routes.into_axum_router(), config.client_timeout);
     Ok(access::layers::grpc(router, &api.guard))
 }
 
@@ -55,10 +57,10 @@ pub fn refusal(problem: Problem) -> axum::response::Response {
 }
 
 /// Keeps the health service in step with `/readyz`.
-async fn watch_health(reporter: HealthReporter, api: Api) {
+async fn watch_health(reporter: HealthReporter, api: Arc<Api>) {
     let mut was_ready = false;
     loop {
-        let ready = api.readiness().await.is_ok();
+        let ready = api.health.readiness().await.is_ok();
         if ready != was_ready {
             tracing::info!(ready, "readiness changed");
             let status = if ready { ServingStatus::Serving } else { ServingStatus::NotServing };

@@ -1,5 +1,7 @@
 //! The routes of the `Cluster` service.
 
+use std::sync::Arc;
+
 use axum::{
     Json,
     extract::{RawQuery, State},
@@ -12,7 +14,7 @@ use super::{
 };
 use crate::{api::Api, proto::*};
 
-pub fn routes() -> OpenApiRouter<Api> {
+pub fn routes() -> OpenApiRouter<Arc<Api>> {
     OpenApiRouter::new()
         .routes(routes!(get_clock))
         .routes(routes!(list_ranges))
@@ -29,21 +31,21 @@ pub fn routes() -> OpenApiRouter<Api> {
 /// Reads this node's clock.
 #[utoipa::path(get, path = "/v1/clock",
     responses((status = 200, body = ClockInterval, description = "Done.")))]
-async fn get_clock(State(api): State<Api>) -> Answer<ClockInterval> {
+async fn get_clock(State(api): State<Arc<Api>>) -> Answer<ClockInterval> {
     api.get_clock(ClockRequest {}).await.map(Json)
 }
 
 /// Lists all ranges, or the one that holds an account.
 #[utoipa::path(get, path = "/v1/ranges", params(("account" = Option<String>, Query)),
     responses((status = 200, body = Ranges, description = "Done.")))]
-async fn list_ranges(State(api): State<Api>, RawQuery(query): RawQuery) -> Answer<Ranges> {
+async fn list_ranges(State(api): State<Arc<Api>>, RawQuery(query): RawQuery) -> Answer<Ranges> {
     api.list_ranges(ListRangesRequest { account: parameter(&query, "account")? }).await.map(Json)
 }
 
 /// Lists the nodes, as the directory sees them.
 #[utoipa::path(get, path = "/v1/nodes",
     responses((status = 200, body = Nodes, description = "Done.")))]
-async fn list_nodes(State(api): State<Api>) -> Answer<Nodes> {
+async fn list_nodes(State(api): State<Arc<Api>>) -> Answer<Nodes> {
     api.list_nodes(ListNodesRequest {}).await.map(Json)
 }
 
@@ -53,7 +55,7 @@ macro_rules! order {
         #[doc = $doc]
         #[utoipa::path(post, path = $path, request_body = $request,
                             responses((status = 200, body = $response, description = "Done.")))]
-        async fn $name(State(api): State<Api>, body: Payload<$request>) -> Answer<$response> {
+        async fn $name(State(api): State<Arc<Api>>, body: Payload<$request>) -> Answer<$response> {
             api.$name(body.0).await.map(Json)
         }
     };

@@ -2,6 +2,8 @@
 //!
 //! A body here is the gRPC request, less the fields that are in the path.
 
+use std::sync::Arc;
+
 use axum::{
     Json,
     extract::{RawQuery, State},
@@ -19,7 +21,7 @@ use super::{
 };
 use crate::{api::Api, proto::*};
 
-pub fn routes() -> OpenApiRouter<Api> {
+pub fn routes() -> OpenApiRouter<Arc<Api>> {
     OpenApiRouter::new()
         .routes(routes!(place_hold))
         .routes(routes!(capture_hold))
@@ -86,7 +88,10 @@ fn outcome(receipt: Receipt) -> (StatusCode, Json<Receipt>) {
 #[utoipa::path(post, path = "/v1/holds", request_body = Hold, responses(
     (status = 200, body = HoldReceipt, description = "Held, whatever has become of it since."),
     (status = 422, body = HoldReceipt, description = "Declined, for good.")))]
-async fn place_hold(State(api): State<Api>, Payload(hold): Payload<Hold>) -> Outcome<HoldReceipt> {
+async fn place_hold(
+    State(api): State<Arc<Api>>,
+    Payload(hold): Payload<Hold>,
+) -> Outcome<HoldReceipt> {
     let receipt = api.place_hold(hold).await?;
     Ok((status_of(&receipt.reason), Json(receipt)))
 }
@@ -97,7 +102,7 @@ async fn place_hold(State(api): State<Api>, Payload(hold): Payload<Hold>) -> Out
     (status = 200, body = Receipt, description = "Captured."),
     (status = 422, body = Receipt, description = "Declined.")))]
 async fn capture_hold(
-    State(api): State<Api>,
+    State(api): State<Arc<Api>>,
     Segments((payer, id)): Segments<(String, String)>,
     Payload(Capture { amount, legs }): Payload<Capture>,
 ) -> Outcome<Receipt> {
@@ -111,7 +116,7 @@ async fn capture_hold(
     (status = 200, body = Receipt, description = "Voided."),
     (status = 422, body = Receipt, description = "Declined.")))]
 async fn void_hold(
-    State(api): State<Api>,
+    State(api): State<Arc<Api>>,
     Segments((payer, id)): Segments<(String, String)>,
     Payload(Void {}): Payload<Void>,
 ) -> Outcome<Receipt> {
@@ -124,7 +129,7 @@ async fn void_hold(
         ("at" = Option<String>, Query, description = "A timestamp.")),
     responses((status = 200, body = RecordedHold, description = "Done.")))]
 async fn get_hold(
-    State(api): State<Api>,
+    State(api): State<Arc<Api>>,
     Segments((payer, id)): Segments<(String, String)>,
     RawQuery(query): RawQuery,
 ) -> Answer<RecordedHold> {
@@ -141,7 +146,7 @@ macro_rules! state_change {
             (status = 200, body = Receipt, description = "It is so, or already was."),
             (status = 422, body = Receipt, description = "Declined.")))]
         async fn $name(
-            State(api): State<Api>,
+            State(api): State<Arc<Api>>,
             Segments(account): Segments<String>,
             Payload(StateChange { id }): Payload<StateChange>,
         ) -> Outcome<Receipt> {
@@ -172,7 +177,7 @@ state_change! {
     (status = 200, body = Receipt, description = "Set."),
     (status = 422, body = Receipt, description = "Declined.")))]
 async fn set_credit_limit(
-    State(api): State<Api>,
+    State(api): State<Arc<Api>>,
     Segments(account): Segments<String>,
     Payload(CreditLimitChange { id, credit_limit }): Payload<CreditLimitChange>,
 ) -> Outcome<Receipt> {
@@ -186,7 +191,7 @@ async fn set_credit_limit(
     (status = 200, body = Receipt, description = "Set."),
     (status = 422, body = Receipt, description = "Declined.")))]
 async fn set_metadata(
-    State(api): State<Api>,
+    State(api): State<Arc<Api>>,
     Segments(account): Segments<String>,
     Payload(MetadataChange { id, metadata }): Payload<MetadataChange>,
 ) -> Outcome<Receipt> {
@@ -199,7 +204,7 @@ async fn set_metadata(
     params(("account" = String, Path), ("at" = Option<String>, Query, description = "A timestamp.")),
     responses((status = 200, body = AccountMetadata, description = "Done.")))]
 async fn get_metadata(
-    State(api): State<Api>,
+    State(api): State<Arc<Api>>,
     Segments(account): Segments<String>,
     RawQuery(query): RawQuery,
 ) -> Answer<AccountMetadata> {

@@ -1,5 +1,7 @@
 //! The routes of the `Ledger` service.
 
+use std::sync::Arc;
+
 use axum::{
     Json,
     extract::{RawQuery, State},
@@ -16,7 +18,7 @@ use super::{
 };
 use crate::{api::Api, proto::*};
 
-pub fn routes() -> OpenApiRouter<Api> {
+pub fn routes() -> OpenApiRouter<Arc<Api>> {
     OpenApiRouter::new()
         .routes(routes!(open_account))
         .routes(routes!(open_accounts))
@@ -47,7 +49,7 @@ fn items<T: DeserializeOwned>(
 #[utoipa::path(post, path = "/v1/accounts", request_body = NewAccount,
     responses((status = 200, body = OpenedAccount, description = "Done.")))]
 async fn open_account(
-    State(api): State<Api>,
+    State(api): State<Arc<Api>>,
     Payload(account): Payload<NewAccount>,
 ) -> Answer<OpenedAccount> {
     api.open_account(account).await.map(Json)
@@ -56,7 +58,7 @@ async fn open_account(
 /// Opens many accounts, each independently.
 #[utoipa::path(post, path = "/v1/accounts/batch", request_body = OpenAccountsRequest,
     responses((status = 200, body = OpenAccountsResponse, description = "Done.")))]
-async fn open_accounts(State(api): State<Api>, text: Text) -> Answer<OpenAccountsResponse> {
+async fn open_accounts(State(api): State<Arc<Api>>, text: Text) -> Answer<OpenAccountsResponse> {
     #[derive(Deserialize)]
     #[serde(deny_unknown_fields)]
     struct Batch<'a> {
@@ -73,7 +75,7 @@ async fn open_accounts(State(api): State<Api>, text: Text) -> Answer<OpenAccount
     (status = 200, body = Receipt, description = "Committed."),
     (status = 422, body = Receipt, description = "Declined, for good.")))]
 async fn create_transfer(
-    State(api): State<Api>,
+    State(api): State<Arc<Api>>,
     Payload(transfer): Payload<Transfer>,
 ) -> Outcome<Receipt> {
     let receipt = api.create_transfer(transfer).await?;
@@ -83,7 +85,10 @@ async fn create_transfer(
 /// Commits or declines many transfers, each independently and in no particular order.
 #[utoipa::path(post, path = "/v1/transfers/batch", request_body = CreateTransfersRequest,
     responses((status = 200, body = CreateTransfersResponse, description = "Done.")))]
-async fn create_transfers(State(api): State<Api>, text: Text) -> Answer<CreateTransfersResponse> {
+async fn create_transfers(
+    State(api): State<Arc<Api>>,
+    text: Text,
+) -> Answer<CreateTransfersResponse> {
     #[derive(Deserialize)]
     #[serde(deny_unknown_fields)]
     struct Batch<'a> {
@@ -100,7 +105,7 @@ async fn create_transfers(State(api): State<Api>, text: Text) -> Answer<CreateTr
     params(("payer" = String, Path), ("id" = String, Path)),
     responses((status = 200, body = RecordedTransfer, description = "Done.")))]
 async fn get_transfer(
-    State(api): State<Api>,
+    State(api): State<Arc<Api>>,
     Segments((payer, id)): Segments<(String, String)>,
 ) -> Answer<RecordedTransfer> {
     api.get_transfer(GetTransferRequest { payer: number("payer", &payer)?, id }).await.map(Json)
@@ -111,7 +116,7 @@ async fn get_transfer(
     params(("id" = String, Path), ("at" = Option<String>, Query, description = "A timestamp.")),
     responses((status = 200, body = Account, description = "Done.")))]
 async fn get_account(
-    State(api): State<Api>,
+    State(api): State<Arc<Api>>,
     Segments(id): Segments<String>,
     RawQuery(query): RawQuery,
 ) -> Answer<Account> {
@@ -123,7 +128,7 @@ async fn get_account(
 #[utoipa::path(post, path = "/v1/balances", request_body = GetBalancesRequest,
     responses((status = 200, body = Balances, description = "Done.")))]
 async fn get_balances(
-    State(api): State<Api>,
+    State(api): State<Arc<Api>>,
     Payload(request): Payload<GetBalancesRequest>,
 ) -> Answer<Balances> {
     api.get_balances(request).await.map(Json)
@@ -139,7 +144,7 @@ async fn get_balances(
         ("through" = Option<String>, Query, description = "Only entries at or below this one.")),
     responses((status = 200, body = Statement, description = "Done.")))]
 async fn list_entries(
-    State(api): State<Api>,
+    State(api): State<Arc<Api>>,
     Segments(id): Segments<String>,
     RawQuery(query): RawQuery,
 ) -> Answer<Statement> {
@@ -157,7 +162,7 @@ async fn list_entries(
 #[utoipa::path(post, path = "/v1/audits", request_body = AuditRequest,
     responses((status = 200, body = Audit, description = "Done.")))]
 async fn run_audit(
-    State(api): State<Api>,
+    State(api): State<Arc<Api>>,
     Payload(request): Payload<AuditRequest>,
 ) -> Answer<Audit> {
     api.run_audit(request).await.map(Json)

@@ -4,10 +4,12 @@ mod cluster;
 pub mod extract;
 mod holds;
 pub mod json;
-pub mod lab;
+
 mod ledger;
 mod openapi;
 mod tokens;
+
+use std::sync::Arc;
 
 use axum::{
     Extension, Json, Router,
@@ -20,7 +22,7 @@ use axum::{
 use utoipa::OpenApi;
 use utoipa_axum::{router::OpenApiRouter, routes};
 
-use crate::{Config, access, api::Api, console, proto::Problem};
+use crate::{Config, access, api::Api, console, lab::Controls, proto::Problem};
 
 type Answer<T> = Result<Json<T>, Problem>;
 
@@ -33,7 +35,7 @@ const ABOUT: &str = "Any node takes any request. Account ids, amounts and timest
 struct Document;
 
 /// The routes that `/openapi.json` describes.
-pub fn routes() -> OpenApiRouter<Api> {
+pub fn routes() -> OpenApiRouter<Arc<Api>> {
     OpenApiRouter::with_openapi(Document::openapi())
         .merge(ledger::routes())
         .merge(holds::routes())
@@ -44,7 +46,7 @@ pub fn routes() -> OpenApiRouter<Api> {
         .routes(routes!(metrics))
 }
 
-pub fn router(api: Api, config: &Config, lab: Option<lab::Controls>) -> Router {
+pub fn router(api: Arc<Api>, config: &Config, lab: Option<Controls>) -> Router {
     let (router, document) = routes().split_for_parts();
     let document = openapi::complete(document, api.guard.is_secure());
     let document = Bytes::from(document.to_json().expect("it is plain data"));
@@ -53,10 +55,10 @@ pub fn router(api: Api, config: &Config, lab: Option<lab::Controls>) -> Router {
         .route("/openapi.json", get(serve_document))
         .with_state(api.clone())
         .merge(console::routes(api.clone(), config))
-        .merge(lab.map(lab::Controls::routes).unwrap_or_default())
+        .merge(lab.map(Controls::routes).unwrap_or_default())
         .fallback(async |uri: Uri| Problem::not_found(format!("there is no {}", uri.path())))
         .method_not_allowed_fallback(async || Problem::wrong_method())
-        .layer(Extension(extract::Patience(api.client_timeout)));
+        .layer(Extension(extract::Patience(config.client_timeout)));
     access::layers::http(router, &api.guard)
 }
 
@@ -70,13 +72,13 @@ async fn healthz() -> &'static str {
 /// Answers 200 while the node is caught up and serving, and otherwise 503.
 #[utoipa::path(get, path = "/readyz",
     responses((status = 200, body = String, description = "Done.")))]
-async fn readyz(State(api): State<Api>) -> Result<&'static str, Problem> {
-    api.readiness().await.map(|()| "ready\n")
+async fn readyz(State(api): State<Arc<Api>>) -> Result<&'static str, Problem> {
+    api.health.readiness().await.map(|()| "ready\n")
 }
 
 /// This node's metrics, for Prometheus.
 #[utoipa::path(get, path = "/metrics",
     responses((status = 200, body = String, description = "Done.")))]
-async fn metrics(State(api): State<Api>) -> impl IntoResponse {
-    ([(CONTENT_TYPE, prometheus::TEXT_FORMAT)], api.metrics().await)
+async fn metrics(State(api): State<Arc<Api>>) -> impl IntoResponse {
+    ([(CONTENT_TYPE, prometheus::TEXT_FORMAT)], api.metrics.render(api.health.reading().await))
 }

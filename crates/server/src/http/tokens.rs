@@ -1,26 +1,31 @@
 //! The routes of the `Tokens` service.
 
+use std::sync::Arc;
+
 use axum::{Json, extract::State};
 use utoipa_axum::{router::OpenApiRouter, routes};
 
 use super::{Answer, extract::Payload};
 use crate::{api::Api, proto::*};
 
-pub fn routes() -> OpenApiRouter<Api> {
+pub fn routes() -> OpenApiRouter<Arc<Api>> {
     OpenApiRouter::new().routes(routes!(create_token, list_tokens)).routes(routes!(revoke_token))
 }
 
 /// Makes a token. This is the only time that it is shown.
 #[utoipa::path(post, path = "/v1/admin/tokens", request_body = NewToken,
     responses((status = 200, body = CreatedToken, description = "Done.")))]
-async fn create_token(State(api): State<Api>, body: Payload<NewToken>) -> Answer<CreatedToken> {
+async fn create_token(
+    State(api): State<Arc<Api>>,
+    body: Payload<NewToken>,
+) -> Answer<CreatedToken> {
     api.create_token(body.0).await.map(Json)
 }
 
 /// Lists the tokens that have not been revoked.
 #[utoipa::path(get, path = "/v1/admin/tokens",
     responses((status = 200, body = TokenList, description = "Done.")))]
-async fn list_tokens(State(api): State<Api>) -> Answer<TokenList> {
+async fn list_tokens(State(api): State<Arc<Api>>) -> Answer<TokenList> {
     api.list_tokens(ListTokensRequest {}).await.map(Json)
 }
 
@@ -28,7 +33,7 @@ async fn list_tokens(State(api): State<Api>) -> Answer<TokenList> {
 #[utoipa::path(post, path = "/v1/admin/tokens/revoke", request_body = RevokeTokenRequest,
     responses((status = 200, body = TokenHolder, description = "Done.")))]
 async fn revoke_token(
-    State(api): State<Api>,
+    State(api): State<Arc<Api>>,
     body: Payload<RevokeTokenRequest>,
 ) -> Answer<TokenHolder> {
     api.revoke_token(body.0).await.map(Json)

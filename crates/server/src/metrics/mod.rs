@@ -32,6 +32,9 @@ pub struct Reading {
     pub status: Option<Status>,
     pub now: Now,
     pub sessions: usize,
+    /// What `/readyz` would say.
+    pub ready: bool,
+    pub tokens_age: Option<Duration>,
 }
 
 impl Metrics {
@@ -69,16 +72,19 @@ impl Metrics {
         result
     }
 
-    pub fn render(&self, Reading { status, now, sessions }: Reading) -> String {
+    pub fn render(&self, reading: Reading) -> String {
+        let Reading { status, now, sessions, ready, tokens_age } = reading;
         let mut page = Page::default();
         page.info("info", "Who this node is.", &self.identity);
-        let (ready, fit) = status.as_ref().map_or((false, false), |it| (it.ready, it.fit));
+        let fit = status.as_ref().is_some_and(|status| status.fit);
         page.gauge("ready", "Whether the node is caught up and serving.", ready.into());
         page.gauge("fit", "Whether it would take a lease.", fit.into());
         page.gauge("sessions", "Routing clients and gateways connected.", sessions as f64);
         let left = self.certificate_expires.map(|at| at.duration_since(SystemTime::now()));
         let left = left.map_or(f64::INFINITY, |left| left.unwrap_or_default().as_secs_f64());
         page.gauge("certificate_left_seconds", "Until its certificate expires.", left);
+        let age = tokens_age.map_or(f64::INFINITY, |age| age.as_secs_f64());
+        page.gauge("tokens_age_seconds", "Since it last read the list of tokens.", age);
         self.clock(&mut page, now);
         self.space.show(&mut page);
         // Zeros from a node that is too busy to answer would look like a restart.

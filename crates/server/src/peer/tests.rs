@@ -1,6 +1,9 @@
 use tally_security::{Authority, Subject};
 use tally_types::{Call, Request};
-
+use tokio::{
+    io::AsyncWriteExt,
+    net::{TcpListener, TcpStream},
+};
 use tokio_rustls::{
     TlsConnector,
     rustls::{
@@ -9,7 +12,7 @@ use tokio_rustls::{
     },
 };
 
-use super::*;
+use super::{codec::Hello, *};
 use crate::{Seed, driver::Batch};
 
 struct TestNode {
@@ -65,7 +68,7 @@ impl TestNode {
 async fn a_newcomer_can_be_answered_before_the_directory_knows_it() {
     let old = TestNode::start("east", 1, &[]).await;
     let new = TestNode::start("east", 2, &[&old.seed]).await;
-    assert_eq!(old.call(&new, &[1]).await.unwrap_err().kind(), ErrorKind::NotFound);
+    assert_eq!(old.call(&new, &[1]).await.unwrap_err().kind(), io::ErrorKind::NotFound);
     new.call(&old, &[2]).await.unwrap();
     old.call(&new, &[3]).await.unwrap();
     assert_eq!([old.received(), new.received()], [[2], [3]]);

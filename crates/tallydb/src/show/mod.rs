@@ -11,7 +11,7 @@ use anyhow::Context;
 use tally_client::{Client, RangeId};
 use tally_lab::{ClockChange, Lab, State, Target};
 use tally_range::timing::LEASE;
-use tally_server::{Act, Part, Stage};
+use tally_server::{Act, Acts, RunningAct};
 use tokio::{signal::ctrl_c, time::sleep};
 
 use self::shoppers::Shoppers;
@@ -34,19 +34,20 @@ pub struct Args {
 
 struct Show {
     lab: Lab,
-    part: Part,
+    running: RunningAct,
     client: Client,
 }
 
 pub fn run(dir: &Path, Args { act, spare }: Args) -> anyhow::Result<()> {
     let lab = Lab::new(dir)?;
     let manifest = lab.manifest()?;
-    let part = Stage::new(dir).enter(act)?.with_context(|| format!("{act} is already running"))?;
+    let running =
+        Acts::new(dir).claim(act)?.with_context(|| format!("{act} is already running"))?;
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
     runtime.block_on(async {
         let addresses = crate::remote::addresses(&manifest);
         let client = Client::connect_as(addresses, manifest.credentials()?).await?;
-        let show = Show { lab, part, client };
+        let show = Show { lab, running, client };
         let result = match act {
             Act::Traffic => show.traffic().await,
             Act::Merchant => show.merchant().await,
@@ -61,14 +62,14 @@ impl Show {
     fn say(&self, note: String) {
         println!("{note}");
         // The act goes on without its audience.
-        let _ = self.part.note(&note);
+        let _ = self.running.note(&note);
     }
 
     fn is_over(&self) -> bool {
         let is_down = |lab: tally_lab::Manifest| {
             lab.nodes.iter().all(|node| node.process.state() == State::Dead)
         };
-        self.part.is_dismissed() || self.lab.manifest().map_or(true, is_down)
+        self.running.is_dismissed() || self.lab.manifest().map_or(true, is_down)
     }
 
     /// Waits out a failure. Ctrl-C cuts it short, so that it is still mended.

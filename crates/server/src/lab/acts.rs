@@ -43,40 +43,40 @@ impl fmt::Display for Act {
 
 /// The acts of one lab.
 #[derive(Clone, Debug)]
-pub struct Stage {
+pub struct Acts {
     dir: PathBuf,
 }
 
 #[derive(Serialize)]
-pub(super) struct Progress {
+pub(crate) struct Progress {
     running: bool,
     note: String,
 }
 
-/// The right to perform an act, until this is dropped.
+/// The right to run an act, until this is dropped.
 #[derive(Debug)]
-pub struct Part(File);
+pub struct RunningAct(File);
 
-impl Stage {
-    /// That of the lab in `dir`.
+impl Acts {
+    /// Those of the lab in `dir`.
     pub fn new(dir: impl Into<PathBuf>) -> Self {
         Self { dir: dir.into() }
     }
 
-    /// That of the lab which wrote a node's configuration file, if one did.
-    pub(super) fn of_config_file(file: &Path) -> Option<Self> {
+    /// Those of the lab which wrote a node's configuration file, if one did.
+    pub(crate) fn of_config_file(file: &Path) -> Option<Self> {
         file.parent()?.parent().filter(|dir| dir.join("lab.json").exists()).map(Self::new)
     }
 
-    /// Claims an act. `None` if another process is performing it.
-    pub fn enter(&self, act: Act) -> io::Result<Option<Part>> {
+    /// Claims an act. `None` if another process is running it.
+    pub fn claim(&self, act: Act) -> io::Result<Option<RunningAct>> {
         fs::create_dir_all(self.dir.join("show"))?;
         let file = File::options().create(true).write(true).truncate(false).open(self.path(act))?;
         // A console that looks holds the lock too, for a moment.
         for _ in 0..10 {
             if file.try_lock().is_ok() {
                 file.set_len(0)?;
-                return Ok(Some(Part(file)));
+                return Ok(Some(RunningAct(file)));
             }
             thread::sleep(Duration::from_millis(20));
         }
@@ -84,7 +84,7 @@ impl Stage {
     }
 
     /// Starts an act's process, which will leave the node `spare` running.
-    pub(super) fn launch(&self, act: Act, spare: u16) -> io::Result<()> {
+    pub(crate) fn launch(&self, act: Act, spare: u16) -> io::Result<()> {
         let mut child = Command::new(env::current_exe()?)
             .args(["lab", "show", &act.to_string(), "--spare", &spare.to_string(), "--dir"])
             .arg(&self.dir)
@@ -96,12 +96,12 @@ impl Stage {
         Ok(())
     }
 
-    pub(super) fn dismiss(&self, act: Act) {
+    pub(crate) fn dismiss(&self, act: Act) {
         // If there is no file, there is nothing to end.
         let _ = fs::remove_file(self.path(act));
     }
 
-    pub(super) fn programme(&self) -> BTreeMap<String, Progress> {
+    pub(crate) fn progress(&self) -> BTreeMap<String, Progress> {
         let progress = |path| Progress {
             running: File::open(&path).is_ok_and(|file| file.try_lock_shared().is_err()),
             note: fs::read_to_string::<PathBuf>(path).unwrap_or_default(),
@@ -117,7 +117,7 @@ impl Stage {
     }
 }
 
-impl Part {
+impl RunningAct {
     /// Tells the consoles what is happening, in place of the last note. It stays after the act.
     pub fn note(&self, text: &str) -> io::Result<()> {
         self.0.write_all_at(text.as_bytes(), 0)?;
@@ -137,18 +137,18 @@ mod tests {
     #[test]
     fn an_act_runs_once_at_a_time_and_its_note_outlasts_it() {
         let dir = tempfile::tempdir().unwrap();
-        let stage = Stage::new(dir.path());
-        let seen = || stage.programme().remove("pause").map(|it| (it.running, it.note)).unwrap();
-        let part = stage.enter(Act::Pause).unwrap().unwrap();
-        part.note("a long note").and_then(|()| part.note("short")).unwrap();
-        assert!(stage.enter(Act::Pause).unwrap().is_none());
+        let acts = Acts::new(dir.path());
+        let seen = || acts.progress().remove("pause").map(|it| (it.running, it.note)).unwrap();
+        let running = acts.claim(Act::Pause).unwrap().unwrap();
+        running.note("a long note").and_then(|()| running.note("short")).unwrap();
+        assert!(acts.claim(Act::Pause).unwrap().is_none());
         assert_eq!(seen(), (true, "short".into()));
-        drop(part);
+        drop(running);
         assert_eq!(seen(), (false, "short".into()));
 
-        let part = stage.enter(Act::Pause).unwrap().unwrap();
-        assert!(!part.is_dismissed());
-        stage.dismiss(Act::Pause);
-        assert!(part.is_dismissed());
+        let running = acts.claim(Act::Pause).unwrap().unwrap();
+        assert!(!running.is_dismissed());
+        acts.dismiss(Act::Pause);
+        assert!(running.is_dismissed());
     }
 }

@@ -1,4 +1,4 @@
-//! Fault controls. Only a lab's nodes have these routes.
+//! The routes that set a node's [`Faults`].
 
 use std::{fs, io, path::PathBuf, sync::Arc};
 
@@ -9,8 +9,10 @@ use axum::{
 };
 use tokio::signal::unix::{SignalKind, signal};
 
-use super::extract::Payload;
-use crate::{Config, DiskFaults, Faults, NetworkFaults, peer::Peers, store::DiskHealth};
+use crate::{
+    Config, DiskFaults, Faults, NetworkFaults, http::extract::Payload, peer::Peers,
+    store::DiskHealth,
+};
 
 #[derive(Clone)]
 pub struct Controls {

@@ -1,0 +1,172 @@
+//! Between the messages and the client's types. The command line prints these messages too.
+
+use std::time::Duration;
+
+use tally_client::{
+    self as client, AccountId, Currency, HoldState, Invalid, Placed, Status, Timestamp, TransferId,
+    When,
+};
+
+use crate::proto::*;
+
+impl TryFrom<NewAccount> for client::NewAccount {
+    type Error = Invalid;
+
+    fn try_from(account: NewAccount) -> Result<Self, Invalid> {
+        Ok(Self {
+            id: AccountId(account.id),
+            currency: currency(account.currency)?,
+            allow_negative: account.allow_negative.unwrap_or_default(),
+        })
+    }
+}
+
+impl TryFrom<Transfer> for client::Transfer {
+    type Error = Invalid;
+
+    fn try_from(Transfer { id, legs, metadata }: Transfer) -> Result<Self, Invalid> {
+        Self::new(TransferId::new(&id)?, parse_legs(legs)?)?
+            .with_metadata(metadata.unwrap_or_default())
+    }
+}
+
+pub fn parse_legs(legs: Vec<Leg>) -> Result<Vec<client::Leg>, Invalid> {
+    let legs = legs.into_iter().enumerate().map(|(index, leg)| {
+        let currency = currency(leg.currency)
+            .map_err(|wrong| Invalid::new(format!("legs[{index}].currency"), wrong.problem))?;
+        Ok(client::Leg { account: AccountId(leg.account), amount: leg.amount, currency })
+    });
+    legs.collect()
+}
+
+fn currency(code: Option<String>) -> Result<Currency, Invalid> {
+    code.map_or(Ok(Currency::USD), |code| code.parse())
+}
+
+pub fn when(at: Option<u64>, max_staleness_ms: Option<u64>) -> Result<When, Invalid> {
+    match (at, max_staleness_ms) {
+        (None, None | Some(0)) => Ok(When::Now),
+        (None, Some(ms)) => Ok(When::Within(Duration::from_millis(ms))),
+        (Some(at), None) => Ok(When::At(Timestamp(at))),
+        (Some(_), Some(_)) => Err(Invalid::new("max_staleness_ms", "cannot go with `at`")),
+    }
+}
+
+fn legs(legs: &[client::Leg]) -> Vec<Leg> {
+    let legs = legs.iter().map(|leg| Leg {
+        account: leg.account.0,
+        amount: leg.amount,
+        currency: Some(leg.currency.to_string()),
+    });
+    legs.collect()
+}
+
+pub fn metadata(text: &str) -> Option<String> {
+    (!text.is_empty()).then(|| text.to_owned())
+}
+
+impl Receipt {
+    /// `done` is the status, unless it was declined.
+    pub fn new(done: &str, receipt: client::Receipt) -> Self {
+        let (status, reason) = match receipt.status {
+            Status::Committed => (done, None),
+            Status::Declined { reason, .. } => ("declined", Some(reason.to_string())),
+        };
+        Self { status: status.into(), timestamp: receipt.timestamp.0, reason }
+    }
+}
+
+impl RecordedTransfer {
+    /// A transfer that was looked up.
+    pub fn new(transfer: &client::Transfer, receipt: client::Receipt) -> Self {
+        let Receipt { status, timestamp, reason } = Receipt::new("committed", receipt);
+        let (legs, metadata) = (legs(transfer.legs()), metadata(transfer.metadata()));
+        Self { status, timestamp, reason, legs, metadata }
+    }
+}
+
+impl From<&Placed> for HoldReceipt {
+    fn from(placed: &Placed) -> Self {
+        let Receipt { status, timestamp, reason } = Receipt::new("held", placed.receipt);
+        let expires_at = reason.is_none().then_some(placed.expires().0);
+        Self { status, timestamp, reason, expires_at }
+    }
+}
+
+impl RecordedHold {
+    /// A hold that had this `state` as of `at`.
+    pub fn new(placed: &Placed, state: &HoldState, at: Timestamp) -> Self {
+        let HoldReceipt { timestamp, reason, expires_at, .. } = placed.into();
+        let (ended_at, captured) = match state {
+            HoldState::Declined(_) | HoldState::Held => (None, Vec::new()),
+            HoldState::Captured(at, taken) => (Some(at.0), legs(taken)),
+            HoldState::Voided(at) => (Some(at.0), Vec::new()),
+            HoldState::Expired => (expires_at, Vec::new()),
+        };
+        let transfer = placed.hold.transfer();
+        Self {
+            status: state.as_str().into(),
+            as_of: at.0,
+            timestamp,
+            reason,
+            expires_at,
+            ended_at,
+            legs: legs(transfer.legs()),
+            captured,
+            metadata: metadata(transfer.metadata()),
+        }
+    }
+}
+
+impl Account {
+    /// An account that was read as of `at`.
+    pub fn new(account: &client::Account, at: Timestamp) -> Self {
+        Self {
+            id: account.id.0,
+            balance: account.balance,
+            available: account.available,
+            timestamp: at.0,
+            currency: account.currency.to_string(),
+            allow_negative: account.allow_negative,
+            state: account.state.as_str().into(),
+            credit_limit: account.credit_limit,
+        }
+    }
+}
+
+impl From<client::Statement> for Statement {
+    fn from(page: client::Statement) -> Self {
+        let entries = page.entries.into_iter().map(|entry| Entry {
+            payer: entry.payer.0,
+            id: entry.id.to_string(),
+            amount: entry.amount,
+            balance: entry.balance,
+            timestamp: entry.timestamp.0,
+        });
+        Self { entries: entries.collect(), next: page.next.map(|next| next.0) }
+    }
+}
+
+impl From<client::Audit> for Audit {
+    fn from(audit: client::Audit) -> Self {
+        let totals = audit.totals.iter().map(|(code, sum)| (code.to_string(), sum.to_string()));
+        Self {
+            timestamp: audit.timestamp.0,
+            accounts: audit.accounts,
+            totals: totals.collect(),
+            balanced: audit.balanced(),
+        }
+    }
+}
+
+impl From<KeyRange> for client::KeyRange {
+    fn from(KeyRange { start, end }: KeyRange) -> Self {
+        Self { start, end }
+    }
+}
+
+impl From<client::KeyRange> for KeyRange {
+    fn from(client::KeyRange { start, end }: client::KeyRange) -> Self {
+        Self { start, end }
+    }
+}

@@ -1,0 +1,90 @@
+//! How this node itself is doing, and its polite way out of service.
+
+use std::{
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering},
+    },
+    time::Duration,
+};
+
+use tally_client::Error;
+use tally_clock::Clock;
+use tally_node::{Input, Status};
+use tally_types::{Interval, Now};
+
+use crate::{
+    Config, access::Guard, driver::Inbox, metrics::Reading, proto::Problem, sessions::Sessions,
+};
+
+pub struct Health {
+    clock: Clock,
+    inbox: Arc<Inbox>,
+    sessions: Arc<Sessions>,
+    guard: Guard,
+    epsilon_limit: Duration,
+    draining: AtomicBool,
+}
+
+impl Health {
+    pub fn new(
+        config: &Config,
+        clock: Clock,
+        inbox: Arc<Inbox>,
+        sessions: Arc<Sessions>,
+        guard: Guard,
+    ) -> Self {
+        let (epsilon_limit, draining) = (config.epsilon_limit, AtomicBool::new(false));
+        Self { clock, inbox, sessions, guard, epsilon_limit, draining }
+    }
+
+    pub fn clock(&self) -> Result<Interval, Error> {
+        self.clock.now().interval.ok_or(Error::ClockUncertain)
+    }
+
+    /// Whether this node is caught up and serving, or else why not.
+    pub async fn readiness(&self) -> Result<(), Problem> {
+        let status = self.inbox.status().await;
+        self.judge(status.as_ref(), self.clock.now())
+    }
+
+    pub async fn reading(&self) -> Reading {
+        let (status, now) = (self.inbox.status().await, self.clock.now());
+        Reading {
+            ready: self.judge(status.as_ref(), now).is_ok(),
+            sessions: self.sessions.count(),
+            tokens_age: self.guard.age(),
+            status,
+            now,
+        }
+    }
+
+    fn judge(&self, status: Option<&Status>, now: Now) -> Result<(), Problem> {
+        if now.interval.is_none_or(|now| now.epsilon() > self.epsilon_limit) {
+            return Err(Error::ClockUncertain.into());
+        }
+        let reason = match status {
+            _ if self.draining.load(Ordering::Relaxed) => "the node is draining",
+            Some(Status { ready: true, .. }) if self.guard.is_ready() => return Ok(()),
+            Some(Status { ready: true, .. }) => "the node cannot read the list of tokens",
+            Some(Status { unconfirmed: 1.., .. }) => "the node is catching up",
+            Some(_) => "the node is not in touch with the cluster",
+            None => "the node is starting, or stuck",
+        };
+        Err(Problem::because(Error::Unavailable, reason))
+    }
+
+    /// Has the node hand its leases away, and waits up to `patience` until it has, and has sent the
+    /// replies that were in commit wait. Returns whether it got there.
+    pub async fn shed_leases(&self, patience: Duration) -> bool {
+        if !self.draining.swap(true, Ordering::Relaxed) {
+            self.inbox.post(Input::Drain);
+        }
+        let shed = async {
+            while !matches!(self.inbox.status().await, Some(Status { leases: 0, gated: 0, .. })) {
+                tokio::time::sleep(Duration::from_millis(10)).await;
+            }
+        };
+        tokio::time::timeout(patience, shed).await.is_ok()
+    }
+}

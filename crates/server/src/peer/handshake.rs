@@ -1,0 +1,169 @@
+//! Dialling other nodes, and answering them.
+//!
+//! Anything that a stranger sends only closes its own connection. On a secure cluster each end
+//! shows the certificate of the node that it claims to be. On any other, the cluster's name will do.
+
+use std::{
+    io::{self, ErrorKind},
+    sync::Arc,
+    time::Duration,
+};
+
+use futures::stream;
+use tally_types::NodeId;
+use tokio::{
+    io::AsyncWriteExt,
+    net::{TcpListener, TcpStream},
+    sync::{Semaphore, SemaphorePermit},
+    time::{sleep, timeout},
+};
+
+use super::{
+    Connection, Peers, Purpose, REDIAL, Sent,
+    codec::{Hello, invalid},
+    connection::{self, Path},
+    link::{self, Link},
+};
+use crate::sessions::Sessions;
+
+/// For connecting, and again for the other side's hello.
+const HANDSHAKE: Duration = Duration::from_secs(1);
+/// Connections that have yet to show that they are a node's. More wait to be accepted.
+static STRANGERS: Semaphore = Semaphore::const_new(1024);
+
+impl Peers {
+    /// Tries each address that a node may have.
+    pub async fn dial(&self, to: NodeId, purpose: Purpose) -> io::Result<Connection> {
+        if self.book.read().addresses(to).is_empty()
+            && let Err(error) = self.ask_a_seed().await
+        {
+            tracing::debug!(%error, "a seed did not answer");
+        }
+        let addresses = self.book.read().addresses(to);
+        let mut result = Err(io::Error::new(ErrorKind::NotFound, "its address is not known"));
+        for address in addresses {
+            result = self.dial_at(&address, to, purpose).await;
+            if result.is_ok() {
+                break;
+            }
+        }
+        result
+    }
+
+    /// Learns of the nodes that one of the seeds knows of.
+    async fn ask_a_seed(&self) -> io::Result<()> {
+        let Some(seed) = self.book.read().any_seed_but(self.me.id) else { return Ok(()) };
+        let (mut incoming, _keep_open) =
+            self.dial_at(&seed.address, seed.id, Purpose::Members).await?;
+        let members = timeout(HANDSHAKE, incoming.next()).await??;
+        self.book.write().fill_in(members);
+        Ok(())
+    }
+
+    async fn dial_at(&self, address: &str, to: NodeId, purpose: Purpose) -> io::Result<Connection> {
+        let socket = timeout(HANDSHAKE, TcpStream::connect(address)).await??;
+        connection::tune(&socket)?;
+        let mut socket =
+            timeout(HANDSHAKE, link::connect(socket, self.identity.as_ref(), to)).await??;
+        self.greet(&mut socket, purpose).await?;
+        let hello = timeout(HANDSHAKE, Hello::read(&mut socket)).await??;
+        if hello.member.id != to {
+            return Err(invalid(format!("{address} is node {}", hello.member.id)));
+        }
+        self.meet(hello)?.attach(socket)
+    }
+
+    async fn greet(&self, socket: &mut Link, purpose: Purpose) -> io::Result<()> {
+        socket.write_all(&self.hello(purpose)).await?;
+        socket.flush().await
+    }
+
+    pub(super) fn hello(&self, purpose: Purpose) -> Vec<u8> {
+        Hello { cluster: self.cluster.clone(), member: self.me.clone(), purpose }.encode()
+    }
+
+    /// Checks who is at the other end, and remembers where it lives.
+    fn meet(&self, Hello { cluster, member, .. }: Hello) -> io::Result<Path> {
+        if cluster != self.cluster {
+            return Err(invalid(format!("it belongs to the cluster {cluster:?}")));
+        }
+        if member.id == self.me.id || !(1..NodeId::LIMIT).contains(&member.id.0) {
+            return Err(invalid(format!("it claims to be node {}", member.id)));
+        }
+        self.book.write().hear(member.clone());
+        let crosses_zones = member.zone != self.me.zone;
+        Ok(Path { remote: member, crosses_zones, faults: self.faults.clone() })
+    }
+
+    /// Answers other nodes, for ever.
+    pub async fn listen(self: Arc<Self>, listener: TcpListener) {
+        loop {
+            let stranger = STRANGERS.acquire().await.expect("it is never closed");
+            let Ok((socket, from)) = listener.accept().await else {
+                sleep(REDIAL).await;
+                continue;
+            };
+            let peers = self.clone();
+            tokio::spawn(async move {
+                if let Err(error) = peers.answer(socket, stranger).await {
+                    tracing::debug!(%from, %error, "a connection to the peer port ended");
+                }
+            });
+        }
+    }
+
+    async fn answer(
+        self: Arc<Self>,
+        socket: TcpStream,
+        stranger: SemaphorePermit<'_>,
+    ) -> io::Result<()> {
+        connection::tune(&socket)?;
+        let mut socket =
+            timeout(5 * HANDSHAKE, link::accept(socket, self.identity.as_ref())).await??;
+        let hello = timeout(5 * HANDSHAKE, Hello::read(&mut socket)).await?;
+        if hello.as_ref().is_err_and(|error| error.kind() == ErrorKind::Unsupported) {
+            // The dialler logs why it has no connection, so show it the format, and let it hang up.
+            self.greet(&mut socket, Purpose::Members).await?;
+            timeout(HANDSHAKE, tokio::io::copy(&mut socket, &mut tokio::io::sink())).await??;
+        }
+        let hello = hello?;
+        link::verify(&socket, hello.member.id)?;
+        drop(stranger);
+        let purpose = hello.purpose;
+        // Even a node of another cluster gets a hello, so that it can tell its operator.
+        self.greet(&mut socket, purpose).await?;
+        let path = self.meet(hello)?;
+        match purpose {
+            Purpose::Frames if path.remote.id < self.me.id => {
+                let offers = self.carrier(&mut self.carriers.lock(), path.remote.id).offers.clone();
+                offers.send(path.attach(socket)?).await.map_err(|_| ErrorKind::BrokenPipe.into())
+            }
+            Purpose::Frames => {
+                let (incoming, _keep_open) = path.attach(socket)?;
+                self.receive_frames(incoming).await
+            }
+            Purpose::Members => {
+                path.attach(socket)?.1.send_all(stream::iter([Sent::now(self.members())])).await
+            }
+            Purpose::Calls => {
+                let sessions = self.sessions.clone();
+                self.call_runtime.spawn(serve_gateway(path, socket, sessions)).await?
+            }
+        }
+    }
+}
+
+/// Serves another node's gateway, which has checked the calls already.
+async fn serve_gateway(path: Path, mut socket: Link, sessions: Arc<Sessions>) -> io::Result<()> {
+    link::adopt(&mut socket)?;
+    let (mut incoming, outgoing) = path.attach(socket)?;
+    let (calls, replies) = sessions.open();
+    let receive = async {
+        while calls.submit(incoming.next().await?).await {}
+        Ok(())
+    };
+    tokio::select! {
+        result = receive => result,
+        result = outgoing.send_all(replies) => result,
+    }
+}
