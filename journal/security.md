@@ -23,6 +23,15 @@ replica serves the past. So it stops after a minute. The first tokens need a way
 that has to heal a partition: that is the root token. A client certificate would have done, but then clients
 would hold something signed by the nodes' authority.
 
+Since that lets three machines stop a large cluster, it was looked at again. None of these was built:
+
+| Option | Verdict |
+|---|---|
+| Go on while the directory is down, since it can revoke nothing then | From one node, down and cut off look the same |
+| Trust the copy for good, and acknowledge a revocation only once every node has it | One dead node then keeps a stolen token alive, and nobody can revoke while the directory is down |
+| A copy of the row in every cell | A revocation must reach them all, so any cell's loss blocks it |
+| Stop, and say so sooner | Kept, with a metric and an alert. `tallydb_ready` had stayed at 1 on a node that refused every token |
+
 ## Time
 
 TLS over TCP would put retransmissions into the round trip that bounds ε. Signing each answer with the

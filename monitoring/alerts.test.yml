@@ -64,6 +64,20 @@ tests:
           - exp_labels: {severity: page, job: tallydb, instance: a}
             exp_annotations: {summary: "a holds ranges that have no leader."}
 
+  - name: a is cut off, and then the directory loses its majority
+    interval: 1m
+    input_series:
+      - {series: 'tallydb_tokens_age_seconds{job="tallydb", instance="a"}', values: 0+60x10}
+      - {series: 'tallydb_tokens_age_seconds{job="tallydb", instance="b"}', values: 1x9 20}
+      - {series: 'tallydb_tokens_age_seconds{job="tallydb", instance="c"}', values: 1x9 20}
+    alert_rule_test:
+      - {alertname: TallyDBTokensStale, eval_time: 9m, exp_alerts: []}
+      - alertname: TallyDBTokensStale
+        eval_time: 10m
+        exp_alerts:
+          - exp_labels: {severity: page, job: tallydb}
+            exp_annotations: {summary: "Most nodes cannot read the list of tokens, and will refuse every client."}
+
   - name: clients' own mistakes do not count
     interval: 1m
     input_series:

@@ -35,6 +35,12 @@ groups:
         labels: {severity: page}
         annotations:
           summary: "{{ $labels.instance }} holds ranges that have no leader."
+      # No delay, since the nodes stop serving at `token_grace`. One that is merely cut off does not count.
+      - alert: TallyDBTokensStale
+        expr: count by (job) (tallydb_tokens_age_seconds > 15) > count by (job) (tallydb_tokens_age_seconds) / 2
+        labels: {severity: page}
+        annotations:
+          summary: "Most nodes cannot read the list of tokens, and will refuse every client."
       - alert: TallyDBRequestsFailing
         expr: |
           sum by (job) (rate(tallydb_request_problems_total{code=~"unavailable|clock_uncertain|outcome_unknown"}[2m]))

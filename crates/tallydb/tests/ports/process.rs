@@ -101,7 +101,9 @@ fn a_corrupt_store_is_set_aside_and_repaired_from_peers() {
 
 fn damage_tables(dir: &Path) {
     let files = fs::read_dir(dir).unwrap().map(|entry| entry.unwrap().path());
-    let tables: Vec<_> = files.filter(|it| it.extension().is_some_and(|it| it == "sst")).collect();
+    let tables = files.filter(|it| it.extension().is_some_and(|it| it == "sst"));
+    // A kill during a flush leaves one that is empty, and no part of the store.
+    let tables: Vec<_> = tables.filter(|it| it.metadata().unwrap().len() > 0).collect();
     assert!(!tables.is_empty());
     for table in tables {
         let mut bytes = fs::read(&table).unwrap();
@@ -148,4 +150,13 @@ fn a_node_starts_while_its_sql_port_is_still_held_and_takes_it_later() {
     assert_eq!(cluster.balance(2), "1000");
     drop(held);
     eventually(|| TcpStream::connect(cluster.node(1).pg).ok());
+}
+
+#[test]
+fn the_metric_of_readiness_agrees_with_the_probe() {
+    let cluster = Cluster::start(3);
+    let ready = || cluster.node(1).metric("tallydb_ready").unwrap();
+    eventually(|| (ready() == 1.0).then_some(()));
+    cluster.post("/v1/admin/drain", json!({})).ok();
+    assert_eq!((cluster.node(1).is_ready(), ready()), (false, 0.0));
 }

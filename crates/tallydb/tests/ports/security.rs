@@ -306,6 +306,7 @@ fn a_node_that_is_cut_off_stops_trusting_its_list_of_tokens() {
         (answer.status == 503 && answer.text.contains("list of tokens")).then_some(())
     });
     secure.ask_once(3, &secure.token(Role::Auditor), "GET /metrics", &Value::Null).ok();
+    assert!(secure.0.node(3).metric("tallydb_tokens_age_seconds").unwrap() >= 3.0);
 
     // After a restart it knows no token but the root, with which the lab heals it.
     secure.0.lab.kill(NodeId(3)).unwrap();
