@@ -14,7 +14,7 @@ use tally_types::{
     probe::{Bug, planted, reached},
 };
 
-pub(crate) use self::orders::{CLOSE_BEHIND, Order};
+pub(crate) use self::orders::{CLOSE_BEHIND, Goal, Order};
 use self::{lease::Lease, traffic::Traffic};
 use crate::{
     Command, Event, Host, RangeState, TenureId, deferred::Deferred, group::Group, safe_time::Safe,

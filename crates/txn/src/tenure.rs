@@ -1,10 +1,11 @@
 //! One unbroken spell of holding a range's lease.
 
-use std::time::Duration;
+use std::{sync::Arc, time::Duration};
 
 use tally_storage::{Answer, Change};
 use tally_types::{
-    Failure, Interval, Item, Key, Rejection, Request, Response, Span, Timestamp, Uptime, When,
+    Attempt, Failure, Interval, Item, Key, Op, Rejection, Response, ScanKind, Span, Timestamp,
+    Transaction, Uptime, Verdict, When,
 };
 
 use crate::{
@@ -65,60 +66,86 @@ impl Tenure {
         Self { collector: Collector::new(&span), span, rows, coordinator, out }
     }
 
-    /// Takes a request about a row or a transaction id in this range.
-    pub fn serve(&mut self, turn: &mut Turn, caller: Caller, request: Request) {
-        let Self { span, rows, coordinator, out, .. } = self;
-        let mut read = |key, when, limit| {
-            let at = if let When::At(at) = when { Some(at) } else { None };
-            assert!(at <= Some(turn.clock.latest), "a read must wait for its timestamp");
-            rows.read(turn, key, at, Reader { caller, limit }, out);
-        };
-        match request {
-            Request::Read { ref key, when } => read(key, when, None),
-            Request::History { ref key, when, limit } => read(key, when, Some(limit)),
-            Request::Scan { span: wanted, at, kind } => {
-                assert!(at <= turn.clock.latest, "a scan must wait for its timestamp");
-                let scan = PastScan { span: *wanted, until: span.end.clone(), at, kind };
-                rows.scan(turn, caller, Box::new(scan), turn.uptime, out);
-            }
-            Request::Commit(transaction) if transaction.ops.is_empty() => {
-                out.reject(caller, Rejection::Invalid("a transaction needs an operation".into()));
-            }
-            Request::Commit(transaction) => {
-                let id = transaction.id.clone();
-                coordinator.ask(
-                    &id,
-                    caller,
-                    Want::Commit(transaction),
-                    &mut Ground { span, rows, turn, out },
-                );
-            }
-            Request::Find(id) => {
-                coordinator.ask(&id, caller, Want::Find, &mut Ground { span, rows, turn, out })
-            }
-            Request::Inquire { id, attempt } => {
-                coordinator.ask(
-                    &id,
-                    caller,
-                    Want::Verdict(attempt),
-                    &mut Ground { span, rows, turn, out },
-                );
-            }
-            Request::Write(op) if op.action.is_exclusive() => {
-                rows.write(turn, Writer::Alone(caller), &op, out);
-            }
-            Request::Prepare { id, attempt, op } => {
-                rows.write(turn, Writer::Remote { caller, id, attempt }, &op, out);
-            }
-            Request::Probe { key, attempt } => {
-                let vote = Response::Vote(rows.probe(&key, attempt));
-                out.once_durable(Effect::Reply(caller, Ok(vote), Timestamp::ZERO));
-            }
-            Request::Resolve { key, attempt, verdict } => {
-                rows.resolve(turn, &key, attempt, verdict, out);
-            }
-            _ => out.reject(caller, Rejection::Invalid("not a request that a row serves".into())),
+    /// Reads a row, or with a `limit` lists its versions.
+    pub fn read(
+        &mut self,
+        turn: &mut Turn,
+        caller: Caller,
+        key: &Key,
+        when: When,
+        limit: Option<u32>,
+    ) {
+        let at = if let When::At(at) = when { Some(at) } else { None };
+        assert!(at <= Some(turn.clock.latest), "a read must wait for its timestamp");
+        self.rows.read(turn, key, at, Reader { caller, limit }, &mut self.out);
+        self.count_local_votes(turn);
+    }
+
+    /// Scans as much of `span` as is this range's.
+    pub fn scan(
+        &mut self,
+        turn: &mut Turn,
+        caller: Caller,
+        span: Span,
+        at: Timestamp,
+        kind: ScanKind,
+    ) {
+        assert!(at <= turn.clock.latest, "a scan must wait for its timestamp");
+        let scan = PastScan { span, until: self.span.end.clone(), at, kind };
+        self.rows.scan(turn, caller, Box::new(scan), turn.uptime, &mut self.out);
+        self.count_local_votes(turn);
+    }
+
+    /// Coordinates a transaction whose id is in this range.
+    pub fn commit(&mut self, turn: &mut Turn, caller: Caller, transaction: Arc<Transaction>) {
+        if transaction.ops.is_empty() {
+            let problem = "a transaction needs an operation".into();
+            return self.out.reject(caller, Rejection::Invalid(problem));
         }
+        self.ask(turn, caller, &transaction.id.clone(), Want::Commit(transaction));
+    }
+
+    /// Looks up the record of an id.
+    pub fn find(&mut self, turn: &mut Turn, caller: Caller, id: &Key) {
+        self.ask(turn, caller, id, Want::Find);
+    }
+
+    /// Tells another range how an attempt ended, once it has.
+    pub fn inquire(&mut self, turn: &mut Turn, caller: Caller, id: &Key, attempt: Attempt) {
+        self.ask(turn, caller, id, Want::Verdict(attempt));
+    }
+
+    fn ask(&mut self, turn: &mut Turn, caller: Caller, id: &Key, want: Want) {
+        let Self { span, rows, coordinator, out, .. } = self;
+        coordinator.ask(id, caller, want, &mut Ground { span, rows, turn, out });
+        self.count_local_votes(turn);
+    }
+
+    /// Puts or deletes one row, outside any transaction.
+    pub fn write(&mut self, turn: &mut Turn, caller: Caller, op: &Op) {
+        if !op.action.is_exclusive() {
+            let problem = "op: needs a transaction, since repeating it would do it twice".into();
+            return self.out.reject(caller, Rejection::Invalid(problem));
+        }
+        self.rows.write(turn, Writer::Alone(caller), op, &mut self.out);
+        self.count_local_votes(turn);
+    }
+
+    /// Reserves one operation for another range's coordinator, and votes.
+    pub fn prepare(&mut self, turn: &mut Turn, caller: Caller, id: Key, attempt: Attempt, op: &Op) {
+        self.rows.write(turn, Writer::Remote { caller, id, attempt }, op, &mut self.out);
+        self.count_local_votes(turn);
+    }
+
+    /// Votes again, by whether the row holds the attempt's intent.
+    pub fn probe(&mut self, caller: Caller, key: &Key, attempt: Attempt) {
+        let vote = Response::Vote(self.rows.probe(key, attempt));
+        self.out.once_durable(Effect::Reply(caller, Ok(vote), Timestamp::ZERO));
+    }
+
+    /// Settles or drops a row's intent.
+    pub fn resolve(&mut self, turn: &mut Turn, key: &Key, attempt: Attempt, verdict: Verdict) {
+        self.rows.resolve(turn, key, attempt, verdict, &mut self.out);
         self.count_local_votes(turn);
     }
 

@@ -32,8 +32,8 @@ fn credit(rows: u64) -> (usize, usize) {
 
     for number in 0..CREDITS {
         let (id, attempt) = (key(number), Attempt(Timestamp(number)));
-        let op = Box::new(Op { key: id.clone(), expect: Expect::Anything, action: Action::Add(1) });
-        tenure.serve(turn, caller(number), Request::Prepare { id, attempt, op });
+        let op = Op { key: id.clone(), expect: Expect::Anything, action: Action::Add(1) };
+        tenure.prepare(turn, caller(number), id, attempt, &op);
     }
     (0..rows).for_each(|row| tenure.loaded(turn, &key(row), full_row()));
 
@@ -51,12 +51,12 @@ fn credit(rows: u64) -> (usize, usize) {
         tenure.tick(turn);
         for (number, at) in votes {
             let (attempt, verdict) = (Attempt(Timestamp(number)), Verdict::Commit(at));
-            tenure.serve(turn, caller(0), Request::Resolve { key: key(number), attempt, verdict });
+            tenure.resolve(turn, &key(number), attempt, verdict);
         }
     }
 
     assert_eq!(committed, CREDITS);
-    tenure.serve(turn, caller(0), Request::Read { key: key(rows - 1), when: When::Now });
+    tenure.read(turn, caller(0), &key(rows - 1), When::Now, None);
     let total = tenure.take_effects().find_map(|(_, effect)| match effect {
         Effect::Reply(_, Ok(Response::Row { head, .. }), _) => Some(head.row?.total),
         _ => None,

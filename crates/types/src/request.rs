@@ -75,9 +75,14 @@ pub enum When {
 }
 
 /// What can be asked. Every request is safe to send again.
+///
+/// This is the wire's table of calls, and a variant's place in it is its number there. The node
+/// answers `Ping` and `Directory`. The rest go to the replica at their [target](Self::target), which
+/// takes them apart in one place, `Replica::serve`.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[allow(missing_docs, reason = "each variant's comment covers its fields")]
 pub enum Request {
+    // Clients may send these, as far as their tokens and their schemas allow.
     /// Runs a transaction unless its id has a record. Answered with `Record`, the old or the new,
     /// or with `Conflict`.
     Commit(Arc<Transaction>),
@@ -102,7 +107,7 @@ pub enum Request {
     /// Answered at once, with `Done`, by whichever node gets it.
     Ping,
 
-    // Only nodes may send the rest.
+    // The commit protocol, which only nodes may speak.
     /// Reserves one operation of the transaction `id`. Answered with `Vote`.
     Prepare { id: Key, attempt: Attempt, op: Box<Op> },
     /// Asks whether a row holds an attempt's intent, without making one. Answered with `Vote`.
@@ -111,13 +116,14 @@ pub enum Request {
     Resolve { key: Key, attempt: Attempt, verdict: Verdict },
     /// Asks the coordinator how an attempt ended. Answered with `Verdict`, once it has.
     Inquire { id: Key, attempt: Attempt },
+
+    // Changes to a range itself. Only nodes may send these, and only an operator the last.
     /// Changes the range at this position.
     Reshape { position: Position, change: Box<Reshape> },
     /// Gives a frozen range's encoded remains to the range at this position, if that ends where
     /// the frozen one starts. Answered with `Routes`.
     Absorb { position: Position, remains: Arc<Value> },
-
-    /// A step of a restore, which an operator sends.
+    /// A step of a restore.
     Restore(Arc<Restore>),
 }
 

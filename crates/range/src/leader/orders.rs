@@ -3,10 +3,12 @@
 //! An order keeps no progress of its own. So it can be repeated, or given again to a new leader,
 //! at any point.
 
+use std::sync::Arc;
+
 use tally_txn::Caller;
 use tally_types::{
     Contents, MERGE_LIMIT, NodeId, Position, RangeId, Rejection, Request, Reshape, Response,
-    Restore, Size, Timestamp, Uptime, is_collected, wire,
+    Restore, Size, Timestamp, Uptime, Value, is_collected, wire,
 };
 
 use super::lease::Lease;
@@ -22,12 +24,35 @@ pub(crate) const CLOSE_BEHIND: u64 = 256;
 /// Locks travel in the same entry as a merging range's data.
 const MOST_MERGED_LOCK_BYTES: usize = 1 << 20;
 
-/// A `Reshape`, an `Absorb` or a restore's `Advance` that has not been answered.
+/// A call that wants the range at a position changed, and has not been answered.
 #[derive(Debug)]
 pub(crate) struct Order {
     pub caller: Caller,
-    pub request: Request,
+    pub position: Position,
+    pub goal: Goal,
     pub since: Uptime,
+}
+
+#[derive(Debug)]
+pub(crate) enum Goal {
+    Shape(Reshape),
+    /// To hold these encoded [`Remains`].
+    Absorb(Arc<Value>),
+    /// To have got this far in a restore.
+    Contents(Contents),
+}
+
+impl Order {
+    /// The call as it came, for whichever range has its position now.
+    pub fn into_call(self) -> (Caller, Request) {
+        let Self { caller, position, goal, .. } = self;
+        let request = match goal {
+            Goal::Shape(change) => Request::Reshape { position, change: Box::new(change) },
+            Goal::Absorb(remains) => Request::Absorb { position, remains },
+            Goal::Contents(next) => Request::Restore(Arc::new(Restore::Advance(position, next))),
+        };
+        (caller, request)
+    }
 }
 
 #[derive(Debug)]
@@ -59,20 +84,17 @@ fn invalid(reason: &str) -> Step {
 }
 
 impl Outlook<'_> {
-    pub fn next_step(&self, request: &Request) -> Step {
-        let descriptor = &self.state.descriptor;
-        let (key, at) = request.target();
-        if !descriptor.span.contains_at(key, at) {
-            return Step::Elsewhere;
+    pub fn next_step(&self, Order { position, goal, .. }: &Order) -> Step {
+        match goal {
+            _ if !self.state.descriptor.span.contains(position) => Step::Elsewhere,
+            Goal::Shape(change) => self.reshape(position, change),
+            Goal::Absorb(remains) => self.absorb(remains),
+            Goal::Contents(next) => self.advance(*next),
         }
-        let (position, change) = match request {
-            Request::Absorb { remains, .. } => return self.absorb(remains),
-            Request::Restore(step) if let Restore::Advance(_, next) = **step => {
-                return self.advance(next);
-            }
-            Request::Reshape { position, change } => (position, &**change),
-            _ => unreachable!("only reshaping requests become orders"),
-        };
+    }
+
+    fn reshape(&self, position: &Position, change: &Reshape) -> Step {
+        let descriptor = &self.state.descriptor;
         match *change {
             Reshape::Split { id, pinned } => self.split(position, id, pinned),
             Reshape::Merge { range, .. } if range != descriptor.id => Step::Done,

@@ -2,10 +2,10 @@
 
 use std::time::Duration;
 
-use tally_types::{Rejection, Request, Reshape, Response};
+use tally_types::{Rejection, Reshape, Response};
 
 use super::{
-    Leader, Order, Phase, Seat,
+    Goal, Leader, Order, Phase, Seat,
     orders::{Outlook, Step},
 };
 use crate::{group::MemberChange, timing::IDLE_LEARNER};
@@ -27,13 +27,11 @@ impl Leader {
     pub fn carry_out_orders(&mut self, seat: &mut Seat) {
         let (range, now) = (seat.state.descriptor.id, seat.host.uptime);
         for order in std::mem::take(&mut self.orders) {
-            if matches!(&order.request, Request::Reshape { change, .. } if matches!(**change, Reshape::Move { .. }))
-            {
+            if matches!(order.goal, Goal::Shape(Reshape::Move { .. })) {
                 self.learners_wanted = now;
             }
             let steady = self.is_steady(seat) && seat.state.descriptor.outgoing.is_empty();
-            let step =
-                if steady { self.outlook(seat).next_step(&order.request) } else { Step::Wait };
+            let step = if steady { self.outlook(seat).next_step(&order) } else { Step::Wait };
             let result = match step {
                 Step::Done => Ok(Response::Routes(Vec::new())),
                 Step::Answer(response) => Ok(*response),
@@ -42,7 +40,7 @@ impl Leader {
                     Err(Rejection::Interrupted(Vec::new()))
                 }
                 Step::Elsewhere => {
-                    seat.host.out.retries.push((order.caller, order.request));
+                    seat.host.out.retries.push(order.into_call());
                     continue;
                 }
                 step => {

@@ -5,13 +5,14 @@ use std::time::Duration;
 use tally_storage::Answer;
 use tally_txn::{Caller, Question, Tenure, Turn};
 use tally_types::{
-    Failure, Key, Rejection, Request, Response, Restore, Timestamp, Uptime, probe::reached,
+    Contents, Failure, Key, Position, Rejection, Request, Response, Restore, Timestamp, Uptime,
+    probe::reached,
 };
 
 use super::Replica;
 use crate::{
     Host, TenureId,
-    leader::{Leader, Order},
+    leader::{Goal, Leader, Order},
     timing::{LOYALTY, PROBE_QUEUE, QUEUE, SUSPICION},
 };
 
@@ -32,56 +33,67 @@ impl Replica {
         (safe.time, safe.index)
     }
 
-    /// Takes a call that needs the lease, about a position in this range.
+    /// Takes a call that needs the lease, about a position in this range. This is where a request
+    /// is taken apart, so that the tenure and the leader are handed only what is theirs.
     pub fn serve(&mut self, caller: Caller, request: Request, host: &mut Host) {
         self.lead(host, Leader::check_lease);
-        let range = self.state.descriptor.id;
         let Some(leader) = self.leader.as_mut().filter(|leader| leader.tenure().is_some()) else {
             return self.serve_later(caller, request, host);
         };
         leader.traffic.note(&request, &self.state.descriptor.span);
         let contents = self.state.contents;
+        if let Some(rejection) = refusal(&request, contents, leader.congested) {
+            return self.reply(caller, Err(rejection), host);
+        }
+        let (tenure, turn) = &mut leader.act(host).expect("the lease was just checked");
         match request {
-            Request::Restore(ref step) if let Restore::Load(_, layer, items) = &**step => {
-                if *layer != contents || !contents.is_shut() {
-                    let reason = "restore: the range is not taking that layer".into();
-                    host.out.reply(range, caller, Err(Rejection::Invalid(reason)));
-                } else if leader.congested {
-                    host.out.reply(range, caller, Err(Rejection::Overloaded));
-                } else {
-                    leader.act(host).expect("the lease was just checked").0.restore(caller, items);
+            Request::Commit(transaction) => tenure.commit(turn, caller, transaction),
+            Request::Find(id) => tenure.find(turn, caller, &id),
+            Request::Write(op) => tenure.write(turn, caller, &op),
+            Request::Read { key, when } => tenure.read(turn, caller, &key, when, None),
+            Request::History { key, when, limit } => {
+                tenure.read(turn, caller, &key, when, Some(limit))
+            }
+            Request::Scan { span, at, kind } => tenure.scan(turn, caller, *span, at, kind),
+
+            Request::Prepare { id, attempt, op } => tenure.prepare(turn, caller, id, attempt, &op),
+            Request::Probe { key, attempt } => tenure.probe(caller, &key, attempt),
+            Request::Resolve { key, attempt, verdict } => {
+                tenure.resolve(turn, &key, attempt, verdict)
+            }
+            Request::Inquire { id, attempt } => tenure.inquire(turn, caller, &id, attempt),
+
+            Request::Reshape { position, change } => {
+                self.order(caller, position, Goal::Shape(*change), host)
+            }
+            Request::Absorb { position, remains } => {
+                self.order(caller, position, Goal::Absorb(remains), host)
+            }
+            Request::Restore(step) => match &*step {
+                Restore::Load(.., items) => tenure.restore(caller, items),
+                Restore::Advance(position, next) => {
+                    self.order(caller, position.clone(), Goal::Contents(*next), host)
                 }
-            }
-            Request::Reshape { .. } | Request::Absorb { .. } | Request::Restore(_) => {
-                let order = Order { caller, request, since: host.uptime };
-                self.lead(host, |leader, seat| leader.take_order(order, seat));
-            }
-            Request::Commit(_)
-            | Request::Write(_)
-            | Request::Prepare { .. }
-            | Request::Read { .. }
-            | Request::History { .. }
-            | Request::Scan { .. }
-            | Request::Find(_)
-                if leader.congested || contents.is_shut() =>
-            {
-                let why =
-                    if contents.is_shut() { Rejection::Unavailable } else { Rejection::Overloaded };
-                host.out.reply(range, caller, Err(why));
+            },
+
+            Request::Clock(_) => {
+                let clock = turn.clock;
+                self.reply(caller, Ok(Response::Clock(clock)), host)
             }
             Request::Describe(_) => {
-                let status = self.status().into_iter().collect();
-                host.out.reply(range, caller, Ok(Response::Ranges(status)));
+                self.reply(caller, Ok(Response::Ranges(self.status().into_iter().collect())), host)
             }
-            Request::Clock(_) => {
-                let clock = host.clock.map(Response::Clock).ok_or(Rejection::ClockUncertain);
-                host.out.reply(range, caller, clock);
-            }
-            _ => {
-                let (tenure, mut turn) = leader.act(host).expect("the lease was just checked");
-                tenure.serve(&mut turn, caller, request);
-            }
+            Request::Directory(_) | Request::Ping => unreachable!("these are for no range's lease"),
         }
+    }
+
+    fn order(&mut self, caller: Caller, position: Position, goal: Goal, host: &mut Host) {
+        let order = Order { caller, position, goal, since: host.uptime };
+        self.lead(host, |leader, seat| leader.take_order(order, seat));
+    }
+
+    fn reply(&self, caller: Caller, result: Result<Response, Rejection>, host: &mut Host) {
+        host.out.reply(self.state.descriptor.id, caller, result);
     }
 
     /// Takes a call that the replica cannot serve now. A short wait for an election, a split or a
@@ -99,7 +111,7 @@ impl Replica {
         } else {
             return queue.push_back(Queued { caller, request, since: host.uptime });
         };
-        host.out.reply(self.state.descriptor.id, caller, Err(rejection));
+        self.reply(caller, Err(rejection), host);
     }
 
     /// Whether another node leads, and has been heard from within this time.
@@ -167,4 +179,31 @@ impl Replica {
         self.lead(host, Leader::check_lease);
         self.leader.as_mut()?.act(host)
     }
+}
+
+/// Why a leaseholder will not take a request. It refuses only new work, and never what finishes old.
+fn refusal(request: &Request, contents: Contents, congested: bool) -> Option<Rejection> {
+    use Request::{Commit, Find, History, Prepare, Read, Scan, Write};
+    match request {
+        Commit(_)
+        | Find(_)
+        | Write(_)
+        | Read { .. }
+        | History { .. }
+        | Scan { .. }
+        | Prepare { .. } => {
+            if contents.is_shut() {
+                return Some(Rejection::Unavailable);
+            }
+        }
+        Request::Restore(step) if let Restore::Load(_, layer, _) = **step => {
+            if layer != contents || !contents.is_shut() {
+                return Some(Rejection::Invalid(
+                    "restore: the range is not taking that layer".into(),
+                ));
+            }
+        }
+        _ => return None,
+    }
+    congested.then_some(Rejection::Overloaded)
 }
