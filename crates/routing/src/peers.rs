@@ -23,6 +23,9 @@ struct Peer {
     owed: u32,
     /// How many of those are probes.
     probes: u32,
+    /// Calls to it are numbered. These are the last that was sent, and the highest it has answered.
+    sent: u64,
+    answered: u64,
     /// When it was last heard or pinged, or began to owe.
     quiet_since: Uptime,
     /// The oldest ping since it was last heard.
@@ -71,22 +74,30 @@ impl Peers {
         &self.watched
     }
 
-    /// The calls that are owed by nodes that are answering.
+    /// The calls that are queued at nodes that are answering. One that a later call has overtaken
+    /// is waiting for something of its own, such as a row, and says nothing about its node.
     pub fn under_way(&self, now: Uptime) -> usize {
         let peers = self.watched.iter().map(|node| &self.all[usize::from(node.0)]);
         let answering =
             peers.filter(|peer| peer.pinged.is_none() && now - peer.quiet_since < QUIET);
-        answering.map(|peer| peer.owed as usize).sum()
+        answering.map(|peer| u64::from(peer.owed).min(peer.sent - peer.answered) as usize).sum()
     }
 
-    pub fn sent(&mut self, now: Uptime, node: NodeId, is_probe: bool) {
+    /// Returns the call's number.
+    pub fn sent(&mut self, now: Uptime, node: NodeId, is_probe: bool) -> u64 {
         let peer = self.watch(node);
-
         if (peer.owed == 0 || !is_probe && peer.owed == peer.probes) && peer.pinged.is_none() {
             peer.quiet_since = now;
         }
         peer.owed += 1;
         peer.probes += u32::from(is_probe);
+        peer.sent += 1;
+        peer.sent
+    }
+
+    pub fn answered(&mut self, node: NodeId, number: u64) {
+        let peer = self.peer(node);
+        peer.answered = peer.answered.max(number);
     }
 
     /// A call is no longer waiting for this node, whether or not it was answered.
@@ -99,10 +110,8 @@ impl Peers {
     /// Returns whether the node was suspected.
     pub fn heard(&mut self, now: Uptime, node: NodeId) -> bool {
         let peer = self.peer(node);
-        let Peer { owed, probes, shunned_until, is_watched, suspected, .. } = *peer;
-        *peer =
-            Peer { owed, probes, shunned_until, is_watched, quiet_since: now, ..Peer::default() };
-        suspected
+        (peer.quiet_since, peer.pinged, peer.missed) = (now, None, false);
+        std::mem::take(&mut peer.suspected)
     }
 
     /// Returns whether the node owes replies.
@@ -157,5 +166,22 @@ impl Peers {
             peer.is_watched
         });
         findings
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn calls_are_under_way_until_a_later_one_is_answered_or_their_node_falls_silent() {
+        let (mut peers, node, now) = (Peers::default(), NodeId(2), Uptime::ZERO);
+        let numbers = [(); 10].map(|()| peers.sent(now, node, false));
+        assert_eq!(peers.under_way(now), 10);
+
+        peers.settled(node, false);
+        peers.answered(node, numbers[6]);
+        assert_eq!(peers.under_way(now), 3, "the first six are stuck, not queued");
+        assert_eq!(peers.under_way(now + QUIET), 0);
     }
 }

@@ -24,7 +24,7 @@ pub(crate) enum Owner<T> {
 #[derive(Clone, Copy, Debug)]
 pub(crate) enum Place {
     /// With a node, which the route of this edition named.
-    Sent { to: NodeId, at: Uptime, edition: Option<Edition> },
+    Sent { to: NodeId, at: Uptime, number: u64, edition: Option<Edition> },
     /// In a search.
     Waiting(Sought),
     /// In a back-off of its own.

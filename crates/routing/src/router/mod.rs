@@ -164,6 +164,9 @@ impl<T> Router<T> {
             Ok(response) => {
                 self.learn_from(&response);
                 if let Some(pending) = self.withdraw(serial) {
+                    if let Place::Sent { to, number, .. } = pending.place {
+                        self.peers.answered(to, number);
+                    }
                     self.deliver(now, pending, Ok(response));
                 }
             }
@@ -253,8 +256,8 @@ impl<T> Router<T> {
         self.submitted
     }
 
-    /// How many requests are at nodes that are answering. It grows when those are slow, and not
-    /// when they are dead or cut off.
+    /// How many requests are queued at other nodes. It grows when those are slow, and not when they
+    /// are dead or cut off, or when one of their rows or ranges is stuck.
     pub fn under_way(&self, now: Uptime) -> usize {
         self.peers.under_way(now)
     }
@@ -331,12 +334,12 @@ impl<T> Router<T> {
         pending.relayed = onward.is_some();
         let id = call_id(serial, pending.copies);
         self.calls.push((node, Call { id, request: pending.request.clone(), onward }));
-        pending.place = Place::Sent { to: node, at: now, edition };
-        self.peers.sent(now, node, pending.is_probe());
-        self.sweep_at = self.sweep_at.min(now + RESEND_AFTER);
         if matches!(pending.request, Request::Resolve { .. }) {
-            self.finish(now, serial, Ok(Response::Done));
+            return self.finish(now, serial, Ok(Response::Done));
         }
+        let number = self.peers.sent(now, node, pending.is_probe());
+        pending.place = Place::Sent { to: node, at: now, number, edition };
+        self.sweep_at = self.sweep_at.min(now + RESEND_AFTER);
     }
 
     fn sleep(&mut self, now: Uptime, serial: u64) {
