@@ -81,8 +81,7 @@ fn admit_transfer(transaction: &Transaction) -> Result<(), Invalid> {
     require(same, "ops", "are not the legs in the memo")
 }
 
-/// An ending that misquotes its hold's times or debits passes, but finds no such reservation in the
-/// rows. Those do not name the id or the payees, so a client that may write is trusted with these.
+/// Whether it quotes its hold or its account truly is left to its [`Premise`](crate::Premise).
 fn admit_special(transaction: &Transaction) -> Result<(), Invalid> {
     let Transaction { id, memo, .. } = transaction;
     let (account, id, step) =

@@ -53,6 +53,15 @@ impl Amendment {
         Self { account: account.id, currency: account.currency, id, change }.checked()
     }
 
+    pub(crate) fn account(&self) -> AccountId {
+        self.account
+    }
+
+    /// Whether it is what [`Self::new`] makes for `account`.
+    pub(crate) fn suits(&self, account: &Account) -> bool {
+        Self::new(account, self.id.clone(), self.change.clone()).as_ref() == Ok(self)
+    }
+
     fn checked(self) -> Result<Self, Invalid> {
         match &self.change {
             Change::CreditLimit(..0) => Err(Invalid::new("credit_limit", "must not be negative")),

@@ -343,6 +343,10 @@ impl HoldEnding {
         &self.hold
     }
 
+    pub(crate) fn ends(&self, placed: &Placed) -> bool {
+        self.hold == placed.hold && self.since == placed.receipt.timestamp
+    }
+
     pub(crate) fn from_record(id: TransferId, record: &Record) -> Result<(Self, Receipt), Error> {
         let ending = Self::from_memo(id, &record.memo).or(Err(Error::Unintelligible))?;
         let mut receipt = Receipt::from_record(record)?;

@@ -6,7 +6,8 @@
 //! history, and an audit is a sum over all rows. [`keys`] has the layout.
 //!
 //! This crate only translates: it builds requests and reads responses, and sends nothing. Clients
-//! build requests themselves, so a server passes each one through [`admit`] first.
+//! build requests themselves, so a server passes each one through [`admit`] first, and checks its
+//! [`Premise`] if it has one.
 //!
 //! A [`Hold`] is a reservation in each row that it debits, and an [`Amendment`] changes a row's
 //! value or its minimum. Neither adds a check to a transfer: a leg already expects an open account
@@ -22,6 +23,7 @@ mod error;
 mod hold;
 pub mod keys;
 mod memo;
+mod premise;
 mod receipt;
 mod statement;
 mod transfer;
@@ -33,6 +35,7 @@ pub use change::*;
 pub use error::*;
 pub use hold::*;
 pub use memo::END_OF_METADATA;
+pub use premise::*;
 pub use receipt::*;
 pub use statement::*;
 pub use transfer::*;

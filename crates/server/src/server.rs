@@ -147,6 +147,7 @@ impl Server {
             me: NodeId(config.id),
             peers: peers.clone(),
             sessions: sessions.clone(),
+            notary: grpc::Notary::new(gateway),
             stop: stop.clone(),
         };
         let grpc =

@@ -44,6 +44,7 @@ struct Outbox {
 }
 
 /// The way in.
+#[derive(Clone)]
 pub struct Calls {
     id: ClientId,
     inbox: Arc<Inbox>,

@@ -1,6 +1,7 @@
 //! The gRPC port: the gateway's services, the routing service, health and reflection.
 
 mod limits;
+mod notary;
 mod routing;
 
 use std::{sync::Arc, time::Duration};
@@ -10,7 +11,7 @@ use tally_client::grpc::proto::routing_server::RoutingServer;
 use tonic::{Request, Response, Status, service::Routes};
 use tonic_health::{ServingStatus, server::HealthReporter};
 
-pub use self::routing::Routing;
+pub use self::{notary::Notary, routing::Routing};
 use crate::{
     Config, access,
     api::{Api, MAX_MESSAGE_BYTES},

@@ -22,6 +22,7 @@ use tonic::{Request, Response, Status, Streaming};
 
 use tracing::Span;
 
+use super::Notary;
 use crate::{
     access::{Grant, rules},
     peer::Peers,
@@ -35,6 +36,7 @@ pub struct Routing {
     pub me: NodeId,
     pub peers: Arc<Peers>,
     pub sessions: Arc<Sessions>,
+    pub notary: Notary,
     /// Ends every session.
     pub stop: CancellationToken,
 }
@@ -50,7 +52,7 @@ impl routing_server::Routing for Routing {
         check_format(request.metadata())?;
         let (calls, replies) = self.sessions.open();
         // A task of its own, so that a client that stops reading cannot stall it at the inbox.
-        let stop = self.stop.clone();
+        let (stop, notary) = (self.stop.clone(), self.notary.clone());
         let (_, mut extensions, batches) = request.into_parts();
         let (grant, from) =
             (extensions.remove::<Grant>(), extensions.remove::<ConnectInfo<SocketAddr>>());
@@ -63,7 +65,7 @@ impl routing_server::Routing for Routing {
                 tokio::select! {
                     biased;
                     problem = Grant::lapse(grant.as_ref()) => Err(problem.into()),
-                    ending = receive(batches, &calls, &caller) => ending,
+                    ending = receive(batches, &calls, &caller, &notary) => ending,
                 }
             };
             let ending = stop.run_until_cancelled(session).await;
@@ -134,6 +136,7 @@ async fn receive(
     mut batches: Streaming<Batch>,
     calls: &Calls,
     caller: &Caller,
+    notary: &Notary,
 ) -> Result<(), Status> {
     let malformed = |error: wire::Malformed| Status::invalid_argument(error.to_string());
     while let Some(batch) = batches.message().await? {
@@ -142,11 +145,12 @@ async fn receive(
         while left > 0 {
             let count = left.min(CHUNK);
             left -= count;
-            let (admitted, refused) =
+            let (mut admitted, refused) =
                 admit(&mut bytes, count, caller, calls.is_overloaded()).map_err(malformed)?;
             if !refused.is_empty() {
                 calls.refuse(refused);
             }
+            notary.take_over(&mut admitted, calls);
             if !calls.submit(admitted).await {
                 return Err(Status::aborted("too many replies were left unread"));
             }

@@ -1,0 +1,54 @@
+//! Checks that routing clients quote holds and accounts truly, before the node sees their writes.
+
+use std::sync::Arc;
+
+use tally_client::{Client, Cluster, Via};
+use tally_ledger::Premise;
+use tally_types::{Call, Failure, Rejection, Reply};
+use tokio::sync::Semaphore;
+
+use crate::sessions::Calls;
+
+/// Look-ups under way, for all sessions together.
+const MOST_LOOKUPS: usize = 16_384;
+
+#[derive(Clone)]
+pub struct Notary {
+    gateway: Client,
+    room: Arc<Semaphore>,
+}
+
+impl Notary {
+    pub fn new(gateway: Client) -> Self {
+        Self { gateway, room: Arc::new(Semaphore::new(MOST_LOOKUPS)) }
+    }
+
+    /// Takes the calls that have a [`Premise`] out of `admitted`. Each goes on to the node by itself
+    /// once that is found true, so that no other call waits for a look-up.
+    pub fn take_over(&self, admitted: &mut Vec<Call>, calls: &Calls) {
+        admitted.retain(|call| {
+            let Some(premise) = Premise::of(&call.request) else { return true };
+            let (notary, call, calls) = (self.clone(), call.clone(), calls.clone());
+            tokio::spawn(async move {
+                let checked = match notary.room.try_acquire() {
+                    Ok(room) => notary.check(&premise).await.map(|()| room),
+                    Err(_) => Err(Rejection::Overloaded),
+                };
+                match checked {
+                    Ok(_room) => _ = calls.submit(vec![call]).await,
+                    Err(why) => calls.refuse(vec![Reply { id: call.id, result: Err(why) }]),
+                }
+            });
+            false
+        });
+    }
+
+    async fn check(&self, premise: &Premise) -> Result<(), Rejection> {
+        match self.gateway.cluster().call(premise.request(), Via::Route).await {
+            Ok(found) => premise.check(found).map_err(|why| Rejection::Invalid(why.to_string())),
+            Err(Failure::Overloaded) => Err(Rejection::Overloaded),
+            Err(Failure::ClockUncertain) => Err(Rejection::ClockUncertain),
+            Err(_) => Err(Rejection::Unavailable),
+        }
+    }
+}
