@@ -11,7 +11,8 @@
 //!
 //! A [`World`] is a cluster that can be tampered with, and a [`Scene`] scripts one. A [`Plan`]
 //! draws a [`Layout`], a [`Workload`] and some kinds of [`Fault`] from a seed, and lets them loose.
-//! [`Scale`] counts what a cluster of hundreds of nodes sends.
+//! [`Scale`] counts what a cluster of hundreds of nodes sends, and [`Traffic`] times the protocol under
+//! loads that fight over scarce money.
 //!
 //! # What is checked
 //!
@@ -47,6 +48,7 @@ mod scans;
 mod scene;
 mod teller;
 mod terminal;
+mod traffic;
 mod watch;
 mod workload;
 mod world;
@@ -65,6 +67,7 @@ pub use scale::{Scale, Second};
 pub use scene::{Paid, Scene};
 pub use teller::Teller;
 pub use terminal::Terminal;
+pub use traffic::{Latencies, Shape, Traffic};
 pub use workload::{BANK, Workload};
 pub use world::{Trace, World};
 

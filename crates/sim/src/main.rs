@@ -14,7 +14,7 @@ use std::{
 };
 
 use clap::Parser;
-use tally_sim::{Fault, Outcome, Plan, Scale, Trace};
+use tally_sim::{Fault, Outcome, Plan, Scale, Trace, Traffic};
 use tally_types::probe::Bug;
 
 #[global_allocator]
@@ -48,6 +48,7 @@ struct Args {
 #[derive(clap::Subcommand)]
 enum Command {
     Scale(Scale),
+    Traffic(Traffic),
 }
 
 fn parse_seeds(text: &str) -> Result<Range<u64>, &'static str> {
@@ -82,13 +83,18 @@ impl Args {
 
 fn main() -> ExitCode {
     let args = Args::parse();
-    if let Some(Command::Scale(scale)) = &args.command {
-        scale.run();
-        return ExitCode::SUCCESS;
+    match &args.command {
+        Some(Command::Scale(scale)) => _ = scale.run(),
+        Some(Command::Traffic(traffic)) => println!("{}", traffic.run()),
+        None => return run_seeds(&args),
     }
+    ExitCode::SUCCESS
+}
+
+fn run_seeds(args: &Args) -> ExitCode {
     let passed = match args.seed {
-        Some(seed) => replay(seed, &args),
-        None => sweep(&args),
+        Some(seed) => replay(seed, args),
+        None => sweep(args),
     };
     if passed { ExitCode::SUCCESS } else { ExitCode::FAILURE }
 }
