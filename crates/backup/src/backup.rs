@@ -3,14 +3,14 @@
 use std::{cell::Cell, mem};
 
 use futures::{StreamExt, TryStreamExt, stream};
-use tally_client::Client;
+use tally_client::{Client, patiently};
 use tally_types::{
     COLLECTED_PREFIX, Contents, Item, Key, ScanKind, Scanned, Span, Timestamp, Version,
 };
 
 use crate::{
     Archive, Error, Progress, Result, Summary,
-    cluster::{self, PARALLEL, patiently},
+    cluster::{self, PARALLEL},
     manifest::{Manifest, Part},
 };
 
@@ -26,13 +26,13 @@ pub async fn backup(
     incremental: bool,
     progress: &dyn Progress,
 ) -> Result<Summary> {
-    for contents in patiently(async || client.contents().await).await? {
+    for contents in patiently(|| client.contents()).await? {
         if let Contents::Loading { backup, .. } = contents {
             return Err(Error::Restoring(backup));
         }
     }
     let base = if incremental { Some(newest(archive).await?) } else { None };
-    let at = patiently(async || client.clock().await).await?.latest;
+    let at = patiently(|| client.clock()).await?.latest;
     if let Some(base) = base.as_ref().filter(|base| base.timestamp >= at) {
         return Err(Error::FromTheFuture(base.timestamp));
     }

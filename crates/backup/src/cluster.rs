@@ -3,34 +3,16 @@
 use std::time::Duration;
 
 use futures::{StreamExt, TryStreamExt, stream};
-use tally_client::{Client, Error, Via};
+use tally_client::{Client, Error, Via, patiently};
 use tally_storage::summary::Checksum;
 use tally_types::{COLLECTED_PREFIX, Item, Position, ScanKind, Scanned, Span, Timestamp};
-use tokio::time::{Instant, sleep};
+use tokio::time::sleep;
 
 use crate::Progress;
 
 /// How many ranges or parts are worked on at once.
 pub const PARALLEL: usize = 8;
-/// How long one step is tried for. Hours of work should outlast an election or a restart.
-const PATIENCE: Duration = Duration::from_secs(120);
 const PAUSE: Duration = Duration::from_millis(100);
-
-/// Repeats a step, which must be safe to repeat, while its failures may pass.
-pub async fn patiently<T>(step: impl AsyncFn() -> Result<T, Error>) -> Result<T, Error> {
-    let deadline = Instant::now() + PATIENCE;
-    loop {
-        match step().await {
-            Err(
-                Error::Unavailable
-                | Error::Overloaded
-                | Error::ClockUncertain
-                | Error::OutcomeUnknown,
-            ) if Instant::now() < deadline => sleep(PAUSE).await,
-            result => return result,
-        }
-    }
-}
 
 /// The next page of what is left of a scan.
 pub async fn page(
@@ -40,7 +22,7 @@ pub async fn page(
     kind: ScanKind,
 ) -> Result<Option<Scanned>, Error> {
     let Some(span) = rest.take() else { return Ok(None) };
-    let scan = async || client.scan(span.clone(), at, kind, Via::RoutePatiently).await;
+    let scan = || client.scan(span.clone(), at, kind, Via::RoutePatiently);
     let (page, more) = patiently(scan).await?;
     *rest = more;
     Ok(Some(page))
@@ -90,7 +72,7 @@ pub fn checksum_of(items: &[Item]) -> u64 {
 
 /// Waits until `moment` has certainly passed.
 pub async fn outlast(client: &Client, moment: Timestamp) -> Result<(), Error> {
-    while patiently(async || client.clock().await).await?.earliest <= moment {
+    while patiently(|| client.clock()).await?.earliest <= moment {
         sleep(PAUSE).await;
     }
     Ok(())

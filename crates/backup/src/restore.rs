@@ -3,12 +3,12 @@
 use std::time::Duration;
 
 use futures::{StreamExt, TryStreamExt, stream};
-use tally_client::Client;
+use tally_client::{Client, patiently};
 use tally_types::{BLANK_FOR, Contents, Item, Timestamp};
 
 use crate::{
     Archive, Error, Progress, Result, Summary,
-    cluster::{self, PARALLEL, patiently},
+    cluster::{self, PARALLEL},
     manifest::{Manifest, Part, damaged},
 };
 
@@ -36,7 +36,7 @@ pub async fn restore(
     let job = Job { client, archive, progress, backup };
 
     let reached = job.reached().await?;
-    if backup > patiently(async || client.clock().await).await?.latest + FURTHEST_AHEAD {
+    if backup > patiently(|| client.clock()).await?.latest + FURTHEST_AHEAD {
         return Err(Error::FromTheFuture(backup));
     }
     job.verify(&layers, top).await?;
@@ -45,7 +45,7 @@ pub async fn restore(
     if reached <= job.loading(0) {
         job.advance(job.loading(0)).await?;
     }
-    let shut = patiently(async || client.clock().await).await?.latest;
+    let shut = patiently(|| client.clock()).await?.latest;
     for (parts, number) in layers.iter().zip(1..) {
         if reached <= job.loading(number) {
             job.load(job.loading(number), parts).await?;
@@ -77,7 +77,7 @@ impl Job<'_> {
 
     /// How far an earlier try at this restore got. Fails if the cluster holds anything else.
     async fn reached(&self) -> Result<Contents> {
-        let ranges = patiently(async || self.client.contents().await).await?;
+        let ranges = patiently(|| self.client.contents()).await?;
         let unfinished = ranges.iter().any(|range| range.is_shut());
         match ranges.into_iter().max().unwrap_or(Contents::Blank) {
             Contents::Blank => Ok(Contents::Blank),
@@ -91,7 +91,7 @@ impl Job<'_> {
     }
 
     async fn advance(&self, next: Contents) -> Result<()> {
-        match patiently(async || self.client.advance(next).await).await? {
+        match patiently(|| self.client.advance(next)).await? {
             None => Ok(()),
             Some(other) => Err(self.refuse(other, true).await),
         }
@@ -102,7 +102,7 @@ impl Job<'_> {
         match found {
             // Somebody wrote to one range while a restore was shutting the others.
             Contents::Written if shut => {
-                let opened = patiently(async || self.client.call_off_restore().await).await;
+                let opened = patiently(|| self.client.call_off_restore()).await;
                 opened.map_or_else(Error::from, |()| Error::NotEmpty)
             }
             Contents::Loading { backup, .. } => Error::Restoring(backup),
@@ -138,7 +138,7 @@ impl Job<'_> {
         }
         let load = async |part| {
             for items in batches(&self.archive.read(part).await?) {
-                patiently(async || self.client.load(layer, items).await).await?;
+                patiently(|| self.client.load(layer, items)).await?;
             }
             self.progress.advance(1, part.bytes);
             Ok(())

@@ -5,8 +5,7 @@ use std::{fs::File, io::BufReader, path::PathBuf, thread, time::Duration};
 use anyhow::{Context, ensure};
 use humantime::parse_duration;
 use serde::{Deserialize, Serialize};
-use tally_lab::Manifest;
-use tally_security::{CredentialArgs, Credentials};
+use tally_lab::ClusterArgs;
 
 use crate::workload::{Mix, Plan, Trace, Workload};
 
@@ -17,15 +16,9 @@ const REQUESTS_PER_THREAD: f64 = 150_000.0;
 /// Offers load to a cluster, measures it, and checks every answer
 #[derive(Clone, Debug, clap::Parser)]
 pub struct Args {
-    /// The directory of the lab to load
-    #[arg(long, env = "TALLYDB_DIR", required_unless_present = "address")]
-    pub dir: Option<PathBuf>,
-    /// gRPC addresses of any cluster, in place of a lab
-    #[arg(long, env = "TALLYDB_ADDRESS", value_delimiter = ',', value_name = "HOST:PORT")]
-    pub address: Vec<String>,
     #[command(flatten)]
     #[allow(missing_docs, reason = "its fields are the flags")]
-    pub credentials: CredentialArgs,
+    pub cluster: ClusterArgs,
     /// The traffic
     #[arg(long, value_enum, default_value = "standard")]
     pub workload: Workload,
@@ -109,7 +102,7 @@ pub struct Args {
 
 /// The choices that the flags leave open, and that every machine must make alike.
 #[derive(Clone, Copy, Serialize, Deserialize)]
-pub struct Draw {
+pub struct Choices {
     pub seed: u64,
     salt: u64,
     /// On each machine.
@@ -117,33 +110,16 @@ pub struct Draw {
 }
 
 impl Args {
-    pub(crate) fn draw(&self) -> Draw {
+    pub(crate) fn choose(&self) -> Choices {
         let cores = thread::available_parallelism().map_or(1, usize::from);
         let seed = self.seed.unwrap_or_else(|| rand::random::<u32>().into());
-        Draw { seed, salt: rand::random(), most_threads: cores.div_ceil(3) }
+        Choices { seed, salt: rand::random(), most_threads: cores.div_ceil(3) }
     }
 
     /// The flags that must be the same on every machine.
     pub(crate) fn common_flags(&self) -> String {
-        let (dir, address, zone, history, listen, join, quiet, json) = Default::default();
-        format!(
-            "{:?}",
-            Self { dir, address, zone, history, listen, join, quiet, json, ..self.clone() }
-        )
-    }
-
-    /// The lab as it is now, unless the cluster was given by address.
-    pub(crate) fn lab(&self) -> anyhow::Result<Option<Manifest>> {
-        self.dir.as_deref().filter(|_| self.address.is_empty()).map(Manifest::read).transpose()
-    }
-
-    pub(crate) fn addresses(&self) -> anyhow::Result<Vec<String>> {
-        let of_lab = |lab: Manifest| lab.nodes.iter().map(|node| node.grpc.to_string()).collect();
-        Ok(self.lab()?.map_or_else(|| self.address.clone(), of_lab))
-    }
-
-    pub(crate) fn credentials(&self) -> anyhow::Result<Option<Credentials>> {
-        self.credentials.or(self.lab()?.map_or(Ok(None), |lab| lab.credentials())?)
+        let (cluster, zone, history, listen, join, quiet, json) = Default::default();
+        format!("{:?}", Self { cluster, zone, history, listen, join, quiet, json, ..self.clone() })
     }
 
     pub(crate) fn warmup(&self) -> Duration {
@@ -151,7 +127,7 @@ impl Args {
     }
 
     /// The requests of all machines, each of which has as many of the schedules.
-    pub(crate) fn plan(&self, draw: Draw) -> anyhow::Result<Plan> {
+    pub(crate) fn plan(&self, choices: Choices) -> anyhow::Result<Plan> {
         let enough = self.clients.is_none_or(|clients| clients >= self.machines);
         ensure!(enough, "every machine needs a client");
         if let Some(path) = &self.trace {
@@ -160,7 +136,7 @@ impl Args {
             for (why, lines) in &trace.skipped {
                 eprintln!("warning: skipping {lines} lines of the trace ({why})");
             }
-            let threads = self.threads(trace.rate(), draw);
+            let threads = self.threads(trace.rate(), choices);
             return Ok(trace.plan(threads));
         }
         let usual = if self.no_reads { 0.0 } else { self.rate * READS_PER_TRANSFER };
@@ -177,17 +153,17 @@ impl Args {
             length: self.warmup() + Duration::from_secs_f64(self.seconds),
             calm: Duration::from_secs(self.calm.into()),
             surge: (self.warmup(), self.surge.into()),
-            seed: draw.seed,
-            salt: draw.salt,
+            seed: choices.seed,
+            salt: choices.salt,
         };
-        mix.plan(self.threads((self.rate + reads) * f64::from(self.surge), draw))
+        mix.plan(self.threads((self.rate + reads) * f64::from(self.surge), choices))
     }
 
     /// On all machines together.
-    fn threads(&self, requests_per_second: f64, draw: Draw) -> usize {
+    fn threads(&self, requests_per_second: f64, choices: Choices) -> usize {
         let machines = usize::from(self.machines);
         let enough = (requests_per_second / machines as f64 / REQUESTS_PER_THREAD).ceil() as usize;
-        let each = self.threads.map_or(enough.clamp(1, draw.most_threads), usize::from);
+        let each = self.threads.map_or(enough.clamp(1, choices.most_threads), usize::from);
         each.min(self.clients.map_or(usize::MAX, usize::from) / machines) * machines
     }
 }

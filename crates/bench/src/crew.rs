@@ -21,7 +21,7 @@ use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use tally_clock::{Clock, Config, Drift, Reference, Source, TimeServer};
 use tally_types::{Interval, NodeId, Timestamp, wire};
 
-use crate::{Args, PATIENCE, args::Draw, run::Share, worker::Origin};
+use crate::{Args, PATIENCE, args::Choices, run::Share, worker::Origin};
 
 /// Time for the threads to start, before the first request is due.
 const HEAD_START: Duration = Duration::from_millis(50);
@@ -53,10 +53,10 @@ fn widen(now: Interval, length: Duration, zero: Timestamp) -> [u64; 2] {
 
 /// What a guest is told when it arrives.
 #[derive(Serialize, Deserialize)]
-pub struct Seat {
+pub struct Assignment {
     /// The host is machine 0.
     pub machine: usize,
-    pub draw: Draw,
+    pub choices: Choices,
     flags: String,
 }
 
@@ -76,7 +76,7 @@ pub struct Host {
 
 impl Host {
     /// Waits until every guest has come.
-    pub fn gather(args: &Args, draw: Draw) -> anyhow::Result<Self> {
+    pub fn gather(args: &Args, choices: Choices) -> anyhow::Result<Self> {
         let mut host = Self { guests: Vec::new(), reference: Reference::from_wall_clock() };
         let Some(address) = &args.listen else { return Ok(host) };
         let listener =
@@ -86,7 +86,7 @@ impl Host {
         thread::Builder::new().name("time".into()).spawn(move || server.serve())?;
         for machine in 1..args.machines.into() {
             let (mut guest, _) = listener.accept()?;
-            send(&mut guest, &Seat { machine, draw, flags: args.common_flags() })?;
+            send(&mut guest, &Assignment { machine, choices, flags: args.common_flags() })?;
             host.guests.push(guest);
         }
         Ok(host)
@@ -136,7 +136,7 @@ pub struct Guest {
 }
 
 impl Guest {
-    pub fn join(args: &Args, address: &str) -> anyhow::Result<(Self, Seat)> {
+    pub fn join(args: &Args, address: &str) -> anyhow::Result<(Self, Assignment)> {
         let deadline = Instant::now() + PATIENCE;
         let mut host = loop {
             match TcpStream::connect(address) {
@@ -144,12 +144,16 @@ impl Guest {
                 result => break result.with_context(|| format!("cannot reach {address}"))?,
             }
         };
-        let seat: Seat = receive(&mut host)?;
-        ensure!(seat.flags == args.common_flags(), "the host has other flags: {}", seat.flags);
+        let assignment: Assignment = receive(&mut host)?;
+        ensure!(
+            assignment.flags == args.common_flags(),
+            "the host has other flags: {}",
+            assignment.flags
+        );
         let config = Config { servers: vec![address.into()], ..Config::default() };
         let clock = Clock::start(NodeId(0), &config)?;
         clock.wait(PATIENCE).interval.context("the host's clock does not answer over UDP")?;
-        Ok((Self { host, clock }, seat))
+        Ok((Self { host, clock }, assignment))
     }
 
     /// Says that this machine is ready, and waits for the host to be.

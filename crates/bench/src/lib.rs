@@ -12,13 +12,15 @@
 //! 5. [`tally_check`] replays the history. Only then is the run `verified`.
 //!
 //! Several machines can share stage 3, as `crew` explains. Nothing else may use a run's accounts
-//! while it lasts.
+//! while it lasts, except through [`alongside`].
+//!
+//! Left out: HTTP and the gateways, since it routes for itself, and general transactions.
 
 mod args;
 mod census;
 mod crew;
+mod machine;
 mod meter;
-
 mod run;
 mod setup;
 mod summary;
@@ -28,12 +30,13 @@ mod watch;
 mod worker;
 mod workload;
 
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 pub use args::Args;
 pub use meter::Second;
-pub use run::{Load, measure};
+pub use run::{Load, alongside};
 pub use summary::Summary;
+use tally_client::Invalid;
 pub use usage::Usage;
 pub use workload::Workload;
 
@@ -42,10 +45,13 @@ const PATIENCE: Duration = Duration::from_secs(120);
 
 /// Runs the benchmark and prints its summary. Fails unless every answer was right.
 pub fn run(args: Args) -> anyhow::Result<()> {
+    // Unlike other commands it makes money up, so it never falls back on the usual address.
+    let is_named = args.cluster.lab()?.is_some() || !args.cluster.address.is_empty();
+    anyhow::ensure!(is_named, Invalid::new("cluster", "give --dir or --address"));
     if let Some(host) = &args.join {
         return run::assist(&args, host);
     }
-    let summary = measure(&args, |_| {})?;
+    let summary = run::measure(&args, |_| {})?;
     if args.json {
         eprintln!("{summary}");
         println!("{}", serde_json::to_string(&summary)?);
@@ -54,27 +60,6 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     }
     anyhow::ensure!(summary.verified, "the run could not be verified");
     Ok(())
-}
-
-/// Repeats an operation until it succeeds, can never succeed, or [`PATIENCE`] runs out.
-async fn persist<T, F>(mut attempt: impl FnMut() -> F) -> Result<T, tally_client::Error>
-where
-    F: Future<Output = Result<T, tally_client::Error>>,
-{
-    let deadline = Instant::now() + PATIENCE;
-    loop {
-        match attempt().await {
-            Err(error) if is_passing(&error) && Instant::now() < deadline => {
-                tokio::time::sleep(Duration::from_millis(100)).await;
-            }
-            result => return result,
-        }
-    }
-}
-
-fn is_passing(error: &tally_client::Error) -> bool {
-    use tally_client::Error::*;
-    matches!(error, Overloaded | Unavailable | ClockUncertain | OutcomeUnknown)
 }
 
 /// A bar on standard error, which stays hidden unless that is a terminal.

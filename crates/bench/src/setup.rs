@@ -10,9 +10,11 @@ use anyhow::{Context, ensure};
 use foldhash::quality::FixedState;
 use futures::{StreamExt, TryStreamExt, stream};
 use rand::seq::SliceRandom;
-use tally_client::{AccountId, Client, Error, Leg, NewAccount, Status, Transfer, TransferId};
+use tally_client::{
+    AccountId, Client, Error, Leg, NewAccount, Status, Transfer, TransferId, patiently,
+};
 
-use crate::{census, is_passing, persist, progress, workload::Scope};
+use crate::{census, progress, workload::Scope};
 
 /// Money comes from accounts that start here, far from any that a person would pick.
 const FIRST_MINT: u64 = 7_700_000_000_000_000_000;
@@ -28,11 +30,11 @@ pub async fn split(client: &Client, accounts: u64, wanted: Option<u64>) -> anyho
     if wanted == Some(0) {
         return Ok(());
     }
-    let nodes = persist(|| client.nodes()).await?;
+    let nodes = patiently(|| client.nodes()).await?;
     let live = nodes.iter().filter(|node| node.health.is_some()).count().max(1);
     let usual = (accounts / 16_384).min(64).max(3 * live as u64);
     let wanted = wanted.unwrap_or(usual).min(accounts);
-    let ranges = persist(|| client.ranges()).await?;
+    let ranges = patiently(|| client.ranges()).await?;
     let starts: BTreeSet<u64> = ranges.iter().filter_map(|range| Some(range.start?.0)).collect();
     let start = |cut| (u128::from(accounts) * u128::from(cut) / u128::from(wanted)) as u64 + 1;
     let is_missing = |cut: &u64| {
@@ -48,7 +50,7 @@ pub async fn split(client: &Client, accounts: u64, wanted: Option<u64>) -> anyho
     for level in (0..u64::BITS).rev() {
         let cuts = cuts.iter().filter(|cut| cut.trailing_zeros() == level);
         let splits = stream::iter(cuts).map(async |cut| {
-            persist(|| client.split(AccountId(start(*cut)))).await.inspect(|()| bar.inc(1))
+            patiently(|| client.split(AccountId(start(*cut)))).await.inspect(|()| bar.inc(1))
         });
         let splits = splits.buffer_unordered(PARALLEL_SPLITS).try_collect::<()>();
         splits.await.context("cannot split the accounts into ranges")?;
@@ -115,7 +117,7 @@ async fn fund_batch(client: Client, ids: Vec<u64>, amount: i64) -> anyhow::Resul
     let legs = [Leg::new(mint, debit)].into_iter().chain(credits);
     let transfer = Transfer::new(TransferId::new(&id)?, legs)?;
     let receipt =
-        persist(|| client.transfer(&transfer)).await.context("cannot fund the accounts")?;
+        patiently(|| client.transfer(&transfer)).await.context("cannot fund the accounts")?;
     ensure!(receipt.status == Status::Committed, "funding {id} ended as {:?}", receipt.status);
     Ok(())
 }
@@ -123,13 +125,13 @@ async fn fund_batch(client: Client, ids: Vec<u64>, amount: i64) -> anyhow::Resul
 /// An account that exists on other terms is left as it is.
 async fn open(client: &Client, accounts: Vec<NewAccount>) -> Result<(), Error> {
     let unopened = parking_lot::Mutex::new(accounts);
-    persist(|| async {
+    patiently(|| async {
         let accounts = std::mem::take(&mut *unopened.lock());
         let mut result = Ok(());
         for (answer, account) in client.open_accounts(&accounts).await.into_iter().zip(accounts) {
             match answer {
                 Ok(_) | Err(Error::IdConflict) => {}
-                Err(error) if is_passing(&error) => {
+                Err(error) if error.is_passing() => {
                     unopened.lock().push(account);
                     result = Err(error);
                 }

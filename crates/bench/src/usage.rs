@@ -2,6 +2,7 @@
 
 use std::{collections::BTreeMap, fs};
 
+use procfs::{FromRead, process::Stat};
 use serde::{Deserialize, Serialize};
 
 /// The kernel reports processor time to programs in hundredths of a second, on every platform.
@@ -42,11 +43,8 @@ impl Gauge {
 }
 
 fn read(pid: u32) -> Option<(u64, u64)> {
-    let stat = fs::read_to_string(format!("/proc/{pid}/stat")).ok()?;
-    // The program's name comes first, in brackets, and may hold anything.
-    let times = stat.rsplit_once(')')?.1.split_whitespace().skip(11).take(2);
-    let ticks = times.map(|field| field.parse::<u64>().ok()).sum::<Option<_>>()?;
+    let Stat { utime, stime, .. } = Stat::from_file(format!("/proc/{pid}/stat")).ok()?;
     let status = fs::read_to_string(format!("/proc/{pid}/status")).ok()?;
     let resident = status.lines().find_map(|line| line.strip_prefix("VmRSS:"))?;
-    Some((ticks, resident.split_whitespace().next()?.parse().ok()?))
+    Some((utime + stime, resident.split_whitespace().next()?.parse().ok()?))
 }

@@ -59,7 +59,7 @@ impl Watch<'_> {
                 _ = ticks.tick() => false,
                 _ = offering.recv() => true,
             };
-            let (lab, now) = (self.args.lab().ok().flatten(), self.origin.elapsed());
+            let (lab, now) = (self.args.cluster.lab().ok().flatten(), self.origin.elapsed());
             if now >= self.args.warmup() {
                 costs.sample(lab.as_ref());
             }

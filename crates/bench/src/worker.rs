@@ -20,7 +20,6 @@ use tally_types::Request;
 use crate::{
     PATIENCE,
     crew::HostClock,
-    is_passing,
     meter::{Ending, Meter},
     timer::Timer,
     workload::{Action, Moment, Schedule},
@@ -42,7 +41,7 @@ pub struct Origin {
 }
 
 /// Where answers are written down. Only its own thread takes the lock.
-pub struct Desk {
+pub struct Notebook {
     origin: Instant,
     host: Option<HostClock>,
     meter: Meter,
@@ -55,7 +54,7 @@ pub struct Desk {
     findings: Findings,
 }
 
-impl Desk {
+impl Notebook {
     pub fn new(origin: &Origin, meter: Meter, recorder: Recorder) -> Self {
         let (in_flight, unknown, refused, chores, findings) = Default::default();
         let (origin, host) = (origin.instant, origin.host.clone());
@@ -77,21 +76,21 @@ impl Desk {
 
 /// A request under way.
 struct Ticket {
-    desk: Arc<Mutex<Desk>>,
+    notebook: Arc<Mutex<Notebook>>,
     due: Duration,
     start: Duration,
 }
 
 impl Ticket {
     fn close(self, op: Result<Op, Error>, done: Ending, failed: Ending) {
-        let mut desk = self.desk.lock();
-        desk.in_flight -= 1;
-        desk.findings.unintelligible += u64::from(matches!(op, Err(Error::Unintelligible)));
+        let mut notebook = self.notebook.lock();
+        notebook.in_flight -= 1;
+        notebook.findings.unintelligible += u64::from(matches!(op, Err(Error::Unintelligible)));
         let (ending, now) = match op {
-            Ok(op) => (done, desk.record(self.start, op)),
-            Err(_) => (failed, desk.origin.elapsed()),
+            Ok(op) => (done, notebook.record(self.start, op)),
+            Err(_) => (failed, notebook.origin.elapsed()),
         };
-        desk.meter.count(ending, self.due, now);
+        notebook.meter.count(ending, self.due, now);
     }
 
     fn read(self, op: Result<Op, Error>) {
@@ -108,12 +107,12 @@ impl Ticket {
             Err(error) => Ending::Failed(error.code()),
         };
         if let Err(error) = answer {
-            let mut desk = self.desk.lock();
-            desk.findings.unintelligible += u64::from(error == Error::Unintelligible);
+            let mut notebook = self.notebook.lock();
+            notebook.findings.unintelligible += u64::from(error == Error::Unintelligible);
             match record::failure(&error) {
-                Failure::Unknown => desk.unknown.push(transfer),
-                Failure::Refused if desk.refused.len() < REFUSALS_KEPT => {
-                    desk.refused.push(transfer)
+                Failure::Unknown => notebook.unknown.push(transfer),
+                Failure::Refused if notebook.refused.len() < REFUSALS_KEPT => {
+                    notebook.refused.push(transfer)
                 }
                 Failure::Refused | Failure::Conflict => {}
             }
@@ -123,13 +122,13 @@ impl Ticket {
 }
 
 /// Does a chore and records it. Returns whether it has an answer, or else why not.
-async fn attend(desk: &Mutex<Desk>, client: &Client, chore: &Chore) -> Result<(), Error> {
-    let start = desk.lock().origin.elapsed();
+async fn attend(notebook: &Mutex<Notebook>, client: &Client, chore: &Chore) -> Result<(), Error> {
+    let start = notebook.lock().origin.elapsed();
     let Done { op, result } = chore.run(client).await;
-    let mut desk = desk.lock();
-    desk.findings.unintelligible += u64::from(result == Err(Error::Unintelligible));
+    let mut notebook = notebook.lock();
+    notebook.findings.unintelligible += u64::from(result == Err(Error::Unintelligible));
     if let Some(op) = op {
-        desk.record(start, op);
+        notebook.record(start, op);
     }
     result.map(drop)
 }
@@ -155,7 +154,7 @@ impl Findings {
 
 pub struct Worker {
     pub clients: Vec<Client>,
-    pub desk: Arc<Mutex<Desk>>,
+    pub notebook: Arc<Mutex<Notebook>>,
     pub origin: Origin,
     pub tick: Duration,
     pub timeout: Duration,
@@ -179,7 +178,7 @@ impl Worker {
             let wake = if *due <= now { now } else { (now + self.tick).max(*due) };
             timer.sleep(wake.saturating_sub(self.origin.instant.elapsed())).await?;
         }
-        while self.desk.lock().in_flight > 0 {
+        while self.notebook.lock().in_flight > 0 {
             tokio::time::sleep(Duration::from_millis(5)).await;
         }
         Ok(())
@@ -187,10 +186,10 @@ impl Worker {
 
     fn send(&self, client: &Client, action: Action, due: Duration, now: Duration) {
         if now - due > self.timeout {
-            return self.desk.lock().meter.count(unsent(&action), due, now);
+            return self.notebook.lock().meter.count(unsent(&action), due, now);
         }
-        self.desk.lock().in_flight += 1;
-        let ticket = Ticket { desk: self.desk.clone(), due, start: now };
+        self.notebook.lock().in_flight += 1;
+        let ticket = Ticket { notebook: self.notebook.clone(), due, start: now };
         let when = |moment| match moment {
             Moment::Now => When::Now,
             Moment::Ago(age) => When::At(self.origin.timestamp + now - age),
@@ -225,10 +224,12 @@ impl Worker {
                 chore.read_at(when(moment));
                 let client = client.clone();
                 tokio::spawn(async move {
-                    let result = attend(&ticket.desk, &client, &chore).await;
-                    let mut desk = ticket.desk.lock();
-                    desk.in_flight -= 1;
-                    desk.chores.extend((result == Err(Error::OutcomeUnknown)).then_some(*chore));
+                    let result = attend(&ticket.notebook, &client, &chore).await;
+                    let mut notebook = ticket.notebook.lock();
+                    notebook.in_flight -= 1;
+                    notebook
+                        .chores
+                        .extend((result == Err(Error::OutcomeUnknown)).then_some(*chore));
                 });
             }
             Action::Audit(moment) => {
@@ -249,40 +250,42 @@ impl Worker {
             counters.push(client.counters().await);
         }
         let (client, deadline) = (&self.clients[0], Instant::now() + PATIENCE);
-        let unknown = std::mem::take(&mut self.desk.lock().unknown);
+        let unknown = std::mem::take(&mut self.notebook.lock().unknown);
         let resends =
             stream::iter(unknown).for_each_concurrent(PARALLEL_SETTLING, async |transfer| {
                 while Instant::now() < deadline {
                     let start = self.origin.instant.elapsed();
                     let answer = client.transfer(&transfer).await;
-                    self.desk.lock().record(start, record::transfer(&transfer, &answer));
-                    if !answer.is_err_and(|error| is_passing(&error)) {
+                    self.notebook.lock().record(start, record::transfer(&transfer, &answer));
+                    if !answer.is_err_and(|error| error.is_passing()) {
                         break;
                     }
                     tokio::time::sleep(Duration::from_millis(100)).await;
                 }
             });
         resends.await;
-        let chores = std::mem::take(&mut self.desk.lock().chores);
+        let chores = std::mem::take(&mut self.notebook.lock().chores);
         let resends = stream::iter(chores).for_each_concurrent(PARALLEL_SETTLING, async |chore| {
             while Instant::now() < deadline
-                && attend(&self.desk, client, &chore).await.is_err_and(|error| is_passing(&error))
+                && attend(&self.notebook, client, &chore)
+                    .await
+                    .is_err_and(|error| error.is_passing())
             {
                 tokio::time::sleep(Duration::from_millis(100)).await;
             }
         });
         resends.await;
-        let refused = std::mem::take(&mut self.desk.lock().refused);
+        let refused = std::mem::take(&mut self.notebook.lock().refused);
         let lookups =
             stream::iter(refused).for_each_concurrent(PARALLEL_SETTLING, async |transfer| {
                 let (start, payer, id) =
                     (self.origin.instant.elapsed(), transfer.payer(), transfer.id());
                 if let Ok(found) = client.find_transfer(payer, id).await {
-                    self.desk.lock().record(start, record::lookup(payer, id, found));
+                    self.notebook.lock().record(start, record::lookup(payer, id, found));
                 }
             });
         lookups.await;
-        Findings { counters, ..self.desk.lock().findings }
+        Findings { counters, ..self.notebook.lock().findings }
     }
 }
 

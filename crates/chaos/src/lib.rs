@@ -19,24 +19,23 @@ mod damage;
 mod fault;
 mod general;
 mod nemesis;
-mod postgres;
+
 mod report;
 mod sql;
 
 use std::{
     fs,
     path::{Path, PathBuf},
-    sync::mpsc,
     thread,
-    time::{Duration, Instant},
+    time::Duration,
 };
 
 use anyhow::{Context, ensure};
-use clap::Parser;
+
 use serde::Serialize;
-use tally_bench::Summary;
-use tally_client::Client;
-use tally_lab::{Lab, Manifest, Options};
+use tally_bench::{Load, Summary};
+use tally_lab::{Lab, Manifest, Options, disagreements};
+use tokio::runtime::Builder;
 
 use crate::{
     fault::Kind,
@@ -132,53 +131,33 @@ fn afflict(
     ensure!(manifest.zones >= 5, "these faults are chosen for five replicas, so five zones");
     let seed = args.seed.unwrap_or_else(|| rand::random::<u32>().into());
     eprintln!("seed {seed}");
+    let Args { ref workload, accounts, rate, seconds, ref faults, .. } = *args;
     let flags = format!(
-        "bench --workload {} --accounts {} --rate {} --seconds {} --seed {seed} --clients 16",
-        args.workload, args.accounts, args.rate, args.seconds
+        "--workload {workload} --accounts {accounts} --rate {rate} --seconds {seconds} \
+         --seed {seed} --clients 16"
     );
-    let load = tally_bench::Args {
-        dir: Some(dir.to_owned()),
-        history: Some(dir.join("chaos.history")),
-        address: Vec::new(),
-        quiet: true,
-        ..tally_bench::Args::try_parse_from(flags.split(' ').chain(["--dir", "."]))?
-    };
-    let runtime =
-        tokio::runtime::Builder::new_multi_thread().worker_threads(1).enable_all().build()?;
-    let addresses = manifest.nodes.iter().map(|it| it.grpc.to_string());
-    let client = runtime.block_on(Client::connect_as(addresses, manifest.credentials()?))?;
+    let runtime = &Builder::new_multi_thread().worker_threads(1).enable_all().build()?;
+    let client = runtime.block_on(manifest.connect())?;
     let mut nemesis = Nemesis::new(lab.clone(), manifest, seed);
     nemesis.skew_clocks()?;
 
-    let (started, start) = mpsc::channel::<(Instant, _)>();
-    let (load, beside) = thread::scope(|scope| {
-        let load = scope.spawn(|| {
-            tally_bench::measure(&load, move |it| _ = started.send((it.origin, it.enlist())))
-        });
-        let beside = start.recv().ok().map(|(origin, books)| {
-            let end = origin + Duration::from_secs(args.seconds.into());
-            let churn = runtime.spawn(churn::run(client.clone(), args.accounts, seed, end));
-            let (runtime, client) = (&runtime, client.clone());
-            let general = scope.spawn(move || {
-                runtime.block_on(general::run(
-                    client,
-                    manifest,
-                    args.accounts,
-                    (origin, end),
-                    books,
-                ))
-            });
-            let audits = move || runtime.block_on(sql::run(manifest, args.accounts, (origin, end)));
-            let sql = has_sql.then(|| scope.spawn(audits));
-            nemesis.run(&args.faults, origin, end);
+    let script = |Load { origin, books, .. }| {
+        let end = origin + Duration::from_secs(seconds.into());
+        let churn = runtime.spawn(churn::run(client.clone(), accounts, seed, end));
+        let general = || general::run(client.clone(), manifest, accounts, (origin, end), books);
+        let audits = || sql::run(manifest, accounts, (origin, end));
+        // These two are not `Send`, so each gets a thread.
+        thread::scope(|scope| {
+            let general = scope.spawn(|| runtime.block_on(general()));
+            let sql = has_sql.then(|| scope.spawn(|| runtime.block_on(audits())));
+            nemesis.run(faults, origin, end);
             let reshapes = runtime.block_on(churn).expect("the churn panicked");
             let sql = sql.map(|it| it.join().expect("the auditors panicked"));
-            (reshapes, general.join().expect("the transactions panicked"), sql)
-        });
-        (load.join().expect("the load panicked"), beside)
-    });
-    let load = load?;
-    let (reshapes, transactions, sql) = beside.expect("a load that was measured has started");
+            Ok((reshapes, general.join().expect("the transactions panicked"), sql))
+        })
+    };
+    let ((reshapes, transactions, sql), load) =
+        tally_bench::alongside(dir, "chaos.history", &flags, script)?;
     let (episodes, mut troubles) = nemesis.finish();
     let transactions =
         transactions.map_err(|error| troubles.push(format!("{error:#}"))).unwrap_or_default();
@@ -187,22 +166,4 @@ fn afflict(
     troubles.extend(runtime.block_on(disagreements(&client)));
     let passed = load.verified && troubles.is_empty();
     Ok(Findings { passed, troubles, episodes, reshapes, transactions, sql, load })
-}
-
-/// Compares the replicas of every range, and describes those that do not agree. A replica that was
-/// moving may give no checksum, so that is tried again. A wrong one is not.
-pub async fn disagreements(client: &Client) -> Vec<String> {
-    let mut troubles = Vec::new();
-    for _ in 0..3 {
-        let Ok(ranges) = client.compare_replicas().await else {
-            troubles = vec!["the replicas could not be compared".to_owned()];
-            continue;
-        };
-        let odd = ranges.iter().filter(|range| !range.agree());
-        troubles = odd.map(|range| format!("replicas do not agree: {range:?}")).collect();
-        if troubles.is_empty() || ranges.iter().any(|range| range.diverge()) {
-            break;
-        }
-    }
-    troubles
 }

@@ -176,10 +176,8 @@ impl Nemesis {
         let manifest = self.lab.manifest()?;
         for node in manifest.nodes.iter().filter(|node| node.process.state() == State::Dead) {
             if !expected.contains(&node.id) {
-                let log = fs::read_to_string(manifest.log(node.id)).unwrap_or_default();
-                let lines: Vec<_> = log.lines().collect();
-                let tail = lines[lines.len().saturating_sub(6)..].join("\n");
-                self.troubles.push(format!("node {} ended unasked:\n{tail}", node.id));
+                let log = manifest.last_words(node.id);
+                self.troubles.push(format!("node {} ended unasked. {log}", node.id));
             }
             self.lab.start(node.id)?;
         }

@@ -11,12 +11,19 @@ use std::{
 
 use futures::future::join_all;
 use rand::seq::IndexedRandom;
+use rustls::{
+    ClientConfig, RootCertStore,
+    pki_types::{CertificateDer, pem::PemObject},
+};
 use serde::Serialize;
-use tally_lab::Manifest;
+use tally_lab::{Manifest, Node};
 use tally_security::Role;
-use tokio::time::{sleep, timeout};
-
-use crate::postgres::{Row, Session};
+use tokio::{
+    task::JoinSet,
+    time::{sleep, timeout},
+};
+use tokio_postgres::{Client, NoTls, SimpleQueryMessage, config::SslMode};
+use tokio_postgres_rustls::MakeRustlsConnect;
 
 const AUDITORS: usize = 3;
 /// How many accounts a block compares with their entries.
@@ -58,8 +65,7 @@ pub async fn run(manifest: &Manifest, accounts: u64, (origin, end): (Instant, In
 
 async fn audit(manifest: &Manifest, accounts: u64, report: &RefCell<Report>) -> anyhow::Result<()> {
     let node = manifest.nodes.choose(&mut rand::rng()).expect("a lab has nodes");
-    let login = manifest.security.as_ref().map(|_| manifest.credentials_of(Role::Auditor));
-    let mut session = Session::open(node.pg, login.transpose()?.as_ref()).await?;
+    let session = Session::open(manifest, node).await?;
     let judge = |queries, fault: Option<String>| {
         let mut report = report.borrow_mut();
         report.checked += queries;
@@ -79,6 +85,52 @@ async fn audit(manifest: &Manifest, accounts: u64, report: &RefCell<Report>) -> 
     let fault = || format!("the balances are {balances:?}, but the entries sum to {sums:?}");
     judge(2, (balances != sums).then(fault));
     session.query("COMMIT").await.map(drop)
+}
+
+/// Its values as text. A null is empty.
+type Row = Vec<String>;
+
+struct Session {
+    client: Client,
+    /// Dropping it closes the connection, even to a node that is paused.
+    _connection: JoinSet<Result<(), tokio_postgres::Error>>,
+}
+
+impl Session {
+    async fn open(manifest: &Manifest, node: &Node) -> anyhow::Result<Self> {
+        let (mut config, mut task) = (tokio_postgres::Config::new(), JoinSet::new());
+        config
+            .host(node.pg.ip().to_string())
+            .port(node.pg.port())
+            .user("auditor")
+            .dbname("tallydb");
+        if manifest.security.is_none() {
+            let (client, connection) = config.ssl_mode(SslMode::Disable).connect(NoTls).await?;
+            task.spawn(connection);
+            return Ok(Self { client, _connection: task });
+        }
+        let login = manifest.credentials_of(Role::Auditor)?;
+        config.ssl_mode(SslMode::Require).password(login.token.reveal());
+        let (client, connection) = config.connect(trusting(&login.ca)?).await?;
+        task.spawn(connection);
+        Ok(Self { client, _connection: task })
+    }
+
+    async fn query(&self, sql: &str) -> anyhow::Result<Vec<Row>> {
+        let rows = self.client.simple_query(sql).await?.into_iter().filter_map(|message| {
+            let SimpleQueryMessage::Row(row) = message else { return None };
+            Some((0..row.len()).map(|column| row.get(column).unwrap_or_default().into()).collect())
+        });
+        Ok(rows.collect())
+    }
+}
+
+fn trusting(ca: &str) -> anyhow::Result<MakeRustlsConnect> {
+    let mut roots = RootCertStore::empty();
+    roots.add(CertificateDer::from_pem_slice(ca.as_bytes())?)?;
+    let config = ClientConfig::builder_with_provider(tally_security::provider().into());
+    let config = config.with_safe_default_protocol_versions()?.with_root_certificates(roots);
+    Ok(MakeRustlsConnect::new(config.with_no_client_auth()))
 }
 
 /// An account with no entries has a balance, but no sum.

@@ -42,6 +42,7 @@ mod holds;
 mod keys;
 mod payments;
 mod restore;
+mod retry;
 mod session;
 mod transaction;
 
@@ -49,6 +50,7 @@ pub use admin::{Comparison, RangeInfo};
 pub use cluster::{Client, Cluster, Via};
 pub use driver::{Inbox, Transport};
 pub use keys::Page;
+pub use retry::patiently;
 pub use session::{Session, Settings};
 pub use tally_kv::{Commit, Draft, Ending, KeyRange};
 pub use tally_ledger::{

@@ -8,7 +8,7 @@ use tally_lab::{ClockChange, Target};
 
 use crate::{
     report::{Figure, Report},
-    stage::{PATIENCE, PRELUDE, Scene, Stage},
+    rig::{PATIENCE, PRELUDE, Rig, Trial},
     trail::Trail,
 };
 
@@ -27,25 +27,25 @@ struct Stalls {
     past_limit: Range<f64>,
 }
 
-pub fn run(stage: &Stage) -> anyhow::Result<Report> {
-    let ((stalls, mut figures), load) = stage.under_load("", |scene| {
-        scene.settle(PRELUDE)?;
-        let lost = scene.total(LEASES_LOST)?;
-        let began = scene.announce("uncertainty is 250 ms everywhere");
-        widen(scene, Target::All, STALLED_MS)?;
-        scene.sleep(HOLD);
-        let held = scene.total("tallydb_gated_replies")?;
-        let everywhere = began..mend(scene)?;
-        scene.sleep(5.0);
+pub fn run(rig: &Rig) -> anyhow::Result<Report> {
+    let ((stalls, mut figures), load) = rig.under_load("", |trial| {
+        trial.settle(PRELUDE)?;
+        let lost = trial.total(LEASES_LOST)?;
+        let began = trial.announce("uncertainty is 250 ms everywhere");
+        widen(trial, Target::All, STALLED_MS)?;
+        trial.sleep(HOLD);
+        let held = trial.total("tallydb_gated_replies")?;
+        let everywhere = began..mend(trial)?;
+        trial.sleep(5.0);
 
-        let began = scene.announce("uncertainty is 250 ms in zone 1");
-        widen(scene, Target::Zone(1), STALLED_MS)?;
-        scene.sleep(HOLD);
-        let one_zone = began..mend(scene)?;
-        scene.sleep(8.0);
-        let lost = scene.total(LEASES_LOST)? - lost;
+        let began = trial.announce("uncertainty is 250 ms in zone 1");
+        widen(trial, Target::Zone(1), STALLED_MS)?;
+        trial.sleep(HOLD);
+        let one_zone = began..mend(trial)?;
+        trial.sleep(8.0);
+        let lost = trial.total(LEASES_LOST)? - lost;
 
-        let (past_limit, refusal) = exceed_limit(scene)?;
+        let (past_limit, refusal) = exceed_limit(trial)?;
         let figures = vec![
             Figure::new("leases lost, within the limit", lost, "").at_most(0.0),
             Figure::new("replies in commit wait, at 250 ms", held, ""),
@@ -56,25 +56,25 @@ pub fn run(stage: &Stage) -> anyhow::Result<Report> {
         ))
     })?;
     let memory = load.servers.iter().map(|node| node.peak_rss_mib as f64).max_by(f64::total_cmp);
-    let limit = stage.args.memory_mib as f64;
+    let limit = rig.args.memory_mib as f64;
     figures.push(Figure::new("the most memory of any node", memory, "MiB").at_most(limit));
-    figures.extend(judge(&stalls, &stage.trail()?, stage.args.rate));
-    stage.report(load, figures)
+    figures.extend(judge(&stalls, &rig.trail()?, rig.args.rate));
+    rig.report(load, figures)
 }
 
-fn exceed_limit(scene: &Scene) -> anyhow::Result<(Range<f64>, [Figure; 2])> {
-    scene.announce("uncertainty is 600 ms everywhere");
-    widen(scene, Target::All, PAST_LIMIT_MS)?;
-    let began = scene.now();
-    let client = scene.client.with_timeout(Duration::from_secs(2));
-    let read = || scene.runtime.block_on(client.balance(AccountId(1), When::Now));
+fn exceed_limit(trial: &Trial) -> anyhow::Result<(Range<f64>, [Figure; 2])> {
+    trial.announce("uncertainty is 600 ms everywhere");
+    widen(trial, Target::All, PAST_LIMIT_MS)?;
+    let began = trial.now();
+    let client = trial.client.with_timeout(Duration::from_secs(2));
+    let read = || trial.runtime.block_on(client.balance(AccountId(1), When::Now));
     let told = read().is_err_and(|error| error == Error::ClockUncertain);
     // Long enough for the transfers that were sent at first to run out of time.
-    scene.sleep(6.0);
-    let mended = mend(scene)?;
-    let served = scene.watch(PATIENCE, || Ok(read().is_ok()))?;
-    scene.await_ready()?;
-    scene.sleep(5.0);
+    trial.sleep(6.0);
+    let mended = mend(trial)?;
+    let served = trial.watch(PATIENCE, || Ok(read().is_ok()))?;
+    trial.await_ready()?;
+    trial.sleep(5.0);
     Ok((
         began..mended,
         [
@@ -111,13 +111,13 @@ fn judge(stalls: &Stalls, trail: &Trail, rate: u32) -> [Figure; 5] {
     ]
 }
 
-fn widen(scene: &Scene, target: Target, millis: u32) -> anyhow::Result<()> {
+fn widen(trial: &Trial, target: Target, millis: u32) -> anyhow::Result<()> {
     let uncertainty = Some(Duration::from_millis(millis.into()));
-    scene.lab.clock(target, ClockChange { uncertainty, ..ClockChange::default() })
+    trial.lab.clock(target, ClockChange { uncertainty, ..ClockChange::default() })
 }
 
 /// Returns when it was ordered.
-fn mend(scene: &Scene) -> anyhow::Result<f64> {
-    let ordered = scene.announce("the clocks are mended");
-    scene.lab.clock(Target::All, ClockChange::default()).map(|()| ordered)
+fn mend(trial: &Trial) -> anyhow::Result<f64> {
+    let ordered = trial.announce("the clocks are mended");
+    trial.lab.clock(Target::All, ClockChange::default()).map(|()| ordered)
 }

@@ -17,7 +17,7 @@ use tally_client::{
 
 use crate::{
     report::{Figure, Report},
-    stage::{PRELUDE, Scene, Stage},
+    rig::{PRELUDE, Rig, Trial},
 };
 
 const FUNDS: i64 = 100;
@@ -52,28 +52,28 @@ impl Purse {
     }
 }
 
-pub fn run(stage: &Stage) -> anyhow::Result<Report> {
-    let client = stage.client.with_timeout(TIMEOUT);
-    let purse = stage.runtime.block_on(Purse::fill(&client, stage.args.accounts))?;
-    let ((outages, stale), load) = stage.under_load("--timeout 10s", |scene| {
-        scene.settle(PRELUDE)?;
-        let (frozen, stale) = freeze(scene, &client, &purse)?;
+pub fn run(rig: &Rig) -> anyhow::Result<Report> {
+    let client = rig.client.with_timeout(TIMEOUT);
+    let purse = rig.runtime.block_on(Purse::fill(&client, rig.args.accounts))?;
+    let ((outages, stale), load) = rig.under_load("--timeout 10s", |trial| {
+        trial.settle(PRELUDE)?;
+        let (frozen, stale) = freeze(trial, &client, &purse)?;
 
-        let merchant = Workload::Standard.hot_spot(scene.args.accounts, scene.seed);
+        let merchant = Workload::Standard.hot_spot(trial.args.accounts, trial.seed);
         let leader = || {
-            let range = scene.runtime.block_on(client.range_of(merchant))?;
+            let range = trial.runtime.block_on(client.range_of(merchant))?;
             range.leader.context("the merchant's range has no leaseholder")
         };
-        let killed = outage(scene, &[leader()?])?;
-        let zone = scene.lab.manifest()?.node(leader()?)?.zone;
-        let nodes = scene.nodes()?.into_iter().filter(|node| node.zone == zone);
-        let lost = outage(scene, &nodes.map(|node| node.id).collect::<Vec<_>>())?;
+        let killed = outage(trial, &[leader()?])?;
+        let zone = trial.lab.manifest()?.node(leader()?)?.zone;
+        let nodes = trial.nodes()?.into_iter().filter(|node| node.zone == zone);
+        let lost = outage(trial, &nodes.map(|node| node.id).collect::<Vec<_>>())?;
         Ok(([("a freeze", frozen), ("a kill", killed), ("the loss of a zone", lost)], stale))
     })?;
     if stale > 0 {
-        stage.trouble(format!("the thawed node answered {stale} requests from its old lease"));
+        rig.trouble(format!("the thawed node answered {stale} requests from its old lease"));
     }
-    let trail = stage.trail()?;
+    let trail = rig.trail()?;
     let mut figures = vec![Figure::count("answers from the old lease", stale).at_most(0.0)];
     for (cause, span) in outages {
         // Transfers are sent all the time, so the slowest has waited out the whole outage.
@@ -83,17 +83,17 @@ pub fn run(stage: &Stage) -> anyhow::Result<Report> {
         );
     }
     figures.push(Figure::failures(&load));
-    stage.report(load, figures)
+    rig.report(load, figures)
 }
 
 /// Returns the time that it took, with the recovery, and how many answers were stale.
-fn freeze(scene: &Scene, client: &Client, purse: &Purse) -> anyhow::Result<(Range<f64>, usize)> {
-    let range = scene.runtime.block_on(client.range_of(purse.account))?;
+fn freeze(trial: &Trial, client: &Client, purse: &Purse) -> anyhow::Result<(Range<f64>, usize)> {
+    let range = trial.runtime.block_on(client.range_of(purse.account))?;
     let victim = range.leader.context("the purse's range has no leaseholder")?;
-    let lease = range.lease_expires - scene.runtime.block_on(client.clock())?.earliest;
-    let began = scene.announce(format_args!("node {victim} is frozen"));
-    scene.lab.pause(victim)?;
-    let emptied = scene.runtime.block_on(client.transfer(&purse.spend("first")?))?;
+    let lease = range.lease_expires - trial.runtime.block_on(client.clock())?.earliest;
+    let began = trial.announce(format_args!("node {victim} is frozen"));
+    trial.lab.pause(victim)?;
+    let emptied = trial.runtime.block_on(client.transfer(&purse.spend("first")?))?;
     ensure!(emptied.status == Status::Committed, "the purse could not be emptied");
 
     // Each has a client of its own, which does not yet know that the node is silent.
@@ -102,39 +102,39 @@ fn freeze(scene: &Scene, client: &Client, purse: &Purse) -> anyhow::Result<(Rang
     let payments = payments.collect::<anyhow::Result<Vec<_>>>()?;
     let reads = join_all((0..QUEUED).map(|_| queue(Account::request(purse.account, When::Now))));
     let writes = join_all(payments.iter().map(|payment| queue(payment.request())));
-    scene.sleep(0.2);
-    scene.sleep_until(began + lease.as_secs_f64() + PAST_LEASE);
-    scene.announce("it thaws");
-    scene.lab.resume(victim)?;
+    trial.sleep(0.2);
+    trial.sleep_until(began + lease.as_secs_f64() + PAST_LEASE);
+    trial.announce("it thaws");
+    trial.lab.resume(victim)?;
 
     let mut stale = 0;
-    for response in scene.runtime.block_on(reads).into_iter().flatten() {
+    for response in trial.runtime.block_on(reads).into_iter().flatten() {
         let account = Account::from_response(purse.account, response)?.value;
         stale += usize::from(account.is_none_or(|account| account.balance != 0));
     }
-    for (payment, answer) in payments.iter().zip(scene.runtime.block_on(writes)) {
+    for (payment, answer) in payments.iter().zip(trial.runtime.block_on(writes)) {
         let receipt = answer.ok().map(|response| payment.receipt(response)).transpose()?;
         stale += usize::from(receipt.is_some_and(|receipt| receipt.status == Status::Committed));
     }
-    Ok((began..recover(scene)?, stale))
+    Ok((began..recover(trial)?, stale))
 }
 
-fn outage(scene: &Scene, victims: &[NodeId]) -> anyhow::Result<Range<f64>> {
-    let began = scene.now();
+fn outage(trial: &Trial, victims: &[NodeId]) -> anyhow::Result<Range<f64>> {
+    let began = trial.now();
     for node in victims {
-        scene.announce(format_args!("node {node} is killed"));
-        scene.kill(*node)?;
+        trial.announce(format_args!("node {node} is killed"));
+        trial.kill(*node)?;
     }
-    scene.sleep(OUTAGE);
-    victims.iter().try_for_each(|node| scene.start(*node))?;
-    Ok(began..recover(scene)?)
+    trial.sleep(OUTAGE);
+    victims.iter().try_for_each(|node| trial.start(*node))?;
+    Ok(began..recover(trial)?)
 }
 
 /// Lets leases come back to the nodes that lost them, and returns a time that is past all that.
-fn recover(scene: &Scene) -> anyhow::Result<f64> {
-    scene.await_ready()?;
-    scene.sleep(6.0);
-    let end = scene.now();
-    scene.sleep(1.0);
+fn recover(trial: &Trial) -> anyhow::Result<f64> {
+    trial.await_ready()?;
+    trial.sleep(6.0);
+    let end = trial.now();
+    trial.sleep(1.0);
     Ok(end)
 }

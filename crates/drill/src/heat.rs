@@ -9,7 +9,7 @@ use tally_client::{Counters, RangeInfo};
 
 use crate::{
     report::{Figure, Report},
-    stage::{Scene, Stage},
+    rig::{Rig, Trial},
     trail::worst_second,
 };
 
@@ -19,41 +19,41 @@ const CALM: u32 = 40;
 const HEAT: f64 = 40.0;
 const LOOKUPS: &str = "tallydb_lookups_total";
 
-pub fn run(stage: &Stage, workload: Workload) -> anyhow::Result<Report> {
-    let spot = workload.hot_spot(stage.args.accounts, stage.seed);
+pub fn run(rig: &Rig, workload: Workload) -> anyhow::Result<Report> {
+    let spot = workload.hot_spot(rig.args.accounts, rig.seed);
     let span = f64::from(CALM)..f64::from(CALM) + HEAT;
     let name = workload.to_possible_value().expect("no workload is hidden");
     let name = name.get_name();
     let flags = format!("--workload {name} --clients {CLIENTS} --threads 4 --calm {CALM}");
-    let (mut figures, load) = stage.under_load(&flags, |scene| {
-        let range = || Ok::<_, anyhow::Error>(scene.runtime.block_on(scene.client.range_of(spot))?);
-        scene.sleep_until(span.start - 0.2);
-        let (cold, before, counted) = (range()?, scene.ranges()?, counters(scene));
-        let asked = scene.total(LOOKUPS)?;
-        scene.sleep_until(span.start);
-        scene.announce(format_args!("range {} turns hot, at account {}", cold.id, spot.0));
+    let (mut figures, load) = rig.under_load(&flags, |trial| {
+        let range = || Ok::<_, anyhow::Error>(trial.runtime.block_on(trial.client.range_of(spot))?);
+        trial.sleep_until(span.start - 0.2);
+        let (cold, before, counted) = (range()?, trial.ranges()?, counters(trial));
+        let asked = trial.total(LOOKUPS)?;
+        trial.sleep_until(span.start);
+        trial.announce(format_args!("range {} turns hot, at account {}", cold.id, spot.0));
 
-        let split = scene.watch(HEAT, || Ok(range()?.span() != cold.span()))?;
-        scene.sleep_until(span.end);
+        let split = trial.watch(HEAT, || Ok(range()?.span() != cold.span()))?;
+        trial.sleep_until(span.end);
         let mut figures = vec![
             Figure::new("time until it split", split.map(|at| at - span.start), "s").at_most(10.0),
         ];
-        figures.extend(dispersal(&cold, &before, &scene.ranges()?));
+        figures.extend(dispersal(&cold, &before, &trial.ranges()?));
         let is_new = |node: &&_| !cold.replicas.contains(node);
         let moved = range()?.replicas.iter().filter(is_new).count();
         figures.push(Figure::count("replicas of the hottest spot itself that moved", moved));
-        figures.extend(routing(&counted, &counters(scene)));
-        let asked = (scene.total(LOOKUPS)? - asked) as u64;
+        figures.extend(routing(&counted, &counters(trial)));
+        let asked = (trial.total(LOOKUPS)? - asked) as u64;
         figures.push(Figure::count("look-ups that the directory saw, nodes' included", asked));
         Ok(figures)
     })?;
-    let worst = worst_second(&load, &span, stage.args.rate);
+    let worst = worst_second(&load, &span, rig.args.rate);
     figures.extend([
         Figure::failures(&load),
         Figure::new("the worst second's throughput", worst, "%").at_least(90.0),
-        Figure::new("commit p99 in the heat", stage.trail()?.latency_ms(&span, 0.99), "ms"),
+        Figure::new("commit p99 in the heat", rig.trail()?.latency_ms(&span, 0.99), "ms"),
     ]);
-    stage.report(load, figures)
+    rig.report(load, figures)
 }
 
 /// What became of the range that turned hot.
@@ -96,6 +96,6 @@ fn routing(before: &[Counters], after: &[Counters]) -> [Figure; 6] {
     ]
 }
 
-fn counters(scene: &Scene) -> Vec<Counters> {
-    scene.runtime.block_on(join_all(scene.load.clients.iter().map(|client| client.counters())))
+fn counters(trial: &Trial) -> Vec<Counters> {
+    trial.runtime.block_on(join_all(trial.load.clients.iter().map(|client| client.counters())))
 }

@@ -2,7 +2,7 @@
 //!
 //! Where chaos asks only whether answers stay right, a drill also asks how much one event costs.
 //! Each founds a lab of its own, has the benchmark offer load, and runs a script against it (see
-//! `stage`). When the script ends the load does, the history is checked, and the replicas of every
+//! `rig`). When the script ends the load does, the history is checked, and the replicas of every
 //! range are compared. The figures then come from the benchmark's summary and from the history.
 //!
 //! A drill fails for a wrong answer, a node that ends unasked, replicas that differ, or a cluster
@@ -18,7 +18,7 @@ mod majority;
 mod membership;
 mod report;
 mod reshape;
-mod stage;
+mod rig;
 mod trail;
 
 use std::path::Path;
@@ -26,7 +26,7 @@ use std::path::Path;
 use anyhow::ensure;
 use tally_bench::Workload;
 
-use crate::stage::Stage;
+use crate::rig::Rig;
 
 /// Found a lab, put it through one trial under load, and report the figures beside their targets
 ///
@@ -85,10 +85,10 @@ enum Drill {
 
 /// Runs a drill, in `dir` if that is given, and prints its report.
 pub fn run(dir: Option<&Path>, args: &Args) -> anyhow::Result<()> {
-    type Script = fn(&Stage) -> anyhow::Result<report::Report>;
+    type Script = fn(&Rig) -> anyhow::Result<report::Report>;
     let (nodes, script): (u16, Script) = match args.drill {
-        Drill::HotRange => (10, |stage| heat::run(stage, Workload::HotRange)),
-        Drill::HotAccount => (10, |stage| heat::run(stage, Workload::HotAccount)),
+        Drill::HotRange => (10, |rig| heat::run(rig, Workload::HotRange)),
+        Drill::HotAccount => (10, |rig| heat::run(rig, Workload::HotAccount)),
         Drill::GrowShrink => (5, membership::grow_and_shrink),
         Drill::RollingRestart => (5, membership::restart_in_turn),
         Drill::Repair => (10, membership::repair),
@@ -97,14 +97,14 @@ pub fn run(dir: Option<&Path>, args: &Args) -> anyhow::Result<()> {
         Drill::PausedLeader => (10, failover::run),
         Drill::NoMajority => (10, majority::run),
     };
-    let stage = Stage::set(dir, args, nodes)?;
-    let report = script(&stage)?;
+    let rig = Rig::found(dir, args, nodes)?;
+    let report = script(&rig)?;
     if args.json {
         eprintln!("{report}");
         println!("{}", serde_json::to_string(&report)?);
     } else {
         println!("{report}");
     }
-    ensure!(report.passed, "the drill with seed {} did not pass", stage.seed);
-    stage.strike()
+    ensure!(report.passed, "the drill with seed {} did not pass", rig.seed);
+    rig.remove()
 }

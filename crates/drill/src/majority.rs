@@ -8,7 +8,7 @@ use tally_client::{NodeId, RangeInfo};
 
 use crate::{
     report::{Figure, Report},
-    stage::{PRELUDE, Scene, Stage},
+    rig::{PRELUDE, Rig, Trial},
     trail::{Sent, Trail},
 };
 
@@ -25,32 +25,32 @@ struct Outage {
     lost: Vec<Range<u64>>,
 }
 
-pub fn run(stage: &Stage) -> anyhow::Result<Report> {
+pub fn run(rig: &Rig) -> anyhow::Result<Report> {
     let flags = format!("--workload uniform --timeout {DEADLINE}s --no-audits");
-    let (outages, load) = stage.under_load(&flags, |scene| {
-        Ok([outage(scene, "directory up", false)?, outage(scene, "directory down", true)?])
+    let (outages, load) = rig.under_load(&flags, |trial| {
+        Ok([outage(trial, "directory up", false)?, outage(trial, "directory down", true)?])
     })?;
-    let trail = stage.trail()?;
-    stage.report(load, outages.iter().flat_map(|outage| judge(outage, &trail)).collect())
+    let trail = rig.trail()?;
+    rig.report(load, outages.iter().flat_map(|outage| judge(outage, &trail)).collect())
 }
 
-fn outage(scene: &Scene, label: &'static str, directory: bool) -> anyhow::Result<Outage> {
-    scene.settle(3.0 * PRELUDE)?;
-    let ranges = scene.ranges()?;
+fn outage(trial: &Trial, label: &'static str, directory: bool) -> anyhow::Result<Outage> {
+    trial.settle(3.0 * PRELUDE)?;
+    let ranges = trial.ranges()?;
     let suits = |node: &&NodeId| ranges[0].replicas.contains(node) == directory;
     let victims = ranges.iter().map(|range| range.replicas.iter().filter(suits).take(3));
     let victims = victims.map(|nodes| nodes.copied().collect::<Vec<_>>()).find(|it| it.len() == 3);
     let victims = victims.context("no range lives apart from the directory")?;
     for node in &victims {
-        scene.announce(format_args!("node {node} is killed"));
-        scene.kill(*node)?;
+        trial.announce(format_args!("node {node} is killed"));
+        trial.kill(*node)?;
     }
-    let began = scene.now();
-    scene.sleep(OUTAGE);
-    let span = began..scene.announce("they start again");
-    victims.iter().try_for_each(|node| scene.start(*node))?;
-    scene.await_ready()?;
-    scene.sleep(5.0);
+    let began = trial.now();
+    trial.sleep(OUTAGE);
+    let span = began..trial.announce("they start again");
+    victims.iter().try_for_each(|node| trial.start(*node))?;
+    trial.await_ready()?;
+    trial.sleep(5.0);
 
     let is_lost = |range: &&RangeInfo| victims.iter().all(|node| range.replicas.contains(node));
     let accounts = |range: &RangeInfo| Some(range.start?.0..range.end.map_or(u64::MAX, |it| it.0));

@@ -1,8 +1,9 @@
 //! Figures, their targets, and the verdict.
 
-use std::{fmt, fs};
+use std::fmt;
 
 use comfy_table::{Table, TableComponent, presets};
+use procfs::{Current, LoadAverage};
 use serde::Serialize;
 use tally_bench::Summary;
 
@@ -73,14 +74,13 @@ pub struct Report {
     troubles: Vec<String>,
     figures: Vec<Figure>,
     /// The machine's, over the last minute. A busy machine inflates every time.
-    load_average: Option<f64>,
+    load_average: Option<f32>,
     load: Summary,
 }
 
 impl Report {
     pub fn new(drill: Drill, load: Summary, troubles: Vec<String>, figures: Vec<Figure>) -> Self {
-        let averages = fs::read_to_string("/proc/loadavg").unwrap_or_default();
-        let load_average = averages.split(' ').next().and_then(|minute| minute.parse().ok());
+        let load_average = LoadAverage::current().ok().map(|averages| averages.one);
         let passed = load.verified && troubles.is_empty();
         Self { drill, passed, troubles, figures, load_average, load }
     }

@@ -16,7 +16,7 @@ use tokio::task::JoinSet;
 
 use crate::{
     report::{Figure, Report},
-    stage::{PATIENCE, Stage},
+    rig::{PATIENCE, Rig},
 };
 
 /// How many changes are ordered at once. They may be of the same range.
@@ -27,38 +27,38 @@ const KINDS: [&str; 3] = ["splits", "merges", "moves"];
 /// How many changes of each kind have been done.
 type Done = [AtomicU32; 3];
 
-pub fn run(stage: &Stage) -> anyhow::Result<Report> {
-    let (done, wanted) = (Arc::new(Done::default()), stage.args.changes);
+pub fn run(rig: &Rig) -> anyhow::Result<Report> {
+    let (done, wanted) = (Arc::new(Done::default()), rig.args.changes);
     let total = || done.iter().map(|count| count.load(Relaxed)).sum::<u32>();
-    let (mut figures, load) = stage.under_load("--workload hostile --clients 16", |scene| {
+    let (mut figures, load) = rig.under_load("--workload hostile --clients 16", |trial| {
         // Dropping the set ends the operators.
         let mut operators = JoinSet::new();
-        for seed in (1..=OPERATORS).map(|number| scene.seed.wrapping_add(number)) {
-            let client = scene.client.with_timeout(ORDER_TIMEOUT);
-            let work = operate(client, scene.args.accounts, seed, done.clone());
-            operators.spawn_on(work, scene.runtime.handle());
+        for seed in (1..=OPERATORS).map(|number| trial.seed.wrapping_add(number)) {
+            let client = trial.client.with_timeout(ORDER_TIMEOUT);
+            let work = operate(client, trial.args.accounts, seed, done.clone());
+            operators.spawn_on(work, trial.runtime.handle());
         }
-        let (mut rng, mut kills) = (SmallRng::seed_from_u64(scene.seed), 0);
-        let mut progress = (0, scene.now());
+        let (mut rng, mut kills) = (SmallRng::seed_from_u64(trial.seed), 0);
+        let mut progress = (0, trial.now());
         while kills == 0 || total() < wanted {
-            scene.sleep(rng.random_range(1.0..4.0));
-            let (nodes, count) = (scene.nodes()?, rng.random_range(1..=2));
+            trial.sleep(rng.random_range(1.0..4.0));
+            let (nodes, count) = (trial.nodes()?, rng.random_range(1..=2));
             let victims: Vec<_> = nodes.sample(&mut rng, count).map(|node| node.id).collect();
             let ids: Vec<_> = victims.iter().map(|node| node.0).collect();
-            scene.announce(format_args!("{} changes done; killing {ids:?}", total()));
-            victims.iter().try_for_each(|node| scene.kill(*node))?;
-            scene.sleep(rng.random_range(0.0..3.0));
-            victims.iter().try_for_each(|node| scene.start(*node))?;
-            scene.await_ready()?;
+            trial.announce(format_args!("{} changes done; killing {ids:?}", total()));
+            victims.iter().try_for_each(|node| trial.kill(*node))?;
+            trial.sleep(rng.random_range(0.0..3.0));
+            victims.iter().try_for_each(|node| trial.start(*node))?;
+            trial.await_ready()?;
             kills += count;
             if total() > progress.0 {
-                progress = (total(), scene.now());
+                progress = (total(), trial.now());
             }
-            ensure!(scene.now() - progress.1 < PATIENCE, "ranges have stopped changing");
+            ensure!(trial.now() - progress.1 < PATIENCE, "ranges have stopped changing");
         }
         drop(operators);
-        let took = scene.now();
-        scene.await_ready()?;
+        let took = trial.now();
+        trial.await_ready()?;
         Ok(vec![Figure::new("time taken", took, "s"), Figure::count("nodes killed", kills)])
     })?;
     let kinds = KINDS.iter().zip(done.iter());
@@ -67,7 +67,7 @@ pub fn run(stage: &Stage) -> anyhow::Result<Report> {
         Figure::count("changes in all", total()).at_least(wanted.into()),
         Figure::count("transfers that got no outcome in time", load.failed),
     ]);
-    stage.report(load, figures)
+    rig.report(load, figures)
 }
 
 /// Orders one change after another. Many clash or meet a crash, and those do not count.

@@ -3,8 +3,9 @@
 use std::{thread, time::Duration};
 
 use anyhow::{Context, bail, ensure};
-use serde::Deserialize;
+
 use tally_clock::{Fault, Reference};
+use tally_server::proto::ClockInterval;
 use tally_types::{Interval, NodeId, Timestamp};
 
 use crate::{Lab, Manifest, Node, State, in_parallel, retry};
@@ -88,17 +89,11 @@ fn poll() -> Duration {
     tally_clock::Config::default().poll
 }
 
-#[derive(Deserialize)]
-struct Reading {
-    earliest: String,
-    latest: String,
-}
-
 impl Node {
     /// The interval that the node's clock gives now.
     pub fn read_clock(&self) -> anyhow::Result<Interval> {
-        let Reading { earliest, latest } = self.get("/v1/clock")?;
-        Ok(Interval { earliest: Timestamp(earliest.parse()?), latest: Timestamp(latest.parse()?) })
+        let ClockInterval { earliest, latest } = self.get("/v1/clock")?;
+        Ok(Interval { earliest: Timestamp(earliest), latest: Timestamp(latest) })
     }
 
     fn await_clock(&self, reference: Reference) -> anyhow::Result<()> {

@@ -13,28 +13,35 @@
 //! ```
 //!
 //! Zones are simulated by delaying the messages between nodes. Clients and time servers are
-//! reached without delay, and partitions do not cut them off. Linux only.
+//! reached without delay, and partitions do not cut them off.
+//!
+//! Left out: any system but Linux, and the loss of unsynced writes, which outlive a killed process.
 
 mod clocks;
+mod cluster;
 mod faults;
 mod http;
 mod lifecycle;
 mod manifest;
+mod options;
 mod ports;
 mod process;
 mod security;
+mod waiting;
 
 use std::{
-    path::{self, PathBuf},
+    fs,
+    path::{self, Path, PathBuf},
     thread,
     time::{Duration, Instant},
 };
 
 use anyhow::Context;
 pub use clocks::{ClockChange, Target};
+pub use cluster::{ClusterArgs, disagreements};
 pub use http::{http_client, https_client};
-pub use lifecycle::Options;
 pub use manifest::{Manifest, Node, Partition, TimeServer};
+pub use options::Options;
 pub use process::{Process, State};
 pub use security::Security;
 pub use tally_server::DiskFaults;
@@ -89,4 +96,8 @@ fn in_parallel<T: Send>(
         let threads: Vec<_> = items.into_iter().map(|item| scope.spawn(|| work(item))).collect();
         threads.into_iter().try_for_each(|thread| thread.join().expect("the work panicked"))
     })
+}
+
+fn holds_files(dir: &Path) -> bool {
+    fs::read_dir(dir).is_ok_and(|mut entries| entries.next().is_some())
 }

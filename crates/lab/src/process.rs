@@ -16,6 +16,7 @@ use nix::{
     sys::signal::{self, Signal},
     unistd::{self, Pid},
 };
+use procfs::{FromRead, process::Stat};
 use serde::{Deserialize, Serialize};
 
 use crate::retry;
@@ -70,7 +71,7 @@ impl Process {
         let mut child =
             command.spawn().with_context(|| format!("cannot run {:?}", command.get_program()))?;
         let pid = child.id();
-        let started = Stat::read(pid).context("cannot read /proc")?.started;
+        let started = stat(pid).context("cannot read /proc")?.starttime;
         // A caller that lives on would otherwise collect zombies.
         thread::spawn(move || child.wait());
         Ok(Self { pid: Some(pid), started })
@@ -78,10 +79,10 @@ impl Process {
 
     /// What it is doing now.
     pub fn state(self) -> State {
-        match self.pid.and_then(Stat::read).filter(|stat| stat.started == self.started) {
+        match self.pid.and_then(stat).filter(|stat| stat.starttime == self.started) {
             None => State::Dead,
             // The main thread can be a zombie while the others still hold the ports.
-            Some(Stat { state: 'Z' | 'X', threads: ..=1, .. }) => State::Dead,
+            Some(Stat { state: 'Z' | 'X', num_threads: ..=1, .. }) => State::Dead,
             Some(Stat { state: 'T', .. }) => State::Paused,
             Some(_) => State::Running,
         }
@@ -147,24 +148,8 @@ fn is_doomed(pid: u32) -> Option<bool> {
     Some(u64::from_str_radix(pending.trim(), 16).ok()? & 1 << (Signal::SIGKILL as u32 - 1) != 0)
 }
 
-/// Part of `/proc/PID/stat`.
-struct Stat {
-    state: char,
-    threads: u32,
-    started: u64,
-}
-
-impl Stat {
-    fn read(pid: u32) -> Option<Self> {
-        let text = fs::read_to_string(format!("/proc/{pid}/stat")).ok()?;
-        // The program's name comes first, in brackets, and may hold anything.
-        let fields: Vec<_> = text.rsplit_once(')')?.1.split_whitespace().collect();
-        Some(Self {
-            state: fields.first()?.parse().ok()?,
-            threads: fields.get(17)?.parse().ok()?,
-            started: fields.get(19)?.parse().ok()?,
-        })
-    }
+fn stat(pid: u32) -> Option<Stat> {
+    Stat::from_file(format!("/proc/{pid}/stat")).ok()
 }
 
 #[cfg(test)]

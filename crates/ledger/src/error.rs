@@ -63,6 +63,12 @@ impl Error {
         }
     }
 
+    /// Whether the same request may succeed later.
+    pub fn is_passing(&self) -> bool {
+        use Error::*;
+        matches!(self, Overloaded | Unavailable | ClockUncertain | OutcomeUnknown)
+    }
+
     /// Names the field at fault, where a node refused a request that has only one suspect.
     pub fn blaming(self, field: &str) -> Self {
         match self {

@@ -76,7 +76,7 @@ impl Settings {
             _ if name.starts_with("tallydb") || name.contains("as_of") => {
                 return Err(Error::NoSetting(name.into()));
             }
-            _ if self.texts.len() >= MOST_SETTINGS => {
+            (_, Some(_)) if self.texts.len() >= MOST_SETTINGS && !self.texts.contains_key(name) => {
                 return Err(Error::Limit("too many settings"));
             }
             _ => {}
@@ -195,4 +195,14 @@ impl Session {
             _ => return Err(Error::NoSetting(name.into())),
         })
     }
+}
+
+#[test]
+fn a_session_that_is_full_of_settings_can_still_change_and_reset_them() {
+    let mut settings = Settings::default();
+    (0..MOST_SETTINGS).for_each(|number| settings.set(&format!("s{number}"), Some("1")).unwrap());
+    assert!(settings.set("another", Some("1")).is_err());
+    settings.set("s0", Some("2")).unwrap();
+    settings.set("s0", None).unwrap();
+    settings.set("another", Some("1")).unwrap();
 }

@@ -6,7 +6,7 @@ use datafusion::{catalog::TableProvider, common::Result, prelude::SessionContext
 use futures::FutureExt;
 use tally_client::RangeInfo;
 use tally_ledger::{
-    Account, Entry, Error, HoldEnding, HoldState, Placed, Receipt, State, Status, Transfer, keys,
+    Account, Entry, Error, HoldEnding, HoldState, Placed, Receipt, Status, Transfer, keys,
 };
 use tally_types::{Duty, Key, NodeStatus, Record, Response, ScanKind, Scanned, Timestamp};
 
@@ -38,18 +38,10 @@ const ACCOUNTS: Table<Account> = Table {
         ("available", Amount(|it| it.available)),
         ("credit_limit", Amount(|it| it.credit_limit)),
         ("allow_negative", Flag(|it| it.allow_negative)),
-        ("state", Text(|it| state(it.state))),
+        ("state", Text(|it| it.state.as_str())),
     ],
     source: Source::Scan { key: "id", kind: |_| ScanKind::Rows(8192), read: accounts },
 };
-
-fn state(state: State) -> &'static str {
-    match state {
-        State::Open => "open",
-        State::Frozen => "frozen",
-        State::Closed => "closed",
-    }
-}
 
 fn accounts(page: Scanned, at: Timestamp) -> Result<Vec<Account>, Error> {
     let Scanned::Rows(rows) = page else { return Err(Error::Unintelligible) };

@@ -1,19 +1,19 @@
-//! The commands that hold money and change accounts.
+//! `tallydb hold`.
 
 use std::time::Duration;
 
-use anyhow::{Context, ensure};
-use serde_json::{Value, json};
-use tally_client::{
-    AccountId, Change, Client, Hold, HoldState, Leg, Portion, Receipt, Status, Timestamp, Transfer,
-    TransferId, When,
-};
+use anyhow::Context;
+use serde_json::json;
+use tally_client::{AccountId, Client, Hold, Leg, Portion, Timestamp, TransferId, When};
+use tally_server::proto::{HoldReceipt, Receipt, RecordedHold};
 
 use crate::{
-    books::{describe, id_or_random, missing, parse_leg, show_legs},
     exit::No,
-    output::{Output, table, time},
+    output::{Output, time},
     remote::{Verb, parse_time},
+    transfers::{
+        Name, TransferArgs, conclude, describe, leg_table, parse_leg, with_id, with_id_and_metadata,
+    },
 };
 
 #[derive(Debug, clap::Args)]
@@ -22,29 +22,15 @@ pub struct Holds {
     command: HoldCommand,
 }
 
-#[derive(Debug, clap::Args)]
-struct Name {
-    payer: u64,
-    #[arg(value_parser = TransferId::new)]
-    id: TransferId,
-}
-
 #[derive(Debug, clap::Subcommand)]
 enum HoldCommand {
     /// Set a transfer's debits aside, exactly once for each payer and id
     Place {
-        /// `ACCOUNT=AMOUNT[:CURRENCY]` in minor units, the payer first, such as `1=-500 2=500`
-        #[arg(required = true, value_parser = parse_leg)]
-        legs: Vec<Leg>,
+        #[command(flatten)]
+        transfer: TransferArgs,
         /// Such as `15min` or `7days`, from the hold's timestamp
         #[arg(long, value_parser = humantime::parse_duration)]
         expires_in: Duration,
-        /// Sending the same id again repeats the outcome, not the hold [default: a random one]
-        #[arg(long, value_parser = TransferId::new)]
-        id: Option<TransferId>,
-        /// Text to keep with the hold, and with its capture
-        #[arg(long, default_value = "", hide_default_value = true)]
-        metadata: String,
     },
     /// Move all or part of what is held, and give the rest back
     Capture {
@@ -72,48 +58,47 @@ enum HoldCommand {
 impl Verb for Holds {
     async fn run(self, client: &Client, output: Output) -> anyhow::Result<()> {
         match self.command {
-            HoldCommand::Place { legs, expires_in, id, metadata } => {
-                let id = id_or_random(id);
-                let transfer = Transfer::new(id.clone(), legs)?.with_metadata(metadata)?;
-                let placed = client.hold(&Hold::new(transfer, expires_in)?).await;
-                let placed = placed.with_context(|| format!("hold {id}"))?;
-                let (mut text, mut json) = describe("Hold", &id, "held", placed.receipt);
-                if placed.receipt.status == Status::Committed {
-                    text += &format!(" It expires at {}.", time(placed.expires()));
-                    json["expires_at"] = placed.expires().to_string().into();
-                }
-                conclude((text, json), placed.receipt, output)
+            HoldCommand::Place { transfer, expires_in } => {
+                place(client, &Hold::new(transfer.build()?, expires_in)?, output).await
             }
             HoldCommand::Capture { name: Name { payer, id }, legs, amount } => {
                 let listed = if legs.is_empty() { Portion::Whole } else { Portion::Legs(legs) };
                 let portion = amount.map_or(listed, Portion::Amount);
                 let receipt = client.capture(AccountId(payer), &id, &portion).await?;
-                conclude(describe_ending("Capture", &id, "captured", receipt), receipt, output)
+                conclude_ending("Capture of hold", &id, Receipt::new("captured", receipt), output)
             }
             HoldCommand::Void(Name { payer, id }) => {
                 let receipt = client.void(AccountId(payer), &id).await?;
-                conclude(describe_ending("Void", &id, "voided", receipt), receipt, output)
+                conclude_ending("Void of hold", &id, Receipt::new("voided", receipt), output)
             }
-            HoldCommand::Show { name, at } => show_hold(client, name, at, output).await,
+            HoldCommand::Show { name, at } => show(client, name, at, output).await,
         }
     }
 }
 
-/// If an ending is declined, the hold is not.
-fn describe_ending(step: &str, id: &TransferId, done: &str, receipt: Receipt) -> (String, Value) {
-    match receipt.status {
-        Status::Committed => describe("Hold", id, done, receipt),
-        Status::Declined { .. } => describe(&format!("{step} of hold"), id, done, receipt),
+async fn place(client: &Client, hold: &Hold, output: Output) -> anyhow::Result<()> {
+    let id = hold.transfer().id();
+    let placed = client.hold(hold).await.with_context(|| format!("hold {id}"))?;
+    let receipt = Receipt::new("held", placed.receipt);
+    if receipt.reason.is_some() {
+        return conclude("Hold", id, receipt, output);
     }
+    let text =
+        format!("{} It expires at {}.", describe("Hold", id, &receipt), time(placed.expires()));
+    output.print(text, with_id(json!(HoldReceipt::from(&placed)), id))
 }
 
-fn conclude((text, json): (String, Value), receipt: Receipt, output: Output) -> anyhow::Result<()> {
-    output.print(text, json)?;
-    ensure!(receipt.status == Status::Committed, No("nothing changed".into()));
-    Ok(())
+/// If an ending is declined, the hold is not.
+fn conclude_ending(
+    step: &str,
+    id: &TransferId,
+    receipt: Receipt,
+    output: Output,
+) -> anyhow::Result<()> {
+    conclude(if receipt.reason.is_some() { step } else { "Hold" }, id, receipt, output)
 }
 
-async fn show_hold(
+async fn show(
     client: &Client,
     Name { payer, id }: Name,
     at: Option<Timestamp>,
@@ -121,115 +106,16 @@ async fn show_hold(
 ) -> anyhow::Result<()> {
     let read = client.find_hold(AccountId(payer), &id, at.map_or(When::Now, When::At)).await?;
     let (placed, state) = read.value.ok_or(No(format!("account {payer} has no hold {id}")))?;
-    let (mut text, mut json) = describe("Hold", &id, "held", placed.receipt);
-    let (held, legs) = show_legs(placed.hold.transfer().legs());
-    (json["status"], json["legs"]) = (state.as_str().into(), legs);
-    json["as_of"] = read.timestamp.to_string().into();
-    json["metadata"] = placed.hold.transfer().metadata().into();
-    text += &format!("\n\n{held}");
-    if placed.receipt.status == Status::Committed {
-        json["expires_at"] = placed.expires().to_string().into();
-    }
-    let ended = match &state {
-        HoldState::Declined(_) => return output.print(text, json),
-        HoldState::Held => {
-            return output
-                .print(format!("{text}\n\nIt expires at {}.", time(placed.expires())), json);
-        }
-        HoldState::Captured(at, _) | HoldState::Voided(at) => *at,
-        HoldState::Expired => placed.expires(),
-    };
-    json["ended_at"] = ended.to_string().into();
-    text += &format!("\n\nHold {id} {} at {}.", state.as_str(), time(ended));
-    if let HoldState::Captured(_, legs) = &state {
-        let (taken, legs) = show_legs(legs);
-        text += &format!("\n\n{taken}");
-        json["captured"] = legs;
-    }
-    output.print(text, json)
-}
-
-#[derive(Debug, clap::Args)]
-pub struct Target {
-    account: u64,
-    /// Sending the same id again repeats the outcome, not the change [default: a random one]
-    #[arg(long, value_parser = TransferId::new)]
-    id: Option<TransferId>,
-}
-
-#[derive(Debug, clap::Subcommand)]
-pub enum LifeCommand {
-    /// Show an account's balance, state, credit limit and metadata
-    Show {
-        account: u64,
-        /// As of this timestamp or RFC 3339 time [default: now]
-        #[arg(long, value_parser = parse_time)]
-        at: Option<Timestamp>,
-    },
-    /// Decline every transfer, hold and capture that touches an account
-    Freeze(Target),
-    /// Undo a freeze
-    Unfreeze(Target),
-    /// Close an account for good, if its balance is zero and it has nothing held
-    Close(Target),
-    /// Set how far an account may be overdrawn
-    SetLimit {
-        #[command(flatten)]
-        target: Target,
-        /// In minor units
-        credit_limit: i64,
-    },
-    /// Replace an account's metadata
-    SetMetadata {
-        #[command(flatten)]
-        target: Target,
-        metadata: String,
-    },
-}
-
-impl LifeCommand {
-    pub async fn run(self, client: &Client, output: Output) -> anyhow::Result<()> {
-        let (Target { account, id }, change) = match self {
-            Self::Show { account, at } => {
-                return show(client, AccountId(account), at, output).await;
-            }
-            Self::Freeze(target) => (target, Change::Freeze),
-            Self::Unfreeze(target) => (target, Change::Unfreeze),
-            Self::Close(target) => (target, Change::Close),
-            Self::SetLimit { target, credit_limit } => (target, Change::CreditLimit(credit_limit)),
-            Self::SetMetadata { target, metadata } => (target, Change::Metadata(metadata)),
-        };
-        let (account, id) = (AccountId(account), id_or_random(id));
-        let made = client.change_account(account, &id, change).await;
-        let receipt = made.with_context(|| format!("change {id}"))?.ok_or(missing(account))?;
-        conclude(describe("Change", &id, "committed", receipt), receipt, output)
-    }
-}
-
-async fn show(
-    client: &Client,
-    id: AccountId,
-    at: Option<Timestamp>,
-    output: Output,
-) -> anyhow::Result<()> {
-    let metadata = client.metadata(id, at.map_or(When::Now, When::At)).await?;
-    let at = metadata.timestamp;
-    let account = client.balance(id, When::At(at)).await?.value.ok_or(missing(id))?;
-    let fields = [
-        ("state", account.state.as_str().into()),
-        ("currency", account.currency.to_string()),
-        ("balance", account.balance.to_string()),
-        ("available", account.available.to_string()),
-        ("credit_limit", account.credit_limit.to_string()),
-        ("allow_negative", account.allow_negative.to_string()),
-        ("metadata", metadata.value.unwrap_or_default()),
+    let hold =
+        RecordedHold { metadata: None, ..RecordedHold::new(&placed, &state, read.timestamp) };
+    let mut paragraphs = vec![
+        describe("Hold", &id, &Receipt::new("held", placed.receipt)),
+        leg_table(&hold.legs).to_string(),
     ];
-    let mut rows = table(["account", &id.to_string()]);
-    let mut json = json!({ "id": id.to_string(), "timestamp": at.to_string() });
-    for (name, value) in fields {
-        rows.add_row([name, &value]);
-        json[name] = value.into();
-    }
-    json["allow_negative"] = account.allow_negative.into();
-    output.print(format_args!("{rows}\n\nAs of {}.", time(at)), json)
+    paragraphs.extend(match hold.ended_at {
+        Some(at) => Some(format!("Hold {id} {} at {}.", hold.status, time(Timestamp(at)))),
+        None => hold.expires_at.map(|at| format!("It expires at {}.", time(Timestamp(at)))),
+    });
+    paragraphs.extend((!hold.captured.is_empty()).then(|| leg_table(&hold.captured).to_string()));
+    output.print(paragraphs.join("\n\n"), with_id_and_metadata(json!(hold), placed.hold.transfer()))
 }

@@ -22,7 +22,7 @@ pub struct Args {
 #[derive(Debug, clap::Subcommand)]
 enum Command {
     /// Start a cluster, or resume the one in the directory with its faults ended. Returns once it serves
-    Up(Up),
+    Up(Options),
     /// End every process of the lab. The data stays
     Down,
     /// Show the processes, their addresses and their faults
@@ -82,34 +82,6 @@ struct Which {
 }
 
 #[derive(Debug, clap::Args)]
-struct Up {
-    /// How many nodes [default: 5, or as before]
-    #[arg(long)]
-    nodes: Option<u16>,
-    /// How many zones to deal them into [default: 5, or as before]
-    #[arg(long)]
-    zones: Option<u16>,
-    /// The round trip between zones [default: 2ms, or as before]
-    #[arg(long, value_parser = parse_duration)]
-    zone_rtt: Option<Duration>,
-    /// Every clock's ε, which is half its interval [default: 4ms, or as before]
-    #[arg(long, value_parser = parse_duration)]
-    uncertainty: Option<Duration>,
-    /// The memory for each node to aim for [default: a share of half the machine's, up to 4096]
-    #[arg(long)]
-    memory_mib: Option<usize>,
-    /// How long your own keys keep their old versions [default: 1h]
-    #[arg(long, value_parser = parse_duration)]
-    retention: Option<Duration>,
-    /// TLS and tokens, from now on. lab.json gets the authority, and a token for each role
-    #[arg(long)]
-    secure: bool,
-    /// More flags of `tallydb start`, for nodes that start from now on [default: as before]
-    #[arg(last = true)]
-    flags: Vec<String>,
-}
-
-#[derive(Debug, clap::Args)]
 struct Clock {
     /// Only the nodes of this zone [default: every node]
     #[arg(long, conflicts_with = "node")]
@@ -164,19 +136,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     let dir = args.dir.context("say which lab, with --dir")?;
     let lab = Lab::new(&dir)?;
     match args.command {
-        Command::Up(up) => {
-            let manifest = lab.up(Options {
-                nodes: up.nodes,
-                zones: up.zones,
-                zone_rtt: up.zone_rtt,
-                uncertainty: up.uncertainty,
-                retention: up.retention,
-                memory_mib: up.memory_mib,
-                secure: up.secure,
-                flags: up.flags,
-            })?;
-            show(&manifest, Output::default())
-        }
+        Command::Up(options) => show(&lab.up(options)?, Output::default()),
         Command::Down => lab.down(),
         Command::Status(output) => show(&lab.manifest()?, output),
         Command::Start(Which { node }) => lab.start(NodeId(node)),

@@ -1,7 +1,12 @@
 //! The one binary: the server, the time server, the lab, and a command line for everything else.
 //!
-//! Each module parses one family of commands, calls the crate that does the work, and prints.
+//! Each module parses one family of commands, calls the crate that does the work, and prints. Those
+//! that talk to a cluster are a `remote::Verb` on the Rust client. With `--json`, a transfer, a hold, a
+//! statement or an audit has the fields that it has over HTTP.
+//!
+//! Left out: users' own keys, which only programs can reach.
 
+mod accounts;
 mod admin;
 mod backup;
 mod books;
@@ -16,6 +21,7 @@ mod remote;
 mod show;
 mod time_server;
 mod tokens;
+mod transfers;
 
 use std::process::ExitCode;
 
@@ -55,16 +61,16 @@ enum Command {
     Lab(lab::Args),
     /// Open, list, freeze and close accounts
     #[command(visible_alias = "accounts")]
-    Account(Remote<books::Accounts>),
+    Account(Remote<accounts::Accounts>),
     /// Move money, and look transfers up
     #[command(visible_alias = "transfers")]
-    Transfer(Remote<books::Transfers>),
+    Transfer(Remote<transfers::Transfers>),
     /// Set money aside, and then capture or void it
     #[command(visible_alias = "holds")]
     Hold(Remote<holds::Holds>),
     /// Read balances, all at one moment
     #[command(visible_alias = "balances")]
-    Balance(Remote<books::Balances>),
+    Balance(Remote<accounts::Balances>),
     /// List an account's entries, newest first
     Statement(Remote<books::Statement>),
     /// Sum every balance at one moment

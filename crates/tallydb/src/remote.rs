@@ -1,17 +1,13 @@
 //! What the commands that talk to a cluster share: finding it, and how to print.
 
-use std::{
-    path::PathBuf,
-    time::{Duration, SystemTime},
-};
+use std::time::{Duration, SystemTime};
 
 use anyhow::Context;
 use tally_client::{
     Client, Denial, Error, Invalid, Timestamp,
     grpc::{self, Channel},
 };
-use tally_lab::Manifest;
-use tally_security::CredentialArgs;
+use tally_lab::ClusterArgs;
 use tally_types::Member;
 use tonic::{Code, Response, Status};
 
@@ -34,15 +30,8 @@ pub struct Remote<V: Verb> {
     verb: V,
     #[command(flatten)]
     output: Output,
-    /// Use the lab in this directory
-    #[arg(long, global = true, env = "TALLYDB_DIR", help_heading = "Cluster")]
-    dir: Option<PathBuf>,
-    /// Or the cluster with these gRPC addresses, of which one must be up [default: 127.0.0.1:7401]
-    #[arg(long, global = true, env = "TALLYDB_ADDRESS", help_heading = "Cluster")]
-    #[arg(value_name = "HOST:PORT", value_delimiter = ',')]
-    address: Vec<String>,
     #[command(flatten)]
-    credentials: CredentialArgs,
+    cluster: ClusterArgs,
     /// How long each request may take [default: 5s, or 30s for audits and moves]
     #[arg(long, global = true, value_parser = humantime::parse_duration, help_heading = "Cluster")]
     timeout: Option<Duration>,
@@ -53,32 +42,15 @@ impl<V: Verb> Remote<V> {
         if let Some(result) = self.verb.run_alone(self.output) {
             return result;
         }
-        let mut of_lab = None;
-        let addresses = match (self.dir, self.address) {
-            (Some(dir), none) if none.is_empty() => {
-                let lab = Manifest::read(&dir)?;
-                of_lab = lab.credentials()?;
-                addresses(&lab)
-            }
-            (Some(_), _) => anyhow::bail!("give --dir or --address, not both"),
-            (None, none) if none.is_empty() => {
-                vec![tally_server::Config::default().grpc_listen.to_string()]
-            }
-            (None, addresses) => addresses,
-        };
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
         runtime.block_on(async {
-            let mut client = Client::connect_as(addresses, self.credentials.or(of_lab)?).await?;
+            let mut client = self.cluster.connect().await?;
             if let Some(timeout) = self.timeout {
                 client = client.with_timeout(timeout);
             }
             self.verb.run(&client, self.output).await
         })
     }
-}
-
-pub fn addresses(lab: &Manifest) -> Vec<String> {
-    lab.nodes.iter().map(|node| node.grpc.to_string()).collect()
 }
 
 /// A connection to one node, for the services that the client does not speak.

@@ -287,6 +287,17 @@ fn what_cannot_be_done_is_refused_before_anything_starts() {
 }
 
 #[test]
+fn an_address_left_in_the_environment_never_stands_in_for_the_lab() {
+    let lab = Lab::empty();
+    for command in ["bench", "status"] {
+        let mut tallydb = Command::new(env!("CARGO_BIN_EXE_tallydb"));
+        tallydb.args([command, "--dir"]).arg(lab.0.path()).env("TALLYDB_ADDRESS", "127.0.0.1:1");
+        let output = tallydb.output().unwrap();
+        assert_eq!(output.status.code(), Some(2), "{output:?}");
+    }
+}
+
+#[test]
 fn the_command_line_holds_money_and_changes_accounts() {
     let lab = Lab::funded("--nodes 1 --zones 1");
     lab.ask("hold place --id room --expires-in 1h 2=-600 300=600");

@@ -22,7 +22,6 @@ use traffic::{OPENING_BALANCE, RATE, Traffic, WALLETS};
 use crate::{
     admin::range_table,
     output::{millis, time},
-    remote::addresses,
 };
 
 const BANK: AccountId = AccountId(1);
@@ -59,7 +58,7 @@ async fn story(lab: &Lab) -> anyhow::Result<()> {
     heading("Five nodes in five zones, 2 ms apart, with clocks good to ±4 ms");
     let manifest = operate(lab, |lab| lab.up(Options::default())).await?;
     crate::lab::show(&manifest, Default::default())?;
-    let client = Client::connect(addresses(&manifest)).await?.with_timeout(30 * SECOND);
+    let client = manifest.connect().await?.with_timeout(30 * SECOND);
 
     heading("Accounts, in ranges that each have five replicas and a leader");
     open_books(&client).await?;

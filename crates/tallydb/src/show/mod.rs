@@ -45,8 +45,7 @@ pub fn run(dir: &Path, Args { act, spare }: Args) -> anyhow::Result<()> {
         Acts::new(dir).claim(act)?.with_context(|| format!("{act} is already running"))?;
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
     runtime.block_on(async {
-        let addresses = crate::remote::addresses(&manifest);
-        let client = Client::connect_as(addresses, manifest.credentials()?).await?;
+        let client = manifest.connect().await?;
         let show = Show { lab, running, client };
         let result = match act {
             Act::Traffic => show.traffic().await,

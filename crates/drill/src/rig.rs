@@ -6,13 +6,12 @@ use std::{
     fs,
     ops::Deref,
     path::{Path, PathBuf},
-    sync::mpsc,
     thread,
     time::Duration,
 };
 
 use anyhow::{Context, bail, ensure};
-use clap::Parser;
+
 use tally_bench::{Load, Summary};
 use tally_client::{Client, NodeId, RangeInfo};
 use tally_lab::{Lab, Manifest, Options, State};
@@ -24,6 +23,7 @@ use crate::{
     trail::Trail,
 };
 
+const HISTORY: &str = "drill.history";
 /// The load lasts until the script ends it, but never longer than this, in seconds.
 const LONGEST_LOAD: u32 = 1800;
 /// How long a script waits for something that must happen, in seconds.
@@ -34,8 +34,8 @@ const POLL: Duration = Duration::from_millis(100);
 /// Placement has come to rest once it has changed nothing for this long, in seconds.
 const STILL: f64 = 6.0;
 
-/// A lab that is ended when this is dropped. Its files stay unless it is [struck](Self::strike).
-pub struct Stage<'a> {
+/// A lab that is ended when this is dropped. Its files stay unless it is [removed](Self::remove).
+pub struct Rig<'a> {
     pub args: &'a Args,
     pub seed: u64,
     pub lab: Lab,
@@ -49,8 +49,8 @@ pub struct Stage<'a> {
     troubles: RefCell<Vec<String>>,
 }
 
-impl<'a> Stage<'a> {
-    pub fn set(dir: Option<&Path>, args: &'a Args, nodes: u16) -> anyhow::Result<Self> {
+impl<'a> Rig<'a> {
+    pub fn found(dir: Option<&Path>, args: &'a Args, nodes: u16) -> anyhow::Result<Self> {
         let is_temporary = dir.is_none();
         let dir = match dir {
             Some(dir) => dir.to_owned(),
@@ -64,15 +64,13 @@ impl<'a> Stage<'a> {
         let (nodes, memory_mib) = (Some(nodes), Some(args.memory_mib));
         let manifest =
             lab.up(Options { nodes, memory_mib, secure: args.secure, ..Options::default() })?;
-        let addresses = manifest.nodes.iter().map(|node| node.grpc.to_string());
-        let connect = Client::connect_as(addresses, manifest.credentials()?);
-        let client = runtime.block_on(connect).inspect_err(|_| _ = lab.down())?;
+        let client = runtime.block_on(manifest.connect()).inspect_err(|_| _ = lab.down())?;
         let (down, troubles) = Default::default();
         Ok(Self { args, seed, lab, client, runtime, dir, is_temporary, down, troubles })
     }
 
     /// Ends the lab, and removes it if it was temporary.
-    pub fn strike(self) -> anyhow::Result<()> {
+    pub fn remove(self) -> anyhow::Result<()> {
         self.lab.down()?;
         Ok(if self.is_temporary { fs::remove_dir_all(&self.dir) } else { Ok(()) }?)
     }
@@ -81,45 +79,27 @@ impl<'a> Stage<'a> {
     pub fn under_load<T>(
         &self,
         flags: &str,
-        script: impl FnOnce(&Scene) -> anyhow::Result<T>,
+        script: impl FnOnce(&Trial) -> anyhow::Result<T>,
     ) -> anyhow::Result<(T, Summary)> {
         let (Args { accounts, rate, .. }, seed) = (self.args, self.seed);
         let flags = format!(
-            "bench --dir . --quiet --accounts {accounts} --rate {rate} --seed {seed} \
-             --seconds {LONGEST_LOAD} {flags}"
+            "--accounts {accounts} --rate {rate} --seed {seed} --seconds {LONGEST_LOAD} {flags}"
         );
-        let args = tally_bench::Args {
-            dir: Some(self.dir.clone()),
-            history: Some(self.history()),
-            address: Vec::new(),
-            ..tally_bench::Args::try_parse_from(flags.split_whitespace())?
-        };
-        let (started, start) = mpsc::channel();
-        thread::scope(|scope| {
-            let bench = scope.spawn(|| tally_bench::measure(&args, move |it| _ = started.send(it)));
-            let result = start.recv().map(|load| script(&Scene { stage: self, load }));
-            let summary = bench.join().expect("the load panicked");
-            match result {
-                Ok(Ok(result)) => Ok((result, summary?)),
-                Ok(Err(error)) => {
-                    summary.inspect(|summary| eprintln!("{summary}")).ok();
-                    Err(error)
-                }
-                Err(_) => summary.and_then(|_| bail!("the load never began")),
-            }
+        tally_bench::alongside(&self.dir, HISTORY, &flags, |load| {
+            script(&Trial { rig: self, load })
         })
     }
 
     /// The transfers of the load, once it has ended.
     pub fn trail(&self) -> anyhow::Result<Trail> {
-        Trail::read(&self.history()).context("cannot read the history")
+        Trail::read(&self.dir.join(HISTORY)).context("cannot read the history")
     }
 
     /// Makes the checks that every drill ends with, and puts the report together.
     pub fn report(&self, load: Summary, figures: Vec<Figure>) -> anyhow::Result<Report> {
         let mut troubles = self.troubles.take();
         troubles.extend(self.ensure_alive().err().map(|error| format!("{error:#}")));
-        troubles.extend(self.runtime.block_on(tally_chaos::disagreements(&self.client)));
+        troubles.extend(self.runtime.block_on(tally_lab::disagreements(&self.client)));
         Ok(Report::new(self.args.drill, load, troubles, figures))
     }
 
@@ -167,40 +147,36 @@ impl<'a> Stage<'a> {
             None => Ok(()),
         }
     }
-
-    fn history(&self) -> PathBuf {
-        self.dir.join("drill.history")
-    }
 }
 
-impl Drop for Stage<'_> {
+impl Drop for Rig<'_> {
     fn drop(&mut self) {
         _ = self.lab.down();
     }
 }
 
-/// The stage while it is under load, which ends when this is dropped. Times are in seconds from
+/// The rig while it is under load, which ends when this is dropped. Times are in seconds from
 /// the start of the load.
-pub struct Scene<'a> {
-    stage: &'a Stage<'a>,
+pub struct Trial<'a> {
+    rig: &'a Rig<'a>,
     pub load: Load,
 }
 
-impl<'a> Deref for Scene<'a> {
-    type Target = Stage<'a>;
+impl<'a> Deref for Trial<'a> {
+    type Target = Rig<'a>;
 
     fn deref(&self) -> &Self::Target {
-        self.stage
+        self.rig
     }
 }
 
-impl Drop for Scene<'_> {
+impl Drop for Trial<'_> {
     fn drop(&mut self) {
         self.load.end();
     }
 }
 
-impl Scene<'_> {
+impl Trial<'_> {
     pub fn now(&self) -> f64 {
         self.load.origin.elapsed().as_secs_f64()
     }

@@ -1,0 +1,25 @@
+//! Outlasting an outage, for long jobs that have no deadline of their own.
+
+use std::time::Duration;
+
+use tally_ledger::Error;
+use tokio::time::{Instant, sleep};
+
+/// Long enough for an election or a restart.
+const PATIENCE: Duration = Duration::from_secs(120);
+const PAUSE: Duration = Duration::from_millis(100);
+
+/// Repeats an operation for up to two minutes, while its error [may pass](Error::is_passing).
+/// The error is that of the last try, so it does not say that an earlier one had no effect.
+pub async fn patiently<T, F>(mut operation: impl FnMut() -> F) -> Result<T, Error>
+where
+    F: Future<Output = Result<T, Error>>,
+{
+    let deadline = Instant::now() + PATIENCE;
+    loop {
+        match operation().await {
+            Err(error) if error.is_passing() && Instant::now() < deadline => sleep(PAUSE).await,
+            result => return result,
+        }
+    }
+}

@@ -1,0 +1,132 @@
+//! What `lab up` is asked for, and the manifest that follows from it.
+
+use std::{net::UdpSocket, path::Path, time::Duration};
+
+use anyhow::ensure;
+use humantime::parse_duration;
+use tally_clock::{Fault, Reference};
+use tally_server::{Config, DiskFaults};
+
+use crate::{
+    Manifest, Partition, Process, TimeServer, holds_files, manifest,
+    ports::{Block, MAX_NODES},
+};
+
+/// Voters in a range, and also the most founders and time servers.
+const REPLICAS: u16 = 5;
+
+/// The shape of a lab. What is left out keeps its value, or in a new lab takes the default.
+#[derive(Clone, Debug, Default, clap::Args)]
+#[command(about = None, long_about = None)]
+pub struct Options {
+    /// How many nodes [default: 5, or as before]
+    #[arg(long)]
+    pub nodes: Option<u16>,
+    /// How many zones to deal them into [default: 5, or as before]
+    #[arg(long)]
+    pub zones: Option<u16>,
+    /// The round trip between zones [default: 2ms, or as before]
+    #[arg(long, value_parser = parse_duration)]
+    pub zone_rtt: Option<Duration>,
+    /// Every clock's ε, which is half its interval [default: 4ms, or as before]
+    #[arg(long, value_parser = parse_duration)]
+    pub uncertainty: Option<Duration>,
+    /// The memory for each node to aim for [default: a share of half the machine's, up to 4096]
+    #[arg(long)]
+    pub memory_mib: Option<usize>,
+    /// How long your own keys keep their old versions [default: 1h, or as before]
+    #[arg(long, value_parser = parse_duration)]
+    pub retention: Option<Duration>,
+    /// TLS and tokens, from now on. lab.json gets the authority, and a token for each role
+    #[arg(long)]
+    pub secure: bool,
+    /// More flags of `tallydb start`, for nodes that start from now on [default: as before]
+    #[arg(last = true)]
+    pub flags: Vec<String>,
+}
+
+impl Options {
+    pub(crate) fn validate(&self) -> anyhow::Result<()> {
+        let counts = 1..=MAX_NODES;
+        ensure!(counts.contains(&self.nodes.unwrap_or(1)), "a lab has 1 to {MAX_NODES} nodes");
+        ensure!(counts.contains(&self.zones.unwrap_or(1)), "a lab has 1 to {MAX_NODES} zones");
+        let limit = Config::default().epsilon_limit;
+        let uncertainty = self.uncertainty.unwrap_or_default();
+        ensure!(uncertainty < limit, "nodes serve only while uncertainty is under {limit:?}");
+        Ok(())
+    }
+}
+
+impl Manifest {
+    pub(crate) fn create(dir: &Path, options: &Options) -> anyhow::Result<(Self, Vec<UdpSocket>)> {
+        let data = dir.join("data");
+        ensure!(!holds_files(&data), "{} is not empty, but there is no lab.json", data.display());
+        let nodes = options.nodes.unwrap_or(REPLICAS);
+        let zones = options.zones.unwrap_or(REPLICAS).min(nodes);
+        let (ports, sockets) = Block::claim(None, zones.min(REPLICAS))?;
+        let time_server = |zone| TimeServer {
+            zone,
+            process: Process::default(),
+            address: ports.time_server(zone),
+        };
+        let half_of_memory = (nix::sys::sysinfo::sysinfo()?.ram_total() >> 21) as usize;
+        let cores = std::thread::available_parallelism().map_or(1, usize::from);
+        let mut manifest = Self {
+            nodes: Vec::new(),
+            security: None,
+            flags: Vec::new(),
+            time_servers: (1..=zones.min(REPLICAS)).map(time_server).collect(),
+            cluster: format!("lab-{:016x}", rand::random::<u64>()),
+            zones,
+            zone_rtt: Duration::from_millis(2),
+            uncertainty: Duration::from_millis(4),
+            retention: Config::default().retention,
+            memory_mib: (half_of_memory / usize::from(nodes)).clamp(128, 4096),
+            cores: cores.div_ceil(nodes.into()).max(2) as u16,
+            partition: Partition::default(),
+            reference: Reference::from_wall_clock(),
+            dir: dir.canonicalize()?,
+            boot_id: manifest::boot_id()?,
+            ports,
+            founded: false,
+        };
+        manifest.grow_to(nodes);
+        Ok((manifest, sockets))
+    }
+
+    /// Takes the options, and ends every fault.
+    pub(crate) fn reshape(&mut self, options: Options) -> anyhow::Result<()> {
+        let existing = self.nodes.len() as u16;
+        let nodes = options.nodes.unwrap_or(existing);
+        ensure!(nodes >= existing, "this lab has {existing} nodes, and cannot shrink");
+        let same_zones = options.zones.is_none_or(|zones| zones.min(existing) == self.zones);
+        ensure!(same_zones, "this lab has {} zones, and that cannot change", self.zones);
+        self.zone_rtt = options.zone_rtt.unwrap_or(self.zone_rtt);
+        self.uncertainty = options.uncertainty.unwrap_or(self.uncertainty);
+        self.memory_mib = options.memory_mib.unwrap_or(self.memory_mib);
+        if !options.flags.is_empty() {
+            self.flags = options.flags;
+        }
+        if options.secure && self.security.is_none() {
+            self.make_secure()?;
+        }
+        self.retention = options.retention.unwrap_or(self.retention);
+        self.grow_to(nodes);
+        self.partition = Partition::default();
+        for node in &mut self.nodes {
+            (node.clock, node.disk) = (Fault::none(self.uncertainty), DiskFaults::default());
+        }
+        self.config(&self.nodes[0], &self.nodes).validate()
+    }
+
+    fn grow_to(&mut self, nodes: u16) {
+        while self.nodes.len() < nodes.into() {
+            self.push_node(None);
+        }
+    }
+
+    /// The first node of each zone, in five zones at most. Each has a time server beside it.
+    pub(crate) fn founders(&self) -> u16 {
+        self.zones.min(REPLICAS)
+    }
+}

@@ -1,0 +1,62 @@
+//! Waiting for nodes to come up, and saying why they did not.
+
+use std::{fs, net::TcpStream, time::Duration};
+
+use anyhow::{Context, bail, ensure};
+use tally_directory::placement::voters_for;
+use tally_server::proto::{Nodes, Range, Ranges};
+use tally_types::NodeId;
+
+use crate::{Manifest, Node, State, retry};
+
+/// How long a node may take to recover its data, and a cluster to serve.
+const PATIENCE: Duration = Duration::from_secs(180);
+
+impl Manifest {
+    pub(crate) fn await_listening(&self, node: &Node) -> anyhow::Result<()> {
+        self.await_unless_dead(std::slice::from_ref(node), || {
+            let mut ports = [node.http, node.grpc, node.peer].into_iter();
+            let connected = ports.try_for_each(|port| TcpStream::connect(port).map(drop));
+            connected.with_context(|| format!("node {} does not listen", node.id))
+        })
+    }
+
+    pub(crate) fn await_serving(&self) -> anyhow::Result<()> {
+        self.await_unless_dead(&self.nodes, || {
+            for node in &self.nodes {
+                ensure!(node.is_ready(), "node {} is not ready", node.id);
+            }
+            let Nodes { nodes } = self.nodes[0].get("/v1/nodes")?;
+            ensure!(nodes.len() >= self.nodes.len(), "the directory does not know every node");
+            let staying = |zone| {
+                nodes.iter().filter(move |it| it.zone == u32::from(zone) && it.duty == "serve")
+            };
+            let voters = voters_for((1..=self.zones).map(|zone| staying(zone).count()));
+            let Ranges { ranges } = self.nodes[0].get("/v1/ranges")?;
+            let whole = |range: &Range| range.leader.is_some() && range.replicas.len() >= voters;
+            ensure!(!ranges.is_empty() && ranges.iter().all(whole), "a range is not whole");
+            Ok(())
+        })
+    }
+
+    /// Waits until `check` passes, but gives up at once if one of the `nodes` dies.
+    fn await_unless_dead(
+        &self,
+        nodes: &[Node],
+        check: impl Fn() -> anyhow::Result<()>,
+    ) -> anyhow::Result<()> {
+        let dead = || nodes.iter().find(|node| node.process.state() == State::Dead);
+        retry(PATIENCE, || if dead().is_some() { Ok(()) } else { check() })
+            .with_context(|| format!("gave up waiting; see {}/logs", self.dir.display()))?;
+        dead()
+            .map_or(Ok(()), |node| bail!("node {} has died. {}", node.id, self.last_words(node.id)))
+    }
+
+    /// The end of a node's log.
+    pub fn last_words(&self, id: NodeId) -> String {
+        let path = self.log(id);
+        let log = fs::read_to_string(&path).unwrap_or_default();
+        let lines: Vec<_> = log.lines().collect();
+        format!("{} ends:\n{}", path.display(), lines[lines.len().saturating_sub(8)..].join("\n"))
+    }
+}

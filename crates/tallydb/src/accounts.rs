@@ -1,0 +1,208 @@
+//! `tallydb account` and `tallydb balance`.
+
+use std::time::Duration;
+
+use anyhow::Context;
+use serde_json::json;
+use tally_client::{
+    Account, AccountId, Change, Client, Currency, NewAccount, Timestamp, TransferId, When,
+};
+use tally_server::proto;
+
+use crate::{
+    exit::No,
+    output::{Output, table, time},
+    remote::{Verb, parse_time},
+    transfers::{conclude, id_or_random},
+};
+
+#[derive(Debug, clap::Args)]
+pub struct Accounts {
+    #[command(subcommand)]
+    command: AccountCommand,
+}
+
+#[derive(Debug, clap::Subcommand)]
+enum AccountCommand {
+    /// Open accounts with a balance of zero. Repeating this unchanged does no harm
+    Open {
+        #[arg(required = true)]
+        accounts: Vec<u64>,
+        #[arg(long, default_value = "USD")]
+        currency: Currency,
+        /// Let the balance fall below zero. Money enters the books from such accounts
+        #[arg(long)]
+        allow_negative: bool,
+    },
+    /// List accounts, in order of id
+    List {
+        /// The first id wanted
+        #[arg(long, default_value_t = 0)]
+        from: u64,
+        #[arg(long, default_value_t = 50)]
+        limit: u32,
+        /// As of this timestamp or RFC 3339 time [default: now]
+        #[arg(long, value_parser = parse_time)]
+        at: Option<Timestamp>,
+    },
+    /// Show an account's balance, state, credit limit and metadata
+    Show {
+        account: u64,
+        /// As of this timestamp or RFC 3339 time [default: now]
+        #[arg(long, value_parser = parse_time)]
+        at: Option<Timestamp>,
+    },
+    /// Decline every transfer, hold and capture that touches an account
+    Freeze(Target),
+    /// Undo a freeze
+    Unfreeze(Target),
+    /// Close an account for good, if its balance is zero and it has nothing held
+    Close(Target),
+    /// Set how far an account may be overdrawn
+    SetLimit {
+        #[command(flatten)]
+        target: Target,
+        /// In minor units
+        credit_limit: i64,
+    },
+    /// Replace an account's metadata
+    SetMetadata {
+        #[command(flatten)]
+        target: Target,
+        metadata: String,
+    },
+}
+
+#[derive(Debug, clap::Args)]
+struct Target {
+    account: u64,
+    /// Sending the same id again repeats the outcome, not the change [default: a random one]
+    #[arg(long, value_parser = TransferId::new)]
+    id: Option<TransferId>,
+}
+
+impl Verb for Accounts {
+    async fn run(self, client: &Client, output: Output) -> anyhow::Result<()> {
+        use AccountCommand::*;
+        let change = |target, how| change(client, target, how, output);
+        match self.command {
+            Open { accounts, currency, allow_negative } => {
+                let new = |id| NewAccount { id: AccountId(id), currency, allow_negative };
+                open(client, &accounts.into_iter().map(new).collect::<Vec<_>>(), output).await
+            }
+            List { from, limit, at } => {
+                let at = match at {
+                    Some(at) => at,
+                    None => client.clock().await?.latest,
+                };
+                show_balances(at, &client.accounts(AccountId(from), at, limit).await?, output)
+            }
+            Show { account, at } => show(client, AccountId(account), at, output).await,
+            Freeze(target) => change(target, Change::Freeze).await,
+            Unfreeze(target) => change(target, Change::Unfreeze).await,
+            Close(target) => change(target, Change::Close).await,
+            SetLimit { target, credit_limit } => {
+                change(target, Change::CreditLimit(credit_limit)).await
+            }
+            SetMetadata { target, metadata } => change(target, Change::Metadata(metadata)).await,
+        }
+    }
+}
+
+async fn open(client: &Client, accounts: &[NewAccount], output: Output) -> anyhow::Result<()> {
+    let outcomes = client.open_accounts(accounts).await;
+    let (mut rows, mut results) = (table(["account", "result"]), Vec::new());
+    for (account, outcome) in accounts.iter().zip(&outcomes) {
+        let result = match outcome {
+            Ok(opened) if opened.created => "opened",
+            Ok(_) => "already_open",
+            Err(error) => error.code(),
+        };
+        rows.add_row([account.id.to_string(), result.into()]);
+        results.push(json!({ "id": account.id.to_string(), "result": result }));
+    }
+    output.print(rows, json!({ "results": results }))?;
+    Ok(outcomes.into_iter().try_for_each(|outcome| outcome.map(drop))?)
+}
+
+async fn change(
+    client: &Client,
+    target: Target,
+    change: Change,
+    output: Output,
+) -> anyhow::Result<()> {
+    let (account, id) = (AccountId(target.account), id_or_random(target.id));
+    let made = client.change_account(account, &id, change).await;
+    let receipt = made.with_context(|| format!("change {id}"))?.ok_or(missing(account))?;
+    conclude("Change", &id, proto::Receipt::new("committed", receipt), output)
+}
+
+async fn show(
+    client: &Client,
+    id: AccountId,
+    at: Option<Timestamp>,
+    output: Output,
+) -> anyhow::Result<()> {
+    let metadata = client.metadata(id, at.map_or(When::Now, When::At)).await?;
+    let (at, metadata) = (metadata.timestamp, metadata.value.unwrap_or_default());
+    let account = client.balance(id, When::At(at)).await?.value.ok_or(missing(id))?;
+    let mut json = json!(proto::Account::new(&account, at));
+    json["metadata"] = metadata.into();
+    let mut rows = table(["account", &id.to_string()]);
+    for name in
+        ["state", "currency", "balance", "available", "credit_limit", "allow_negative", "metadata"]
+    {
+        rows.add_row([
+            name,
+            &json[name].as_str().map_or_else(|| json[name].to_string(), String::from),
+        ]);
+    }
+    output.print(format_args!("{rows}\n\nAs of {}.", time(at)), json)
+}
+
+#[derive(Debug, clap::Args)]
+pub struct Balances {
+    #[arg(required = true)]
+    accounts: Vec<u64>,
+    /// As of this timestamp or RFC 3339 time [default: after every acknowledged commit]
+    #[arg(long, value_parser = parse_time, conflicts_with = "max_staleness")]
+    at: Option<Timestamp>,
+    /// Accept a moment up to this long ago, which any replica can serve
+    #[arg(long, value_parser = humantime::parse_duration)]
+    max_staleness: Option<Duration>,
+}
+
+impl Verb for Balances {
+    async fn run(self, client: &Client, output: Output) -> anyhow::Result<()> {
+        let ids: Vec<_> = self.accounts.into_iter().map(AccountId).collect();
+        let when = self.at.map(When::At).or(self.max_staleness.map(When::Within));
+        let read = client.balances(&ids, when.unwrap_or(When::Now)).await?;
+        let found = ids.iter().zip(read.value).map(|(id, found)| found.ok_or_else(|| missing(*id)));
+        show_balances(read.timestamp, &found.collect::<Result<Vec<_>, _>>()?, output)
+    }
+}
+
+pub fn missing(account: AccountId) -> No {
+    No(format!("there is no account {account}"))
+}
+
+fn show_balances(at: Timestamp, accounts: &[Account], output: Output) -> anyhow::Result<()> {
+    let (mut rows, mut balances) =
+        (table(["account", "balance", "available", "currency", "state"]), Vec::new());
+    for Account { id, balance, available, currency, allow_negative, state, .. } in accounts {
+        rows.add_row([
+            id.to_string(),
+            balance.to_string(),
+            available.to_string(),
+            currency.to_string(),
+            state.as_str().into(),
+        ]);
+        balances.push(json!({
+            "account": id.to_string(), "balance": balance.to_string(),
+            "available": available.to_string(), "state": state.as_str(),
+            "currency": currency.as_str(), "allow_negative": allow_negative,
+        }));
+    }
+    let json = json!({ "timestamp": at.to_string(), "balances": balances });
+    output.print(format_args!("{rows}\n\nAs of {}.", time(at)), json)
+}

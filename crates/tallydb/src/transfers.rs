@@ -1,0 +1,137 @@
+//! `tallydb transfer`, and what every command that writes to the ledger has in common with it.
+
+use anyhow::{Context, ensure};
+use comfy_table::Table;
+use serde_json::{Value, json};
+use tally_client::{AccountId, Client, Leg, Timestamp, Transfer, TransferId};
+use tally_server::proto::{self, Receipt, RecordedTransfer};
+
+use crate::{
+    exit::No,
+    output::{Output, table, time},
+    remote::Verb,
+};
+
+#[derive(Debug, clap::Args)]
+pub struct Transfers {
+    #[command(subcommand)]
+    command: TransferCommand,
+}
+
+#[derive(Debug, clap::Subcommand)]
+enum TransferCommand {
+    /// Commit a transfer, exactly once for each payer and id
+    Send(TransferArgs),
+    /// Look a transfer up
+    Show(Name),
+}
+
+#[derive(Debug, clap::Args)]
+pub struct TransferArgs {
+    /// `ACCOUNT=AMOUNT[:CURRENCY]` in minor units, the payer first, such as `1=-500 2=500`
+    #[arg(required = true, value_parser = parse_leg)]
+    legs: Vec<Leg>,
+    /// Sending the same id again repeats the outcome, and nothing else [default: a random one]
+    #[arg(long, value_parser = TransferId::new)]
+    id: Option<TransferId>,
+    /// Text to keep with it
+    #[arg(long, default_value = "", hide_default_value = true)]
+    metadata: String,
+}
+
+impl TransferArgs {
+    pub fn build(self) -> anyhow::Result<Transfer> {
+        Ok(Transfer::new(id_or_random(self.id), self.legs)?.with_metadata(self.metadata)?)
+    }
+}
+
+#[derive(Debug, clap::Args)]
+pub struct Name {
+    pub payer: u64,
+    #[arg(value_parser = TransferId::new)]
+    pub id: TransferId,
+}
+
+impl Verb for Transfers {
+    async fn run(self, client: &Client, output: Output) -> anyhow::Result<()> {
+        match self.command {
+            TransferCommand::Send(args) => {
+                let transfer = args.build()?;
+                let receipt = client.transfer(&transfer).await;
+                let receipt = receipt.with_context(|| format!("transfer {}", transfer.id()))?;
+                conclude("Transfer", transfer.id(), Receipt::new("committed", receipt), output)
+            }
+            TransferCommand::Show(Name { payer, id }) => {
+                let found = client.find_transfer(AccountId(payer), &id).await?;
+                let (transfer, receipt) =
+                    found.ok_or(No(format!("account {payer} has no transfer {id}")))?;
+                let recorded = RecordedTransfer {
+                    metadata: None,
+                    ..RecordedTransfer::new(&transfer, receipt)
+                };
+                let outcome = describe("Transfer", &id, &Receipt::new("committed", receipt));
+                let text = format!(
+                    "{outcome}\n\n{}\n\n{}",
+                    leg_table(&recorded.legs),
+                    transfer.metadata()
+                );
+                output.print(text.trim_end(), with_id_and_metadata(json!(recorded), &transfer))
+            }
+        }
+    }
+}
+
+pub fn parse_leg(text: &str) -> anyhow::Result<Leg> {
+    let (account, rest) =
+        text.split_once('=').context("expected ACCOUNT=AMOUNT, such as 1=-500")?;
+    let (amount, currency) = rest.split_once(':').unwrap_or((rest, "USD"));
+    Ok(Leg {
+        account: AccountId(account.parse()?),
+        amount: amount.parse()?,
+        currency: currency.parse()?,
+    })
+}
+
+pub fn id_or_random(id: Option<TransferId>) -> TransferId {
+    let random = || TransferId::new(&format!("{:032x}", rand::random::<u128>()));
+    id.unwrap_or_else(|| random().expect("it is 32 bytes long"))
+}
+
+pub fn leg_table(legs: &[proto::Leg]) -> Table {
+    let mut rows = table(["account", "amount", "currency"]);
+    rows.add_rows(
+        legs.iter()
+            .map(|leg| [leg.account.to_string(), leg.amount.to_string(), leg.currency().into()]),
+    );
+    rows
+}
+
+/// Says what happened to a `thing`, such as a transfer.
+pub fn describe(thing: &str, id: &TransferId, receipt: &Receipt) -> String {
+    let why = receipt.reason.as_ref().map(|reason| format!(": {reason}")).unwrap_or_default();
+    format!("{thing} {id} {} at {}{why}.", receipt.status, time(Timestamp(receipt.timestamp)))
+}
+
+/// Over HTTP the caller knows the id, but here it may have been made up.
+pub fn with_id(mut answer: Value, id: &TransferId) -> Value {
+    answer["id"] = id.as_str().into();
+    answer
+}
+
+/// Here metadata is text, as it is given. HTTP shows it as JSON, which need not fit on one line.
+pub fn with_id_and_metadata(mut answer: Value, transfer: &Transfer) -> Value {
+    answer["metadata"] = transfer.metadata().into();
+    with_id(answer, transfer.id())
+}
+
+/// Prints a write's outcome, and fails if that is a decline.
+pub fn conclude(
+    thing: &str,
+    id: &TransferId,
+    receipt: Receipt,
+    output: Output,
+) -> anyhow::Result<()> {
+    output.print(describe(thing, id, &receipt), with_id(json!(receipt), id))?;
+    ensure!(receipt.reason.is_none(), No("nothing changed".into()));
+    Ok(())
+}
