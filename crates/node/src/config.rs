@@ -15,7 +15,7 @@ pub struct Config {
     pub seeds: Vec<NodeId>,
     /// Beyond this uncertainty the node refuses to serve. The same on every node.
     pub epsilon_limit: Duration,
-    /// What the driver knows of the disk's past.
+    /// What the driver knows of the disk's past. One with no replicas is blank, whatever this says.
     pub disk: Disk,
     /// Counts this node's votes in full, though no leader has confirmed its disk. It brings a
     /// range back with a bare majority, and can lose commits if the disk is an old copy.

@@ -2,10 +2,10 @@
 
 use std::{collections::VecDeque, time::Duration};
 
-use tally_storage::Write;
+use tally_storage::{LogWrite, Write};
 use tally_types::{Histogram, RangeId, Uptime};
 
-use crate::EngineBatch;
+use crate::{EngineBatch, LogBatch};
 
 /// A range's applied entries go to the engine at least this often. Large batches cost it less, and
 /// most intents come and go between two of them without ever being written.
@@ -41,8 +41,17 @@ impl LogQueue {
         self.waiting.push(range);
     }
 
-    pub fn cut(&mut self, number: u64, now: Uptime) {
-        self.batches.push_back((number, now, std::mem::take(&mut self.waiting)));
+    /// Takes the batch being filled, if it is due. Nothing waits for a new commit index, so that goes
+    /// with the next entries, or at the next tick.
+    pub fn cut(&mut self, filling: &mut LogBatch, is_tick: bool, now: Uptime) -> Option<LogBatch> {
+        let LogBatch { number, writes, sync } = &*filling;
+        let can_wait =
+            !sync && writes.iter().all(|(_, write)| matches!(write, LogWrite::HardState(_)));
+        if can_wait && (writes.is_empty() || !is_tick) {
+            return None;
+        }
+        self.batches.push_back((*number, now, std::mem::take(&mut self.waiting)));
+        Some(filling.cut())
     }
 
     /// Returns the ranges that waited for the batches up to `number`.
@@ -79,7 +88,6 @@ impl LogQueue {
 /// Engine batches, from being filled to being flushed.
 #[derive(Debug, Default)]
 pub(crate) struct EngineQueue {
-    /// The number of the last batch cut.
     last: u64,
     cut_at: Uptime,
     /// How much of the last batch was ranges' states.
@@ -98,6 +106,11 @@ impl EngineQueue {
     /// The number that the batch being filled will get.
     pub fn filling(&self) -> u64 {
         self.last + 1
+    }
+
+    /// The number of the one before.
+    pub fn last_cut(&self) -> u64 {
+        self.last
     }
 
     /// Bytes that the engine has been given and has not written.

@@ -27,7 +27,7 @@ pub struct Frame {
     pub(crate) raft: Vec<RaftMessage>,
     pub(crate) pulses: Vec<Pulse>,
     pub(crate) echoes: Vec<Echo>,
-    pub(crate) transfers: Vec<(u64, Transfer)>,
+    pub(crate) snapshots: Vec<(u64, SnapshotStep)>,
     pub(crate) calls: Vec<Call>,
     pub(crate) replies: Vec<Reply>,
     #[serde(skip)]
@@ -36,8 +36,8 @@ pub struct Frame {
 
 impl Frame {
     fn new(from: NodeId, life: u64, for_life: Option<u64>) -> Self {
-        let (raft, pulses, echoes, transfers, calls, replies, bytes_read) = Default::default();
-        Self { from, life, for_life, raft, pulses, echoes, transfers, calls, replies, bytes_read }
+        let (raft, pulses, echoes, snapshots, calls, replies, bytes_read) = Default::default();
+        Self { from, life, for_life, raft, pulses, echoes, snapshots, calls, replies, bytes_read }
     }
 
     /// Takes out the first of its Raft messages, if all of them are too much for one frame.
@@ -58,7 +58,7 @@ impl Frame {
 
     /// Whether it has more than idle nodes send.
     pub(crate) fn has_work(&self) -> bool {
-        !(self.raft.is_empty() && self.transfers.is_empty() && self.calls.is_empty())
+        !(self.raft.is_empty() && self.snapshots.is_empty() && self.calls.is_empty())
     }
 }
 
@@ -89,7 +89,7 @@ pub(crate) struct Vitals {
 
 /// One step in sending a snapshot. The sender waits for an answer to each.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub(crate) enum Transfer {
+pub(crate) enum SnapshotStep {
     Offer(Arc<Descriptor>, LogPoint),
     /// An offer from a replica with no leader, for a voter that has no replica at all.
     Rescue(Arc<Descriptor>, LogPoint),

@@ -2,8 +2,8 @@
 
 use std::{collections::BTreeMap, time::Duration};
 
-use tally_range::Renewal;
-use tally_types::{Interval, NodeId, Timestamp, Uptime, probe::reached};
+use tally_range::{Fitness, Renewal};
+use tally_types::{Interval, NodeId, Now, Timestamp, Uptime, probe::reached};
 
 use crate::frame::Vitals;
 
@@ -27,6 +27,8 @@ struct Opinion {
 
 #[derive(Debug)]
 pub(crate) struct Monitor {
+    /// The clock as it was last read, whatever the node thinks of it.
+    reading: Option<Interval>,
     epsilon_limit: Duration,
     /// An earlier run may have given out timestamps up to here.
     quiet_until: Timestamp,
@@ -44,6 +46,7 @@ impl Monitor {
     pub fn new(epsilon_limit: Duration, quiet_until: Timestamp) -> Self {
         let (peers, outvoted, hung, worse_since, unfit_until, draining) = Default::default();
         Self {
+            reading: None,
             epsilon_limit,
             quiet_until,
             peers,
@@ -56,16 +59,9 @@ impl Monitor {
         }
     }
 
-    /// Takes a peer's vitals, read at some moment between our asking and `own`.
-    pub fn hear(
-        &mut self,
-        peer: NodeId,
-        renewal: Renewal,
-        vitals: Vitals,
-        own: Option<Interval>,
-        now: Uptime,
-    ) {
-        let disjoint = vitals.clock.zip(own).is_some_and(|(theirs, own)| {
+    /// Takes a peer's vitals, read at some moment between our asking and our last reading.
+    pub fn hear(&mut self, peer: NodeId, renewal: Renewal, vitals: Vitals, now: Uptime) {
+        let disjoint = vitals.clock.zip(self.reading).is_some_and(|(theirs, own)| {
             theirs.latest < renewal.asked || theirs.earliest > own.latest
         });
         self.peers.insert(peer, Opinion { vitals, disjoint, heard: now });
@@ -122,25 +118,35 @@ impl Monitor {
         better > 0 && better * 2 >= self.peers.len()
     }
 
-    /// The reading, unless the peers have shown that the clock is wrong.
-    pub fn believed(&self, reading: Option<Interval>) -> Option<Interval> {
-        reading.filter(|_| !self.outvoted)
+    pub fn read(&mut self, reading: Option<Interval>) {
+        self.reading = reading;
     }
 
-    /// The reading, if it is good enough to serve with.
+    pub fn reading(&self) -> Option<Interval> {
+        self.reading
+    }
+
+    /// The reading, unless the peers have shown that the clock is wrong.
+    pub fn believed(&self) -> Option<Interval> {
+        self.reading.filter(|_| !self.outvoted)
+    }
+
+    /// A reading, if it is good enough to serve with.
     pub fn usable(&self, reading: Option<Interval>) -> Option<Interval> {
-        self.believed(reading).filter(|clock| clock.epsilon() <= self.epsilon_limit)
+        reading.filter(|clock| !self.outvoted && clock.epsilon() <= self.epsilon_limit)
     }
 
     pub fn disk_works(&self) -> bool {
         !self.hung
     }
 
-    pub fn is_able(&self, usable: Option<Interval>) -> bool {
-        !self.hung && usable.is_some_and(|clock| clock.latest > self.quiet_until)
-    }
-
-    pub fn is_willing(&self, now: Uptime) -> bool {
-        !self.draining && now >= self.unfit_until
+    pub fn fitness(&self, now: Now) -> Fitness {
+        if self.hung || self.usable(now.interval).is_none_or(|it| it.latest <= self.quiet_until) {
+            Fitness::Unable
+        } else if self.draining || now.uptime < self.unfit_until {
+            Fitness::Unfit
+        } else {
+            Fitness::Fit
+        }
     }
 }

@@ -2,11 +2,11 @@
 
 use std::time::Duration;
 
-pub use tally_range::Fetch;
-use tally_storage::{Answer, Entry, LogWrite, Query, Write};
-use tally_types::{Call, Member, NodeId, RangeId, Reply, Uptime};
+pub use tally_range::{Fetch, LogBatch};
+use tally_storage::{Answer, Entry, Query, Write};
+use tally_types::{Call, Member, NodeId, Reply, Uptime};
 
-use crate::{Frame, Timings};
+use crate::{Disk, Frame, Timings};
 
 /// Names a connection of a client or a gateway. The driver chooses it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -35,17 +35,6 @@ pub enum Input {
     Drain,
 }
 
-/// Changes to the log. Write batches in order; several may share one sync.
-#[derive(Debug)]
-pub struct LogBatch {
-    /// Comes back in [`Input::Logged`].
-    pub number: u64,
-    /// The changes.
-    pub writes: Vec<(RangeId, LogWrite)>,
-    /// Whether they must be synced first.
-    pub sync: bool,
-}
-
 /// Changes to the engine. Write batches in order, each in a call of its own.
 #[derive(Debug)]
 pub struct EngineBatch {
@@ -59,7 +48,7 @@ pub struct EngineBatch {
 
 /// What the driver must do. All of it may start at once and in any order: the node itself holds
 /// back whatever must wait for the disk, and stops taking work when the disk falls behind.
-#[derive(Debug, Default)]
+#[derive(Debug)]
 pub struct Output {
     /// Frames for other nodes. Drop them if the node cannot be reached or its queue is full.
     pub frames: Vec<(NodeId, Frame)>,
@@ -75,6 +64,8 @@ pub struct Output {
     pub queries: Vec<(u64, Query)>,
     /// The cluster's members, when they have changed.
     pub members: Option<Vec<Member>>,
+    /// What the next start may take the disk for, in [`Config::disk`](crate::Config::disk).
+    pub disk: Disk,
     /// The engine, or other nodes, are behind. Calls are best left waiting outside, where they can
     /// still be refused.
     pub busy: bool,

@@ -36,6 +36,7 @@ mod io;
 mod listing;
 mod node;
 mod quota;
+mod recovery;
 mod replicas;
 mod timings;
 

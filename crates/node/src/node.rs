@@ -16,11 +16,11 @@ mod status;
 use std::{mem, sync::Arc, time::Duration};
 
 use rand::{RngExt, SeedableRng, rngs::SmallRng};
-use tally_range::{Actions, Disk, Host, LogPressure, RangeState, Replica, Standing, timing};
+use tally_range::{Disk, Host, RangeState, Replica, Run, Standing, timing};
 use tally_routing::Router;
-use tally_storage::{Engine, Log, LogWrite, Write};
-use tally_txn::{Origin, Stamper};
-use tally_types::{Interval, NodeId, Now, RangeId, Uptime, wire};
+use tally_storage::{Engine, Log, Write};
+use tally_txn::Origin;
+use tally_types::{NodeId, Now, RangeId, Uptime, wire};
 
 use self::{
     admission::{Admission, BACKLOG_STOPS_ENTRIES},
@@ -34,10 +34,11 @@ use self::{
     snapshots::Snapshots,
 };
 use crate::{
-    Config, Counters, Frame, Input, LogBatch, Output,
+    Config, Counters, Frame, Input, Output,
     disk::{EngineQueue, LogQueue},
     frame::Post,
     health::Monitor,
+    recovery::Recovery,
     replicas::Replicas,
     timings::Stopwatch,
 };
@@ -61,9 +62,8 @@ pub fn found(me: NodeId, voters: &[NodeId], engine: &dyn Engine) -> tally_storag
 pub struct Node {
     config: Config,
     host: Host,
-    /// The clock as it was read, whatever the node thinks of it.
-    reading: Option<Interval>,
     monitor: Monitor,
+    recovery: Recovery,
     replicas: Replicas,
     shelf: Shelf,
 
@@ -112,15 +112,16 @@ impl Node {
     ) -> tally_storage::Result<Self> {
         let id = config.member.id;
         let latest = now.interval.expect("a node starts once its clock has a reading").latest;
-        // Nothing of an earlier run is on disk for certain, so assume the most it could have done.
-        let stamped = latest + config.epsilon_limit * 2 + timing::BEAT;
-        let promised = latest + timing::longest_promise(config.epsilon_limit);
         let mut rng = SmallRng::seed_from_u64(config.seed ^ latest.0);
         let states = engine.recover()?;
-        let disk = if states.is_empty() { Disk::Blank } else { config.disk };
+        // An empty disk has forgotten its votes, whatever the driver or the operator believes.
+        let (disk, trust_disk) =
+            if states.is_empty() { (Disk::Blank, false) } else { (config.disk, config.trust_disk) };
+        let run = Run { started: latest, disk, trust_disk, retention: config.retention };
+        let stamped = latest + timing::furthest_stamp(config.epsilon_limit);
         let mut node = Self {
-            reading: now.interval,
             monitor: Monitor::new(config.epsilon_limit, stamped),
+            recovery: Recovery::new(disk),
             replicas: Replicas::default(),
             shelf: Shelf::new(log.recover()?),
             post: Post::new(id, rng.random()),
@@ -141,27 +142,7 @@ impl Node {
             counters: Counters::default(),
             stopwatch: Stopwatch::new(),
             clock_offset: 0,
-            host: Host {
-                id,
-                uptime: now.uptime,
-                clock: None,
-                able: false,
-                fit: false,
-                behind: Uptime::ZERO,
-                started: latest,
-                disk,
-                trust_disk: config.trust_disk,
-                retention: config.retention,
-                promised,
-                log_batch: 1,
-                log_pressure: LogPressure::Low,
-                written: 0,
-                flushed: 0,
-                log,
-                stamper: Stamper::new(id, stamped),
-                rng,
-                out: Actions::default(),
-            },
+            host: Host::new(id, run, config.epsilon_limit, log, rng),
             config,
         };
         node.set_time(now);
@@ -193,7 +174,7 @@ impl Node {
             Input::Written(batch) => self.written(batch),
             Input::Flushed(batch) => {
                 self.written(batch);
-                self.host.flushed = self.host.flushed.max(batch);
+                self.host.stores.flushed = self.host.stores.flushed.max(batch);
                 self.finish_installs();
                 self.wipe_logs();
             }
@@ -217,7 +198,7 @@ impl Node {
     /// Does what the inputs and the time call for, and returns what the driver must do.
     pub fn poll(&mut self, now: Now) -> Output {
         self.set_time(now);
-        let ticks = self.run_timers();
+        let is_tick = self.run_timers();
         self.release_calls();
         // A few rounds see most local exchanges through. More would keep the driver waiting.
         for _ in 0..4 {
@@ -243,22 +224,22 @@ impl Node {
         Output {
             frames,
             replies,
-            log: self.cut_log_batch(ticks),
+            log: self.log.cut(&mut self.host.out.log, is_tick, now.uptime),
             fetches: mem::take(&mut self.host.out.fetches),
             engine: mem::take(&mut self.engine.ready),
             queries: self.queries.take(),
             members: self.directory.take_members(),
+            disk: self.recovery.disk(),
             busy: self.note_busy(),
             wake_at: self.wake_at(),
         }
     }
 
     fn set_time(&mut self, now: Now) {
-        self.reading = now.interval;
+        self.monitor.read(now.interval);
         self.host.uptime = now.uptime;
         self.host.clock = self.monitor.usable(now.interval);
-        self.host.able = self.monitor.is_able(self.host.clock);
-        self.host.fit = self.host.able && self.monitor.is_willing(now.uptime);
+        self.host.fitness = self.monitor.fitness(now);
     }
 
     fn has_mail(&self) -> bool {
@@ -277,7 +258,7 @@ impl Node {
             self.proposal_due(),
             self.has_mail().then_some(self.due.sending),
             self.host.out.engine.is_hurried().then(|| self.engine.due_at(true)),
-            self.calls.next_due(self.monitor.believed(self.reading), now),
+            self.calls.next_due(self.monitor.believed(), now),
         ];
         times.into_iter().flatten().fold(self.due.tick, Uptime::min)
     }
@@ -312,7 +293,7 @@ impl Node {
             }
             frame.pulses.into_iter().for_each(|pulse| self.feel_pulse(from, pulse));
             frame.echoes.into_iter().for_each(|echo| self.hear_echo(from, echo));
-            frame.transfers.into_iter().for_each(|(id, step)| self.transfer_step(from, id, step));
+            frame.snapshots.into_iter().for_each(|(id, step)| self.snapshot_step(from, id, step));
         }
         self.warm_rows(&frame.calls);
         for call in frame.calls {
@@ -344,7 +325,8 @@ impl Node {
     /// once for all its peers' pulses.
     fn next_common_beat(&self) -> Uptime {
         let beat = timing::BEAT.as_nanos() as u64;
-        let middle = self.reading.map_or(0, |clock| clock.earliest.0.midpoint(clock.latest.0));
+        let middle =
+            self.monitor.reading().map_or(0, |clock| clock.earliest.0.midpoint(clock.latest.0));
         let left = Duration::from_nanos(beat - middle % beat);
         // It may have woken a little early for this one.
         self.host.uptime + if left < timing::TICK { timing::BEAT } else { left }
@@ -380,8 +362,12 @@ impl Node {
         range: RangeId,
         call: impl FnOnce(&mut Replica, &mut Host) -> T,
     ) -> Option<T> {
-        let result = call(self.replicas.touch(range)?, &mut self.host);
-        self.handle_events(range);
+        let replica = self.replicas.touch(range)?;
+        let result = call(replica, &mut self.host);
+        let events = replica.take_events();
+        if !events.is_empty() {
+            self.handle_events(range, events);
+        }
         Some(result)
     }
 
@@ -412,28 +398,15 @@ impl Node {
             if has_redo && !self.due.proposers.contains(&range) {
                 self.due.proposers.push(range);
             }
-            if replica.awaits(self.host.log_batch) {
+            if replica.awaits(self.host.out.log.number) {
                 self.log.wait(range);
             }
+            let events = replica.take_events();
             if more {
                 self.replicas.touch(range);
             }
-            self.handle_events(range);
+            self.handle_events(range, events);
         }
-    }
-
-    /// Nothing waits for a new commit index, so it goes with the next entries, or at the next tick.
-    fn cut_log_batch(&mut self, ticks: bool) -> Option<LogBatch> {
-        let Actions { log, sync, .. } = &self.host.out;
-        let can_wait =
-            !sync && log.iter().all(|(_, write)| matches!(write, LogWrite::HardState(_)));
-        if can_wait && (log.is_empty() || !ticks) {
-            return None;
-        }
-        let (number, sync) = (self.host.log_batch, mem::take(&mut self.host.out.sync));
-        self.host.log_batch += 1;
-        self.log.cut(number, self.host.uptime);
-        Some(LogBatch { number, writes: mem::take(&mut self.host.out.log), sync })
     }
 
     /// Hands the engine all that these ranges have applied, with the states that match it.
@@ -444,12 +417,13 @@ impl Node {
         let going =
             replicas.filter(|replica| replica.is_unsaved() && goes(replica.descriptor().id));
         writes.extend(going.filter_map(|replica| replica.save(batch, &self.host)));
-        let flush = self.engine.wants_flush(self.host.flushed, self.config.limits.flush_bytes, now);
+        let flush =
+            self.engine.wants_flush(self.host.stores.flushed, self.config.limits.flush_bytes, now);
         self.engine.cut(writes, flush, now);
     }
 
     fn written(&mut self, batch: u64) {
-        self.host.written = self.host.written.max(batch);
+        self.host.stores.written = self.host.stores.written.max(batch);
         self.engine.written(batch);
         self.queries.written(batch);
         let opening =

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use tally_range::Replica;
-use tally_types::{Descriptor, Map, RangeId, Route, Timestamp, Uptime, rank};
+use tally_types::{Descriptor, Map, RangeId, Route, Timestamp, Uptime, count_through};
 
 /// A replica, and the node's notes on it.
 pub(crate) struct Hosted {
@@ -34,18 +34,13 @@ impl Hosted {
 #[derive(Default)]
 pub(crate) struct Layout {
     ranges: Vec<Arc<Descriptor>>,
-    /// The rank of each one's end, which settles most searches in a cache line or two.
+    /// The rank of each one's end.
     ends: Vec<u128>,
 }
 
 impl Layout {
     fn place(&self, key: &[u8], at: Timestamp) -> usize {
-        let rank = rank(key);
-        let below = self.ends.partition_point(|end| *end < rank);
-        if self.ends.get(below) != Some(&rank) {
-            return below;
-        }
-        below + self.ranges[below..].partition_point(|range| range.span.end.cmp_to(key, at).is_le())
+        count_through(&self.ranges, &self.ends, |range| &range.span.end, key, at)
     }
 
     pub fn find(&self, key: &[u8], at: Timestamp) -> Option<RangeId> {
@@ -109,8 +104,9 @@ impl Replicas {
         below.map(|range| range.id)
     }
 
-    pub fn still(&self, shape: Shape) -> bool {
-        self.get(shape.range).is_some_and(|hosted| hosted.shape() == shape)
+    /// The replica that had this shape, if it still has.
+    pub fn unchanged(&self, shape: Shape) -> Option<&Replica> {
+        self.get(shape.range).filter(|hosted| hosted.shape() == shape).map(|hosted| &hosted.replica)
     }
 
     /// A replica, which will be advanced before the node next sleeps.

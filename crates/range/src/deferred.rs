@@ -3,8 +3,8 @@
 use std::collections::BTreeMap;
 
 use tally_storage::LogPoint;
-use tally_txn::Effect;
-use tally_types::{Rejection, probe::reached};
+use tally_txn::{Effect, Referral};
+use tally_types::probe::reached;
 
 use crate::{Actions, TenureId};
 
@@ -37,12 +37,11 @@ impl Deferred {
 
 fn interrupt(effects: Vec<(TenureId, Effect)>, out: &mut Actions) {
     for (tenure, effect) in effects {
-        if let Effect::Reply(caller, ..)
-        | Effect::ReadPast(caller, _)
-        | Effect::ScanPast(caller, _) = effect
+        if let Effect::Reply(caller, ..) | Effect::ReadPast(caller, _) | Effect::Refer(caller, _) =
+            effect
         {
             reached("reply lost its entry");
-            out.reply(tenure.range, caller, Err(Rejection::Interrupted(Vec::new())));
+            out.refer(tenure.range, caller, Referral::Interrupted);
         }
     }
 }

@@ -22,7 +22,7 @@ use tally_types::{
 pub(crate) use self::progress::MemberChange;
 use self::{election::Election, log::RangeLog};
 pub use self::{fetch::Fetch, standing::Standing};
-use crate::{Beat, Command, Host, RaftMessage, RangeState, message::node_id};
+use crate::{Beat, Command, Fitness, Host, RaftMessage, RangeState, message::node_id};
 
 /// What Raft handed out at one time, until the log batch that holds it is synced.
 struct Unsynced {
@@ -119,7 +119,7 @@ impl Group {
         };
         match message.msg_type {
             MessageType::MsgAppend | MessageType::MsgTimeoutNow if !self.standing.is_vouched() => {}
-            MessageType::MsgTimeoutNow if !host.able => {}
+            MessageType::MsgTimeoutNow if host.fitness == Fitness::Unable => {}
             MessageType::MsgRequestPreVote
                 if self.is_leader() || self.election.is_loyal(host.uptime) => {}
             // Raft would repeat its vote, but a candidate that asks twice may have forgotten winning.
@@ -189,7 +189,7 @@ impl Group {
     pub fn tick(&mut self, descriptor: &Descriptor, host: &mut Host) {
         if self.is_leader() {
             self.election.heard = host.uptime;
-        } else if !host.able {
+        } else if host.fitness == Fitness::Unable {
             self.election.stand_by(host.uptime);
         } else if self.election.is_due(descriptor, host) {
             let settled = self.unsynced.is_empty() && !self.node.has_ready();
@@ -225,7 +225,7 @@ impl Group {
     pub fn sync_commit(&mut self, host: &mut Host) {
         let hard_state = self.node.raft.hard_state();
         self.log_mut().set_hard_state(hard_state, host);
-        host.out.sync = true;
+        host.out.log.sync = true;
     }
 
     /// Passes on the reads of the log that Raft has asked for.
@@ -255,9 +255,9 @@ impl Group {
         if let Some(hard_state) = ready.hs() {
             self.log_mut().set_hard_state(hard_state.clone(), host);
         }
-        host.out.sync |= ready.must_sync();
+        host.out.log.sync |= ready.must_sync();
         let batch = match self.unsynced.back() {
-            _ if ready.must_sync() && !planted(Bug::AckBeforeSync) => host.log_batch,
+            _ if ready.must_sync() && !planted(Bug::AckBeforeSync) => host.out.log.number,
             earlier => earlier.map_or(0, |earlier| earlier.batch),
         };
         let messages = ready.take_persisted_messages();

@@ -4,61 +4,109 @@ use std::{sync::Arc, time::Duration};
 
 use rand::rngs::SmallRng;
 use tally_storage::{Log, LogWrite};
-use tally_txn::{Caller, Effect, Stamper};
+use tally_txn::{Caller, Effect, Referral, Stamper};
 use tally_types::{
     Descriptor, Interval, NodeId, RangeId, Rejection, Request, Response, Timestamp, Uptime,
 };
 
-use crate::{Child, Disk, Fetch, RaftMessage, Writes, timing::CAUGHT_UP};
+use crate::{Child, Disk, Fetch, RaftMessage, Writes, timing};
 
-/// The node, as a replica sees it.
+/// The node, as a replica sees it: the moment, the state of its stores, what its ranges must share,
+/// and the place to leave their wishes.
 pub struct Host {
     /// The node's id.
     pub id: NodeId,
+    /// What holds for as long as the process runs.
+    pub run: Run,
+
     /// For timers.
     pub uptime: Uptime,
     /// The clock, as read after the present input arrived; `None` if it is not to be acted on.
     pub clock: Option<Interval>,
-    /// Whether the node may campaign and renew leases at all.
-    pub able: bool,
-    /// Whether it should: an unfit node leads only for want of a better one.
-    pub fit: bool,
+    /// Whether the node should lead.
+    pub fitness: Fitness,
     /// When it was last found far behind, on any range or in its engine.
     pub behind: Uptime,
-    /// The clock's `latest` when the node started.
+    /// How far its log and its engine have got.
+    pub stores: Stores,
+
+    /// The highest timestamp that the node may ever have promised, for any range.
+    pub promised: Timestamp,
+    /// The node's source of timestamps.
+    pub stamper: Stamper,
+    /// For jitter.
+    pub rng: SmallRng,
+
+    /// What replicas want done.
+    pub out: Actions,
+}
+
+impl Host {
+    /// The host of a node that has just started. `epsilon_limit` is the cluster's.
+    pub fn new(
+        id: NodeId,
+        run: Run,
+        epsilon_limit: Duration,
+        log: Arc<dyn Log>,
+        rng: SmallRng,
+    ) -> Self {
+        Self {
+            id,
+            run,
+            uptime: Uptime::ZERO,
+            clock: None,
+            fitness: Fitness::Unable,
+            behind: Uptime::ZERO,
+            stores: Stores { log, log_pressure: LogPressure::Low, written: 0, flushed: 0 },
+            // Nothing of an earlier run is on disk for certain, so assume the most it could have done.
+            promised: run.started + timing::longest_promise(epsilon_limit),
+            stamper: Stamper::new(id, run.started + timing::furthest_stamp(epsilon_limit)),
+            rng,
+            out: Actions::default(),
+        }
+    }
+
+    /// Whether the node wants more leases. One that is catching up on other ranges would serve a
+    /// new one slowly, however current that one is.
+    pub fn wants_leases(&self) -> bool {
+        self.fitness == Fitness::Fit && self.uptime - self.behind > timing::CAUGHT_UP
+    }
+}
+
+/// One run of a node's process.
+#[derive(Clone, Copy, Debug)]
+pub struct Run {
+    /// The clock's `latest` when it started.
     pub started: Timestamp,
-    /// What the node could tell about its disk.
+    /// What it could tell about its disk.
     pub disk: Disk,
     /// An operator vouches for the disk.
     pub trust_disk: bool,
     /// How long collected rows keep their old versions.
     pub retention: Duration,
-    /// The highest timestamp that the node may ever have promised, for any range.
-    pub promised: Timestamp,
-    /// The number that the log batch now being filled will get.
-    pub log_batch: u64,
+}
+
+/// Whether a node should lead ranges.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Fitness {
+    /// Its clock or its disk has failed, so it neither campaigns nor renews leases.
+    Unable,
+    /// It leads only for want of a better one.
+    Unfit,
+    /// It should.
+    Fit,
+}
+
+/// The log and the engine that all of a node's ranges share.
+pub struct Stores {
+    /// For entries that have left memory.
+    pub log: Arc<dyn Log>,
     /// How badly the node needs to truncate its log.
     pub log_pressure: LogPressure,
     /// The last engine batch that queries can see.
     pub written: u64,
     /// The last engine batch that would survive a crash.
     pub flushed: u64,
-    /// For entries that have left memory.
-    pub log: Arc<dyn Log>,
-    /// The node's source of timestamps.
-    pub stamper: Stamper,
-    /// For jitter.
-    pub rng: SmallRng,
-    /// What replicas want done.
-    pub out: Actions,
-}
-
-impl Host {
-    /// Whether the node wants more leases. One that is catching up on other ranges would serve a
-    /// new one slowly, however current that one is.
-    pub fn wants_leases(&self) -> bool {
-        self.fit && self.uptime - self.behind > CAUGHT_UP
-    }
 }
 
 /// Whose needs the log is kept for.
@@ -81,15 +129,41 @@ pub struct TenureId {
     pub opened: u64,
 }
 
+/// Changes to the log. Batches are written in order; several may share one sync.
+#[derive(Debug)]
+pub struct LogBatch {
+    /// Counts up from 1.
+    pub number: u64,
+    /// The changes.
+    pub writes: Vec<(RangeId, LogWrite)>,
+    /// Whether they must be synced before the batch counts as done.
+    pub sync: bool,
+}
+
+impl Default for LogBatch {
+    fn default() -> Self {
+        Self { number: 1, writes: Vec::new(), sync: false }
+    }
+}
+
+impl LogBatch {
+    /// Takes the batch, and begins the next.
+    pub fn cut(&mut self) -> Self {
+        let next = Self { number: self.number + 1, ..Self::default() };
+        std::mem::replace(self, next)
+    }
+}
+
 /// What replicas want done. The node drains it.
+///
+/// Nothing here waits for anything else here. Whatever needs an entry to be synced or committed is
+/// held back inside its replica until it is, so the lists can be taken in any order. Each keeps its own.
 #[derive(Debug, Default)]
 pub struct Actions {
     /// To send.
     pub messages: Vec<(NodeId, RaftMessage)>,
-    /// For the log batch being filled.
-    pub log: Vec<(RangeId, LogWrite)>,
-    /// Whether that batch must be synced.
-    pub sync: bool,
+    /// The log batch being filled.
+    pub log: LogBatch,
     /// Reads of the log.
     pub fetches: Vec<Fetch>,
     /// For the engine.
@@ -98,8 +172,6 @@ pub struct Actions {
     pub effects: Vec<(TenureId, Effect)>,
     /// Calls that waited at a replica, to be dispatched afresh.
     pub retries: Vec<(Caller, Request)>,
-    /// What happened to the replica just called, in order.
-    pub events: Vec<Event>,
 }
 
 impl Actions {
@@ -109,12 +181,20 @@ impl Actions {
         caller: Caller,
         result: Result<Response, Rejection>,
     ) {
-        let reply = Effect::Reply(caller, result, Timestamp::ZERO);
-        self.effects.push((TenureId { range, opened: 0 }, reply));
+        self.outside_tenure(range, Effect::Reply(caller, result, Timestamp::ZERO));
+    }
+
+    pub(crate) fn refer(&mut self, range: RangeId, caller: Caller, referral: Referral) {
+        self.outside_tenure(range, Effect::Refer(caller, referral));
+    }
+
+    /// Nothing comes back from these effects, so they need name no real tenure.
+    fn outside_tenure(&mut self, range: RangeId, effect: Effect) {
+        self.effects.push((TenureId { range, opened: 0 }, effect));
     }
 }
 
-/// Something about a replica that concerns its node.
+/// Something about a replica that concerns its node. See [`Replica::take_events`](crate::Replica::take_events).
 #[derive(Debug)]
 pub enum Event {
     /// It won an election, and should ask for a lease now.

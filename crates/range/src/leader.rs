@@ -8,9 +8,9 @@ mod traffic;
 use std::mem;
 
 use tally_storage::LogPoint;
-use tally_txn::{Effect, Tenure, Turn};
+use tally_txn::{Effect, Referral, Tenure, Turn};
 use tally_types::{
-    NodeId, Rejection, Size, Timestamp, Uptime,
+    NodeId, Size, Timestamp, Uptime,
     probe::{Bug, planted, reached},
 };
 
@@ -31,6 +31,7 @@ pub(crate) struct Seat<'a> {
     pub group: &'a mut Group,
     pub state: &'a RangeState,
     pub deferred: &'a mut Deferred,
+    pub events: &'a mut Vec<Event>,
     pub host: &'a mut Host,
 }
 
@@ -99,7 +100,7 @@ impl Leader {
     pub fn check_lease(&mut self, seat: &mut Seat) {
         if self.tenure().is_some() && Self::turn(&self.lease, seat.host).is_none() {
             reached("lease lapsed");
-            seat.host.out.events.push(Event::LeaseLost);
+            seat.events.push(Event::LeaseLost);
             self.close(seat);
         }
     }
@@ -133,7 +134,7 @@ impl Leader {
                 self.phase =
                     Phase::Serving(TenureId { range: descriptor.id, opened }, Box::new(tenure));
                 self.traffic = Traffic::new(seat.host.uptime);
-                seat.host.out.events.push(Event::Opened);
+                seat.events.push(Event::Opened);
             }
             _ => {}
         }
@@ -163,7 +164,7 @@ impl Leader {
         match mem::replace(&mut self.phase, Phase::Closed) {
             Phase::Serving(id, tenure) => {
                 let (effects, high) = tenure.end();
-                dispatch(self.term, id, effects.into_iter(), seat);
+                release_or_defer(self.term, id, effects.into_iter(), seat);
                 Some(high)
             }
             Phase::Opening(_, floor) => Some(floor),
@@ -191,27 +192,23 @@ impl Leader {
     /// Passes the tenure's effects on, or sets them aside until their entries commit.
     pub fn drain_effects(&mut self, seat: &mut Seat) {
         if let Phase::Serving(id, tenure) = &mut self.phase {
-            dispatch(self.term, *id, tenure.take_effects(), seat);
+            release_or_defer(self.term, *id, tenure.take_effects(), seat);
         }
     }
 
     /// The replica no longer leads.
     pub fn resign(mut self, seat: &mut Seat) {
         if self.tenure().is_some() {
-            seat.host.out.events.push(Event::LeaseLost);
+            seat.events.push(Event::LeaseLost);
         }
         self.end_tenure(seat);
         for order in self.orders {
-            seat.host.out.reply(
-                seat.state.descriptor.id,
-                order.caller,
-                Err(Rejection::Interrupted(Vec::new())),
-            );
+            seat.host.out.refer(seat.state.descriptor.id, order.caller, Referral::Interrupted);
         }
     }
 }
 
-fn dispatch(
+fn release_or_defer(
     term: u64,
     id: TenureId,
     effects: impl Iterator<Item = (u64, Effect)>,

@@ -55,7 +55,7 @@ pub mod timing;
 mod writes;
 
 pub use group::{Fetch, Standing};
-pub use host::{Actions, Event, Host, LogPressure, TenureId};
+pub use host::{Actions, Event, Fitness, Host, LogBatch, LogPressure, Run, Stores, TenureId};
 pub use message::{Beat, RaftMessage, Renewal, Stance, Support, Times};
 pub use quorum::Disk;
 pub use replica::Replica;

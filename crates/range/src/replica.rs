@@ -2,6 +2,7 @@
 
 mod apply;
 mod beats;
+mod past;
 mod serve;
 
 use std::{collections::VecDeque, sync::Arc, time::Duration};
@@ -21,8 +22,10 @@ use crate::{
     timing::{QUEUE, SILENCE},
 };
 
-/// One node's copy of one range. After any call that takes a [`Host`], the node must call
-/// [`Replica::advance`] before it next sleeps.
+/// One node's copy of one range.
+///
+/// After any call that takes it mutably, its node must [take its events](Self::take_events) before it
+/// calls another replica, and must [advance](Self::advance) it before it next sleeps.
 pub struct Replica {
     state: RangeState,
     group: Group,
@@ -31,6 +34,7 @@ pub struct Replica {
     safe: SafeTime,
     saves: Saves,
     deferred: Deferred,
+    events: Vec<Event>,
     /// Calls that wait for a leaseholder, here or elsewhere.
     queue: VecDeque<Queued>,
     /// Those that only ask who that is. They wait from sooner, and for longer.
@@ -60,7 +64,7 @@ impl Replica {
     }
 
     fn new(state: RangeState, group: Group, safe_time: Timestamp, host: &Host) -> Self {
-        let (saves, deferred, queue, probes) = Default::default();
+        let (saves, deferred, events, queue, probes) = Default::default();
         let promises = Promises::assuming(host.promised);
         let safe = SafeTime::new(state.applied.index, safe_time);
         Self {
@@ -71,6 +75,7 @@ impl Replica {
             safe,
             saves,
             deferred,
+            events,
             queue,
             probes,
             shared: 0,
@@ -156,7 +161,7 @@ impl Replica {
 
     /// The index up to which queries see its log applied.
     pub fn written(&self, host: &Host) -> u64 {
-        self.saves.as_of(host.written).applied
+        self.saves.as_of(host.stores.written).applied
     }
 
     /// Takes an estimate of its size, made with its present bounds.
@@ -214,7 +219,7 @@ impl Replica {
         if self.group.has_work() {
             let entries = self.group.advance(host);
             if let Some(end) = self.apply(entries, host, may_absorb).break_value() {
-                host.out.events.push(end);
+                self.events.push(end);
                 return false;
             }
         }
@@ -232,6 +237,12 @@ impl Replica {
         self.group.has_work()
     }
 
+    /// What has happened to it since this was last asked, in order. Its applied state is ahead of the
+    /// node's until they are seen to: after a split, for one, the right half has no replica.
+    pub fn take_events(&mut self) -> Vec<Event> {
+        std::mem::take(&mut self.events)
+    }
+
     /// Its state, for the engine batch that has all that it has applied, unless the engine has it.
     pub fn save(&mut self, batch: u64, host: &Host) -> Option<Write> {
         self.is_unsaved().then(|| {
@@ -247,9 +258,9 @@ impl Replica {
 
     /// Runs `step` if this replica leads.
     fn lead(&mut self, host: &mut Host, step: impl FnOnce(&mut Leader, &mut Seat)) {
-        let Self { leader, group, state, deferred, .. } = self;
+        let Self { leader, group, state, deferred, events, .. } = self;
         if let Some(leader) = leader {
-            step(leader, &mut Seat { group, state, deferred, host });
+            step(leader, &mut Seat { group, state, deferred, events, host });
         }
     }
 
@@ -263,14 +274,14 @@ impl Replica {
         if let Some(term) = term {
             tracing::debug!(node = %host.id, range = %self.state.descriptor.id, term, "elected");
             self.leader = Some(Box::new(Leader::new(term, host.uptime)));
-            host.out.events.push(Event::Elected);
+            self.events.push(Event::Elected);
         }
     }
 
     fn resign(&mut self, host: &mut Host) {
-        let Self { leader, group, state, deferred, .. } = self;
+        let Self { leader, group, state, deferred, events, .. } = self;
         if let Some(leader) = leader.take() {
-            leader.resign(&mut Seat { group, state, deferred, host });
+            leader.resign(&mut Seat { group, state, deferred, events, host });
         }
     }
 }

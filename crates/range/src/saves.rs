@@ -18,7 +18,7 @@ pub(crate) struct Saves(VecDeque<Save>);
 
 impl Saves {
     pub fn add(&mut self, batch: u64, state: &RangeState, host: &Host) {
-        while self.0.get(1).is_some_and(|next| next.batch <= host.flushed) {
+        while self.0.get(1).is_some_and(|next| next.batch <= host.stores.flushed) {
             self.0.pop_front();
         }
         let (applied, generation) = (state.applied.index, state.descriptor.generation);

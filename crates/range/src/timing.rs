@@ -43,6 +43,11 @@ pub fn longest_promise(epsilon_limit: Duration) -> Duration {
     LEASE + epsilon_limit * 4
 }
 
+/// How far beyond its clock's `latest` at a restart a node may have given out timestamps before it.
+pub fn furthest_stamp(epsilon_limit: Duration) -> Duration {
+    epsilon_limit * 2 + BEAT
+}
+
 // A vote cast before a restart has expired before the voter can be trusted again.
 const _: () = assert!(DOUBT.as_millis() > CAMPAIGN.as_millis());
 // By the time that one follower campaigns, the others listen.

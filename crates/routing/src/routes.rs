@@ -1,6 +1,6 @@
 //! The cache of routes.
 
-use tally_types::{Map, NodeId, Position, RangeId, Route, Timestamp};
+use tally_types::{Map, NodeId, Position, RangeId, Route, Timestamp, count_through};
 
 /// Routes that do not overlap, each the newest that was heard of. There may be gaps.
 #[derive(Clone, Debug, Default)]
@@ -89,13 +89,7 @@ impl Routes {
 
     /// How many routes start at or before a position.
     fn rank(&self, key: &[u8], at: Timestamp) -> usize {
-        let prefix = tally_types::rank(key);
-        let below = self.prefixes.partition_point(|start| *start < prefix);
-        if self.prefixes.get(below) != Some(&prefix) {
-            return below;
-        }
-        let starts_by = |route: &Route| route.descriptor.span.start.cmp_to(key, at).is_le();
-        below + self.routes[below..].partition_point(starts_by)
+        count_through(&self.routes, &self.prefixes, |route| &route.descriptor.span.start, key, at)
     }
 
     /// The last route that starts at or before a position, whether or not it reaches that far.

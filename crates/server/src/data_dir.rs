@@ -21,6 +21,7 @@ use std::{
 };
 
 use anyhow::{Context, bail, ensure};
+use tally_node::Disk;
 use tally_types::{FORMATS, Formats};
 
 /// It lies in the store, so that it shares the fate of a store that is put back alone.
@@ -60,6 +61,24 @@ impl DataDir {
         self.store().exists() || self.path.join("damaged-1").exists()
     }
 
+    /// What the directory says of the store's past.
+    pub fn disk(&self) -> Disk {
+        match (self.is_sealed(), self.is_blank()) {
+            (true, _) => Disk::Own,
+            (false, false) => Disk::Restored,
+            (false, true) => Disk::Blank,
+        }
+    }
+
+    /// Has the next start take the store for `disk`. Only a seal ends being blank.
+    pub fn record(&self, disk: Disk) -> io::Result<()> {
+        match disk {
+            Disk::Own => self.seal(),
+            Disk::Restored => self.unseal(),
+            Disk::Blank => self.mark_blank(),
+        }
+    }
+
     /// Notes that the directory, as it lies here now, holds all that the node should know. A copy
     /// of the seal is another file, and an old seal written over this one names another file.
     pub fn seal(&self) -> io::Result<()> {
@@ -68,20 +87,28 @@ impl DataDir {
     }
 
     /// Notes that the node has no past of its own, which a restart must not let it forget.
-    pub fn mark_blank(&self) -> io::Result<()> {
-        if self.is_blank() { Ok(()) } else { self.write(BLANK, "") }
+    ///
+    /// A seal *becomes* the mark, in one step that needs no new file. In two, a crash or a full disk
+    /// could leave neither, and the store would pass for a copy of a real past.
+    fn mark_blank(&self) -> io::Result<()> {
+        if self.is_sealed() && fs::rename(self.path.join(SEAL), self.path.join(BLANK)).is_ok() {
+            return self.sync().and(File::open(self.store())?.sync_all());
+        }
+        // If the store is a mount of its own. Even with no mark, it is trusted less without a seal.
+        let marked = if self.is_blank() { Ok(()) } else { self.write(BLANK, "") };
+        marked.and(self.unseal())
     }
 
-    pub fn is_blank(&self) -> bool {
+    fn is_blank(&self) -> bool {
         self.path.join(BLANK).exists()
     }
 
-    pub fn unseal(&self) -> io::Result<()> {
+    fn unseal(&self) -> io::Result<()> {
         if self.is_sealed() { self.write(SEAL, "") } else { Ok(()) }
     }
 
     /// False if files were put back from a copy, or the store lost, since the last [`Self::seal`].
-    pub fn is_sealed(&self) -> bool {
+    fn is_sealed(&self) -> bool {
         let path = self.path.join(SEAL);
         let actual = File::open(&path).and_then(|file| fingerprint(&file));
         matches!((read(&path), actual), (Ok(Some(named)), Ok(actual)) if named == actual)
@@ -255,6 +282,18 @@ mod tests {
         fs::remove_dir_all(dir.store()).unwrap();
         fs::rename(copy, dir.store()).unwrap();
         assert!(!dir.is_sealed());
+    }
+
+    #[test]
+    fn a_seal_is_withdrawn_for_a_blank_mark_even_when_no_file_can_be_made() {
+        let root = used();
+        let dir = start(root.path(), "east", 1).unwrap();
+        dir.record(Disk::Own).unwrap();
+        fs::create_dir(root.path().join("blank.new")).unwrap();
+        let _ = dir.record(Disk::Blank);
+        assert_eq!(dir.disk(), Disk::Blank);
+        dir.record(Disk::Restored).unwrap();
+        assert_eq!(dir.disk(), Disk::Blank);
     }
 
     fn used() -> tempfile::TempDir {

@@ -16,7 +16,7 @@ use tally_types::{
 pub(crate) use self::recheck::Recheck;
 use self::round::Round;
 use crate::{
-    Turn,
+    Referral, Turn,
     locks::{Table, Tape},
     outbox::{Ballot, Caller, Effect, Outbox},
     rows::Rows,
@@ -268,7 +268,7 @@ impl Coordinator {
                 open.waiting.retain(|waiting| {
                     let overdue = now - waiting.since >= LONGEST_RECOVERY_WAIT;
                     if overdue {
-                        out.reject(waiting.caller, Rejection::Interrupted(Vec::new()));
+                        out.refer(waiting.caller, Referral::Interrupted);
                     }
                     !overdue
                 });
@@ -291,7 +291,7 @@ impl Coordinator {
 
     pub fn end(self, out: &mut Outbox) {
         for waiting in self.open.into_values().flat_map(|open| open.waiting) {
-            out.reject(waiting.caller, Rejection::Interrupted(Vec::new()));
+            out.refer(waiting.caller, Referral::Interrupted);
         }
     }
 }

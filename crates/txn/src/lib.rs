@@ -79,7 +79,7 @@ mod tenure;
 mod timeline;
 
 pub use locks::Locks;
-pub use outbox::{Caller, Effect, Laps, Origin, Past, PastScan, Question};
+pub use outbox::{Caller, Effect, Laps, Origin, Past, PastRow, PastScan, Question, Referral};
 pub use redo::Redo;
 pub use stamper::Stamper;
 pub use tenure::{Tenure, Turn};

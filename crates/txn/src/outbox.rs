@@ -47,9 +47,29 @@ pub(crate) struct Ballot {
     pub row: Key,
 }
 
-/// A read of history that can no longer change, which is a job for the engine.
+/// An answer that carries routes. A range knows only itself, so its node fills them in.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Referral {
+    /// Becomes [`Rejection::Redirect`].
+    Redirect,
+    /// Becomes [`Rejection::Interrupted`].
+    Interrupted,
+    /// The range has the shape that was asked for. Becomes [`Response::Routes`].
+    Reshaped,
+}
+
+/// A read of what can no longer change, which is a job for the engine.
 #[derive(Clone, Debug)]
-pub struct Past {
+pub enum Past {
+    /// Of one row.
+    Row(PastRow),
+    /// Of many.
+    Scan(Box<PastScan>),
+}
+
+/// A row, or its history, as of one moment.
+#[derive(Clone, Debug)]
+pub struct PastRow {
     /// The row.
     pub key: Key,
     /// The moment.
@@ -58,6 +78,19 @@ pub struct Past {
     pub limit: Option<u32>,
     /// The log index up to which the engine must have the range.
     pub needs: u64,
+}
+
+/// The rows of a span, as of one moment.
+#[derive(Clone, Debug)]
+pub struct PastScan {
+    /// What the caller asked for.
+    pub span: Span,
+    /// Where to stop at the latest: the end of the range, as it was when the scan was let through.
+    pub until: Position,
+    /// The moment.
+    pub at: Timestamp,
+    /// What to compute.
+    pub kind: ScanKind,
 }
 
 /// When a commit passed each point on its way to an outcome.
@@ -73,28 +106,16 @@ pub struct Laps {
     pub timestamp: Timestamp,
 }
 
-/// A scan of rows that can no longer change, which is a job for the engine.
-#[derive(Clone, Debug)]
-pub struct PastScan {
-    /// What the caller asked for.
-    pub span: Span,
-    /// Where to stop at the latest: the end of the range, as it was when the scan was let through.
-    pub until: Position,
-    /// The moment.
-    pub at: Timestamp,
-    /// What to compute.
-    pub kind: ScanKind,
-}
-
 /// Something to do once the log has committed up to the index that comes with it.
 #[derive(Debug)]
 pub enum Effect {
     /// Answer a call, once the timestamp has passed.
     Reply(Caller, Result<Response, Rejection>, Timestamp),
+    /// Answer a call with the routes around the range.
+    Refer(Caller, Referral),
     /// Answer a call from the engine, once the engine has caught up with that index.
     ReadPast(Caller, Past),
-    /// The same for a scan.
-    ScanPast(Caller, Box<PastScan>),
+
     /// Send a request, and bring the result to [`Tenure::hear`](crate::Tenure::hear).
     Ask(Question, Request),
     /// Send a request once, expecting no answer.
@@ -134,6 +155,10 @@ impl Outbox {
     /// Holds `effect` until everything done so far is durable.
     pub fn once_durable(&mut self, effect: Effect) {
         self.effects.push((self.draft.so_far(), effect));
+    }
+
+    pub fn refer(&mut self, caller: Caller, referral: Referral) {
+        self.at_once(Effect::Refer(caller, referral));
     }
 
     pub fn reject(&mut self, caller: Caller, rejection: Rejection) {

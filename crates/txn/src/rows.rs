@@ -443,7 +443,7 @@ impl Rows {
     /// Sends every waiter away, and returns the highest floor that is not in the log.
     pub fn end(self, out: &mut Outbox) -> Timestamp {
         for waiter in self.cache.into_waiters() {
-            waiter.work.give_up(Rejection::Redirect(Vec::new()), out);
+            waiter.work.send_away(out);
         }
         self.high
     }

@@ -88,6 +88,24 @@ impl PartialOrd for Position {
     }
 }
 
+/// How many of `items`, which are in order of `position`, lie at or before `key` at the moment `at`.
+/// `ranks` has the [`rank`] of each one's key, which settles most searches in a cache line or two.
+#[inline]
+pub fn count_through<T>(
+    items: &[T],
+    ranks: &[u128],
+    position: impl Fn(&T) -> &Position,
+    key: &[u8],
+    at: Timestamp,
+) -> usize {
+    let wanted = rank(key);
+    let below = ranks.partition_point(|rank| *rank < wanted);
+    if ranks.get(below) != Some(&wanted) {
+        return below;
+    }
+    below + items[below..].partition_point(|item| position(item).cmp_to(key, at).is_le())
+}
+
 /// The positions from `start` up to, but not including, `end`.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Span {

@@ -44,6 +44,11 @@ pub struct Descriptor {
 }
 
 impl Descriptor {
+    /// Whether it is between two sets of voters.
+    pub fn is_joint(&self) -> bool {
+        !self.outgoing.is_empty()
+    }
+
     /// Every node that holds a replica, once each.
     pub fn members(&self) -> impl Iterator<Item = NodeId> {
         let leaving = self.outgoing.iter().filter(|node| !self.voters.contains(node));

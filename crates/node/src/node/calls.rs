@@ -5,10 +5,10 @@ use std::{collections::BTreeMap, mem, time::Duration};
 use tally_directory::Task;
 use tally_range::TenureId;
 use tally_storage::Query;
-use tally_txn::{Caller, Effect, Origin, Question};
+use tally_txn::{Caller, Effect, Origin, Question, Referral};
 use tally_types::{
-    Call, Interval, Position, RangeId, Rejection, Reply, Request, Response, Route, Timestamp,
-    Uptime, When,
+    Call, Interval, Position, RangeId, Rejection, Reply, Request, Response, Timestamp, Uptime,
+    When,
     probe::{Bug, planted},
 };
 
@@ -109,53 +109,58 @@ impl Node {
         self.dispatch(caller, request, self.host.uptime);
     }
 
+    /// Finds who answers a call: another node, the engine, nobody yet, the directory or a replica.
     fn dispatch(&mut self, caller: Caller, request: Request, arrived: Uptime) {
         let (key, at) = request.target();
         let found = self.replicas.layout().find(key, at);
         let found =
             if planted(Bug::NoBoundsCheck) { self.replicas.misplace(key, at) } else { found };
         let Some(range) = found else { return self.show_the_way(caller, request) };
-        if request.suits_follower() && self.read_safely(range, caller, &request) {
-            return;
+        if request.suits_follower() {
+            let replica = self.replica(range).expect("the layout lists it");
+            if let Some((past, needs)) = replica.safe_read(&request, &self.host) {
+                return self.read_past(range, caller, past, needs);
+            }
+            match self.delay(&request, arrived) {
+                Ok(None) => {}
+                Ok(Some(delay)) => {
+                    return self.postpone(delay, Postponed { caller, request, arrived });
+                }
+                Err(rejection) => return self.reject(caller, rejection),
+            }
         }
-
-        let now = self.host.uptime;
-        let wanted = match request {
-            Request::Read { when: When::At(at), .. }
-            | Request::History { when: When::At(at), .. }
-            | Request::Scan { at, .. } => at,
-            _ => Timestamp::ZERO,
-        };
-        let ahead = self.host.clock.map_or(Duration::ZERO, |clock| wanted - clock.latest);
         match request {
-            _ if ahead > FURTHEST_FUTURE => {
-                self.reject(caller, Rejection::Invalid("at: too far in the future".into()));
-            }
-            _ if !ahead.is_zero() => {
-                self.postpone(now + ahead, Postponed { caller, request, arrived })
-            }
-            Request::Scan { .. } if request.is_prompt_scan() => {
-                self.with(range, |replica, host| replica.serve(caller, request, host));
-            }
-            Request::Scan { .. } if now - arrived > LONGEST_SCAN_WAIT => {
-                self.reject(caller, Rejection::Unavailable);
-            }
-            Request::Scan { .. } => {
-                self.postpone(now + SCAN_RETRY, Postponed { caller, request, arrived })
-            }
             Request::Directory(request) => self.ask_directory(caller, request),
-            _ => {
-                self.with(range, |replica, host| replica.serve(caller, request, host));
-            }
+            _ => _ = self.with(range, |replica, host| replica.serve(caller, request, host)),
         }
     }
 
-    fn postpone(&mut self, until: Uptime, call: Postponed) {
+    /// How long a read above the safe time must wait, if the leaseholder cannot take it as it is.
+    fn delay(&self, request: &Request, arrived: Uptime) -> Result<Option<Duration>, Rejection> {
+        let (wanted, needs_safe_time) = match *request {
+            Request::Read { when: When::At(at), .. }
+            | Request::History { when: When::At(at), .. } => (at, false),
+            Request::Scan { at, .. } => (at, !request.is_prompt_scan()),
+            _ => return Ok(None),
+        };
+        let ahead = self.host.clock.map_or(Duration::ZERO, |clock| wanted - clock.latest);
+        if ahead > FURTHEST_FUTURE {
+            Err(Rejection::Invalid("at: too far in the future".into()))
+        } else if !ahead.is_zero() {
+            Ok(Some(ahead))
+        } else if needs_safe_time && self.host.uptime - arrived > LONGEST_SCAN_WAIT {
+            Err(Rejection::Unavailable)
+        } else {
+            Ok(needs_safe_time.then_some(SCAN_RETRY))
+        }
+    }
+
+    fn postpone(&mut self, delay: Duration, call: Postponed) {
         if self.calls.postponed.len() >= MOST_POSTPONED {
             return self.reject(call.caller, Rejection::Overloaded);
         }
         self.calls.postponements += 1;
-        self.calls.postponed.insert((until, self.calls.postponements), call);
+        self.calls.postponed.insert((self.host.uptime + delay, self.calls.postponements), call);
     }
 
     /// Lets go of the calls and replies whose time has come.
@@ -166,12 +171,10 @@ impl Node {
             let Postponed { caller, request, arrived } = due.remove();
             self.dispatch(caller, request, arrived);
         }
-        while let Some((origin, reply)) =
-            self.calls.gate.release(self.monitor.believed(self.reading))
-        {
+        while let Some((origin, reply)) = self.calls.gate.release(self.monitor.believed()) {
             self.deliver(origin, reply);
         }
-        self.stopwatch.release(now, self.monitor.believed(self.reading));
+        self.stopwatch.release(now, self.monitor.believed());
     }
 
     pub(super) fn reject(&mut self, caller: Caller, rejection: Rejection) {
@@ -192,7 +195,7 @@ impl Node {
             _ => {}
         }
         let reply = (caller.origin, Reply { id: caller.id, result });
-        let clock = self.monitor.believed(self.reading);
+        let clock = self.monitor.believed();
         if let Some((origin, reply)) = self.calls.gate.pass(reply, reveals, clock) {
             self.deliver(origin, reply);
         }
@@ -231,44 +234,42 @@ impl Node {
 
     fn carry_out(&mut self, tenure: TenureId, effect: Effect) {
         match effect {
-            Effect::Reply(caller, mut result, reveals) => {
-                // A replica knows only itself, so it leaves the routes for the node to fill in.
-                if let Ok(Response::Routes(routes))
-                | Err(Rejection::Redirect(routes) | Rejection::Interrupted(routes)) = &mut result
-                {
-                    *routes = self.routes_around(tenure.range);
-                }
-                self.reply(caller, result, reveals);
-            }
-            Effect::ReadPast(caller, past) => self.read_past(tenure.range, caller, past),
-            Effect::ScanPast(caller, scan) => self.scan_past(caller, *scan),
+            Effect::Reply(caller, result, reveals) => self.reply(caller, result, reveals),
+            Effect::Refer(caller, referral) => self.refer(caller, referral, tenure.range),
+            Effect::ReadPast(caller, past) => self.read_for_tenure(tenure.range, caller, past),
             Effect::Ask(question, request) => {
                 self.send(request, ERRAND_DEADLINE, Errand::Tenure(tenure, question))
             }
             Effect::Tell(request) => self.send(request, ERRAND_DEADLINE, Errand::Notice),
             Effect::LoadRow(key) => {
-                self.queries.ask(0, Query::Head(key.clone()), Job::Load(tenure, key))
+                self.queries.ask(Query::Head(key.clone()), Job::Load(tenure, key))
             }
             Effect::LoadRecord(id) => {
-                self.queries.ask(0, Query::Record(id.clone()), Job::Load(tenure, id))
+                self.queries.ask(Query::Record(id.clone()), Job::Load(tenure, id))
             }
             Effect::FindGarbage(span, horizon) => {
                 let (span, max_bytes) = (*span, self.config.limits.chunk_bytes / 4);
                 let job = Job::Load(tenure, span.start.key.clone());
-                self.queries.ask(0, Query::Garbage { span, horizon, max_bytes }, job)
+                self.queries.ask(Query::Garbage { span, horizon, max_bytes }, job)
             }
             Effect::Timed(laps) => {
-                self.stopwatch.durable(laps, self.host.uptime, self.monitor.believed(self.reading))
+                self.stopwatch.durable(laps, self.host.uptime, self.monitor.believed())
             }
         }
     }
 
-    pub(super) fn routes_around(&self, range: RangeId) -> Vec<Route> {
+    /// Answers with the routes of `range` and its neighbours.
+    pub(super) fn refer(&mut self, caller: Caller, referral: Referral, range: RangeId) {
         let mut routes = self.replicas.routes_around(range);
         if routes.is_empty() {
             routes.extend(self.router.routes().get(range).cloned());
         }
-        routes
+        let result = match referral {
+            Referral::Redirect => Err(Rejection::Redirect(routes)),
+            Referral::Interrupted => Err(Rejection::Interrupted(routes)),
+            Referral::Reshaped => Ok(Response::Routes(routes)),
+        };
+        self.reply(caller, result, Timestamp::ZERO);
     }
 
     pub(super) fn send(&mut self, request: Request, within: Duration, errand: Errand) {

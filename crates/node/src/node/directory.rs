@@ -3,12 +3,12 @@
 use std::time::Duration;
 
 use tally_directory::{Keeper, Task};
-use tally_range::{Disk, Replica, TenureId};
+use tally_range::{Replica, TenureId};
 use tally_routing::Relays;
-use tally_txn::Caller;
+use tally_txn::{Caller, Referral};
 use tally_types::{
-    DirectoryRequest, Failure, Health, Interval, Member, Position, RangeId, RangeStatus, Rejection,
-    Report, Request, Response, Route, Timestamp, Uptime, probe::reached,
+    DirectoryRequest, Failure, Health, Interval, Member, Position, RangeId, RangeStatus, Report,
+    Request, Response, Route, Timestamp, Uptime, probe::reached,
 };
 
 use super::{Node, calls::Errand};
@@ -32,8 +32,7 @@ pub(super) struct Directory {
     /// The leases that were last listed in full, with their edition, and whether that was answered.
     listed: (u64, Vec<RangeStatus>),
     is_listed: bool,
-    /// The node has held, confirmed, every range that the directory expects of it.
-    recovered: bool,
+
     /// The digest of the last list of members, once there has been a briefing.
     members_digest: Option<u64>,
     members: Option<Vec<Member>>,
@@ -82,7 +81,7 @@ impl Node {
         let tenure = tenure.map(|(id, _)| id);
         if let Some((_, deposed)) = self.directory.keeper.take_if(|(id, _)| Some(*id) != tenure) {
             for caller in deposed.take_callers() {
-                self.reject(caller, Rejection::Interrupted(self.routes_around(RangeId::DIRECTORY)));
+                self.refer(caller, Referral::Interrupted, RangeId::DIRECTORY);
             }
         }
         let id = tenure?;
@@ -141,7 +140,7 @@ impl Node {
         let report = Report {
             member: self.config.member.clone(),
             health: Health {
-                epsilon: self.reading.map_or(Duration::MAX, Interval::epsilon),
+                epsilon: self.monitor.reading().map_or(Duration::MAX, Interval::epsilon),
                 fit: self.host.wants_leases(),
                 activity: self.activity(),
             },
@@ -149,7 +148,7 @@ impl Node {
             edition,
             renewed,
             strays: strays.map(|replica| replica.descriptor().clone()).collect(),
-            recovering: self.is_recovering(),
+            recovering: self.recovery.lacks_ranges(),
             members_digest: members_digest.unwrap_or(0),
         };
         let errand = Errand::Report(report.strays.iter().map(|stray| stray.id).collect());
@@ -174,8 +173,9 @@ impl Node {
             self.fetch_routes(from);
         }
         let is_back = |range: &RangeId| self.replica(*range).is_some_and(Replica::is_confirmed);
-        self.directory.recovered |=
-            briefing.expected.is_some_and(|ranges| ranges.iter().all(is_back));
+        if briefing.expected.is_some_and(|ranges| ranges.iter().all(is_back)) {
+            self.recovery.has_all_ranges();
+        }
         if let Some(members) = briefing.members {
             self.router.set_seeds(members.iter().map(|member| member.id).collect());
             let zones = members.iter().map(|member| (member.id, member.zone));
@@ -201,12 +201,6 @@ impl Node {
         let mut voters: Vec<_> = own.members().filter(|node| *node != self.host.id).collect();
         voters.retain(|node| newest.members().any(|member| member == *node));
         voters.into_iter().for_each(|voter| self.offer_snapshot(range, voter));
-    }
-
-    /// A range with no leader does not ask after the node, so only the directory can say that the
-    /// node has nothing more to get back.
-    pub(super) fn is_recovering(&self) -> bool {
-        self.host.disk != Disk::Own && !self.directory.recovered
     }
 
     fn is_stray(&self, replica: &Replica) -> bool {

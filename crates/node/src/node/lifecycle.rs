@@ -1,6 +1,6 @@
 //! Replicas coming and going, and the logs that they leave or find.
 
-use std::{collections::VecDeque, mem, sync::Arc};
+use std::{collections::VecDeque, sync::Arc};
 
 use tally_range::{Event, Replica};
 use tally_storage::{LogPoint, LogWrite, StoredLog, Write};
@@ -58,12 +58,10 @@ impl Shelf {
 }
 
 impl Node {
-    pub(super) fn handle_events(&mut self, range: RangeId) {
-        if self.host.out.events.is_empty() {
-            return;
-        }
-        let mut reshaped = false;
-        let mut events = mem::take(&mut self.host.out.events).into_iter();
+    /// Brings the node into line with what has happened to a replica. The layout is made again only
+    /// at the end, since it is whole only once every split and merge that was applied is seen to.
+    pub(super) fn handle_events(&mut self, range: RangeId, events: Vec<Event>) {
+        let (mut events, mut reshaped) = (events.into_iter(), false);
         while let Some(event) = events.next() {
             match event {
                 Event::Elected => self.send_pulses(&[range]),
@@ -77,12 +75,11 @@ impl Node {
                 Event::Split(child) => {
                     self.counters.splits += 1;
                     let id = child.state.descriptor.id;
-                    self.replicas.insert(Replica::from_split(
-                        *child,
-                        self.shelf.take(id),
-                        &mut self.host,
-                    ));
-                    self.handle_events(id);
+                    let mut right =
+                        Replica::from_split(*child, self.shelf.take(id), &mut self.host);
+                    let events = right.take_events();
+                    self.replicas.insert(right);
+                    self.handle_events(id, events);
                 }
                 Event::Absorbed(right) => self.supersede(range, &right, events.as_slice()),
                 Event::Overtaken => {
@@ -166,16 +163,17 @@ impl Node {
             self.shelf.confirmed.push_front(replica.descriptor().clone());
         }
         self.shelf.logs.insert(range, replica.close(&mut self.host));
-        self.shelf.complete_after = self.host.log_batch - u64::from(self.host.out.log.is_empty());
-        self.host.out.events.clear();
+        let filling = &self.host.out.log;
+        self.shelf.complete_after = filling.number - u64::from(filling.writes.is_empty());
     }
 
     pub(super) fn wipe_logs(&mut self) {
-        for (_, range) in self.shelf.doomed.extract_if(.., |(batch, _)| *batch <= self.host.flushed)
+        for (_, range) in
+            self.shelf.doomed.extract_if(.., |(batch, _)| *batch <= self.host.stores.flushed)
         {
             if let Some(log) = self.shelf.logs.get_mut(&range) {
                 *log = log.emptied();
-                self.host.out.log.push((range, LogWrite::Reset(log.base)));
+                self.host.out.log.writes.push((range, LogWrite::Reset(log.base)));
             }
         }
     }

@@ -44,7 +44,7 @@ impl Node {
         let (span, max_bytes) =
             (remains.state.descriptor.span.clone(), self.config.limits.chunk_bytes);
         let query = Query::Export { view: *view, span, resume, max_bytes };
-        self.queries.ask(self.engine.filling() - 1, query, Job::Remains(range));
+        self.queries.ask_after(self.engine.last_cut(), query, Job::Remains(range));
     }
 
     pub(super) fn gathered(&mut self, range: RangeId, answer: Answer) {

@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeMap, iter::repeat_n, time::Duration};
 
-use tally_range::{Beat, LogPressure, Renewal, Support, timing};
+use tally_range::{Beat, Fitness, LogPressure, Renewal, Support, timing};
 use tally_storage::Query;
 use tally_types::{Map, NodeId, RangeId, probe::reached};
 
@@ -55,16 +55,19 @@ impl Node {
     pub(super) fn beat(&mut self) {
         let now = self.host.uptime;
         self.log.forgive();
+        self.review_recovery();
         // A node that refuses its calls reports little load, and would be given ever more leases.
-        if self.engine.backlog() > BACKLOG_STOPS_LEASES || self.is_swamped() || self.is_recovering()
+        if self.engine.backlog() > BACKLOG_STOPS_LEASES
+            || self.is_swamped()
+            || self.recovery.lacks_ranges()
         {
             self.host.behind = now;
         }
         self.monitor.review(self.vitals(), self.log.stalled(now), now);
-        self.host.out.sync |= self.monitor.review_disk(self.log.take_slowest(), now);
+        self.host.out.log.sync |= self.monitor.review_disk(self.log.take_slowest(), now);
 
         let log_bytes: u64 = self.replicas.iter().map(|replica| replica.log_bytes()).sum();
-        self.host.log_pressure = match log_bytes / self.config.limits.log_bytes.max(1) {
+        self.host.stores.log_pressure = match log_bytes / self.config.limits.log_bytes.max(1) {
             0 => LogPressure::Low,
             1 => LogPressure::High,
             _ => LogPressure::Critical,
@@ -86,7 +89,7 @@ impl Node {
 
     /// Pulses every node that shares one of `ranges`, with beats for those that this node leads.
     pub(super) fn send_pulses(&mut self, ranges: &[RangeId]) {
-        let Some(clock) = self.reading else { return };
+        let Some(clock) = self.monitor.reading() else { return };
         let renewal = Renewal { until: clock.latest + timing::LEASE, asked: clock.earliest };
         let mut beats = BTreeMap::<NodeId, Vec<Beat>>::new();
         for range in ranges {
@@ -94,7 +97,7 @@ impl Node {
             for member in replica.descriptor().members().filter(|member| *member != self.host.id) {
                 beats.entry(member).or_default();
             }
-            if self.host.able {
+            if self.host.fitness != Fitness::Unable {
                 replica.beat(renewal, &mut self.host, |peer, beat| {
                     beats.entry(peer).or_default().push(beat)
                 });
@@ -109,7 +112,7 @@ impl Node {
         let (renewal, mut beats) = (pulse.renewal, self.pulses.unpack(from, pulse));
         // A restart assumes that no promise reached further than this.
         let furthest = timing::longest_promise(self.config.epsilon_limit);
-        let clock = self.monitor.believed(self.reading);
+        let clock = self.monitor.believed();
         if clock.is_none_or(|clock| renewal.until > clock.earliest + furthest)
             || !self.monitor.disk_works()
         {
@@ -136,7 +139,7 @@ impl Node {
     }
 
     pub(super) fn hear_echo(&mut self, from: NodeId, Echo { renewal, supports, vitals }: Echo) {
-        self.monitor.hear(from, renewal, vitals, self.reading, self.host.uptime);
+        self.monitor.hear(from, renewal, vitals, self.host.uptime);
         for support in self.pulses.leading(from).receive(supports) {
             self.with(support.range, |replica, host| {
                 replica.supported(from, renewal, support, host)
@@ -146,7 +149,7 @@ impl Node {
 
     fn vitals(&self) -> Vitals {
         let sync_time = self.log.sync_time.max(self.log.stalled(self.host.uptime));
-        Vitals { clock: self.reading, sync_time }
+        Vitals { clock: self.monitor.reading(), sync_time }
     }
 
     fn measure(&mut self) {
@@ -158,7 +161,7 @@ impl Node {
             if now - at >= every && (status.size.is_none() || written != then) {
                 hosted.measured = (now, written);
                 let span = status.route.descriptor.span.clone();
-                self.queries.ask(0, Query::Measure(span), Job::Measure(hosted.shape()));
+                self.queries.ask(Query::Measure(span), Job::Measure(hosted.shape()));
             }
         }
     }

@@ -28,16 +28,31 @@ pub(super) struct Queries {
     early: BTreeMap<u64, Vec<(u64, Query)>>,
     written: u64,
     handles: u64,
-    /// How many are callers' reads.
-    pub reads: usize,
+    reads: usize,
 }
 
 impl Queries {
-    /// Runs `query` once engine batch `after` is written.
-    pub fn ask(&mut self, after: u64, query: Query, job: Job) {
+    pub fn ask(&mut self, query: Query, job: Job) {
+        self.ask_after(self.written, query, job);
+    }
+
+    /// Runs `query` once that engine batch is written.
+    pub fn ask_after(&mut self, batch: u64, query: Query, job: Job) {
+        self.reads += usize::from(matches!(job, Job::Read(_)));
         let numbered = (self.jobs.insert(job) as u64, query);
-        if after <= self.written { &mut self.ready } else { self.early.entry(after).or_default() }
+        if batch <= self.written { &mut self.ready } else { self.early.entry(batch).or_default() }
             .push(numbered);
+    }
+
+    fn finish(&mut self, number: u64) -> Job {
+        let job = self.jobs.remove(number as usize);
+        self.reads -= usize::from(matches!(job, Job::Read(_)));
+        job
+    }
+
+    /// How many callers' reads of the past are unanswered.
+    pub fn reads(&self) -> usize {
+        self.reads
     }
 
     /// How many are unanswered, other than reads of the past, which have a bound of their own.
@@ -65,12 +80,14 @@ impl Queries {
 
 impl Node {
     pub(super) fn answered(&mut self, number: u64, answer: Answer) {
-        match (self.queries.jobs.remove(number as usize), answer) {
+        match (self.queries.finish(number), answer) {
             (Job::Load(id, key), answer) => {
                 self.with(id.range, |replica, host| replica.loaded(id, &key, answer, host));
             }
             (Job::Read(read), answer) => self.finish_read(*read, answer),
-            (Job::Measure(shape), Answer::Size(size)) if self.replicas.still(shape) => {
+            (Job::Measure(shape), Answer::Size(size))
+                if self.replicas.unchanged(shape).is_some() =>
+            {
                 self.with(shape.range, |replica, _| replica.measured(size));
             }
             (Job::Measure(_), _) => {}

@@ -2,7 +2,7 @@
 //!
 //! The leader pins a view of its engine and sends it a chunk at a time. The receiver sets the
 //! chunks aside, so that a replica which it already has can go on voting, and swaps them in at
-//! the end. Nothing is ever resent: a transfer that stalls is dropped, and the next beat that
+//! the end. Nothing is ever resent: a copy that stalls is dropped, and the next beat that
 //! finds the member behind starts another.
 //!
 //! A voter with no replica cannot vote, and its group may have no sound quorum without it. So a
@@ -22,11 +22,11 @@ use self::{
     send::Outgoing,
 };
 use super::Node;
-use crate::frame::Transfer;
+use crate::frame::SnapshotStep;
 
-/// How many transfers a node receives at once. It offers no more while it sends as many.
-const MOST_TRANSFERS: usize = 4;
-/// A transfer is dropped if one step takes this long.
+/// How many snapshots a node receives at once. It offers no more while it sends as many.
+const MOST_AT_ONCE: usize = 4;
+/// A snapshot is dropped if one step takes this long.
 const STALLED: Duration = Duration::from_secs(3);
 
 #[derive(Debug)]
@@ -62,19 +62,21 @@ impl Snapshots {
 }
 
 impl Node {
-    pub(super) fn transfer_step(&mut self, peer: NodeId, id: u64, step: Transfer) {
+    pub(super) fn snapshot_step(&mut self, peer: NodeId, id: u64, step: SnapshotStep) {
         match step {
-            Transfer::Rescue(descriptor, _) if self.replicas.get(descriptor.id).is_some() => {
-                self.post.to(peer).transfers.push((id, Transfer::End));
+            SnapshotStep::Rescue(descriptor, _) if self.replicas.get(descriptor.id).is_some() => {
+                self.post.to(peer).snapshots.push((id, SnapshotStep::End));
             }
-            Transfer::Offer(descriptor, applied) => self.offered(peer, id, descriptor, applied),
-            Transfer::Rescue(descriptor, applied) => {
+            SnapshotStep::Offer(descriptor, applied) => self.offered(peer, id, descriptor, applied),
+            SnapshotStep::Rescue(descriptor, applied) => {
                 reached("rescue offered to a node with no replica");
                 self.offered(peer, id, descriptor, applied);
             }
-            Transfer::Chunk { number, data, state } => self.stage(peer, id, number, data, state),
-            Transfer::Next(number) => self.wanted(id, number),
-            Transfer::End => self.stop_sending(id),
+            SnapshotStep::Chunk { number, data, state } => {
+                self.stage(peer, id, number, data, state)
+            }
+            SnapshotStep::Next(number) => self.wanted(id, number),
+            SnapshotStep::End => self.stop_sending(id),
         }
     }
 

@@ -2,38 +2,31 @@
 
 use std::time::Duration;
 
-use tally_range::{Replica, timing};
+use tally_range::{Fitness, Replica, timing};
 use tally_types::{Activity, Descriptor, Interval, Now, RangeId, Stage, Timestamp};
 
 use super::Node;
-use crate::{Counters, Status};
+use crate::{Counters, Disk, Status};
 
 /// Leaders ask after their ranges at every beat, so this long without a miss means none is missing.
 const NONE_MISSING_AFTER: Duration = Duration::from_millis(500);
 
+struct Readiness {
+    ready: bool,
+    unconfirmed: usize,
+    leaderless: usize,
+}
+
 impl Node {
     /// How the node is doing.
     pub fn status(&self, now: Now) -> Status {
-        let clock = self.monitor.usable(now.interval);
-        // Nothing depends on a learner, so a node stays ready while ranges move to it.
-        let votes = |replica: &&Replica| !replica.descriptor().learners.contains(&self.host.id);
-        let unconfirmed =
-            self.replicas.iter().filter(votes).filter(|it| !it.is_confirmed()).count();
-        let unled = |replica: &&Replica| replica.leaderless_for(&self.host) >= timing::SILENCE;
-        let leaderless = self.replicas.iter().filter(unled).count();
-        let in_touch = leaderless == 0 || leaderless < self.replicas.len();
+        let Readiness { ready, unconfirmed, leaderless } = self.readiness(now);
         let led = || self.replicas.iter().filter(|it| it.leads()).map(Replica::descriptor);
-        let moves = |range: &Descriptor| !range.learners.is_empty() || !range.outgoing.is_empty();
-        let complete = unconfirmed == 0
-            && !self.is_recovering()
-            && now.uptime - self.snapshots.missed > NONE_MISSING_AFTER;
-        let oldest_safe = self.replicas.iter().map(|replica| replica.safe_time().0).min();
+        let moves = |range: &Descriptor| !range.learners.is_empty() || range.is_joint();
+        let oldest_safe = self.replicas.iter().map(|replica| replica.safe_time()).min();
         Status {
-            ready: self.monitor.is_able(clock)
-                && self.directory.was_reached()
-                && in_touch
-                && complete,
-            fit: self.host.fit,
+            ready,
+            fit: self.host.fitness == Fitness::Fit,
             replicas: self.replicas.len(),
             unconfirmed,
             leaderless,
@@ -51,11 +44,41 @@ impl Node {
         }
     }
 
+    fn readiness(&self, now: Now) -> Readiness {
+        // Nothing depends on a learner, so a node stays ready while ranges move to it.
+        let votes = |replica: &&Replica| !replica.descriptor().learners.contains(&self.host.id);
+        let unconfirmed =
+            self.replicas.iter().filter(votes).filter(|it| !it.is_confirmed()).count();
+        let unled = |replica: &&Replica| replica.leaderless_for(&self.host) >= timing::SILENCE;
+        let leaderless = self.replicas.iter().filter(unled).count();
+        let ready = self.monitor.fitness(now) != Fitness::Unable
+            && self.directory.was_reached()
+            && (leaderless == 0 || leaderless < self.replicas.len())
+            && unconfirmed == 0
+            && !self.recovery.lacks_ranges()
+            && now.uptime - self.snapshots.missed > NONE_MISSING_AFTER;
+        Readiness { ready, unconfirmed, leaderless }
+    }
+
+    pub(super) fn review_recovery(&mut self) {
+        if self.recovery.is_on_probation() {
+            let now = Now { uptime: self.host.uptime, interval: self.monitor.reading() };
+            let Readiness { ready, unconfirmed, .. } = self.readiness(now);
+            self.recovery.review(ready, unconfirmed);
+        }
+    }
+
+    /// What the next start may take the disk for. A driver must record this before the first poll, and
+    /// should follow [`Output::disk`](crate::Output::disk) from then on.
+    pub fn disk(&self) -> Disk {
+        self.recovery.disk()
+    }
+
     pub(super) fn activity(&self) -> Activity {
         let (Counters { outcomes, reads, redirects, .. }, timings) =
             (self.counters, &self.stopwatch.timings);
         let stages = Stage::ALL.map(|stage| timings.stage(stage)).map(|it| (it.count(), it.sum));
-        let at = self.reading.map_or(Timestamp::ZERO, Interval::middle);
+        let at = self.monitor.reading().map_or(Timestamp::ZERO, Interval::middle);
         let clock_offset = self.clock_offset;
         Activity { at, clock_offset, outcomes, reads, redirects, commits: timings.commits, stages }
     }

@@ -7,7 +7,7 @@ use rand::RngExt;
 use tally_types::{Descriptor, NodeId, Uptime, probe::reached};
 
 use crate::{
-    Host,
+    Fitness, Host,
     message::node_id,
     quorum::{self, Voice},
     timing::{CAMPAIGN, LOYALTY, ROUND, SILENCE, STAGGER, TICK},
@@ -99,7 +99,8 @@ impl Election {
         // Each range starts with another voter, which spreads a dead node's leases.
         let voters = descriptor.voters.len() as u64;
         let place = descriptor.voters.iter().position(|voter| *voter == host.id).unwrap_or(0);
-        let turn = (place as u64 + descriptor.id.0) % voters + if host.fit { 0 } else { voters };
+        let after_the_fit = if host.fitness == Fitness::Fit { 0 } else { voters };
+        let turn = (place as u64 + descriptor.id.0) % voters + after_the_fit;
         host.uptime - since >= delay + STAGGER * turn as u32
     }
 

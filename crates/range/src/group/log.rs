@@ -33,11 +33,11 @@ impl RangeLog {
     pub fn open(state: &RangeState, mut stored: StoredLog, host: &mut Host) -> Self {
         let (range, applied) = (state.descriptor.id, state.applied);
         if stored.term_at(applied.index) != Some(applied.term) {
-            host.out.log.push((range, LogWrite::Reset(applied)));
+            host.out.log.writes.push((range, LogWrite::Reset(applied)));
             let hard_state = HardState { commit: 0, ..stored.hard_state };
             stored =
                 StoredLog { hard_state, base: applied, terms: vec![], last_index: applied.index };
-            host.out.log.push((range, LogWrite::HardState(stored.hard_state.clone())));
+            host.out.log.writes.push((range, LogWrite::HardState(stored.hard_state.clone())));
         }
         let last_term = stored.last().term;
         let hard = &mut stored.hard_state;
@@ -46,7 +46,7 @@ impl RangeLog {
             (hard.term, hard.vote) = (last_term, raft::INVALID_ID);
         }
         let bytes = (stored.last_index - stored.base.index) * 4 * ENTRY_OVERHEAD;
-        let (members, disk) = (state.members(), host.log.clone());
+        let (members, disk) = (state.members(), host.stores.log.clone());
         Self {
             range,
             stored,
@@ -69,7 +69,7 @@ impl RangeLog {
 
     pub fn set_hard_state(&mut self, hard_state: HardState, host: &mut Host) {
         self.stored.hard_state = hard_state.clone();
-        host.out.log.push((self.range, LogWrite::HardState(hard_state)));
+        host.out.log.writes.push((self.range, LogWrite::HardState(hard_state)));
     }
 
     pub fn stored(&self) -> &StoredLog {
@@ -89,7 +89,7 @@ impl RangeLog {
             self.bytes += entry.data.len() as u64 + ENTRY_OVERHEAD;
             self.recent.push_back(entry.clone());
         }
-        host.out.log.push((self.range, LogWrite::Append(entries)));
+        host.out.log.writes.push((self.range, LogWrite::Append(entries)));
     }
 
     /// Reads from the disk; `None` if the asker can wait, and must.
@@ -128,7 +128,7 @@ impl RangeLog {
         let runs = self.stored.terms.partition_point(|start| start.index <= index);
         self.stored.terms.drain(..runs.saturating_sub(1));
         self.stored.base = base;
-        host.out.log.push((self.range, LogWrite::Truncate(base)));
+        host.out.log.writes.push((self.range, LogWrite::Truncate(base)));
     }
 }
 

@@ -27,10 +27,10 @@ pub enum Standing {
 impl Standing {
     /// For a replica that has just come from a disk.
     pub fn on_opening(host: &Host) -> Self {
-        if host.trust_disk || planted(Bug::OldDiskVotes) {
+        if host.run.trust_disk || planted(Bug::OldDiskVotes) {
             return Self::Confirmed;
         }
-        Self::Doubted(host.started + DOUBT)
+        Self::Doubted(host.run.started + DOUBT)
     }
 
     pub(crate) fn is_vouched(self) -> bool {
@@ -43,12 +43,12 @@ impl Standing {
 
     /// What its vote is worth, which rests on its remembering its log.
     pub(crate) fn vote(self, host: &Host) -> Voice {
-        if self.is_confirmed() { Voice::Trusted } else { Voice::Doubted(host.disk) }
+        if self.is_confirmed() { Voice::Trusted } else { Voice::Doubted(host.run.disk) }
     }
 
     /// What its support for a lease is worth, which rests only on its knowing the term.
     pub(crate) fn support(self, host: &Host) -> Voice {
-        if self.is_vouched() { Voice::Trusted } else { Voice::Doubted(host.disk) }
+        if self.is_vouched() { Voice::Trusted } else { Voice::Doubted(host.run.disk) }
     }
 
     pub(crate) fn hear(&mut self, beat: &Beat) {

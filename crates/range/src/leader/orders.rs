@@ -64,9 +64,15 @@ pub(crate) enum Step {
     /// The order's position has gone to another range.
     Elsewhere,
     Wait,
+    /// Do this, and then look again.
+    Make(Change),
+}
+
+#[derive(Debug)]
+pub(crate) enum Change {
     /// Close the tenure, and log this.
     Log(Command),
-    Change(MemberChange),
+    Members(MemberChange),
     HandOver(NodeId),
 }
 
@@ -77,6 +83,18 @@ pub(crate) struct Outlook<'a> {
     pub lease: &'a Lease,
     pub size: Option<&'a Size>,
     pub host: &'a Host,
+}
+
+fn log(command: Command) -> Step {
+    Step::Make(Change::Log(command))
+}
+
+fn members(change: MemberChange) -> Step {
+    Step::Make(Change::Members(change))
+}
+
+fn hand_over(successor: NodeId) -> Step {
+    Step::Make(Change::HandOver(successor))
 }
 
 fn invalid(reason: &str) -> Step {
@@ -109,7 +127,7 @@ impl Outlook<'_> {
             Reshape::Lease { to, .. } if !descriptor.voters.contains(&to) => {
                 invalid("only a voter can hold the lease")
             }
-            Reshape::Lease { to, .. } if self.could_lead(to) => Step::HandOver(to),
+            Reshape::Lease { to, .. } if self.could_lead(to) => hand_over(to),
             Reshape::Lease { .. } => Step::Wait,
         }
     }
@@ -117,7 +135,7 @@ impl Outlook<'_> {
     fn advance(&self, next: Contents) -> Step {
         let RangeState { contents, descriptor, .. } = self.state;
         if contents.leads_to(next) {
-            return Step::Log(Command::Advance(next));
+            return log(Command::Advance(next));
         }
         let end = Box::new(descriptor.span.end.clone());
         Step::Answer(Box::new(Response::Contents { contents: *contents, end }))
@@ -126,7 +144,7 @@ impl Outlook<'_> {
     fn split(&self, at: &Position, id: RangeId, pinned: bool) -> Step {
         let descriptor = &self.state.descriptor;
         match *at == descriptor.span.start {
-            true if pinned && !descriptor.pinned => Step::Log(Command::Pin),
+            true if pinned && !descriptor.pinned => log(Command::Pin),
             true => Step::Done,
             false if descriptor.id == RangeId::DIRECTORY => invalid("the directory never splits"),
             false if at.at != Timestamp::MAX && is_collected(&at.key) => {
@@ -134,7 +152,7 @@ impl Outlook<'_> {
             }
             // An earlier copy of this order may have used the id, for a range since merged away.
             false if id <= self.state.retired => invalid("the new range's id may have been used"),
-            false => Step::Log(Command::Split { at: at.clone(), id, pinned }),
+            false => log(Command::Split { at: at.clone(), id, pinned }),
         }
     }
 
@@ -150,7 +168,7 @@ impl Outlook<'_> {
             _ if descriptor.pinned && !ordered => invalid("the range is pinned"),
             Some(size) if size.bytes > MERGE_LIMIT => invalid("the range is too large to merge"),
             Some(_) if settled && self.state.locks.bytes() < MOST_MERGED_LOCK_BYTES => {
-                Step::Log(Command::Freeze)
+                log(Command::Freeze)
             }
             _ => Step::Wait,
         }
@@ -159,7 +177,7 @@ impl Outlook<'_> {
     fn absorb(&self, remains: &[u8]) -> Step {
         match wire::decode::<Box<Remains>>(remains) {
             Ok(remains) if self.state.borders(&remains.state.descriptor) => {
-                Step::Log(Command::Absorb(remains))
+                log(Command::Absorb(remains))
             }
             // Nothing else can move the boundary of a frozen range.
             Ok(_) => Step::Done,
@@ -183,18 +201,16 @@ impl Outlook<'_> {
             }
             (Some(_), None) if descriptor.voters.len() == 1 => invalid("a range needs a voter"),
             (_, Some(node)) if !descriptor.learners.contains(&node) => {
-                Step::Change(MemberChange::AddLearner(node))
+                members(MemberChange::AddLearner(node))
             }
             (_, Some(node)) if !self.is_close(node) || !self.is_current(node) => Step::Wait,
             // A lone voter first needs someone to hand over to.
             _ if descriptor.voters.len() == 1 => {
-                Step::Change(MemberChange::EnterJoint { promote, remove: None })
+                members(MemberChange::EnterJoint { promote, remove: None })
             }
-            _ if remove == Some(self.host.id) => {
-                self.successor().map_or(Step::Wait, Step::HandOver)
-            }
+            _ if remove == Some(self.host.id) => self.successor().map_or(Step::Wait, hand_over),
             _ if !self.survives_without(remove, promote) => Step::Wait,
-            _ => Step::Change(MemberChange::EnterJoint { promote, remove }),
+            _ => members(MemberChange::EnterJoint { promote, remove }),
         }
     }
 

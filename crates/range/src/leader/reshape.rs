@@ -2,13 +2,14 @@
 
 use std::time::Duration;
 
-use tally_types::{Rejection, Reshape, Response};
+use tally_txn::Referral;
+use tally_types::{Rejection, Reshape};
 
 use super::{
     Goal, Leader, Order, Phase, Seat,
-    orders::{Outlook, Step},
+    orders::{Change, Outlook, Step},
 };
-use crate::{group::MemberChange, timing::IDLE_LEARNER};
+use crate::{Fitness, group::MemberChange, timing::IDLE_LEARNER};
 
 /// An order that takes longer is sent back. Whoever still wants it asks again, and nothing is lost.
 const LONGEST_ORDER: Duration = Duration::from_millis(1500);
@@ -30,49 +31,47 @@ impl Leader {
             if matches!(order.goal, Goal::Shape(Reshape::Move { .. })) {
                 self.learners_wanted = now;
             }
-            let steady = self.is_steady(seat) && seat.state.descriptor.outgoing.is_empty();
+            let steady = self.is_steady(seat) && !seat.state.descriptor.is_joint();
             let step = if steady { self.outlook(seat).next_step(&order) } else { Step::Wait };
-            let result = match step {
-                Step::Done => Ok(Response::Routes(Vec::new())),
-                Step::Answer(response) => Ok(*response),
-                Step::Reject(rejection) => Err(rejection),
+            let (out, caller) = (&mut seat.host.out, order.caller);
+            match step {
+                Step::Done => out.refer(range, caller, Referral::Reshaped),
+                Step::Answer(response) => out.reply(range, caller, Ok(*response)),
+                Step::Reject(rejection) => out.reply(range, caller, Err(rejection)),
                 Step::Wait if now - order.since > LONGEST_ORDER => {
-                    Err(Rejection::Interrupted(Vec::new()))
+                    out.refer(range, caller, Referral::Interrupted)
                 }
-                Step::Elsewhere => {
-                    seat.host.out.retries.push(order.into_call());
-                    continue;
-                }
-                step => {
-                    self.take_step(step, seat);
+                Step::Elsewhere => out.retries.push(order.into_call()),
+                Step::Wait => self.orders.push(order),
+                Step::Make(change) => {
+                    self.make(change, seat);
                     self.orders.push(order);
-                    continue;
                 }
-            };
-            seat.host.out.reply(range, order.caller, result);
+            }
         }
     }
 
     /// Leaves joint consensus, drops abandoned learners, and sheds the lease of an unfit node.
     pub fn tidy(&mut self, seat: &mut Seat) {
         let descriptor = &seat.state.descriptor;
-        let must_leave = !seat.host.fit || !descriptor.voters.contains(&seat.host.id);
+        let must_leave =
+            seat.host.fitness != Fitness::Fit || !descriptor.voters.contains(&seat.host.id);
         let successor = || self.outlook(seat).successor();
         let abandoned = seat.host.uptime - self.learners_wanted > IDLE_LEARNER;
-        let step = if matches!(self.phase, Phase::HandingOver(_)) {
-            Step::Wait
+        let change = if matches!(self.phase, Phase::HandingOver(_)) {
+            return;
         } else if let Some(successor) = must_leave.then(successor).flatten() {
-            Step::HandOver(successor)
+            Change::HandOver(successor)
         } else if !self.is_steady(seat) {
-            Step::Wait
-        } else if !descriptor.outgoing.is_empty() && descriptor.voters.contains(&seat.host.id) {
-            Step::Change(MemberChange::LeaveJoint)
+            return;
+        } else if descriptor.is_joint() && descriptor.voters.contains(&seat.host.id) {
+            Change::Members(MemberChange::LeaveJoint)
         } else if let Some(learner) = descriptor.learners.first().filter(|_| abandoned) {
-            Step::Change(MemberChange::RemoveLearner(*learner))
+            Change::Members(MemberChange::RemoveLearner(*learner))
         } else {
-            Step::Wait
+            return;
         };
-        self.take_step(step, seat);
+        self.make(change, seat);
     }
 
     /// Whether the applied descriptor is the true one, and will stay so until the next step.
@@ -85,21 +84,20 @@ impl Leader {
         Outlook { state, group, lease: &self.lease, size: self.size.as_ref(), host }
     }
 
-    fn take_step(&mut self, step: Step, seat: &mut Seat) {
-        match step {
-            Step::Log(command) => {
+    fn make(&mut self, change: Change, seat: &mut Seat) {
+        match change {
+            Change::Log(command) => {
                 self.close(seat);
                 seat.group.propose(&command);
             }
-            Step::Change(change) => {
+            Change::Members(change) => {
                 self.propose_redo(seat.group);
                 seat.group.change_members(change, self.lease.asked);
                 if let Phase::Serving(_, tenure) = &mut self.phase {
                     tenure.skip_to(seat.group.last_index() + 1);
                 }
             }
-            Step::HandOver(successor) => self.hand_over(successor, seat),
-            Step::Wait | Step::Done | Step::Answer(_) | Step::Reject(_) | Step::Elsewhere => {}
+            Change::HandOver(successor) => self.hand_over(successor, seat),
         }
     }
 }

@@ -47,7 +47,7 @@ impl Replica {
             self.group.sync_commit(host);
             // In time for the flush that follows.
             host.out.engine.hurry(self.descriptor().id);
-            host.out.events.push(Event::Reshaped);
+            self.events.push(Event::Reshaped);
         }
         ControlFlow::Continue(())
     }
@@ -97,7 +97,7 @@ impl Replica {
                     .into_iter()
                     .for_each(|half| host.out.engine.hurry(half));
                 self.forget_size();
-                host.out.events.push(Event::Split(Box::new(child)));
+                self.events.push(Event::Split(Box::new(child)));
             }
             Command::Absorb(remains) if may_absorb(&remains.state.descriptor) => {
                 self.absorb(*remains, host)
@@ -114,7 +114,7 @@ impl Replica {
         reached("range absorbed");
         host.out.engine.push(Write::Clear(right.descriptor.span.clone()));
         chunks.into_iter().for_each(|chunk| host.out.engine.push(Write::Import(chunk)));
-        host.out.events.push(Event::Absorbed(right.descriptor.clone()));
+        self.events.push(Event::Absorbed(right.descriptor.clone()));
         self.state.absorb(right);
         self.safe = SafeTime::new(self.state.applied.index, Timestamp::ZERO);
         self.forget_size();

@@ -11,7 +11,7 @@ use crate::{
 impl Replica {
     /// Call every [`BEAT`](crate::timing::BEAT). Lets up to `evict` idle rows go.
     pub fn sweep(&mut self, evict: usize, host: &mut Host) {
-        let (written, retention) = (self.written(host), host.retention);
+        let (written, retention) = (self.written(host), host.run.retention);
         let safe = self.act(host).map(|(tenure, mut turn)| {
             tenure.shrink(written, evict);
             tenure.collect(&turn, retention);
@@ -23,15 +23,17 @@ impl Replica {
                 leader.proposed_safe.or(safe.map(|(index, time)| Safe { index, time }));
             let answers = |member: &NodeId| leader.lease.follower(*member, host.uptime).is_some();
             let members = self.state.descriptor.members();
-            let kept_for =
-                members.filter(|member| host.log_pressure == LogPressure::Low || answers(member));
+            let kept_for = members
+                .filter(|member| host.stores.log_pressure == LogPressure::Low || answers(member));
             self.shared = kept_for.map(|member| self.group.matched(member)).min().unwrap_or(0);
         }
         self.publish_safe_time();
 
         let shared =
-            if host.log_pressure == LogPressure::Critical { u64::MAX } else { self.shared };
-        self.group.log_mut().truncate(self.saves.as_of(host.flushed).applied.min(shared), host);
+            if host.stores.log_pressure == LogPressure::Critical { u64::MAX } else { self.shared };
+        self.group
+            .log_mut()
+            .truncate(self.saves.as_of(host.stores.flushed).applied.min(shared), host);
     }
 
     pub(super) fn publish_safe_time(&mut self) {
@@ -96,7 +98,7 @@ impl Replica {
             could_lead: host.wants_leases(),
             last_index: self.group.last_index(),
             applied: self.state.applied.index,
-            flushed_generation: self.saves.as_of(host.flushed).generation,
+            flushed_generation: self.saves.as_of(host.stores.flushed).generation,
         }
     }
 
@@ -114,7 +116,7 @@ impl Replica {
                 if self.group.is_out_of_reach(from) {
                     let base = self.group.log().base();
                     if follower.applied < base {
-                        host.out.events.push(Event::NeedsSnapshot(from));
+                        self.events.push(Event::NeedsSnapshot(from));
                     }
                     // Raft knows nothing of snapshots, and would never try this member again.
                     if follower.last_index >= base {
@@ -127,7 +129,7 @@ impl Replica {
             }
             Stance::Missing => {
                 self.forget_member(from);
-                host.out.events.push(Event::NeedsSnapshot(from));
+                self.events.push(Event::NeedsSnapshot(from));
             }
             Stance::Ahead(term) => {
                 self.group.step_down(term, host);

@@ -3,10 +3,9 @@
 use std::time::Duration;
 
 use tally_storage::Answer;
-use tally_txn::{Caller, Question, Tenure, Turn};
+use tally_txn::{Caller, Question, Referral, Tenure, Turn};
 use tally_types::{
-    Contents, Failure, Key, Position, Rejection, Request, Response, Restore, Timestamp, Uptime,
-    probe::reached,
+    Contents, Failure, Key, Position, Rejection, Request, Response, Restore, Uptime, probe::reached,
 };
 
 use super::Replica;
@@ -27,12 +26,6 @@ pub(super) struct Queued {
 }
 
 impl Replica {
-    /// The replica's safe time, and the log index that the engine needs in order to read at it.
-    pub fn safe_time(&self) -> (Timestamp, u64) {
-        let safe = self.safe.reached();
-        (safe.time, safe.index)
-    }
-
     /// Takes a call that needs the lease, about a position in this range. This is where a request
     /// is taken apart, so that the tenure and the leader are handed only what is theirs.
     pub fn serve(&mut self, caller: Caller, request: Request, host: &mut Host) {
@@ -103,7 +96,7 @@ impl Replica {
         let is_led = self.led_elsewhere(if is_probe { SUSPICION } else { LOYALTY }, host);
         let queue = if is_probe { &mut self.probes } else { &mut self.queue };
         let rejection = if is_led {
-            Rejection::Redirect(Vec::new())
+            return host.out.refer(self.state.descriptor.id, caller, Referral::Redirect);
         } else if host.clock.is_none() {
             Rejection::ClockUncertain
         } else if queue.len() >= MOST_QUEUED {

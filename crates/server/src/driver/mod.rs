@@ -70,20 +70,16 @@ impl Driver {
         let mut config = self.config.node();
         let io_error = |error: std::io::Error| Error::Io(error.to_string());
         if config.disk != Disk::Own {
-            self.dir.unseal().map_err(io_error)?;
+            self.dir.record(config.disk).map_err(io_error)?;
         }
+        config.disk = self.dir.disk();
         let store = Arc::new(Store::open(self.dir.clone(), &self.config, self.disk.clone())?);
-        // Only its contents tell, since a store can be emptied and keep its directory and its seal.
-        if store.engine().recover()?.is_empty() {
-            // It has forgotten its votes, whatever the operator believes.
-            config.trust_disk = false;
-            self.dir.mark_blank().and_then(|()| self.dir.unseal()).map_err(io_error)?;
-        }
-        if !self.dir.is_sealed() {
-            config.disk = if self.dir.is_blank() { Disk::Blank } else { Disk::Restored };
+        let node = Node::start(config, store.clone(), store.engine(), self.await_clock())?;
+        // The node knows better, since a store can be emptied and keep its directory and its seal.
+        if node.disk() != Disk::Own {
+            self.dir.record(node.disk()).map_err(io_error)?;
             tracing::warn!("the data directory is new or a copy; peers will bring it up to date");
         }
-        let node = Node::start(config, store.clone(), store.engine(), self.await_clock())?;
         store.enter_service();
         Ok((node, store))
     }
@@ -119,7 +115,7 @@ impl Driver {
         let mut batch = Batch::default();
         let (mut sleep, mut usual) = (Duration::ZERO, Duration::ZERO);
         let (mut was_busy, mut compared) = (false, Uptime::ZERO);
-        let mut sealer = Sealer::start(self.dir.clone());
+        let mut sealer = Sealer::start(self.dir.clone(), node.disk());
         loop {
             self.inbox.take(&mut batch, sleep, was_busy);
             // Only a reading taken after an input arrived can stamp it in real-time order.
@@ -131,9 +127,20 @@ impl Driver {
             }
             timed("inputs", || batch.inputs.drain(..).for_each(|input| node.handle(now, input)));
             let now = self.clock.now();
-            let Output { frames, replies, log, fetches, engine, queries, members, busy, wake_at } =
-                timed("poll", || node.poll(now));
+            let Output {
+                frames,
+                replies,
+                log,
+                fetches,
+                engine,
+                queries,
+                members,
+                disk,
+                busy,
+                wake_at,
+            } = timed("poll", || node.poll(now));
             was_busy = busy;
+            sealer.follow(disk);
             workers.submit(log, fetches, engine, queries);
             if let Some(members) = members {
                 self.peers.list(members);
@@ -144,9 +151,9 @@ impl Driver {
             if !replies.is_empty() {
                 let _ = self.replies.send(replies);
             }
-            if !batch.status_requests.is_empty() || sealer.is_due(now.uptime) {
+            if !batch.status_requests.is_empty() {
                 let status = node.status(now);
-                sealer.review(&status, now.uptime);
+
                 for request in batch.status_requests.drain(..) {
                     let _ = request.send(status.clone());
                 }

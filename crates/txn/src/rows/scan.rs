@@ -8,7 +8,7 @@ use tally_types::{
 use super::{MOST_WAITERS, Rows, Waiter, Work};
 use crate::{
     Caller, Turn,
-    outbox::{Effect, Outbox, PastScan},
+    outbox::{Effect, Outbox, Past, PastScan},
 };
 
 impl PastScan {
@@ -47,7 +47,7 @@ impl Rows {
         });
         // The others have mostly settled by the time that the newest has.
         let Some(((_, key), _)) = undecided.max_by_key(|(_, held)| held.intent.prepared) else {
-            return out.once_durable(Effect::ScanPast(caller, scan));
+            return out.once_durable(Effect::ReadPast(caller, Past::Scan(scan)));
         };
         if self.waiters >= MOST_WAITERS {
             return out.reject(caller, Rejection::Overloaded);

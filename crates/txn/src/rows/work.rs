@@ -5,7 +5,7 @@ use tally_types::{
     probe::{Bug, planted},
 };
 
-use crate::outbox::{Ballot, Caller, Effect, Outbox, Past, PastScan};
+use crate::outbox::{Ballot, Caller, Effect, Outbox, Past, PastRow, PastScan, Referral};
 
 /// A request that waits in a row's timeline.
 #[derive(Debug)]
@@ -30,6 +30,19 @@ impl Work {
             }
             Self::Write(write) => write.0.give_up(rejection, out),
         }
+    }
+
+    /// Tells its caller to ask elsewhere, since the tenure has ended.
+    pub fn send_away(self, out: &mut Outbox) {
+        let caller = match self {
+            Self::Read(Reader { caller, .. }) | Self::Scan(caller, _) => caller,
+            Self::Write(write) => match write.0 {
+                Writer::Alone(caller) | Writer::Remote { caller, .. } => caller,
+                // Its coordinator has ended too.
+                Writer::Local(_) => return,
+            },
+        };
+        out.refer(caller, Referral::Redirect);
     }
 
     /// Whether it is part of an attempt, which may be holding other rows while it waits.
@@ -72,8 +85,8 @@ impl Reader {
         horizon: Timestamp,
     ) -> (u64, Effect) {
         if self.limit.is_some() || head.written.max(horizon) > at {
-            let past = Past { key: key.clone(), at, limit: self.limit, needs: changed_in };
-            return (changed_in, Effect::ReadPast(self.caller, past));
+            let row = PastRow { key: key.clone(), at, limit: self.limit, needs: changed_in };
+            return (changed_in, Effect::ReadPast(self.caller, Past::Row(row)));
         }
         let revealed =
             if planted(Bug::ReadSkipsGate) { Timestamp::ZERO } else { head.changed_by(at) };

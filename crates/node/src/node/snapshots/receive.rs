@@ -7,9 +7,9 @@ use tally_range::{RangeState, Replica, Standing};
 use tally_storage::{Answer, Handle, LogPoint, Query, Write};
 use tally_types::{Descriptor, NodeId, RangeId, Uptime, probe::reached, wire};
 
-use super::{MOST_TRANSFERS, STALLED};
+use super::{MOST_AT_ONCE, STALLED};
 use crate::{
-    frame::Transfer,
+    frame::SnapshotStep,
     node::{Node, queries::Job},
 };
 
@@ -46,17 +46,17 @@ impl Node {
         if incoming.contains_key(&(from, id)) {
             return;
         }
-        let busy = incoming.len() >= MOST_TRANSFERS
+        let busy = incoming.len() >= MOST_AT_ONCE
             || incoming.values().any(|other| other.range == descriptor.id);
         if busy || !self.has_room_for(&descriptor, applied) {
-            return self.post.to(from).transfers.push((id, Transfer::End));
+            return self.post.to(from).snapshots.push((id, SnapshotStep::End));
         }
         let (range, area, asked) =
             (descriptor.id, self.queries.new_handle(), Some(self.host.uptime));
         self.snapshots
             .incoming
             .insert((from, id), Incoming { range, area, number: 0, asked, state: None });
-        self.post.to(from).transfers.push((id, Transfer::Next(0)));
+        self.post.to(from).snapshots.push((id, SnapshotStep::Next(0)));
     }
 
     /// Whether the snapshot would replace only what is of no more use.
@@ -94,7 +94,7 @@ impl Node {
             return;
         };
         (incoming.number, incoming.asked, incoming.state) = (number + 1, None, state);
-        self.queries.ask(0, Query::Stage { area: incoming.area, chunk }, Job::Stage(from, id));
+        self.queries.ask(Query::Stage { area: incoming.area, chunk }, Job::Stage(from, id));
     }
 
     pub(in crate::node) fn staged(&mut self, from: NodeId, id: u64, answer: &Answer) {
@@ -102,11 +102,11 @@ impl Node {
         let staged = *answer == Answer::Staged;
         if staged && incoming.state.is_none() {
             incoming.asked = Some(self.host.uptime);
-            self.post.to(from).transfers.push((id, Transfer::Next(incoming.number)));
+            self.post.to(from).snapshots.push((id, SnapshotStep::Next(incoming.number)));
             self.snapshots.incoming.insert((from, id), incoming);
             return;
         }
-        self.post.to(from).transfers.push((id, Transfer::End));
+        self.post.to(from).snapshots.push((id, SnapshotStep::End));
         let state = incoming
             .state
             .filter(|_| staged)
@@ -144,7 +144,7 @@ impl Node {
     }
 
     pub(in crate::node) fn finish_installs(&mut self) {
-        let flushed = self.host.flushed;
+        let flushed = self.host.stores.flushed;
         for Installing { state, standing, .. } in
             self.snapshots.installing.extract_if(.., |next| next.batch <= flushed)
         {

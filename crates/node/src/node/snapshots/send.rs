@@ -7,9 +7,9 @@ use rand::RngExt;
 use tally_storage::{Answer, Handle, Query, Write};
 use tally_types::{NodeId, RangeId, Span, Uptime, probe::reached};
 
-use super::{MOST_TRANSFERS, STALLED};
+use super::{MOST_AT_ONCE, STALLED};
 use crate::{
-    frame::Transfer,
+    frame::SnapshotStep,
     node::{Node, queries::Job},
 };
 
@@ -47,7 +47,7 @@ impl Node {
         let outgoing = &mut self.snapshots.outgoing;
         // Mere offers do not count, or a few that are always refused would crowd out the one that
         // makes room for them.
-        if outgoing.values().filter(|out| out.source.is_some()).count() >= MOST_TRANSFERS
+        if outgoing.values().filter(|out| out.source.is_some()).count() >= MOST_AT_ONCE
             || outgoing.values().any(|out| (out.range, out.to) == (range, to))
         {
             return;
@@ -60,10 +60,10 @@ impl Node {
             // It has all the quorum that it needs, and the member has most likely seen it absorbed.
             return;
         }
-        let offer = if replica.leads() { Transfer::Offer } else { Transfer::Rescue };
+        let offer = if replica.leads() { SnapshotStep::Offer } else { SnapshotStep::Rescue };
         let (id, step) = (self.host.rng.random(), Step::Sent(self.host.uptime));
         outgoing.insert(id, Outgoing { range, to, source: None, number: 0, step });
-        self.post.to(to).transfers.push((id, offer(state.descriptor.clone(), state.applied)));
+        self.post.to(to).snapshots.push((id, offer(state.descriptor.clone(), state.applied)));
     }
 
     pub(super) fn wanted(&mut self, id: u64, number: u64) {
@@ -78,7 +78,7 @@ impl Node {
                 let view = self.pin();
                 out.source = Some(Source {
                     view,
-                    pinned_in: self.engine.filling() - 1,
+                    pinned_in: self.engine.last_cut(),
                     span,
                     state,
                     resume: None,
@@ -92,7 +92,7 @@ impl Node {
 
     pub(super) fn tick_outgoing(&mut self) {
         let (now, limits) = (self.host.uptime, self.config.limits);
-        // Paying for one chunk must not hold the other transfers up until their receivers give up.
+        // Paying for one chunk must not hold the other snapshots up until their receivers give up.
         let max_bytes = limits.chunk_bytes.min((limits.snapshot_rate / 8).max(1) as usize);
         let mut stalled = Vec::new();
         for (id, out) in &mut self.snapshots.outgoing {
@@ -101,7 +101,7 @@ impl Node {
                 (Step::Throttled, Some(source)) if now >= self.snapshots.send_at => {
                     let (span, resume) = (source.span.clone(), source.resume.clone());
                     let query = Query::Export { view: source.view, span, resume, max_bytes };
-                    self.queries.ask(source.pinned_in, query, Job::Export(*id));
+                    self.queries.ask_after(source.pinned_in, query, Job::Export(*id));
                     out.step = Step::Reading;
                 }
                 _ => {}
@@ -130,8 +130,8 @@ impl Node {
         let state = resume.is_none().then(|| source.state.clone());
         self.post
             .to(*to)
-            .transfers
-            .push((id, Transfer::Chunk { number: *number, data: chunk, state }));
+            .snapshots
+            .push((id, SnapshotStep::Chunk { number: *number, data: chunk, state }));
         (source.resume, *number, *step) = (resume, *number + 1, Step::Sent(now));
     }
 
