@@ -1,0 +1,76 @@
+//! The documents must not point at what is not there. Journals tell of the past, so only their
+//! links are checked.
+
+use std::{
+    fs,
+    path::{Path, PathBuf},
+};
+
+/// Every file of the project's own, with its text if it has any.
+fn files(dir: &Path) -> Vec<(PathBuf, String)> {
+    let paths = fs::read_dir(dir).unwrap().map(|entry| entry.unwrap().path());
+    let is_built =
+        |path: &PathBuf| [".git", "target", "node_modules"].iter().any(|it| path.ends_with(it));
+    let visit = |path: PathBuf| match path.is_dir() {
+        true => files(&path),
+        false => vec![(path.clone(), fs::read_to_string(path).unwrap_or_default())],
+    };
+    paths.filter(|path| !is_built(path)).flat_map(visit).collect()
+}
+
+fn project() -> Vec<(PathBuf, String)> {
+    files(Path::new(env!("CARGO_MANIFEST_DIR")).ancestors().nth(2).unwrap())
+}
+
+fn is_kind(path: &Path, kinds: &[&str]) -> bool {
+    path.extension().is_some_and(|extension| kinds.iter().any(|kind| extension == *kind))
+}
+
+/// What links to a heading call it.
+fn anchor(heading: &str) -> String {
+    let kept = |c: &char| c.is_alphanumeric() || " -_".contains(*c);
+    String::from_iter(heading.chars().filter(kept)).trim().to_lowercase().replace(' ', "-")
+}
+
+#[test]
+fn every_link_leads_somewhere() {
+    let mut broken = Vec::new();
+    for (path, text) in project().iter().filter(|(path, _)| is_kind(path, &["md"])) {
+        let links = text.split("](").skip(1).filter_map(|rest| Some(rest.split_once(')')?.0));
+        for link in links.filter(|link| !link.contains("://")) {
+            let (file, place) = link.split_once('#').unwrap_or((link, ""));
+            let target = if file.is_empty() { path.clone() } else { path.with_file_name(file) };
+            let there = fs::read_to_string(&target).unwrap_or_default();
+            let has_place = there.lines().any(|it| it.starts_with('#') && anchor(it) == place);
+            if !target.exists() || !(place.is_empty() || has_place) {
+                broken.push(format!("{}: {link}", path.display()));
+            }
+        }
+    }
+    assert!(broken.is_empty(), "{broken:#?}");
+}
+
+#[test]
+fn every_source_file_and_test_that_is_named_exists() {
+    let (project, mut missing) = (project(), Vec::new());
+    let is_current =
+        |path: &Path| is_kind(path, &["md"]) && !path.with_file_name("").ends_with("journal");
+    for (path, text) in project.iter().filter(|(path, _)| is_current(path)) {
+        let quoted = text.lines().flat_map(|line| line.split('`').skip(1).step_by(2));
+        for name in quoted.filter(|name| !name.contains(' ')) {
+            let is_test = name.matches('_').count() >= 4
+                && !name.starts_with("tallydb_")
+                && !name.contains(char::is_uppercase);
+            let exists = if is_kind(name.as_ref(), &["rs", "sh", "go", "py"])
+                || name.contains("/src")
+                || name.starts_with("crates/")
+            {
+                project.iter().any(|(file, _)| file.ancestors().any(|it| it.ends_with(name)))
+            } else {
+                !is_test || project.iter().any(|(_, code)| code.contains(&format!("fn {name}(")))
+            };
+            missing.extend((!exists).then(|| format!("{}: {name}", path.display())));
+        }
+    }
+    assert!(missing.is_empty(), "{missing:#?}");
+}
