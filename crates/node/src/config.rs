@@ -62,6 +62,9 @@ pub struct Limits {
     pub cached_rows: usize,
     /// Commits that the node coordinates at once, not counting those in commit wait.
     pub open_commits: usize,
+    /// Prepares that it has queued at other nodes. More commits would only queue there too, where
+    /// they hold locks and can no longer be refused cheaply.
+    pub queued_prepares: usize,
     /// Log kept for replicas that are behind, over all ranges. Beyond it they need snapshots.
     pub log_bytes: u64,
     /// The size of one piece of a snapshot.
@@ -77,6 +80,8 @@ impl Default for Limits {
         Self {
             cached_rows: 4_000_000,
             open_commits: 65_536,
+            // Some 60 ms of a busy node's.
+            queued_prepares: 2048,
             log_bytes: 2 << 30,
             chunk_bytes: 1 << 20,
             snapshot_rate: 128 << 20,

@@ -12,13 +12,34 @@ use crate::{Disk, Frame, Timings};
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct ClientId(pub u64);
 
+/// Calls that came together.
+#[derive(Debug)]
+pub struct Arrival {
+    /// Who gets the replies.
+    pub client: ClientId,
+    /// Already checked against what that client may ask.
+    pub calls: Vec<Call>,
+    /// When they reached the driver.
+    pub at: Uptime,
+}
+
+/// The calls that wait for the node to have time for them.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Crowd {
+    /// How many there are.
+    pub waiting: usize,
+    /// How many there should be at most, with those on their way. The driver refuses any more,
+    /// since it can do that without the node's thread.
+    pub room: usize,
+}
+
 /// Something that happened.
 #[derive(Debug)]
 pub enum Input {
     /// A frame from another node. Frames may be lost, repeated, delayed and reordered.
     Frame(Frame),
-    /// Calls from a client, already checked against what that client may ask.
-    Calls(ClientId, Vec<Call>),
+    /// Calls from a client. Give them after the turn's other inputs, which finish older work.
+    Calls(Arrival),
     /// Every [`LogBatch`] up to this number is written, and synced if it asked to be.
     Logged(u64),
     /// Every [`EngineBatch`] up to this number is visible to queries.
@@ -66,9 +87,8 @@ pub struct Output {
     pub members: Option<Vec<Member>>,
     /// What the next start may take the disk for, in [`Config::disk`](crate::Config::disk).
     pub disk: Disk,
-    /// The engine, or other nodes, are behind. Calls are best left waiting outside, where they can
-    /// still be refused.
-    pub busy: bool,
+    /// Whether to bring more calls.
+    pub crowd: Crowd,
     /// When to poll again if nothing happens first.
     pub wake_at: Uptime,
 }
@@ -90,6 +110,8 @@ pub struct Status {
     pub leases: usize,
     /// How many of those are changing their members.
     pub moving: usize,
+    /// Calls waiting for the node to have time for them.
+    pub waiting: usize,
     /// Replies waiting for their timestamp to pass.
     pub gated: usize,
     /// The age of its oldest safe time.

@@ -8,7 +8,7 @@
 //! peer travels in one [`Frame`]. Ranges log their work together every couple of milliseconds,
 //! which commit wait has to spare.
 //!
-//! - `node/admission` holds new work back, or refuses it, while the node is behind.
+//! - `node/admission` decides all about overload: when calls wait at the `door`, and what is refused.
 //! - `node/calls` finds the replica for a call. If there is none, `node/guide` shows the way.
 //! - `node/relay` passes calls on to a leaseholder, in a large cluster.
 //! - `node/past` answers from the engine whatever can no longer change.
@@ -24,11 +24,12 @@
 //! The node asks other ranges for things, as a coordinator or as the directory, through the same
 //! router that clients use.
 //!
-//! Left out: threads and sockets, and knowing who is calling. The driver bounds the calls that wait
-//! outside, and checks that a client may make them.
+//! Left out: threads and sockets, and knowing who is calling. The driver checks that a client may
+//! make a call, and refuses those for which the node says it has no room.
 
 mod config;
 mod disk;
+mod door;
 mod frame;
 mod gate;
 mod health;
@@ -41,6 +42,7 @@ mod replicas;
 mod timings;
 
 pub use config::*;
+pub use door::MOST_WAITING_CALLS;
 pub use frame::Frame;
 pub use io::*;
 pub use node::{Node, found};

@@ -19,7 +19,6 @@ use rand::{RngExt, SeedableRng, rngs::SmallRng};
 use tally_range::{Disk, Host, RangeState, Replica, Run, Standing, timing};
 use tally_routing::Router;
 use tally_storage::{Engine, Log, Write};
-use tally_txn::Origin;
 use tally_types::{NodeId, Now, RangeId, Uptime, wire};
 
 use self::{
@@ -161,11 +160,7 @@ impl Node {
         self.set_time(now);
         match input {
             Input::Frame(frame) => self.receive(frame),
-            Input::Calls(client, calls) => {
-                self.stir();
-                self.warm_rows(&calls);
-                calls.into_iter().for_each(|call| self.take_call(Origin::Client(client.0), call));
-            }
+            Input::Calls(arrival) => self.arrive(arrival),
             Input::Logged(batch) => {
                 for range in self.log.done(batch, now.uptime, &mut self.stopwatch.timings.log) {
                     self.with(range, |replica, host| replica.synced(batch, host));
@@ -199,6 +194,7 @@ impl Node {
     pub fn poll(&mut self, now: Now) -> Output {
         self.set_time(now);
         let is_tick = self.run_timers();
+        self.let_calls_in();
         self.release_calls();
         // A few rounds see most local exchanges through. More would keep the driver waiting.
         for _ in 0..4 {
@@ -230,7 +226,7 @@ impl Node {
             queries: self.queries.take(),
             members: self.directory.take_members(),
             disk: self.recovery.disk(),
-            busy: self.note_busy(),
+            crowd: self.review_load(),
             wake_at: self.wake_at(),
         }
     }
@@ -254,7 +250,7 @@ impl Node {
     fn wake_at(&self) -> Uptime {
         let now = self.host.uptime;
         let times = [
-            self.replicas.any_touched().then_some(now),
+            (self.replicas.any_touched() || self.admission.door.is_ready()).then_some(now),
             self.proposal_due(),
             self.has_mail().then_some(self.due.sending),
             self.host.out.engine.is_hurried().then(|| self.engine.due_at(true)),

@@ -57,6 +57,7 @@ impl Layout {
         let limits = Limits {
             cached_rows: dice.pick(&[0, 3, usual.cached_rows]),
             open_commits: dice.pick(&[6, usual.open_commits, usual.open_commits]),
+            queued_prepares: usual.queued_prepares,
             log_bytes: dice.pick(&[10_000, 100_000, usual.log_bytes]),
             chunk_bytes: dice.pick(&[300, 4000, usual.chunk_bytes]),
             snapshot_rate: dice.pick(&[200_000, usual.snapshot_rate]),

@@ -11,7 +11,7 @@ use std::{
 use futures::{FutureExt, channel::oneshot, task::LocalSpawnExt};
 use serde::{Serialize, de::DeserializeOwned};
 use tally_client::Client;
-use tally_node::{ClientId, Frame, Input, Output, Status};
+use tally_node::{Arrival, ClientId, Frame, Input, Output, Status};
 use tally_range::RangeState;
 use tally_storage::{Engine, Write};
 use tally_types::{Call, Descriptor, NodeId, Reply, Request, Timestamp, wire};
@@ -371,7 +371,8 @@ impl World {
                 tally_kv::admit(&call.request).expect("a server admits what a client sends");
             }
             self.meter.iter_mut().for_each(|meter| meter.sent_by_client(machine.id(), &calls));
-            machine.deliver(Input::Calls(id, calls), &mut self.agenda);
+            let at = machine.clock.read(self.agenda.time()).uptime;
+            machine.deliver(Input::Calls(Arrival { client: id, calls, at }), &mut self.agenda);
         }
     }
 }

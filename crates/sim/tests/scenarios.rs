@@ -69,7 +69,9 @@ fn the_metrics_tell_replication_from_commit_wait() {
     // Two hops for the prepare and two to replicate it, and then the rest of 2ε.
     assert!((ms(40)..ms(50)).contains(&mean(Stage::Replication)), "{after:?}");
     assert!((ms(140)..ms(170)).contains(&mean(Stage::CommitWait)), "{after:?}");
-    let parts: Duration = Stage::ALL.map(|stage| after.stage(stage).sum).iter().sum();
+    // A commit's own time starts once it has left the queue, which is timed for calls of all kinds.
+    let own = Stage::ALL.into_iter().filter(|stage| *stage != Stage::Queue);
+    let parts: Duration = own.map(|stage| after.stage(stage).sum).sum();
     assert_eq!(parts, after.commits.sum);
 }
 

@@ -1,14 +1,16 @@
 //! When the node holds new work back, and when it refuses it.
 //!
-//! A *busy* node has its driver leave clients' calls waiting outside. If it stays busy all the same
-//! it is *swamped*, and refuses other nodes' prepares too. It never refuses a verdict.
+//! While its engine or other nodes are behind, a node leaves clients' calls at the [`Door`]. If its
+//! engine stays behind all the same it is *swamped*, and refuses other nodes' prepares too. It
+//! never refuses a verdict.
 
 use std::{slice, time::Duration};
 
-use tally_types::{Request, Uptime};
+use tally_txn::Origin;
+use tally_types::{Request, Stage, Uptime};
 
 use super::Node;
-use crate::quota::Quota;
+use crate::{Arrival, Crowd, door::Door, quota::Quota};
 
 // As bytes pile up for the engine, the node gives up one thing after another.
 pub(super) const BACKLOG_STOPS_LEASES: u64 = 16 << 20;
@@ -18,9 +20,6 @@ pub(super) const BACKLOG_STOPS_ENTRIES: u64 = 128 << 20;
 
 /// This many queries are a few milliseconds of work for the engine.
 const BUSY_QUERIES: usize = 2048;
-/// With this many prepares unanswered, more commits would only queue at other nodes, where they
-/// hold locks and can no longer be refused cheaply. It is some 60 ms of a busy node's.
-const MOST_UNANSWERED: usize = 2048;
 /// A node that has been busy for longer than this is not just working through a burst.
 const SWAMPED_AFTER: Duration = Duration::from_millis(300);
 /// Bytes of users' keys and values a second, in the commits that a node takes.
@@ -29,6 +28,7 @@ const MOST_GATED: usize = 1 << 20;
 
 #[derive(Debug)]
 pub(super) struct Admission {
+    pub door: Door,
     /// Counted at each tick, and raised for each commit taken since.
     open_commits: usize,
     commit_quota: Quota,
@@ -39,6 +39,7 @@ pub(super) struct Admission {
 impl Admission {
     pub fn new() -> Self {
         Self {
+            door: Door::default(),
             open_commits: 0,
             commit_quota: Quota::new(VALUE_RATE),
             // Refusing a prepare wastes more.
@@ -49,6 +50,20 @@ impl Admission {
 }
 
 impl Node {
+    pub(super) fn arrive(&mut self, arrival: Arrival) {
+        self.admission.door.join(arrival);
+        self.let_calls_in();
+    }
+
+    pub(super) fn let_calls_in(&mut self) {
+        while let Some(Arrival { client, calls, at }) = self.admission.door.let_in() {
+            self.stir();
+            self.stopwatch.stage(Stage::Queue).add(self.host.uptime - at, calls.len() as u32);
+            self.warm_rows(&calls);
+            calls.into_iter().for_each(|call| self.take_call(Origin::Client(client.0), call));
+        }
+    }
+
     /// Whether the node has room for a request. If so, that room is taken.
     pub(super) fn admit(&mut self, request: &Request) -> bool {
         let now = self.host.uptime;
@@ -66,12 +81,14 @@ impl Node {
         }
     }
 
-    /// Whether the engine or other nodes are behind, so that the driver should hold clients' calls back.
-    pub(super) fn note_busy(&mut self) -> bool {
+    /// Ends a turn, and shuts the door if the engine or other nodes are behind.
+    pub(super) fn review_load(&mut self) -> Crowd {
         let now = self.host.uptime;
         let busy = self.queries.len() > BUSY_QUERIES || self.engine.backlog() > BACKLOG_STOPS_CALLS;
         self.admission.busy_since = self.admission.busy_since.or(Some(now)).filter(|_| busy);
-        busy || self.router.under_way(now) > MOST_UNANSWERED
+        let others_busy = self.router.under_way(now) > self.config.limits.queued_prepares;
+        self.admission.door.end_turn(now, busy || others_busy);
+        self.admission.door.crowd()
     }
 
     /// Whether other nodes' prepares alone keep it busy. Refusing them is how their clients learn.

@@ -32,6 +32,7 @@ impl Node {
             leaderless,
             leases: led().count(),
             moving: led().filter(|range| moves(range)).count(),
+            waiting: self.admission.door.crowd().waiting,
             gated: self.calls.gate.len(),
             safe_time_lag: now
                 .interval
@@ -83,12 +84,7 @@ impl Node {
         Activity { at, clock_offset, outcomes, reads, redirects, commits: timings.commits, stages }
     }
 
-    /// Notes how long some calls waited in the driver's queue. Like the next two, it is only shown.
-    pub fn note_queued(&mut self, waited: Duration, calls: u32) {
-        self.stopwatch.stage(Stage::Queue).add(waited, calls);
-    }
-
-    /// Notes how long one of the driver's turns took.
+    /// Notes how long one of the driver's turns took. Like the next, it is only shown.
     pub fn note_turn(&mut self, took: Duration) {
         self.stopwatch.timings.turns.add(took, 1);
     }

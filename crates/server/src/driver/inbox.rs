@@ -1,39 +1,30 @@
 //! Everything that waits for the node's thread.
 //!
-//! Frames and the disk's reports finish work that the cluster has already taken, so each turn takes
-//! all of them. Calls start new work, so a turn takes only some, and the rest queue.
-//!
-//! That queue is where overload shows, and where it is cheapest to refuse. A queue that drains now
-//! and then is absorbing a burst or a stall, and may grow long. One that has stood for a while
-//! only adds delay, and is then kept short.
+//! Frames and calls each need a permit, so their senders wait once there are too many. A call's
+//! comes back only when the node has let it in, and the node says when to refuse instead.
 
 use std::{
-    collections::VecDeque,
     mem,
-    time::{Duration, Instant},
+    sync::atomic::{AtomicUsize, Ordering::Relaxed},
+    time::Duration,
 };
 
 use parking_lot::{Condvar, Mutex};
-use tally_node::{ClientId, Frame, Input, Status};
+use tally_node::{Arrival, ClientId, Crowd, Frame, Input, MOST_WAITING_CALLS, Status};
 use tally_types::Call;
 use tokio::sync::{Semaphore, oneshot};
 
 const FRAMES: usize = 1024;
-const CALLS: usize = 1 << 16;
-/// A turn stops taking calls at this many, which is a millisecond or two of work.
-const CALLS_PER_TURN: usize = 1024;
-/// The queue is standing once the node has worked this long without emptying it.
-const STANDING: Duration = Duration::from_millis(300);
-/// A standing queue holds no more than this.
-const STANDING_CALLS: usize = 2 * CALLS_PER_TURN;
-/// A longer gap between turns is a stall, and says nothing about the load.
-const LONGEST_TURN: Duration = Duration::from_millis(20);
 
 pub struct Inbox {
     waiting: Mutex<Waiting>,
     arrived: Condvar,
     frames: Semaphore,
     calls: Semaphore,
+    /// The permits of the calls that the node has been given and has not let in.
+    lent: AtomicUsize,
+    /// The last [`Crowd::room`].
+    room: AtomicUsize,
 }
 
 /// The inputs for one turn.
@@ -41,27 +32,24 @@ pub struct Inbox {
 pub struct Batch {
     pub inputs: Vec<Input>,
     pub status_requests: Vec<oneshot::Sender<Status>>,
-    /// How long each group of calls waited, and how many are in it.
-    pub queued: Vec<(Duration, u32)>,
     frames: usize,
 }
 
+#[derive(Default)]
 struct Waiting {
     next: Batch,
-    calls: VecDeque<(ClientId, Vec<Call>, Instant)>,
-    /// How long the node has had more calls than it could take, less how long it has not.
-    behind: Duration,
-    last_turn: Instant,
+    calls: Vec<Arrival>,
 }
 
 impl Inbox {
     pub fn new() -> Self {
-        let (next, calls, behind) = Default::default();
         Self {
-            waiting: Mutex::new(Waiting { next, calls, behind, last_turn: Instant::now() }),
+            waiting: Mutex::default(),
             arrived: Condvar::new(),
             frames: Semaphore::new(FRAMES),
-            calls: Semaphore::new(CALLS),
+            calls: Semaphore::new(MOST_WAITING_CALLS),
+            lent: AtomicUsize::new(0),
+            room: AtomicUsize::new(MOST_WAITING_CALLS),
         }
     }
 
@@ -80,16 +68,14 @@ impl Inbox {
 
     /// Whether more calls would only wait behind others.
     pub fn is_overloaded(&self) -> bool {
-        let queued = CALLS - self.calls.available_permits();
-        queued >= CALLS - CALLS_PER_TURN
-            || (queued > STANDING_CALLS && self.waiting.lock().behind > STANDING)
+        MOST_WAITING_CALLS - self.calls.available_permits() > self.room.load(Relaxed)
     }
 
-    /// Queues calls, once there is room.
+    /// Queues calls, once there are permits for them.
     pub async fn post_calls(&self, client: ClientId, calls: Vec<Call>) {
-        let arrived = Instant::now();
-        self.calls.acquire_many(weight(&calls) as u32).await.expect("never closed").forget();
-        self.add(|waiting| waiting.calls.push_back((client, calls, arrived)));
+        let arrival = Arrival { client, calls, at: tally_clock::uptime() };
+        self.calls.acquire_many(permits(&arrival) as u32).await.expect("never closed").forget();
+        self.add(|waiting| waiting.calls.push(arrival));
     }
 
     /// Asks the node how it is. `None` if it has not started, or is stuck.
@@ -108,44 +94,30 @@ impl Inbox {
     }
 
     /// Fills `batch`, which must have been emptied. If nothing waits, waits up to `timeout` first.
-    /// A `busy` node gets no calls.
-    pub fn take(&self, batch: &mut Batch, timeout: Duration, busy: bool) {
+    pub fn take(&self, batch: &mut Batch, timeout: Duration) {
         let mut waiting = self.waiting.lock();
-        let Waiting { next, calls, .. } = &*waiting;
-        let idle =
-            next.inputs.is_empty() && next.status_requests.is_empty() && (busy || calls.is_empty());
+        let Waiting { next, calls } = &*waiting;
+        let idle = next.inputs.is_empty() && next.status_requests.is_empty() && calls.is_empty();
         if idle && !timeout.is_zero() {
             self.arrived.wait_for(&mut waiting, timeout);
         }
         mem::swap(&mut waiting.next, batch);
-        let (mut taken, now) = (0, Instant::now());
-        while !busy
-            && taken < CALLS_PER_TURN
-            && let Some((client, calls, arrived)) = waiting.calls.pop_front()
-        {
-            taken += weight(&calls);
-            batch.queued.push((now - arrived, calls.len() as u32));
-            batch.inputs.push(Input::Calls(client, calls));
-        }
-        waiting.note_turn(now);
+        self.lent.fetch_add(waiting.calls.iter().map(permits).sum(), Relaxed);
+        batch.inputs.extend(waiting.calls.drain(..).map(Input::Calls));
         drop(waiting);
         self.frames.add_permits(mem::take(&mut batch.frames));
-        self.calls.add_permits(taken);
+    }
+
+    /// Takes the node's word on the calls that it was given.
+    pub fn make_room(&self, crowd: Crowd) {
+        let lent = self.lent.fetch_min(crowd.waiting, Relaxed);
+        self.calls.add_permits(lent.saturating_sub(crowd.waiting));
+        self.room.store(crowd.room, Relaxed);
     }
 }
 
-impl Waiting {
-    fn note_turn(&mut self, now: Instant) {
-        let turn = (now - mem::replace(&mut self.last_turn, now)).min(LONGEST_TURN);
-        self.behind = match self.calls.is_empty() {
-            true => self.behind.saturating_sub(turn),
-            false => (self.behind + turn).min(2 * STANDING),
-        };
-    }
-}
-
-fn weight(calls: &[Call]) -> usize {
-    calls.len().clamp(1, CALLS)
+fn permits(arrival: &Arrival) -> usize {
+    arrival.calls.len().clamp(1, MOST_WAITING_CALLS)
 }
 
 #[cfg(test)]
@@ -161,30 +133,30 @@ mod tests {
     }
 
     #[test]
-    fn a_flood_of_calls_holds_up_only_calls() {
-        let inbox = Inbox::new();
-        assert!(post(&inbox, 2 * CALLS).is_some());
+    fn a_flood_of_calls_holds_up_only_calls_until_the_node_has_let_them_in() {
+        let (inbox, room) = (Inbox::new(), MOST_WAITING_CALLS);
+        assert!(post(&inbox, 2 * room).is_some());
         assert!(post(&inbox, 1).is_none());
         inbox.post(Input::Logged(1));
 
         let mut batch = Batch::default();
-        inbox.take(&mut batch, Duration::ZERO, false);
+        inbox.take(&mut batch, Duration::ZERO);
         assert!(matches!(batch.inputs[..], [Input::Logged(1), Input::Calls(..)]));
-        assert!(post(&inbox, 1).is_some());
+        inbox.make_room(Crowd { waiting: 2 * room, room });
+        assert!(post(&inbox, 1).is_none());
+        inbox.make_room(Crowd { waiting: 0, room });
+        assert!(post(&inbox, room).is_some());
+        assert!(post(&inbox, 1).is_none());
     }
 
     #[test]
-    fn a_long_queue_is_an_overload_only_once_it_has_stood_through_many_turns() {
+    fn calls_that_are_on_their_way_count_against_the_room_that_the_node_gives() {
         let inbox = Inbox::new();
-        post(&inbox, 2 * STANDING_CALLS);
-        let turn = |length| {
-            let mut waiting = inbox.waiting.lock();
-            let now = waiting.last_turn + length;
-            waiting.note_turn(now);
-        };
-        turn(10 * STANDING);
-        assert!(!inbox.is_overloaded(), "one stall");
-        (0..100).for_each(|_| turn(STANDING / 100));
+        post(&inbox, 6);
+        inbox.take(&mut Batch::default(), Duration::ZERO);
+        inbox.make_room(Crowd { waiting: 4, room: 5 });
+        assert!(!inbox.is_overloaded());
+        post(&inbox, 2);
         assert!(inbox.is_overloaded());
     }
 }

@@ -12,7 +12,7 @@ mod workers;
 use std::{mem, sync::Arc, thread, time::Duration};
 
 use tally_clock::Clock;
-use tally_node::{ClientId, Disk, Input, Node, Output};
+use tally_node::{Arrival, ClientId, Crowd, Disk, Input, MOST_WAITING_CALLS, Node, Output};
 use tally_storage::Error;
 use tally_types::{Now, Rejection, Reply, Uptime};
 use tokio::sync::mpsc;
@@ -92,13 +92,13 @@ impl Driver {
             if now.interval.is_some() {
                 return now;
             }
-            self.inbox.take(&mut batch, Duration::ZERO, false);
+            self.inbox.take(&mut batch, Duration::ZERO);
+            self.inbox.make_room(Crowd { waiting: 0, room: MOST_WAITING_CALLS });
             batch.status_requests.clear();
-            batch.queued.clear();
             let refuse = |id| Reply { id, result: Err(Rejection::ClockUncertain) };
             for input in mem::take(&mut batch.inputs) {
                 match input {
-                    Input::Calls(client, calls) => {
+                    Input::Calls(Arrival { client, calls, .. }) => {
                         let replies = calls.iter().map(|call| refuse(call.id)).collect();
                         let _ = self.replies.send(vec![(client, replies)]);
                     }
@@ -114,10 +114,10 @@ impl Driver {
         let workers = Workers::start(store, self.inbox.clone(), self.config.member().cores.into());
         let mut batch = Batch::default();
         let (mut sleep, mut usual) = (Duration::ZERO, Duration::ZERO);
-        let (mut was_busy, mut compared) = (false, Uptime::ZERO);
+        let mut compared = Uptime::ZERO;
         let mut sealer = Sealer::start(self.dir.clone(), node.disk());
         loop {
-            self.inbox.take(&mut batch, sleep, was_busy);
+            self.inbox.take(&mut batch, sleep);
             // Only a reading taken after an input arrived can stamp it in real-time order.
             let now = self.clock.now();
             let began = now.uptime;
@@ -136,10 +136,10 @@ impl Driver {
                 queries,
                 members,
                 disk,
-                busy,
+                crowd,
                 wake_at,
             } = timed("poll", || node.poll(now));
-            was_busy = busy;
+            self.inbox.make_room(crowd);
             sealer.follow(disk);
             workers.submit(log, fetches, engine, queries);
             if let Some(members) = members {
@@ -159,7 +159,7 @@ impl Driver {
                 }
             }
             let worked = tally_clock::uptime() - began;
-            note_turn(&mut node, &mut batch, worked);
+            node.note_turn(worked);
             usual = (usual * 15 + worked) / 16;
             if usual > BUSY_TURN && worked < SHORTEST_TURN {
                 thread::sleep(SHORTEST_TURN - worked);
@@ -167,12 +167,6 @@ impl Driver {
             sleep = (wake_at - tally_clock::uptime()).min(LONGEST_SLEEP);
         }
     }
-}
-
-/// Tells the node what only its driver can see, for the metrics.
-fn note_turn(node: &mut Node, batch: &mut Batch, took: Duration) {
-    node.note_turn(took);
-    batch.queued.drain(..).for_each(|(waited, calls)| node.note_queued(waited, calls));
 }
 
 /// Runs a step that commits wait for, and logs it if it was slow. The tail of latency is in these.

@@ -55,9 +55,9 @@ impl TestNode {
 
     fn received(&self) -> Vec<u64> {
         let mut batch = Batch::default();
-        self.peers.inbox.take(&mut batch, Duration::ZERO, false);
+        self.peers.inbox.take(&mut batch, Duration::ZERO);
         let ids = batch.inputs.into_iter().map(|input| match input {
-            Input::Calls(_, calls) => calls[0].id,
+            Input::Calls(arrival) => arrival.calls[0].id,
             other => panic!("{other:?}"),
         });
         ids.collect()

@@ -1,0 +1,50 @@
+//! When a node makes new calls wait for other nodes, and when it must not.
+
+use std::time::Duration;
+
+use futures::future::join_all;
+use tally_node::Limits;
+use tally_sim::{Layout, Scene, ms};
+use tally_types::NodeId;
+
+const ALICE: u64 = 10;
+const BOB: u64 = 20;
+const CAROL: u64 = 30;
+const WINDOW: usize = 8;
+/// It leads Alice's range, so it coordinates what she pays.
+const COORDINATOR: NodeId = NodeId(3);
+
+fn narrow() -> Scene {
+    let limits = Limits { queued_prepares: WINDOW, ..Limits::default() };
+    Scene::new(&Layout { limits, ..Layout::plain(5) }, &[(ALICE, 3), (BOB, 4), (CAROL, 5)])
+}
+
+#[test]
+fn calls_wait_while_too_many_prepares_are_queued_elsewhere_and_all_get_their_turn() {
+    let mut scene = narrow();
+    let (mut payments, mut most_waiting) = (Vec::new(), 0);
+    for _ in 0..200 {
+        payments.push(scene.begin_paying(ALICE, BOB, 1));
+        scene.run_for(Duration::from_micros(100));
+        most_waiting = most_waiting.max(scene.status(COORDINATOR).unwrap().waiting);
+    }
+    assert!(most_waiting > 50, "only {most_waiting} were held back");
+    assert!(scene.finish(join_all(payments)).iter().all(|paid| paid.result.is_ok()));
+    assert_eq!(scene.balance(BOB), Scene::FUNDS + 200);
+    scene.verify();
+}
+
+#[test]
+fn prepares_that_are_with_a_frozen_node_do_not_hold_other_payments_up_until_it_fails_over() {
+    let mut scene = narrow();
+    scene.pause(NodeId(4));
+    let stuck: Vec<_> = (0..4 * WINDOW).map(|_| scene.begin_paying(ALICE, BOB, 1)).collect();
+    scene.run_for(ms(200));
+    let paid = scene.pay(ALICE, CAROL, 1);
+    assert!(paid.result.is_ok() && scene.leaseholder(BOB).is_none_or(|it| it == NodeId(4)));
+    assert_eq!(scene.status(COORDINATOR).unwrap().waiting, 0);
+
+    scene.resume(NodeId(4));
+    scene.finish(join_all(stuck));
+    scene.verify();
+}
