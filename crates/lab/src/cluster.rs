@@ -15,7 +15,8 @@ pub struct ClusterArgs {
     /// Use the lab in this directory
     #[arg(long, global = true, env = "TALLYDB_DIR", help_heading = "Cluster")]
     pub dir: Option<PathBuf>,
-    /// Or the cluster with these gRPC addresses, of which one must be up [default: 127.0.0.1:7401]
+    /// Or the cluster with these gRPC addresses, of which one must be up [default, except
+    /// for bench: 127.0.0.1:7401]
     #[arg(long, global = true, env = "TALLYDB_ADDRESS", help_heading = "Cluster")]
     #[arg(value_name = "HOST:PORT", value_delimiter = ',')]
     pub address: Vec<String>,

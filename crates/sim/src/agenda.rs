@@ -2,6 +2,7 @@
 
 use std::{cmp::Reverse, collections::BinaryHeap, time::Duration};
 
+use slab::Slab;
 use tally_types::Timestamp;
 
 /// Events in order of time, and within one instant in the order in which they were added.
@@ -10,13 +11,12 @@ pub struct Agenda<E> {
     added: u64,
     /// Events are large, so the heap holds only their slots.
     due: BinaryHeap<Reverse<(Timestamp, u64, usize)>>,
-    slots: Vec<Option<E>>,
-    free: Vec<usize>,
+    slots: Slab<E>,
 }
 
 impl<E> Agenda<E> {
     pub fn new(time: Timestamp) -> Self {
-        Self { time, added: 0, due: BinaryHeap::new(), slots: Vec::new(), free: Vec::new() }
+        Self { time, added: 0, due: BinaryHeap::new(), slots: Slab::new() }
     }
 
     pub fn time(&self) -> Timestamp {
@@ -28,11 +28,7 @@ impl<E> Agenda<E> {
     }
 
     pub fn at(&mut self, time: Timestamp, event: E) {
-        let slot = self.free.pop().unwrap_or_else(|| {
-            self.slots.push(None);
-            self.slots.len() - 1
-        });
-        self.slots[slot] = Some(event);
+        let slot = self.slots.insert(event);
         self.added += 1;
         self.due.push(Reverse((time.max(self.time), self.added, slot)));
     }
@@ -43,8 +39,7 @@ impl<E> Agenda<E> {
             Some(&Reverse((time, _, slot))) if time <= limit => {
                 self.due.pop();
                 self.time = time;
-                self.free.push(slot);
-                self.slots[slot].take()
+                Some(self.slots.remove(slot))
             }
             _ => {
                 self.time = self.time.max(limit);

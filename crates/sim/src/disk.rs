@@ -67,7 +67,7 @@ impl Pace {
 
 /// Work that ends at some later time.
 #[derive(Debug)]
-pub(crate) enum Chore {
+pub(crate) enum DiskJob {
     Sync {
         number: u64,
         sync: bool,
@@ -88,8 +88,8 @@ pub(crate) struct Backlog {
     engine: VecDeque<EngineBatch>,
     writing: bool,
     flushed: u64,
-    /// Chores that have yet to be given a time.
-    begun: Vec<Chore>,
+    /// Jobs that have yet to be given a time.
+    begun: Vec<DiskJob>,
 }
 
 impl Backlog {
@@ -102,77 +102,79 @@ impl Backlog {
     ) {
         self.log.extend(log);
         self.engine.extend(engine);
-        self.begun.extend(fetches.into_iter().map(Chore::Fetch));
-        self.begun.extend(asks.into_iter().map(|(number, query)| Chore::Query(number, query)));
+        self.begun.extend(fetches.into_iter().map(DiskJob::Fetch));
+        self.begun.extend(asks.into_iter().map(|(number, query)| DiskJob::Query(number, query)));
     }
 
-    /// Starts all that can start, and says how long each chore takes.
+    /// Starts all that can start, and says how long each job takes.
     pub fn begin(
         &mut self,
         disk: &Disk,
         pace: Pace,
         dice: &mut Dice,
-    ) -> impl Iterator<Item = (Duration, Chore)> {
+    ) -> impl Iterator<Item = (Duration, DiskJob)> {
         if let (false, Some(last)) = (self.syncing, self.log.last()) {
             let sync = self.log.iter().any(|batch| batch.sync);
-            self.begun.push(Chore::Sync { number: last.number, sync });
+            self.begun.push(DiskJob::Sync { number: last.number, sync });
             self.syncing = true;
             for batch in self.log.drain(..) {
                 disk.log.write(&batch.writes, false).expect(INFALLIBLE);
             }
         }
         if !self.engine.is_empty() && !mem::replace(&mut self.writing, true) {
-            self.begun.push(Chore::Write);
+            self.begun.push(DiskJob::Write);
         }
-        self.begun.drain(..).map(move |chore| {
-            let time = match chore {
-                Chore::Sync { .. } => pace.log / 2 + dice.up_to(pace.log / 2),
-                Chore::Write => dice.up_to(pace.engine),
-                Chore::Flush(_) => dice.up_to(pace.engine * 20),
-                Chore::Query(..) | Chore::Fetch(_) | Chore::Report(_) => dice.any_scale(pace.query),
+        self.begun.drain(..).map(move |job| {
+            let time = match job {
+                DiskJob::Sync { .. } => pace.log / 2 + dice.up_to(pace.log / 2),
+                DiskJob::Write => dice.up_to(pace.engine),
+                DiskJob::Flush(_) => dice.up_to(pace.engine * 20),
+                DiskJob::Query(..) | DiskJob::Fetch(_) | DiskJob::Report(_) => {
+                    dice.any_scale(pace.query)
+                }
             };
-            (time, chore)
+            (time, job)
         })
     }
 
-    /// Ends a chore, and returns what the node is to be told.
-    pub fn finish(&mut self, chore: Chore, disk: &Disk, dice: &mut Dice) -> Option<Input> {
-        match chore {
-            Chore::Sync { number, sync } => {
+    /// Ends a job, and returns what the node is to be told.
+    pub fn finish(&mut self, job: DiskJob, disk: &Disk, dice: &mut Dice) -> Option<Input> {
+        match job {
+            DiskJob::Sync { number, sync } => {
                 self.syncing = false;
                 disk.log.write(&[], sync).expect(INFALLIBLE);
                 Some(Input::Logged(number))
             }
-            Chore::Write => {
+            DiskJob::Write => {
                 self.writing = false;
                 let mut written = None;
                 for batch in
                     self.engine.drain(..dice.between(1..=self.engine.len() as u64) as usize)
                 {
                     disk.engine.write(&batch.writes).expect(INFALLIBLE);
-                    self.begun.extend(batch.flush.then_some(Chore::Flush(batch.number)));
+                    self.begun.extend(batch.flush.then_some(DiskJob::Flush(batch.number)));
                     written = Some(Input::Written(batch.number));
                 }
                 written
             }
-            Chore::Flush(number) => {
+            DiskJob::Flush(number) => {
                 disk.engine.flush().expect(INFALLIBLE);
                 (number > self.flushed).then(|| {
                     self.flushed = number;
                     Input::Flushed(number)
                 })
             }
-            Chore::Query(number, query) => {
+            DiskJob::Query(number, query) => {
                 let answer = disk.engine.query(&query).expect(INFALLIBLE);
-                self.begun.push(Chore::Report(Input::Answers(vec![(number, answer)]).into()));
+                self.begun.push(DiskJob::Report(Input::Answers(vec![(number, answer)]).into()));
                 None
             }
-            Chore::Fetch(fetch) => {
+            DiskJob::Fetch(fetch) => {
                 self.begun
-                    .push(Chore::Report(Input::Fetched(fetch, fetch.read(&*disk.log)).into()));
+                    .push(DiskJob::Report(Input::Fetched(fetch, fetch.read(&*disk.log)).into()));
                 None
             }
-            Chore::Report(input) => Some(*input),
+            DiskJob::Report(input) => Some(*input),
         }
     }
 }

@@ -8,7 +8,7 @@ use tally_types::{NodeId, Now, Timestamp};
 use crate::{
     Clock, Dice, Disk, Pace,
     agenda::Agenda,
-    disk::{Backlog, Chore},
+    disk::{Backlog, DiskJob},
     world::Event,
 };
 
@@ -19,7 +19,7 @@ const REACTION: Duration = Duration::from_micros(50);
 #[derive(Debug)]
 pub(crate) enum Job {
     Step,
-    Disk(Chore),
+    Disk(DiskJob),
 }
 
 /// A machine that can be tampered with.
@@ -41,8 +41,8 @@ struct Process {
     inbox: Vec<Input>,
     next_step: Timestamp,
     backlog: Backlog,
-    /// While the disk hangs, the chores that would have ended.
-    hung: Option<Vec<Chore>>,
+    /// While the disk hangs, the jobs that would have ended.
+    hung: Option<Vec<DiskJob>>,
     pause: Option<Pause>,
 }
 
@@ -131,9 +131,9 @@ impl Machine {
     }
 
     pub(crate) fn free_disk(&mut self, agenda: &mut Agenda<Event>) {
-        let chores = self.process.as_mut().and_then(|process| process.hung.take());
-        for chore in chores.into_iter().flatten() {
-            agenda.after(Duration::ZERO, Event::Job(self.id(), self.life, Job::Disk(chore)));
+        let jobs = self.process.as_mut().and_then(|process| process.hung.take());
+        for job in jobs.into_iter().flatten() {
+            agenda.after(Duration::ZERO, Event::Job(self.id(), self.life, Job::Disk(job)));
         }
     }
 
@@ -155,12 +155,12 @@ impl Machine {
     ) -> Option<Output> {
         let process = self.process.as_mut().filter(|_| life == self.life)?;
         match (job, &mut process.hung) {
-            (Job::Disk(chore), Some(stuck)) => stuck.push(chore),
-            (Job::Disk(chore), None) => {
-                if let Some(input) = process.backlog.finish(chore, &self.disk, &mut self.dice) {
+            (Job::Disk(job), Some(stuck)) => stuck.push(job),
+            (Job::Disk(job), None) => {
+                if let Some(input) = process.backlog.finish(job, &self.disk, &mut self.dice) {
                     self.deliver(input, agenda);
                 }
-                self.begin_chores(agenda);
+                self.begin_disk_jobs(agenda);
             }
             (Job::Step, _) if process.next_step > agenda.time() => {}
             (Job::Step, _) => {
@@ -187,7 +187,7 @@ impl Machine {
             mem::take(&mut output.engine),
             mem::take(&mut output.queries),
         );
-        self.begin_chores(agenda);
+        self.begin_disk_jobs(agenda);
         // A step takes time, so a node that asks to be polled at once cannot stop the world.
         self.step_at(self.clock.when(output.wake_at).max(agenda.time() + REACTION / 5), agenda);
         output
@@ -201,11 +201,11 @@ impl Machine {
         }
     }
 
-    fn begin_chores(&mut self, agenda: &mut Agenda<Event>) {
+    fn begin_disk_jobs(&mut self, agenda: &mut Agenda<Event>) {
         let id = self.id();
         let Some(process) = &mut self.process else { return };
-        for (time, chore) in process.backlog.begin(&self.disk, self.pace, &mut self.dice) {
-            agenda.after(time, Event::Job(id, self.life, Job::Disk(chore)));
+        for (time, job) in process.backlog.begin(&self.disk, self.pace, &mut self.dice) {
+            agenda.after(time, Event::Job(id, self.life, Job::Disk(job)));
         }
     }
 }

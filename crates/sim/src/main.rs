@@ -2,7 +2,6 @@
 
 use std::{
     collections::BTreeMap,
-    fmt::Debug,
     fs,
     ops::Range,
     panic,
@@ -38,7 +37,7 @@ struct Args {
     #[arg(long, value_parser = parse_bug)]
     plant: Option<Bug>,
     /// Has only these kinds of fault, such as Crash,Carve,Merge, in place of each seed's own.
-    #[arg(long, value_parser = parse_fault, value_delimiter = ',')]
+    #[arg(long, value_enum, value_delimiter = ',')]
     faults: Vec<Fault>,
     /// How many seeds run at once. The default is one per core.
     #[arg(long)]
@@ -57,16 +56,8 @@ fn parse_seeds(text: &str) -> Result<Range<u64>, &'static str> {
 }
 
 fn parse_bug(text: &str) -> Result<Bug, String> {
-    parse_choice(text, &Bug::ALL)
-}
-
-fn parse_fault(text: &str) -> Result<Fault, String> {
-    parse_choice(text, &Fault::ALL)
-}
-
-fn parse_choice<T: Copy + Debug>(text: &str, choices: &[T]) -> Result<T, String> {
-    let choice = choices.iter().find(|choice| format!("{choice:?}") == text);
-    choice.copied().ok_or_else(|| format!("expected one of {choices:?}"))
+    let bug = Bug::ALL.into_iter().find(|bug| format!("{bug:?}") == text);
+    bug.ok_or_else(|| format!("expected one of {:?}", Bug::ALL))
 }
 
 impl Args {
@@ -180,7 +171,7 @@ fn rare_paths(path: &Path, names: &mut Vec<String>) {
     for entry in fs::read_dir(path).into_iter().flatten().flatten() {
         rare_paths(&entry.path(), names);
     }
-    let source = fs::read_to_string(path).unwrap_or_default();
+    let source = fs::read_to_string(path).unwrap_or_default().replace("probe::", " ");
     for line in source.lines().filter_map(|line| line.split_once(concat!(" reached", "("))) {
         names.extend(line.1.split('"').skip(1).step_by(2).map(String::from));
     }

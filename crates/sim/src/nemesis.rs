@@ -2,6 +2,7 @@
 
 use std::{collections::BTreeMap, time::Duration};
 
+use clap::ValueEnum;
 use tally_client::{AccountId, Cluster, Via};
 use tally_isolation::LANDMARKS;
 use tally_ledger::keys;
@@ -12,62 +13,58 @@ use tally_types::{
 use crate::{Dice, Disk, Layout, Pace, Teller, Weather, World, ms};
 
 /// A kind of trouble.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-#[allow(missing_docs, reason = "`Nemesis::strike` says exactly what each does")]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum)]
+#[value(rename_all = "verbatim")]
 pub enum Fault {
+    /// A node is killed, or loses power
     Crash,
+    /// Every node is
     Blackout,
+    /// A node is frozen
     Pause,
+    /// Some nodes' disks take up to 300 ms
     SlowDisk,
+    /// A node's disk finishes nothing
     HungDisk,
+    /// Some nodes are cut off, in one direction or both
     Partition,
+    /// One node is
     Isolation,
+    /// Frames are lost, repeated and held up
     Weather,
+    /// A node's connections break, and can be made again at once
     BrokenConnections,
+    /// Some clocks jump within their bounds
     Skew,
+    /// Some clocks get wider, perhaps past the limit, or give no interval
     Uncertainty,
+    /// A node comes back with an earlier copy of its disk
     OldDisk,
+    /// A node comes back with nothing
     EmptyDisk,
+    /// A node forgets what a minority missed, and is left alone with them
     Betrayal,
+    /// An operator splits a range at an account
     Split,
+    /// A range is split as the directory would, but anywhere, even within a row's history
     Carve,
+    /// A range is merged as the directory would, however busy
     Merge,
+    /// An operator moves a replica
     Move,
+    /// An operator moves a lease
     HandOver,
+    /// A node hands its leases away, and restarts
     Drain,
+    /// A node is told to give up its replicas, and later to take some again
     Decommission,
 }
 
 impl Fault {
-    /// All of them.
-    pub const ALL: [Self; 21] = [
-        Self::Crash,
-        Self::Blackout,
-        Self::Pause,
-        Self::SlowDisk,
-        Self::HungDisk,
-        Self::Partition,
-        Self::Isolation,
-        Self::Weather,
-        Self::BrokenConnections,
-        Self::Skew,
-        Self::Uncertainty,
-        Self::OldDisk,
-        Self::EmptyDisk,
-        Self::Betrayal,
-        Self::Split,
-        Self::Carve,
-        Self::Merge,
-        Self::Move,
-        Self::HandOver,
-        Self::Drain,
-        Self::Decommission,
-    ];
-
     /// A random few, since a run with every fault at once gets little done.
     pub(crate) fn draw(dice: &mut Dice) -> Vec<Self> {
         let share = dice.pick(&[0.15, 0.3, 0.6]);
-        let mut faults = Vec::from(Self::ALL);
+        let mut faults = Self::value_variants().to_vec();
         faults.retain(|_| dice.chance(share));
         faults.push(dice.pick(&[Self::Crash, Self::Pause, Self::Isolation]));
         let orders = [Self::Split, Self::Move, Self::HandOver];

@@ -48,30 +48,30 @@ impl Workload {
         let terminal = tellers[0].terminal().clone();
         let gap = self.gap;
         let (recent, moments, chores, lent) = Default::default();
-        let mind = Mind { shape: self, tellers, dice, recent, moments, chores, lent };
-        let mind = Rc::new(RefCell::new(mind));
-        let openings = mind.borrow_mut().openings();
-        for errand in openings {
-            terminal.detach(follow(mind.clone(), errand));
+        let generator = Generator { shape: self, tellers, dice, recent, moments, chores, lent };
+        let generator = Rc::new(RefCell::new(generator));
+        let openings = generator.borrow_mut().openings();
+        for action in openings {
+            terminal.detach(perform(generator.clone(), action));
         }
         while terminal.time() < end {
             let (burst, pause) = {
-                let dice = &mut mind.borrow_mut().dice;
+                let dice = &mut generator.borrow_mut().dice;
                 (if dice.chance(0.03) { 12 } else { 1 }, dice.up_to(gap * 2))
             };
-            for _ in (0..burst).take_while(|_| Rc::strong_count(&mind) <= MOST_OPEN) {
-                let errand = mind.borrow_mut().errand(terminal.time());
-                terminal.detach(follow(mind.clone(), errand));
+            for _ in (0..burst).take_while(|_| Rc::strong_count(&generator) <= MOST_OPEN) {
+                let action = generator.borrow_mut().action(terminal.time());
+                terminal.detach(perform(generator.clone(), action));
             }
             terminal.sleep(pause).await;
         }
-        while Rc::strong_count(&mind) > 1 {
+        while Rc::strong_count(&generator) > 1 {
             terminal.sleep(Duration::from_millis(20)).await;
         }
     }
 }
 
-enum Errand {
+enum Action {
     Open(NewAccount),
     /// Sent through this many tellers at once.
     Transfer(Transfer, u64),
@@ -82,43 +82,44 @@ enum Errand {
     Chore(Chore),
 }
 
-/// Does an errand, and often another straight after it, which is what tests real-time order.
-async fn follow(mind: Rc<RefCell<Mind>>, mut errand: Errand) {
+/// Does an action, and often another straight after it, which is what tests real-time order.
+async fn perform(generator: Rc<RefCell<Generator>>, mut action: Action) {
     loop {
-        let teller = mind.borrow_mut().teller();
-        let answered = match errand {
-            Errand::Open(account) => teller.open(account).await.is_ok(),
-            Errand::Transfer(transfer, copies) => {
-                let tellers: Vec<_> = (0..copies).map(|_| mind.borrow_mut().teller()).collect();
+        let teller = generator.borrow_mut().teller();
+        let answered = match action {
+            Action::Open(account) => teller.open(account).await.is_ok(),
+            Action::Transfer(transfer, copies) => {
+                let tellers: Vec<_> =
+                    (0..copies).map(|_| generator.borrow_mut().teller()).collect();
                 let results = join_all(tellers.iter().map(|t| t.transfer(&transfer))).await;
                 let moments = results.iter().flatten().map(|receipt| receipt.timestamp);
-                mind.borrow_mut().moments.extend(moments);
+                generator.borrow_mut().moments.extend(moments);
                 results[0].is_ok()
             }
-            Errand::Find(transfer) => teller.find(&transfer).await.is_ok(),
-            Errand::Read(accounts, when) => teller.read(&accounts, when).await.is_ok(),
-            Errand::Statement(account, limit) => teller.statement(account, limit, 3).await.is_ok(),
-            Errand::Audit(at) => teller.audit(at).await.is_ok(),
-            Errand::Chore(chore) => {
+            Action::Find(transfer) => teller.find(&transfer).await.is_ok(),
+            Action::Read(accounts, when) => teller.read(&accounts, when).await.is_ok(),
+            Action::Statement(account, limit) => teller.statement(account, limit, 3).await.is_ok(),
+            Action::Audit(at) => teller.audit(at).await.is_ok(),
+            Action::Chore(chore) => {
                 let result = teller.attend(&chore).await;
                 if let Ok(Some(receipt)) = result {
                     let lasts =
                         if let Chore::Hold(hold) = chore { hold.lasts() } else { Duration::ZERO };
-                    mind.borrow_mut().moments.push(receipt.timestamp + lasts);
+                    generator.borrow_mut().moments.push(receipt.timestamp + lasts);
                 }
                 result.is_ok()
             }
         };
-        let mut mind = mind.borrow_mut();
-        if !answered || mind.dice.chance(0.6) {
+        let mut generator = generator.borrow_mut();
+        if !answered || generator.dice.chance(0.6) {
             return;
         }
-        errand = mind.errand(teller.terminal().time());
+        action = generator.action(teller.terminal().time());
     }
 }
 
-/// Thinks of errands.
-struct Mind {
+/// Draws each next action.
+struct Generator {
     shape: Workload,
     tellers: Vec<Teller>,
     dice: Dice,
@@ -130,7 +131,7 @@ struct Mind {
     lent: u64,
 }
 
-impl Mind {
+impl Generator {
     fn teller(&mut self) -> Teller {
         let timeout = self.dice.pick(&[30, 400, 2000, 2000, 5000]);
         // All but the first few are seldom used, so their routes go stale.
@@ -138,28 +139,28 @@ impl Mind {
         self.dice.pick(&self.tellers[..among]).with_timeout(Duration::from_millis(timeout))
     }
 
-    fn openings(&mut self) -> Vec<Errand> {
+    fn openings(&mut self) -> Vec<Action> {
         let twice = (1..self.shape.accounts).flat_map(|id| [AccountId(id); 2]);
-        twice.map(|id| Errand::Open(opening(id))).collect()
+        twice.map(|id| Action::Open(opening(id))).collect()
     }
 
-    fn errand(&mut self, time: Timestamp) -> Errand {
+    fn action(&mut self, time: Timestamp) -> Action {
         if self.dice.chance(self.shape.chores) {
-            return Errand::Chore(self.chore(time));
+            return Action::Chore(self.chore(time));
         }
         if self.dice.chance(self.shape.writes) {
-            return Errand::Transfer(self.transfer(), self.dice.pick(&[1, 1, 1, 1, 1, 2, 3]));
+            return Action::Transfer(self.transfer(), self.dice.pick(&[1, 1, 1, 1, 1, 2, 3]));
         }
         match self.dice.between(0..=19) {
-            0..=6 => Errand::Read(self.accounts(1), self.when(time)),
+            0..=6 => Action::Read(self.accounts(1), self.when(time)),
             7..=12 => {
                 let count = self.dice.between(2..=4);
-                Errand::Read(self.accounts(count), self.when(time))
+                Action::Read(self.accounts(count), self.when(time))
             }
-            13..=14 => Errand::Statement(self.account(), self.dice.pick(&[1, 3, 20])),
-            15 => Errand::Audit(self.dice.chance(0.4).then(|| self.moment(time))),
-            16..=17 if !self.recent.is_empty() => Errand::Find(self.earlier()),
-            _ => Errand::Open(opening(self.account())),
+            13..=14 => Action::Statement(self.account(), self.dice.pick(&[1, 3, 20])),
+            15 => Action::Audit(self.dice.chance(0.4).then(|| self.moment(time))),
+            16..=17 if !self.recent.is_empty() => Action::Find(self.earlier()),
+            _ => Action::Open(opening(self.account())),
         }
     }
 
