@@ -2,10 +2,11 @@
 
 use std::{collections::VecDeque, time::Duration};
 
+use tally_range::Host;
 use tally_storage::{LogWrite, Write};
 use tally_types::{Histogram, RangeId, Uptime};
 
-use crate::{EngineBatch, LogBatch};
+use crate::{EngineBatch, LogBatch, replicas::Replicas};
 
 /// A range's applied entries go to the engine at least this often. Large batches cost it less, and
 /// most intents come and go between two of them without ever being written.
@@ -97,12 +98,18 @@ pub(crate) struct EngineQueue {
     /// The last batch that asked for a flush, and when.
     flushing: (u64, Uptime),
     unflushed_bytes: u64,
+    /// How many of those call for a flush.
+    flush_bytes: u64,
     /// Flush soon, even if there is little to flush.
     pub flush_wanted: bool,
     pub ready: Vec<EngineBatch>,
 }
 
 impl EngineQueue {
+    pub fn new(flush_bytes: u64) -> Self {
+        Self { flush_bytes, ..Self::default() }
+    }
+
     /// The number that the batch being filled will get.
     pub fn filling(&self) -> u64 {
         self.last + 1
@@ -131,12 +138,26 @@ impl EngineQueue {
         move |range| (last + range.0 % round) / round < (turn + range.0 % round) / round
     }
 
-    pub fn wants_flush(&self, flushed: u64, flush_bytes: u64, now: Uptime) -> bool {
+    fn wants_flush(&self, flushed: u64, now: Uptime) -> bool {
         let (batch, at) = self.flushing;
         let every = if self.flush_wanted { PROMPT_FLUSH_EVERY } else { FLUSH_EVERY };
         flushed >= batch
             && self.last > batch
-            && (self.unflushed_bytes >= flush_bytes || now - at >= every)
+            && (self.unflushed_bytes >= self.flush_bytes || now - at >= every)
+    }
+
+    /// Hands the engine all that these ranges have applied, with the states that match it.
+    pub fn cut_applied(
+        &mut self,
+        has_turn: impl Fn(RangeId) -> bool,
+        replicas: &mut Replicas,
+        host: &mut Host,
+    ) {
+        let (mut writes, goes) = host.out.engine.take(has_turn);
+        let replicas = replicas.iter_mut().map(|hosted| &mut hosted.replica);
+        let going = replicas.filter(|it| it.is_unsaved() && goes(it.descriptor().id));
+        writes.extend(going.filter_map(|replica| replica.save(self.filling(), host)));
+        self.cut(writes, self.wants_flush(host.stores.flushed, host.uptime), host.uptime);
     }
 
     pub fn cut(&mut self, writes: Vec<Write>, flush: bool, now: Uptime) {

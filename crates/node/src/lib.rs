@@ -8,26 +8,52 @@
 //! peer travels in one [`Frame`]. Ranges log their work together every couple of milliseconds,
 //! which commit wait has to spare.
 //!
-//! - `node/admission` decides all about overload: when calls wait at the `door`, and what is refused.
-//! - `node/calls` finds the replica for a call. If there is none, `node/guide` shows the way.
-//! - `node/relay` passes calls on to a leaseholder, in a large cluster.
-//! - `node/past` answers from the engine whatever can no longer change.
-//! - `gate` holds *every* reply until the timestamps that it reveals have certainly passed.
-//! - `node/pulse` renews all the leases shared with a peer at once, and `health` decides from
-//!   the peers' pulses whether this node's clock and disk are good enough to hold any.
-//!   `listing` leaves out of them what has not changed, so idle ranges add nothing to the traffic.
-//! - `disk` says when the next batches are due, and `node/queries` keeps what the engine was asked.
-//! - `node/lifecycle` opens and destroys replicas, as ranges split, merge and move.
-//! - `node/snapshots` and `node/merges` carry a range's data to another node or range.
-//! - `node/directory` reports to the directory, and keeps it while this node holds its lease.
-//!
 //! The node asks other ranges for things, as a coordinator or as the directory, through the same
 //! router that clients use.
 //!
-//! Left out: threads and sockets, and knowing who is calling. The driver checks that a client may
+//! # A turn
+//!
+//! The driver reads the clock *after* its inputs have arrived, hands them over in any order, polls,
+//! and starts on all of the output at once. Every order that matters is kept inside:
+//!
+//! | This | Waits for | Where |
+//! |---|---|---|
+//! | A vote or an acknowledgement | Its log batch being synced | `group`, in `tally_range` |
+//! | A tenure's effect | Its entry being applied | `deferred`, in `tally_range` |
+//! | Anything else in the node | The events of the replica just called | `Node::with` |
+//! | A read of the past | The engine batch with its entries | `queries` |
+//! | A snapshot's replica, and emptying a log | The engine being flushed | `shelf` |
+//! | *Every* reply | The timestamps that it reveals having certainly passed | `gate` |
+//!
+//! # The files
+//!
+//! Those at the top are parts. None of them can see the [`Node`], and each is lent what it needs.
+//!
+//! - `replicas` holds the running replicas, and `shelf` what is left of the others.
+//! - `disk` cuts the batches for the log and the engine, and `queries` keeps what the engine was asked.
+//! - `past` plans the reads of what can no longer change. `copies` makes snapshots and merges' remains.
+//! - `frame` is what peers send. `listing` leaves out what has not changed, so idle ranges cost nothing.
+//! - `health` judges the clock and the disk against the peers', and `recovery` says when a lost disk
+//!   has been made good.
+//!
+//! Those in `node/` connect the parts, one subject each.
+//!
+//! - `admission` decides all about overload: when calls wait at the `door`, and what is refused.
+//! - `calls` finds the replica for a call. If there is none, `guide` shows the way.
+//! - `relay` passes calls on to a leaseholder, in a large cluster.
+//! - `engine` starts reads of the past, and takes the engine's answers.
+//! - `pulse` renews all the leases shared with a peer at once.
+//! - `lifecycle` opens and destroys replicas as ranges split, merge and move, and `install` as
+//!   snapshots arrive.
+//! - `directory` reports to the directory, and keeps it while this node holds its lease.
+//!
+//! # Left out
+//!
+//! Threads and sockets, and knowing who is calling. The driver checks that a client may
 //! make a call, and refuses those for which the node says it has no room.
 
 mod config;
+mod copies;
 mod disk;
 mod door;
 mod frame;
@@ -36,9 +62,13 @@ mod health;
 mod io;
 mod listing;
 mod node;
+mod past;
+mod queries;
 mod quota;
 mod recovery;
 mod replicas;
+mod shelf;
+mod timers;
 mod timings;
 
 pub use config::*;

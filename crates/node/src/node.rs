@@ -1,16 +1,17 @@
-//! The node's parts, and its two entry points.
+//! The node's parts put together, and its two entry points.
 
 mod admission;
 mod calls;
 mod directory;
+mod engine;
 mod guide;
+mod install;
 mod lifecycle;
-mod merges;
-mod past;
+
 mod pulse;
-mod queries;
+
 mod relay;
-mod snapshots;
+
 mod status;
 
 use std::{mem, sync::Arc, time::Duration};
@@ -25,29 +26,26 @@ use self::{
     admission::{Admission, BACKLOG_STOPS_ENTRIES},
     calls::{Calls, Errand},
     directory::Directory,
-    lifecycle::Shelf,
-    merges::Merges,
     pulse::Pulses,
-    queries::Queries,
     relay::Relay,
-    snapshots::Snapshots,
 };
 use crate::{
     Config, Counters, Frame, Input, Output,
+    copies::{Copies, Means},
     disk::{EngineQueue, LogQueue},
     frame::Post,
     health::Monitor,
+    queries::Queries,
     recovery::Recovery,
     replicas::Replicas,
+    shelf::Shelf,
+    timers::Timers,
     timings::Stopwatch,
 };
 
 /// Ranges log their work at most this often. Everything that costs per entry, message or sync is
 /// shared by all that arrived in between, and commit wait hides the delay.
 const PROPOSE_EVERY: Duration = Duration::from_micros(1500);
-
-/// Longer than it takes to fail over, which may leave a node with nothing to hear meanwhile.
-const IDLE_AFTER: Duration = Duration::from_secs(2);
 
 /// Makes `engine` one of the founders of a new cluster. Do it once, on each of `voters`.
 pub fn found(me: NodeId, voters: &[NodeId], engine: &dyn Engine) -> tally_storage::Result<()> {
@@ -77,24 +75,20 @@ pub struct Node {
     queries: Queries,
 
     directory: Directory,
-    snapshots: Snapshots,
-    merges: Merges,
+    copies: Copies,
+
+    timers: Timers,
 
     due: Due,
     /// The setting, or what suits the size of the cluster.
     send_every: Duration,
     counters: Counters,
     stopwatch: Stopwatch,
-    clock_offset: i64,
 }
 
 /// When the node's periodic work is next to be done.
 #[derive(Debug, Default)]
 struct Due {
-    tick: Uptime,
-    beat: Uptime,
-    /// When the node counts as idle, unless it is stirred first.
-    rest: Uptime,
     sending: Uptime,
     proposal: Uptime,
     /// The ranges that have work to log then.
@@ -120,7 +114,7 @@ impl Node {
         let stamped = latest + timing::furthest_stamp(config.epsilon_limit);
         let mut node = Self {
             monitor: Monitor::new(config.epsilon_limit, stamped),
-            recovery: Recovery::new(disk),
+            recovery: Recovery::new(disk, now.uptime),
             replicas: Replicas::default(),
             shelf: Shelf::new(log.recover()?),
             post: Post::new(id, rng.random()),
@@ -131,16 +125,16 @@ impl Node {
             admission: Admission::new(),
             calls: Calls::new(),
             log: LogQueue::default(),
-            engine: EngineQueue::default(),
+            engine: EngineQueue::new(config.limits.flush_bytes),
             queries: Queries::default(),
             directory: Directory::new(rng.random()),
-            snapshots: Snapshots::new(now.uptime),
-            merges: Merges::default(),
+            copies: Copies::new(config.limits),
+            timers: Timers::default(),
             due: Due::default(),
             send_every: config.send_every,
             counters: Counters::default(),
             stopwatch: Stopwatch::new(),
-            clock_offset: 0,
+
             host: Host::new(id, run, config.epsilon_limit, log, rng),
             config,
         };
@@ -167,12 +161,7 @@ impl Node {
                 }
             }
             Input::Written(batch) => self.written(batch),
-            Input::Flushed(batch) => {
-                self.written(batch);
-                self.host.stores.flushed = self.host.stores.flushed.max(batch);
-                self.finish_installs();
-                self.wipe_logs();
-            }
+            Input::Flushed(batch) => self.flushed(batch),
             Input::Answers(answers) => {
                 answers.into_iter().for_each(|(number, answer)| self.answered(number, answer));
             }
@@ -184,7 +173,7 @@ impl Node {
                 self.give_up_on(peer);
             }
             Input::Drain => {
-                self.stir();
+                self.timers.stir(self.host.uptime);
                 self.monitor.draining = true;
             }
         }
@@ -206,7 +195,8 @@ impl Node {
             }
         }
         if now.uptime >= self.engine.due_at(self.host.out.engine.is_hurried()) {
-            self.cut_engine_batch(self.engine.turns(now.uptime));
+            let has_turn = self.engine.turns(now.uptime);
+            self.engine.cut_applied(has_turn, &mut self.replicas, &mut self.host);
         }
 
         for (peer, message) in self.host.out.messages.drain(..) {
@@ -256,7 +246,7 @@ impl Node {
             self.host.out.engine.is_hurried().then(|| self.engine.due_at(true)),
             self.calls.next_due(self.monitor.believed(), now),
         ];
-        times.into_iter().flatten().fold(self.due.tick, Uptime::min)
+        times.into_iter().flatten().fold(self.timers.next_tick(), Uptime::min)
     }
 
     fn receive(&mut self, frame: Frame) {
@@ -264,7 +254,7 @@ impl Node {
         self.router.heard(now, from);
         self.relay.heard(now, from);
         if frame.has_work() {
-            self.stir();
+            self.timers.stir(self.host.uptime);
         }
         let is_for_us = self.post.is_for_this_life(&frame);
         if self.post.has_restarted(&frame) {
@@ -301,43 +291,23 @@ impl Node {
     /// Returns whether it ticked.
     fn run_timers(&mut self) -> bool {
         let now = self.host.uptime;
-        let is_tick = now >= self.due.tick;
+        let is_tick = self.timers.take_tick(now);
         if is_tick {
-            self.due.tick = now + timing::TICK;
             self.tick();
         }
-        if now >= self.due.beat {
-            self.due.beat = now + timing::BEAT;
+        if self.timers.take_beat(now) {
             self.beat();
         }
         if is_tick && self.is_idle() {
-            self.due.beat = self.due.beat.min(self.next_common_beat());
-            self.due.tick = self.due.beat;
+            self.timers.doze(now, self.monitor.reading());
         }
         is_tick
-    }
-
-    /// Idle nodes beat together, when their clocks show a whole number of beats, so that each wakes
-    /// once for all its peers' pulses.
-    fn next_common_beat(&self) -> Uptime {
-        let beat = timing::BEAT.as_nanos() as u64;
-        let middle =
-            self.monitor.reading().map_or(0, |clock| clock.earliest.0.midpoint(clock.latest.0));
-        let left = Duration::from_nanos(beat - middle % beat);
-        // It may have woken a little early for this one.
-        self.host.uptime + if left < timing::TICK { timing::BEAT } else { left }
-    }
-
-    /// Notes that there is work, whose timers may need every tick.
-    fn stir(&mut self) {
-        self.due.rest = self.host.uptime + IDLE_AFTER;
-        self.due.tick = self.due.tick.min(self.host.uptime + timing::TICK);
     }
 
     /// Whether one tick for each beat will do. That can make a timer late, and never unsafe.
     fn is_idle(&self) -> bool {
         let is_led = |replica: &Replica| replica.leaderless_for(&self.host) < timing::BEAT * 3;
-        self.host.uptime >= self.due.rest
+        self.timers.is_unstirred(self.host.uptime)
             && self.router.pending() == 0
             && self.replicas.iter().all(is_led)
     }
@@ -347,12 +317,13 @@ impl Node {
         self.router.tick(self.host.uptime);
         self.tick_relay();
         self.tick_directory();
-        self.tick_snapshots();
-        self.tick_merges();
+        let (copies, means) = &mut self.copying();
+        copies.tick(means);
         self.count_open_commits();
     }
 
-    /// Calls a replica, if the node has it, and sees to what comes of that.
+    /// Calls a replica, if the node has it, and sees to its events at once. An engine batch that was cut
+    /// in between could hold the left half of a split without the right.
     fn with<T>(
         &mut self,
         range: RangeId,
@@ -385,7 +356,7 @@ impl Node {
     fn advance_replicas(&mut self) {
         for range in self.replicas.take_touched() {
             let Some((replica, layout)) = self.replicas.untouch(range) else { continue };
-            let arriving = &self.snapshots;
+            let arriving = &self.shelf;
             let more = replica.advance(&mut self.host, |right| {
                 let mut here = layout.overlapping(right).chain(arriving.installing_in(&right.span));
                 here.all(|here| here.generation <= right.generation)
@@ -405,27 +376,8 @@ impl Node {
         }
     }
 
-    /// Hands the engine all that these ranges have applied, with the states that match it.
-    fn cut_engine_batch(&mut self, has_turn: impl Fn(RangeId) -> bool) {
-        let (batch, now) = (self.engine.filling(), self.host.uptime);
-        let (mut writes, goes) = self.host.out.engine.take(has_turn);
-        let replicas = self.replicas.iter_mut().map(|hosted| &mut hosted.replica);
-        let going =
-            replicas.filter(|replica| replica.is_unsaved() && goes(replica.descriptor().id));
-        writes.extend(going.filter_map(|replica| replica.save(batch, &self.host)));
-        let flush =
-            self.engine.wants_flush(self.host.stores.flushed, self.config.limits.flush_bytes, now);
-        self.engine.cut(writes, flush, now);
-    }
-
-    fn written(&mut self, batch: u64) {
-        self.host.stores.written = self.host.stores.written.max(batch);
-        self.engine.written(batch);
-        self.queries.written(batch);
-        let opening =
-            self.replicas.iter().filter(|replica| replica.leads() && replica.tenure().is_none());
-        for range in opening.map(|replica| replica.descriptor().id).collect::<Vec<_>>() {
-            self.replicas.touch(range);
-        }
+    fn copying(&mut self) -> (&mut Copies, Means<'_>) {
+        let Self { copies, host, replicas, engine, queries, post, .. } = self;
+        (copies, Means { host, replicas, engine, queries, post })
     }
 }

@@ -1,17 +1,27 @@
-//! How a node that started on an empty or restored disk earns the right to call it its own.
+//! Whether a node has every replica that it should, and how one that started on an empty or restored
+//! disk earns the right to call it its own.
+
+use std::time::Duration;
+
+use tally_types::Uptime;
 
 use crate::Disk;
+
+/// Leaders ask after their ranges at every beat, so this long without a miss means none is missing.
+const NONE_MISSING_AFTER: Duration = Duration::from_millis(500);
 
 #[derive(Debug)]
 pub(crate) struct Recovery {
     found: Disk,
     lacks_ranges: bool,
+    /// When a leader last asked after a voter that the node does not have.
+    missed: Uptime,
     earned: bool,
 }
 
 impl Recovery {
-    pub fn new(found: Disk) -> Self {
-        Self { found, lacks_ranges: found != Disk::Own, earned: false }
+    pub fn new(found: Disk, now: Uptime) -> Self {
+        Self { found, lacks_ranges: found != Disk::Own, missed: now, earned: false }
     }
 
     /// Whether the node may have ranges still to get back. One with no leader does not ask after the
@@ -23,6 +33,16 @@ impl Recovery {
     /// Notes that the node holds, confirmed, every range that the directory expects of it.
     pub fn has_all_ranges(&mut self) {
         self.lacks_ranges = false;
+    }
+
+    /// Notes that a leader has asked after a voter that the node does not have.
+    pub fn missed(&mut self, now: Uptime) {
+        self.missed = now;
+    }
+
+    /// Whether, as far as the node can tell, it has a replica of every range that it votes in.
+    pub fn is_complete(&self, now: Uptime) -> bool {
+        !self.lacks_ranges && now - self.missed > NONE_MISSING_AFTER
     }
 
     /// Whether [`Self::review`] can make a difference.
@@ -49,7 +69,8 @@ mod tests {
     #[test]
     fn a_lost_disk_loses_its_new_seal_when_a_doubted_copy_arrives() {
         use Disk::{Blank, Own};
-        let (mut lost, mut own) = (Recovery::new(Blank), Recovery::new(Own));
+        let (mut lost, mut own) =
+            (Recovery::new(Blank, Uptime::ZERO), Recovery::new(Own, Uptime::ZERO));
         for (ready, unconfirmed, disk) in
             [(false, 0, Blank), (true, 0, Own), (false, 0, Own), (false, 1, Blank)]
         {

@@ -92,6 +92,10 @@ impl Replicas {
         self.hosted.get(&range)
     }
 
+    pub fn replica(&self, range: RangeId) -> Option<&Replica> {
+        self.get(range).map(|hosted| &hosted.replica)
+    }
+
     pub fn find(&self, key: &[u8], at: Timestamp) -> Option<&Hosted> {
         self.get(self.layout.find(key, at)?)
     }

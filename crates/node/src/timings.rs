@@ -29,13 +29,15 @@ impl Timings {
 #[derive(Debug)]
 pub(crate) struct Stopwatch {
     pub timings: Timings,
+    /// How far the clock is ahead of the machine's, in nanoseconds. It is only shown.
+    pub clock_offset: i64,
     /// With the moment at which each became durable.
     waiting: Gate<(Laps, Uptime)>,
 }
 
 impl Stopwatch {
     pub fn new() -> Self {
-        Self { timings: Timings::default(), waiting: Gate::new() }
+        Self { timings: Timings::default(), clock_offset: 0, waiting: Gate::new() }
     }
 
     pub fn stage(&mut self, stage: Stage) -> &mut Histogram {

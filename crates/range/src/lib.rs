@@ -4,6 +4,9 @@
 //! While it leads it keeps a lease, and inside the lease it runs a [`Tenure`](tally_txn::Tenure).
 //! It does no I/O: it is handed the node's [`Host`], and leaves its wishes there.
 //!
+//! A call comes in at [`Replica::safe_read`] if the safe time may allow it, and otherwise at
+//! [`Replica::serve`]. That hands rows and ids to the tenure, and changes of shape to `leader/orders`.
+//!
 //! # Leases
 //!
 //! A lease is a span of timestamps. Ten times a second the leader's node sends a [`Beat`] that

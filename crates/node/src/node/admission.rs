@@ -57,7 +57,7 @@ impl Node {
 
     pub(super) fn let_calls_in(&mut self) {
         while let Some(Arrival { client, calls, at }) = self.admission.door.let_in() {
-            self.stir();
+            self.timers.stir(self.host.uptime);
             self.stopwatch.stage(Stage::Queue).add(self.host.uptime - at, calls.len() as u32);
             self.warm_rows(&calls);
             calls.into_iter().for_each(|call| self.take_call(Origin::Client(client.0), call));

@@ -12,8 +12,8 @@ use tally_types::{
     probe::{Bug, planted},
 };
 
-use super::{Node, queries::Job};
-use crate::{ClientId, gate::Gate};
+use super::Node;
+use crate::{ClientId, gate::Gate, queries::Job};
 
 /// How long a tenure's request to another range may take. It outlasts a failover there.
 const ERRAND_DEADLINE: Duration = Duration::from_secs(3);

@@ -1,61 +1,12 @@
-//! Replicas coming and going, and the logs that they leave or find.
+//! Replicas coming and going, as their ranges split, merge and move away.
 
-use std::{collections::VecDeque, sync::Arc};
+use std::sync::Arc;
 
 use tally_range::{Event, Replica};
-use tally_storage::{LogPoint, LogWrite, StoredLog, Write};
-use tally_types::{Descriptor, Map, RangeId, Span, probe::reached};
+use tally_storage::Write;
+use tally_types::{Descriptor, RangeId, Span, probe::reached};
 
 use super::Node;
-
-const MOST_CONFIRMED: usize = 1024;
-
-/// The logs of ranges that have no replica here. One may belong to a split that is about to be
-/// applied again, or to a member that waits for a snapshot. The rest keep only their vote and their
-/// end, in case the range comes back.
-#[derive(Debug)]
-pub(super) struct Shelf {
-    logs: Map<RangeId, StoredLog>,
-    /// Logs to empty once the engine batch that forgets their replica is flushed.
-    doomed: Vec<(u64, RangeId)>,
-    /// Until this log batch is done, the disk may lack entries that a shelved log lists.
-    pub complete_after: u64,
-    /// The last few confirmed replicas that were stopped.
-    confirmed: VecDeque<Arc<Descriptor>>,
-}
-
-impl Shelf {
-    pub fn new(logs: Vec<(RangeId, StoredLog)>) -> Self {
-        let (doomed, complete_after, confirmed) = Default::default();
-        Self { logs: logs.into_iter().collect(), doomed, complete_after, confirmed }
-    }
-
-    pub fn take(&mut self, range: RangeId) -> StoredLog {
-        self.doomed.retain(|(_, doomed)| *doomed != range);
-        self.logs.remove(&range).unwrap_or_default()
-    }
-
-    pub fn get(&self, range: RangeId) -> Option<&StoredLog> {
-        self.logs.get(&range)
-    }
-
-    /// Whether `new` continues, or split from, a replica that was confirmed here. The node then
-    /// knows of everything that it ever said about it.
-    pub fn confirms(&self, new: &Descriptor) -> bool {
-        self.confirmed
-            .iter()
-            .any(|old| old.generation <= new.generation && old.span.contains(&new.span.start))
-    }
-
-    /// Whether a replica that opened at `point` would have all that the node ever acknowledged.
-    pub fn is_covered_by(&self, range: RangeId, point: LogPoint) -> bool {
-        self.logs.get(&range).is_none_or(|log| {
-            let last = log.last();
-            (point.term, point.index) >= (last.term, last.index)
-                || log.term_at(point.index) == Some(point.term)
-        })
-    }
-}
 
 impl Node {
     /// Brings the node into line with what has happened to a replica. The layout is made again only
@@ -85,7 +36,7 @@ impl Node {
                 Event::Overtaken => {
                     self.destroy(range);
                     // It is still a member, and others may count on the entries that it took.
-                    self.shelf.doomed.retain(|(_, doomed)| *doomed != range);
+                    self.shelf.spare(range);
                 }
                 Event::Obsolete => {
                     self.announce(range);
@@ -134,47 +85,33 @@ impl Node {
             .replicas
             .iter()
             .map(Replica::descriptor)
-            .chain(self.snapshots.installing_in(&newer.span));
+            .chain(self.shelf.installing_in(&newer.span));
         here.filter(|here| here.id != except && here.span.overlaps(&newer.span)).cloned().collect()
+    }
+
+    /// The request that took a frozen range's remains to its neighbour has ended.
+    pub(super) fn absorbed(&mut self, range: RangeId, done: bool) {
+        self.copies.merges.finished(range);
+        if done {
+            self.destroy(range);
+        }
     }
 
     /// Removes a replica and its data.
     pub(super) fn destroy(&mut self, range: RangeId) {
-        let Some(hosted) = self.replicas.get(range) else { return };
+        let Some(replica) = self.replicas.replica(range) else { return };
         reached("replica destroyed");
-        self.host.out.engine.push(Write::Clear(hosted.replica.descriptor().span.clone()));
+        self.host.out.engine.push(Write::Clear(replica.descriptor().span.clone()));
         self.forget(range);
         self.replicas.lay_out();
     }
 
     fn forget(&mut self, range: RangeId) {
-        self.shelve(range);
-        self.snapshots.cancel_install(range);
+        if let Some(replica) = self.replicas.remove(range) {
+            self.shelf.put(replica, &mut self.host);
+        }
         self.host.out.engine.push(Write::State(range, None));
-        self.shelf.doomed.push((self.engine.filling(), range));
+        self.shelf.doom(range, self.engine.filling());
         self.engine.flush_wanted = true;
-    }
-
-    /// Stops a replica, and touches nothing on disk.
-    pub(super) fn shelve(&mut self, range: RangeId) {
-        let Some(replica) = self.replicas.remove(range) else { return };
-        if replica.is_confirmed() {
-            self.shelf.confirmed.truncate(MOST_CONFIRMED);
-            self.shelf.confirmed.push_front(replica.descriptor().clone());
-        }
-        self.shelf.logs.insert(range, replica.close(&mut self.host));
-        let filling = &self.host.out.log;
-        self.shelf.complete_after = filling.number - u64::from(filling.writes.is_empty());
-    }
-
-    pub(super) fn wipe_logs(&mut self) {
-        for (_, range) in
-            self.shelf.doomed.extract_if(.., |(batch, _)| *batch <= self.host.stores.flushed)
-        {
-            if let Some(log) = self.shelf.logs.get_mut(&range) {
-                *log = log.emptied();
-                self.host.out.log.writes.push((range, LogWrite::Reset(log.base)));
-            }
-        }
     }
 }

@@ -6,10 +6,11 @@ use tally_range::{Beat, Fitness, LogPressure, Renewal, Support, timing};
 use tally_storage::Query;
 use tally_types::{Map, NodeId, RangeId, probe::reached};
 
-use super::{Node, admission::BACKLOG_STOPS_LEASES, queries::Job};
+use super::{Node, admission::BACKLOG_STOPS_LEASES};
 use crate::{
     frame::{Echo, Pulse, Vitals},
     listing::Exchange,
+    queries::Job,
 };
 
 /// A changing range's size is estimated this often.
@@ -124,7 +125,7 @@ impl Node {
                 .with(beat.range, |replica, host| replica.support(from, beat, renewal.until, host));
             support.unwrap_or_else(|| {
                 if beat.to_voter {
-                    self.snapshots.missed = self.host.uptime;
+                    self.recovery.missed(self.host.uptime);
                 }
                 Support::missing(beat)
             })

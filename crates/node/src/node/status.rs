@@ -8,9 +8,6 @@ use tally_types::{Activity, Descriptor, Interval, Now, RangeId, Stage, Timestamp
 use super::Node;
 use crate::{Counters, Disk, Status};
 
-/// Leaders ask after their ranges at every beat, so this long without a miss means none is missing.
-const NONE_MISSING_AFTER: Duration = Duration::from_millis(500);
-
 struct Readiness {
     ready: bool,
     unconfirmed: usize,
@@ -40,7 +37,7 @@ impl Node {
                 .map_or(Duration::ZERO, |(clock, safe)| clock.latest - safe),
             log_stalled: self.log.stalled(now.uptime),
             engine_backlog: self.engine.backlog(),
-            counters: self.counters,
+            counters: Counters { snapshot_bytes: self.copies.sender.sent_bytes, ..self.counters },
             timings: self.stopwatch.timings.clone(),
         }
     }
@@ -56,8 +53,7 @@ impl Node {
             && self.directory.was_reached()
             && (leaderless == 0 || leaderless < self.replicas.len())
             && unconfirmed == 0
-            && !self.recovery.lacks_ranges()
-            && now.uptime - self.snapshots.missed > NONE_MISSING_AFTER;
+            && self.recovery.is_complete(now.uptime);
         Readiness { ready, unconfirmed, leaderless }
     }
 
@@ -80,7 +76,7 @@ impl Node {
             (self.counters, &self.stopwatch.timings);
         let stages = Stage::ALL.map(|stage| timings.stage(stage)).map(|it| (it.count(), it.sum));
         let at = self.monitor.reading().map_or(Timestamp::ZERO, Interval::middle);
-        let clock_offset = self.clock_offset;
+        let clock_offset = self.stopwatch.clock_offset;
         Activity { at, clock_offset, outcomes, reads, redirects, commits: timings.commits, stages }
     }
 
@@ -91,7 +87,7 @@ impl Node {
 
     /// Notes how many nanoseconds the interval's middle is ahead of the machine's own clock.
     pub fn note_clock_offset(&mut self, offset: i64) {
-        self.clock_offset = offset;
+        self.stopwatch.clock_offset = offset;
     }
 
     /// The node's replicas, for inspection.
@@ -101,6 +97,6 @@ impl Node {
 
     /// One of them.
     pub fn replica(&self, range: RangeId) -> Option<&Replica> {
-        self.replicas.get(range).map(|hosted| &hosted.replica)
+        self.replicas.replica(range)
     }
 }

@@ -4,14 +4,13 @@ use std::collections::BTreeMap;
 
 use slab::Slab;
 use tally_range::TenureId;
-use tally_storage::{Answer, Handle, Query};
+use tally_storage::{Handle, Query};
 use tally_types::{Key, NodeId, RangeId};
 
-use super::{Node, past::PastRead};
-use crate::replicas::Shape;
+use crate::{past::PastRead, replicas::Shape};
 
 #[derive(Debug)]
-pub(super) enum Job {
+pub(crate) enum Job {
     Load(TenureId, Key),
     Read(Box<PastRead>),
     Measure(Shape),
@@ -21,7 +20,7 @@ pub(super) enum Job {
 }
 
 #[derive(Debug, Default)]
-pub(super) struct Queries {
+pub(crate) struct Queries {
     jobs: Slab<Job>,
     ready: Vec<(u64, Query)>,
     /// Those that need an engine batch written first.
@@ -44,7 +43,7 @@ impl Queries {
             .push(numbered);
     }
 
-    fn finish(&mut self, number: u64) -> Job {
+    pub fn finish(&mut self, number: u64) -> Job {
         let job = self.jobs.remove(number as usize);
         self.reads -= usize::from(matches!(job, Job::Read(_)));
         job
@@ -75,25 +74,5 @@ impl Queries {
     pub fn take(&mut self) -> Vec<(u64, Query)> {
         let room = Vec::with_capacity(self.ready.len());
         std::mem::replace(&mut self.ready, room)
-    }
-}
-
-impl Node {
-    pub(super) fn answered(&mut self, number: u64, answer: Answer) {
-        match (self.queries.finish(number), answer) {
-            (Job::Load(id, key), answer) => {
-                self.with(id.range, |replica, host| replica.loaded(id, &key, answer, host));
-            }
-            (Job::Read(read), answer) => self.finish_read(*read, answer),
-            (Job::Measure(shape), Answer::Size(size))
-                if self.replicas.unchanged(shape).is_some() =>
-            {
-                self.with(shape.range, |replica, _| replica.measured(size));
-            }
-            (Job::Measure(_), _) => {}
-            (Job::Export(id), answer) => self.exported(id, answer),
-            (Job::Stage(from, id), answer) => self.staged(from, id, &answer),
-            (Job::Remains(range), answer) => self.gathered(range, answer),
-        }
     }
 }

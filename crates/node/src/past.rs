@@ -6,28 +6,25 @@
 
 use tally_range::Host;
 use tally_storage::{Answer, Query};
-use tally_txn::{Caller, Past, PastRow, PastScan, Referral};
+use tally_txn::{Caller, Past, PastRow, PastScan};
 use tally_types::{
-    COLLECTED_PREFIX, Position, RangeId, Rejection, Response, Row, ScanKind, Scanned, Span,
-    Timestamp, Version, is_collected,
+    COLLECTED_PREFIX, Position, Rejection, Response, Row, ScanKind, Scanned, Span, Timestamp,
+    Version, is_collected,
     probe::{Bug, planted, reached},
 };
 
-use super::{Node, queries::Job};
 use crate::replicas::{Hosted, Shape};
 
 /// The most versions or rows in one reply.
 const LONGEST_PAGE: u32 = 10_000;
 /// A page of versions ends early, once their rows take this much.
 const PAGE_BYTES: usize = 1 << 20;
-/// The most reads that wait for the engine.
-const MOST_READS: usize = 1 << 16;
 
 /// A read that the engine is working on.
 #[derive(Debug)]
-pub(super) struct PastRead {
-    caller: Caller,
-    shape: Shape,
+pub(crate) struct PastRead {
+    pub caller: Caller,
+    pub shape: Shape,
     at: Timestamp,
     /// How many versions were asked for, if it lists them.
     limit: Option<u32>,
@@ -38,6 +35,14 @@ pub(super) struct PastRead {
 }
 
 impl PastRead {
+    /// Fits a read to the replica that holds its start.
+    pub fn plan(hosted: &Hosted, caller: Caller, past: Past) -> (Self, Query) {
+        match past {
+            Past::Row(row) => Self::of_row(hosted, caller, row),
+            Past::Scan(scan) => Self::of_scan(hosted, caller, *scan),
+        }
+    }
+
     fn of_row(hosted: &Hosted, caller: Caller, row: PastRow) -> (Self, Query) {
         let (PastRow { key, at, limit, .. }, span) = (row, &hosted.replica.descriptor().span);
         let beyond = (span.end.key == key).then(|| span.end.clone());
@@ -92,7 +97,7 @@ impl PastRead {
     }
 
     /// The response, and the newest timestamp that it reveals.
-    fn respond(
+    pub fn respond(
         self,
         mut answer: Answer,
         horizon: Timestamp,
@@ -120,63 +125,6 @@ impl PastRead {
             }
             _ => return Err(Rejection::Unavailable),
         })
-    }
-}
-
-impl Node {
-    /// Reads for a tenure of `range`, which has seen to it that the answer is final and applied.
-    /// The position may be another replica's by now, or lie in history that has split off.
-    pub(super) fn read_for_tenure(&mut self, range: RangeId, caller: Caller, past: Past) {
-        let found = match &past {
-            Past::Row(row) => self.replicas.find(&row.key, row.at),
-            Past::Scan(scan) => self.replicas.find(&scan.span.start.key, scan.span.start.at),
-        };
-        // A read of now can fall below a cut in the row's history, if a faster clock made it.
-        let Some(state) = found.map(|hosted| hosted.replica.state()) else {
-            return self.reject(caller, Rejection::Unavailable);
-        };
-        let needs = match &past {
-            Past::Row(row) if state.descriptor.id == range => row.needs,
-            _ => state.applied.index,
-        };
-        self.read_past(state.descriptor.id, caller, past, needs);
-    }
-
-    /// Queries the engine, once that has the log of `range` up to the index `needs`.
-    pub(super) fn read_past(&mut self, range: RangeId, caller: Caller, past: Past, needs: u64) {
-        if self.queries.reads() >= MOST_READS {
-            return self.reject(caller, Rejection::Overloaded);
-        }
-        let hosted = self.replicas.get(range).expect("it was just found");
-        let (read, query) = match past {
-            Past::Row(row) => PastRead::of_row(hosted, caller, row),
-            Past::Scan(scan) => PastRead::of_scan(hosted, caller, *scan),
-        };
-        let job = Job::Read(Box::new(read));
-        if hosted.replica.written(&self.host) >= needs {
-            self.queries.ask(query, job);
-        } else if hosted.replica.is_unsaved() {
-            self.host.out.engine.hurry(range);
-            self.queries.ask_after(self.engine.filling(), query, job);
-        } else {
-            self.queries.ask_after(self.engine.last_cut(), query, job);
-        }
-    }
-
-    pub(super) fn finish_read(&mut self, read: PastRead, answer: Answer) {
-        let caller = read.caller;
-        let Some(replica) = self.replicas.unchanged(read.shape) else {
-            // The data may have been cleared under the query.
-            reached("replica changed under a read");
-            return self.refer(caller, Referral::Redirect, read.shape.range);
-        };
-        match read.respond(answer, replica.state().horizon, &self.host) {
-            Ok((response, _)) if planted(Bug::ReadSkipsGate) => {
-                self.reply(caller, Ok(response), Timestamp::ZERO)
-            }
-            Ok((response, reveals)) => self.reply(caller, Ok(response), reveals),
-            Err(rejection) => self.reject(caller, rejection),
-        }
     }
 }
 

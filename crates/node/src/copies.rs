@@ -1,0 +1,83 @@
+//! Carrying a range's data elsewhere: to another node as a snapshot, or into its neighbour in a merge.
+//!
+//! For a snapshot, the leader pins a view of its engine and sends it a chunk at a time. The receiver
+//! sets the chunks aside, so that a replica which it already has can go on voting, and its node swaps
+//! them in at the end. Nothing is ever resent: a copy that stalls is dropped, and the next beat that
+//! finds the member behind starts another.
+//!
+//! A voter with no replica cannot vote, and its group may have no sound quorum without it. So a
+//! replica that has long had no leader offers itself too. Whoever takes that copy is doubted, and
+//! has even less of a voice if it started on an empty disk.
+//!
+//! Nothing here opens or closes a replica. That is left to `node/lifecycle` and `node/install`.
+
+mod merge;
+mod receive;
+mod send;
+
+use std::time::Duration;
+
+use tally_range::Host;
+use tally_storage::{Handle, Write};
+use tally_types::NodeId;
+
+use self::{merge::Merges, receive::Receiver, send::Sender};
+use crate::{
+    Limits,
+    disk::EngineQueue,
+    frame::{Post, SnapshotStep},
+    queries::Queries,
+    replicas::Replicas,
+};
+
+/// How many snapshots a node receives at once. It offers no more while it sends as many.
+const MOST_AT_ONCE: usize = 4;
+/// A snapshot is dropped if one step takes this long.
+const STALLED: Duration = Duration::from_secs(3);
+
+#[derive(Debug)]
+pub(crate) struct Copies {
+    pub sender: Sender,
+    pub receiver: Receiver,
+    pub merges: Merges,
+}
+
+impl Copies {
+    pub fn new(limits: Limits) -> Self {
+        let (sender, merges) = (Sender::new(limits), Merges::new(limits.chunk_bytes));
+        Self { sender, receiver: Receiver::default(), merges }
+    }
+
+    pub fn tick(&mut self, means: &mut Means) {
+        self.sender.tick(means);
+        self.receiver.tick(means);
+        self.merges.tick(means);
+    }
+}
+
+/// All that copying needs of the node.
+pub(crate) struct Means<'a> {
+    pub host: &'a mut Host,
+    pub replicas: &'a mut Replicas,
+    pub engine: &'a mut EngineQueue,
+    pub queries: &'a mut Queries,
+    pub post: &'a mut Post,
+}
+
+impl Means<'_> {
+    /// Keeps a view of the engine as of everything applied so far. It is in the last batch cut.
+    fn pin(&mut self) -> Handle {
+        let view = self.queries.new_handle();
+        self.host.out.engine.push(Write::Pin(view));
+        self.engine.cut_applied(|_| true, self.replicas, self.host);
+        view
+    }
+
+    fn release(&mut self, handle: Handle) {
+        self.host.out.engine.push(Write::Release(handle));
+    }
+
+    pub fn tell(&mut self, peer: NodeId, id: u64, step: SnapshotStep) {
+        self.post.to(peer).snapshots.push((id, step));
+    }
+}

@@ -1,0 +1,92 @@
+//! The receiver's side of a snapshot, until the engine has set all of it aside.
+
+use std::collections::BTreeMap;
+
+use bytes::Bytes;
+use tally_range::RangeState;
+use tally_storage::{Answer, Handle, Query};
+use tally_types::{NodeId, RangeId, Uptime, wire};
+
+use super::{MOST_AT_ONCE, Means, STALLED};
+use crate::{frame::SnapshotStep, queries::Job};
+
+/// Snapshots by their sender, and its id for them.
+#[derive(Debug, Default)]
+pub(crate) struct Receiver(BTreeMap<(NodeId, u64), Incoming>);
+
+#[derive(Debug)]
+struct Incoming {
+    range: RangeId,
+    area: Handle,
+    /// The number of the next chunk.
+    number: u64,
+    /// When it was asked for; `None` while the engine stages the one before.
+    asked: Option<Uptime>,
+    state: Option<Bytes>,
+}
+
+impl Receiver {
+    /// Answers an offer. `is_welcome` says whether the node has a use and a place for it.
+    pub fn offered(
+        &mut self,
+        (from, id): (NodeId, u64),
+        range: RangeId,
+        is_welcome: bool,
+        means: &mut Means,
+    ) {
+        if self.0.contains_key(&(from, id)) {
+            return;
+        }
+        let busy = self.0.len() >= MOST_AT_ONCE || self.0.values().any(|it| it.range == range);
+        if busy || !is_welcome {
+            return means.tell(from, id, SnapshotStep::End);
+        }
+        let (area, asked) = (means.queries.new_handle(), Some(means.host.uptime));
+        self.0.insert((from, id), Incoming { range, area, number: 0, asked, state: None });
+        means.tell(from, id, SnapshotStep::Next(0));
+    }
+
+    pub fn stage(
+        &mut self,
+        (from, id): (NodeId, u64),
+        number: u64,
+        chunk: Bytes,
+        state: Option<Bytes>,
+        means: &mut Means,
+    ) {
+        let is_awaited = |next: &&mut Incoming| next.number == number && next.asked.is_some();
+        let Some(incoming) = self.0.get_mut(&(from, id)).filter(is_awaited) else { return };
+        (incoming.number, incoming.asked, incoming.state) = (number + 1, None, state);
+        means.queries.ask(Query::Stage { area: incoming.area, chunk }, Job::Stage(from, id));
+    }
+
+    /// Takes the engine's answer to a chunk. After the last, returns the range's state and where its
+    /// data is, which the caller must install or release.
+    pub fn staged(
+        &mut self,
+        (from, id): (NodeId, u64),
+        answer: &Answer,
+        means: &mut Means,
+    ) -> Option<(RangeState, Handle)> {
+        let mut incoming = self.0.remove(&(from, id))?;
+        let staged = *answer == Answer::Staged;
+        if staged && incoming.state.is_none() {
+            incoming.asked = Some(means.host.uptime);
+            means.tell(from, id, SnapshotStep::Next(incoming.number));
+            self.0.insert((from, id), incoming);
+            return None;
+        }
+        means.tell(from, id, SnapshotStep::End);
+        let state = incoming.state.filter(|_| staged).and_then(|state| wire::decode(&state).ok());
+        if state.is_none() {
+            means.release(incoming.area);
+        }
+        Some((state?, incoming.area))
+    }
+
+    pub fn tick(&mut self, means: &mut Means) {
+        let now = means.host.uptime;
+        let stalled = |_: &_, it: &mut Incoming| it.asked.is_some_and(|at| now - at > STALLED);
+        self.0.extract_if(.., stalled).for_each(|(_, incoming)| means.release(incoming.area));
+    }
+}

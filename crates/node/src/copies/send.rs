@@ -1,0 +1,140 @@
+//! The leader's side of a snapshot.
+
+use std::{collections::BTreeMap, time::Duration};
+
+use bytes::Bytes;
+use rand::RngExt;
+use tally_storage::{Answer, Handle, Query};
+use tally_types::{NodeId, RangeId, Span, Uptime, probe::reached};
+
+use super::{MOST_AT_ONCE, Means, STALLED};
+use crate::{Limits, frame::SnapshotStep, queries::Job};
+
+#[derive(Debug)]
+pub(crate) struct Sender {
+    outgoing: BTreeMap<u64, Outgoing>,
+    chunk_bytes: usize,
+    /// In bytes a second.
+    rate: u64,
+    /// The throttle: no chunk is read before this.
+    send_at: Uptime,
+    pub sent_bytes: u64,
+}
+
+#[derive(Debug)]
+struct Outgoing {
+    range: RangeId,
+    to: NodeId,
+    /// `None` until the offer is accepted.
+    source: Option<Source>,
+    /// The number of the next chunk.
+    number: u64,
+    step: Step,
+}
+
+/// The range as it was when the offer was accepted.
+#[derive(Debug)]
+struct Source {
+    view: Handle,
+    pinned_in: u64,
+    span: Span,
+    state: Bytes,
+    resume: Option<Bytes>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Step {
+    /// Waiting for the receiver, since then.
+    Sent(Uptime),
+    Throttled,
+    Reading,
+}
+
+impl Sender {
+    pub fn new(Limits { chunk_bytes, snapshot_rate: rate, .. }: Limits) -> Self {
+        // Paying for one chunk must not hold the other snapshots up until their receivers give up.
+        let chunk_bytes = chunk_bytes.min((rate / 8).max(1) as usize);
+        Self { outgoing: BTreeMap::new(), chunk_bytes, rate, send_at: Uptime::ZERO, sent_bytes: 0 }
+    }
+
+    pub fn offer(&mut self, range: RangeId, to: NodeId, means: &mut Means) {
+        // Mere offers do not count, or a few that are always refused would crowd out the one that
+        // makes room for them.
+        if self.outgoing.values().filter(|out| out.source.is_some()).count() >= MOST_AT_ONCE
+            || self.outgoing.values().any(|out| (out.range, out.to) == (range, to))
+        {
+            return;
+        }
+        let Some(replica) = means.replicas.replica(range) else { return };
+        let state = replica.state();
+        if state.frozen && replica.leads() {
+            // It has all the quorum that it needs, and the member has most likely seen it absorbed.
+            return;
+        }
+        let offer = if replica.leads() { SnapshotStep::Offer } else { SnapshotStep::Rescue };
+        let (id, step) = (means.host.rng.random(), Step::Sent(means.host.uptime));
+        self.outgoing.insert(id, Outgoing { range, to, source: None, number: 0, step });
+        means.tell(to, id, offer(state.descriptor.clone(), state.applied));
+    }
+
+    /// The receiver wants this chunk.
+    pub fn wanted(&mut self, id: u64, number: u64, means: &mut Means) {
+        let Some(mut out) = self.outgoing.remove(&id) else { return };
+        if number == out.number && matches!(out.step, Step::Sent(_)) {
+            if out.source.is_none() {
+                let Some(replica) = means.replicas.replica(out.range) else { return };
+                let (span, state) = (replica.descriptor().span.clone(), replica.state().encode());
+                let (view, pinned_in) = (means.pin(), means.engine.last_cut());
+                out.source = Some(Source { view, pinned_in, span, state, resume: None });
+            }
+            out.step = Step::Throttled;
+        }
+        self.outgoing.insert(id, out);
+        self.tick(means);
+    }
+
+    pub fn tick(&mut self, means: &mut Means) {
+        let (now, max_bytes) = (means.host.uptime, self.chunk_bytes);
+        let mut stalled = Vec::new();
+        for (id, out) in &mut self.outgoing {
+            match (out.step, &out.source) {
+                (Step::Sent(at), _) if now - at > STALLED => stalled.push(*id),
+                (Step::Throttled, Some(source)) if now >= self.send_at => {
+                    let (span, resume) = (source.span.clone(), source.resume.clone());
+                    let query = Query::Export { view: source.view, span, resume, max_bytes };
+                    means.queries.ask_after(source.pinned_in, query, Job::Export(*id));
+                    out.step = Step::Reading;
+                }
+                _ => {}
+            }
+        }
+        for id in stalled {
+            reached("snapshot stalled");
+            self.stop(id, means);
+        }
+    }
+
+    /// The engine has read a chunk.
+    pub fn exported(&mut self, id: u64, answer: Answer, means: &mut Means) {
+        let Some(Outgoing { to, source: Some(source), number, step, .. }) =
+            self.outgoing.get_mut(&id)
+        else {
+            return;
+        };
+        let Answer::Chunk { chunk, resume } = answer else { return self.stop(id, means) };
+        let now = means.host.uptime;
+        let cost = Duration::from_secs_f64(chunk.len() as f64 / self.rate as f64);
+        self.send_at = self.send_at.max(now) + cost;
+        self.sent_bytes += chunk.len() as u64;
+
+        let state = resume.is_none().then(|| source.state.clone());
+        means.tell(*to, id, SnapshotStep::Chunk { number: *number, data: chunk, state });
+        (source.resume, *number, *step) = (resume, *number + 1, Step::Sent(now));
+    }
+
+    pub fn stop(&mut self, id: u64, means: &mut Means) {
+        if let Some(source) = self.outgoing.remove(&id).and_then(|out| out.source) {
+            means.release(source.view);
+        }
+    }
+}

@@ -1,0 +1,118 @@
+//! What the node asks of its engine on behalf of callers, and what it makes of all the engine's news.
+
+use std::time::Duration;
+
+use tally_storage::Answer;
+use tally_txn::{Caller, Past, Referral};
+use tally_types::{
+    RangeId, Rejection, Timestamp,
+    probe::{Bug, planted, reached},
+};
+
+use super::{Node, calls::Errand};
+use crate::{past::PastRead, queries::Job};
+
+/// The most reads that wait for the engine.
+const MOST_READS: usize = 1 << 16;
+const ABSORB_DEADLINE: Duration = Duration::from_secs(5);
+
+impl Node {
+    /// Reads for a tenure of `range`, which has seen to it that the answer is final and applied.
+    /// The position may be another replica's by now, or lie in history that has split off.
+    pub(super) fn read_for_tenure(&mut self, range: RangeId, caller: Caller, past: Past) {
+        let found = match &past {
+            Past::Row(row) => self.replicas.find(&row.key, row.at),
+            Past::Scan(scan) => self.replicas.find(&scan.span.start.key, scan.span.start.at),
+        };
+        // A read of now can fall below a cut in the row's history, if a faster clock made it.
+        let Some(state) = found.map(|hosted| hosted.replica.state()) else {
+            return self.reject(caller, Rejection::Unavailable);
+        };
+        let needs = match &past {
+            Past::Row(row) if state.descriptor.id == range => row.needs,
+            _ => state.applied.index,
+        };
+        self.read_past(state.descriptor.id, caller, past, needs);
+    }
+
+    /// Queries the engine, once that has the log of `range` up to the index `needs`.
+    pub(super) fn read_past(&mut self, range: RangeId, caller: Caller, past: Past, needs: u64) {
+        if self.queries.reads() >= MOST_READS {
+            return self.reject(caller, Rejection::Overloaded);
+        }
+        let hosted = self.replicas.get(range).expect("it was just found");
+        let (read, query) = PastRead::plan(hosted, caller, past);
+        let job = Job::Read(Box::new(read));
+        if hosted.replica.written(&self.host) >= needs {
+            self.queries.ask(query, job);
+        } else if hosted.replica.is_unsaved() {
+            self.host.out.engine.hurry(range);
+            self.queries.ask_after(self.engine.filling(), query, job);
+        } else {
+            self.queries.ask_after(self.engine.last_cut(), query, job);
+        }
+    }
+
+    fn finish_read(&mut self, read: PastRead, answer: Answer) {
+        let caller = read.caller;
+        let Some(replica) = self.replicas.unchanged(read.shape) else {
+            // The data may have been cleared under the query.
+            reached("replica changed under a read");
+            return self.refer(caller, Referral::Redirect, read.shape.range);
+        };
+        match read.respond(answer, replica.state().horizon, &self.host) {
+            Ok((response, _)) if planted(Bug::ReadSkipsGate) => {
+                self.reply(caller, Ok(response), Timestamp::ZERO)
+            }
+            Ok((response, reveals)) => self.reply(caller, Ok(response), reveals),
+            Err(rejection) => self.reject(caller, rejection),
+        }
+    }
+
+    pub(super) fn answered(&mut self, number: u64, answer: Answer) {
+        match (self.queries.finish(number), answer) {
+            (Job::Load(id, key), answer) => {
+                self.with(id.range, |replica, host| replica.loaded(id, &key, answer, host));
+            }
+            (Job::Read(read), answer) => self.finish_read(*read, answer),
+            (Job::Measure(shape), Answer::Size(size))
+                if self.replicas.unchanged(shape).is_some() =>
+            {
+                self.with(shape.range, |replica, _| replica.measured(size));
+            }
+            (Job::Measure(_), _) => {}
+            (Job::Stage(from, id), answer) => self.staged(from, id, &answer),
+            (Job::Export(id), answer) => {
+                let (copies, means) = &mut self.copying();
+                copies.sender.exported(id, answer, means);
+            }
+            (Job::Remains(range), answer) => {
+                let (copies, means) = &mut self.copying();
+                if let Some(absorb) = copies.merges.gathered(range, answer, means) {
+                    self.send(absorb, ABSORB_DEADLINE, Errand::Merge(range));
+                }
+            }
+        }
+    }
+
+    pub(super) fn written(&mut self, batch: u64) {
+        self.host.stores.written = self.host.stores.written.max(batch);
+        self.engine.written(batch);
+        self.queries.written(batch);
+        let opening =
+            self.replicas.iter().filter(|replica| replica.leads() && replica.tenure().is_none());
+        for range in opening.map(|replica| replica.descriptor().id).collect::<Vec<_>>() {
+            self.replicas.touch(range);
+        }
+    }
+
+    pub(super) fn flushed(&mut self, batch: u64) {
+        self.written(batch);
+        self.host.stores.flushed = self.host.stores.flushed.max(batch);
+        for replica in self.shelf.flushed(&mut self.host) {
+            self.counters.snapshots += 1;
+            self.replicas.insert(replica);
+            self.replicas.lay_out();
+        }
+    }
+}

@@ -1,0 +1,91 @@
+//! Deciding whether the node has a use for a snapshot, and putting one in place.
+
+use std::sync::Arc;
+
+use tally_range::RangeState;
+use tally_storage::{Answer, Handle, LogPoint, Write};
+use tally_types::{Descriptor, NodeId, RangeId, probe::reached};
+
+use super::Node;
+use crate::{frame::SnapshotStep, shelf::Installing};
+
+impl Node {
+    pub(super) fn offer_snapshot(&mut self, range: RangeId, to: NodeId) {
+        let (copies, means) = &mut self.copying();
+        copies.sender.offer(range, to, means);
+    }
+
+    pub(super) fn snapshot_step(&mut self, peer: NodeId, id: u64, step: SnapshotStep) {
+        let is_welcome = match &step {
+            SnapshotStep::Offer(new, applied) => self.has_room_for(new, *applied),
+            SnapshotStep::Rescue(new, applied) if self.replica(new.id).is_none() => {
+                reached("rescue offered to a node with no replica");
+                self.has_room_for(new, *applied)
+            }
+            _ => false,
+        };
+        let (copies, means) = &mut self.copying();
+        match step {
+            SnapshotStep::Offer(new, _) | SnapshotStep::Rescue(new, _) => {
+                copies.receiver.offered((peer, id), new.id, is_welcome, means)
+            }
+            SnapshotStep::Chunk { number, data, state } => {
+                copies.receiver.stage((peer, id), number, data, state, means)
+            }
+            SnapshotStep::Next(number) => copies.sender.wanted(id, number, means),
+            SnapshotStep::End => copies.sender.stop(id, means),
+        }
+    }
+
+    pub(super) fn staged(&mut self, from: NodeId, id: u64, answer: &Answer) {
+        let (copies, means) = &mut self.copying();
+        let Some((state, area)) = copies.receiver.staged((from, id), answer, means) else { return };
+        // The node may have changed while the chunks came.
+        if self.has_room_for(&state.descriptor, state.applied) {
+            self.install(state, area);
+        } else {
+            self.host.out.engine.push(Write::Release(area));
+        }
+    }
+
+    /// Whether the snapshot would replace only what is of no more use.
+    fn has_room_for(&self, new: &Descriptor, applied: LogPoint) -> bool {
+        let needed = match self.replica(new.id) {
+            Some(replica) => !replica.holds(applied),
+            None => self.shelf.is_covered_by(new.id, applied, self.log.last_done),
+        };
+        // An older range that starts inside the new one was absorbed. One that starts before it
+        // has yet to apply the split, and may be needed by its own group.
+        let obsolete = |here: &Arc<Descriptor>| {
+            here.id == new.id
+                || (here.generation < new.generation && new.span.contains(&here.span.start))
+        };
+        needed
+            && new.members().any(|member| member == self.host.id)
+            && self.replicas.layout().overlapping(new).all(obsolete)
+            && self.shelf.installing_in(&new.span).next().is_none()
+    }
+
+    fn install(&mut self, state: RangeState, staged: Handle) {
+        let range = state.descriptor.id;
+        let mut clear = state.descriptor.span.clone();
+        let here: Vec<_> = self.replicas.layout().overlapping(&state.descriptor).cloned().collect();
+        for old in here {
+            if old.id == range {
+                reached("snapshot replaced a replica");
+                clear.end = clear.end.max(old.span.end.clone());
+            } else {
+                reached("snapshot replaced an absorbed range");
+                self.destroy(old.id);
+            }
+        }
+        self.engine.cut_applied(|_| true, &mut self.replicas, &mut self.host);
+        let old = self.replicas.remove(range);
+        let standing = old.as_ref().map(|old| old.standing());
+        old.into_iter().for_each(|old| self.shelf.put(old, &mut self.host));
+        self.replicas.lay_out();
+        let install = Write::Install { range, state: state.encode(), clear, staged };
+        self.shelf.install(Installing { state, batch: self.engine.filling(), standing });
+        self.engine.cut(vec![install], true, self.host.uptime);
+    }
+}

@@ -1,0 +1,126 @@
+//! What a node remembers of ranges that have no running replica on it.
+
+use std::{collections::VecDeque, sync::Arc};
+
+use tally_range::{Host, RangeState, Replica, Standing};
+use tally_storage::{LogPoint, LogWrite, StoredLog};
+use tally_types::{Descriptor, Map, RangeId, Span};
+
+const MOST_CONFIRMED: usize = 1024;
+
+/// A shelved log may belong to a split that is about to be applied again, or to a member that waits
+/// for a snapshot. Others may count on its entries, so it is emptied only when its replica is known
+/// to have no future. Even then it keeps its vote and its end, in case the range comes back.
+#[derive(Debug)]
+pub(crate) struct Shelf {
+    logs: Map<RangeId, StoredLog>,
+    /// Logs to empty once the engine batch that forgets their replica is flushed.
+    doomed: Vec<(u64, RangeId)>,
+    /// Until this log batch is done, the disk may lack entries that a shelved log lists.
+    complete_after: u64,
+    /// The last few confirmed replicas that were stopped.
+    confirmed: VecDeque<Arc<Descriptor>>,
+    installing: Vec<Installing>,
+}
+
+/// A snapshot that the engine is swapping in. Its replica opens once that is flushed, since the
+/// old log must last until the new state can stand without it.
+#[derive(Debug)]
+pub(crate) struct Installing {
+    pub state: RangeState,
+    pub batch: u64,
+    /// That of the replica which it replaces, since that one has forgotten nothing.
+    pub standing: Option<Standing>,
+}
+
+impl Shelf {
+    pub fn new(logs: Vec<(RangeId, StoredLog)>) -> Self {
+        let (doomed, complete_after, confirmed, installing) = Default::default();
+        Self { logs: logs.into_iter().collect(), doomed, complete_after, confirmed, installing }
+    }
+
+    /// Stops a replica, and touches nothing on disk.
+    pub fn put(&mut self, replica: Replica, host: &mut Host) {
+        if replica.is_confirmed() {
+            self.confirmed.truncate(MOST_CONFIRMED);
+            self.confirmed.push_front(replica.descriptor().clone());
+        }
+        self.logs.insert(replica.descriptor().id, replica.close(host));
+        self.complete_after = host.out.log.number - u64::from(host.out.log.writes.is_empty());
+    }
+
+    /// The log for a replica that is about to open.
+    pub fn take(&mut self, range: RangeId) -> StoredLog {
+        self.spare(range);
+        self.logs.remove(&range).unwrap_or_default()
+    }
+
+    pub fn get(&self, range: RangeId) -> Option<&StoredLog> {
+        self.logs.get(&range)
+    }
+
+    /// Keeps a range's replica from opening, and empties its log once this engine batch is flushed.
+    pub fn doom(&mut self, range: RangeId, batch: u64) {
+        self.installing.retain(|installing| installing.state.descriptor.id != range);
+        self.doomed.push((batch, range));
+    }
+
+    /// Keeps a doomed log after all.
+    pub fn spare(&mut self, range: RangeId) {
+        self.doomed.retain(|(_, doomed)| *doomed != range);
+    }
+
+    /// Opens this replica once its engine batch is flushed.
+    pub fn install(&mut self, installing: Installing) {
+        self.installing.push(installing);
+    }
+
+    /// The replicas that are about to open on part of `span`.
+    pub fn installing_in<'a>(
+        &'a self,
+        span: &'a Span,
+    ) -> impl Iterator<Item = &'a Arc<Descriptor>> {
+        let all = self.installing.iter().map(|installing| &installing.state.descriptor);
+        all.filter(|descriptor| descriptor.span.overlaps(span))
+    }
+
+    /// Does what waited for the engine to be flushed, and returns the replicas that it opened.
+    pub fn flushed(&mut self, host: &mut Host) -> Vec<Replica> {
+        let flushed = host.stores.flushed;
+        let due: Vec<_> = self.installing.extract_if(.., |next| next.batch <= flushed).collect();
+        let opened = due.into_iter().map(|installing| self.open(installing, host)).collect();
+        for (_, range) in self.doomed.extract_if(.., |(batch, _)| *batch <= flushed) {
+            if let Some(log) = self.logs.get_mut(&range) {
+                *log = log.emptied();
+                host.out.log.writes.push((range, LogWrite::Reset(log.base)));
+            }
+        }
+        opened
+    }
+
+    fn open(&mut self, Installing { state, standing, .. }: Installing, host: &mut Host) -> Replica {
+        let inherited = self.confirms(&state.descriptor).then_some(Standing::Confirmed);
+        let standing = standing.or(inherited).unwrap_or_else(|| Standing::on_opening(host));
+        let log = self.take(state.descriptor.id);
+        Replica::open(state, log, standing, host)
+    }
+
+    /// Whether `new` continues, or split from, a replica that was confirmed here. The node then
+    /// knows of everything that it ever said about it.
+    fn confirms(&self, new: &Descriptor) -> bool {
+        self.confirmed
+            .iter()
+            .any(|old| old.generation <= new.generation && old.span.contains(&new.span.start))
+    }
+
+    /// Whether a replica that opened at `point` would have all that the node ever acknowledged, with
+    /// the log written up to the batch `logged`.
+    pub fn is_covered_by(&self, range: RangeId, point: LogPoint, logged: u64) -> bool {
+        self.complete_after <= logged
+            && self.logs.get(&range).is_none_or(|log| {
+                let last = log.last();
+                (point.term, point.index) >= (last.term, last.index)
+                    || log.term_at(point.index) == Some(point.term)
+            })
+    }
+}

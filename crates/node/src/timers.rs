@@ -1,0 +1,62 @@
+//! When the node next ticks and beats.
+
+use std::time::Duration;
+
+use tally_range::timing::{BEAT, TICK};
+use tally_types::{Interval, Uptime};
+
+/// Longer than it takes to fail over, which may leave a node with nothing to hear meanwhile.
+const IDLE_AFTER: Duration = Duration::from_secs(2);
+
+#[derive(Debug, Default)]
+pub(crate) struct Timers {
+    tick: Uptime,
+    beat: Uptime,
+    /// When the node may count as idle, unless it is stirred first.
+    rest: Uptime,
+}
+
+impl Timers {
+    pub fn next_tick(&self) -> Uptime {
+        self.tick
+    }
+
+    /// Whether a tick is due. If so, it counts as done.
+    pub fn take_tick(&mut self, now: Uptime) -> bool {
+        take(&mut self.tick, TICK, now)
+    }
+
+    /// The same for a beat.
+    pub fn take_beat(&mut self, now: Uptime) -> bool {
+        take(&mut self.beat, BEAT, now)
+    }
+
+    /// Notes that there is work, whose timers may need every tick.
+    pub fn stir(&mut self, now: Uptime) {
+        self.rest = now + IDLE_AFTER;
+        self.tick = self.tick.min(now + TICK);
+    }
+
+    pub fn is_unstirred(&self, now: Uptime) -> bool {
+        now >= self.rest
+    }
+
+    /// Skips the ticks until the next beat. Idle nodes beat together, when their clocks show a whole
+    /// number of beats, so that each wakes once for all its peers' pulses.
+    pub fn doze(&mut self, now: Uptime, clock: Option<Interval>) {
+        let beat = BEAT.as_nanos() as u64;
+        let middle = clock.map_or(0, |clock| clock.middle().0);
+        let left = Duration::from_nanos(beat - middle % beat);
+        // It may have woken a little early for this one.
+        self.beat = self.beat.min(now + if left < TICK { BEAT } else { left });
+        self.tick = self.beat;
+    }
+}
+
+fn take(due: &mut Uptime, every: Duration, now: Uptime) -> bool {
+    let is_due = now >= *due;
+    if is_due {
+        *due = now + every;
+    }
+    is_due
+}
