@@ -4,9 +4,9 @@
 use std::{fmt, time::Duration};
 
 use futures::future::{join_all, try_join_all};
-use tally_client::{AccountId, Leg, NewAccount, Status, Transfer, TransferId};
-use tally_ledger::MAX_LEGS;
-use tally_types::When;
+use tally_client::{AccountId, Cluster, Leg, NewAccount, Status, Transfer, TransferId, Via};
+use tally_ledger::{MAX_LEGS, keys};
+use tally_types::{NodeId, Position, RangeId, Request, Reshape, When};
 
 use crate::{BANK, Dice, Layout, Scene, Teller, ms};
 
@@ -16,7 +16,6 @@ const STRIDE: u64 = 100_000;
 /// Accounts by number: those that start empty, then the merchant, then the crowd.
 const POCKETS: u64 = 64;
 const MERCHANT: u64 = POCKETS;
-const CROWD: u64 = 5000;
 /// What a payment is, on average.
 const PAYMENT: i64 = 1000;
 
@@ -39,7 +38,7 @@ pub enum Shape {
     Neighbours,
     /// Each transfer debits two of four nearly empty accounts, and credits a third.
     Knot,
-    /// One in a thousand has the most legs allowed, half of them debits, some on hovering accounts.
+    /// Eight accounts hover. One transfer in a thousand touches them all, among 4,096 legs.
     Wide,
     /// Each is sent a thousand times.
     Retries,
@@ -56,9 +55,15 @@ pub struct Traffic {
     /// For how long, in milliseconds.
     #[arg(long, default_value = "2000")]
     pub millis: u32,
+    /// How many accounts the crowd has.
+    #[arg(long, default_value = "5000", value_parser = clap::value_parser!(u64).range(32..90_000))]
+    pub crowd: u64,
     /// The round trip between zones, in milliseconds.
     #[arg(long, default_value = "2")]
     pub round_trip: u64,
+    /// Cut the first nearly empty account off from its records, as happens to a hot payer.
+    #[arg(long)]
+    pub apart: bool,
 }
 
 /// How long each kind of request took, shortest first, and how they ended.
@@ -80,7 +85,8 @@ impl Traffic {
     /// Runs it. A wrong answer is a panic.
     pub fn run(&self) -> Latencies {
         let mut scene = self.scene();
-        let mut town = Town { shape: self.shape, dice: Dice::new(0), made: 0, last: None };
+        let mut town =
+            Town { shape: self.shape, crowd: self.crowd, dice: Dice::new(0), made: 0, last: None };
         let mut requests = Vec::new();
         for number in 0..u64::from(self.rate) * u64::from(self.millis) / 1000 {
             let is_hostile = number % 2 == 0;
@@ -111,12 +117,13 @@ impl Traffic {
         let (latency, send_every) = (ms(self.round_trip) / 2, ms(1));
         let layout = Layout { latency, send_every, ..Layout::plain(5) };
         let ranges: Vec<_> = (1..=RANGES).map(|n| (n * STRIDE, n as u16 % 5 + 1)).collect();
-        let (mut scene, shape) = (Scene::new(&layout, &ranges), self.shape);
+        let (mut scene, shape, last) =
+            (Scene::new(&layout, &ranges), self.shape, MERCHANT + self.crowd);
         scene.ask(async move |teller| {
-            let accounts = (0..=MERCHANT + CROWD).map(|number| shape.account(number));
+            let accounts = (0..=last).map(|number| shape.account(number));
             try_join_all(accounts.map(|id| teller.open(NewAccount::new(id)))).await
         });
-        let funding = (0..=MERCHANT + CROWD).filter(|number| shape.funds(*number) > 0).map(|n| {
+        let funding = (0..=last).filter(|number| shape.funds(*number) > 0).map(|n| {
             let funds = shape.funds(n);
             transfer(u64::MAX - n, [Leg::new(BANK, -funds), Leg::new(shape.account(n), funds)])
         });
@@ -124,6 +131,15 @@ impl Traffic {
         scene.ask(async move |teller| {
             Ok(join_all(funding.iter().map(|each| teller.transfer(each))).await)
         });
+        if self.apart {
+            let (id, position) = (RangeId(9000), Position::of(keys::account(shape.account(0))));
+            let change = Box::new(Reshape::Split { id, pinned: true });
+            scene.ask(async move |teller| {
+                teller.terminal().call(Request::Reshape { position, change }, Via::Route).await?;
+                teller.terminal().sleep(ms(2000)).await;
+                teller.client.move_lease(id, NodeId(4)).await
+            });
+        }
         scene.run_for(ms(500));
         scene
     }
@@ -171,6 +187,7 @@ impl Shape {
 /// Makes the transfers.
 struct Town {
     shape: Shape,
+    crowd: u64,
     dice: Dice,
     made: u64,
     last: Option<Transfer>,
@@ -203,13 +220,14 @@ impl Town {
                 self.pay(&accounts[..2], &accounts[2..3])
             }
             Shape::Wide if self.dice.chance(0.001) => {
-                let mut accounts = self.dice.shuffled(POCKETS - 2..=MERCHANT + CROWD);
-                accounts.truncate(MAX_LEGS);
-                let (payers, payees) = accounts.split_at(MAX_LEGS / 2);
-                self.pay(payers, payees)
+                let crowd = self.dice.shuffled(MERCHANT..=MERCHANT + self.crowd);
+                let half = crowd.len().min(MAX_LEGS) / 2;
+                let (payers, payees) = crowd[..2 * half - 8].split_at(half - 1);
+                self.pay(&[payers, &[0]].concat(), &[payees, &[1, 2, 3, 4, 5, 6, 7]].concat())
             }
             Shape::Pockets | Shape::Neighbours | Shape::Wide => {
-                let pocket = self.dice.between(0..=POCKETS - 1);
+                let pockets = if self.shape == Shape::Wide { 8 } else { POCKETS };
+                let pocket = self.dice.between(0..=pockets - 1);
                 self.drain(pocket, 0.6)
             }
             Shape::Retries => {
@@ -232,8 +250,8 @@ impl Town {
 
     /// One of the crowd. Each is drawn about as often as one over its rank.
     fn popular(&mut self) -> u64 {
-        let scale = self.dice.between(0..=u64::from(CROWD.ilog2()));
-        MERCHANT + self.dice.between(1 << scale..=CROWD.min((2 << scale) - 1))
+        let scale = self.dice.between(0..=u64::from(self.crowd.ilog2()));
+        MERCHANT + self.dice.between(1 << scale..=self.crowd.min((2 << scale) - 1))
     }
 
     fn anyone(&mut self) -> u64 {

@@ -265,6 +265,18 @@ fn a_crowd_that_would_deadlock_gets_through() {
     )));
 }
 
+/// None of them reads, so none ends in a conflict: each needs every key to itself in turn.
+#[test]
+fn a_crowd_that_writes_the_same_keys_gets_through() {
+    let mut scene = scene();
+    scene.ask(async |teller| teller.client.split_at_key(b"f").await);
+    let clients: Vec<Client<Terminal>> = (0..64).map(|_| scene.teller(None).client).collect();
+    scene.finish(join_all(clients.into_iter().map(|client| async move {
+        let stamp = async |txn: Txn| ["a", "g", "n"].iter().try_for_each(|key| txn.put(key, ""));
+        client.transact(stamp).await.unwrap();
+    })));
+}
+
 #[test]
 fn a_crowd_that_scans_all_that_it_writes_gets_through() {
     let mut scene = scene();

@@ -26,6 +26,8 @@ use crate::{
 const LONGEST_RECOVERY_WAIT: Duration = Duration::from_millis(1500);
 /// How many callers may wait on one id.
 const MOST_WAITING: usize = 8192;
+/// How many prepares an id may waste on attempts that give way.
+const MOST_WASTED: usize = 32;
 /// One commit in this many is timed. It is prime, so as not to fall in step with batches.
 const TIMED_EVERY: u64 = 17;
 
@@ -63,6 +65,9 @@ struct Open {
     waiting: SmallVec<[Waiting; 1]>,
     /// Taken on arrival, so that commit wait runs while the engine looks.
     stamped: Option<Timestamp>,
+    /// The operation at which the last attempt gave way, and how many have given way.
+    scarce: Option<u32>,
+    gave_way: usize,
 }
 
 /// The first caller that wants a commit, and its transaction, which is the one that gets run.
@@ -151,7 +156,7 @@ impl Coordinator {
             waits
         });
         if let Some(transaction) = next {
-            open.round = Some(Round::start(transaction, open.stamped.take(), ground));
+            open.round = Some(Round::start(transaction, open.stamped.take(), open.scarce, ground));
             self.open.insert(id.clone(), open);
         }
     }
@@ -190,8 +195,10 @@ impl Coordinator {
                 }
             }
             Ok(Vote::Unprepared) if round.is_recovery() => self.abort(&ballot.id, None, ground),
-            // It gave way. Trying again at once, without the client's back-off, would keep up the jam.
-            Ok(Vote::Unprepared) => self.abort(&ballot.id, Some(Rejection::Unavailable), ground),
+            Ok(Vote::Unprepared) if round.may_wait_for(ballot.op) => {
+                round.insist(ballot.op, ground)
+            }
+            Ok(Vote::Unprepared) => self.give_way(&ballot, ground),
             // Silence is not a "no", and the client may have been told that this one committed.
             Err(_) if round.is_recovery() && !planted(Bug::UnfencedRecovery) => {
                 round::probe(ballot, ground);
@@ -239,6 +246,21 @@ impl Coordinator {
         let caller = waiting.remove(place).caller;
         self.abort(id, None, ground);
         ground.out.once_durable(Effect::Reply(caller, Ok(Response::Conflict), at));
+    }
+
+    /// Lets go of an attempt's rows, and starts the next with the one that it could not get.
+    fn give_way(&mut self, ballot: &Ballot, ground: &mut Ground) {
+        let open = self.open.get_mut(&ballot.id).expect("a voted id is open");
+        let rows = &open.round.as_ref().expect("a voted id has a round").claim.rows;
+        // Two that each lead with the row that the other needs could swap them for ever. So half
+        // the time the lower row stays the lead, and then they take turns at it.
+        let is_heads = ballot.attempt.0.0.count_ones().is_multiple_of(2);
+        let stays = |lead: &u32| is_heads && rows.get(*lead as usize) < Some(&ballot.row);
+        open.scarce = open.scarce.filter(stays).or(Some(ballot.op));
+        open.gave_way += 1;
+        // Past that, the client's back-off thins the crowd out.
+        let is_jammed = open.gave_way > (MOST_WASTED / rows.len()).max(2);
+        self.abort(&ballot.id, is_jammed.then_some(Rejection::Unavailable), ground);
     }
 
     /// Ends an attempt with no outcome. Tries again, unless there is a reason to give the callers.

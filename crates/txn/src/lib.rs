@@ -19,15 +19,23 @@
 //! A *reservation* sets part of the counter aside until a timestamp. It is judged as a subtraction
 //! is, and from then on counts against the others, until it is released or lapses.
 //!
-//! An exclusive operation waits until the row has no intents. Meanwhile newcomers wait behind it,
-//! so that a row which is never idle drains all the same.
+//! # Waiting
+//!
+//! A write that cannot be judged yet joins its row's *line*, and at first waits only for the intents
+//! that were there before it. If that settles nothing, or if it needs the row to itself, it *closes*
+//! the line to later attempts, so that a row which is never idle drains all the same.
+//!
+//! A transfer does not wait while it holds other rows, or their waiters would queue behind it in a
+//! convoy. It *gives way*: its attempt aborts, and the next prepares the scarce row first and alone.
+//! Wide transfers' credits, and operations on values, may wait, but only for older attempts.
 //!
 //! # Commit
 //!
 //! The leaseholder of a transaction's id coordinates, so it also meets every duplicate.
 //!
 //! 1. It looks for the id's record, and answers with that if there is one.
-//! 2. It prepares the rows in its own range. If that is all of them, it logs the record: one entry.
+//! 2. It prepares the rows in its own range, the payer first. If that is all of them, it logs the
+//!    record: one entry.
 //! 3. It logs a *claim* on the id, and at the same time asks the other rows to prepare.
 //! 4. Once the claim and every intent are durable the transaction is committed, at the highest
 //!    prepare timestamp, and the client is told. That is one round of replication.
@@ -63,7 +71,7 @@
 //!
 //! Nothing here waits for the clock: effects carry a timestamp, and the node's gate holds them.
 //! Nothing here checks the lease, which is the range's job. Deadlocks are not detected: an attempt
-//! that waits for a younger one soon gives way. Conflicts are not fair, so a slow transaction can
+//! gives way rather than wait for a younger one. Conflicts are not fair, so a slow transaction can
 //! lose every time. Records are never collected.
 
 mod collector;

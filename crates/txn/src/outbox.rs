@@ -3,8 +3,8 @@
 use std::collections::VecDeque;
 
 use tally_types::{
-    Attempt, Key, NodeId, Position, Rejection, Request, Response, ScanKind, Span, Timestamp,
-    Uptime, Vote,
+    Attempt, Failure, Key, NodeId, Position, Rejection, Request, Response, ScanKind, Span,
+    Timestamp, Uptime, Vote,
 };
 
 use crate::{coordinator::Recheck, redo::Draft};
@@ -140,7 +140,7 @@ pub(crate) struct Outbox {
     pub effects: Vec<(u64, Effect)>,
     /// Votes of this range's rows for this range's coordinator. They need not wait for the log,
     /// since whatever the coordinator makes of them goes later into the same log.
-    pub votes: VecDeque<(Box<Ballot>, Vote)>,
+    pub votes: VecDeque<(Box<Ballot>, Result<Vote, Failure>)>,
 }
 
 impl Outbox {

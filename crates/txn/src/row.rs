@@ -105,6 +105,11 @@ pub(crate) fn is_crowded(at: Timestamp, row: Option<&Row>, escrow: &Escrow) -> b
     escrow.holders as usize * (in_force + escrow.reserving as usize) >= MOST_LISTED
 }
 
+/// Whether the action adds to the counter, or takes or reserves some of it.
+pub(crate) fn uses_counter(action: &Action) -> bool {
+    !action.is_exclusive() && *action != Action::Check
+}
+
 /// Whether the row has been written since `op`'s author read it. Below the horizon a deletion may
 /// have left no trace. Both only rise, so no intent can change a yes.
 pub(crate) fn is_stale(op: &Op, head: &Head, horizon: Timestamp) -> bool {

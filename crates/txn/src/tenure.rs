@@ -213,7 +213,7 @@ impl Tenure {
     /// Call about ten times a second. Chases what is overdue, and returns a new safe time: once the
     /// log is applied up to the returned index, nothing at or below the timestamp will ever change.
     pub fn sweep(&mut self, turn: &mut Turn) -> (u64, Timestamp) {
-        self.rows.chase(turn.uptime, &mut self.out);
+        self.rows.chase(turn, &mut self.out);
         self.coordinator.chase(turn.uptime, &mut self.out);
         self.count_local_votes(turn);
         let settled = self.rows.close(turn.clock.earliest - FLOOR_LAG);
@@ -230,7 +230,7 @@ impl Tenure {
     fn count_local_votes(&mut self, turn: &mut Turn) {
         let Self { span, rows, coordinator, out, .. } = self;
         while let Some((ballot, vote)) = out.votes.pop_front() {
-            coordinator.vote(*ballot, Ok(vote), &mut Ground { span, rows, turn, out });
+            coordinator.vote(*ballot, vote, &mut Ground { span, rows, turn, out });
         }
     }
 

@@ -28,14 +28,12 @@ pub(crate) struct Timeline<W> {
     pub escrow: Escrow,
     /// No intent here belongs to a later attempt.
     pub youngest: Attempt,
-    /// The place of the last waiter that wanted the row to itself. It may have left.
-    claimant: Option<(Timestamp, u64)>,
 }
 
 impl<W> Default for Timeline<W> {
     fn default() -> Self {
         let youngest = Attempt(Timestamp::ZERO);
-        Self { slots: BTreeMap::new(), turns: 0, escrow: Escrow::NONE, youngest, claimant: None }
+        Self { slots: BTreeMap::new(), turns: 0, escrow: Escrow::NONE, youngest }
     }
 }
 
@@ -75,17 +73,6 @@ impl<W> Timeline<W> {
     pub fn wait(&mut self, at: Timestamp, waiter: W) {
         self.turns += 1;
         self.slots.insert((at, self.turns), Slot::Waiting(waiter));
-    }
-
-    /// As [`Self::wait`], for a waiter that needs every intent to be gone.
-    pub fn wait_for_all(&mut self, at: Timestamp, waiter: W) {
-        self.wait(at, waiter);
-        self.claimant = Some((at, self.turns));
-    }
-
-    /// Whether such a waiter is here. A busy row would never be free for it, unless newcomers wait.
-    pub fn is_draining(&self) -> bool {
-        self.claimant.is_some_and(|place| self.slots.contains_key(&place))
     }
 
     /// Takes the first slot, unless it is undecided, or is an intent and there is no `room` for it.

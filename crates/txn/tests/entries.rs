@@ -30,22 +30,26 @@ fn credit(rows: u64) -> (usize, usize) {
     let key = |number: u64| Key::concat(&[&[1], &(number % rows).to_be_bytes()]);
     let caller = |id| Caller { origin: Origin::Client(1), id };
 
-    for number in 0..CREDITS {
+    let prepare = |tenure: &mut Tenure, turn: &mut Turn, number| {
         let (id, attempt) = (key(number), Attempt(Timestamp(number)));
         let op = Op { key: id.clone(), expect: Expect::Anything, action: Action::Add(1) };
         tenure.prepare(turn, caller(number), id, attempt, &op);
-    }
+    };
+    (0..CREDITS).for_each(|number| prepare(&mut tenure, turn, number));
     (0..rows).for_each(|row| tenure.loaded(turn, &key(row), full_row()));
 
     let (mut index, mut largest, mut most, mut committed) = (1, 0, 0, 0);
     while let Some(redo) = tenure.take_redo(index) {
-        let votes = tenure.take_effects().filter_map(|(_, effect)| match effect {
-            Effect::Reply(caller, Ok(Response::Vote(Vote::Prepared(at))), _) => {
-                Some((caller.id, at))
+        let (mut votes, effects) = (Vec::new(), Vec::from_iter(tenure.take_effects()));
+        for (_, effect) in effects {
+            let Effect::Reply(Caller { id, .. }, Ok(Response::Vote(vote)), _) = effect else {
+                continue;
+            };
+            match vote {
+                Vote::Prepared(at) => votes.push((id, at)),
+                _ => prepare(&mut tenure, turn, id),
             }
-            _ => None,
-        });
-        let votes: Vec<_> = votes.collect();
+        }
         (index, largest, most) = (index + 1, largest.max(redo.body.len()), most.max(votes.len()));
         committed += votes.len() as u64;
         tenure.tick(turn);

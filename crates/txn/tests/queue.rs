@@ -4,50 +4,147 @@ use tally_storage::Answer;
 use tally_txn::{Caller, Effect, Locks, Origin, Stamper, Tenure, Turn};
 use tally_types::*;
 
-#[test]
-fn additions_wait_behind_a_put_that_waits() {
-    let stamper = &mut Stamper::new(NodeId(1), Timestamp::ZERO);
-    let clock = Interval { earliest: Timestamp(1), latest: Timestamp(2) };
-    let turn = &mut Turn { uptime: Uptime::ZERO, clock, lease_end: Timestamp::MAX, stamper };
-    let (key, zero) = (Key::new(&[1]), Timestamp::ZERO);
-    let mut tenure = Tenure::new(turn, Span::of_prefix(1), zero, &Locks::default(), zero, 1);
+use self::Told::{GiveWay, No, Yes};
 
-    let op = |action| Op { key: key.clone(), expect: Expect::Anything, action };
-    let attempt = |number: u64| Attempt(Timestamp(number * 100_000));
-    let add = op(Action::Add(1));
-    let caller = |id| Caller { origin: Origin::Client(1), id };
-    let answered = |tenure: &mut Tenure| -> Vec<u64> {
-        let replies = tenure.take_effects().filter_map(|(_, effect)| match effect {
-            Effect::Reply(caller, Ok(_), _) => Some(caller.id),
+/// A tenure with one row, which starts at 10. Attempts and their calls go by the same numbers.
+struct Desk {
+    tenure: Tenure,
+    stamper: Stamper,
+}
+
+#[derive(Debug, PartialEq)]
+enum Told {
+    Yes(u64),
+    No(u64),
+    GiveWay(u64),
+}
+
+fn key() -> Key {
+    Key::new(&[1])
+}
+
+fn turn(stamper: &mut Stamper) -> Turn<'_> {
+    let clock = Interval { earliest: Timestamp(1), latest: Timestamp(2) };
+    Turn { uptime: Uptime::ZERO, clock, lease_end: Timestamp::MAX, stamper }
+}
+
+fn attempt(number: u64) -> Attempt {
+    Attempt(Timestamp(number * 100_000))
+}
+
+fn op(action: Action) -> Op {
+    Op { key: key(), expect: Expect::Anything, action }
+}
+
+fn caller(id: u64) -> Caller {
+    Caller { origin: Origin::Client(1), id }
+}
+
+impl Desk {
+    fn new() -> Self {
+        let (mut stamper, zero) = (Stamper::new(NodeId(1), Timestamp::ZERO), Timestamp::ZERO);
+        let turn = &mut turn(&mut stamper);
+        let mut tenure = Tenure::new(turn, Span::of_prefix(1), zero, &Locks::default(), zero, 1);
+        tenure.read(turn, caller(0), &key(), When::Now, None);
+        let row = Some(Row::new(Value::default(), 10, 0));
+        tenure.loaded(turn, &key(), Answer::Head(Head { written: Timestamp(1), row }));
+        Self { tenure, stamper }
+    }
+
+    fn add(&mut self, number: u64, delta: i64) -> Vec<Told> {
+        let (turn, op) = (&mut turn(&mut self.stamper), op(Action::Add(delta)));
+        self.tenure.prepare(turn, caller(number), key(), attempt(number), &op);
+        self.told()
+    }
+
+    /// Is told to give way, and asks again, as a coordinator that holds nothing would.
+    fn wait(&mut self, number: u64, delta: i64) {
+        assert_eq!(self.add(number, delta), [GiveWay(number)]);
+        assert_eq!(self.add(number, delta), []);
+    }
+
+    fn end(&mut self, number: u64, verdict: Verdict) -> Vec<Told> {
+        self.tenure.resolve(&mut turn(&mut self.stamper), &key(), attempt(number), verdict);
+        self.told()
+    }
+
+    fn commit(&mut self, number: u64, at: u64) -> Vec<Told> {
+        self.end(number, Verdict::Commit(attempt(at).0))
+    }
+
+    fn told(&mut self) -> Vec<Told> {
+        let replies = self.tenure.take_effects().filter_map(|(_, effect)| match effect {
+            Effect::Reply(Caller { id: 0, .. }, ..) => None,
+            Effect::Reply(Caller { id, .. }, Ok(response), _) => Some(match response {
+                Response::Vote(Vote::Unprepared) => GiveWay(id),
+                Response::Vote(Vote::Refused(..)) => No(id),
+                _ => Yes(id),
+            }),
             _ => None,
         });
         replies.collect()
-    };
+    }
+}
 
-    tenure.prepare(turn, caller(1), key.clone(), attempt(1), &add);
-    let row = Some(Row::new(Value::default(), 0, 0));
-    tenure.loaded(turn, &key, Answer::Head(Head { written: Timestamp(1), row }));
-    let put = Action::Put { value: Value::new(b"new"), minimum: 0 };
-    tenure.write(turn, caller(2), &op(put));
-    tenure.prepare(turn, caller(3), key.clone(), attempt(3), &add);
-    assert_eq!(answered(&mut tenure), [1]);
+#[test]
+fn additions_wait_behind_a_put_that_waits() {
+    let mut desk = Desk::new();
+    assert_eq!(desk.add(1, 1), [Yes(1)]);
+    let put = op(Action::Put { value: Value::new(b"new"), minimum: 0 });
+    desk.tenure.write(&mut turn(&mut desk.stamper), caller(2), &put);
+    desk.wait(3, 1);
+    assert_eq!(desk.commit(1, 2), [Yes(2), Yes(3)]);
+}
 
-    let verdict = Verdict::Commit(attempt(2).0);
-    tenure.resolve(turn, &key, attempt(1), verdict);
-    assert_eq!(answered(&mut tenure), [2, 3]);
+#[test]
+fn a_debit_that_never_fitted_is_refused_without_holding_anyone_back() {
+    let mut desk = Desk::new();
+    assert_eq!(desk.add(1, -10), [Yes(1)]);
+    desk.wait(2, -10);
+    assert_eq!(desk.add(3, 10), [Yes(3)]);
+    assert_eq!(desk.commit(1, 1), [No(2)]);
+}
+
+/// Debit 3 fitted at its own timestamp, but the money has gone since, and credit 4 may bring more.
+fn with_a_closed_line() -> Desk {
+    let mut desk = Desk::new();
+    assert_eq!(desk.add(1, -10), [Yes(1)]);
+    desk.wait(3, -10);
+    assert_eq!(desk.add(4, 10), [Yes(4)]);
+    assert_eq!(desk.commit(1, 5), []);
+    desk
+}
+
+#[test]
+fn a_debit_that_waited_in_vain_holds_later_credits_back_until_it_has_an_answer() {
+    let mut desk = with_a_closed_line();
+    desk.wait(6, 10);
+    assert_eq!(desk.end(4, Verdict::Abort), [No(3), Yes(6)]);
+}
+
+/// Some other row's line may be closed until that attempt ends.
+#[test]
+fn an_earlier_attempt_passes_a_closed_line() {
+    assert_eq!(with_a_closed_line().add(2, 1), [Yes(2)]);
+}
+
+#[test]
+fn a_line_opens_when_the_attempt_that_closed_it_is_called_off() {
+    let mut desk = with_a_closed_line();
+    desk.wait(6, 10);
+    assert_eq!(desk.end(3, Verdict::Abort), [GiveWay(3), Yes(6)]);
 }
 
 #[test]
 fn only_so_many_reads_wait_for_a_row_that_may_be_large() {
     let stamper = &mut Stamper::new(NodeId(1), Timestamp::ZERO);
-    let clock = Interval { earliest: Timestamp(1), latest: Timestamp(2) };
-    let turn = &mut Turn { uptime: Uptime::ZERO, clock, lease_end: Timestamp::MAX, stamper };
+    let turn = &mut turn(stamper);
     let (span, zero) = (Span::of_prefix(COLLECTED_PREFIX), Timestamp::ZERO);
     let mut tenure = Tenure::new(turn, span, zero, &Locks::default(), zero, 1);
 
     let key = Key::new(&[COLLECTED_PREFIX, 1]);
     for id in 0..10_000 {
-        tenure.read(turn, Caller { origin: Origin::Client(1), id }, &key, When::Now, None);
+        tenure.read(turn, caller(id), &key, When::Now, None);
     }
     let refused =
         |effect: &_| matches!(effect, (_, Effect::Reply(_, Err(Rejection::Overloaded), _)));

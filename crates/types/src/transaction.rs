@@ -113,13 +113,7 @@ pub enum Action {
 impl Action {
     /// Whether it must have the row to itself. Checks, additions and reservations share.
     pub fn is_exclusive(&self) -> bool {
-        matches!(self, Self::Put { .. } | Self::Delete) || self.is_amendment()
-    }
-
-    /// Whether it changes the terms of a row that may be busy. Such an action never gives way to
-    /// others, so it must be the only one of its transaction, or it could be part of a deadlock.
-    pub fn is_amendment(&self) -> bool {
-        matches!(self, Self::Relabel { .. } | Self::Limit(_))
+        matches!(self, Self::Put { .. } | Self::Delete | Self::Relabel { .. } | Self::Limit(_))
     }
 
     /// What it adds to the counter. A `Release` cannot take more than 64 bits can subtract.

@@ -3,7 +3,8 @@
 //! There are three keys: the transfer's id, the payer's row and the payee's. Each range has a
 //! tenure that runs ahead of its log. A message, once sent, may arrive at any time, any number of
 //! times, or never. A row may refuse any prepare, as if other transfers had changed it, and a
-//! coordinator may give up on any vote. Clocks are as slow as can be, so that a row's floor is
+//! coordinator may give up on any vote, or ignore it and ask again. A second attempt may prepare a row
+//! in another range before all else. Clocks are as slow as can be, so that a row's floor is
 //! all that pushes a timestamp up.
 
 mod promises;
@@ -135,6 +136,8 @@ enum Deed {
     Submit {
         refuse: bool,
     },
+    /// The same, but an earlier attempt gave way at this row, in another range, so it goes first.
+    Lead(usize),
     Receive {
         message: Message,
         row: usize,
@@ -199,13 +202,16 @@ impl Model for Commit {
             for &message in &state.network {
                 for row in ROWS.into_iter().filter(|&row| tenure.is_for_it(message, row)) {
                     may(Deed::Receive { message, row, refuse: false });
-                    if matches!(message, Message::Prepare(..)) {
+                    let frees_the_rest =
+                        matches!(message, Message::Vote(..)) && tenure.is_leading();
+                    if matches!(message, Message::Prepare(..)) || frees_the_rest {
                         may(Deed::Receive { message, row, refuse: true });
                     }
                 }
             }
             if tenure.holds_id() {
                 [false, true].into_iter().for_each(|refuse| may(Deed::Submit { refuse }));
+                ROWS.into_iter().for_each(|row| may(Deed::Lead(row)));
                 (1..=state.attempts).for_each(|attempt| may(Deed::Inquire(attempt)));
                 may(Deed::GiveUp);
             }
@@ -231,6 +237,11 @@ impl Model for Commit {
             Deed::Submit { refuse } => {
                 let next = (state.attempts < self.attempts).then_some(state.attempts + 1);
                 state.attempts += u8::from(tenure.submit(self, next, refuse, network)?);
+            }
+            Deed::Lead(row) => {
+                state.attempts += 1;
+                (2..=self.attempts).contains(&state.attempts).then_some(())?;
+                tenure.lead(state.attempts, row, network)?;
             }
             Deed::Receive { message, row, refuse } => {
                 tenure.receive(self, message, row, refuse, network)?;

@@ -36,6 +36,14 @@ pub(super) fn all(model: &Commit) -> Vec<Property<Commit>> {
                 && state.network.iter().any(|message| matches!(message, Message::Outcome(_)))
         }),
     ];
+    if model.attempts > 1 && model.payee_apart {
+        all.push(Property::sometimes(
+            "a row is prepared ahead of any claim",
+            |_, state: &State| {
+                state.tenures[0].is_leading() && prepared(state.durable().rows[1], 2).is_some()
+            },
+        ));
+    }
     if model.attempts > 1 {
         all.push(Property::sometimes("a retry commits", |_, state: &State| {
             let data = state.durable();

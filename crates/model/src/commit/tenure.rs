@@ -26,6 +26,8 @@ pub struct Tenure {
 struct Round {
     id: RoundId,
     prepared: [Option<Time>; 2],
+    /// Whether it has asked only one row so far, and claimed nothing.
+    is_leading: bool,
 }
 
 impl Tenure {
@@ -52,7 +54,7 @@ impl Tenure {
         }
         if let Some(attempt) = next.saved.claim {
             let id = RoundId { attempt, recovery: number };
-            next.round = Some(Round { id, prepared: [None; 2] });
+            next.round = Some(Round { id, prepared: [None; 2], is_leading: false });
             network.extend(ROWS.map(|row| Message::Probe(id, row)));
         }
         next
@@ -74,6 +76,10 @@ impl Tenure {
 
     pub fn round(&self) -> Option<RoundId> {
         self.round.map(|round| round.id)
+    }
+
+    pub fn is_leading(&self) -> bool {
+        self.round.is_some_and(|round| round.is_leading)
     }
 
     /// What it has done, durable or not.
@@ -118,18 +124,38 @@ impl Tenure {
         refuse: bool,
         network: &mut Network,
     ) -> Option<bool> {
-        let mut data = self.memory();
-        if let Some(record) = data.record {
+        if let Some(record) = self.memory().record {
             self.once_durable(Message::Outcome(record), network);
             return Some(false);
         }
         let attempt = next.filter(|_| self.round.is_none())?;
-        let mut round = Round { id: RoundId { attempt, recovery: 0 }, prepared: [None; 2] };
-        let (local, remote): (Vec<_>, Vec<_>) = ROWS.into_iter().partition(|&row| self.holds(row));
+        self.ask_rest(model, Round::new(attempt), refuse, network).map(|()| true)
+    }
+
+    /// Starts an attempt by asking one row, in another range.
+    pub fn lead(&mut self, attempt: Attempt, row: usize, network: &mut Network) -> Option<()> {
+        let is_free = self.round.is_none() && self.memory().record.is_none();
+        (is_free && !self.holds(row)).then(|| {
+            self.round = Some(Round { is_leading: true, ..Round::new(attempt) });
+            network.insert(Message::Prepare(attempt, row));
+        })
+    }
+
+    /// Prepares its own rows, unless one is to `refuse`, and then claims the id and asks the others.
+    fn ask_rest(
+        &mut self,
+        model: &Commit,
+        mut round: Round,
+        refuse: bool,
+        network: &mut Network,
+    ) -> Option<()> {
+        let (mut data, attempt) = (self.memory(), round.id.attempt);
+        let rest = ROWS.into_iter().filter(|&row| round.prepared[row].is_none());
+        let (local, remote): (Vec<_>, Vec<_>) = rest.partition(|&row| self.holds(row));
         if refuse {
             local.first()?;
             self.end(model, round, data, Some(Record { attempt, committed: None }), network);
-            return Some(true);
+            return Some(());
         }
         for row in local {
             round.prepared[row] = Some(self.hold(&mut data, row, attempt));
@@ -138,10 +164,10 @@ impl Tenure {
             self.end(model, round, data, round.record(), network);
         } else {
             self.write(Data { claim: Some(attempt), ..data });
-            self.round = Some(round);
+            self.round = Some(Round { is_leading: false, ..round });
             network.extend(remote.into_iter().map(|row| Message::Prepare(attempt, row)));
         }
-        Some(true)
+        Some(())
     }
 
     pub fn receive(
@@ -173,7 +199,7 @@ impl Tenure {
                 self.resolve(model, &mut data, row, attempt, verdict);
                 self.write(data);
             }
-            Message::Vote(_, _, vote) => self.count(model, row, vote, network)?,
+            Message::Vote(_, _, vote) => self.count(model, row, vote, refuse, network)?,
             Message::Outcome(_) | Message::Unavailable(_) => return None,
         }
         Some(())
@@ -210,12 +236,16 @@ impl Tenure {
         model: &Commit,
         row: usize,
         vote: Vote,
+        refuse: bool,
         network: &mut Network,
     ) -> Option<()> {
         let mut round = self.round.filter(|round| round.prepared[row].is_none())?;
         let record = match vote {
             Vote::Prepared(at) => {
                 round.prepared[row] = Some(at);
+                if round.is_leading {
+                    return self.ask_rest(model, round, refuse, network);
+                }
                 self.round = Some(round);
                 let Some(record) = round.record() else { return Some(()) };
                 // This is the one round: the client hears as soon as the claim is durable.
@@ -302,6 +332,10 @@ impl Tenure {
 }
 
 impl Round {
+    fn new(attempt: Attempt) -> Self {
+        Self { id: RoundId { attempt, recovery: 0 }, prepared: [None; 2], is_leading: false }
+    }
+
     /// The commit, at the highest prepare timestamp, once every row has prepared.
     fn record(self) -> Option<Record> {
         let at = self.prepared[0]?.max(self.prepared[1]?).max(self.id.attempt);

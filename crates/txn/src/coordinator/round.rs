@@ -2,7 +2,9 @@
 
 use std::sync::Arc;
 
-use tally_types::{Attempt, Key, Outcome, Request, Span, Timestamp, Transaction, Uptime, Verdict};
+use tally_types::{
+    Attempt, Key, Outcome, Request, Span, Timestamp, Transaction, Uptime, Verdict, probe::reached,
+};
 
 use super::{Ground, Recheck};
 use crate::{
@@ -11,14 +13,20 @@ use crate::{
     rows::Writer,
 };
 
-#[derive(Debug)]
+/// With more operations than this, it is better to hold rows a little longer than to start again.
+const WIDE: usize = 8;
+
+/// Each begins when every vote that the one before asked for is in.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum Phase {
-    /// Preparing this range's rows. Nothing else is held yet, so a payer can wait here cheaply.
-    Local(Arc<Transaction>),
+    /// Preparing the one row that leads. Nothing is held yet, so it can wait there harmlessly.
+    Lead,
+    /// Preparing this range's other rows.
+    Local,
     /// The claim is in this log entry, and the other rows have been asked.
     Remote(u64),
     /// The other rows have been asked with no claim, since their intents alone will not commit it.
-    Unclaimed(Arc<Transaction>),
+    Unclaimed,
     /// Every row has voted, and the spans that it scanned are being read again.
     Rechecking,
     /// An earlier tenure logged the claim, and may have told the client that it committed.
@@ -28,7 +36,11 @@ enum Phase {
 #[derive(Debug)]
 pub(super) struct Round {
     pub claim: Claim,
+    /// A recovery has only the claim.
+    transaction: Option<Arc<Transaction>>,
     phase: Phase,
+    /// The operation that goes first, by itself.
+    lead: Option<u32>,
     /// Votes asked for and not yet had.
     missing: usize,
     /// The highest prepare timestamp so far.
@@ -41,31 +53,36 @@ pub(super) struct Round {
 }
 
 impl Round {
-    /// `stamped` is a timestamp taken when the transaction arrived, and not yet used.
+    /// `stamped` is a timestamp taken when the transaction arrived, and not yet used. `scarce` is
+    /// the operation at which an earlier attempt gave way.
     pub fn start(
         transaction: Arc<Transaction>,
         stamped: Option<Timestamp>,
+        scarce: Option<u32>,
         ground: &mut Ground,
     ) -> Self {
-        let Ground { span, rows, turn, out } = ground;
+        let Ground { span, rows, turn, .. } = ground;
         let stamped = stamped.filter(|stamped| *stamped > rows.floor());
         let attempt =
             Attempt(stamped.unwrap_or_else(|| turn.stamper.stamp(turn.clock.latest, rows.floor())));
-        let mut missing = 0;
-        for (op, number) in transaction.ops.iter().zip(0..) {
-            if span.contains_key(&op.key) {
-                missing += 1;
-                let ballot =
-                    Ballot { id: transaction.id.clone(), attempt, op: number, row: op.key.clone() };
-                rows.write(turn, Writer::Local(Box::new(ballot)), op, out);
-            }
-        }
+        let scarce = scarce.filter(|op| (*op as usize) < transaction.ops.len());
+        let lead = scarce.or(span.contains_key(&transaction.ops[0].key).then_some(0));
         let rows = transaction.ops.iter().map(|op| op.key.clone()).collect();
-        let claim = Claim { attempt, memo: transaction.memo.clone(), rows };
-        let (phase, began, locked) = (Phase::Local(transaction), turn.uptime, Uptime::MAX);
-        let mut round =
-            Self { claim, phase, missing, highest: attempt.0, refused: None, began, locked };
-        round.ask_others(ground);
+        let mut round = Self {
+            claim: Claim { attempt, memo: transaction.memo.clone(), rows },
+            transaction: Some(transaction),
+            phase: Phase::Lead,
+            lead,
+            missing: usize::from(lead.is_some()),
+            highest: attempt.0,
+            refused: None,
+            began: turn.uptime,
+            locked: Uptime::MAX,
+        };
+        match lead {
+            Some(lead) => round.ask(lead, ground),
+            None => round.go_on(ground),
+        }
         round
     }
 
@@ -77,7 +94,9 @@ impl Round {
         let now = ground.turn.uptime;
         Self {
             claim,
+            transaction: None,
             phase: Phase::Recovery,
+            lead: None,
             missing,
             highest,
             refused: None,
@@ -87,7 +106,7 @@ impl Round {
     }
 
     pub fn is_recovery(&self) -> bool {
-        matches!(self.phase, Phase::Recovery)
+        self.phase == Phase::Recovery
     }
 
     /// Counts a vote, and returns the outcome if it was the last.
@@ -98,55 +117,97 @@ impl Round {
     ) -> Option<(Timestamp, Outcome)> {
         self.highest = self.highest.max(prepared);
         self.missing -= 1;
-        self.ask_others(ground);
-        self.recheck(ground);
+        self.go_on(ground);
         let committed = (self.highest, Outcome::Committed);
         (self.missing == 0).then(|| self.refused.take().map_or(committed, |refused| *refused))
     }
 
-    /// Once every row has voted the commit timestamp is known, and spans can be read at it.
-    fn recheck(&mut self, ground: &mut Ground) {
-        let (Phase::Unclaimed(transaction), 0) = (&self.phase, self.missing) else { return };
-        let scanned = transaction.scanned.as_ref().expect("only then is there no claim");
+    /// Whether to wait at a row that would rather have the attempt give way. A lead holds nothing.
+    /// A credit waits only behind a closed line, and so for older attempts, which is no deadlock.
+    pub fn may_wait_for(&self, op: u32) -> bool {
+        let ops = &self.transaction().ops;
+        match self.phase {
+            Phase::Lead => true,
+            Phase::Rechecking => false,
+            _ => ops.len() > WIDE && ops[op as usize].action.delta() > 0,
+        }
+    }
+
+    /// Asks such a row again.
+    pub fn insist(&self, op: u32, ground: &mut Ground) {
+        reached("row asked again");
+        self.ask(op, ground);
+    }
+
+    fn transaction(&self) -> &Transaction {
+        self.transaction.as_ref().expect("a recovery only probes")
+    }
+
+    /// Goes through the phases, up to one that has to wait for a vote.
+    fn go_on(&mut self, ground: &mut Ground) {
+        if (self.phase, self.missing) == (Phase::Lead, 0) {
+            (self.phase, self.missing) = (Phase::Local, self.ask_rest(true, ground));
+        }
+        if (self.phase, self.missing) == (Phase::Local, 0) {
+            self.ask_others(ground);
+        }
+        if (self.phase, self.missing) == (Phase::Unclaimed, 0) {
+            (self.phase, self.missing) = (Phase::Rechecking, self.recheck(ground));
+        }
+    }
+
+    /// Claims the id and asks the rows in other ranges, in the same breath.
+    fn ask_others(&mut self, ground: &mut Ground) {
+        (self.locked, self.missing) = (ground.turn.uptime, self.ask_rest(false, ground));
+        let Transaction { id, scanned, .. } = self.transaction();
+        if scanned.is_some() {
+            self.phase = Phase::Unclaimed;
+        } else if self.missing > 0 {
+            ground.out.draft.locks.claim(id, &self.claim);
+            self.phase = Phase::Remote(ground.out.draft.so_far());
+        }
+    }
+
+    /// Asks the rows in this range, or else those outside it, but for the lead. Returns how many.
+    fn ask_rest(&self, local: bool, ground: &mut Ground) -> usize {
+        let mut asked = 0;
+        for (op, number) in self.transaction().ops.iter().zip(0..) {
+            if Some(number) != self.lead && ground.span.contains_key(&op.key) == local {
+                self.ask(number, ground);
+                asked += 1;
+            }
+        }
+        asked
+    }
+
+    fn ask(&self, number: u32, Ground { span, rows, turn, out }: &mut Ground) {
+        let (Transaction { id, ops, .. }, attempt) = (self.transaction(), self.claim.attempt);
+        let op = &ops[number as usize];
+        let ballot = Box::new(Ballot { id: id.clone(), attempt, op: number, row: op.key.clone() });
+        if span.contains_key(&op.key) {
+            rows.write(turn, Writer::Local { ballot, leads: self.lead == Some(number) }, op, out);
+        } else {
+            let prepare = Request::Prepare { id: id.clone(), attempt, op: Box::new(op.clone()) };
+            out.at_once(Effect::Ask(Question(Asked::Vote(ballot)), prepare));
+        }
+    }
+
+    /// Reads the scanned spans at the commit timestamp, which is now known. Returns how many.
+    fn recheck(&self, ground: &mut Ground) -> usize {
+        let Transaction { id, scanned, .. } = self.transaction();
+        let scanned = scanned.as_ref().expect("only then is there no claim");
         for Span { start, end } in scanned.spans.iter().cloned() {
-            let (id, attempt) = (transaction.id.clone(), self.claim.attempt);
+            let (id, attempt) = (id.clone(), self.claim.attempt);
             let ballot = Ballot { id, attempt, op: 0, row: start.key.clone() };
             Recheck { ballot, read: scanned.at, at: self.highest, end }.ask(start, ground.out);
         }
-        (self.missing, self.phase) = (scanned.spans.len(), Phase::Rechecking);
-    }
-
-    /// Once this range's rows are prepared, claims the id and asks the rest, in the same breath.
-    fn ask_others(&mut self, Ground { span, turn, out, .. }: &mut Ground) {
-        let (Phase::Local(transaction), 0) = (&self.phase, self.missing) else { return };
-        self.locked = turn.uptime;
-        let (id, attempt) = (&transaction.id, self.claim.attempt);
-        for (op, number) in transaction.ops.iter().zip(0..) {
-            if !span.contains_key(&op.key) {
-                self.missing += 1;
-                let question = Question(Asked::Vote(Box::new(Ballot {
-                    id: id.clone(),
-                    attempt,
-                    op: number,
-                    row: op.key.clone(),
-                })));
-                let prepare =
-                    Request::Prepare { id: id.clone(), attempt, op: Box::new(op.clone()) };
-                out.at_once(Effect::Ask(question, prepare));
-            }
-        }
-        if transaction.scanned.is_some() {
-            self.phase = Phase::Unclaimed(transaction.clone());
-        } else if self.missing > 0 {
-            out.draft.locks.claim(id, &self.claim);
-            self.phase = Phase::Remote(out.draft.so_far());
-        }
+        scanned.spans.len()
     }
 
     /// The log entry whose commit, with every vote in, commits the transaction without its record.
     pub fn claimed_in(&self) -> Option<u64> {
         match self.phase {
-            Phase::Local(_) | Phase::Unclaimed(_) | Phase::Rechecking => None,
+            Phase::Lead | Phase::Local | Phase::Unclaimed | Phase::Rechecking => None,
             Phase::Remote(index) => Some(index),
             Phase::Recovery => Some(0),
         }
@@ -159,14 +220,15 @@ impl Round {
 
     /// Gives up the claim and tells the rows. A record, if there is to be one, is in the draft.
     pub fn end(self, id: &Key, verdict: Verdict, Ground { span, rows, turn, out }: &mut Ground) {
-        let (asked, attempt) = (!matches!(self.phase, Phase::Local(_)), self.claim.attempt);
+        let (asked, attempt) =
+            (!matches!(self.phase, Phase::Lead | Phase::Local), self.claim.attempt);
         if self.claimed_in().is_some() {
             out.draft.locks.unclaim(id);
         }
-        for key in self.claim.rows {
+        for (key, number) in self.claim.rows.into_iter().zip(0..) {
             if span.contains_key(&key) {
                 rows.resolve(turn, &key, attempt, verdict, out);
-            } else if asked {
+            } else if asked || self.lead == Some(number) {
                 // A row that settled any sooner could be found bare by a recovery, and abort it.
                 out.once_durable(Effect::Tell(Request::Resolve { key, attempt, verdict }));
             }

@@ -4,11 +4,13 @@ use std::{hash::BuildHasher, hint::black_box};
 
 use foldhash::fast::FixedState;
 
-use tally_types::{Head, Key, Map, Timestamp, is_collected, probe::reached};
+use tally_types::{Head, Key, Map, Op, Refusal, Timestamp, is_collected, probe::reached};
 
 use super::{Waiter, recent::Link};
 use crate::{
+    escrow::Escrow,
     outbox::{Effect, Outbox},
+    row::{Judgement, is_crowded, is_stale, judge},
     timeline::{ALWAYS, Timeline},
 };
 
@@ -30,6 +32,20 @@ pub(super) struct Cached {
 impl Cached {
     pub fn timeline(&mut self) -> &mut Timeline<Waiter> {
         self.timeline.get_or_insert_default()
+    }
+
+    pub fn escrow(&self) -> &Escrow {
+        self.timeline.as_ref().map_or(const { &Escrow::NONE }, |timeline| &timeline.escrow)
+    }
+
+    /// Judges an operation against the row's head, which must be loaded, and its intents.
+    pub fn weigh(&self, op: &Op, at: Timestamp, horizon: Timestamp) -> Judgement {
+        let (head, escrow) = (self.head.as_ref().expect("the row is loaded"), self.escrow());
+        match judge(op, at, head.row.as_ref(), escrow) {
+            _ if is_stale(op, head, horizon) => Judgement::Refuse(Refusal::Changed),
+            Judgement::Admit if is_crowded(at, head.row.as_ref(), escrow) => Judgement::Wait,
+            judgement => judgement,
+        }
     }
 }
 

@@ -1,7 +1,9 @@
 //! Scans above the safe time, which only the leaseholder can let through.
 
+use std::time::Duration;
+
 use tally_types::{
-    Attempt, Rejection, ScanKind, Uptime,
+    Attempt, Rejection, Response, ScanKind, Timestamp, Uptime, Vote,
     probe::{Bug, planted, reached},
 };
 
@@ -11,9 +13,12 @@ use crate::{
     outbox::{Effect, Outbox, Past, PastScan},
 };
 
+/// How long an attempt's scan waits for a younger attempt, which may be waiting for it.
+const PATIENCE: Duration = Duration::from_millis(5);
+
 impl PastScan {
     /// The attempt that is checking its reads, if it is one.
-    pub(super) fn attempt(&self) -> Option<Attempt> {
+    fn attempt(&self) -> Option<Attempt> {
         if let ScanKind::LastChange(attempt) = self.kind { Some(attempt) } else { None }
     }
 }
@@ -59,5 +64,21 @@ impl Rows {
         }
         self.waiters += 1;
         timeline.wait(at, Waiter { since, work: Work::Scan(caller, scan) });
+    }
+
+    /// Has the attempts give way whose scans have waited too long for younger ones.
+    pub fn break_deadlocks(&mut self, now: Uptime, out: &mut Outbox) {
+        let is_attempts = |waiter: &Waiter| matches!(&waiter.work, Work::Scan(_, scan) if scan.attempt().is_some());
+        while let Some((_, key, at)) = self.impatient.pop_front_if(|next| now - next.0 >= PATIENCE)
+        {
+            let timeline = self.cache.get(&key).and_then(|row| row.timeline.as_mut());
+            for waiter in timeline.map_or(Vec::new(), |it| it.withdraw(at..=at, is_attempts)) {
+                let Work::Scan(caller, _) = waiter.work else { unreachable!("it was a scan") };
+                reached("scan gave way");
+                self.waiters -= 1;
+                let vote = Ok(Response::Vote(Vote::Unprepared));
+                out.at_once(Effect::Reply(caller, vote, Timestamp::ZERO));
+            }
+        }
     }
 }

@@ -1,7 +1,7 @@
 //! The requests that a row serves, and how each is answered.
 
 use tally_types::{
-    Attempt, Head, Key, Op, Refusal, Rejection, Response, Timestamp, Uptime, Vote,
+    Attempt, Failure, Head, Key, Op, Refusal, Rejection, Response, Timestamp, Uptime, Vote,
     probe::{Bug, planted},
 };
 
@@ -17,8 +17,19 @@ pub(super) struct Waiter {
 #[derive(Debug)]
 pub(super) enum Work {
     Read(Reader),
-    Write(Box<(Writer, Op)>),
+    /// A write that waits only for the row to load.
+    Load(Box<Write>),
+    /// The place of a write that is in the row's line, unless it has left.
+    Turn(Attempt),
     Scan(Caller, Box<PastScan>),
+}
+
+/// An operation that waits, and when it began to.
+#[derive(Debug)]
+pub(super) struct Write {
+    pub writer: Writer,
+    pub op: Op,
+    pub since: Uptime,
 }
 
 impl Work {
@@ -28,41 +39,19 @@ impl Work {
             Self::Read(Reader { caller, .. }) | Self::Scan(caller, _) => {
                 out.reject(caller, rejection)
             }
-            Self::Write(write) => write.0.give_up(rejection, out),
+            Self::Load(write) => write.writer.give_up(rejection, out),
+            Self::Turn(_) => {}
         }
     }
 
     /// Tells its caller to ask elsewhere, since the tenure has ended.
     pub fn send_away(self, out: &mut Outbox) {
-        let caller = match self {
-            Self::Read(Reader { caller, .. }) | Self::Scan(caller, _) => caller,
-            Self::Write(write) => match write.0 {
-                Writer::Alone(caller) | Writer::Remote { caller, .. } => caller,
-                // Its coordinator has ended too.
-                Writer::Local(_) => return,
-            },
-        };
-        out.refer(caller, Referral::Redirect);
-    }
-
-    /// Whether it is part of an attempt, which may be holding other rows while it waits.
-    pub fn may_deadlock(&self) -> bool {
         match self {
-            Self::Read(_) => false,
-            Self::Write(_) => true,
-            Self::Scan(_, scan) => scan.attempt().is_some(),
-        }
-    }
-
-    /// Has its attempt abort, and let go of those rows.
-    pub fn give_way(self, out: &mut Outbox) {
-        match self {
-            Self::Read(_) => unreachable!("a read holds nothing"),
-            Self::Write(write) => write.0.vote(Vote::Unprepared, out),
-            Self::Scan(caller, _) => {
-                let vote = Ok(Response::Vote(Vote::Unprepared));
-                out.at_once(Effect::Reply(caller, vote, Timestamp::ZERO));
+            Self::Read(Reader { caller, .. }) | Self::Scan(caller, _) => {
+                out.refer(caller, Referral::Redirect)
             }
+            Self::Load(write) => write.writer.send_away(out),
+            Self::Turn(_) => {}
         }
     }
 }
@@ -100,8 +89,8 @@ impl Reader {
 pub(crate) enum Writer {
     /// A client, with a lone write.
     Alone(Caller),
-    /// This range's coordinator.
-    Local(Box<Ballot>),
+    /// This range's coordinator. An operation that `leads` is the first that it has asked for.
+    Local { ballot: Box<Ballot>, leads: bool },
     /// Another range's coordinator.
     Remote { caller: Caller, id: Key, attempt: Attempt },
 }
@@ -111,9 +100,14 @@ impl Writer {
     pub(super) fn transaction(&self) -> Option<(&Key, Attempt)> {
         match self {
             Self::Alone(_) => None,
-            Self::Local(ballot) => Some((&ballot.id, ballot.attempt)),
+            Self::Local { ballot, .. } => Some((&ballot.id, ballot.attempt)),
             Self::Remote { id, attempt, .. } => Some((id, *attempt)),
         }
+    }
+
+    /// Whether others could be waiting for its attempt, at other rows.
+    pub(super) fn may_hold_rows(&self) -> bool {
+        matches!(self, Self::Local { leads: false, .. } | Self::Remote { .. })
     }
 
     /// Says that the operation was admitted at `at`, or why it could not be.
@@ -133,17 +127,30 @@ impl Writer {
     pub(super) fn vote(self, vote: Vote, out: &mut Outbox) {
         match self {
             Self::Alone(_) => unreachable!("a lone write has no vote"),
-            Self::Local(ballot) => out.votes.push_back((ballot, vote)),
+            Self::Local { ballot, .. } => out.votes.push_back((ballot, Ok(vote))),
             Self::Remote { caller, .. } => {
                 out.once_durable(Effect::Reply(caller, Ok(Response::Vote(vote)), Timestamp::ZERO));
             }
         }
     }
 
+    /// Sends it elsewhere, since the tenure has ended. This range's coordinator has ended with it.
+    pub(super) fn send_away(self, out: &mut Outbox) {
+        if let Self::Alone(caller) | Self::Remote { caller, .. } = self {
+            out.refer(caller, Referral::Redirect);
+        }
+    }
+
+    /// Has its attempt abort. That is always safe, so it does not wait for the log.
+    pub(super) fn give_way(self, out: &mut Outbox) {
+        let Self::Remote { caller, .. } = self else { return self.vote(Vote::Unprepared, out) };
+        out.at_once(Effect::Reply(caller, Ok(Response::Vote(Vote::Unprepared)), Timestamp::ZERO));
+    }
+
     pub(super) fn give_up(self, rejection: Rejection, out: &mut Outbox) {
         match self {
             Self::Alone(caller) | Self::Remote { caller, .. } => out.reject(caller, rejection),
-            Self::Local(_) => self.vote(Vote::Unprepared, out),
+            Self::Local { ballot, .. } => out.votes.push_back((ballot, Err(Failure::Unavailable))),
         }
     }
 }

@@ -1,0 +1,106 @@
+//! Transfers that fight over scarce money. See `journal/convoys.md`.
+
+use futures::future::{RemoteHandle, join_all};
+use tally_client::{AccountId, Error, Leg, Receipt, Status, Transfer, TransferId};
+use tally_sim::{BANK, Latencies, Layout, Scene, Shape, Traffic, ms};
+use tally_types::NodeId;
+
+const ALICE: u64 = 10;
+const BOB: u64 = 20;
+const CAROL: u64 = 30;
+const ALL: i64 = Scene::FUNDS;
+
+fn scene() -> Scene {
+    Scene::new(&Layout::plain(5), &[(ALICE, 2), (BOB, 3), (CAROL, 4)])
+}
+
+fn begin(scene: &Scene, id: &str, legs: &[(u64, i64)]) -> RemoteHandle<Result<Receipt, Error>> {
+    let legs = legs.iter().map(|&(account, amount)| Leg::new(AccountId(account), amount));
+    let transfer = Transfer::new(TransferId::new(id).unwrap(), legs).unwrap();
+    let teller = scene.teller.clone();
+    scene.teller.terminal().spawn(async move { teller.transfer(&transfer).await })
+}
+
+/// Half a second of a load, in which nothing fails, and nobody else is slowed down.
+fn slowest_under(shape: Shape, rate: u32, apart: bool) -> u128 {
+    let traffic = Traffic { shape, rate, millis: 500, crowd: 200, round_trip: 2, apart };
+    let Latencies { hostile, bystanders, reads, declined, failed } = traffic.run();
+    assert!(declined > 0 && failed == 0);
+    assert!(bystanders.last() < Some(&ms(20)) && reads.last() < Some(&ms(40)));
+    hostile.last().unwrap().as_millis()
+}
+
+/// At every timestamp there are credits that have committed but are not yet known, and would cover
+/// a debit. Unless the row holds new ones back, it can neither pay nor decline.
+#[test]
+fn a_busy_account_that_hovers_at_zero_answers_every_debit() {
+    assert!(slowest_under(Shape::Hovering, 8000, false) < 100);
+    assert!(slowest_under(Shape::Hovering, 8000, true) < 150);
+}
+
+#[test]
+fn two_accounts_that_pay_each_other_more_than_can_go_round_get_answers() {
+    assert!(slowest_under(Shape::PingPong, 8000, false) < 200);
+}
+
+#[test]
+fn a_crowd_that_depends_on_itself_for_funds_meets_its_deadline() {
+    assert!(slowest_under(Shape::Knot, 4000, false) < 1000);
+}
+
+#[test]
+fn a_wide_transfer_gets_past_many_closed_lines() {
+    assert!(slowest_under(Shape::Wide, 10_000, false) < 200);
+}
+
+#[test]
+fn of_two_that_each_hold_what_the_other_needs_one_commits() {
+    let mut scene = scene();
+    let both = [
+        begin(&scene, "a", &[(ALICE, -ALL), (BOB, -ALL), (CAROL, 2 * ALL)]),
+        begin(&scene, "b", &[(BOB, -ALL), (ALICE, -ALL), (CAROL, 2 * ALL)]),
+    ];
+    let start = scene.time();
+    let ends = scene.finish(join_all(both)).into_iter().map(|end| end.unwrap().status);
+    assert_eq!(ends.filter(|status| *status == Status::Committed).count(), 1);
+    assert!(scene.time() - start < ms(100));
+    scene.verify();
+}
+
+/// Bob can pay his share only with Carol's gift, which is in doubt while her node is paused.
+fn wait_for_bobs_funds(scene: &mut Scene) -> RemoteHandle<Result<Receipt, Error>> {
+    begin(scene, "gift", &[(CAROL, -5), (BOB, 5)]).forget();
+    scene.run_for(ms(3));
+    scene.pause(NodeId(4));
+    let shared = begin(scene, "shared", &[(ALICE, -1), (BOB, -ALL - 5), (BANK.0, ALL + 6)]);
+    scene.run_for(ms(20));
+    shared
+}
+
+#[test]
+fn a_transfer_that_waits_for_funds_holds_nothing_else() {
+    let mut scene = scene();
+    let shared = wait_for_bobs_funds(&mut scene);
+    let start = scene.time();
+    assert_eq!(scene.balance(ALICE), ALL);
+    assert!(scene.time() - start < ms(5));
+    scene.resume(NodeId(4));
+    assert_eq!(scene.finish(shared).unwrap().status, Status::Committed);
+    scene.verify();
+}
+
+/// The leading row is prepared with no claim, so a successor must find it and let it go.
+#[test]
+fn a_transfer_that_gave_way_happens_once_whenever_its_coordinator_dies() {
+    for delay in 0..12 {
+        let mut scene = scene();
+        let shared = wait_for_bobs_funds(&mut scene);
+        scene.resume(NodeId(4));
+        scene.run_for(ms(delay));
+        scene.cut_power(NodeId(2));
+        assert_eq!(scene.finish(shared).unwrap().status, Status::Committed);
+        assert_eq!([scene.balance(ALICE), scene.balance(BOB)], [ALL - 1, 0]);
+        scene.start(NodeId(2));
+        scene.verify();
+    }
+}

@@ -1,0 +1,155 @@
+//! Judging a write: admitting it, refusing it, or having it wait and try again.
+
+use tally_storage::Change;
+use tally_types::{Attempt, Key, Op, Rejection, Timestamp, Uptime, Vote, probe::reached};
+
+use super::{
+    Held, LONGEST_INTENT_WAIT, MOST_INTENTS, MOST_WAITERS, Rows,
+    work::{Waiter, Work, Write, Writer},
+};
+use crate::{
+    Turn,
+    locks::Intent,
+    outbox::Outbox,
+    row::{Judgement, perform, uses_counter},
+};
+
+/// One try at a write.
+#[derive(Clone, Copy)]
+struct Try {
+    /// When the write arrived.
+    since: Uptime,
+    /// If it has waited before, and must again, it closes the line: to attempts after this one.
+    closes: Option<Attempt>,
+}
+
+impl Rows {
+    /// Prepares an operation, or does a lone write.
+    pub fn write(&mut self, turn: &mut Turn, writer: Writer, op: &Op, out: &mut Outbox) {
+        let waiting = self.waiters + self.lines.len();
+        if self.held.len() >= MOST_INTENTS || waiting >= MOST_WAITERS || out.draft.is_full() {
+            return writer.give_up(Rejection::Overloaded, out);
+        }
+        self.attempt(turn, writer, op, Try { since: turn.uptime, closes: None }, out);
+    }
+
+    /// Tries a write that has waited. See [`Try`] for `closes`.
+    pub(super) fn retry(
+        &mut self,
+        turn: &mut Turn,
+        Write { writer, op, since }: Write,
+        closes: Option<Attempt>,
+        out: &mut Outbox,
+    ) {
+        if turn.uptime - since < LONGEST_INTENT_WAIT && !out.draft.is_full() {
+            self.attempt(turn, writer, &op, Try { since, closes }, out);
+        } else {
+            // Its attempt may be long over. A queue of such would each hold the row in turn.
+            writer.give_up(Rejection::Unavailable, out);
+        }
+    }
+
+    fn attempt(&mut self, turn: &mut Turn, writer: Writer, op: &Op, this: Try, out: &mut Outbox) {
+        let attempt = writer.transaction().map(|(_, attempt)| attempt);
+        if let Some(vote @ Vote::Prepared(_)) = attempt.map(|attempt| self.probe(&op.key, attempt))
+        {
+            reached("prepare repeated");
+            return writer.vote(vote, out);
+        }
+        let waiting = |writer| Write { writer, op: op.clone(), since: this.since };
+        let row = self.cache.fetch(&op.key, out);
+        let Some(written) = row.head.as_ref().map(|head| head.written) else {
+            let work = Work::Load(Box::new(waiting(writer)));
+            self.waiters += 1;
+            return row.timeline().wait(Timestamp::ZERO, Waiter { since: this.since, work });
+        };
+
+        // The coordinator's timestamp is the oldest that will do, and so the least to wait out.
+        let floor = self.floor.max(row.floor).max(written);
+        let offered = attempt.map(|attempt| attempt.0).filter(|offered| *offered > floor);
+        let at = offered.unwrap_or_else(|| turn.stamper.stamp(turn.clock.latest, floor));
+        let judgement = row.weigh(op, at, self.horizon);
+        let head = row.head.as_mut().expect("it is loaded");
+        let may_pass = |attempt| self.lines.last(&op.key).is_none_or(|last| attempt <= last);
+        match (judgement, writer.transaction()) {
+            (Judgement::Admit, Some((id, attempt))) if may_pass(attempt) => {
+                // It may be spending a reservation that has lapsed, so none may release that now.
+                row.floor = row.floor.max(head.changed_by(at));
+                let intent = Intent { id: id.clone(), prepared: at, action: op.action.clone() };
+                let spare = || self.spare.pop().unwrap_or_default();
+                row.timeline.get_or_insert_with(spare).hold(at, attempt, &intent.action);
+                out.draft.locks.hold(attempt, &op.key, &intent);
+                self.held.insert((attempt, op.key.clone()), Held::new(intent, turn.uptime));
+                writer.answer(at, None, out);
+            }
+            (Judgement::Admit, None) => {
+                self.recent.keep(head.clone(), at, &mut row.before);
+                let version = perform(head, op.action.clone(), at, None);
+                let version = version.expect("a lone write is a put or a delete");
+                out.draft.write(&Change::Version(op.key.clone(), version));
+                row.changed_in = out.draft.so_far();
+                writer.answer(at, None, out);
+            }
+            (Judgement::Refuse(why), _) => {
+                row.floor = at;
+                writer.answer(at, Some(why), out);
+            }
+            _ => self.wait(turn.uptime, waiting(writer), at, this.closes, out),
+        }
+    }
+
+    /// Puts a write that could not be done at `at` in its row's line, or has its attempt give way.
+    #[cold]
+    fn wait(
+        &mut self,
+        now: Uptime,
+        write: Write,
+        at: Timestamp,
+        closes: Option<Attempt>,
+        out: &mut Outbox,
+    ) {
+        let Write { writer, op, since } = &write;
+        let age = writer.transaction().map_or(Attempt(at), |(_, attempt)| attempt);
+        let row = self.cache.get(&op.key).expect("it was just judged");
+        let youngest = row.timeline.as_ref().map_or(Attempt(Timestamp::ZERO), |it| it.youngest);
+        let closes = closes.or(op.action.is_exclusive().then_some(age));
+        let last = self.lines.last(&op.key).or(closes.map(|last| last.max(youngest)));
+
+        // Every deadlock has a wait for a younger attempt. Without one, a transfer that waited here
+        // would still hold up its other accounts, and through their waiters yet others.
+        let is_harmful = age < last.unwrap_or(youngest) || uses_counter(&op.action);
+        if is_harmful && writer.may_hold_rows() && self.lines.turn_back(&op.key, age, now) {
+            reached("attempt gave way");
+            return write.writer.give_way(out);
+        }
+
+        reached("write waits on escrow");
+        if last.is_none() {
+            // Later arrivals go above it, so it waits only for those already here.
+            row.floor = at;
+            row.timeline().wait(at, Waiter { since: *since, work: Work::Turn(age) });
+            self.waiters += 1;
+        }
+        if let Some(copy) = self.lines.join(age, write, last) {
+            copy.writer.give_up(Rejection::Unavailable, out);
+        }
+    }
+
+    /// Goes through the row's line, if that is closed and has nothing left to wait for.
+    pub(super) fn serve_line(&mut self, turn: &mut Turn, key: &Key, out: &mut Outbox) {
+        let Some(last) = self.lines.last(key) else { return };
+        let row = self.cache.get(key).expect("a row with a line stays cached");
+        if row.escrow().holders > 0 && !self.lines.is_closed_for_nobody(key) {
+            return;
+        }
+        reached("closed line served");
+        let mut writes = self.lines.take(key);
+        // Refusals go first. Once a credit is admitted, there may be none until it is decided.
+        writes.sort_by_cached_key(|(_, write)| {
+            !matches!(row.weigh(&write.op, turn.clock.latest, self.horizon), Judgement::Refuse(_))
+        });
+        for (age, write) in writes {
+            self.retry(turn, write, (age <= last).then_some(last), out);
+        }
+    }
+}
