@@ -81,7 +81,7 @@ impl DiskEngine {
         format::claim(dir, FORMAT)?;
         // RocksDB would start afresh if it had lost the file that names its manifest.
         let fresh = !format::holds(dir, |name| name.ends_with(".sst"))?;
-        let mut options = tuning::database(settings);
+        let mut options = tuning::database(settings)?;
         options.create_if_missing(fresh);
         options.create_missing_column_families(fresh);
         let cache = settings.cache();
