@@ -26,7 +26,7 @@ pub async fn backup(
     incremental: bool,
     progress: &dyn Progress,
 ) -> Result<Summary> {
-    for contents in patiently(|| client.contents()).await? {
+    for contents in patiently(|| client.range_contents()).await? {
         if let Contents::Loading { backup, .. } = contents {
             return Err(Error::Restoring(backup));
         }

@@ -77,7 +77,7 @@ impl Job<'_> {
 
     /// How far an earlier try at this restore got. Fails if the cluster holds anything else.
     async fn reached(&self) -> Result<Contents> {
-        let ranges = patiently(|| self.client.contents()).await?;
+        let ranges = patiently(|| self.client.range_contents()).await?;
         let unfinished = ranges.iter().any(|range| range.is_shut());
         match ranges.into_iter().max().unwrap_or(Contents::Blank) {
             Contents::Blank => Ok(Contents::Blank),
@@ -91,7 +91,7 @@ impl Job<'_> {
     }
 
     async fn advance(&self, next: Contents) -> Result<()> {
-        match patiently(|| self.client.advance(next)).await? {
+        match patiently(|| self.client.advance_restore(next)).await? {
             None => Ok(()),
             Some(other) => Err(self.refuse(other, true).await),
         }
@@ -138,7 +138,7 @@ impl Job<'_> {
         }
         let load = async |part| {
             for items in batches(&self.archive.read(part).await?) {
-                patiently(|| self.client.load(layer, items)).await?;
+                patiently(|| self.client.load_backup_items(layer, items)).await?;
             }
             self.progress.advance(1, part.bytes);
             Ok(())

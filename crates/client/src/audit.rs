@@ -59,10 +59,7 @@ impl<C: Cluster> Client<C> {
             return Err(Invalid::new("limit", format!("must be 1 to {MAX_PAGE}")).into());
         }
         let mut accounts = Vec::new();
-        let after = ids.end().0.checked_add(1).map(AccountId);
-        let end = after.map_or(keys::span().end, keys::start_of);
-        let mut rest =
-            Some(Span { start: keys::start_of(*ids.start()), end }).filter(|it| it.start < it.end);
+        let mut rest = Some(keys::span_of(*ids.start(), *ids.end())).filter(|it| it.start < it.end);
         while let Some(span) = rest.take().filter(|_| accounts.len() < limit as usize) {
             let kind = ScanKind::Rows(limit - accounts.len() as u32);
             let (Scanned::Rows(rows), more) = self.scan(span, at, kind, Via::Route).await? else {

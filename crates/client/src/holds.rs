@@ -43,19 +43,19 @@ impl<C: Cluster> Client<C> {
     ) -> Result<Receipt, Error> {
         let held = |placed: &Placed| placed.receipt.status == Status::Committed;
         if let Some(placed) = self.placed(payer, id).await?.filter(held) {
-            return self.end(&ending(&placed)?).await;
+            return self.end_hold(&ending(&placed)?).await;
         }
         // A decline needs a timestamp at which it is true, and only a read can fix one.
         let timestamp = self.balance(payer, When::Now).await?.timestamp;
         let status = Status::Declined { leg: 0, reason: Reason::UnknownHold };
         match self.placed(payer, id).await?.filter(held) {
-            Some(placed) => self.end(&ending(&placed)?).await,
+            Some(placed) => self.end_hold(&ending(&placed)?).await,
             None => Ok(Receipt { timestamp, status }),
         }
     }
 
     /// Sends the capture or the void of a hold that is at hand, which saves looking it up.
-    pub async fn end(&self, ending: &HoldEnding) -> Result<Receipt, Error> {
+    pub async fn end_hold(&self, ending: &HoldEnding) -> Result<Receipt, Error> {
         let mut receipt = ending.receipt(self.call(ending.request()).await?)?;
         if let Status::Declined { reason: reason @ Reason::HoldExpired, .. } = &mut receipt.status {
             // The decline is recorded, so no other error would be true.

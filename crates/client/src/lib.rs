@@ -27,7 +27,8 @@
 //! - A [`Transport`] carries those messages: [`grpc`] streams from outside the cluster, or a
 //!   node's own links for its gateway.
 //!
-//! For a secure cluster, give [`Client::connect_as`] its [`Credentials`].
+//! For a secure cluster, give [`Client::connect_as`] its [`Credentials`]. Each request is retried until
+//! its timeout; [`patiently`] goes on for longer.
 //!
 //! Left out: remembering anything across the program's own restart. A write whose outcome was still
 //! unknown at its deadline is for the caller to send again, with the same id.

@@ -9,13 +9,13 @@ use crate::{Client, Cluster, Via};
 
 impl<C: Cluster> Client<C> {
     /// What each range but the directory's holds, in order of key.
-    pub async fn contents(&self) -> Result<Vec<Contents>, Error> {
+    pub async fn range_contents(&self) -> Result<Vec<Contents>, Error> {
         self.walk(Contents::Blank, |_| true).await
     }
 
     /// Takes the ranges on to `next`, in order of key, so that the first decides between rivals.
     /// Stops at a range that has other contents and cannot get there, and returns those.
-    pub async fn advance(&self, next: Contents) -> Result<Option<Contents>, Error> {
+    pub async fn advance_restore(&self, next: Contents) -> Result<Option<Contents>, Error> {
         let reached = self.walk(next, |found| found == next).await?;
         Ok(reached.last().copied().filter(|last| *last != next))
     }
@@ -45,7 +45,11 @@ impl<C: Cluster> Client<C> {
     }
 
     /// Stores items, which should be in order, in ranges that have all been advanced to `layer`.
-    pub async fn load(&self, layer: Contents, mut items: &[Item]) -> Result<(), Error> {
+    pub async fn load_backup_items(
+        &self,
+        layer: Contents,
+        mut items: &[Item],
+    ) -> Result<(), Error> {
         while let Some(first) = items.first() {
             match self.restore(Restore::Load(first.position(), layer, items.to_vec())).await? {
                 Response::Loaded(count) if (1..=items.len()).contains(&count) => {

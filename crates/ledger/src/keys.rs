@@ -75,6 +75,12 @@ pub fn start_of(account: AccountId) -> Position {
     Position::of(Key::new(&stem(account, ROW)[..9]))
 }
 
+/// All that belongs to the accounts from `first` to `last`.
+pub fn span_of(first: AccountId, last: AccountId) -> Span {
+    let next = last.0.checked_add(1).map(AccountId);
+    Span { start: start_of(first), end: next.map_or(span().end, start_of) }
+}
+
 /// The account that a key of the ledger belongs to, and the rest of the key.
 pub(crate) fn owner(key: &[u8]) -> Option<(AccountId, &[u8])> {
     let (id, rest) = key.strip_prefix(&[PREFIX])?.split_first_chunk()?;

@@ -42,11 +42,11 @@ impl Target {
     }
 
     fn advance(&mut self, next: Contents) -> Option<Contents> {
-        self.ask(async move |teller| teller.client.advance(next).await).unwrap()
+        self.ask(async move |teller| teller.client.advance_restore(next).await).unwrap()
     }
 
     fn load(&mut self, layer: u32, items: Vec<Item>) -> Result<(), Error> {
-        self.ask(async move |teller| teller.client.load(loading(layer), &items).await)
+        self.ask(async move |teller| teller.client.load_backup_items(loading(layer), &items).await)
     }
 
     fn balance(&mut self, id: AccountId, when: When, via: Via) -> Result<Option<i64>, Error> {

@@ -140,10 +140,7 @@ impl<T: Send + 'static> Table<T> {
 
 /// The keys of some accounts, cut where ranges start.
 async fn pieces(client: &Client, accounts: bounds::Bounds) -> Vec<Span> {
-    let span = |first: u64, last: u64| Span {
-        start: keys::start_of(AccountId(first)),
-        end: last.checked_add(1).map_or(keys::span().end, |next| keys::start_of(AccountId(next))),
-    };
+    let span = |first, last| keys::span_of(AccountId(first), AccountId(last));
     let wanted = accounts.iter().map(|range| span(*range.start(), *range.end()));
     if accounts.iter().all(|range| range.start() == range.end()) {
         return wanted.collect();

@@ -9,8 +9,10 @@ use std::{
 /// Every file of the project's own, with its text if it has any.
 fn files(dir: &Path) -> Vec<(PathBuf, String)> {
     let paths = fs::read_dir(dir).unwrap().map(|entry| entry.unwrap().path());
-    let is_built =
-        |path: &PathBuf| [".git", "target", "node_modules"].iter().any(|it| path.ends_with(it));
+    let is_built = |path: &PathBuf| {
+        let name = path.file_name().unwrap().to_string_lossy();
+        name.starts_with('.') || name == "target" || name == "node_modules"
+    };
     let visit = |path: PathBuf| match path.is_dir() {
         true => files(&path),
         false => vec![(path.clone(), fs::read_to_string(path).unwrap_or_default())],

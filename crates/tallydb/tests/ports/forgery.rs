@@ -41,7 +41,7 @@ async fn an_ending_that_misquotes_its_hold_neither_moves_money_nor_spends_the_id
         assert_refused(&client, lie.capture(&Portion::Whole).unwrap().request()).await;
         assert_refused(&client, lie.void().request()).await;
     }
-    let captured = client.end(&placed.capture(&Portion::Whole).unwrap()).await.unwrap();
+    let captured = client.end_hold(&placed.capture(&Portion::Whole).unwrap()).await.unwrap();
     assert_eq!(captured.status, Status::Committed);
     assert_eq!([cluster.balance(2), cluster.balance(300)], ["400", "600"]);
 }
