@@ -202,3 +202,8 @@ None gave a wrong answer. The tests are in `crates/sim/tests/regressions.rs`.
   accounts. Its node still had an old replica that covered both. The part of that beyond the first merge was cleared only after
   the second had been imported there. Now only what lies beyond both is cleared. Seed 1050; test
   `a_node_that_applies_two_merges_at_once_keeps_the_data_of_both`.
+- **A routing client with the right to write could capture a hold to another payee, or under another id,** and so leave it
+  looking as if it were still in force. It could also spend the id of a capture, or set a credit limit on an account that was closed or
+  could go negative. The books still balanced. The server now looks up what such a write quotes: `crates/tallydb/tests/ports/forgery.rs`.
+- **A busy account near zero could neither pay nor decline,** so its debits queued for as long as the load lasted. See
+  [convoys.md](convoys.md); test `a_busy_account_that_hovers_at_zero_answers_every_debit`.

@@ -73,7 +73,8 @@ On five real nodes, with one account credited 15,000 times a second, 20 freezes 
 at most, and no transfer failed. That was a debug build on a machine with a load average over 100 on 32 cores, so it
 shows only that it works.
 
-A `Put` queues in the same way, but one in a transaction still gives way, since it may hold other rows.
+A `Put` queues in the same way, but one in a transaction still gives way, since it may hold other rows. Since then
+both have come under one rule; see [convoys.md](convoys.md).
 
 ## What a plain transfer pays
 

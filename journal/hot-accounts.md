@@ -61,6 +61,8 @@ commit protocol knows nothing of this. A statement follows its cursor into the n
 
 ## Patience
 
+This was replaced; see [convoys.md](convoys.md).
+
 A debit that waits can deadlock: two transfers each hold a nearly empty account that the other needs.
 Every such cycle has an older attempt waiting for a younger one, so only those waits have a timer, and
 the waiter gives way when it runs out. That needs no graph of waits and no message to wound anyone. Giving

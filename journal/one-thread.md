@@ -60,6 +60,6 @@ for its own row's last change, and the past has its own threads.
   the same today, at the price of a log and an engine each.
 - **Our own write buffer** in front of RocksDB, sorted once per flush. The engine's writer is the next limit, at 70% of a
   core at 140,000 a second, and perhaps half of that is its skip list.
-- **Preparing scarce accounts first.** In the hostile mix, transfers with several debits hold a busy row while they wait
-  for a nearly empty one. At 60,000 a second that convoy grew without end, and without those transfers it did not.
-  Making any such waiter give way after 60 ms was no better, in one noisy pair of runs at 50,000: p99 947 ms against 667.
+
+Transfers with several debits also formed convoys in the hostile mix, which collapsed at 60,000 a second. Making any such waiter
+give way after 60 ms was no better, in one noisy pair of runs at 50,000: p99 947 ms against 667. [convoys.md](convoys.md) has what was.
