@@ -207,3 +207,7 @@ None gave a wrong answer. The tests are in `crates/sim/tests/regressions.rs`.
   could go negative. The books still balanced. The server now looks up what such a write quotes: `crates/tallydb/tests/ports/forgery.rs`.
 - **A busy account near zero could neither pay nor decline,** so its debits queued for as long as the load lasted. See
   [convoys.md](convoys.md); test `a_busy_account_that_hovers_at_zero_answers_every_debit`.
+- **A node that began blank could pass for one with a past, if it failed to write that down.** Withdrawing its seal took two
+  writes, the blank mark and then an empty seal, and the second went ahead without the first. Skipping the second would have been
+  worse, since a sealed directory is trusted most. The seal is now renamed to the mark. Found in review; test
+  `a_seal_is_withdrawn_for_a_blank_mark_even_when_no_file_can_be_made`.

@@ -10,7 +10,7 @@ use crate::frame::Vitals;
 /// What a peer said counts for this long.
 const FRESH: Duration = Duration::from_millis(600);
 /// A fault that hits every node must have time to show on the others, or each would think it alone.
-const PATIENCE: Duration = Duration::from_millis(500);
+const WORSE_FOR: Duration = Duration::from_millis(500);
 /// A node takes leases again only once it has been well for this long.
 const CONVALESCENCE: Duration = Duration::from_secs(3);
 /// A log sync that has taken this long makes the node unfit, and this long makes it stop.
@@ -85,7 +85,7 @@ impl Monitor {
         let slower = self.is_worse(own, |vitals| vitals.sync_time, 4, Duration::from_millis(20));
         let worse = slower || self.is_worse(own, epsilon, 2, Duration::from_millis(8));
         self.worse_since = self.worse_since.or(Some(now)).filter(|_| worse);
-        let lasting = self.worse_since.is_some_and(|since| now - since > PATIENCE);
+        let lasting = self.worse_since.is_some_and(|since| now - since > WORSE_FOR);
         if lasting || (slower && stalled > SLOW_SYNC) {
             reached("node unfit");
             self.unfit_until = now + CONVALESCENCE;

@@ -158,7 +158,7 @@ impl World {
             let state = replica.state();
             let (descriptor, range) = (&*state.descriptor, state.descriptor.id);
             require(ranges.get(&range) == Some(&descriptor), node, range, "has an outdated")?;
-            require(descriptor.outgoing.is_empty(), node, range, "is still moving")?;
+            require(!descriptor.is_joint(), node, range, "is still moving")?;
             require(state.locks.count() == 0, node, range, "has locks left in")?;
         }
         for machine in &self.machines {

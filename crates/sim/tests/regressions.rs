@@ -59,8 +59,7 @@ fn a_group_that_missed_the_end_of_a_move_does_without_the_node_that_left() {
         Scene::new(&Layout { spares: 1, latency: ms(10), ..Layout::plain(3) }, &[(ALICE, 1)]);
     let (range, client) = (scene.range_of(ALICE), scene.teller.client.clone());
     scene.teller.terminal().detach(async move { client.move_replica(range, N3, N4).await });
-    let is_joint =
-        |scene: &Scene| !scene.serving(ALICE).unwrap().1.descriptor().outgoing.is_empty();
+    let is_joint = |scene: &Scene| scene.serving(ALICE).unwrap().1.descriptor().is_joint();
     while !is_joint(&scene) {
         scene.run_for(ms(1));
     }
@@ -116,9 +115,12 @@ fn an_emptied_node_is_not_ready_while_a_range_of_its_has_no_leader() {
     scene.start(N1);
     scene.run_for(ms(10_000));
     assert!(!scene.status(N1).unwrap().ready);
+    let disk = |scene: &mut Scene| scene.machine(N1).node().unwrap().disk();
+    assert_eq!(disk(&mut scene), tally_node::Disk::Blank);
 
     [N4, N5].into_iter().for_each(|node| scene.start(node));
     scene.verify();
+    assert_eq!(disk(&mut scene), tally_node::Disk::Own);
 }
 
 #[test]

@@ -8,7 +8,9 @@
 //!   and kept for good. It makes retries safe, and it is the commit protocol's decision.
 //!
 //! The key space is cut into ranges at [`Position`]s. Every [`Request`] names one position, so
-//! routing never has to take a request apart. Nothing here knows what an account is.
+//! routing never has to take a request apart.
+//!
+//! Left out: the protocols that use these words, and any notion of an account.
 
 mod bytes;
 mod cluster;

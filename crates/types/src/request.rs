@@ -88,8 +88,9 @@ pub enum Request {
     Commit(Arc<Transaction>),
     /// Looks up a transaction's id, after any attempt under way has ended. Answered with `Record`.
     Find(Key),
-    /// One put or delete, with no record. Answered with `Written`. If a repeated write is refused,
-    /// its own first copy may be the reason.
+    /// One put or delete whose condition makes it safe to repeat, as when an account is opened. Unlike
+    /// a commit it leaves no record behind for good. Answered with `Written`. If a repeated write is
+    /// refused, its own first copy may be the reason.
     Write(Box<Op>),
     /// Reads one row. Answered with `Row`.
     Read { key: Key, when: When },
@@ -314,4 +315,49 @@ pub enum Failure {
     /// It may have taken effect, or may yet. Send it again unchanged.
     #[error("the outcome is unknown; send the request again unchanged")]
     OutcomeUnknown,
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{Action, Expect, wire};
+
+    /// Regrouping or reordering the variants is a new format, and nothing else would say so.
+    #[test]
+    fn requests_keep_their_numbers_on_the_wire() {
+        let (key, position, at) = (Key::default, Position::first, Timestamp::ZERO);
+        let (attempt, when) = (Attempt(at), When::Now);
+        let op = || Box::new(Op { key: key(), expect: Expect::Anything, action: Action::Delete });
+        let transaction = Transaction {
+            id: key(),
+            ops: Default::default(),
+            memo: Default::default(),
+            scanned: None,
+        };
+        let requests = [
+            Request::Commit(transaction.into()),
+            Request::Find(key()),
+            Request::Write(op()),
+            Request::Read { key: key(), when },
+            Request::History { key: key(), when, limit: 1 },
+            Request::Scan { span: Span::of_schemas().into(), at, kind: ScanKind::Sum },
+            Request::Describe(position()),
+            Request::Clock(position()),
+            Request::Directory(DirectoryRequest::Nodes.into()),
+            Request::Ping,
+            Request::Prepare { id: key(), attempt, op: op() },
+            Request::Probe { key: key(), attempt },
+            Request::Resolve { key: key(), attempt, verdict: Verdict::Abort },
+            Request::Inquire { id: key(), attempt },
+            Request::Reshape {
+                position: position(),
+                change: Reshape::Split { id: crate::RangeId(1), pinned: false }.into(),
+            },
+            Request::Absorb { position: position(), remains: Arc::default() },
+            Request::Restore(Restore::Advance(position(), Contents::Blank).into()),
+        ];
+        for (number, request) in requests.iter().enumerate() {
+            assert_eq!(usize::from(wire::encode(request)[0]), number, "{request:?}");
+        }
+    }
 }

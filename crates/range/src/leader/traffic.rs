@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use tally_types::{Key, Load, Request, Span, Uptime};
 
-const WINDOW: Duration = Duration::from_secs(1);
+const SHORTEST_WINDOW: Duration = Duration::from_secs(1);
 const MOST_SAMPLES: usize = 256;
 /// A write costs about this many reads.
 const WRITE: u64 = 4;
@@ -60,7 +60,7 @@ impl Traffic {
 
     /// Ends the window if it is long enough.
     pub fn roll(&mut self, now: Uptime) {
-        if now - self.since < WINDOW {
+        if now - self.since < SHORTEST_WINDOW {
             return;
         }
         let Self { since, units, mut samples, .. } = std::mem::replace(self, Self::new(now));
