@@ -170,7 +170,7 @@ None gave a wrong answer. The tests are in `crates/sim/tests/regressions.rs`.
   twice a beat: 8 reads and not 86 in `a_follower_that_wakes_is_not_sent_its_entries_once_for_each_beat_that_it_missed`.
   Five more pauses cost no peer a lease, but one turn still took 161 ms, since the remaining reads are on that thread.
 
-## Found by review
+## Found later, by review and from outside
 
 - **A burst of transfers could wedge the range of an account with many holds.** Each version lists the holds in
   force, and settling was not held to the limit on an entry. With 1,024 holds, 4,000 credits settled into one entry of
@@ -211,3 +211,12 @@ None gave a wrong answer. The tests are in `crates/sim/tests/regressions.rs`.
   writes, the blank mark and then an empty seal, and the second went ahead without the first. Skipping the second would have been
   worse, since a sealed directory is trusted most. The seal is now renamed to the mark. Found in review; test
   `a_seal_is_withdrawn_for_a_blank_mark_even_when_no_file_can_be_made`.
+
+## Found by reading the tools
+
+- **`bench --dir D` loaded another cluster if `TALLYDB_ADDRESS` was set,** as the runbook has operators do, and would have
+  opened and funded accounts there. Every command now refuses both at once:
+  `an_address_left_in_the_environment_never_stands_in_for_the_lab`.
+- **`tallydb_ready` did not follow `/readyz`.** It knew nothing of draining or of tokens, so it stayed at 1 on a secure node
+  that refused everyone: `the_metric_of_readiness_agrees_with_the_probe`.
+- **A SQL session with 100 settings could not change or reset any:** `a_session_that_is_full_of_settings_can_still_change_and_reset_them`.

@@ -29,6 +29,7 @@
 
 mod access;
 mod api;
+mod body;
 mod config;
 mod console;
 mod data_dir;

@@ -4,8 +4,9 @@ use std::{io, net::SocketAddr, sync::Arc, time::Duration};
 
 use anyhow::{Context, ensure};
 use tally_clock::Clock;
+use tally_node::ClientId;
 use tally_security::Identity;
-use tally_types::NodeId;
+use tally_types::{NodeId, Reply};
 use tokio::{
     net::{TcpListener, TcpSocket},
     runtime::Handle,
@@ -155,12 +156,7 @@ impl Server {
         let mut ports = tokio::spawn(futures::future::join(http, grpc));
 
         tokio::spawn(logging::narrate(inbox.clone()));
-        let (replies, mut turns) = mpsc::unbounded_channel();
-        tokio::spawn(async move {
-            while let Some(replies) = turns.recv().await {
-                sessions.deliver(replies);
-            }
-        });
+        let replies = deliver_replies(sessions);
         let finishing = config.request_timeout + LINGER;
         Driver { config, dir, disk, clock: self.clock, inbox, peers, replies }.start();
 
@@ -169,11 +165,7 @@ impl Server {
             () = self.signals.next() => tracing::info!("handing leases away"),
         }
         let leave = async {
-            if !api.health.shed_leases(SHEDDING).await {
-                tracing::warn!("no other node took all the leases, so they will run out");
-            }
-            sleep(LINGER).await;
-            stop.cancel();
+            step_down(&api.health, stop).await;
             timeout(finishing, ports).await
         };
         tokio::select! {
@@ -182,6 +174,26 @@ impl Server {
         }
         Ok(())
     }
+}
+
+/// Returns where the node's thread is to put each turn's replies.
+fn deliver_replies(sessions: Arc<Sessions>) -> mpsc::UnboundedSender<Vec<(ClientId, Vec<Reply>)>> {
+    let (replies, mut turns) = mpsc::unbounded_channel();
+    tokio::spawn(async move {
+        while let Some(replies) = turns.recv().await {
+            sessions.deliver(replies);
+        }
+    });
+    replies
+}
+
+/// Hands the leases away, and then has the ports take no more requests.
+async fn step_down(health: &Health, ports: CancellationToken) {
+    if !health.shed_leases(SHEDDING).await {
+        tracing::warn!("no other node took all the leases, so they will run out");
+    }
+    sleep(LINGER).await;
+    ports.cancel();
 }
 
 struct Signals([Signal; 2]);

@@ -14,8 +14,6 @@ use tally_client::Client;
 
 use crate::{access::Guard, health::Health, metrics::Metrics, proto::Problem};
 
-/// The largest request body or message.
-pub const MAX_MESSAGE_BYTES: usize = 16 << 20;
 /// Audits and operators' orders get this many times the usual timeout.
 const LONG_TIMEOUTS: u32 = 5;
 const DEFAULT_PAGE: u32 = 100;

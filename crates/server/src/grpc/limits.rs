@@ -13,7 +13,10 @@ use tally_types::Set;
 use tokio::sync::Semaphore;
 
 use super::{method, refusal};
-use crate::{http::extract::Text, proto};
+use crate::{
+    body::{MAX_MESSAGE_BYTES, SMALL_BODY, WholeBody},
+    proto,
+};
 
 /// Questions about health that are under way.
 static PROBES: Semaphore = Semaphore::const_new(256);
@@ -35,14 +38,15 @@ async fn limit(State(limits): State<Arc<Limits>>, request: Request, next: Next) 
         return next.run(request).await;
     }
     // Anybody may ask about health, and must not be able to use up memory by asking slowly.
-    let small = method(&request).starts_with("Health/");
-    let Ok(_probe) = small.then(|| PROBES.try_acquire()).transpose() else {
+    let is_probe = method(&request).starts_with("Health/");
+    let Ok(_probe) = is_probe.then(|| PROBES.try_acquire()).transpose() else {
         return refusal(Error::Overloaded.into());
     };
     let (head, body) = request.into_parts();
-    match Text::read(body, small, limits.timeout).await {
-        Ok(mut text) => {
-            next.run(Request::from_parts(head, std::mem::take(&mut text.bytes).into())).await
+    let limit = if is_probe { SMALL_BODY } else { MAX_MESSAGE_BYTES };
+    match WholeBody::read(body, limit, limits.timeout).await {
+        Ok(mut body) => {
+            next.run(Request::from_parts(head, std::mem::take(&mut body.bytes).into())).await
         }
         Err(problem) => refusal(problem),
     }

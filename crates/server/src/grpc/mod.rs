@@ -14,7 +14,8 @@ use tonic_health::{ServingStatus, server::HealthReporter};
 pub use self::{notary::Notary, routing::Routing};
 use crate::{
     Config, access,
-    api::{Api, MAX_MESSAGE_BYTES},
+    api::Api,
+    body::MAX_MESSAGE_BYTES,
     proto::{cluster_server::*, keys_server::*, ledger_server::*, tokens_server::*, *},
 };
 

@@ -3,81 +3,27 @@
 use std::time::Duration;
 
 use axum::{
-    body::Body,
     extract::{FromRequest, FromRequestParts, Path, Request},
     http::request::Parts,
 };
-use futures::StreamExt;
 use serde::de::DeserializeOwned;
-use tally_ledger::Error;
-use tokio::sync::{Semaphore, SemaphorePermit};
 
 use super::json::{self, decimal};
-use crate::{api::MAX_MESSAGE_BYTES, proto::Problem};
-
-/// Bodies up to this size are always taken, so that large ones cannot crowd them out.
-const SMALL_BODY: usize = 16 << 10;
-/// The bytes of larger ones that the process holds at once.
-static LARGE_BODIES: Semaphore = Semaphore::const_new(8 * MAX_MESSAGE_BYTES);
+use crate::{
+    body::{MAX_MESSAGE_BYTES, WholeBody},
+    proto::Problem,
+};
 
 /// How long a body may take to arrive. Every request has it among its extensions.
 #[derive(Clone, Copy)]
 pub struct Patience(pub Duration);
 
-/// A body's bytes, which count against [`LARGE_BODIES`] until this is dropped.
-#[derive(Default)]
-pub struct Text {
-    pub bytes: Vec<u8>,
-    share: Option<SemaphorePermit<'static>>,
-}
-
-impl Text {
-    /// Reads a body, which may have to be `small`.
-    pub async fn read(body: Body, small: bool, patience: Duration) -> Result<Self, Problem> {
-        let mut chunks = body.into_data_stream();
-        let mut text = Ok(Self::default());
-        // A refused body is still read to its end, or its sender might never see the answer.
-        let read = async {
-            while let Some(chunk) = chunks.next().await {
-                let chunk = chunk.map_err(|error| Problem::invalid("body", error.to_string()))?;
-                if let Ok(so_far) = &mut text
-                    && let Err(problem) =
-                        so_far.push(&chunk, if small { SMALL_BODY } else { MAX_MESSAGE_BYTES })
-                {
-                    text = Err(problem);
-                }
-            }
-            Ok(())
-        };
-        let late = || Err(Problem::invalid("body", "took too long to arrive"));
-        let ending = tokio::time::timeout(patience, read).await.unwrap_or_else(|_| late());
-        text.and_then(|text| ending.map(|()| text))
-    }
-
-    fn push(&mut self, chunk: &[u8], limit: usize) -> Result<(), Problem> {
-        let size = self.bytes.len() + chunk.len();
-        if size > limit {
-            return Err(Problem::too_large(format!("a body has at most {limit} bytes")));
-        }
-        if size > SMALL_BODY {
-            let share = LARGE_BODIES.try_acquire_many(chunk.len() as u32);
-            let share = share.map_err(|_| Error::Overloaded)?;
-            match &mut self.share {
-                Some(held) => held.merge(share),
-                None => self.share = Some(share),
-            }
-        }
-        self.bytes.extend_from_slice(chunk);
-        Ok(())
-    }
-}
-
-impl<S: Sync> FromRequest<S> for Text {
+impl<S: Sync> FromRequest<S> for WholeBody {
     type Rejection = Problem;
 
     async fn from_request(request: Request, _: &S) -> Result<Self, Problem> {
         let Patience(patience) = *request.extensions().get().expect("the router adds it");
-        Self::read(request.into_body(), false, patience).await
+        Self::read(request.into_body(), MAX_MESSAGE_BYTES, patience).await
     }
 }
 
@@ -88,8 +34,8 @@ impl<S: Sync, T: DeserializeOwned> FromRequest<S> for Payload<T> {
     type Rejection = Problem;
 
     async fn from_request(request: Request, state: &S) -> Result<Self, Problem> {
-        let text = Text::from_request(request, state).await?;
-        Ok(Self(json::parse(if text.bytes.is_empty() { b"{}" } else { &text.bytes })?))
+        let body = WholeBody::from_request(request, state).await?;
+        Ok(Self(json::parse(if body.bytes.is_empty() { b"{}" } else { &body.bytes })?))
     }
 }
 

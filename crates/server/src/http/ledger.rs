@@ -13,10 +13,10 @@ use utoipa_axum::{router::OpenApiRouter, routes};
 
 use super::{
     Answer,
-    extract::{Payload, Segments, Text, number, parameter},
+    extract::{Payload, Segments, number, parameter},
     json,
 };
-use crate::{api::Api, proto::*};
+use crate::{api::Api, body::WholeBody, proto::*};
 
 pub fn routes() -> OpenApiRouter<Arc<Api>> {
     OpenApiRouter::new()
@@ -58,7 +58,10 @@ async fn open_account(
 /// Opens many accounts, each independently.
 #[utoipa::path(post, path = "/v1/accounts/batch", request_body = OpenAccountsRequest,
     responses((status = 200, body = OpenAccountsResponse, description = "Done.")))]
-async fn open_accounts(State(api): State<Arc<Api>>, text: Text) -> Answer<OpenAccountsResponse> {
+async fn open_accounts(
+    State(api): State<Arc<Api>>,
+    body: WholeBody,
+) -> Answer<OpenAccountsResponse> {
     #[derive(Deserialize)]
     #[serde(deny_unknown_fields)]
     struct Batch<'a> {
@@ -66,7 +69,7 @@ async fn open_accounts(State(api): State<Arc<Api>>, text: Text) -> Answer<OpenAc
         accounts: Vec<&'a RawValue>,
     }
 
-    let Batch { accounts } = json::parse(&text.bytes)?;
+    let Batch { accounts } = json::parse(&body.bytes)?;
     api.open_each(items(accounts)).await.map(Json)
 }
 
@@ -87,7 +90,7 @@ async fn create_transfer(
     responses((status = 200, body = CreateTransfersResponse, description = "Done.")))]
 async fn create_transfers(
     State(api): State<Arc<Api>>,
-    text: Text,
+    body: WholeBody,
 ) -> Answer<CreateTransfersResponse> {
     #[derive(Deserialize)]
     #[serde(deny_unknown_fields)]
@@ -96,7 +99,7 @@ async fn create_transfers(
         transfers: Vec<&'a RawValue>,
     }
 
-    let Batch { transfers } = json::parse(&text.bytes)?;
+    let Batch { transfers } = json::parse(&body.bytes)?;
     api.create_each(items(transfers)).await.map(Json)
 }
 

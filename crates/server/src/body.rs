@@ -1,0 +1,64 @@
+//! Reads a request's body or single message, within limits of size, time and total memory.
+
+use std::time::Duration;
+
+use axum::body::Body;
+use futures::StreamExt;
+use tally_ledger::Error;
+use tokio::sync::{Semaphore, SemaphorePermit};
+
+use crate::proto::Problem;
+
+/// The largest request body or message.
+pub const MAX_MESSAGE_BYTES: usize = 16 << 20;
+/// Bodies up to this size are always taken, so that large ones cannot crowd them out.
+pub const SMALL_BODY: usize = 16 << 10;
+/// The bytes of larger ones that the process holds at once.
+static LARGE_BODIES: Semaphore = Semaphore::const_new(8 * MAX_MESSAGE_BYTES);
+
+/// A body's bytes, which count against [`LARGE_BODIES`] until this is dropped.
+#[derive(Default)]
+pub struct WholeBody {
+    pub bytes: Vec<u8>,
+    share: Option<SemaphorePermit<'static>>,
+}
+
+impl WholeBody {
+    /// Reads a body of up to `limit` bytes.
+    pub async fn read(body: Body, limit: usize, patience: Duration) -> Result<Self, Problem> {
+        let mut chunks = body.into_data_stream();
+        let mut whole = Ok(Self::default());
+        // A refused body is still read to its end, or its sender might never see the answer.
+        let read = async {
+            while let Some(chunk) = chunks.next().await {
+                let chunk = chunk.map_err(|error| Problem::invalid("body", error.to_string()))?;
+                if let Ok(so_far) = &mut whole
+                    && let Err(problem) = so_far.push(&chunk, limit)
+                {
+                    whole = Err(problem);
+                }
+            }
+            Ok(())
+        };
+        let late = || Err(Problem::invalid("body", "took too long to arrive"));
+        let ending = tokio::time::timeout(patience, read).await.unwrap_or_else(|_| late());
+        whole.and_then(|whole| ending.map(|()| whole))
+    }
+
+    fn push(&mut self, chunk: &[u8], limit: usize) -> Result<(), Problem> {
+        let size = self.bytes.len() + chunk.len();
+        if size > limit {
+            return Err(Problem::too_large(format!("a body has at most {limit} bytes")));
+        }
+        if size > SMALL_BODY {
+            let share = LARGE_BODIES.try_acquire_many(chunk.len() as u32);
+            let share = share.map_err(|_| Error::Overloaded)?;
+            match &mut self.share {
+                Some(held) => held.merge(share),
+                None => self.share = Some(share),
+            }
+        }
+        self.bytes.extend_from_slice(chunk);
+        Ok(())
+    }
+}
