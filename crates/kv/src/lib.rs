@@ -7,7 +7,7 @@
 //! holds nobody up. [`keys`] has the layout.
 //!
 //! Like the ledger, this crate only translates, and a server passes what clients have built through
-//! [`admit`].
+//! [`admit()`].
 //!
 //! Left out: reading balances as part of a transaction, holds within one, and scans backwards.
 
