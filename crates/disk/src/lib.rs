@@ -12,7 +12,7 @@ mod format;
 mod log;
 mod witness;
 
-pub use engine::{DiskEngine, EngineOptions};
+pub use engine::{DiskEngine, EngineOptions, Moment};
 pub use log::{DiskLog, LogOptions};
 
 fn io_error(error: std::io::Error) -> tally_storage::Error {

@@ -40,7 +40,7 @@ impl Store {
         Ok(Self { log, engine, dir, health, in_service: AtomicBool::new(false) })
     }
 
-    pub fn engine(&self) -> &dyn Engine {
+    pub fn engine(&self) -> &DiskEngine {
         &self.engine
     }
 

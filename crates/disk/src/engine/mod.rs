@@ -26,7 +26,7 @@ use rocksdb::{
     ColumnFamily, ColumnFamilyDescriptor, DB, ErrorKind, FlushOptions, IngestExternalFileOptions,
 };
 use tally_storage::{Answer, Engine, Error, Handle, Query, Result, Write};
-use tally_types::{Map, RangeId, Span, wire};
+use tally_types::{Map, RangeId, ScanKind, Span, Timestamp, wire};
 
 pub use self::tuning::EngineOptions;
 use self::{
@@ -57,6 +57,16 @@ pub struct DiskEngine {
     reclaimer: Reclaimer,
     _shredder: Shredder,
     witness: Mutex<Witness>,
+}
+
+/// The engine as it was at one moment, which costs little to keep for a few seconds.
+pub struct Moment(Arc<View>);
+
+impl Moment {
+    /// Answers a [`Query::Scan`] as it would have been answered then.
+    pub fn scan(&self, span: &Span, at: Timestamp, kind: ScanKind) -> Result<Answer> {
+        self.0.scan(span, at, kind)
+    }
 }
 
 struct Store {
@@ -111,6 +121,11 @@ impl DiskEngine {
         }
         engine.drop_unfinished_installs()?;
         Ok(engine)
+    }
+
+    /// The engine as it is now.
+    pub fn moment(&self) -> Moment {
+        Moment(self.view())
     }
 
     fn drop_unfinished_installs(&self) -> Result<()> {

@@ -6,8 +6,10 @@
 use std::{iter, sync::Arc};
 
 use crossbeam_channel::{Receiver, Sender, unbounded};
+use tally_disk::Moment;
 use tally_node::{EngineBatch, Fetch, Input, LogBatch};
-use tally_storage::{Log, Query, Urgency};
+use tally_storage::{Engine, Log, Query, Urgency};
+use tally_types::{ScanKind, Span, Timestamp};
 
 use super::{Inbox, timed};
 use crate::{process::spawn, store::Store};
@@ -19,11 +21,28 @@ const BULK_NICENESS: i32 = 10;
 
 type Queries = Vec<(u64, Query)>;
 
+/// A piece of an audit. It must look in the history for each row that has changed since `at`, so
+/// it reads the engine as of when it was asked, or it would get dearer the longer it waited.
+struct Sum {
+    number: u64,
+    span: Span,
+    at: Timestamp,
+    moment: Moment,
+}
+
 pub struct Workers {
     log: Sender<LogBatch>,
     fetches: Sender<Fetch>,
     engine: Sender<Vec<EngineBatch>>,
     queries: Sender<Queries>,
+}
+
+/// Where queries go that commits do not wait for.
+#[derive(Clone)]
+struct Others {
+    past: Sender<Queries>,
+    bulk: Sender<Queries>,
+    sums: Sender<Sum>,
 }
 
 /// What each of the threads has.
@@ -39,7 +58,10 @@ impl Workers {
         let (fetches, fetch_queue) = unbounded();
         let (engine, engine_queue) = unbounded();
         let (flush, flush_queue) = unbounded();
+        let (sums, sum_queue) = unbounded();
         let (look_ups, past, bulk) = (Pool::new(64), Pool::new(8), Pool::new(1));
+
+        let others = Others { past: past.sender.clone(), bulk: bulk.sender.clone(), sums };
 
         let worker = Worker { store, inbox };
         worker.spawn("log", move |worker| worker.write_log(&log_queue));
@@ -50,8 +72,14 @@ impl Workers {
             worker.spawn("fetch", move |worker| worker.read_log(&queue));
         }
         for _ in 0..LOOK_UP_THREADS {
-            let (look_ups, past, bulk) = (look_ups.clone(), past.clone(), bulk.clone());
-            worker.spawn("query", move |worker| worker.answer_look_ups(&look_ups, &past, &bulk));
+            let (look_ups, others) = (look_ups.clone(), others.clone());
+            worker.spawn("query", move |worker| worker.answer_look_ups(&look_ups, &others));
+        }
+        // An audit gives every node all its pieces at once, and however nice these threads are,
+        // they take cache and memory bandwidth from the node's.
+        for _ in 0..(cores / 4).clamp(1, 8) {
+            let queue = sum_queue.clone();
+            worker.spawn("audit", move |worker| worker.add_up(&queue));
         }
         for _ in 0..(cores / 2).clamp(2, 8) {
             let (past, bulk) = (past.clone(), bulk.clone());
@@ -84,6 +112,13 @@ impl Workers {
 
 fn send<T>(queue: &Sender<T>, work: T) {
     assert!(queue.send(work).is_ok(), "workers last as long as the process");
+}
+
+/// Lowers the priority of the calling thread, and on Linux of that alone.
+fn give_way() {
+    if let Err(error) = rustix::process::nice(BULK_NICENESS) {
+        tracing::warn!(%error, "audits will compete with commits for the processor");
+    }
 }
 
 impl Worker {
@@ -130,25 +165,37 @@ impl Worker {
     }
 
     /// All queries come here first, so that the node has only one thread to wake.
-    fn answer_look_ups(&self, look_ups: &Pool, past: &Pool, bulk: &Pool) {
+    fn answer_look_ups(&self, look_ups: &Pool, others: &Others) {
         for mut queries in look_ups.batches() {
-            for (pool, urgency) in [(past, Urgency::Past), (bulk, Urgency::Bulk)] {
-                let theirs: Queries =
-                    queries.extract_if(.., |(_, query)| query.urgency() == urgency).collect();
-                if !theirs.is_empty() {
-                    send(&pool.sender, theirs);
+            let mut past = Vec::new();
+            for (number, query) in queries.extract_if(.., |it| it.1.urgency() != Urgency::LookUp) {
+                match query {
+                    Query::Scan { span, at, kind: ScanKind::Sum } => {
+                        let moment = self.store.engine().moment();
+                        send(&others.sums, Sum { number, span, at, moment });
+                    }
+                    _ if query.urgency() == Urgency::Past => past.push((number, query)),
+                    _ => send(&others.bulk, vec![(number, query)]),
                 }
+            }
+            if !past.is_empty() {
+                send(&others.past, past);
             }
             timed("look-up", || self.answer(queries));
         }
     }
 
     fn answer_bulk(&self, bulk: &Pool) {
-        // On Linux this affects only the calling thread.
-        if let Err(error) = rustix::process::nice(BULK_NICENESS) {
-            tracing::warn!(%error, "audits will compete with commits for the processor");
-        }
+        give_way();
         bulk.batches().for_each(|queries| self.answer(queries));
+    }
+
+    fn add_up(&self, queue: &Receiver<Sum>) {
+        give_way();
+        for Sum { number, span, at, moment } in queue {
+            let answer = self.store.or_stop(moment.scan(&span, at, ScanKind::Sum));
+            self.inbox.post(Input::Answers(vec![(number, answer)]));
+        }
     }
 
     fn answer(&self, queries: Queries) {
