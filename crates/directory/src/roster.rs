@@ -31,6 +31,8 @@ impl Node {
 pub struct Roster {
     nodes: BTreeMap<NodeId, Node>,
     digest: Option<u64>,
+    /// The descriptions that were news, since this was last taken.
+    changed: Vec<Member>,
 }
 
 impl Roster {
@@ -43,15 +45,18 @@ impl Roster {
         self.nodes.entry(id).or_default()
     }
 
-    /// Takes a node's description, and says whether that is news.
-    pub fn describe(&mut self, member: &Member) -> bool {
+    /// Takes a node's description.
+    pub fn describe(&mut self, member: &Member) {
         let known = &mut self.meet(member.id).member;
-        let is_news = known.as_ref() != Some(member);
-        if is_news {
+        if known.as_ref() != Some(member) {
             *known = Some(member.clone());
             self.digest = None;
+            self.changed.push(member.clone());
         }
-        is_news
+    }
+
+    pub fn take_changed(&mut self) -> Vec<Member> {
+        std::mem::take(&mut self.changed)
     }
 
     /// In order of id.

@@ -8,7 +8,6 @@ use tally_types::{
 };
 
 use super::Keeper;
-use crate::store::Fact;
 
 /// How long a question waits for a report that would complete its answer.
 const PATIENCE: Duration = Duration::from_millis(1500);
@@ -23,12 +22,11 @@ impl<C: Copy> Keeper<C> {
             return Err(Rejection::Invalid(format!("{} is not a valid node id", member.id)));
         }
         self.roster.meet(member.id).heard = Some((now, health));
-        if self.roster.describe(&member) {
-            self.store.put(Fact::Member(member));
-        }
+        self.roster.describe(&member);
         let known = &mut self.roster.meet(node).leases;
         if renewed.is_none() {
             *known = Some((edition, leases));
+            self.stirred_at = now;
         }
         let Some((_, leases)) = known.as_ref().filter(|(known, _)| *known == edition) else {
             return Err(Rejection::Invalid("the leases must be listed in full".into()));

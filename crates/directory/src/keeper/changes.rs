@@ -14,6 +14,8 @@ use crate::{
 
 /// Placement runs on the node's one thread, so the more ranges, the less often.
 const PERIOD_PER_RANGE: Duration = Duration::from_micros(50);
+/// Once nothing has happened for this many periods, it runs only once in as many.
+const CALM_PERIODS: u32 = 10;
 /// A node that has just died loses its leases, and so looks like the best place for more. One
 /// missed report is therefore enough to be passed over.
 const PUNCTUAL: Duration = Duration::from_millis(1250);
@@ -51,7 +53,9 @@ impl<C: Copy> Keeper<C> {
 
     pub(super) fn place(&mut self, now: Uptime) {
         let elapsed = now - self.planned_at;
-        if elapsed < self.policy.period.max(PERIOD_PER_RANGE * self.atlas.len() as u32) {
+        let calm = self.policy.period * CALM_PERIODS;
+        let period = if now - self.stirred_at > calm { calm } else { self.policy.period };
+        if elapsed < period.max(PERIOD_PER_RANGE * self.atlas.len() as u32) {
             return;
         }
         self.planned_at = now;
@@ -59,6 +63,7 @@ impl<C: Copy> Keeper<C> {
         let is_warm = self.loader.is_done() && now >= self.began + self.policy.warm_up;
         if self.policy.automatic && is_warm {
             for change in placement::plan(&self.policy, &self.view(now)) {
+                self.stirred_at = now;
                 self.start(now, change, None);
             }
         }

@@ -73,6 +73,8 @@ pub struct Keeper<C> {
     /// The ranges whose last change failed, and until when placement leaves them for that.
     setbacks: BTreeMap<RangeId, Uptime>,
     planned_at: Uptime,
+    /// When placement last had something to do, or a node had news of its leases.
+    stirred_at: Uptime,
 
     requests: Vec<(Task, Request)>,
     replies: Vec<(C, Result<Response, Rejection>)>,
@@ -96,6 +98,7 @@ impl<C: Copy> Keeper<C> {
             jobs: BTreeMap::new(),
             setbacks: BTreeMap::new(),
             planned_at: now,
+            stirred_at: now,
             requests: Vec::new(),
             replies: Vec::new(),
         };
@@ -213,6 +216,9 @@ impl<C: Copy> Keeper<C> {
     /// Reads the rows if that is still to do, and otherwise writes those that have changed.
     fn sync_rows(&mut self, now: Uptime) {
         if self.loader.is_done() {
+            for member in self.roster.take_changed() {
+                self.store.put(Fact::Member(member));
+            }
             for id in self.atlas.take_changed() {
                 let Some(descriptor) = self.atlas.get(id).map(|entry| entry.descriptor()) else {
                     self.store.remove(Slot::Route(id));

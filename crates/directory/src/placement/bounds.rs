@@ -20,6 +20,8 @@ const RELUCTANCE: f64 = 1.3;
 /// together they have less than the second.
 const FINEST: f64 = 1.0 / 5.0;
 const COLD: f64 = 1.0 / 8.0;
+/// A range with this part of the cluster's load is split without waiting to see if that lasts.
+const URGENT: f64 = 0.1;
 const SPLITS_AT_ONCE: usize = 64;
 const MERGES_AT_ONCE: usize = 16;
 
@@ -73,7 +75,9 @@ pub fn refine(draft: &mut Draft, cells: &Cells, ranges: &[RangeIndex]) -> bool {
     let least = draft.policy.split_rate.max(Limits::new(draft, cells).rate * FINEST);
     let cuts = ranges.iter().filter_map(|&index| {
         let range = &draft.ranges[index];
-        let is_worth_it = range.view.usage.smooth > least && !is_running_away(draft, index);
+        let is_worth_it = range.view.usage.smooth > least
+            && !is_burst(draft, range)
+            && !is_running_away(draft, index);
         Some((range.load, index, cut(range).filter(|_| is_worth_it && range.is(Freedom::Resting))?))
     });
     let Some((_, index, at)) = cuts.min_by(|a, b| a.0.total_cmp(&b.0)) else { return false };
@@ -121,10 +125,20 @@ fn cut_by_size(range: &Range, limits: Limits) -> Option<Position> {
 fn cut_by_load(draft: &Draft, index: RangeIndex, limits: Limits) -> Option<Position> {
     let range = &draft.ranges[index];
     let usage = range.view.usage;
-    if usage.latest.min(usage.smooth) <= limits.rate_of(range, draft.policy) {
+    if usage.latest.min(usage.smooth) <= limits.rate_of(range, draft.policy)
+        || is_burst(draft, range)
+    {
         return None;
     }
     cut(range).filter(|_| range.view.hot_key.is_some() || !is_running_away(draft, index))
+}
+
+/// Whether a range's load has yet to show that it will last, and can wait until it has. A bulk load
+/// visits one range after another for a moment, and would otherwise split them all.
+fn is_burst(draft: &Draft, range: &Range) -> bool {
+    let usage = range.view.usage;
+    let is_urgent = range.view.hot_key.is_some() || usage.latest > draft.total_rate * URGENT;
+    !is_urgent && usage.steady() < usage.smooth / 4.0
 }
 
 /// Where to divide a range's load.

@@ -194,6 +194,9 @@ impl<'a> Draft<'a> {
         let route = &view.status.route;
         let voters = route.descriptor.voters.iter().filter_map(|&id| self.index(id));
         let voters: SmallVec<_> = voters.collect();
+        // A new keeper may write a burst of rows, which is no reason to take its node's leases.
+        let is_directory = route.descriptor.id == RangeId::DIRECTORY;
+        let load = if is_directory { view.usage.steady() } else { view.usage.smooth };
         let range = Range {
             view,
             // A range with a voter that is not in the view would look short of one.
@@ -201,7 +204,7 @@ impl<'a> Draft<'a> {
             voters,
             leader: route.leader.and_then(|id| self.index(id)),
             bytes: (view.usage.bytes + self.policy.split_bytes / 16_384 + 1) as f64,
-            load: view.usage.smooth + idle,
+            load: load + idle,
         };
         range.voters.iter().for_each(|&voter| self.nodes[voter].bytes += range.bytes);
         if let Some(leader) = range.leader {

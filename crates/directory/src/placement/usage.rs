@@ -7,6 +7,9 @@ use tally_types::RangeStatus;
 /// The time over which load is averaged for balancing.
 const SMOOTHING: Duration = Duration::from_secs(3);
 
+/// A leaseholder measures once a second, so a report that comes sooner than this may be a repeat.
+const REPEAT: Duration = Duration::from_millis(700);
+
 /// The last measurements of a range or, while it has new bounds, a guess from its old ones.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Usage {
@@ -18,17 +21,26 @@ pub struct Usage {
     pub smooth: f64,
     /// Its highest load, fading slowly.
     pub peak: f64,
+    /// The two measurements before the latest, and the time since the first of them was replaced.
+    earlier: [f64; 2],
+    since: Duration,
     measured: bool,
 }
 
 /// The parts of the average and of the peak that survive some span of time.
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Decay {
+    elapsed: Duration,
     smooth: f64,
     peak: f64,
 }
 
 impl Usage {
+    /// The load that it has kept up through its last three measurements.
+    pub fn steady(&self) -> f64 {
+        self.earlier.into_iter().fold(self.latest.min(self.smooth), f64::min)
+    }
+
     pub(crate) fn is_measured(&self) -> bool {
         self.measured
     }
@@ -38,6 +50,9 @@ impl Usage {
             self.bytes = size.bytes;
         }
         if let Some(load) = status.load.as_ref().filter(|load| load.rate.is_finite()) {
+            if self.since >= REPEAT {
+                (self.earlier, self.since) = ([self.latest, self.earlier[0]], Duration::ZERO);
+            }
             self.latest = load.rate.max(0.0);
             self.peak = self.peak.max(self.latest);
             if !std::mem::replace(&mut self.measured, true) {
@@ -58,6 +73,9 @@ impl Usage {
             latest: self.latest * part,
             smooth: self.smooth * part,
             peak: self.peak * part,
+            // Load that was worth one split need not prove itself again for the next.
+            earlier: [self.latest; 2],
+            since: Duration::ZERO,
             measured: false,
         };
         let given = scaled(part);
@@ -81,11 +99,12 @@ impl Usage {
     pub(crate) fn decay(elapsed: Duration, memory: Duration) -> Decay {
         // Not `exp`, whose last digit differs between machines: simulations must replay.
         let kept = |span: Duration| span.as_secs_f64() / (span + elapsed).as_secs_f64().max(1e-9);
-        Decay { smooth: kept(SMOOTHING), peak: kept(memory / 4) }
+        Decay { elapsed, smooth: kept(SMOOTHING), peak: kept(memory / 4) }
     }
 
     pub(crate) fn age(&mut self, decay: Decay) {
         self.smooth = self.latest + (self.smooth - self.latest) * decay.smooth;
         self.peak = self.latest.max(self.peak * decay.peak);
+        self.since += decay.elapsed;
     }
 }

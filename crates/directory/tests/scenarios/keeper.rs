@@ -239,3 +239,14 @@ fn a_block_of_ids_that_another_keeper_may_have_reserved_is_not_used() {
     let is_fresh = |change: &Reshape| matches!(change, Reshape::Split { id, .. } if id.0 > 1024);
     assert!(toy.asked.iter().all(is_fresh));
 }
+
+#[test]
+fn a_new_keeper_writes_no_row_that_is_right_already() {
+    let mut toy = manual(15);
+    toy.replace_keeper();
+    // Reports come in while it is still reading.
+    report(&mut toy, |_| {});
+    toy.writes = Writes::Delay;
+    toy.run(seconds(3));
+    assert!(toy.delayed.iter().all(|write| write.target().0[1] != b'm'), "{:?}", toy.delayed);
+}

@@ -439,6 +439,19 @@ fn a_key_that_is_nearly_hot_enough_to_cut_out_does_not_hold_up_its_node() {
 }
 
 #[test]
+fn a_bulk_load_in_batches_splits_next_to_nothing() {
+    let mut toy = Toy::new(Policy::default(), 50, 5);
+    fill(&mut toy, 300, |range| (1..=5).map(|zone| NodeId(range as u16 % 10 * 5 + zone)).collect());
+    settle(&mut toy, "empty ranges");
+    for second in 0..60 {
+        let batch = |number: u64| (second * 30 + number).pow(5) % 999_983 * 60;
+        toy.traffic.heats = (0..30).map(batch).map(|key| Heat(key..key + 1000, 2000.0)).collect();
+        toy.run(seconds(1));
+    }
+    assert!(toy.ranges.iter().count() < 360, "{} ranges", toy.ranges.iter().count());
+}
+
+#[test]
 fn a_node_of_twice_the_size_gets_twice_the_load() {
     let mut toy = busy(15, 5);
     toy.node(8).member.cores = 8;
