@@ -201,7 +201,7 @@ pub(crate) fn start<T: Transport>(settings: Settings, transport: impl FnOnce(Inb
         touched: Vec::new(),
         links: Map::default(),
         down: BTreeSet::new(),
-        heard: BTreeSet::new(),
+        heard: Vec::new(),
         finished: Vec::new(),
     };
     tokio::spawn(driver.run());
@@ -232,8 +232,8 @@ struct Driver<T> {
     links: Map<NodeId, Vec<Call>>,
     /// Nodes whose connection broke, and that have not been heard since.
     down: BTreeSet<NodeId>,
-    /// Nodes heard since the last tick. What one router hears spares the others their pings.
-    heard: BTreeSet<NodeId>,
+    /// By id, the nodes heard since the last tick. What one router hears spares the others their pings.
+    heard: Vec<bool>,
     finished: Vec<(Completion, Result<Response, Failure>)>,
 }
 
@@ -288,7 +288,7 @@ impl<T: Transport> Driver<T> {
             }
             Event::Replies(from, replies) => {
                 self.down.remove(&from);
-                self.heard.insert(from);
+                *self.heard(from) = true;
                 for reply in replies {
                     if let Some(slot) = self.touch(tag_of(reply.id)) {
                         slot.router.receive(now, from, reply);
@@ -296,9 +296,11 @@ impl<T: Transport> Driver<T> {
                 }
             }
             Event::Disconnected(node) => {
-                self.heard.remove(&node);
-                self.down.insert(node);
-                self.each_busy(|router| router.disconnected(now, node));
+                *self.heard(node) = false;
+                // Each try at a dead node fails anew, and the routers need hear only of the first.
+                if self.down.insert(node) {
+                    self.each_busy(|router| router.disconnected(now, node));
+                }
             }
             Event::Seeds(seeds) => {
                 self.slots.values_mut().for_each(|slot| slot.router.set_seeds(seeds.clone()));
@@ -332,6 +334,12 @@ impl<T: Transport> Driver<T> {
         }
     }
 
+    fn heard(&mut self, node: NodeId) -> &mut bool {
+        let index = usize::from(node.0);
+        self.heard.resize(self.heard.len().max(index + 1), false);
+        &mut self.heard[index]
+    }
+
     fn touch(&mut self, tag: u16) -> Option<&mut Slot> {
         let slot = self.slots.get_mut(&tag)?;
         if !mem::replace(&mut slot.touched, true) {
@@ -357,7 +365,7 @@ impl<T: Transport> Driver<T> {
         });
         let heard = mem::take(&mut self.heard);
         self.each_busy(|router| {
-            router.heard_any(now, |node| heard.contains(&node));
+            router.heard_any(now, |node| heard.get(usize::from(node.0)) == Some(&true));
             router.tick(now);
         });
     }

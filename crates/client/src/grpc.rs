@@ -8,7 +8,7 @@ use tally_types::{Call, Denial, Map, NodeId, Rejection, Reply, wire};
 use tokio::{
     sync::{Notify, mpsc},
     task::JoinSet,
-    time::{sleep, timeout},
+    time::{Instant, sleep, timeout},
 };
 use tonic::{Code, Status};
 
@@ -34,7 +34,10 @@ pub const WINDOW_BYTES: u32 = 16 << 20;
 const FULL_MESSAGE_BYTES: usize = 1 << 20;
 /// Messages that may wait for one node. Beyond them calls are dropped, as if lost on the way.
 const QUEUED_MESSAGES: usize = 4096;
-const RECONNECT_PAUSE: Duration = Duration::from_millis(50);
+/// The pause between tries at a node doubles from the first to the second, which is less than a
+/// node takes from starting to holding a lease. A lost zone is many nodes to keep trying.
+const RECONNECT_PAUSE: (Duration, Duration) =
+    (Duration::from_millis(50), Duration::from_millis(400));
 const REFRESH_PAUSE: Duration = Duration::from_millis(250);
 
 /// None of the given addresses led to a node that would serve this client.
@@ -206,7 +209,9 @@ struct Link {
 impl Link {
     /// Connects whenever there is something to send.
     async fn run(self, mut queue: mpsc::Receiver<Vec<Call>>) {
+        let mut pause = RECONNECT_PAUSE.0;
         while let Some(calls) = queue.recv().await {
+            let began = Instant::now();
             if let Err(error) = self.converse(calls, &mut queue).await {
                 tracing::debug!(node = %self.node, %error, "lost the connection");
                 // The routers are about to send these elsewhere.
@@ -214,7 +219,11 @@ impl Link {
                 self.inbox.disconnected(self.node);
                 self.book.doubted.notify_one();
             }
-            sleep(RECONNECT_PAUSE).await;
+            if began.elapsed() > CONNECT_TIMEOUT {
+                pause = RECONNECT_PAUSE.0;
+            }
+            sleep(pause).await;
+            pause = (pause * 2).min(RECONNECT_PAUSE.1);
         }
     }
 

@@ -6,7 +6,9 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tally_range::{Beat, RaftMessage, Renewal, Support, Times};
 use tally_storage::LogPoint;
-use tally_types::{Call, Descriptor, Interval, Map, NodeId, Rejection, Reply};
+use tally_types::{
+    Call, Descriptor, DirectoryRequest, Interval, Map, NodeId, Rejection, Reply, Request,
+};
 
 use crate::listing::Listing;
 
@@ -58,7 +60,8 @@ impl Frame {
 
     /// Whether it has more than idle nodes send.
     pub(crate) fn has_work(&self) -> bool {
-        !(self.raft.is_empty() && self.snapshots.is_empty() && self.calls.is_empty())
+        let is_report = |call: &Call| matches!(&call.request, Request::Directory(it) if matches!(**it, DirectoryRequest::Report(_)));
+        !(self.raft.is_empty() && self.snapshots.is_empty() && self.calls.iter().all(is_report))
     }
 }
 
@@ -158,9 +161,10 @@ impl Post {
         self.frames.is_empty()
     }
 
-    pub fn take(&mut self) -> Vec<(NodeId, Frame)> {
+    /// The frames for the peers that are `due`.
+    pub fn take(&mut self, mut due: impl FnMut(NodeId) -> bool) -> Vec<(NodeId, Frame)> {
         let mut frames = Vec::with_capacity(self.frames.len());
-        for (peer, mut frame) in std::mem::take(&mut self.frames) {
+        for (peer, mut frame) in self.frames.extract_if(.., |peer, _| due(*peer)) {
             frames.extend(std::iter::from_fn(|| Some((peer, frame.shed()?))));
             frames.push((peer, frame));
         }
@@ -186,7 +190,7 @@ mod tests {
         post.to(NodeId(2)).raft.extend(sizes.map(append));
         let sizes_in =
             |(_, frame): &(_, Frame)| frame.raft.iter().map(RaftMessage::bytes).collect();
-        let frames: Vec<Vec<_>> = post.take().iter().map(sizes_in).collect();
+        let frames: Vec<Vec<_>> = post.take(|_| true).iter().map(sizes_in).collect();
         assert_eq!(frames, [&sizes[..2], &sizes[2..3], &sizes[3..4], &sizes[4..]]);
     }
 

@@ -62,6 +62,7 @@ mod health;
 mod io;
 mod listing;
 mod node;
+mod pace;
 mod past;
 mod queries;
 mod quota;

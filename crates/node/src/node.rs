@@ -20,6 +20,7 @@ use rand::{RngExt, SeedableRng, rngs::SmallRng};
 use tally_range::{Disk, Host, RangeState, Replica, Run, Standing, timing};
 use tally_routing::Router;
 use tally_storage::{Engine, Log, Write};
+use tally_txn::Origin;
 use tally_types::{NodeId, Now, RangeId, Uptime, wire};
 
 use self::{
@@ -35,6 +36,7 @@ use crate::{
     disk::{EngineQueue, LogQueue},
     frame::Post,
     health::Monitor,
+    pace::Pace,
     queries::Queries,
     recovery::Recovery,
     replicas::Replicas,
@@ -80,8 +82,7 @@ pub struct Node {
     timers: Timers,
 
     due: Due,
-    /// The setting, or what suits the size of the cluster.
-    send_every: Duration,
+    pace: Pace,
     counters: Counters,
     stopwatch: Stopwatch,
 }
@@ -89,7 +90,6 @@ pub struct Node {
 /// When the node's periodic work is next to be done.
 #[derive(Debug, Default)]
 struct Due {
-    sending: Uptime,
     proposal: Uptime,
     /// The ranges that have work to log then.
     proposers: Vec<RangeId>,
@@ -131,7 +131,7 @@ impl Node {
             copies: Copies::new(config.limits),
             timers: Timers::default(),
             due: Due::default(),
-            send_every: config.send_every,
+            pace: Pace::new(config.send_every),
             counters: Counters::default(),
             stopwatch: Stopwatch::new(),
 
@@ -203,9 +203,11 @@ impl Node {
             self.post.to(peer).raft.push(message);
         }
         let (mut frames, mut replies) = Default::default();
-        if now.uptime >= self.due.sending && self.has_mail() {
-            self.due.sending = now.uptime + self.send_every;
-            (frames, replies) = (self.post.take(), self.calls.take_replies());
+        if now.uptime >= self.pace.next_round() && self.has_mail() {
+            self.pace.begin_round(now.uptime);
+            let mut sends = |link| self.pace.sends(link, now.uptime);
+            frames = self.post.take(|peer| sends(Origin::Node(peer)));
+            replies = self.calls.take_replies(|client| sends(Origin::Client(client.0)));
         }
         Output {
             frames,
@@ -234,7 +236,7 @@ impl Node {
 
     /// An entry that could not be sent yet may as well go on growing.
     fn proposal_due(&self) -> Option<Uptime> {
-        (!self.due.proposers.is_empty()).then_some(self.due.proposal.max(self.due.sending))
+        (!self.due.proposers.is_empty()).then_some(self.due.proposal.max(self.pace.next_round()))
     }
 
     fn wake_at(&self) -> Uptime {
@@ -242,7 +244,7 @@ impl Node {
         let times = [
             (self.replicas.any_touched() || self.admission.door.is_ready()).then_some(now),
             self.proposal_due(),
-            self.has_mail().then_some(self.due.sending),
+            self.has_mail().then_some(self.pace.next_round()),
             self.host.out.engine.is_hurried().then(|| self.engine.due_at(true)),
             self.calls.next_due(self.monitor.believed(), now),
         ];

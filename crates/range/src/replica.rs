@@ -139,6 +139,11 @@ impl Replica {
         self.group.standing.is_confirmed()
     }
 
+    /// Who leads, as far as it knows.
+    pub fn leader(&self) -> Option<NodeId> {
+        self.group.leader()
+    }
+
     /// How long it has been without a leader.
     pub fn leaderless_for(&self, host: &Host) -> Duration {
         host.uptime - self.group.heard()

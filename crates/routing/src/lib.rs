@@ -17,6 +17,11 @@
 //! zone, which passes it on in a frame that it was sending anyway. A caller then talks to one zone
 //! only. If anything goes wrong the next copy goes directly, and that relay is avoided for a while.
 //!
+//! One of thousands of clients meets each of thousands of ranges seldom, so most of what it learned
+//! would never be used again. It therefore need learn nothing first. A relay knows who leads better
+//! than the caller does, and a request with no route goes through any node nearby. The cache is
+//! mended on the side, at a fixed pace.
+//!
 //! # When there is nowhere to go
 //!
 //! If a range's leader is unknown, silent, or denies it, the range's requests wait together in a

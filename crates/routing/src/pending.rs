@@ -12,11 +12,16 @@ use crate::{
 /// A call is sent again after this long, in case it or its reply was lost on a link that works.
 pub(crate) const RESEND_AFTER: Duration = Duration::from_secs(2);
 
+/// A request with no leader to go to tries relays until it has had this many copies. That is one
+/// that finds the leader gone, one that tries it directly, and one that waits for the next.
+const RELAYED_COPIES: u32 = 3;
+
 /// Who wants a request's result.
 #[derive(Debug)]
 pub(crate) enum Owner<T> {
     Caller(T),
-    Probe(Sought),
+    /// A probe, for a search or only to mend the cache.
+    Probe(Option<Sought>),
     Lookup,
 }
 
@@ -68,19 +73,20 @@ impl<T> Pending<T> {
     }
 
     /// Whether the next copy may go through a relay. Requests that are few gain nothing by it.
-    pub fn suits_relay(&self) -> bool {
-        use Request::{Commit, Find, History, Prepare, Read, Resolve, Write};
+    pub fn suits_relay(&self, lacks_leader: bool) -> bool {
+        use Request::{Commit, Describe, Find, History, Prepare, Read, Resolve, Write};
         let is_plentiful = matches!(
             self.request,
             Commit(_)
                 | Find(_)
                 | Write(_)
+                | Describe(_)
                 | Read { .. }
                 | History { .. }
                 | Prepare { .. }
                 | Resolve { .. }
         );
-        self.copies == 0 && is_plentiful
+        is_plentiful && (self.copies == 0 || lacks_leader && self.copies < RELAYED_COPIES)
     }
 
     /// A replica to try before the leader, or for want of one. Once each has had its turn the

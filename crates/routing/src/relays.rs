@@ -1,11 +1,13 @@
 //! Which of a range's replicas a call goes through, in a large cluster.
 
-use std::sync::Arc;
+use std::{collections::BTreeMap, sync::Arc};
 
 use tally_types::NodeId;
 
 /// Calls are relayed in clusters of more nodes than this, unless a setting says otherwise.
 pub const RELAY_ABOVE: usize = 25;
+/// A zone is passed over once this many of its nodes have been found unfit.
+const TRIES: u64 = 3;
 
 /// An order of preference among nodes: the caller's own zone first, and then the zones after it.
 /// The default prefers none, so that every call goes straight to its leaseholder.
@@ -13,6 +15,8 @@ pub const RELAY_ABOVE: usize = 25;
 pub struct Relays {
     /// By node id.
     ranks: Arc<[Option<u16>]>,
+    /// The nodes of the two most preferred zones.
+    near: Arc<[Vec<NodeId>]>,
 }
 
 impl Relays {
@@ -24,12 +28,30 @@ impl Relays {
                 *rank = Some(its_zone.wrapping_sub(zone));
             }
         }
-        let is_large = ranks.iter().flatten().count() > above;
-        if is_large { Self { ranks: ranks.into() } } else { Self::default() }
+        let mut zones = BTreeMap::<u16, Vec<NodeId>>::new();
+        for (node, rank) in (0..).map(NodeId).zip(&ranks) {
+            rank.iter().for_each(|rank| zones.entry(*rank).or_default().push(node));
+        }
+        match zones.values().map(Vec::len).sum::<usize>() > above {
+            true => Self { ranks: ranks.into(), near: zones.into_values().take(2).collect() },
+            false => Self::default(),
+        }
+    }
+
+    /// Some node that is near and `fit`. Each `turn` begins with another.
+    pub(crate) fn any_near(
+        &self,
+        turn: u64,
+        mut fit: impl FnMut(NodeId) -> bool,
+    ) -> Option<NodeId> {
+        let tries = self.near.iter().flat_map(|zone| {
+            (turn..turn + TRIES).map(|turn| zone[(turn % zone.len() as u64) as usize])
+        });
+        tries.into_iter().find(|node| fit(*node))
     }
 
     /// The most preferred of `voters` that is `fit`.
-    pub(crate) fn nearest(
+    pub fn nearest(
         &self,
         voters: &[NodeId],
         mut fit: impl FnMut(NodeId) -> bool,

@@ -128,6 +128,18 @@ impl Routes {
         &self.routes[first..self.routes.len().min(first + size)]
     }
 
+    /// Where the first gap at or after a position begins.
+    pub fn known_from<'a>(&'a self, position: &'a Position) -> &'a Position {
+        let mut reached = position;
+        for span in self.routes[self.first_after(position)..].iter().map(|it| &it.descriptor.span) {
+            if span.start > *reached {
+                break;
+            }
+            reached = &span.end;
+        }
+        reached
+    }
+
     /// How many routes there are.
     pub fn len(&self) -> usize {
         self.routes.len()

@@ -108,8 +108,8 @@ pub struct Config {
     #[serde(with = "humantime_serde")]
     pub request_timeout: Duration,
     /// Send to peers and clients at most this often. Where packets are dear, a few milliseconds
-    /// save processor time and shorten the tail, at the price of a slower median. Zero means 3ms in a
-    /// cluster that relays calls.
+    /// save processor time and shorten the tail, at the price of a slower median. In a cluster that relays
+    /// calls, zero means 3ms, and nodes that share ranges send to each other three times as often.
     #[arg(long, env = "TALLYDB_SEND_EVERY", default_value = "0s")]
     #[arg(value_parser = humantime::parse_duration)]
     #[serde(with = "humantime_serde")]

@@ -1,9 +1,10 @@
 //! What keeps a large cluster's packets few and small: relays, and idle ranges that say nothing.
 
 use futures::future::try_join_all;
+use tally_client::Error;
 use tally_kv::MAX_VALUE_BYTES;
 use tally_sim::{Layout, Scene, Weather, ms};
-use tally_types::{NodeId, When};
+use tally_types::{NodeId, When, probe};
 
 const ALICE: u64 = 10;
 const BOB: u64 = 20;
@@ -101,4 +102,20 @@ fn relayed_reads_of_large_values_do_not_swell_a_frame() {
     assert!(found.iter().all(|it| it.value.as_ref().unwrap().len() == MAX_VALUE_BYTES));
     // All of them would be more than a frame can take, so most had to be asked for again, directly.
     assert!(scene.status(NodeId(4)).unwrap().counters.reads > 2100);
+}
+
+#[test]
+fn a_relay_keeps_calls_through_an_election_but_not_for_a_range_without_a_majority() {
+    let mut scene = relayed();
+    probe::take_reached();
+    scene.kill(NodeId(3));
+    let paid = scene.pay(ALICE, BOB, 1);
+    assert!(paid.result.is_ok() && paid.took < ms(1400), "{paid:?}");
+    assert!(probe::take_reached().contains_key("relayed call kept"));
+
+    [NodeId(1), NodeId(4)].into_iter().for_each(|node| scene.kill(node));
+    scene.run_for(ms(2000));
+    assert_eq!(scene.pay(ALICE, BOB, 1).result, Err(Error::Unavailable));
+    [1, 3, 4].into_iter().for_each(|node| scene.start(NodeId(node)));
+    scene.verify();
 }

@@ -19,7 +19,8 @@ pub struct Call {
     pub id: u64,
     /// What is asked.
     pub request: Request,
-    /// The leaseholder to pass it on to, if the receiver is only to relay it.
+    /// Set if the receiver is to pass it on to the leaseholder. It names a node to try if the
+    /// receiver knows no better, or the receiver itself if the caller has no leader in mind.
     pub onward: Option<NodeId>,
 }
 

@@ -37,8 +37,8 @@ pub(super) enum Errand {
     Merge(RangeId),
     /// A client wants to know the way there.
     Guide(Caller, Position),
-    /// A page of all the routes, from there on.
-    Routes(Position),
+    /// A page of all the routes.
+    Routes,
 }
 
 /// A call that is early.
@@ -75,8 +75,11 @@ impl Calls {
         !self.replies.is_empty()
     }
 
-    pub fn take_replies(&mut self) -> Vec<(ClientId, Vec<Reply>)> {
-        mem::take(&mut self.replies).into_iter().collect()
+    pub fn take_replies(
+        &mut self,
+        mut due: impl FnMut(ClientId) -> bool,
+    ) -> Vec<(ClientId, Vec<Reply>)> {
+        self.replies.extract_if(.., |client, _| due(*client)).collect()
     }
 }
 
@@ -294,7 +297,7 @@ impl Node {
                     self.with(id.range, |replica, host| replica.hear(id, question, result, host));
                 }
                 Errand::Notice => {}
-                Errand::Routes(from) => self.fetched_routes(from, result),
+                Errand::Routes => self.fetched_routes(),
                 Errand::Guide(caller, position) => self.guide(caller, &position),
                 Errand::Keeper(task) => self.keeper_heard(task, result),
                 Errand::Report(strays) => self.briefed(result, strays),

@@ -7,18 +7,17 @@ use tally_range::{Replica, TenureId};
 use tally_routing::Relays;
 use tally_txn::{Caller, Referral};
 use tally_types::{
-    DirectoryRequest, Failure, Health, Interval, Member, Position, RangeId, RangeStatus, Report,
-    Request, Response, Route, Timestamp, Uptime, probe::reached,
+    DirectoryRequest, Failure, Health, Interval, Member, RangeId, RangeStatus, Report, Request,
+    Response, Route, Timestamp, Uptime, probe::reached,
 };
 
-use super::{Node, calls::Errand};
+use super::{Node, calls::Errand, guide::Stock};
 use crate::Config;
 
 const REPORT_EVERY: Duration = Duration::from_secs(1);
 /// The least time between reports, when ranges are changing.
 const PROMPT_REPORT_EVERY: Duration = Duration::from_millis(30);
-/// How often a node sends in a cluster large enough for relays, unless it is told otherwise.
-const LARGE_SEND_EVERY: Duration = Duration::from_millis(3);
+
 const KEEPER_DEADLINE: Duration = Duration::from_secs(10);
 /// A replica with no leader for this long asks whether its range has moved on without it.
 const STRAY_AFTER: Duration = Duration::from_secs(2);
@@ -36,8 +35,8 @@ pub(super) struct Directory {
     /// The digest of the last list of members, once there has been a briefing.
     members_digest: Option<u64>,
     members: Option<Vec<Member>>,
-    /// Where to go on fetching routes from, at the next briefing.
-    pub unfetched: Option<Position>,
+    /// `None` until the members are known.
+    pub stock: Option<Stock>,
 }
 
 impl Directory {
@@ -126,6 +125,7 @@ impl Node {
         if let Some(keeper) = self.keeper() {
             keeper.tick(now);
         }
+        self.fetch_routes();
         let Directory { reported, reporting, has_news, members_digest, .. } = self.directory;
         let every =
             if has_news || members_digest.is_none() { PROMPT_REPORT_EVERY } else { REPORT_EVERY };
@@ -166,12 +166,7 @@ impl Node {
             // The directory cannot speak for its own range.
             return self.rescue(RangeId::DIRECTORY);
         };
-        if self.directory.members_digest.replace(briefing.members_digest).is_none() {
-            self.directory.unfetched = Some(Position::first());
-        }
-        if let Some(from) = self.directory.unfetched.take() {
-            self.fetch_routes(from);
-        }
+        self.directory.members_digest = Some(briefing.members_digest);
         let is_back = |range: &RangeId| self.replica(*range).is_some_and(Replica::is_confirmed);
         if briefing.expected.is_some_and(|ranges| ranges.iter().all(is_back)) {
             self.recovery.has_all_ranges();
@@ -179,10 +174,10 @@ impl Node {
         if let Some(members) = briefing.members {
             self.router.set_seeds(members.iter().map(|member| member.id).collect());
             let zones = members.iter().map(|member| (member.id, member.zone));
-            let Config { member, relay_above, send_every, .. } = &self.config;
+            let Config { member, relay_above, .. } = &self.config;
             self.router.set_relays(Relays::new(member.zone, zones, *relay_above));
-            let is_large = members.len() > *relay_above && send_every.is_zero();
-            self.send_every = if is_large { LARGE_SEND_EVERY } else { *send_every };
+            self.pace.set_large(members.len() > *relay_above);
+            self.stock_up(&members);
             self.directory.members = Some(members);
         }
         for route in briefing.routes {

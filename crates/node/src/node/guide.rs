@@ -2,19 +2,22 @@
 //!
 //! Clients far outnumber nodes, so nodes are the directory's cache. One that a client probes gives
 //! it a page of routes, once it has asked the leaseholder for the one that is wanted.
+//!
+//! A node that starts fetches every route. So that a whole cluster can start at once, only a few
+//! fetch them from the directory, and each of the rest from a node above it in a tree.
 
 use std::time::Duration;
 
 use tally_routing::LOOKUP_LIMIT;
 use tally_txn::{Caller, Origin};
 use tally_types::{
-    DirectoryRequest, Failure, Position, RangeId, Rejection, Request, Response, Timestamp,
+    DirectoryRequest, Member, NodeId, Position, RangeId, Rejection, Request, Timestamp, Uptime,
 };
 
 use super::{Node, calls::Errand};
 
 /// Routes in the answer to a probe.
-const PAGE: usize = 32;
+const PAGE: usize = 64;
 /// How long the node tries to find a route that it lacks.
 const FIND_WITHIN: Duration = Duration::from_secs(1);
 /// And to confirm one that it has, which may do as it is.
@@ -22,8 +25,31 @@ const CONFIRM_WITHIN: Duration = Duration::from_millis(50);
 /// With this many requests of its own under way, the node says only what it knows.
 const MOST_PENDING: usize = 1 << 16;
 
+/// How many nodes fetch their routes from each one, and from the directory.
+const FAN_OUT: usize = 16;
+/// A node that had no more routes to give is asked again this soon, and given up after this long.
+const ASK_AGAIN: Duration = Duration::from_millis(50);
+const SUPPLIER_PATIENCE: Duration = Duration::from_secs(2);
+
+/// How far the node has got in fetching every route.
+#[derive(Debug)]
+pub(super) struct Stock {
+    /// It has them up to here, and has had since this time.
+    reached: (Position, Uptime),
+    /// `None` for the directory.
+    supplier: Option<NodeId>,
+    /// When to ask for more, unless it is asking or has them all.
+    due: Option<Uptime>,
+}
+
 impl Node {
     pub(super) fn show_the_way(&mut self, caller: Caller, request: Request) {
+        if let (Origin::Node(_), Request::Directory(request)) = (caller.origin, &request)
+            && let DirectoryRequest::Lookup { from, limit } = &**request
+        {
+            let size = (*limit).clamp(1, LOOKUP_LIMIT) as usize;
+            return self.give_routes(caller, &from.key, from.at, size);
+        }
         let Request::Describe(position) = request else {
             let (key, at) = request.target();
             return self.give_routes(caller, key, at, 1);
@@ -39,22 +65,47 @@ impl Node {
         }
     }
 
-    /// Fetches every route from here on, a page at a time. It saves a node that has just started
-    /// from finding each one while a request waits.
-    pub(super) fn fetch_routes(&mut self, from: Position) {
-        let lookup = DirectoryRequest::Lookup { from: from.clone(), limit: LOOKUP_LIMIT };
-        self.send(Request::Directory(Box::new(lookup)), FIND_WITHIN, Errand::Routes(from));
+    /// Begins to fetch every route, which saves finding each one while a request waits.
+    pub(super) fn stock_up(&mut self, members: &[Member]) {
+        let now = self.host.uptime;
+        // The directory's replicas leave look-ups to its leaseholder.
+        let directory = self.router.routes().get(RangeId::DIRECTORY);
+        let keeps = |node| directory.is_some_and(|it| it.descriptor.members().any(|it| it == node));
+        let tree: Vec<_> = members.iter().map(|it| it.id).filter(|node| !keeps(*node)).collect();
+        let place = tree.iter().position(|node| *node == self.host.id);
+        let supplier = place.and_then(|place| Some(tree[(place / FAN_OUT).checked_sub(1)?]));
+        let stock = Stock { reached: (Position::first(), now), supplier, due: Some(now) };
+        self.directory.stock.get_or_insert(stock);
+        self.fetch_routes();
     }
 
-    /// The router has learned them already. A directory that has just started may lack some.
-    pub(super) fn fetched_routes(&mut self, from: Position, result: Result<Response, Failure>) {
-        let routes = if let Ok(Response::Routes(routes)) = result { routes } else { Vec::new() };
-        let spans = routes.iter().map(|route| &route.descriptor.span);
-        let reached = spans.fold(&from, |at, span| if span.contains(at) { &span.end } else { at });
-        if *reached == from {
-            self.directory.unfetched = Some(from);
+    /// Asks for the next page, if that is due.
+    pub(super) fn fetch_routes(&mut self) {
+        let (now, Some(stock)) = (self.host.uptime, &mut self.directory.stock) else { return };
+        if stock.due.take_if(|due| now >= *due).is_none() {
+            return;
+        }
+        let (from, since) = stock.reached.clone();
+        let request =
+            Request::Directory(DirectoryRequest::Lookup { from, limit: LOOKUP_LIMIT }.into());
+        stock.supplier.take_if(|_| now - since > SUPPLIER_PATIENCE);
+        match stock.supplier {
+            Some(node) => {
+                self.router.submit_to(now, node, request, now + FIND_WITHIN, Errand::Routes)
+            }
+            None => self.router.submit(now, request, now + FIND_WITHIN, Errand::Routes),
+        }
+    }
+
+    /// The router has learned whatever came. A supplier that has just started may lack some.
+    pub(super) fn fetched_routes(&mut self) {
+        let (now, Some(stock)) = (self.host.uptime, &mut self.directory.stock) else { return };
+        let reached = self.router.routes().known_from(&stock.reached.0);
+        if *reached == stock.reached.0 {
+            stock.due = Some(now + ASK_AGAIN);
         } else if *reached < Position::last() {
-            self.fetch_routes(reached.clone());
+            (stock.reached, stock.due) = ((reached.clone(), now), Some(now));
+            self.fetch_routes();
         }
     }
 

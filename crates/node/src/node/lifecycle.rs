@@ -15,7 +15,7 @@ impl Node {
         let (mut events, mut reshaped) = (events.into_iter(), false);
         while let Some(event) = events.next() {
             match event {
-                Event::Elected => self.send_pulses(&[range]),
+                Event::Elected => _ = self.send_pulses(&[range]),
                 Event::Opened => {
                     self.counters.leases_opened += 1;
                     self.announce(range);

@@ -85,12 +85,14 @@ impl Node {
 
         self.replicas.iter().for_each(|replica| self.router.learn(replica.route()));
         self.measure();
-        self.send_pulses(&self.replicas.ids());
+        let cell = self.send_pulses(&self.replicas.ids());
+        self.pace.set_cell(cell);
     }
 
     /// Pulses every node that shares one of `ranges`, with beats for those that this node leads.
-    pub(super) fn send_pulses(&mut self, ranges: &[RangeId]) {
-        let Some(clock) = self.monitor.reading() else { return };
+    /// Returns those nodes.
+    pub(super) fn send_pulses(&mut self, ranges: &[RangeId]) -> Vec<NodeId> {
+        let Some(clock) = self.monitor.reading() else { return Vec::new() };
         let renewal = Renewal { until: clock.latest + timing::LEASE, asked: clock.earliest };
         let mut beats = BTreeMap::<NodeId, Vec<Beat>>::new();
         for range in ranges {
@@ -104,9 +106,11 @@ impl Node {
                 });
             }
         }
+        let peers = beats.keys().copied().collect();
         for (peer, beats) in beats {
             self.post.to(peer).pulses.push(self.pulses.pack(peer, renewal, beats));
         }
+        peers
     }
 
     pub(super) fn feel_pulse(&mut self, from: NodeId, pulse: Pulse) {

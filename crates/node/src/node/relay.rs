@@ -4,14 +4,21 @@
 //! each call an id of its own, and remembers whose it was. It never tries twice: whatever goes
 //! wrong, the caller is told, and goes to the leaseholder directly.
 //!
+//! The relay goes by what its own replica knows, so a change of leader is nothing that callers need
+//! learn. If a caller has no guess at the leader, the relay keeps its call through an election. If
+//! a client has no route either, it calls any node, which passes the call to the right relay.
+//!
 //! A client counts on each copy of a write arriving at most once, while frames may be repeated. So
 //! the leaseholder takes each relay's ids only in rising order.
 
-use std::{collections::VecDeque, time::Duration};
+use std::{
+    collections::{BTreeMap, VecDeque},
+    time::Duration,
+};
 
 use tally_routing::tag_of;
 use tally_txn::{Caller, Origin};
-use tally_types::{Call, Map, NodeId, Rejection, Reply, Request, Uptime, probe::reached};
+use tally_types::{Call, Map, NodeId, RangeId, Rejection, Reply, Request, Uptime, probe::reached};
 
 use super::Node;
 
@@ -25,6 +32,10 @@ const SILENCE: Duration = Duration::from_millis(250);
 const FORGET_AFTER: Duration = Duration::from_millis(2500);
 /// Calls that one leaseholder may owe. Beyond that, callers join its own queue, which can refuse them.
 const MOST_OWED: u32 = 1 << 14;
+
+/// Calls are kept for a range that has had no leader for less than this, which outlasts an election.
+const ELECTION: Duration = Duration::from_millis(1600);
+const MOST_KEPT: usize = 1 << 15;
 
 #[derive(Debug)]
 struct Passed {
@@ -48,17 +59,25 @@ pub(super) struct Relay {
     neighbours: Map<NodeId, Neighbour>,
     /// The highest id taken from each run of each relay.
     taken: Map<(NodeId, u64), u64>,
+    /// Calls that wait for their range's next leader, and how many there are.
+    kept: BTreeMap<RangeId, Vec<(Caller, Request)>>,
+    kept_count: usize,
 }
 
 impl Relay {
     /// Ids start at a place drawn from `seed`, so that a reply to an earlier run never matches.
     pub fn new(seed: u64) -> Self {
-        let (passed, neighbours, taken) = Default::default();
-        Self { first: 1 << 63 | seed >> 2, passed, neighbours, taken }
+        let (passed, neighbours, taken, kept, kept_count) = Default::default();
+        Self { first: 1 << 63 | seed >> 2, passed, neighbours, taken, kept, kept_count }
     }
 
     pub fn heard(&mut self, now: Uptime, peer: NodeId) {
         self.neighbours.entry(peer).or_default().heard = Some(now);
+    }
+
+    /// Whether a peer can take a call, and has been heard since this time.
+    fn reaches(&self, peer: NodeId, since: Uptime) -> bool {
+        self.neighbours.get(&peer).is_some_and(|it| it.heard >= Some(since) && it.owed < MOST_OWED)
     }
 
     fn settle(&mut self, place: usize) -> Option<Caller> {
@@ -68,13 +87,25 @@ impl Relay {
     }
 }
 
+/// What a relay can do about a call for one of its own ranges.
+enum Hop {
+    /// Its replica leads.
+    Here,
+    To(NodeId),
+    /// Wait for the election.
+    Soon,
+    Nowhere,
+}
+
 impl Node {
     /// Takes a call from a client, or from another node's own router.
     pub(super) fn take_call(&mut self, origin: Origin, Call { id, request, onward }: Call) {
         let caller = Caller { origin, id };
-        match onward.filter(|to| *to != self.host.id) {
+        match onward {
             None => self.call(caller, request),
-            Some(to) => self.pass_on(caller, request, to),
+            Some(guess) => {
+                self.pass_on(caller, request, Some(guess).filter(|it| *it != self.host.id))
+            }
         }
     }
 
@@ -88,7 +119,7 @@ impl Node {
         let (caller, taken) =
             (Caller { origin, id: call.id }, self.relay.taken.entry((from, life)).or_default());
         if matches!(call.request, Request::Resolve { .. }) {
-            self.call(caller, call.request);
+            self.take_call(origin, call);
         } else if call.id <= *taken || !is_for_us {
             reached("relayed call out of order");
             self.reject(caller, Rejection::Interrupted(Vec::new()));
@@ -96,7 +127,7 @@ impl Node {
             *taken = call.id;
             match self.is_swamped() {
                 true => self.reject(caller, Rejection::Overloaded),
-                false => self.call(caller, call.request),
+                false => self.take_call(origin, call),
             }
         }
     }
@@ -108,29 +139,89 @@ impl Node {
         }
         let place = usize::try_from(id.wrapping_sub(self.relay.first)).ok();
         if let Some(Caller { origin, id }) = place.and_then(|place| self.relay.settle(place)) {
+            if let Err(Rejection::Redirect(routes)) = &result {
+                routes.iter().for_each(|route| self.router.learn(route.clone()));
+            }
             // It has been through the leaseholder's gate.
             self.deliver(origin, Reply { id, result });
         }
     }
 
-    fn pass_on(&mut self, caller: Caller, request: Request, to: NodeId) {
+    fn pass_on(&mut self, caller: Caller, request: Request, guess: Option<NodeId>) {
+        let (key, at) = request.target();
+        // A verdict has no answer, so there is no telling its sender to take it elsewhere.
+        let last_resort = guess.filter(|_| matches!(request, Request::Resolve { .. }));
+        let range = self.replicas.layout().find(key, at);
+        match (range, range.map_or(Hop::Nowhere, |range| self.hop(range, guess)), last_resort) {
+            (_, Hop::Here, _) => self.call(caller, request),
+            (_, Hop::To(to), _) | (_, _, Some(to)) => self.forward(caller, request, to, None),
+            (Some(range), Hop::Soon, _) if self.relay.kept_count < MOST_KEPT => {
+                reached("relayed call kept");
+                self.relay.kept.entry(range).or_default().push((caller, request));
+                self.relay.kept_count += 1;
+            }
+            (Some(_), ..) => {
+                reached("relay declined");
+                self.reject(caller, Rejection::Unavailable);
+            }
+            (None, ..) => match self.relay_for(caller, &request).filter(|_| guess.is_none()) {
+                Some(relay) => {
+                    reached("call guided");
+                    self.forward(caller, request, relay, Some(relay));
+                }
+                None => self.show_the_way(caller, request),
+            },
+        }
+    }
+
+    fn hop(&self, range: RangeId, guess: Option<NodeId>) -> Hop {
+        let Some(replica) = self.replica(range) else { return Hop::Nowhere };
+        let mut leaders = replica.leader().into_iter().chain(guess);
+        match leaders.find(|it| *it == self.host.id || self.relay.reaches(*it, Uptime::ZERO)) {
+            Some(leader) if leader == self.host.id => Hop::Here,
+            _ if !self.host.wants_leases() => Hop::Nowhere,
+            Some(leader) => Hop::To(leader),
+            // A caller with a guess should try that, in case it is this node that is cut off.
+            None if guess.is_none() && replica.leaderless_for(&self.host) < ELECTION => Hop::Soon,
+            None => Hop::Nowhere,
+        }
+    }
+
+    /// The relay for a client's request that the node has no replica for. Only nodes that are in
+    /// steady contact will do, so under light load, when a redirect costs little, there is none.
+    fn relay_for(&self, caller: Caller, request: &Request) -> Option<NodeId> {
+        let ((key, at), lately) = (request.target(), self.host.uptime - SILENCE / 2);
+        let route = self.router.routes().find(key, at)?;
+        let relay = self
+            .router
+            .relays()
+            .nearest(&route.descriptor.voters, |voter| self.relay.reaches(voter, lately));
+        relay.filter(|_| matches!(caller.origin, Origin::Client(_)) && self.host.wants_leases())
+    }
+
+    fn forward(&mut self, caller: Caller, request: Request, to: NodeId, onward: Option<NodeId>) {
         let Relay { first, passed, neighbours, .. } = &mut self.relay;
         let mut id = UNAWAITED;
-        // A verdict has no answer, so there is no telling its sender to take it elsewhere.
         if !matches!(request, Request::Resolve { .. }) {
-            let ready = |it: &&mut Neighbour| it.heard.is_some() && it.owed < MOST_OWED;
-            let neighbour = neighbours.get_mut(&to).filter(ready);
-            let Some(neighbour) = neighbour.filter(|_| self.host.wants_leases()) else {
-                reached("relay declined");
-                return self.reject(caller, Rejection::Unavailable);
-            };
-            neighbour.owed += 1;
+            neighbours.entry(to).or_default().owed += 1;
             id = *first + passed.len() as u64;
             passed.push_back(Some(Passed { caller, to, at: self.host.uptime }));
         }
         reached("call relayed");
         self.counters.relayed += 1;
-        self.post.to(to).calls.push(Call::new(id, request));
+        self.post.to(to).calls.push(Call { id, request, onward });
+    }
+
+    /// Lets go of the calls whose range has a leader again, or is not going to have one soon.
+    fn release_kept(&mut self) {
+        let ranges = self.relay.kept.keys().copied();
+        let due: Vec<_> = ranges.filter(|it| !matches!(self.hop(*it, None), Hop::Soon)).collect();
+        for range in due {
+            for (caller, request) in self.relay.kept.remove(&range).unwrap_or_default() {
+                self.relay.kept_count -= 1;
+                self.pass_on(caller, request, None);
+            }
+        }
     }
 
     /// Tells the callers whose calls a peer may never answer.
@@ -149,6 +240,7 @@ impl Node {
     }
 
     pub(super) fn tick_relay(&mut self) {
+        self.release_kept();
         let (now, relay) = (self.host.uptime, &mut self.relay);
         let is_done = |it: &Option<Passed>| it.as_ref().is_none_or(|it| now - it.at > FORGET_AFTER);
         while relay.passed.front().is_some_and(is_done) {

@@ -1,6 +1,7 @@
 //! The router: the life of a request, from submission to result.
 
 mod probing;
+mod ways;
 
 use std::{
     cmp::Reverse,
@@ -13,6 +14,7 @@ use tally_types::{
     Call, Denial, Failure, Map, NodeId, Rejection, Reply, Request, Response, Route, Uptime,
 };
 
+use self::ways::Way;
 use crate::{
     Relays, Routes,
     backoff::backoff,
@@ -23,6 +25,8 @@ use crate::{
 
 /// A request follows this many redirects without a pause.
 const EAGER_TRIES: u32 = 4;
+/// With more searches than this, news reaches them at the next tick, not with each reply.
+const FEW_SEARCHES: usize = 8;
 /// Redirects are counted for this many stale routes at a time.
 const DETOURS: usize = 32;
 const RANKS: usize = 8;
@@ -90,6 +94,8 @@ pub struct Router<T> {
     looking_up: bool,
     /// When the directory was last asked.
     looked_up: Option<Uptime>,
+    /// When the cache may next be mended.
+    mend_at: Uptime,
     calls: Vec<(NodeId, Call)>,
     finished: Vec<(T, Result<Response, Failure>)>,
     counters: Counters,
@@ -119,6 +125,7 @@ impl<T> Router<T> {
             news: false,
             looking_up: false,
             looked_up: None,
+            mend_at: Uptime::ZERO,
             calls: Vec::new(),
             finished: Vec::new(),
             counters: Counters::default(),
@@ -177,7 +184,10 @@ impl<T> Router<T> {
                 self.rejected(now, from, reply.id, rejection);
             }
         }
-        self.spread_news(now);
+        // Each search looks at all its requests, which a flood of replies must not multiply.
+        if self.searches.len() <= FEW_SEARCHES {
+            self.spread_news(now);
+        }
     }
 
     /// [`Self::heard`] for each node that passes `was_heard`, at a cost that does not grow with them.
@@ -205,6 +215,11 @@ impl<T> Router<T> {
     /// Replaces the order in which replicas are chosen as relays.
     pub fn set_relays(&mut self, relays: Relays) {
         self.relays = relays;
+    }
+
+    /// That order.
+    pub fn relays(&self) -> &Relays {
+        &self.relays
     }
 
     /// Takes a route from elsewhere. Requests that waited for it go on by the next tick.
@@ -298,38 +313,32 @@ impl<T> Router<T> {
 
     /// Sends a request that is with no node, or has it wait.
     fn dispatch(&mut self, now: Uptime, serial: u64) {
-        let Some(pending) = self.pending.get_mut(&serial) else { return };
+        let Some(pending) = self.pending.get(&serial) else { return };
         if now >= pending.deadline {
             return self.expire(now, serial);
         }
-        let (node, onward, edition) = if let Some(node) = pending.only {
-            if !self.peers.usable(node) {
-                return self.sleep(now, serial);
+        match self.way(now, serial) {
+            Way::Direct(node, edition) => self.send(now, serial, node, None, edition),
+            Way::Relayed { relay, guess, edition } => {
+                if guess.is_none() {
+                    self.mend(now, relay, serial);
+                }
+                self.send(now, serial, relay, guess.or(Some(relay)), edition);
             }
-            (node, None, None)
-        } else {
-            let (key, at) = pending.request.target();
-            let Some(route) = self.routes.find(key, at) else {
-                let gap = Sought::gap(&self.routes, key, at);
-                return self.wait(now, serial, gap, None);
-            };
-            let edition = Edition::of(route);
-            let held = self.searches.get(&Sought::Leader(edition.range)).is_some_and(|s| s.holds);
-            let leader = route.leader.filter(|leader| !held && self.peers.usable(*leader));
-            let follower = pending.follower(serial, route, leader, self.home, &mut self.peers);
-            let Some(node) = follower.or(leader) else {
-                return self.wait(now, serial, Sought::Leader(edition.range), Some(edition));
-            };
-            let relay = (follower.is_none() && pending.suits_relay()).then(|| {
-                let fit = |voter| voter == node || self.peers.relays_well(now, voter);
-                self.relays.nearest(&route.descriptor.voters, fit)
-            });
-            match relay.flatten().filter(|relay| *relay != node && Some(*relay) != self.home) {
-                Some(relay) => (relay, Some(node), Some(edition)),
-                None => (node, None, Some(edition)),
-            }
-        };
+            Way::Wait(sought, edition) => self.wait(now, serial, sought, edition),
+            Way::Sleep => self.sleep(now, serial),
+        }
+    }
 
+    fn send(
+        &mut self,
+        now: Uptime,
+        serial: u64,
+        node: NodeId,
+        onward: Option<NodeId>,
+        edition: Option<Edition>,
+    ) {
+        let Some(pending) = self.pending.get_mut(&serial) else { return };
         pending.copies += 1;
         pending.relayed = onward.is_some();
         let id = call_id(serial, pending.copies);
@@ -387,6 +396,10 @@ impl<T> Router<T> {
                 self.finish(now, serial, Err(Failure::Unavailable));
             }
             Rejection::Redirect(_) | Rejection::Interrupted(_) => {
+                // A relay that has lost its replica may not know where the range went, until asked.
+                if pending.relayed && matches!(rejection, Rejection::Redirect(_)) {
+                    self.mend(now, from, serial);
+                }
                 self.count_redirect(edition);
                 if let Some(edition) = doubted {
                     self.leader_denies(now, edition, serial);

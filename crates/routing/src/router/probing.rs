@@ -19,8 +19,9 @@ const PROBE_PATIENCE: Duration = Duration::from_millis(200);
 /// wait: this long for each search, up to the second. That bounds the probes of one router.
 const PATIENCE_EACH: (Duration, Duration) =
     (Duration::from_millis(20), Duration::from_millis(1300));
+const HOME_LOOKUP_LIMIT: u32 = 32;
 /// The deadline of a probe or a look-up.
-const ERRAND: Duration = Duration::from_secs(2);
+pub(super) const ERRAND: Duration = Duration::from_secs(2);
 
 impl<T> Router<T> {
     /// The search that is due when a route of this edition leads nowhere.
@@ -85,10 +86,11 @@ impl<T> Router<T> {
     pub(super) fn probe_failed(
         &mut self,
         now: Uptime,
-        sought: Sought,
+        sought: Option<Sought>,
         probe: u64,
         answer: Option<(NodeId, &Rejection)>,
     ) {
+        let Some(sought) = sought else { return };
         let Some(search) = self.searches.get_mut(&sought) else { return };
         if let Some((_, &Rejection::Denied(denial))) = answer {
             // A token that may not even probe would be refused wherever the search led.
@@ -214,13 +216,15 @@ impl<T> Router<T> {
     fn probe(&mut self, now: Uptime, sought: Sought, node: NodeId, position: Position) {
         self.counters.probes += 1;
         let request = Request::Describe(position);
-        let probe = self.enter(request, Owner::Probe(sought), now + ERRAND, Some(node));
+        let probe = self.enter(request, Owner::Probe(Some(sought)), now + ERRAND, Some(node));
         self.searches.entry(sought).and_modify(|search| search.probe = Some(probe));
         self.dispatch(now, probe);
     }
 
     fn look_up(&mut self, now: Uptime, sought: Sought, wanted: Position) {
         let (from, limit) = match sought {
+            // A node fetches all routes by itself, and hundreds of them may be starting at once.
+            Sought::Gap(_) if self.home.is_some() => (wanted, HOME_LOOKUP_LIMIT),
             // In all but the largest clusters this fetches every route there is.
             Sought::Gap(None) if self.looked_up.is_none() => (Position::first(), LOOKUP_LIMIT),
             Sought::Gap(_) => (wanted, LOOKUP_LIMIT),

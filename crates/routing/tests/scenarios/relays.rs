@@ -45,3 +45,37 @@ fn a_relays_refusal_leaves_a_failure_definite() {
     world.set([1], Mood::Rejecting(Rejection::Overloaded));
     assert_eq!(world.ask(write(5)), Err(Failure::Overloaded));
 }
+
+#[test]
+fn a_new_leader_is_nothing_that_a_relayed_caller_need_learn() {
+    for zone in [1, 2] {
+        let mut world = in_zone(zone, 0);
+        world.publish(&led(&route(2, 1, 1..255, &[1, 2, 3]), 2, 3));
+        assert_eq!(world.ask(write(5)), Ok(Response::Done));
+        assert_eq!((world.calls.len(), world.servers), (1, vec![3]));
+    }
+}
+
+#[test]
+fn a_dead_leader_opens_no_search_while_there_is_a_relay() {
+    let mut world = in_zone(2, 0);
+    world.router.disconnected(world.uptime(), NodeId(1));
+    world.publish(&led(&route(2, 1, 1..255, &[1, 2, 3]), 2, 3));
+    let token = world.submit(write(5));
+    assert_eq!(world.finish(token), (2, Ok(Response::Done)));
+}
+
+#[test]
+fn a_cold_caller_waits_for_no_route_and_fills_its_cache_at_a_fixed_pace() {
+    let mut world = World::new(None);
+    world.router.set_relays(Relays::new(2, (1..=10).map(|id| (NodeId(id), id % 5)), 0));
+    for key in 1..200 {
+        world.tell(1..=10, &route(1 + u64::from(key), 1, key..key + 1, &[4, 5, 6]));
+    }
+    for key in 1..200 {
+        let (start, token) = (world.now, world.submit(write(key)));
+        assert_eq!(world.finish(token), (start + 2, Ok(Response::Done)));
+    }
+    assert!(world.calls.iter().all(|(to, _)| to % 5 == 2));
+    assert_eq!((world.router.counters().probes, world.router.routes().len()), (2, 2));
+}

@@ -190,7 +190,12 @@ impl World {
                 (0, Err(Rejection::Unavailable))
             }
             Mood::Slow(delay) if !light => (delay, self.serve(node, &request)),
-            _ => (0, self.serve(onward.unwrap_or(node), &request)),
+            _ if onward.is_some() => {
+                let (key, at) = request.target();
+                let leader = self.nodes[&node.0].routes.find(key, at).and_then(|it| it.leader);
+                (0, self.serve(leader.unwrap_or(node), &request))
+            }
+            _ => (0, self.serve(node, &request)),
         };
         self.arriving.push((self.now + 2 + delay, node, Reply { id, result }));
     }

@@ -1,0 +1,112 @@
+//! How often the node sends on each link, where packets are dear.
+//!
+//! Mail leaves in rounds, and each link then rests. In a large cluster the links to the node's own
+//! cell are a few among many, yet a transfer waits on them at six of its nine hops. So they rest
+//! least. A link that has been quiet need wait only for the next round.
+
+use std::time::Duration;
+
+use tally_txn::Origin;
+use tally_types::{Map, NodeId, Uptime};
+
+/// The rest of a link in a large cluster, unless the node is told otherwise.
+const LARGE_REST: Duration = Duration::from_millis(3);
+/// There are this many rounds in that time, and the cell has a part in each.
+const ROUNDS: u32 = 3;
+/// The peers in a whole cell. If there are more, they share the packets that these would get.
+const CELL_PEERS: usize = 4;
+
+#[derive(Debug)]
+pub(crate) struct Pace {
+    setting: Duration,
+    rest: Duration,
+    /// The least time between rounds.
+    round: Duration,
+    next_round: Uptime,
+    /// The nodes that share a range with this one, in order.
+    cell: Vec<NodeId>,
+    /// The links that may not send, and until when.
+    resting: Map<Origin, Uptime>,
+}
+
+impl Pace {
+    pub fn new(send_every: Duration) -> Self {
+        let (next_round, cell, resting) = Default::default();
+        Self { setting: send_every, rest: send_every, round: send_every, next_round, cell, resting }
+    }
+
+    /// Says whether the cluster is large enough for relays.
+    pub fn set_large(&mut self, is_large: bool) {
+        self.rest = if is_large && self.setting.is_zero() { LARGE_REST } else { self.setting };
+        self.round = if is_large { self.rest / ROUNDS } else { self.rest };
+    }
+
+    pub fn set_cell(&mut self, cell: Vec<NodeId>) {
+        self.cell = cell;
+    }
+
+    pub fn next_round(&self) -> Uptime {
+        self.next_round
+    }
+
+    pub fn begin_round(&mut self, now: Uptime) {
+        self.next_round = now + self.round;
+        self.resting.retain(|_, until| now < *until);
+    }
+
+    /// Whether a link may send in this round. If so, it is taken to.
+    pub fn sends(&mut self, link: Origin, now: Uptime) -> bool {
+        if self.round == self.rest {
+            return true;
+        }
+        let rest = match link {
+            Origin::Node(peer) if self.cell.binary_search(&peer).is_ok() => {
+                self.rest.min(self.round * (self.cell.len() / CELL_PEERS) as u32)
+            }
+            _ => self.rest,
+        };
+        let is_rested = !self.resting.contains_key(&link);
+        self.resting.entry(link).or_insert(now + rest);
+        is_rested
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// In which of nine milliseconds each link sends, if it has mail from the `first` on.
+    fn departures(pace: &mut Pace, links: &[(Origin, u64)]) -> Vec<Vec<u64>> {
+        let mut sent = vec![Vec::new(); links.len()];
+        for millisecond in 0..9 {
+            let now = Uptime::ZERO + Duration::from_millis(millisecond);
+            assert!(now >= pace.next_round());
+            pace.begin_round(now);
+            for ((link, first), sent) in links.iter().zip(&mut sent) {
+                sent.extend(
+                    (millisecond >= *first && pace.sends(*link, now)).then_some(millisecond),
+                );
+            }
+        }
+        sent
+    }
+
+    fn large(cell: u16) -> Pace {
+        let mut pace = Pace::new(Duration::ZERO);
+        pace.set_large(true);
+        pace.set_cell((1..=cell).map(NodeId).collect());
+        pace
+    }
+
+    #[test]
+    fn the_cell_sends_at_every_round_and_a_quiet_link_at_the_next() {
+        let links =
+            [(Origin::Node(NodeId(1)), 5), (Origin::Node(NodeId(9)), 0), (Origin::Client(1), 4)];
+        assert_eq!(departures(&mut large(4), &links), [&[5, 6, 7, 8][..], &[0, 3, 6], &[4, 7]]);
+    }
+
+    #[test]
+    fn a_node_that_shares_ranges_with_many_favours_none() {
+        assert_eq!(departures(&mut large(40), &[(Origin::Node(NodeId(1)), 0)]), [[0, 3, 6]]);
+    }
+}
