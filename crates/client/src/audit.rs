@@ -78,15 +78,16 @@ impl<C: Cluster> Client<C> {
     /// Cuts a span where the directory thinks that ranges start. The pieces cover it exactly
     /// whatever the directory says, so a stale answer, or none, costs only parallelism.
     pub async fn pieces(&self, span: Span) -> Vec<Span> {
-        let lookup = DirectoryRequest::Lookup { from: span.start.clone(), limit: MAX_PAGE };
-        let response =
-            self.cluster.call(Request::Directory(lookup.into()), Via::RouteBriefly).await;
-        let mut cuts: Vec<Position> = match response {
-            Ok(Response::Routes(routes)) => {
-                routes.iter().map(|route| route.descriptor.span.start.clone()).collect()
-            }
-            _ => Vec::new(),
-        };
+        let mut cuts = Vec::<Position>::new();
+        let mut next = Some(span.start.clone());
+        while let Some(from) = next.take() {
+            let lookup = DirectoryRequest::Lookup { from: from.clone(), limit: MAX_PAGE };
+            let response = self.cluster.call(Request::Directory(lookup.into()), Via::RouteBriefly);
+            let Ok(Response::Routes(routes)) = response.await else { break };
+            cuts.extend(routes.iter().map(|route| route.descriptor.span.start.clone()));
+            let end = routes.get(MAX_PAGE as usize - 1).map(|last| &last.descriptor.span.end);
+            next = end.filter(|end| from < **end && **end < span.end).cloned();
+        }
         cuts.retain(|cut| span.contains(cut));
         cuts.extend([span.start, span.end]);
         cuts.sort();

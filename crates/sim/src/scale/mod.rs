@@ -134,6 +134,7 @@ impl Story<'_> {
         nodes.iter().for_each(|&node| self.world.start(node));
         let crowd = self.gather();
         self.watch_until("everything cold", 6, |it| it.is_all_served() && it.is_all_ready());
+        self.watch_until("leases spread", 0, World::has_even_leases);
 
         let keeper = self.keeper();
         let zone: Vec<_> = nodes.iter().filter(|node| node.0 % ZONES == keeper.0 % ZONES).collect();
@@ -144,7 +145,8 @@ impl Story<'_> {
             self.world.break_connections(node);
             self.world.start(node);
         }
-        self.watch_until("and back", 6, World::is_all_ready);
+        self.watch_until("and back", 4, World::is_all_ready);
+        self.watch_until("leases spread", 0, World::has_even_leases);
         crowd
     }
 
@@ -194,6 +196,9 @@ impl Story<'_> {
     /// Watches for at least `seconds` and until `done`, and says how long that took.
     fn watch_until(&mut self, label: &'static str, seconds: u32, done: impl Fn(&World) -> bool) {
         let (began, mut took) = (self.world.time(), None);
+        if seconds == 0 && done(&self.world) {
+            return println!("{label}: settled already");
+        }
         for second in 1..=PATIENCE {
             for _ in 0..10 {
                 self.world.run_for(POLL);
@@ -231,5 +236,12 @@ impl World {
 
     fn is_all_ready(&self) -> bool {
         self.nodes().into_iter().all(|node| self.status(node).is_some_and(|status| status.ready))
+    }
+
+    /// Whether every node has at least three quarters of its share of the leases.
+    fn has_even_leases(&self) -> bool {
+        let (nodes, leases) = (self.nodes(), self.leaseholders());
+        let least = leases.len() / nodes.len() * 3 / 4;
+        nodes.iter().all(|&node| self.status(node).is_some_and(|it| it.leases >= least))
     }
 }
