@@ -52,6 +52,7 @@ mod relays;
 mod router;
 mod routes;
 mod search;
+mod table;
 
 pub use relays::{RELAY_ABOVE, Relays};
 pub use router::{Counters, Router, tag_of};

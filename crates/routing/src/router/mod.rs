@@ -11,7 +11,7 @@ use std::{
 use rand::{RngExt, SeedableRng, rngs::Xoshiro256PlusPlus};
 use serde::{Deserialize, Serialize};
 use tally_types::{
-    Call, Denial, Failure, Map, NodeId, Rejection, Reply, Request, Response, Route, Uptime,
+    Call, Denial, Failure, NodeId, Rejection, Reply, Request, Response, Route, Uptime,
 };
 
 use self::ways::Way;
@@ -21,6 +21,7 @@ use crate::{
     peers::Peers,
     pending::{Owner, Pending, Place, RESEND_AFTER},
     search::{Edition, Search, Sought},
+    table::Table,
 };
 
 /// A request follows this many redirects without a pause.
@@ -82,7 +83,7 @@ pub struct Router<T> {
     serial: u64,
     routes: Routes,
     peers: Peers,
-    pending: Map<u64, Pending<T>>,
+    pending: Table<Pending<T>>,
     /// How many of the pending requests are callers'.
     submitted: usize,
     /// Nothing pending expires, or needs sending again, before this.
@@ -117,7 +118,7 @@ impl<T> Router<T> {
             rng,
             routes: Routes::new(),
             peers: Peers::default(),
-            pending: Map::default(),
+            pending: Table::new(),
             submitted: 0,
             sweep_at: Uptime::MAX,
             sleepers: BinaryHeap::new(),
@@ -485,7 +486,7 @@ impl<T> Router<T> {
                 self.unanswered(now, serial);
             }
         }
-        self.pending.shrink_to(self.pending.len() * 4 + 1024);
+        self.pending.shrink();
     }
 
     fn expire(&mut self, now: Uptime, serial: u64) {
