@@ -99,8 +99,10 @@ impl<const N: usize> PartialOrd for SmallBytes<N> {
 }
 
 impl<const N: usize> Hash for SmallBytes<N> {
+    #[inline]
     fn hash<H: Hasher>(&self, hasher: &mut H) {
-        (**self).hash(hasher);
+        // Our hasher mixes the length in by itself.
+        hasher.write(self);
     }
 }
 

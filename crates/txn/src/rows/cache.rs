@@ -1,8 +1,6 @@
 //! The rows that a tenure has in memory.
 
-use std::{hash::BuildHasher, hint::black_box};
-
-use foldhash::fast::FixedState;
+use std::hint::black_box;
 
 use tally_types::{Head, Key, Map, Op, Refusal, Timestamp, is_collected, probe::reached};
 
@@ -63,8 +61,10 @@ pub(super) struct Cache {
 }
 
 fn shard(key: &Key) -> usize {
-    // Another seed than the maps' own, or each shard would use few of its buckets.
-    FixedState::with_seed(1).hash_one(key) as usize % SHARDS
+    // Cheaper than a second hash. Keys that begin alike share a shard, which costs only that sharing.
+    let rank = key.rank();
+    let folded = (rank >> 64) as u64 ^ rank as u64;
+    (folded.wrapping_mul(0x9e37_79b9_7f4a_7c15) >> (64 - SHARDS.ilog2())) as usize
 }
 
 impl Default for Cache {

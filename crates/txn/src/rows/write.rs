@@ -51,7 +51,8 @@ impl Rows {
 
     fn attempt(&mut self, turn: &mut Turn, writer: Writer, op: &Op, this: Try, out: &mut Outbox) {
         let attempt = writer.transaction().map(|(_, attempt)| attempt);
-        if let Some(vote @ Vote::Prepared(_)) = attempt.map(|attempt| self.probe(&op.key, attempt))
+        if let Writer::Remote { attempt, .. } = writer
+            && let vote @ Vote::Prepared(_) = self.probe(&op.key, attempt)
         {
             reached("prepare repeated");
             return writer.vote(vote, out);
