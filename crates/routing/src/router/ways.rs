@@ -27,7 +27,7 @@ pub(super) enum Way {
 
 impl<T> Router<T> {
     pub(super) fn way(&mut self, now: Uptime, serial: u64) -> Way {
-        let (pending, peers) = (&self.pending[&serial], &mut self.peers);
+        let (pending, peers) = (self.pending.get(&serial).expect("it is pending"), &mut self.peers);
         if let Some(node) = pending.only {
             return if peers.usable(node) { Way::Direct(node, None) } else { Way::Sleep };
         }
