@@ -82,9 +82,50 @@ a whole batch. Killing a node for 8 s at 80,000 a second:
 - A node gave its leases away when a sync took 400 ms. When all share a disk, that was 60 hand-overs in the middle of a
   stall. It now does so only if its peers are doing better.
 
-## The stall that is left
+## The disk slows down, and the log queues
 
-One run of 663640f at 130,000 a second for 340 s, on the otherwise idle development machine, had it too: p99 was 84 ms overall, and
-up to 2 s in seconds 303 to 310, with about 40 GB written. It began with log syncs of 350 to 480 ms. RocksDB reported no stall of
-its own, and the node's steps stayed under 60 ms. So it starts at the disk. The first merges of history of 3 to 4 GB fall about then, but I
-have not shown that they are the cause. Next I would cap the size of a merge, and watch the device's queue and its discards during one.
+What was left came late in two runs, so I put it down to the first large merges. That was wrong too. This time I watched
+the device, and ran a probe beside the lab that did nothing but sync one block. In 440 s at 100,000 a second (663640f) there were four stalls,
+the first after only 14 million transfers, and the probe stalled in each:
+
+| One second of | Written | A write took | The probe's slowest sync | Commit p99 |
+|---|---|---|---|---|
+| Ordinary running | 444 MB | 0.2 ms | 5 ms | about 35 ms |
+| A stall | 388 MB | 52 ms | 230 ms | up to 2,933 ms |
+| A slow spell, with the cure | 322 MB | 6 ms | 36 ms | up to 176 ms |
+
+So we wrote no more than usual. The virtual disk, which can take over 1,000 MB a second, at times takes only 400, for two to
+seven seconds. Why is for its host to know. But the stall was ours. RocksDB hands each MiB to the kernel and goes on without waiting, so whatever the
+disk did not take piled up in its queue, and each sync of the log went to the back. No fixed rate can prevent that.
+
+Now each flush or compaction has at most 128 KiB with the disk, and waits for that before it sends more. A slow disk then
+slows them, and its queue stays short. History's write buffer was doubled at the same time, which halves the number of flushes.
+
+| 100,000 a second, on two quiet machines | p99 | Failed | Worst second | Leases moved |
+|---|---|---|---|---|
+| As it was, 440 s | 175 ms | 3.6% | 2,933 ms | 150 |
+| **One small write at a time,** 480 s | 45 ms | 0.01% | 176 ms | 5 |
+
+The first machine also lost up to seven cores to its host at times, so not all of that difference is the cure's. With the lab's writes capped at 400 MiB/s by the kernel, which
+lets them through in bursts, the cure with pieces of 256 KiB took p99 from 463 ms to 181. A disk that is limited like that would need compactions to stop
+while the log is slow. A compaction filter that sleeps could do it; I did not build one.
+
+The generator had the same fault in small: its history was left to the kernel, which writes half a minute's worth at once. It now syncs as it goes.
+
+## Audits
+
+With the stalls gone, the worst second of every ten was the audit's. Each node was given its dozen pieces at once, and added them up on three threads.
+More than half of that work is looking in the history for rows that have changed since the audit's timestamp, so a piece got dearer as it waited.
+These are at 125,000 a second on 24 cores of the development machine, with its other work mostly paused; each is one run.
+
+| | p99 | In the audits' seconds | Longest audit |
+|---|---|---|---|
+| Three nice threads, in four runs of 20 s | 20 to 41 ms | 32 to 101 ms | 0.5 to 1.4 s |
+| The same for 42 s, while something else was running | 99 ms | no worse than others | 1.0 s |
+| The same, with shorter time slices for the threads that commits wait for; two runs | 28, 135 ms | 40 to 197 ms | 0.9 s |
+| The same, at idle priority; three runs | 30 to 59 ms | 33 to 147 ms | 2.5 s |
+| Three threads, reading the engine as of when the piece was asked for; 42 s | 33 ms | up to 70 ms | 0.6 s |
+| **One thread,** reading so; 42 s | 16 ms | none over 50 ms | 0.8 s |
+
+I expected priority to be the answer, and it made no difference that showed. Asking the engine for a batch of records at once did not show either:
+17% of a core against 20%, in a pair of runs in which everything else fell by a twelfth. It is not in the tree.

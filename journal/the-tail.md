@@ -81,3 +81,11 @@ not cause and a slow one does. On the shared machine, offered 350,000 a second, 
 | And its unanswered prepares | 162,000 | 0.36 s | 2.0 GiB |
 
 I tried no other size of window. It caps a node at 2,048 prepares a round trip, which would matter between continents.
+
+That window counted every unanswered prepare, so one row in doubt, or one range changing hands, could shut a node's door on all its
+other work. Now a call stops counting once a later one to the same node has been answered: it is then waiting for something of
+its own, and not in that node's queue. The door itself moved from the server into the node, so that one file decides about overload,
+and the simulator runs it (`sim/tests/overload.rs`).
+
+I had reported that 150,000 a second got worse with the window, 282 ms against 105. Two runs of that same code on one machine, minutes apart, later gave
+51 and 229 ms, the second partly under a profiler. That rate is at the edge, and single runs there show the host's mood rather than a change.

@@ -4,6 +4,7 @@ use std::{
     fs::File,
     hash::BuildHasher,
     io::{self, Read, Seek, SeekFrom, Write},
+    iter,
     os::unix::fs::FileExt,
     path::Path,
     sync::mpsc::{SyncSender, sync_channel},
@@ -58,12 +59,17 @@ impl HistoryFile {
         file.write_all(MAGIC)?;
         let (blocks, queue) = sync_channel::<Vec<u8>>(QUEUED_BLOCKS);
         let writer = thread::Builder::new().name("history".into()).spawn(move || {
-            queue.into_iter().try_for_each(|block| {
-                let length = u32::try_from(block.len()).map_err(io::Error::other)?;
-                let header = [length.to_le_bytes(), crc32fast::hash(&block).to_le_bytes()];
-                file.write_all(header.as_flattened())?;
-                file.write_all(&block)
-            })
+            for first in &queue {
+                for block in iter::once(first).chain(queue.try_iter()) {
+                    let length = u32::try_from(block.len()).map_err(io::Error::other)?;
+                    let header = [length.to_le_bytes(), crc32fast::hash(&block).to_le_bytes()];
+                    file.write_all(header.as_flattened())?;
+                    file.write_all(&block)?;
+                }
+                // The system would write half a minute's worth at once, and stall a lab on this disk.
+                file.sync_data()?;
+            }
+            Ok(())
         })?;
         Ok(Self { blocks, writer })
     }
