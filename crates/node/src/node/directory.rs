@@ -127,8 +127,9 @@ impl Node {
         }
         self.fetch_routes();
         let Directory { reported, reporting, has_news, members_digest, .. } = self.directory;
-        let every =
-            if has_news || members_digest.is_none() { PROMPT_REPORT_EVERY } else { REPORT_EVERY };
+        // A keeper that has just begun briefs without the members, and fetching routes waits for those.
+        let is_prompt = has_news || self.directory.stock.is_none();
+        let every = if is_prompt { PROMPT_REPORT_EVERY } else { REPORT_EVERY };
         if reporting || now - reported < every {
             return;
         }
