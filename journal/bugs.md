@@ -220,3 +220,6 @@ None gave a wrong answer. The tests are in `crates/sim/tests/regressions.rs`.
 - **`tallydb_ready` did not follow `/readyz`.** It knew nothing of draining or of tokens, so it stayed at 1 on a secure node
   that refused everyone: `the_metric_of_readiness_agrees_with_the_probe`.
 - **A SQL session with 100 settings could not change or reset any:** `a_session_that_is_full_of_settings_can_still_change_and_reset_them`.
+- **The directory's node was left with a third of its leases** for a quarter of a minute after each new keeper, in the 400-node simulation. The keeper rewrote
+  every member's row, and placement took that for load. Test `a_new_keeper_writes_no_row_that_is_right_already`, and the simulation's own check of leases.
+- **An audit went through all but the first 10,000 ranges one at a time,** which is why that simulation's closing audit never ended. Only the simulation has so many.

@@ -23,7 +23,8 @@ replicas. The machine was busy with other work, and its load average was between
 A second run at 2,000 ranges, on the later build that ran 400 nodes, gave a median of 1.83%, and 2.17% for the busiest node
 but one. So the margin is thin on a busy machine.
 
-The directory's node took 2.7% and 4.0%, so it misses the target. It hears 100 reports a second, and runs placement.
+The directory's node took 2.7% and 4.0%. It hears 100 reports a second, and runs placement. Reports now leave it idle, and placement
+runs every 2 s while nothing changes. On one quiet machine that took the busiest node from 3.4% to 2.1%, and on another it had 2.5%, so it still misses the target.
 
 ## What was done
 

@@ -66,6 +66,24 @@ I expected a third fewer packets, and got a fifth.
 - **Clients that call only a few nodes** move their packets to those nodes, and save none: each leaseholder still hears
   from every one of them.
 
+## Fewer waits
+
+A relayed transfer waits for a node to send nine times, and six of those are on links within a cell. Those are 4 of a node's 23 links, yet all were
+paced alike. Sending forwarded calls at once was ruled out on paper, at over 20,000 packets a second. Now mail leaves in rounds 1 ms apart. The cell's
+links take part in every round, and any other rests for 3 ms after it has sent, so a quiet one hardly waits.
+
+| | All links every 3 ms | Each link apart |
+|---|---|---|
+| Simulated, 400 nodes: commit p99 | 40 ms | 18 ms |
+| The same: frames a second | 289,000 | 263,000 |
+| Simulated, 30 busier nodes: commit p99 | 37 ms | 24 ms |
+| The same: frames a second | 51,000 | 98,000 |
+| 80 machines, 160,000 a second: p50 / p99 | 26 / 36 ms | 21 / 32 ms |
+| The same: packets a second from a node, and cores busy | 7,100, 1.5 | 9,600, 1.7 |
+
+The simulated rows include the change to [routing](routing.md#clients-that-need-learn-nothing), which took searches out of their tails. I had blamed the
+waits for a p99 of 55 to 65 ms on 80 nodes. But the old build had 36 on this set of machines, so most of that was the other set's noise.
+
 ## What is left
 
 Peers still grow with the zone, a fifth as fast. At 400 nodes and the design load each has so little to say to each

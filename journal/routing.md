@@ -137,3 +137,40 @@ client for each range, and a zone takes a fifth of the ranges with it. [docs/sca
 - A router waits longer for a probe the more searches it has, and does not hurry to ask again about a leader that it knows is dead.
 - That pause cost 200 ms when the suspect had in fact come back, until hearing from it was made to end the pause.
 - A look-up for a leader fetches one route and not 1,024, and a router makes one in two seconds.
+
+## Clients that need learn nothing
+
+On 400 nodes, 5,000 clients took 33 s to start, and lost 41% of their transfers while a zone was down. The simulator showed little, since
+its work takes no time. So I rebuilt one of that run's 18 load threads: 278 clients, 47,000 requests a second, 7,958 ranges, 30 nodes.
+
+| One thread for 62 s, with a zone down for 20 | Transfers failed | Median, ms | The thread's use of a core |
+|---|---|---|---|
+| Before | 208,399 of 517,000 | 5,218 | 96 to 100%, throughout |
+| Relays find the leader, and a client with no route calls any node | 0 | 89 | 67 to 95% |
+
+Those nodes were crowded, hence the second median. Before, half of the thread's time went to searching its caches. I take that to be each
+reply making every open search look at its requests again, but took no call stacks. The full run on 80 nodes bore the rest out:
+load threads stood at 100% for just as long as transfers were slow, while the nodes had less to do than usual.
+
+The root is that a client makes 170 requests a second over 8,000 ranges, and so meets each one every 46 s. All the earlier work made
+a search cheap for *each range*, and here nearly every request had a search to itself. A cache that is always cold must not be on the path.
+
+| Option | |
+|---|---|
+| The clients of one process share their routes | Mends the benchmark, and no real client |
+| Fetch all routes at the start, in large pages | On paper 2.2 million routes for each thread, so seconds of saturation still, and nothing for a lost zone |
+| **Send the request to someone who knows** | Built |
+
+- A relay passes a call to the leader that its own replica knows. Before, it obeyed the caller, whose stale guess then cost a redirect.
+- If the caller knows its leader to be gone, the relay keeps the call through the election. Otherwise it declines, since it cannot tell a
+  dead leader from being cut off itself.
+- A client with no route calls any node in its zone, which passes the call to the right relay: two more hops, and no waiting.
+- Such requests mend the cache on the side, with one probe in 250 ms.
+- With more than eight searches open, news reaches them once a tick. A pool tries a dead node every 400 ms and not every 50.
+
+None of it changes a message. A caller with no leader in mind names the relay itself, which an older node takes for an ordinary call.
+
+**A wrong first try.** A client that believed its own zone's replica to lead still called it directly, though nodes hand out stale leaders now
+that little corrects theirs. In the table's run 7% of requests were redirected. That replica is now asked as a relay too, and on 80 nodes it was under 1%.
+
+Clusters of up to 25 nodes have no relays, and their clients search as before.

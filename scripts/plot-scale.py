@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Draws the two figures of docs/scale.md from the summaries in docs/results/scale.
+"""Draws the figures of docs/scale.md from the summaries in docs/results/scale.
 
     scripts/plot-scale.py
 """
@@ -79,5 +79,20 @@ def timeline():
         yield text(736, top, name, "end", colour)
 
 
+def crowd():
+    x, y = lambda second: 60 + second * 680 / 65, lambda ms: 215 - log10(ms / 20) * 68
+    yield f'<rect x="{x(28):.0f}" y="30" width="{x(53) - x(28):.0f}" height="185" fill="#f3ead9"/>'
+    yield text(60, 22, "Commit p99 in ms, from when 5,000 clients start with no routes", "start")
+    yield text(x(53) - 4, 22, "a zone is down", "end")
+    yield from rules([20, 50, 500, 5000], y)
+    yield from (text(x(second), 232, f"{second} s") for second in range(0, 65, 10))
+    runs = [("before", "before", RED), ("after-1", "after", GREEN), ("after-2", "after, again", BLUE)]
+    for index, (run, name, colour) in enumerate(runs):
+        seconds = json.loads((RESULTS / f"crowd/zone-{run}.json").read_text())["timeline"][:65]
+        yield line([(x(it["second"]), y(it["commit_p99_ms"])) for it in seconds], colour)
+        yield text(740, 44 + 16 * index, name, "end", colour)
+
+
+save("crowd.svg", 240, crowd())
 save("scaling.svg", 318, scaling())
 save("timeline-400.svg", 405, timeline())
