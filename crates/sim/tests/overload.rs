@@ -2,9 +2,10 @@
 
 use std::time::Duration;
 
-use futures::future::join_all;
+use futures::{FutureExt, future::join_all};
+use tally_client::{AccountId, Leg, Transfer, TransferId};
 use tally_node::Limits;
-use tally_sim::{Layout, Scene, ms};
+use tally_sim::{BANK, Layout, Scene, ms};
 use tally_types::NodeId;
 
 const ALICE: u64 = 10;
@@ -45,6 +46,33 @@ fn prepares_that_are_with_a_frozen_node_do_not_hold_other_payments_up_until_it_f
     assert_eq!(scene.status(COORDINATOR).unwrap().waiting, 0);
 
     scene.resume(NodeId(4));
+    scene.finish(join_all(stuck));
+    scene.verify();
+}
+
+/// Bob's node answers, so it is not behind, however many prepares wait at his row.
+#[test]
+fn prepares_that_wait_for_a_row_do_not_hold_other_payments_up() {
+    let mut scene = narrow();
+    scene.begin_paying(CAROL, BOB, 500).forget();
+    scene.run_for(ms(3));
+    scene.pause(NodeId(5));
+    let needs_the_gift = [(ALICE, -1), (BOB, -Scene::FUNDS - 500), (BANK.0, Scene::FUNDS + 501)];
+    let legs = needs_the_gift.map(|(account, amount)| Leg::new(AccountId(account), amount));
+    let (mut stuck, mut others) = (Vec::new(), Vec::new());
+    for number in 0..4 * WINDOW {
+        let id = TransferId::new(&format!("stuck-{number}")).unwrap();
+        let (teller, transfer) = (scene.teller.clone(), Transfer::new(id, legs).unwrap());
+        stuck.push(scene.teller.terminal().spawn(async move { teller.transfer(&transfer).await }));
+        scene.run_for(ms(6));
+        others.push(scene.begin_paying(ALICE, BOB, 1));
+        scene.run_for(ms(6));
+        assert_eq!(scene.status(COORDINATOR).unwrap().waiting, 0);
+    }
+    assert!(stuck.iter_mut().all(|transfer| transfer.now_or_never().is_none()));
+    assert!(scene.finish(join_all(others)).iter().all(|paid| paid.result.is_ok()));
+
+    scene.resume(NodeId(5));
     scene.finish(join_all(stuck));
     scene.verify();
 }

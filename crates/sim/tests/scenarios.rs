@@ -73,6 +73,8 @@ fn the_metrics_tell_replication_from_commit_wait() {
     let own = Stage::ALL.into_iter().filter(|stage| *stage != Stage::Queue);
     let parts: Duration = own.map(|stage| after.stage(stage).sum).sum();
     assert_eq!(parts, after.commits.sum);
+    let queue = after.stage(Stage::Queue);
+    assert!(queue.count() >= 40 && queue.sum / (queue.count() as u32) < ms(1) / 10, "{queue:?}");
 }
 
 #[test]

@@ -47,7 +47,8 @@ fn credit(rows: u64) -> (usize, usize) {
             };
             match vote {
                 Vote::Prepared(at) => votes.push((id, at)),
-                _ => prepare(&mut tenure, turn, id),
+                Vote::Unprepared => prepare(&mut tenure, turn, id),
+                Vote::Refused(..) => panic!("a credit got {vote:?}"),
             }
         }
         (index, largest, most) = (index + 1, largest.max(redo.body.len()), most.max(votes.len()));

@@ -145,7 +145,7 @@ impl Story<'_> {
             self.world.break_connections(node);
             self.world.start(node);
         }
-        self.watch_until("and back", 4, World::is_all_ready);
+        self.watch_until("and back", 6, World::is_all_ready);
         self.watch_until("leases spread", 0, World::has_even_leases);
         crowd
     }
