@@ -114,6 +114,18 @@ arriving on a toy cluster of five nodes and 61 ranges:
 A wrong guess: I took a stream of hand-overs under light load for noise. Most came from a cold start, at which one node
 of each cell had won every lease. A few were noise, 8 in 200 s on 20 toy nodes, and the tolerance now widens when counts are small.
 
+## Bursts
+
+Two troubles had one cause, which is that placement believed a single second's load.
+
+- **The keeper's node lost its leases.** In the 400-node simulation one node had 15 of its 50, and a check for that was taken out
+  unexplained. Printing the node showed that it was always the directory's. A new keeper rewrote all 400 members' rows, which is four times a
+  node's load there, and the average took 14 s to forget it. It now writes only what has changed, and the directory's range counts for
+  the least of its last three measurements. The check is back, and passes at once after a cold start.
+- **A bulk load split 2,400 ranges into 9,500.** I take it that each batch made one range hot for a second. A range now splits for load only once that has
+  lasted three measurements, unless it has a hot key or a tenth of the cluster's load. Without that exception a new cluster
+  took too long to spread. In the toy, a minute of such batches takes 301 ranges to 318.
+
 ## On real processes
 
 [docs/drills.md](../docs/drills.md) has the figures.

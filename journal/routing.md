@@ -174,3 +174,17 @@ None of it changes a message. A caller with no leader in mind names the relay it
 that little corrects theirs. In the table's run 7% of requests were redirected. That replica is now asked as a relay too, and on 80 nodes it was under 1%.
 
 Clusters of up to 25 nodes have no relays, and their clients search as before.
+
+## A tree for a cold start
+
+Every node fetches every route as it starts, and all fetched them from the directory. Now sixteen do, and each of the rest asks a node above it.
+
+| 400 simulated nodes start at once | Routes from the directory | Its calls | Commit p99 |
+|---|---|---|---|
+| All ask the directory | 11.1 million | 11,858 | 3.2 s |
+| A tree | 10.3 million | 17,396 | 3.4 s |
+| And a node's look-up for a gap fetches 32 routes, not 1,024 | 2.0 million | 53,931 | 4.2 s |
+| And a node asks again at once for the members, which it needs to find its place | 1.4 million | 39,340 | 3.7 s |
+
+The tree alone did next to nothing, since waiting requests had their nodes look the gaps up meanwhile. The last column flatters the first row:
+simulated work takes no time, and those 11 million routes would all leave one node.
