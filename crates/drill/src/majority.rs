@@ -5,6 +5,8 @@ use std::{collections::BTreeSet, ops::Range};
 use anyhow::Context;
 use tally_check::Failure;
 use tally_client::{NodeId, RangeInfo};
+use tally_ledger::{AccountId, TransferId, keys};
+use tally_types::{Key, Span};
 
 use crate::{
     report::{Figure, Report},
@@ -21,8 +23,8 @@ const FAILOVER: f64 = 2.5;
 struct Outage {
     label: &'static str,
     span: Range<f64>,
-    /// The accounts of the ranges that had no majority.
-    lost: Vec<Range<u64>>,
+    /// The ranges that had no majority.
+    lost: Vec<Span>,
 }
 
 pub fn run(rig: &Rig) -> anyhow::Result<Report> {
@@ -53,13 +55,20 @@ fn outage(trial: &Trial, label: &'static str, directory: bool) -> anyhow::Result
     trial.sleep(5.0);
 
     let is_lost = |range: &&RangeInfo| victims.iter().all(|node| range.replicas.contains(node));
-    let accounts = |range: &RangeInfo| Some(range.start?.0..range.end.map_or(u64::MAX, |it| it.0));
-    Ok(Outage { label, span, lost: ranges.iter().filter(is_lost).filter_map(accounts).collect() })
+    let lost = ranges.iter().filter(is_lost).map(|range| range.span().clone()).collect();
+    Ok(Outage { label, span, lost })
+}
+
+/// Its rows, and its record. A range may end between a payer's records and its row.
+fn keys_of(sent: &Sent) -> impl Iterator<Item = Key> {
+    let id = TransferId::new(&format!("{:016x}", sent.id)).expect("sixteen digits are an id");
+    let record = keys::transfer(AccountId(sent.legs[0].account), &id);
+    sent.legs.iter().map(|leg| keys::account(AccountId(leg.account))).chain([record])
 }
 
 fn judge(Outage { label, span, lost }: &Outage, trail: &Trail) -> [Figure; 7] {
-    let is_lost = |account: u64| lost.iter().any(|accounts| accounts.contains(&account));
-    let needs_lost = |sent: &&Sent| sent.legs.iter().any(|leg| is_lost(leg.account));
+    let is_lost = |key: Key| lost.iter().any(|span| span.contains_key(&key));
+    let needs_lost = |sent: &&Sent| keys_of(sent).any(is_lost);
     // Those that were sent later could be answered after the outage.
     let sent = trail.sent(&(span.start..span.end - DEADLINE - 0.5));
     let doomed = || sent.iter().filter(needs_lost);

@@ -9,6 +9,8 @@ use tally_check::{Event, Failure, Legs, Op};
 pub struct Sent {
     pub start: f64,
     pub end: f64,
+    /// The value of its id, which the benchmark writes as sixteen hex digits.
+    pub id: u64,
     pub legs: Legs,
     /// Why it got no outcome.
     pub failure: Option<Failure>,
@@ -27,9 +29,9 @@ impl Trail {
     pub fn read(path: &Path) -> io::Result<Self> {
         let mut all = Vec::new();
         tally_check::read_file(&File::open(path)?, |Event { start, end, op }| {
-            if let Op::Transfer { legs, answer, .. } = op {
+            if let Op::Transfer { id, legs, answer } = op {
                 let [start, end] = [start, end].map(|nanos| nanos as f64 / 1e9);
-                all.push(Sent { start, end, legs, failure: answer.err() });
+                all.push(Sent { start, end, id: id.id, legs, failure: answer.err() });
             }
         })?;
         all.sort_by(|a, b| a.start.total_cmp(&b.start));
@@ -73,7 +75,7 @@ mod tests {
 
     #[test]
     fn a_failed_transfer_is_slower_than_any_other() {
-        let sent = |start, end, failure| Sent { start, end, legs: Legs::new(), failure };
+        let sent = |start, end, failure| Sent { start, end, id: 0, legs: Legs::new(), failure };
         let trail = Trail(vec![
             sent(0.0, 0.5, None),
             sent(1.0, 3.0, None),
