@@ -41,6 +41,10 @@ the commit protocol is a row in another range that is prepared before any claim.
 | `knot`, 4,000 | 1,377 of 2,000 missed their 5 s | 98, 382; none failed | 567, 25 |
 | `hot-payer` and `retries`, 20,000 | p99 13 and 11 | the same | the same |
 
+On five real nodes, a trace like `poor` at 10,000 a second had a p99 of 151 and 112 ms before, and 60 and 83 after, alternately, at load
+averages of 23 to 30. The hostile mix at 15,000 a second showed only the machine: in five pairs of runs on twelve shared cores, at loads up to 64,
+142 to 1,054 ms before and 60 to 1,146 after. Every answer was checked, and no transfer failed.
+
 ## Options that lost
 
 The p99 of the hostile transfers, and then of the reads, in ms. These were switches in work in progress, and were not kept.

@@ -32,6 +32,9 @@ These are shares of the thread in profiles on a shared machine, so they are roug
 | A batch's rows looked up back to back first, so that their cache misses overlap | 13% of the thread | about 9% |
 | Link-time optimisation (quiet machine, 140,000/s) | p50 36 and 50 ms | 21 ms |
 
+Hashing a row's key once, and not looking for a repeated prepare where there can be none, took two tenures under callgrind from 22,570
+instructions for a transfer and five reads to 20,600. That was without link-time optimisation, which may have had some of it already.
+
 Pinning each node's thread to a core of its own looked better still in one run, and giving each process six cores looked
 worse. That is for an operator to decide, so neither is in the tree.
 
