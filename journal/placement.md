@@ -124,7 +124,7 @@ Two troubles had one cause, which is that placement believed a single second's l
   the least of its last three measurements. The check is back, and passes at once after a cold start.
 - **A bulk load split 2,400 ranges into 9,500.** I take it that each batch made one range hot for a second. A range now splits for load only once that has
   lasted three measurements, unless it has a hot key or a tenth of the cluster's load. Without that exception a new cluster
-  took too long to spread. In the toy, a minute of such batches takes 301 ranges to 318.
+  took too long to spread. In the toy, a minute of such batches takes 301 ranges to 318, and took them to 560.
 
 ## On real processes
 
