@@ -39,6 +39,11 @@ func main() {
 		names = append(names, s.Name)
 		runs[s.Name] = func(cluster *lab.Lab) check.Violations { return s.Run(cluster, *seed, *duration) }
 	}
+	for _, s := range scenario.WithStock {
+		s := s
+		names = append(names, s.Name)
+		runs[s.Name] = func(cluster *lab.Lab) check.Violations { return s.Run(cluster, *seed, *duration) }
+	}
 	flag.StringVar(&api.ProtoDir, "proto", "../proto", "where the .proto files are")
 	chosen := flag.String("scenario", strings.Join(names, ","), "which to run")
 	list := flag.Bool("list", false, "name the scenarios, and run none")

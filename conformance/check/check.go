@@ -30,6 +30,7 @@ const (
 	Interface    Promise = "interface"
 	Linearizable Promise = "linearizable"
 	Recovers     Promise = "recovers"
+	Starvation   Promise = "nobody-starves"
 	Holds        Promise = "holds"
 	Accounts     Promise = "accounts"
 	Serializable Promise = "serializable"

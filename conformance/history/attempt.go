@@ -72,6 +72,15 @@ func classify(reply api.Reply, answer any) Result {
 	return Malformed
 }
 
+// OfProblem is the result of one item of a batch that has no receipt.
+func OfProblem(item []byte) Result {
+	var problem api.Problem
+	if json.Unmarshal(item, &problem) != nil || !problem.Documented() || resultOfStatus[problem.Status] == "" {
+		return Malformed
+	}
+	return resultOfStatus[problem.Status]
+}
+
 // TrySQL times some statements.
 func (r *Recorder) TrySQL(node int, run func() error) Attempt {
 	a := Attempt{Node: node, Call: r.Now(), Result: Answered}

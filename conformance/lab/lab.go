@@ -121,7 +121,7 @@ func (l *Lab) Token(role string) string {
 
 // Tool runs `tallydb VERB --dir D --json ARGS`, and decodes its last line even if it fails.
 func (l *Lab) Tool(patience time.Duration, answer any, verb string, args ...any) error {
-	words := []string{verb, "--dir", l.Dir, "--json"}
+	words := append(strings.Fields(verb), "--dir", l.Dir, "--json")
 	for _, arg := range args {
 		words = append(words, fmt.Sprint(arg))
 	}

@@ -43,6 +43,7 @@ type Load struct {
 
 	lab     *lab.Lab
 	market  []uint64
+	crowd   []uint64 // nil until a scenario asks for one
 	seed    atomic.Int64
 	serial  atomic.Uint64
 	opened  atomic.Uint64 // the number of newcomers
@@ -72,8 +73,10 @@ func (l *Load) accounts() []api.Account {
 			all = append(all, api.Account{ID: id, AllowNegative: member == 0})
 		}
 	}
-	for _, id := range l.market {
-		all = append(all, api.Account{ID: id})
+	for _, ids := range [][]uint64{l.market, l.crowd} {
+		for _, id := range ids {
+			all = append(all, api.Account{ID: id})
+		}
 	}
 	return all
 }
@@ -145,13 +148,17 @@ func (l *Load) Flood(node int) {
 	}
 }
 
-// AwaitProgress commits, through a node, a transfer that touches every band.
-func (l *Load) AwaitProgress(node int) {
+func (l *Load) acrossBands() api.Transfer {
 	transfer := api.Transfer{ID: l.newID(), Legs: []api.Leg{{Account: l.Base + mint, Amount: -int64(Bands)}}}
 	for _, id := range l.market[:Bands] {
 		transfer.Legs = append(transfer.Legs, api.Leg{Account: id, Amount: 1})
 	}
-	c := client{l, node}
+	return transfer
+}
+
+// AwaitProgress commits, through a node, a transfer that touches every band.
+func (l *Load) AwaitProgress(node int) {
+	c, transfer := client{l, node}, l.acrossBands()
 	c.insist(func() history.Op { return c.transfer(transfer) })
 }
 

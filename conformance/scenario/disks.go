@@ -188,3 +188,59 @@ func fullDisk(r *run) {
 	r.command("disk", node)
 	r.start(node)
 }
+
+// mend gives nodes old or empty disks, and returns the moment that they say they are ready.
+func (r *run) mend(save copier, nodes ...int) {
+	copies := map[int]string{}
+	for _, node := range nodes {
+		copies[node] = save(r, node)
+	}
+	r.sleep(1500, 2000)
+	r.kill(nodes...)
+	for _, node := range nodes {
+		r.replaceDisk(node, copies[node])
+	}
+	r.start(nodes...)
+	for _, node := range nodes {
+		r.lab.Node(node).AwaitReady()
+	}
+}
+
+// restartOnceReady wants two mended disks to count as their nodes' own from the moment of /readyz. Both
+// are restarted at once while a third is down, which only three such disks among the four can get over.
+func restartOnceReady(save copier) fault {
+	return func(r *run) {
+		nodes := r.shuffled()
+		r.mend(save, nodes[:2]...)
+		r.kill(nodes[:3]...)
+		r.start(nodes[:2]...)
+		r.burst(nodes[:2]...)
+		r.load.AwaitProgress(nodes[0])
+		r.start(nodes[2])
+	}
+}
+
+// restartWhileCatchingUp kills an emptied node again and again before it is done.
+func restartWhileCatchingUp(r *run) {
+	node := r.shuffled()[0]
+	r.kill(node)
+	r.replaceDisk(node, "")
+	for i := 0; i < 5; i++ {
+		r.start(node)
+		r.burst(node)
+		r.sleep(0, 400*i)
+		r.kill(node)
+	}
+	r.start(node)
+}
+
+// wipeAndRestartInTurn empties every disk, and kills the whole cluster each time that some are ready.
+func wipeAndRestartInTurn(r *run) {
+	nodes := r.shuffled()
+	for _, some := range [][]int{nodes[:2], nodes[2:4], nodes[4:]} {
+		r.mend(noCopy, some...)
+		r.kill(nodes...)
+		r.start(nodes...)
+		r.lab.AwaitReady()
+	}
+}

@@ -53,6 +53,8 @@ var WithFeatures = []Featured{
 		split, move}}, options{1024, brief, false, true}},
 	{Scenario{"backup", 5, []fault{backUpDuring(killLeader), backUpDuring(pauseLeader), backUpDuring(isolateLeader),
 		backUpDuring(oldDisk(frozenCopy)), backUpDuring(split)}}, options{1024, time.Hour, false, false}},
+	{Scenario{"busy-freeze", 5, []fault{busyShop.alone, busyShop.during(killLeader), busyShop.during(skewed(pauseLeader)),
+		busyShop.during(handOver)}}, options{1024, brief, false, false}},
 }
 
 type features struct {
@@ -204,15 +206,7 @@ func pauseRelays(r *run) {
 }
 
 func killZone(r *run) {
-	var dead, living []int
-	zone := r.lab.Node(r.shuffled()[0]).Zone
-	for _, node := range r.lab.Nodes() {
-		if node.Zone == zone {
-			dead = append(dead, node.ID)
-		} else {
-			living = append(living, node.ID)
-		}
-	}
+	dead, living := r.zoneOf(r.shuffled()[0])
 	r.kill(dead...)
 	r.load.AwaitProgress(living[r.Intn(len(living))])
 	r.sleep(1000, 2000)

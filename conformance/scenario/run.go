@@ -55,6 +55,11 @@ var All = []Scenario{
 	{"storm", 5, []fault{storm, skewed(storm)}},
 	{"mixed", 7, []fault{skewed(killLeader), skewed(pauseLeader), skewed(isolateLeader), skewed(handOver),
 		skewed(move), skewed(split), skewed(killAll), skewed(oldDisk(frozenCopy)), skewed(reshapeWhileKilling)}},
+	{"crowd", 5, []fault{crowd(40).alone, crowd(400).alone, crowd(100).during(killLeader), crowd(100).during(skewed(pauseLeader)),
+		crowd(100).during(isolateLeader), crowd(100).during(handOver), crowd(100).during(killAll)}},
+	{"merge", 5, []fault{mergeBack, skewed(mergeBack), mergeWithout(killed), mergeWithout(frozen), mergeWithout(severed),
+		mergeBehind, mergeThenOldDisk, mergeWhileKilling}},
+	{"decommission", 7, []fault{decommission}},
 }
 
 // Control goes beyond what is promised, and should fail. It shows that the checks bite.
@@ -68,6 +73,7 @@ type run struct {
 	journal  []string
 	splits   []uint64
 	inPlace  bool      // how old disks are brought back
+	swamped  bool      // whether some transfers should have been refused as overloaded
 	features *features // nil if there is only the load
 }
 
@@ -197,6 +203,25 @@ func (r *run) burst(nodes ...int) {
 }
 
 func (r *run) anyNode() int { return 1 + r.Intn(len(r.lab.Nodes())) }
+
+func (r *run) everyNode() (ids []int) {
+	for _, node := range r.lab.Nodes() {
+		ids = append(ids, node.ID)
+	}
+	return ids
+}
+
+// zoneOf divides the nodes into those of one node's zone, and the rest.
+func (r *run) zoneOf(id int) (zone, rest []int) {
+	for _, node := range r.lab.Nodes() {
+		if node.Zone == r.lab.Node(id).Zone {
+			zone = append(zone, node.ID)
+		} else {
+			rest = append(rest, node.ID)
+		}
+	}
+	return zone, rest
+}
 
 func (r *run) anyAccount() uint64 { return r.load.Base + uint64(r.Intn(load.Bands*load.BandWidth)) }
 

@@ -18,23 +18,36 @@ const (
 	toolPatience  = 5 * time.Minute
 )
 
+type benchReport struct {
+	Committed, Failed, Reads int
+	Verified                 *bool
+}
+
+func (b benchReport) String() string {
+	return fmt.Sprintf("bench: %d committed, %d failed, %d reads", b.Committed, b.Failed, b.Reads)
+}
+
+func (r *run) bench(rate, seconds int, flags ...any) (report benchReport, err error) {
+	flags = append(flags, "--accounts", benchAccounts, "--rate", rate, "--seconds", seconds, "--quiet")
+	err = r.lab.Tool(toolPatience, &report, "bench", flags...)
+	return report, err
+}
+
+// stock opens the accounts of `tallydb bench`, which audits then have to count.
+func (r *run) stock() {
+	_, err := r.bench(100, 1)
+	lab.Must(err)
+	r.load.CountStrangers()
+}
+
 // startBench runs `tallydb bench` again and again for as long as the load lasts. Its verdict is the
 // database's own, but is the only one here on the Rust client's routing.
 func (r *run) startBench() {
-	bench := func(rate, seconds int) (report struct {
-		Committed, Failed, Reads int
-		Verified                 *bool
-	}, err error) {
-		err = r.lab.Tool(toolPatience, &report, "bench", "--accounts", benchAccounts, "--rate", rate, "--seconds", seconds, "--quiet")
-		return report, err
-	}
-	_, err := bench(100, 1)
-	lab.Must(err)
-	r.load.CountStrangers()
+	r.stock()
 	r.load.Go(func(*rand.Rand) {
 		for !r.load.Stopped() {
-			report, err := bench(benchRate, 25)
-			fmt.Printf("  bench: %d committed, %d failed, %d reads\n", report.Committed, report.Failed, report.Reads)
+			report, err := r.bench(benchRate, 25)
+			fmt.Printf("  %v\n", report)
 			if err != nil || report.Verified == nil || !*report.Verified {
 				r.features.complaints.Add(fmt.Sprint("bench was not verified: ", err))
 			}

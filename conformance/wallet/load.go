@@ -37,6 +37,7 @@ type Wallets struct {
 	load           *load.Load
 	token, auditor string
 	circles        []*circle
+	shop           []api.Account // it, and then its customers; nil until a scenario asks
 	serial         atomic.Uint64
 }
 
@@ -64,7 +65,7 @@ func (w *Wallets) Accounts() (all []api.Account) {
 			all = append(all, api.Account{ID: id, AllowNegative: i == 0})
 		}
 	}
-	return all
+	return append(all, w.shop...)
 }
 
 func (w *Wallets) Start() {
