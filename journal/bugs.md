@@ -85,8 +85,8 @@ None gave a wrong answer. The tests are in `crates/sim/tests/regressions.rs`.
   No test reaches this deliberately.
 - **A node that joined or was restored sealed its directory only if something asked for its status,**
   so with no probes every later start counted as a copy's. And the seal stayed when a doubted copy of a
-  leaderless range arrived, which a restart then passed off as the node's own. Test
-  `a_lost_disk_loses_its_new_seal_when_a_doubted_copy_arrives`. A restart before the copy arrives still does.
+  leaderless range arrived, which a restart then passed off as the node's own. Withdrawing the seal
+  mended only part of that; the rest is under "sealed on stale news" below.
 - **An old `store/` put back alone passed for current,** because the seal lay beside it. Test
   `a_store_put_back_alone_does_not_pass`.
 
@@ -211,6 +211,13 @@ None gave a wrong answer. The tests are in `crates/sim/tests/regressions.rs`.
   writes, the blank mark and then an empty seal, and the second went ahead without the first. Skipping the second would have been
   worse, since a sealed directory is trusted most. The seal is now renamed to the mark. Found in review; test
   `a_seal_is_withdrawn_for_a_blank_mark_even_when_no_file_can_be_made`.
+- **An emptied node could be sealed on stale news, and two empty disks then lost a commit.** The directory had not heard that a range
+  had moved to it, and that range had no leader. After a restart the node took a stale copy for its own past. The simulator could not
+  show it, since it took any disk with a replica for sealed. The directory now answers only from news later than the node's start, and
+  a running node never withdraws its seal. Found in review; test `an_emptied_node_stays_blank_while_the_directory_may_not_know_all_its_ranges`.
+- **A blackout just after new nodes became voters left a range with no leader for good.** They were not sealed yet, so they came back
+  blank. A learner is now promoted only once its node is sealed. Found when the simulator began to keep seals: seeds 135, 145, 248 and
+  312; test `a_cluster_comes_back_from_a_blackout_just_after_new_nodes_took_its_votes`.
 
 ## Found by reading the tools
 

@@ -67,3 +67,17 @@ two empty disks, two copies, and two restored in place. Two is a minority, so th
 An empty disk shows by itself. A copy shows because the store's `seal` names its own inode and
 birth time, and is replaced twice a second. A snapshot of a whole volume does not show, so `--restored`
 lets an operator say so, and leaving that on gives the first option.
+
+## When a lost disk is the node's own again
+
+A node was sealed once it held the ranges that the directory listed for it, and that list could be stale. A scenario
+turned this into a lost commit. Only the last option was built.
+
+| Option | Verdict |
+|---|---|
+| Withdraw the seal, durably, before a doubted copy is stored | Misses a restart before the copy arrives, which is what the scenario does |
+| Mark each replica that began as a copy | A sealed node cannot tell a range that it forgot from a split that it slept through, and distrusting both is the second row above |
+| **Seal only on news of every range that is later than the start** | Nothing to withdraw, and no new format. A range with no leaseholder keeps new nodes from being ready |
+
+The report has no field for the node's start. So the directory answers from news at most two seconds old, and the node
+asks only once it has run for longer than that.

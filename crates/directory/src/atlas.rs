@@ -10,7 +10,9 @@ use std::{
     time::Duration,
 };
 
-use tally_types::{Descriptor, Key, Map, Position, RangeId, RangeStatus, Route, Timestamp, Uptime};
+use tally_types::{
+    Descriptor, Interval, Key, Map, Position, RangeId, RangeStatus, Route, Timestamp, Uptime,
+};
 
 use crate::placement::Usage;
 
@@ -21,6 +23,8 @@ pub struct Entry {
     pub status: RangeStatus,
     /// When the leaseholder last reported, if it has since the route last changed.
     pub reported: Option<Uptime>,
+    /// The descriptor was the range's newest at some time after this.
+    current_at: Timestamp,
     pub usage: Usage,
     /// A key with most of the load, and its share. It outlasts the report that named it, so that
     /// the second cut around the key need not wait for a measurement after the first.
@@ -40,7 +44,7 @@ impl Entry {
 
     fn set_descriptor(&mut self, now: Uptime, new: Arc<Descriptor>) {
         let old = std::mem::replace(&mut self.status.route.descriptor, new.clone());
-        self.reported = None;
+        (self.reported, self.current_at) = (None, Timestamp::ZERO);
         if new.voters != old.voters {
             self.moved_at = Some(now);
         }
@@ -119,6 +123,11 @@ impl Atlas {
             == Some(&Position::last())
     }
 
+    /// Whether every key's descriptor was the newest at some time after `since`.
+    pub fn is_current(&self, since: Timestamp) -> bool {
+        self.iter().all(|entry| entry.current_at > since) && self.is_whole()
+    }
+
     pub fn take_changed(&mut self) -> BTreeSet<RangeId> {
         std::mem::take(&mut self.changed)
     }
@@ -140,8 +149,8 @@ impl Atlas {
         }
     }
 
-    /// Takes a leaseholder's report, unless it has been overtaken.
-    pub fn hear(&mut self, now: Uptime, status: RangeStatus) {
+    /// Takes a leaseholder's report, made when its clock read `made`, unless it has been overtaken.
+    pub fn hear(&mut self, now: Uptime, made: Interval, status: RangeStatus) {
         self.learn(now, &status.route);
         let Some(entry) = self.entries.get_mut(&status.route.descriptor.span.start) else { return };
         if entry.status.route == status.route {
@@ -150,6 +159,10 @@ impl Atlas {
                 entry.hot_key = load.hottest.as_ref().filter(|(_, share)| *share >= 0.5).cloned();
             }
             entry.reported = Some(now);
+            // While the lease lasts, nobody else can change the range.
+            if made.latest < status.lease_expires {
+                entry.current_at = entry.current_at.max(made.earliest);
+            }
             let lease_expires = status.lease_expires.max(entry.status.lease_expires);
             entry.status = RangeStatus { lease_expires, ..status };
         }
@@ -197,6 +210,7 @@ impl Atlas {
         Entry {
             status,
             reported: None,
+            current_at: Timestamp::ZERO,
             usage,
             hot_key,
             split_at: now,

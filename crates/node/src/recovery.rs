@@ -1,9 +1,13 @@
 //! Whether a node has every replica that it should, and how one that started on an empty or restored
 //! disk earns the right to call it its own.
+//!
+//! It can have forgotten something only of a range that it has been a member of ever since it started.
+//! The directory lists its ranges only from news that is later than that, so each of those is on every
+//! list. Once they are confirmed nothing is forgotten, and the right never has to be given up.
 
-use std::time::Duration;
+use std::{collections::BTreeSet, time::Duration};
 
-use tally_types::Uptime;
+use tally_types::{RangeId, Uptime};
 
 use crate::Disk;
 
@@ -12,27 +16,30 @@ const NONE_MISSING_AFTER: Duration = Duration::from_millis(500);
 
 #[derive(Debug)]
 pub(crate) struct Recovery {
-    found: Disk,
-    lacks_ranges: bool,
+    disk: Disk,
+    /// The ranges of which it may have forgotten something. `None` until the directory has said.
+    lacking: Option<BTreeSet<RangeId>>,
     /// When a leader last asked after a voter that the node does not have.
     missed: Uptime,
-    earned: bool,
 }
 
 impl Recovery {
-    pub fn new(found: Disk, now: Uptime) -> Self {
-        Self { found, lacks_ranges: found != Disk::Own, missed: now, earned: false }
+    pub fn new(disk: Disk, now: Uptime) -> Self {
+        Self { disk, lacking: (disk == Disk::Own).then(BTreeSet::new), missed: now }
     }
 
     /// Whether the node may have ranges still to get back. One with no leader does not ask after the
     /// node, so only the directory can say that it has none.
     pub fn lacks_ranges(&self) -> bool {
-        self.lacks_ranges
+        self.lacking.as_ref().is_none_or(|lacking| !lacking.is_empty())
     }
 
-    /// Notes that the node holds, confirmed, every range that the directory expects of it.
-    pub fn has_all_ranges(&mut self) {
-        self.lacks_ranges = false;
+    /// Takes the directory's list of the node's ranges. One that an earlier list left out is new to
+    /// the node, and is not waited for, or a stream of moves could keep it from being ready.
+    pub fn expect(&mut self, mut ranges: Vec<RangeId>, is_confirmed: impl Fn(RangeId) -> bool) {
+        let was_lacking = |range| self.lacking.as_ref().is_none_or(|all| all.contains(&range));
+        ranges.retain(|&range| was_lacking(range) && !is_confirmed(range));
+        self.lacking = Some(BTreeSet::from_iter(ranges));
     }
 
     /// Notes that a leader has asked after a voter that the node does not have.
@@ -42,23 +49,23 @@ impl Recovery {
 
     /// Whether, as far as the node can tell, it has a replica of every range that it votes in.
     pub fn is_complete(&self, now: Uptime) -> bool {
-        !self.lacks_ranges && now - self.missed > NONE_MISSING_AFTER
+        !self.lacks_ranges() && now - self.missed > NONE_MISSING_AFTER
     }
 
-    /// Whether [`Self::review`] can make a difference.
+    /// Whether it has yet to [finish](Self::finish).
     pub fn is_on_probation(&self) -> bool {
-        self.found != Disk::Own
+        self.disk != Disk::Own
     }
 
-    /// A node can be ready without a range that the directory had stale news of. If a doubted copy
-    /// of that arrives the right lapses, or a restart would pass the copy off as the node's own past.
-    pub fn review(&mut self, ready: bool, unconfirmed: usize) {
-        self.earned = ready || (self.earned && unconfirmed == 0);
+    /// Notes that the node is ready, which makes the disk its own for good.
+    pub fn finish(&mut self) {
+        assert!(!self.lacks_ranges(), "a node that lacks ranges is not ready");
+        self.disk = Disk::Own;
     }
 
     /// What the next start may take the disk for.
     pub fn disk(&self) -> Disk {
-        if self.earned { Disk::Own } else { self.found }
+        self.disk
     }
 }
 
@@ -67,15 +74,14 @@ mod tests {
     use super::*;
 
     #[test]
-    fn a_lost_disk_loses_its_new_seal_when_a_doubted_copy_arrives() {
-        use Disk::{Blank, Own};
-        let (mut lost, mut own) =
-            (Recovery::new(Blank, Uptime::ZERO), Recovery::new(Own, Uptime::ZERO));
-        for (ready, unconfirmed, disk) in
-            [(false, 0, Blank), (true, 0, Own), (false, 0, Own), (false, 1, Blank)]
-        {
-            [&mut lost, &mut own].into_iter().for_each(|it| it.review(ready, unconfirmed));
-            assert_eq!((lost.disk(), own.disk()), (disk, Own));
-        }
+    fn a_lost_disk_waits_for_the_ranges_that_are_on_every_list() {
+        let [kept, confirmed, left, new] = [1, 2, 3, 4].map(RangeId);
+        let mut recovery = Recovery::new(Disk::Blank, Uptime::ZERO);
+        assert!(recovery.lacks_ranges());
+        recovery.expect(vec![kept, confirmed, left], |range| range == confirmed);
+        recovery.expect(vec![kept, confirmed, new], |range| range == confirmed);
+        assert!(recovery.lacks_ranges());
+        recovery.expect(vec![kept, confirmed, new], |range| range != new);
+        assert!(!recovery.lacks_ranges());
     }
 }

@@ -78,7 +78,7 @@ impl Host {
 pub struct Run {
     /// The clock's `latest` when it started.
     pub started: Timestamp,
-    /// What it could tell about its disk.
+    /// What it could tell about its disk, or `Own` once it has got back all that it forgot.
     pub disk: Disk,
     /// An operator vouches for the disk.
     pub trust_disk: bool,

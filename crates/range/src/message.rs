@@ -89,7 +89,7 @@ pub struct Follower {
     pub(crate) promised_before: Timestamp,
     /// It is trusted, and takes entries, once it knows that its term is not from an old disk.
     pub(crate) voice: Voice,
-    /// It has caught up since it restarted.
+    /// It has caught up since it restarted. A learner says so only once its node's disk is its own.
     pub(crate) confirmed: bool,
     /// Its node wants leases.
     pub(crate) could_lead: bool,

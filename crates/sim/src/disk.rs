@@ -12,6 +12,8 @@ const INFALLIBLE: &str = "a store in memory fails only if the node misuses it";
 /// What is stored on a machine. The default is an empty disk.
 #[derive(Debug, Default)]
 pub struct Disk {
+    /// What the node last said of it, which a server keeps as the seal of its data directory.
+    pub(crate) seal: Option<tally_node::Disk>,
     pub(crate) log: Arc<MemoryLog>,
     pub(crate) engine: MemoryEngine,
 }
@@ -39,7 +41,8 @@ impl Disk {
 
     /// A copy, as a snapshot of the volume would be: just what a loss of power could leave.
     pub(crate) fn image(&self, dice: &mut Dice) -> Self {
-        let image = Self { log: Arc::new((*self.log).clone()), engine: self.engine.clone() };
+        let (log, engine) = (Arc::new((*self.log).clone()), self.engine.clone());
+        let image = Self { seal: self.seal, log, engine };
         image.lose_power(dice);
         image
     }

@@ -81,7 +81,8 @@ impl Machine {
         }
         self.life += 1;
         self.clock.reboot(agenda.time() - self.dice.any_scale(Duration::from_secs(100)));
-        let config = Config { seed: self.dice.seed(), ..self.config.clone() };
+        let disk = self.disk.seal.unwrap_or(self.config.disk);
+        let config = Config { seed: self.dice.seed(), disk, ..self.config.clone() };
         let now = self.clock.read(agenda.time());
         let node = Node::start(config, self.disk.log.clone(), &self.disk.engine, now);
         self.process = Some(Process {
@@ -180,6 +181,7 @@ impl Machine {
         let Process { node, inbox, backlog, .. } = self.process.as_mut().expect("it is running");
         inbox.drain(..inputs).for_each(|input| node.handle(now, input));
         let mut output = node.poll(polled);
+        self.disk.seal = Some(output.disk);
         // The world is left a batch with no writes, to count its sync.
         backlog.add(
             output.log.as_mut().map(|it| LogBatch { writes: mem::take(&mut it.writes), ..*it }),

@@ -15,6 +15,7 @@ const N2: NodeId = NodeId(2);
 const N3: NodeId = NodeId(3);
 const N4: NodeId = NodeId(4);
 const N5: NodeId = NodeId(5);
+const N6: NodeId = NodeId(6);
 
 /// Three nodes that keep no log for a replica that is behind.
 fn short_logs() -> Scene {
@@ -121,6 +122,60 @@ fn an_emptied_node_is_not_ready_while_a_range_of_its_has_no_leader() {
     [N4, N5].into_iter().for_each(|node| scene.start(node));
     scene.verify();
     assert_eq!(disk(&mut scene), tally_node::Disk::Own);
+}
+
+#[test]
+fn an_emptied_node_stays_blank_while_the_directory_may_not_know_all_its_ranges() {
+    const CAROL: u64 = ALICE + 1;
+    let mut scene = Scene::new(&Layout { spares: 1, ..Layout::plain(5) }, &[(ALICE, 2), (BOB, 1)]);
+    let (range, other) = (scene.range_of(ALICE), scene.range_of(BOB));
+    scene.ask(async |teller| teller.open(NewAccount::new(AccountId(CAROL))).await);
+    scene.ask(async move |teller| teller.client.move_replica(other, N2, N6).await);
+
+    // Node 6 becomes a voter of Alice's range, whose leaseholder cannot tell the directory.
+    scene.network.cut(&[N2], &[N1]);
+    let change = Box::new(Reshape::Move { range, from: Some(N1), to: Some(N6) });
+    let request = Request::Reshape { position: keys::start_of(AccountId(ALICE)), change };
+    scene.ask(async |teller| Ok(teller.terminal().call(request, Via::Route).await)).unwrap();
+
+    // Nodes 2, 3 and 6 commit. Then the first goes down, and the others lose their disks.
+    scene.network.cut(&[N2, N3, N6], &[N4, N5]);
+    scene.pay(ALICE, CAROL, 5).result.unwrap();
+    scene.kill(N2);
+    [N3, N6].into_iter().for_each(|node| scene.swap_disk(node, Disk::default()));
+
+    // Node 6 gets back all that the directory expects of it, and is restarted.
+    scene.start(N6);
+    scene.run_for(ms(10_000));
+    assert!(scene.replica(N6, other).unwrap().is_confirmed());
+    assert!(scene.replica(N6, range).is_none());
+    scene.kill(N6);
+    scene.network.heal();
+    [N3, N6].into_iter().for_each(|node| scene.start(node));
+
+    // If it took a stale copy for its own past, four nodes would go on without the commit.
+    scene.run_for(ms(20_000));
+    assert_eq!(scene.leaseholder(ALICE), None);
+    scene.start(N2);
+    scene.settle();
+    assert_eq!(scene.balance(CAROL), 5);
+    scene.verify();
+}
+
+#[test]
+fn a_cluster_comes_back_from_a_blackout_just_after_new_nodes_took_its_votes() {
+    let mut scene = Scene::new(&Layout { spares: 2, ..Layout::plain(3) }, &[(ALICE, 1)]);
+    let range = scene.range_of(ALICE);
+    for node in [N4, N5] {
+        scene.swap_disk(node, Disk::default());
+        scene.start(node);
+    }
+    for (from, to) in [(N2, N4), (N3, N5)] {
+        scene.ask(async move |teller| teller.client.move_replica(range, from, to).await);
+    }
+    scene.nodes().into_iter().for_each(|node| scene.cut_power(node));
+    scene.nodes().into_iter().for_each(|node| scene.start(node));
+    scene.verify();
 }
 
 #[test]

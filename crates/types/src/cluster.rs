@@ -4,7 +4,7 @@ use std::{fmt, sync::Arc, time::Duration};
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Activity, Descriptor, Position, RangeId, RangeStatus, Route, Timestamp};
+use crate::{Activity, Descriptor, Interval, Position, RangeId, RangeStatus, Route, Timestamp};
 
 /// Names a node, from 1 to [`NodeId::LIMIT`] - 1. A node keeps its id when its disk is replaced.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -60,6 +60,13 @@ pub struct Health {
     pub activity: Activity,
 }
 
+impl Health {
+    /// What the node's clock read when it reported.
+    pub fn clock(&self) -> Interval {
+        Interval::around(self.activity.at, self.epsilon)
+    }
+}
+
 /// What each node tells the directory every second, and at once when a range of its changes.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Report {
@@ -75,7 +82,8 @@ pub struct Report {
     pub renewed: Option<Timestamp>,
     /// Replicas that have heard from no leader for a while, and may have been left behind.
     pub strays: Vec<Arc<Descriptor>>,
-    /// It started on an empty or restored disk, and has yet to get back all that it should hold.
+    /// It started on an empty or restored disk, more than [`Briefing::FRESH`] before the time in its
+    /// `health`, and has yet to get back all that it should hold.
     pub recovering: bool,
     /// The digest from the last [`Briefing`], or zero.
     pub members_digest: u64,
@@ -88,10 +96,17 @@ pub struct Briefing {
     pub members_digest: u64,
     /// That list, unless the report showed that the node has it.
     pub members: Option<Vec<Member>>,
-    /// For a node that is recovering, the ranges that it votes in, once the directory knows them.
+    /// For a node that is recovering, the ranges that it is a member of. `None` unless the directory
+    /// has [fresh](Self::FRESH) news of every range, since any could have moved to the node.
     pub expected: Option<Vec<RangeId>>,
     /// The newest known route for the start of each stray.
     pub routes: Vec<Route>,
+}
+
+impl Briefing {
+    /// News is fresh if a leaseholder gave it at most this long before the time in the report that is
+    /// being answered. It is twice the time between reports.
+    pub const FRESH: Duration = Duration::from_secs(2);
 }
 
 /// A node, as the directory sees it.

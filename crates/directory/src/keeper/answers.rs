@@ -33,19 +33,18 @@ impl<C: Copy> Keeper<C> {
         };
         for status in leases {
             let lease_expires = renewed.unwrap_or(status.lease_expires);
-            self.atlas.hear(now, RangeStatus { lease_expires, ..status.clone() });
+            self.atlas.hear(now, health.clock(), RangeStatus { lease_expires, ..status.clone() });
         }
 
         // Until the rows are read the list lacks members, and the node's own is better.
         let digest = if self.loader.is_done() { self.roster.digest() } else { members_digest };
         let routes = strays.iter().filter_map(|stray| self.atlas.find(&stray.span.start));
         let ranges = self.atlas.iter().map(|entry| entry.descriptor());
-        let expected = ranges
-            .filter(|range| range.voters.contains(&node) || range.outgoing.contains(&node))
-            .map(|range| range.id);
+        let expected = ranges.filter(|range| range.members().any(|member| member == node));
+        let since = health.activity.at - Briefing::FRESH;
         Ok(Response::Briefing(Box::new(Briefing {
-            expected: (recovering && self.loader.is_done() && self.atlas.is_whole())
-                .then(|| expected.collect()),
+            expected: (recovering && self.loader.is_done() && self.atlas.is_current(since))
+                .then(|| expected.map(|range| range.id).collect()),
             members_digest: digest,
             members: (digest != members_digest).then(|| self.roster.members()),
             routes: routes.map(|entry| entry.status.route.clone()).collect(),

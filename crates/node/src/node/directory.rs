@@ -7,8 +7,8 @@ use tally_range::{Replica, TenureId};
 use tally_routing::Relays;
 use tally_txn::{Caller, Referral};
 use tally_types::{
-    DirectoryRequest, Failure, Health, Interval, Member, RangeId, RangeStatus, Report, Request,
-    Response, Route, Timestamp, Uptime, probe::reached,
+    Briefing, DirectoryRequest, Failure, Health, Interval, Member, RangeId, RangeStatus, Report,
+    Request, Response, Route, Timestamp, Uptime, probe::reached,
 };
 
 use super::{Node, calls::Errand, guide::Stock};
@@ -138,18 +138,21 @@ impl Node {
         let (leases, edition, renewed) =
             self.directory.list(self.replicas.iter().filter_map(Replica::status).collect());
         let strays = self.replicas.iter().filter(|replica| self.is_stray(replica));
+        let activity = self.activity();
         let report = Report {
             member: self.config.member.clone(),
             health: Health {
                 epsilon: self.monitor.reading().map_or(Duration::MAX, Interval::epsilon),
                 fit: self.host.wants_leases(),
-                activity: self.activity(),
+                activity,
             },
             leases,
             edition,
             renewed,
             strays: strays.map(|replica| replica.descriptor().clone()).collect(),
-            recovering: self.recovery.lacks_ranges(),
+            // Any sooner, and fresh news could be from before the disk was lost.
+            recovering: self.recovery.lacks_ranges()
+                && activity.at > self.host.run.started + Briefing::FRESH,
             members_digest: members_digest.unwrap_or(0),
         };
         let errand = Errand::Report(report.strays.iter().map(|stray| stray.id).collect());
@@ -168,9 +171,9 @@ impl Node {
             return self.rescue(RangeId::DIRECTORY);
         };
         self.directory.members_digest = Some(briefing.members_digest);
-        let is_back = |range: &RangeId| self.replica(*range).is_some_and(Replica::is_confirmed);
-        if briefing.expected.is_some_and(|ranges| ranges.iter().all(is_back)) {
-            self.recovery.has_all_ranges();
+        if let Some(expected) = briefing.expected {
+            let is_back = |range| self.replicas.replica(range).is_some_and(Replica::is_confirmed);
+            self.recovery.expect(expected, is_back);
         }
         if let Some(members) = briefing.members {
             self.router.set_seeds(members.iter().map(|member| member.id).collect());

@@ -60,13 +60,15 @@ impl Node {
     pub(super) fn review_recovery(&mut self) {
         if self.recovery.is_on_probation() {
             let now = Now { uptime: self.host.uptime, interval: self.monitor.reading() };
-            let Readiness { ready, unconfirmed, .. } = self.readiness(now);
-            self.recovery.review(ready, unconfirmed);
+            if self.readiness(now).ready {
+                self.recovery.finish();
+                self.host.run.disk = self.recovery.disk();
+            }
         }
     }
 
     /// What the next start may take the disk for. A driver must record this before the first poll, and
-    /// should follow [`Output::disk`](crate::Output::disk) from then on.
+    /// should follow [`Output::disk`](crate::Output::disk) from then on, which only ever changes to `Own`.
     pub fn disk(&self) -> Disk {
         self.recovery.disk()
     }

@@ -4,7 +4,7 @@ use tally_types::{NodeId, Timestamp};
 
 use super::Replica;
 use crate::{
-    Beat, Event, Host, LogPressure, Renewal, Stance, Support, leader::CLOSE_BEHIND,
+    Beat, Disk, Event, Host, LogPressure, Renewal, Stance, Support, leader::CLOSE_BEHIND,
     message::Follower, quorum::Voice, safe_time::Safe,
 };
 
@@ -82,7 +82,10 @@ impl Replica {
             if beat.last_index > self.state.applied.index + CLOSE_BEHIND {
                 host.behind = host.uptime;
             }
-            Stance::Follows(self.promise(until, host))
+            let mut follower = self.promise(until, host);
+            // A restart would leave an unsealed node's vote worth too little to elect anyone with.
+            follower.confirmed &= beat.to_voter || host.run.disk == Disk::Own;
+            Stance::Follows(follower)
         } else {
             Stance::Ahead(self.group.term())
         };

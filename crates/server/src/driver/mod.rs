@@ -2,8 +2,8 @@
 //!
 //! Each turn takes everything in the inbox, reads the clock, lets the node work, and hands the
 //! output to other threads. This thread bounds the node's throughput, so it leaves the
-//! encoding of messages to others, and makes no system call except to sleep, to wake others, and
-//! after a restart to read the entries that it has yet to apply.
+//! encoding of messages to others, and makes no system call except to sleep, to wake others, once
+//! to seal the data directory, and after a restart to read the entries that it has yet to apply.
 
 mod inbox;
 mod seal;
@@ -115,7 +115,7 @@ impl Driver {
         let mut batch = Batch::default();
         let (mut sleep, mut usual) = (Duration::ZERO, Duration::ZERO);
         let mut compared = Uptime::ZERO;
-        let mut sealer = Sealer::start(self.dir.clone(), node.disk());
+        let mut sealer = Sealer::new(self.dir.clone());
         loop {
             self.inbox.take(&mut batch, sleep);
             // Only a reading taken after an input arrived can stamp it in real-time order.

@@ -1,7 +1,11 @@
-//! Keeping the data directory's seal fresh, or withdrawn, as the node says it should be.
+//! Keeping the data directory's seal fresh, from when the node calls the disk its own.
 
 use std::{
-    sync::{Arc, mpsc},
+    convert::Infallible,
+    sync::{
+        Arc,
+        mpsc::{self, RecvTimeoutError},
+    },
     time::Duration,
 };
 
@@ -12,37 +16,33 @@ use crate::{data_dir::DataDir, process};
 /// A copy of the data directory is known for one if it is at least this much out of date.
 const SEAL_EVERY: Duration = Duration::from_millis(500);
 
-/// Writes on a thread of its own, since the node's may not wait for the disk.
+/// Renews the seal on a thread of its own, since the node's may not keep waiting for the disk. A seal
+/// that cannot be written only makes the next start trust the disk less.
 pub struct Sealer {
-    disk: Disk,
-    changes: mpsc::Sender<Disk>,
+    dir: Arc<DataDir>,
+    /// The thread ends when this is dropped.
+    running: Option<mpsc::Sender<Infallible>>,
 }
 
 impl Sealer {
-    pub fn start(dir: Arc<DataDir>, disk: Disk) -> Self {
-        let (changes, news) = mpsc::channel();
-        process::spawn("seal", move || {
-            let mut wanted = disk;
-            loop {
-                // On a full disk the last seal stands. A withdrawal is tried until it works.
-                if let Err(error) = dir.record(wanted)
-                    && wanted != Disk::Own
-                {
-                    tracing::error!(%error, "cannot withdraw the seal; do not restart this node");
-                }
-                wanted = match news.recv_timeout(SEAL_EVERY) {
-                    Ok(changed) => changed,
-                    Err(mpsc::RecvTimeoutError::Timeout) => wanted,
-                    Err(mpsc::RecvTimeoutError::Disconnected) => return,
-                };
-            }
-        });
-        Self { disk, changes }
+    pub fn new(dir: Arc<DataDir>) -> Self {
+        Self { dir, running: None }
     }
 
     pub fn follow(&mut self, disk: Disk) {
-        if std::mem::replace(&mut self.disk, disk) != disk {
-            let _ = self.changes.send(disk);
+        if disk != Disk::Own {
+            assert!(self.running.is_none(), "a node never takes its seal back");
+        } else if self.running.is_none() {
+            // The node waits for the first, so that it is there before anyone hears that it is ready.
+            let _ = self.dir.seal();
+            let (dir, (running, ended)) = (self.dir.clone(), mpsc::channel());
+            self.running = Some(running);
+            process::spawn("seal", move || {
+                while ended.recv_timeout(SEAL_EVERY) == Err(RecvTimeoutError::Timeout) {
+                    // On a full disk the last seal stands.
+                    let _ = dir.seal();
+                }
+            });
         }
     }
 }
@@ -54,18 +54,22 @@ mod tests {
     use super::*;
 
     #[test]
-    fn the_directory_follows_what_the_node_says_of_its_disk() {
+    fn the_directory_is_sealed_once_the_node_calls_the_disk_its_own() {
         let home = tempfile::tempdir().unwrap();
         let dir = Arc::new(DataDir::open(home.path(), "test", 1).unwrap());
         fs::create_dir(dir.store()).unwrap();
-        let mut sealer = Sealer::start(dir.clone(), Disk::Blank);
-        for disk in [Disk::Blank, Disk::Own, Disk::Blank, Disk::Own, Disk::Restored] {
-            sealer.follow(disk);
-            let deadline = Instant::now() + Duration::from_secs(30);
-            while dir.disk() != disk {
-                assert!(Instant::now() < deadline, "the directory never showed {disk:?}");
-                thread::sleep(Duration::from_millis(5));
-            }
+        dir.record(Disk::Blank).unwrap();
+        let mut sealer = Sealer::new(dir.clone());
+        sealer.follow(Disk::Blank);
+        assert_eq!(dir.disk(), Disk::Blank);
+        sealer.follow(Disk::Own);
+        assert_eq!(dir.disk(), Disk::Own);
+
+        fs::remove_file(dir.store().join("seal")).unwrap();
+        let deadline = Instant::now() + Duration::from_secs(30);
+        while dir.disk() != Disk::Own {
+            assert!(Instant::now() < deadline, "the seal was never renewed");
+            thread::sleep(Duration::from_millis(5));
         }
     }
 }
