@@ -217,7 +217,8 @@ None gave a wrong answer. The tests are in `crates/sim/tests/regressions.rs`.
   a running node never withdraws its seal. Found in review; test `an_emptied_node_stays_blank_while_the_directory_may_not_know_all_its_ranges`.
 - **A blackout just after new nodes became voters left a range with no leader for good.** They were not sealed yet, so they came back
   blank. A learner is now promoted only once its node is sealed. Found when the simulator began to keep seals: seeds 135, 145, 248 and
-  312; test `a_cluster_comes_back_from_a_blackout_just_after_new_nodes_took_its_votes`.
+  312; test `a_cluster_comes_back_from_a_blackout_just_after_new_nodes_took_its_votes`. Seeds 325 and 547 emptied a second of three disks
+  before the first was sealed, and the ranges then refused to elect, as they are meant to. The simulator now waits for the seal, as an operator must.
 
 ## Found by reading the tools
 

@@ -70,6 +70,10 @@ impl Machine {
         self.process.as_ref().map(|process| &process.node)
     }
 
+    pub(crate) fn is_sealed(&self) -> bool {
+        self.disk.seal == Some(tally_node::Disk::Own)
+    }
+
     pub(crate) fn status(&self, time: Timestamp) -> Option<Status> {
         self.node().map(|node| node.status(self.clock.read(time)))
     }

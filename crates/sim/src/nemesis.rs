@@ -99,7 +99,7 @@ pub(crate) struct Nemesis<'a> {
     reshapes: Vec<Request>,
     /// Copies of disks, taken at random moments.
     images: BTreeMap<NodeId, Disk>,
-    /// The node whose disk was last swapped, until it has caught up. Only one at a time is promised.
+    /// The node whose disk was last swapped, until it is caught up and sealed. Only one at a time is promised.
     forgetful: Option<NodeId>,
 }
 
