@@ -151,10 +151,6 @@ pub fn family(family: Family, settings: EngineOptions, cache: &Cache) -> Result<
     if shape.only_grows {
         tiers.set_size_ratio(0);
         tiers.set_max_size_amplification_percent(100_000);
-        // This compresses what is merged, and leaves the newest runs, which are read most, alone.
-        tiers.set_compression_size_percent(100);
-        options.set_compression_type(DBCompressionType::Zstd);
-        options.set_compression_options(-14, 1, 0, 0);
     } else {
         tiers.set_size_ratio(50);
     }
