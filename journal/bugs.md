@@ -231,3 +231,6 @@ None gave a wrong answer. The tests are in `crates/sim/tests/regressions.rs`.
 - **The directory's node was left with a third of its leases** for a quarter of a minute after each new keeper, in the 400-node simulation. The keeper rewrote
   every member's row, and placement took that for load. Test `a_new_keeper_writes_no_row_that_is_right_already`, and the simulation's own check of leases.
 - **An audit went through all but the first 10,000 ranges one at a time,** which is why that simulation's closing audit never ended. Only the simulation has so many.
+- **Transfers that were bound to be declined queued for a scarce account, one round trip each,** and a crowd of them missed its deadline. The scarce row
+  turns an attempt back at once, while a refusal waits for the log, so the refusal always came too late and was dropped. Now the row that refused leads the next
+  attempt. Seed 31945, one in 100,000; test `transfers_that_are_refused_elsewhere_do_not_take_turns_at_a_scarce_account`.

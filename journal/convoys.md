@@ -69,6 +69,8 @@ spending credits that are still undecided, which makes aborts cascade.
 - That credits giving way would livelock two accounts that pay each other. It cost them nothing, and freed every reader.
 - That giving way needs no tie-break. Two transfers that each led with the row that the other needed swapped rows in step, for
   over 100 ms. A scenario found it. Now a coin decides whether the lower row stays the lead.
+- That a vote for an attempt that has given way is worthless. A refusal is not: 200 transfers that another row would decline took 2.7 s to file past
+  one scarce account, and take under 0.1 s now that the refusing row leads their next attempt. A random seed found it, after all the shapes above had passed.
 
 ## What is left
 

@@ -70,6 +70,21 @@ machine), about 9 over 60 s and 11 over 240 s. Expect it to pass 12 µs before a
 that size has not been run. Reads were timed after the writes had stopped, with the files in the page
 cache. With a budget of 64 MiB the process peaked at 197 MiB, 40 of them the workload's balances.
 
+## Compression, again
+
+Ten minutes at 125,000 transfers a second need about 80 GB for five replicas, which is all that the benchmark's machine has. zstd at level 1
+shrinks real history 1.7 times and records 1.5, at 110 to 160 MB/s. So I built it for merged runs only, leaving the newest alone (7dc7c44).
+One run of ten minutes each, on one machine whose host took cores away in both, and more in the first:
+
+| | Offered | Committed/s | p99 | Compaction, on each node | Longest audit | Most disk in use |
+|---|---|---|---|---|---|---|
+| zstd | 125,000 | 111,241 | 286 ms | 88% of a core | 33 s | 58 GB |
+| **None** | 100,000 | 99,753 | 97 ms | 45% | 3.2 s | 57 GB |
+
+The rates differ, so this is not a clean comparison. But compaction cost about three quarters more for each transfer, audits had to decompress
+a block for every look in the history, and the room that was saved could not be used. It went out again (ac92c27). A cluster that is short of disk
+rather than cores should have it, for its oldest runs.
+
 ## Other choices
 
 - **Spans are measured from a sample** that the engine keeps, one item per 32 KiB. RocksDB's own

@@ -67,6 +67,20 @@ fn of_two_that_each_hold_what_the_other_needs_one_commits() {
     scene.verify();
 }
 
+/// Bob's row turns them back before Carol's has refused them. If they then queued for Bob, each
+/// would hold his money for a round trip, only to be refused again.
+#[test]
+fn transfers_that_are_refused_elsewhere_do_not_take_turns_at_a_scarce_account() {
+    let mut scene = scene();
+    let legs = [(ALICE, -1), (BOB, -ALL), (CAROL, -2 * ALL), (BANK.0, 3 * ALL + 1)];
+    let doomed: Vec<_> = (0..200).map(|id| begin(&scene, &id.to_string(), &legs)).collect();
+    let start = scene.time();
+    let ends = scene.finish(join_all(doomed));
+    assert!(ends.into_iter().all(|end| end.unwrap().status != Status::Committed));
+    assert!(scene.time() - start < ms(100), "{:?}", scene.time() - start);
+    scene.verify();
+}
+
 /// Bob can pay his share only with Carol's gift, which is in doubt while her node is paused.
 fn wait_for_bobs_funds(scene: &mut Scene) -> RemoteHandle<Result<Receipt, Error>> {
     begin(scene, "gift", &[(CAROL, -5), (BOB, 5)]).forget();

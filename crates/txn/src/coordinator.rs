@@ -65,8 +65,10 @@ struct Open {
     waiting: SmallVec<[Waiting; 1]>,
     /// Taken on arrival, so that commit wait runs while the engine looks.
     stamped: Option<Timestamp>,
-    /// The operation at which the last attempt gave way, and how many have given way.
+    /// The operation that the next attempt begins with.
     scarce: Option<u32>,
+    /// The last attempt that gave way, and how many have.
+    turned_back: Option<Attempt>,
     gave_way: usize,
 }
 
@@ -168,14 +170,7 @@ impl Coordinator {
         let Some((round, waiting)) =
             open.filter(|(round, _)| round.claim.attempt == ballot.attempt)
         else {
-            // The attempt ended without this vote, so it did not commit, and the row may have
-            // been told before it prepared. Left to ask, it would hold its readers up.
-            if let Ok(Vote::Prepared(_)) = vote {
-                let Ballot { row: key, attempt, .. } = ballot;
-                let resolve = Request::Resolve { key, attempt, verdict: Verdict::Abort };
-                ground.out.once_durable(Effect::Tell(resolve));
-            }
-            return;
+            return self.late_vote(ballot, vote, ground);
         };
         match vote {
             Ok(Vote::Prepared(at)) => {
@@ -205,6 +200,28 @@ impl Coordinator {
             }
             Err(Failure::Overloaded) => self.abort(&ballot.id, Some(Rejection::Overloaded), ground),
             Err(_) => self.abort(&ballot.id, Some(Rejection::Unavailable), ground),
+        }
+    }
+
+    /// Takes a vote for an attempt that ended without it, and so did not commit.
+    fn late_vote(&mut self, ballot: Ballot, vote: Result<Vote, Failure>, ground: &mut Ground) {
+        let Ballot { id, attempt, op, row: key } = ballot;
+        match (vote, self.open.get_mut(&id)) {
+            // The row may have been told before it prepared. Left to ask, it would hold its readers up.
+            (Ok(Vote::Prepared(_)), _) => {
+                let resolve = Request::Resolve { key, attempt, verdict: Verdict::Abort };
+                ground.out.once_durable(Effect::Tell(resolve));
+            }
+            // It will most likely be refused again, so it need not wait its turn at the scarce row.
+            (Ok(Vote::Refused(..)), Some(open)) if open.turned_back == Some(attempt) => {
+                open.turned_back = None;
+                if open.round.as_ref().is_some_and(Round::awaits_lead) {
+                    reached("refusing row leads");
+                    open.scarce = Some(op);
+                    self.abort(&id, None, ground);
+                }
+            }
+            _ => {}
         }
     }
 
@@ -257,6 +274,7 @@ impl Coordinator {
         let is_heads = ballot.attempt.0.0.count_ones().is_multiple_of(2);
         let stays = |lead: &u32| is_heads && rows.get(*lead as usize) < Some(&ballot.row);
         open.scarce = open.scarce.filter(stays).or(Some(ballot.op));
+        open.turned_back = Some(ballot.attempt);
         open.gave_way += 1;
         // Past that, the client's back-off thins the crowd out.
         let is_jammed = open.gave_way > (MOST_WASTED / rows.len()).max(2);

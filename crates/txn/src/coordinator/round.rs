@@ -109,6 +109,11 @@ impl Round {
         self.phase == Phase::Recovery
     }
 
+    /// Whether it has asked only its leading row, and has no vote yet.
+    pub fn awaits_lead(&self) -> bool {
+        self.phase == Phase::Lead
+    }
+
     /// Counts a vote, and returns the outcome if it was the last.
     pub fn count(
         &mut self,
