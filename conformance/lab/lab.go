@@ -93,7 +93,7 @@ func (l *Lab) Try(verb string, args ...any) error {
 	if err == nil {
 		err = json.Unmarshal(text, &file)
 	}
-	if err == nil && verb == "up" {
+	if err == nil && (verb == "up" || verb == "add") {
 		err = file.introduce()
 	}
 	if err == nil {

@@ -2,10 +2,7 @@ package scenario
 
 import (
 	"fmt"
-	"syscall"
-	"time"
 
-	"tallydb/conformance/check"
 	"tallydb/conformance/lab"
 	"tallydb/conformance/load"
 )
@@ -91,40 +88,6 @@ func mergeWhileKilling(r *run) {
 	r.start(victim)
 	r.note("merge %d: %v", held.ID, <-done)
 	r.merge(starts, via)
-}
-
-// decommission empties a node of a zone that has another, while that other is killed and frozen.
-func decommission(r *run) {
-	zone, _ := r.zoneOf(1 + r.Intn(2))
-	r.Shuffle(len(zone), func(i, j int) { zone[i], zone[j] = zone[j], zone[i] })
-	leaving, heir := zone[0], zone[1]
-	r.admin("decommission", func() body { return body{"node": leaving} })
-	r.sleep(0, 1500)
-	r.kill(heir)
-	r.start(heir)
-	r.sleep(0, 1500)
-	r.signal(syscall.SIGSTOP, heir)
-	time.Sleep(3 * time.Second)
-	r.signal(syscall.SIGCONT, heir)
-	lab.Await(fmt.Sprint("node ", leaving, " to give up its replicas"), func() error {
-		ranges, err := r.anyAddress().Ranges("")
-		for _, held := range ranges {
-			if contains(held.Replicas, leaving) {
-				return fmt.Errorf("it has range %d", held.ID)
-			}
-			if len(held.Replicas) < 5 {
-				r.found.Add(check.Durable, "range %d was left with only %v", held.ID, held.Replicas)
-			}
-		}
-		return err
-	})
-	// Now it counts for nothing, so two more can go with it.
-	_, rest := r.zoneOf(leaving)
-	gone := []int{leaving, heir, rest[len(rest)-2]}
-	r.kill(gone...)
-	r.load.AwaitProgress(rest[0])
-	r.start(gone...)
-	r.admin("recommission", func() body { return body{"node": leaving} })
 }
 
 func without(nodes []int, unwanted int) (rest []int) {

@@ -59,6 +59,7 @@ var All = []Scenario{
 		crowd(100).during(isolateLeader), crowd(100).during(handOver), crowd(100).during(killAll)}},
 	{"merge", 5, []fault{mergeBack, skewed(mergeBack), mergeWithout(killed), mergeWithout(frozen), mergeWithout(severed),
 		mergeBehind, mergeThenOldDisk, mergeWhileKilling}},
+	{"join", 5, []fault{join}},
 	{"decommission", 7, []fault{decommission}},
 }
 
