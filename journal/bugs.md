@@ -219,6 +219,12 @@ None gave a wrong answer. The tests are in `crates/sim/tests/regressions.rs`.
   blank. A learner is now promoted only once its node is sealed. Found when the simulator began to keep seals: seeds 135, 145, 248 and
   312; test `a_cluster_comes_back_from_a_blackout_just_after_new_nodes_took_its_votes`. Seeds 325 and 547 emptied a second of three disks
   before the first was sealed, and the ranges then refused to elect, as they are meant to. The simulator now waits for the seal, as an operator must.
+- **A node that had left the directory's range, and was then emptied and sealed, could raise the old group again.** Two replicas that had
+  missed the move offered it their copy, and it voted as if it had forgotten nothing. With one more disk empty and two nodes down, they
+  overwrote committed entries. A sealed node now refuses a rescue of the directory, and gives a blank vote without a replica. Refusing alone
+  left a group of four with no leader once a disk was rolled back to before it held one. For other ranges the directory names the voters, which a
+  new keeper failed to do until it had read its rows. Found in review; tests `a_node_that_left_and_was_emptied_does_not_raise_the_old_directory`,
+  `a_disk_from_before_it_held_the_directory_still_counts_as_present` and `a_keeper_that_has_not_read_its_rows_leaves_no_stray_to_think_itself_current`.
 
 ## Found by reading the tools
 

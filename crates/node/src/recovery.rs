@@ -1,9 +1,10 @@
 //! Whether a node has every replica that it should, and how one that started on an empty or restored
 //! disk earns the right to call it its own.
 //!
-//! It can have forgotten something only of a range that it has been a member of ever since it started.
-//! The directory lists its ranges only from news that is later than that, so each of those is on every
-//! list. Once they are confirmed nothing is forgotten, and the right never has to be given up.
+//! It must get back only the ranges that it has been a member of ever since it started. The directory
+//! lists its ranges only from news that is later than that, so each of those is on every list. Once they
+//! are confirmed the right never has to be given up. The node has also forgotten that it *left* other
+//! ranges, so it must not be given stale copies of those: see `Node::rescue` and `Node::takes_rescue`.
 
 use std::{collections::BTreeSet, time::Duration};
 

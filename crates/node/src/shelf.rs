@@ -75,6 +75,10 @@ impl Shelf {
         self.installing.push(installing);
     }
 
+    pub fn is_installing(&self, range: RangeId) -> bool {
+        self.installing.iter().any(|installing| installing.state.descriptor.id == range)
+    }
+
     /// The replicas that are about to open on part of `span`.
     pub fn installing_in<'a>(
         &'a self,

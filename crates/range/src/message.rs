@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 use tally_storage::StoredLog;
 use tally_types::{NodeId, RangeId, Timestamp};
 
-use crate::{quorum::Voice, safe_time::Safe};
+use crate::{Disk, quorum::Voice, safe_time::Safe};
 
 /// A leader's request for support, common to all the ranges in one frame.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -213,6 +213,25 @@ impl RaftMessage {
             reject: Some(0),
 
             ..self
+        })
+    }
+
+    /// The vote of a node that has no replica, and at most the `log` of one that is gone. It says only
+    /// that the node is there. No sound quorum needs it for a majority, so it need not be remembered.
+    pub fn blank_vote(&self, log: Option<&StoredLog>) -> Option<Self> {
+        let kind = match self.kind {
+            Kind::AskPreVote => Kind::PreVote,
+            Kind::AskVote => Kind::Vote,
+            _ => return None,
+        };
+        let last = log.map(StoredLog::last).map_or((0, 0), |last| (last.term, last.index));
+        let voice = Voice::Doubted(Disk::Blank);
+        ((self.log_term, self.index) >= last).then(|| Self {
+            kind,
+            commit: 0,
+            commit_term: 0,
+            voice,
+            ..self.clone()
         })
     }
 

@@ -355,3 +355,47 @@ fn a_node_that_applies_two_merges_at_once_keeps_the_data_of_both() {
     scene.verify();
     assert!(probe::take_reached().contains_key("two merges replace one replica"));
 }
+
+#[test]
+fn a_node_that_left_and_was_emptied_does_not_raise_the_old_directory() {
+    let mut scene = Scene::new(&Layout { spares: 1, ..Layout::plain(5) }, &[]);
+    // Nodes 4 and 5 never hear that node 6 has taken the place of node 3.
+    scene.network.cut(&[N1, N2, N3, N6], &[N4, N5]);
+    for (range, from) in [(RangeId::FIRST_DATA, N4), (RangeId::DIRECTORY, N3)] {
+        let change = Box::new(Reshape::Move { range, from: Some(from), to: Some(N6) });
+        let position = scene.replica(N1, range).unwrap().descriptor().span.start.clone();
+        let request = Request::Reshape { position, change };
+        scene.ask(async |teller| Ok(teller.terminal().call(request, Via::Route).await)).unwrap();
+    }
+    scene.swap_disk(N3, Disk::default());
+    scene.start(N3);
+    scene.run_for(ms(10_000));
+    assert!(scene.status(N3).unwrap().ready);
+
+    // Of those that know, two go down and one loses its disk.
+    [N1, N3, N6].into_iter().for_each(|node| scene.kill(node));
+    scene.swap_disk(N2, Disk::default());
+    scene.network.heal();
+    [N2, N3].into_iter().for_each(|node| scene.start(node));
+    scene.run_for(ms(20_000));
+    let leads = |node| scene.replica(node, RangeId::DIRECTORY).is_some_and(Replica::leads);
+    assert!(![N2, N3, N4, N5].into_iter().any(leads));
+    [N1, N6].into_iter().for_each(|node| scene.start(node));
+    scene.verify();
+}
+
+#[test]
+fn a_disk_from_before_it_held_the_directory_still_counts_as_present() {
+    let mut scene = Scene::new(&Layout { spares: 1, ..Layout::plain(3) }, &[]);
+    let mut image = None;
+    for range in [RangeId::FIRST_DATA, RangeId::DIRECTORY] {
+        scene.run_for(ms(5000));
+        image = Some(scene.copy_disk(N4));
+        scene.ask(async move |teller| teller.client.move_replica(range, N3, N4).await);
+    }
+    // After a restart of all three voters, it takes all three to elect.
+    scene.swap_disk(N4, image.unwrap());
+    [N1, N2].into_iter().for_each(|node| scene.kill(node));
+    [N1, N2, N4].into_iter().for_each(|node| scene.start(node));
+    scene.verify();
+}

@@ -36,6 +36,10 @@ impl<C: Copy> Keeper<C> {
             self.atlas.hear(now, health.clock(), RangeStatus { lease_expires, ..status.clone() });
         }
 
+        // A stray that is told of no newer route offers itself to voters that may have left.
+        if !strays.is_empty() && !self.loader.is_done() {
+            return Err(Rejection::Unavailable);
+        }
         // Until the rows are read the list lacks members, and the node's own is better.
         let digest = if self.loader.is_done() { self.roster.digest() } else { members_digest };
         let routes = strays.iter().filter_map(|stray| self.atlas.find(&stray.span.start));

@@ -34,6 +34,12 @@ fn nodes(toy: &mut Toy) -> Vec<NodeStatus> {
 }
 
 fn report(toy: &mut Toy, edit: impl FnOnce(&mut Report)) -> Briefing {
+    let answer = try_report(toy, edit);
+    let Ok(Response::Briefing(briefing)) = answer else { panic!("{answer:?}") };
+    *briefing
+}
+
+fn try_report(toy: &mut Toy, edit: impl FnOnce(&mut Report)) -> Result<Response, Rejection> {
     let (member, health) = (toy.node(2).member.clone(), Health::default());
     let mut report = Report {
         member,
@@ -46,9 +52,7 @@ fn report(toy: &mut Toy, edit: impl FnOnce(&mut Report)) -> Briefing {
         members_digest: 0,
     };
     edit(&mut report);
-    let answer = toy.ask(DirectoryRequest::Report(Box::new(report)));
-    let Ok(Response::Briefing(briefing)) = answer else { panic!("{answer:?}") };
-    *briefing
+    toy.ask(DirectoryRequest::Report(Box::new(report)))
 }
 
 #[test]
@@ -92,6 +96,16 @@ fn a_briefing_has_the_members_when_they_are_news_and_the_route_for_a_stray() {
     // A new keeper has heard from one node, and must not call that the whole cluster.
     toy.replace_keeper();
     assert_eq!(report(&mut toy, |_| ()).members, None);
+}
+
+#[test]
+fn a_keeper_that_has_not_read_its_rows_leaves_no_stray_to_think_itself_current() {
+    let mut toy = manual(6);
+    let stray = toy.range(DATA).route.descriptor.clone();
+    toy.order(Order::Move { range: DATA, from: NodeId(2), to: NodeId(6) }).unwrap();
+    toy.replace_keeper();
+    let answer = try_report(&mut toy, |report| report.strays.push(stray));
+    assert_eq!(answer, Err(Rejection::Unavailable));
 }
 
 #[test]

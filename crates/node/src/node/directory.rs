@@ -192,13 +192,13 @@ impl Node {
     }
 
     /// Offers a stray to its other voters, in case they have no replica to vote with. Only to those
-    /// that its newest route still lists, or one that was left behind could raise a second group.
+    /// that still vote by its newest route, or one that was left behind could raise a second group.
     fn rescue(&mut self, range: RangeId) {
         let stray = self.replicas.get(range).filter(|hosted| self.is_stray(&hosted.replica));
         let Some(own) = stray.map(|hosted| hosted.replica.descriptor()) else { return };
         let newest = self.router.routes().get(range).map_or(own, |route| &route.descriptor);
         let mut voters: Vec<_> = own.members().filter(|node| *node != self.host.id).collect();
-        voters.retain(|node| newest.members().any(|member| member == *node));
+        voters.retain(|node| newest.voters.contains(node) || newest.outgoing.contains(node));
         voters.into_iter().for_each(|voter| self.offer_snapshot(range, voter));
     }
 

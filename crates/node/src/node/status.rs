@@ -53,7 +53,9 @@ impl Node {
             && self.directory.was_reached()
             && (leaderless == 0 || leaderless < self.replicas.len())
             && unconfirmed == 0
-            && self.recovery.is_complete(now.uptime);
+            && self.recovery.is_complete(now.uptime)
+            // It might be a rescue that a sealed node would have refused.
+            && !(self.recovery.is_on_probation() && self.awaits_directory());
         Readiness { ready, unconfirmed, leaderless }
     }
 
