@@ -225,6 +225,8 @@ None gave a wrong answer. The tests are in `crates/sim/tests/regressions.rs`.
   left a group of four with no leader once a disk was rolled back to before it held one. For other ranges the directory names the voters, which a
   new keeper failed to do until it had read its rows. Found in review; tests `a_node_that_left_and_was_emptied_does_not_raise_the_old_directory`,
   `a_disk_from_before_it_held_the_directory_still_counts_as_present` and `a_keeper_that_has_not_read_its_rows_leaves_no_stray_to_think_itself_current`.
+  A keeper could also have a node sealed and then die before it had saved the routes that showed what the node had left. It now saves them first:
+  `an_emptied_node_is_told_its_ranges_only_once_a_later_keeper_would_know_what_it_has_left`.
 
 ## Found by reading the tools
 

@@ -128,6 +128,10 @@ impl Atlas {
         self.iter().all(|entry| entry.current_at > since) && self.is_whole()
     }
 
+    pub fn has_changed(&self) -> bool {
+        !self.changed.is_empty()
+    }
+
     pub fn take_changed(&mut self) -> BTreeSet<RangeId> {
         std::mem::take(&mut self.changed)
     }

@@ -169,6 +169,11 @@ impl Store {
         !self.wanted.contains_key(&slot)
     }
 
+    /// Whether the last change to every route is durable.
+    pub fn has_saved_routes(&self) -> bool {
+        self.wanted.range(Slot::Route(RangeId(0))..=Slot::Route(RangeId(u64::MAX))).next().is_none()
+    }
+
     /// The next write to send.
     pub fn poll(&mut self) -> Option<(Slot, Request)> {
         if self.sent.len() >= WRITES_AT_ONCE {

@@ -4,7 +4,7 @@ use std::{collections::BTreeMap, time::Duration};
 
 use tally_types::{
     Briefing, DirectoryRequest, NodeId, NodeStatus, RangeStatus, Rejection, Report, Response,
-    Uptime,
+    Timestamp, Uptime,
 };
 
 use super::Keeper;
@@ -47,12 +47,19 @@ impl<C: Copy> Keeper<C> {
         let expected = ranges.filter(|range| range.members().any(|member| member == node));
         let since = health.activity.at - Briefing::FRESH;
         Ok(Response::Briefing(Box::new(Briefing {
-            expected: (recovering && self.loader.is_done() && self.atlas.is_current(since))
+            expected: (recovering && self.can_vouch(since))
                 .then(|| expected.map(|range| range.id).collect()),
             members_digest: digest,
             members: (digest != members_digest).then(|| self.roster.members()),
             routes: routes.map(|entry| entry.status.route.clone()).collect(),
         })))
+    }
+
+    /// Whether a node that forgot its past before `since` may go by the atlas. It must be saved too, or
+    /// a later keeper could name the node as a voter in a range that it has left, and strays would rescue it.
+    fn can_vouch(&self, since: Timestamp) -> bool {
+        let is_saved = !self.atlas.has_changed() && self.store.has_saved_routes();
+        self.loader.is_done() && is_saved && self.atlas.is_current(since)
     }
 
     /// Answers a question, or keeps it for the next tick.

@@ -109,6 +109,32 @@ fn a_keeper_that_has_not_read_its_rows_leaves_no_stray_to_think_itself_current()
 }
 
 #[test]
+fn an_emptied_node_is_told_its_ranges_only_once_a_later_keeper_would_know_what_it_has_left() {
+    let expected = |toy: &mut Toy| {
+        let status =
+            |route| RangeStatus { route, lease_expires: Timestamp::MAX, size: None, load: None };
+        let leases = toy.ranges.iter().map(|range| status(range.route.clone())).collect();
+        let edit = |report: &mut Report| {
+            report.health.activity.at = Timestamp::ZERO + seconds(100);
+            (report.leases, report.recovering) = (leases, true);
+        };
+        report(toy, edit).expected
+    };
+    let mut toy = manual(6);
+    assert!(expected(&mut toy).unwrap().contains(&DATA));
+
+    toy.writes = Writes::Delay;
+    toy.send(DirectoryRequest::Order(Order::Move { range: DATA, from: NodeId(2), to: NodeId(6) }));
+    toy.run(seconds(5));
+    assert!(toy.range(DATA).descriptor().voters.contains(&NodeId(6)));
+    assert_eq!(expected(&mut toy), None);
+
+    toy.writes = Writes::Work;
+    toy.run(seconds(5));
+    assert!(!expected(&mut toy).unwrap().contains(&DATA));
+}
+
+#[test]
 fn many_splits_at_once_take_a_few_rounds_and_are_listed_once_answered() {
     let mut toy = manual(5);
     let start = toy.now;
