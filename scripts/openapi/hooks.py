@@ -13,6 +13,7 @@ import schemathesis
 ATTEMPTS = 6
 # test.sh opens these.
 ACCOUNTS = ["1", "2", "3", "4"]
+HOLDS = ["id-2", "id-3", "id-4"]
 
 
 @schemathesis.hook
@@ -23,6 +24,10 @@ def map_case(context, case):
         for name in path:
             is_account = case.path.startswith(f"/v1/accounts/{{{name}}}")
             path[name] = ACCOUNTS[dice % 2] if is_account else f"id-{dice % 5}"
+        # A hold is found only if its payer, its id and the timestamp all fit, which chance may never bring.
+        if "/holds/" in case.path and dice % 3 == 1:
+            path.update(payer=ACCOUNTS[0], id=HOLDS[dice % 7 % 3])
+            case.query = {}
         bend(case.body, dice)
     return case
 
