@@ -4,8 +4,10 @@
 //! Each wants a directory to itself, and refuses one that is marked with another format.
 //!
 //! Everything that is read is checked against a checksum, and damage is reported as
-//! [`Corrupt`](tally_storage::Error::Corrupt). Nothing is repaired here, and nothing searches for
-//! damage in data that nobody reads: a node with a bad disk stops, and is refilled by its peers.
+//! [`Corrupt`](tally_storage::Error::Corrupt).
+//!
+//! Left out: compression of tables, and repair. Nothing searches for damage in data that nobody
+//! reads: a node with a bad disk stops, and is refilled by its peers.
 
 mod engine;
 mod format;

@@ -68,7 +68,7 @@ impl Health {
             Some(Status { ready: true, .. }) if self.guard.is_ready() => return Ok(()),
             Some(Status { ready: true, .. }) => "the node cannot read the list of tokens",
             Some(Status { unconfirmed: 1.., .. }) => "the node is catching up",
-            Some(_) => "the node is not in touch with the cluster",
+            Some(_) => "the node is not in touch with every range",
             None => "the node is starting, or stuck",
         };
         Err(Problem::because(Error::Unavailable, reason))

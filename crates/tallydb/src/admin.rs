@@ -34,7 +34,7 @@ enum RangeCommand {
     },
     /// Have a range start at an account. It never merges by itself
     Split { account: u64 },
-    /// Merge a range of under 4 MiB into the one before it
+    /// Merge a range of under 4 MiB into the one before it. It waits while any replica is down
     Merge { range: u64 },
     /// Move a replica. Placement then leaves the range alone for a minute
     Move {
