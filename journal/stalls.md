@@ -110,6 +110,8 @@ The first machine also lost up to seven cores to its host at times, so not all o
 lets them through in bursts, the cure with pieces of 256 KiB took p99 from 463 ms to 181. A disk that is limited like that would need compactions to stop
 while the log is slow. A compaction filter that sleeps could do it; I did not build one.
 
+Ten minutes at 75,000 a second then had a p99 of 31 ms (ac92c27), with one bad spell of three seconds, whose worst had 766 ms.
+
 The generator had the same fault in small: its history was left to the kernel, which writes half a minute's worth at once. It now syncs as it goes.
 
 ## Audits
