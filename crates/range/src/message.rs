@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 use tally_storage::StoredLog;
 use tally_types::{NodeId, RangeId, Timestamp};
 
-use crate::{Disk, quorum::Voice, safe_time::Safe};
+use crate::{quorum::Voice, safe_time::Safe};
 
 /// A leader's request for support, common to all the ranges in one frame.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -225,7 +225,7 @@ impl RaftMessage {
             _ => return None,
         };
         let last = log.map(StoredLog::last).map_or((0, 0), |last| (last.term, last.index));
-        let voice = Voice::Doubted(Disk::Blank);
+        let voice = Voice::Outsider;
         ((self.log_term, self.index) >= last).then(|| Self {
             kind,
             commit: 0,

@@ -22,6 +22,9 @@ pub(crate) enum Voice {
     /// A leader has made good whatever it forgot.
     Trusted,
     Doubted(Disk),
+    /// The node has no replica, and may have left the group and forgotten that. It is no check on
+    /// an old disk, then, and counts only towards everyone being there.
+    Outsider,
 }
 
 /// Whether some members are enough to elect a leader or grant a lease. `voice` gives `None` for a
@@ -38,11 +41,14 @@ pub(crate) fn is_sound(descriptor: &Descriptor, voice: impl Fn(NodeId) -> Option
             let count = |counts: fn(&Voice) -> bool| {
                 voters.iter().filter_map(|voter| voice(*voter)).filter(counts).count()
             };
-            let (present, own) =
-                (count(|_| true), count(|voice| matches!(voice, Trusted | Doubted(Own))));
+            let (present, own) = (
+                count(|voice| *voice != Outsider),
+                count(|voice| matches!(voice, Trusted | Doubted(Own))),
+            );
             count(|voice| *voice == Trusted) >= majority
                 || (present > majority && own >= majority)
-                || (present == voters.len() && count(|voice| *voice != Doubted(Blank)) >= majority)
+                || (count(|_| true) == voters.len()
+                    && count(|voice| !matches!(voice, Doubted(Blank) | Outsider)) >= majority)
         },
     )
 }

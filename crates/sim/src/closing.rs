@@ -47,7 +47,6 @@ impl World {
             let mut its = ranges.iter().filter(|range| range.members().any(|other| other == node));
             its.all(|range| confirmed(range.id))
         }) && self.status(node).is_some_and(|status| status.unconfirmed == 0)
-            && self.machines.iter().any(|machine| machine.id() == node && machine.is_sealed())
     }
 
     /// Waits until every running node is ready, and nothing is left half done.

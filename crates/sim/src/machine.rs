@@ -70,10 +70,6 @@ impl Machine {
         self.process.as_ref().map(|process| &process.node)
     }
 
-    pub(crate) fn is_sealed(&self) -> bool {
-        self.disk.seal == Some(tally_node::Disk::Own)
-    }
-
     pub(crate) fn status(&self, time: Timestamp) -> Option<Status> {
         self.node().map(|node| node.status(self.clock.read(time)))
     }
@@ -89,8 +85,10 @@ impl Machine {
         let config = Config { seed: self.dice.seed(), disk, ..self.config.clone() };
         let now = self.clock.read(agenda.time());
         let node = Node::start(config, self.disk.log.clone(), &self.disk.engine, now);
+        let node = node.expect("a node starts on whatever a crash leaves");
+        self.disk.seal = Some(node.disk());
         self.process = Some(Process {
-            node: node.expect("a node starts on whatever a crash leaves"),
+            node,
             inbox: Vec::new(),
             next_step: Timestamp::MAX,
             backlog: Backlog::default(),
@@ -98,6 +96,11 @@ impl Machine {
             pause: None,
         });
         self.step_at(agenda.time(), agenda);
+    }
+
+    /// Has the next start take the disk for the node's own.
+    pub(crate) fn seal(&mut self) {
+        self.disk.seal = Some(tally_node::Disk::Own);
     }
 
     pub(crate) fn crash(&mut self) {
@@ -185,7 +188,9 @@ impl Machine {
         let Process { node, inbox, backlog, .. } = self.process.as_mut().expect("it is running");
         inbox.drain(..inputs).for_each(|input| node.handle(now, input));
         let mut output = node.poll(polled);
-        self.disk.seal = Some(output.disk);
+        if output.disk == tally_node::Disk::Own {
+            self.disk.seal = Some(output.disk);
+        }
         // The world is left a batch with no writes, to count its sync.
         backlog.add(
             output.log.as_mut().map(|it| LogBatch { writes: mem::take(&mut it.writes), ..*it }),

@@ -99,7 +99,7 @@ pub(crate) struct Nemesis<'a> {
     reshapes: Vec<Request>,
     /// Copies of disks, taken at random moments.
     images: BTreeMap<NodeId, Disk>,
-    /// The node whose disk was last swapped, until it is caught up and sealed. Only one at a time is promised.
+    /// The node whose disk was last swapped, until it has caught up. Only one at a time is promised.
     forgetful: Option<NodeId>,
 }
 
@@ -270,7 +270,11 @@ impl<'a> Nemesis<'a> {
     }
 
     fn swap_disk(&mut self, node: NodeId, disk: Disk) {
-        self.forgetful.take_if(|node| self.world.is_restored(*node));
+        if let Some(restored) = self.forgetful.take_if(|node| self.world.is_restored(*node)) {
+            // An operator must wait for the seal, which can be seconds later. Granting it now lets
+            // the next disk go at the first moment that is safe, without stranding a range.
+            self.world.machine(restored).seal();
+        }
         if self.layout.voters > 1 && self.forgetful.is_none_or(|forgetful| forgetful == node) {
             self.forgetful = Some(node);
             self.world.swap_disk(node, disk);

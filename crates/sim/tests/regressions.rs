@@ -356,10 +356,8 @@ fn a_node_that_applies_two_merges_at_once_keeps_the_data_of_both() {
     assert!(probe::take_reached().contains_key("two merges replace one replica"));
 }
 
-#[test]
-fn a_node_that_left_and_was_emptied_does_not_raise_the_old_directory() {
-    let mut scene = Scene::new(&Layout { spares: 1, ..Layout::plain(5) }, &[]);
-    // Nodes 4 and 5 never hear that node 6 has taken the place of node 3.
+/// Nodes 4 and 5 never hear that node 6 has taken the place of node 3, which is then emptied.
+fn leave_the_directory_and_forget(scene: &mut Scene) {
     scene.network.cut(&[N1, N2, N3, N6], &[N4, N5]);
     for (range, from) in [(RangeId::FIRST_DATA, N4), (RangeId::DIRECTORY, N3)] {
         let change = Box::new(Reshape::Move { range, from: Some(from), to: Some(N6) });
@@ -371,6 +369,30 @@ fn a_node_that_left_and_was_emptied_does_not_raise_the_old_directory() {
     scene.start(N3);
     scene.run_for(ms(10_000));
     assert!(scene.status(N3).unwrap().ready);
+}
+
+#[test]
+fn a_node_that_left_and_was_emptied_does_not_help_an_old_disk_raise_the_old_directory() {
+    let mut scene = Scene::new(&Layout { spares: 1, ..Layout::plain(5) }, &[]);
+    scene.run_for(ms(3000));
+    let image = scene.copy_disk(N2);
+    leave_the_directory_and_forget(&mut scene);
+
+    [N1, N3, N6].into_iter().for_each(|node| scene.kill(node));
+    scene.swap_disk(N2, image);
+    scene.network.heal();
+    [N2, N3].into_iter().for_each(|node| scene.start(node));
+    scene.run_for(ms(20_000));
+    let leads = |node| scene.replica(node, RangeId::DIRECTORY).is_some_and(Replica::leads);
+    assert!(![N2, N3, N4, N5].into_iter().any(leads));
+    [N1, N6].into_iter().for_each(|node| scene.start(node));
+    scene.verify();
+}
+
+#[test]
+fn a_node_that_left_and_was_emptied_does_not_raise_the_old_directory() {
+    let mut scene = Scene::new(&Layout { spares: 1, ..Layout::plain(5) }, &[]);
+    leave_the_directory_and_forget(&mut scene);
 
     // Of those that know, two go down and one loses its disk.
     [N1, N3, N6].into_iter().for_each(|node| scene.kill(node));
