@@ -244,3 +244,5 @@ None gave a wrong answer. The tests are in `crates/sim/tests/regressions.rs`.
 - **Transfers that were bound to be declined queued for a scarce account, one round trip each,** and a crowd of them missed its deadline. The scarce row
   turns an attempt back at once, while a refusal waits for the log, so the refusal always came too late and was dropped. Now the row that refused leads the next
   attempt. Seed 31945, one in 100,000; test `transfers_that_are_refused_elsewhere_do_not_take_turns_at_a_scarce_account`.
+- **A wrong path or method closed the connection without saying so, if the body came late,** and the client's next request failed. The body is now read.
+  Found by Schemathesis on a busy machine, which is also its only test.
