@@ -273,10 +273,6 @@ impl Node {
                 if self.replicas.get(message.range).is_none() {
                     // A new range's first campaign comes in the same frame as the commit of its split.
                     self.advance_replicas();
-                    if !self.takes_rescue(message.range) {
-                        let vote = message.blank_vote(self.shelf.get(message.range));
-                        self.post.to(from).raft.extend(vote);
-                    }
                 }
                 match self.shelf.get(message.range) {
                     Some(log) => self.post.to(from).raft.extend(message.farewell(log)),

@@ -3,8 +3,11 @@
 //!
 //! It must get back only the ranges that it has been a member of ever since it started. The directory
 //! lists its ranges only from news that is later than that, so each of those is on every list. Once they
-//! are confirmed the right never has to be given up. The node has also forgotten that it *left* other
-//! ranges, so it must not be given stale copies of those: see `Node::rescue` and `Node::takes_rescue`.
+//! are confirmed the right never has to be given up.
+//!
+//! The node has also forgotten that it *left* other ranges, and must not take a stale copy of one for its
+//! own past. A stray offers itself only to the voters that the directory names (`Node::rescue`). Nobody can
+//! name those of the directory's own range, so for that one the node keeps a mark (`Node::expect`).
 
 use std::{collections::BTreeSet, time::Duration};
 
@@ -35,11 +38,15 @@ impl Recovery {
         self.lacking.as_ref().is_none_or(|lacking| !lacking.is_empty())
     }
 
+    /// Whether it may have this one still to get back.
+    pub fn lacks(&self, range: RangeId) -> bool {
+        self.lacking.as_ref().is_none_or(|lacking| lacking.contains(&range))
+    }
+
     /// Takes the directory's list of the node's ranges. One that an earlier list left out is new to
     /// the node, and is not waited for, or a stream of moves could keep it from being ready.
     pub fn expect(&mut self, mut ranges: Vec<RangeId>, is_confirmed: impl Fn(RangeId) -> bool) {
-        let was_lacking = |range| self.lacking.as_ref().is_none_or(|all| all.contains(&range));
-        ranges.retain(|&range| was_lacking(range) && !is_confirmed(range));
+        ranges.retain(|&range| self.lacks(range) && !is_confirmed(range));
         self.lacking = Some(BTreeSet::from_iter(ranges));
     }
 
@@ -58,9 +65,9 @@ impl Recovery {
         self.disk != Disk::Own
     }
 
-    /// Notes that the node is ready, which makes the disk its own for good.
+    /// Notes that the node has caught up, which makes the disk its own for good.
     pub fn finish(&mut self) {
-        assert!(!self.lacks_ranges(), "a node that lacks ranges is not ready");
+        assert!(!self.lacks_ranges(), "a node that lacks ranges has not caught up");
         self.disk = Disk::Own;
     }
 

@@ -211,27 +211,7 @@ impl RaftMessage {
             // Raft ignores a wrong guess, since it first looks for that term in its own log.
             commit_term: log.term_at(commit).unwrap_or(log.last().term),
             reject: Some(0),
-
             ..self
-        })
-    }
-
-    /// The vote of a node that has no replica, and at most the `log` of one that is gone. It says only
-    /// that the node is there. No sound quorum needs it for a majority, so it need not be remembered.
-    pub fn blank_vote(&self, log: Option<&StoredLog>) -> Option<Self> {
-        let kind = match self.kind {
-            Kind::AskPreVote => Kind::PreVote,
-            Kind::AskVote => Kind::Vote,
-            _ => return None,
-        };
-        let last = log.map(StoredLog::last).map_or((0, 0), |last| (last.term, last.index));
-        let voice = Voice::Outsider;
-        ((self.log_term, self.index) >= last).then(|| Self {
-            kind,
-            commit: 0,
-            commit_term: 0,
-            voice,
-            ..self.clone()
         })
     }
 

@@ -22,9 +22,6 @@ pub(crate) enum Voice {
     /// A leader has made good whatever it forgot.
     Trusted,
     Doubted(Disk),
-    /// The node has no replica, and may have left the group and forgotten that. It is no check on
-    /// an old disk, then, and counts only towards everyone being there.
-    Outsider,
 }
 
 /// Whether some members are enough to elect a leader or grant a lease. `voice` gives `None` for a
@@ -41,14 +38,13 @@ pub(crate) fn is_sound(descriptor: &Descriptor, voice: impl Fn(NodeId) -> Option
             let count = |counts: fn(&Voice) -> bool| {
                 voters.iter().filter_map(|voter| voice(*voter)).filter(counts).count()
             };
-            let (present, own) = (
-                count(|voice| *voice != Outsider),
-                count(|voice| matches!(voice, Trusted | Doubted(Own))),
-            );
-            count(|voice| *voice == Trusted) >= majority
+            let present = count(|_| true);
+            let trusted = count(|voice| *voice == Trusted);
+            let own = count(|voice| matches!(voice, Trusted | Doubted(Own)));
+            let with_a_past = count(|voice| *voice != Doubted(Blank));
+            trusted >= majority
                 || (present > majority && own >= majority)
-                || (count(|_| true) == voters.len()
-                    && count(|voice| !matches!(voice, Doubted(Blank) | Outsider)) >= majority)
+                || (present == voters.len() && with_a_past >= majority)
         },
     )
 }

@@ -28,7 +28,8 @@ pub struct Machine {
     pub clock: Clock,
     /// How fast its disk is.
     pub pace: Pace,
-    pub(crate) config: Config,
+    /// What its next process starts with.
+    pub config: Config,
     pub(crate) disk: Disk,
     /// How many times a process has started here.
     pub(crate) life: u32,

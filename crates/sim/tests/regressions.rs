@@ -179,6 +179,33 @@ fn a_cluster_comes_back_from_a_blackout_just_after_new_nodes_took_its_votes() {
 }
 
 #[test]
+fn a_second_disk_lost_before_the_first_node_was_ready_stops_a_range_of_three() {
+    let mut scene = Scene::new(&Layout::plain(3), &[(ALICE, 1), (BOB, 1)]);
+    scene.pay(ALICE, BOB, 5).result.unwrap();
+    for node in [N2, N3] {
+        scene.swap_disk(node, Disk::default());
+        scene.start(node);
+        scene.run_for(ms(1500));
+        assert!(!scene.status(node).unwrap().ready);
+        scene.kill(node);
+    }
+    scene.kill(N1);
+    [N1, N2, N3].into_iter().for_each(|node| scene.start(node));
+    scene.run_for(ms(20_000));
+    assert_eq!(scene.leaseholder(ALICE), None);
+
+    // Nobody can tell that the two held nothing more than node 1 does. The operator must say so.
+    for node in [N1, N2, N3] {
+        scene.kill(node);
+        scene.machine(node).config.trust_disk = true;
+        scene.start(node);
+    }
+    scene.settle();
+    assert_eq!(scene.balance(BOB), Scene::FUNDS + 5);
+    scene.verify();
+}
+
+#[test]
 fn a_follower_that_was_cut_off_from_a_busy_range_catches_up_at_once() {
     let mut scene = Scene::new(&Layout::plain(3), &[(ALICE, 1), (BOB, 1)]);
     scene.network.cut(&[N3], &[N1, N2]);
@@ -356,12 +383,19 @@ fn a_node_that_applies_two_merges_at_once_keeps_the_data_of_both() {
     assert!(probe::take_reached().contains_key("two merges replace one replica"));
 }
 
-/// Nodes 4 and 5 never hear that node 6 has taken the place of node 3, which is then emptied.
-fn leave_the_directory_and_forget(scene: &mut Scene) {
-    scene.network.cut(&[N1, N2, N3, N6], &[N4, N5]);
-    for (range, from) in [(RangeId::FIRST_DATA, N4), (RangeId::DIRECTORY, N3)] {
-        let change = Box::new(Reshape::Move { range, from: Some(from), to: Some(N6) });
-        let position = scene.replica(N1, range).unwrap().descriptor().span.start.clone();
+/// `stale` nodes never hear that `new` has taken the place of node 3 in the directory's range. Node 3
+/// is emptied and recovers. Then the others who know go down, but for node 2, which gets the disk that
+/// `forgets` makes of its first. The old group must stay dead.
+fn tempt_the_old_directory(voters: u16, stale: &[NodeId], forgets: fn(Disk) -> Disk) {
+    let mut scene = Scene::new(&Layout { spares: 1, ..Layout::plain(voters) }, &[]);
+    let new = NodeId(voters + 1);
+    scene.run_for(ms(3000));
+    let first_disk = scene.copy_disk(N2);
+    let informed: Vec<_> = scene.nodes().into_iter().filter(|node| !stale.contains(node)).collect();
+    scene.network.cut(&informed, stale);
+    for (range, from) in [(RangeId::FIRST_DATA, stale[0]), (RangeId::DIRECTORY, N3)] {
+        let change = Box::new(Reshape::Move { range, from: Some(from), to: Some(new) });
+        let position = scene.replica(N2, range).unwrap().descriptor().span.start.clone();
         let request = Request::Reshape { position, change };
         scene.ask(async |teller| Ok(teller.terminal().call(request, Via::Route).await)).unwrap();
     }
@@ -369,41 +403,31 @@ fn leave_the_directory_and_forget(scene: &mut Scene) {
     scene.start(N3);
     scene.run_for(ms(10_000));
     assert!(scene.status(N3).unwrap().ready);
+
+    informed.iter().for_each(|node| scene.kill(*node));
+    scene.swap_disk(N2, forgets(first_disk));
+    scene.network.heal();
+    [N2, N3].into_iter().for_each(|node| scene.start(node));
+    scene.run_for(ms(20_000));
+    let leads = |node| scene.replica(node, RangeId::DIRECTORY).is_some_and(Replica::leads);
+    assert!(!scene.nodes().into_iter().any(leads));
+    informed.iter().for_each(|node| scene.start(*node));
+    scene.verify();
 }
 
 #[test]
 fn a_node_that_left_and_was_emptied_does_not_help_an_old_disk_raise_the_old_directory() {
-    let mut scene = Scene::new(&Layout { spares: 1, ..Layout::plain(5) }, &[]);
-    scene.run_for(ms(3000));
-    let image = scene.copy_disk(N2);
-    leave_the_directory_and_forget(&mut scene);
-
-    [N1, N3, N6].into_iter().for_each(|node| scene.kill(node));
-    scene.swap_disk(N2, image);
-    scene.network.heal();
-    [N2, N3].into_iter().for_each(|node| scene.start(node));
-    scene.run_for(ms(20_000));
-    let leads = |node| scene.replica(node, RangeId::DIRECTORY).is_some_and(Replica::leads);
-    assert!(![N2, N3, N4, N5].into_iter().any(leads));
-    [N1, N6].into_iter().for_each(|node| scene.start(node));
-    scene.verify();
+    tempt_the_old_directory(5, &[N4, N5], |old| old);
 }
 
 #[test]
 fn a_node_that_left_and_was_emptied_does_not_raise_the_old_directory() {
-    let mut scene = Scene::new(&Layout { spares: 1, ..Layout::plain(5) }, &[]);
-    leave_the_directory_and_forget(&mut scene);
+    tempt_the_old_directory(5, &[N4, N5], |_| Disk::default());
+}
 
-    // Of those that know, two go down and one loses its disk.
-    [N1, N3, N6].into_iter().for_each(|node| scene.kill(node));
-    scene.swap_disk(N2, Disk::default());
-    scene.network.heal();
-    [N2, N3].into_iter().for_each(|node| scene.start(node));
-    scene.run_for(ms(20_000));
-    let leads = |node| scene.replica(node, RangeId::DIRECTORY).is_some_and(Replica::leads);
-    assert!(![N2, N3, N4, N5].into_iter().any(leads));
-    [N1, N6].into_iter().for_each(|node| scene.start(node));
-    scene.verify();
+#[test]
+fn the_old_directory_stays_dead_even_when_all_its_voters_are_there() {
+    tempt_the_old_directory(3, &[N1], |old| old);
 }
 
 #[test]

@@ -1,19 +1,10 @@
 //! The consensus log that all of a node's ranges share.
 
 pub use raft::eraftpb::{Entry, HardState};
-use serde::{Deserialize, Serialize};
+pub use tally_types::LogPoint;
 use tally_types::RangeId;
 
 use crate::Result;
-
-/// Names one entry of one range's log.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct LogPoint {
-    /// The entry's index.
-    pub index: u64,
-    /// The term in which it was proposed.
-    pub term: u64,
-}
 
 /// One change to one range's log.
 #[derive(Clone, Debug, PartialEq)]

@@ -4,7 +4,9 @@ use std::{fmt, sync::Arc, time::Duration};
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Activity, Descriptor, Interval, Position, RangeId, RangeStatus, Route, Timestamp};
+use crate::{
+    Activity, Descriptor, Interval, LogPoint, Position, RangeId, RangeStatus, Route, Timestamp,
+};
 
 /// Names a node, from 1 to [`NodeId::LIMIT`] - 1. A node keeps its id when its disk is replaced.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -99,6 +101,8 @@ pub struct Briefing {
     /// For a node that is recovering, the ranges that it is a member of. `None` unless the directory
     /// has [fresh](Self::FRESH) news of every range, since any could have moved to the node.
     pub expected: Option<Vec<RangeId>>,
+    /// How far the directory's own range had been applied.
+    pub applied: LogPoint,
     /// The newest known route for the start of each stray.
     pub routes: Vec<Route>,
 }

@@ -139,3 +139,12 @@ pub enum Reshape {
 
 /// The largest range, in bytes, that agrees to merge into its neighbour.
 pub const MERGE_LIMIT: u64 = 4 << 20;
+
+/// Names one entry of one range's log.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LogPoint {
+    /// The entry's index.
+    pub index: u64,
+    /// The term in which it was proposed.
+    pub term: u64,
+}

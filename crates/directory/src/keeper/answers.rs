@@ -49,6 +49,7 @@ impl<C: Copy> Keeper<C> {
         Ok(Response::Briefing(Box::new(Briefing {
             expected: (recovering && self.can_vouch(since))
                 .then(|| expected.map(|range| range.id).collect()),
+            applied: self.applied,
             members_digest: digest,
             members: (digest != members_digest).then(|| self.roster.members()),
             routes: routes.map(|entry| entry.status.route.clone()).collect(),

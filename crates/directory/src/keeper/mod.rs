@@ -6,7 +6,8 @@ mod changes;
 use std::{collections::BTreeMap, time::Duration};
 
 use tally_types::{
-    DirectoryRequest, Failure, Order, RangeId, Rejection, Request, Response, Route, Uptime,
+    DirectoryRequest, Failure, LogPoint, Order, RangeId, Rejection, Request, Response, Route,
+    Uptime,
 };
 
 use crate::{
@@ -55,6 +56,7 @@ struct Job {
 pub struct Keeper<C> {
     policy: Policy,
     began: Uptime,
+    applied: LogPoint,
 
     atlas: Atlas,
     roster: Roster,
@@ -86,6 +88,7 @@ impl<C: Copy> Keeper<C> {
         let mut keeper = Self {
             policy,
             began: now,
+            applied: LogPoint::default(),
             atlas: Atlas::default(),
             roster: Roster::default(),
             holds: BTreeMap::new(),
@@ -104,6 +107,11 @@ impl<C: Copy> Keeper<C> {
         };
         keeper.sync_rows(now);
         keeper
+    }
+
+    /// Notes how far the directory's own range has been applied, for the briefings that follow.
+    pub fn note_applied(&mut self, applied: LogPoint) {
+        self.applied = applied;
     }
 
     /// Takes a request. It gets exactly one reply, now or later.

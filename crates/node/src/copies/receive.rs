@@ -26,10 +26,6 @@ struct Incoming {
 }
 
 impl Receiver {
-    pub fn is_taking(&self, range: RangeId) -> bool {
-        self.0.values().any(|incoming| incoming.range == range)
-    }
-
     /// Answers an offer. `is_welcome` says whether the node has a use and a place for it.
     pub fn offered(
         &mut self,
@@ -41,7 +37,7 @@ impl Receiver {
         if self.0.contains_key(&(from, id)) {
             return;
         }
-        let busy = self.0.len() >= MOST_AT_ONCE || self.is_taking(range);
+        let busy = self.0.len() >= MOST_AT_ONCE || self.0.values().any(|it| it.range == range);
         if busy || !is_welcome {
             return means.tell(from, id, SnapshotStep::End);
         }

@@ -7,8 +7,8 @@ use tally_range::{Replica, TenureId};
 use tally_routing::Relays;
 use tally_txn::{Caller, Referral};
 use tally_types::{
-    Briefing, DirectoryRequest, Failure, Health, Interval, Member, RangeId, RangeStatus, Report,
-    Request, Response, Route, Timestamp, Uptime, probe::reached,
+    Briefing, DirectoryRequest, Failure, Health, Interval, LogPoint, Member, RangeId, RangeStatus,
+    Report, Request, Response, Route, Timestamp, Uptime, probe::reached,
 };
 
 use super::{Node, calls::Errand, guide::Stock};
@@ -91,7 +91,9 @@ impl Node {
     pub(super) fn ask_directory(&mut self, caller: Caller, request: Box<DirectoryRequest>) {
         let (now, is_lookup) =
             (self.host.uptime, matches!(*request, DirectoryRequest::Lookup { .. }));
-        if let Some(keeper) = self.keeper() {
+        let applied = self.replica(RangeId::DIRECTORY).map(|replica| replica.state().applied);
+        if let Some((keeper, applied)) = self.keeper().zip(applied) {
+            keeper.note_applied(applied);
             keeper.handle(now, caller, *request);
             self.counters.lookups += u64::from(is_lookup);
         } else {
@@ -172,8 +174,7 @@ impl Node {
         };
         self.directory.members_digest = Some(briefing.members_digest);
         if let Some(expected) = briefing.expected {
-            let is_back = |range| self.replicas.replica(range).is_some_and(Replica::is_confirmed);
-            self.recovery.expect(expected, is_back);
+            self.expect(expected, briefing.applied);
         }
         if let Some(members) = briefing.members {
             self.router.set_seeds(members.iter().map(|member| member.id).collect());
@@ -189,6 +190,21 @@ impl Node {
             self.router.learn(route);
         }
         strays.into_iter().for_each(|range| self.rescue(range));
+    }
+
+    /// Takes the list of the ranges that the node must get back. It stays short of the directory's own
+    /// until it has either a confirmed replica of that, or a mark to show that it was outside at `applied`.
+    fn expect(&mut self, mut ranges: Vec<RangeId>, applied: LogPoint) {
+        let range = RangeId::DIRECTORY;
+        if self.recovery.lacks(range) && !ranges.contains(&range) {
+            if self.replica(range).is_none() && self.shelf.is_at_rest(range) {
+                self.shelf.mark_outside(range, applied, &mut self.host);
+            } else {
+                ranges.push(range);
+            }
+        }
+        let is_back = |range| self.replicas.replica(range).is_some_and(Replica::is_confirmed);
+        self.recovery.expect(ranges, is_back);
     }
 
     /// Offers a stray to its other voters, in case they have no replica to vote with. Only to those

@@ -20,7 +20,7 @@ impl Node {
             SnapshotStep::Offer(new, applied) => self.has_room_for(new, *applied),
             SnapshotStep::Rescue(new, applied) if self.replica(new.id).is_none() => {
                 reached("rescue offered to a node with no replica");
-                self.takes_rescue(new.id) && self.has_room_for(new, *applied)
+                self.has_room_for(new, *applied)
             }
             _ => false,
         };
@@ -46,19 +46,6 @@ impl Node {
         } else {
             self.host.out.engine.push(Write::Release(area));
         }
-    }
-
-    /// Nobody can say whether a stray copy of the directory is out of date. A sealed node may have left
-    /// that group and forgotten it, and would vote with the copy as if it were its own past. So it
-    /// takes none, and gives candidates a blank vote instead.
-    pub(super) fn takes_rescue(&self, range: RangeId) -> bool {
-        range != RangeId::DIRECTORY || self.recovery.is_on_probation()
-    }
-
-    /// Whether a copy of the directory's range is on its way in.
-    pub(super) fn awaits_directory(&self) -> bool {
-        self.copies.receiver.is_taking(RangeId::DIRECTORY)
-            || self.shelf.is_installing(RangeId::DIRECTORY)
     }
 
     /// Whether the snapshot would replace only what is of no more use.

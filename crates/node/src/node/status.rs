@@ -9,7 +9,7 @@ use super::Node;
 use crate::{Counters, Disk, Status};
 
 struct Readiness {
-    ready: bool,
+    caught_up: bool,
     unconfirmed: usize,
     leaderless: usize,
 }
@@ -17,12 +17,12 @@ struct Readiness {
 impl Node {
     /// How the node is doing.
     pub fn status(&self, now: Now) -> Status {
-        let Readiness { ready, unconfirmed, leaderless } = self.readiness(now);
+        let Readiness { caught_up, unconfirmed, leaderless } = self.readiness(now);
         let led = || self.replicas.iter().filter(|it| it.leads()).map(Replica::descriptor);
         let moves = |range: &Descriptor| !range.learners.is_empty() || range.is_joint();
         let oldest_safe = self.replicas.iter().map(|replica| replica.safe_time()).min();
         Status {
-            ready,
+            ready: caught_up && !self.recovery.is_on_probation(),
             fit: self.host.fitness == Fitness::Fit,
             replicas: self.replicas.len(),
             unconfirmed,
@@ -49,20 +49,18 @@ impl Node {
             self.replicas.iter().filter(votes).filter(|it| !it.is_confirmed()).count();
         let unled = |replica: &&Replica| replica.leaderless_for(&self.host) >= timing::SILENCE;
         let leaderless = self.replicas.iter().filter(unled).count();
-        let ready = self.monitor.fitness(now) != Fitness::Unable
+        let caught_up = self.monitor.fitness(now) != Fitness::Unable
             && self.directory.was_reached()
             && (leaderless == 0 || leaderless < self.replicas.len())
             && unconfirmed == 0
-            && self.recovery.is_complete(now.uptime)
-            // It might be a rescue that a sealed node would have refused.
-            && !(self.recovery.is_on_probation() && self.awaits_directory());
-        Readiness { ready, unconfirmed, leaderless }
+            && self.recovery.is_complete(now.uptime);
+        Readiness { caught_up, unconfirmed, leaderless }
     }
 
     pub(super) fn review_recovery(&mut self) {
         if self.recovery.is_on_probation() {
             let now = Now { uptime: self.host.uptime, interval: self.monitor.reading() };
-            if self.readiness(now).ready {
+            if self.readiness(now).caught_up && self.shelf.is_written(self.log.last_done) {
                 self.recovery.finish();
                 self.host.run.disk = self.recovery.disk();
             }
