@@ -219,14 +219,15 @@ None gave a wrong answer. The tests are in `crates/sim/tests/regressions.rs`.
   blank. A learner is now promoted only once its node is sealed. Found when the simulator began to keep seals: seeds 135, 145, 248 and
   312; test `a_cluster_comes_back_from_a_blackout_just_after_new_nodes_took_its_votes`. Seeds 325 and 547 emptied a second of three disks
   before the first was sealed, and the ranges then refused to elect, as they are meant to. Having the simulator wait for the seal spared it some second losses, so it now grants the seal, and takes the next disk as early as it always did.
+  The refusal has its own test, `a_second_disk_lost_before_the_first_node_was_ready_stops_a_range_of_three`.
 - **A node that had left the directory's range, and was then emptied and sealed, could raise the old group again.** Two replicas that had
   missed the move offered it their copy, and it voted as if it had forgotten nothing. With one more disk empty and two nodes down, they
-  overwrote committed entries. A sealed node now refuses a rescue of the directory, and gives a blank vote without a replica. Refusing alone
+  overwrote committed entries. At first a sealed node refused a rescue of the directory, and gave a blank vote without a replica. Refusing alone
   left a group of four with no leader once a disk was rolled back to before it held one. For other ranges the directory names the voters, which a
   new keeper failed to do until it had read its rows. Found in review; tests `a_node_that_left_and_was_emptied_does_not_raise_the_old_directory`,
   `a_disk_from_before_it_held_the_directory_still_counts_as_present` and `a_keeper_that_has_not_read_its_rows_leaves_no_stray_to_think_itself_current`.
-    That blank vote reopened the hole: it served as the extra voter that is meant to show up an old disk. It now counts only towards everyone
-  being there: `a_node_that_left_and_was_emptied_does_not_help_an_old_disk_raise_the_old_directory`.
+    That blank vote reopened the hole, twice: `a_node_that_left_and_was_emptied_does_not_help_an_old_disk_raise_the_old_directory` and
+  `the_old_directory_stays_dead_even_when_all_its_voters_are_there`. The node now keeps a mark instead; see [lost-disks.md](lost-disks.md).
   A keeper could also have a node sealed and then die before it had saved the routes that showed what the node had left. It now saves them first:
   `an_emptied_node_is_told_its_ranges_only_once_a_later_keeper_would_know_what_it_has_left`.
 
