@@ -24,7 +24,6 @@ mod meter;
 mod run;
 mod setup;
 mod summary;
-mod timer;
 mod usage;
 mod watch;
 mod worker;

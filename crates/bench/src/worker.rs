@@ -13,6 +13,7 @@ use tally_check::{Event, Failure, Op, Recorder};
 use tally_client::{
     AccountId, Client, Counters, Error, Receipt, Status, Timestamp, Transfer, When,
 };
+use tally_clock::Timer;
 use tally_ledger::keys;
 use tally_scribe::{self as record, Chore, Done};
 use tally_types::Request;
@@ -21,7 +22,6 @@ use crate::{
     PATIENCE,
     crew::HostClock,
     meter::{Ending, Meter},
-    timer::Timer,
     workload::{Action, Moment, Schedule},
 };
 
@@ -163,7 +163,7 @@ pub struct Worker {
 impl Worker {
     /// Sends each request as it falls due, and returns when all have ended.
     pub async fn offer(&self, schedule: Schedule) -> anyhow::Result<()> {
-        let (mut timer, mut schedule) = (Timer::new()?, schedule.peekable());
+        let (mut timer, mut schedule) = (Timer::default(), schedule.peekable());
         let mut rng: SmallRng = rand::make_rng();
         tokio::time::sleep_until(self.origin.instant.into()).await;
         loop {
@@ -176,7 +176,12 @@ impl Worker {
             }
             let Some((due, _)) = schedule.peek() else { break };
             let wake = if *due <= now { now } else { (now + self.tick).max(*due) };
-            timer.sleep(wake.saturating_sub(self.origin.instant.elapsed())).await?;
+            if wake > self.origin.instant.elapsed() {
+                timer.sleep_until(self.origin.instant + wake).await?;
+            } else {
+                // Answers need their turn too.
+                tokio::task::yield_now().await;
+            }
         }
         while self.notebook.lock().in_flight > 0 {
             tokio::time::sleep(Duration::from_millis(5)).await;

@@ -9,7 +9,6 @@ use std::{
 };
 
 use parking_lot::RwLock;
-use serde::{Deserialize, Serialize};
 use tally_security::Identity;
 use tally_types::{Interval, NodeId, Now};
 
@@ -27,13 +26,11 @@ const PATIENCE: Duration = Duration::from_millis(250);
 const HASTY_ANSWERS: u32 = 10;
 
 /// Where a clock gets its time.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(default, deny_unknown_fields)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Config {
     /// Time servers, as `host:port`. A majority of them must agree.
     pub servers: Vec<String>,
     /// The pause between questions to each server. ε grows by the drift over it: 40 µs by default.
-    #[serde(with = "humantime_serde")]
     pub poll: Duration,
     /// See [`Drift::max_ppm`].
     pub max_drift_ppm: u32,

@@ -32,6 +32,7 @@ mod keys;
 mod packet;
 mod server;
 mod system;
+mod timer;
 mod tracker;
 
 pub use chrony::Chrony;
@@ -39,4 +40,5 @@ pub use clock::{Clock, Config};
 pub use fault::{Fault, Faults};
 pub use server::{Source, TimeServer};
 pub use system::{Reference, offset, uptime};
+pub use timer::Timer;
 pub use tracker::{Drift, Sample, Tracker};

@@ -2,14 +2,14 @@
 
 use std::time::{Duration, SystemTime};
 
-use nix::time::{ClockId, clock_gettime};
+use rustix::time::{ClockId, clock_gettime};
 use serde::{Deserialize, Serialize};
 use tally_types::{Now, Timestamp, Uptime};
 
 /// Reads `CLOCK_BOOTTIME`, which never steps and, unlike `Instant`, counts suspension.
 pub fn uptime() -> Uptime {
-    let time = clock_gettime(ClockId::CLOCK_BOOTTIME).expect("Linux has CLOCK_BOOTTIME");
-    Uptime::ZERO + Duration::from(time)
+    let time = clock_gettime(ClockId::Boottime);
+    Uptime::ZERO + Duration::try_from(time).expect("uptime is not negative")
 }
 
 /// How many nanoseconds the middle of a reading was ahead of the wall clock. It is only for show.

@@ -11,9 +11,9 @@ use tally_storage::{Change, Error, Garbage, Result};
 use tally_types::{RangeId, Span, Timestamp, rank, wire};
 
 use super::{
-    Store, engine_error,
+    Store, engine_error, export,
     layout::{self, Family},
-    sample, transfer,
+    sample,
 };
 
 /// A batch in the making. It keeps its buffers from one batch to the next.
@@ -138,7 +138,7 @@ impl Batch {
     pub fn import(&mut self, store: &Store, chunk: &[u8]) -> Result<()> {
         self.settle(store)?;
         let damaged = || Error::Corrupt("a chunk's checksum or format is wrong".into());
-        for item in transfer::items(transfer::open(chunk).ok_or_else(damaged)?) {
+        for item in export::items(export::open(chunk).ok_or_else(damaged)?) {
             let (family, key, value) = item?;
             self.steps.put_cf(store.family(family), key, value);
         }

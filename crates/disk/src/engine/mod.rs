@@ -1,16 +1,16 @@
 //! The engine, on RocksDB with its write-ahead log off.
 //!
 //! [`layout`] says what is stored, [`batch`] writes it, [`view`] and [`scan`] read it, [`sample`]
-//! measures it and [`transfer`] moves it. [`reclaim`] frees the space of what was cleared, and
+//! measures it and [`export`] moves it. [`reclaim`] frees the space of what was cleared, and
 //! [`shredder`] that of deleted files.
 
 mod batch;
+mod export;
 mod layout;
 mod reclaim;
 mod sample;
 mod scan;
 mod shredder;
-mod transfer;
 mod tuning;
 mod view;
 
@@ -31,10 +31,10 @@ use tally_types::{Map, RangeId, ScanKind, Span, Timestamp, wire};
 pub use self::tuning::EngineOptions;
 use self::{
     batch::Batch,
+    export::{Area, Tables},
     layout::Family,
     reclaim::Reclaimer,
     shredder::Shredder,
-    transfer::{Area, Tables},
     view::{Reader, View},
 };
 use crate::{format, io_error, witness::Witness};

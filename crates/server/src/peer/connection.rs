@@ -10,6 +10,7 @@ use futures::{FutureExt, Stream, StreamExt};
 use parking_lot::RwLock;
 use serde::{Serialize, de::DeserializeOwned};
 use socket2::{SockRef, Socket, TcpKeepalive};
+use tally_clock::Timer;
 use tally_types::Member;
 use tokio::{
     io::{AsyncWriteExt, ReadHalf, WriteHalf},
@@ -19,7 +20,6 @@ use tokio::{
 use super::{
     codec,
     link::{self, Link},
-    timer::Timer,
 };
 use crate::NetworkFaults;
 

@@ -15,7 +15,6 @@ mod handshake;
 mod link;
 #[cfg(test)]
 mod tests;
-mod timer;
 
 use std::{
     io,

@@ -1,4 +1,5 @@
-//! A timer finer than tokio's, whose millisecond ticks would double a lab's delay between zones.
+//! A timer finer than tokio's, whose millisecond ticks would double a lab's delay between zones, and
+//! count as latency in a benchmark.
 
 use std::{io, os::fd::OwnedFd, time::Instant};
 
@@ -8,11 +9,12 @@ use rustix::time::{
 };
 use tokio::io::{Interest, unix::AsyncFd};
 
-/// Opens its file descriptor on first use, so that it costs nothing outside a lab.
+/// A timer that is exact to some microseconds. It opens its file descriptor on first use.
 #[derive(Default)]
 pub struct Timer(Option<AsyncFd<OwnedFd>>);
 
 impl Timer {
+    /// Returns at once, without yielding, if `due` has passed.
     pub async fn sleep_until(&mut self, due: Instant) -> io::Result<()> {
         while let Some(left) = due.checked_duration_since(Instant::now()).filter(|d| !d.is_zero()) {
             let timer = self.open()?;
