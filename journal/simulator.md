@@ -29,7 +29,7 @@ its clients before its peers. With pauses alone, `ServePastLease` then showed at
 rather than the 153rd. `UnfencedRecovery` did not show in 200 seeds chosen for it, and has a
 scenario instead.
 
-**The jam.** Closing the books sent about a thousand transfers again at once, on four nearly empty
+**The jam.** Its cure has since been replaced; see [convoys.md](convoys.md). Closing the books sent about a thousand transfers again at once, on four nearly empty
 accounts, and some never got an outcome. Here are 512 transfers with two debits each, in five runs:
 
 | Attempts before the client backs off | Patience | Time until all had an outcome |

@@ -1,0 +1,49 @@
+# Journal
+
+One file for each design decision: the problem, the options with their numbers, and the wrong guesses. Each says where
+an option was only reasoned about. They tell what was so at the time; [ARCHITECTURE.md](../ARCHITECTURE.md) tells what is so now.
+
+**A commit**
+
+- [cross-range-commit.md](cross-range-commit.md): one round of replication, with the lease as the only fence
+- [commit-wait.md](commit-wait.md): one gate for all replies, in place of holding locks
+- [hot-accounts.md](hot-accounts.md): escrow, so that writes to one account run side by side
+- [convoys.md](convoys.md): who waits and who gives way when money is scarce
+- [holds.md](holds.md): reservations that expire with nothing running
+- [general-transactions.md](general-transactions.md): checking reads at commit, phantoms, and collecting old versions
+
+**What it stands on**
+
+- [clock.md](clock.md): from time servers' answers to an interval
+- [consensus-library.md](consensus-library.md): why raft-rs, and how little of it is used
+- [leases.md](leases.md): promises that are never written down, and disks that forget
+- [storage-engine.md](storage-engine.md): RocksDB, sorted batches and tiers
+- [server.md](server.md): the threads, connections and interfaces around a node
+- [shape-of-the-node.md](shape-of-the-node.md): how the node's code is divided
+
+**Speed,** in the order that it was found
+
+- [the-tail.md](the-tail.md): overload, collapse, and the door
+- [stalls.md](stalls.md): what stopped long runs for seconds
+- [one-thread.md](one-thread.md): getting more from the node's thread
+
+**Many nodes**
+
+- [placement.md](placement.md): splitting and balancing that comes to rest
+- [cells-or-random.md](cells-or-random.md): which nodes share a range
+- [routing.md](routing.md): finding the leaseholder without a storm
+- [packets.md](packets.md): relays and pacing
+- [idle.md](idle.md): what a node costs when it has nothing to do
+
+**Around the core**
+
+- [security.md](security.md): tokens, signed time, and formats across upgrades
+- [sql.md](sql.md): DataFusion, in a process of its own
+- [backup.md](backup.md): how a restore writes into the past
+- [watching.md](watching.md): metrics and the console, without slowing commits
+
+**Knowing that it is right**
+
+- [checking-histories.md](checking-histories.md): checking every answer of a long run
+- [simulator.md](simulator.md): seeds, faults and planted bugs
+- [bugs.md](bugs.md): the bugs that tests found, with the tests that now guard against them
