@@ -16,7 +16,8 @@ an option was only reasoned about. They tell what was so at the time; [ARCHITECT
 
 - [clock.md](clock.md): from time servers' answers to an interval
 - [consensus-library.md](consensus-library.md): why raft-rs, and how little of it is used
-- [leases.md](leases.md): promises that are never written down, and disks that forget
+- [leases.md](leases.md): promises that are never written down
+- [lost-disks.md](lost-disks.md): what the vote of a node that may have forgotten is worth
 - [storage-engine.md](storage-engine.md): RocksDB, sorted batches and tiers
 - [server.md](server.md): the threads, connections and interfaces around a node
 - [shape-of-the-node.md](shape-of-the-node.md): how the node's code is divided

@@ -29,8 +29,8 @@
 //! # What is left out
 //!
 //! The server's threads and sockets, the real stores, and the time service. A store in memory
-//! never corrupts a byte or fills up, and in random runs no clock lies. At most one disk at a
-//! time is old or empty, which is all that is promised.
+//! never corrupts a byte or fills up. In random runs no clock lies, and at most one disk at a
+//! time is old or empty: only scenarios lose several.
 
 mod agenda;
 mod clock;
