@@ -12,9 +12,12 @@ mod outline;
 
 use std::{
     io::ErrorKind,
-    panic::{self, AssertUnwindSafe},
+    panic::{self, AssertUnwindSafe, PanicHookInfo},
     path::Path,
-    sync::Arc,
+    sync::{
+        Arc,
+        atomic::{AtomicUsize, Ordering::SeqCst},
+    },
     thread::{self, JoinHandle},
 };
 
@@ -35,6 +38,9 @@ const KEY: &[u8] = b"o";
 /// raft-engine copies even a long log forward once it has been in the way of ten purges. Spacing
 /// them this far apart lets a range keep about 40 files' worth for a lagging replica first.
 const FILES_PER_PURGE: u64 = 4;
+
+/// How many logs raft-engine is recovering, which it does on threads of its own.
+static RECOVERING: AtomicUsize = AtomicUsize::new(0);
 
 /// A [`DiskLog`]'s settings.
 #[derive(Clone, Copy, Debug)]
@@ -128,6 +134,12 @@ impl DiskLog {
         log.store.purge()?;
         Ok(log)
     }
+
+    /// Whether opening a log will report this panic as damage. A panic hook must let it unwind.
+    pub fn catches(panic: &PanicHookInfo) -> bool {
+        RECOVERING.load(SeqCst) > 0
+            && panic.location().is_some_and(|place| place.file().contains("raft-engine"))
+    }
 }
 
 impl Store {
@@ -143,7 +155,10 @@ impl Store {
         let files = Arc::new(Files::new(dir, options.file_bytes));
         let open = || Engine::open_with_file_system(config, Arc::clone(&files));
         // raft-engine meets some damage, such as a gap in a range's entries, with a panic.
-        let engine = panic::catch_unwind(AssertUnwindSafe(open))
+        RECOVERING.fetch_add(1, SeqCst);
+        let opened = panic::catch_unwind(AssertUnwindSafe(open));
+        RECOVERING.fetch_sub(1, SeqCst);
+        let engine = opened
             .map_err(|_| Error::Corrupt("the log's files contradict each other".into()))?
             .map_err(|error| match error {
                 // It tries to cut a damaged batch off an old file, which it has opened read-only.
