@@ -247,3 +247,11 @@ None gave a wrong answer. The tests are in `crates/sim/tests/regressions.rs`.
   attempt. Seed 31945, one in 100,000; test `transfers_that_are_refused_elsewhere_do_not_take_turns_at_a_scarce_account`.
 - **A wrong path or method closed the connection without saying so, if the body came late,** and the client's next request failed. The body is now read.
   Found by Schemathesis on a busy machine, which is also its only test.
+
+## Found by reading what the simulator cannot run
+
+- **A node whose log had a gap stopped at every start, and was never repaired.** raft-engine meets a gap with a panic, which
+  the log catches and reports as damage. But the server's panic hook ended the process first, and the log's own tests have no hook.
+  Test `a_log_with_a_gap_is_reported_as_corrupt_and_only_other_panics_end_the_process`.
+- **A statement could list entries from after its period.** A `through` more than 1.5 s ahead was replaced by "now", with no bound,
+  and a failover could carry that read past it. Test `a_statement_ends_with_its_period_even_if_that_passes_while_it_is_read`.

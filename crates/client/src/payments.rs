@@ -101,7 +101,9 @@ impl<C: Cluster> Client<C> {
         match self.entries(id, limit, after, newest.map_or(When::Now, When::At)).await {
             // Nodes refuse to wait for a moment that is far ahead, such as the end of this month.
             Err(Error::Invalid(refusal)) if cursor.is_none() && refusal.field == "cursor" => {
-                self.entries(id, limit, after, When::Now).await
+                // An outage can outlast the gap, so the present may lie beyond it by now.
+                let now = self.balance(id, When::Now).await?.timestamp;
+                self.entries(id, limit, after, When::At(now.min(through.unwrap_or(now)))).await
             }
             page => page,
         }

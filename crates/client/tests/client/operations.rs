@@ -150,6 +150,27 @@ fn pages_of_a_statement_show_each_entry_once_and_the_last_has_no_cursor() {
     }
 }
 
+/// Refuses its first call as too far ahead, and then stalls until well after that moment.
+struct Stalling(Shifting, Cell<bool>);
+
+impl Cluster for Stalling {
+    async fn call(&self, request: Request, via: Via) -> Result<Response, Failure> {
+        match self.1.replace(true) {
+            false => Err(Failure::Invalid("at: too far in the future".into())),
+            true => self.0.call(request, via).await,
+        }
+    }
+}
+
+#[test]
+fn a_statement_ends_with_its_period_even_if_that_passes_while_it_is_read() {
+    let client = Client::over(Stalling(cluster(1), false.into()));
+    let period = (Some(Timestamp(OPENED + 2)), Some(Timestamp(OPENED + 5)));
+    let page = block_on(client.statement_between(AccountId(1), period, 100, None));
+    let balances: Vec<_> = page.unwrap().unwrap().entries.iter().map(|it| it.balance).collect();
+    assert_eq!(balances, [-5, -4, -3]);
+}
+
 #[test]
 fn balances_share_one_timestamp_and_show_unknown_accounts() {
     let client = Client::over(cluster(1));
