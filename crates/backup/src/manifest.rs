@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 use serde_json::value::RawValue;
-use tally_types::{FORMATS, Item, Timestamp, wire};
+use tally_types::{Item, STORED_FORMATS, Timestamp, wire};
 
 use crate::{Error, Result};
 
@@ -52,13 +52,14 @@ impl Manifest {
     pub fn encode(&self) -> Vec<u8> {
         let backup = serde_json::value::to_raw_value(self).expect("it has no maps");
         let sha256 = sha256(backup.get().as_bytes());
-        serde_json::to_vec(&Envelope { format: FORMATS.writes, sha256, backup }).expect("nor this")
+        serde_json::to_vec(&Envelope { format: STORED_FORMATS.writes, sha256, backup })
+            .expect("nor this")
     }
 
     pub fn decode(timestamp: Timestamp, bytes: &[u8]) -> Result<Self> {
         let damaged = |problem| damaged(Self::name(timestamp), problem);
         let envelope: Envelope = serde_json::from_slice(bytes).or(Err(damaged("is unreadable")))?;
-        FORMATS.check(envelope.format).map_err(Error::Format)?;
+        STORED_FORMATS.check(envelope.format).map_err(Error::Format)?;
         let text = envelope.backup.get();
         if sha256(text.as_bytes()) != envelope.sha256 {
             return Err(damaged("fails its checksum"));

@@ -16,7 +16,7 @@ use tally_client::{
 use tally_clock::Timer;
 use tally_ledger::keys;
 use tally_scribe::{self as record, Chore, Done};
-use tally_types::Request;
+use tally_types::DataRequest;
 
 use crate::{
     PATIENCE,
@@ -219,7 +219,8 @@ impl Worker {
             Action::Read(ids, moment) => read(client, &ids, when(moment), ticket),
             Action::Statement(id, limit) => {
                 // `Client::statement` does not tell the timestamp, which the checker needs.
-                let request = Request::History { key: keys::account(id), when: When::Now, limit };
+                let request =
+                    DataRequest::History { key: keys::account(id), when: When::Now, limit }.into();
                 client.submit(request, move |answer| {
                     ticket
                         .read(answer.map_err(Error::from).and_then(|it| record::statement(id, it)));

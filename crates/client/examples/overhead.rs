@@ -8,7 +8,8 @@ use futures::future::join_all;
 use tally_client::{AccountId, Client, Inbox, NodeId, RangeId, Settings, Transport, When};
 use tally_ledger::keys;
 use tally_types::{
-    Call, Descriptor, Head, Position, Rejection, Reply, Request, Response, Route, Span, Timestamp,
+    Call, Descriptor, Head, Position, RangeRequest, Rejection, Reply, Request, Response, Route,
+    Span, Timestamp,
 };
 use tokio::sync::mpsc;
 
@@ -26,7 +27,7 @@ struct Mirror(Inbox);
 impl Transport for Mirror {
     fn send(&mut self, node: NodeId, calls: Vec<Call>) {
         let reply = |Call { id, request, .. }| match request {
-            Request::Describe(_) => {
+            Request::Range(RangeRequest::Describe(_)) => {
                 Reply { id, result: Err(Rejection::Redirect((0..RANGES).map(route).collect())) }
             }
             _ => {

@@ -5,8 +5,8 @@ use std::collections::BTreeMap;
 use futures::{StreamExt, TryStreamExt, future::join_all, stream};
 use tally_ledger::{AccountId, Error, keys};
 use tally_types::{
-    DirectoryRequest, Duty, NodeId, NodeStatus, Order, Position, RangeId, RangeStatus, Request,
-    Response, ScanKind, Scanned, Span, Timestamp,
+    DirectoryRequest, Duty, NodeId, NodeStatus, Order, Position, RangeId, RangeRequest,
+    RangeStatus, Request, Response, ScanKind, Scanned, Span, Timestamp,
 };
 
 use crate::{Client, Cluster, Via, cluster::WINDOW};
@@ -248,7 +248,7 @@ impl<C: Cluster> Client<C> {
 
     async fn describe(&self, position: Position, via: Via) -> Result<RangeInfo, Error> {
         let Response::Ranges(ranges) =
-            self.cluster.call(Request::Describe(position.clone()), via).await?
+            self.cluster.call(RangeRequest::Describe(position.clone()).into(), via).await?
         else {
             return Err(Error::Unintelligible);
         };

@@ -5,8 +5,8 @@ use std::ops::RangeInclusive;
 use futures::{Stream, StreamExt, TryStreamExt, stream};
 use tally_ledger::{Account, AccountId, Audit, Error, Invalid, MAX_PAGE, keys};
 use tally_types::{
-    DirectoryRequest, Interval, Position, Request, Response, ScanKind, Scanned, Span, Sum,
-    Timestamp,
+    DataRequest, DirectoryRequest, Interval, Position, RangeRequest, Request, Response, ScanKind,
+    Scanned, Span, Sum, Timestamp,
 };
 
 use crate::{Client, Cluster, Via};
@@ -17,7 +17,7 @@ const PARALLEL_SCANS: usize = 64;
 impl<C: Cluster> Client<C> {
     /// Reads the clock of a node that holds a lease.
     pub async fn clock(&self) -> Result<Interval, Error> {
-        match self.call(Request::Clock(keys::span().start)).await? {
+        match self.call(RangeRequest::Clock(keys::span().start)).await? {
             Response::Clock(interval) => Ok(interval),
             _ => Err(Error::Unintelligible),
         }
@@ -131,7 +131,7 @@ impl<C: Cluster> Client<C> {
         kind: ScanKind,
         via: Via,
     ) -> Result<(Scanned, Option<Span>), Error> {
-        let request = Request::Scan { span: Box::new(span.clone()), at, kind };
+        let request = DataRequest::Scan { span: Box::new(span.clone()), at, kind }.into();
         let response = self.cluster.call(request, via).await;
         match response.map_err(|failure| Error::from(failure).blaming("at"))? {
             Response::Scanned { next: Some(next), .. } if *next <= span.start => {

@@ -60,7 +60,7 @@ impl<C: Cluster> Client<C> {
         &self.cluster
     }
 
-    pub(crate) async fn call(&self, request: Request) -> Result<Response, Error> {
-        Ok(self.cluster.call(request, Via::Route).await?)
+    pub(crate) async fn call(&self, request: impl Into<Request>) -> Result<Response, Error> {
+        Ok(self.cluster.call(request.into(), Via::Route).await?)
     }
 }

@@ -3,7 +3,9 @@
 use futures::{StreamExt, TryStreamExt, stream};
 use tally_kv::{Commit, Ending, KeyRange, keys};
 use tally_ledger::{AsOf, Error, Invalid, MAX_PAGE};
-use tally_types::{Order, Position, Request, Response, ScanKind, Scanned, Timestamp, When};
+use tally_types::{
+    DataRequest, Order, Position, RangeRequest, Response, ScanKind, Scanned, Timestamp, When,
+};
 
 use crate::{Client, Cluster, Via, cluster::WINDOW};
 
@@ -23,7 +25,7 @@ impl<C: Cluster> Client<C> {
     /// Reads a key.
     pub async fn get(&self, key: &[u8], when: When) -> Result<AsOf<Option<Vec<u8>>>, Error> {
         let Response::Row { at, head } =
-            self.call(Request::Read { key: keys::row(key)?, when }).await?
+            self.call(DataRequest::Read { key: keys::row(key)?, when }).await?
         else {
             return Err(Error::Unintelligible);
         };
@@ -46,7 +48,7 @@ impl<C: Cluster> Client<C> {
     /// A timestamp above every commit acknowledged so far, from the range where `range` starts.
     pub async fn snapshot(&self, range: &KeyRange) -> Result<Timestamp, Error> {
         let start = range.span()?.unwrap_or_else(keys::span).start;
-        match self.call(Request::Clock(start)).await? {
+        match self.call(RangeRequest::Clock(start)).await? {
             Response::Clock(interval) => Ok(interval.latest),
             _ => Err(Error::Unintelligible),
         }

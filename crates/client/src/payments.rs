@@ -5,7 +5,7 @@ use tally_ledger::{
     Account, AccountId, AsOf, Entry, Error, Invalid, MAX_ENTRIES, NewAccount, Opened, Receipt,
     Statement, Transfer, TransferId, keys,
 };
-use tally_types::{Request, Response, Timestamp, When};
+use tally_types::{DataRequest, Response, Timestamp, When};
 
 use crate::{Client, Cluster, cluster::WINDOW};
 
@@ -127,7 +127,7 @@ impl<C: Cluster> Client<C> {
             let (wanted, skipped) = (limit + 1 - entries.len() as u32, seen - entries.len());
             let limit = (wanted as usize + skipped).min(most) as u32;
             let response =
-                self.call(Request::History { key: keys::account(id), when, limit }).await;
+                self.call(DataRequest::History { key: keys::account(id), when, limit }).await;
             let Response::History { versions, next, .. } =
                 response.map_err(|error| error.blaming("cursor"))?
             else {

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use tally_ledger::Error;
-use tally_types::{Contents, Item, Position, Request, Response, Restore, Span};
+use tally_types::{Contents, Item, Position, RangeRequest, Response, Restore, Span};
 
 use crate::{Client, Cluster, Via};
 
@@ -62,6 +62,9 @@ impl<C: Cluster> Client<C> {
     }
 
     async fn restore(&self, step: Restore) -> Result<Response, Error> {
-        Ok(self.cluster.call(Request::Restore(Arc::new(step)), Via::RoutePatiently).await?)
+        Ok(self
+            .cluster
+            .call(RangeRequest::Restore(Arc::new(step)).into(), Via::RoutePatiently)
+            .await?)
     }
 }

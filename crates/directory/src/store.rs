@@ -7,9 +7,9 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 use tally_types::{
-    Action, DIRECTORY_PREFIX, Descriptor, Duty, Expect, Failure, Key, Member, NodeId, Op, Position,
-    RangeId, Refusal, Request, Response, ScanKind, Scanned, Span, TOKENS_KEY, Timestamp, Value,
-    wire,
+    Action, DIRECTORY_PREFIX, DataRequest, Descriptor, Duty, Expect, Failure, Key, Member, NodeId,
+    Op, Position, RangeId, RangeRequest, Refusal, Request, Response, ScanKind, Scanned, Span,
+    TOKENS_KEY, Timestamp, Value, wire,
 };
 
 const PAGE_ROWS: u32 = 1024;
@@ -77,11 +77,12 @@ impl Stored {
 
 /// A write that replaces `old` with `new`, where `None` is no row.
 pub fn swap(slot: Slot, old: Option<Value>, new: Option<Value>) -> Request {
-    Request::Write(Box::new(Op {
+    DataRequest::Write(Box::new(Op {
         key: slot.key(),
         expect: old.map_or(Expect::Absent, Expect::Value),
         action: new.map_or(Action::Delete, |value| Action::Put { value, minimum: 0 }),
     }))
+    .into()
 }
 
 /// Reads all the rows, as of a moment after the keeper began.
@@ -104,10 +105,10 @@ impl Loader {
             return None;
         }
         Some(match self.cursor.clone() {
-            None => Request::Clock(Position::first()),
+            None => RangeRequest::Clock(Position::first()).into(),
             Some((at, start)) => {
                 let span = Box::new(Span { start, end: Position::of(Key::new(TOKENS_KEY)) });
-                Request::Scan { span, at, kind: ScanKind::Rows(PAGE_ROWS) }
+                DataRequest::Scan { span, at, kind: ScanKind::Rows(PAGE_ROWS) }.into()
             }
         })
     }

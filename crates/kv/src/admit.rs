@@ -2,8 +2,8 @@
 
 use tally_ledger::{Invalid, MAX_PAGE, Transfer};
 use tally_types::{
-    Action, DirectoryRequest, Expect, Order, Position, Request, ScanKind, Timestamp, Transaction,
-    is_collected,
+    Action, DataRequest, DirectoryRequest, Expect, Order, Position, RangeRequest, Request,
+    ScanKind, Timestamp, Transaction, is_collected,
 };
 
 use crate::{Draft, KeyRange, MAX_KEY_BYTES, commit::is_general, keys};
@@ -14,27 +14,29 @@ use crate::{Draft, KeyRange, MAX_KEY_BYTES, commit::is_general, keys};
 /// A commit passes only if it is, byte for byte, what a [`Draft`] makes. That is what keeps users'
 /// writes off the ledger's keys and the directory's, and a transfer among them balanced.
 pub fn admit(request: &Request) -> Result<(), Invalid> {
+    use DataRequest::{Commit, Read, Scan};
+    use RangeRequest::{Clock, Describe};
     match request {
-        Request::Commit(transaction) if is_general(transaction) => {
+        Request::Data(Commit(transaction)) if is_general(transaction) => {
             let rebuilt = rebuild(transaction)?;
             require(rebuilt.as_ref() == Some(request), "ops", "are not a transaction's")
         }
-        Request::Read { key, .. } if is_collected(key) => keys::row(&key[1..]).map(drop),
-        Request::Scan { span, kind: ScanKind::Rows(limit), .. } if request.is_prompt_scan() => {
+        Request::Data(Read { key, .. }) if is_collected(key) => keys::row(&key[1..]).map(drop),
+        Request::Data(Scan { span, kind: ScanKind::Rows(limit), .. })
+            if is_collected(&span.start.key) =>
+        {
             require((1..=MAX_PAGE).contains(limit), "limit", "is out of bounds")?;
             require(KeyRange::from_span(span).is_some(), "span", "is not a range of users' keys")
         }
         // Ranges begin and end at users' keys, which can be longer than the ledger's.
-        Request::Scan { span, kind: ScanKind::Checksum, .. }
+        Request::Data(Scan { span, kind: ScanKind::Checksum, .. })
             if is_collected(&span.start.key) || is_collected(&span.end.key) =>
         {
             let is_short = |position: &Position| position.key.len() <= LONGEST_POSITION;
             let sound = span.start < span.end && is_short(&span.start) && is_short(&span.end);
             require(sound, "span", "must end after it starts, within the key space")
         }
-        Request::Describe(position) | Request::Clock(position) if is_among_users(position) => {
-            Ok(())
-        }
+        Request::Range(Describe(position) | Clock(position)) if is_among_users(position) => Ok(()),
         Request::Directory(asked) => match &**asked {
             DirectoryRequest::Order(Order::Split(position)) if is_among_users(position) => Ok(()),
             DirectoryRequest::Lookup { from, limit } if is_among_users(from) => {

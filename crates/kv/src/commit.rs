@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use tally_ledger::{Error, Invalid, Receipt, Status, Transfer};
 use tally_types::{
-    Op, Outcome, Request, Response, ScannedSpans, Timestamp, Transaction, Value, wire,
+    DataRequest, Op, Outcome, Request, Response, ScannedSpans, Timestamp, Transaction, Value, wire,
 };
 use xxhash_rust::xxh3::xxh3_128;
 
@@ -43,7 +43,9 @@ impl Commit {
         scanned: Option<Box<ScannedSpans>>,
     ) -> Result<Self, Invalid> {
         let mut transaction = match transfer.as_ref().map(Transfer::request) {
-            Some(Request::Commit(transaction)) => Arc::unwrap_or_clone(transaction),
+            Some(Request::Data(DataRequest::Commit(transaction))) => {
+                Arc::unwrap_or_clone(transaction)
+            }
             Some(other) => unreachable!("a transfer is sent as {other:?}"),
             None => {
                 let (memo, ops) = Default::default();
@@ -63,7 +65,7 @@ impl Commit {
 
     /// The request that commits it.
     pub fn request(&self) -> Request {
-        Request::Commit(self.transaction.clone())
+        DataRequest::Commit(self.transaction.clone()).into()
     }
 
     /// Reads the answer to [`Self::request`].

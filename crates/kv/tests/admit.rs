@@ -46,28 +46,33 @@ fn a_commit_passes_only_as_a_draft_makes_it() {
     ];
     for honest in [false, true].map(|transfer| request(full(transfer))) {
         assert_eq!(admit(&honest), Ok(()));
-        let Request::Commit(honest) = honest else { unreachable!() };
+        let Request::Data(DataRequest::Commit(honest)) = honest else { unreachable!() };
         for (forge, key) in forgeries.iter().flat_map(|it| foreign_keys().map(|key| (it, key))) {
             let mut forged = Transaction::clone(&honest);
             forge(&mut forged, key);
-            assert!(admit(&Request::Commit(Arc::new(forged.clone()))).is_err(), "{forged:?}");
+            assert!(
+                admit(&DataRequest::Commit(Arc::new(forged.clone())).into()).is_err(),
+                "{forged:?}"
+            );
         }
     }
 }
 
 #[test]
 fn a_record_cannot_be_put_among_other_keys() {
-    let Request::Commit(honest) = request(full(false)) else { unreachable!() };
+    let Request::Data(DataRequest::Commit(honest)) = request(full(false)) else { unreachable!() };
     let transfer = tally_ledger::keys::transfer(AccountId(1), &TransferId::new("t").unwrap());
     for id in [transfer, Key::new(TOKENS_KEY), keys::row(b"put").unwrap()] {
         let forged = Transaction { id, ..Transaction::clone(&honest) };
-        assert!(admit(&Request::Commit(Arc::new(forged))).is_err());
+        assert!(admit(&DataRequest::Commit(Arc::new(forged)).into()).is_err());
     }
 }
 
 #[test]
 fn reads_stay_among_users_keys() {
-    let scan = |span, kind| admit(&Request::Scan { span: Box::new(span), at: Timestamp(7), kind });
+    let scan = |span, kind| {
+        admit(&DataRequest::Scan { span: Box::new(span), at: Timestamp(7), kind }.into())
+    };
     assert_eq!(scan(keys::span(), ScanKind::Rows(10)), Ok(()));
     assert!(scan(Span { start: Position::first(), ..keys::span() }, ScanKind::Rows(10)).is_err());
     assert!(scan(Span { end: Position::last(), ..keys::span() }, ScanKind::Rows(10)).is_err());
@@ -75,7 +80,7 @@ fn reads_stay_among_users_keys() {
     assert!(scan(keys::span(), ScanKind::LastChange(Attempt(Timestamp(7)))).is_err());
 
     let op = Op { key: keys::row(b"k").unwrap(), expect: Expect::Anything, action: Action::Delete };
-    assert!(admit(&Request::Write(Box::new(op))).is_err());
+    assert!(admit(&DataRequest::Write(Box::new(op)).into()).is_err());
 }
 
 #[test]

@@ -2,7 +2,9 @@
 
 use std::{fmt, str::FromStr};
 
-use tally_types::{Action, Expect, Op, Refusal, Request, Response, Row, Timestamp, Value, When};
+use tally_types::{
+    Action, DataRequest, Expect, Op, Refusal, Request, Response, Row, Timestamp, Value, When,
+};
 
 use crate::{Error, Invalid, keys};
 
@@ -138,7 +140,7 @@ impl NewAccount {
 
     /// The request that opens it.
     pub fn request(&self) -> Request {
-        Request::Write(Box::new(self.op()))
+        DataRequest::Write(Box::new(self.op())).into()
     }
 
     /// Reads the answer to [`Self::request`].
@@ -192,7 +194,7 @@ pub struct Account {
 impl Account {
     /// The request that reads an account.
     pub fn request(id: AccountId, when: When) -> Request {
-        Request::Read { key: keys::account(id), when }
+        DataRequest::Read { key: keys::account(id), when }.into()
     }
 
     /// Reads the answer to [`Self::request`]: `None` if the account did not exist.

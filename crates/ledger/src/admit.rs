@@ -1,8 +1,8 @@
 //! What a server lets a routing client send.
 
 use tally_types::{
-    Action, COLLECTED_PREFIX, DirectoryRequest, NodeId, Op, Order, Position, Request, ScanKind,
-    Span, Transaction,
+    Action, COLLECTED_PREFIX, DataRequest, DirectoryRequest, NodeId, Op, Order, Position,
+    RangeRequest, Request, ScanKind, Span, Transaction,
 };
 
 use crate::{
@@ -25,39 +25,48 @@ const MAX_KEY_BYTES: usize = 12 + MAX_ID_BYTES;
 /// separate question, which this does not answer.
 pub fn admit(request: &Request) -> Result<(), Invalid> {
     match request {
-        Request::Commit(transaction) if transaction.scanned.is_some() => {
+        Request::Data(request) => admit_data(request),
+        Request::Range(request) => admit_range(request),
+        Request::Directory(request) => admit_directory(request),
+        Request::Ping => Ok(()),
+        Request::Protocol(_) | Request::Reshape { .. } | Request::Report(_) => Err(nodes_only()),
+    }
+}
+
+fn admit_data(request: &DataRequest) -> Result<(), Invalid> {
+    match request {
+        DataRequest::Commit(transaction) if transaction.scanned.is_some() => {
             Err(Invalid::new("scanned", "is not for the ledger"))
         }
-        Request::Commit(transaction) if memo::is_special(&transaction.memo) => {
+        DataRequest::Commit(transaction) if memo::is_special(&transaction.memo) => {
             admit_special(transaction)
         }
-        Request::Commit(transaction) => admit_transfer(transaction),
-        Request::Write(op) => require(is_opening(op), "op", "does not open an account"),
-        Request::Find(key) => {
+        DataRequest::Commit(transaction) => admit_transfer(transaction),
+        DataRequest::Write(op) => require(is_opening(op), "op", "does not open an account"),
+        DataRequest::Find(key) => {
             require(keys::parse_record(key).is_some(), "key", "does not name a record")
         }
-        Request::Read { key, .. } if keys::parse_metadata(key).is_some() => Ok(()),
-        Request::Read { key, .. } => admit_account(key),
-        Request::History { key, limit, .. } => {
+        DataRequest::Read { key, .. } if keys::parse_metadata(key).is_some() => Ok(()),
+        DataRequest::Read { key, .. } => admit_account(key),
+        DataRequest::History { key, limit, .. } => {
             // A statement looks one entry ahead, to learn whether there is another page.
             admit_limit(*limit, MAX_ENTRIES + 1)?;
             admit_account(key)
         }
-        Request::Scan { span, kind, .. } => admit_scan(span, *kind),
-        Request::Describe(position) | Request::Clock(position) => admit_position(position),
-        Request::Directory(request) => admit_directory(request),
-        Request::Ping => Ok(()),
+        DataRequest::Scan { span, kind, .. } => admit_scan(span, *kind),
+    }
+}
+
+fn admit_range(request: &RangeRequest) -> Result<(), Invalid> {
+    match request {
+        RangeRequest::Describe(position) | RangeRequest::Clock(position) => {
+            admit_position(position)
+        }
         // Only an admin may send it, and only a range that was blank will take it.
-        Request::Restore(step) => {
+        RangeRequest::Restore(step) => {
             let inside = Span::of_schemas().contains(step.position());
             require(inside, "position", "is outside the key space")
         }
-        Request::Prepare { .. }
-        | Request::Probe { .. }
-        | Request::Resolve { .. }
-        | Request::Inquire { .. }
-        | Request::Reshape { .. }
-        | Request::Absorb { .. } => Err(nodes_only()),
     }
 }
 
@@ -149,7 +158,7 @@ fn admit_directory(request: &DirectoryRequest) -> Result<(), Invalid> {
             admit_limit(*limit, MAX_PAGE).and_then(|()| admit_position(from))
         }
         DirectoryRequest::Ranges | DirectoryRequest::Nodes => Ok(()),
-        DirectoryRequest::Report(_) => Err(nodes_only()),
+
         DirectoryRequest::Order(Order::Split(position)) => {
             let start = keys::owner(&position.key).map(|(account, _)| keys::start_of(account));
             require(start.as_ref() == Some(position), "position", "is not the start of an account")

@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use tally_types::{
-    Action, Expect, Op, Outcome, Refusal, Request, Response, Transaction, Value, When,
+    Action, DataRequest, Expect, Op, Outcome, Refusal, Request, Response, Transaction, Value, When,
 };
 
 use crate::{
@@ -121,7 +121,7 @@ impl Amendment {
 
     /// The request that makes it.
     pub fn request(&self) -> Request {
-        Request::Commit(Arc::new(self.transaction()))
+        DataRequest::Commit(Arc::new(self.transaction())).into()
     }
 
     /// Reads the answer to [`Self::request`]. To find the account in the state wanted is success.
@@ -142,7 +142,7 @@ impl Amendment {
 
 /// The request that reads an account's metadata.
 pub fn metadata_request(account: AccountId, when: When) -> Request {
-    Request::Read { key: keys::metadata(account), when }
+    DataRequest::Read { key: keys::metadata(account), when }.into()
 }
 
 /// Reads the answer to [`metadata_request`]: empty if there was none.

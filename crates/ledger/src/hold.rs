@@ -8,7 +8,8 @@
 use std::{sync::Arc, time::Duration};
 
 use tally_types::{
-    Action, Expect, Op, Outcome, Record, Request, Reservation, Response, Timestamp, Transaction,
+    Action, DataRequest, Expect, Op, Outcome, Record, Request, Reservation, Response, Timestamp,
+    Transaction,
 };
 
 use crate::{
@@ -65,7 +66,7 @@ impl Hold {
 
     /// The request that places it.
     pub fn request(&self) -> Request {
-        Request::Commit(Arc::new(self.transaction()))
+        DataRequest::Commit(Arc::new(self.transaction())).into()
     }
 
     /// Reads the answer to [`Self::request`].
@@ -286,7 +287,7 @@ impl HoldEnding {
 
     /// The request that commits it.
     pub fn request(&self) -> Request {
-        Request::Commit(Arc::new(self.transaction()))
+        DataRequest::Commit(Arc::new(self.transaction())).into()
     }
 
     /// Reads the answer to [`Self::request`]. A row knows only that a reservation is gone, so a
@@ -299,12 +300,12 @@ impl HoldEnding {
 
     /// The request that looks up a hold's capture.
     pub fn find_capture(payer: AccountId, id: &TransferId) -> Request {
-        Request::Find(keys::step(payer, id, Step::Capture))
+        DataRequest::Find(keys::step(payer, id, Step::Capture)).into()
     }
 
     /// The request that looks up a hold's void.
     pub fn find_void(payer: AccountId, id: &TransferId) -> Request {
-        Request::Find(keys::step(payer, id, Step::Void))
+        DataRequest::Find(keys::step(payer, id, Step::Void)).into()
     }
 
     /// The request that looks up the other ending of the same hold.

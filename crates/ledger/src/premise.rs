@@ -4,7 +4,7 @@
 //! to an account quotes the account's currency, and has been found to suit it. All of that is fixed
 //! once it exists, so a server can look it up ahead of the write, with nothing locked in between.
 
-use tally_types::{Request, Response, When};
+use tally_types::{DataRequest, Request, Response, When};
 
 use crate::{
     Account, Amendment, HoldEnding, Invalid, Placed, Status, Transfer,
@@ -26,7 +26,7 @@ impl Premise {
     /// That of a request which [`admit`](crate::admit) has passed. Transfers and holds have none.
     #[inline]
     pub fn of(request: &Request) -> Option<Box<Self>> {
-        let Request::Commit(transaction) = request else { return None };
+        let Request::Data(DataRequest::Commit(transaction)) = request else { return None };
         let memo = Some(&transaction.memo).filter(|memo| memo::is_special(memo))?;
         let (account, id, step) = keys::parse_record(&transaction.id)?;
         let write = match step? {

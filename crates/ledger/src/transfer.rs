@@ -3,7 +3,9 @@
 use std::{fmt, sync::Arc};
 
 use smallvec::SmallVec;
-use tally_types::{Action, Expect, Op, Record, Request, Response, SmallBytes, Transaction, Value};
+use tally_types::{
+    Action, DataRequest, Expect, Op, Record, Request, Response, SmallBytes, Transaction, Value,
+};
 
 use crate::{
     AccountId, Currency, Error, HoldEnding, Invalid, Receipt, State,
@@ -138,12 +140,13 @@ impl Transfer {
 
     /// The request that commits it.
     pub fn request(&self) -> Request {
-        Request::Commit(Arc::new(Transaction {
+        DataRequest::Commit(Arc::new(Transaction {
             id: keys::transfer(self.payer(), &self.id),
             memo: self.memo(),
             ops: self.legs.iter().map(Leg::op).collect(),
             scanned: None,
         }))
+        .into()
     }
 
     /// Reads the answer to [`Self::request`].
@@ -158,7 +161,7 @@ impl Transfer {
 
     /// The request that looks a transfer up.
     pub fn find_request(payer: AccountId, id: &TransferId) -> Request {
-        Request::Find(keys::transfer(payer, id))
+        DataRequest::Find(keys::transfer(payer, id)).into()
     }
 
     /// Reads the answer to [`Self::find_request`]: `None` also if the id is that of a hold.

@@ -36,7 +36,7 @@ fn requests() -> Vec<Request> {
 }
 
 fn transaction(request: Request) -> Transaction {
-    let Request::Commit(transaction) = request else { panic!("not a commit") };
+    let Request::Data(DataRequest::Commit(transaction)) = request else { panic!("not a commit") };
     Arc::unwrap_or_clone(transaction)
 }
 
@@ -81,7 +81,10 @@ fn a_tampered_step_is_not_admitted() {
         for trick in tricks {
             let mut forged = transaction(honest.clone());
             trick(&mut forged);
-            assert!(admit(&Request::Commit(forged.clone().into())).is_err(), "{forged:?}");
+            assert!(
+                admit(&DataRequest::Commit(forged.clone().into()).into()).is_err(),
+                "{forged:?}"
+            );
         }
     }
 }
@@ -102,7 +105,7 @@ proptest! {
         to in any::<u8>(),
     ) {
         let forged = damaged(&honest, *from.get(&wire::encode(&honest)), to);
-        if let Some(request @ Request::Commit(_)) = forged.filter(|it| admit(it).is_ok()) {
+        if let Some(request @ Request::Data(DataRequest::Commit(_))) = forged.filter(|it| admit(it).is_ok()) {
             let actions: Vec<_> = transaction(request).ops.into_iter().map(|op| op.action).collect();
             prop_assert_eq!(actions.iter().map(|it| i128::from(it.delta())).sum::<i128>(), 0);
             prop_assert!(actions.iter().all(|it| it.deadline() == actions[0].deadline()));

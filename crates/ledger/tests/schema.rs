@@ -16,7 +16,9 @@ fn euros(account: u64, amount: i64) -> Leg {
 }
 
 fn transaction(transfer: &Transfer) -> Transaction {
-    let Request::Commit(transaction) = transfer.request() else { panic!("not a commit") };
+    let Request::Data(DataRequest::Commit(transaction)) = transfer.request() else {
+        panic!("not a commit")
+    };
     Arc::unwrap_or_clone(transaction)
 }
 
@@ -98,7 +100,7 @@ fn opening_again_succeeds_only_with_the_same_settings() {
 #[test]
 fn a_tampered_transfer_is_not_admitted() {
     let honest = transaction(&transfer(&[(1, -5), (2, 5)]).unwrap());
-    assert_eq!(admit(&Request::Commit(honest.clone().into())), Ok(()));
+    assert_eq!(admit(&DataRequest::Commit(honest.clone().into()).into()), Ok(()));
     let tricks: [fn(&mut Transaction); 7] = [
         |t| t.ops[1].action = Action::Add(6),
         |t| t.ops[1].expect = Expect::Anything,
@@ -111,26 +113,28 @@ fn a_tampered_transfer_is_not_admitted() {
     for (index, trick) in tricks.iter().enumerate() {
         let mut forged = honest.clone();
         trick(&mut forged);
-        assert!(admit(&Request::Commit(forged.into())).is_err(), "trick {index}");
+        assert!(admit(&DataRequest::Commit(forged.into()).into()).is_err(), "trick {index}");
     }
 }
 
 #[test]
 fn the_only_lone_write_is_an_opening_and_the_rest_is_for_nodes() {
-    let Request::Write(opening) = NewAccount::new(AccountId(1)).request() else { panic!() };
+    let Request::Data(DataRequest::Write(opening)) = NewAccount::new(AccountId(1)).request() else {
+        panic!()
+    };
     let opening = *opening;
-    assert_eq!(admit(&Request::Write(Box::new(opening.clone()))), Ok(()));
+    assert_eq!(admit(&DataRequest::Write(Box::new(opening.clone())).into()), Ok(()));
     let overdraft = Action::Put { value: Value::new(b"USD\0"), minimum: -1 };
     let (key, attempt) = (opening.key.clone(), Attempt(Timestamp(1)));
     for request in [
-        Request::Write(Box::new(Op { expect: Expect::Anything, ..opening.clone() })),
-        Request::Write(Box::new(Op { action: Action::Add(5), ..opening.clone() })),
-        Request::Write(Box::new(Op { action: overdraft, ..opening.clone() })),
-        Request::Write(Box::new(Op { key: Key::new(&[0, 1]), ..opening.clone() })),
-        Request::Prepare { id: key.clone(), attempt, op: Box::new(opening) },
-        Request::Resolve { key: key.clone(), attempt, verdict: Verdict::Abort },
-        Request::History { key, when: When::Now, limit: u32::MAX },
-        Request::Read { key: Key::new(&[0, 1]), when: When::Now },
+        DataRequest::Write(Box::new(Op { expect: Expect::Anything, ..opening.clone() })).into(),
+        DataRequest::Write(Box::new(Op { action: Action::Add(5), ..opening.clone() })).into(),
+        DataRequest::Write(Box::new(Op { action: overdraft, ..opening.clone() })).into(),
+        DataRequest::Write(Box::new(Op { key: Key::new(&[0, 1]), ..opening.clone() })).into(),
+        ProtocolRequest::Prepare { id: key.clone(), attempt, op: Box::new(opening) }.into(),
+        ProtocolRequest::Resolve { key: key.clone(), attempt, verdict: Verdict::Abort }.into(),
+        DataRequest::History { key, when: When::Now, limit: u32::MAX }.into(),
+        DataRequest::Read { key: Key::new(&[0, 1]), when: When::Now }.into(),
         Request::Directory(DirectoryRequest::Order(Order::Split(Position::first())).into()),
     ] {
         assert!(admit(&request).is_err(), "{request:?}");
@@ -163,7 +167,7 @@ proptest! {
         for (index, byte) in damage {
             *index.get_mut(&mut bytes) = byte;
         }
-        if let Ok(request @ Request::Commit(transaction)) = &wire::decode(&bytes)
+        if let Ok(request @ Request::Data(DataRequest::Commit(transaction))) = &wire::decode(&bytes)
             && admit(request).is_ok()
         {
             let amounts = transaction.ops.iter().map(|op| match op.action {

@@ -6,9 +6,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tally_range::{Beat, RaftMessage, Renewal, Support, Times};
 use tally_storage::LogPoint;
-use tally_types::{
-    Call, Descriptor, DirectoryRequest, Interval, Map, NodeId, Rejection, Reply, Request,
-};
+use tally_types::{Call, Descriptor, Interval, Map, NodeId, Rejection, Reply, Request};
 
 use crate::listing::Listing;
 
@@ -60,7 +58,7 @@ impl Frame {
 
     /// Whether it has more than idle nodes send.
     pub(crate) fn has_work(&self) -> bool {
-        let is_report = |call: &Call| matches!(&call.request, Request::Directory(it) if matches!(**it, DirectoryRequest::Report(_)));
+        let is_report = |call: &Call| matches!(call.request, Request::Report(_));
         !(self.raft.is_empty() && self.snapshots.is_empty() && self.calls.iter().all(is_report))
     }
 }

@@ -4,8 +4,9 @@
 //! While it leads it keeps a lease, and inside the lease it runs a [`Tenure`](tally_txn::Tenure).
 //! It does no I/O: it is handed the node's [`Host`], and leaves its wishes there.
 //!
-//! A call comes in at [`Replica::safe_read`] if the safe time may allow it, and otherwise at
-//! [`Replica::serve`]. That hands rows and ids to the tenure, and changes of shape to `leader/orders`.
+//! A call comes in at [`Replica::safe_read`] if the safe time may allow it, and otherwise at the
+//! method for its kind, such as [`Replica::serve_data`]. Those check the lease, and hand rows and ids
+//! to the tenure, and changes of shape to `leader/orders`.
 //!
 //! # Leases
 //!

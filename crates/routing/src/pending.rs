@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use tally_types::{NodeId, Request, Route, Uptime, When};
+use tally_types::{DataRequest, NodeId, ProtocolRequest, Request, Route, Uptime, When};
 
 use crate::{
     peers::Peers,
@@ -67,25 +67,19 @@ impl<T> Pending<T> {
     /// running on every replica at once.
     pub fn patience(&self) -> Duration {
         match self.request {
-            Request::Scan { .. } => RESEND_AFTER * self.copies.clamp(1, 5),
+            Request::Data(DataRequest::Scan { .. }) => RESEND_AFTER * self.copies.clamp(1, 5),
             _ => RESEND_AFTER,
         }
     }
 
     /// Whether the next copy may go through a relay. Requests that are few gain nothing by it.
     pub fn suits_relay(&self, lacks_leader: bool) -> bool {
-        use Request::{Commit, Describe, Find, History, Prepare, Read, Resolve, Write};
-        let is_plentiful = matches!(
-            self.request,
-            Commit(_)
-                | Find(_)
-                | Write(_)
-                | Describe(_)
-                | Read { .. }
-                | History { .. }
-                | Prepare { .. }
-                | Resolve { .. }
-        );
+        use ProtocolRequest::{Prepare, Resolve};
+        let is_plentiful = match &self.request {
+            Request::Data(request) => !matches!(request, DataRequest::Scan { .. }),
+            Request::Protocol(request) => matches!(request, Prepare { .. } | Resolve { .. }),
+            other => other.is_describe(),
+        };
         is_plentiful && (self.copies == 0 || lacks_leader && self.copies < RELAYED_COPIES)
     }
 
@@ -99,22 +93,18 @@ impl<T> Pending<T> {
         home: Option<NodeId>,
         peers: &mut Peers,
     ) -> Option<NodeId> {
-        let voters = &route.descriptor.voters;
-        if !self.request.suits_follower() || self.copies as usize > voters.len() {
+        let Request::Data(request) = &self.request else { return None };
+        let (voters, when) = (&route.descriptor.voters, request.when());
+        if when == When::Now || self.copies as usize > voters.len() {
             return None;
         }
-        let stale = matches!(
-            self.request,
-            Request::Read { when: When::Within(_), .. }
-                | Request::History { when: When::Within(_), .. }
-        );
+        let stale = matches!(when, When::Within(_));
         let home = home.filter(|home| stale && self.copies == 0 && voters.contains(home));
         if let Some(home) = home.filter(|home| peers.usable(*home)) {
             return Some(home);
         }
         // A read at a timestamp is mostly of one so recent that only the leaseholder can serve it.
-        let is_scan = matches!(self.request, Request::Scan { .. });
-        let spread = (is_scan && !self.request.is_prompt_scan()) || leader.is_none();
+        let spread = request.awaits_safe_time() || leader.is_none();
         spread.then(|| peers.pick(voters, serial + u64::from(self.copies)))?
     }
 }

@@ -47,7 +47,7 @@ pub fn read(
     Op::Read { when: moment(when), timestamp: at.0, balances: balances.collect() }
 }
 
-/// From the answer to a strong `Request::History`.
+/// From the answer to a strong `DataRequest::History`.
 pub fn statement(account: AccountId, response: Response) -> Result<Op, Error> {
     let Response::History { at, versions, next } = response else {
         return Err(Error::Unintelligible);

@@ -22,7 +22,7 @@ use std::{
 
 use anyhow::{Context, bail, ensure};
 use tally_node::Disk;
-use tally_types::{FORMATS, Formats};
+use tally_types::{Formats, STORED_FORMATS};
 
 /// It lies in the store, so that it shares the fate of a store that is put back alone.
 const SEAL: &str = "store/seal";
@@ -44,7 +44,7 @@ impl DataDir {
             fs::create_dir_all(path)?;
             File::open(path.join(".."))?.sync_all()?;
             let dir = Self { path: path.to_owned(), _lock: lock(&path.join("lock"))? };
-            dir.claim(&format!("cluster {cluster:?}, node {node}"), FORMATS)?;
+            dir.claim(&format!("cluster {cluster:?}, node {node}"), STORED_FORMATS)?;
             dir.heed_mark()?;
             anyhow::Ok(dir)
         };
@@ -326,14 +326,14 @@ mod tests {
     fn a_release_opens_its_neighbours_disks_and_leaves_any_other_untouched() {
         let root = used();
         let dir = start(root.path(), "east", 1).unwrap();
-        let (now, me) = (FORMATS.newest, "cluster \"east\", node 1");
-        let reader = Formats { newest: now + 1, ..FORMATS };
+        let (now, me) = (STORED_FORMATS.newest, "cluster \"east\", node 1");
+        let reader = Formats { newest: now + 1, ..STORED_FORMATS };
         let writer = Formats { writes: now + 1, ..reader };
         assert!(dir.claim(me, writer).unwrap_err().to_string().contains("run the one between"));
-        for release in [FORMATS, reader, FORMATS, reader, writer, reader] {
+        for release in [STORED_FORMATS, reader, STORED_FORMATS, reader, writer, reader] {
             dir.claim(me, release).unwrap();
         }
-        let refusal = dir.claim(me, FORMATS).unwrap_err().to_string();
+        let refusal = dir.claim(me, STORED_FORMATS).unwrap_err().to_string();
         assert!(refusal.starts_with(&format!("format {} is too new", now + 1)), "{refusal}");
         let distant = Formats { writes: now + 2, oldest: now + 2, newest: now + 2 };
         assert!(dir.claim(me, distant).unwrap_err().to_string().contains("too old"));

@@ -10,7 +10,7 @@ use tally_client::{
 use tally_isolation::Payment;
 use tally_ledger::keys;
 use tally_scribe::{self as scribe, Chore, Done};
-use tally_types::{Request, Response, Timestamp, When};
+use tally_types::{DataRequest, Response, Timestamp, When};
 
 use crate::{Terminal, scans::Extract};
 
@@ -118,7 +118,8 @@ impl Teller {
     pub async fn statement(&self, id: AccountId, limit: u32, pages: u32) -> Result<(), Error> {
         // A statement does not tell its moment, so the first page is asked for by hand.
         let start = self.terminal().time();
-        let request = Request::History { key: keys::account(id), when: When::Now, limit };
+        let request =
+            DataRequest::History { key: keys::account(id), when: When::Now, limit }.into();
         let Response::History { at, versions, next } =
             self.terminal().call(request, Via::Route).await?
         else {

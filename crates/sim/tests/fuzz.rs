@@ -15,8 +15,8 @@ use tally_sim::{Disk, Layout, Scene, ms};
 use tally_storage::{Change, chunk};
 use tally_txn::Locks;
 use tally_types::{
-    Call, DirectoryRequest, Duty, Key, NodeId, Order, Position, RangeId, Reply, Request, ScanKind,
-    Span, Timestamp, When, wire,
+    Call, DataRequest, DirectoryRequest, Duty, Key, NodeId, Order, Position, RangeId, RangeRequest,
+    Reply, Request, ScanKind, Span, Timestamp, When, wire,
 };
 
 /// Messages, log entries and range states from a run with commits, splits and snapshots.
@@ -149,10 +149,14 @@ fn on_users_keys() -> impl Strategy<Value = Request> {
         draft.write(&written, value.as_ref().map(String::as_bytes)).unwrap();
         draft.seal(id.as_bytes()).unwrap().unwrap().request()
     });
-    let read = (users_key(), when())
-        .prop_map(|(key, when)| Request::Read { key: tally_kv::keys::row(&key).unwrap(), when });
+    let read = (users_key(), when()).prop_map(|(key, when)| {
+        DataRequest::Read { key: tally_kv::keys::row(&key).unwrap(), when }.into()
+    });
     let scan = (range(), timestamp()).prop_filter_map("not empty", |(range, at)| {
-        Some(Request::Scan { span: Box::new(range.span().ok()??), at, kind: ScanKind::Rows(1) })
+        Some(
+            DataRequest::Scan { span: Box::new(range.span().ok()??), at, kind: ScanKind::Rows(1) }
+                .into(),
+        )
     });
     prop_oneof![commit, read, scan]
 }
@@ -173,7 +177,7 @@ fn directory_request() -> impl Strategy<Value = DirectoryRequest> {
 fn request() -> impl Strategy<Value = Request> {
     let kind = prop::sample::select(&[ScanKind::Sum, ScanKind::Rows(1), ScanKind::Checksum]);
     let scan = (position(), position(), timestamp(), kind).prop_map(|(start, end, at, kind)| {
-        Request::Scan { span: Box::new(Span { start, end }), at, kind }
+        DataRequest::Scan { span: Box::new(Span { start, end }), at, kind }.into()
     });
     let row = || (account().prop_map(keys::account), when());
     let awkward = prop_oneof![
@@ -181,11 +185,11 @@ fn request() -> impl Strategy<Value = Request> {
         transfer(),
         account()
             .prop_map(|id| NewAccount { allow_negative: true, ..NewAccount::new(id) }.request()),
-        row().prop_map(|(key, when)| Request::Read { key, when }),
-        row().prop_map(|(key, when)| Request::History { key, when, limit: 1 }),
+        row().prop_map(|(key, when)| DataRequest::Read { key, when }.into()),
+        row().prop_map(|(key, when)| DataRequest::History { key, when, limit: 1 }.into()),
         scan,
-        position().prop_map(Request::Describe),
-        position().prop_map(Request::Clock),
+        position().prop_map(RangeRequest::Describe).prop_map(Request::Range),
+        position().prop_map(RangeRequest::Clock).prop_map(Request::Range),
         directory_request().prop_map(|request| Request::Directory(request.into())),
     ];
     (awkward, edits()).prop_map(|(request, edits)| {

@@ -8,7 +8,7 @@ use tally_client::{
     Transfer, TransferId, Unfinished, Via,
 };
 use tally_sim::{Layout, Scene, Terminal, ms};
-use tally_types::{Failure, NodeId, RangeId, Request, ScanKind, Timestamp, When};
+use tally_types::{DataRequest, Failure, NodeId, RangeId, ScanKind, Timestamp, When};
 
 type Txn = Transaction<Terminal>;
 
@@ -300,8 +300,8 @@ fn below_the_window_every_replica_refuses_and_the_ledger_still_answers() {
     let ask_each = |scene: &mut Scene, at| {
         let (key, span) = (tally_kv::keys::row(b"a").unwrap(), Box::new(tally_kv::keys::span()));
         let reads = [
-            Request::Read { key, when: When::At(at) },
-            Request::Scan { span, at, kind: ScanKind::Rows(9) },
+            DataRequest::Read { key, when: When::At(at) }.into(),
+            DataRequest::Scan { span, at, kind: ScanKind::Rows(9) }.into(),
         ];
         let (terminal, nodes) = (scene.teller.terminal().clone(), scene.nodes());
         scene.finish(async move {

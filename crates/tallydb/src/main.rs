@@ -92,7 +92,7 @@ enum Command {
 }
 
 fn release() -> &'static str {
-    format!("{}, which {}", env!("CARGO_PKG_VERSION"), tally_types::FORMATS).leak()
+    format!("{} ({})", env!("CARGO_PKG_VERSION"), tally_types::describe_formats()).leak()
 }
 
 impl Command {

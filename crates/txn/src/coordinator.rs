@@ -8,8 +8,8 @@ use std::{collections::VecDeque, mem, sync::Arc, time::Duration};
 use smallvec::SmallVec;
 use tally_storage::Change;
 use tally_types::{
-    Attempt, Failure, Key, Map, Outcome, Record, Refusal, Rejection, Request, Response, Span,
-    Timestamp, Transaction, Uptime, Verdict, Vote,
+    Attempt, Failure, Key, Map, Outcome, ProtocolRequest, Record, Refusal, Rejection, Response,
+    Span, Timestamp, Transaction, Uptime, Verdict, Vote,
     probe::{Bug, planted, reached},
 };
 
@@ -209,7 +209,7 @@ impl Coordinator {
         match (vote, self.open.get_mut(&id)) {
             // The row may have been told before it prepared. Left to ask, it would hold its readers up.
             (Ok(Vote::Prepared(_)), _) => {
-                let resolve = Request::Resolve { key, attempt, verdict: Verdict::Abort };
+                let resolve = ProtocolRequest::Resolve { key, attempt, verdict: Verdict::Abort };
                 ground.out.once_durable(Effect::Tell(resolve));
             }
             // It will most likely be refused again, so it need not wait its turn at the scarce row.

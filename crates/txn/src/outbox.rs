@@ -3,8 +3,8 @@
 use std::collections::VecDeque;
 
 use tally_types::{
-    Attempt, Failure, Key, NodeId, Position, Rejection, Request, Response, ScanKind, Span,
-    Timestamp, Uptime, Vote,
+    Attempt, Failure, Key, NodeId, Position, ProtocolRequest, Rejection, Request, Response,
+    ScanKind, Span, Timestamp, Uptime, Vote,
 };
 
 use crate::{coordinator::Recheck, redo::Draft};
@@ -119,7 +119,7 @@ pub enum Effect {
     /// Send a request, and bring the result to [`Tenure::hear`](crate::Tenure::hear).
     Ask(Question, Request),
     /// Send a request once, expecting no answer.
-    Tell(Request),
+    Tell(ProtocolRequest),
     /// Bring a row's head to [`Tenure::loaded`](crate::Tenure::loaded).
     LoadRow(Key),
     /// Likewise an id's record.

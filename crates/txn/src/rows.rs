@@ -184,6 +184,7 @@ fn most_readers(key: &Key, head: Option<&Head>) -> usize {
 
 #[cfg(test)]
 mod tests {
+    use tally_types::ProtocolRequest::Inquire;
     use tally_types::{Action, Request};
 
     use super::*;
@@ -199,7 +200,7 @@ mod tests {
         }
         Rows::new(Timestamp::ZERO, &locks, Uptime::ZERO, &mut out);
         let asked = out.effects.iter().filter_map(|(_, effect)| match effect {
-            Effect::Ask(_, Request::Inquire { attempt, .. }) => Some(attempt.0.0),
+            Effect::Ask(_, Request::Protocol(Inquire { attempt, .. })) => Some(attempt.0.0),
             _ => None,
         });
         assert!(asked.eq(1..=100));

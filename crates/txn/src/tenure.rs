@@ -1,11 +1,11 @@
 //! One unbroken spell of holding a range's lease.
 
-use std::{sync::Arc, time::Duration};
+use std::time::Duration;
 
 use tally_storage::{Answer, Change};
 use tally_types::{
-    Attempt, Failure, Interval, Item, Key, Op, Rejection, Response, ScanKind, Span, Timestamp,
-    Transaction, Uptime, Verdict, When,
+    DataRequest, Failure, Interval, Item, Key, ProtocolRequest, Rejection, Response, Span,
+    Timestamp, Uptime, When,
 };
 
 use crate::{
@@ -66,87 +66,73 @@ impl Tenure {
         Self { collector: Collector::new(&span), span, rows, coordinator, out }
     }
 
-    /// Reads a row, or with a `limit` lists its versions.
-    pub fn read(
-        &mut self,
-        turn: &mut Turn,
-        caller: Caller,
-        key: &Key,
-        when: When,
-        limit: Option<u32>,
-    ) {
+    /// Takes a client's read or write. A commit is coordinated here if its id is in this range.
+    pub fn serve_data(&mut self, turn: &mut Turn, caller: Caller, request: DataRequest) {
+        match request {
+            DataRequest::Commit(transaction) if transaction.ops.is_empty() => {
+                self.reject(caller, "a transaction needs an operation");
+            }
+            DataRequest::Commit(transaction) => {
+                self.ask(turn, caller, &transaction.id.clone(), Want::Commit(transaction));
+            }
+            DataRequest::Find(id) => self.ask(turn, caller, &id, Want::Find),
+            DataRequest::Write(op) if !op.action.is_exclusive() => {
+                self.reject(
+                    caller,
+                    "op: needs a transaction, since repeating it would do it twice",
+                );
+            }
+            DataRequest::Write(op) => {
+                self.rows.write(turn, Writer::Alone(caller), &op, &mut self.out);
+            }
+            DataRequest::Read { key, when } => {
+                self.read(turn, &key, when, Reader { caller, limit: None });
+            }
+            DataRequest::History { key, when, limit } => {
+                self.read(turn, &key, when, Reader { caller, limit: Some(limit) });
+            }
+            DataRequest::Scan { span, at, kind } => {
+                assert!(at <= turn.clock.latest, "a scan must wait for its timestamp");
+                let scan = PastScan { span: *span, until: self.span.end.clone(), at, kind };
+                self.rows.scan(turn, caller, Box::new(scan), turn.uptime, &mut self.out);
+            }
+        }
+        self.count_local_votes(turn);
+    }
+
+    /// Takes a step of the commit protocol from another range.
+    pub fn serve_protocol(&mut self, turn: &mut Turn, caller: Caller, request: ProtocolRequest) {
+        match request {
+            ProtocolRequest::Prepare { id, attempt, op } => {
+                self.rows.write(turn, Writer::Remote { caller, id, attempt }, &op, &mut self.out);
+            }
+            ProtocolRequest::Probe { key, attempt } => {
+                let vote = Response::Vote(self.rows.probe(&key, attempt));
+                self.out.once_durable(Effect::Reply(caller, Ok(vote), Timestamp::ZERO));
+            }
+            ProtocolRequest::Resolve { key, attempt, verdict } => {
+                self.rows.resolve(turn, &key, attempt, verdict, &mut self.out);
+            }
+            ProtocolRequest::Inquire { id, attempt } => {
+                self.ask(turn, caller, &id, Want::Verdict(attempt));
+            }
+        }
+        self.count_local_votes(turn);
+    }
+
+    fn read(&mut self, turn: &mut Turn, key: &Key, when: When, reader: Reader) {
         let at = if let When::At(at) = when { Some(at) } else { None };
         assert!(at <= Some(turn.clock.latest), "a read must wait for its timestamp");
-        self.rows.read(turn, key, at, Reader { caller, limit }, &mut self.out);
-        self.count_local_votes(turn);
-    }
-
-    /// Scans as much of `span` as is this range's.
-    pub fn scan(
-        &mut self,
-        turn: &mut Turn,
-        caller: Caller,
-        span: Span,
-        at: Timestamp,
-        kind: ScanKind,
-    ) {
-        assert!(at <= turn.clock.latest, "a scan must wait for its timestamp");
-        let scan = PastScan { span, until: self.span.end.clone(), at, kind };
-        self.rows.scan(turn, caller, Box::new(scan), turn.uptime, &mut self.out);
-        self.count_local_votes(turn);
-    }
-
-    /// Coordinates a transaction whose id is in this range.
-    pub fn commit(&mut self, turn: &mut Turn, caller: Caller, transaction: Arc<Transaction>) {
-        if transaction.ops.is_empty() {
-            let problem = "a transaction needs an operation".into();
-            return self.out.reject(caller, Rejection::Invalid(problem));
-        }
-        self.ask(turn, caller, &transaction.id.clone(), Want::Commit(transaction));
-    }
-
-    /// Looks up the record of an id.
-    pub fn find(&mut self, turn: &mut Turn, caller: Caller, id: &Key) {
-        self.ask(turn, caller, id, Want::Find);
-    }
-
-    /// Tells another range how an attempt ended, once it has.
-    pub fn inquire(&mut self, turn: &mut Turn, caller: Caller, id: &Key, attempt: Attempt) {
-        self.ask(turn, caller, id, Want::Verdict(attempt));
+        self.rows.read(turn, key, at, reader, &mut self.out);
     }
 
     fn ask(&mut self, turn: &mut Turn, caller: Caller, id: &Key, want: Want) {
         let Self { span, rows, coordinator, out, .. } = self;
         coordinator.ask(id, caller, want, &mut Ground { span, rows, turn, out });
-        self.count_local_votes(turn);
     }
 
-    /// Puts or deletes one row, outside any transaction.
-    pub fn write(&mut self, turn: &mut Turn, caller: Caller, op: &Op) {
-        if !op.action.is_exclusive() {
-            let problem = "op: needs a transaction, since repeating it would do it twice".into();
-            return self.out.reject(caller, Rejection::Invalid(problem));
-        }
-        self.rows.write(turn, Writer::Alone(caller), op, &mut self.out);
-        self.count_local_votes(turn);
-    }
-
-    /// Reserves one operation for another range's coordinator, and votes.
-    pub fn prepare(&mut self, turn: &mut Turn, caller: Caller, id: Key, attempt: Attempt, op: &Op) {
-        self.rows.write(turn, Writer::Remote { caller, id, attempt }, op, &mut self.out);
-        self.count_local_votes(turn);
-    }
-
-    /// Votes again, by whether the row holds the attempt's intent.
-    pub fn probe(&mut self, caller: Caller, key: &Key, attempt: Attempt) {
-        let vote = Response::Vote(self.rows.probe(key, attempt));
-        self.out.once_durable(Effect::Reply(caller, Ok(vote), Timestamp::ZERO));
-    }
-
-    /// Settles or drops a row's intent.
-    pub fn resolve(&mut self, turn: &mut Turn, key: &Key, attempt: Attempt, verdict: Verdict) {
-        self.rows.resolve(turn, key, attempt, verdict, &mut self.out);
-        self.count_local_votes(turn);
+    fn reject(&mut self, caller: Caller, problem: &str) {
+        self.out.reject(caller, Rejection::Invalid(problem.into()));
     }
 
     /// Stores a restore's items, up to the first that is not this range's. The range must have been

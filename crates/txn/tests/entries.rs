@@ -33,7 +33,8 @@ fn credit(rows: u64) -> (usize, usize) {
     let prepare = |tenure: &mut Tenure, turn: &mut Turn, number| {
         let (id, attempt) = (key(number), Attempt(Timestamp(number)));
         let op = Op { key: id.clone(), expect: Expect::Anything, action: Action::Add(1) };
-        tenure.prepare(turn, caller(number), id, attempt, &op);
+        let prepare = ProtocolRequest::Prepare { id, attempt, op: op.into() };
+        tenure.serve_protocol(turn, caller(number), prepare);
     };
     (0..CREDITS).for_each(|number| prepare(&mut tenure, turn, number));
     (0..rows).for_each(|row| tenure.loaded(turn, &key(row), full_row()));
@@ -56,12 +57,13 @@ fn credit(rows: u64) -> (usize, usize) {
         tenure.tick(turn);
         for (number, at) in votes {
             let (attempt, verdict) = (Attempt(Timestamp(number)), Verdict::Commit(at));
-            tenure.resolve(turn, &key(number), attempt, verdict);
+            let resolve = ProtocolRequest::Resolve { key: key(number), attempt, verdict };
+            tenure.serve_protocol(turn, caller(number), resolve);
         }
     }
 
     assert_eq!(committed, CREDITS);
-    tenure.read(turn, caller(0), &key(rows - 1), When::Now, None);
+    tenure.serve_data(turn, caller(0), DataRequest::Read { key: key(rows - 1), when: When::Now });
     let total = tenure.take_effects().find_map(|(_, effect)| match effect {
         Effect::Reply(_, Ok(Response::Row { head, .. }), _) => Some(head.row?.total),
         _ => None,

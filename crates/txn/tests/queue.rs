@@ -45,15 +45,19 @@ impl Desk {
         let (mut stamper, zero) = (Stamper::new(NodeId(1), Timestamp::ZERO), Timestamp::ZERO);
         let turn = &mut turn(&mut stamper);
         let mut tenure = Tenure::new(turn, Span::of_prefix(1), zero, &Locks::default(), zero, 1);
-        tenure.read(turn, caller(0), &key(), When::Now, None);
+        tenure.serve_data(turn, caller(0), DataRequest::Read { key: key(), when: When::Now });
         let row = Some(Row::new(Value::default(), 10, 0));
         tenure.loaded(turn, &key(), Answer::Head(Head { written: Timestamp(1), row }));
         Self { tenure, stamper }
     }
 
     fn add(&mut self, number: u64, delta: i64) -> Vec<Told> {
-        let (turn, op) = (&mut turn(&mut self.stamper), op(Action::Add(delta)));
-        self.tenure.prepare(turn, caller(number), key(), attempt(number), &op);
+        let op = op(Action::Add(delta)).into();
+        self.step(number, ProtocolRequest::Prepare { id: key(), attempt: attempt(number), op })
+    }
+
+    fn step(&mut self, number: u64, request: ProtocolRequest) -> Vec<Told> {
+        self.tenure.serve_protocol(&mut turn(&mut self.stamper), caller(number), request);
         self.told()
     }
 
@@ -64,8 +68,10 @@ impl Desk {
     }
 
     fn end(&mut self, number: u64, verdict: Verdict) -> Vec<Told> {
-        self.tenure.resolve(&mut turn(&mut self.stamper), &key(), attempt(number), verdict);
-        self.told()
+        self.step(
+            number,
+            ProtocolRequest::Resolve { key: key(), attempt: attempt(number), verdict },
+        )
     }
 
     fn commit(&mut self, number: u64, at: u64) -> Vec<Told> {
@@ -91,7 +97,7 @@ fn additions_wait_behind_a_put_that_waits() {
     let mut desk = Desk::new();
     assert_eq!(desk.add(1, 1), [Yes(1)]);
     let put = op(Action::Put { value: Value::new(b"new"), minimum: 0 });
-    desk.tenure.write(&mut turn(&mut desk.stamper), caller(2), &put);
+    desk.tenure.serve_data(&mut turn(&mut desk.stamper), caller(2), DataRequest::Write(put.into()));
     desk.wait(3, 1);
     assert_eq!(desk.commit(1, 2), [Yes(2), Yes(3)]);
 }
@@ -144,7 +150,11 @@ fn only_so_many_reads_wait_for_a_row_that_may_be_large() {
 
     let key = Key::new(&[COLLECTED_PREFIX, 1]);
     for id in 0..10_000 {
-        tenure.read(turn, caller(id), &key, When::Now, None);
+        tenure.serve_data(
+            turn,
+            caller(id),
+            DataRequest::Read { key: key.clone(), when: When::Now },
+        );
     }
     let refused =
         |effect: &_| matches!(effect, (_, Effect::Reply(_, Err(Rejection::Overloaded), _)));

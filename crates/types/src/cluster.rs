@@ -132,7 +132,7 @@ pub struct NodeStatus {
     pub load: f64,
 }
 
-/// A request that the directory's leaseholder answers.
+/// What clients and operators ask of the directory's keeper.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum DirectoryRequest {
     /// Routes in key order, beginning with the one that holds `from`. Answered with `Routes`.
@@ -146,8 +146,7 @@ pub enum DirectoryRequest {
     Ranges,
     /// Answered with `Nodes`.
     Nodes,
-    /// Answered with `Briefing`.
-    Report(Box<Report>),
+
     /// An operator's order. Answered with `Routes`, once done.
     Order(Order),
 }

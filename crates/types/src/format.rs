@@ -1,5 +1,6 @@
-//! The version of everything that [`wire`](crate::wire) encodes: between nodes, with routing
-//! clients, and on disk, where the same bytes end up.
+//! The versions of what [`wire`](crate::wire) encodes. One is for messages, between nodes and with
+//! routing clients, and one for disks and backups. What is stored also travels, so a change to that
+//! raises both.
 //!
 //! A change takes two releases. The first learns to read the new format, and the second writes it.
 //! Each release can then run beside the one before, and can be replaced by it again, so a cluster
@@ -19,16 +20,27 @@ pub struct Formats {
     pub newest: u8,
 }
 
-/// This release's.
-pub const FORMATS: Formats = Formats { writes: 2, oldest: 2, newest: 2 };
+/// This release's, for messages. Formats 1 and 2 were never released.
+pub const FORMATS: Formats = Formats { writes: 3, oldest: 3, newest: 3 };
 
-const _: () = assert!(FORMATS.oldest <= FORMATS.writes && FORMATS.writes <= FORMATS.newest);
+/// This release's, for disks and backups.
+pub const STORED_FORMATS: Formats = Formats { writes: 2, oldest: 2, newest: 2 };
+
+const _: () = assert!(FORMATS.reads(FORMATS.writes) && STORED_FORMATS.reads(STORED_FORMATS.writes));
+
+/// Both, in words.
+pub fn describe_formats() -> String {
+    format!("messages: {FORMATS}; disks: {STORED_FORMATS}")
+}
 
 impl Formats {
     /// Refuses a peer, a client or a disk that writes or holds a format which it cannot read.
     pub fn check(self, found: u8) -> Result<(), UnknownFormat> {
-        let known = (self.oldest..=self.newest).contains(&found);
-        known.then_some(()).ok_or(UnknownFormat { found, ours: self })
+        self.reads(found).then_some(()).ok_or(UnknownFormat { found, ours: self })
+    }
+
+    const fn reads(self, format: u8) -> bool {
+        self.oldest <= format && format <= self.newest
     }
 }
 

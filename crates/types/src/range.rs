@@ -4,7 +4,7 @@ use std::{fmt, sync::Arc};
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Key, NodeId, Position, Span, Timestamp};
+use crate::{Key, NodeId, Position, Span, Timestamp, Value};
 
 /// Names a range. A range keeps its id and its start for life, and ids are never reused.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -119,6 +119,9 @@ pub enum Reshape {
         /// Whether an operator wants it, which overrides a pin.
         ordered: bool,
     },
+    /// Take in the encoded remains of a range that is merging, if that starts where this one ends.
+    /// The merging range's own node asks for it.
+    Absorb(Arc<Value>),
     /// Add a voter, remove one, or swap one for another in a single step.
     Move {
         /// The range.

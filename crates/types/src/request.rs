@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     Attempt, Briefing, Contents, DirectoryRequest, Head, Interval, Key, NodeId, NodeStatus, Op,
-    Position, RangeStatus, Record, Refusal, Reshape, Restore, Route, Row, Span, Timestamp,
+    Position, RangeStatus, Record, Refusal, Report, Reshape, Restore, Route, Row, Span, Timestamp,
     Transaction, Value, Verdict, Version, Vote, is_collected,
 };
 
@@ -77,13 +77,32 @@ pub enum When {
 
 /// What can be asked. Every request is safe to send again.
 ///
-/// This is the wire's table of calls, and a variant's place in it is its number there. The node
-/// answers `Ping` and `Directory`. The rest go to the replica at their [target](Self::target), which
-/// takes them apart in one place, `Replica::serve`.
+/// Each kind has one sort of sender, and one part of a node that takes it apart. Clients may send
+/// the first four, as far as their tokens and their schemas allow. Only nodes may send the rest.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[allow(missing_docs, reason = "each variant's comment covers its fields")]
 pub enum Request {
-    // Clients may send these, as far as their tokens and their schemas allow.
+    /// From a client, to the range that holds the data.
+    Data(DataRequest),
+    /// From a client, about a range itself.
+    Range(RangeRequest),
+    /// From a client, to the directory's keeper.
+    Directory(Box<DirectoryRequest>),
+    /// From anyone. Answered at once, with `Done`, by whichever node gets it.
+    Ping,
+
+    /// From one range's leaseholder to another's.
+    Protocol(ProtocolRequest),
+    /// From a node, to change the range at this position.
+    Reshape { position: Position, change: Box<Reshape> },
+    /// From a node, to the directory's keeper. Answered with `Briefing`.
+    Report(Box<Report>),
+}
+
+/// A read or a write of rows and records.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[allow(missing_docs, reason = "each variant's comment covers its fields")]
+pub enum DataRequest {
     /// Runs a transaction unless its id has a record. Answered with `Record`, the old or the new,
     /// or with `Conflict`.
     Commit(Arc<Transaction>),
@@ -100,16 +119,23 @@ pub enum Request {
     /// Goes over as much of `span` as one range holds. Any replica answers, with `Scanned`, once
     /// its safe time has reached `at`, which takes a few tenths of a second from the present.
     Scan { span: Box<Span>, at: Timestamp, kind: ScanKind },
-    /// Asks the leaseholder about the range at this position. Answered with `Ranges`.
-    Describe(Position),
-    /// Reads the clock of a node that holds a lease. Answered with `Clock`.
-    Clock(Position),
-    /// Asks the directory.
-    Directory(Box<DirectoryRequest>),
-    /// Answered at once, with `Done`, by whichever node gets it.
-    Ping,
+}
 
-    // The commit protocol, which only nodes may speak.
+/// A request to the leaseholder of the range at a position.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum RangeRequest {
+    /// Asks about the range. Answered with `Ranges`.
+    Describe(Position),
+    /// Reads the leaseholder's clock. Answered with `Clock`.
+    Clock(Position),
+    /// A step of a restore.
+    Restore(Arc<Restore>),
+}
+
+/// A step of the commit protocol, between a transaction's coordinator and one of its rows.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[allow(missing_docs, reason = "each variant's comment covers its fields")]
+pub enum ProtocolRequest {
     /// Reserves one operation of the transaction `id`. Answered with `Vote`.
     Prepare { id: Key, attempt: Attempt, op: Box<Op> },
     /// Asks whether a row holds an attempt's intent, without making one. Answered with `Vote`.
@@ -118,63 +144,113 @@ pub enum Request {
     Resolve { key: Key, attempt: Attempt, verdict: Verdict },
     /// Asks the coordinator how an attempt ended. Answered with `Verdict`, once it has.
     Inquire { id: Key, attempt: Attempt },
-
-    // Changes to a range itself. Only nodes may send these, and only an operator the last.
-    /// Changes the range at this position.
-    Reshape { position: Position, change: Box<Reshape> },
-    /// Gives a frozen range's encoded remains to the range at this position, if that ends where
-    /// the frozen one starts. Answered with `Routes`.
-    Absorb { position: Position, remains: Arc<Value> },
-    /// A step of a restore.
-    Restore(Arc<Restore>),
 }
+
+// A request is moved several times on its way.
+const _: () = assert!(size_of::<Request>() <= 72);
 
 impl Request {
     /// The key and moment that decide which range the request goes to.
     pub fn target(&self) -> (&[u8], Timestamp) {
-        match self {
-            Self::Read { key, when: When::At(at) }
-            | Self::History { key, when: When::At(at), .. } => (key, *at),
-            Self::Commit(transaction) => (&transaction.id, Timestamp::MAX),
-            Self::Write(op) | Self::Prepare { op, .. } => (&op.key, Timestamp::MAX),
-            Self::Find(key)
-            | Self::Read { key, .. }
-            | Self::History { key, .. }
-            | Self::Probe { key, .. }
-            | Self::Resolve { key, .. }
-            | Self::Inquire { id: key, .. } => (key, Timestamp::MAX),
-            Self::Scan { span, .. } => (&span.start.key, span.start.at),
-            Self::Describe(position)
-            | Self::Clock(position)
-            | Self::Reshape { position, .. }
-            | Self::Absorb { position, .. } => (&position.key, position.at),
-            Self::Restore(step) => (&step.position().key, step.position().at),
-            Self::Directory(_) | Self::Ping => (&[], Timestamp::MAX),
-        }
+        let position = match self {
+            Self::Data(request) => return request.target(),
+            Self::Protocol(request) => return (request.key(), Timestamp::MAX),
+            Self::Directory(_) | Self::Report(_) | Self::Ping => return (&[], Timestamp::MAX),
+            Self::Range(request) => request.position(),
+            Self::Reshape { position, .. } => position,
+        };
+        (&position.key, position.at)
     }
 
     /// Whether a lost answer leaves the sender unsure that nothing changed.
     pub fn may_write(&self) -> bool {
         match self {
-            Self::Commit(_) | Self::Write(_) | Self::Prepare { .. } => true,
-            Self::Reshape { .. } | Self::Absorb { .. } | Self::Restore(_) => true,
-            Self::Directory(request) => matches!(**request, DirectoryRequest::Order(_)),
-            _ => false,
+            Self::Data(it) => matches!(it, DataRequest::Commit(_) | DataRequest::Write(_)),
+            Self::Range(it) => matches!(it, RangeRequest::Restore(_)),
+            Self::Directory(it) => matches!(**it, DirectoryRequest::Order(_)),
+            Self::Protocol(it) => matches!(it, ProtocolRequest::Prepare { .. }),
+            Self::Reshape { .. } => true,
+            Self::Ping | Self::Report(_) => false,
         }
     }
 
-    /// Whether it is a scan of the kind that transactions make. They cannot wait for the safe
-    /// time, so above it the leaseholder serves them.
-    pub fn is_prompt_scan(&self) -> bool {
-        let Self::Scan { span, kind, .. } = self else { return false };
-        is_collected(&span.start.key) && matches!(kind, ScanKind::Rows(_) | ScanKind::LastChange(_))
+    /// Whether it tells how an attempt ended. That is the one request which has no answer.
+    pub fn is_verdict(&self) -> bool {
+        matches!(self, Self::Protocol(ProtocolRequest::Resolve { .. }))
     }
 
-    /// Whether a replica without the lease may be able to answer.
-    pub fn suits_follower(&self) -> bool {
+    /// Whether it asks a range to describe itself, which is how routes and leaders are found.
+    pub fn is_describe(&self) -> bool {
+        matches!(self, Self::Range(RangeRequest::Describe(_)))
+    }
+}
+
+impl From<DataRequest> for Request {
+    fn from(request: DataRequest) -> Self {
+        Self::Data(request)
+    }
+}
+
+impl From<RangeRequest> for Request {
+    fn from(request: RangeRequest) -> Self {
+        Self::Range(request)
+    }
+}
+
+impl From<ProtocolRequest> for Request {
+    fn from(request: ProtocolRequest) -> Self {
+        Self::Protocol(request)
+    }
+}
+
+impl DataRequest {
+    fn target(&self) -> (&[u8], Timestamp) {
         match self {
-            Self::Read { when, .. } | Self::History { when, .. } => *when != When::Now,
-            _ => matches!(self, Self::Scan { .. }),
+            Self::Commit(transaction) => (&transaction.id, Timestamp::MAX),
+            Self::Find(id) => (id, Timestamp::MAX),
+            Self::Write(op) => (&op.key, Timestamp::MAX),
+            Self::Read { key, when } | Self::History { key, when, .. } => {
+                (key, if let When::At(at) = when { *at } else { Timestamp::MAX })
+            }
+            Self::Scan { span, .. } => (&span.start.key, span.start.at),
+        }
+    }
+
+    /// Which moment it reads. Unless that is [`When::Now`], a replica without the lease may be able
+    /// to answer.
+    pub fn when(&self) -> When {
+        match *self {
+            Self::Commit(_) | Self::Find(_) | Self::Write(_) => When::Now,
+            Self::Read { when, .. } | Self::History { when, .. } => when,
+            Self::Scan { at, .. } => When::At(at),
+        }
+    }
+
+    /// Whether it is a scan that waits for the safe time. Those that transactions make cannot, so
+    /// above it the leaseholder serves them.
+    pub fn awaits_safe_time(&self) -> bool {
+        let Self::Scan { span, kind, .. } = self else { return false };
+        !(is_collected(&span.start.key)
+            && matches!(kind, ScanKind::Rows(_) | ScanKind::LastChange(_)))
+    }
+}
+
+impl RangeRequest {
+    /// Which range it is for.
+    pub fn position(&self) -> &Position {
+        match self {
+            Self::Describe(position) | Self::Clock(position) => position,
+            Self::Restore(step) => step.position(),
+        }
+    }
+}
+
+impl ProtocolRequest {
+    fn key(&self) -> &Key {
+        match self {
+            Self::Prepare { op, .. } => &op.key,
+            Self::Probe { key, .. } | Self::Resolve { key, .. } => key,
+            Self::Inquire { id, .. } => id,
         }
     }
 }
@@ -327,7 +403,7 @@ mod tests {
     #[test]
     fn requests_keep_their_numbers_on_the_wire() {
         let (key, position, at) = (Key::default, Position::first, Timestamp::ZERO);
-        let (attempt, when) = (Attempt(at), When::Now);
+        let (attempt, when, verdict) = (Attempt(at), When::Now, Verdict::Abort);
         let op = || Box::new(Op { key: key(), expect: Expect::Anything, action: Action::Delete });
         let transaction = Transaction {
             id: key(),
@@ -335,30 +411,30 @@ mod tests {
             memo: Default::default(),
             scanned: None,
         };
-        let requests = [
-            Request::Commit(transaction.into()),
-            Request::Find(key()),
-            Request::Write(op()),
-            Request::Read { key: key(), when },
-            Request::History { key: key(), when, limit: 1 },
-            Request::Scan { span: Span::of_schemas().into(), at, kind: ScanKind::Sum },
-            Request::Describe(position()),
-            Request::Clock(position()),
-            Request::Directory(DirectoryRequest::Nodes.into()),
-            Request::Ping,
-            Request::Prepare { id: key(), attempt, op: op() },
-            Request::Probe { key: key(), attempt },
-            Request::Resolve { key: key(), attempt, verdict: Verdict::Abort },
-            Request::Inquire { id: key(), attempt },
-            Request::Reshape {
-                position: position(),
-                change: Reshape::Split { id: crate::RangeId(1), pinned: false }.into(),
-            },
-            Request::Absorb { position: position(), remains: Arc::default() },
-            Request::Restore(Restore::Advance(position(), Contents::Blank).into()),
+        let (data, range, protocol) = (Request::Data, Request::Range, Request::Protocol);
+        let span = Span::of_schemas().into();
+        let restore = Restore::Advance(position(), Contents::Blank).into();
+        let split = Reshape::Split { id: crate::RangeId(1), pinned: false }.into();
+        let requests: [(&[u8], _); _] = [
+            (&[0, 0], data(DataRequest::Commit(transaction.into()))),
+            (&[0, 1], data(DataRequest::Find(key()))),
+            (&[0, 2], data(DataRequest::Write(op()))),
+            (&[0, 3], data(DataRequest::Read { key: key(), when })),
+            (&[0, 4], data(DataRequest::History { key: key(), when, limit: 1 })),
+            (&[0, 5], data(DataRequest::Scan { span, at, kind: ScanKind::Sum })),
+            (&[1, 0], range(RangeRequest::Describe(position()))),
+            (&[1, 1], range(RangeRequest::Clock(position()))),
+            (&[1, 2], range(RangeRequest::Restore(restore))),
+            (&[2, 2], Request::Directory(DirectoryRequest::Nodes.into())),
+            (&[3], Request::Ping),
+            (&[4, 0], protocol(ProtocolRequest::Prepare { id: key(), attempt, op: op() })),
+            (&[4, 1], protocol(ProtocolRequest::Probe { key: key(), attempt })),
+            (&[4, 2], protocol(ProtocolRequest::Resolve { key: key(), attempt, verdict })),
+            (&[4, 3], protocol(ProtocolRequest::Inquire { id: key(), attempt })),
+            (&[5], Request::Reshape { position: position(), change: split }),
         ];
-        for (number, request) in requests.iter().enumerate() {
-            assert_eq!(usize::from(wire::encode(request)[0]), number, "{request:?}");
+        for (numbers, request) in requests {
+            assert!(wire::encode(&request).starts_with(numbers), "{request:?}");
         }
     }
 }

@@ -47,7 +47,9 @@ impl Nodes {
                 _ if route.leader != Some(node) => {
                     Err(Rejection::Redirect(routes.iter().cloned().collect()))
                 }
-                Request::Describe(_) => Ok(Response::Ranges(vec![status(route.clone())])),
+                Request::Range(RangeRequest::Describe(_)) => {
+                    Ok(Response::Ranges(vec![status(route.clone())]))
+                }
                 _ => Ok(Response::Row { at: Timestamp(node.0.into()), head: Head::default() }),
             };
             Reply { id, result }

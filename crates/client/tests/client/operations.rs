@@ -79,14 +79,16 @@ impl Cluster for Shifting {
                 Response::Ranges(layout.into_iter().map(status).collect())
             }
             Request::Directory(_) => Response::Routes(layout),
-            Request::Describe(_) => Response::Ranges(vec![status(holder)]),
-            Request::Clock(_) => Response::Clock(Interval { earliest: PRESENT, latest: PRESENT }),
-            Request::Read { key, when } => {
+            Request::Range(RangeRequest::Describe(_)) => Response::Ranges(vec![status(holder)]),
+            Request::Range(RangeRequest::Clock(_)) => {
+                Response::Clock(Interval { earliest: PRESENT, latest: PRESENT })
+            }
+            Request::Data(DataRequest::Read { key, when }) => {
                 let at = self.pick(when);
                 let Answer::Head(head) = query(Query::HeadAt { key, at }) else { panic!() };
                 Response::Row { at, head }
             }
-            Request::History { key, when, limit } => {
+            Request::Data(DataRequest::History { key, when, limit }) => {
                 let above = if end.key == key { end.at } else { Timestamp::ZERO };
                 let at = self.pick(when);
                 let Answer::History(versions) = query(Query::History { key, at, above, limit })
@@ -99,7 +101,7 @@ impl Cluster for Shifting {
                 };
                 Response::History { at, versions, next }
             }
-            Request::Scan { span, at, kind } => {
+            Request::Data(DataRequest::Scan { span, at, kind }) => {
                 let beyond = Some(end.clone()).filter(|end| *end < span.end);
                 let span = Span { start: span.start, end: span.end.min(end) };
                 let at = if self.damaged.map(Via::Node) == Some(via) { Timestamp(110) } else { at };

@@ -7,7 +7,7 @@ use tally_client::{
     grpc::proto::{routing_server::*, *},
     *,
 };
-use tally_types::{Key, wire};
+use tally_types::{DataRequest, Key, wire};
 use tokio::runtime::{Builder, Runtime};
 use tonic::{Request, Response, Streaming, transport::server::TcpIncoming};
 
@@ -78,7 +78,10 @@ fn a_burst_too_large_for_one_message_arrives_whole() {
     let (_node, address) = serve(1, &nodes, &Leader::default());
     let client = connect(&runtime, &address);
     // They pile up behind the first probe, to twice what the server would take at once.
-    let read = tally_types::Request::Read { key: Key::new(&[1; 8192]), when: When::Now };
+    let read = tally_types::Request::Data(DataRequest::Read {
+        key: Key::new(&[1; 8192]),
+        when: When::Now,
+    });
     let calls = (0..1000).map(|_| client.cluster().call(read.clone(), Via::Route));
     assert!(runtime.block_on(join_all(calls)).iter().all(Result::is_ok));
 }

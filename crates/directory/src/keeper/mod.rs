@@ -6,8 +6,8 @@ mod changes;
 use std::{collections::BTreeMap, time::Duration};
 
 use tally_types::{
-    DirectoryRequest, Failure, LogPoint, Order, RangeId, Rejection, Request, Response, Route,
-    Uptime,
+    DirectoryRequest, Failure, LogPoint, Order, RangeId, Rejection, Report, Request, Response,
+    Route, Uptime,
 };
 
 use crate::{
@@ -117,10 +117,6 @@ impl<C: Copy> Keeper<C> {
     /// Takes a request. It gets exactly one reply, now or later.
     pub fn handle(&mut self, now: Uptime, caller: C, request: DirectoryRequest) {
         match request {
-            DirectoryRequest::Report(report) => {
-                let result = self.hear(now, *report);
-                self.replies.push((caller, result));
-            }
             // Orders wait for the tick, so that those which arrive together are seen together.
             DirectoryRequest::Order(order) => {
                 if let Err(caller) = self.orders.give(now, caller, order) {
@@ -129,6 +125,12 @@ impl<C: Copy> Keeper<C> {
             }
             question => self.ask(now, caller, question, now),
         }
+    }
+
+    /// Takes a node's report, and replies at once.
+    pub fn take_report(&mut self, now: Uptime, caller: C, report: Report) {
+        let result = self.hear(now, report);
+        self.replies.push((caller, result));
     }
 
     /// Takes the result of one of its requests.

@@ -52,7 +52,7 @@ fn try_report(toy: &mut Toy, edit: impl FnOnce(&mut Report)) -> Result<Response,
         members_digest: 0,
     };
     edit(&mut report);
-    toy.ask(DirectoryRequest::Report(Box::new(report)))
+    toy.tell(report)
 }
 
 #[test]

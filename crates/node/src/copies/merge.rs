@@ -7,7 +7,7 @@ use std::{collections::BTreeMap, sync::Arc};
 use bytes::Bytes;
 use tally_range::Remains;
 use tally_storage::{Answer, Handle, Query};
-use tally_types::{RangeId, Request, Value, wire};
+use tally_types::{RangeId, Request, Reshape, Value, wire};
 
 use super::Means;
 use crate::queries::Job;
@@ -73,7 +73,8 @@ impl Merges {
         means.release(view);
         self.under_way.insert(range, Merge::Offered);
         let position = remains.state.descriptor.span.start.just_before();
-        Some(Request::Absorb { position, remains: Arc::new(Value::new(&wire::encode(&remains))) })
+        let change = Reshape::Absorb(Arc::new(Value::new(&wire::encode(&remains))));
+        Some(Request::Reshape { position, change: Box::new(change) })
     }
 
     /// That request has ended. If the range is still here at the next tick, it is made again.

@@ -7,7 +7,7 @@
 use std::{slice, time::Duration};
 
 use tally_txn::Origin;
-use tally_types::{Request, Stage, Uptime};
+use tally_types::{DataRequest, ProtocolRequest, RangeRequest, Request, Stage, Uptime};
 
 use super::Node;
 use crate::{Arrival, Crowd, door::Door, quota::Quota};
@@ -68,13 +68,15 @@ impl Node {
     pub(super) fn admit(&mut self, request: &Request) -> bool {
         let now = self.host.uptime;
         match request {
-            Request::Commit(it) => {
+            Request::Data(DataRequest::Commit(it)) => {
                 let fits = !self.is_overloaded() && self.admission.commit_quota.spend(&it.ops, now);
                 self.admission.open_commits += usize::from(fits);
                 fits
             }
-            Request::Write(_) | Request::Restore(_) => !self.is_overloaded(),
-            Request::Prepare { op, .. } => {
+            Request::Data(DataRequest::Write(_)) | Request::Range(RangeRequest::Restore(_)) => {
+                !self.is_overloaded()
+            }
+            Request::Protocol(ProtocolRequest::Prepare { op, .. }) => {
                 !self.is_swamped() && self.admission.prepare_quota.spend(slice::from_ref(op), now)
             }
             _ => true,

@@ -7,8 +7,8 @@ use tally_range::TenureId;
 use tally_storage::Query;
 use tally_txn::{Caller, Effect, Origin, Question, Referral};
 use tally_types::{
-    Call, Interval, Position, RangeId, Rejection, Reply, Request, Response, Timestamp, Uptime,
-    When,
+    Call, DataRequest, Interval, Position, ProtocolRequest, RangeId, Rejection, Reply, Request,
+    Response, Timestamp, Uptime, When,
     probe::{Bug, planted},
 };
 
@@ -41,11 +41,11 @@ pub(super) enum Errand {
     Routes,
 }
 
-/// A call that is early.
+/// A read that is early.
 #[derive(Debug)]
 struct Postponed {
     caller: Caller,
-    request: Request,
+    request: DataRequest,
     arrived: Uptime,
 }
 
@@ -88,9 +88,9 @@ impl Node {
     pub(super) fn warm_rows(&self, calls: &[Call]) {
         let warmers = calls.iter().filter_map(|call| {
             let key = match &call.request {
-                Request::Read { key, .. } => key,
-                Request::Prepare { op, .. } => &op.key,
-                Request::Commit(transaction) => &transaction.ops.first()?.key,
+                Request::Data(DataRequest::Read { key, .. }) => key,
+                Request::Protocol(ProtocolRequest::Prepare { op, .. }) => &op.key,
+                Request::Data(DataRequest::Commit(transaction)) => &transaction.ops.first()?.key,
                 _ => return None,
             };
             let (_, tenure) = self.replicas.find(key, Timestamp::MAX)?.replica.tenure()?;
@@ -103,23 +103,50 @@ impl Node {
         if !self.admit(&request) {
             return self.reject(caller, Rejection::Overloaded);
         }
-        match request {
-            Request::Ping => return self.reply(caller, Ok(Response::Done), Timestamp::ZERO),
-            Request::Read { .. } | Request::History { .. } => self.counters.reads += 1,
-            Request::Commit(_) => self.counters.commits += 1,
-            _ => {}
+        if let Request::Data(data) = &request {
+            let is_read = matches!(data, DataRequest::Read { .. } | DataRequest::History { .. });
+            self.counters.reads += u64::from(is_read);
+            self.counters.commits += u64::from(matches!(data, DataRequest::Commit(_)));
         }
         self.dispatch(caller, request, self.host.uptime);
     }
 
-    /// Finds who answers a call: another node, the engine, nobody yet, the directory or a replica.
+    /// Finds who answers a call: this node, another, the directory's keeper or a replica.
     fn dispatch(&mut self, caller: Caller, request: Request, arrived: Uptime) {
         let (key, at) = request.target();
         let found = self.replicas.layout().find(key, at);
         let found =
             if planted(Bug::NoBoundsCheck) { self.replicas.misplace(key, at) } else { found };
-        let Some(range) = found else { return self.show_the_way(caller, request) };
-        if request.suits_follower() {
+        match (request, found) {
+            (Request::Ping, _) => self.reply(caller, Ok(Response::Done), Timestamp::ZERO),
+            (request, None) => self.show_the_way(caller, request),
+            (Request::Directory(request), _) => self.ask_keeper(caller, request),
+            (Request::Report(report), _) => self.tell_keeper(caller, report),
+            (Request::Data(request), Some(range)) => {
+                self.serve_data(range, caller, request, arrived);
+            }
+            (Request::Protocol(request), Some(range)) => {
+                self.with(range, |replica, host| replica.serve_protocol(caller, request, host));
+            }
+            (Request::Range(request), Some(range)) => {
+                self.with(range, |replica, host| replica.serve_range(caller, request, host));
+            }
+            (Request::Reshape { position, change }, Some(range)) => {
+                self.with(range, |replica, host| replica.reshape(caller, position, change, host));
+            }
+        }
+    }
+
+    /// A read of the past goes to the engine if the replica's safe time allows, and may have to wait.
+    /// Everything else needs the lease.
+    fn serve_data(
+        &mut self,
+        range: RangeId,
+        caller: Caller,
+        request: DataRequest,
+        arrived: Uptime,
+    ) {
+        if request.when() != When::Now {
             let replica = self.replica(range).expect("the layout lists it");
             if let Some((past, needs)) = replica.safe_read(&request, &self.host) {
                 return self.read_past(range, caller, past, needs);
@@ -132,29 +159,23 @@ impl Node {
                 Err(rejection) => return self.reject(caller, rejection),
             }
         }
-        match request {
-            Request::Directory(request) => self.ask_directory(caller, request),
-            _ => _ = self.with(range, |replica, host| replica.serve(caller, request, host)),
-        }
+        self.with(range, |replica, host| replica.serve_data(caller, request, host));
     }
 
     /// How long a read above the safe time must wait, if the leaseholder cannot take it as it is.
-    fn delay(&self, request: &Request, arrived: Uptime) -> Result<Option<Duration>, Rejection> {
-        let (wanted, needs_safe_time) = match *request {
-            Request::Read { when: When::At(at), .. }
-            | Request::History { when: When::At(at), .. } => (at, false),
-            Request::Scan { at, .. } => (at, !request.is_prompt_scan()),
-            _ => return Ok(None),
-        };
+    fn delay(&self, request: &DataRequest, arrived: Uptime) -> Result<Option<Duration>, Rejection> {
+        let When::At(wanted) = request.when() else { return Ok(None) };
         let ahead = self.host.clock.map_or(Duration::ZERO, |clock| wanted - clock.latest);
         if ahead > FURTHEST_FUTURE {
             Err(Rejection::Invalid("at: too far in the future".into()))
         } else if !ahead.is_zero() {
             Ok(Some(ahead))
-        } else if needs_safe_time && self.host.uptime - arrived > LONGEST_SCAN_WAIT {
+        } else if !request.awaits_safe_time() {
+            Ok(None)
+        } else if self.host.uptime - arrived > LONGEST_SCAN_WAIT {
             Err(Rejection::Unavailable)
         } else {
-            Ok(needs_safe_time.then_some(SCAN_RETRY))
+            Ok(Some(SCAN_RETRY))
         }
     }
 
@@ -172,7 +193,7 @@ impl Node {
         while let Some(due) = self.calls.postponed.first_entry().filter(|next| next.key().0 <= now)
         {
             let Postponed { caller, request, arrived } = due.remove();
-            self.dispatch(caller, request, arrived);
+            self.dispatch(caller, Request::Data(request), arrived);
         }
         while let Some((origin, reply)) = self.calls.gate.release(self.monitor.believed()) {
             self.deliver(origin, reply);
@@ -243,7 +264,7 @@ impl Node {
             Effect::Ask(question, request) => {
                 self.send(request, ERRAND_DEADLINE, Errand::Tenure(tenure, question))
             }
-            Effect::Tell(request) => self.send(request, ERRAND_DEADLINE, Errand::Notice),
+            Effect::Tell(request) => self.send(request.into(), ERRAND_DEADLINE, Errand::Notice),
             Effect::LoadRow(key) => {
                 self.queries.ask(Query::Head(key.clone()), Job::Load(tenure, key))
             }

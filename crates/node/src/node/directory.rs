@@ -88,20 +88,28 @@ impl Node {
         Some(&mut self.directory.keeper.get_or_insert_with(new).1)
     }
 
-    pub(super) fn ask_directory(&mut self, caller: Caller, request: Box<DirectoryRequest>) {
-        let (now, is_lookup) =
-            (self.host.uptime, matches!(*request, DirectoryRequest::Lookup { .. }));
+    pub(super) fn ask_keeper(&mut self, caller: Caller, request: Box<DirectoryRequest>) {
+        let now = self.host.uptime;
+        let Some(keeper) = self.keeper() else {
+            return self.await_keeper(caller, Request::Directory(request));
+        };
+        let is_lookup = matches!(*request, DirectoryRequest::Lookup { .. });
+        keeper.handle(now, caller, *request);
+        self.counters.lookups += u64::from(is_lookup);
+    }
+
+    pub(super) fn tell_keeper(&mut self, caller: Caller, report: Box<Report>) {
+        let now = self.host.uptime;
         let applied = self.replica(RangeId::DIRECTORY).map(|replica| replica.state().applied);
-        if let Some((keeper, applied)) = self.keeper().zip(applied) {
-            keeper.note_applied(applied);
-            keeper.handle(now, caller, *request);
-            self.counters.lookups += u64::from(is_lookup);
-        } else {
-            let request = Request::Directory(request);
-            self.with(RangeId::DIRECTORY, |replica, host| {
-                replica.serve_later(caller, request, host)
-            });
-        }
+        let Some((keeper, applied)) = self.keeper().zip(applied) else {
+            return self.await_keeper(caller, Request::Report(report));
+        };
+        keeper.note_applied(applied);
+        keeper.take_report(now, caller, *report);
+    }
+
+    fn await_keeper(&mut self, caller: Caller, request: Request) {
+        self.with(RangeId::DIRECTORY, |replica, host| replica.serve_later(caller, request, host));
     }
 
     pub(super) fn keeper_heard(&mut self, task: Task, result: Result<Response, Failure>) {
@@ -158,8 +166,7 @@ impl Node {
             members_digest: members_digest.unwrap_or(0),
         };
         let errand = Errand::Report(report.strays.iter().map(|stray| stray.id).collect());
-        let request = Request::Directory(Box::new(DirectoryRequest::Report(Box::new(report))));
-        self.send(request, REPORT_EVERY, errand);
+        self.send(Request::Report(Box::new(report)), REPORT_EVERY, errand);
     }
 
     pub(super) fn briefed(&mut self, result: Result<Response, Failure>, strays: Vec<RangeId>) {

@@ -11,7 +11,8 @@ use std::time::Duration;
 use tally_routing::LOOKUP_LIMIT;
 use tally_txn::{Caller, Origin};
 use tally_types::{
-    DirectoryRequest, Member, NodeId, Position, RangeId, Rejection, Request, Timestamp, Uptime,
+    DirectoryRequest, Member, NodeId, Position, RangeId, RangeRequest, Rejection, Request,
+    Timestamp, Uptime,
 };
 
 use super::{Node, calls::Errand};
@@ -50,7 +51,7 @@ impl Node {
             let size = (*limit).clamp(1, LOOKUP_LIMIT) as usize;
             return self.give_routes(caller, &from.key, from.at, size);
         }
-        let Request::Describe(position) = request else {
+        let Request::Range(RangeRequest::Describe(position)) = request else {
             let (key, at) = request.target();
             return self.give_routes(caller, key, at, 1);
         };
@@ -59,7 +60,7 @@ impl Node {
             let has_route = self.router.routes().find(&position.key, position.at).is_some();
             let within = if has_route { CONFIRM_WITHIN } else { FIND_WITHIN };
             let errand = Errand::Guide(caller, position.clone());
-            self.send(Request::Describe(position), within, errand);
+            self.send(RangeRequest::Describe(position).into(), within, errand);
         } else {
             self.give_routes(caller, &position.key, position.at, PAGE);
         }

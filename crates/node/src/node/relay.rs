@@ -118,7 +118,7 @@ impl Node {
         }
         let (caller, taken) =
             (Caller { origin, id: call.id }, self.relay.taken.entry((from, life)).or_default());
-        if matches!(call.request, Request::Resolve { .. }) {
+        if call.request.is_verdict() {
             self.take_call(origin, call);
         } else if call.id <= *taken || !is_for_us {
             reached("relayed call out of order");
@@ -150,7 +150,7 @@ impl Node {
     fn pass_on(&mut self, caller: Caller, request: Request, guess: Option<NodeId>) {
         let (key, at) = request.target();
         // A verdict has no answer, so there is no telling its sender to take it elsewhere.
-        let last_resort = guess.filter(|_| matches!(request, Request::Resolve { .. }));
+        let last_resort = guess.filter(|_| request.is_verdict());
         let range = self.replicas.layout().find(key, at);
         match (range, range.map_or(Hop::Nowhere, |range| self.hop(range, guess)), last_resort) {
             (_, Hop::Here, _) => self.call(caller, request),
@@ -202,7 +202,7 @@ impl Node {
     fn forward(&mut self, caller: Caller, request: Request, to: NodeId, onward: Option<NodeId>) {
         let Relay { first, passed, neighbours, .. } = &mut self.relay;
         let mut id = UNAWAITED;
-        if !matches!(request, Request::Resolve { .. }) {
+        if !request.is_verdict() {
             neighbours.entry(to).or_default().owed += 1;
             id = *first + passed.len() as u64;
             passed.push_back(Some(Passed { caller, to, at: self.host.uptime }));

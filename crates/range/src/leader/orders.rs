@@ -7,8 +7,8 @@ use std::sync::Arc;
 
 use tally_txn::Caller;
 use tally_types::{
-    Contents, MERGE_LIMIT, NodeId, Position, RangeId, Rejection, Request, Reshape, Response,
-    Restore, Size, Timestamp, Uptime, Value, is_collected, wire,
+    Contents, MERGE_LIMIT, NodeId, Position, RangeId, RangeRequest, Rejection, Request, Reshape,
+    Response, Restore, Size, Timestamp, Uptime, is_collected, wire,
 };
 
 use super::lease::Lease;
@@ -36,8 +36,7 @@ pub(crate) struct Order {
 #[derive(Debug)]
 pub(crate) enum Goal {
     Shape(Reshape),
-    /// To hold these encoded [`Remains`].
-    Absorb(Arc<Value>),
+
     /// To have got this far in a restore.
     Contents(Contents),
 }
@@ -48,8 +47,10 @@ impl Order {
         let Self { caller, position, goal, .. } = self;
         let request = match goal {
             Goal::Shape(change) => Request::Reshape { position, change: Box::new(change) },
-            Goal::Absorb(remains) => Request::Absorb { position, remains },
-            Goal::Contents(next) => Request::Restore(Arc::new(Restore::Advance(position, next))),
+
+            Goal::Contents(next) => {
+                RangeRequest::Restore(Arc::new(Restore::Advance(position, next))).into()
+            }
         };
         (caller, request)
     }
@@ -106,7 +107,7 @@ impl Outlook<'_> {
         match goal {
             _ if !self.state.descriptor.span.contains(position) => Step::Elsewhere,
             Goal::Shape(change) => self.reshape(position, change),
-            Goal::Absorb(remains) => self.absorb(remains),
+
             Goal::Contents(next) => self.advance(*next),
         }
     }
@@ -117,6 +118,7 @@ impl Outlook<'_> {
             Reshape::Split { id, pinned } => self.split(position, id, pinned),
             Reshape::Merge { range, .. } if range != descriptor.id => Step::Done,
             Reshape::Merge { ordered, .. } => self.merge(ordered),
+            Reshape::Absorb(ref remains) => self.absorb(remains),
             Reshape::Move { range, .. } | Reshape::Lease { range, .. }
                 if range != descriptor.id =>
             {

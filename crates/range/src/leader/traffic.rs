@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use tally_types::{Key, Load, Request, Span, Uptime};
+use tally_types::{DataRequest, Key, Load, Span, Uptime};
 
 const SHORTEST_WINDOW: Duration = Duration::from_secs(1);
 const MOST_SAMPLES: usize = 256;
@@ -27,22 +27,26 @@ impl Traffic {
         Self { since: now, units: 0, stride: 1, next_sample: 0, samples: Vec::new(), load: None }
     }
 
-    pub fn note(&mut self, request: &Request, span: &Span) {
+    pub fn note(&mut self, request: &DataRequest, span: &Span) {
         match request {
-            Request::Read { key, .. } | Request::History { key, .. } => self.count(key, 1),
-            Request::Scan { span, .. } => self.count(&span.start.key, WRITE),
-            Request::Write(op) | Request::Prepare { op, .. } => self.count(&op.key, WRITE),
-            Request::Commit(transaction) => {
+            DataRequest::Read { key, .. } | DataRequest::History { key, .. } => self.count(key, 1),
+            DataRequest::Scan { span, .. } => self.note_write(&span.start.key),
+            DataRequest::Write(op) => self.note_write(&op.key),
+            DataRequest::Commit(transaction) => {
                 let before = self.units;
                 let local = transaction.ops.iter().filter(|op| span.contains_key(&op.key));
-                local.for_each(|op| self.count(&op.key, WRITE));
+                local.for_each(|op| self.note_write(&op.key));
                 // Coordinating is work too, even if all the rows are elsewhere.
                 if self.units == before {
-                    self.count(&transaction.id, WRITE);
+                    self.note_write(&transaction.id);
                 }
             }
-            _ => {}
+            DataRequest::Find(_) => {}
         }
+    }
+
+    pub fn note_write(&mut self, key: &Key) {
+        self.count(key, WRITE);
     }
 
     fn count(&mut self, key: &Key, units: u64) {

@@ -1,7 +1,7 @@
 //! Reads that need no lease, because what they ask for can no longer change.
 
 use tally_txn::{Past, PastRow, PastScan};
-use tally_types::{BLANK_FOR, Contents, Request, Timestamp, When, probe::reached};
+use tally_types::{BLANK_FOR, Contents, DataRequest, Timestamp, When, probe::reached};
 
 use super::Replica;
 use crate::{Host, safe_time::Safe};
@@ -14,7 +14,7 @@ impl Replica {
 
     /// What to read for `request` if the safe time allows it, and the index up to which the engine
     /// must have the log first.
-    pub fn safe_read(&self, request: &Request, host: &Host) -> Option<(Past, u64)> {
+    pub fn safe_read(&self, request: &DataRequest, host: &Host) -> Option<(Past, u64)> {
         let (Safe { time: safe, index }, span) = (self.safe.reached(), &self.state.descriptor.span);
         let is_within = |age| host.clock.is_some_and(|clock| clock.latest - safe <= age);
         let contents = self.state.contents;
@@ -22,9 +22,9 @@ impl Replica {
             return None;
         }
         let (key, when, limit) = match *request {
-            Request::Read { ref key, when } => (key, when, None),
-            Request::History { ref key, when, limit } => (key, when, Some(limit)),
-            Request::Scan { span: ref wanted, at, kind } if at <= safe => {
+            DataRequest::Read { ref key, when } => (key, when, None),
+            DataRequest::History { ref key, when, limit } => (key, when, Some(limit)),
+            DataRequest::Scan { span: ref wanted, at, kind } if at <= safe => {
                 let scan = PastScan { span: (**wanted).clone(), until: span.end.clone(), at, kind };
                 return Some((Past::Scan(Box::new(scan)), index));
             }

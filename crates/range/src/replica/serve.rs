@@ -5,12 +5,13 @@ use std::time::Duration;
 use tally_storage::Answer;
 use tally_txn::{Caller, Question, Referral, Tenure, Turn};
 use tally_types::{
-    Contents, Failure, Key, Position, Rejection, Request, Response, Restore, Uptime, probe::reached,
+    DataRequest, Failure, Key, Position, ProtocolRequest, RangeRequest, Rejection, Request,
+    Reshape, Response, Restore, Uptime, probe::reached,
 };
 
 use super::Replica;
 use crate::{
-    Host, TenureId,
+    Host, RangeState, TenureId,
     leader::{Goal, Leader, Order},
     timing::{LOYALTY, PROBE_QUEUE, QUEUE, SUSPICION},
 };
@@ -26,58 +27,76 @@ pub(super) struct Queued {
 }
 
 impl Replica {
-    /// Takes a call that needs the lease, about a position in this range. This is where a request
-    /// is taken apart, so that the tenure and the leader are handed only what is theirs.
-    pub fn serve(&mut self, caller: Caller, request: Request, host: &mut Host) {
-        self.lead(host, Leader::check_lease);
-        let Some(leader) = self.leader.as_mut().filter(|leader| leader.tenure().is_some()) else {
-            return self.serve_later(caller, request, host);
+    /// Takes a client's read or write that needs the lease.
+    pub fn serve_data(&mut self, caller: Caller, request: DataRequest, host: &mut Host) {
+        let Some((leader, state)) = self.leaseholder(host) else {
+            return self.serve_later(caller, Request::Data(request), host);
         };
-        leader.traffic.note(&request, &self.state.descriptor.span);
-        let contents = self.state.contents;
-        if let Some(rejection) = refusal(&request, contents, leader.congested) {
+        leader.traffic.note(&request, &state.descriptor.span);
+        if let Some(rejection) = refuse_new_work(leader, state) {
             return self.reply(caller, Err(rejection), host);
         }
         let (tenure, turn) = &mut leader.act(host).expect("the lease was just checked");
-        match request {
-            Request::Commit(transaction) => tenure.commit(turn, caller, transaction),
-            Request::Find(id) => tenure.find(turn, caller, &id),
-            Request::Write(op) => tenure.write(turn, caller, &op),
-            Request::Read { key, when } => tenure.read(turn, caller, &key, when, None),
-            Request::History { key, when, limit } => {
-                tenure.read(turn, caller, &key, when, Some(limit))
-            }
-            Request::Scan { span, at, kind } => tenure.scan(turn, caller, *span, at, kind),
+        tenure.serve_data(turn, caller, request);
+    }
 
-            Request::Prepare { id, attempt, op } => tenure.prepare(turn, caller, id, attempt, &op),
-            Request::Probe { key, attempt } => tenure.probe(caller, &key, attempt),
-            Request::Resolve { key, attempt, verdict } => {
-                tenure.resolve(turn, &key, attempt, verdict)
+    /// Takes a step of the commit protocol. Only a prepare is new work, and the rest finish old.
+    pub fn serve_protocol(&mut self, caller: Caller, request: ProtocolRequest, host: &mut Host) {
+        let Some((leader, state)) = self.leaseholder(host) else {
+            return self.serve_later(caller, Request::Protocol(request), host);
+        };
+        if let ProtocolRequest::Prepare { op, .. } = &request {
+            leader.traffic.note_write(&op.key);
+            if let Some(rejection) = refuse_new_work(leader, state) {
+                return self.reply(caller, Err(rejection), host);
             }
-            Request::Inquire { id, attempt } => tenure.inquire(turn, caller, &id, attempt),
-
-            Request::Reshape { position, change } => {
-                self.order(caller, position, Goal::Shape(*change), host)
-            }
-            Request::Absorb { position, remains } => {
-                self.order(caller, position, Goal::Absorb(remains), host)
-            }
-            Request::Restore(step) => match &*step {
-                Restore::Load(.., items) => tenure.restore(caller, items),
-                Restore::Advance(position, next) => {
-                    self.order(caller, position.clone(), Goal::Contents(*next), host)
-                }
-            },
-
-            Request::Clock(_) => {
-                let clock = turn.clock;
-                self.reply(caller, Ok(Response::Clock(clock)), host)
-            }
-            Request::Describe(_) => {
-                self.reply(caller, Ok(Response::Ranges(self.status().into_iter().collect())), host)
-            }
-            Request::Directory(_) | Request::Ping => unreachable!("these are for no range's lease"),
         }
+        let (tenure, turn) = &mut leader.act(host).expect("the lease was just checked");
+        tenure.serve_protocol(turn, caller, request);
+    }
+
+    /// Takes a client's request about the range itself.
+    pub fn serve_range(&mut self, caller: Caller, request: RangeRequest, host: &mut Host) {
+        let Some((leader, state)) = self.leaseholder(host) else {
+            return self.serve_later(caller, Request::Range(request), host);
+        };
+        let is_congested = leader.congested;
+        let (tenure, turn) = leader.act(host).expect("the lease was just checked");
+        let result = match request {
+            RangeRequest::Describe(_) => Ok(Response::Ranges(self.status().into_iter().collect())),
+            RangeRequest::Clock(_) => Ok(Response::Clock(turn.clock)),
+            RangeRequest::Restore(step) => match &*step {
+                Restore::Advance(position, next) => {
+                    return self.order(caller, position.clone(), Goal::Contents(*next), host);
+                }
+                Restore::Load(_, layer, _) if *layer != state.contents || !layer.is_shut() => {
+                    Err(Rejection::Invalid("restore: the range is not taking that layer".into()))
+                }
+                Restore::Load(..) if is_congested => Err(Rejection::Overloaded),
+                Restore::Load(.., items) => return tenure.restore(caller, items),
+            },
+        };
+        self.reply(caller, result, host);
+    }
+
+    /// Takes a node's request to change the range.
+    pub fn reshape(
+        &mut self,
+        caller: Caller,
+        position: Position,
+        change: Box<Reshape>,
+        host: &mut Host,
+    ) {
+        match self.leaseholder(host) {
+            Some(_) => self.order(caller, position, Goal::Shape(*change), host),
+            None => self.serve_later(caller, Request::Reshape { position, change }, host),
+        }
+    }
+
+    /// The leader, if it has a tenure whose lease covers the clock's present reading.
+    fn leaseholder(&mut self, host: &mut Host) -> Option<(&mut Leader, &RangeState)> {
+        self.lead(host, Leader::check_lease);
+        Some((self.leader.as_mut().filter(|leader| leader.tenure().is_some())?, &self.state))
     }
 
     fn order(&mut self, caller: Caller, position: Position, goal: Goal, host: &mut Host) {
@@ -92,7 +111,7 @@ impl Replica {
     /// Takes a call that the replica cannot serve now. A short wait for an election, a split or a
     /// hand-over lets the caller be served, or be sent straight to the right node.
     pub fn serve_later(&mut self, caller: Caller, request: Request, host: &mut Host) {
-        let is_probe = matches!(request, Request::Describe(_));
+        let is_probe = request.is_describe();
         let is_led = self.led_elsewhere(if is_probe { SUSPICION } else { LOYALTY }, host);
         let queue = if is_probe { &mut self.probes } else { &mut self.queue };
         let rejection = if is_led {
@@ -174,29 +193,10 @@ impl Replica {
     }
 }
 
-/// Why a leaseholder will not take a request. It refuses only new work, and never what finishes old.
-fn refusal(request: &Request, contents: Contents, congested: bool) -> Option<Rejection> {
-    use Request::{Commit, Find, History, Prepare, Read, Scan, Write};
-    match request {
-        Commit(_)
-        | Find(_)
-        | Write(_)
-        | Read { .. }
-        | History { .. }
-        | Scan { .. }
-        | Prepare { .. } => {
-            if contents.is_shut() {
-                return Some(Rejection::Unavailable);
-            }
-        }
-        Request::Restore(step) if let Restore::Load(_, layer, _) = **step => {
-            if layer != contents || !contents.is_shut() {
-                return Some(Rejection::Invalid(
-                    "restore: the range is not taking that layer".into(),
-                ));
-            }
-        }
-        _ => return None,
+/// Why a leaseholder will take no new reads or writes, if it will not.
+fn refuse_new_work(leader: &Leader, state: &RangeState) -> Option<Rejection> {
+    if state.contents.is_shut() {
+        return Some(Rejection::Unavailable);
     }
-    congested.then_some(Rejection::Overloaded)
+    leader.congested.then_some(Rejection::Overloaded)
 }

@@ -344,7 +344,7 @@ impl<T> Router<T> {
         pending.relayed = onward.is_some();
         let id = call_id(serial, pending.copies);
         self.calls.push((node, Call { id, request: pending.request.clone(), onward }));
-        if matches!(pending.request, Request::Resolve { .. }) {
+        if pending.request.is_verdict() {
             return self.finish(now, serial, Ok(Response::Done));
         }
         let number = self.peers.sent(now, node, pending.is_probe());

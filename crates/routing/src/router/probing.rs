@@ -3,7 +3,9 @@
 use std::time::Duration;
 
 use rand::RngExt;
-use tally_types::{DirectoryRequest, Key, NodeId, Position, RangeId, Rejection, Request, Uptime};
+use tally_types::{
+    DirectoryRequest, Key, NodeId, Position, RangeId, RangeRequest, Rejection, Request, Uptime,
+};
 
 use super::Router;
 use crate::{
@@ -198,7 +200,7 @@ impl<T> Router<T> {
             Some(_) => now + patience,
             None => now + backoff(search.probes, &mut self.rng),
         };
-        let for_directory = matches!(pending.request, Request::Directory(_));
+        let for_directory = matches!(pending.request, Request::Directory(_) | Request::Report(_));
         let is_free = !self.looking_up && !for_directory;
         let look_up = is_free && search.wants_lookup(now, enough, self.looked_up);
         if look_up {
@@ -215,7 +217,7 @@ impl<T> Router<T> {
 
     fn probe(&mut self, now: Uptime, sought: Sought, node: NodeId, position: Position) {
         self.counters.probes += 1;
-        let request = Request::Describe(position);
+        let request = RangeRequest::Describe(position).into();
         let probe = self.enter(request, Owner::Probe(Some(sought)), now + ERRAND, Some(node));
         self.searches.entry(sought).and_modify(|search| search.probe = Some(probe));
         self.dispatch(now, probe);

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use tally_types::{Key, NodeId, Position, Request, Uptime};
+use tally_types::{Key, NodeId, Position, RangeRequest, Uptime};
 
 use super::{Router, probing::ERRAND};
 use crate::{
@@ -67,7 +67,7 @@ impl<T> Router<T> {
             return;
         };
         let (key, at) = pending.request.target();
-        let request = Request::Describe(Position { key: Key::new(key), at });
+        let request = RangeRequest::Describe(Position { key: Key::new(key), at }).into();
         self.mend_at = now + MEND_EVERY;
         self.counters.probes += 1;
         let probe = self.enter(request, Owner::Probe(None), now + ERRAND, Some(node));

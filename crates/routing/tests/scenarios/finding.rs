@@ -160,7 +160,7 @@ fn each_kind_of_read_goes_to_the_replica_that_suits_it() {
     assert_eq!(world.servers, [1, 1, 3]);
 
     let span = Box::new(Span { start: position(1), end: position(9) });
-    let scan = Request::Scan { span, at: Timestamp(9), kind: ScanKind::Sum };
+    let scan: Request = DataRequest::Scan { span, at: Timestamp(9), kind: ScanKind::Sum }.into();
     (0..3).for_each(|_| assert_eq!(world.ask(scan.clone()), DONE));
     assert_eq!(world.servers[3..].iter().collect::<BTreeSet<_>>().len(), 3);
 }
@@ -187,7 +187,10 @@ fn a_resolve_is_sent_once_and_forgotten() {
     let (mut world, _) = World::warm(None);
     world.set([1], Mood::Frozen);
     let (key, attempt) = (Key::new(&[5]), Attempt(Timestamp(1)));
-    assert_eq!(world.ask(Request::Resolve { key, attempt, verdict: Verdict::Abort }), DONE);
+    assert_eq!(
+        world.ask(ProtocolRequest::Resolve { key, attempt, verdict: Verdict::Abort }.into()),
+        DONE
+    );
     world.run(3000);
     assert_eq!(world.calls.len(), 1);
 }

@@ -31,15 +31,16 @@ pub fn led(route: &Route, term: u64, leader: impl Into<Option<u16>>) -> Route {
 }
 
 pub fn write(key: u8) -> Request {
-    Request::Write(Box::new(Op {
+    DataRequest::Write(Box::new(Op {
         key: Key::new(&[key]),
         expect: Expect::Anything,
         action: Action::Delete,
     }))
+    .into()
 }
 
 pub fn read(key: u8, when: When) -> Request {
-    Request::Read { key: Key::new(&[key]), when }
+    DataRequest::Read { key: Key::new(&[key]), when }.into()
 }
 
 #[derive(Clone, Default)]
@@ -180,7 +181,7 @@ impl World {
     }
 
     fn deliver(&mut self, node: NodeId, Call { id, request, onward }: Call) {
-        let light = matches!(request, Request::Ping | Request::Describe(_));
+        let light = matches!(request, Request::Ping | Request::Range(RangeRequest::Describe(_)));
         let (delay, result) = match self.nodes[&node.0].mood.clone() {
             Mood::Frozen => return,
             Mood::Dead => return self.router.disconnected(self.uptime(), node),
@@ -207,12 +208,13 @@ impl World {
                 routes.get(RangeId::DIRECTORY).cloned(),
             )));
         };
-        let follows = request.suits_follower() && route.descriptor.voters.contains(&node);
+        let follows = matches!(&request, Request::Data(it) if it.when() != When::Now)
+            && route.descriptor.voters.contains(&node);
         if route.leader != Some(node) && !follows {
             return Err(Rejection::Redirect(vec![route]));
         }
         Ok(match request {
-            Request::Describe(_) => {
+            Request::Range(RangeRequest::Describe(_)) => {
                 let lease_expires = Timestamp::MAX;
                 Response::Ranges(vec![RangeStatus { route, lease_expires, size: None, load: None }])
             }

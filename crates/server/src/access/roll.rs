@@ -5,7 +5,7 @@ use std::{collections::BTreeMap, sync::Arc};
 use serde::{Deserialize, Serialize};
 use tally_client::{Client, Cluster, Error, Invalid, Via, When};
 use tally_security::{Role, TokenHash};
-use tally_types::{Action, Expect, Key, Map, Op, Request, Response, TOKENS_KEY, Value, wire};
+use tally_types::{Action, DataRequest, Expect, Key, Map, Op, Response, TOKENS_KEY, Value, wire};
 
 /// Every node reads the whole row every second, so it must stay small.
 const MOST_TOKENS: usize = 256;
@@ -48,7 +48,7 @@ pub struct Roll {
 impl Roll {
     /// The roll, with every change that has been acknowledged.
     pub async fn read(client: &Client) -> Result<Self, Error> {
-        let read = Request::Read { key: Key::new(TOKENS_KEY), when: When::Now };
+        let read = DataRequest::Read { key: Key::new(TOKENS_KEY), when: When::Now }.into();
         let Response::Row { head, .. } = client.cluster().call(read, Via::Route).await? else {
             return Err(Error::Unintelligible);
         };
@@ -123,7 +123,8 @@ impl Roll {
         let encode = |roll: &Self| Value::new(&wire::encode(roll));
         let expect = if self.revision == 0 { Expect::Absent } else { Expect::Value(encode(self)) };
         let action = Action::Put { value: encode(new), minimum: 0 };
-        let write = Request::Write(Box::new(Op { key: Key::new(TOKENS_KEY), expect, action }));
+        let write =
+            DataRequest::Write(Box::new(Op { key: Key::new(TOKENS_KEY), expect, action })).into();
         match client.cluster().call(write, Via::Route).await? {
             Response::Written { refusal, .. } => Ok(refusal.is_none()),
             _ => Err(Error::Unintelligible),

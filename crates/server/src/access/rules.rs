@@ -1,7 +1,7 @@
 //! The permission that each operation needs. What is not listed here is for admins only.
 
 use tally_security::Permission::{self, *};
-use tally_types::{DirectoryRequest, Request, ScanKind, Span};
+use tally_types::{DataRequest, DirectoryRequest, RangeRequest, Request, ScanKind, Span};
 
 /// An operation's HTTP route, its gRPC method, and what both need. Either name may be empty.
 #[rustfmt::skip]
@@ -67,20 +67,25 @@ pub const OPERATIONS: &[(&str, &str, Permission)] = &[
 /// What a routing client's call needs. [`tally_kv::admit`] says which calls there are at all.
 pub fn of_request(request: &Request) -> Permission {
     match request {
-        Request::Commit(_) | Request::Write(_) => Write,
-        Request::Read { .. } | Request::History { .. } | Request::Find(_) => Read,
-        Request::Scan { kind: ScanKind::Checksum, .. } => Administer,
-        // Users' keys are an application's own data, and it may page through them.
-        Request::Scan { span, .. } if is_among_users(span) => Read,
-        Request::Scan { .. } => Audit,
-        Request::Describe(_) | Request::Clock(_) | Request::Ping => Observe,
+        Request::Data(request) => match request {
+            DataRequest::Commit(_) | DataRequest::Write(_) => Write,
+            DataRequest::Read { .. } | DataRequest::History { .. } | DataRequest::Find(_) => Read,
+            DataRequest::Scan { kind: ScanKind::Checksum, .. } => Administer,
+            // Users' keys are an application's own data, and it may page through them.
+            DataRequest::Scan { span, .. } if is_among_users(span) => Read,
+            DataRequest::Scan { .. } => Audit,
+        },
+        Request::Range(RangeRequest::Describe(_) | RangeRequest::Clock(_)) => Observe,
+        Request::Range(RangeRequest::Restore(_)) => Administer,
         Request::Directory(request) => match **request {
             DirectoryRequest::Lookup { .. }
             | DirectoryRequest::Ranges
             | DirectoryRequest::Nodes => Observe,
-            _ => Administer,
+            DirectoryRequest::Order(_) => Administer,
         },
-        _ => Administer,
+        Request::Ping => Observe,
+        // These are for nodes, and an admin is told so.
+        Request::Protocol(_) | Request::Reshape { .. } | Request::Report(_) => Administer,
     }
 }
 

@@ -13,8 +13,8 @@ use tally_client::grpc::proto::{
 use tally_client::grpc::{check_format, state_format};
 use tally_security::{Permission, Role};
 use tally_types::{
-    Call, Denial, NodeId, Rejection, Reply,
-    Request::{Commit, Directory, Find, History, Read, Scan, Write},
+    Call, DataRequest, Denial, NodeId, Rejection, Reply,
+    Request::{Data, Directory},
     wire,
 };
 use tokio_util::sync::CancellationToken;
@@ -125,7 +125,7 @@ impl Caller {
             Directory(order) => {
                 return tracing::info!(parent: &self.span, ?order, "an operator's order");
             }
-            Scan { .. } => "compares replicas",
+            Data(DataRequest::Scan { .. }) => "compares replicas",
             _ => "restores a backup",
         };
         self.first_errand.call_once(|| tracing::info!(parent: &self.span, "an operator {errand}"));
@@ -173,7 +173,7 @@ fn admit(
         let call: Call = wire::take(bytes)?;
         // Calls that find routes or go on with an audit are few, and refusing them wastes more.
         let is_plentiful =
-            matches!(call.request, Commit(_) | Write(_) | Read { .. } | History { .. } | Find(_));
+            matches!(&call.request, Data(it) if !matches!(it, DataRequest::Scan { .. }));
         let verdict = match overloaded && is_plentiful {
             true => Err(Rejection::Overloaded),
             false => caller.permit(&call.request),

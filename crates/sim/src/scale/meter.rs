@@ -3,7 +3,7 @@
 use std::{collections::BTreeMap, fmt, time::Duration};
 
 use tally_node::Output;
-use tally_types::{Call, NodeId, Rejection, Reply, Request, Response};
+use tally_types::{Call, NodeId, RangeRequest, Rejection, Reply, Request, Response};
 
 use super::Second;
 
@@ -60,8 +60,8 @@ impl Meter {
         for call in calls {
             *self.taken.entry(to).or_default() += 1;
             match call.request {
-                Request::Describe(_) | Request::Ping => self.probes += 1,
-                Request::Directory(_) => self.directory_calls += 1,
+                Request::Range(RangeRequest::Describe(_)) | Request::Ping => self.probes += 1,
+                Request::Directory(_) | Request::Report(_) => self.directory_calls += 1,
                 _ => {}
             }
         }

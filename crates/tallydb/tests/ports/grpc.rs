@@ -12,7 +12,9 @@ use tally_client::{
     grpc::proto::{Batch, routing_client::RoutingClient},
 };
 use tally_server::proto::{cluster_client::ClusterClient, ledger_client::LedgerClient, *};
-use tally_types::{Action, Call, Expect, Op, Rejection, Reply, Request, Response, wire};
+use tally_types::{
+    Action, Call, DataRequest, Expect, Op, Rejection, Reply, Request, Response, wire,
+};
 use tonic::{Code, Status, transport::Channel};
 use tonic_health::pb::{HealthCheckRequest, health_check_response, health_client::HealthClient};
 use tonic_reflection::pb::v1::{
@@ -112,7 +114,8 @@ async fn a_routing_client_cannot_mint_money_or_hurt_the_node() {
 
     let key = tally_ledger::keys::account(AccountId(300));
     let mint =
-        Request::Write(Box::new(Op { key, expect: Expect::Anything, action: Action::Add(1) }));
+        DataRequest::Write(Box::new(Op { key, expect: Expect::Anything, action: Action::Add(1) }))
+            .into();
     let calls = vec![Call::new(1, mint), Call::new(2, Request::Ping)];
     let (mut session, mut replies) = (converse(wire::encode(&calls)).await, Vec::<Reply>::new());
     while replies.len() < 2 {

@@ -16,7 +16,7 @@ use tally_client::{
 use tally_lab::{Lab, Partition};
 use tally_security::{Authority, Role};
 use tally_server::proto::Done;
-use tally_types::{Action, Expect, Failure, Key, NodeId, Op, Request, TOKENS_KEY};
+use tally_types::{Action, DataRequest, Expect, Failure, Key, NodeId, Op, TOKENS_KEY};
 use tonic::{
     Code,
     transport::{Certificate, Channel, ClientTlsConfig},
@@ -273,7 +273,10 @@ async fn a_routing_client_keeps_to_its_role_and_loses_its_session_with_its_token
     let admin = secure.connect(&secure.token(Role::Admin)).await.unwrap();
     let key = Key::new(TOKENS_KEY);
     let delete = Op { key: key.clone(), expect: Expect::Anything, action: Action::Delete };
-    for request in [Request::Read { key, when: When::Now }, Request::Write(delete.into())] {
+    for request in [
+        DataRequest::Read { key, when: When::Now }.into(),
+        DataRequest::Write(delete.into()).into(),
+    ] {
         let result = admin.cluster().call(request, Via::Route).await;
         assert!(matches!(result, Err(Failure::Invalid(_))), "{result:?}");
     }

@@ -1,7 +1,7 @@
 //! Reading a scanned span again at the commit timestamp, range by range.
 
 use tally_types::{
-    Failure, Position, Refusal, Request, Response, ScanKind, Scanned, Span, Timestamp, Vote,
+    DataRequest, Failure, Position, Refusal, Response, ScanKind, Scanned, Span, Timestamp, Vote,
     probe::{Bug, planted, reached},
 };
 
@@ -21,8 +21,12 @@ pub(crate) struct Recheck {
 impl Recheck {
     pub fn ask(self, start: Position, out: &mut Outbox) {
         let span = Box::new(Span { start, end: self.end.clone() });
-        let scan =
-            Request::Scan { span, at: self.at, kind: ScanKind::LastChange(self.ballot.attempt) };
+        let scan = DataRequest::Scan {
+            span,
+            at: self.at,
+            kind: ScanKind::LastChange(self.ballot.attempt),
+        }
+        .into();
         out.at_once(Effect::Ask(Question(Asked::LastChange(Box::new(self))), scan));
     }
 

@@ -3,7 +3,8 @@
 use std::sync::Arc;
 
 use tally_types::{
-    Attempt, Key, Outcome, Request, Span, Timestamp, Transaction, Uptime, Verdict, probe::reached,
+    Attempt, Key, Outcome, ProtocolRequest, Span, Timestamp, Transaction, Uptime, Verdict,
+    probe::reached,
 };
 
 use super::{Ground, Recheck};
@@ -192,7 +193,9 @@ impl Round {
         if span.contains_key(&op.key) {
             rows.write(turn, Writer::Local { ballot, leads: self.lead == Some(number) }, op, out);
         } else {
-            let prepare = Request::Prepare { id: id.clone(), attempt, op: Box::new(op.clone()) };
+            let prepare =
+                ProtocolRequest::Prepare { id: id.clone(), attempt, op: Box::new(op.clone()) }
+                    .into();
             out.at_once(Effect::Ask(Question(Asked::Vote(ballot)), prepare));
         }
     }
@@ -235,13 +238,14 @@ impl Round {
                 rows.resolve(turn, &key, attempt, verdict, out);
             } else if asked || self.lead == Some(number) {
                 // A row that settled any sooner could be found bare by a recovery, and abort it.
-                out.once_durable(Effect::Tell(Request::Resolve { key, attempt, verdict }));
+                out.once_durable(Effect::Tell(ProtocolRequest::Resolve { key, attempt, verdict }));
             }
         }
     }
 }
 
 pub(super) fn probe(ballot: Ballot, ground: &mut Ground) {
-    let request = Request::Probe { key: ballot.row.clone(), attempt: ballot.attempt };
+    let request =
+        ProtocolRequest::Probe { key: ballot.row.clone(), attempt: ballot.attempt }.into();
     ground.out.at_once(Effect::Ask(Question(Asked::Vote(Box::new(ballot))), request));
 }

@@ -4,7 +4,7 @@ use std::{mem, time::Duration};
 
 use tally_storage::Change;
 use tally_types::{
-    Attempt, Head, Key, Rejection, Request, Set, Timestamp, Uptime, Verdict, probe::reached,
+    Attempt, Head, Key, ProtocolRequest, Rejection, Set, Timestamp, Uptime, Verdict, probe::reached,
 };
 
 use super::{
@@ -49,7 +49,7 @@ impl Held {
         self.fate = Fate::Inquired;
         let question = Question(Asked::Verdict { key: Box::new(key.clone()), attempt });
         let id = self.intent.id.clone();
-        out.at_once(Effect::Ask(question, Request::Inquire { id, attempt }));
+        out.at_once(Effect::Ask(question, ProtocolRequest::Inquire { id, attempt }.into()));
     }
 }
 

@@ -9,8 +9,8 @@ use std::{collections::BTreeMap, time::Duration};
 
 use tally_directory::{Keeper, Policy, Task};
 use tally_types::{
-    DirectoryRequest, Failure, Health, Member, NodeId, Order, RangeId, RangeStatus, Rejection,
-    Report, Request, Reshape, Response, Timestamp, Uptime,
+    DataRequest, DirectoryRequest, Failure, Health, Member, NodeId, Order, RangeId, RangeStatus,
+    Rejection, Report, Request, Reshape, Response, Timestamp, Uptime,
 };
 
 pub use ranges::{Range, Ranges};
@@ -139,6 +139,12 @@ impl Toy {
         self.wait(caller)
     }
 
+    pub fn tell(&mut self, report: Report) -> Result<Response, Rejection> {
+        self.answers.push(None);
+        self.keeper.take_report(self.now, self.answers.len() - 1, report);
+        self.wait(self.answers.len() - 1)
+    }
+
     pub fn order(&mut self, order: Order) -> Result<Response, Rejection> {
         self.ask(DirectoryRequest::Order(order))
     }
@@ -174,11 +180,13 @@ impl Toy {
             (Request::Reshape { position, change }, _) => {
                 return self.ranges.reshape(self.now, position, change, &self.nodes).transpose();
             }
-            (Request::Write(_), Writes::Delay) => {
+            (Request::Data(DataRequest::Write(_)), Writes::Delay) => {
                 self.delayed.push(request.clone());
                 return Some(Err(Failure::OutcomeUnknown));
             }
-            (Request::Write(_), Writes::Repeat) => drop(self.rows.execute(request)),
+            (Request::Data(DataRequest::Write(_)), Writes::Repeat) => {
+                drop(self.rows.execute(request))
+            }
             _ => {}
         }
         Some(Ok(self.rows.execute(request)))
@@ -219,7 +227,7 @@ impl Toy {
                 recovering: false,
                 members_digest: 0,
             };
-            self.keeper.handle(self.now, NOBODY, DirectoryRequest::Report(Box::new(report)));
+            self.keeper.take_report(self.now, NOBODY, report);
         }
     }
 

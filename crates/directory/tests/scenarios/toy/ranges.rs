@@ -166,6 +166,7 @@ impl Ranges {
                 left.generation = left.generation.max(old.generation + 1);
                 left.span.end = old.span.end.clone();
             }
+            Reshape::Absorb(_) => panic!("only a merging range asks for that"),
             Reshape::Move { to: Some(to), .. } if !old.members().any(|node| node == to) => {
                 range.add_learner(now, to);
                 self.put(range);

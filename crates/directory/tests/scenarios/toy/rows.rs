@@ -3,8 +3,8 @@
 use std::{collections::BTreeMap, time::Duration};
 
 use tally_types::{
-    Action, Expect, Head, Interval, Key, Position, Refusal, Request, Response, Row, ScanKind,
-    Scanned, Timestamp, Value,
+    Action, DataRequest, Expect, Head, Interval, Key, Position, RangeRequest, Refusal, Request,
+    Response, Row, ScanKind, Scanned, Timestamp, Value,
 };
 
 #[derive(Default)]
@@ -14,8 +14,10 @@ impl Rows {
     pub fn execute(&mut self, request: &Request) -> Response {
         let timestamp = Timestamp::ZERO;
         match request {
-            Request::Clock(_) => Response::Clock(Interval::around(timestamp, Duration::ZERO)),
-            Request::Scan { span, kind: ScanKind::Rows(limit), .. } => {
+            Request::Range(RangeRequest::Clock(_)) => {
+                Response::Clock(Interval::around(timestamp, Duration::ZERO))
+            }
+            Request::Data(DataRequest::Scan { span, kind: ScanKind::Rows(limit), .. }) => {
                 let mut rows = self.0.range(span.start.key.clone()..).map(|(key, value)| {
                     let row = Some(Row::new(value.clone(), 0, 0));
                     (key.clone(), Head { written: timestamp, row })
@@ -24,7 +26,7 @@ impl Rows {
                 let next = rows.next().map(|(key, _)| Box::new(Position::of(key)));
                 Response::Scanned { result, next }
             }
-            Request::Write(op) => {
+            Request::Data(DataRequest::Write(op)) => {
                 let refusal = match (&op.expect, self.0.get(&op.key)) {
                     (Expect::Anything, _) | (Expect::Absent, None) => None,
                     (Expect::Value(expected), Some(value)) if expected == value => None,
