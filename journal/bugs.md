@@ -230,6 +230,9 @@ None gave a wrong answer. The tests are in `crates/sim/tests/regressions.rs`.
   `the_old_directory_stays_dead_even_when_all_its_voters_are_there`. The node now keeps a mark instead; see [lost-disks.md](lost-disks.md).
   A keeper could also have a node sealed and then die before it had saved the routes that showed what the node had left. It now saves them first:
   `an_emptied_node_is_told_its_ranges_only_once_a_later_keeper_would_know_what_it_has_left`.
+- **A relay took a dead leaseholder for alive if one of its last frames came after its connection broke,** and passed calls to it for a quarter of
+  a second. It showed when a change to readiness shifted `a_relay_keeps_calls_through_an_election_but_not_for_a_range_without_a_majority` by a
+  few milliseconds; 4 of 20 timings had it.
 
 ## Found by reading the tools
 

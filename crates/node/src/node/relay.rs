@@ -28,6 +28,8 @@ pub(super) const OWN_TAG: u16 = 0;
 const UNAWAITED: u64 = 1 << 62;
 /// A peer that shares a range is heard at every beat. After this long it may be gone.
 const SILENCE: Duration = Duration::from_millis(250);
+/// A dead peer's last frames can arrive this long after its connection is seen to break.
+const LAST_WORDS: Duration = Duration::from_millis(20);
 /// By then the caller has sent the call again.
 const FORGET_AFTER: Duration = Duration::from_millis(2500);
 /// Calls that one leaseholder may owe. Beyond that, callers join its own queue, which can refuse them.
@@ -48,6 +50,8 @@ struct Passed {
 struct Neighbour {
     /// `None` once its connection has broken, or it has fallen silent.
     heard: Option<Uptime>,
+    /// Frames that come before this do not show that it is back.
+    gone_until: Uptime,
     owed: u32,
 }
 
@@ -72,7 +76,8 @@ impl Relay {
     }
 
     pub fn heard(&mut self, now: Uptime, peer: NodeId) {
-        self.neighbours.entry(peer).or_default().heard = Some(now);
+        let neighbour = self.neighbours.entry(peer).or_default();
+        neighbour.heard = (now >= neighbour.gone_until).then_some(now);
     }
 
     /// Whether a peer can take a call, and has been heard since this time.
@@ -227,7 +232,7 @@ impl Node {
     /// Tells the callers whose calls a peer may never answer.
     pub(super) fn give_up_on(&mut self, peer: NodeId) {
         let Some(neighbour) = self.relay.neighbours.get_mut(&peer) else { return };
-        neighbour.heard = None;
+        (neighbour.heard, neighbour.gone_until) = (None, self.host.uptime + LAST_WORDS);
         let places = if neighbour.owed > 0 { self.relay.passed.len() } else { 0 };
         for place in 0..places {
             if self.relay.passed[place].as_ref().is_some_and(|passed| passed.to == peer)
