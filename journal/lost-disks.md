@@ -66,10 +66,12 @@ and each has a scenario.
 | It also votes, with no replica, as an empty disk would | That vote was the fourth, which is meant to show up an old disk. The hole was open again |
 | That vote counts only towards everyone being there | With three voters, one rolled-back disk was still enough. I wrote it down as a limit |
 | A new file beside the seal, with the directory's generation | Not built. It needs a new way from the node to its driver, and a second rule for refusing snapshots |
-| **Before the seal, write the empty log that leaving would have left** | All the scenarios pass, and the three special cases above are gone |
+| Before its seal, an emptied node writes the empty log that leaving would have left | The three special cases above went. But the first had also guarded a node that was rolled back unawares, which is never unsealed. Review found three ways in which the old group then committed |
+| **Every node does that after every start, before it is ready** | All of `old_directory.rs` passes. It costs one sync |
 
-A replica that leaves already keeps the end of its log, and no snapshot from before that is taken. So the directory now says
-how far its own log has come, and a recovering node that is not in that range keeps that point as the end of an empty log.
+A replica that leaves already keeps the end of its log, and no snapshot from before that is taken. So a briefing now tells a
+node that is outside the directory's range how far that log has come, and the node keeps that point as the end of an empty log
+(`node/src/place.rs`). A keeper briefs only inside its lease, or the point could be an old one.
 
-My wrong guess was to take this for a question about votes, and to patch the quorum rule three times. The node had lost a
-fact, and the cure was to give it back.
+I guessed wrong twice. I took this for a question about votes, and patched the quorum rule three times, when the node had lost a
+fact and the cure was to give it back. Then I gave it back only to nodes that knew they had lost something.

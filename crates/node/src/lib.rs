@@ -34,7 +34,7 @@
 //! - `past` plans the reads of what can no longer change. `copies` makes snapshots and merges' remains.
 //! - `frame` is what peers send. `listing` leaves out what has not changed, so idle ranges cost nothing.
 //! - `health` judges the clock and the disk against the peers', and `recovery` says when a lost disk
-//!   has been made good.
+//!   has been made good. `place` does that for the directory's own range.
 //!
 //! Those in `node/` connect the parts, one subject each.
 //!
@@ -64,6 +64,7 @@ mod listing;
 mod node;
 mod pace;
 mod past;
+mod place;
 mod queries;
 mod quota;
 mod recovery;

@@ -4,16 +4,12 @@
 //! It must get back only the ranges that it has been a member of ever since it started. The directory
 //! lists its ranges only from news that is later than that, so each of those is on every list. Once they
 //! are confirmed the right never has to be given up.
-//!
-//! The node has also forgotten that it *left* other ranges, and must not take a stale copy of one for its
-//! own past. A stray offers itself only to the voters that the directory names (`Node::rescue`). Nobody can
-//! name those of the directory's own range, so for that one the node keeps a mark (`Node::expect`).
 
 use std::{collections::BTreeSet, time::Duration};
 
 use tally_types::{RangeId, Uptime};
 
-use crate::Disk;
+use crate::{Disk, place::Place};
 
 /// Leaders ask after their ranges at every beat, so this long without a miss means none is missing.
 const NONE_MISSING_AFTER: Duration = Duration::from_millis(500);
@@ -25,11 +21,17 @@ pub(crate) struct Recovery {
     lacking: Option<BTreeSet<RangeId>>,
     /// When a leader last asked after a voter that the node does not have.
     missed: Uptime,
+    pub place: Place,
 }
 
 impl Recovery {
     pub fn new(disk: Disk, now: Uptime) -> Self {
-        Self { disk, lacking: (disk == Disk::Own).then(BTreeSet::new), missed: now }
+        Self {
+            disk,
+            lacking: (disk == Disk::Own).then(BTreeSet::new),
+            missed: now,
+            place: Place::Unknown,
+        }
     }
 
     /// Whether the node may have ranges still to get back. One with no leader does not ask after the
@@ -38,15 +40,11 @@ impl Recovery {
         self.lacking.as_ref().is_none_or(|lacking| !lacking.is_empty())
     }
 
-    /// Whether it may have this one still to get back.
-    pub fn lacks(&self, range: RangeId) -> bool {
-        self.lacking.as_ref().is_none_or(|lacking| lacking.contains(&range))
-    }
-
     /// Takes the directory's list of the node's ranges. One that an earlier list left out is new to
     /// the node, and is not waited for, or a stream of moves could keep it from being ready.
     pub fn expect(&mut self, mut ranges: Vec<RangeId>, is_confirmed: impl Fn(RangeId) -> bool) {
-        ranges.retain(|&range| self.lacks(range) && !is_confirmed(range));
+        let was_lacking = |range| self.lacking.as_ref().is_none_or(|all| all.contains(&range));
+        ranges.retain(|&range| was_lacking(range) && !is_confirmed(range));
         self.lacking = Some(BTreeSet::from_iter(ranges));
     }
 
@@ -55,9 +53,10 @@ impl Recovery {
         self.missed = now;
     }
 
-    /// Whether, as far as the node can tell, it has a replica of every range that it votes in.
+    /// Whether, as far as the node can tell, it has a replica of every range that it votes in, and
+    /// knows its place in the directory's.
     pub fn is_complete(&self, now: Uptime) -> bool {
-        !self.lacks_ranges() && now - self.missed > NONE_MISSING_AFTER
+        !self.lacks_ranges() && now - self.missed > NONE_MISSING_AFTER && self.place == Place::Known
     }
 
     /// Whether it has yet to [finish](Self::finish).

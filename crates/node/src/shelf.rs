@@ -82,19 +82,16 @@ impl Shelf {
     }
 
     /// Leaves the empty log that the node would have, had it left the range at `point`. No older
-    /// copy [covers](Self::is_covered_by) that, so none is taken.
-    pub fn mark_outside(&mut self, range: RangeId, point: LogPoint, host: &mut Host) {
+    /// copy [covers](Self::is_covered_by) that, so none is taken. Returns the log batch that saves it.
+    pub fn mark_outside(&mut self, range: RangeId, point: LogPoint, host: &mut Host) -> u64 {
         assert!(self.is_at_rest(range), "a replica on disk needs its log");
         let log = self.logs.entry(range).or_default();
-        (log.base, log.terms, log.last_index) = (point, Vec::new(), point.index);
-        host.out.log.writes.push((range, LogWrite::Reset(point)));
+        if (log.last().term, log.last_index) < (point.term, point.index) {
+            (log.base, log.terms, log.last_index) = (point, Vec::new(), point.index);
+            host.out.log.writes.push((range, LogWrite::Reset(point)));
+        }
         host.out.log.sync = true;
-        self.complete_after = host.out.log.number;
-    }
-
-    /// Whether the disk has all that the shelved logs list, once the batch `logged` is done.
-    pub fn is_written(&self, logged: u64) -> bool {
-        self.complete_after <= logged
+        host.out.log.number
     }
 
     /// The replicas that are about to open on part of `span`.
@@ -138,7 +135,7 @@ impl Shelf {
     /// Whether a replica that opened at `point` would have all that the node ever acknowledged, with
     /// the log written up to the batch `logged`.
     pub fn is_covered_by(&self, range: RangeId, point: LogPoint, logged: u64) -> bool {
-        self.is_written(logged)
+        self.complete_after <= logged
             && self.logs.get(&range).is_none_or(|log| {
                 let last = log.last();
                 (point.term, point.index) >= (last.term, last.index)

@@ -13,7 +13,7 @@ const INFALLIBLE: &str = "a store in memory fails only if the node misuses it";
 #[derive(Debug, Default)]
 pub struct Disk {
     /// What the node last said of it, which a server keeps as the seal of its data directory.
-    pub(crate) seal: Option<tally_node::Disk>,
+    pub seal: Option<tally_node::Disk>,
     pub(crate) log: Arc<MemoryLog>,
     pub(crate) engine: MemoryEngine,
 }

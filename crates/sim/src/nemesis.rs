@@ -272,7 +272,7 @@ impl<'a> Nemesis<'a> {
     fn swap_disk(&mut self, node: NodeId, disk: Disk) {
         if let Some(restored) = self.forgetful.take_if(|node| self.world.is_restored(*node)) {
             // An operator must wait for the seal, which can be seconds later. Granting it now lets
-            // the next disk go at the first moment that is safe, without stranding a range.
+            // the next disk go sooner than is promised to be safe, without stranding a range.
             self.world.machine(restored).seal();
         }
         if self.layout.voters > 1 && self.forgetful.is_none_or(|forgetful| forgetful == node) {

@@ -206,6 +206,20 @@ fn a_second_disk_lost_before_the_first_node_was_ready_stops_a_range_of_three() {
 }
 
 #[test]
+fn a_second_disk_lost_after_the_first_node_was_ready_stops_nothing() {
+    let mut scene = Scene::new(&Layout::plain(3), &[(ALICE, 1), (BOB, 1)]);
+    scene.pay(ALICE, BOB, 5).result.unwrap();
+    scene.swap_disk(N2, Disk::default());
+    scene.start(N2);
+    scene.settle();
+    scene.kill(N2);
+    scene.swap_disk(N3, Disk::default());
+    scene.kill(N1);
+    [N1, N2, N3].into_iter().for_each(|node| scene.start(node));
+    scene.verify();
+}
+
+#[test]
 fn a_follower_that_was_cut_off_from_a_busy_range_catches_up_at_once() {
     let mut scene = Scene::new(&Layout::plain(3), &[(ALICE, 1), (BOB, 1)]);
     scene.network.cut(&[N3], &[N1, N2]);
@@ -381,53 +395,6 @@ fn a_node_that_applies_two_merges_at_once_keeps_the_data_of_both() {
     scene.network.heal();
     scene.verify();
     assert!(probe::take_reached().contains_key("two merges replace one replica"));
-}
-
-/// `stale` nodes never hear that `new` has taken the place of node 3 in the directory's range. Node 3
-/// is emptied and recovers. Then the others who know go down, but for node 2, which gets the disk that
-/// `forgets` makes of its first. The old group must stay dead.
-fn tempt_the_old_directory(voters: u16, stale: &[NodeId], forgets: fn(Disk) -> Disk) {
-    let mut scene = Scene::new(&Layout { spares: 1, ..Layout::plain(voters) }, &[]);
-    let new = NodeId(voters + 1);
-    scene.run_for(ms(3000));
-    let first_disk = scene.copy_disk(N2);
-    let informed: Vec<_> = scene.nodes().into_iter().filter(|node| !stale.contains(node)).collect();
-    scene.network.cut(&informed, stale);
-    for (range, from) in [(RangeId::FIRST_DATA, stale[0]), (RangeId::DIRECTORY, N3)] {
-        let change = Box::new(Reshape::Move { range, from: Some(from), to: Some(new) });
-        let position = scene.replica(N2, range).unwrap().descriptor().span.start.clone();
-        let request = Request::Reshape { position, change };
-        scene.ask(async |teller| Ok(teller.terminal().call(request, Via::Route).await)).unwrap();
-    }
-    scene.swap_disk(N3, Disk::default());
-    scene.start(N3);
-    scene.run_for(ms(10_000));
-    assert!(scene.status(N3).unwrap().ready);
-
-    informed.iter().for_each(|node| scene.kill(*node));
-    scene.swap_disk(N2, forgets(first_disk));
-    scene.network.heal();
-    [N2, N3].into_iter().for_each(|node| scene.start(node));
-    scene.run_for(ms(20_000));
-    let leads = |node| scene.replica(node, RangeId::DIRECTORY).is_some_and(Replica::leads);
-    assert!(!scene.nodes().into_iter().any(leads));
-    informed.iter().for_each(|node| scene.start(*node));
-    scene.verify();
-}
-
-#[test]
-fn a_node_that_left_and_was_emptied_does_not_help_an_old_disk_raise_the_old_directory() {
-    tempt_the_old_directory(5, &[N4, N5], |old| old);
-}
-
-#[test]
-fn a_node_that_left_and_was_emptied_does_not_raise_the_old_directory() {
-    tempt_the_old_directory(5, &[N4, N5], |_| Disk::default());
-}
-
-#[test]
-fn the_old_directory_stays_dead_even_when_all_its_voters_are_there() {
-    tempt_the_old_directory(3, &[N1], |old| old);
 }
 
 #[test]

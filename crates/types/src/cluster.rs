@@ -101,8 +101,8 @@ pub struct Briefing {
     /// For a node that is recovering, the ranges that it is a member of. `None` unless the directory
     /// has [fresh](Self::FRESH) news of every range, since any could have moved to the node.
     pub expected: Option<Vec<RangeId>>,
-    /// How far the directory's own range had been applied.
-    pub applied: LogPoint,
+    /// Set if the node is no member of the directory's own range: as of which entry of its log.
+    pub outside_at: Option<LogPoint>,
     /// The newest known route for the start of each stray.
     pub routes: Vec<Route>,
 }

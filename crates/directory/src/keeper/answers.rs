@@ -14,7 +14,7 @@ const PATIENCE: Duration = Duration::from_millis(1500);
 const QUESTIONS_LIMIT: usize = 16_384;
 
 impl<C: Copy> Keeper<C> {
-    pub(super) fn hear(&mut self, now: Uptime, report: Report) -> Result<Response, Rejection> {
+    pub(super) fn hear(&mut self, now: Uptime, report: Report) -> Result<Briefing, Rejection> {
         let Report { member, health, leases, edition, renewed, strays, recovering, members_digest } =
             report;
         let node = member.id;
@@ -46,14 +46,14 @@ impl<C: Copy> Keeper<C> {
         let ranges = self.atlas.iter().map(|entry| entry.descriptor());
         let expected = ranges.filter(|range| range.members().any(|member| member == node));
         let since = health.activity.at - Briefing::FRESH;
-        Ok(Response::Briefing(Box::new(Briefing {
+        Ok(Briefing {
             expected: (recovering && self.can_vouch(since))
                 .then(|| expected.map(|range| range.id).collect()),
-            applied: self.applied,
+            outside_at: None,
             members_digest: digest,
             members: (digest != members_digest).then(|| self.roster.members()),
             routes: routes.map(|entry| entry.status.route.clone()).collect(),
-        })))
+        })
     }
 
     /// Whether a node that forgot its past before `since` may go by the atlas. It must be saved too, or

@@ -6,8 +6,8 @@ mod changes;
 use std::{collections::BTreeMap, time::Duration};
 
 use tally_types::{
-    DirectoryRequest, Failure, LogPoint, Order, RangeId, Rejection, Report, Request, Response,
-    Route, Uptime,
+    Briefing, DirectoryRequest, Failure, LogPoint, Order, RangeId, Rejection, Report, Request,
+    Response, Route, Uptime,
 };
 
 use crate::{
@@ -56,7 +56,6 @@ struct Job {
 pub struct Keeper<C> {
     policy: Policy,
     began: Uptime,
-    applied: LogPoint,
 
     atlas: Atlas,
     roster: Roster,
@@ -88,7 +87,7 @@ impl<C: Copy> Keeper<C> {
         let mut keeper = Self {
             policy,
             began: now,
-            applied: LogPoint::default(),
+
             atlas: Atlas::default(),
             roster: Roster::default(),
             holds: BTreeMap::new(),
@@ -109,11 +108,6 @@ impl<C: Copy> Keeper<C> {
         keeper
     }
 
-    /// Notes how far the directory's own range has been applied, for the briefings that follow.
-    pub fn note_applied(&mut self, applied: LogPoint) {
-        self.applied = applied;
-    }
-
     /// Takes a request. It gets exactly one reply, now or later.
     pub fn handle(&mut self, now: Uptime, caller: C, request: DirectoryRequest) {
         match request {
@@ -127,9 +121,18 @@ impl<C: Copy> Keeper<C> {
         }
     }
 
-    /// Takes a node's report, and replies at once.
-    pub fn take_report(&mut self, now: Uptime, caller: C, report: Report) {
-        let result = self.hear(now, report);
+    /// Takes a node's report, and replies at once. `outside_at` is for its briefing: the keeper
+    /// cannot see the log of its own range.
+    pub fn take_report(
+        &mut self,
+        now: Uptime,
+        caller: C,
+        report: Report,
+        outside_at: Option<LogPoint>,
+    ) {
+        let result = self
+            .hear(now, report)
+            .map(|briefing| Response::Briefing(Box::new(Briefing { outside_at, ..briefing })));
         self.replies.push((caller, result));
     }
 

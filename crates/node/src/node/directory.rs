@@ -7,7 +7,7 @@ use tally_range::{Replica, TenureId};
 use tally_routing::Relays;
 use tally_txn::{Caller, Referral};
 use tally_types::{
-    Briefing, DirectoryRequest, Failure, Health, Interval, LogPoint, Member, RangeId, RangeStatus,
+    Briefing, DirectoryRequest, Failure, Health, Interval, Member, RangeId, RangeStatus, Rejection,
     Report, Request, Response, Route, Timestamp, Uptime, probe::reached,
 };
 
@@ -63,10 +63,6 @@ impl Directory {
         (leases, *edition, None)
     }
 
-    pub fn was_reached(&self) -> bool {
-        self.members_digest.is_some()
-    }
-
     pub fn take_members(&mut self) -> Option<Vec<Member>> {
         self.members.take()
     }
@@ -98,14 +94,19 @@ impl Node {
         self.counters.lookups += u64::from(is_lookup);
     }
 
+    /// A node acts on its briefing, so that must not come from a keeper that has been deposed unawares.
     pub(super) fn tell_keeper(&mut self, caller: Caller, report: Box<Report>) {
-        let now = self.host.uptime;
-        let applied = self.replica(RangeId::DIRECTORY).map(|replica| replica.state().applied);
-        let Some((keeper, applied)) = self.keeper().zip(applied) else {
+        let (now, clock) = (self.host.uptime, self.host.clock);
+        let replica = self.replica(RangeId::DIRECTORY);
+        let Some(replica) = replica.filter(|replica| replica.tenure().is_some()) else {
             return self.await_keeper(caller, Request::Report(report));
         };
-        keeper.note_applied(applied);
-        keeper.take_report(now, caller, *report);
+        if clock.is_none_or(|clock| clock.latest >= replica.lease_end()) {
+            return self.reject(caller, Rejection::Unavailable);
+        }
+        let is_member = replica.descriptor().members().any(|node| node == report.member.id);
+        let outside_at = (!is_member).then_some(replica.state().applied);
+        self.keeper().expect("there is a tenure").take_report(now, caller, *report, outside_at);
     }
 
     fn await_keeper(&mut self, caller: Caller, request: Request) {
@@ -181,8 +182,11 @@ impl Node {
         };
         self.directory.members_digest = Some(briefing.members_digest);
         if let Some(expected) = briefing.expected {
-            self.expect(expected, briefing.applied);
+            let is_back = |range| self.replicas.replica(range).is_some_and(Replica::is_confirmed);
+            self.recovery.expect(expected, is_back);
         }
+        let has_replica = self.replica(RangeId::DIRECTORY).is_some();
+        self.recovery.place.hear(briefing.outside_at, has_replica, &mut self.shelf, &mut self.host);
         if let Some(members) = briefing.members {
             self.router.set_seeds(members.iter().map(|member| member.id).collect());
             let zones = members.iter().map(|member| (member.id, member.zone));
@@ -197,21 +201,6 @@ impl Node {
             self.router.learn(route);
         }
         strays.into_iter().for_each(|range| self.rescue(range));
-    }
-
-    /// Takes the list of the ranges that the node must get back. It stays short of the directory's own
-    /// until it has either a confirmed replica of that, or a mark to show that it was outside at `applied`.
-    fn expect(&mut self, mut ranges: Vec<RangeId>, applied: LogPoint) {
-        let range = RangeId::DIRECTORY;
-        if self.recovery.lacks(range) && !ranges.contains(&range) {
-            if self.replica(range).is_none() && self.shelf.is_at_rest(range) {
-                self.shelf.mark_outside(range, applied, &mut self.host);
-            } else {
-                ranges.push(range);
-            }
-        }
-        let is_back = |range| self.replicas.replica(range).is_some_and(Replica::is_confirmed);
-        self.recovery.expect(ranges, is_back);
     }
 
     /// Offers a stray to its other voters, in case they have no replica to vote with. Only to those

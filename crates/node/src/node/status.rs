@@ -50,7 +50,6 @@ impl Node {
         let unled = |replica: &&Replica| replica.leaderless_for(&self.host) >= timing::SILENCE;
         let leaderless = self.replicas.iter().filter(unled).count();
         let caught_up = self.monitor.fitness(now) != Fitness::Unable
-            && self.directory.was_reached()
             && (leaderless == 0 || leaderless < self.replicas.len())
             && unconfirmed == 0
             && self.recovery.is_complete(now.uptime);
@@ -58,9 +57,11 @@ impl Node {
     }
 
     pub(super) fn review_recovery(&mut self) {
+        let is_confirmed = self.replica(RangeId::DIRECTORY).is_some_and(Replica::is_confirmed);
+        self.recovery.place.review(is_confirmed, self.log.last_done);
         if self.recovery.is_on_probation() {
             let now = Now { uptime: self.host.uptime, interval: self.monitor.reading() };
-            if self.readiness(now).caught_up && self.shelf.is_written(self.log.last_done) {
+            if self.readiness(now).caught_up {
                 self.recovery.finish();
                 self.host.run.disk = self.recovery.disk();
             }

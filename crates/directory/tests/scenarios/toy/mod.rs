@@ -141,7 +141,7 @@ impl Toy {
 
     pub fn tell(&mut self, report: Report) -> Result<Response, Rejection> {
         self.answers.push(None);
-        self.keeper.take_report(self.now, self.answers.len() - 1, report);
+        self.keeper.take_report(self.now, self.answers.len() - 1, report, None);
         self.wait(self.answers.len() - 1)
     }
 
@@ -227,7 +227,7 @@ impl Toy {
                 recovering: false,
                 members_digest: 0,
             };
-            self.keeper.take_report(self.now, NOBODY, report);
+            self.keeper.take_report(self.now, NOBODY, report, None);
         }
     }
 
