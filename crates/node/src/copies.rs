@@ -23,10 +23,7 @@ use tally_types::NodeId;
 
 use self::{merge::Merges, receive::Receiver, send::Sender};
 use crate::{
-    Limits,
-    disk::EngineQueue,
-    frame::{Post, SnapshotStep},
-    queries::Queries,
+    Limits, disk::EngineQueue, frame::SnapshotStep, post::Post, queries::Queries,
     replicas::Replicas,
 };
 

@@ -33,19 +33,22 @@
 //! - `disk` cuts the batches for the log and the engine, and `queries` keeps what the engine was asked.
 //! - `past` plans the reads of what can no longer change. `copies` makes snapshots and merges' remains.
 //! - `frame` is what peers send. `listing` leaves out what has not changed, so idle ranges cost nothing.
+//! - `post` holds frames and replies until their link's `pace` lets them go.
+//! - `timers`, `proposals` and `reporter` say when to tick, to log the ranges' work, and to report.
 //! - `health` judges the clock and the disk against the peers', and `recovery` says when a lost disk
 //!   has been made good. `place` does that for the directory's own range.
 //!
 //! Those in `node/` connect the parts, one subject each.
 //!
 //! - `admission` decides all about overload: when calls wait at the `door`, and what is refused.
-//! - `calls` finds the replica for a call. If there is none, `guide` shows the way.
+//! - `calls` takes every call in, and finds its replica. If there is none, `guide` shows the way.
 //! - `relay` passes calls on to a leaseholder, in a large cluster.
 //! - `engine` starts reads of the past, and takes the engine's answers.
 //! - `pulse` renews all the leases shared with a peer at once.
 //! - `lifecycle` opens and destroys replicas as ranges split, merge and move, and `install` as
 //!   snapshots arrive.
-//! - `directory` reports to the directory, and keeps it while this node holds its lease.
+//! - `directory` reports to the directory and acts on its briefings. `keeper` runs the directory,
+//!   while this node holds its lease.
 //!
 //! # Left out
 //!
@@ -65,10 +68,13 @@ mod node;
 mod pace;
 mod past;
 mod place;
+mod post;
+mod proposals;
 mod queries;
 mod quota;
 mod recovery;
 mod replicas;
+mod reporter;
 mod shelf;
 mod timers;
 mod timings;

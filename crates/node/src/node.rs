@@ -6,27 +6,26 @@ mod directory;
 mod engine;
 mod guide;
 mod install;
+mod keeper;
 mod lifecycle;
-
 mod pulse;
-
 mod relay;
-
 mod status;
 
-use std::{mem, sync::Arc, time::Duration};
+use std::{mem, sync::Arc};
 
 use rand::{RngExt, SeedableRng, rngs::SmallRng};
-use tally_range::{Disk, Host, RangeState, Replica, Run, Standing, timing};
+use tally_directory::Keeper;
+use tally_range::{Disk, Host, RaftMessage, RangeState, Replica, Run, Standing, TenureId, timing};
 use tally_routing::Router;
 use tally_storage::{Engine, Log, Write};
-use tally_txn::Origin;
+use tally_txn::Caller;
 use tally_types::{NodeId, Now, RangeId, Uptime, wire};
 
 use self::{
     admission::{Admission, BACKLOG_STOPS_ENTRIES},
     calls::{Calls, Errand},
-    directory::Directory,
+    guide::Stock,
     pulse::Pulses,
     relay::Relay,
 };
@@ -34,20 +33,17 @@ use crate::{
     Config, Counters, Frame, Input, Output,
     copies::{Copies, Means},
     disk::{EngineQueue, LogQueue},
-    frame::Post,
     health::Monitor,
-    pace::Pace,
+    post::{Mail, Post},
+    proposals::Proposals,
     queries::Queries,
     recovery::Recovery,
     replicas::Replicas,
+    reporter::Reporter,
     shelf::Shelf,
     timers::Timers,
     timings::Stopwatch,
 };
-
-/// Ranges log their work at most this often. Everything that costs per entry, message or sync is
-/// shared by all that arrived in between, and commit wait hides the delay.
-const PROPOSE_EVERY: Duration = Duration::from_micros(1500);
 
 /// Makes `engine` one of the founders of a new cluster. Do it once, on each of `voters`.
 pub fn found(me: NodeId, voters: &[NodeId], engine: &dyn Engine) -> tally_storage::Result<()> {
@@ -60,39 +56,43 @@ pub fn found(me: NodeId, voters: &[NodeId], engine: &dyn Engine) -> tally_storag
 /// One node. See the [crate] documentation.
 pub struct Node {
     config: Config,
+    timers: Timers,
+
+    // The replicas. The host is what each of them is lent, and where it leaves its wishes.
     host: Host,
-    monitor: Monitor,
-    recovery: Recovery,
     replicas: Replicas,
     shelf: Shelf,
+    copies: Copies,
 
-    post: Post,
-    pulses: Pulses,
-    router: Router<Errand>,
-    relay: Relay,
+    // Whether the clock and the disk can be trusted.
+    monitor: Monitor,
+    recovery: Recovery,
+
+    // Calls coming in.
     admission: Admission,
+    relay: Relay,
     calls: Calls,
+
+    // Messages going out.
+    router: Router<Errand>,
+    pulses: Pulses,
+    post: Post,
+
+    // The way to the disk.
+    proposals: Proposals,
     log: LogQueue,
     engine: EngineQueue,
     queries: Queries,
 
-    directory: Directory,
-    copies: Copies,
+    // Dealings with the directory.
+    keeper: Option<(TenureId, Keeper<Caller>)>,
+    reporter: Reporter,
+    /// `None` until the members are known.
+    stock: Option<Stock>,
 
-    timers: Timers,
-
-    due: Due,
-    pace: Pace,
+    // What is only shown.
     counters: Counters,
     stopwatch: Stopwatch,
-}
-
-/// When the node's periodic work is next to be done.
-#[derive(Debug, Default)]
-struct Due {
-    proposal: Uptime,
-    /// The ranges that have work to log then.
-    proposers: Vec<RangeId>,
 }
 
 impl Node {
@@ -117,7 +117,7 @@ impl Node {
             recovery: Recovery::new(disk, now.uptime),
             replicas: Replicas::default(),
             shelf: Shelf::new(log.recover()?),
-            post: Post::new(id, rng.random()),
+            post: Post::new(id, rng.random(), config.send_every),
             pulses: Pulses::new(rng.random()),
             router: Router::new(config.seeds.clone(), Some(id), rng.random())
                 .tagged(relay::OWN_TAG),
@@ -127,14 +127,14 @@ impl Node {
             log: LogQueue::default(),
             engine: EngineQueue::new(config.limits.flush_bytes),
             queries: Queries::default(),
-            directory: Directory::new(rng.random()),
+            keeper: None,
+            reporter: Reporter::new(rng.random()),
+            stock: None,
             copies: Copies::new(config.limits),
             timers: Timers::default(),
-            due: Due::default(),
-            pace: Pace::new(config.send_every),
+            proposals: Proposals::default(),
             counters: Counters::default(),
             stopwatch: Stopwatch::new(),
-
             host: Host::new(id, run, config.epsilon_limit, log, rng),
             config,
         };
@@ -202,13 +202,7 @@ impl Node {
         for (peer, message) in self.host.out.messages.drain(..) {
             self.post.to(peer).raft.push(message);
         }
-        let (mut frames, mut replies) = Default::default();
-        if now.uptime >= self.pace.next_round() && self.has_mail() {
-            self.pace.begin_round(now.uptime);
-            let mut sends = |link| self.pace.sends(link, now.uptime);
-            frames = self.post.take(|peer| sends(Origin::Node(peer)));
-            replies = self.calls.take_replies(|client| sends(Origin::Client(client.0)));
-        }
+        let Mail { frames, replies } = self.post.take(now.uptime);
         Output {
             frames,
             replies,
@@ -216,7 +210,7 @@ impl Node {
             fetches: mem::take(&mut self.host.out.fetches),
             engine: mem::take(&mut self.engine.ready),
             queries: self.queries.take(),
-            members: self.directory.take_members(),
+            members: self.reporter.members.take(),
             disk: self.recovery.disk(),
             crowd: self.review_load(),
             wake_at: self.wake_at(),
@@ -230,21 +224,12 @@ impl Node {
         self.host.fitness = self.monitor.fitness(now);
     }
 
-    fn has_mail(&self) -> bool {
-        !self.post.is_empty() || self.calls.has_replies()
-    }
-
-    /// An entry that could not be sent yet may as well go on growing.
-    fn proposal_due(&self) -> Option<Uptime> {
-        (!self.due.proposers.is_empty()).then_some(self.due.proposal.max(self.pace.next_round()))
-    }
-
     fn wake_at(&self) -> Uptime {
         let now = self.host.uptime;
         let times = [
             (self.replicas.any_touched() || self.admission.door.is_ready()).then_some(now),
-            self.proposal_due(),
-            self.has_mail().then_some(self.pace.next_round()),
+            self.proposals.due(self.post.pace.next_round()),
+            self.post.due(),
             self.host.out.engine.is_hurried().then(|| self.engine.due_at(true)),
             self.calls.next_due(self.monitor.believed(), now),
         ];
@@ -252,33 +237,13 @@ impl Node {
     }
 
     fn receive(&mut self, frame: Frame) {
-        let (from, now) = (frame.from, self.host.uptime);
-        self.router.heard(now, from);
-        self.relay.heard(now, from);
-        if frame.has_work() {
-            self.timers.stir(self.host.uptime);
-        }
-        let is_for_us = self.post.is_for_this_life(&frame);
-        if self.post.has_restarted(&frame) {
-            self.with_each(|replica, _| replica.forget_member(from));
-        }
+        let (from, is_for_us) = (frame.from, self.post.is_for_this_life(&frame));
+        self.note_sender(&frame);
         if self.post.is_for_earlier_life(&frame) {
             // Any frame tells the sender that this is a new run.
             self.post.to(from);
         } else {
-            let backed_up = self.engine.backlog() > BACKLOG_STOPS_ENTRIES;
-            for message in
-                frame.raft.into_iter().filter(|message| !(backed_up && message.has_entries()))
-            {
-                if self.replicas.get(message.range).is_none() {
-                    // A new range's first campaign comes in the same frame as the commit of its split.
-                    self.advance_replicas();
-                }
-                match self.shelf.get(message.range) {
-                    Some(log) => self.post.to(from).raft.extend(message.farewell(log)),
-                    None => _ = self.with(message.range, |r, host| r.receive(from, message, host)),
-                }
-            }
+            self.take_raft(from, frame.raft);
             frame.pulses.into_iter().for_each(|pulse| self.feel_pulse(from, pulse));
             frame.echoes.into_iter().for_each(|echo| self.hear_echo(from, echo));
             frame.snapshots.into_iter().for_each(|(id, step)| self.snapshot_step(from, id, step));
@@ -288,6 +253,33 @@ impl Node {
             self.take_peers_call(from, frame.life, is_for_us, call);
         }
         frame.replies.into_iter().for_each(|reply| self.take_reply(from, reply));
+    }
+
+    /// What any frame shows, whatever is in it: that its sender is up, and whether it has restarted.
+    fn note_sender(&mut self, frame: &Frame) {
+        let (from, now) = (frame.from, self.host.uptime);
+        self.router.heard(now, from);
+        self.relay.heard(now, from);
+        if frame.has_work() {
+            self.timers.stir(now);
+        }
+        if self.post.note_life(frame) {
+            self.with_each(|replica, _| replica.forget_member(from));
+        }
+    }
+
+    fn take_raft(&mut self, from: NodeId, messages: Vec<RaftMessage>) {
+        let backed_up = self.engine.backlog() > BACKLOG_STOPS_ENTRIES;
+        for message in messages.into_iter().filter(|it| !(backed_up && it.has_entries())) {
+            if self.replicas.get(message.range).is_none() {
+                // A new range's first campaign comes in the same frame as the commit of its split.
+                self.advance_replicas();
+            }
+            match self.shelf.get(message.range) {
+                Some(log) => self.post.to(from).raft.extend(message.farewell(log)),
+                None => _ = self.with(message.range, |r, host| r.receive(from, message, host)),
+            }
+        }
     }
 
     /// Returns whether it ticked.
@@ -318,7 +310,9 @@ impl Node {
         self.with_each(Replica::tick);
         self.router.tick(self.host.uptime);
         self.tick_relay();
-        self.tick_directory();
+        self.tick_keeper();
+        self.fetch_routes();
+        self.tick_report();
         let (copies, means) = &mut self.copying();
         copies.tick(means);
         self.count_open_commits();
@@ -347,11 +341,8 @@ impl Node {
     }
 
     fn propose(&mut self) {
-        if self.proposal_due().is_some_and(|due| self.host.uptime >= due) {
-            self.due.proposal = self.host.uptime + PROPOSE_EVERY;
-            for range in mem::take(&mut self.due.proposers) {
-                self.with(range, |replica, _| replica.propose());
-            }
+        for range in self.proposals.take(self.host.uptime, self.post.pace.next_round()) {
+            self.with(range, |replica, _| replica.propose());
         }
     }
 
@@ -363,9 +354,8 @@ impl Node {
                 let mut here = layout.overlapping(right).chain(arriving.installing_in(&right.span));
                 here.all(|here| here.generation <= right.generation)
             });
-            let has_redo = replica.tenure().is_some_and(|(_, tenure)| tenure.has_redo());
-            if has_redo && !self.due.proposers.contains(&range) {
-                self.due.proposers.push(range);
+            if replica.tenure().is_some_and(|(_, tenure)| tenure.has_redo()) {
+                self.proposals.add(range);
             }
             if replica.awaits(self.host.out.log.number) {
                 self.log.wait(range);

@@ -37,7 +37,7 @@ pub struct Replica {
     events: Vec<Event>,
     /// Calls that wait for a leaseholder, here or elsewhere.
     queue: VecDeque<Queued>,
-    /// Those that only ask who that is. They wait from sooner, and for longer.
+    /// Routers' probes (`Describe`), which only ask who that is. They wait from sooner, and for longer.
     probes: VecDeque<Queued>,
     /// Every member has the log up to here, as far as the leader cares.
     shared: u64,

@@ -13,7 +13,7 @@ use tally_types::{
 };
 
 use super::Node;
-use crate::{ClientId, gate::Gate, queries::Job};
+use crate::{gate::Gate, queries::Job};
 
 /// How long a tenure's request to another range may take. It outlasts a failover there.
 const ERRAND_DEADLINE: Duration = Duration::from_secs(3);
@@ -55,31 +55,20 @@ pub(super) struct Calls {
     pub gate: Gate<(Origin, Reply)>,
     postponed: BTreeMap<(Uptime, u64), Postponed>,
     postponements: u64,
-    replies: BTreeMap<ClientId, Vec<Reply>>,
+
     /// An empty list of effects, kept for its room.
     spare: Vec<(TenureId, Effect)>,
 }
 
 impl Calls {
     pub fn new() -> Self {
-        let (postponed, postponements, replies, spare) = Default::default();
-        Self { gate: Gate::new(), postponed, postponements, replies, spare }
+        let (postponed, postponements, spare) = Default::default();
+        Self { gate: Gate::new(), postponed, postponements, spare }
     }
 
     pub fn next_due(&self, clock: Option<Interval>, now: Uptime) -> Option<Uptime> {
         let gate = self.gate.next_in(clock).map(|wait| now + wait.max(GATE_GRAIN));
         gate.into_iter().chain(self.postponed.keys().next().map(|(due, _)| *due)).min()
-    }
-
-    pub fn has_replies(&self) -> bool {
-        !self.replies.is_empty()
-    }
-
-    pub fn take_replies(
-        &mut self,
-        mut due: impl FnMut(ClientId) -> bool,
-    ) -> Vec<(ClientId, Vec<Reply>)> {
-        self.replies.extract_if(.., |client, _| due(*client)).collect()
     }
 }
 
@@ -99,7 +88,18 @@ impl Node {
         warmers.collect::<Vec<_>>().into_iter().for_each(|warm| warm());
     }
 
-    pub(super) fn call(&mut self, caller: Caller, request: Request) {
+    /// Takes a call from a client or another node, to serve it or to relay it.
+    pub(super) fn take_call(&mut self, origin: Origin, Call { id, request, onward }: Call) {
+        let caller = Caller { origin, id };
+        match onward {
+            None => self.serve(caller, request),
+            Some(guess) => {
+                self.pass_on(caller, request, Some(guess).filter(|it| *it != self.host.id))
+            }
+        }
+    }
+
+    pub(super) fn serve(&mut self, caller: Caller, request: Request) {
         if !self.admit(&request) {
             return self.reject(caller, Rejection::Overloaded);
         }
@@ -226,14 +226,10 @@ impl Node {
     }
 
     pub(super) fn deliver(&mut self, origin: Origin, reply: Reply) {
-        match origin {
-            Origin::Client(client) => {
-                self.calls.replies.entry(ClientId(client)).or_default().push(reply)
-            }
-            Origin::Node(node) if node == self.host.id => {
-                self.router.receive(self.host.uptime, node, reply)
-            }
-            Origin::Node(node) => self.post.reply(node, reply),
+        if origin == Origin::Node(self.host.id) {
+            self.router.receive(self.host.uptime, self.host.id, reply);
+        } else {
+            self.post.reply(origin, reply);
         }
     }
 
@@ -310,7 +306,7 @@ impl Node {
         let finished: Vec<_> = self.router.take_finished().collect();
         let busy = !own.is_empty() || !finished.is_empty();
         for call in own {
-            self.call(Caller { origin: Origin::Node(me), id: call.id }, call.request);
+            self.serve(Caller { origin: Origin::Node(me), id: call.id }, call.request);
         }
         for (errand, result) in finished {
             match errand {

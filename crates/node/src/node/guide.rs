@@ -76,13 +76,13 @@ impl Node {
         let place = tree.iter().position(|node| *node == self.host.id);
         let supplier = place.and_then(|place| Some(tree[(place / FAN_OUT).checked_sub(1)?]));
         let stock = Stock { reached: (Position::first(), now), supplier, due: Some(now) };
-        self.directory.stock.get_or_insert(stock);
+        self.stock.get_or_insert(stock);
         self.fetch_routes();
     }
 
     /// Asks for the next page, if that is due.
     pub(super) fn fetch_routes(&mut self) {
-        let (now, Some(stock)) = (self.host.uptime, &mut self.directory.stock) else { return };
+        let (now, Some(stock)) = (self.host.uptime, &mut self.stock) else { return };
         if stock.due.take_if(|due| now >= *due).is_none() {
             return;
         }
@@ -100,7 +100,7 @@ impl Node {
 
     /// The router has learned whatever came. A supplier that has just started may lack some.
     pub(super) fn fetched_routes(&mut self) {
-        let (now, Some(stock)) = (self.host.uptime, &mut self.directory.stock) else { return };
+        let (now, Some(stock)) = (self.host.uptime, &mut self.stock) else { return };
         let reached = self.router.routes().known_from(&stock.reached.0);
         if *reached == stock.reached.0 {
             stock.due = Some(now + ASK_AGAIN);

@@ -76,7 +76,7 @@ impl Node {
     /// Tells this node's router now, and the directory soon.
     fn announce(&mut self, range: RangeId) {
         self.replicas.routes_around(range).into_iter().for_each(|route| self.router.learn(route));
-        self.directory.report_soon();
+        self.reporter.report_soon();
     }
 
     /// The replicas, other than that of `except`, that overlap `newer`.

@@ -86,7 +86,7 @@ impl Node {
         self.replicas.iter().for_each(|replica| self.router.learn(replica.route()));
         self.measure();
         let cell = self.send_pulses(&self.replicas.ids());
-        self.pace.set_cell(cell);
+        self.post.pace.set_cell(cell);
     }
 
     /// Pulses every node that shares one of `ranges`, with beats for those that this node leads.

@@ -103,17 +103,6 @@ enum Hop {
 }
 
 impl Node {
-    /// Takes a call from a client, or from another node's own router.
-    pub(super) fn take_call(&mut self, origin: Origin, Call { id, request, onward }: Call) {
-        let caller = Caller { origin, id };
-        match onward {
-            None => self.call(caller, request),
-            Some(guess) => {
-                self.pass_on(caller, request, Some(guess).filter(|it| *it != self.host.id))
-            }
-        }
-    }
-
     /// Takes a call in a frame from the run `life` of a peer. `is_for_us` says that the frame was
     /// made for this run of this node, so that no earlier one can have taken it.
     pub(super) fn take_peers_call(&mut self, from: NodeId, life: u64, is_for_us: bool, call: Call) {
@@ -152,13 +141,14 @@ impl Node {
         }
     }
 
-    fn pass_on(&mut self, caller: Caller, request: Request, guess: Option<NodeId>) {
+    /// Finds the next hop for a call. `guess` is where to try, if this node knows no better.
+    pub(super) fn pass_on(&mut self, caller: Caller, request: Request, guess: Option<NodeId>) {
         let (key, at) = request.target();
         // A verdict has no answer, so there is no telling its sender to take it elsewhere.
         let last_resort = guess.filter(|_| request.is_verdict());
         let range = self.replicas.layout().find(key, at);
         match (range, range.map_or(Hop::Nowhere, |range| self.hop(range, guess)), last_resort) {
-            (_, Hop::Here, _) => self.call(caller, request),
+            (_, Hop::Here, _) => self.serve(caller, request),
             (_, Hop::To(to), _) | (_, _, Some(to)) => self.forward(caller, request, to, None),
             (Some(range), Hop::Soon, _) if self.relay.kept_count < MOST_KEPT => {
                 reached("relayed call kept");

@@ -132,7 +132,7 @@ impl Rows {
                 Work::Read(_) => unreachable!("a read is answered on the way"),
                 Work::Scan(caller, scan) => self.scan(turn, caller, scan, since, out),
                 Work::Load(write) => self.retry(turn, *write, None, out),
-                Work::Turn(age) => turns.push(age),
+                Work::InLine(age) => turns.push(age),
             }
         }
         // The oldest goes first, wherever its last try left it.
@@ -175,7 +175,7 @@ impl Rows {
                 Work::Read(reader) => {
                     out.effects.push(reader.answer(key, at, head, row.changed_in, self.horizon))
                 }
-                Work::Turn(age) => {
+                Work::InLine(age) => {
                     let Some(write) = self.lines.find(key, age) else { continue };
                     match judge(&write.op, at, head.row.as_ref(), &Escrow::NONE) {
                         Judgement::Refuse(why) => {

@@ -20,7 +20,7 @@ pub(super) enum Work {
     /// A write that waits only for the row to load.
     Load(Box<Write>),
     /// The place of a write that is in the row's line, unless it has left.
-    Turn(Attempt),
+    InLine(Attempt),
     Scan(Caller, Box<PastScan>),
 }
 
@@ -40,7 +40,7 @@ impl Work {
                 out.reject(caller, rejection)
             }
             Self::Load(write) => write.writer.give_up(rejection, out),
-            Self::Turn(_) => {}
+            Self::InLine(_) => {}
         }
     }
 
@@ -51,7 +51,7 @@ impl Work {
                 out.refer(caller, Referral::Redirect)
             }
             Self::Load(write) => write.writer.send_away(out),
-            Self::Turn(_) => {}
+            Self::InLine(_) => {}
         }
     }
 }

@@ -128,7 +128,7 @@ impl Rows {
         if last.is_none() {
             // Later arrivals go above it, so it waits only for those already here.
             row.floor = at;
-            row.timeline().wait(at, Waiter { since: *since, work: Work::Turn(age) });
+            row.timeline().wait(at, Waiter { since: *since, work: Work::InLine(age) });
             self.waiters += 1;
         }
         if let Some(copy) = self.lines.join(age, write, last) {

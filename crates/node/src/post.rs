@@ -1,0 +1,144 @@
+//! All that the node has yet to send: a frame for each peer, and replies for each client.
+//!
+//! It leaves in rounds, as the [`Pace`] allows. Frames name the run of the process that they are
+//! from, and the one that they are for, so that a restart is noticed at both ends.
+
+use std::{collections::BTreeMap, time::Duration};
+
+use tally_txn::Origin;
+use tally_types::{Map, NodeId, Rejection, Reply, Uptime};
+
+use crate::{ClientId, Frame, pace::Pace};
+
+/// Relayed reads beyond this are refused, since beats would wait behind them.
+const READ_BYTES: usize = 2 << 20;
+
+/// What leaves in one round.
+#[derive(Debug, Default)]
+pub(crate) struct Mail {
+    pub frames: Vec<(NodeId, Frame)>,
+    pub replies: Vec<(ClientId, Vec<Reply>)>,
+}
+
+#[derive(Debug)]
+pub(crate) struct Post {
+    from: NodeId,
+    life: u64,
+    /// The run of each peer that was last heard.
+    lives: Map<NodeId, u64>,
+    frames: BTreeMap<NodeId, Frame>,
+    replies: BTreeMap<ClientId, Vec<Reply>>,
+    pub pace: Pace,
+}
+
+impl Post {
+    pub fn new(from: NodeId, life: u64, send_every: Duration) -> Self {
+        let (lives, frames, replies) = Default::default();
+        Self { from, life, lives, frames, replies, pace: Pace::new(send_every) }
+    }
+
+    /// The frame being filled for a peer.
+    pub fn to(&mut self, peer: NodeId) -> &mut Frame {
+        let frame = || Frame::new(self.from, self.life, self.lives.get(&peer).copied());
+        self.frames.entry(peer).or_insert_with(frame)
+    }
+
+    pub fn reply(&mut self, to: Origin, mut reply: Reply) {
+        let frame = match to {
+            Origin::Client(client) => {
+                return self.replies.entry(ClientId(client)).or_default().push(reply);
+            }
+            Origin::Node(peer) => self.to(peer),
+        };
+        match reply.bytes_read() {
+            1.. if frame.bytes_read >= READ_BYTES => reply.result = Err(Rejection::Overloaded),
+            bytes => frame.bytes_read += bytes,
+        }
+        frame.replies.push(reply);
+    }
+
+    /// Notes which run of its sender `frame` is from. Returns whether the last one heard was another.
+    pub fn note_life(&mut self, frame: &Frame) -> bool {
+        let changed =
+            self.lives.insert(frame.from, frame.life).is_some_and(|last| last != frame.life);
+        if let Some(unsent) = self.frames.get_mut(&frame.from).filter(|_| changed) {
+            // A late frame can change it back. No beat may reach one run with what another held.
+            unsent.for_life = Some(frame.life);
+            unsent.pulses.clear();
+        }
+        changed
+    }
+
+    /// Whether the sender may be relying on what an earlier run of this node told it.
+    pub fn is_for_earlier_life(&self, frame: &Frame) -> bool {
+        frame.for_life.is_some_and(|life| life != self.life)
+    }
+
+    pub fn is_for_this_life(&self, frame: &Frame) -> bool {
+        frame.for_life == Some(self.life)
+    }
+
+    /// When the next round is, if there is anything to send in it.
+    pub fn due(&self) -> Option<Uptime> {
+        (!self.frames.is_empty() || !self.replies.is_empty()).then(|| self.pace.next_round())
+    }
+
+    /// What may leave now.
+    pub fn take(&mut self, now: Uptime) -> Mail {
+        if self.due().is_none_or(|due| now < due) {
+            return Mail::default();
+        }
+        self.pace.begin_round(now);
+        let mut sends = |link| self.pace.sends(link, now);
+        let mut frames = Vec::with_capacity(self.frames.len());
+        for (peer, mut frame) in self.frames.extract_if(.., |peer, _| sends(Origin::Node(*peer))) {
+            frames.extend(std::iter::from_fn(|| Some((peer, frame.shed()?))));
+            frames.push((peer, frame));
+        }
+        let replies = self.replies.extract_if(.., |client, _| sends(Origin::Client(client.0)));
+        Mail { frames, replies: replies.collect() }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use bytes::Bytes;
+    use tally_range::{RaftMessage, Renewal, Support};
+    use tally_types::wire;
+
+    use super::*;
+    use crate::frame::{ENTRY_BYTES, Pulse};
+
+    fn post_of(node: NodeId, life: u64) -> Post {
+        Post::new(node, life, Duration::ZERO)
+    }
+
+    #[test]
+    fn large_entries_travel_in_frames_of_their_own_and_in_order() {
+        // An append with one entry, as it is on the wire.
+        let append = |bytes: usize| {
+            let entry = (1u64, Bytes::from(vec![0; bytes]), None::<Bytes>);
+            wire::decode::<RaftMessage>(&wire::encode(&([0u8; 8], vec![entry], 0u8))).unwrap()
+        };
+        let (sizes, mut post) = ([1, 2, 2 * ENTRY_BYTES, ENTRY_BYTES, 3, 4], post_of(NodeId(1), 1));
+        post.to(NodeId(2)).raft.extend(sizes.map(append));
+        let sizes_in =
+            |(_, frame): &(_, Frame)| frame.raft.iter().map(RaftMessage::bytes).collect();
+        let frames: Vec<Vec<_>> = post.take(Uptime::ZERO).frames.iter().map(sizes_in).collect();
+        assert_eq!(frames, [&sizes[..2], &sizes[2..3], &sizes[3..4], &sizes[4..]]);
+    }
+
+    #[test]
+    fn no_beat_outlives_the_run_it_was_for() {
+        let (me, peer) = (NodeId(1), NodeId(2));
+        let [late, current] = [10, 11].map(|life| post_of(peer, life).to(me).clone());
+        let mut post = post_of(me, 1);
+        post.note_life(&current);
+        let beats = crate::listing::Exchange::<_, Support>::new(0).send(Vec::new());
+        post.to(peer).pulses.push(Pulse { renewal: Renewal::default(), beats, times: Vec::new() });
+
+        assert!(post.note_life(&late));
+        assert!(post.to(peer).pulses.is_empty());
+        assert!(post_of(peer, 11).is_for_earlier_life(post.to(peer)));
+    }
+}

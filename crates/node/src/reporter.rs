@@ -1,0 +1,67 @@
+//! When the node reports to the directory, and what the directory has told it of the members.
+
+use std::time::Duration;
+
+use tally_types::{Member, RangeStatus, Timestamp, Uptime};
+
+pub(crate) const REPORT_EVERY: Duration = Duration::from_secs(1);
+/// The least time between reports, when ranges are changing.
+const PROMPT_REPORT_EVERY: Duration = Duration::from_millis(30);
+
+#[derive(Debug, Default)]
+pub(crate) struct Reporter {
+    reported: Uptime,
+    is_reporting: bool,
+    has_news: bool,
+    /// The leases that were last listed in full, their edition, and whether that was answered.
+    listed: Vec<RangeStatus>,
+    edition: u64,
+    is_listed: bool,
+    /// The digest of the last list of members, or zero.
+    pub members_digest: u64,
+    /// A new list, until the driver is given it.
+    pub members: Option<Vec<Member>>,
+}
+
+impl Reporter {
+    /// Editions count up from `life`, which differs between runs.
+    pub fn new(life: u64) -> Self {
+        Self { edition: life, ..Self::default() }
+    }
+
+    pub fn report_soon(&mut self) {
+        self.has_news = true;
+    }
+
+    /// Whether a report is due. If so, it counts as under way until it has [`Self::ended`].
+    pub fn begin(&mut self, now: Uptime, is_urgent: bool) -> bool {
+        let every = if self.has_news || is_urgent { PROMPT_REPORT_EVERY } else { REPORT_EVERY };
+        let is_due = !self.is_reporting && now - self.reported >= every;
+        if is_due {
+            (self.reported, self.is_reporting, self.has_news) = (now, true, false);
+        }
+        is_due
+    }
+
+    /// What a report says of `leases`. An idle node's list is left out, so its size does not matter.
+    pub fn list(&mut self, leases: Vec<RangeStatus>) -> (Vec<RangeStatus>, u64, Option<Timestamp>) {
+        let alike = |(a, b): (&RangeStatus, &RangeStatus)| {
+            (&a.route, &a.size, &a.load) == (&b.route, &b.size, &b.load)
+        };
+        let is_same =
+            leases.len() == self.listed.len() && leases.iter().zip(&self.listed).all(alike);
+        if self.is_listed && is_same {
+            return (
+                Vec::new(),
+                self.edition,
+                leases.iter().map(|lease| lease.lease_expires).min(),
+            );
+        }
+        (self.edition, self.listed) = (self.edition.wrapping_add(1), leases.clone());
+        (leases, self.edition, None)
+    }
+
+    pub fn ended(&mut self, was_answered: bool) {
+        (self.is_reporting, self.is_listed) = (false, was_answered);
+    }
+}
