@@ -258,3 +258,6 @@ None gave a wrong answer. The tests are in `crates/sim/tests/regressions.rs`.
   Test `a_log_with_a_gap_is_reported_as_corrupt_and_only_other_panics_end_the_process`.
 - **A statement could list entries from after its period.** A `through` more than 1.5 s ahead was replaced by "now", with no bound,
   and a failover could carry that read past it. Test `a_statement_ends_with_its_period_even_if_that_passes_while_it_is_read`.
+- **A node that still voted could be listed as "decommissioned",** which tells an operator to remove it. Its replicas were counted from
+  the ranges that the keeper knew of, and a new keeper may lack half of a split, or a move. A move just asked for did not count either.
+  A leaving node's count now stays above zero while any of those is possible. Tests `a_leaving_node_is_not_called_empty_while_*`.

@@ -23,6 +23,8 @@ pub struct Entry {
     pub status: RangeStatus,
     /// When the leaseholder last reported, if it has since the route last changed.
     pub reported: Option<Uptime>,
+    /// When any leaseholder last reported it to this keeper.
+    pub heard: Option<Uptime>,
     /// The descriptor was the range's newest at some time after this.
     current_at: Timestamp,
     pub usage: Usage,
@@ -162,7 +164,7 @@ impl Atlas {
             if let Some(load) = &status.load {
                 entry.hot_key = load.hottest.as_ref().filter(|(_, share)| *share >= 0.5).cloned();
             }
-            entry.reported = Some(now);
+            (entry.reported, entry.heard) = (Some(now), Some(now));
             // While the lease lasts, nobody else can change the range.
             if made.latest < status.lease_expires {
                 entry.current_at = entry.current_at.max(made.earliest);
@@ -214,6 +216,7 @@ impl Atlas {
         Entry {
             status,
             reported: None,
+            heard: None,
             current_at: Timestamp::ZERO,
             usage,
             hot_key,

@@ -3,11 +3,12 @@
 use std::{collections::BTreeMap, time::Duration};
 
 use tally_types::{
-    Briefing, DirectoryRequest, NodeId, NodeStatus, RangeStatus, Rejection, Report, Response,
+    Briefing, DirectoryRequest, Duty, NodeId, NodeStatus, RangeStatus, Rejection, Report, Response,
     Timestamp, Uptime,
 };
 
 use super::Keeper;
+use crate::{atlas::Entry, placement::Step, roster::STALE};
 
 /// How long a question waits for a report that would complete its answer.
 const PATIENCE: Duration = Duration::from_millis(1500);
@@ -105,6 +106,23 @@ impl<C: Copy> Keeper<C> {
                 }
             }
         }
+        // An operator removes a leaving node once it has no replicas, so that count errs high.
+        let is_in_doubt = !self.knows_every_range(now);
+        for (id, node) in &mut nodes {
+            if node.duty == Duty::Decommission && node.replicas == 0 {
+                node.replicas = u32::from(is_in_doubt || self.is_moving_to(*id));
+            }
+        }
         nodes.into_values().collect()
+    }
+
+    /// Whether every range is listed, and has been reported lately.
+    fn knows_every_range(&self, now: Uptime) -> bool {
+        let is_heard = |entry: &Entry| entry.heard.is_some_and(|at| now - at <= STALE);
+        self.atlas.iter().all(is_heard) && self.atlas.is_whole()
+    }
+
+    fn is_moving_to(&self, node: NodeId) -> bool {
+        self.jobs.values().any(|job| matches!(job.step, Step::Move { to, .. } if to == Some(node)))
     }
 }

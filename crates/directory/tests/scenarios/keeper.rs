@@ -261,6 +261,59 @@ fn a_duty_is_not_confirmed_until_it_is_stored_and_no_late_write_undoes_it() {
 }
 
 #[test]
+fn a_leaving_node_is_not_called_empty_while_a_range_is_missing_from_the_list() {
+    let mut toy = manual(6);
+    let shift = |range| Order::Move { range, from: NodeId(1), to: NodeId(6) };
+    toy.order(shift(RangeId::DIRECTORY)).unwrap();
+
+    // A keeper falls before it has stored a split, and the next never hears of the right half.
+    toy.writes = Writes::Delay;
+    toy.order(Order::Split(at(10))).unwrap();
+    let right = toy.ranges.find(&at(10)).descriptor().id;
+    toy.order(Order::Lease { range: right, to: NodeId(5) }).unwrap();
+    toy.node(5).unheard = true;
+    toy.replace_keeper();
+    toy.writes = Writes::Work;
+
+    toy.order(Order::Assign(NodeId(1), Duty::Decommission)).unwrap();
+    toy.order(shift(DATA)).unwrap();
+    assert!(toy.range(right).descriptor().voters.contains(&NodeId(1)));
+    assert_ne!(nodes(&mut toy)[0].replicas, 0);
+
+    toy.node(5).unheard = false;
+    toy.run(seconds(2));
+    toy.order(shift(right)).unwrap();
+    assert_eq!(nodes(&mut toy)[0].replicas, 0);
+}
+
+#[test]
+fn a_leaving_node_is_not_called_empty_while_a_range_may_have_moved_to_it_unheard() {
+    let mut toy = manual(6);
+    toy.order(Order::Lease { range: DATA, to: NodeId(5) }).unwrap();
+    toy.run(seconds(1));
+    toy.writes = Writes::Delay;
+    toy.order(Order::Move { range: DATA, from: NodeId(2), to: NodeId(6) }).unwrap();
+    toy.node(5).unheard = true;
+    toy.replace_keeper();
+    toy.writes = Writes::Work;
+
+    toy.order(Order::Assign(NodeId(6), Duty::Decommission)).unwrap();
+    assert_ne!(nodes(&mut toy)[5].replicas, 0);
+}
+
+#[test]
+fn a_leaving_node_is_not_called_empty_while_a_replica_is_on_its_way_to_it() {
+    let mut toy = manual(6);
+    toy.send(DirectoryRequest::Order(Order::Move { range: DATA, from: NodeId(2), to: NodeId(6) }));
+    toy.send(DirectoryRequest::Order(Order::Assign(NodeId(6), Duty::Decommission)));
+    toy.step();
+    let node = nodes(&mut toy).remove(5);
+    toy.run(seconds(1));
+    assert!(toy.range(DATA).descriptor().voters.contains(&NodeId(6)));
+    assert_eq!((node.duty, node.replicas), (Duty::Decommission, 1));
+}
+
+#[test]
 fn a_block_of_ids_that_another_keeper_may_have_reserved_is_not_used() {
     // Two keepers ask for the first block, with the very same write. The other one gets it.
     let mut toy = Toy::new(Policy { automatic: false, ..Policy::default() }, 5, 5);

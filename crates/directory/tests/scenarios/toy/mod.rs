@@ -27,6 +27,8 @@ pub struct Node {
     pub member: Member,
     pub up: bool,
     pub fit: bool,
+    /// It works, but its reports do not reach the keeper.
+    pub unheard: bool,
 }
 
 /// What becomes of the keeper's writes.
@@ -84,7 +86,7 @@ impl Toy {
         let id = NodeId(self.nodes.len() as u16 + 1);
         let [peer, grpc, http] = ["peer", "grpc", "http"].map(|port| format!("node{id}:{port}"));
         let member = Member { id, zone, cores: 4, peer, grpc, http };
-        self.nodes.insert(id, Node { member, up: true, fit: true });
+        self.nodes.insert(id, Node { member, up: true, fit: true, unheard: false });
     }
 
     pub fn node(&mut self, id: u16) -> &mut Node {
@@ -199,7 +201,7 @@ impl Toy {
             self.ranges.look_after_themselves(self.now, &self.nodes);
         }
         let changed = self.ranges.take_changed_leaders();
-        for (id, node) in self.nodes.iter().filter(|(_, node)| node.up) {
+        for (id, node) in self.nodes.iter().filter(|(_, node)| node.up && !node.unheard) {
             if !(tick + u64::from(id.0) * 37).is_multiple_of(100) && !changed.contains(id) {
                 continue;
             }
