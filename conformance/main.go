@@ -30,7 +30,7 @@ func main() {
 	for _, s := range scenario.All {
 		names = append(names, s.Name)
 	}
-	for _, s := range append(scenario.All, scenario.Control) {
+	for _, s := range append(scenario.All, scenario.Controls...) {
 		s := s
 		runs[s.Name] = func(cluster *lab.Lab) check.Violations { return s.Run(cluster, *seed, *duration) }
 	}

@@ -11,7 +11,10 @@ printf '%s\n' ${SCENARIOS:-$("$logs/conformance" -list | tac)} |
     xargs -P "${LABS:-6}" -I{} sh -c '"$0/conformance" -binary "$1" -seed "$2" -scenario {} > "$0/{}.log" 2>&1' \
         "$logs" "$binary" "$seed" || status=1
 cat "$logs"/*.log
+for log in $(grep -L ' passed, ' "$logs"/*.log); do # The checker itself crashed.
+    echo "$(basename "$log" .log) gave no verdict: 0 passed, 1 failed" | tee -a "$log"
+done
 awk '/^  [0-9]+ faults/ { faults += $1 } /^  [0-9]+ operations/ { operations += $1 }
-    /^  Porcupine/ { ordered += $4 } / passed, / { passed += $1; failed += $3 }
+    /^  Porcupine/ { ordered += $4 } / passed, / { passed += $(NF - 3); failed += $(NF - 1) }
     END { print "In all:", faults, "faults,", operations, "operations,", ordered, "given to Porcupine;", passed, "passed,", failed, "failed" }' "$logs"/*.log
 exit $status

@@ -93,6 +93,19 @@ type Range struct {
 	End        *uint64 `json:"end,string"`
 	Replicas   []int   `json:"replicas"`
 	Leader     int     `json:"leader"`
+	Kind       string  `json:"kind"`
+	Fresh      bool    `json:"fresh"` // whether its leaseholder answered
+}
+
+type Comparison struct {
+	Agree  bool
+	Ranges []struct {
+		Range    int
+		Replicas []struct {
+			Node     int
+			Checksum *string // nil if the node did not answer
+		}
+	}
 }
 
 type Problem struct {

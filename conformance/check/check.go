@@ -9,6 +9,7 @@ package check
 
 import (
 	"fmt"
+	"time"
 
 	"tallydb/conformance/history"
 )
@@ -38,6 +39,8 @@ const (
 	Tokens       Promise = "tokens"
 	Backups      Promise = "backups"
 	Bench        Promise = "bench"
+	Routes       Promise = "routes"
+	Seamless     Promise = "seamless"
 	Exercised    Promise = "exercised"
 )
 
@@ -65,12 +68,13 @@ func Replay(ops []history.Op) Violations {
 		case op.Result == history.Malformed:
 			found.Add(Interface, "%v", op)
 		case op.Kind == history.Outage:
-			checkOutage(op, fates, &found)
+			checkOutage(op, ops, fates, &found)
 		case op.Result == history.Answered:
 			books.checkRead(op)
 		}
 	}
 	checkRealTime(ops, fates, books, &found)
+	checkRestarts(ops, &found)
 	return found
 }
 
@@ -86,10 +90,69 @@ func Losses(ops []history.Op) (losses Violations) {
 	return losses
 }
 
-func checkOutage(outage history.Op, fates fates, found *Violations) {
+// lastLease is how long after an outage begins a lease from before it may still serve reads, with room to spare.
+const lastLease = 3 * time.Second
+
+func checkOutage(outage history.Op, ops []history.Op, fates fates, found *Violations) {
 	for _, f := range fates {
 		if f.began > outage.Call && f.shown < outage.Return {
 			found.Add(NoGuessing, "%v was decided with %s", f, outage.Detail)
 		}
 	}
+	for _, op := range ops {
+		if op.Call > outage.Call+lastLease && op.Return < outage.Return && len(strongView(op)) > 0 {
+			found.Add(NoGuessing, "%v was called current with %s", op, outage.Detail)
+		}
+	}
+}
+
+// checkRestarts wants a history of orderly restarts to have no failure, but at a node that was restarting.
+func checkRestarts(ops []history.Op, found *Violations) {
+	var restarts []history.Op
+	for _, op := range ops {
+		if op.Kind == history.Restart {
+			restarts = append(restarts, op)
+		}
+	}
+	for _, op := range ops {
+		excused := restarts == nil || op.Settled() || op.Kind != history.Transfer && op.Kind != history.Balances
+		for _, restart := range restarts {
+			excused = excused || op.Node == restart.Node && op.Return > restart.Call && op.Call < restart.Return
+		}
+		if !excused {
+			found.Add(Seamless, "it failed, though its node was up: %v", op)
+		}
+	}
+}
+
+// Unexercised names each kind of answer that a history lacks, since refusing all of a kind breaks no other check.
+func Unexercised(ops []history.Op, swamped bool) (found Violations) {
+	for kind, matches := range map[string]func(history.Op) bool{
+		"commit": func(op history.Op) bool { return op.Kind == history.Transfer && op.Receipt.Committed() },
+		"lack of funds": func(op history.Op) bool {
+			return op.Kind == history.Transfer && op.Receipt.Reason == "insufficient_funds"
+		},
+		"conflict of ids":    func(op history.Op) bool { return op.Result == history.Conflict },
+		"read of the past":   func(op history.Op) bool { return op.Kind == history.Balances && op.At != 0 },
+		"audit of the past":  func(op history.Op) bool { return op.Kind == history.Audit && op.At != 0 },
+		"stale read":         func(op history.Op) bool { return op.Staleness != 0 },
+		"statement's sequel": func(op history.Op) bool { return op.Before != 0 },
+	} {
+		if !has(ops, func(op history.Op) bool { return op.Settled() && matches(op) }) {
+			found.Add(Exercised, "no answer was a %s", kind)
+		}
+	}
+	if swamped && !has(ops, func(op history.Op) bool { return op.Kind == history.Transfer && op.Detail == "overloaded" }) {
+		found.Add(Exercised, "no transfer was refused as overloaded")
+	}
+	return found
+}
+
+func has(ops []history.Op, matches func(history.Op) bool) bool {
+	for _, op := range ops {
+		if matches(op) {
+			return true
+		}
+	}
+	return false
 }

@@ -120,6 +120,12 @@ var anomalies = []struct {
 	{"an audit that is a cent out", Audits, false, func(s story) { s["audit"].Audit.Totals["USD"] = "1" }},
 	{"an audit that skips an account", Audits, false, func(s story) { s["audit"].Audit.Accounts-- }},
 	{"a commit without a majority", NoGuessing, false, func(s story) { s["outage"] = &Op{Kind: Outage, Call: 5, Return: 19} }},
+	{"a strong read without a majority", NoGuessing, false, func(s story) {
+		s["outage"] = &Op{Kind: Outage, Call: 200, Return: 2 * lastLease}
+		s.put("extra", lastLease+300, read(2000, -10, 3, 7))
+	}},
+	{"a failure beside a restart", Seamless, false, func(s story) { s["restart"] = &Op{Kind: Restart, Node: 2, Call: 25, Return: 65} }},
+	{"a failure after a restart", Seamless, false, func(s story) { s["restart"] = &Op{Kind: Restart, Call: 25, Return: 55} }},
 	{"a request that hangs", Deadlines, false, func(s story) { s["doubt"].Result = Overdue }},
 }
 
@@ -151,5 +157,25 @@ func TestASearchThatGivesUpIsNotAPass(t *testing.T) {
 	s.put("odd", 200, read(3000, -11, 3, 7, 1))
 	if found, _ := Linearize(s.ops(), []Group{group}, 10*time.Millisecond); len(found) == 0 {
 		t.Fatal("it passed")
+	}
+}
+
+func TestAHistoryThatLacksAKindOfAnswerIsNotAPass(t *testing.T) {
+	s := sound()
+	s["conflict"] = as(Transfer, Conflict, transfer("fund", 1, 2, 11, 0, ""))
+	s["past"], s["stale"], s["sequel"] = read(1), read(1), as(Statement, Answered, read(1))
+	s["past"].At, s["audit"].At, s["stale"].Staleness, s["sequel"].Before = 1, 900, 1, 1
+	if found := Unexercised(s.ops(), false); len(found) > 0 {
+		t.Fatal(found)
+	}
+	if !Unexercised(s.ops(), true).Has(Exercised) {
+		t.Error("nothing was refused as overloaded")
+	}
+	for _, name := range []string{"decline", "conflict", "past", "audit", "stale", "sequel"} {
+		was := s[name].Result
+		if s[name].Result = Refused; !Unexercised(s.ops(), false).Has(Exercised) {
+			t.Errorf("it passed with the %s refused", name)
+		}
+		s[name].Result = was
 	}
 }

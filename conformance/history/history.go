@@ -21,7 +21,10 @@ const (
 	Statement Kind = "statement"
 	Audit     Kind = "audit"
 	Clock     Kind = "clock"
-	// Outage is no request, but a span in which the cluster must not decide any transfer.
+	Ranges    Kind = "ranges"
+	// Restart is no request, but a span in which only its node's own clients may fail. It follows SIGTERM.
+	Restart Kind = "restart"
+	// Outage is no request, but a span in which the cluster must not decide any transfer, or go on reading the present.
 	Outage Kind = "outage"
 	// Strangers is no request either. Its Audit counts the accounts that were there before the load.
 	Strangers Kind = "strangers"
@@ -64,6 +67,7 @@ type Op struct {
 	Page     *api.Page     `json:",omitempty"`
 	Audit    *api.Audit    `json:",omitempty"`
 	Interval *api.Interval `json:",omitempty"`
+	Ranges   []api.Range   `json:",omitempty"`
 }
 
 // Settled says whether there is no point in asking again.

@@ -85,15 +85,20 @@ func (l *Lab) Try(verb string, args ...any) error {
 	}
 	ctx, cancel := context.WithTimeout(context.Background(), Patience)
 	defer cancel()
-	if output, err := exec.CommandContext(ctx, l.Binary, words...).CombinedOutput(); err != nil {
-		return fmt.Errorf("%s: %w: %s", strings.Join(words, " "), err, output)
+	output, err := exec.CommandContext(ctx, l.Binary, words...).CombinedOutput()
+	if unread := l.read(verb == "up" || verb == "add"); err == nil {
+		return unread
 	}
+	return fmt.Errorf("%s: %w: %s", strings.Join(words, " "), err, output)
+}
+
+func (l *Lab) read(newAddresses bool) error {
 	var file file
 	text, err := os.ReadFile(filepath.Join(l.Dir, "lab.json"))
 	if err == nil {
 		err = json.Unmarshal(text, &file)
 	}
-	if err == nil && (verb == "up" || verb == "add") {
+	if err == nil && newAddresses {
 		err = file.introduce()
 	}
 	if err == nil {

@@ -40,6 +40,14 @@ func (n Node) AwaitReady() {
 	})
 }
 
+// Leases is how many a node says that it holds. It says nothing as it starts, or on a secure cluster
+// if it has found no directory since.
+func (n Node) Leases() (count int, told bool) {
+	_, rest, _ := strings.Cut(string(n.HTTP.Get("/metrics").Body), "\ntallydb_leases ")
+	_, err := fmt.Sscan(rest, &count)
+	return count, err == nil
+}
+
 func (n Node) AwaitExit() {
 	Await(fmt.Sprint("node ", n.ID, " to end"), func() error {
 		if n.Alive() {
@@ -59,6 +67,21 @@ func (n Node) CopyDisk() string {
 		Fail("copying node %d's disk: %s", n.ID, output)
 	}
 	return copied
+}
+
+// SetDiskAside renames a dead node's data directory, and leaves a copy in its place.
+func (n Node) SetDiskAside() string {
+	copied, own := n.CopyDisk(), n.DataDir+".own"
+	Must(os.Rename(n.DataDir, own))
+	Must(os.Rename(copied, n.DataDir))
+	return own
+}
+
+// Files lists what a pattern matches in the data directory.
+func (n Node) Files(pattern string) []string {
+	paths, err := filepath.Glob(filepath.Join(n.DataDir, pattern))
+	Must(err)
+	return paths
 }
 
 // ReplaceDisk gives a dead node a copy in place of its data, or with "", an empty directory.

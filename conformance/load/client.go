@@ -171,3 +171,11 @@ func (c client) clock() history.Op {
 	op := history.Op{Kind: history.Clock, Interval: new(api.Interval)}
 	return c.do(op, "/v1/clock", nil, op.Interval)
 }
+
+func (c client) ranges() history.Op {
+	var answer struct{ Ranges []api.Range }
+	op := history.Op{Kind: history.Ranges}
+	classify(&op, c.send(&op, "/v1/ranges", nil), &answer)
+	op.Ranges = answer.Ranges
+	return c.History.Add(op)
+}

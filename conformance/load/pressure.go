@@ -153,3 +153,10 @@ func (l *Load) AwaitBalances(node int, accounts []uint64) {
 	c := client{l, node}
 	c.insist(func() history.Op { return c.balances(accounts, 0, 0) })
 }
+
+// WatchRanges lists the ranges through every node that there is or will be, until Stop.
+func (l *Load) WatchRanges() {
+	for i := 0; i < 8; i++ {
+		l.repeat(0, 200*time.Millisecond, func(a *actor) { a.elsewhere().ranges() })
+	}
+}

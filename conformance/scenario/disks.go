@@ -27,6 +27,16 @@ func frozenCopy(r *run, node int) string {
 	return liveCopy(r, node)
 }
 
+// setAside keeps the node's own directory, and has it go on with a copy. Moved back, it shows no sign of its age.
+func setAside(r *run, node int) string {
+	r.kill(node)
+	r.note("set the disk of %d aside", node)
+	own := r.lab.Node(node).SetDiskAside()
+	r.start(node)
+	r.lab.AwaitReady()
+	return own
+}
+
 func liveCopy(r *run, node int) string {
 	r.note("copy the disk of %d", node)
 	return r.lab.Node(node).CopyDisk()
@@ -34,11 +44,20 @@ func liveCopy(r *run, node int) string {
 
 func (r *run) replaceDisk(node int, copied string) {
 	r.note("replace the disk of %d with %q, in place: %t", node, copied, r.inPlace)
+	r.spoiled = append(r.spoiled, node)
 	if r.inPlace && copied != "" {
 		r.lab.Node(node).RewindDisk(copied)
 	} else {
 		r.lab.Node(node).ReplaceDisk(copied)
 	}
+}
+
+// restartOn brings a node back on a copy, or with "", an empty disk, and asks it at once for what it has forgotten.
+func (r *run) restartOn(node int, copied string) {
+	r.kill(node)
+	r.replaceDisk(node, copied)
+	r.start(node)
+	r.burst(node)
 }
 
 // inPlace runs a fault so that a node cannot tell from its files' metadata that they are old.
@@ -55,10 +74,7 @@ func oldDisk(save copier) fault {
 		node := r.shuffled()[0]
 		copied := save(r, node)
 		r.sleep(1000, 4000)
-		r.kill(node)
-		r.replaceDisk(node, copied)
-		r.start(node)
-		r.burst(node)
+		r.restartOn(node, copied)
 	}
 }
 
@@ -104,10 +120,7 @@ func outdated(r *run) {
 	r.note("move %v: %v", order, r.anyAddress().Post("/v1/admin/move", order))
 	split(r)
 	move(r)
-	r.kill(node)
-	r.replaceDisk(node, copied)
-	r.start(node)
-	r.burst(node)
+	r.restartOn(node, copied)
 }
 
 // loneWitness has a bare majority commit alone. Then they all die, and one comes back having
@@ -160,16 +173,29 @@ func turncoat(r *run) {
 func twoForget(first, second copier) fault {
 	return func(r *run) {
 		copies := []string{first(r, 1), second(r, 2)}
-		r.command("partition", "1,2,3", "4,5")
-		r.load.AwaitProgress(1)
-		r.sleep(1000, 1000)
-		r.kill(1, 2, 3)
+		r.threeCommitAlone()
 		r.replaceDisk(1, copies[0])
 		r.replaceDisk(2, copies[1])
 		r.command("heal")
 		r.start(1, 2)
 		r.sleep(10_000, 10_000)
 		r.start(3)
+	}
+}
+
+// threeCommitAlone leaves nodes 1 to 3 dead, with commits that the others lack.
+func (r *run) threeCommitAlone() {
+	r.command("partition", "1,2,3", "4,5")
+	r.load.AwaitProgress(1)
+	r.sleep(1000, 1000)
+	r.kill(1, 2, 3)
+}
+
+// restored has --restored on for every node that starts from now on, which is said to be safe.
+func restored(inner fault) fault {
+	return func(r *run) {
+		r.command("up", "--", "--restored")
+		inner(r)
 	}
 }
 

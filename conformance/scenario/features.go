@@ -2,7 +2,6 @@ package scenario
 
 import (
 	"fmt"
-	"math/rand"
 	"path/filepath"
 	"sort"
 	"strings"
@@ -55,6 +54,8 @@ var WithFeatures = []Featured{
 		backUpDuring(oldDisk(frozenCopy)), backUpDuring(split)}}, options{1024, time.Hour, false, false}},
 	{Scenario{"busy-freeze", 5, []fault{busyShop.alone, busyShop.during(killLeader), busyShop.during(skewed(pauseLeader)),
 		busyShop.during(handOver)}}, options{1024, brief, false, false}},
+	{Scenario{"secure-directory", 10, []fault{watched(strandHolders(severed, noCopy))}}, options{512, brief, true, false}},
+	{Scenario{"split-keys", 7, []fault{watched(splitKeys), amongKeys(killOne), amongKeys(pauseOne), amongKeys(emptyOne)}}, options{1024, brief, false, false}},
 }
 
 type features struct {
@@ -68,7 +69,7 @@ type features struct {
 }
 
 func (s Featured) Run(cluster *lab.Lab, seed int64, duration time.Duration) check.Violations {
-	r := &run{Rand: rand.New(rand.NewSource(seed)), lab: cluster, load: load.New(cluster, seed, remote)}
+	r := newRun(cluster, seed, load.New(cluster, seed, remote))
 	f := &features{options: s.options, wallets: wallet.New(cluster, r.load)}
 	f.keys, f.tokens, r.features = keys.New(cluster, r.load, f.wallets), tokens.New(cluster, r.load, f.wallets), f
 	return s.play(r, duration, func() {

@@ -5,7 +5,6 @@ import (
 	"syscall"
 	"time"
 
-	"tallydb/conformance/check"
 	"tallydb/conformance/lab"
 )
 
@@ -57,18 +56,7 @@ func decommission(r *run) {
 	r.signal(syscall.SIGSTOP, heir)
 	time.Sleep(3 * time.Second)
 	r.signal(syscall.SIGCONT, heir)
-	lab.Await(fmt.Sprint("node ", leaving, " to give up its replicas"), func() error {
-		ranges, err := r.anyAddress().Ranges("")
-		for _, held := range ranges {
-			if contains(held.Replicas, leaving) {
-				return fmt.Errorf("it has range %d", held.ID)
-			}
-			if len(held.Replicas) < 5 {
-				r.found.Add(check.Durable, "range %d was left with only %v", held.ID, held.Replicas)
-			}
-		}
-		return err
-	})
+	r.awaitGone([]int{leaving}, r.anyNode())
 	// Now it counts for nothing, so two more can go with it.
 	_, rest := r.zoneOf(leaving)
 	gone := []int{leaving, heir, rest[len(rest)-2]}

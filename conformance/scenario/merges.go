@@ -70,10 +70,7 @@ func mergeThenOldDisk(r *run) {
 	node := r.rangeOf(starts[1]).Leader
 	copied := frozenCopy(r, node)
 	r.merge(starts, r.anyNode())
-	r.kill(node)
-	r.replaceDisk(node, copied)
-	r.start(node)
-	r.burst(node)
+	r.restartOn(node, copied)
 }
 
 // mergeWhileKilling kills the leader of one side or the other in the middle.
@@ -90,9 +87,9 @@ func mergeWhileKilling(r *run) {
 	r.merge(starts, via)
 }
 
-func without(nodes []int, unwanted int) (rest []int) {
+func without(nodes []int, unwanted ...int) (rest []int) {
 	for _, node := range nodes {
-		if node != unwanted {
+		if !contains(unwanted, node) {
 			rest = append(rest, node)
 		}
 	}

@@ -3,6 +3,10 @@ package scenario
 import (
 	"syscall"
 	"time"
+
+	"tallydb/conformance/check"
+	"tallydb/conformance/history"
+	"tallydb/conformance/lab"
 )
 
 func (r *run) signal(signal syscall.Signal, nodes ...int) {
@@ -25,12 +29,7 @@ func (r *run) start(nodes ...int) {
 	}
 }
 
-func killLeader(r *run) {
-	leader := r.shuffled()[0]
-	r.kill(leader)
-	r.sleep(0, 2000)
-	r.start(leader)
-}
+func killLeader(r *run) { killOne(r, r.shuffled()[0]) }
 
 func killMinority(r *run) {
 	nodes := r.shuffled()
@@ -53,11 +52,12 @@ func killAll(r *run) {
 	r.start(nodes...)
 }
 
-func terminate(r *run) {
-	leader := r.shuffled()[0]
-	r.signal(syscall.SIGTERM, leader)
-	r.lab.Node(leader).AwaitExit()
-	r.start(leader)
+func terminate(r *run) { r.terminate(r.shuffled()[0]) }
+
+func (r *run) terminate(node int) {
+	r.signal(syscall.SIGTERM, node)
+	r.lab.Node(node).AwaitExit()
+	r.start(node)
 }
 
 func downAndUp(r *run) {
@@ -90,4 +90,29 @@ func pauseSlowLeader(r *run) {
 	r.sleep(1000, 1000)
 	r.command("heal")
 	r.command("clock")
+}
+
+// rollingRestart restarts every node as the runbook's upgrade does. Every other one is drained beforehand.
+func rollingRestart(r *run) {
+	for i, node := range r.shuffled() {
+		if i%2 == 1 {
+			r.drain(node)
+		}
+		began := r.load.History.Now()
+		r.terminate(node)
+		r.lab.Node(node).AwaitReady()
+		r.load.History.Add(history.Op{Kind: history.Restart, Node: node, Call: began, Return: r.load.History.Now()})
+	}
+}
+
+// drain wants a node that says it is drained to have no lease, and to take none.
+func (r *run) drain(node int) {
+	r.note("drain %d", node)
+	lab.Must(r.lab.Node(node).HTTP.Post("/v1/admin/drain", body{}).Into(new(any)))
+	r.sleep(1000, 1500)
+	for _, held := range r.ranges(r.anyNode()) {
+		if held.Fresh && held.Leader == node {
+			r.found.Add(check.Seamless, "node %d was drained, but leads range %d", node, held.ID)
+		}
+	}
 }

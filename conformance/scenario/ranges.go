@@ -7,6 +7,7 @@ import (
 
 	"tallydb/conformance/api"
 	"tallydb/conformance/check"
+	"tallydb/conformance/history"
 	"tallydb/conformance/lab"
 	"tallydb/conformance/load"
 )
@@ -23,6 +24,25 @@ func (r *run) rangeOf(account uint64) (found api.Range) {
 		return err
 	})
 	return found
+}
+
+func (r *run) ranges(via int) (all []api.Range) {
+	lab.Await("the list of ranges", func() (err error) {
+		all, err = r.lab.Node(via).HTTP.Ranges("")
+		return err
+	})
+	return all
+}
+
+// watched has the lists of ranges recorded from now on.
+func watched(inner fault) fault {
+	return func(r *run) {
+		if !r.watching {
+			r.watching = true
+			r.load.WatchRanges()
+		}
+		inner(r)
+	}
 }
 
 // admin repeats an order, made up afresh each time, until it is carried out.
@@ -50,8 +70,17 @@ func (r *run) spreadRanges() {
 
 func (r *run) splitAt(account uint64) {
 	r.admin("split", func() body { return body{"account": account} })
-	r.splits = append(r.splits, account)
+	r.splits.Add(account)
 	r.checkSplit(account)
+}
+
+// trySplit asks once, from any goroutine. The split may fail, but if it is acknowledged it has to last.
+func (r *run) trySplit(via api.Node, account uint64) api.Reply {
+	reply := via.Post("/v1/admin/split", body{"account": account})
+	if reply.OK() {
+		r.splits.Add(account)
+	}
+	return reply
 }
 
 func (r *run) checkSplit(account uint64) {
@@ -81,8 +110,9 @@ func handOver(r *run) {
 }
 
 // moveOrder picks a replica to move within its zone.
-func (r *run) moveOrder(account uint64) body {
-	held := r.rangeOf(account)
+func (r *run) moveOrder(account uint64) body { return r.moveOf(r.rangeOf(account)) }
+
+func (r *run) moveOf(held api.Range) body {
 	for _, i := range r.Perm(len(r.lab.Nodes())) {
 		to := r.lab.Nodes()[i]
 		for _, from := range held.Replicas {
@@ -116,7 +146,7 @@ func reshapeWhileKilling(r *run) {
 	r.note("move %v and split at %d", order, account)
 	replies := make(chan api.Reply, 2)
 	go func() { replies <- via.Post("/v1/admin/move", order) }()
-	go func() { replies <- via.Post("/v1/admin/split", body{"account": account}) }()
+	go func() { replies <- r.trySplit(via, account) }()
 	r.sleep(0, 150)
 	r.kill(victim)
 	r.sleep(0, 2000)
@@ -143,7 +173,7 @@ func hotMerchant(r *run) {
 
 // checkRanges wants the manual splits still there, each account in one range, and equal replicas.
 func (r *run) checkRanges() {
-	for _, account := range r.splits {
+	for _, account := range r.splits.Ops() {
 		r.checkSplit(account)
 	}
 	count := 0
@@ -165,15 +195,21 @@ func (r *run) checkRanges() {
 		count = len(ranges)
 		return err
 	})
-	fmt.Printf("  %d ranges, after %d manual splits\n", count, len(r.splits))
-	lab.Await("the replicas to agree", func() error {
-		var answer struct{ Agree bool }
-		reply := r.anyAddress().Post("/v1/admin/checksums", body{})
-		if reply.Into(&answer) != nil || !answer.Agree {
-			return errors.New(string(reply.Body))
-		}
-		return nil
-	})
+	fmt.Printf("  %d ranges, after %d manual splits\n", count, len(r.splits.Ops()))
+	lab.Await("the replicas to agree", func() error { return r.compareReplicas(r.anyAddress()) })
+}
+
+// compareReplicas is worth repeating if some did not answer. Two checksums that differ are a violation at once.
+func (r *run) compareReplicas(via api.Node) error {
+	var answer api.Comparison
+	if err := via.Post("/v1/admin/checksums", body{}).Into(&answer); err != nil {
+		return err
+	}
+	found, complete := check.Replicas(answer)
+	if r.found = append(r.found, found...); !complete {
+		return fmt.Errorf("not every replica answered: %.1000s", history.JSON(answer))
+	}
+	return nil
 }
 
 func contains(nodes []int, wanted int) bool {

@@ -61,26 +61,45 @@ var All = []Scenario{
 		mergeBehind, mergeThenOldDisk, mergeWhileKilling}},
 	{"join", 5, []fault{join}},
 	{"decommission", 7, []fault{decommission}},
+	{"moved-back", 5, []fault{oldDisk(setAside), loneWitness(setAside, false), loneWitness(setAside, true)}},
+	{"restored", 5, []fault{restored(twoForget(setAside, setAside)), restored(twoForget(setAside, noCopy)), restored(killAll)}},
+	{"damage", 5, []fault{damageDead(flip, tables), damageDead(cutShort, tables), damageDead(flip, logs), damageDead(cutShort, logs),
+		damageDead(flip, manifest), damageDead(cutShort, manifest), damageDead(behead, manifest), damageDead(flip, bookkeeping), damageLiving}},
+	{"two-damaged-disks", 5, []fault{twoDamaged(flip, logs, logs), twoDamaged(cutShort, logs, logs), twoDamaged(flip, tables, logs),
+		twoDamaged(cutShort, manifest, logs)}},
+	{"directory", 5, []fault{watched(strandHolders(killed, noCopy)), watched(strandHolders(killed, frozenCopy))}},
+	{"directory-moved-back", 5, []fault{watched(strandHolders(killed, setAside))}},
+	{"churn", 7, []fault{watched(churning(replaceInTurn(noCopy))), watched(churning(replaceInTurn(frozenCopy)))}},
+	{"rolling-restart", 5, []fault{watched(rollingRestart)}},
 }
 
-// Control goes beyond what is promised, and should fail. It shows that the checks bite.
-var Control = Scenario{"lying-clock", 5, []fault{lyingClock}}
+// Controls go beyond what is promised, and should fail. They show that the checks bite.
+var Controls = []Scenario{
+	{"lying-clock", 5, []fault{lyingClock}},
+	{"not-restored", 5, []fault{twoForget(setAside, setAside)}},
+}
 
 type run struct {
 	*rand.Rand
 	lab      *lab.Lab
 	load     *load.Load
 	found    check.Violations
-	journal  []string
-	splits   []uint64
-	inPlace  bool      // how old disks are brought back
-	swamped  bool      // whether some transfers should have been refused as overloaded
-	features *features // nil if there is only the load
+	journal  *history.Log[string]
+	splits   *history.Log[uint64] // that were acknowledged, and have to last
+	spoiled  []int                // the nodes whose disks were replaced or damaged
+	watching bool                 // whether the lists of ranges are being recorded
+	inPlace  bool                 // how old disks are brought back
+	swamped  bool                 // whether some transfers should have been refused as overloaded
+	features *features            // nil if there is only the load
+}
+
+func newRun(cluster *lab.Lab, seed int64, l *load.Load) *run {
+	return &run{Rand: rand.New(rand.NewSource(seed)), lab: cluster, load: l, journal: new(history.Log[string]), splits: new(history.Log[uint64])}
 }
 
 // Run goes through the scenario's faults in a random order, once and then until the time is up.
 func (s Scenario) Run(cluster *lab.Lab, seed int64, duration time.Duration) check.Violations {
-	r := &run{Rand: rand.New(rand.NewSource(seed)), lab: cluster, load: load.New(cluster, seed, 0)}
+	r := newRun(cluster, seed, load.New(cluster, seed, 0))
 	return s.play(r, duration, func() {
 		cluster.Up(s.nodes)
 		r.spreadRanges()
@@ -126,9 +145,11 @@ func (r *run) judge(healthy bool) {
 		found, count := check.Linearize(ops, r.load.Groups, lab.Patience)
 		fmt.Printf("  Porcupine was given %d operations in %d groups\n", count, len(r.load.Groups))
 		r.found = append(append(r.found, check.Replay(ops)...), found...)
+		r.found = append(append(r.found, check.Listings(ops)...), check.Unexercised(ops, r.swamped)...)
 		if r.features != nil {
 			r.features.judge(r, ops)
 		}
+		r.checkStores()
 		err = lab.Catch(r.checkRanges)
 	} else {
 		r.found = append(r.found, check.Losses(ops)...)
@@ -137,7 +158,7 @@ func (r *run) judge(healthy bool) {
 		r.found.Add(check.Recovers, "after the faults: %v", err)
 	}
 	if len(r.found) > 0 {
-		err := os.WriteFile(filepath.Join(r.lab.Dir, "faults.txt"), []byte(strings.Join(r.journal, "")), 0o644)
+		err := os.WriteFile(filepath.Join(r.lab.Dir, "faults.txt"), []byte(strings.Join(r.journal.Ops(), "")), 0o644)
 		if err == nil {
 			err = history.Save(filepath.Join(r.lab.Dir, "history.jsonl"), ops)
 		}
@@ -165,14 +186,14 @@ func printCounts(ops []history.Op) {
 		counts[op.Kind][op.Result]++
 	}
 	fmt.Printf("  %d operations\n", len(ops))
-	for _, kind := range []history.Kind{history.Transfer, history.Lookup, history.Balances, history.Statement, history.Audit, history.Open, history.Clock} {
+	for _, kind := range []history.Kind{history.Transfer, history.Lookup, history.Balances, history.Statement, history.Audit, history.Open, history.Clock, history.Ranges} {
 		fmt.Printf("    %-10s%s\n", kind, strings.Trim(strings.TrimPrefix(fmt.Sprint(counts[kind]), "map"), "[]"))
 	}
 }
 
 // note adds to the list of faults that is saved beside a failed history.
 func (r *run) note(format string, args ...any) {
-	r.journal = append(r.journal, fmt.Sprintf("%.3fs %s\n", r.load.History.Now().Seconds(), fmt.Sprintf(format, args...)))
+	r.journal.Add(fmt.Sprintf("%.3fs %s\n", r.load.History.Now().Seconds(), fmt.Sprintf(format, args...)))
 }
 
 func (r *run) command(verb string, args ...any) {

@@ -2,7 +2,6 @@ package scenario
 
 import (
 	"fmt"
-	"math/rand"
 	"syscall"
 	"time"
 
@@ -29,17 +28,13 @@ var WithStock = []Stocked{
 }
 
 func (s Stocked) Run(cluster *lab.Lab, seed int64, duration time.Duration) check.Violations {
-	r := &run{Rand: rand.New(rand.NewSource(seed)), lab: cluster, load: load.New(cluster, seed, remote)}
-	found := s.play(r, duration, func() {
+	r := newRun(cluster, seed, load.New(cluster, seed, remote))
+	return s.play(r, duration, func() {
 		cluster.Run("up", "--nodes", s.nodes, "--memory-mib", s.memoryMiB)
 		r.spreadRanges()
 		r.stock()
 		r.load.Start()
 	})
-	if r.swamped && r.countSince(0, func(op history.Op) bool { return op.Kind == history.Transfer && op.Detail == "overloaded" }) == 0 {
-		found.Add(check.Exercised, "no transfer was refused as overloaded")
-	}
-	return found
 }
 
 // beside starts `tallydb bench`. The result waits for it, wants it verified, and counts its failures.
@@ -139,7 +134,7 @@ func whileReshaping(inner fault) fault {
 			r.note("in %v, move %v and split at %d", delay, order, account)
 			go func() {
 				time.Sleep(delay)
-				via.Post("/v1/admin/split", body{"account": account})
+				r.trySplit(via, account)
 				via.Post("/v1/admin/move", order)
 				done <- struct{}{}
 			}()

@@ -51,7 +51,7 @@ func (r *run) meddle(via int) {
 	at -= at % uint64(load.BandWidth/4)
 	r.note("split at %d, and hand it to %d", at, to)
 	go func() {
-		address.Post("/v1/admin/split", body{"account": at})
+		r.trySplit(address, at)
 		if held, err := address.RangeOf(at); err == nil {
 			address.Post("/v1/admin/lease", body{"range": held.ID, "to": to})
 		}

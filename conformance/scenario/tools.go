@@ -101,7 +101,7 @@ func (r *run) restoreBackups() {
 }
 
 func (r *run) restore(b backup, size int) {
-	target := &run{Rand: r.Rand, load: r.load, lab: &lab.Lab{Binary: r.lab.Binary, Dir: filepath.Join(r.lab.Dir, fmt.Sprint("restored-", size))}}
+	target := newRun(&lab.Lab{Binary: r.lab.Binary, Dir: filepath.Join(r.lab.Dir, fmt.Sprint("restored-", size))}, r.Int63(), r.load)
 	lab.Must(os.Mkdir(target.lab.Dir, 0o755))
 	defer target.lab.Run("down")
 	target.lab.Up(size)
