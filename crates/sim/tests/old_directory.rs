@@ -141,3 +141,38 @@ fn an_emptied_node_becomes_ready_though_strays_keep_offering_the_old_directory()
     scene.start(N3);
     assert!(scene.run_until(ms(100), ms(120_000), |world| world.status(N3).unwrap().ready));
 }
+
+#[test]
+fn a_keeper_that_was_deposed_unawares_does_not_tell_a_voter_that_it_is_outside() {
+    let mut scene = cluster(5);
+    scene.ask(async |teller| teller.client.move_replica(RangeId::FIRST_DATA, N1, N6).await);
+    scene.run_for(ms(3000));
+    let before_it_joined = scene.copy_disk(N6);
+    scene.pause(N5);
+    scene.run_for(ms(200));
+    scene.pause(N1);
+    scene.network.cut(&[N1, N5], &[N2, N3, N4, N6]);
+    scene.ask(async |teller| teller.client.move_replica(RangeId::DIRECTORY, N3, N6).await);
+    for (range, to) in [(RangeId::DIRECTORY, N2), (RangeId::FIRST_DATA, N4)] {
+        scene.ask(async move |teller| teller.client.move_lease(range, to).await);
+    }
+
+    // Node 6 is rolled back. Node 5 wakes to old beats, and so points it to the old keeper.
+    scene.swap_disk(N6, before_it_joined);
+    scene.network.heal();
+    scene.network.cut(&[N1, N5, N6], &[N2, N3, N4]);
+    scene.machine(N6).config.seeds = vec![N5];
+    scene.start(N6);
+    for node in [N5, N1] {
+        scene.resume(node);
+        scene.run_for(ms(100));
+    }
+
+    // It catches up in its other range, but the true keeper cannot reach it.
+    scene.network.heal();
+    scene.network.cut(&[N2], &[N6]);
+    scene.run_for(ms(5000));
+    assert!(!scene.status(N6).unwrap().ready, "it believed the old keeper");
+    scene.network.heal();
+    scene.verify();
+}
