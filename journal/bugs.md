@@ -261,3 +261,4 @@ None gave a wrong answer. The tests are in `crates/sim/tests/regressions.rs`.
 - **A node that still voted could be listed as "decommissioned",** which tells an operator to remove it. Its replicas were counted from
   the ranges that the keeper knew of, and a new keeper may lack half of a split, or a move. A move just asked for did not count either.
   A leaving node's count now stays above zero while any of those is possible. Tests `a_leaving_node_is_not_called_empty_while_*`.
+  Found by Schemathesis on a busy machine; test `a_body_that_nobody_wanted_does_not_cost_the_connection`.

@@ -1,11 +1,21 @@
 //! Reads a request's body or single message, within limits of size, time and total memory.
 
-use std::time::Duration;
+use std::{sync::Arc, time::Duration};
 
-use axum::body::Body;
-use futures::StreamExt;
+use axum::{
+    body::{Body, HttpBody, to_bytes},
+    extract::Request,
+    http::{HeaderValue, Version, header::CONNECTION},
+    middleware::Next,
+    response::Response,
+};
+use futures::{StreamExt, stream};
+use parking_lot::Mutex;
 use tally_ledger::Error;
-use tokio::sync::{Semaphore, SemaphorePermit};
+use tokio::{
+    sync::{Semaphore, SemaphorePermit},
+    time::timeout,
+};
 
 use crate::proto::Problem;
 
@@ -15,6 +25,28 @@ pub const MAX_MESSAGE_BYTES: usize = 16 << 20;
 pub const SMALL_BODY: usize = 16 << 10;
 /// The bytes of larger ones that the process holds at once.
 static LARGE_BODIES: Semaphore = Semaphore::const_new(8 * MAX_MESSAGE_BYTES);
+/// This much of a body that nobody wanted is read all the same, for this long.
+const LEFTOVER_BYTES: usize = 64 << 10;
+const LEFTOVER_PATIENCE: Duration = Duration::from_secs(1);
+
+/// A layer that reads what is left of a body once its answer is ready. HTTP/1 would otherwise close
+/// the connection under the client's next request. If too much is left, the answer says that it closes.
+pub async fn read_leftovers(request: Request, next: Next) -> Response {
+    if request.version() >= Version::HTTP_2 || request.body().is_end_stream() {
+        return next.run(request).await;
+    }
+    let (head, body) = request.into_parts();
+    let chunks = Arc::new(Mutex::new(body.into_data_stream().fuse()));
+    let share = || {
+        let chunks = chunks.clone();
+        Body::from_stream(stream::poll_fn(move |context| chunks.lock().poll_next_unpin(context)))
+    };
+    let mut response = next.run(Request::from_parts(head, share())).await;
+    if !matches!(timeout(LEFTOVER_PATIENCE, to_bytes(share(), LEFTOVER_BYTES)).await, Ok(Ok(_))) {
+        response.headers_mut().insert(CONNECTION, HeaderValue::from_static("close"));
+    }
+    response
+}
 
 /// A body's bytes, which count against [`LARGE_BODIES`] until this is dropped.
 #[derive(Default)]
@@ -41,7 +73,7 @@ impl WholeBody {
             Ok(())
         };
         let late = || Err(Problem::invalid("body", "took too long to arrive"));
-        let ending = tokio::time::timeout(patience, read).await.unwrap_or_else(|_| late());
+        let ending = timeout(patience, read).await.unwrap_or_else(|_| late());
         whole.and_then(|whole| ending.map(|()| whole))
     }
 

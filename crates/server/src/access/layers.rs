@@ -9,7 +9,6 @@ use std::{
 
 use axum::{
     Router,
-    body::to_bytes,
     extract::{ConnectInfo, MatchedPath, Request, State},
     http::{HeaderMap, Method, header::AUTHORIZATION},
     middleware::{Next, from_fn_with_state},
@@ -18,7 +17,6 @@ use axum::{
 use parking_lot::Mutex;
 use tally_security::Permission;
 use tally_types::Map;
-use tokio::time::timeout;
 use tracing::Instrument;
 
 use super::{Grant, Guard, rules::OPERATIONS};
@@ -26,8 +24,6 @@ use crate::{grpc, proto::Problem};
 
 /// Refusals are logged at most this often, so that a stranger cannot fill the disk.
 const COMPLAINTS: Duration = Duration::from_millis(100);
-/// This much of a refused body is read, for this long, or its sender might never see the answer.
-const COURTESY: (usize, Duration) = (64 << 10, Duration::from_secs(1));
 
 /// Guards the routes of the HTTP port.
 pub fn http(router: Router, guard: &Guard) -> Router {
@@ -93,9 +89,6 @@ impl Sentry {
             Ok(Some(grant)) => grant,
             Err(problem) => {
                 sentry.complain(from, &request, &problem);
-                if request.version() < axum::http::Version::HTTP_2 {
-                    let _ = timeout(COURTESY.1, to_bytes(request.into_body(), COURTESY.0)).await;
-                }
                 return (sentry.refuse)(problem);
             }
         };

@@ -16,17 +16,16 @@ use axum::{
     body::Bytes,
     extract::State,
     http::{Uri, header::CONTENT_TYPE},
+    middleware::from_fn,
     response::IntoResponse,
     routing::get,
 };
 use utoipa::OpenApi;
 use utoipa_axum::{router::OpenApiRouter, routes};
 
-use crate::{Config, access, api::Api, body::WholeBody, console, lab::Controls, proto::Problem};
+use crate::{Config, access, api::Api, body, console, lab::Controls, proto::Problem};
 
 type Answer<T> = Result<Json<T>, Problem>;
-/// A body that is read all the same, or the connection would close under the client's next request.
-type Ignored = Result<WholeBody, Problem>;
 
 const ABOUT: &str = "Any node takes any request. Account ids, amounts and timestamps are written as \
     decimal strings, and may be sent as numbers too. Amounts are minor units, negative for a debit. \
@@ -58,12 +57,10 @@ pub fn router(api: Arc<Api>, config: &Config, lab: Option<Controls>) -> Router {
         .with_state(api.clone())
         .merge(console::routes(api.clone(), config))
         .merge(lab.map(Controls::routes).unwrap_or_default())
-        .fallback(async |uri: Uri, _: Ignored| {
-            Problem::not_found(format!("there is no {}", uri.path()))
-        })
-        .method_not_allowed_fallback(async |_: Ignored| Problem::wrong_method())
+        .fallback(async |uri: Uri| Problem::not_found(format!("there is no {}", uri.path())))
+        .method_not_allowed_fallback(async || Problem::wrong_method())
         .layer(Extension(extract::Patience(config.client_timeout)));
-    access::layers::http(router, &api.guard)
+    access::layers::http(router, &api.guard).layer(from_fn(body::read_leftovers))
 }
 
 /// Answers while the process is alive.

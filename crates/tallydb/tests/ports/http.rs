@@ -1,7 +1,14 @@
 //! The ledger over HTTP, and its errors.
 
+use std::{
+    io::{Read, Write},
+    net::TcpStream,
+    thread,
+    time::Duration,
+};
+
 use serde_json::{Value, json};
-use tally_lab::{ClockChange, Partition, Target};
+use tally_lab::{ClockChange, Options, Partition, Target};
 use tally_types::NodeId;
 
 use crate::{Cluster, eventually, send_once, transfer};
@@ -144,6 +151,31 @@ fn bad_input_is_named_and_changes_nothing() {
 }
 
 #[test]
+fn a_body_that_nobody_wanted_does_not_cost_the_connection() {
+    let cluster = Cluster::empty(1, Options::default());
+    let exchange = |route: &str, rest: &str| {
+        let mut socket = TcpStream::connect(cluster.node(1).http).unwrap();
+        write!(socket, "{route} HTTP/1.1\r\nContent-Length: 2\r\n\r\n").unwrap();
+        thread::sleep(Duration::from_millis(100));
+        socket.write_all(rest.as_bytes()).unwrap();
+        let mut answers = String::new();
+        socket.read_to_string(&mut answers).unwrap();
+        answers
+    };
+    for (route, status) in [
+        ("POST /nowhere", 404),
+        ("POST /v1/clock", 405),
+        ("POST /v1/accounts/%FF/holds/a/void", 400),
+    ] {
+        let answers = exchange(route, "{}GET /healthz HTTP/1.1\r\nConnection: close\r\n\r\n");
+        assert!(answers.starts_with(&format!("HTTP/1.1 {status}")), "{answers}");
+        assert!(answers.ends_with("alive\n"), "{answers}");
+    }
+    let answer = exchange("POST /nowhere", "");
+    assert!(answer.contains("connection: close"), "a body that never comes: {answer}");
+}
+
+#[test]
 fn the_openapi_document_describes_what_is_served() {
     let cluster = Cluster::start(1);
     let document = cluster.get("/openapi.json");
@@ -188,7 +220,7 @@ fn a_transfer_refused_with_503_never_takes_effect() {
 #[test]
 fn a_clock_beyond_its_limit_is_given_as_the_reason() {
     let cluster = Cluster::start(3);
-    let uncertainty = Some(std::time::Duration::from_millis(600));
+    let uncertainty = Some(Duration::from_millis(600));
     cluster.lab.clock(Target::All, ClockChange { uncertainty, ..Default::default() }).unwrap();
     let (node, body) = (cluster.node(2), transfer("unsure", 2, 300, 1).to_string());
     send_once(&node, "POST", "/v1/transfers", &body).problem(503, "clock_uncertain");
