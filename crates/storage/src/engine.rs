@@ -116,6 +116,8 @@ pub enum Urgency {
     Past,
     /// It goes over a span.
     Bulk,
+    /// It adds a span up. An audit asks for every range at once, so these queue by themselves.
+    Audit,
 }
 
 impl Query {
@@ -124,6 +126,7 @@ impl Query {
         match self {
             Self::Head(_) | Self::Record(_) => Urgency::LookUp,
             Self::HeadAt { .. } | Self::RowAt { .. } | Self::History { .. } => Urgency::Past,
+            Self::Scan { kind: ScanKind::Sum, .. } => Urgency::Audit,
             _ => Urgency::Bulk,
         }
     }

@@ -9,7 +9,6 @@ use crossbeam_channel::{Receiver, Sender, unbounded};
 use tally_disk::Moment;
 use tally_node::{EngineBatch, Fetch, Input, LogBatch};
 use tally_storage::{Engine, Log, Query, Urgency};
-use tally_types::{ScanKind, Span, Timestamp};
 
 use super::{Inbox, timed};
 use crate::{process::spawn, store::Store};
@@ -25,8 +24,7 @@ type Queries = Vec<(u64, Query)>;
 /// it reads the engine as of when it was asked, or it would get dearer the longer it waited.
 struct Sum {
     number: u64,
-    span: Span,
-    at: Timestamp,
+    query: Query,
     moment: Moment,
 }
 
@@ -169,13 +167,16 @@ impl Worker {
         for mut queries in look_ups.batches() {
             let mut past = Vec::new();
             for (number, query) in queries.extract_if(.., |it| it.1.urgency() != Urgency::LookUp) {
-                match query {
-                    Query::Scan { span, at, kind: ScanKind::Sum } => {
-                        let moment = self.store.engine().moment();
-                        send(&others.sums, Sum { number, span, at, moment });
+                match query.urgency() {
+                    Urgency::LookUp => unreachable!("those were left"),
+                    Urgency::Past => past.push((number, query)),
+                    Urgency::Bulk => send(&others.bulk, vec![(number, query)]),
+                    Urgency::Audit => {
+                        send(
+                            &others.sums,
+                            Sum { number, query, moment: self.store.engine().moment() },
+                        );
                     }
-                    _ if query.urgency() == Urgency::Past => past.push((number, query)),
-                    _ => send(&others.bulk, vec![(number, query)]),
                 }
             }
             if !past.is_empty() {
@@ -192,8 +193,9 @@ impl Worker {
 
     fn add_up(&self, queue: &Receiver<Sum>) {
         give_way();
-        for Sum { number, span, at, moment } in queue {
-            let answer = self.store.or_stop(moment.scan(&span, at, ScanKind::Sum));
+        for Sum { number, query, moment } in queue {
+            let Query::Scan { span, at, kind } = query else { unreachable!("an audit is a scan") };
+            let answer = self.store.or_stop(moment.scan(&span, at, kind));
             self.inbox.post(Input::Answers(vec![(number, answer)]));
         }
     }
