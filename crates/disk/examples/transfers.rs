@@ -12,12 +12,10 @@ use std::{
 };
 
 use clap::Parser;
-use nix::{
-    sys::resource::{UsageWho, getrusage},
-    time::ClockId,
-};
+use procfs::process::Process;
 use rand::{RngExt, SeedableRng, rngs::SmallRng};
 use rand_distr::{Distribution, Zipf};
+use rustix::time::{ClockId, clock_gettime};
 use tally_disk::{DiskEngine, EngineOptions};
 use tally_storage::{Answer, Change, Engine, Query, Result, Write};
 use tally_types::*;
@@ -124,7 +122,7 @@ impl Workload {
 }
 
 fn cpu(clock: ClockId) -> Duration {
-    clock.now().expect("the clock exists").into()
+    clock_gettime(clock).try_into().expect("it is not negative")
 }
 
 fn size_on_disk(dir: &Path) -> u64 {
@@ -132,15 +130,15 @@ fn size_on_disk(dir: &Path) -> u64 {
     files.filter_map(|file| file.metadata().ok()).map(|file| file.len()).sum()
 }
 
-fn blocks_written() -> i64 {
-    getrusage(UsageWho::RUSAGE_SELF).expect("this process exists").block_writes()
+fn bytes_written() -> u64 {
+    Process::myself().and_then(|me| me.io()).expect("Linux has /proc").write_bytes
 }
 
 fn write(engine: &dyn Engine, workload: &mut Workload, settings: &Settings) -> Result<()> {
     let batches = settings.seconds * 1000 / settings.batch_ms;
     let per_batch = settings.rate * settings.batch_ms / 1000;
-    let blocks = blocks_written();
-    let (began, process) = (Instant::now(), cpu(ClockId::CLOCK_PROCESS_CPUTIME_ID));
+    let before = bytes_written();
+    let (began, process) = (Instant::now(), cpu(ClockId::ProcessCPUTime));
     let [mut making, mut writing, mut slowest] = [Duration::ZERO; 3];
     thread::scope(|scope| {
         let (_running, stopped) = mpsc::channel::<()>();
@@ -153,12 +151,12 @@ fn write(engine: &dyn Engine, workload: &mut Workload, settings: &Settings) -> R
         (0..batches).try_for_each(|number| {
             let due = began + Duration::from_millis(number * settings.batch_ms);
             thread::sleep(due.saturating_duration_since(Instant::now()));
-            let idle = cpu(ClockId::CLOCK_THREAD_CPUTIME_ID);
+            let idle = cpu(ClockId::ThreadCPUTime);
             let batch = workload.batch(per_batch);
-            let (made, start) = (cpu(ClockId::CLOCK_THREAD_CPUTIME_ID), Instant::now());
+            let (made, start) = (cpu(ClockId::ThreadCPUTime), Instant::now());
             let written = engine.write(&batch);
             slowest = slowest.max(start.elapsed());
-            writing += cpu(ClockId::CLOCK_THREAD_CPUTIME_ID) - made;
+            writing += cpu(ClockId::ThreadCPUTime) - made;
             making += made - idle;
             written
         })
@@ -169,18 +167,18 @@ fn write(engine: &dyn Engine, workload: &mut Workload, settings: &Settings) -> R
         transfers / began.elapsed().as_secs_f64()
     );
     engine.flush()?;
-    let all = cpu(ClockId::CLOCK_PROCESS_CPUTIME_ID) - process - making;
+    let all = cpu(ClockId::ProcessCPUTime) - process - making;
     let [all, writing] = [all, writing].map(|time| time.as_secs_f64() * 1e6 / transfers);
     println!("per transfer: {all:.2} µs of CPU, {writing:.2} of them on the writer's thread");
-    let written = (blocks_written() - blocks) as f64 * 512.0 / transfers;
+    let written = (bytes_written() - before) as f64 / transfers;
     println!("per transfer: {written:.0} bytes written");
     Ok(())
 }
 
 fn time(what: &str, count: u32, mut work: impl FnMut() -> Result<()>) -> Result<()> {
-    let start = cpu(ClockId::CLOCK_THREAD_CPUTIME_ID);
+    let start = cpu(ClockId::ThreadCPUTime);
     (0..count).try_for_each(|_| work())?;
-    println!("{what}: {:.1?} of CPU", (cpu(ClockId::CLOCK_THREAD_CPUTIME_ID) - start) / count);
+    println!("{what}: {:.1?} of CPU", (cpu(ClockId::ThreadCPUTime) - start) / count);
     Ok(())
 }
 
@@ -232,7 +230,7 @@ fn main() -> Result<()> {
     drop(engine);
     let kept = size_on_disk(dir.path()).saturating_sub(before) / (settings.rate * settings.seconds);
     println!("per transfer: {kept} bytes kept");
-    let peak = getrusage(UsageWho::RUSAGE_SELF).expect("this process exists").max_rss();
-    println!("peak resident memory: {} MiB", peak >> 10);
+    let peak = Process::myself().and_then(|me| me.status()).expect("Linux has /proc").vmhwm;
+    println!("peak resident memory: {} MiB", peak.unwrap_or(0) >> 10);
     Ok(())
 }

@@ -69,7 +69,8 @@ impl Manifest {
             process: Process::default(),
             address: ports.time_server(zone),
         };
-        let half_of_memory = (nix::sys::sysinfo::sysinfo()?.ram_total() >> 21) as usize;
+        let machine = rustix::system::sysinfo();
+        let half_of_memory = ((machine.totalram * u64::from(machine.mem_unit)) >> 21) as usize;
         let cores = std::thread::available_parallelism().map_or(1, usize::from);
         let mut manifest = Self {
             nodes: Vec::new(),

@@ -12,11 +12,8 @@ use std::{
 };
 
 use anyhow::{Context, ensure};
-use nix::{
-    sys::signal::{self, Signal},
-    unistd::{self, Pid},
-};
 use procfs::{FromRead, process::Stat};
+use rustix::process::{Pid, Signal, kill_process, setsid};
 use serde::{Deserialize, Serialize};
 
 use crate::retry;
@@ -66,7 +63,7 @@ impl Process {
         #[allow(unsafe_code, reason = "the standard library has no stable way to call setsid")]
         // SAFETY: setsid is async-signal-safe, and the closure does nothing else.
         unsafe {
-            command.pre_exec(|| unistd::setsid().map(drop).map_err(io::Error::from));
+            command.pre_exec(|| setsid().map(drop).map_err(io::Error::from));
         }
         let mut child =
             command.spawn().with_context(|| format!("cannot run {:?}", command.get_program()))?;
@@ -94,7 +91,7 @@ impl Process {
     }
 
     pub(crate) fn kill(self) -> anyhow::Result<()> {
-        self.signal(Signal::SIGKILL);
+        self.signal(Signal::KILL);
         self.wait(KERNEL_PATIENCE)
     }
 
@@ -110,25 +107,26 @@ impl Process {
 
     /// Asks it to end, and kills it if it has not after `grace`.
     pub(crate) fn stop(self, grace: Duration) -> anyhow::Result<()> {
-        self.signal(Signal::SIGTERM);
-        self.signal(Signal::SIGCONT);
+        self.signal(Signal::TERM);
+        self.signal(Signal::CONT);
         self.wait(grace).or_else(|_| self.kill())
     }
 
     pub(crate) fn pause(self) -> anyhow::Result<()> {
-        self.signal(Signal::SIGSTOP);
+        self.signal(Signal::STOP);
         self.wait_while(&[State::Running], KERNEL_PATIENCE)
     }
 
     pub(crate) fn resume(self) -> anyhow::Result<()> {
-        self.signal(Signal::SIGCONT);
+        self.signal(Signal::CONT);
         self.wait_while(&[State::Paused], KERNEL_PATIENCE)
     }
 
     fn signal(self, signal: Signal) {
-        if let Some(pid) = self.pid.filter(|_| self.state() != State::Dead) {
+        let pid = self.pid.filter(|_| self.state() != State::Dead);
+        if let Some(pid) = pid.and_then(|pid| Pid::from_raw(pid.cast_signed())) {
             // It may have just ended. Any other failure shows in the wait that follows.
-            let _ = signal::kill(Pid::from_raw(pid.cast_signed()), signal);
+            let _ = kill_process(pid, signal);
         }
     }
 
@@ -145,7 +143,7 @@ impl Process {
 fn is_doomed(pid: u32) -> Option<bool> {
     let status = fs::read_to_string(format!("/proc/{pid}/status")).ok()?;
     let pending = status.lines().find_map(|line| line.strip_prefix("ShdPnd:"))?;
-    Some(u64::from_str_radix(pending.trim(), 16).ok()? & 1 << (Signal::SIGKILL as u32 - 1) != 0)
+    Some(u64::from_str_radix(pending.trim(), 16).ok()? & 1 << (Signal::KILL.as_raw() - 1) != 0)
 }
 
 fn stat(pid: u32) -> Option<Stat> {

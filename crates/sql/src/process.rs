@@ -44,9 +44,14 @@ pub fn confine(args: &Args) -> anyhow::Result<Runtime> {
 fn close_inherited_files() -> anyhow::Result<()> {
     let names = fs::read_dir("/proc/self/fd")?.flatten().map(|entry| entry.file_name());
     let open: Vec<i32> = names.filter_map(|name| name.to_str()?.parse().ok()).collect();
-    for descriptor in open.into_iter().filter(|descriptor| *descriptor > 2) {
-        // One of them was the listing's own.
-        let _ = nix::unistd::close(descriptor);
+    // One of them was the listing's own, and has gone.
+    let is_open = |descriptor| fs::read_link(format!("/proc/self/fd/{descriptor}")).is_ok();
+    for descriptor in open.into_iter().filter(|it| *it > 2 && is_open(*it)) {
+        #[allow(unsafe_code, reason = "nothing owns an inherited descriptor")]
+        // SAFETY: it is open, and this process has yet to open a file of its own.
+        unsafe {
+            rustix::io::close(descriptor);
+        }
     }
     Ok(())
 }

@@ -6,12 +6,9 @@
 
 #![allow(unsafe_code, reason = "the allocator and madvise have no safe interface")]
 
-use std::{collections::BTreeSet, thread, time::Duration};
+use std::{collections::BTreeSet, ptr, thread, time::Duration};
 
-use nix::{
-    libc,
-    sys::resource::{UsageWho, getrusage},
-};
+use rustix::mm::{Advice, madvise};
 
 /// The allocator takes memory from the system in aligned chunks of this size.
 const CHUNK: usize = 32 << 20;
@@ -43,7 +40,10 @@ pub fn keep_ready(bytes: usize) {
 }
 
 fn peak_resident() -> usize {
-    getrusage(UsageWho::RUSAGE_SELF).map_or(0, |usage| (usage.max_rss() as usize) << 10)
+    let (mut peak, no) = (0, ptr::null_mut());
+    // SAFETY: it writes only through the pointers that are not null.
+    unsafe { libmimalloc_sys::mi_process_info(no, no, no, no, &raw mut peak, no, no, no) };
+    peak
 }
 
 /// The addresses of the first free chunks, found by taking them and giving them straight back.
@@ -55,9 +55,9 @@ fn next_chunks(count: usize) -> Vec<usize> {
 fn touch(chunk: usize) {
     // In small steps, since each holds up any thread that maps memory.
     for page in (chunk..chunk + CHUNK).step_by(HUGE_PAGE) {
-        let page = std::ptr::without_provenance_mut(page);
+        let page = ptr::without_provenance_mut(page);
         // SAFETY: this advice changes no contents, whoever owns the memory by now, and fails
         // harmlessly if nobody does.
-        unsafe { libc::madvise(page, HUGE_PAGE, libc::MADV_POPULATE_WRITE) };
+        let _ = unsafe { madvise(page, HUGE_PAGE, Advice::LinuxPopulateWrite) };
     }
 }
