@@ -16,7 +16,8 @@ use crate::{
 /// Batches of calls that may wait for one node. Beyond them calls are dropped, as if lost.
 const QUEUE: usize = 4096;
 
-/// Requests under way. Any more would wait out their deadline, so they are refused at once.
+/// Requests under way, beyond which more are refused at once. This bounds only memory, and is large
+/// so that those for a dead range leave room for the rest. Delay is bounded by the nodes' sessions.
 const IN_FLIGHT: usize = 1 << 17;
 
 /// Starts the gateway on the current runtime.
@@ -76,13 +77,9 @@ impl Link {
         }
     }
 
-    async fn call_at_home(&self, mut queue: impl Stream<Item = Sent<Vec<Call>>> + Unpin) {
+    async fn call_at_home(&self, queue: impl Stream<Item = Sent<Vec<Call>>> + Unpin) {
         let (calls, replies) = self.sessions.open();
-        let send = async {
-            while let Some(sent) = queue.next().await
-                && calls.submit(sent.message).await
-            {}
-        };
+        let send = calls.serve_gateway(queue.map(|sent| sent.message));
         let receive = replies.for_each(async |sent| self.gateway.replies(self.me, sent.message));
         tokio::select! {
             () = send => {}

@@ -23,6 +23,8 @@ pub struct Inbox {
     calls: Semaphore,
     /// The permits of the calls that the node has been given and has not let in.
     lent: AtomicUsize,
+    /// The permits that have ever come back.
+    returned: AtomicUsize,
     /// The last [`Crowd::room`].
     room: AtomicUsize,
 }
@@ -49,6 +51,7 @@ impl Inbox {
             frames: Semaphore::new(FRAMES),
             calls: Semaphore::new(MOST_WAITING_CALLS),
             lent: AtomicUsize::new(0),
+            returned: AtomicUsize::new(0),
             room: AtomicUsize::new(MOST_WAITING_CALLS),
         }
     }
@@ -68,7 +71,17 @@ impl Inbox {
 
     /// Whether more calls would only wait behind others.
     pub fn is_overloaded(&self) -> bool {
-        MOST_WAITING_CALLS - self.calls.available_permits() > self.room.load(Relaxed)
+        self.waiting_calls() > self.room.load(Relaxed)
+    }
+
+    /// How many calls the node has yet to let in.
+    pub fn waiting_calls(&self) -> usize {
+        MOST_WAITING_CALLS - self.calls.available_permits()
+    }
+
+    /// How many it has let in so far.
+    pub fn calls_let_in(&self) -> usize {
+        self.returned.load(Relaxed)
     }
 
     /// Queues calls, once there are permits for them.
@@ -111,7 +124,9 @@ impl Inbox {
     /// Takes the node's word on the calls that it was given.
     pub fn make_room(&self, crowd: Crowd) {
         let lent = self.lent.fetch_min(crowd.waiting, Relaxed);
-        self.calls.add_permits(lent.saturating_sub(crowd.waiting));
+        let returned = lent.saturating_sub(crowd.waiting);
+        self.calls.add_permits(returned);
+        self.returned.fetch_add(returned, Relaxed);
         self.room.store(crowd.room, Relaxed);
     }
 }

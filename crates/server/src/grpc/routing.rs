@@ -26,7 +26,7 @@ use super::Notary;
 use crate::{
     access::{Grant, rules},
     peer::Peers,
-    sessions::{Calls, Sessions},
+    sessions::{Calls, Sessions, is_plentiful},
 };
 
 /// Calls are decoded this many at a time, since each takes far more room than its encoding.
@@ -161,7 +161,6 @@ async fn receive(
 }
 
 /// Decodes `count` calls, and answers those that a client may not make, or the node cannot take.
-/// Gateways wait for room instead, since they bound what they have in flight by themselves.
 fn admit(
     bytes: &mut &[u8],
     count: usize,
@@ -171,10 +170,7 @@ fn admit(
     let (mut admitted, mut refused) = (Vec::with_capacity(count), Vec::new());
     for _ in 0..count {
         let call: Call = wire::take(bytes)?;
-        // Calls that find routes or go on with an audit are few, and refusing them wastes more.
-        let is_plentiful =
-            matches!(&call.request, Data(it) if !matches!(it, DataRequest::Scan { .. }));
-        let verdict = match overloaded && is_plentiful {
+        let verdict = match overloaded && is_plentiful(&call) {
             true => Err(Rejection::Overloaded),
             false => caller.permit(&call.request),
         };

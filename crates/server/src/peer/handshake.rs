@@ -156,14 +156,16 @@ impl Peers {
 /// Serves another node's gateway, which has checked the calls already.
 async fn serve_gateway(path: Path, mut socket: Link, sessions: Arc<Sessions>) -> io::Result<()> {
     link::adopt(&mut socket)?;
-    let (mut incoming, outgoing) = path.attach(socket)?;
+    let (incoming, outgoing) = path.attach(socket)?;
     let (calls, replies) = sessions.open();
-    let receive = async {
-        while calls.submit(incoming.next().await?).await {}
-        Ok(())
-    };
+    let mut ending = Ok(());
+    let batches = stream::unfold((incoming, &mut ending), async |(mut incoming, ending)| {
+        let batch = incoming.next().await.map_err(|error| *ending = Err(error)).ok()?;
+        Some((batch, (incoming, ending)))
+    });
     tokio::select! {
-        result = receive => result,
-        result = outgoing.send_all(replies) => result,
+        () = calls.serve_gateway(batches) => {}
+        result = outgoing.send_all(replies) => return result,
     }
+    ending
 }

@@ -9,6 +9,7 @@ use std::{
 
 use serde_json::{Value, json};
 use tally_lab::{ClockChange, Options, Partition, Target};
+use tally_server::DiskFaults;
 use tally_types::NodeId;
 
 use crate::{Cluster, eventually, send_once, transfer};
@@ -215,6 +216,47 @@ fn a_transfer_refused_with_503_never_takes_effect() {
     for id in refused {
         cluster.get(&format!("/v1/accounts/2/transfers/{id}")).problem(404, "not_found");
     }
+}
+
+#[test]
+fn a_flood_is_refused_as_overloaded_and_what_is_refused_never_takes_effect() {
+    let cluster = Cluster::start(3);
+    cluster.post("/v1/admin/split", json!({"account": 200})).ok();
+    for (account, to) in [(1, 1), (300, 2)] {
+        let range = &cluster.get(&format!("/v1/ranges?account={account}")).ok()["ranges"][0];
+        cluster.post("/v1/admin/lease", json!({"range": range["id"], "to": to})).ok();
+    }
+    let slow_disks = |delay| {
+        let faults = DiskFaults { delay: Duration::from_millis(delay), full: false };
+        (1..=3).for_each(|id| cluster.lab.disk(NodeId(id), faults).unwrap());
+    };
+    // Sends a batch, and returns how many of it were refused, and those that are in doubt.
+    let send = |node, transfers: Vec<Value>| {
+        let body = json!({"transfers": transfers}).to_string();
+        let answer = send_once(&cluster.node(node), "POST", "/v1/transfers/batch", &body).ok();
+        let results = answer["results"].as_array().unwrap();
+        let refused = results.iter().filter(|it| it["code"] == "overloaded").count();
+        let open = transfers.into_iter().zip(results);
+        let open = open.filter(|(_, it)| it["status"] != "committed" && it["code"] != "overloaded");
+        (refused, open.map(|(transfer, _)| transfer).collect::<Vec<_>>())
+    };
+
+    // Several seconds' work on such disks, and too little to meet any bound on memory.
+    let (batches, size) = (10, 4000);
+    slow_disks(200);
+    let floods: Vec<_> = thread::scope(|scope| {
+        let batch = |b| (0..size).map(|i| transfer(&format!("{b}-{i}"), 1, 300, 1)).collect();
+        let senders = (0..batches).map(|b| scope.spawn(move || send(1 + b as u16 % 3, batch(b))));
+        senders.collect::<Vec<_>>().into_iter().map(|sender| sender.join().unwrap()).collect()
+    });
+    slow_disks(0);
+    let refused: usize = floods.iter().map(|(refused, _)| refused).sum();
+    assert!(refused > 0);
+
+    for some in floods.iter().flat_map(|(_, in_doubt)| in_doubt.chunks(500)) {
+        eventually(|| (send(1, some.to_vec()) == (0, Vec::new())).then_some(()));
+    }
+    assert_eq!(number(&cluster.balance(300)) as usize, batches * size - refused);
 }
 
 #[test]

@@ -2,6 +2,11 @@
 //!
 //! Routing clients, other nodes' gateways and this node's own gateway each have a session. The node
 //! never waits for one. A client that does not read its replies is not listened to until it does.
+//!
+//! When the node has more calls than it can take, a routing client's are refused at once. A gateway's
+//! stand in a `line` first, since one batch over HTTP brings thousands together.
+
+mod line;
 
 use std::{
     pin::Pin,
@@ -15,7 +20,7 @@ use std::{
 use futures::Stream;
 use parking_lot::Mutex;
 use tally_node::ClientId;
-use tally_types::{Call, Map, Rejection, Reply, Response};
+use tally_types::{Call, DataRequest, Map, Rejection, Reply, Request, Response};
 use tokio::sync::{Notify, mpsc};
 
 use crate::{driver::Inbox, peer::Sent};
@@ -120,6 +125,12 @@ impl Outbox {
         *self.sender.lock() = None;
         self.relieved.notify_one();
     }
+}
+
+/// Whether overload may refuse a call. Those that find routes or go on with an audit are few, and
+/// refusing them wastes more.
+pub fn is_plentiful(call: &Call) -> bool {
+    matches!(&call.request, Request::Data(it) if !matches!(it, DataRequest::Scan { .. }))
 }
 
 impl Calls {
