@@ -49,7 +49,7 @@ already names the replica, so there is no overlay to keep.
 - The relay is in the node's state machine, not the transport, so the simulator covers it: two seeds in five use it.
 - Frames may be repeated, but a client counts on a write that was refused never taking effect. So a leaseholder
   takes a relay's ids only in rising order.
-- It adds about 8 ms to a commit, so it starts above 25 nodes (`--relay-above`). That is between the two sizes that
+- It adds about 8 ms to a commit, so it starts above 25 nodes (`RELAY_ABOVE`). That is between the two sizes that
   were measured, and no better founded than that. Such clusters also send every 3 ms unless told otherwise. Smaller
   ones keep sending at once, since pacing only pays where packets are dear.
 

@@ -70,9 +70,6 @@ pub struct Args {
     /// The zone that this machine is in [default: each thread adopts one]
     #[arg(long)]
     pub zone: Option<u16>,
-    /// In a cluster of more nodes than this, call through replicas in that zone
-    #[arg(long, default_value_t = tally_client::RELAY_ABOVE, value_name = "NODES")]
-    pub relay_above: usize,
     /// How long a request may take
     #[arg(long, default_value = "5s", value_parser = parse_duration)]
     pub timeout: Duration,

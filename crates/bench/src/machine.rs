@@ -89,11 +89,9 @@ impl LoadThread {
     ) -> anyhow::Result<Self> {
         let runtime = Builder::new_current_thread().enable_all().build()?;
         let max_in_flight = args.max_in_flight.div_ceil(threads);
-        let Args { zone, relay_above, .. } = *args;
         let settings = Settings {
             max_in_flight,
-            zone,
-            relay_above,
+            zone: args.zone,
             credentials: args.cluster.credentials()?,
             ..Settings::default()
         };

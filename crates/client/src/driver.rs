@@ -5,7 +5,7 @@ use std::{collections::BTreeSet, fmt, mem, sync::Arc, time::Duration};
 use futures::channel::oneshot;
 use parking_lot::Mutex;
 use rand::seq::IndexedRandom;
-use tally_routing::{Counters, Relays, Router, tag_of};
+use tally_routing::{Counters, RELAY_ABOVE, Relays, Router, tag_of};
 use tally_types::{Call, Failure, Map, NodeId, Reply, Request, Response, Uptime};
 use tokio::{
     sync::Notify,
@@ -309,7 +309,7 @@ impl<T: Transport> Driver<T> {
             Event::Zones(zones) => {
                 let Some((_, any)) = zones.choose(&mut rand::rng()) else { return };
                 let zone = *self.settings.zone.get_or_insert(*any);
-                self.relays = Relays::new(zone, zones, self.settings.relay_above);
+                self.relays = Relays::new(zone, zones, RELAY_ABOVE);
                 self.slots
                     .values_mut()
                     .for_each(|slot| slot.router.set_relays(self.relays.clone()));

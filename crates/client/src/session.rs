@@ -4,7 +4,7 @@ use std::{sync::Arc, time::Duration};
 
 use futures::channel::oneshot;
 use tally_ledger::{Account, AccountId, AsOf, Error, NewAccount, Opened, Receipt, Transfer};
-use tally_routing::{Counters, RELAY_ABOVE};
+use tally_routing::Counters;
 use tally_types::{Failure, NodeId, Request, Response, When};
 use tokio::time::Instant;
 
@@ -20,10 +20,9 @@ pub struct Settings {
     pub seeds: Vec<NodeId>,
     /// The node that is cheapest to reach, such as a gateway's own.
     pub home: Option<NodeId>,
-    /// The zone that the program runs in. If it is not given, the pool adopts one at random.
+    /// The zone that the program runs in, whose replicas relay its calls in a large cluster. If it is
+    /// not given, the pool adopts one at random.
     pub zone: Option<u16>,
-    /// In a cluster of more nodes than this, calls go through replicas in that zone.
-    pub relay_above: usize,
     /// Beyond this many unfinished requests, over the whole pool, new ones fail as overloaded.
     pub max_in_flight: usize,
     /// For a secure cluster.
@@ -36,7 +35,7 @@ impl Default for Settings {
             seeds: Vec::new(),
             home: None,
             zone: None,
-            relay_above: RELAY_ABOVE,
+
             max_in_flight: 1 << 18,
             credentials: None,
         }

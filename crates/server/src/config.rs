@@ -114,10 +114,6 @@ pub struct Config {
     #[arg(value_parser = humantime::parse_duration)]
     #[serde(with = "humantime_serde")]
     pub send_every: Duration,
-    /// In a cluster of more nodes than this, calls go through the range's replica in the caller's
-    /// zone. That adds a hop, and saves most of the packets.
-    #[arg(long, env = "TALLYDB_RELAY_ABOVE", default_value_t = tally_client::RELAY_ABOVE)]
-    pub relay_above: usize,
     /// Count this node's votes in full before a leader has confirmed its disk. This brings a range
     /// back with a bare majority, and can lose commits if the disk is an old copy.
     #[arg(long, env = "TALLYDB_TRUST_DISK")]
@@ -242,7 +238,6 @@ impl Config {
         node.trust_disk = self.trust_disk;
         node.disk = if self.restored { Disk::Restored } else { Disk::Own };
         node.send_every = self.send_every;
-        node.relay_above = self.relay_above;
         node.policy = self.policy.clone();
         node.limits.cached_rows = (self.memory_mib << 20) / 4 / BYTES_PER_CACHED_ROW;
         node

@@ -24,9 +24,8 @@ const IN_FLIGHT: usize = 1 << 17;
 pub fn start(config: &Config, peers: Arc<Peers>, sessions: Arc<Sessions>) -> Client {
     let me = NodeId(config.id);
     let seeds = config.seed_ids().into_iter().filter(|seed| *seed != me).chain([me]).collect();
-    let (home, zone, relay_above) = (Some(me), Some(config.zone), config.relay_above);
-    let settings =
-        Settings { seeds, home, zone, relay_above, max_in_flight: IN_FLIGHT, credentials: None };
+    let (home, zone) = (Some(me), Some(config.zone));
+    let settings = Settings { seeds, home, zone, max_in_flight: IN_FLIGHT, credentials: None };
     Client::start(settings, |gateway| Links {
         link: Link { me, peers, sessions, gateway },
         queues: Map::default(),
