@@ -180,6 +180,7 @@ None gave a wrong answer. The tests are in `crates/sim/tests/regressions.rs`.
   of a large value were answered in one frame, and so were any number of large entries for a follower. A
   session's batches did not count rows' holds, nor pages of versions and records. Each of these is now bounded
   (`relayed_reads_of_large_values_do_not_swell_a_frame`, and tests in `post.rs` and `sessions.rs`).
+  (`relayed_reads_of_large_values_do_not_swell_a_frame`, and tests in `frame.rs` and `sessions/mod.rs`).
   busy machine, turns took up to 455 ms, and once a healthy node lost its leases. A limit on resending left turns of
   161 ms, and a node that returned after 8 s at 80,000 transfers a second still brought the cluster down. The reads are
   now done on other threads, and shared: `a_follower_that_wakes_is_not_sent_its_entries_once_for_each_beat_that_it_missed`.
