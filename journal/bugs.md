@@ -263,3 +263,8 @@ None gave a wrong answer. The tests are in `crates/sim/tests/regressions.rs`.
   the ranges that the keeper knew of, and a new keeper may lack half of a split, or a move. A move just asked for did not count either.
   A leaving node's count now stays above zero while any of those is possible. Tests `a_leaving_node_is_not_called_empty_while_*`.
   Found by Schemathesis on a busy machine; test `a_body_that_nobody_wanted_does_not_cost_the_connection`.
+
+## Found by trying the interface's edge values
+
+- **A capture over HTTP with `"legs": []` took the whole hold.** An empty list passed for no list, as it must in gRPC. It is now
+  `invalid`. Test `a_hold_is_captured_voided_or_left_to_expire`.

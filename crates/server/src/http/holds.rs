@@ -9,7 +9,7 @@ use axum::{
     extract::{RawQuery, State},
     http::StatusCode,
 };
-use serde::Deserialize;
+use serde::{Deserialize, Deserializer, de};
 use utoipa::ToSchema;
 use utoipa_axum::{router::OpenApiRouter, routes};
 
@@ -43,8 +43,15 @@ struct Capture {
     #[schema(value_type = Option<String>)]
     amount: Option<i64>,
     /// Or these legs: the payer's first, and none larger than the hold's on the same account.
-    #[serde(deserialize_with = "json::objects")]
+    #[serde(deserialize_with = "some_legs")]
+    #[schema(min_items = 2)]
     legs: Vec<Leg>,
+}
+
+/// Further on, an empty list would pass for none at all, and so capture everything.
+fn some_legs<'de, D: Deserializer<'de>>(from: D) -> Result<Vec<Leg>, D::Error> {
+    let legs = json::objects(from)?;
+    if legs.is_empty() { Err(de::Error::custom("must not be empty")) } else { Ok(legs) }
 }
 
 #[derive(Deserialize, ToSchema)]
