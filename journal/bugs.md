@@ -95,6 +95,8 @@ None gave a wrong answer. The tests are in `crates/sim/tests/regressions.rs`.
 - **Two disks rolled back in place, as `rsync` does it, still passed for current.** The seal named a file
   that never changed. It now names itself and is replaced twice a second. Scenario `two-rewound-disks`;
   test `an_old_seal_put_back_in_place_does_not_pass`.
+- **A node whose engine's manifest was cut short near its start stopped at every start, and was never repaired.** RocksDB calls a missing
+  family an invalid argument. The tests flipped bits in every file, but never cut one. Scenario `damage`; test `damage_to_an_engine_is_never_served`.
 - **Four nodes would not serve if one had lost its disk and another had restarted.** My fix for two lost
   disks was stricter than it needed to be. Scenario `rollback`.
 

@@ -35,8 +35,8 @@ fn altered(dir: &Path, file: &Path, contents: Option<&[u8]>) -> TempDir {
     copy
 }
 
-/// Takes each file away in turn, and flips bits all through it. `read` must then give the same
-/// answer as before, or an error. Returns how often it said `Corrupt`.
+/// Takes each file away in turn, and flips bits and cuts it short all through it. `read` must then give
+/// the same answer as before, or an error. Returns how many flips and losses it called `Corrupt`.
 fn damage_each_file<T>(dir: &Path, flips: usize, read: fn(&Path) -> Result<T>) -> usize
 where
     T: PartialEq + std::fmt::Debug + Send,
@@ -49,20 +49,21 @@ where
     for file in files(dir) {
         let intact = fs::read(&file).unwrap();
         let offsets = (0..intact.len()).step_by(intact.len() / flips + 1);
-        for offset in offsets.map(Some).chain([None]) {
-            let flipped = offset.map(|offset| {
-                let mut bytes = intact.clone();
-                bytes[offset] ^= 1 << (offset % 8);
-                bytes
-            });
-            match read(altered(dir, &file, flipped.as_deref())) {
-                Ok(found) => {
-                    assert!(found == expected, "damage at {offset:?} of {file:?} was served")
-                }
-                Err(Error::Corrupt(_)) => reported += 1,
+        let is_reported = |what: &str, contents: Option<&[u8]>| {
+            match read(altered(dir, &file, contents)) {
+                Ok(found) => assert!(found == expected, "{what} of {file:?} was served"),
+                Err(Error::Corrupt(_)) => return true,
                 Err(Error::UnknownFormat(_)) if file.ends_with("FORMAT") => {}
-                Err(error) => panic!("damage at {offset:?} of {file:?} was reported as {error:?}"),
+                Err(error) => panic!("{what} of {file:?} was reported as {error:?}"),
             }
+            false
+        };
+        reported += usize::from(is_reported("the loss", None));
+        for offset in offsets {
+            let mut flipped = intact.clone();
+            flipped[offset] ^= 1 << (offset % 8);
+            reported += usize::from(is_reported(&format!("a flip at {offset}"), Some(&flipped)));
+            is_reported(&format!("a cut at {offset}"), Some(&intact[..offset]));
         }
     }
     reported

@@ -289,8 +289,10 @@ impl Engine for DiskEngine {
 
 fn engine_error(error: rocksdb::Error) -> Error {
     let message = format!("engine: {error}");
-    // RocksDB looks only for files that it wrote, so one that is missing has been lost.
-    let lost = ["No such file", "does not exist"].iter().any(|words| message.contains(words));
+    // RocksDB looks only for files that it wrote, so one that is missing has been lost. So has a family,
+    // when the manifest ends early.
+    let signs = ["No such file", "does not exist", "Column family not found"];
+    let lost = signs.iter().any(|words| message.contains(words));
     if lost || error.kind() == ErrorKind::Corruption {
         Error::Corrupt(message)
     } else {
