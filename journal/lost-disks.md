@@ -73,5 +73,8 @@ A replica that leaves already keeps the end of its log, and no snapshot from bef
 node that is outside the directory's range how far that log has come, and the node keeps that point as the end of an empty log
 (`node/src/place.rs`). A keeper briefs only inside its lease, or the point could be an old one.
 
+It has a price. A disk that is rolled back, unnoticed, to before it joined that range is no longer refused a stale copy. With a second
+disk emptied at the same time and the rest down, the old group can rise. That is the limit that every other range has too.
+
 I guessed wrong twice. I took this for a question about votes, and patched the quorum rule three times, when the node had lost a
 fact and the cure was to give it back. Then I gave it back only to nodes that knew they had lost something.
