@@ -270,3 +270,7 @@ None gave a wrong answer. The tests are in `crates/sim/tests/regressions.rs`.
 
 - **A capture over HTTP with `"legs": []` took the whole hold.** An empty list passed for no list, as it must in gRPC. It is now
   `invalid`. Test `a_hold_is_captured_voided_or_left_to_expire`.
+- **The runbook's restore could leave two copies of every account.** On a lab of ten nodes, the five founders were emptied, founded
+  again under the same name, and restored into, with the other five still up. Those joined with their old ranges. `restore`, `status`, `audit`
+  and `range verify` all passed, and one balance was spent twice, through two nodes. With a new name the clusters stayed apart. **Only the
+  documents were mended:** founders run `init` separately, so they share nothing but the name, and nothing detects its reuse.

@@ -44,6 +44,9 @@ enum Command {
     /// Run a node until SIGTERM, on which it first hands its leases away
     Start(ConfigArgs),
     /// Prepare a founder of a new cluster: once on each of the --seeds, before they first start
+    ///
+    /// The --cluster name must never have been used. Nodes of an earlier cluster with that name would
+    /// join this one, and serve their old data beside its own.
     Init(ConfigArgs),
     /// Serve time, with an error bound, to nodes
     TimeServer(time_server::Args),
