@@ -10,10 +10,10 @@
 //!                                      └────────┴─ threads for the log, the engine and queries
 //! ```
 //!
-//! The node is one thread that runs [`tally_node::Node`], and never waits for anything but its
-//! inbox. Frames are encoded and decoded on one tokio runtime and clients are served on another, so
-//! that no load of calls delays an election or a lease. When the node falls behind, calls queue in
-//! its inbox. If that goes on, routing clients are refused at once, and gateways after a second.
+//! The node is one thread that runs [`tally_node::Node`], and once it has recovered waits only for
+//! its inbox. Frames are encoded and decoded on one tokio runtime and clients are served on another,
+//! so that no load of calls delays an election or a lease. When the node falls behind, calls queue
+//! for it. If that goes on, routing clients are refused at once, and gateways after a second.
 //!
 //! The gateway is the ordinary [`tally_client`], so a request over HTTP is routed, retried and
 //! given up on just as a Rust program's is. The messages of [`proto`] serve both gRPC and HTTP.
