@@ -272,5 +272,6 @@ None gave a wrong answer. The tests are in `crates/sim/tests/regressions.rs`.
   `invalid`. Test `a_hold_is_captured_voided_or_left_to_expire`.
 - **The runbook's restore could leave two copies of every account.** On a lab of ten nodes, the five founders were emptied, founded
   again under the same name, and restored into, with the other five still up. Those joined with their old ranges. `restore`, `status`, `audit`
-  and `range verify` all passed, and one balance was spent twice, through two nodes. With a new name the clusters stayed apart. **Only the
-  documents were mended:** founders run `init` separately, so they share nothing but the name, and nothing detects its reuse.
+  and `range verify` all passed, and one balance was spent twice, through two nodes. With a new name the clusters stayed apart. A backup
+  now names its cluster, and `restore` refuses a target of that name: `a_cluster_founded_again_under_its_old_name_is_refused`. **Reusing a name
+  with no restore is still not detected.** Founders run `init` separately, and share nothing else from which to make an id.

@@ -94,6 +94,7 @@ impl Job<'_> {
         }
         Ok(Manifest {
             timestamp: self.at,
+            cluster: Some(patiently(|| self.client.cluster_name()).await?),
             base: base.map(|it| it.timestamp),
             checksum,
             history,

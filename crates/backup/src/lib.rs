@@ -68,6 +68,11 @@ pub enum Error {
     Format(UnknownFormat),
     #[error("the cluster is not empty")]
     NotEmpty,
+    #[error(
+        "the backup is of a cluster that was also named {0:?}, and any node of that one could join \
+         this one with its old data; found the new cluster under a new name"
+    )]
+    SameName(String),
     #[error("the cluster is part of the way through a restore of backup {0}")]
     Restoring(Timestamp),
     #[error("backup {0} is ahead of this cluster's clocks")]

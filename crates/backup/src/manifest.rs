@@ -9,6 +9,8 @@ use crate::{Error, Result};
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Manifest {
     pub timestamp: Timestamp,
+    /// The name of the cluster that it is of. The first backups did not say.
+    pub cluster: Option<String>,
     /// The backup that this is a layer on.
     pub base: Option<Timestamp>,
     /// The cluster's checksum of all that it keeps for good, up to `timestamp`.
@@ -90,7 +92,14 @@ impl Part {
 #[test]
 fn no_flipped_bit_in_a_manifest_goes_unnoticed() {
     let (timestamp, history) = (Timestamp(17), vec![Part::encode("17/0".into(), &[]).0]);
-    let manifest = Manifest { timestamp, base: None, checksum: 5, history, rows: Vec::new() };
+    let manifest = Manifest {
+        timestamp,
+        cluster: Some("east".into()),
+        base: None,
+        checksum: 5,
+        history,
+        rows: Vec::new(),
+    };
     let whole = manifest.encode();
     assert!(Manifest::decode(timestamp, &whole).is_ok());
     assert!(Manifest::decode(timestamp.next(), &whole).is_err());

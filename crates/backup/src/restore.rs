@@ -36,6 +36,10 @@ pub async fn restore(
     let job = Job { client, archive, progress, backup };
 
     let reached = job.reached().await?;
+    let name = patiently(|| client.cluster_name()).await?;
+    if manifests.iter().any(|manifest| manifest.cluster.as_ref() == Some(&name)) {
+        return Err(Error::SameName(name));
+    }
     if backup > patiently(|| client.clock()).await?.latest + FURTHEST_AHEAD {
         return Err(Error::FromTheFuture(backup));
     }

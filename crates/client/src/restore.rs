@@ -3,11 +3,19 @@
 use std::sync::Arc;
 
 use tally_ledger::Error;
-use tally_types::{Contents, Item, Position, RangeRequest, Response, Restore, Span};
+use tally_types::{Contents, Item, Position, RangeRequest, Request, Response, Restore, Span};
 
 use crate::{Client, Cluster, Via};
 
 impl<C: Cluster> Client<C> {
+    /// The name that the cluster's nodes know each other by.
+    pub async fn cluster_name(&self) -> Result<String, Error> {
+        match self.call(Request::Name).await? {
+            Response::Name(name) => Ok(name),
+            _ => Err(Error::Unintelligible),
+        }
+    }
+
     /// What each range but the directory's holds, in order of key.
     pub async fn range_contents(&self) -> Result<Vec<Contents>, Error> {
         self.walk(Contents::Blank, |_| true).await

@@ -28,7 +28,7 @@ pub fn admit(request: &Request) -> Result<(), Invalid> {
         Request::Data(request) => admit_data(request),
         Request::Range(request) => admit_range(request),
         Request::Directory(request) => admit_directory(request),
-        Request::Ping => Ok(()),
+        Request::Ping | Request::Name => Ok(()),
         Request::Protocol(_) | Request::Reshape { .. } | Request::Report(_) => Err(nodes_only()),
     }
 }

@@ -9,6 +9,8 @@ use tally_types::{Member, NodeId};
 /// A node's settings.
 #[derive(Clone, Debug)]
 pub struct Config {
+    /// The cluster's name, to tell those who ask. The driver keeps other clusters' nodes away.
+    pub cluster: String,
     /// This node.
     pub member: Member,
     /// Nodes to ask for the way to the directory.
@@ -40,6 +42,7 @@ impl Config {
         let epsilon_limit = Duration::from_millis(500);
         let (send_every, limits, policy) = Default::default();
         Self {
+            cluster: String::new(),
             member,
             seeds,
             epsilon_limit,

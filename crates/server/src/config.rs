@@ -233,6 +233,7 @@ impl Config {
     pub(crate) fn node(&self) -> tally_node::Config {
         const BYTES_PER_CACHED_ROW: usize = 256;
         let mut node = tally_node::Config::new(self.member(), self.seed_ids(), rand::random());
+        node.cluster = self.cluster.clone();
         node.epsilon_limit = self.epsilon_limit;
         node.retention = self.retention;
         node.trust_disk = self.trust_disk;

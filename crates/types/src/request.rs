@@ -78,7 +78,7 @@ pub enum When {
 /// What can be asked. Every request is safe to send again.
 ///
 /// Each kind has one sort of sender, and one part of a node that takes it apart. Clients may send
-/// the first four, as far as their tokens and their schemas allow. Only nodes may send the rest.
+/// those that are from a client or from anyone, as far as their tokens and their schemas allow.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[allow(missing_docs, reason = "each variant's comment covers its fields")]
 pub enum Request {
@@ -97,6 +97,9 @@ pub enum Request {
     Reshape { position: Position, change: Box<Reshape> },
     /// From a node, to the directory's keeper. Answered with `Briefing`.
     Report(Box<Report>),
+
+    /// From anyone. Answered at once, with `Name`, by whichever node gets it.
+    Name,
 }
 
 /// A read or a write of rows and records.
@@ -155,7 +158,9 @@ impl Request {
         let position = match self {
             Self::Data(request) => return request.target(),
             Self::Protocol(request) => return (request.key(), Timestamp::MAX),
-            Self::Directory(_) | Self::Report(_) | Self::Ping => return (&[], Timestamp::MAX),
+            Self::Directory(_) | Self::Report(_) | Self::Ping | Self::Name => {
+                return (&[], Timestamp::MAX);
+            }
             Self::Range(request) => request.position(),
             Self::Reshape { position, .. } => position,
         };
@@ -170,7 +175,7 @@ impl Request {
             Self::Directory(it) => matches!(**it, DirectoryRequest::Order(_)),
             Self::Protocol(it) => matches!(it, ProtocolRequest::Prepare { .. }),
             Self::Reshape { .. } => true,
-            Self::Ping | Self::Report(_) => false,
+            Self::Ping | Self::Name | Self::Report(_) => false,
         }
     }
 
@@ -338,6 +343,8 @@ pub enum Response {
     Contents { contents: Contents, end: Box<Position> },
     /// How many of a restore's items the range took.
     Loaded(usize),
+    /// The cluster's name.
+    Name(String),
 }
 
 /// Why one node did not answer one call. Except for `Interrupted`, the call changed nothing.

@@ -119,6 +119,9 @@ impl Node {
             if planted(Bug::NoBoundsCheck) { self.replicas.misplace(key, at) } else { found };
         match (request, found) {
             (Request::Ping, _) => self.reply(caller, Ok(Response::Done), Timestamp::ZERO),
+            (Request::Name, _) => {
+                self.reply(caller, Ok(Response::Name(self.config.cluster.clone())), Timestamp::ZERO)
+            }
             (request, None) => self.show_the_way(caller, request),
             (Request::Directory(request), _) => self.ask_keeper(caller, request),
             (Request::Report(report), _) => self.tell_keeper(caller, report),

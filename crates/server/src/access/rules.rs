@@ -83,7 +83,7 @@ pub fn of_request(request: &Request) -> Permission {
             | DirectoryRequest::Nodes => Observe,
             DirectoryRequest::Order(_) => Administer,
         },
-        Request::Ping => Observe,
+        Request::Ping | Request::Name => Observe,
         // These are for nodes, and an admin is told so.
         Request::Protocol(_) | Request::Reshape { .. } | Request::Report(_) => Administer,
     }

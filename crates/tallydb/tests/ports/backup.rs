@@ -251,6 +251,22 @@ fn a_damaged_backup_or_a_used_cluster_is_refused_before_anything_changes() {
     assert_eq!(target.balance(2), "1000");
 }
 
+#[test]
+fn a_cluster_founded_again_under_its_old_name_is_refused() {
+    let (cluster, archive) = (Cluster::start(1), tempfile::tempdir().unwrap());
+    cluster.back_up(&[], archive.path());
+    cluster.lab.down().unwrap();
+    fs::remove_dir_all(cluster.dir.path().join("data")).unwrap();
+    let manifest = cluster.dir.path().join("lab.json");
+    let mut settings: Value = serde_json::from_slice(&fs::read(&manifest).unwrap()).unwrap();
+    settings["founded"] = false.into();
+    fs::write(manifest, settings.to_string()).unwrap();
+    cluster.lab.up(Options::default()).unwrap();
+
+    cluster.refuses_restore(archive.path(), "under a new name");
+    assert_eq!(cluster.post("/v1/audits", json!({})).ok()["accounts"], 0);
+}
+
 /// Asks for the work to stop after some events: the start of a layer, or the end of a part.
 struct Fuse {
     loading: Cell<bool>,
@@ -309,14 +325,13 @@ fn an_interrupted_restore_serves_nothing_until_it_is_run_again() {
 
 #[test]
 fn only_an_admin_may_back_up_or_restore() {
-    let cluster = Cluster::empty(1, Options { secure: true, ..Options::default() });
-    let (tokens, archive) = (
-        cluster.lab.manifest().unwrap().security.unwrap().tokens,
-        cluster.dir.path().join("saved"),
-    );
+    let archive = tempfile::tempdir().unwrap();
     for [verb, flag] in [["backup", "--to"], ["restore", "--from"]] {
-        let run =
-            |role| cluster.command(&[verb, "--token", tokens[&role].reveal(), flag], &archive);
+        let cluster = Cluster::empty(1, Options { secure: true, ..Options::default() });
+        let tokens = cluster.lab.manifest().unwrap().security.unwrap().tokens;
+        let run = |role| {
+            cluster.command(&[verb, "--token", tokens[&role].reveal(), flag], archive.path())
+        };
         assert_eq!([Role::App, Role::Auditor].map(|role| run(role).unwrap_err().0), [DENIED; 2]);
         run(Role::Admin).unwrap();
     }
