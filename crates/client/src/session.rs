@@ -35,7 +35,6 @@ impl Default for Settings {
             seeds: Vec::new(),
             home: None,
             zone: None,
-
             max_in_flight: 1 << 18,
             credentials: None,
         }

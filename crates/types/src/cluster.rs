@@ -146,7 +146,6 @@ pub enum DirectoryRequest {
     Ranges,
     /// Answered with `Nodes`.
     Nodes,
-
     /// An operator's order. Answered with `Routes`, once done.
     Order(Order),
 }

@@ -87,7 +87,6 @@ impl<C: Copy> Keeper<C> {
         let mut keeper = Self {
             policy,
             began: now,
-
             atlas: Atlas::default(),
             roster: Roster::default(),
             holds: BTreeMap::new(),

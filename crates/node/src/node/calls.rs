@@ -55,7 +55,6 @@ pub(super) struct Calls {
     pub gate: Gate<(Origin, Reply)>,
     postponed: BTreeMap<(Uptime, u64), Postponed>,
     postponements: u64,
-
     /// An empty list of effects, kept for its room.
     spare: Vec<(TenureId, Effect)>,
 }

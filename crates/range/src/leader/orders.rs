@@ -36,7 +36,6 @@ pub(crate) struct Order {
 #[derive(Debug)]
 pub(crate) enum Goal {
     Shape(Reshape),
-
     /// To have got this far in a restore.
     Contents(Contents),
 }
@@ -47,7 +46,6 @@ impl Order {
         let Self { caller, position, goal, .. } = self;
         let request = match goal {
             Goal::Shape(change) => Request::Reshape { position, change: Box::new(change) },
-
             Goal::Contents(next) => {
                 RangeRequest::Restore(Arc::new(Restore::Advance(position, next))).into()
             }
@@ -107,7 +105,6 @@ impl Outlook<'_> {
         match goal {
             _ if !self.state.descriptor.span.contains(position) => Step::Elsewhere,
             Goal::Shape(change) => self.reshape(position, change),
-
             Goal::Contents(next) => self.advance(*next),
         }
     }
