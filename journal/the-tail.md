@@ -89,3 +89,31 @@ and the simulator runs it (`sim/tests/overload.rs`).
 
 I had reported that 150,000 a second got worse with the window, 282 ms against 105. Two runs of that same code on one machine, minutes apart, later gave
 51 and 229 ms, the second partly under a profiler. That rate is at the edge, and single runs there show the host's mood rather than a change.
+
+## Collapse, through the gateways
+
+The door refused routing clients and let gateways wait, since a gateway bounds its own requests. That bound is 131,072, which
+is seconds of work. The outside check noticed that floods over HTTP ended in doubt, and it needed no fault to repeat that.
+The calls waited at the door, half a second on average, and before that in sockets. After two seconds the router sent each again, and
+from then on no refusal was certain. Nodes spent their time on second copies, and on calls whose senders had given up.
+
+Now a gateway's calls stand in a line outside the node while its queue is long, and are refused after a second
+(`server/src/sessions/line.rs`). Five nodes, no kills or cuts, and clients that send batches of 5,000 transfers for 8 s, resting for a second after
+a refusal. Thousands of transfers, at c25f81b and then with the line; single runs at load averages of 40 to 75:
+
+| | Got an outcome | `overloaded` | `outcome_unknown` | `unavailable` |
+|---|---|---|---|---|
+| 160 clients, one payer | 201 → 1,101 | 123 → 1,035 | 1,072 → 39 | 203 → 0 |
+| 48 clients, one payer, syncs of 100 ms | 283 → 237 | 85 → 548 | 121 → 0 | 36 → 0 |
+| 160 clients, 200 accounts that are short of money | 479 → 478 | 489 → 878 | 557 → 243 | 75 → 1 |
+
+4,000 clients with one transfer each at a time were never refused, before or after. Nor were eight with batches.
+
+I expected the outside check's own flood, 48 batches at once, to show it. With no fault the cluster simply carried that, and it took
+fewer cores, slower disks or more clients. I did not try a lower bound in the gateway, since a dead range would fill it, nor refusing
+gateways as promptly as routing clients, since a few batches at once make a queue that stands.
+
+The line helps only where the wait is at the door. Transfers that queue for a scarce account, or for a node that has just been cut off,
+have been taken already, and a flood of them still ends in doubt. With slow disks and a cut in mid-flood, two runs each had 73,000 and 93,000
+in doubt before, and 114,000 and 134,000 with the line. I did not find out why that was worse. At syncs of 200 ms the door itself lets too much
+in, probably because it counts only prepares at nodes that were heard in the last 150 ms.
