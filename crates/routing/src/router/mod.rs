@@ -43,6 +43,11 @@ pub fn tag_of(id: u64) -> u16 {
     (id >> (COUNTER_BITS + COPY_BITS)) as u16
 }
 
+/// Whether the call with this id is not the first copy of its request.
+pub fn is_repeat(id: u64) -> bool {
+    id % (1 << COPY_BITS) > 1
+}
+
 /// Running totals.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Counters {

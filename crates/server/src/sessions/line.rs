@@ -2,10 +2,13 @@
 //!
 //! The node has not seen a call that is here, so it can still be refused, cheaply and for certain.
 //! The node's own queue stays short, and it spends no time on calls whose senders have given up.
+//!
+//! Repeats go first. Their requests may be in doubt already, and then only an answer will do.
 
-use std::{collections::VecDeque, mem, pin::pin, time::Duration};
+use std::{collections::VecDeque, iter, mem, pin::pin, time::Duration};
 
 use futures::{Stream, StreamExt};
+use tally_client::is_repeat;
 use tally_types::{Call, Rejection, Reply};
 use tokio::time::{Instant, sleep};
 
@@ -16,14 +19,13 @@ const SHORT_QUEUE: usize = 4096;
 /// They are refused after this long. The refusal must be back before the router sends another copy,
 /// two seconds after the first, for from then on it can only say that the outcome is unknown.
 const PATIENCE: Duration = Duration::from_secs(1);
-/// They leave in groups of at most this many, and look this often for room.
-const GROUP: usize = 1024;
+/// They look this often for room.
 const LOOK_EVERY: Duration = Duration::from_millis(1);
 
 impl Calls {
     /// Gives the node a gateway's calls, until they or the session end.
     pub async fn serve_gateway(&self, batches: impl Stream<Item = Vec<Call>>) {
-        let (mut batches, mut line) = (pin!(batches), VecDeque::new());
+        let (mut batches, mut line) = (pin!(batches), Line::default());
         let (mut let_in, mut last_progress) = (self.inbox.calls_let_in(), Instant::now());
         loop {
             let batch = tokio::select! {
@@ -32,33 +34,58 @@ impl Calls {
             };
             let Some(mut calls) = batch else { return };
             let now = Instant::now();
-            line.extend(calls.extract_if(.., |call| is_plentiful(call)).map(|call| (now, call)));
+            calls.extract_if(.., |call| is_plentiful(call)).for_each(|call| line.join(now, call));
             if mem::replace(&mut let_in, self.inbox.calls_let_in()) != let_in {
                 last_progress = now;
             }
 
-            let late = line.partition_point(|(since, _)| now - *since >= PATIENCE);
-            let refusal = |(_, Call { id, .. })| Reply { id, result: Err(Rejection::Overloaded) };
-            let refusals: Vec<_> = line.drain(..late).map(refusal).collect();
+            let refusals = line.give_up(now);
             // A node that is stuck must stay silent, or the gateway would never look elsewhere.
             if !refusals.is_empty() && now - last_progress < PATIENCE {
                 self.refuse(refusals);
             }
-
-            loop {
-                let room = SHORT_QUEUE.saturating_sub(self.inbox.waiting_calls()).min(GROUP);
-                calls.extend(line.drain(..room.min(line.len())).map(|(_, call)| call));
-                if calls.is_empty() {
-                    break;
-                }
-                if !self.submit(mem::take(&mut calls)).await {
-                    return;
-                }
-            }
-            if line.is_empty() {
-                line.shrink_to(GROUP);
+            let room = SHORT_QUEUE.saturating_sub(self.inbox.waiting_calls());
+            calls.extend(iter::from_fn(|| line.leave()).take(room));
+            if !self.submit(calls).await {
+                return;
             }
         }
+    }
+}
+
+/// Calls, and when each came.
+#[derive(Default)]
+struct Line {
+    repeats: VecDeque<(Instant, Call)>,
+    fresh: VecDeque<(Instant, Call)>,
+}
+
+impl Line {
+    fn is_empty(&self) -> bool {
+        self.repeats.is_empty() && self.fresh.is_empty()
+    }
+
+    fn join(&mut self, now: Instant, call: Call) {
+        let queue = if is_repeat(call.id) { &mut self.repeats } else { &mut self.fresh };
+        queue.push_back((now, call));
+    }
+
+    fn leave(&mut self) -> Option<Call> {
+        self.repeats.pop_front().or_else(|| self.fresh.pop_front()).map(|(_, call)| call)
+    }
+
+    /// Takes out the calls that have waited too long, and returns their refusals.
+    fn give_up(&mut self, now: Instant) -> Vec<Reply> {
+        let mut refusals = Vec::new();
+        for queue in [&mut self.repeats, &mut self.fresh] {
+            let late = queue.partition_point(|(since, _)| now - *since >= PATIENCE);
+            let refusal = |(_, Call { id, .. })| Reply { id, result: Err(Rejection::Overloaded) };
+            refusals.extend(queue.drain(..late).map(refusal));
+            if queue.is_empty() {
+                queue.shrink_to(SHORT_QUEUE);
+            }
+        }
+        refusals
     }
 }
 
@@ -78,8 +105,14 @@ mod tests {
 
     const QUEUE: u64 = SHORT_QUEUE as u64;
 
-    fn finds(ids: Range<u64>) -> Vec<Call> {
-        ids.map(|id| Call::new(id, Request::Data(DataRequest::Find(Key::new(b"id"))))).collect()
+    /// The calls of these requests. An id ends with a byte that counts the copies.
+    fn copies(copy: u64, requests: Range<u64>) -> Vec<Call> {
+        let find = Request::Data(DataRequest::Find(Key::new(b"id")));
+        requests.map(|request| Call::new(request << 8 | copy, find.clone())).collect()
+    }
+
+    fn finds(requests: Range<u64>) -> Vec<Call> {
+        copies(1, requests)
     }
 
     fn gateway(batches: Vec<Vec<Call>>) -> (Arc<Inbox>, Replies) {
@@ -100,14 +133,14 @@ mod tests {
             Input::Calls(arrival) => arrival.calls,
             _ => Vec::new(),
         });
-        calls.map(|call| call.id).collect()
+        calls.map(|call| call.id >> 8).collect()
     }
 
     fn refused(replies: &mut Replies) -> Vec<u64> {
-        let batches = std::iter::from_fn(|| replies.next().now_or_never().flatten());
+        let batches = iter::from_fn(|| replies.next().now_or_never().flatten());
         let replies = batches.flat_map(|sent| sent.message);
         let replies = replies.inspect(|it| assert_eq!(it.result, Err(Rejection::Overloaded)));
-        replies.map(|reply| reply.id).collect()
+        replies.map(|reply| reply.id >> 8).collect()
     }
 
     #[tokio::test(start_paused = true)]
@@ -133,10 +166,18 @@ mod tests {
     }
 
     #[tokio::test(start_paused = true)]
+    async fn repeats_go_before_calls_that_can_still_be_refused() {
+        let (inbox, _replies) = gateway(vec![finds(0..2 * QUEUE), copies(2, 0..QUEUE)]);
+        for expected in [0..QUEUE, 0..QUEUE, QUEUE..2 * QUEUE] {
+            assert!(turn(&inbox, PATIENCE / 10).await.into_iter().eq(expected));
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
     async fn a_stuck_node_says_nothing_and_a_ping_passes_the_line() {
-        let ping = Call::new(u64::MAX, Request::Ping);
+        let ping = Call::new((2 * QUEUE) << 8, Request::Ping);
         let (inbox, mut replies) = gateway(vec![finds(0..2 * QUEUE), vec![ping]]);
-        assert!(turn(&inbox, 2 * PATIENCE).await.into_iter().eq((0..QUEUE).chain([u64::MAX])));
+        assert!(turn(&inbox, 2 * PATIENCE).await.into_iter().eq((0..QUEUE).chain([2 * QUEUE])));
         assert!(refused(&mut replies).is_empty());
     }
 }
