@@ -99,21 +99,32 @@ from then on no refusal was certain. Nodes spent their time on second copies, an
 
 Now a gateway's calls stand in a line outside the node while its queue is long, and are refused after a second
 (`server/src/sessions/line.rs`). Five nodes, no kills or cuts, and clients that send batches of 5,000 transfers for 8 s, resting for a second after
-a refusal. Thousands of transfers, at c25f81b and then with the line; single runs at load averages of 40 to 75:
+a refusal. Thousands of transfers, one figure for each run, at c25f81b → with the line. The machine was shared, at load averages
+of 55 to 75 before and 20 to 45 after, which flatters the line:
 
-| | Got an outcome | `overloaded` | `outcome_unknown` | `unavailable` |
-|---|---|---|---|---|
-| 160 clients, one payer | 201 → 1,101 | 123 → 1,035 | 1,072 → 39 | 203 → 0 |
-| 48 clients, one payer, syncs of 100 ms | 283 → 237 | 85 → 548 | 121 → 0 | 36 → 0 |
-| 160 clients, 200 accounts that are short of money | 479 → 478 | 489 → 878 | 557 → 243 | 75 → 1 |
+| | Got an outcome | `overloaded` | `outcome_unknown` |
+|---|---|---|---|
+| 160 clients, one payer | 55, 201 → 311, 707, 946, 923 | 78, 123 → 583, 1,032, 1,704, 1,697 | 1,215, 1,072 → 606, 303, 0, 0 |
+| 48 clients, one payer, syncs of 100 ms | 187, 283 → 230 | 131, 85 → 540 | 155, 121 → 0 |
+| 160 clients, 200 accounts that are short of money | 192, 479 → 577 | 294, 489 → 876 | 941, 557 → 146 |
 
 4,000 clients with one transfer each at a time were never refused, before or after. Nor were eight with batches.
 
-I expected the outside check's own flood, 48 batches at once, to show it. With no fault the cluster simply carried that, and it took
+My first line treated all calls alike. It did as well as this without faults, and made the outside check's `overload` worse. After a failover
+the calls are repeats of requests that are in doubt, which a refusal cannot settle, and they went to the back again and again.
+Repeats now go first. That scenario with three faults, seed 7:
+
+| | `overloaded` | Unknown |
+|---|---|---|
+| No line | 6,469; 8,085; 16,631 | 29,190; 26,997; 92,384 |
+| One line, which calls leave 1,024 at a time | 46,014; 55,471 | 128,168; 59,173 |
+| One line, and as many leave as there is room for | 163,825 | 63,389 |
+| And repeats go first | 32,869; 35,411 | 9; 7 |
+
+I expected that scenario's flood, 48 batches at once, to show the collapse without its faults. The cluster simply carried it, and it took
 fewer cores, slower disks or more clients. I did not try a lower bound in the gateway, since a dead range would fill it, nor refusing
 gateways as promptly as routing clients, since a few batches at once make a queue that stands.
 
 The line helps only where the wait is at the door. Transfers that queue for a scarce account, or for a node that has just been cut off,
-have been taken already, and a flood of them still ends in doubt. With slow disks and a cut in mid-flood, two runs each had 73,000 and 93,000
-in doubt before, and 114,000 and 134,000 with the line. I did not find out why that was worse. At syncs of 200 ms the door itself lets too much
-in, probably because it counts only prepares at nodes that were heard in the last 150 ms.
+have been taken already, and a flood of them can still end in doubt. So did two of the four floods in the first row, and I did not find out why.
+At syncs of 200 ms the door itself lets too much in, probably because it counts only prepares at nodes that were heard in the last 150 ms.
