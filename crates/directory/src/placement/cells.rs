@@ -142,13 +142,14 @@ impl Cells {
         }
     }
 
-    /// Finds a range's home. Of two anchors, it is that whose cell the range fits better.
+    /// Finds a range's home. Of two anchors, it is that whose cell the range fits better. A tie must not go by
+    /// the cells' sizes: those change as other ranges move, and would drag this one's weight after them.
     fn settle(&mut self, draft: &Draft, range: RangeIndex, anchored: &[Option<CellIndex>]) {
         let voters = &draft.ranges[range].voters;
         let misfit = |&cell: &CellIndex| {
             let members = &self.all[cell].members;
             let absent = members.iter().filter(|member| !voters.contains(member)).count();
-            (absent, Reverse(members.len()), cell)
+            (absent, cell)
         };
         self.homes[range] = voters.iter().filter_map(|&voter| anchored[voter]).min_by_key(misfit);
         if let Some(home) = self.homes[range] {

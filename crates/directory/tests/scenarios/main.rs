@@ -2,4 +2,5 @@
 
 mod keeper;
 mod placement;
+mod rest;
 mod toy;
