@@ -35,6 +35,8 @@ type Reply struct {
 
 func (n Node) Get(path string) Reply { return n.Send(http.MethodGet, path, nil) }
 
+func (n Node) GetAs(token, path string) Reply { return n.sendAs(token, http.MethodGet, path, nil) }
+
 // Post sends a string as it is, and any other body as JSON.
 func (n Node) Post(path string, body any) Reply { return n.Send(http.MethodPost, path, encode(body)) }
 

@@ -40,6 +40,7 @@ type file struct {
 	Nodes  []Node
 	CA     string
 	Tokens map[string]string // by role
+	Root   string            `json:"root_token"`
 }
 
 type Failure struct{ error }
@@ -122,6 +123,13 @@ func (l *Lab) Token(role string) string {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	return l.file.Tokens[role]
+}
+
+// Root is the token that a node knows without asking the directory, or "" if the lab is not secure.
+func (l *Lab) Root() string {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.file.Root
 }
 
 // Tool runs `tallydb VERB --dir D --json ARGS`, and decodes its last line even if it fails.

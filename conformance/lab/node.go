@@ -40,10 +40,9 @@ func (n Node) AwaitReady() {
 	})
 }
 
-// Leases is how many a node says that it holds. It says nothing as it starts, or on a secure cluster
-// if it has found no directory since.
-func (n Node) Leases() (count int, told bool) {
-	_, rest, _ := strings.Cut(string(n.HTTP.Get("/metrics").Body), "\ntallydb_leases ")
+// Leases is how many a node says that it holds.
+func (n Node) Leases(token string) (count int, told bool) {
+	_, rest, _ := strings.Cut(string(n.HTTP.GetAs(token, "/metrics").Body), "\ntallydb_leases ")
 	_, err := fmt.Sscan(rest, &count)
 	return count, err == nil
 }
