@@ -181,8 +181,9 @@ None gave a wrong answer. The tests are in `crates/sim/tests/regressions.rs`.
 - **Reads could make a message that was too large to send,** which breaks its connection. A thousand relayed reads
   of a large value were answered in one frame, and so were any number of large entries for a follower. A
   session's batches did not count rows' holds, nor pages of versions and records. Each of these is now bounded
-  (`relayed_reads_of_large_values_do_not_swell_a_frame`, and tests in `post.rs` and `sessions.rs`).
-  (`relayed_reads_of_large_values_do_not_swell_a_frame`, and tests in `frame.rs` and `sessions/mod.rs`).
+  (`relayed_reads_of_large_values_do_not_swell_a_frame`, and tests in `post.rs` and `sessions/mod.rs`).
+- **A node that woke from a pause stalled its peers.** It answered all the beats that it had missed at once, and
+  for each answer its leaders read the same entries from disk again, on the node's thread. In a debug build on a
   busy machine, turns took up to 455 ms, and once a healthy node lost its leases. A limit on resending left turns of
   161 ms, and a node that returned after 8 s at 80,000 transfers a second still brought the cluster down. The reads are
   now done on other threads, and shared: `a_follower_that_wakes_is_not_sent_its_entries_once_for_each_beat_that_it_missed`.
@@ -233,6 +234,10 @@ None gave a wrong answer. The tests are in `crates/sim/tests/regressions.rs`.
   `the_old_directory_stays_dead_even_when_all_its_voters_are_there`. The node now keeps a mark instead; see [lost-disks.md](lost-disks.md).
   A keeper could also have a node sealed and then die before it had saved the routes that showed what the node had left. It now saves them first:
   `an_emptied_node_is_told_its_ranges_only_once_a_later_keeper_would_know_what_it_has_left`.
+- **Ranges moved between two cells for ever, while the directory's own move was stuck.** With both anchors among its voters, its home was the cell
+  with more members. Nodes that are alone in their zones count for whichever cell has more ranges, so its weight followed each range that moved.
+  The moves kept its log growing faster than its learner could copy it. Seed 184688, one in 90,000; test
+  `a_large_range_that_is_stuck_between_two_cells_does_not_chase_the_others_back_and_forth`.
 - **A relay took a dead leaseholder for alive if one of its last frames came after its connection broke,** and passed calls to it for a quarter of
   a second. It showed when a change to readiness shifted `a_relay_keeps_calls_through_an_election_but_not_for_a_range_without_a_majority` by a
   few milliseconds; 4 of 20 timings had it.
@@ -252,7 +257,7 @@ None gave a wrong answer. The tests are in `crates/sim/tests/regressions.rs`.
   turns an attempt back at once, while a refusal waits for the log, so the refusal always came too late and was dropped. Now the row that refused leads the next
   attempt. Seed 31945, one in 100,000; test `transfers_that_are_refused_elsewhere_do_not_take_turns_at_a_scarce_account`.
 - **A wrong path or method closed the connection without saying so, if the body came late,** and the client's next request failed. The body is now read.
-  Found by Schemathesis on a busy machine, which is also its only test.
+  Found by Schemathesis on a busy machine; test `a_body_that_nobody_wanted_does_not_cost_the_connection`.
 
 ## Found by reading what the simulator cannot run
 
@@ -264,7 +269,6 @@ None gave a wrong answer. The tests are in `crates/sim/tests/regressions.rs`.
 - **A node that still voted could be listed as "decommissioned",** which tells an operator to remove it. Its replicas were counted from
   the ranges that the keeper knew of, and a new keeper may lack half of a split, or a move. A move just asked for did not count either.
   A leaving node's count now stays above zero while any of those is possible. Tests `a_leaving_node_is_not_called_empty_while_*`.
-  Found by Schemathesis on a busy machine; test `a_body_that_nobody_wanted_does_not_cost_the_connection`.
 
 ## Found by trying the interface's edge values
 

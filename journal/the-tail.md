@@ -127,4 +127,7 @@ gateways as promptly as routing clients, since a few batches at once make a queu
 
 The line helps only where the wait is at the door. Transfers that queue for a scarce account, or for a node that has just been cut off,
 have been taken already, and a flood of them can still end in doubt. So did two of the four floods in the first row, and I did not find out why.
-At syncs of 200 ms the door itself lets too much in, probably because it counts only prepares at nodes that were heard in the last 150 ms.
+The outside check's full run of `overload`, on a much busier machine, had 294,334 refused and 62,637 in doubt.
+
+At syncs of 200 ms a flood can end in doubt with nothing refused. I blamed the door, but in the one run that I traced it held. After 2.5 s the
+commits went to the other node, which interrupted 12,000, and from then on that node took them all at once.
