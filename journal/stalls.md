@@ -1,4 +1,4 @@
-# Stalls of seconds
+#  Stalls of seconds
 
 ## The problem
 
@@ -131,3 +131,11 @@ These are at 125,000 a second on 24 cores of the development machine, with its o
 
 I expected priority to be the answer, and it made no difference that showed. Asking the engine for a batch of records at once did not show either:
 17% of a core against 20%, in a pair of runs in which everything else fell by a twelfth. It is not in the tree.
+
+## A quieter machine
+
+With no change for speed, 5293004 did ten minutes at 100,000 a second at a p99 of 23 ms, where 6041049 had had 97. Its cores waited 8 s for their host,
+against 331. I had listed the processor as the limit of long runs, and much of that was the host's other tenants.
+
+For a moment it also seemed slower than c25f81b at 150,000 a second: 230, 69 and 30 ms against 73, 39 and 20. But its runs came fifth in their lab, and
+the others second. Each in a new lab, alternately, they had 27, 27 and 21 against 40, 25 and 60. The age of the store matters that much.
