@@ -135,7 +135,7 @@ I expected priority to be the answer, and it made no difference that showed. Ask
 ## A quieter machine
 
 With no change for speed, 5293004 did ten minutes at 100,000 a second at a p99 of 23 ms, where 6041049 had had 97. Its cores waited 8 s for their host,
-against 331. I had listed the processor as the limit of long runs, and much of that was the host's other tenants.
+against 331. It is also another make of processor, so I cannot say how much is due to each. I did not try a higher rate, for want of disk.
 
 For a moment it also seemed slower than c25f81b at 150,000 a second: 230, 69 and 30 ms against 73, 39 and 20. But its runs came fifth in their lab, and
 the others second. Each in a new lab, alternately, they had 27, 27 and 21 against 40, 25 and 60. The age of the store matters that much.
