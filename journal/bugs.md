@@ -379,3 +379,6 @@ None lost money or changed an outcome.
   The lab now reads that range, and avoids it. Test `blocks_outside_the_ephemeral_range_come_first`.
 - **The suite's own `crowd` scenario** still expected legs in the order in which it had drawn them, after answers had begun to list them in one fixed order. It reported
   113,505 violations, and the same history had none with its legs sorted.
+- **Two commits with one timestamp were stored a nanosecond apart,** so an audit at the first of those nanoseconds lacked a leg. Every way of preventing the tie
+  rested on a clock or on a disk. Now the commits share one version, which lists both; an ordinal in each version's position would have reached every cursor and
+  range boundary. Found in review; test `a_read_at_a_timestamp_that_two_commits_share_sees_both`.

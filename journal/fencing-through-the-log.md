@@ -55,9 +55,9 @@ prepare for a copy of the first, and one verdict would settle both. These were r
 | Name the tenure in the attempt | Certain, but three times the size in memory |
 | **32 random bits for each run of a process** | Chosen. Four bytes in each record, and five at each mention in the log. Logging an intent's timestamp as its distance from the attempt's wins back eight for each intent |
 
-Two commits can then share a timestamp. On different accounts that is harmless. If both are unsettled on one account at once, the second is
-filed there a nanosecond later, since a history cannot have two versions at one timestamp. The money is right, but a read at exactly that
-nanosecond lacks one leg. Preventing it would take a bound that survives a lost disk, which is the first row again.
+Two commits can then share a timestamp. On different accounts that is harmless. If both are unsettled on one account at once, they settle
+together into one version, which lists both. I first stored the second a nanosecond later, and a read at exactly the shared nanosecond then lacked
+one leg. Preventing the tie would take a bound that survives a lost disk, which is the first row again.
 
 ## Reads of the past
 

@@ -33,20 +33,68 @@ pub struct Entry {
 }
 
 impl Entry {
-    /// Reads a version of an account's row: `None` if no money moved, as with a hold.
-    pub fn from_version(version: &Version) -> Result<Option<Self>, Error> {
-        if version.delta == 0 {
-            return Ok(None);
+    /// Reads a version of an account's row, newest entry first. It has no entry if no money moved,
+    /// as with a hold, and more than one only if commits [tied](Version::tied).
+    pub fn from_version(version: &Version) -> Result<Vec<Self>, Error> {
+        let (mut entries, timestamp) = (Vec::new(), version.head.written);
+        let mut later = 0i64;
+        for (amount, cause) in version.writes() {
+            let Some(cause) = cause.filter(|_| amount != 0) else { continue };
+            let (payer, id, _) = keys::parse_record(cause).ok_or(Error::Unintelligible)?;
+            let total = version.head.row.as_ref().ok_or(Error::Unintelligible)?.total;
+            // The balance fits in 64 bits, even where the sum of the later amounts does not.
+            entries.push(Self { payer, id, amount, balance: total.wrapping_sub(later), timestamp });
+            later = later.wrapping_add(amount);
         }
-        let Some(cause) = &version.cause else { return Ok(None) };
-        let (payer, id, _) = keys::parse_record(cause).ok_or(Error::Unintelligible)?;
-        let balance = version.head.row.as_ref().ok_or(Error::Unintelligible)?.total;
-        Ok(Some(Self {
-            payer,
-            id,
-            amount: version.delta,
-            balance,
-            timestamp: version.head.written,
-        }))
+        Ok(entries)
+    }
+}
+
+impl Statement {
+    /// The page that starts with `entries`, which are newest first and must end with a whole
+    /// version. It has `limit` of them, or more if that keeps entries with one timestamp together,
+    /// since a cursor cannot point between those.
+    pub fn page(mut entries: Vec<Entry>, limit: usize) -> Self {
+        let length = Self::length(&entries, limit);
+        let next = entries.get(length).map(|entry| entry.timestamp);
+        entries.truncate(length);
+        Self { entries, next }
+    }
+
+    /// Whether `entries` reach beyond their first [page](Self::page).
+    pub fn overflows(entries: &[Entry], limit: usize) -> bool {
+        entries.len() > Self::length(entries, limit)
+    }
+
+    fn length(entries: &[Entry], limit: usize) -> usize {
+        match entries[..limit.min(entries.len())].last() {
+            Some(last) => entries.partition_point(|entry| entry.timestamp >= last.timestamp),
+            None => 0,
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tally_types::{Head, Row, Value};
+
+    use super::*;
+
+    fn version(written: u64, total: i64, delta: i64, id: &str) -> Version {
+        let row = Some(Row::new(Value::default(), total, 0));
+        let cause = keys::transfer(AccountId(1), &TransferId::new(id).unwrap());
+        Version::new(Head { written: Timestamp(written), row }, delta, Some(cause))
+    }
+
+    #[test]
+    fn tied_entries_have_their_own_balances_and_stay_on_one_page() {
+        let tied = version(20, 13, 3, "b").tied_with(version(20, 17, 4, "c"));
+        let versions = [tied, version(10, 10, 10, "a")];
+        let entries: Vec<_> =
+            versions.iter().flat_map(|version| Entry::from_version(version).unwrap()).collect();
+        assert!(!Statement::overflows(&entries[..2], 1) && Statement::overflows(&entries, 1));
+        let page = Statement::page(entries, 1);
+        let listed: Vec<_> = page.entries.iter().map(|it| (it.id.as_str(), it.balance)).collect();
+        assert_eq!((listed, page.next), (vec![("c", 17), ("b", 13)], Some(Timestamp(10))));
     }
 }

@@ -32,8 +32,7 @@ fn a_log_keeps_what_was_synced_and_any_prefix_of_the_rest() {
 fn write_row(at: u64) -> Write {
     let head = Head { written: Timestamp(at), row: None };
     let mut encoded = Vec::new();
-    Change::Version(Key::new(&[1]), Version { head, delta: 0, cause: None })
-        .append_to(&mut encoded);
+    Change::Version(Key::new(&[1]), Version::new(head, 0, None)).append_to(&mut encoded);
     Write::Changes(encoded.into())
 }
 

@@ -3,10 +3,10 @@
 
 use tally_types::{
     Action, Expect, Head, Key, MAX_RESERVATIONS, Op, Refusal, Reservation, Row, Timestamp, Version,
-    testhooks::{Bug, planted, reached},
+    testhooks::{Bug, planted},
 };
 
-use crate::{escrow::Escrow, timeline::MAX_TIED};
+use crate::escrow::Escrow;
 
 /// How many reservations, at about 20 bytes each, the versions of a row's intents may list in all.
 const MAX_LISTED: usize = 128 * MAX_RESERVATIONS;
@@ -136,14 +136,9 @@ pub(crate) fn perform(
         (Action::Put { value, minimum }, row @ None) => *row = Some(Row::new(value, 0, minimum)),
         (action, row) => change(row.as_mut().expect("an intent keeps its row"), action, at),
     }
-    // Two commits tie only if a node restarted with a slow clock, and gave out a timestamp again.
-    // Both must be kept, so the second to settle is stored a nanosecond later.
-    assert!(at.0 + MAX_TIED > head.written.0, "versions must settle in timestamp order");
-    if at <= head.written {
-        reached("timestamps tied");
-    }
-    head.written = at.max(head.written.next());
-    Some(Version { head: head.clone(), delta, cause })
+    assert!(at >= head.written, "versions must settle in timestamp order");
+    head.written = at;
+    Some(Version::new(head.clone(), delta, cause))
 }
 
 fn change(row: &mut Row, action: Action, at: Timestamp) {

@@ -6,7 +6,7 @@
 
 use std::{
     collections::{BTreeMap, btree_map::Entry},
-    ops::RangeInclusive,
+    ops::{Range, RangeInclusive},
 };
 
 use tally_types::{Action, Attempt, Timestamp, testhooks::reached};
@@ -17,7 +17,12 @@ pub(crate) const ALWAYS: RangeInclusive<Timestamp> = Timestamp::ZERO..=Timestamp
 
 /// How many of a row's intents can share one timestamp. Each tie takes another incarnation of some
 /// node, which gave the timestamp out again after a restart.
-pub(crate) const MAX_TIED: u64 = 64;
+const MAX_TIED: u64 = 64;
+
+/// The order of the slots at one timestamp. The undecided intents come first, so that no commit
+/// settles while another may still tie with it. Waiters come last, since they must see the commits.
+const PENDING: Range<u64> = 0..MAX_TIED;
+const COMMITTED: Range<u64> = MAX_TIED..2 * MAX_TIED;
 
 /// One place in a [`Timeline`]. `W` is whatever waits.
 #[derive(Debug)]
@@ -33,8 +38,7 @@ pub(crate) enum Slot<W> {
 /// The intents and waiters of one row.
 #[derive(Debug)]
 pub(crate) struct Timeline<W> {
-    /// By timestamp and then sequence number. Intents have the numbers below [`MAX_TIED`], since
-    /// waiters at the same timestamp must see them.
+    /// By timestamp and then sequence number: see [`PENDING`].
     slots: BTreeMap<(Timestamp, u64), Slot<W>>,
     /// The sequence number of the last waiter.
     sequence: u64,
@@ -46,7 +50,7 @@ pub(crate) struct Timeline<W> {
 impl<W> Default for Timeline<W> {
     fn default() -> Self {
         let youngest = Attempt::OLDEST;
-        Self { slots: BTreeMap::new(), sequence: MAX_TIED, escrow: Escrow::NONE, youngest }
+        Self { slots: BTreeMap::new(), sequence: COMMITTED.end, escrow: Escrow::NONE, youngest }
     }
 }
 
@@ -63,7 +67,7 @@ impl<W> Timeline<W> {
     pub fn add_intent(&mut self, prepared: Timestamp, attempt: Attempt, action: &Action) {
         self.escrow.add_intent(action);
         self.youngest = self.youngest.max(attempt);
-        self.insert(prepared, Slot::Pending(attempt));
+        self.insert(prepared, PENDING, Slot::Pending(attempt));
     }
 
     pub fn commit(
@@ -76,7 +80,7 @@ impl<W> Timeline<W> {
         assert!(committed >= prepared);
         self.remove_pending(prepared, attempt);
         self.escrow.commit(action);
-        self.insert(committed, Slot::Committed(attempt));
+        self.insert(committed, COMMITTED, Slot::Committed(attempt));
     }
 
     pub fn abort(&mut self, prepared: Timestamp, attempt: Attempt, action: &Action) {
@@ -104,6 +108,15 @@ impl<W> Timeline<W> {
         Some((first.key().0, first.remove()))
     }
 
+    /// Takes the first slot if it is another commit at `at`. It belongs in the same version as the
+    /// commit that [`Self::pop`] just gave out.
+    pub fn pop_tied(&mut self, at: Timestamp) -> Option<Attempt> {
+        let first = self.slots.first_entry().filter(|first| first.key().0 == at)?;
+        let Slot::Committed(attempt) = *first.get() else { return None };
+        first.remove();
+        Some(attempt)
+    }
+
     /// Takes out the waiters in a span of timestamps that `chosen` accepts.
     pub fn withdraw(
         &mut self,
@@ -120,8 +133,8 @@ impl<W> Timeline<W> {
         waiters.collect()
     }
 
-    fn insert(&mut self, at: Timestamp, intent: Slot<W>) {
-        for tie in 0..MAX_TIED {
+    fn insert(&mut self, at: Timestamp, numbers: Range<u64>, intent: Slot<W>) {
+        for tie in numbers {
             if let Entry::Vacant(place) = self.slots.entry((at, tie)) {
                 place.insert(intent);
                 return;
@@ -132,7 +145,7 @@ impl<W> Timeline<W> {
     }
 
     fn remove_pending(&mut self, prepared: Timestamp, attempt: Attempt) {
-        for tie in 0..MAX_TIED {
+        for tie in PENDING {
             if let Entry::Occupied(place) = self.slots.entry((prepared, tie))
                 && matches!(place.get(), Slot::Pending(pending) if *pending == attempt)
             {

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use tally_storage::Answer;
+use tally_storage::{Answer, Change};
 use tally_txn::{
     Caller, Effect, LeaseGuard, Locks, Origin, RequestTag, Tenure, TimestampAllocator,
 };
@@ -107,6 +107,24 @@ fn two_attempts_that_a_restarted_node_gave_one_timestamp_stay_apart() {
             participant.ask(ProtocolRequest::Resolve { key: key(), attempt, decision });
         }
         assert_eq!(participant.total(), total);
+    }
+}
+
+#[test]
+fn a_read_at_a_timestamp_that_two_commits_share_sees_both() {
+    let tied = [1, 2].map(|incarnation| Attempt { began: BEGAN, incarnation });
+    for order in [[0, 1], [1, 0]] {
+        let mut participant = Leaseholder::above(Timestamp::ZERO);
+        participant.prepare(tied[0], 3);
+        participant.prepare(tied[1], 4);
+        order.into_iter().for_each(|which| participant.commit(tied[which]));
+
+        let redo = participant.tenure.take_redo(NEXT_ENTRY).unwrap();
+        let encoded = redo.apply_to(&mut Locks::default());
+        let changes: Vec<_> = Change::decode_all(&encoded).map(Result::unwrap).collect();
+        let [Change::Version(_, version)] = &changes[..] else { panic!("{changes:?}") };
+        assert_eq!((version.head.written, version.head.row.as_ref().unwrap().total), (BEGAN, 17));
+        assert_eq!(version.writes().map(|(delta, _)| delta).sum::<i64>(), 7);
     }
 }
 

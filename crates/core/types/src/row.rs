@@ -112,15 +112,39 @@ impl Head {
     }
 }
 
-/// One step in a row's history.
+/// A row at one timestamp, and the writes that made it so. No two versions of a row share a
+/// timestamp.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Version {
-    /// The row after the step. No two versions of a row share a timestamp.
+    /// The row after the writes.
     pub head: Head,
-    /// What the step added to the counter.
+    /// What the last write added to the counter.
     pub delta: i64,
-    /// The id of the transaction that made the step; `None` for a lone write.
+    /// The id of the transaction that made the last write; `None` for a lone write.
     pub cause: Option<Key>,
+    /// The `delta` and `cause` of each earlier write with the same timestamp, in the order applied.
+    /// There are none unless a node restarted with a slow clock, and gave out a timestamp again.
+    pub tied: Vec<(i64, Option<Key>)>,
+}
+
+impl Version {
+    /// The version that one write made.
+    pub fn new(head: Head, delta: i64, cause: Option<Key>) -> Self {
+        Self { head, delta, cause, tied: Vec::new() }
+    }
+
+    /// Combines this version with the `next` that the row got at the same timestamp.
+    pub fn tied_with(mut self, next: Self) -> Self {
+        assert!(self.head.written == next.head.written && next.tied.is_empty());
+        self.tied.push((self.delta, self.cause));
+        Self { tied: self.tied, ..next }
+    }
+
+    /// The `delta` and `cause` of each write, the last first.
+    pub fn writes(&self) -> impl Iterator<Item = (i64, Option<&Key>)> {
+        let tied = self.tied.iter().rev().map(|(delta, cause)| (*delta, cause.as_ref()));
+        std::iter::once((self.delta, self.cause.as_ref())).chain(tied)
+    }
 }
 
 #[cfg(test)]

@@ -154,7 +154,7 @@ fn itemize(page: Scanned, row: &mut Option<Key>) -> Result<Vec<Item>> {
             records.into_iter().map(|(key, record)| Item::Record(key, record)).collect()
         }
         Scanned::Rows(rows) => (rows.into_iter())
-            .map(|(key, head)| Item::Newest(key, Version { head, delta: 0, cause: None }))
+            .map(|(key, head)| Item::Newest(key, Version::new(head, 0, None)))
             .collect(),
         _ => return Err(tally_client::Error::Unintelligible.into()),
     })

@@ -150,14 +150,14 @@ impl<C: Cluster> Client<C> {
         if !(1..=MAX_ENTRIES).contains(&limit) {
             return Err(Invalid::new("limit", format!("must be 1 to {MAX_ENTRIES}")).into());
         }
-        let (mut entries, mut seen, mut from) = (Vec::new(), 0, Some(newest));
+        let (mut entries, mut seen, mut from) = (Vec::new(), 0usize, Some(newest));
         let mut max_versions = MAX_ENTRIES as usize + 1;
         // One entry more than was asked for tells whether there is another page, and where.
-        while let Some(when) = from.filter(|_| entries.len() <= limit as usize) {
+        while let Some(when) = from.filter(|_| !Statement::overflows(&entries, limit as usize)) {
             // Holds make versions that are no entries. The more there have been, the more to
             // expect.
-            let (wanted, skipped) = (limit + 1 - entries.len() as u32, seen - entries.len());
-            let limit = (wanted as usize + skipped).min(max_versions) as u32;
+            let wanted = (limit as usize).saturating_sub(entries.len()) + 1;
+            let limit = (wanted + seen.saturating_sub(entries.len())).min(max_versions) as u32;
             let response =
                 self.call(DataRequest::History { key: keys::account(id), when, limit }).await;
             let Response::History { versions, next, .. } =
@@ -174,9 +174,7 @@ impl<C: Cluster> Client<C> {
             }
             from = next.filter(|next| *next > after || seen == 0).map(When::At);
         }
-        let next = entries.get(limit as usize).map(|entry| entry.timestamp);
-        entries.truncate(limit as usize);
-        Ok((seen > 0).then_some(Statement { entries, next }))
+        Ok((seen > 0).then(|| Statement::page(entries, limit as usize)))
     }
 }
 

@@ -69,9 +69,10 @@ fn entries(page: Scanned, _: Timestamp) -> Result<Vec<(Account, Entry)>, Error> 
     let Scanned::Versions(versions) = page else { return Err(Error::Unintelligible) };
     let mut entries = Vec::with_capacity(versions.len());
     for (key, version) in versions {
-        if let Some((id, row)) = keys::parse_account(&key).zip(version.head.row.as_ref())
-            && let Some(entry) = Entry::from_version(&version)?
-        {
+        let Some((id, row)) = keys::parse_account(&key).zip(version.head.row.as_ref()) else {
+            continue;
+        };
+        for entry in Entry::from_version(&version)? {
             entries.push((Account::from_row(id, row, entry.timestamp)?, entry));
         }
     }

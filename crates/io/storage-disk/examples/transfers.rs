@@ -81,7 +81,7 @@ impl Workload {
         *total += delta;
         let row = Row::new(Value::new(b"USD\0"), *total, 0);
         let head = Head { written: self.now, row: Some(row) };
-        Change::Version(account_key(account, 1, &[]), Version { head, delta, cause })
+        Change::Version(account_key(account, 1, &[]), Version::new(head, delta, cause))
     }
 
     fn transfer(&mut self, out: &mut Vec<u8>) {

@@ -196,7 +196,7 @@ fn the_space_of_collected_versions_comes_back() {
         let incompressible = entry(at, row.into(), 4000).data;
         let row_value = Some(Row::new(Value::new(&incompressible), 0, 0));
         let head = Head { written: Timestamp(at), row: row_value };
-        Change::Version(Key::new(&[COLLECTED_PREFIX, row]), Version { head, delta: 0, cause: None })
+        Change::Version(Key::new(&[COLLECTED_PREFIX, row]), Version::new(head, 0, None))
     };
     let (engine, dir) = engine_with((1..=100).flat_map(|at| (0..100).map(move |row| put(row, at))));
     engine.flush().unwrap();

@@ -42,6 +42,7 @@ fn change() -> impl Strategy<Value = Change> {
         });
     let version = (option::weighted(0.9, row), any::<i64>(), option::of(key())).prop_map(
         |(row, delta, cause)| Version {
+            tied: Vec::new(),
             head: Head { written: Timestamp::ZERO, row },
             delta,
             cause,

@@ -139,7 +139,7 @@ impl RecordingClient {
         else {
             panic!("a statement was answered with something else");
         };
-        let entries = versions.iter().filter_map(|v| Entry::from_version(v).expect("an entry"));
+        let entries = versions.iter().flat_map(|v| Entry::from_version(v).expect("an entry"));
         self.record_page(start, id, (check::When::Strong, at), entries.collect(), next);
 
         let mut cursor = next;

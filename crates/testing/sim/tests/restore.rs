@@ -69,7 +69,7 @@ fn loading(layer: u32) -> Contents {
 /// A version whose balance is its timestamp.
 fn version(at: i64) -> Version {
     let row = Some(Row::new(Value::new(b"USD\0"), at, 0));
-    Version { head: Head { written: Timestamp(at as u64), row }, delta: 0, cause: None }
+    Version::new(Head { written: Timestamp(at as u64), row }, 0, None)
 }
 
 fn newest(account: AccountId, at: i64) -> Item {

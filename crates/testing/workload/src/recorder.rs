@@ -53,7 +53,7 @@ pub fn statement(account: AccountId, response: Response) -> Result<Op, Error> {
     };
     let mut entries = Vec::new();
     for version in &versions {
-        entries.extend(Entry::from_version(version)?.as_ref().map(entry));
+        entries.extend(Entry::from_version(version)?.iter().map(entry));
     }
     let (when, complete) = (check::When::Strong, next.is_none());
     Ok(Op::Statement { account: account.0, when, timestamp: at.0, entries, complete })

@@ -5,7 +5,8 @@ use std::{mem, time::Duration};
 
 use tally_storage::Change;
 use tally_types::{
-    Attempt, Decision, Head, Key, ProtocolRequest, Rejection, Set, Uptime, testhooks::reached,
+    Attempt, Decision, Head, Key, ProtocolRequest, Rejection, Set, Uptime, Version,
+    testhooks::reached,
 };
 
 use super::{
@@ -160,16 +161,26 @@ impl Rows {
             let waiter = match slot {
                 Slot::Waiting(waiter) => waiter,
                 Slot::Pending(_) => unreachable!("an undecided intent is never popped"),
-                Slot::Committed(attempt) => {
-                    let state = self.intents.remove(&(attempt, key.clone()));
-                    let Intent { id, action, .. } = state.expect("a slot has its intent").intent;
-                    timeline.settled(&action);
-                    let before = head.clone();
-                    if let Some(version) = perform(head, action, at, Some(id)) {
-                        self.recent.keep(before, head.written, &mut row.before);
+                Slot::Committed(first) => {
+                    let (before, mut version) = (head.clone(), None::<Version>);
+                    let mut next = Some(first);
+                    while let Some(attempt) = next {
+                        let state = self.intents.remove(&(attempt, key.clone()));
+                        let Intent { id, action, .. } =
+                            state.expect("a slot has its intent").intent;
+                        timeline.settled(&action);
+                        version = match (version, perform(head, action, at, Some(id))) {
+                            (Some(earlier), Some(later)) => Some(earlier.tied_with(later)),
+                            (earlier, later) => earlier.or(later),
+                        };
+                        out.redo.locks.remove_intent(attempt, key);
+                        next = timeline.pop_tied(at);
+                    }
+                    if let Some(version) = version {
+                        assert!(before.written < at, "a row has one version for each timestamp");
+                        self.recent.keep(before, at, &mut row.before);
                         out.redo.write(&Change::Version(key.clone(), version));
                     }
-                    out.redo.locks.remove_intent(attempt, key);
                     out.redo.log_timestamp(at.max(head.written));
                     row.changed_in = out.redo.index_so_far();
                     continue;

@@ -29,7 +29,7 @@ fn cluster(seed: u64) -> Shifting {
     let mut changes = Vec::new();
     let mut put = |account, written, total, delta, cause| {
         let row = Some(Row::new(Value::new(b"USD\0"), total, i64::MIN));
-        let version = Version { head: Head { written: Timestamp(written), row }, delta, cause };
+        let version = Version::new(Head { written: Timestamp(written), row }, delta, cause);
         Change::Version(keys::account(AccountId(account)), version).append_to(&mut changes);
     };
     (1..=20).for_each(|account| put(account, OPENED, 0, 0, None));

@@ -106,18 +106,18 @@ pub fn append_version(key: &[u8], version: &Version, out: &mut Vec<u8>) -> usize
     let row_length = out.len() - start;
     let cause = version.cause.as_deref();
     let shared = cause.map(|id| id.iter().zip(key).take_while(|(a, b)| a == b).count());
-    wire::append(&(version.delta, shared), out);
+    wire::append(&(version.delta, &version.tied, shared), out);
     out.extend_from_slice(&cause.unwrap_or_default()[shared.unwrap_or(0)..]);
     row_length
 }
 
 pub fn read_version(key: &[u8], written: Timestamp, mut value: &[u8]) -> Result<Version> {
-    let (row, delta, shared): (Option<Row>, i64, Option<usize>) = wire::take(&mut value)?;
+    let (row, delta, tied, shared): (Option<Row>, i64, _, Option<usize>) = wire::take(&mut value)?;
     let cause = shared.map(|shared| match key.get(..shared) {
         Some(start) => Ok(Key::concat(&[start, value])),
         None => Err(Error::Corrupt("a version's cause does not fit its key".into())),
     });
-    Ok(Version { head: Head { written, row }, delta, cause: cause.transpose()? })
+    Ok(Version { head: Head { written, row }, delta, cause: cause.transpose()?, tied })
 }
 
 /// A head is its timestamp, and then its row just as the version has it.

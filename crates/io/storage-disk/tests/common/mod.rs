@@ -32,7 +32,7 @@ pub fn record_key(row: u32, id: u64) -> Key {
 pub fn version(row: u32, at: u64) -> Change {
     let state = Row::new(Value::new(b"cash"), at as i64, 0);
     let head = Head { written: Timestamp(at), row: Some(state) };
-    Change::Version(row_key(row), Version { head, delta: 1, cause: Some(record_key(row, at)) })
+    Change::Version(row_key(row), Version::new(head, 1, Some(record_key(row, at))))
 }
 
 pub fn record(row: u32, at: u64) -> Change {
