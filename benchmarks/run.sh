@@ -16,6 +16,7 @@ RATE is the transfers offered per second. The cases:
   credit      one account receives every transfer
   debit       one account pays every transfer
   hostile     moving hot spots, empty accounts, wide transfers, bursts and retries
+  history     the standard mix, with statements, reads and audits of the past, and retries of old ids
   kill        the standard mix; a node is killed a third of the way through
   surge       the standard mix, at four times RATE during the warm-up
   epsilon:MS  no load: sets every clock's uncertainty for the cases after it
@@ -26,6 +27,7 @@ The environment may set:
   ACCOUNTS    how many accounts [5000000]
   DURATION    seconds measured in each case [20], after WARMUP seconds [3]
   SEED        picks the hot accounts, which are the same in every case [random]
+  IDS         the transfers' ids: hex, uuid or uuid7 [hex]
   PATIENCE    seconds after which a case is abandoned [300 more than twice DURATION]
   HISTORY     a file for each case's history, if the lab's disk has no room for it too
   SECURE      if not empty, the lab uses TLS and tokens
@@ -66,9 +68,10 @@ ticks() {
 }
 
 # Prints each kind of thread's share of a core on each node, in percent, over $1 seconds.
+# Leaves each kind's cores, over all nodes, in $work/cores.
 threads() {
     { ticks | sed 's/^/-1 /'; sleep "$1"; ticks | sed 's/^/1 /'; } |
-        awk -v span="$(($1 * $(getconf CLK_TCK)))" '
+        awk -v span="$(($1 * $(getconf CLK_TCK)))" -v cores="$work/cores" '
             { share = $1 * $4 * 100 / span; used[$3, $2] += share; all[$3] += share }
             END {
                 printf "  cpu%%"
@@ -77,7 +80,19 @@ threads() {
                     for (n = 1; n <= 5; n++) printf "%s%.0f", (n == 1 ? "=" : "/"), used[name, n]
                 }
                 print ""
+                for (name in all) print name, all[name] / 100 >cores
             }'
+}
+
+# Prints the microseconds that each kind of thread spent on a transfer, and the sum for storage.
+thread_costs() {
+    local rate
+    rate=$(tail -n 1 "$work/json" | jq -e '(.committed + .declined) / .seconds | select(. > 0)') || return
+    sort -k 2 -gr "$work/cores" | awk -v rate="$rate" '
+        { us = $2 * 1e6 / rate }
+        $1 ~ /^(engine|flush|query|past|bulk|reclaim|shredder|rocksdb.*)$/ { storage += us }
+        us >= 0.1 { line = line sprintf(" %s=%.1f", $1, us) }
+        END { printf "  us%s STORAGE=%.1f\n", line, storage }'
 }
 
 # Prints where the state machine's thread spent its time, over all nodes.
@@ -109,10 +124,11 @@ unwatch() {
 # Runs one generator, and the command in $meanwhile beside its load.
 bench() {
     : >"$work/log" >"$work/detail"
-    rm -f "$work/perf"
+    rm -f "$work/perf" "$work/cores"
     [ -z "${WATCHED:-}" ] || watch
     timeout --foreground -k 2 "$patience" "$tallydb" bench --accounts "$accounts" --seconds "$duration" \
-        --warmup "$warmup" --seed "$seed" --quiet --json ${HISTORY:+--history "$HISTORY"} "$@" \
+        --warmup "$warmup" --seed "$seed" --quiet --json ${HISTORY:+--history "$HISTORY"} \
+        ${IDS:+--ids "$IDS"} "$@" \
         >"$work/json" 2>"$work/log" &
     local generator=$!
     await_load $generator
@@ -121,14 +137,19 @@ bench() {
     unwatch
     tail -n 1 "$work/json" | jq -er --arg name "$name" "$figures" 2>/dev/null ||
         echo "$name no result: $(tail -n 1 "$work/log" | cut -c 1-120)"
+    tail -n 1 "$work/json" | jq -r "$past" 2>/dev/null || true
     if wants timeline; then tail -n 1 "$work/json" | jq -r "$timeline" 2>/dev/null || true; fi
     [ -z "${WATCHED:-}" ] || awk '{ ok += $1 == 200 } END { print "  watched", ok, "of", NR, "answered" }' "$work"/watched*
     cat "$work/detail"
+    if [ -s "$work/cores" ]; then thread_costs || true; fi
     if [ -s "$work/perf" ]; then symbols || true; fi
 }
 
 observe() {
-    if wants threads; then threads $((duration / 2)) >"$work/detail"; fi
+    # Flushes and compactions come in bursts, so threads are watched for as long as there is time.
+    local spare=1
+    if wants symbols; then spare=4; fi
+    if wants threads; then threads $((duration > spare ? duration - spare : 1)) >"$work/detail"; fi
     if wants symbols; then
         perf record -q -F 299 -o "$work/perf" -p "$(pids | paste -sd ,)" -- sleep 3 &>/dev/null || true
     fi
@@ -146,9 +167,15 @@ figures='
     " audit=\(.audit_max_ms | round)" +
     " us=\(.server_cpu_seconds * 1e6 / (if $transfers > 0 then $transfers else [.reads, 1] | max end) | r)" +
     " cores=\(.server_cpu_seconds / .seconds | r)+\(.bench.cpu_seconds / .seconds | r)" +
+    (if .written_bytes_per_transfer then
+        " written=\(.written_bytes_per_transfer | round) kept=\(.kept_bytes_per_transfer | round)" else "" end) +
     " mib=\([.servers[].peak_rss_mib] | max) ranges=\(.ranges)" +
     " prep=\(.setup_seconds | round)+\(.check_seconds | round) " +
     if .verified then "ok" else "UNVERIFIED \(.problems[0][:100])" end'
+past='
+    def r: . * 10 | round / 10;
+    .history | to_entries | select(length > 0) | "  p50/p99 " + (map(.key + (.value |
+        "=\(.p50_ms | r)/\(.p99_ms | r)" + if .failed > 0 then "(\(.failed) failed)" else "" end)) | join(" "))'
 timeline='"  p99/s " + ([.timeline[] | select(.warmup | not) | .commit_p99_ms | round] | join(" "))'
 
 [ $# -gt 0 ] || usage
@@ -170,6 +197,7 @@ for name in "$@"; do
         credit:*) bench --rate "$value" --workload hot-payee --no-reads --no-audits ;;
         debit:*) bench --rate "$value" --workload hot-payer --no-reads --no-audits ;;
         hostile:*) bench --rate "$value" --workload hostile ;;
+        history:*) bench --rate "$value" --workload history ;;
         kill:*) meanwhile=kill_a_node DETAIL=timeline bench --rate "$value"; lab start 2 ;;
         surge:*) DETAIL=timeline bench --rate "$value" --surge 4 ;;
         epsilon:*) lab clock --uncertainty "${value}ms"; echo "$name"; sleep 2 ;;

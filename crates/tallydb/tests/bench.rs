@@ -87,6 +87,19 @@ fn runs_follow_one_another_on_one_cluster() {
 }
 
 #[test]
+fn every_kind_of_request_about_the_past_is_checked_and_timed() {
+    let lab = Lab::up(3);
+    let flags = "--accounts 50 --rate 300 --timeout 60s --ranges 3 --seconds 6 --seed 7";
+    let run = lab.run(&format!("bench --json {flags} --workload history --ids uuid7"));
+    let kinds = run["history"].as_object().unwrap();
+    let sum = |count| kinds.values().map(|kind| kind[count].as_u64().unwrap()).sum::<u64>();
+    assert_eq!((kinds.len(), sum("answered"), sum("failed")), (8, 288 + 1, 0), "{run}");
+    assert_eq!(["committed", "reads", "audits"].map(|name| &run[name]), [1800, 8400, 1], "{run}");
+    // The books are audited once more when they close.
+    assert!(run["checked"]["audits"] == 3 && run["checked"]["entries"] != 0, "{run}");
+}
+
+#[test]
 fn several_machines_make_one_run() {
     let lab = Lab::up(3);
     let address = TcpListener::bind("127.0.0.1:0").unwrap().local_addr().unwrap();

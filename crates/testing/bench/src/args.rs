@@ -7,7 +7,7 @@ use humantime::parse_duration;
 use serde::{Deserialize, Serialize};
 use tally_server::ClusterArgs;
 
-use crate::workload::{Mix, Plan, Trace, Workload};
+use crate::workload::{IdFormat, Mix, Plan, Trace, Workload};
 
 const READS_PER_TRANSFER: f64 = 14.0 / 3.0;
 /// Leaves each thread about half idle. More threads would only make smaller batches.
@@ -22,8 +22,11 @@ pub struct Args {
     /// The traffic
     #[arg(long, value_enum, default_value = "standard")]
     pub workload: Workload,
+    /// What the ids of its transfers look like
+    #[arg(long, value_enum, default_value = "hex")]
+    pub ids: IdFormat,
     /// Replay these JSON lines instead, whole and at their own pace
-    #[arg(long, value_name = "FILE", conflicts_with = "workload")]
+    #[arg(long, value_name = "FILE", conflicts_with_all = ["workload", "ids"])]
     pub trace: Option<PathBuf>,
     /// Use accounts 1 to N, opening and funding those that are missing
     #[arg(long, value_name = "N", default_value_t = 100_000)]
@@ -143,6 +146,7 @@ impl Args {
         ensure!(sane(self.seconds) && self.seconds > 0.0, "--seconds must be more than 0");
         let mix = Mix {
             workload: self.workload,
+            ids: self.ids,
             accounts: self.accounts,
             transfers: self.rate,
             reads,

@@ -35,10 +35,10 @@ use std::time::Duration;
 pub use args::Args;
 pub use meter::Second;
 pub use run::{Load, alongside};
-pub use summary::Summary;
+pub use summary::{HistoryFigures, Summary};
 use tally_client::Invalid;
 pub use usage::Usage;
-pub use workload::Workload;
+pub use workload::{HistoryKind, IdFormat, Workload};
 
 /// How long the stages before and after the load wait for a cluster that does not answer.
 const WAIT_TIMEOUT: Duration = Duration::from_secs(120);

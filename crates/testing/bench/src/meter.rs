@@ -6,6 +6,8 @@ use hdrhistogram::Histogram;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
+use crate::HistoryKind;
+
 /// How a request ended.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Ending {
@@ -19,8 +21,26 @@ pub enum Ending {
     ReadFailed,
     Audited,
     AuditFailed,
+    History(HistoryKind),
+    HistoryFailed(HistoryKind),
     /// An open, or a transfer that had been sent before. These are checked, but not timed.
     Other,
+    /// A transfer that had been sent before got no outcome this time.
+    RepeatFailed,
+}
+
+impl Ending {
+    /// The same ending, for a request that is timed with others of its `kind`, if it has one.
+    pub fn of_kind(self, kind: Option<HistoryKind>) -> Self {
+        match (kind, self) {
+            (None, _) => self,
+            (
+                Some(kind),
+                Self::Failed(_) | Self::RepeatFailed | Self::ReadFailed | Self::AuditFailed,
+            ) => Self::HistoryFailed(kind),
+            (Some(kind), _) => Self::History(kind),
+        }
+    }
 }
 
 /// Latencies, kept in microseconds.
@@ -50,6 +70,10 @@ impl TryFrom<Buckets> for Latencies {
 }
 
 impl Latencies {
+    fn new(significant_digits: u8) -> Self {
+        Self(Histogram::new(significant_digits).expect("at most five digits"))
+    }
+
     pub fn count(&self) -> u64 {
         self.0.len()
     }
@@ -60,6 +84,10 @@ impl Latencies {
 
     pub fn min_ms(&self) -> f64 {
         self.0.min() as f64 / 1000.0
+    }
+
+    fn add(&mut self, other: &Self) {
+        self.0.add(&other.0).expect("the histogram grows to fit");
     }
 
     fn record(&mut self, latency: Duration) {
@@ -80,11 +108,13 @@ pub struct Tally {
     pub commits: Latencies,
     pub reads: Latencies,
     pub audits: Latencies,
+    /// For each kind, the latencies of those that were answered, and how many failed.
+    pub history: BTreeMap<HistoryKind, (Latencies, u64)>,
 }
 
 impl Tally {
     fn new(significant_digits: u8) -> Self {
-        let empty = Latencies(Histogram::new(significant_digits).expect("at most five digits"));
+        let empty = Latencies::new(significant_digits);
         Self {
             committed: 0,
             declined: 0,
@@ -95,6 +125,7 @@ impl Tally {
             commits: empty.clone(),
             reads: empty.clone(),
             audits: empty,
+            history: BTreeMap::new(),
         }
     }
 
@@ -115,8 +146,14 @@ impl Tally {
             Ending::ReadFailed => self.reads_failed += 1,
             Ending::Audited => self.audits.record(latency),
             Ending::AuditFailed => self.audits_failed += 1,
-            Ending::Other => {}
+            Ending::History(kind) => self.of_kind(kind).0.record(latency),
+            Ending::HistoryFailed(kind) => self.of_kind(kind).1 += 1,
+            Ending::Other | Ending::RepeatFailed => {}
         }
+    }
+
+    fn of_kind(&mut self, kind: HistoryKind) -> &mut (Latencies, u64) {
+        self.history.entry(kind).or_insert_with(|| (Latencies::new(self.reads.0.sigfig()), 0))
     }
 
     fn add(&mut self, other: &Self) {
@@ -128,9 +165,13 @@ impl Tally {
         for (code, count) in &other.failures {
             *self.failures.entry(code.clone()).or_default() += count;
         }
-        let sums = [&mut self.commits, &mut self.reads, &mut self.audits];
-        for (sum, more) in sums.into_iter().zip([&other.commits, &other.reads, &other.audits]) {
-            sum.0.add(&more.0).expect("the histogram grows to fit");
+        self.commits.add(&other.commits);
+        self.reads.add(&other.reads);
+        self.audits.add(&other.audits);
+        for (kind, (latencies, failed)) in &other.history {
+            let sum = self.of_kind(*kind);
+            sum.0.add(latencies);
+            sum.1 += failed;
         }
     }
 }

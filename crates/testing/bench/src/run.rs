@@ -38,6 +38,8 @@ pub struct Measured {
     pub seed: u64,
     pub accounts: u64,
     pub ranges: usize,
+    /// How many replicas a range has.
+    pub replicas: usize,
     pub threads: usize,
     pub setup: Duration,
     pub started: Timestamp,
@@ -141,8 +143,7 @@ pub fn measure(args: &Args, started: impl FnOnce(Load)) -> anyhow::Result<Summar
     let unclosed = runtime
         .block_on(baseline::record_closing(&client, &scope, &mut recorder, origin.instant))
         .err();
-    let ranges =
-        runtime.block_on(client.with_timeout(args.timeout).ranges()).map_or(0, |all| all.len());
+    let ranges = runtime.block_on(client.with_timeout(args.timeout).ranges()).unwrap_or_default();
     drop(recorder);
     history.finish().context("cannot write the history")?;
     let checking = Instant::now();
@@ -151,7 +152,8 @@ pub fn measure(args: &Args, started: impl FnOnce(Load)) -> anyhow::Result<Summar
     let measured = Measured {
         seed: choices.seed,
         accounts: scope.funded,
-        ranges,
+        ranges: ranges.len(),
+        replicas: ranges.iter().map(|range| range.replicas.len()).max().unwrap_or(0),
         threads,
         setup,
         started: origin.timestamp,

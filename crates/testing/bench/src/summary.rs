@@ -7,7 +7,7 @@ use tally_checker::Report;
 use tally_client::Counters;
 
 use crate::{
-    Args, Second, Usage, Workload,
+    Args, HistoryKind, IdFormat, Second, Usage, Workload,
     run::{Measured, Share},
 };
 
@@ -17,6 +17,8 @@ use crate::{
 pub struct Summary {
     /// Absent for a trace.
     pub workload: Option<Workload>,
+    /// Absent for a trace.
+    pub ids: Option<IdFormat>,
     pub seed: u64,
     pub accounts: u64,
     /// At the end of the run, with the directory's.
@@ -58,6 +60,8 @@ pub struct Summary {
     pub audits_failed: u64,
     pub audit_p50_ms: f64,
     pub audit_max_ms: f64,
+    /// The `history` workload's requests about the past. They count in none of the figures above.
+    pub history: BTreeMap<HistoryKind, HistoryFigures>,
 
     /// These five cover the warm-up too, and each client's first search for its routes.
     pub redirects: u64,
@@ -68,6 +72,11 @@ pub struct Summary {
     /// Each node of a lab, in order; empty for any other cluster.
     pub servers: Vec<Usage>,
     pub server_cpu_seconds: f64,
+    /// Bytes that each replica wrote to its disk for a transfer, with the log. Absent without a lab,
+    /// or without transfers.
+    pub written_bytes_per_transfer: Option<f64>,
+    /// Bytes by which each replica's storage engine grew for a transfer. Absent likewise.
+    pub kept_bytes_per_transfer: Option<f64>,
     /// This program on all its machines, without its set-up and its check.
     pub bench: Usage,
 
@@ -81,6 +90,17 @@ pub struct Summary {
     #[serde(rename = "checked", serialize_with = "counts")]
     pub report: Report,
     pub timeline: Vec<Second>,
+}
+
+/// The figures of one kind of request about the past.
+#[derive(Clone, Copy, Debug, Serialize)]
+#[allow(missing_docs, reason = "as in `Summary`")]
+pub struct HistoryFigures {
+    pub answered: u64,
+    pub failed: u64,
+    pub p50_ms: f64,
+    pub p99_ms: f64,
+    pub max_ms: f64,
 }
 
 fn counts<S: serde::Serializer>(report: &Report, serializer: S) -> Result<S::Ok, S::Error> {
@@ -108,8 +128,19 @@ impl Summary {
         let problems = run.obstacles().chain(report.violations.iter().map(ToString::to_string));
         let problems =
             problems.chain((unsettled > 0).then(|| format!("{unsettled} outcomes are unknown")));
+        let history = total.history.iter().map(|(kind, (latencies, failed))| {
+            let [p50_ms, p99_ms, max_ms] = [0.5, 0.99, 1.0].map(|quantile| latencies.ms(quantile));
+            let (answered, failed) = (latencies.count(), *failed);
+            (*kind, HistoryFigures { answered, failed, p50_ms, p99_ms, max_ms })
+        });
+        let copies = (total.committed + total.declined) as f64 * run.replicas as f64;
+        let per_copy = |bytes: fn(&Usage) -> f64| {
+            let is_known = copies > 0.0 && !servers.is_empty();
+            is_known.then(|| servers.iter().map(bytes).sum::<f64>() / copies)
+        };
         Self {
             workload: args.trace.is_none().then_some(args.workload),
+            ids: args.trace.is_none().then_some(args.ids),
             seed: run.seed,
             accounts: run.accounts,
             ranges: run.ranges,
@@ -141,12 +172,15 @@ impl Summary {
             audits_failed: total.audits_failed,
             audit_p50_ms: total.audits.ms(0.5),
             audit_max_ms: total.audits.ms(1.0),
+            history: history.collect(),
             redirects: sum.redirects,
             probes: sum.probes,
             lookups: sum.lookups,
             resends: sum.resends,
             most_redirects_per_client: counters.iter().map(|it| it.redirects).max().unwrap_or(0),
             server_cpu_seconds: servers.iter().map(|node| node.cpu_seconds).sum(),
+            written_bytes_per_transfer: per_copy(|node| node.written_bytes as f64),
+            kept_bytes_per_transfer: per_copy(|node| node.engine_growth_bytes as f64),
             servers: servers.clone(),
             bench: *bench,
             clock_error_ms: findings.clock_error.as_secs_f64() * 1e3,
@@ -170,7 +204,15 @@ impl Summary {
                 "servers    {cores:.1} cores, {each:.1} µs per {unit} all told; {peak} MiB at most"
             )?;
         }
-        let Usage { cpu_seconds: cpu, peak_rss_mib: peak } = self.bench;
+        if let Some((written, kept)) =
+            self.written_bytes_per_transfer.zip(self.kept_bytes_per_transfer)
+        {
+            writeln!(
+                f,
+                "disks      {written:.0} bytes written, {kept:.0} kept, per transfer and replica"
+            )?;
+        }
+        let Usage { cpu_seconds: cpu, peak_rss_mib: peak, .. } = self.bench;
         let requests = transfers + (self.failed + self.reads + self.reads_failed) as f64;
         let (cores, each) = (cpu / self.seconds, micros(cpu, requests));
         writeln!(f, "generator  {cores:.1} cores, {each:.1} µs per request; {peak} MiB")
@@ -200,6 +242,12 @@ impl fmt::Display for Summary {
         writeln!(f, "reads      {rate:.0}/s, {failed} failed; p50 {p50:.1} ms, p99 {p99:.1} ms")?;
         let Self { audits, audits_failed: failed, audit_max_ms: max, .. } = self;
         writeln!(f, "audits     {audits}, {failed} failed; the longest took {max:.0} ms")?;
+        for (kind, HistoryFigures { answered, failed, p50_ms: p50, p99_ms: p99, .. }) in
+            &self.history
+        {
+            write!(f, "history    {kind:?}: {answered}, {failed} failed; ")?;
+            writeln!(f, "p50 {p50:.1} ms, p99 {p99:.1} ms")?;
+        }
         let Self { clients, redirects, lookups, .. } = self;
         writeln!(f, "routing    {clients} clients, {redirects} redirects, {lookups} look-ups")?;
         if let Self { machines: machines @ 2.., clock_error_ms: error, .. } = self {

@@ -34,7 +34,9 @@ impl Costs {
     fn sample(&mut self, lab: Option<&Manifest>) {
         self.own.sample(std::process::id());
         for node in lab.iter().flat_map(|lab| &lab.nodes) {
-            self.nodes.entry(node.id).or_default().sample(node.process.pid.unwrap_or(0));
+            let gauge = self.nodes.entry(node.id).or_default();
+            gauge.sample(node.process.pid.unwrap_or(0));
+            gauge.sample_engine(&node.data_dir);
         }
     }
 }

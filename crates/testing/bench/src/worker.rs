@@ -22,7 +22,7 @@ use crate::{
     WAIT_TIMEOUT,
     distributed::HostClock,
     meter::{Ending, Meter},
-    workload::{Action, Moment, Schedule},
+    workload::{Action, HistoryKind, Moment, Schedule},
 };
 
 /// The most requests sent before answers get a turn.
@@ -79,6 +79,7 @@ struct PendingRequest {
     log: Arc<Mutex<WorkerLog>>,
     due: Duration,
     start: Duration,
+    kind: Option<HistoryKind>,
 }
 
 impl PendingRequest {
@@ -90,7 +91,7 @@ impl PendingRequest {
             Ok(op) => (done, log.record(self.start, op)),
             Err(_) => (failed, log.origin.elapsed()),
         };
-        log.meter.count(ending, self.due, now);
+        log.meter.count(ending.of_kind(self.kind), self.due, now);
     }
 
     fn read(self, op: Result<Op, Error>) {
@@ -100,7 +101,8 @@ impl PendingRequest {
     fn transfer(self, transfer: Transfer, answer: Result<Receipt, Error>, first: bool) {
         let op = record::transfer(&transfer, &answer);
         let ending = match &answer {
-            _ if !first => Ending::Other,
+            Ok(_) if !first => Ending::Other,
+            Err(_) if !first => Ending::RepeatFailed,
             Ok(Receipt { status: Status::Committed, .. }) => Ending::Committed,
             Ok(_) => Ending::Declined,
             Err(Error::IdConflict) => Ending::IdConflict,
@@ -192,11 +194,15 @@ impl Worker {
     }
 
     fn send(&self, client: &Client, action: Action, due: Duration, now: Duration) {
+        let (kind, action) = match action {
+            Action::History(kind, action) => (Some(kind), *action),
+            action => (None, action),
+        };
         if now - due > self.timeout {
-            return self.log.lock().meter.count(unsent(&action), due, now);
+            return self.log.lock().meter.count(unsent(&action).of_kind(kind), due, now);
         }
         self.log.lock().in_flight += 1;
-        let pending = PendingRequest { log: self.log.clone(), due, start: now };
+        let pending = PendingRequest { log: self.log.clone(), due, start: now, kind };
         let when = |moment| match moment {
             Moment::Now => When::Now,
             Moment::Ago(age) => When::At(self.origin.timestamp + now - age),
@@ -219,13 +225,14 @@ impl Worker {
                 })
             }
             Action::Read(ids, moment) => read(client, &ids, when(moment), pending),
-            Action::Statement(id, limit) => {
+            Action::Statement(id, limit, moment) => {
                 // `Client::statement` does not tell the timestamp, which the checker needs.
-                let request =
-                    DataRequest::History { key: keys::account(id), when: When::Now, limit }.into();
+                let when = when(moment);
+                let request = DataRequest::History { key: keys::account(id), when, limit }.into();
                 client.submit(request, move |answer| {
-                    pending
-                        .read(answer.map_err(Error::from).and_then(|it| record::statement(id, it)));
+                    pending.read(
+                        answer.map_err(Error::from).and_then(|it| record::statement(id, when, it)),
+                    );
                 });
             }
             Action::AccountOp(mut account_op, moment) => {
@@ -246,6 +253,7 @@ impl Worker {
                     pending.close(op, Ending::Audited, Ending::AuditFailed);
                 });
             }
+            Action::History(..) => unreachable!("kinds are not nested"),
         }
     }
 
@@ -314,9 +322,11 @@ fn read(client: &Client, ids: &[AccountId], when: When, pending: PendingRequest)
 fn unsent(action: &Action) -> Ending {
     match action {
         Action::Transfer(_) => Ending::Failed("unsent"),
-        Action::Repeat(_) | Action::Open(_) | Action::AccountOp(..) => Ending::Other,
+        Action::Repeat(_) => Ending::RepeatFailed,
+        Action::Open(_) | Action::AccountOp(..) => Ending::Other,
         Action::Lookup(..) | Action::Read(..) | Action::Statement(..) => Ending::ReadFailed,
         Action::Audit(_) => Ending::AuditFailed,
+        Action::History(kind, _) => Ending::HistoryFailed(*kind),
     }
 }
 

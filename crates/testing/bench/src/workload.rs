@@ -1,13 +1,17 @@
 //! What to ask, and when. Nothing here looks at an answer, so the load is open loop by
 //! construction.
 
+mod history;
 mod hostile;
+mod ids;
 mod mix;
 mod population;
 mod trace;
 
 use std::{collections::BTreeSet, ops::RangeInclusive, time::Duration};
 
+pub use history::HistoryKind;
+pub use ids::IdFormat;
 pub use mix::{Mix, Workload};
 use smallvec::SmallVec;
 use tally_ledger::{AccountId, NewAccount, Transfer, TransferId};
@@ -23,11 +27,14 @@ pub enum Action {
     Repeat(Transfer),
     Lookup(AccountId, TransferId),
     Read(SmallVec<[AccountId; 2]>, Moment),
-    Statement(AccountId, u32),
+    /// A page of up to this many entries, back from this moment.
+    Statement(AccountId, u32, Moment),
     Audit(Moment),
     /// A request about a hold or an account's state. If the request is a read, it reads at this
     /// moment.
     AccountOp(Box<AccountOp>, Moment),
+    /// A request that is timed with others of its kind, and counts in no other figure.
+    History(HistoryKind, Box<Action>),
 }
 
 /// Which moment a read is of.

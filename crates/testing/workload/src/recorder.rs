@@ -46,8 +46,8 @@ pub fn read(
     Op::Read { when: moment(when), timestamp: at.0, balances: balances.collect() }
 }
 
-/// A statement, from the answer to a strong `DataRequest::History`.
-pub fn statement(account: AccountId, response: Response) -> Result<Op, Error> {
+/// A statement, from the answer to a `DataRequest::History`.
+pub fn statement(account: AccountId, when: When, response: Response) -> Result<Op, Error> {
     let Response::History { at, versions, next } = response else {
         return Err(Error::Unintelligible);
     };
@@ -55,7 +55,7 @@ pub fn statement(account: AccountId, response: Response) -> Result<Op, Error> {
     for version in &versions {
         entries.extend(Entry::from_version(version)?.iter().map(entry));
     }
-    let (when, complete) = (check::When::Strong, next.is_none());
+    let (when, complete) = (moment(when), next.is_none());
     Ok(Op::Statement { account: account.0, when, timestamp: at.0, entries, complete })
 }
 

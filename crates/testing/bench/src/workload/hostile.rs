@@ -86,7 +86,8 @@ impl Hostile {
         let age = Duration::from_micros(sampler.rng.random_range(0..2_000_000));
         let (count, moment) = match sampler.rng.random_range(0..100) {
             0..3 => {
-                return Action::Statement(self.any(sampler, due), sampler.rng.random_range(1..=20));
+                let account = self.any(sampler, due);
+                return Action::Statement(account, sampler.rng.random_range(1..=20), Moment::Now);
             }
             3..6 if !self.recent.is_empty() => {
                 let transfer = self.remembered(sampler);

@@ -8,8 +8,10 @@ use tally_ledger::{AccountId, Leg, Transfer};
 
 use super::{
     Action, Moment, Plan, Schedule, Scope,
+    history::{self, History},
     hostile::{self, Hostile},
-    population::{Ids, Population, other_than},
+    ids::{IdFormat, Ids},
+    population::{Population, other_than},
 };
 
 /// Enough for one account to pay 100,000 times a second for twenty minutes.
@@ -38,12 +40,16 @@ pub enum Workload {
     /// Moving hot spots, nearly empty accounts, wide transfers, bursts, retries, reads of the past,
     /// holds, and accounts that are frozen and closed
     Hostile,
+    /// The standard mix, and for every 100 transfers 4 statements, 8 balances of past moments and 4
+    /// retries of old ids; every 10 seconds, an audit of a past moment
+    History,
 }
 
 /// A synthetic run.
 #[derive(Clone, Copy, Debug)]
 pub struct Mix {
     pub workload: Workload,
+    pub ids: IdFormat,
     pub accounts: u64,
     /// Per second.
     pub transfers: f64,
@@ -83,15 +89,29 @@ impl Mix {
     fn schedule(self, thread: u64, threads: u64) -> Schedule {
         let pace = |rate| Pace { next: thread, stride: threads, rate };
         let audits = if self.audits { AUDIT_EVERY.as_secs_f64().recip() } else { 0.0 };
+        let (past_requests, past_audits) = match self.workload {
+            Workload::History => (self.transfers * history::PER_TRANSFER, audits),
+            _ => (0.0, 0.0),
+        };
+        // Halfway between the audits of now, so that neither kind slows the other.
+        let past_audits =
+            Pace { next: 2 * thread + 1, stride: 2 * threads, rate: 2.0 * past_audits };
         Box::new(Generator {
             mix: self,
-            paces: [pace(self.transfers), pace(self.reads), pace(audits)],
+            paces: [
+                pace(self.transfers),
+                pace(self.reads),
+                pace(audits),
+                pace(past_requests),
+                past_audits,
+            ],
             sampler: Sampler {
                 population: Population::new(self.accounts, self.seed),
                 rng: SmallRng::seed_from_u64(self.seed.wrapping_add(thread + 1)),
-                ids: Ids { next: self.salt.wrapping_add(thread), stride: threads },
+                ids: Ids::new(self.ids, self.salt.wrapping_add(thread), threads),
             },
             hostile: Hostile::new(self.salt),
+            history: History::default(),
         })
     }
 }
@@ -166,10 +186,11 @@ fn in_hot_range(population: &Population, rng: &mut SmallRng) -> AccountId {
 
 struct Generator {
     mix: Mix,
-    /// Of transfers, reads and audits.
-    paces: [Pace; 3],
+    /// Of transfers, reads, audits, requests about the past, and audits of the past.
+    paces: [Pace; 5],
     sampler: Sampler,
     hostile: Hostile,
+    history: History,
 }
 
 impl Generator {
@@ -179,6 +200,11 @@ impl Generator {
             _ if due < self.mix.calm.as_secs_f64() => sampler.between(Population::anyone),
             Workload::Hostile => return self.hostile.write(sampler, due),
             Workload::Standard => sampler.standard(),
+            Workload::History => {
+                let transfer = sampler.standard();
+                self.history.remember(&transfer, &mut sampler.rng);
+                transfer
+            }
             Workload::HotRange if sampler.rng.random_bool(HOT_SHARE) => {
                 sampler.between(in_hot_range)
             }
@@ -205,7 +231,7 @@ impl Generator {
         let Sampler { population, rng, .. } = &mut self.sampler;
         let account = match self.mix.workload {
             Workload::Hostile => return self.hostile.read(&mut self.sampler, due),
-            Workload::Standard => population.popular(rng),
+            Workload::Standard | Workload::History => population.popular(rng),
             _ => population.anyone(rng),
         };
         Action::Read(smallvec::smallvec![account], Moment::Now)
@@ -228,7 +254,9 @@ impl Iterator for Generator {
         let action = match kind {
             0 => self.transfer(due),
             1 => self.read(due),
-            _ => Action::Audit(Moment::Now),
+            2 => Action::Audit(Moment::Now),
+            3 => self.history.request(&mut self.sampler, due),
+            _ => history::audit(&mut self.sampler.rng, due),
         };
         Some((Duration::from_nanos((due * 1e9) as u64), action))
     }
@@ -244,6 +272,7 @@ mod tests {
         let (transfers, reads, length) = (3000.0, 14_000.0, Duration::from_secs(12));
         Mix {
             workload,
+            ids: IdFormat::Hex,
             accounts,
             transfers,
             reads,
@@ -283,6 +312,29 @@ mod tests {
         near(0.5, &|legs| legs.iter().all(|leg| leg.amount < 1200));
         let weight: f64 = (1..=100_000).map(|rank| f64::from(rank).powf(-0.9)).sum();
         near(weight.recip(), &|legs| legs[0].account == population.ranked(0));
+    }
+
+    #[test]
+    fn the_history_workload_asks_only_about_its_own_past() {
+        let plan = mix(Workload::History, 100_000).plan(1).unwrap();
+        let (mut sent, mut kinds) = (BTreeSet::new(), Vec::new());
+        for (due, action) in plan.schedules.into_iter().flatten() {
+            match action {
+                Action::Transfer(transfer) => assert!(sent.insert(transfer.id().clone())),
+                Action::History(kind, action) => {
+                    kinds.push(kind);
+                    match *action {
+                        Action::Repeat(transfer) => assert!(sent.remove(transfer.id())),
+                        Action::Read(_, Moment::Ago(age))
+                        | Action::Statement(_, _, Moment::Ago(age))
+                        | Action::Audit(Moment::Ago(age)) => assert!(age <= due),
+                        other => assert!(matches!(other, Action::Statement(_, 20, Moment::Now))),
+                    }
+                }
+                _ => {}
+            }
+        }
+        assert_eq!((kinds.len(), BTreeSet::from_iter(kinds).len()), (5760 + 1, 8));
     }
 
     #[test]

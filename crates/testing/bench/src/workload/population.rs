@@ -2,7 +2,7 @@
 
 use rand::{RngExt, SeedableRng, rngs::SmallRng};
 use rand_distr::{Distribution, LogNormal, Zipf};
-use tally_ledger::{AccountId, Leg, Transfer, TransferId};
+use tally_ledger::AccountId;
 
 const SKEW: f64 = 0.9;
 const MEDIAN_CENTS: f64 = 1200.0;
@@ -76,27 +76,6 @@ pub fn other_than(taken: &[AccountId], mut draw: impl FnMut() -> AccountId) -> A
         if !taken.contains(&account) {
             return account;
         }
-    }
-}
-
-/// Gives transfers ids that look random, and never repeat within a run.
-pub struct Ids {
-    pub next: u64,
-    pub stride: u64,
-}
-
-impl Ids {
-    pub fn name(&mut self, legs: impl IntoIterator<Item = Leg>) -> Transfer {
-        let number = self.next.wrapping_mul(0x9e37_79b9_7f4a_7c15);
-        self.next = self.next.wrapping_add(self.stride);
-        let digit = |place| b"0123456789abcdef"[(number >> (60 - 4 * place)) as usize & 15];
-        let digits: [u8; 16] = std::array::from_fn(digit);
-        let id = TransferId::new(str::from_utf8(&digits).expect("digits are ASCII"));
-        id.and_then(|id| Transfer::new(id, legs)).expect("workloads keep the rules")
-    }
-
-    pub fn pay(&mut self, payer: AccountId, payee: AccountId, amount: i64) -> Transfer {
-        self.name([Leg::new(payer, -amount), Leg::new(payee, amount)])
     }
 }
 

@@ -147,9 +147,11 @@ impl Trace {
                 let id = AccountId(account.0);
                 Action::Open(NewAccount { id, currency: currency(code)?, allow_negative })
             }
-            Op::Statement { account, limit } => {
-                Action::Statement(AccountId(account.0), limit.unwrap_or(20).clamp(1, MAX_ENTRIES))
-            }
+            Op::Statement { account, limit } => Action::Statement(
+                AccountId(account.0),
+                limit.unwrap_or(20).clamp(1, MAX_ENTRIES),
+                Moment::Now,
+            ),
             Op::Audit { age_ms: Number(0) } => Action::Audit(Moment::Now),
             Op::Audit { age_ms } => Action::Audit(Moment::Ago(Duration::from_millis(age_ms.0))),
             Op::Unknown => {
@@ -175,7 +177,7 @@ impl Trace {
         let mut sent = HashSet::new();
         for (index, (due, action)) in actions.into_iter().enumerate() {
             let accounts = match &action {
-                Action::Open(NewAccount { id, .. }) | Action::Statement(id, _) => vec![*id],
+                Action::Open(NewAccount { id, .. }) | Action::Statement(id, ..) => vec![*id],
                 Action::Transfer(transfer) => {
                     transfer.legs().iter().map(|leg| leg.account).collect()
                 }
