@@ -26,6 +26,7 @@ These were weighed on paper; only the last was built.
 A follower refuses to promise more than 3.2 s beyond its own `earliest` (the lease, plus four times the
 limit on ε). After a restart it assumes that it promised that much to everyone. So nothing depends on
 the disk. The price is that a restart of a majority takes 3.2 s longer to serve.
+That has since become 1.4 s: see [restart-time.md](restart-time.md).
 
 Promises reach the successor in the answers to its first beat, not in votes, so the Raft library needs
 no change. A change of members carries the leader's furthest request in its entry, since two moves in a

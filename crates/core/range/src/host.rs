@@ -62,7 +62,7 @@ impl Host {
             stores: Stores { log, log_pressure: LogPressure::Low, written: 0, flushed: 0 },
             // Promises are not written to disk, so assume the furthest that an earlier incarnation
             // could have made.
-            promised: incarnation.started + timing::max_promise_ahead(epsilon_limit),
+            promised: incarnation.started + timing::max_lease_ahead(epsilon_limit),
             timestamps: TimestampAllocator::new(id, rng.random(), stamped),
             rng,
             out: Actions::default(),
@@ -76,7 +76,7 @@ impl Host {
         assert!(self.timestamps.is_unused(), "a new allocator could repeat a timestamp");
         let stamped = started + timing::max_stamp_ahead(epsilon_limit);
         self.incarnation.started = started;
-        self.promised = started + timing::max_promise_ahead(epsilon_limit);
+        self.promised = started + timing::max_lease_ahead(epsilon_limit);
         self.timestamps = TimestampAllocator::new(self.id, self.rng.random(), stamped);
     }
 

@@ -56,10 +56,17 @@ pub const COMMIT_TIMEOUT: Duration = ms(3000);
 /// get the first chance.
 pub const CAMPAIGN_BACKOFF: Duration = ms(3000);
 
-/// How far beyond its own `earliest` a follower will promise: enough for an honest leader, even
-/// when both clocks are at the limit and err in opposite directions.
+/// How far beyond its clock's `earliest`, and so beyond true time, a leader may ask for its lease to
+/// reach. A restarted node assumes that it promised this much, so this bounds the time to serve
+/// again after a blackout. A clock at the limit still gets a lease of 400 ms.
+pub fn max_lease_ahead(epsilon_limit: Duration) -> Duration {
+    (epsilon_limit * 2 + ms(400)).max(LEASE_DURATION)
+}
+
+/// How far beyond true time a follower's promise can reach if the leader's clock lies. A follower
+/// promises up to [`max_lease_ahead`] beyond its own `latest`, which an honest leader never exceeds.
 pub fn max_promise_ahead(epsilon_limit: Duration) -> Duration {
-    LEASE_DURATION + epsilon_limit * 4
+    max_lease_ahead(epsilon_limit) + epsilon_limit * 2
 }
 
 /// How far beyond its clock's `latest` at a restart a node's earlier incarnation may have given out

@@ -19,8 +19,8 @@ const LEASE_DURATION: Time = 1;
 const ERROR: Time = 2;
 /// The true time. Zero stands for every time that no clock can still take for the present.
 const NOW: Time = ERROR + 1;
-/// A follower promises nothing further than this beyond its `earliest`.
-const MAX_PROMISE: Time = LEASE_DURATION + 2 * ERROR;
+/// A leader asks for nothing further than this beyond its `earliest`.
+const MAX_LEASE_AHEAD: Time = LEASE_DURATION + ERROR;
 
 /// No tenure acts once a later one has begun.
 pub const DISJOINT: &str = "leases are disjoint";
@@ -250,7 +250,7 @@ impl Model for Leases {
                 (state.is_open, state.closed_at) = (false, tenure.high);
             }
             Step::Restart(index) => {
-                let assumed = NOW + MAX_PROMISE;
+                let assumed = NOW + MAX_LEASE_AHEAD;
                 let promised = if self.has(Flaw::ForgetsPromises) { 0 } else { assumed };
                 let replica = &mut state.replicas[index];
                 (replica.promised, replica.promised_before_term) = (promised, promised);

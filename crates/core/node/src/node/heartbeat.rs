@@ -119,9 +119,10 @@ impl Node {
     /// each of those ranges that this node leads. Returns those nodes.
     pub(super) fn send_heartbeats(&mut self, ranges: &[RangeId]) -> Vec<NodeId> {
         let Some(clock) = self.monitor.reading() else { return Vec::new() };
+        let furthest = clock.earliest + timing::max_lease_ahead(self.config.epsilon_limit);
         let renewal = Renewal {
             round: self.rounds.begin(),
-            until: clock.latest + timing::LEASE_DURATION,
+            until: furthest.min(clock.latest + timing::LEASE_DURATION),
             asked: clock.earliest,
         };
         let mut heartbeats = BTreeMap::<NodeId, Vec<Heartbeat>>::new();
@@ -153,10 +154,10 @@ impl Node {
     pub(super) fn receive_heartbeat(&mut self, from: NodeId, coalesced: CoalescedHeartbeat) {
         let (renewal, mut heartbeats) =
             (coalesced.renewal, self.heartbeat_codec.unpack(from, coalesced));
-        // A restart assumes that no promise reached further than this.
-        let furthest = timing::max_promise_ahead(self.config.epsilon_limit);
+        // Only a wrong clock asks for more, and a restart assumes that no promise reached further.
+        let furthest = timing::max_lease_ahead(self.config.epsilon_limit);
         let clock = self.monitor.believed();
-        if clock.is_none_or(|clock| renewal.until > clock.earliest + furthest)
+        if clock.is_none_or(|clock| renewal.until > clock.latest + furthest)
             || !self.monitor.disk_works()
         {
             reached("promise withheld");
