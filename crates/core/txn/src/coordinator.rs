@@ -9,12 +9,12 @@ mod contention;
 mod recheck;
 mod round;
 
-use std::{collections::VecDeque, mem, sync::Arc, time::Duration};
+use std::{collections::VecDeque, sync::Arc, time::Duration};
 
 use smallvec::SmallVec;
 use tally_storage::Change;
 use tally_types::{
-    Attempt, Decision, Failure, Key, Map, Outcome, Overload, ProtocolRequest, Record, Refusal,
+    Attempt, Decision, Failure, Key, Outcome, Overload, ProtocolRequest, Record, Refusal,
     Rejection, Response, Set, Span, Timestamp, Transaction, Uptime, Vote,
     limits::transaction_weight,
     testhooks::{Bug, planted, reached},
@@ -27,6 +27,7 @@ use crate::{
     locks::{LockLog, LockTable},
     outbox::{Caller, Effect, Outbox, VoteId},
     rows::Rows,
+    slab_map::{Handle, SlabMap},
 };
 
 /// A caller that has waited this long for a recovery is told to ask again.
@@ -82,9 +83,8 @@ impl OpenId {
             Want::Commit(transaction) => transaction.weight(),
             Want::Find | Want::Decision(_) => 0,
         });
-        let staging = self.round.as_ref().map(|round| &round.staging);
-        let staged =
-            staging.map_or(1, |staging| transaction_weight(staging.rows.len(), staging.memo.len()));
+        let staged = self.round.as_ref();
+        let staged = staged.map_or(1, |it| transaction_weight(it.rows().len(), it.memo().len()));
         staged.max(copies.sum())
     }
 }
@@ -100,12 +100,12 @@ fn first_commit(waiting: &[Waiting]) -> Option<(usize, &Arc<Transaction>)> {
 
 #[derive(Debug, Default)]
 pub(crate) struct Coordinator {
-    open: Map<Key, OpenId>,
-    /// The open ids that may weigh more than a plain transfer, and some that are no longer open.
-    heavy: Set<Key>,
-    /// Records that the engine does not have yet, with the log entry of each.
-    recent: Map<Key, (Record, u64)>,
-    recent_order: VecDeque<(u64, Key)>,
+    open: SlabMap<Key, OpenId>,
+    /// The open ids that may weigh more than a plain transfer, and some that no longer do.
+    heavy: Set<Handle>,
+    /// Records that the engine does not have yet, with the log entry of each, and their order.
+    recent: SlabMap<Key, (Record, u64)>,
+    recent_order: VecDeque<(u64, Handle)>,
     recorded: u64,
 }
 
@@ -113,57 +113,46 @@ impl Coordinator {
     /// Starts a recovery for each staging record that earlier tenures left.
     pub fn new(locks: &LockTable, context: &mut CoordinatorContext) -> Self {
         let mut coordinator = Self::default();
-        for (id, staging) in &locks.staging_records {
-            let round = Some(Round::recover(id, staging.clone(), context));
-            coordinator.open.insert(id.clone(), OpenId { round, ..OpenId::default() });
-            coordinator.heavy.insert(id.clone());
+        for (id, (lock, staging)) in &locks.staging_records {
+            let handle = coordinator.open.insert(id.clone(), OpenId::default());
+            let round = Round::recover(handle, *lock, staging.clone(), context);
+            coordinator.open[handle].round = Some(round);
+            coordinator.heavy.insert(handle);
         }
         coordinator
     }
 
-    pub fn open_ids(&self) -> usize {
-        self.open.len()
-    }
-
     /// The weight of the open ids. Only the few heavy ids have to be visited.
     pub fn open_weight(&self) -> usize {
-        let heavy = self.heavy.iter().filter_map(|id| self.open.get(id));
-        self.open.len() + heavy.map(|open| open.weight() - 1).sum::<usize>()
+        let heavy = self.heavy.iter().filter_map(|handle| self.open.get(*handle));
+        self.open.len() + heavy.map(|(_, open)| open.weight() - 1).sum::<usize>()
     }
 
     /// Writes every current staging record to `log`.
-    pub fn checkpoint(&self, log: &mut LockLog) {
-        for (id, open) in &self.open {
-            if let Some(round) = open.round.as_ref().filter(|round| round.staged_in().is_some()) {
-                log.stage(id, &round.staging);
+    pub fn checkpoint(&mut self, log: &mut LockLog) {
+        self.open.for_each_mut(|id, open| {
+            if let Some(round) = &mut open.round {
+                round.checkpoint(id, log);
             }
-        }
+        });
     }
 
     /// Takes a request about an id. Opens the id, unless it is open already or its record is in
     /// memory.
     pub fn ask(&mut self, id: &Key, caller: Caller, want: Want, context: &mut CoordinatorContext) {
-        let CoordinatorContext { span, rows, guard, out } = context;
-        if let Some((record, index)) = self.recent.get(id) {
-            return out.effects.push((*index, answer(caller, &want, Some(record))));
+        if let Some(handle) = self.recent.find(id) {
+            let (record, index) = &self.recent[handle];
+            return context.out.effects.push((*index, answer(caller, &want, Some(record))));
         }
+        let handle = self.open.find(id).unwrap_or_else(|| self.open_id(id, &want, context));
         if matches!(&want, Want::Commit(transaction) if transaction.weight() > 1) {
-            self.heavy.insert(id.clone());
+            self.heavy.insert(handle);
         }
-        let open = self.open.entry(id.clone()).or_insert_with(|| {
-            out.at_once(Effect::LoadRecord(id.clone()));
-            let Want::Commit(transaction) = &want else { return OpenId::default() };
-            let local = transaction.ops.iter().filter(|op| span.contains_key(&op.key));
-            local.for_each(|op| rows.prefetch(&op.key, out));
-            OpenId {
-                stamped: Some(guard.timestamps.stamp(guard.clock.latest, rows.floor())),
-                ..OpenId::default()
-            }
-        });
+        let (open, CoordinatorContext { guard, out, .. }) = (&mut self.open[handle], context);
         match (&want, &open.round) {
             // The asker's attempt is not the one under way, so it has aborted. Say so now, because
             // the attempt under way may be waiting for the asker's intent to go.
-            (Want::Decision(asked), Some(round)) if *asked != round.staging.attempt => {
+            (Want::Decision(asked), Some(round)) if *asked != round.attempt => {
                 reply_no_record(answer(caller, &want, None), guard, out);
             }
             _ if open.waiting.len() >= MAX_WAITING => {
@@ -173,19 +162,31 @@ impl Coordinator {
         }
     }
 
+    /// Starts looking for the id's record, and loading the rows that a commit will need.
+    fn open_id(&mut self, id: &Key, want: &Want, context: &mut CoordinatorContext) -> Handle {
+        let CoordinatorContext { span, rows, guard, out } = context;
+        out.at_once(Effect::LoadRecord(id.clone()));
+        let mut stamped = None;
+        if let Want::Commit(transaction) = want {
+            let local = transaction.ops.iter().filter(|op| span.contains_key(&op.key));
+            local.for_each(|op| rows.load(&op.key, out));
+            stamped = Some(guard.timestamps.stamp(guard.clock.latest, rows.floor()));
+        }
+        self.open.insert(id.clone(), OpenId { stamped, ..OpenId::default() })
+    }
+
     /// Takes the engine's answer to whether the id has a record.
     pub fn loaded(&mut self, id: &Key, record: Option<Record>, context: &mut CoordinatorContext) {
-        let open = self.open.remove(id).expect("a loading id stays open");
-        match record {
-            Some(record) => open.waiting.iter().for_each(|waiting| {
-                context.out.at_once(answer(waiting.caller, &waiting.want, Some(&record)));
-            }),
-            None => self.proceed(id, open, context),
+        let handle = self.open.find(id).expect("a loading id stays open");
+        let Some(record) = record else { return self.proceed(handle, context) };
+        for Waiting { caller, want, .. } in self.open.remove(handle).1.waiting {
+            context.out.at_once(answer(caller, &want, Some(&record)));
         }
     }
 
     /// Goes on with an id that has no record, and no attempt under way.
-    fn proceed(&mut self, id: &Key, mut open: OpenId, context: &mut CoordinatorContext) {
+    fn proceed(&mut self, handle: Handle, context: &mut CoordinatorContext) {
+        let open = &mut self.open[handle];
         let next = first_commit(&open.waiting).map(|(_, transaction)| transaction.clone());
         // A look-up waits for the attempt, whose timestamp may be older than the look-up is.
         open.waiting.retain(|Waiting { caller, want, .. }| {
@@ -195,15 +196,9 @@ impl Coordinator {
             }
             waits
         });
-        if let Some(transaction) = next {
-            open.round = Some(Round::start(
-                transaction,
-                open.stamped.take(),
-                open.contention.first_op,
-                context,
-            ));
-            self.open.insert(id.clone(), open);
-        }
+        let Some(transaction) = next else { return drop(self.open.remove(handle)) };
+        let (stamped, contended) = (open.stamped.take(), open.contention.first_op);
+        open.round = Some(Round::start(handle, transaction, stamped, contended, context));
     }
 
     /// Counts a vote, or the failure to get one.
@@ -213,20 +208,19 @@ impl Coordinator {
         vote: Result<Vote, Failure>,
         context: &mut CoordinatorContext,
     ) {
-        let open = self.open.get_mut(&vote_id.id);
-        let open = open.and_then(|open| Some((open.round.as_mut()?, &open.waiting)));
-        let Some((round, waiting)) =
-            open.filter(|(round, _)| round.staging.attempt == vote_id.attempt)
+        let open = self.open.get_mut(vote_id.open);
+        let open = open.and_then(|(_, open)| Some((open.round.as_mut()?, &open.waiting)));
+        let Some((round, waiting)) = open.filter(|(round, _)| round.attempt == vote_id.attempt)
         else {
             return self.late_vote(vote_id, vote, context);
         };
         match vote {
             Ok(Vote::Prepared(at)) => {
                 if let Some((at, outcome)) = round.count(at, context) {
-                    self.record(vote_id.id, at, outcome, context);
+                    self.record(vote_id.open, at, outcome, context);
                 }
             }
-            Ok(Vote::Refused(at, Refusal::Changed)) => self.conflict(&vote_id.id, at, context),
+            Ok(Vote::Refused(at, Refusal::Changed)) => self.conflict(vote_id.open, at, context),
             Ok(Vote::Refused(at, why)) => {
                 let outcome = Outcome::Refused { op: vote_id.op, why };
                 if first_commit(waiting).is_some_and(|(_, transaction)| transaction.has_reads()) {
@@ -235,11 +229,11 @@ impl Coordinator {
                     round.refused.get_or_insert(Box::new((at, outcome)));
                     self.vote(vote_id, Ok(Vote::Prepared(at)), context);
                 } else {
-                    self.record(vote_id.id, at, outcome, context);
+                    self.record(vote_id.open, at, outcome, context);
                 }
             }
-            Ok(Vote::Barred(bar)) => self.retry_above(&vote_id.id, bar, context),
-            Ok(Vote::Unprepared) if round.is_recovery() => self.abort(&vote_id.id, None, context),
+            Ok(Vote::Barred(bar)) => self.retry_above(vote_id.open, bar, context),
+            Ok(Vote::Unprepared) if round.is_recovery() => self.abort(vote_id.open, None, context),
             Ok(Vote::Unprepared) if round.may_wait_for(vote_id.op) => {
                 round.prepare_again(vote_id.op, context)
             }
@@ -249,9 +243,9 @@ impl Coordinator {
                 round::query_intent(vote_id, context);
             }
             Err(Failure::Overloaded) => {
-                self.abort(&vote_id.id, Some(Rejection::Overloaded(Overload::Downstream)), context)
+                self.abort(vote_id.open, Some(Rejection::Overloaded(Overload::Downstream)), context)
             }
-            Err(_) => self.abort(&vote_id.id, Some(Rejection::Unavailable), context),
+            Err(_) => self.abort(vote_id.open, Some(Rejection::Unavailable), context),
         }
     }
 
@@ -262,8 +256,8 @@ impl Coordinator {
         vote: Result<Vote, Failure>,
         context: &mut CoordinatorContext,
     ) {
-        let VoteId { id, attempt, op, row: key } = vote_id;
-        match (vote, self.open.get_mut(&id)) {
+        let VoteId { open: handle, attempt, op, row: key } = vote_id;
+        match (vote, self.open.get_mut(handle)) {
             // The abort may have reached the row before the prepare did. Tell the row again, or its
             // readers would wait until it asked.
             (Ok(Vote::Prepared(_)), _) => {
@@ -272,12 +266,12 @@ impl Coordinator {
             }
             // This row will most likely refuse the retry too. Prepare it first, so that the
             // transaction need not queue at the contended row only to be refused.
-            (Ok(Vote::Refused(..)), Some(open)) => {
+            (Ok(Vote::Refused(..)), Some((_, open))) => {
                 let is_news = open.contention.take_late_refusal(attempt);
                 if is_news && open.round.as_ref().is_some_and(Round::awaits_first_vote) {
                     reached("refusing row goes first");
                     open.contention.first_op = Some(op);
-                    self.abort(&id, None, context);
+                    self.abort(handle, None, context);
                 }
             }
             _ => {}
@@ -287,17 +281,17 @@ impl Coordinator {
     /// Logs the id's record, answers its callers, and tells the attempt's rows.
     fn record(
         &mut self,
-        id: Key,
+        handle: Handle,
         timestamp: Timestamp,
         outcome: Outcome,
         context: &mut CoordinatorContext,
     ) {
-        let OpenId { round, waiting, .. } = self.open.remove(&id).expect("a voted id is open");
-        let mut round = round.expect("a voted id has a round");
+        let (id, OpenId { round, waiting, .. }) = self.open.remove(handle);
+        let round = round.expect("a voted id has a round");
         if round.is_recovery() {
             reached("recovery committed");
         }
-        let (attempt, memo) = (round.staging.attempt, mem::take(&mut round.staging.memo));
+        let (attempt, memo) = (round.attempt, round.memo().clone());
         let change = Change::Record(id, Record { timestamp, attempt, outcome, memo });
         context.out.redo.write(&change);
         let Change::Record(id, record) = change else { unreachable!() };
@@ -315,26 +309,25 @@ impl Coordinator {
             context.out.effects.push((certain_at.unwrap_or(recorded_in), Effect::Timed(times)));
         }
         self.recorded += 1;
-        for Waiting { caller, want, .. } in waiting {
+        for Waiting { caller, want, .. } in &waiting {
             // A row always waits for the record. If the row settled sooner, a recovery could find
             // no intent there, and abort.
             let index = if let Want::Decision(_) = want { None } else { certain_at };
-            let reply = answer(caller, &want, Some(&record));
+            let reply = answer(*caller, want, Some(&record));
             context.out.effects.push((index.unwrap_or(recorded_in), reply));
         }
-        round.end(&id, decision(attempt, Some(&record)), context);
-        self.recent_order.push_back((recorded_in, id.clone()));
-        self.recent.insert(id, (record, recorded_in));
+        round.end(decision(attempt, Some(&record)), context);
+        self.recent_order.push_back((recorded_in, self.recent.insert(id, (record, recorded_in))));
     }
 
     /// Aborts an attempt whose reads were stale at `at`, and tells its caller. The id's other
     /// callers may have read later, so they get another attempt.
-    fn conflict(&mut self, id: &Key, at: Timestamp, context: &mut CoordinatorContext) {
+    fn conflict(&mut self, handle: Handle, at: Timestamp, context: &mut CoordinatorContext) {
         reached("conflict");
-        let waiting = &mut self.open.get_mut(id).expect("a voted id is open").waiting;
+        let waiting = &mut self.open[handle].waiting;
         let (place, _) = first_commit(waiting).expect("an attempt's caller waits for it");
         let caller = waiting.remove(place).caller;
-        self.abort(id, None, context);
+        self.abort(handle, None, context);
         reply_no_record(
             Effect::Reply(caller, Ok(Response::Conflict), Reveals::up_to(at)),
             context.guard,
@@ -343,30 +336,36 @@ impl Coordinator {
     }
 
     /// Aborts an attempt that a range has barred, and starts another above the bar.
-    fn retry_above(&mut self, id: &Key, bar: Timestamp, context: &mut CoordinatorContext) {
+    fn retry_above(&mut self, handle: Handle, bar: Timestamp, context: &mut CoordinatorContext) {
         let (floor, guard) = (bar.max(context.rows.floor()), &mut *context.guard);
-        let open = self.open.get_mut(id).expect("a voted id is open");
+        let open = &mut self.open[handle];
         open.stamped = Some(guard.timestamps.stamp(guard.clock.latest, floor));
-        self.abort(id, None, context);
+        self.abort(handle, None, context);
     }
 
     /// Aborts an attempt that may not wait at a row (wait-die), and retries unless it has done so
     /// too often.
     fn abort_and_retry(&mut self, vote_id: &VoteId, context: &mut CoordinatorContext) {
-        let open = self.open.get_mut(&vote_id.id).expect("a voted id is open");
-        let rows = &open.round.as_ref().expect("a voted id has a round").staging.rows;
-        open.contention.note_abort(vote_id, rows);
+        let open = &mut self.open[vote_id.open];
+        let round = open.round.as_ref().expect("a voted id has a round");
+        let rows: Vec<_> = round.rows().cloned().collect();
+        open.contention.note_abort(vote_id, &rows);
         let reason = open.contention.is_exhausted(rows.len()).then_some(Rejection::Unavailable);
-        self.abort(&vote_id.id, reason, context);
+        self.abort(vote_id.open, reason, context);
     }
 
     /// Ends an attempt with no outcome. With a `reason`, the callers that want a commit are
     /// rejected. Without, they get another attempt.
-    fn abort(&mut self, id: &Key, reason: Option<Rejection>, context: &mut CoordinatorContext) {
-        let mut open = self.open.remove(id).expect("a voted id is open");
+    fn abort(
+        &mut self,
+        handle: Handle,
+        reason: Option<Rejection>,
+        context: &mut CoordinatorContext,
+    ) {
+        let open = &mut self.open[handle];
         let round = open.round.take().expect("a voted id has a round");
         reached(if round.is_recovery() { "recovery aborted" } else { "attempt aborted" });
-        round.end(id, Decision::Abort, context);
+        round.end(Decision::Abort, context);
 
         if let Some(reason) = reason {
             open.waiting.retain(|Waiting { caller, want, .. }| {
@@ -377,15 +376,15 @@ impl Coordinator {
                 false
             });
         }
-        self.proceed(id, open, context);
+        self.proceed(handle, context);
     }
 
     /// Tells the callers of slow recoveries to ask again. Other attempts time out by themselves.
     pub fn check_timeouts(&mut self, now: Uptime, out: &mut Outbox) {
-        self.open.shrink_to(self.open.len() * 4 + 256);
-        self.heavy.retain(|id| self.open.contains_key(id));
+        self.open.shrink();
+        self.heavy.retain(|handle| self.open.get(*handle).is_some_and(|(_, it)| it.weight() > 1));
         self.heavy.shrink_to(self.heavy.len() * 4 + 256);
-        for open in self.open.values_mut() {
+        self.open.for_each_mut(|_, open| {
             if open.round.as_ref().is_some_and(Round::is_recovery) {
                 open.waiting.retain(|waiting| {
                     let overdue = now - waiting.since >= RECOVERY_WAIT_TIMEOUT;
@@ -395,19 +394,19 @@ impl Coordinator {
                     !overdue
                 });
             }
-        }
+        });
     }
 
     /// The timestamp up to which no record is still to come.
     pub fn recorded_through(&self) -> Timestamp {
-        let rounds = self.open.values().filter_map(|open| open.round.as_ref());
-        rounds.map(|round| round.staging.attempt.began.previous()).min().unwrap_or(Timestamp::MAX)
+        let rounds = self.open.iter().filter_map(|(_, open)| open.round.as_ref());
+        rounds.map(|round| round.attempt.began.previous()).min().unwrap_or(Timestamp::MAX)
     }
 
     /// Forgets the records that the engine has, now that it has the log up to `written`.
     pub fn forget(&mut self, written: u64) {
-        while let Some((_, id)) = self.recent_order.pop_front_if(|(index, _)| *index <= written) {
-            self.recent.remove(&id);
+        while let Some((_, handle)) = self.recent_order.pop_front_if(|next| next.0 <= written) {
+            self.recent.remove(handle);
         }
     }
 

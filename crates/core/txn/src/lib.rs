@@ -221,6 +221,7 @@ mod outbox;
 mod redo;
 mod row;
 mod rows;
+mod slab_map;
 mod tenure;
 mod timeline;
 mod timestamps;

@@ -2,15 +2,34 @@
 //! *locks*. They are all that a new tenure inherits.
 //!
 //! Most locks last a few milliseconds, and a follower needs them only if it takes over. So a
-//! follower does not decode them, and only keeps the log of encoded changes. Now and then the
-//! leader logs a *checkpoint* of all current locks, which lets followers drop the changes before
-//! it.
+//! follower does not decode them. Each redo has one *segment* of encoded changes to the locks
+//! (`segment`), and says how many earlier segments still add a lock that is current. The follower
+//! keeps just those:
+//!
+//! ```text
+//! segment     7            8            9             10
+//!             add a, b     add c        add d         remove c
+//!                          remove a     remove b
+//! keep        7            7, 8         8, 9          9, 10
+//! ```
+//!
+//! A lock that lasts would make followers keep every segment after its own. The leader then logs a
+//! *checkpoint*: a segment that adds all current locks again, and needs none before it.
 
-use std::{borrow::Cow, collections::BTreeMap};
+mod log;
+mod segment;
+
+use std::collections::{BTreeMap, VecDeque};
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use tally_types::{Action, Attempt, Key, Span, Timestamp, Value, wire};
+use tally_types::{Action, Attempt, Key, Span, Timestamp, Value};
+
+pub(crate) use self::log::{LockLog, LockNumber};
+use self::{
+    log::SegmentSummary,
+    segment::{Decoder, LockChange},
+};
 
 /// A prepared operation on one row.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -24,123 +43,99 @@ pub(crate) struct Intent {
 
 /// Says that an attempt is committed if all of these rows have its intent. It has all that a
 /// successor needs to write the record. An id has at most one staging record.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub(crate) struct StagingRecord {
     pub attempt: Attempt,
     pub memo: Value,
     pub rows: Vec<Key>,
 }
 
-#[derive(Debug, Serialize, Deserialize)]
-enum LockChange<'a> {
-    AddIntent {
-        attempt: Attempt,
-        key: Cow<'a, Key>,
-        id: Cow<'a, Key>,
-        /// From the attempt's timestamp to the intent's, in nanoseconds. It is mostly zero.
-        delay: u64,
-        action: Cow<'a, Action>,
-    },
-    RemoveIntent(Attempt, Cow<'a, Key>),
-    Stage(Cow<'a, Key>, Cow<'a, StagingRecord>),
-    Unstage(Cow<'a, Key>),
-}
-
-/// Changes to locks, being encoded.
-#[derive(Debug, Default)]
-pub(crate) struct LockLog(pub Vec<u8>);
-
-impl LockLog {
-    pub fn add_intent(&mut self, attempt: Attempt, key: &Key, intent: &Intent) {
-        self.add(&LockChange::AddIntent {
-            attempt,
-            key: Cow::Borrowed(key),
-            id: Cow::Borrowed(&intent.id),
-            delay: intent.prepared.0.wrapping_sub(attempt.began.0),
-            action: Cow::Borrowed(&intent.action),
-        });
-    }
-
-    pub fn remove_intent(&mut self, attempt: Attempt, key: &Key) {
-        self.add(&LockChange::RemoveIntent(attempt, Cow::Borrowed(key)));
-    }
-
-    pub fn stage(&mut self, id: &Key, staging: &StagingRecord) {
-        self.add(&LockChange::Stage(Cow::Borrowed(id), Cow::Borrowed(staging)));
-    }
-
-    pub fn unstage(&mut self, id: &Key) {
-        self.add(&LockChange::Unstage(Cow::Borrowed(id)));
-    }
-
-    fn add(&mut self, change: &LockChange) {
-        wire::append(change, &mut self.0);
-    }
-}
-
-/// Locks, decoded.
+/// Locks, decoded, and numbered from the start of the first segment.
 #[derive(Debug, Default)]
 pub(crate) struct LockTable {
-    pub intents: BTreeMap<(Attempt, Key), Intent>,
-    pub staging_records: BTreeMap<Key, StagingRecord>,
+    pub intents: BTreeMap<(Attempt, Key), (LockNumber, Intent)>,
+    pub staging_records: BTreeMap<Key, (LockNumber, StagingRecord)>,
+    segments: Vec<SegmentSummary>,
+    /// The name of each lock that the segments add, by number, until it is removed.
+    names: Vec<Option<LockName>>,
+}
+
+#[derive(Debug)]
+enum LockName {
+    Intent(Attempt, Key),
+    StagingRecord(Key),
 }
 
 impl LockTable {
     fn apply(&mut self, change: LockChange) {
+        let number = LockNumber(self.names.len() as u64);
         match change {
-            LockChange::AddIntent { attempt, key, id, delay, action } => {
-                let prepared = Timestamp(attempt.began.0.wrapping_add(delay));
-                let intent = Intent { id: id.into_owned(), prepared, action: action.into_owned() };
-                let old = self.intents.insert((attempt, key.into_owned()), intent);
+            LockChange::AddIntent(attempt, key, intent) => {
+                self.names.push(Some(LockName::Intent(attempt, key.clone())));
+                let old = self.intents.insert((attempt, key), (number, intent));
                 assert!(old.is_none(), "{attempt:?} prepared a row twice");
             }
-            LockChange::RemoveIntent(attempt, key) => {
-                let old = self.intents.remove(&(attempt, key.into_owned()));
-                assert!(old.is_some(), "{attempt:?} removed an intent that it did not have");
-            }
             LockChange::Stage(id, staging) => {
-                let old = self.staging_records.insert(id.into_owned(), staging.into_owned());
+                self.names.push(Some(LockName::StagingRecord(id.clone())));
+                let old = self.staging_records.insert(id, (number, staging));
                 assert!(old.is_none(), "an id was staged twice: {old:?}");
             }
-            LockChange::Unstage(id) => {
-                assert!(self.staging_records.remove(&*id).is_some(), "{id:?} was not staged");
+            LockChange::Remove { age } => {
+                // A lock that is older than the first segment went with its own segment.
+                let Some(number) = number.0.checked_sub(age) else { return };
+                match self.names[number as usize].take().expect("a lock was removed twice") {
+                    LockName::Intent(attempt, key) => _ = self.intents.remove(&(attempt, key)),
+                    LockName::StagingRecord(id) => _ = self.staging_records.remove(&id),
+                }
             }
         }
     }
 
+    /// The numbers of the current locks.
+    fn numbers(&self) -> impl Iterator<Item = LockNumber> {
+        let intents = self.intents.values().map(|(number, _)| *number);
+        intents.chain(self.staging_records.values().map(|(number, _)| *number))
+    }
+
     fn encode(&self, wanted: impl Fn(&Key) -> bool) -> Locks {
-        let mut log = LockLog::default();
-        for ((attempt, key), intent) in self.intents.iter().filter(|((_, key), _)| wanted(key)) {
-            log.add_intent(*attempt, key, intent);
+        let mut segment = segment::Encoder::default();
+        for ((attempt, key), (_, intent)) in &self.intents {
+            if wanted(key) {
+                segment.add_intent(*attempt, key, intent);
+            }
         }
-        self.staging_records
-            .iter()
-            .filter(|(id, _)| wanted(id))
-            .for_each(|(id, staging)| log.stage(id, staging));
-        Locks(vec![log.0.into()])
+        for (id, (_, StagingRecord { attempt, memo, rows })) in &self.staging_records {
+            if wanted(id) {
+                segment.stage(id, *attempt, memo, rows.iter());
+            }
+        }
+        let mut locks = Locks::default();
+        locks.extend(0, Bytes::copy_from_slice(segment.bytes()));
+        locks
     }
 }
 
 /// A range's intents and staging records, encoded. Each belongs to one key, and follows that key
 /// through splits and merges.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Locks(Vec<Bytes>);
+pub struct Locks(VecDeque<Bytes>);
 
 impl Locks {
-    pub(crate) fn extend(&mut self, log: Bytes, is_checkpoint: bool) {
-        if is_checkpoint {
-            self.0.clear();
-        }
-        if !log.is_empty() {
-            self.0.push(log);
+    /// Keeps only the last `kept` segments, and adds `segment` unless it is empty.
+    pub(crate) fn extend(&mut self, kept: usize, segment: Bytes) {
+        self.0.drain(..self.0.len().saturating_sub(kept));
+        if !segment.is_empty() {
+            self.0.push_back(segment);
         }
     }
 
     pub(crate) fn decode(&self) -> LockTable {
         let mut table = LockTable::default();
-        for mut rest in self.0.iter().map(|log| &log[..]) {
-            while !rest.is_empty() {
-                table.apply(wire::take(&mut rest).expect("a leader encoded it"));
+        for segment in &self.0 {
+            let first = LockNumber(table.names.len() as u64);
+            table.segments.push(SegmentSummary { first, current: 0, bytes: segment.len() });
+            for change in Decoder::new(segment) {
+                table.apply(change.expect("a leader encoded it"));
             }
         }
         table
@@ -155,7 +150,8 @@ impl Locks {
 
     /// Takes in a neighbour's locks.
     pub fn absorb(&mut self, other: Self) {
-        self.0.extend(other.0);
+        // Encoded afresh, they have no removals, which could be taken to mean this range's locks.
+        self.0.extend(other.decode().encode(|_| true).0);
     }
 
     /// The size of the encoded locks.
@@ -165,7 +161,6 @@ impl Locks {
 
     /// How many intents and staging records there are. This decodes them all.
     pub fn count(&self) -> usize {
-        let LockTable { intents, staging_records } = self.decode();
-        intents.len() + staging_records.len()
+        self.decode().numbers().count()
     }
 }

@@ -2,12 +2,17 @@
 
 use std::collections::VecDeque;
 
+use slab::Slab;
 use tally_types::{
     Attempt, CallId, Failure, Key, NodeId, Position, ProtocolRequest, Rejection, Request, Response,
     ScanKind, Span, Timestamp, Uptime, Vote,
 };
 
-use crate::{coordinator::Recheck, redo::RedoBuilder};
+use crate::{
+    coordinator::Recheck,
+    redo::RedoBuilder,
+    slab_map::{Handle, shrink_slab},
+};
 
 /// Where a call came from.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -46,21 +51,24 @@ impl Reveals {
     }
 }
 
-/// Why a tenure sent a request. The tag comes back with the answer.
-#[derive(Clone, Debug)]
-pub struct RequestTag(pub(crate) Asked);
+/// Names a request that a tenure sent. The tag comes back with the answer.
+#[derive(Debug)]
+pub struct RequestTag(usize);
 
-#[derive(Clone, Debug)]
+/// Why a tenure sent a request.
+#[derive(Debug)]
 pub(crate) enum Asked {
-    Vote(Box<VoteId>),
-    Decision { key: Box<Key>, attempt: Attempt },
+    Vote(VoteId),
+    Decision { key: Key, attempt: Attempt },
     LastChange(Box<Recheck>),
 }
 
 /// Names the vote on one operation of one attempt.
 #[derive(Clone, Debug)]
 pub(crate) struct VoteId {
-    pub id: Key,
+    /// Where the coordinator had the attempt's id. If the attempt has ended, another id may be
+    /// there by now, with other attempts.
+    pub open: Handle,
     pub attempt: Attempt,
     pub op: u32,
     pub row: Key,
@@ -160,12 +168,30 @@ pub(crate) struct Outbox {
     pub effects: Vec<(u64, Effect)>,
     /// Votes of this range's rows for this range's coordinator. They need not wait for the log,
     /// since whatever the coordinator does with them comes later in the same log.
-    pub votes: VecDeque<(Box<VoteId>, Result<Vote, Failure>)>,
+    pub votes: VecDeque<(VoteId, Result<Vote, Failure>)>,
+    /// The requests that are still to be answered, by tag.
+    asked: Slab<Asked>,
 }
 
 impl Outbox {
     pub fn new(redo: RedoBuilder) -> Self {
-        Self { redo, effects: Vec::new(), votes: VecDeque::new() }
+        Self { redo, effects: Vec::new(), votes: VecDeque::new(), asked: Slab::new() }
+    }
+
+    /// Sends a request, and remembers why.
+    pub fn ask(&mut self, why: Asked, request: impl Into<Request>) {
+        let tag = RequestTag(self.asked.insert(why));
+        self.at_once(Effect::Ask(tag, request.into()));
+    }
+
+    /// Why the request was sent that has now been answered.
+    pub fn answered(&mut self, tag: RequestTag) -> Asked {
+        self.asked.remove(tag.0)
+    }
+
+    /// Gives back the room of a pile of requests that has gone.
+    pub fn shrink(&mut self) {
+        shrink_slab(&mut self.asked);
     }
 
     pub fn at_once(&mut self, effect: Effect) {

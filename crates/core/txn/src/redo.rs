@@ -9,12 +9,8 @@ use serde::{Deserialize, Serialize};
 use tally_storage::{Change, Garbage};
 use tally_types::Timestamp;
 
-use crate::locks::{LockLog, Locks};
+use crate::locks::{LockLog, LockTable, Locks};
 
-/// Locks are checkpointed once their changes take this many bytes for each current lock, which is
-/// three or four times the size of a lock. That bounds both what followers keep and the leader's
-/// work.
-const CHECKPOINT_BYTES_PER_LOCK: usize = 240;
 /// A small intent can settle into a large version, so admission control does not bound a redo. This
 /// limit bounds the settling, and the time to apply it. A larger redo can still be logged.
 const MAX_BYTES: usize = 16 << 20;
@@ -29,10 +25,10 @@ pub struct Redo {
     /// If the redo removes old versions, the lowest timestamp that can still be read; otherwise
     /// zero.
     pub horizon: Timestamp,
-    /// How much of `body` is locks.
+    /// How much of `body` is the segment of changes to locks.
     lock_bytes: usize,
-    /// Whether those bytes are all current locks, rather than the changes to them.
-    is_checkpoint: bool,
+    /// How many of the segments before that one are still needed.
+    kept_segments: usize,
     /// Locks and then changes. The body ends the log entry, and is used from there without being
     /// copied.
     #[serde(skip)]
@@ -42,7 +38,7 @@ pub struct Redo {
 impl Redo {
     /// Brings `locks` up to date, and returns encoded [`Change`]s for the engine.
     pub fn apply_to(mut self, locks: &mut Locks) -> Bytes {
-        locks.extend(self.body.split_to(self.lock_bytes.min(self.body.len())), self.is_checkpoint);
+        locks.extend(self.kept_segments, self.body.split_to(self.lock_bytes.min(self.body.len())));
         self.body
     }
 
@@ -63,37 +59,23 @@ pub(crate) struct RedoBuilder {
     logged: Timestamp,
     horizon: Timestamp,
     pub locks: LockLog,
-    /// Bytes of lock changes logged since the last checkpoint.
-    bytes_since_checkpoint: usize,
-    /// The size of the last checkpoint. A few transactions with many rows can make it large.
-    checkpoint_bytes: usize,
     changes: Vec<u8>,
 }
 
 impl RedoBuilder {
-    pub fn new(index: u64, locks: &Locks) -> Self {
-        let (high, horizon, bytes_since_checkpoint) =
-            (Timestamp::ZERO, Timestamp::ZERO, locks.bytes());
-        Self {
-            index,
-            high,
-            logged: Timestamp::ZERO,
-            horizon,
-            locks: LockLog::default(),
-            bytes_since_checkpoint,
-            checkpoint_bytes: 0,
-            changes: Vec::new(),
-        }
+    pub fn new(index: u64, locks: &LockTable) -> Self {
+        let (high, logged, horizon, changes) = Default::default();
+        Self { index, high, logged, horizon, locks: LockLog::new(locks), changes }
     }
 
     pub fn is_empty(&self) -> bool {
-        self.high == Timestamp::ZERO && self.locks.0.is_empty() && self.changes.is_empty()
+        self.high == Timestamp::ZERO && self.locks.segment().is_empty() && self.changes.is_empty()
     }
 
     /// Whether the tenure must take no new work, and settle no more intents, until this redo is
     /// taken.
     pub fn is_full(&self) -> bool {
-        self.locks.0.len() + self.changes.len() >= MAX_BYTES
+        self.locks.segment().len() + self.changes.len() >= MAX_BYTES
     }
 
     /// The index whose commit makes everything done so far durable.
@@ -126,36 +108,23 @@ impl RedoBuilder {
         self.write(&Change::Forget(garbage));
     }
 
-    /// Takes the work so far, which must become the log's entry number `index`. There are about
-    /// `lock_count` locks, and `checkpoint` can write all of them.
-    pub fn take(
-        &mut self,
-        index: u64,
-        lock_count: usize,
-        checkpoint: impl FnOnce(&mut LockLog),
-    ) -> Option<Redo> {
+    /// Takes the work so far, which must become the log's entry number `index`. `checkpoint` is for
+    /// [`LockLog::close_segment`].
+    pub fn take(&mut self, index: u64, checkpoint: impl FnOnce(&mut LockLog)) -> Option<Redo> {
         if self.is_empty() {
             return None;
         }
         assert_eq!(self.index, index, "effects wait for the wrong entry");
         self.index += 1;
-        self.bytes_since_checkpoint += self.locks.0.len();
-        let is_checkpoint = lock_count == 0
-            || self.bytes_since_checkpoint
-                > self.checkpoint_bytes.max(lock_count * CHECKPOINT_BYTES_PER_LOCK);
-        if is_checkpoint {
-            self.locks.0.clear();
-            checkpoint(&mut self.locks);
-            (self.bytes_since_checkpoint, self.checkpoint_bytes) = (0, self.locks.0.len());
-        }
-        let (lock_bytes, body) = (self.locks.0.len(), [&*self.locks.0, &*self.changes].concat());
-        for buffer in [&mut self.locks.0, &mut self.changes] {
-            buffer.clear();
-            buffer.shrink_to(KEPT_CAPACITY);
-        }
+        let kept_segments = self.locks.close_segment(checkpoint);
+        let lock_bytes = self.locks.segment().len();
+        let body = [self.locks.segment(), &self.changes].concat();
+        self.locks.open_segment(KEPT_CAPACITY);
+        self.changes.clear();
+        self.changes.shrink_to(KEPT_CAPACITY);
         self.logged = self.logged.max(self.high);
         let (high, horizon) = (mem::take(&mut self.high), mem::take(&mut self.horizon));
-        Some(Redo { high, horizon, lock_bytes, is_checkpoint, body: body.into() })
+        Some(Redo { high, horizon, lock_bytes, kept_segments, body: body.into() })
     }
 
     /// Makes room for further entries: the rest of a large redo, or what the range logs by itself.

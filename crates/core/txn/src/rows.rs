@@ -15,8 +15,8 @@ use std::{
 };
 
 use tally_types::{
-    Attempt, Head, Key, Map, Overload, Rejection, Response, Row, Timestamp, Uptime, Vote,
-    is_collected, testhooks::reached,
+    Attempt, Head, Key, Overload, Rejection, Response, Row, Timestamp, Uptime, Vote, is_collected,
+    testhooks::reached,
 };
 
 pub(crate) use self::work::{Reader, Writer};
@@ -31,6 +31,7 @@ use crate::{
     LeaseGuard, Reveals,
     locks::{LockLog, LockTable},
     outbox::{Caller, Effect, Outbox},
+    slab_map::SlabMap,
     timeline::Timeline,
 };
 
@@ -49,7 +50,7 @@ pub(crate) struct Rows {
     /// one is costly.
     #[allow(clippy::vec_box, reason = "the boxes are what is kept")]
     spare: Vec<Box<Timeline<Waiter>>>,
-    intents: Map<(Attempt, Key), IntentState>,
+    intents: SlabMap<(Attempt, Key), IntentState>,
     /// The range's floor, which applies to every row, in memory or not.
     floor: Timestamp,
     /// The highest floor of any row.
@@ -70,20 +71,16 @@ pub(crate) struct Rows {
 impl Rows {
     pub fn new(floor: Timestamp, locks: &LockTable, now: Uptime, out: &mut Outbox) -> Self {
         let mut rows = Self { floor, high: floor, barred: floor, ..Self::default() };
-        // Timelines grow cheaply only at the back and shrink only at the front. In any other order,
-        // inheriting a hot row's intents takes longer than the lease lasts.
+        // Ask for the oldest decisions first, since a row can settle only from the front.
         let mut inherited: Vec<_> = locks.intents.iter().collect();
-        inherited.sort_unstable_by_key(|(_, intent)| intent.prepared);
-        for ((attempt, key), intent) in inherited {
+        inherited.sort_unstable_by_key(|(_, (_, intent))| intent.prepared);
+        for ((attempt, key), (lock, intent)) in inherited {
             reached("intent inherited");
-            rows.cache.fetch(key, out).timeline().add_intent(
-                intent.prepared,
-                *attempt,
-                &intent.action,
-            );
-            let mut state = IntentState::new(intent.clone(), now);
+            let timeline = rows.cache.fetch(key, out).timeline();
+            let mut state = IntentState::new(intent.clone(), *lock, now);
             state.query_decision(key, *attempt, out);
-            rows.intents.insert((*attempt, key.clone()), state);
+            let handle = rows.intents.insert((*attempt, key.clone()), state);
+            timeline.add_intent(intent.prepared, *attempt, handle, &intent.action);
         }
         rows
     }
@@ -96,14 +93,11 @@ impl Rows {
         self.high
     }
 
-    pub fn intents(&self) -> usize {
-        self.intents.len()
-    }
-
-    pub fn checkpoint(&self, log: &mut LockLog) {
-        self.intents
-            .iter()
-            .for_each(|((attempt, key), state)| log.add_intent(*attempt, key, &state.intent));
+    /// Writes every current intent to `log`.
+    pub fn checkpoint(&mut self, log: &mut LockLog) {
+        self.intents.for_each_mut(|(attempt, key), state| {
+            state.lock = log.add_intent(*attempt, key, &state.intent);
+        });
     }
 
     pub fn cached(&self) -> usize {
@@ -115,7 +109,7 @@ impl Rows {
     }
 
     /// Starts loading a row that will soon be wanted.
-    pub fn prefetch(&mut self, key: &Key, out: &mut Outbox) {
+    pub fn load(&mut self, key: &Key, out: &mut Outbox) {
         self.cache.fetch(key, out);
     }
 
@@ -176,7 +170,7 @@ impl Rows {
 
     /// The timestamp of the attempt's intent on the row, if it has one.
     fn prepared(&self, key: &Key, attempt: Attempt) -> Option<Timestamp> {
-        self.intents.get(&(attempt, key.clone())).map(|state| state.intent.prepared)
+        self.intents.find(&(attempt, key.clone())).map(|it| self.intents[it].intent.prepared)
     }
 
     /// Raises the range's floor, and returns the timestamp up to which all rows have settled.
@@ -184,7 +178,7 @@ impl Rows {
         self.floor = self.floor.max(floor);
         self.high = self.high.max(floor);
         self.recent.forget(floor);
-        let below_intents = self.intents.values().map(|state| state.intent.prepared.previous());
+        let below_intents = self.intents.iter().map(|(_, state)| state.intent.prepared.previous());
         below_intents.fold(floor, Timestamp::min)
     }
 
@@ -216,16 +210,17 @@ mod tests {
     use tally_types::{Action, Request};
 
     use super::*;
-    use crate::{Locks, locks::Intent, redo::RedoBuilder};
+    use crate::{locks::Intent, redo::RedoBuilder};
 
     #[test]
     fn intents_are_inherited_oldest_first() {
-        let (mut locks, mut out) =
-            (LockTable::default(), Outbox::new(RedoBuilder::new(1, &Locks::default())));
+        let (mut locks, mut log) = (LockTable::default(), LockLog::default());
+        let mut out = Outbox::new(RedoBuilder::new(1, &locks));
         for prepared in (1..=100).map(Timestamp) {
             let intent = Intent { id: Key::new(b"id"), prepared, action: Action::Add(1) };
-            let attempt = Attempt { began: prepared, incarnation: 0 };
-            locks.intents.insert((attempt, Key::new(b"hot")), intent);
+            let (attempt, key) = (Attempt { began: prepared, incarnation: 0 }, Key::new(b"hot"));
+            let lock = log.add_intent(attempt, &key, &intent);
+            locks.intents.insert((attempt, key), (lock, intent));
         }
         Rows::new(Timestamp::ZERO, &locks, Uptime::ZERO, &mut out);
         let asked = out.effects.iter().filter_map(|(_, effect)| match effect {

@@ -59,7 +59,8 @@ impl Tenure {
         horizon: Timestamp,
         index: u64,
     ) -> Self {
-        let (mut out, locks) = (Outbox::new(RedoBuilder::new(index, locks)), &locks.decode());
+        let locks = &locks.decode();
+        let mut out = Outbox::new(RedoBuilder::new(index, locks));
         let mut rows = Rows::new(floor, locks, guard.uptime, &mut out);
         rows.horizon = horizon;
         let mut context = CoordinatorContext { span: &span, rows: &mut rows, guard, out: &mut out };
@@ -162,22 +163,18 @@ impl Tenure {
         result: Result<Response, Failure>,
     ) {
         let Self { span, rows, coordinator, out, .. } = self;
-        match (tag.0, result) {
+        match (out.answered(tag), result) {
             (Asked::Vote(vote_id), result) => {
                 let vote = result.and_then(|response| match response {
                     Response::Vote(vote) => Ok(vote),
                     _ => Err(Failure::OutcomeUnknown),
                 });
-                coordinator.vote(
-                    *vote_id,
-                    vote,
-                    &mut CoordinatorContext { span, rows, guard, out },
-                );
+                coordinator.vote(vote_id, vote, &mut CoordinatorContext { span, rows, guard, out });
             }
             (Asked::Decision { key, attempt }, Ok(Response::Decision(decision))) => {
                 rows.resolve(guard, &key, attempt, decision, out);
             }
-            (Asked::Decision { key, attempt }, _) => rows.unanswered(*key, attempt),
+            (Asked::Decision { key, attempt }, _) => rows.unanswered(key, attempt),
             (Asked::LastChange(recheck), result) => {
                 if let Some((vote_id, vote)) = recheck.hear(result, out) {
                     coordinator.vote(
@@ -236,7 +233,7 @@ impl Tenure {
     fn count_local_votes(&mut self, guard: &mut LeaseGuard) {
         let Self { span, rows, coordinator, out, .. } = self;
         while let Some((vote_id, vote)) = out.votes.pop_front() {
-            coordinator.vote(*vote_id, vote, &mut CoordinatorContext { span, rows, guard, out });
+            coordinator.vote(vote_id, vote, &mut CoordinatorContext { span, rows, guard, out });
         }
     }
 
@@ -244,6 +241,7 @@ impl Tenure {
     /// has, and up to `rows` idle rows.
     pub fn shrink(&mut self, written: u64, rows: usize) {
         self.coordinator.forget(written);
+        self.out.shrink();
         if !self.collector.as_ref().is_some_and(Collector::is_searching) {
             self.rows.evict(rows, written);
         }
@@ -277,7 +275,7 @@ impl Tenure {
     /// Takes that work, which must become the log's entry number `index`.
     pub fn take_redo(&mut self, index: u64) -> Option<Redo> {
         let Self { rows, coordinator, out, .. } = self;
-        out.redo.take(index, rows.intents() + coordinator.open_ids(), |log| {
+        out.redo.take(index, |log| {
             rows.checkpoint(log);
             coordinator.checkpoint(log);
         })

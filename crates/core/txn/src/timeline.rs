@@ -4,14 +4,14 @@
 //! The timeline is consumed from the front, up to the first undecided intent. That makes versions
 //! settle in timestamp order, and lets a read see exactly the commits at or below its timestamp.
 
-use std::{
-    collections::{BTreeMap, btree_map::Entry},
-    ops::{Range, RangeInclusive},
-};
+mod slots;
+
+use std::ops::{Range, RangeInclusive};
 
 use tally_types::{Action, Attempt, Timestamp, testhooks::reached};
 
-use crate::escrow::Escrow;
+use self::slots::Slots;
+use crate::{escrow::Escrow, slab_map::Handle};
 
 pub(crate) const ALWAYS: RangeInclusive<Timestamp> = Timestamp::ZERO..=Timestamp::MAX;
 
@@ -28,9 +28,9 @@ const COMMITTED: Range<u64> = MAX_TIED..2 * MAX_TIED;
 #[derive(Debug)]
 pub(crate) enum Slot<W> {
     /// An undecided intent, at its prepare timestamp. Nothing behind it can go ahead.
-    Pending(Attempt),
+    Pending(Handle),
     /// A committed intent, at its commit timestamp.
-    Committed(Attempt),
+    Committed(Handle),
     /// Something that needs the row exactly as of this timestamp.
     Waiting(W),
 }
@@ -39,7 +39,7 @@ pub(crate) enum Slot<W> {
 #[derive(Debug)]
 pub(crate) struct Timeline<W> {
     /// By timestamp and then sequence number: see [`PENDING`].
-    slots: BTreeMap<(Timestamp, u64), Slot<W>>,
+    slots: Slots<(Timestamp, u64), Slot<W>>,
     /// The sequence number of the last waiter.
     sequence: u64,
     pub escrow: Escrow,
@@ -50,41 +50,47 @@ pub(crate) struct Timeline<W> {
 impl<W> Default for Timeline<W> {
     fn default() -> Self {
         let youngest = Attempt::OLDEST;
-        Self { slots: BTreeMap::new(), sequence: COMMITTED.end, escrow: Escrow::NONE, youngest }
+        Self { slots: Slots::new(), sequence: COMMITTED.end, escrow: Escrow::NONE, youngest }
     }
 }
 
 impl<W> Timeline<W> {
     pub fn is_empty(&self) -> bool {
-        self.slots.is_empty()
+        self.slots.first().is_none()
     }
 
     /// Whether the row as of `at` is still to be worked out.
     pub fn blocks(&self, at: Timestamp) -> bool {
-        self.slots.keys().next().is_some_and(|(first, _)| *first <= at)
+        self.slots.first().is_some_and(|((first, _), _)| *first <= at)
     }
 
-    pub fn add_intent(&mut self, prepared: Timestamp, attempt: Attempt, action: &Action) {
+    pub fn add_intent(
+        &mut self,
+        prepared: Timestamp,
+        attempt: Attempt,
+        intent: Handle,
+        action: &Action,
+    ) {
         self.escrow.add_intent(action);
         self.youngest = self.youngest.max(attempt);
-        self.insert(prepared, PENDING, Slot::Pending(attempt));
+        self.insert(prepared, PENDING, || Slot::Pending(intent));
     }
 
     pub fn commit(
         &mut self,
         prepared: Timestamp,
-        attempt: Attempt,
+        intent: Handle,
         action: &Action,
         committed: Timestamp,
     ) {
         assert!(committed >= prepared);
-        self.remove_pending(prepared, attempt);
+        self.remove_pending(prepared, intent);
         self.escrow.commit(action);
-        self.insert(committed, COMMITTED, Slot::Committed(attempt));
+        self.insert(committed, COMMITTED, || Slot::Committed(intent));
     }
 
-    pub fn abort(&mut self, prepared: Timestamp, attempt: Attempt, action: &Action) {
-        self.remove_pending(prepared, attempt);
+    pub fn abort(&mut self, prepared: Timestamp, intent: Handle, action: &Action) {
+        self.remove_pending(prepared, intent);
         self.escrow.remove_intent(action, false);
     }
 
@@ -95,26 +101,30 @@ impl<W> Timeline<W> {
 
     pub fn wait(&mut self, at: Timestamp, waiter: W) {
         self.sequence += 1;
-        self.slots.insert((at, self.sequence), Slot::Waiting(waiter));
+        let is_new = self.slots.try_insert((at, self.sequence), Slot::Waiting(waiter));
+        assert!(is_new, "each waiter has a sequence number of its own");
     }
 
     /// Takes the first slot, unless it is undecided, or is an intent and there is no `room` for it.
     pub fn pop(&mut self, room: bool) -> Option<(Timestamp, Slot<W>)> {
-        let first = self.slots.first_entry().filter(|first| match first.get() {
+        let may_go = match self.slots.first()?.1 {
             Slot::Pending(_) => false,
             Slot::Committed(_) => room,
             Slot::Waiting(_) => true,
-        })?;
-        Some((first.key().0, first.remove()))
+        };
+        if !may_go {
+            return None;
+        }
+        self.slots.pop_first().map(|((at, _), slot)| (at, slot))
     }
 
     /// Takes the first slot if it is another commit at `at`. It belongs in the same version as the
     /// commit that [`Self::pop`] just gave out.
-    pub fn pop_tied(&mut self, at: Timestamp) -> Option<Attempt> {
-        let first = self.slots.first_entry().filter(|first| first.key().0 == at)?;
-        let Slot::Committed(attempt) = *first.get() else { return None };
-        first.remove();
-        Some(attempt)
+    pub fn pop_tied(&mut self, at: Timestamp) -> Option<Handle> {
+        let first = self.slots.first().filter(|((first, _), _)| *first == at)?;
+        let Slot::Committed(intent) = first.1 else { return None };
+        self.slots.pop_first();
+        Some(intent)
     }
 
     /// Takes out the waiters in a span of timestamps that `chosen` accepts.
@@ -124,19 +134,19 @@ impl<W> Timeline<W> {
         chosen: impl Fn(&W) -> bool,
     ) -> Vec<W> {
         let places = (*span.start(), 0)..=(*span.end(), u64::MAX);
-        let is_chosen =
-            |_: &_, slot: &mut Slot<W>| matches!(slot, Slot::Waiting(waiter) if chosen(waiter));
-        let waiters = self.slots.extract_if(places, is_chosen).filter_map(|(_, slot)| match slot {
-            Slot::Waiting(waiter) => Some(waiter),
-            _ => None,
-        });
+        let is_chosen = |slot: &Slot<W>| matches!(slot, Slot::Waiting(waiter) if chosen(waiter));
+        let waiters =
+            self.slots.extract_if(places, is_chosen).into_iter().filter_map(|slot| match slot {
+                Slot::Waiting(waiter) => Some(waiter),
+                _ => None,
+            });
         waiters.collect()
     }
 
-    fn insert(&mut self, at: Timestamp, numbers: Range<u64>, intent: Slot<W>) {
+    /// Puts an intent at the first of these sequence numbers that is free.
+    fn insert(&mut self, at: Timestamp, numbers: Range<u64>, intent: impl Fn() -> Slot<W>) {
         for tie in numbers {
-            if let Entry::Vacant(place) = self.slots.entry((at, tie)) {
-                place.insert(intent);
+            if self.slots.try_insert((at, tie), intent()) {
                 return;
             }
             reached("timestamps tied");
@@ -144,15 +154,9 @@ impl<W> Timeline<W> {
         panic!("too many intents at {at}");
     }
 
-    fn remove_pending(&mut self, prepared: Timestamp, attempt: Attempt) {
-        for tie in PENDING {
-            if let Entry::Occupied(place) = self.slots.entry((prepared, tie))
-                && matches!(place.get(), Slot::Pending(pending) if *pending == attempt)
-            {
-                place.remove();
-                return;
-            }
-        }
-        panic!("{attempt:?} has no undecided intent at {prepared}");
+    fn remove_pending(&mut self, prepared: Timestamp, intent: Handle) {
+        let is_it = |slot: &Slot<W>| matches!(slot, Slot::Pending(pending) if *pending == intent);
+        let was_there = PENDING.into_iter().any(|tie| self.slots.remove_if((prepared, tie), is_it));
+        assert!(was_there, "{intent:?} is no undecided intent at {prepared}");
     }
 }

@@ -19,6 +19,7 @@ pub struct TimestampAllocator {
     lowest: u64,
     /// Intervals of slots given out at or above `lowest`, from the first to one past the last.
     taken: BTreeMap<u64, u64>,
+    is_unused: bool,
 }
 
 impl TimestampAllocator {
@@ -26,7 +27,8 @@ impl TimestampAllocator {
     /// restarted. That bound comes from a clock, so attempts also carry the random `incarnation`.
     pub fn new(node: NodeId, incarnation: u32, used: Timestamp) -> Self {
         assert!(node.0 < NodeId::LIMIT);
-        Self { node: node.0.into(), incarnation, lowest: used.0 / SLOT + 1, taken: BTreeMap::new() }
+        let (lowest, taken) = (used.0 / SLOT + 1, BTreeMap::new());
+        Self { node: node.0.into(), incarnation, lowest, taken, is_unused: true }
     }
 
     /// The name of the attempt that begins at `stamp`, which this allocator gave out.
@@ -36,12 +38,17 @@ impl TimestampAllocator {
 
     /// The lowest unused timestamp above both the clock's `latest` and `floor`.
     pub fn stamp(&mut self, latest: Timestamp, floor: Timestamp) -> Timestamp {
+        self.is_unused = false;
         self.lowest = self.lowest.max(self.slot_above(latest));
-        while let Some(run) = self.taken.first_entry().filter(|run| *run.get() <= self.lowest) {
-            run.remove();
+        while let Some(run) = self.taken.first_entry().filter(|run| *run.key() <= self.lowest) {
+            self.lowest = self.lowest.max(run.remove());
         }
 
-        let wanted = self.lowest.max(self.slot_above(floor));
+        let wanted = self.slot_above(floor);
+        if wanted <= self.lowest {
+            self.lowest += 1;
+            return Timestamp((self.lowest - 1) * SLOT + self.node);
+        }
         let (first, slot) = match self.taken.range(..=wanted).next_back() {
             Some((&first, &end)) if end >= wanted => (first, end),
             _ => (wanted, wanted),
@@ -53,7 +60,7 @@ impl TimestampAllocator {
 
     /// Whether it has given out no timestamp yet.
     pub fn is_unused(&self) -> bool {
-        self.taken.is_empty()
+        self.is_unused
     }
 
     fn slot_above(&self, timestamp: Timestamp) -> u64 {

@@ -65,6 +65,7 @@ pub mod wire;
 pub use bytes::{SmallBytes, rank};
 pub use call_id::*;
 pub use cluster::*;
+pub use foldhash::fast::FixedState;
 pub use format::*;
 pub use key::*;
 pub use overload::*;
@@ -78,7 +79,7 @@ pub use timings::*;
 pub use transaction::*;
 
 /// A hash map whose iteration order is the same in every run, so that simulations replay.
-pub type Map<K, V> = std::collections::HashMap<K, V, foldhash::fast::FixedState>;
+pub type Map<K, V> = std::collections::HashMap<K, V, FixedState>;
 
 /// A hash set whose iteration order is the same in every run.
-pub type Set<K> = std::collections::HashSet<K, foldhash::fast::FixedState>;
+pub type Set<K> = std::collections::HashSet<K, FixedState>;

@@ -89,3 +89,8 @@ pub fn take<T: DeserializeOwned>(bytes: &mut &[u8]) -> Result<T, Malformed> {
     *bytes = rest;
     Ok(value)
 }
+
+/// Takes `count` plain bytes from the front of `bytes`.
+pub fn take_bytes<'a>(bytes: &mut &'a [u8], count: usize) -> Result<&'a [u8], Malformed> {
+    Ok(bytes.split_off(..count).ok_or(postcard::Error::DeserializeUnexpectedEnd)?)
+}

@@ -7,7 +7,7 @@ use tally_types::{
     testhooks::{Bug, planted, reached},
 };
 
-use crate::outbox::{Asked, Effect, Outbox, RequestTag, VoteId};
+use crate::outbox::{Asked, Outbox, VoteId};
 
 /// The check of one span, which counts as one more vote.
 #[derive(Clone, Debug)]
@@ -28,9 +28,8 @@ impl Recheck {
             span,
             at: self.at,
             kind: ScanKind::LastChange(self.vote_id.attempt),
-        }
-        .into();
-        out.at_once(Effect::Ask(RequestTag(Asked::LastChange(Box::new(self))), scan));
+        };
+        out.ask(Asked::LastChange(Box::new(self)), scan);
     }
 
     /// Returns the span's vote, unless there is more of it to ask about.

@@ -12,15 +12,16 @@
 use std::sync::Arc;
 
 use tally_types::{
-    Decision, Key, Outcome, ProtocolRequest, Span, Timestamp, Transaction, Uptime,
+    Attempt, Decision, Key, Outcome, ProtocolRequest, Span, Timestamp, Transaction, Uptime, Value,
     testhooks::reached,
 };
 
 use super::{CoordinatorContext, Recheck};
 use crate::{
-    locks::StagingRecord,
-    outbox::{Asked, CommitTimes, Effect, Outbox, RequestTag, VoteId},
+    locks::{LockLog, LockNumber, StagingRecord},
+    outbox::{Asked, CommitTimes, Effect, Outbox, VoteId},
     rows::Writer,
+    slab_map::Handle,
 };
 
 /// A transaction with more operations than this might never find all its rows free at once. Its
@@ -47,12 +48,23 @@ enum Phase {
     Recovery,
 }
 
+/// What an attempt is to commit.
+#[derive(Debug)]
+enum Subject {
+    Transaction(Arc<Transaction>),
+    /// A recovery has only the staging record.
+    Recovered(Box<StagingRecord>),
+}
+
 /// The coordinator's state for one attempt.
 #[derive(Debug)]
 pub(super) struct Round {
-    pub staging: StagingRecord,
-    /// `None` in a recovery, which has only the staging record.
-    transaction: Option<Arc<Transaction>>,
+    pub attempt: Attempt,
+    /// The attempt's open id.
+    open: Handle,
+    subject: Subject,
+    /// The staging record, once it is in the log.
+    lock: Option<LockNumber>,
     phase: Phase,
     /// The operation that goes first, by itself.
     first_op: Option<u32>,
@@ -71,6 +83,7 @@ impl Round {
     /// Starts an attempt. `stamped` is a timestamp that was taken for it, and not yet used.
     /// `contended` is the operation to prepare first, if an earlier attempt aborted on one.
     pub fn start(
+        open: Handle,
         transaction: Arc<Transaction>,
         stamped: Option<Timestamp>,
         contended: Option<u32>,
@@ -84,10 +97,11 @@ impl Round {
         let attempt = guard.timestamps.attempt(began);
         let contended = contended.filter(|op| (*op as usize) < transaction.ops.len());
         let first_op = contended.or(span.contains_key(&transaction.ops[0].key).then_some(0));
-        let rows = transaction.ops.iter().map(|op| op.key.clone()).collect();
         let mut round = Self {
-            staging: StagingRecord { attempt, memo: transaction.memo.clone(), rows },
-            transaction: Some(transaction),
+            attempt,
+            open,
+            subject: Subject::Transaction(transaction),
+            lock: None,
             phase: Phase::First,
             first_op,
             missing: usize::from(first_op.is_some()),
@@ -104,15 +118,23 @@ impl Round {
     }
 
     /// Takes over an earlier tenure's attempt, and asks each of its rows whether it has the intent.
-    pub fn recover(id: &Key, staging: StagingRecord, context: &mut CoordinatorContext) -> Self {
+    pub fn recover(
+        open: Handle,
+        lock: LockNumber,
+        staging: StagingRecord,
+        context: &mut CoordinatorContext,
+    ) -> Self {
+        let attempt = staging.attempt;
         for (row, op) in staging.rows.iter().cloned().zip(0..) {
-            query_intent(VoteId { id: id.clone(), attempt: staging.attempt, op, row }, context);
+            query_intent(VoteId { open, attempt, op, row }, context);
         }
-        let (missing, highest) = (staging.rows.len(), staging.attempt.began);
+        let (missing, highest) = (staging.rows.len(), attempt.began);
         let now = context.guard.uptime;
         Self {
-            staging,
-            transaction: None,
+            attempt,
+            open,
+            subject: Subject::Recovered(Box::new(staging)),
+            lock: Some(lock),
             phase: Phase::Recovery,
             first_op: None,
             missing,
@@ -121,6 +143,25 @@ impl Round {
             began: now,
             locked: now,
         }
+    }
+
+    pub fn memo(&self) -> &Value {
+        match &self.subject {
+            Subject::Transaction(transaction) => &transaction.memo,
+            Subject::Recovered(staging) => &staging.memo,
+        }
+    }
+
+    /// The row of each operation.
+    pub fn rows(&self) -> impl ExactSizeIterator<Item = &Key> {
+        let count = match &self.subject {
+            Subject::Transaction(transaction) => transaction.ops.len(),
+            Subject::Recovered(staging) => staging.rows.len(),
+        };
+        (0..count).map(|op| match &self.subject {
+            Subject::Transaction(transaction) => &transaction.ops[op].key,
+            Subject::Recovered(staging) => &staging.rows[op],
+        })
     }
 
     pub fn is_recovery(&self) -> bool {
@@ -170,7 +211,10 @@ impl Round {
     }
 
     fn transaction(&self) -> &Transaction {
-        self.transaction.as_ref().expect("a recovery only queries intents")
+        match &self.subject {
+            Subject::Transaction(transaction) => transaction,
+            Subject::Recovered(_) => unreachable!("a recovery only queries intents"),
+        }
     }
 
     /// Goes through the phases, up to one that has to wait for a vote.
@@ -194,9 +238,18 @@ impl Round {
         if scanned.is_some() {
             self.phase = Phase::Unstaged;
         } else if self.missing > 0 {
-            context.out.redo.locks.stage(id, &self.staging);
+            self.lock = Some(self.stage(id, &mut context.out.redo.locks));
             self.phase = Phase::Remote(context.out.redo.index_so_far());
         }
+    }
+
+    fn stage(&self, id: &Key, log: &mut LockLog) -> LockNumber {
+        log.stage(id, self.attempt, self.memo(), self.rows())
+    }
+
+    /// Logs the staging record again, if there is one.
+    pub fn checkpoint(&mut self, id: &Key, log: &mut LockLog) {
+        self.lock = self.lock.map(|_| self.stage(id, log));
     }
 
     /// Asks the rows in this range (if `local`) or those outside it, except the first row. Returns
@@ -217,32 +270,26 @@ impl Round {
         number: u32,
         CoordinatorContext { span, rows, guard, out }: &mut CoordinatorContext,
     ) {
-        let (Transaction { id, ops, .. }, attempt) = (self.transaction(), self.staging.attempt);
+        let (Transaction { id, ops, .. }, attempt) = (self.transaction(), self.attempt);
         let op = &ops[number as usize];
-        let vote_id = Box::new(VoteId { id: id.clone(), attempt, op: number, row: op.key.clone() });
+        let vote_id = VoteId { open: self.open, attempt, op: number, row: op.key.clone() };
         if span.contains_key(&op.key) {
-            rows.write(
-                guard,
-                Writer::Local { vote_id, is_first: self.first_op == Some(number) },
-                op,
-                out,
-            );
+            let is_first = self.first_op == Some(number);
+            rows.write(guard, Writer::Local { vote_id, id: id.clone(), is_first }, op, out);
         } else {
-            let prepare =
-                ProtocolRequest::Prepare { id: id.clone(), attempt, op: Box::new(op.clone()) }
-                    .into();
-            out.at_once(Effect::Ask(RequestTag(Asked::Vote(vote_id)), prepare));
+            let (id, op) = (id.clone(), Box::new(op.clone()));
+            out.ask(Asked::Vote(vote_id), ProtocolRequest::Prepare { id, attempt, op });
         }
     }
 
     /// Reads the scanned spans at the commit timestamp, which is now known. Returns how many spans
     /// there are.
     fn recheck(&self, context: &mut CoordinatorContext) -> usize {
-        let Transaction { id, scanned, .. } = self.transaction();
-        let scanned = scanned.as_ref().expect("only an attempt that scanned is unstaged");
+        let scanned = self.transaction().scanned.as_ref();
+        let scanned = scanned.expect("only an attempt that scanned is unstaged");
         for Span { start, end } in scanned.spans.iter().cloned() {
-            let (id, attempt) = (id.clone(), self.staging.attempt);
-            let vote_id = VoteId { id, attempt, op: 0, row: start.key.clone() };
+            let (open, attempt) = (self.open, self.attempt);
+            let vote_id = VoteId { open, attempt, op: 0, row: start.key.clone() };
             Recheck { vote_id, read: scanned.at, at: self.highest, end }.ask(start, context.out);
         }
         scanned.spans.len()
@@ -271,7 +318,7 @@ impl Round {
         let (Phase::First | Phase::Local, Some(first_op)) = (self.phase, self.first_op) else {
             return;
         };
-        let (key, attempt) = (self.staging.rows[first_op as usize].clone(), self.staging.attempt);
+        let (key, attempt) = (self.transaction().ops[first_op as usize].key.clone(), self.attempt);
         if !span.contains_key(&key) {
             reached("waiting attempt abandoned");
             let decision = Decision::Abort;
@@ -282,22 +329,21 @@ impl Round {
     /// Removes the staging record, and tells the rows the decision. The record, if there is to be
     /// one, is already in the redo.
     pub fn end(
-        self,
-        id: &Key,
+        &self,
         decision: Decision,
         CoordinatorContext { span, rows, guard, out }: &mut CoordinatorContext,
     ) {
-        let (asked, attempt) =
-            (!matches!(self.phase, Phase::First | Phase::Local), self.staging.attempt);
-        if self.staged_in().is_some() {
-            out.redo.locks.unstage(id);
+        let (asked, attempt) = (!matches!(self.phase, Phase::First | Phase::Local), self.attempt);
+        if let Some(lock) = self.lock {
+            out.redo.locks.remove(lock);
         }
-        for (key, number) in self.staging.rows.into_iter().zip(0..) {
-            if span.contains_key(&key) {
-                rows.resolve(guard, &key, attempt, decision, out);
+        for (key, number) in self.rows().zip(0..) {
+            if span.contains_key(key) {
+                rows.resolve(guard, key, attempt, decision, out);
             } else if asked || self.first_op == Some(number) {
                 // The record must be durable first. Otherwise the row could settle, and a recovery
                 // would find no intent there and abort a committed attempt.
+                let key = key.clone();
                 out.once_durable(Effect::Tell(ProtocolRequest::Resolve { key, attempt, decision }));
             }
         }
@@ -306,7 +352,6 @@ impl Round {
 
 /// Asks a row whether it has the attempt's intent. The answer counts as the row's vote.
 pub(super) fn query_intent(vote_id: VoteId, context: &mut CoordinatorContext) {
-    let request =
-        ProtocolRequest::QueryIntent { key: vote_id.row.clone(), attempt: vote_id.attempt }.into();
-    context.out.at_once(Effect::Ask(RequestTag(Asked::Vote(Box::new(vote_id))), request));
+    let (key, attempt) = (vote_id.row.clone(), vote_id.attempt);
+    context.out.ask(Asked::Vote(vote_id), ProtocolRequest::QueryIntent { key, attempt });
 }

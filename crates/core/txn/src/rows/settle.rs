@@ -16,20 +16,21 @@ use super::{
 use crate::{
     LeaseGuard,
     escrow::Escrow,
-    locks::Intent,
-    outbox::{Asked, Effect, Outbox, RequestTag},
+    locks::{Intent, LockNumber},
+    outbox::{Asked, Outbox},
     row::{Judgement, judge, perform},
     timeline::{ALWAYS, Slot},
 };
 
 /// An intent that has had no decision for this long asks its coordinator.
 const QUERY_DECISION_AFTER: Duration = Duration::from_millis(250);
-const SPARE_TIMELINES: usize = 64;
+const SPARE_TIMELINES: usize = 256;
 
 /// An intent, and what is known of its decision.
 #[derive(Debug)]
 pub(super) struct IntentState {
     pub intent: Intent,
+    pub lock: LockNumber,
     status: Status,
     since: Uptime,
 }
@@ -44,15 +45,14 @@ enum Status {
 }
 
 impl IntentState {
-    pub fn new(intent: Intent, since: Uptime) -> Self {
-        Self { intent, status: Status::Undecided, since }
+    pub fn new(intent: Intent, lock: LockNumber, since: Uptime) -> Self {
+        Self { intent, lock, status: Status::Undecided, since }
     }
 
     pub fn query_decision(&mut self, key: &Key, attempt: Attempt, out: &mut Outbox) {
         self.status = Status::Queried;
-        let tag = RequestTag(Asked::Decision { key: Box::new(key.clone()), attempt });
-        let id = self.intent.id.clone();
-        out.at_once(Effect::Ask(tag, ProtocolRequest::QueryDecision { id, attempt }.into()));
+        let (key, id) = (key.clone(), self.intent.id.clone());
+        out.ask(Asked::Decision { key, attempt }, ProtocolRequest::QueryDecision { id, attempt });
     }
 }
 
@@ -66,10 +66,8 @@ impl Rows {
         decision: Decision,
         out: &mut Outbox,
     ) {
-        let name = (attempt, key.clone());
-        let Some(state) =
-            self.intents.get_mut(&name).filter(|state| state.status != Status::Committed)
-        else {
+        let found = self.intents.find(&(attempt, key.clone()));
+        let Some(handle) = found.filter(|it| self.intents[*it].status != Status::Committed) else {
             // If the attempt's write is still queued, admitting it would only block others.
             if let Some(write) = self.queues.leave(key, attempt) {
                 reached("waiting write cancelled");
@@ -79,12 +77,13 @@ impl Rows {
             return;
         };
         let row = self.cache.get(key).expect("a row with an intent stays cached");
+        let state = &mut self.intents[handle];
         let Intent { prepared, action, .. } = &state.intent;
         match decision {
             // An intent above its own commit timestamp is a late copy of a prepare that has already
             // settled. It is dropped below, as if it had aborted.
             Decision::Commit(at) if at >= *prepared => {
-                row.timeline().commit(*prepared, attempt, action, at);
+                row.timeline().commit(*prepared, handle, action, at);
                 row.floor = row.floor.max(at);
                 state.status = Status::Committed;
             }
@@ -97,9 +96,9 @@ impl Rows {
                     }
                     Decision::Abort => {}
                 }
-                row.timeline().abort(*prepared, attempt, action);
-                self.intents.remove(&name);
-                out.redo.locks.remove_intent(attempt, key);
+                row.timeline().abort(*prepared, handle, action);
+                out.redo.locks.remove(state.lock);
+                self.intents.remove(handle);
                 // An abort by this range's own coordinator is not final until it is durable.
                 row.changed_in = out.redo.index_so_far();
             }
@@ -109,7 +108,7 @@ impl Rows {
 
     /// Notes that a `QueryDecision` got no answer, so that it is sent again.
     pub fn unanswered(&mut self, key: Key, attempt: Attempt) {
-        let state = self.intents.get_mut(&(attempt, key));
+        let state = self.intents.find(&(attempt, key)).map(|it| &mut self.intents[it]);
         if let Some(state) = state.filter(|state| state.status == Status::Queried) {
             state.status = Status::Undecided;
         }
@@ -164,16 +163,15 @@ impl Rows {
                 Slot::Committed(first) => {
                     let (before, mut version) = (head.clone(), None::<Version>);
                     let mut next = Some(first);
-                    while let Some(attempt) = next {
-                        let state = self.intents.remove(&(attempt, key.clone()));
-                        let Intent { id, action, .. } =
-                            state.expect("a slot has its intent").intent;
+                    while let Some(handle) = next {
+                        let (_, IntentState { intent, lock, .. }) = self.intents.remove(handle);
+                        let Intent { id, action, .. } = intent;
                         timeline.settled(&action);
                         version = match (version, perform(head, action, at, Some(id))) {
                             (Some(earlier), Some(later)) => Some(earlier.tied_with(later)),
                             (earlier, later) => earlier.or(later),
                         };
-                        out.redo.locks.remove_intent(attempt, key);
+                        out.redo.locks.remove(lock);
                         next = timeline.pop_tied(at);
                     }
                     if let Some(version) = version {
@@ -219,19 +217,18 @@ impl Rows {
     /// Asks for overdue decisions, and rejects the requests that have waited too long for them.
     pub fn check_timeouts(&mut self, guard: &mut LeaseGuard, out: &mut Outbox) {
         let now = guard.uptime;
-        // Iterating over a map takes time in proportion to its capacity.
-        self.intents.shrink_to(self.intents.len() * 4 + 256);
+        self.intents.shrink();
         let mut in_doubt = Set::default();
-        for ((attempt, key), state) in &mut self.intents {
+        self.intents.for_each_mut(|(attempt, key), state| {
             if state.status == Status::Undecided && now - state.since >= QUERY_DECISION_AFTER {
                 state.query_decision(key, *attempt, out);
             }
             if state.status != Status::Committed && now - state.since >= INTENT_WAIT_TIMEOUT {
-                in_doubt.insert(key);
+                in_doubt.insert(key.clone());
             }
-        }
+        });
         let is_overdue = |waiter: &Waiter| now - waiter.since >= INTENT_WAIT_TIMEOUT;
-        for key in in_doubt {
+        for key in &in_doubt {
             let row = self.cache.get(key).expect("a row with an intent stays cached");
             for waiter in row.timeline().withdraw(ALWAYS, is_overdue) {
                 reached("request held up by an intent in doubt");

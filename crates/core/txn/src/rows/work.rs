@@ -94,7 +94,7 @@ pub(crate) enum Writer {
     Alone(Caller),
     /// This range's coordinator. `is_first` is set for the operation that the attempt prepares
     /// first, and alone.
-    Local { vote_id: Box<VoteId>, is_first: bool },
+    Local { vote_id: VoteId, id: Key, is_first: bool },
     /// Another range's coordinator.
     Remote { caller: Caller, id: Key, attempt: Attempt },
 }
@@ -104,7 +104,7 @@ impl Writer {
     pub(super) fn transaction(&self) -> Option<(&Key, Attempt)> {
         match self {
             Self::Alone(_) => None,
-            Self::Local { vote_id, .. } => Some((&vote_id.id, vote_id.attempt)),
+            Self::Local { vote_id, id, .. } => Some((id, vote_id.attempt)),
             Self::Remote { id, attempt, .. } => Some((id, *attempt)),
         }
     }

@@ -103,11 +103,11 @@ impl Rows {
                 // lapse, so that nobody can release that reservation any more.
                 row.floor = row.floor.max(head.changed_by(at));
                 let intent = Intent { id: id.clone(), prepared: at, action: op.action.clone() };
+                let lock = out.redo.locks.add_intent(attempt, &op.key, &intent);
+                let state = IntentState::new(intent, lock, guard.uptime);
+                let handle = self.intents.insert((attempt, op.key.clone()), state);
                 let spare = || self.spare.pop().unwrap_or_default();
-                row.timeline.get_or_insert_with(spare).add_intent(at, attempt, &intent.action);
-                out.redo.locks.add_intent(attempt, &op.key, &intent);
-                self.intents
-                    .insert((attempt, op.key.clone()), IntentState::new(intent, guard.uptime));
+                row.timeline.get_or_insert_with(spare).add_intent(at, attempt, handle, &op.action);
                 writer.answer(at, None, out);
             }
             (Judgement::Admit, None) => {

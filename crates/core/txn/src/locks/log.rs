@@ -1,0 +1,284 @@
+//! The leader's side of the locks in the log: it numbers them, writes the next segment, and works
+//! out which segments its followers can drop.
+
+use std::collections::VecDeque;
+
+use tally_types::{Attempt, Key, Value, testhooks::reached};
+
+use super::{Intent, LockTable, segment::Encoder};
+
+/// Followers may keep this many bytes for each current lock, which is about eight times the size of
+/// a lock, before a checkpoint is due.
+const KEPT_BYTES_PER_LOCK: usize = 240;
+
+/// Names a lock within one tenure. Locks are numbered in the order of the log.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct LockNumber(pub(super) u64);
+
+/// What the leader remembers of a segment.
+#[derive(Clone, Copy, Debug, Default)]
+pub(super) struct SegmentSummary {
+    /// The number of the first lock that it adds, or else that a later segment adds.
+    pub first: LockNumber,
+    /// How many of the locks that it adds are current.
+    pub current: usize,
+    pub bytes: usize,
+}
+
+#[derive(Debug, Default)]
+pub(crate) struct LockLog {
+    /// The segments that followers have, oldest first, and their total size.
+    kept: VecDeque<SegmentSummary>,
+    kept_bytes: usize,
+    /// The segment being written.
+    open: SegmentSummary,
+    encoder: Encoder,
+    next: LockNumber,
+    /// How many locks there are.
+    current: usize,
+}
+
+impl LockLog {
+    /// Carries on from the segments that `table` was decoded from.
+    pub fn new(table: &LockTable) -> Self {
+        let next = LockNumber(table.names.len() as u64);
+        let mut log = Self {
+            kept: table.segments.iter().copied().collect(),
+            kept_bytes: table.segments.iter().map(|segment| segment.bytes).sum(),
+            open: SegmentSummary { first: next, ..SegmentSummary::default() },
+            next,
+            ..Self::default()
+        };
+        for number in table.numbers() {
+            log.segment_of(number).current += 1;
+            log.current += 1;
+        }
+        log
+    }
+
+    /// The segment being written.
+    pub fn segment(&self) -> &[u8] {
+        self.encoder.bytes()
+    }
+
+    pub fn add_intent(&mut self, attempt: Attempt, key: &Key, intent: &Intent) -> LockNumber {
+        self.encoder.add_intent(attempt, key, intent);
+        self.added()
+    }
+
+    /// Adds a [staging record](super::StagingRecord).
+    pub fn stage<'a>(
+        &mut self,
+        id: &Key,
+        attempt: Attempt,
+        memo: &Value,
+        rows: impl ExactSizeIterator<Item = &'a Key>,
+    ) -> LockNumber {
+        self.encoder.stage(id, attempt, memo, rows);
+        self.added()
+    }
+
+    fn added(&mut self) -> LockNumber {
+        self.open.current += 1;
+        self.current += 1;
+        self.next.0 += 1;
+        LockNumber(self.next.0 - 1)
+    }
+
+    pub fn remove(&mut self, lock: LockNumber) {
+        self.encoder.remove(self.next.0 - lock.0);
+        let segment = self.segment_of(lock);
+        segment.current = segment.current.checked_sub(1).expect("a lock was removed twice");
+        self.current -= 1;
+    }
+
+    fn segment_of(&mut self, lock: LockNumber) -> &mut SegmentSummary {
+        if lock >= self.open.first {
+            return &mut self.open;
+        }
+        let after = self.kept.partition_point(|segment| segment.first <= lock);
+        &mut self.kept[after.checked_sub(1).expect("a current lock's segment is kept")]
+    }
+
+    /// Completes the segment, and returns how many earlier segments must be kept with it.
+    /// `checkpoint` must add every current lock again, and use the new numbers from then on.
+    pub fn close_segment(&mut self, checkpoint: impl FnOnce(&mut Self)) -> usize {
+        while let Some(spent) = self.kept.pop_front_if(|oldest| oldest.current == 0) {
+            self.kept_bytes -= spent.bytes;
+        }
+        if self.current == 0 {
+            self.encoder.clear(usize::MAX);
+        } else if self.is_checkpoint_due() {
+            reached("locks checkpointed");
+            let current = self.current;
+            *self = Self::default();
+            checkpoint(self);
+            assert_eq!(self.current, current, "a checkpoint must have every lock");
+        }
+        self.kept.len()
+    }
+
+    /// The oldest segment may itself be a large checkpoint. Waiting until as much again has been
+    /// logged bounds the leader's work, whatever the size of the locks.
+    fn is_checkpoint_due(&self) -> bool {
+        let bytes = self.kept_bytes + self.segment().len();
+        let oldest = self.kept.front().map_or(0, |oldest| oldest.bytes);
+        bytes > (oldest * 2).max(self.current * KEPT_BYTES_PER_LOCK)
+    }
+
+    /// Begins the next segment, once the closed segment is in a redo. The buffer keeps at most this
+    /// capacity.
+    pub fn open_segment(&mut self, capacity: usize) {
+        let bytes = self.segment().len();
+        if bytes > 0 {
+            self.kept.push_back(SegmentSummary { bytes, ..self.open });
+            self.kept_bytes += bytes;
+        }
+        self.open = SegmentSummary { first: self.next, ..SegmentSummary::default() };
+        self.encoder.clear(capacity);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use bytes::Bytes;
+    use proptest::prelude::*;
+    use tally_types::{Action, Timestamp};
+
+    use super::*;
+    use crate::locks::{Locks, StagingRecord};
+
+    /// A leader whose locks are a [`LockTable`], and one of its followers.
+    #[derive(Default)]
+    struct Pair {
+        log: LockLog,
+        table: LockTable,
+        follower: Locks,
+    }
+
+    impl Pair {
+        fn add_intent(&mut self, attempt: Attempt, key: Key, intent: Intent) {
+            let entry = self.table.intents.entry((attempt, key.clone()));
+            entry.or_insert_with(|| (self.log.add_intent(attempt, &key, &intent), intent));
+        }
+
+        fn stage(&mut self, id: Key, it: StagingRecord) {
+            let entry = self.table.staging_records.entry(id.clone());
+            entry
+                .or_insert_with(|| (self.log.stage(&id, it.attempt, &it.memo, it.rows.iter()), it));
+        }
+
+        fn remove(&mut self, which: usize) {
+            let chosen = self.table.numbers().nth(which);
+            let Some(chosen) = chosen else { return };
+            self.table.intents.retain(|_, (number, _)| *number != chosen);
+            self.table.staging_records.retain(|_, (number, _)| *number != chosen);
+            self.log.remove(chosen);
+        }
+
+        fn replicate(&mut self) {
+            let kept = self.log.close_segment(|log| {
+                for ((attempt, key), (number, intent)) in &mut self.table.intents {
+                    *number = log.add_intent(*attempt, key, intent);
+                }
+                for (id, (number, it)) in &mut self.table.staging_records {
+                    *number = log.stage(id, it.attempt, &it.memo, it.rows.iter());
+                }
+            });
+            self.follower.extend(kept, Bytes::copy_from_slice(self.log.segment()));
+            self.log.open_segment(0);
+            assert_same(&self.follower.decode(), &self.table);
+        }
+
+        fn take_over(&mut self) {
+            self.table = self.follower.decode();
+            self.log = LockLog::new(&self.table);
+        }
+    }
+
+    fn assert_same(a: &LockTable, b: &LockTable) {
+        fn unnumbered<'a, K, V>((key, (_, lock)): (&'a K, &'a (LockNumber, V))) -> (&'a K, &'a V) {
+            (key, lock)
+        }
+        assert!(a.intents.iter().map(unnumbered).eq(b.intents.iter().map(unnumbered)));
+        let [a, b] = [a, b].map(|table| table.staging_records.iter().map(unnumbered));
+        assert!(a.eq(b));
+    }
+
+    /// Keys of all lengths, many of which begin alike or end in zeros.
+    fn keys() -> impl Strategy<Value = Key> {
+        let byte = prop_oneof![12 => Just(0), 1 => any::<u8>()];
+        prop::collection::vec(byte, 0..45).prop_map(|bytes| Key::new(&bytes))
+    }
+
+    fn timestamps() -> impl Strategy<Value = Timestamp> {
+        prop_oneof![0..2u64, any::<u64>()].prop_map(Timestamp)
+    }
+
+    proptest! {
+        #[test]
+        fn a_follower_has_its_leaders_locks(
+            steps in prop::collection::vec(
+                (0..16u8, keys(), keys(), timestamps(), timestamps(), 0..2u32, 0..4usize),
+                1..200,
+            ),
+        ) {
+            let mut pair = Pair::default();
+            for (step, id, key, began, prepared, incarnation, which) in steps {
+                let attempt = Attempt { began, incarnation };
+                if matches!(step, 0..4) {
+                    let intent = Intent { id: id.clone(), prepared, action: Action::Add(-5) };
+                    pair.add_intent(attempt, key.clone(), intent);
+                }
+                if matches!(step, 3..5) {
+                    let (memo, rows) = (Value::new(&key), vec![key; which]);
+                    pair.stage(id, StagingRecord { attempt, memo, rows });
+                }
+                match step {
+                    5..12 => pair.remove(which),
+                    12..15 => pair.replicate(),
+                    15 => pair.take_over(),
+                    _ => {}
+                }
+            }
+            pair.replicate();
+        }
+    }
+
+    fn credit(pair: &mut Pair, began: u64) {
+        let (began, key) = (Timestamp(began), Key::new(b"row"));
+        let intent = Intent { id: Key::new(b"id"), prepared: began, action: Action::Add(1) };
+        pair.add_intent(Attempt { began, incarnation: 1 }, key, intent);
+    }
+
+    #[test]
+    fn a_lock_that_lasts_does_not_make_followers_keep_the_log() {
+        let mut pair = Pair::default();
+        credit(&mut pair, 0);
+        for began in 1..1000 {
+            credit(&mut pair, began);
+            pair.remove(1);
+            pair.replicate();
+            assert!(pair.follower.bytes() <= KEPT_BYTES_PER_LOCK);
+        }
+        pair.remove(0);
+        pair.replicate();
+        assert_eq!(pair.follower, Locks::default());
+    }
+
+    #[test]
+    fn a_neighbours_removals_of_dropped_locks_remove_nothing_after_a_merge() {
+        let [mut left, mut right] = [(); 2].map(|()| Pair::default());
+        credit(&mut left, 1);
+        left.replicate();
+        credit(&mut right, 2);
+        right.replicate();
+        right.remove(0);
+        credit(&mut right, 3);
+        right.replicate();
+
+        left.follower.absorb(right.follower);
+        let intents = left.follower.decode().intents;
+        assert!(intents.keys().map(|(attempt, _)| attempt.began.0).eq([1, 3]));
+    }
+}

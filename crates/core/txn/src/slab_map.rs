@@ -1,0 +1,146 @@
+//! A hash map whose entries also have handles: a slab with an index.
+//!
+//! An entry is large and short-lived, and is visited several times. In a slab it never moves, it
+//! takes the place of one that has just gone and is still in the processor's cache, and whoever
+//! kept its handle reaches it without hashing a key.
+
+use std::{
+    hash::{BuildHasher, Hash},
+    ops::{Index, IndexMut},
+};
+
+use hashbrown::HashTable;
+use slab::Slab;
+use tally_types::FixedState;
+
+/// The place of an entry in a [`SlabMap`]. Once the entry is removed, another may get its handle.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub(crate) struct Handle(u32);
+
+#[derive(Debug)]
+pub(crate) struct SlabMap<K, V> {
+    entries: Slab<(K, V)>,
+    /// The hash of each entry's key is kept here, so that the index can grow without the entries.
+    index: HashTable<(u32, Handle)>,
+}
+
+impl<K, V> Default for SlabMap<K, V> {
+    fn default() -> Self {
+        Self { entries: Slab::new(), index: HashTable::new() }
+    }
+}
+
+fn hash(key: &impl Hash) -> u32 {
+    FixedState::default().hash_one(key) as u32
+}
+
+/// The index uses both ends of a 64-bit hash.
+fn widen(hash: u32) -> u64 {
+    u64::from(hash) << 32 | u64::from(hash)
+}
+
+impl<K: Hash + Eq, V> SlabMap<K, V> {
+    pub fn len(&self) -> usize {
+        self.entries.len()
+    }
+
+    pub fn find(&self, key: &K) -> Option<Handle> {
+        let hash = hash(key);
+        let is_it = |(its_hash, handle): &_| *its_hash == hash && self.key(*handle) == key;
+        self.index.find(widen(hash), is_it).map(|(_, handle)| *handle)
+    }
+
+    /// Adds an entry, whose key must be new.
+    #[inline]
+    pub fn insert(&mut self, key: K, value: V) -> Handle {
+        let hash = hash(&key);
+        let handle = Handle(self.entries.insert((key, value)).try_into().expect("it is bounded"));
+        self.index.insert_unique(widen(hash), (hash, handle), |(hash, _)| widen(*hash));
+        handle
+    }
+
+    #[inline]
+    pub fn remove(&mut self, handle: Handle) -> (K, V) {
+        let indexed = self.index.find_entry(widen(hash(self.key(handle))), |it| it.1 == handle);
+        indexed.expect("every entry is in the index").remove();
+        self.entries.remove(handle.0 as usize)
+    }
+
+    pub fn key(&self, handle: Handle) -> &K {
+        &self.entries[handle.0 as usize].0
+    }
+
+    pub fn get(&self, handle: Handle) -> Option<&(K, V)> {
+        self.entries.get(handle.0 as usize)
+    }
+
+    pub fn get_mut(&mut self, handle: Handle) -> Option<(&K, &mut V)> {
+        self.entries.get_mut(handle.0 as usize).map(|(key, value)| (&*key, value))
+    }
+
+    // Both ways to iterate go by the index, which shrinks even when the slab cannot.
+    pub fn iter(&self) -> impl Iterator<Item = &(K, V)> {
+        self.index.iter().map(|(_, handle)| &self.entries[handle.0 as usize])
+    }
+
+    pub fn for_each_mut(&mut self, mut visit: impl FnMut(&K, &mut V)) {
+        for (_, handle) in &self.index {
+            let (key, value) = &mut self.entries[handle.0 as usize];
+            visit(key, value);
+        }
+    }
+
+    pub fn into_values(self) -> impl Iterator<Item = V> {
+        self.entries.into_iter().map(|(_, (_, value))| value)
+    }
+
+    /// Gives back the room of a pile of entries that has gone.
+    pub fn shrink(&mut self) {
+        self.index.shrink_to(roomy(self.len()), |(hash, _)| widen(*hash));
+        shrink_slab(&mut self.entries);
+    }
+}
+
+/// Gives back what a slab has to spare at its end, if that is much.
+pub(crate) fn shrink_slab<T>(slab: &mut Slab<T>) {
+    if slab.capacity() > roomy(slab.len()) * 4 {
+        slab.shrink_to_fit();
+    }
+}
+
+/// A capacity that the usual ups and downs of `len` stay within.
+fn roomy(len: usize) -> usize {
+    len * 4 + 256
+}
+
+impl<K, V> Index<Handle> for SlabMap<K, V> {
+    type Output = V;
+
+    fn index(&self, handle: Handle) -> &V {
+        &self.entries[handle.0 as usize].1
+    }
+}
+
+impl<K, V> IndexMut<Handle> for SlabMap<K, V> {
+    fn index_mut(&mut self, handle: Handle) -> &mut V {
+        &mut self.entries[handle.0 as usize].1
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_handle_outlasts_the_growing_and_shrinking_of_its_map() {
+        let mut map = SlabMap::default();
+        let handles: Vec<_> = (0..10_000).map(|key| map.insert(key, key * 2)).collect();
+        for key in (0..10_000).filter(|key| *key != 77) {
+            assert_eq!(map.remove(handles[key]), (key, key * 2));
+        }
+        map.shrink();
+        assert_eq!((map.find(&77), map.find(&78)), (Some(handles[77]), None));
+        assert_eq!((map[handles[77]], map.iter().count()), (154, 1));
+        assert!(map.entries.capacity() < 100 && map.index.capacity() < 1000);
+    }
+}
