@@ -10,7 +10,7 @@ use std::{
 use anyhow::Context;
 use tally_client::{Client, RangeId};
 use tally_lab::{ClockChange, Lab, State, Target};
-use tally_range::timing::LEASE_DURATION;
+use tally_range::timing::MAX_LEASE_DURATION;
 use tally_server::{Act, Acts, RunningAct};
 use tokio::{signal::ctrl_c, time::sleep};
 
@@ -133,7 +133,7 @@ impl Show {
         self.lab.pause(id)?;
         self.say(format!("Node {id} froze, holding {leases} of the leases."));
         let began = Instant::now();
-        self.wait_out(LEASE_DURATION + PAST_THE_LEASE).await;
+        self.wait_out(MAX_LEASE_DURATION + PAST_THE_LEASE).await;
         self.lab.resume(id)?;
         self.say(format!("Node {id} woke after {:.1} s.", began.elapsed().as_secs_f64()));
         Ok(())

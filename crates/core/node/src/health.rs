@@ -221,7 +221,7 @@ mod tests {
         };
         let mut monitor = HealthMonitor::new(Duration::from_millis(500), Timestamp::ZERO);
         monitor.read(Some(clock(10)));
-        let renewal = Renewal { round: 1, asked: clock(10).earliest, until: clock(11).latest };
+        let renewal = Renewal { asked: clock(10).earliest, ..Renewal::default() };
         for (peer, seconds, counts) in [(2, 9, false), (3, 10, true), (4, 11, false)] {
             let sample = HealthSample {
                 clock: Some(clock(seconds)),

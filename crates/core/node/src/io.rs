@@ -117,6 +117,10 @@ pub struct Status {
     pub stalled: usize,
     /// Replicas that have a leader, and have long been subsumed for a merge.
     pub stuck_merges: usize,
+    /// The nodes that are up, but that it reaches or hears only through other nodes.
+    pub broken_links: Vec<NodeId>,
+    /// How far ahead it asks for its leases to reach.
+    pub lease_duration: Duration,
     /// How many ranges it leads.
     pub leases: usize,
     /// Ranges that it leads and that are changing their members.

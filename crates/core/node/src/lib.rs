@@ -87,6 +87,7 @@ mod metrics;
 mod net;
 mod node;
 mod rejoin;
+mod renewals;
 mod replicas;
 mod reporter;
 mod store;

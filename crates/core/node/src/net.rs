@@ -3,10 +3,11 @@
 //! All that the node has to say to one peer collects in a [`frame`]. Frames, and replies to
 //! clients, wait in the [`outbox`] until [`pacing`] lets them go. The driver then passes each frame
 //! through the [`splitter`], which cuts it to size. Heartbeats travel as a [`delta_list`], so that
-//! idle ranges cost almost no bytes.
+//! idle ranges cost almost no bytes. If the way to a peer is broken, [`links`] finds another.
 
 pub(crate) mod delta_list;
 pub(crate) mod frame;
+pub(crate) mod links;
 pub(crate) mod outbox;
 pub(crate) mod pacing;
 pub(crate) mod splitter;

@@ -38,10 +38,12 @@ use crate::{
     health::{HealthMonitor, quarantine::Release},
     metrics::Stopwatch,
     net::{
+        links::Links,
         outbox::{Outbox, Outgoing},
         splitter::Reassembly,
     },
     rejoin::{recovery::Recovery, rounds::HeartbeatRounds},
+    renewals::Renewals,
     replicas::{
         snapshot::{SnapshotContext, Snapshots},
         stopped::StoppedReplicas,
@@ -90,7 +92,9 @@ pub struct Node {
     router: Router<RequestPurpose>,
     heartbeat_codec: HeartbeatCodec,
     rounds: HeartbeatRounds,
+    renewals: Renewals,
     outbox: Outbox,
+    links: Links,
 
     // The way to the disk.
     proposals: Proposals,
@@ -137,6 +141,8 @@ impl Node {
             outbox: Outbox::new(id, rng.random(), config.send_every, sizes.frame_bytes),
             heartbeat_codec: HeartbeatCodec::new(rng.random()),
             rounds: HeartbeatRounds::default(),
+            renewals: Renewals::default(),
+            links: Links::new(id),
             router: Router::new(config.seeds.clone(), Some(id), rng.random())
                 .tagged(relay::OWN_TAG),
             relay: Relay::new(rng.random()),
@@ -207,6 +213,10 @@ impl Node {
     pub fn poll(&mut self, now: Now) -> Output {
         self.set_time(now);
         let is_tick = self.run_timers();
+        for peer in self.links.take_rerouted() {
+            self.router.resend(now.uptime, peer);
+            self.interrupt_relayed_calls(peer);
+        }
         self.admit_queued_calls();
         self.release_calls();
         // A few passes see most local exchanges through. More would keep the driver waiting.
@@ -226,7 +236,8 @@ impl Node {
         for (peer, message) in self.host.out.messages.drain(..) {
             self.outbox.to(peer).raft.push(message);
         }
-        let Outgoing { frames, replies } = self.outbox.take(now.uptime);
+        let Outgoing { mut frames, replies } = self.outbox.take(now.uptime);
+        self.links.route(&mut frames);
         Output {
             frames,
             replies,
@@ -244,7 +255,12 @@ impl Node {
 
     fn set_time(&mut self, now: Now) {
         self.monitor.read(now.interval);
-        self.host.uptime = now.uptime;
+        let last = mem::replace(&mut self.host.uptime, now.uptime);
+        if self.timers.has_stalled(last, now.uptime) {
+            // The heartbeats that the node seems to have missed may be waiting for it.
+            self.excuse_silence(self.host.id, last);
+            self.log.discount_stall(now.uptime - last);
+        }
         self.host.clock = self.monitor.usable(now.interval);
         self.host.fitness = self.monitor.fitness(now);
     }
@@ -280,7 +296,15 @@ impl Node {
     }
 
     fn receive(&mut self, frame: Frame) {
+        let Some(frame) = self.links.receive(frame) else { return };
         let Some(frame) = self.reassembly.receive(frame, self.host.uptime) else { return };
+        if frame.has_answers() {
+            self.router.heard(self.host.uptime, frame.from);
+            self.relay.heard(self.host.uptime, frame.from);
+        }
+        if frame.is_busy {
+            return self.excuse_silence(frame.from, self.host.uptime);
+        }
         let (from, is_for_us) = (frame.from, self.outbox.is_for_this_incarnation(&frame));
         self.note_sender(&frame);
         if self.outbox.is_for_earlier_incarnation(&frame) {
@@ -305,11 +329,9 @@ impl Node {
         frame.replies.into_iter().for_each(|reply| self.take_reply(from, reply));
     }
 
-    /// Notes what any frame shows: that its sender is up, and whether the sender has restarted.
+    /// Notes what any frame shows: whether there is work, and whether the sender has restarted.
     fn note_sender(&mut self, frame: &Frame) {
         let (from, now) = (frame.from, self.host.uptime);
-        self.router.heard(now, from);
-        self.relay.heard(now, from);
         if frame.has_work() {
             self.timers.note_activity(now);
         }
@@ -344,6 +366,8 @@ impl Node {
         }
         if self.timers.take_heartbeat(now) {
             self.heartbeat();
+        } else if self.renewals.is_urgent(self.monitor.reading()) {
+            self.renew_leases();
         }
         if is_tick && self.is_idle() {
             self.timers.skip_idle_ticks(now, self.monitor.reading());
@@ -353,8 +377,9 @@ impl Node {
 
     /// Whether one tick for each heartbeat will do. That can make a timer late, but never unsafe.
     fn is_idle(&self) -> bool {
-        let is_led =
-            |replica: &Replica| replica.leaderless_for(&self.host) < timing::HEARTBEAT_INTERVAL * 3;
+        let is_led = |replica: &Replica| {
+            replica.leaderless_for(&self.host) < timing::LEADER_SUSPICION_TIMEOUT
+        };
         self.timers.is_quiet(self.host.uptime)
             && self.router.pending() == 0
             && self.replicas.iter().all(is_led)

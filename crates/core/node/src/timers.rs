@@ -11,6 +11,9 @@ use tally_types::{Interval, Uptime};
 /// Longer than it takes to fail over, which may leave a node with nothing to hear meanwhile.
 const IDLE_AFTER: Duration = Duration::from_secs(2);
 
+/// A node that gets to run this much later than it asked to has been stalled.
+const STALL_AFTER: Duration = Duration::from_millis(40);
+
 #[derive(Debug, Default)]
 pub(crate) struct Timers {
     tick: Uptime,
@@ -22,6 +25,11 @@ pub(crate) struct Timers {
 impl Timers {
     pub fn next_tick(&self) -> Uptime {
         self.tick
+    }
+
+    /// Whether the node was stalled between running at `last` and running `now`.
+    pub fn has_stalled(&self, last: Uptime, now: Uptime) -> bool {
+        now - last.max(self.tick) > STALL_AFTER
     }
 
     /// Whether a tick is due. If so, it counts as done.

@@ -14,7 +14,7 @@ mod log;
 mod progress;
 mod trust;
 
-use std::collections::VecDeque;
+use std::{collections::VecDeque, time::Duration};
 
 use protobuf::Message as _;
 use raft::{
@@ -106,6 +106,16 @@ impl Group {
     /// When the replica last led, or heard from a leader.
     pub fn heard(&self) -> Uptime {
         self.election.heard
+    }
+
+    /// Whether the replica follows a leader that it has heard lately, or has excused.
+    pub fn is_sticky(&self, now: Uptime) -> bool {
+        self.election.is_sticky(now)
+    }
+
+    /// See [`Replica::excuse_silence`](crate::Replica::excuse_silence).
+    pub fn excuse_silence(&mut self, since: Uptime, now: Uptime) {
+        self.election.excuse_silence(since, now);
     }
 
     /// Whether the log already reaches `point`, so that a snapshot taken there would lose entries.
@@ -227,7 +237,13 @@ impl Group {
     }
 
     /// Steps Raft with a leader's heartbeat. Returns whether this replica follows the sender.
-    pub fn follow(&mut self, from: NodeId, heartbeat: &Heartbeat, host: &mut Host) -> bool {
+    pub fn follow(
+        &mut self,
+        from: NodeId,
+        heartbeat: &Heartbeat,
+        lease_duration: Duration,
+        host: &mut Host,
+    ) -> bool {
         if heartbeat.term < self.term() {
             return false;
         }
@@ -237,6 +253,7 @@ impl Group {
         let heartbeat =
             Message { commit, ..self.message(MessageType::MsgHeartbeat, from, heartbeat.term) };
         self.step(heartbeat, host);
+        self.election.heard_leader(lease_duration, host.uptime);
         self.trust.applied(self.node.raft.raft_log.applied);
         true
     }
@@ -247,10 +264,11 @@ impl Group {
 
     fn step(&mut self, message: Message, host: &mut Host) {
         let before = (self.node.raft.term, self.node.raft.state, self.node.raft.vote);
-        let from_leader =
-            matches!(message.msg_type, MessageType::MsgAppend | MessageType::MsgHeartbeat);
-        if from_leader && message.term >= before.0 {
-            self.election.heard_leader(host.uptime);
+        // Entries from a known leader do not put off an election. A leader that can send but not
+        // receive goes on sending them, after it has stopped asking for its lease.
+        let is_new_leader = message.term > before.0 || self.leader().is_none();
+        if message.msg_type == MessageType::MsgAppend && message.term >= before.0 && is_new_leader {
+            self.election.heard_leader(host.lease_duration, host.uptime);
         }
         // Raft refuses only responses from nodes that have left the group.
         let _ = self.node.step(message);

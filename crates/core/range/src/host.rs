@@ -26,6 +26,8 @@ pub struct Host {
     pub clock: Option<Interval>,
     /// Whether the node should lead.
     pub fitness: Fitness,
+    /// The duration of the leases that the node asks for at present.
+    pub lease_duration: Duration,
     /// When the node was last found to be far behind, on any range or in its engine.
     pub behind: Uptime,
     /// How far the node's log and engine have got.
@@ -58,6 +60,7 @@ impl Host {
             uptime: Uptime::ZERO,
             clock: None,
             fitness: Fitness::Unable,
+            lease_duration: timing::MIN_LEASE_DURATION,
             behind: Uptime::ZERO,
             stores: Stores { log, log_pressure: LogPressure::Low, written: 0, flushed: 0 },
             // Promises are not written to disk, so assume the furthest that an earlier incarnation
@@ -225,7 +228,7 @@ pub enum Event {
     Elected,
     /// A tenure began.
     Opened,
-    /// A tenure ended because the lease lapsed or the replica stopped leading.
+    /// A tenure ended because the replica stopped leading, or could not renew its lease.
     LeaseLost,
     /// The range's descriptor changed.
     Reshaped,

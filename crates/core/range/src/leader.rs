@@ -1,8 +1,12 @@
 //! What a replica does during one term as its group's Raft leader: it keeps the lease, opens and
 //! closes tenures, and changes the range's shape.
 //!
-//! A term may have several tenures, since the range closes for each split and merge, and whenever
-//! the lease lapses. [`Phase`] says where the leader is in that cycle.
+//! A term may have several tenures, since the range closes for each split and merge. [`Phase`]
+//! says where the leader is in that cycle.
+//!
+//! A lease that lapses only *suspends* its tenure, whose inputs wait. If a quorum then renews the
+//! lease in the same term, nobody else has led meanwhile, and the tenure goes on as it would after a
+//! pause of the process.
 
 mod admin;
 mod lease;
@@ -23,8 +27,11 @@ pub use self::merge::MergeFailure;
 pub(crate) use self::planner::{AdminGoal, AdminRequest, MAX_CAUGHT_UP_LAG};
 use self::{lease::Lease, merge::UndoneMerge, traffic::Traffic};
 use crate::{
-    Command, Event, Host, RangeEffect, RangeState, TenureId, deferred::Deferred, group::Group,
-    safe_time::SafePoint, timing::LEASE_TRANSFER_TIMEOUT,
+    Command, Event, Host, RangeEffect, RangeState, TenureId,
+    deferred::Deferred,
+    group::Group,
+    safe_time::SafePoint,
+    timing::{LEASE_TRANSFER_TIMEOUT, MAX_LEASE_DURATION},
 };
 
 /// Backpressure: the range takes no new work while more entries than this are unapplied. Followers
@@ -111,9 +118,13 @@ impl Leader {
         Some((tenure, Self::lease_guard(&self.lease, host)?))
     }
 
-    /// Ends the tenure if its lease has lapsed. A tenure must not miss an input and then carry on.
+    /// Ends a suspended tenure if the clock is unusable, or the lease lapsed long ago.
     pub fn check_lease(&mut self, ctx: &mut LeaderContext) {
-        if self.tenure().is_some() && Self::lease_guard(&self.lease, ctx.host).is_none() {
+        if self.tenure().is_none() || Self::lease_guard(&self.lease, ctx.host).is_some() {
+            return;
+        }
+        reached("tenure suspended");
+        if ctx.host.clock.is_none_or(|clock| clock.latest - self.lease.end() > MAX_LEASE_DURATION) {
             reached("lease lapsed");
             ctx.events.push(Event::LeaseLost);
             self.close(ctx);

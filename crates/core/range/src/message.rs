@@ -1,10 +1,12 @@
 //! The messages between the replicas of a range: heartbeats, their responses, and Raft's messages.
 
+use std::time::Duration;
+
 use bytes::Bytes;
 use raft::eraftpb::{Entry, EntryType, Message, MessageType};
 use serde::{Deserialize, Serialize};
 use tally_storage::StoredLog;
-use tally_types::{NodeId, RangeId, Timestamp};
+use tally_types::{NodeId, RangeId, Timestamp, Uptime};
 
 use crate::{quorum::VoteTrust, safe_time::SafePoint};
 
@@ -17,6 +19,10 @@ pub struct Renewal {
     pub until: Timestamp,
     /// The leader's `earliest` when it asked. This is used only to compare clocks.
     pub asked: Timestamp,
+    /// How far `until` is beyond the leader's `latest`. It sets the follower's election timeout.
+    pub duration: Duration,
+    /// The leader's uptime when it asked, by which it times the response.
+    pub sent: Uptime,
 }
 
 /// A leader's heartbeat for one range.

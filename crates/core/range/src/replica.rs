@@ -13,7 +13,7 @@ use tally_types::{
     Descriptor, NodeId, RangeStatus, Route, Size, Timestamp, Uptime, testhooks::reached,
 };
 
-use self::serve::Queued;
+use self::serve::{Queued, TenureInput};
 use crate::{
     Child, Event, Fetch, Host, RaftMessage, RangeState, TenureId,
     deferred::Deferred,
@@ -24,7 +24,7 @@ use crate::{
     safe_time::SafeTime,
     saves::Saves,
     stall::StallDetector,
-    timing::{CAMPAIGN_BACKOFF, ELECTION_TIMEOUT, LEASE_WAIT_TIMEOUT},
+    timing::{CAMPAIGN_BACKOFF, LEASE_WAIT_TIMEOUT},
 };
 
 /// One node's replica of one range.
@@ -48,6 +48,11 @@ pub struct Replica {
     /// Routers' probes (`Describe`), which only ask who the leaseholder is. They start to wait
     /// after a shorter silence from the leader than other calls do, and they wait for longer.
     probes: VecDeque<Queued>,
+    /// Answers that wait for a suspended tenure, which must not miss one and then carry on. The
+    /// tenure asked for each of them, and asks for nothing while it is suspended.
+    held: VecDeque<(TenureId, TenureInput)>,
+    /// The replica stepped down for want of a quorum, and has known no leader since.
+    is_cut_off: bool,
     /// The leader allows the log to be truncated up to this index.
     truncatable: u64,
     stall: StallDetector,
@@ -91,6 +96,8 @@ impl Replica {
             events,
             queue,
             probes,
+            held: VecDeque::new(),
+            is_cut_off: false,
             truncatable: 0,
             stall: StallDetector::default(),
             subsumed_at: host.uptime,
@@ -229,10 +236,10 @@ impl Replica {
     pub fn tick(&mut self, host: &mut Host) {
         self.stall.observe(self.group.committed(), self.group.last_index(), host.uptime);
         if let Some(leader) = &self.leader
-            && host.uptime - leader.lease.renewed > ELECTION_TIMEOUT
+            && leader.lease.has_lost_quorum(host.lease_duration, host.uptime)
         {
-            // Check-quorum: no quorum has answered a heartbeat for a whole election timeout.
             self.group.step_down(0, host);
+            self.is_cut_off = true;
         } else {
             self.step_down_if_stalled(host);
         }
@@ -270,6 +277,7 @@ impl Replica {
     /// Does what is due, and returns whether there is more. `may_absorb` says whether a merged
     /// neighbour's keys are free on this node.
     pub fn advance(&mut self, host: &mut Host, may_absorb: impl Fn(&Descriptor) -> bool) -> bool {
+        self.deliver_held(host);
         self.lead(host, Leader::drain_effects);
         if self.group.has_work() {
             let entries = self.group.advance(host);
@@ -322,6 +330,7 @@ impl Replica {
 
     /// Makes `leader` agree with the Raft role. Call it after every step that can change the role.
     fn follow_role(&mut self, host: &mut Host) {
+        self.is_cut_off &= self.group.leader().is_none();
         let term = self.group.is_leader().then(|| self.group.term());
         if self.leader.as_ref().map(|leader| leader.term) == term {
             return;

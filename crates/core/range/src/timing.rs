@@ -10,18 +10,20 @@ const fn ms(milliseconds: u64) -> Duration {
 pub const TICK: Duration = ms(10);
 /// How often leases are renewed and safe times published.
 pub const HEARTBEAT_INTERVAL: Duration = ms(100);
-/// How far beyond its clock's `latest` a leader asks for its lease to reach. This bounds the time
-/// to fail over.
-pub const LEASE_DURATION: Duration = ms(1200);
-/// A follower that has not heard from a leader for this long campaigns. A leader that has not heard
-/// from a quorum for this long steps down (Raft's check-quorum).
-pub const ELECTION_TIMEOUT: Duration = ms(900);
-/// A follower that heard from its leader this recently ignores other candidates.
-pub const LEADER_STICKINESS: Duration = ms(700);
+/// How far beyond its clock's `latest` a leader asks for its lease to reach, while its heartbeats
+/// are answered promptly. This bounds the time to fail over.
+pub const MIN_LEASE_DURATION: Duration = ms(400);
+/// The longest lease that a leader asks for, however late its heartbeats are answered. It is also
+/// the longest silence that is excused because a node was busy.
+pub const MAX_LEASE_DURATION: Duration = ms(1200);
+/// The election timeout of the longest lease, and of a replica that has yet to hear from a leader.
+pub const MAX_ELECTION_TIMEOUT: Duration = election_timeout(MAX_LEASE_DURATION);
+/// When a silence is excused, the silent node has this long to be heard after all.
+pub const GRACE_PERIOD: Duration = ms(150);
 /// Voters campaign one after another, this far apart, so that votes seldom split.
-pub const CAMPAIGN_STAGGER: Duration = ms(50);
-/// A campaign is first given up to this long, and longer after each term that elects nobody.
-pub const CAMPAIGN_TIMEOUT: Duration = ms(400);
+pub const CAMPAIGN_STAGGER: Duration = ms(25);
+/// The longest that a campaign is given, after several terms have elected nobody.
+pub const MAX_CAMPAIGN_TIMEOUT: Duration = ms(2400);
 /// For this long after a split, the old leader's node campaigns for the new range without waiting
 /// for an election timeout.
 pub const SPLIT_CAMPAIGN_WINDOW: Duration = ms(1200);
@@ -29,7 +31,7 @@ pub const SPLIT_CAMPAIGN_WINDOW: Duration = ms(1200);
 pub const LEASE_WAIT_TIMEOUT: Duration = ms(400);
 /// A follower that has not heard from its leader for this long queues routers' probes, and stops
 /// redirecting them to that leader.
-pub const LEADER_SUSPICION_TIMEOUT: Duration = ms(250);
+pub const LEADER_SUSPICION_TIMEOUT: Duration = ms(150);
 /// How long a probe stays queued. One probe can see a whole election through.
 pub const PROBE_WAIT_TIMEOUT: Duration = ms(1200);
 /// How long a lease transfer may take before the old leader carries on.
@@ -56,11 +58,24 @@ pub const COMMIT_TIMEOUT: Duration = ms(3000);
 /// get the first chance.
 pub const CAMPAIGN_BACKOFF: Duration = ms(3000);
 
+/// A follower campaigns this long after it promised a lease of this duration, so that the election
+/// ends about when the lease does. A leader with no renewal for this long steps down (Raft's
+/// check-quorum).
+pub const fn election_timeout(lease_duration: Duration) -> Duration {
+    ms(lease_duration.as_millis() as u64 * 3 / 4)
+}
+
+/// A follower that heard from its leader this recently ignores other candidates.
+pub const fn leader_stickiness(election_timeout: Duration) -> Duration {
+    ms(election_timeout.as_millis() as u64 * 5 / 8)
+}
+
 /// How far beyond its clock's `earliest`, and so beyond true time, a leader may ask for its lease to
 /// reach. A restarted node assumes that it promised this much, so this bounds the time to serve
-/// again after a blackout. A clock at the limit still gets a lease of 400 ms.
+/// again after a blackout. It must not depend on the lease durations that are in use, which a
+/// restarted node cannot know. A clock at the limit still gets the shortest lease.
 pub fn max_lease_ahead(epsilon_limit: Duration) -> Duration {
-    (epsilon_limit * 2 + ms(400)).max(LEASE_DURATION)
+    (epsilon_limit * 2 + MIN_LEASE_DURATION).max(MAX_LEASE_DURATION)
 }
 
 /// How far beyond true time a follower's promise can reach if the leader's clock lies. A follower
@@ -77,13 +92,14 @@ pub fn max_stamp_ahead(epsilon_limit: Duration) -> Duration {
 
 // By the time that one follower campaigns, the others' leader stickiness has run out.
 const _: () = assert!(
-    LEADER_STICKINESS.as_millis() + HEARTBEAT_INTERVAL.as_millis() < ELECTION_TIMEOUT.as_millis()
+    leader_stickiness(election_timeout(MIN_LEASE_DURATION)).as_millis()
+        + HEARTBEAT_INTERVAL.as_millis()
+        < election_timeout(MIN_LEASE_DURATION).as_millis()
 );
-// A leader's lease outlasts any silence that is too short to make it step down.
-const _: () = assert!(
-    ELECTION_TIMEOUT.as_millis() + HEARTBEAT_INTERVAL.as_millis() < LEASE_DURATION.as_millis()
-);
+// A busy node is heard from once in each heartbeat interval, which must keep its excuse good.
+const _: () = assert!(HEARTBEAT_INTERVAL.as_millis() < GRACE_PERIOD.as_millis());
 // The other voters have time for a whole campaign before a stalled leader stands again.
 const _: () = assert!(
-    ELECTION_TIMEOUT.as_millis() + SPLIT_CAMPAIGN_WINDOW.as_millis() < CAMPAIGN_BACKOFF.as_millis()
+    MAX_ELECTION_TIMEOUT.as_millis() + SPLIT_CAMPAIGN_WINDOW.as_millis()
+        < CAMPAIGN_BACKOFF.as_millis()
 );

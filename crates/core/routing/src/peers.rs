@@ -1,8 +1,9 @@
-//! Tells a node that is slow to answer from one that has stopped.
+//! Tells a node that is slow to answer from one that has stopped, and both from one that
+//! can be reached only through another node.
 
 use std::time::Duration;
 
-use tally_types::{NodeId, Uptime};
+use tally_types::{NodeId, Serial, Uptime};
 
 /// A node that owes replies is pinged after this much silence, and then as often again.
 const PING_INTERVAL: Duration = Duration::from_millis(150);
@@ -11,6 +12,9 @@ const PING_INTERVAL_IF_PROBED: Duration = Duration::from_millis(750);
 /// It is suspected this long after the first of those pings. Counting from a ping, not from the
 /// last reply, keeps a router that was itself paused from suspecting everyone when it wakes.
 const PING_TIMEOUT: Duration = Duration::from_millis(450);
+
+/// A node that is reached by a detour is pinged directly this often, in case its link has healed.
+const DIRECT_PING_INTERVAL: Duration = Duration::from_millis(500);
 
 /// A relay that owes replies gets no more calls after this much silence.
 const RELAY_SILENCE_TIMEOUT: Duration = Duration::from_millis(50);
@@ -35,6 +39,10 @@ struct Peer {
     missed: bool,
     avoided_until: Uptime,
     is_watched: bool,
+    /// The node through which calls go to it, and when it was last pinged directly.
+    detour: Option<(NodeId, Uptime)>,
+    /// The number of the pings that go to it through other nodes.
+    indirect_ping: Option<Serial>,
 }
 
 /// What a tick found.
@@ -44,6 +52,8 @@ pub(crate) struct Findings {
     /// Those of them that have not answered the last ping.
     pub overdue: Vec<NodeId>,
     pub newly_suspected: Vec<NodeId>,
+    /// Nodes with a detour, whose own link is due to be tried.
+    pub to_ping_directly: Vec<NodeId>,
 }
 
 /// Every node's record, by id.
@@ -107,8 +117,15 @@ impl Peers {
         peer.probes -= u32::from(is_probe);
     }
 
-    /// Returns whether the node was suspected.
+    /// Notes an answer over the node's own link. Returns whether the node was suspected.
     pub fn heard(&mut self, now: Uptime, node: NodeId) -> bool {
+        let peer = self.peer(node);
+        (peer.detour, peer.indirect_ping) = (None, None);
+        self.heard_by_detour(now, node)
+    }
+
+    /// Notes an answer that came through another node. Returns whether the node was suspected.
+    pub fn heard_by_detour(&mut self, now: Uptime, node: NodeId) -> bool {
         let peer = self.peer(node);
         (peer.quiet_since, peer.pinged, peer.missed) = (now, None, false);
         std::mem::take(&mut peer.suspected)
@@ -117,8 +134,58 @@ impl Peers {
     /// Returns whether the node owes replies.
     pub fn suspect(&mut self, node: NodeId) -> bool {
         let peer = self.watch(node);
-        peer.suspected = true;
+        (peer.suspected, peer.detour) = (true, None);
         peer.owed > 0
+    }
+
+    pub fn is_suspected(&mut self, node: NodeId) -> bool {
+        self.peer(node).suspected
+    }
+
+    /// Whether the node has left a ping unanswered.
+    pub fn is_silent(&mut self, node: NodeId) -> bool {
+        self.peer(node).pinged.is_some()
+    }
+
+    /// Whether the node's own link seems to work.
+    pub fn is_direct(&mut self, node: NodeId) -> bool {
+        let peer = self.peer(node);
+        !peer.suspected && peer.detour.is_none()
+    }
+
+    /// The node through which calls to `node` must go, if any.
+    pub fn detour(&mut self, node: NodeId) -> Option<NodeId> {
+        self.peer(node).detour.map(|(via, _)| via)
+    }
+
+    /// Each node that has a detour, and the node that the detour goes through.
+    pub fn detours(&self) -> impl Iterator<Item = (NodeId, NodeId)> {
+        self.watched
+            .iter()
+            .filter_map(|node| Some((*node, self.all[usize::from(node.0)].detour?.0)))
+    }
+
+    pub fn detoured_through(&self, relay: NodeId) -> Vec<NodeId> {
+        self.detours().filter(|(_, via)| *via == relay).map(|(node, _)| node).collect()
+    }
+
+    /// The number for a ping of `node` through others, which is `fresh` unless it has one already.
+    pub fn indirect_ping(&mut self, node: NodeId, fresh: Serial) -> Serial {
+        *self.peer(node).indirect_ping.get_or_insert(fresh)
+    }
+
+    /// Takes an answer that came through `relay`. Returns the node that gave it, if the answer is to
+    /// an indirect ping and that node was suspected.
+    pub fn indirect_ping_answered(
+        &mut self,
+        now: Uptime,
+        relay: NodeId,
+        ping: Serial,
+    ) -> Option<NodeId> {
+        let is_pinged = |node: &NodeId| self.all[usize::from(node.0)].indirect_ping == Some(ping);
+        let node = self.watched.iter().copied().find(is_pinged)?;
+        self.peer(node).detour.get_or_insert((relay, now));
+        self.heard_by_detour(now, node).then_some(node)
     }
 
     /// Whether a call may go to `node`. Asking about a suspect gets it pinged.
@@ -133,7 +200,7 @@ impl Peers {
         let peer = self.peer(node);
         let is_prompt = peer.owed == 0
             || (peer.pinged.is_none() && now - peer.quiet_since < RELAY_SILENCE_TIMEOUT);
-        is_prompt && now >= peer.avoided_until && self.usable(node)
+        is_prompt && now >= peer.avoided_until && peer.detour.is_none() && self.usable(node)
     }
 
     pub fn avoid_relay(&mut self, now: Uptime, relay: NodeId) {
@@ -150,7 +217,8 @@ impl Peers {
         let mut findings = Findings::default();
         self.watched.retain(|&node| {
             let peer = &mut self.all[usize::from(node.0)];
-            if peer.owed > 0 && peer.pinged.is_some_and(|pinged| now - pinged >= PING_TIMEOUT) {
+            let is_relied_on = peer.owed > 0 || peer.detour.is_some();
+            if is_relied_on && peer.pinged.is_some_and(|pinged| now - pinged >= PING_TIMEOUT) {
                 findings.newly_suspected.push(node);
             }
             let is_calm = peer.owed == peer.probes && !peer.missed && peer.pinged.is_none();
@@ -162,7 +230,15 @@ impl Peers {
                 }
                 findings.to_ping.push(node);
             }
-            peer.is_watched = peer.owed > 0 || peer.suspected || peer.pinged.is_some();
+            if let Some((_, pinged)) = &mut peer.detour
+                && now - *pinged >= DIRECT_PING_INTERVAL
+            {
+                // The detour is tested too, if no reply has come by it lately.
+                (*pinged, peer.missed) = (now, true);
+                findings.to_ping_directly.push(node);
+            }
+            peer.is_watched =
+                peer.owed > 0 || peer.suspected || peer.pinged.is_some() || peer.detour.is_some();
             peer.is_watched
         });
         findings

@@ -48,6 +48,8 @@ pub(crate) struct Pending<T> {
     pub copies: u32,
     /// The newest went through a relay.
     pub relayed: bool,
+    /// The newest took a detour through this node.
+    pub via: Option<NodeId>,
     /// A copy's fate is unknown.
     pub in_doubt: bool,
     /// A node has refused because of its clock.

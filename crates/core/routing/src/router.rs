@@ -2,6 +2,7 @@
 
 mod next_hop;
 mod probing;
+mod silence;
 
 use std::{
     cmp::Reverse,
@@ -11,8 +12,8 @@ use std::{
 use rand::{RngExt, SeedableRng, rngs::Xoshiro256PlusPlus};
 use serde::{Deserialize, Serialize};
 use tally_types::{
-    Call, CallId, Denial, Failure, Forward, NodeId, Rejection, Reply, Request, Response, Route,
-    Serial, Uptime,
+    Call, CallId, Denial, Failure, Forward, NodeId, Overload, RangeId, Rejection, Reply, Request,
+    Response, Route, Serial, Uptime,
 };
 
 use self::next_hop::NextHop;
@@ -80,6 +81,8 @@ pub struct Router<T> {
     sweep_at: Uptime,
     sleepers: BinaryHeap<Reverse<(Uptime, Serial)>>,
     searches: BTreeMap<SearchTarget, Search>,
+    /// Nodes that have gone silent, each with a range of its whose other replicas have been probed.
+    silent_leaders: BTreeMap<NodeId, RangeId>,
     /// Whether the routes have changed since the searches last looked.
     news: bool,
     looking_up: bool,
@@ -113,6 +116,7 @@ impl<T> Router<T> {
             sweep_at: Uptime::MAX,
             sleepers: BinaryHeap::new(),
             searches: BTreeMap::new(),
+            silent_leaders: BTreeMap::new(),
             news: false,
             looking_up: false,
             looked_up: None,
@@ -164,8 +168,13 @@ impl<T> Router<T> {
                 if let Some(pending) = self.withdraw(serial) {
                     if let RequestState::Sent { to, number, .. } = pending.state {
                         self.peers.answered(to, number);
+                        if pending.via == Some(from) {
+                            self.peers.heard_by_detour(now, to);
+                        }
                     }
                     self.deliver(now, pending, Ok(response));
+                } else {
+                    self.ping_answered(now, from, serial);
                 }
             }
             Err(rejection) => {
@@ -193,9 +202,19 @@ impl<T> Router<T> {
 
     /// Notes that the connection to a node broke or was refused, and moves its calls elsewhere.
     pub fn disconnected(&mut self, now: Uptime, node: NodeId) {
-        if self.peers.suspect(node) {
-            self.recall(now, node, |_| true);
+        if self.peers.detour(node).is_none() {
+            self.suspect(now, node);
         }
+    }
+
+    /// Sends the calls that are with a node again, because they or their replies were probably lost.
+    pub fn resend(&mut self, now: Uptime, node: NodeId) {
+        self.recall(now, node, |_| true);
+    }
+
+    /// The nodes that calls reach only through another node.
+    pub fn detours(&self) -> impl Iterator<Item = NodeId> {
+        self.peers.detours().map(|(node, _)| node)
     }
 
     /// Replaces the nodes that are asked when there is no route.
@@ -227,15 +246,12 @@ impl<T> Router<T> {
     pub fn tick(&mut self, now: Uptime) {
         self.spread_news(now);
         let findings = self.peers.tick(now);
-        for node in findings.to_ping {
-            let id = CallId::new(self.next_serial(), 0);
-            self.calls.push((node, Call::new(id, Request::Ping)));
-        }
+        findings.newly_suspected.into_iter().for_each(|node| self.suspect(now, node));
+        findings.to_ping.into_iter().for_each(|node| self.ping(node));
+        findings.to_ping_directly.into_iter().for_each(|node| self.ping_directly(node));
         for node in findings.overdue {
             self.recall(now, node, |pending| pending.relayed);
-        }
-        for node in findings.newly_suspected {
-            self.disconnected(now, node);
+            self.look_for_successor(now, node);
         }
         if now >= self.sweep_at {
             self.sweep(now);
@@ -295,6 +311,7 @@ impl<T> Router<T> {
             state: RequestState::Sleeping,
             copies: 0,
             relayed: false,
+            via: None,
             in_doubt: false,
             clock_uncertain: false,
         };
@@ -337,9 +354,12 @@ impl<T> Router<T> {
     ) {
         let Some(pending) = self.pending.get_mut(&serial) else { return };
         pending.copies += 1;
-        pending.relayed = forward != Forward::No;
+        pending.via = self.peers.detour(node);
+        pending.relayed = forward != Forward::No && pending.via.is_none();
+        let (first_hop, forward) =
+            pending.via.map_or((node, forward), |via| (via, Forward::To(node)));
         let id = CallId::new(serial, pending.copies);
-        self.calls.push((node, Call { id, request: pending.request.clone(), forward }));
+        self.calls.push((first_hop, Call { id, request: pending.request.clone(), forward }));
         if pending.request.is_decision() {
             return self.finish(now, serial, Ok(Response::Done));
         }
@@ -359,9 +379,11 @@ impl<T> Router<T> {
         let serial = id.serial();
         let Some(pending) = self.pending.get_mut(&serial) else { return };
         let RequestState::Sent { to, version, .. } = pending.state else { return };
-        if to != from || id != CallId::new(serial, pending.copies) {
+        if pending.via.unwrap_or(to) != from || id != CallId::new(serial, pending.copies) {
             return;
         }
+        // From here on, a rejection that came by a detour is put down to the node at its end.
+        let from = to;
         self.peers.settled(from, pending.is_probe());
         pending.state = RequestState::Sleeping;
         pending.in_doubt |= matches!(rejection, Rejection::Interrupted(_));
@@ -386,6 +408,9 @@ impl<T> Router<T> {
             {
                 self.peers.avoid_relay(now, from);
                 self.dispatch(now, serial);
+            }
+            Rejection::Overloaded(Overload::RelayedReads) if pending.via.is_some() => {
+                self.sleep(now, serial);
             }
             Rejection::Overloaded(_) if pending.may_have_written() => self.sleep(now, serial),
             Rejection::Overloaded(_) => self.finish(now, serial, Err(Failure::Overloaded)),

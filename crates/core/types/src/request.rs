@@ -33,6 +33,8 @@ pub enum Forward {
     Try(NodeId),
     /// The receiver relays the call. The caller has no guess at the leader.
     Anywhere,
+    /// The receiver relays the call to this node, which the caller cannot reach.
+    To(NodeId),
 }
 
 impl Call {

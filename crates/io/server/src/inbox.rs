@@ -10,8 +10,9 @@
 
 use std::{
     mem,
+    pin::pin,
     sync::atomic::{AtomicUsize, Ordering::Relaxed},
-    time::Duration,
+    time::{Duration, Instant},
 };
 
 use parking_lot::{Condvar, Mutex};
@@ -20,6 +21,8 @@ use tally_types::{Call, limits::weight_of};
 use tokio::sync::{Semaphore, oneshot};
 
 const MAX_WAITING_FRAMES: usize = 1024;
+/// The node counts as busy once a frame has waited this long for it.
+pub const BUSY_AFTER: Duration = Duration::from_millis(50);
 
 pub struct Inbox {
     waiting: Mutex<Waiting>,
@@ -40,6 +43,7 @@ pub struct Batch {
     pub inputs: Vec<Input>,
     pub status_requests: Vec<oneshot::Sender<Status>>,
     frames: usize,
+    first_frame_at: Option<Instant>,
 }
 
 #[derive(Default)]
@@ -68,13 +72,26 @@ impl Inbox {
         self.add(|waiting| waiting.next.inputs.push(input));
     }
 
-    /// Queues a frame, once there is a permit for it.
-    pub async fn post_frame(&self, frame: Frame) {
-        self.frames.acquire().await.expect("never closed").forget();
+    /// Queues a frame, once there is a permit for it. Calls `on_busy` if the node is leaving frames
+    /// waiting, and again every [`BUSY_AFTER`] until there is a permit.
+    pub async fn post_frame(&self, frame: Frame, mut on_busy: impl FnMut()) {
+        let mut acquiring = pin!(self.frames.acquire());
+        let permit = loop {
+            match tokio::time::timeout(BUSY_AFTER, &mut acquiring).await {
+                Ok(permit) => break permit,
+                Err(_) => on_busy(),
+            }
+        };
+        permit.expect("never closed").forget();
+        let (now, mut waited) = (Instant::now(), Duration::ZERO);
         self.add(|Waiting { next, .. }| {
             next.frames += 1;
             next.inputs.push(Input::Frame(frame));
+            waited = now - *next.first_frame_at.get_or_insert(now);
         });
+        if waited >= BUSY_AFTER {
+            on_busy();
+        }
     }
 
     /// Whether more calls wait than the node has room for, so that new calls should be refused.
@@ -130,6 +147,7 @@ impl Inbox {
         self.lent.fetch_add(mem::take(&mut waiting.permits), Relaxed);
         batch.inputs.extend(waiting.calls.drain(..).map(Input::Calls));
         drop(waiting);
+        batch.first_frame_at = None;
         self.frames.add_permits(mem::take(&mut batch.frames));
     }
 

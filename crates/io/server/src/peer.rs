@@ -43,7 +43,12 @@ pub use self::{
     codec::Purpose,
     connection::{Incoming, Outgoing},
 };
-use crate::{Config, NetworkFaults, inbox::Inbox, sent::Sent, sessions::Sessions};
+use crate::{
+    Config, NetworkFaults,
+    inbox::{BUSY_AFTER, Inbox},
+    sent::Sent,
+    sessions::Sessions,
+};
 
 /// The pause after a connection has failed.
 pub const REDIAL_PAUSE: Duration = Duration::from_millis(50);
@@ -160,7 +165,7 @@ impl Peers {
                 let rest = queue.by_ref().take_until(replaced);
                 tokio::select! {
                     sent = outgoing.send_all(stream::iter(first).chain(rest)) => sent,
-                    received = self.receive_frames(incoming) => received,
+                    received = self.receive_frames(to, incoming) => received,
                 }
             };
             let Err(error) = ended.await.map_err(|error| error.to_string()) else { continue };
@@ -174,9 +179,23 @@ impl Peers {
         }
     }
 
-    async fn receive_frames(&self, mut incoming: Incoming) -> io::Result<()> {
+    /// While the node's thread is too busy to take a peer's frames, this tells the peer so.
+    async fn receive_frames(
+        self: &Arc<Self>,
+        from: NodeId,
+        mut incoming: Incoming,
+    ) -> io::Result<()> {
+        let mut told_at = Instant::now();
         loop {
-            self.inbox.post_frame(incoming.next().await?).await;
+            let frame: Frame = incoming.next().await?;
+            let deserves_answer = !frame.is_busy();
+            let on_busy = || {
+                if deserves_answer && told_at.elapsed() >= BUSY_AFTER / 2 {
+                    told_at = Instant::now();
+                    self.send(vec![(from, Frame::busy(self.me.id))]);
+                }
+            };
+            self.inbox.post_frame(frame, on_busy).await;
         }
     }
 }

@@ -46,6 +46,8 @@ struct Process {
     /// While the disk hangs, the jobs that would have ended.
     hung: Option<Vec<DiskJob>>,
     pause: Option<Pause>,
+    /// The pause is of the node's thread alone.
+    is_busy: bool,
     /// When the pause began, if it has stopped the machine's clocks as well.
     suspended: Option<Timestamp>,
 }
@@ -104,6 +106,7 @@ impl Machine {
             backlog: Backlog::default(),
             hung: None,
             pause: None,
+            is_busy: false,
             suspended: None,
         });
         self.step_at(queue.time(), queue);
@@ -127,6 +130,15 @@ impl Machine {
         }
     }
 
+    pub(crate) fn stall(&mut self) {
+        self.pause();
+        self.process.iter_mut().for_each(|process| process.is_busy = true);
+    }
+
+    pub(crate) fn is_busy(&self) -> bool {
+        self.process.as_ref().is_some_and(|process| process.is_busy)
+    }
+
     pub(crate) fn suspend(&mut self, time: Timestamp) {
         self.pause();
         if let Some(process) = &mut self.process {
@@ -138,6 +150,7 @@ impl Machine {
     pub(crate) fn resume(&mut self, queue: &mut EventQueue<Event>) -> Option<Output> {
         let process = self.process.as_mut()?;
         let pause = process.pause.take()?;
+        process.is_busy = false;
         if let Some(since) = process.suspended.take() {
             self.clock.miss(queue.time() - since);
         }

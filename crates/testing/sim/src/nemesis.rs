@@ -23,6 +23,8 @@ pub enum Fault {
     Blackout,
     /// A node is frozen
     Pause,
+    /// A node's own thread is, while the rest of its process runs on
+    Stall,
     /// Some nodes' disks take up to 300 ms
     SlowDisk,
     /// A node's disk finishes nothing
@@ -31,6 +33,8 @@ pub enum Fault {
     Partition,
     /// One node is
     Isolation,
+    /// Some links break, in one direction or both, and frames must go round them
+    BrokenLinks,
     /// Frames are lost, repeated and held up
     #[value(name = "Weather", alias = "NetworkFaults")]
     NetworkFaults,
@@ -159,6 +163,10 @@ impl<'a> Nemesis<'a> {
                 self.world.pause(victim);
                 self.schedule_end(Duration::from_secs(5), FaultEnd::Resume(victim));
             }
+            Fault::Stall => {
+                self.world.stall(victim);
+                self.schedule_end(Duration::from_secs(2), FaultEnd::Resume(victim));
+            }
             Fault::SlowDisk => self.slow_disks(victim),
             Fault::HungDisk => {
                 self.world.hang_disk(victim);
@@ -169,6 +177,7 @@ impl<'a> Nemesis<'a> {
                 self.cut(&side);
             }
             Fault::Isolation => self.cut(&[victim]),
+            Fault::BrokenLinks => self.break_links(victim),
             Fault::NetworkFaults => self.degrade_network(),
             Fault::BrokenConnections => self.world.break_connections(victim),
             Fault::Skew => {
@@ -262,6 +271,23 @@ impl<'a> Nemesis<'a> {
             _ => self.world.network.cut(side, &rest),
         }
         self.schedule_end(Duration::from_secs(5), FaultEnd::HealPartition);
+    }
+
+    fn break_links(&mut self, victim: NodeId) {
+        let share = self.rng.pick(&[0.2, 0.4, 0.7]);
+        for node in self.victim_group(victim) {
+            let mut others = self.world.nodes();
+            others.retain(|other| *other != node && self.rng.chance(share));
+            let way = self.rng.pick(&["and", "and", "to", "from"]);
+            self.world.tell(format_args!("break the links of {node} {way} {others:?}"));
+            if way != "from" {
+                self.world.network.break_links(&[node], &others);
+            }
+            if way != "to" {
+                self.world.network.break_links(&others, &[node]);
+            }
+        }
+        self.schedule_end(Duration::from_secs(10), FaultEnd::HealPartition);
     }
 
     fn degrade_network(&mut self) {

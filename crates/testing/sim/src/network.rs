@@ -40,12 +40,13 @@ pub struct Network {
     /// Whether heartbeats travel in frames of their own, and so can pass the others.
     pub splits_off_heartbeats: bool,
     cut: BTreeSet<(NodeId, NodeId)>,
+    broken: BTreeSet<(NodeId, NodeId)>,
     delays: BTreeMap<(NodeId, NodeId), Duration>,
 }
 
 impl Network {
     pub(crate) fn new(latency: Duration, jitter: Duration) -> Self {
-        let (faults, large_frame_delays, cut, delays) = Default::default();
+        let (faults, large_frame_delays, cut, broken, delays) = Default::default();
         Self {
             latency,
             jitter,
@@ -53,11 +54,12 @@ impl Network {
             large_frame_delays,
             splits_off_heartbeats: false,
             cut,
+            broken,
             delays,
         }
     }
 
-    /// Loses what `from` sends to `to`, but not the answers.
+    /// Loses what `from` sends to `to`, by whatever path, but not the answers.
     pub fn cut_one_way(&mut self, from: &[NodeId], to: &[NodeId]) {
         self.cut.extend(from.iter().flat_map(|&from| to.iter().map(move |&to| (from, to))));
     }
@@ -66,6 +68,11 @@ impl Network {
     pub fn cut(&mut self, left: &[NodeId], right: &[NodeId]) {
         self.cut_one_way(left, right);
         self.cut_one_way(right, left);
+    }
+
+    /// Breaks the links from `from` to `to`, in that direction. Frames can go round by other nodes.
+    pub fn break_links(&mut self, from: &[NodeId], to: &[NodeId]) {
+        self.broken.extend(from.iter().flat_map(|&from| to.iter().map(move |&to| (from, to))));
     }
 
     /// Holds up what `from` sends to `to` from now on, by this much. Zero ends that.
@@ -77,13 +84,20 @@ impl Network {
         self.delays.get(&(from, to)).copied().unwrap_or_default()
     }
 
-    /// Heals every cut.
+    /// Heals every cut and broken link.
     pub fn heal(&mut self) {
         self.cut.clear();
+        self.broken.clear();
     }
 
     pub(crate) fn is_cut(&self, from: NodeId, to: NodeId) -> bool {
-        self.cut.contains(&(from, to))
+        self.cut.contains(&(from, to)) || self.broken.contains(&(from, to))
+    }
+
+    /// Whether a frame is lost on its hop from `from` to `to`.
+    pub(crate) fn stops(&self, from: NodeId, to: NodeId, frame: &Frame) -> bool {
+        let ends = (frame.from, frame.destination().unwrap_or(to));
+        self.is_cut(from, to) || self.cut.contains(&ends)
     }
 
     /// The time that one message takes when nothing goes wrong.

@@ -205,6 +205,13 @@ impl World {
         self.machine(node).pause();
     }
 
+    /// Pauses a node's own thread, as a very long turn does. The rest of its process runs on, and
+    /// tells peers that the node is busy.
+    pub fn stall(&mut self, node: NodeId) {
+        self.tell(format_args!("stall {node}"));
+        self.machine(node).stall();
+    }
+
     /// Pauses a node along with its clocks, as suspending a virtual machine does. Once it is
     /// resumed, its interval lies by the time that it missed.
     pub fn suspend(&mut self, node: NodeId) {
@@ -353,8 +360,11 @@ impl World {
                 }
                 return;
             }
-            Event::Frame { from, to, .. } if self.network.is_cut(from, to) => return,
+            Event::Frame { from, to, frame } if self.network.stops(from, to, &frame) => return,
             Event::Frame { to, frame, .. } => {
+                if self.machines[index(to)].is_busy() && !frame.is_busy() {
+                    self.send_frame(to, frame.from, Frame::busy(to));
+                }
                 return self.machines[index(to)].deliver(Input::Frame(*frame), &mut self.queue);
             }
             Event::Calls(id, calls) => return self.accept(id, calls),

@@ -92,7 +92,7 @@ impl Quarantine {
         // further than the node's clock.
         self.release_after = self.last_agreed.unwrap_or_default()
             + timing::HEARTBEAT_INTERVAL
-            + timing::LEASE_DURATION;
+            + timing::MAX_LEASE_DURATION;
     }
 
     /// Takes one heartbeat's comparison. Returns `Some` if that ends the quarantine.

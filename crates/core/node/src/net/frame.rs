@@ -12,6 +12,7 @@ use tally_types::{
 
 use crate::net::{
     delta_list::{DeltaExchange, DeltaList},
+    links::{BrokenLink, Detour},
     splitter::Fragment,
 };
 
@@ -26,6 +27,10 @@ pub struct Frame {
     pub(crate) incarnation: u64,
     /// The incarnation of the receiver that the sender last heard from, if any.
     pub(crate) to_incarnation: Option<u64>,
+    /// Set if the frame travels through other nodes, round a broken link.
+    pub(crate) detour: Option<Detour>,
+    /// See [`Frame::busy`].
+    pub(crate) is_busy: bool,
     pub(crate) raft: Vec<RaftMessage>,
     pub(crate) heartbeats: Vec<CoalescedHeartbeat>,
     pub(crate) heartbeat_responses: Vec<CoalescedHeartbeatResponse>,
@@ -46,6 +51,8 @@ impl Frame {
             from,
             incarnation,
             to_incarnation,
+            detour: None,
+            is_busy: false,
             raft,
             heartbeats,
             heartbeat_responses,
@@ -55,6 +62,22 @@ impl Frame {
             fragment: None,
             bytes_read,
         }
+    }
+
+    /// What a driver answers frames with, on a thread of its own, while the node's thread is too busy
+    /// to take them. Peers then put off their elections, though only for a bounded time.
+    pub fn busy(from: NodeId) -> Self {
+        Self { is_busy: true, ..Self::new(from, 0, None) }
+    }
+
+    /// Whether it is a [`Frame::busy`], which is never answered with another.
+    pub fn is_busy(&self) -> bool {
+        self.is_busy
+    }
+
+    /// The node that it is for, if it travels through others.
+    pub fn destination(&self) -> Option<NodeId> {
+        self.detour.map(|detour| detour.to)
     }
 
     /// A frame with these replies, and perhaps a heartbeat for no range, for the tests of a driver.
@@ -68,14 +91,15 @@ impl Frame {
                 renewal: Renewal::default(),
                 heartbeats,
                 times: Vec::new(),
+                broken_links: Vec::new(),
             });
         }
         frame
     }
 
-    /// An empty frame between the same two incarnations.
+    /// An empty frame between the same two incarnations, and by the same path.
     pub(crate) fn empty(&self) -> Self {
-        Self::new(self.from, self.incarnation, self.to_incarnation)
+        Self { detour: self.detour, ..Self::new(self.from, self.incarnation, self.to_incarnation) }
     }
 
     /// Whether it has nothing to say, except that its sender is up.
@@ -113,17 +137,23 @@ impl Frame {
 
     /// Takes out the heartbeats and their responses, so that they can overtake queued frames.
     pub fn take_heartbeats(&mut self) -> Option<Self> {
-        if self.heartbeats.is_empty() && self.heartbeat_responses.is_empty() {
+        if self.heartbeats.is_empty() && self.heartbeat_responses.is_empty() && !self.is_busy {
             return None;
         }
         let (heartbeats, heartbeat_responses) =
             (mem::take(&mut self.heartbeats), mem::take(&mut self.heartbeat_responses));
-        Some(Self { heartbeats, heartbeat_responses, ..self.empty() })
+        let is_busy = mem::take(&mut self.is_busy);
+        Some(Self { heartbeats, heartbeat_responses, is_busy, ..self.empty() })
     }
 
     /// Its Raft messages, calls and replies, for the simulator to count.
     pub fn contents(&self) -> (&[RaftMessage], &[Call], &[Reply]) {
         (&self.raft, &self.calls, &self.replies)
+    }
+
+    /// Whether it answers something, and so shows that the sender also hears the receiver.
+    pub(crate) fn has_answers(&self) -> bool {
+        !self.heartbeat_responses.is_empty() || !self.replies.is_empty()
     }
 
     /// Whether it has more than idle nodes send.
@@ -142,6 +172,8 @@ pub(crate) struct CoalescedHeartbeat {
     pub heartbeats: DeltaList<Heartbeat>,
     /// Those times, run-length encoded: each with the number of heartbeats in a row that share it.
     pub times: Vec<(u32, Timestamp)>,
+    /// The broken links that the sender knows of.
+    pub broken_links: Vec<BrokenLink>,
 }
 
 /// The answer to a [`CoalescedHeartbeat`].

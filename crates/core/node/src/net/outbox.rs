@@ -174,6 +174,7 @@ mod tests {
             renewal: Renewal::default(),
             heartbeats,
             times: Vec::new(),
+            broken_links: Vec::new(),
         });
 
         assert!(outbox.note_incarnation(&late));

@@ -13,6 +13,7 @@ use std::{collections::BTreeMap, mem, time::Duration};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tally_types::{NodeId, Uptime, limits::MAX_HEADER_BYTES, testhooks::reached, wire};
+use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::Frame;
 
@@ -24,27 +25,25 @@ const MAX_UNFINISHED: usize = 1024;
 /// A piece of an encoded frame.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Fragment {
-    /// Distinguishes that frame from the others that this incarnation of the sender has cut for
-    /// this receiver.
+    /// Distinguishes that frame from the sender's others. It is a hash of the frame, since a frame
+    /// may be cut by any of several splitters, depending on the path that it takes.
     id: u64,
     number: u32,
     count: u32,
     data: Bytes,
 }
 
-/// What a frame passes through on its way to the network. A driver keeps one for each peer, or one
-/// for all, for as long as its node runs.
+/// What a frame passes through on its way to the network.
 #[derive(Debug)]
 pub struct Splitter {
     frame_bytes: usize,
-    next_id: u64,
 }
 
 impl Splitter {
     /// See [`Sizes::frame_bytes`](tally_types::limits::Sizes::frame_bytes).
     pub fn new(frame_bytes: usize) -> Self {
         assert!(frame_bytes > MAX_HEADER_BYTES, "a frame has no room for anything");
-        Self { frame_bytes, next_id: 0 }
+        Self { frame_bytes }
     }
 
     /// Returns frames that each fit, and that together say what `frame` does. Heartbeats go first.
@@ -59,6 +58,8 @@ impl Splitter {
             from: _,
             incarnation: _,
             to_incarnation: _,
+            detour: _,
+            is_busy: _,
             bytes_read: _,
             raft,
             heartbeats,
@@ -86,13 +87,13 @@ impl Splitter {
 
     fn fragment(&mut self, whole: &Frame) -> Vec<Frame> {
         reached("frame fragmented");
-        self.next_id += 1;
         let encoded = Bytes::from(wire::encode(whole));
+        let id = xxh3_64_with_seed(&encoded, self.room() as u64);
         let pieces = encoded.chunks(self.room());
         let count = u32::try_from(pieces.len()).expect("it fitted in memory");
         let frames = pieces.zip(0..).map(|(piece, number)| {
             let data = encoded.slice_ref(piece);
-            let fragment = Fragment { id: self.next_id, number, count, data };
+            let fragment = Fragment { id, number, count, data };
             Frame { fragment: Some(Box::new(fragment)), ..whole.empty() }
         });
         frames.collect()
@@ -197,7 +198,7 @@ mod tests {
 
     #[test]
     fn every_part_fits_and_the_items_arrive_in_order() {
-        let mut splitter = Splitter { next_id: u64::MAX / 2, ..Splitter::new(FRAME_BYTES) };
+        let mut splitter = Splitter::new(FRAME_BYTES);
         for length in (0..3 * FRAME_BYTES).step_by(7) {
             let frame = frame_of(&[1, length, 400, 400, length, length, 2]);
             let parts = splitter.split(frame.clone());

@@ -107,6 +107,7 @@ impl Node {
             Forward::No => self.serve(caller, request),
             Forward::Try(guess) => self.pass_on(caller, request, Some(guess)),
             Forward::Anywhere => self.pass_on(caller, request, None),
+            Forward::To(node) => self.pass_to(caller, request, node),
         }
     }
 

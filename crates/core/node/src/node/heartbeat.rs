@@ -12,13 +12,14 @@ use std::{collections::BTreeMap, iter::repeat_n, time::Duration};
 
 use tally_range::{Fitness, Heartbeat, HeartbeatResponse, LogPressure, Renewal, timing};
 use tally_storage::Query;
-use tally_types::{Map, NodeId, RangeId, testhooks::reached};
+use tally_types::{Map, NodeId, RangeId, Uptime, testhooks::reached};
 
 use super::{Node, admission::BACKLOG_STOPS_LEASES};
 use crate::{
     net::{
         delta_list::DeltaExchange,
         frame::{CoalescedHeartbeat, CoalescedHeartbeatResponse, HealthSample},
+        links::BrokenLink,
     },
     store::queries::Job,
 };
@@ -55,10 +56,12 @@ impl HeartbeatCodec {
         peer: NodeId,
         renewal: Renewal,
         mut heartbeats: Vec<Heartbeat>,
+        broken_links: Vec<BrokenLink>,
     ) -> CoalescedHeartbeat {
         let times: Vec<_> = heartbeats.iter_mut().map(Heartbeat::take_safe_time).collect();
         let times = times.chunk_by(|a, b| a == b).map(|run| (run.len() as u32, run[0])).collect();
-        CoalescedHeartbeat { renewal, heartbeats: self.leading(peer).send(heartbeats), times }
+        let heartbeats = self.leading(peer).send(heartbeats);
+        CoalescedHeartbeat { renewal, heartbeats, times, broken_links }
     }
 
     fn unpack(
@@ -110,9 +113,25 @@ impl Node {
 
         self.replicas.iter().for_each(|replica| self.router.learn(replica.route()));
         self.measure();
-        let cell = self.send_heartbeats(&self.replicas.ids());
+        self.host.lease_duration = self.renewals.review(now);
+        let cell = self.renew_leases();
+        self.links.begin_round(&cell);
         self.monitor.range_peers = (self.replicas.len() > 0).then(|| cell.clone());
         self.outbox.pacer.set_cell(cell);
+    }
+
+    /// Sends heartbeats for all ranges, and returns the nodes that they go to.
+    pub(super) fn renew_leases(&mut self) -> Vec<NodeId> {
+        self.renewals.begin(self.monitor.reading());
+        self.send_heartbeats(&self.replicas.ids())
+    }
+
+    /// Notes that the node `busy`, which may be this one, has been unable to attend to heartbeats.
+    pub(super) fn excuse_silence(&mut self, busy: NodeId, since: Uptime) {
+        reached("silence excused");
+        for hosted in self.replicas.iter_mut() {
+            hosted.replica.excuse_silence(busy, since, &self.host);
+        }
     }
 
     /// Sends a coalesced heartbeat to every node that shares one of `ranges`, with a heartbeat for
@@ -120,10 +139,13 @@ impl Node {
     pub(super) fn send_heartbeats(&mut self, ranges: &[RangeId]) -> Vec<NodeId> {
         let Some(clock) = self.monitor.reading() else { return Vec::new() };
         let furthest = clock.earliest + timing::max_lease_ahead(self.config.epsilon_limit);
+        let (duration, now) = (self.host.lease_duration, self.host.uptime);
         let renewal = Renewal {
             round: self.rounds.begin(),
-            until: furthest.min(clock.latest + timing::LEASE_DURATION),
+            until: furthest.min(clock.latest + duration),
             asked: clock.earliest,
+            duration,
+            sent: now,
         };
         let mut heartbeats = BTreeMap::<NodeId, Vec<Heartbeat>>::new();
         for range in ranges {
@@ -142,16 +164,18 @@ impl Node {
             }
         }
         let peers = heartbeats.keys().copied().collect();
-        for (peer, heartbeats) in heartbeats {
-            self.outbox
-                .to(peer)
-                .heartbeats
-                .push(self.heartbeat_codec.pack(peer, renewal, heartbeats));
+        for (peer, mut heartbeats) in heartbeats {
+            if !heartbeats.is_empty() && !self.renewals.asks(peer, duration, now) {
+                heartbeats.clear();
+            }
+            let coalesced = self.heartbeat_codec.pack(peer, renewal, heartbeats, self.links.news());
+            self.outbox.to(peer).heartbeats.push(coalesced);
         }
         peers
     }
 
     pub(super) fn receive_heartbeat(&mut self, from: NodeId, coalesced: CoalescedHeartbeat) {
+        self.links.hear_news(from, &coalesced.broken_links);
         let (renewal, mut heartbeats) =
             (coalesced.renewal, self.heartbeat_codec.unpack(from, coalesced));
         // Only a wrong clock asks for more, and a restart assumes that no promise reached further.
@@ -165,7 +189,7 @@ impl Node {
         }
         let responses = heartbeats.iter().map(|heartbeat| {
             let response = self.with(heartbeat.range, |replica, host| {
-                replica.answer_heartbeat(from, heartbeat, renewal.until, host)
+                replica.answer_heartbeat(from, heartbeat, renewal, host)
             });
             response.unwrap_or_else(|| {
                 if heartbeat.to_voter {
@@ -189,6 +213,7 @@ impl Node {
         CoalescedHeartbeatResponse { renewal, responses, sample }: CoalescedHeartbeatResponse,
     ) {
         self.monitor.hear(from, renewal, sample, self.host.uptime);
+        self.renewals.answered(from, renewal, self.host.uptime);
         let responses = self.heartbeat_codec.leading(from).receive(responses);
         if !self.monitor.may_count_on(from) {
             return;

@@ -8,6 +8,8 @@
 //! learn. If a caller has no guess at the leader, the relay keeps its call through an election. If
 //! a client has no route either, it calls any node, which passes the call to the right relay.
 //!
+//! A caller whose link to some node is broken uses a relay too, and names that node.
+//!
 //! A client counts on each copy of a write arriving at most once, while frames may be repeated. So
 //! the leaseholder takes each relay's ids only in rising order.
 
@@ -237,11 +239,29 @@ impl Node {
         }
     }
 
-    /// Tells the callers whose calls a peer may never answer.
+    /// Passes a call on to `to`, for a caller that cannot reach that node itself.
+    pub(super) fn pass_to(&mut self, caller: Caller, request: Request, to: NodeId) {
+        if to == self.host.id {
+            self.serve(caller, request);
+        } else if self.relay.reaches(to, Uptime::ZERO) {
+            reached("call took a detour");
+            self.forward(caller, request, to, Forward::No);
+        } else {
+            self.reject(caller, Rejection::Unavailable);
+        }
+    }
+
+    /// Passes no more calls to a peer, until it is heard again.
     pub(super) fn give_up_on(&mut self, peer: NodeId) {
         let Some(neighbour) = self.relay.neighbours.get_mut(&peer) else { return };
         (neighbour.heard, neighbour.gone_until) = (None, self.host.uptime + LATE_FRAME_WINDOW);
-        let count = if neighbour.owed > 0 { self.relay.passed.len() } else { 0 };
+        self.interrupt_relayed_calls(peer);
+    }
+
+    /// Tells the callers whose calls a peer may never answer.
+    pub(super) fn interrupt_relayed_calls(&mut self, peer: NodeId) {
+        let is_owed = self.relay.neighbours.get(&peer).is_some_and(|it| it.owed > 0);
+        let count = if is_owed { self.relay.passed.len() } else { 0 };
         for index in 0..count {
             if self.relay.passed[index].as_ref().is_some_and(|passed| passed.to == peer)
                 && let Some(caller) = self.relay.settle(index)

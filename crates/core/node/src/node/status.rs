@@ -1,10 +1,10 @@
 //! What the node tells its operator, and the simulator.
 
-use std::time::Duration;
+use std::{collections::BTreeSet, time::Duration};
 
 use rand::RngExt;
 use tally_range::{Fitness, Replica, timing};
-use tally_types::{Activity, Descriptor, Interval, Now, RangeId, Stage, Timestamp};
+use tally_types::{Activity, Descriptor, Interval, NodeId, Now, RangeId, Stage, Timestamp};
 
 use super::Node;
 use crate::{Counters, Disk, Status};
@@ -31,6 +31,8 @@ impl Node {
             leaderless,
             stalled: self.stalled_ranges().count(),
             stuck_merges: self.stuck_merges().count(),
+            broken_links: self.broken_links(),
+            lease_duration: self.host.lease_duration,
             leases: led().count(),
             moving: led().filter(|range| moves(range)).count(),
             waiting: self.admission.queue.queue_depth().waiting,
@@ -54,6 +56,11 @@ impl Node {
         self.monitor.quarantine.is_active()
     }
 
+    /// See [`Status::broken_links`].
+    pub(super) fn broken_links(&self) -> Vec<NodeId> {
+        Vec::from_iter(BTreeSet::from_iter(self.links.detours().chain(self.router.detours())))
+    }
+
     /// The ranges that have a leader and are not committing, as far as this node's replicas know.
     pub(super) fn stalled_ranges(&self) -> impl Iterator<Item = RangeId> {
         let stalled =
@@ -73,7 +80,7 @@ impl Node {
     fn led_replicas(&self) -> impl Iterator<Item = &Replica> {
         self.replicas
             .iter()
-            .filter(|replica| replica.leaderless_for(&self.host) < timing::ELECTION_TIMEOUT)
+            .filter(|replica| replica.leaderless_for(&self.host) < timing::MAX_ELECTION_TIMEOUT)
     }
 
     fn readiness(&self, now: Now) -> Readiness {
@@ -82,7 +89,7 @@ impl Node {
         let unconfirmed =
             self.replicas.iter().filter(votes).filter(|it| !it.is_confirmed()).count();
         let unled =
-            |replica: &&Replica| replica.leaderless_for(&self.host) >= timing::ELECTION_TIMEOUT;
+            |replica: &&Replica| replica.leaderless_for(&self.host) >= timing::MAX_ELECTION_TIMEOUT;
         let leaderless = self.replicas.iter().filter(unled).count();
         let caught_up = self.monitor.fitness(now) != Fitness::Unable
             && (leaderless == 0 || leaderless < self.replicas.len())

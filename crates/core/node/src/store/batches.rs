@@ -74,6 +74,11 @@ impl LogQueue {
         ranges
     }
 
+    /// Takes a stall of the node's own off the time that the disk seems to be taking.
+    pub fn discount_stall(&mut self, stall: Duration) {
+        self.batches.iter_mut().for_each(|(_, began, _)| *began = *began + stall);
+    }
+
     /// The longest that a batch has taken since this was last asked.
     pub fn take_slowest(&mut self) -> Duration {
         std::mem::take(&mut self.slowest)

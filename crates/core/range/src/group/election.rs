@@ -1,7 +1,8 @@
 //! Leader election: when to campaign, which candidates to ignore, and which votes to count.
 //!
 //! Elections use Raft's pre-vote and leader stickiness (Ongaro's thesis, sections 9.6 and 4.2.3). A
-//! range's voters campaign in a fixed order, a little apart, and not after a random timeout.
+//! range's voters campaign in a fixed order, a little apart, and not after a random timeout. The
+//! election timer runs from the last promise of a lease, and for most of that lease's duration.
 //!
 //! # The vote check
 //!
@@ -28,8 +29,8 @@ use crate::{
     message::node_id,
     quorum::{self, VoteTrust},
     timing::{
-        CAMPAIGN_STAGGER, CAMPAIGN_TIMEOUT, ELECTION_TIMEOUT, LEADER_STICKINESS,
-        SPLIT_CAMPAIGN_WINDOW, TICK,
+        self, CAMPAIGN_STAGGER, GRACE_PERIOD, MAX_CAMPAIGN_TIMEOUT, MAX_ELECTION_TIMEOUT,
+        MAX_LEASE_DURATION, SPLIT_CAMPAIGN_WINDOW, TICK,
     },
 };
 
@@ -74,7 +75,7 @@ impl Election {
         Self {
             heard: now,
             sticky_until: Uptime::ZERO,
-            timer: (now, ELECTION_TIMEOUT),
+            timer: (now, MAX_ELECTION_TIMEOUT),
             failed_terms: 0,
             eager_until: if eager { now + SPLIT_CAMPAIGN_WINDOW } else { Uptime::ZERO },
             abstain_until: Uptime::ZERO,
@@ -83,10 +84,21 @@ impl Election {
         }
     }
 
-    pub fn heard_leader(&mut self, now: Uptime) {
+    pub fn heard_leader(&mut self, lease_duration: Duration, now: Uptime) {
+        let timeout = timing::election_timeout(lease_duration.min(MAX_LEASE_DURATION));
         (self.heard, self.sticky_until, self.eager_until) =
-            (now, now + LEADER_STICKINESS, Uptime::ZERO);
-        (self.timer, self.failed_terms) = ((now, ELECTION_TIMEOUT), 0);
+            (now, now + timing::leader_stickiness(timeout), Uptime::ZERO);
+        (self.timer, self.failed_terms) = ((now, timeout), 0);
+    }
+
+    /// Gives the leader a little longer to be heard, unless it had already been silent for too long
+    /// by the time `since`.
+    pub fn excuse_silence(&mut self, since: Uptime, now: Uptime) {
+        if since - self.heard < MAX_LEASE_DURATION {
+            self.sticky_until = self.sticky_until.max(now + GRACE_PERIOD);
+            // The timer outlasts the stickiness, so that the first campaign is not ignored.
+            self.timer.1 = self.timer.1.max(now + GRACE_PERIOD + TICK * 2 - self.timer.0);
+        }
     }
 
     pub fn is_sticky(&self, now: Uptime) -> bool {
@@ -96,7 +108,8 @@ impl Election {
     /// Resets the election timer, to give time to a campaign that has just begun here or elsewhere.
     pub fn reset_timer(&mut self, host: &mut Host) {
         // A vote waits for the candidate's disk and then the voter's, so slow disks need longer.
-        let round = CAMPAIGN_TIMEOUT * self.failed_terms.clamp(1, 6);
+        let first = timing::election_timeout(host.lease_duration) / 2;
+        let round = (first * (1 << (self.failed_terms.clamp(1, 5) - 1))).min(MAX_CAMPAIGN_TIMEOUT);
         self.timer = (host.uptime, round.mul_f32(host.rng.random_range(0.7..1.0)));
     }
 

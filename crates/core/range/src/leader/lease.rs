@@ -1,11 +1,16 @@
 //! The leader lease, and what the leader knows of the followers that grant it. The crate's
 //! documentation explains the protocol.
 
-use std::{cmp::Reverse, collections::BTreeMap};
+use std::{cmp::Reverse, collections::BTreeMap, time::Duration};
 
 use tally_types::{Descriptor, NodeId, Timestamp, Uptime};
 
-use crate::{Renewal, message::FollowerStatus, quorum, timing::HEARTBEAT_INTERVAL};
+use crate::{
+    Renewal,
+    message::FollowerStatus,
+    quorum,
+    timing::{self, GRACE_PERIOD, HEARTBEAT_INTERVAL, MAX_LEASE_DURATION},
+};
 
 /// A member's newest promise, and the status that came with it.
 #[derive(Clone, Copy, Debug)]
@@ -22,7 +27,9 @@ pub(crate) struct Lease {
     /// The last round of renewal that a quorum granted, or zero.
     granted_round: u64,
     /// When a quorum last granted a round, or else when the term began.
-    pub renewed: Uptime,
+    renewed: Uptime,
+    /// The leader does not step down before then, however late a renewal is.
+    excused_until: Uptime,
     /// The furthest timestamp that any member was asked to promise.
     pub asked: Timestamp,
     /// Includes the leader's promise to itself.
@@ -32,7 +39,7 @@ pub(crate) struct Lease {
 impl Lease {
     pub fn new(now: Uptime) -> Self {
         let (end, granted_round, asked, promises) = Default::default();
-        Self { end, granted_round, renewed: now, asked, promises }
+        Self { end, granted_round, renewed: now, excused_until: now, asked, promises }
     }
 
     pub fn end(&self) -> Timestamp {
@@ -42,6 +49,19 @@ impl Lease {
     /// Whether a quorum still followed this leader after `round` began. This relies on no clock.
     pub fn is_granted_since(&self, round: u64) -> bool {
         self.granted_round >= round
+    }
+
+    /// Raft's check-quorum: whether no quorum has answered a heartbeat for a whole election timeout.
+    pub fn has_lost_quorum(&self, lease_duration: Duration, now: Uptime) -> bool {
+        now - self.renewed > timing::election_timeout(lease_duration) && now > self.excused_until
+    }
+
+    /// Gives a quorum a little longer to answer, unless it had already been silent for too long by
+    /// the time `since`.
+    pub fn excuse_silence(&mut self, since: Uptime, now: Uptime) {
+        if since - self.renewed < MAX_LEASE_DURATION {
+            self.excused_until = now + GRACE_PERIOD;
+        }
     }
 
     /// Records that `node` has promised `renewal`, and extends the lease if a quorum now has.

@@ -1,7 +1,7 @@
 //! Heartbeats, from both sides. They renew the leader lease, and also carry the safe time and the
 //! index up to which the log may be truncated.
 
-use tally_types::{NodeId, Timestamp};
+use tally_types::{NodeId, Timestamp, Uptime};
 
 use super::Replica;
 use crate::{
@@ -42,6 +42,10 @@ impl Replica {
     /// those that lag are left to take a snapshot, unless nothing could commit until they had.
     fn dispensable(&mut self, host: &Host) -> u64 {
         let is_full = host.stores.log_pressure == LogPressure::Critical;
+        if self.is_cut_off {
+            // The log has stopped growing, and this may be the only copy of its end.
+            return 0;
+        }
         if self.leader.is_none() {
             return if is_full { u64::MAX } else { self.truncatable };
         }
@@ -94,22 +98,22 @@ impl Replica {
         }
     }
 
-    /// Answers a leader's heartbeat. The node has checked that it may promise `until`.
+    /// Answers a leader's heartbeat. The node has checked that it may promise `renewal`.
     pub fn answer_heartbeat(
         &mut self,
         from: NodeId,
         heartbeat: &Heartbeat,
-        until: Timestamp,
+        renewal: Renewal,
         host: &mut Host,
     ) -> HeartbeatResponse {
-        let reply = if self.group.follow(from, heartbeat, host) {
+        let reply = if self.group.follow(from, heartbeat, renewal.duration, host) {
             self.follow_role(host);
             self.safe.learn(heartbeat.safe, self.state.applied.index);
             self.truncatable = heartbeat.truncatable;
             if heartbeat.last_index > self.state.applied.index + MAX_CAUGHT_UP_LAG {
                 host.behind = host.uptime;
             }
-            let mut follower = self.promise(until, host);
+            let mut follower = self.promise(renewal.until, host);
             // A learner must not be promoted until its node has recorded the disk as its own. If
             // the node restarted before then, its vote would be worth too little to elect anyone.
             follower.confirmed &= heartbeat.to_voter || host.incarnation.disk == Disk::Own;
@@ -171,6 +175,23 @@ impl Replica {
                 self.group.step_down(term, host);
                 self.follow_role(host);
             }
+        }
+    }
+
+    /// Puts off an election, or a leader's stepping down, because the silence that would cause it
+    /// has another explanation: the node `busy`, which may be this one, has been unable to attend to
+    /// heartbeats. `since` is when that began for this node, and the present for any other.
+    ///
+    /// No silence is excused for longer than the longest lease, so a node must still make progress.
+    pub fn excuse_silence(&mut self, busy: NodeId, since: Uptime, host: &Host) {
+        match (&mut self.leader, self.group.leader()) {
+            (Some(leader), _) if self.state.descriptor.members().any(|member| member == busy) => {
+                leader.lease.excuse_silence(since, host.uptime);
+            }
+            (None, Some(leader)) if busy == leader || busy == host.id => {
+                self.group.excuse_silence(since, host.uptime);
+            }
+            _ => {}
         }
     }
 

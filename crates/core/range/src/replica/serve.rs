@@ -1,6 +1,6 @@
 //! Deciding who answers a call: the tenure, the engine, another node, or nobody yet.
 
-use std::time::Duration;
+use std::mem;
 
 use tally_storage::Answer;
 use tally_txn::{Caller, LeaseGuard, Referral, RequestTag, Tenure};
@@ -13,7 +13,7 @@ use super::Replica;
 use crate::{
     Host, RangeState, TenureId,
     leader::{AdminGoal, AdminRequest, Leader},
-    timing::{LEADER_STICKINESS, LEADER_SUSPICION_TIMEOUT, LEASE_WAIT_TIMEOUT, PROBE_WAIT_TIMEOUT},
+    timing::{LEADER_SUSPICION_TIMEOUT, LEASE_WAIT_TIMEOUT, PROBE_WAIT_TIMEOUT},
 };
 
 /// How many calls may wait at one replica for a leaseholder.
@@ -24,6 +24,13 @@ pub(super) struct Queued {
     caller: Caller,
     request: Request,
     since: Uptime,
+}
+
+/// The answer to something that a tenure asked of another range, or of the engine.
+#[derive(Debug)]
+pub(super) enum TenureInput {
+    Heard(RequestTag, Result<Response, Failure>),
+    Loaded(Key, Answer),
 }
 
 impl Replica {
@@ -106,8 +113,8 @@ impl Replica {
 
     /// The leader, if it has a tenure whose lease covers the clock's present reading.
     fn leaseholder(&mut self, host: &mut Host) -> Option<(&mut Leader, &RangeState)> {
-        self.lead(host, Leader::check_lease);
-        Some((self.leader.as_mut().filter(|leader| leader.tenure().is_some())?, &self.state))
+        self.act(host)?;
+        Some((self.leader.as_mut()?, &self.state))
     }
 
     fn admin_request(
@@ -129,12 +136,9 @@ impl Replica {
     /// or a lease transfer, the call can be served, or be redirected straight to the right node.
     pub fn serve_later(&mut self, caller: Caller, request: Request, host: &mut Host) {
         let is_probe = request.is_describe();
-        let is_led = self.led_elsewhere(
-            if is_probe { LEADER_SUSPICION_TIMEOUT } else { LEADER_STICKINESS },
-            host,
-        );
+        let redirects = self.redirects(is_probe, host);
         let queue = if is_probe { &mut self.probes } else { &mut self.queue };
-        let rejection = if is_led {
+        let rejection = if redirects {
             return host.out.refer(self.state.descriptor.id, caller, Referral::Redirect);
         } else if host.clock.is_none() {
             Rejection::ClockUncertain
@@ -146,10 +150,15 @@ impl Replica {
         self.reply(caller, Err(rejection), host);
     }
 
-    /// Whether another node leads, and has been heard from within this time.
-    fn led_elsewhere(&self, within: Duration, host: &Host) -> bool {
-        self.group.leader().is_some_and(|leader| leader != host.id)
-            && self.leaderless_for(host) < within
+    /// Whether a call should go elsewhere now: because another node leads and has lately been heard,
+    /// or because this one is cut off, and would be the last to learn of an election.
+    fn redirects(&self, is_probe: bool, host: &Host) -> bool {
+        match self.group.leader() {
+            None => self.is_cut_off && host.clock.is_some(),
+            Some(leader) if leader == host.id => false,
+            Some(_) if is_probe => self.leaderless_for(host) < LEADER_SUSPICION_TIMEOUT,
+            Some(_) => self.group.is_sticky(host.uptime),
+        }
     }
 
     /// Releases the queued calls that can now be served or redirected, or all of them if `closing`.
@@ -157,12 +166,12 @@ impl Replica {
         if self.queue.is_empty() && self.probes.is_empty() {
             return;
         }
-        let is_over = closing || self.tenure().is_some();
+        let is_over = closing || self.act(host).is_some();
         let into_call = |queued: Queued| (queued.caller, queued.request);
-        if is_over || self.led_elsewhere(LEADER_STICKINESS, host) {
+        if is_over || self.redirects(false, host) {
             host.out.retries.extend(self.queue.drain(..).map(into_call));
         }
-        if is_over || self.led_elsewhere(LEADER_SUSPICION_TIMEOUT, host) {
+        if is_over || self.redirects(true, host) {
             host.out.retries.extend(self.probes.drain(..).map(into_call));
         }
     }
@@ -190,28 +199,36 @@ impl Replica {
         result: Result<Response, Failure>,
         host: &mut Host,
     ) {
-        if let Some((tenure, mut guard)) = self.act_as(id, host) {
-            tenure.hear(&mut guard, tag, result);
-        }
+        self.deliver(id, TenureInput::Heard(tag, result), host);
     }
 
     /// Delivers the result of a tenure's query of the engine, if that tenure still runs.
     pub fn loaded(&mut self, id: TenureId, key: &Key, answer: Answer, host: &mut Host) {
-        if let Some((tenure, mut guard)) = self.act_as(id, host) {
-            tenure.loaded(&mut guard, key, answer);
+        self.deliver(id, TenureInput::Loaded(key.clone(), answer), host);
+    }
+
+    fn deliver(&mut self, id: TenureId, input: TenureInput, host: &mut Host) {
+        if self.tenure().is_none_or(|(running, _)| running != id) {
+            return;
+        }
+        match (self.act(host), input) {
+            (Some((tenure, mut guard)), TenureInput::Heard(tag, result)) => {
+                tenure.hear(&mut guard, tag, result);
+            }
+            (Some((tenure, mut guard)), TenureInput::Loaded(key, answer)) => {
+                tenure.loaded(&mut guard, &key, answer);
+            }
+            (None, input) => self.held.push_back((id, input)),
         }
     }
 
-    fn act_as<'a>(
-        &'a mut self,
-        id: TenureId,
-        host: &'a mut Host,
-    ) -> Option<(&'a mut Tenure, LeaseGuard<'a>)> {
-        let (running, _) = self.tenure()?;
-        if running != id {
-            return None;
+    /// Delivers the held answers, or drops them, once their tenure is no longer suspended.
+    pub(super) fn deliver_held(&mut self, host: &mut Host) {
+        if !self.held.is_empty() && (self.act(host).is_some() || self.tenure().is_none()) {
+            for (id, input) in mem::take(&mut self.held) {
+                self.deliver(id, input, host);
+            }
         }
-        self.act(host)
     }
 
     pub(super) fn act<'a>(

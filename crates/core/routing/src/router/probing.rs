@@ -77,13 +77,18 @@ impl<T> Router<T> {
         self.advance(now, target, serial);
     }
 
-    /// Notes a sign of life from a node, other than a reply.
+    /// Notes a sign, other than a reply, that a node is up and hears the router's own machine.
     pub fn heard(&mut self, now: Uptime, from: NodeId) {
         if self.peers.heard(now, from) {
-            let is_its =
-                |search: &&mut Search| search.version.is_some_and(|it| it.leader == Some(from));
-            self.searches.values_mut().filter(is_its).for_each(|search| search.probe_at = now);
+            self.resume_searches(now, from);
         }
+    }
+
+    /// Probes the ranges that `node` led at once, since it is no longer suspected.
+    pub(super) fn resume_searches(&mut self, now: Uptime, node: NodeId) {
+        let is_its =
+            |search: &&mut Search| search.version.is_some_and(|it| it.leader == Some(node));
+        self.searches.values_mut().filter(is_its).for_each(|search| search.probe_at = now);
     }
 
     pub(super) fn leader_found(&mut self, now: Uptime, range: RangeId, leader: NodeId) {
@@ -137,6 +142,7 @@ impl<T> Router<T> {
         if !std::mem::take(&mut self.news) {
             return;
         }
+        self.give_up_on_deposed(now);
         let has_moved_on = |target: &SearchTarget, serial: &Serial| {
             let position = self.pending.get(serial).map(|pending| pending.request.target());
             position.is_some_and(|(key, at)| {

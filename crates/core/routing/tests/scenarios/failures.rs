@@ -161,3 +161,33 @@ fn a_repeated_rejection_does_not_speak_for_a_later_copy() {
     world.router.receive(world.uptime(), NodeId(1), echo);
     assert_eq!(world.finish(token).1, Err(Failure::OutcomeUnknown));
 }
+
+#[test]
+fn a_frozen_leader_is_left_as_soon_as_it_has_a_successor() {
+    let (mut world, route) = World::warm(None);
+    world.set([1], Mood::Frozen);
+    let token = world.submit(write(5));
+    world.run(250);
+    world.tell([2, 3], &led(&route, 2, 3));
+    let (at, outcome) = world.finish(token);
+    assert_eq!((outcome, world.writes()), (DONE, vec![1, 3]));
+    assert!(at <= 320, "finished at {at} ms");
+}
+
+#[test]
+fn calls_take_a_detour_while_a_link_is_broken_or_until_the_relay_fails() {
+    let (mut world, _) = World::warm(None);
+    world.set([1], Mood::Unreachable);
+    assert_eq!(world.ask(write(5)), DONE);
+    let relay = world.writes()[1];
+    let (start, token) = (world.now, world.submit(write(5)));
+    assert_eq!(world.finish(token), (start + 4, DONE));
+
+    world.set([relay], Mood::Dead);
+    assert_eq!(world.ask(write(5)), DONE);
+    world.set([1], Mood::Serving);
+    world.run(600);
+    assert_eq!(world.ask(write(5)), DONE);
+    assert_eq!(world.writes(), [1, relay, relay, relay, 5 - relay, 1]);
+    assert_eq!(world.servers, [1; 4]);
+}

@@ -49,6 +49,8 @@ pub enum Mood {
     Serving,
     /// Takes calls and answers none.
     Frozen,
+    /// Serves only the calls that other nodes pass on.
+    Unreachable,
     /// Refuses connections.
     Dead,
     /// Answers pings, and gives this to everything else.
@@ -183,8 +185,9 @@ impl World {
     fn deliver(&mut self, node: NodeId, Call { id, request, forward }: Call) {
         let light = matches!(request, Request::Ping | Request::Range(RangeRequest::Describe(_)));
         let (delay, result) = match self.nodes[&node.0].mood.clone() {
-            Mood::Frozen => return,
+            Mood::Frozen | Mood::Unreachable => return,
             Mood::Dead => return self.router.disconnected(self.uptime(), node),
+            _ if matches!(forward, Forward::To(_)) => (2, self.pass_on(forward, &request)),
             _ if request == Request::Ping => (0, Ok(Response::Done)),
             Mood::Rejecting(rejection) => (0, Err(rejection)),
             Mood::StuckOn(key) if !light && request.target().0 == [key] => {
@@ -199,6 +202,15 @@ impl World {
             _ => (0, self.serve(node, &request)),
         };
         self.arriving.push((self.now + 2 + delay, node, Reply { id, result }));
+    }
+
+    fn pass_on(&mut self, forward: Forward, request: &Request) -> Result<Response, Rejection> {
+        let Forward::To(to) = forward else { unreachable!("only a detour names its node") };
+        match self.nodes[&to.0].mood {
+            Mood::Frozen | Mood::Dead => Err(Rejection::Unavailable),
+            _ if *request == Request::Ping => Ok(Response::Done),
+            _ => self.serve(to, request),
+        }
     }
 
     fn serve(&mut self, node: NodeId, request: &Request) -> Result<Response, Rejection> {
