@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use tally_client::{AccountId, Cluster, Leg, NewAccount, Transfer, TransferId, Via};
 use tally_ledger::keys;
-use tally_range::Replica;
+use tally_range::{Replica, timing};
 use tally_sim::{Disk, Layout, Scene, World, ms};
 use tally_types::{NodeId, RangeId, Request, Reshape, Response};
 
@@ -89,11 +89,15 @@ fn a_suspended_candidate_does_not_count_a_vote_that_was_forgotten_meanwhile() {
 
     // Node 3 campaigns when nodes 4 and 5 are ready to listen, and before node 2 steps down.
     scene.network.cut(&[N3], &[N1, N2]);
-    scene.run_for(ms(10));
+    let election_timeout = timing::election_timeout(timing::MIN_LEASE_DURATION);
+    scene.run_for(election_timeout * 2);
     scene.pause(N3);
     scene.run_for(ms(1000));
+    let lease_end = |world: &World| world.replica(N2, range).unwrap().lease_end();
+    let before = lease_end(&scene);
+    assert!(scene.run_until(ms(1), ms(200), |world| lease_end(world) > before));
     scene.network.cut(&[N2], &[N4, N5]);
-    scene.run_for(ms(705));
+    scene.run_for(timing::leader_stickiness(election_timeout) + ms(1));
     scene.resume(N3);
     assert!(scene.run_until(ms(1) / 100, ms(50), |world| term(world, N3) > old_term));
 
