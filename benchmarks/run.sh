@@ -11,6 +11,7 @@ RATE is the transfers offered per second. The cases:
   standard    the standard mix, with its reads and audits
   transfers   its transfers alone
   reads       its reads alone, at RATE
+  batched     the same, 100 accounts to a request; RATE and the figures count requests
   uniform     transfers alone, between any two accounts
   idle        the same with reads, which so hardly ever meet a write
   credit      one account receives every transfer
@@ -27,6 +28,7 @@ The environment may set:
   ACCOUNTS    how many accounts [5000000]
   DURATION    seconds measured in each case [20], after WARMUP seconds [3]
   SEED        picks the hot accounts, which are the same in every case [random]
+  VIA         the way in: rust, stream, grpc or http [rust]
   IDS         the transfers' ids: hex, uuid or uuid7 [hex]
   PATIENCE    seconds after which a case is abandoned [300 more than twice DURATION]
   HISTORY     a file for each case's history, if the lab's disk has no room for it too
@@ -84,10 +86,11 @@ threads() {
             }'
 }
 
-# Prints the microseconds that each kind of thread spent on a transfer, and the sum for storage.
+# Prints the microseconds that each kind of thread spent on a transfer, or else on a read, and the sum for storage.
 thread_costs() {
     local rate
-    rate=$(tail -n 1 "$work/json" | jq -e '(.committed + .declined) / .seconds | select(. > 0)') || return
+    rate=$(tail -n 1 "$work/json" |
+        jq -e 'first(.committed + .declined, .reads | select(. > 0)) / .seconds') || return
     sort -k 2 -gr "$work/cores" | awk -v rate="$rate" '
         { us = $2 * 1e6 / rate }
         $1 ~ /^(engine|flush|query|past|bulk|reclaim|shredder|rocksdb.*)$/ { storage += us }
@@ -128,7 +131,7 @@ bench() {
     [ -z "${WATCHED:-}" ] || watch
     timeout --foreground -k 2 "$patience" "$tallydb" bench --accounts "$accounts" --seconds "$duration" \
         --warmup "$warmup" --seed "$seed" --quiet --json ${HISTORY:+--history "$HISTORY"} \
-        ${IDS:+--ids "$IDS"} "$@" \
+        ${IDS:+--ids "$IDS"} ${VIA:+--via "$VIA"} "$@" \
         >"$work/json" 2>"$work/log" &
     local generator=$!
     await_load $generator
@@ -192,6 +195,7 @@ for name in "$@"; do
         standard:*) bench --rate "$value" ;;
         transfers:*) bench --rate "$value" --no-reads --no-audits ;;
         reads:*) bench --rate 0 --read-rate "$value" --no-audits ;;
+        batched:*) bench --rate 0 --read-rate "$value" --accounts-per-read 100 --no-audits ;;
         uniform:*) bench --rate "$value" --workload uniform --no-reads --no-audits ;;
         idle:*) bench --rate "$value" --workload uniform ;;
         credit:*) bench --rate "$value" --workload hot-payee --no-reads --no-audits ;;

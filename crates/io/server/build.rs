@@ -17,6 +17,8 @@ const FILES: &[&str] = &[
     "tallydb/v1/keys.proto",
     "tallydb/v1/cluster.proto",
 ];
+/// Its messages have no JSON form.
+const STREAM_FILE: &str = "tallydb/v1/stream.proto";
 const DERIVE: &str = "#[derive(serde::Serialize, serde::Deserialize, utoipa::ToSchema)]";
 /// A timestamp, or an RFC 3339 time. The OpenAPI document has it for query parameters too.
 const MOMENT_PATTERN: &str = "^([0-9]{1,20}|[0-9]{4}-[0-9]{2}-[0-9]{2}[Tt ][0-9]{2}:[0-9]{2}:[0-9]{2}([.][0-9]+)?([Zz]|[+-][0-9]{2}:[0-9]{2}))$";
@@ -30,15 +32,14 @@ fn main() -> Result<(), Box<dyn Error>> {
     println!("cargo::rerun-if-changed={ROOT}");
     println!("cargo::rustc-env=MOMENT_PATTERN={MOMENT_PATTERN}");
     // Reflection also describes the routing service, whose code is the client crate's.
-    let all = protox::compile(FILES.iter().chain(&["tallydb/v1/routing.proto"]), [ROOT])?;
+    let all =
+        protox::compile(FILES.iter().chain(&[STREAM_FILE, "tallydb/v1/routing.proto"]), [ROOT])?;
     fs::write(Path::new(&env::var("OUT_DIR")?).join("descriptors.bin"), all.encode_to_vec())?;
 
-    let files = protox::compile(FILES, [ROOT])?;
-    let mut builder = tonic_prost_build::configure()
-        .btree_map(".")
-        .type_attribute(".", DERIVE)
-        .enum_attribute(".", "#[serde(untagged)]");
-    for message in files.file.iter().flat_map(|file| &file.message_type) {
+    let files = protox::compile(FILES.iter().chain(&[STREAM_FILE]), [ROOT])?;
+    let mut builder = tonic_prost_build::configure().btree_map(".");
+    let with_json = files.file.iter().filter(|file| file.name() != STREAM_FILE);
+    for message in with_json.flat_map(|file| &file.message_type) {
         builder = describe(builder, message);
     }
     Ok(builder.compile_fds(files)?)
@@ -47,6 +48,10 @@ fn main() -> Result<(), Box<dyn Error>> {
 /// Says how a message looks as JSON.
 fn describe(mut builder: Builder, message: &DescriptorProto) -> Builder {
     let name = format!("tallydb.v1.{}", message.name());
+    // A path that starts with a dot takes in the message's `oneof` too.
+    builder = builder
+        .type_attribute(format!(".{name}"), DERIVE)
+        .enum_attribute(format!(".{name}"), "#[serde(untagged)]");
     if let Some((_, oneof, shape)) = RESULTS.iter().find(|(name, ..)| *name == message.name()) {
         let attributes = format!("#[serde(flatten)] #[schema(value_type = {shape})]");
         return builder.field_attribute(format!("{name}.{oneof}"), attributes);

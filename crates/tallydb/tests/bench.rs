@@ -100,6 +100,34 @@ fn every_kind_of_request_about_the_past_is_checked_and_timed() {
 }
 
 #[test]
+fn every_way_in_gives_right_answers() {
+    for secure in ["", " --secure"] {
+        let lab = Lab(tempfile::tempdir().unwrap());
+        lab.run(&format!("lab up --memory-mib 256 --nodes 3{secure}"));
+        for via in ["http", "grpc", "stream"] {
+            let run = lab.run(&format!("{BENCH} --seconds 2 --via {via} --workload history"));
+            let counts = ["committed", "failed", "reads", "reads_failed"].map(|name| &run[name]);
+            assert_eq!(counts, [100, 0, 467, 0], "{run}");
+            let run = lab.run(&format!("{BENCH} --seconds 3 --via {via} --workload hostile"));
+            assert!(run["declined"] != 0 && run["failed"] == 0, "{run}");
+        }
+    }
+}
+
+#[test]
+fn a_stream_s_load_is_verified_across_the_death_of_its_node() {
+    let lab = Lab::up(3);
+    // The one thread's stream goes to node 1 first.
+    let flags = "--accounts 8 --rate 2000 --seconds 12 --workload hot-payee --threads 1";
+    let bench = lab.spawn(&format!("bench --json --via stream {flags}"));
+    lab.await_load();
+    lab.run("lab kill 1");
+    let run = finish(bench, true);
+    assert!(run["failures"]["outcome_unknown"].as_u64() > Some(0), "{run}");
+    assert!(run["timeline"][11]["committed"].as_u64() > Some(0), "{run}");
+}
+
+#[test]
 fn several_machines_make_one_run() {
     let lab = Lab::up(3);
     let address = TcpListener::bind("127.0.0.1:0").unwrap().local_addr().unwrap();

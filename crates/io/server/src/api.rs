@@ -7,12 +7,14 @@ mod holds;
 mod keys;
 mod ledger;
 mod problem;
+mod stream;
 mod tokens;
 
 use std::time::{Duration, Instant};
 
 use tally_client::Client;
 
+pub use self::stream::Window;
 use crate::{access::Authorizer, health::Health, metrics::Metrics, proto::Problem};
 
 /// Audits and operators' orders get this many times the usual timeout.

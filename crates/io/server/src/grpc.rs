@@ -2,6 +2,7 @@
 
 mod limits;
 mod routing;
+mod stream;
 mod write_validator;
 
 use std::{sync::Arc, time::Duration};
@@ -17,7 +18,10 @@ use crate::{
     Config, access,
     api::Api,
     body::MAX_MESSAGE_BYTES,
-    proto::{cluster_server::*, keys_server::*, ledger_server::*, tokens_server::*, *},
+    proto::{
+        cluster_server::*, keys_server::*, ledger_server::*,
+        ledger_stream_server::LedgerStreamServer, tokens_server::*, *,
+    },
 };
 
 pub async fn router(api: Arc<Api>, config: &Config, routing: Routing) -> anyhow::Result<Router> {
@@ -29,9 +33,13 @@ pub async fn router(api: Arc<Api>, config: &Config, routing: Routing) -> anyhow:
             .register_encoded_file_descriptor_set(DESCRIPTORS)
             .register_encoded_file_descriptor_set(tonic_health::pb::FILE_DESCRIPTOR_SET)
     };
+    let streams = stream::LedgerStream { api: api.clone(), stop: routing.stop.clone() };
     let routes = Routes::default()
         .add_service(
             LedgerServer::from_arc(api.clone()).max_decoding_message_size(MAX_MESSAGE_BYTES),
+        )
+        .add_service(
+            LedgerStreamServer::new(streams).max_decoding_message_size(stream::MAX_REQUESTS_BYTES),
         )
         .add_service(KeysServer::from_arc(api.clone()))
         .add_service(ClusterServer::from_arc(api.clone()))
@@ -60,9 +68,13 @@ async fn watch_health(reporter: HealthReporter, api: Arc<Api>) {
 }
 
 async fn report_health(reporter: &HealthReporter, status: ServingStatus) {
-    for service in
-        ["", ledger_server::SERVICE_NAME, keys_server::SERVICE_NAME, cluster_server::SERVICE_NAME]
-    {
+    for service in [
+        "",
+        ledger_server::SERVICE_NAME,
+        ledger_stream_server::SERVICE_NAME,
+        keys_server::SERVICE_NAME,
+        cluster_server::SERVICE_NAME,
+    ] {
         reporter.set_service_status(service, status).await;
     }
 }

@@ -65,11 +65,16 @@ impl Metrics {
     ) -> Result<T, Problem> {
         let start = Instant::now();
         let result = request.await;
-        self.latency.with_label_values(&[operation]).observe(start.elapsed().as_secs_f64());
-        if let Err(problem) = &result {
+        self.count(operation, start.elapsed(), result.as_ref().err());
+        result
+    }
+
+    /// Counts a request that has ended.
+    pub fn count(&self, operation: &'static str, took: Duration, problem: Option<&Problem>) {
+        self.latency.with_label_values(&[operation]).observe(took.as_secs_f64());
+        if let Some(problem) = problem {
             self.problems.with_label_values(&[operation, &problem.code]).inc();
         }
-        result
     }
 
     pub fn render(&self, reading: Reading) -> String {

@@ -14,6 +14,7 @@ mod process;
 mod security;
 #[cfg(feature = "sql")]
 mod sql;
+mod stream;
 #[cfg(feature = "sql")]
 mod tutorial;
 

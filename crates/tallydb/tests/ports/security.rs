@@ -15,14 +15,18 @@ use tally_client::{
 };
 use tally_lab::{Lab, Partition};
 use tally_security::{Authority, Role};
-use tally_server::proto::Done;
+use tally_server::proto::{Done, stream_request::Call};
 use tally_types::{Action, DataRequest, Expect, Failure, Key, NodeId, Op, TOKENS_KEY};
 use tonic::{
     Code,
     transport::{Certificate, Channel, ClientTlsConfig},
 };
 
-use crate::{Answer, Cluster, eventually, exchange, transfer};
+use crate::{
+    Answer, Cluster, eventually, exchange,
+    stream::{self, Exchange, gist},
+    transfer,
+};
 
 const TALLYDB: &str = env!("CARGO_BIN_EXE_tallydb");
 
@@ -292,6 +296,38 @@ async fn a_routing_client_keeps_to_its_role_and_loses_its_session_with_its_token
     }
     assert_eq!(app.open_account(account(3)).await, Err(Denial::Unauthenticated.into()));
     assert_eq!(auditor.audit(None).await.unwrap().accounts, 1);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_stream_keeps_to_its_role_and_ends_with_its_token() {
+    let secure = Secure::start(1);
+    let open = async |token: String| {
+        Exchange::open(&secure.0.node(1), Some(&secure.credentials(&token))).await
+    };
+    let mut app = open(secure.create("till", Role::App)).await;
+    let mut auditor = open(secure.token(Role::Auditor)).await;
+    for write in [
+        Call::OpenAccount(Default::default()),
+        Call::CreateTransfer(Default::default()),
+        Call::PlaceHold(Default::default()),
+        Call::CaptureHold(Default::default()),
+        Call::VoidHold(Default::default()),
+    ] {
+        assert_eq!(gist(&auditor.ask(write.clone()).await.unwrap()), "forbidden");
+        assert_ne!(gist(&app.ask(write).await.unwrap()), "forbidden");
+    }
+    assert_eq!(gist(&auditor.ask(stream::read(0)).await.unwrap()), "0");
+
+    secure.revoke("till");
+    let deadline = Instant::now() + Duration::from_secs(60);
+    let ending = loop {
+        let Err(ending) = app.ask(stream::read(0)).await else {
+            assert!(Instant::now() < deadline, "the stream outlived its token");
+            continue;
+        };
+        break ending;
+    };
+    assert_eq!(ending.code(), Code::Unauthenticated);
 }
 
 #[test]

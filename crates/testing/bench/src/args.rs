@@ -7,11 +7,16 @@ use humantime::parse_duration;
 use serde::{Deserialize, Serialize};
 use tally_server::ClusterArgs;
 
-use crate::workload::{IdFormat, Mix, Plan, Trace, Workload};
+use crate::{
+    Via,
+    workload::{IdFormat, Mix, Plan, Trace, Workload},
+};
 
 const READS_PER_TRANSFER: f64 = 14.0 / 3.0;
 /// Leaves each thread about half idle. More threads would only make smaller batches.
 const REQUESTS_PER_THREAD: f64 = 150_000.0;
+/// The same, when each request is a call of its own.
+const UNARY_REQUESTS_PER_THREAD: f64 = 15_000.0;
 
 /// Offers load to a cluster, measures it, and checks every answer
 #[derive(Clone, Debug, clap::Parser)]
@@ -28,6 +33,10 @@ pub struct Args {
     /// Replay these JSON lines instead, whole and at their own pace
     #[arg(long, value_name = "FILE", conflicts_with_all = ["workload", "ids"])]
     pub trace: Option<PathBuf>,
+    /// How transfers and reads reach the cluster. The set-up, audits, holds and the first pages of
+    /// statements always use the Rust client
+    #[arg(long, value_enum, default_value = "rust")]
+    pub via: Via,
     /// Use accounts 1 to N, opening and funding those that are missing
     #[arg(long, value_name = "N", default_value_t = 100_000)]
     pub accounts: u64,
@@ -49,6 +58,9 @@ pub struct Args {
     /// Reads offered per second; with --rate 0, a run of reads alone [default: 14 per 3 transfers]
     #[arg(long, value_name = "RATE")]
     pub read_rate: Option<f64>,
+    /// Have each of the mix's reads be of this many accounts, at one moment
+    #[arg(long, default_value_t = 1, value_name = "N", value_parser = clap::value_parser!(u16).range(1..))]
+    pub accounts_per_read: u16,
     /// Offer no reads
     #[arg(long, conflicts_with = "read_rate")]
     pub no_reads: bool,
@@ -150,6 +162,7 @@ impl Args {
             accounts: self.accounts,
             transfers: self.rate,
             reads,
+            accounts_per_read: self.accounts_per_read,
             audits: !self.no_audits,
             length: self.warmup() + Duration::from_secs_f64(self.seconds),
             calm: Duration::from_secs(self.calm.into()),
@@ -157,13 +170,18 @@ impl Args {
             seed: choices.seed,
             salt: choices.salt,
         };
+        let reads = reads * f64::from(self.accounts_per_read);
         mix.plan(self.threads((self.rate + reads) * f64::from(self.surge), choices))
     }
 
     /// On all machines together.
     fn threads(&self, requests_per_second: f64, choices: Choices) -> usize {
         let machines = usize::from(self.machines);
-        let enough = (requests_per_second / machines as f64 / REQUESTS_PER_THREAD).ceil() as usize;
+        let per_thread = match self.via {
+            Via::Rust | Via::Stream => REQUESTS_PER_THREAD,
+            Via::Http | Via::Grpc => UNARY_REQUESTS_PER_THREAD,
+        };
+        let enough = (requests_per_second / machines as f64 / per_thread).ceil() as usize;
         let each = self.threads.map_or(enough.clamp(1, choices.max_threads), usize::from);
         each.min(self.clients.map_or(usize::MAX, usize::from) / machines) * machines
     }

@@ -15,11 +15,14 @@
 //! Several machines can share stage 3, as `distributed` explains. Nothing else may use a run's
 //! accounts while it lasts, except through [`alongside`].
 //!
-//! Left out: HTTP and the gateways, since it routes for itself, and general transactions.
+//! The load goes through the Rust client, or with `--via` through nodes' gateways (`gateway`).
+//!
+//! Left out: general transactions.
 
 mod args;
 mod baseline;
 mod distributed;
+mod gateway;
 mod machine;
 mod meter;
 mod run;
@@ -33,6 +36,7 @@ mod workload;
 use std::time::Duration;
 
 pub use args::Args;
+pub use gateway::Via;
 pub use meter::Second;
 pub use run::{Load, alongside};
 pub use summary::{HistoryFigures, Summary};

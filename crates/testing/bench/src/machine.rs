@@ -16,6 +16,7 @@ use tokio::{
 
 use crate::{
     Args,
+    gateway::Gateways,
     meter::{Measurements, Meter},
     run::Share,
     watch::Watch,
@@ -27,6 +28,8 @@ use crate::{
 pub struct Machine<'a> {
     pub args: &'a Args,
     pub origin: &'a Origin,
+    /// Accounts from 1 to this exist throughout.
+    pub funded: u64,
     pub length: Duration,
     pub history: &'a HistoryFile,
     pub ended: &'a Arc<OnceLock<Duration>>,
@@ -72,6 +75,7 @@ impl Machine<'_> {
 pub struct LoadThread {
     runtime: Runtime,
     pub clients: Vec<Client>,
+    gateways: Option<Gateways>,
     schedule: Schedule,
 }
 
@@ -104,11 +108,12 @@ impl LoadThread {
             ..Settings::default()
         };
         let count = (index..args.clients.map_or(threads, usize::from)).step_by(threads).count();
-        let clients = runtime.block_on(async {
+        let (clients, gateways) = runtime.block_on(async {
             let pool = Client::connect_with(args.cluster.addresses()?, settings).await?;
-            anyhow::Ok((0..count).map(|_| pool.sibling().with_timeout(args.timeout)).collect())
+            let clients = (0..count).map(|_| pool.sibling().with_timeout(args.timeout)).collect();
+            anyhow::Ok((clients, Gateways::connect(args, &pool, index, max_in_flight).await?))
         })?;
-        Ok(Self { runtime, clients, schedule })
+        Ok(Self { runtime, clients, gateways, schedule })
     }
 
     /// The thread drops `offering` when its load has ended, and then settles what is in doubt.
@@ -118,11 +123,12 @@ impl LoadThread {
         log: WorkerLog,
         offering: mpsc::Sender<()>,
     ) -> std::io::Result<thread::JoinHandle<anyhow::Result<Findings>>> {
-        let Self { runtime, clients, schedule } = self;
+        let Self { runtime, clients, gateways, schedule } = self;
         let (args, origin, ended) = (machine.args, machine.origin.clone(), machine.ended.clone());
         let schedule = schedule.take_while(move |(due, _)| ended.get().is_none_or(|end| due < end));
         let log = Arc::new(Mutex::new(log));
-        let worker = Worker { clients, log, origin, tick: args.tick, timeout: args.timeout };
+        let (funded, tick, timeout) = (machine.funded, args.tick, args.timeout);
+        let worker = Worker { clients, gateways, funded, log, origin, tick, timeout };
         thread::Builder::new().name("load".into()).spawn(move || {
             runtime.block_on(async {
                 worker.offer(Box::new(schedule)).await?;

@@ -135,7 +135,14 @@ pub fn measure(args: &Args, started: impl FnOnce(Load)) -> anyhow::Result<Summar
     let clients = load_threads.iter().flat_map(|it| it.clients.clone()).collect();
     started(Load { origin: origin.instant, clients, ended: ended.clone(), books });
 
-    let machine = Machine { args, origin: &origin, length, history: &history, ended: &ended };
+    let machine = Machine {
+        args,
+        origin: &origin,
+        funded: scope.funded,
+        length,
+        history: &history,
+        ended: &ended,
+    };
     let mut share = machine.work(load_threads, &runtime, &client)?;
     host.collect(&mut share)?;
     told.iter().for_each(|event| recorder.record(event));
@@ -167,15 +174,21 @@ pub fn measure(args: &Args, started: impl FnOnce(Load)) -> anyhow::Result<Summar
 /// Offers a share of the load of the run that is hosted at `host`.
 pub fn assist(args: &Args, host: &str) -> anyhow::Result<()> {
     let (mut guest, assignment) = Guest::join(args, host)?;
-    let Plan { length, schedules, .. } = args.plan(assignment.choices)?;
+    let Plan { scope, length, schedules } = args.plan(assignment.choices)?;
     let (file, _) = create_history(args)?;
     let history = HistoryFile::new(file.try_clone()?)?;
     let runtime = Builder::new_current_thread().enable_all().build()?;
     let client = runtime.block_on(args.cluster.connect())?;
     let load_threads = LoadThread::all_of(assignment.machine, args, schedules)?;
     let origin = guest.start()?;
-    let machine =
-        Machine { args, origin: &origin, length, history: &history, ended: &Arc::default() };
+    let machine = Machine {
+        args,
+        origin: &origin,
+        funded: scope.funded,
+        length,
+        history: &history,
+        ended: &Arc::default(),
+    };
     let share = machine.work(load_threads, &runtime, &client)?;
     history.finish().context("cannot write the history")?;
     guest.send_results(&share, &file).context("cannot hand the results to the host")

@@ -7,7 +7,7 @@ use tally_checker::Report;
 use tally_client::Counters;
 
 use crate::{
-    Args, HistoryKind, IdFormat, Second, Usage, Workload,
+    Args, HistoryKind, IdFormat, Second, Usage, Via, Workload,
     run::{Measured, Share},
 };
 
@@ -19,6 +19,7 @@ pub struct Summary {
     pub workload: Option<Workload>,
     /// Absent for a trace.
     pub ids: Option<IdFormat>,
+    pub via: Via,
     pub seed: u64,
     pub accounts: u64,
     /// At the end of the run, with the directory's.
@@ -141,6 +142,7 @@ impl Summary {
         Self {
             workload: args.trace.is_none().then_some(args.workload),
             ids: args.trace.is_none().then_some(args.ids),
+            via: args.via,
             seed: run.seed,
             accounts: run.accounts,
             ranges: run.ranges,

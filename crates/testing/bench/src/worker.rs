@@ -21,6 +21,7 @@ use tally_workload::recorder::{self as record, AccountOp, AccountOpResult};
 use crate::{
     WAIT_TIMEOUT,
     distributed::HostClock,
+    gateway::{Gateways, translate},
     meter::{Ending, Meter},
     workload::{Action, HistoryKind, Moment, Schedule},
 };
@@ -158,6 +159,10 @@ impl Findings {
 
 pub struct Worker {
     pub clients: Vec<Client>,
+    /// The way for most requests, unless that is through `clients`.
+    pub gateways: Option<Gateways>,
+    /// Accounts from 1 to this exist throughout.
+    pub funded: u64,
     pub log: Arc<Mutex<WorkerLog>>,
     pub origin: Origin,
     pub tick: Duration,
@@ -203,11 +208,69 @@ impl Worker {
         }
         self.log.lock().in_flight += 1;
         let pending = PendingRequest { log: self.log.clone(), due, start: now, kind };
-        let when = |moment| match moment {
+        match &self.gateways {
+            Some(gateways) => self.send_to_gateway(gateways, client, action, pending),
+            None => self.send_routed(client, action, pending),
+        }
+    }
+
+    /// The moment to ask for, in a request that is sent at `now`.
+    fn when(&self, moment: Moment, now: Duration) -> When {
+        match moment {
             Moment::Now => When::Now,
             Moment::Ago(age) => When::At(self.origin.timestamp + now - age),
             Moment::Within(staleness) => When::Within(staleness),
-        };
+        }
+    }
+
+    /// What cannot be checked this way still goes through `client`. A statement's first page, for
+    /// one, does not say which moment it is of.
+    fn send_to_gateway(
+        &self,
+        gateways: &Gateways,
+        client: &Client,
+        action: Action,
+        pending: PendingRequest,
+    ) {
+        let first = matches!(action, Action::Transfer(_));
+        match action {
+            Action::Transfer(transfer) | Action::Repeat(transfer) => {
+                gateways.send(translate::create_transfer(&transfer), move |reply| {
+                    let receipt = reply.and_then(|reply| translate::receipt(&transfer, reply));
+                    pending.transfer(transfer, receipt, first);
+                });
+            }
+            Action::Open(account) => {
+                gateways.send(translate::open_account(account), move |reply| {
+                    let opened = reply.and_then(|reply| translate::opened(account, reply));
+                    pending.close(Ok(record::open(account, &opened)), Ending::Other, Ending::Other);
+                })
+            }
+            Action::Lookup(payer, id) => {
+                gateways.send(translate::get_transfer(payer, &id), move |reply| {
+                    pending.read(reply.and_then(|reply| translate::lookup(payer, &id, reply)));
+                })
+            }
+            Action::Read(ids, moment) => {
+                let when = self.when(moment, pending.start);
+                let call = translate::read(&ids, when, |id| (1..=self.funded).contains(&id.0));
+                gateways.send(call, move |reply| {
+                    pending.read(reply.and_then(|reply| translate::balances(&ids, when, reply)));
+                });
+            }
+            Action::Statement(id, limit, Moment::Ago(age)) => {
+                let through = self.origin.timestamp + pending.start - age;
+                gateways.send(translate::list_entries(id, limit, through), move |reply| {
+                    pending.read(reply.and_then(|reply| translate::statement(id, through, reply)));
+                });
+            }
+            action => self.send_routed(client, action, pending),
+        }
+    }
+
+    fn send_routed(&self, client: &Client, action: Action, pending: PendingRequest) {
+        let now = pending.start;
+        let when = |moment| self.when(moment, now);
         match action {
             Action::Transfer(transfer) => {
                 client.submit_transfer(transfer, |it, answer| pending.transfer(it, answer, true));
@@ -300,7 +363,9 @@ impl Worker {
                 }
             });
         lookups.await;
-        Findings { counters, ..self.log.lock().findings }
+        let mut findings = Findings { counters, ..self.log.lock().findings };
+        findings.unintelligible += self.gateways.as_ref().map_or(0, Gateways::strays);
+        findings
     }
 }
 

@@ -3,6 +3,8 @@
 use tally_security::Permission::{self, *};
 use tally_types::{DataRequest, DirectoryRequest, RangeRequest, Request, ScanKind, Span};
 
+use crate::proto::stream_request::Call;
+
 /// An operation's HTTP route, its gRPC method, and what both need. Either name may be empty.
 #[rustfmt::skip]
 pub const OPERATIONS: &[(&str, &str, Permission)] = &[
@@ -24,6 +26,8 @@ pub const OPERATIONS: &[(&str, &str, Permission)] = &[
 
     // Each call in a session is then checked with `of_request`.
     ("",                                              "Routing/Session",         Read),
+    // And each request in a stream with `of_stream_call`.
+    ("",                                              "LedgerStream/Exchange",   Read),
     ("GET /v1/accounts/{id}",                         "Ledger/GetAccount",       Read),
     ("POST /v1/balances",                             "Ledger/GetBalances",      Read),
     ("GET /v1/accounts/{id}/entries",                 "Ledger/ListEntries",      Read),
@@ -63,6 +67,22 @@ pub const OPERATIONS: &[(&str, &str, Permission)] = &[
     ("GET /v1/admin/tokens",                          "Tokens/ListTokens",       Administer),
     ("POST /v1/admin/tokens/revoke",                  "Tokens/RevokeToken",      Administer),
 ];
+
+/// What a request in a stream needs, which is what its unary call does.
+pub fn of_stream_call(call: &Call) -> Permission {
+    match call {
+        Call::GetAccount(_)
+        | Call::GetBalances(_)
+        | Call::GetTransfer(_)
+        | Call::ListEntries(_)
+        | Call::GetHold(_) => Read,
+        Call::CreateTransfer(_)
+        | Call::OpenAccount(_)
+        | Call::PlaceHold(_)
+        | Call::CaptureHold(_)
+        | Call::VoidHold(_) => Write,
+    }
+}
 
 /// What a routing client's call needs. [`tally_ledger::user_keys::admit`] says which calls there
 /// are at all.

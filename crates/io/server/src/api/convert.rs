@@ -130,6 +130,14 @@ impl RecordedHold {
 }
 
 impl Account {
+    /// The answer to a read of the account `id`.
+    pub(crate) fn found(
+        id: u64,
+        read: client::AsOf<Option<client::Account>>,
+    ) -> Result<Self, Problem> {
+        Ok(Self::new(&read.value.ok_or_else(|| Problem::no_account(id))?, read.timestamp))
+    }
+
     /// An account that was read as of `at`.
     pub fn new(account: &client::Account, at: Timestamp) -> Self {
         Self {

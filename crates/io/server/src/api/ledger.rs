@@ -86,8 +86,7 @@ impl Api {
         GetAccountRequest { id, at }: GetAccountRequest,
     ) -> Result<Account> {
         let read = async {
-            let read = self.client().balance(AccountId(id), when(at, None)?).await?;
-            Ok(Account::new(&read.value.ok_or_else(|| Problem::no_account(id))?, read.timestamp))
+            Account::found(id, self.client().balance(AccountId(id), when(at, None)?).await?)
         };
         self.metrics.observe("get_account", read).await
     }

@@ -55,6 +55,7 @@ pub struct Mix {
     pub transfers: f64,
     /// Per second.
     pub reads: f64,
+    pub accounts_per_read: u16,
     pub audits: bool,
     pub length: Duration,
     /// Transfers are uniform until then.
@@ -228,13 +229,14 @@ impl Generator {
     }
 
     fn read(&mut self, due: f64) -> Action {
-        let Sampler { population, rng, .. } = &mut self.sampler;
-        let account = match self.mix.workload {
+        let draw = match self.mix.workload {
             Workload::Hostile => return self.hostile.read(&mut self.sampler, due),
-            Workload::Standard | Workload::History => population.popular(rng),
-            _ => population.anyone(rng),
+            Workload::Standard | Workload::History => Population::popular,
+            _ => Population::anyone,
         };
-        Action::Read(smallvec::smallvec![account], Moment::Now)
+        let Sampler { population, rng, .. } = &mut self.sampler;
+        let accounts = (0..self.mix.accounts_per_read).map(|_| draw(population, rng));
+        Action::Read(accounts.collect(), Moment::Now)
     }
 }
 
@@ -276,6 +278,7 @@ mod tests {
             accounts,
             transfers,
             reads,
+            accounts_per_read: 1,
             audits: true,
             length,
             calm: Duration::ZERO,

@@ -1,0 +1,175 @@
+//! The requests of one `LedgerStream` call: starting them, and gathering their answers.
+//!
+//! Transfers and strong reads go to the gateway with a callback, which costs no task and no future.
+//! Every other request is a task that calls the same method of [`Api`] as its unary call does.
+//!
+//! A request stays in the stream's *window* from its start until its answer has been taken for
+//! sending. So the window bounds both the work under way and the answers that a client leaves
+//! unread.
+
+use std::{sync::Arc, time::Instant};
+
+use prost::Message;
+use tally_client::{AccountId, When};
+use tally_security::Role;
+use tally_types::{Denial, limits::transaction_weight};
+use tokio::sync::mpsc;
+
+use super::{Api, DEFAULT_PAGE, Result};
+use crate::{
+    access::rules,
+    proto::{stream_answer::Reply, stream_request::Call, *},
+};
+
+/// The weight of a stream's window. It goes over this by at most one request. This lets one stream
+/// carry 30,000 requests a second while a range fails over, and is a quarter of what the gateway
+/// takes from everybody.
+const WINDOW: usize = 1 << 15;
+/// The weight of a request whose work or answer may be as large as the largest transfer.
+const UNKNOWN_WEIGHT: usize = 64;
+/// A message of answers ends with the first that takes it over this size.
+const ANSWER_BYTES: usize = 1 << 20;
+
+/// One stream's requests.
+pub struct Window {
+    api: Arc<Api>,
+    role: Role,
+    weight: usize,
+    /// The window is what bounds this channel.
+    sender: mpsc::UnboundedSender<Finished>,
+    finished: mpsc::UnboundedReceiver<Finished>,
+}
+
+/// The right and the duty to answer one request.
+struct Ticket {
+    tag: u64,
+    weight: usize,
+    sender: mpsc::UnboundedSender<Finished>,
+}
+
+struct Finished {
+    tag: u64,
+    weight: usize,
+    /// The operation and its start, unless the metrics have counted it already.
+    uncounted: Option<(&'static str, Instant)>,
+    result: Result<Reply>,
+}
+
+impl Ticket {
+    fn answer(self, uncounted: Option<(&'static str, Instant)>, result: Result<Reply>) {
+        let Self { tag, weight, sender } = self;
+        // The client may have gone.
+        let _ = sender.send(Finished { tag, weight, uncounted, result });
+    }
+}
+
+impl Window {
+    /// For a caller with this `role`.
+    pub fn new(api: Arc<Api>, role: Role) -> Self {
+        let (sender, finished) = mpsc::unbounded_channel();
+        Self { api, role, weight: 0, sender, finished }
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.weight == 0
+    }
+
+    pub fn has_room(&self) -> bool {
+        self.weight < WINDOW
+    }
+
+    /// Starts a request. Whatever is wrong with it, it gets an answer.
+    pub fn start(&mut self, StreamRequest { tag, call }: StreamRequest, now: Instant) {
+        let weight = call.as_ref().map_or(1, weight);
+        self.weight += weight;
+        let ticket = Ticket { tag, weight, sender: self.sender.clone() };
+        match call {
+            None => {
+                let problem = Problem::invalid("call", "is missing, or newer than this node");
+                ticket.answer(None, Err(problem));
+            }
+            Some(call) if !self.role.may(rules::of_stream_call(&call)) => {
+                ticket.answer(None, Err(Denial::Forbidden.into()));
+            }
+            Some(Call::CreateTransfer(transfer)) => self.create_transfer(transfer, ticket, now),
+            Some(Call::GetAccount(GetAccountRequest { id, at: None })) => {
+                self.get_account(id, ticket, now);
+            }
+            Some(call) => {
+                let api = self.api.clone();
+                tokio::spawn(async move { ticket.answer(None, run(&api, call).await) });
+            }
+        }
+    }
+
+    /// Waits for an answer, and returns it with whichever others are ready. Safe to cancel.
+    pub async fn answers(&mut self) -> StreamAnswers {
+        let mut next = self.finished.recv().await;
+        let (mut answers, mut bytes) = (Vec::with_capacity(self.finished.len() + 1), 0);
+        let now = Instant::now();
+        while let Some(Finished { tag, weight, uncounted, result }) = next.take() {
+            self.weight -= weight;
+            if let Some((operation, start)) = uncounted {
+                self.api.metrics.count(operation, now - start, result.as_ref().err());
+            }
+            let answer = StreamAnswer { tag, reply: Some(result.unwrap_or_else(Reply::Problem)) };
+            bytes += answer.encoded_len();
+            answers.push(answer);
+            if bytes < ANSWER_BYTES {
+                next = self.finished.try_recv().ok();
+            }
+        }
+        StreamAnswers { answers }
+    }
+
+    fn create_transfer(&self, transfer: Transfer, ticket: Ticket, start: Instant) {
+        let answer = move |result| ticket.answer(Some(("create_transfer", start)), result);
+        match tally_client::Transfer::try_from(transfer) {
+            Err(invalid) => answer(Err(invalid.into())),
+            Ok(transfer) => self.api.gateway.submit_transfer(transfer, move |_, receipt| {
+                let receipt = receipt.map(|receipt| Receipt::new("committed", receipt));
+                answer(receipt.map(Reply::Receipt).map_err(Problem::from));
+            }),
+        }
+    }
+
+    fn get_account(&self, id: u64, ticket: Ticket, start: Instant) {
+        self.api.gateway.submit_balance(AccountId(id), When::Now, move |read| {
+            let account = read.map_err(Problem::from).and_then(|read| Account::found(id, read));
+            ticket.answer(Some(("get_account", start)), account.map(Reply::Account));
+        });
+    }
+}
+
+async fn run(api: &Api, call: Call) -> Result<Reply> {
+    Ok(match call {
+        Call::CreateTransfer(request) => Reply::Receipt(api.create_transfer(request).await?),
+        Call::GetAccount(request) => Reply::Account(api.get_account(request).await?),
+        Call::GetBalances(request) => Reply::Balances(api.get_balances(request).await?),
+        Call::GetTransfer(request) => Reply::Transfer(api.get_transfer(request).await?),
+        Call::ListEntries(request) => Reply::Statement(api.list_entries(request).await?),
+        Call::OpenAccount(request) => Reply::Opened(api.open_account(request).await?),
+        Call::PlaceHold(request) => Reply::HoldReceipt(api.place_hold(request).await?),
+        Call::CaptureHold(request) => Reply::Receipt(api.capture_hold(request).await?),
+        Call::VoidHold(request) => Reply::Receipt(api.void_hold(request).await?),
+        Call::GetHold(request) => Reply::Hold(api.get_hold(request).await?),
+    })
+}
+
+/// What a request takes of the window. This is at least one, and a plain transfer's is one.
+fn weight(call: &Call) -> usize {
+    match call {
+        Call::CreateTransfer(Transfer { legs, metadata, .. })
+        | Call::PlaceHold(Hold { legs, metadata, .. }) => {
+            transaction_weight(legs.len(), metadata.as_ref().map_or(0, String::len))
+        }
+        Call::GetAccount(_) | Call::OpenAccount(_) => 1,
+        Call::GetBalances(request) => request.accounts.len().max(1),
+        Call::ListEntries(request) => {
+            (request.limit.unwrap_or(DEFAULT_PAGE) as usize).clamp(1, WINDOW)
+        }
+        Call::GetTransfer(_) | Call::CaptureHold(_) | Call::VoidHold(_) | Call::GetHold(_) => {
+            UNKNOWN_WEIGHT
+        }
+    }
+}

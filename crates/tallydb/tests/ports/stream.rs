@@ -1,0 +1,232 @@
+//! The streaming call. `bench.rs` checks its answers under load, and with a node killed.
+
+use std::{
+    collections::BTreeMap,
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering::SeqCst},
+    },
+    time::Duration,
+};
+
+use futures::{StreamExt, channel::mpsc, stream};
+use serde_json::json;
+use tally_client::{Credentials, grpc};
+use tally_lab::Node;
+use tally_server::proto::{
+    ledger_stream_client::LedgerStreamClient, stream_answer::Reply, stream_request::Call, *,
+};
+use tally_types::NodeId;
+use tokio::time::sleep;
+use tonic::{Code, Status, Streaming};
+
+use crate::{Cluster, grpc::pay};
+
+/// An open stream.
+pub struct Exchange {
+    sender: mpsc::UnboundedSender<StreamRequests>,
+    answers: Streaming<StreamAnswers>,
+}
+
+impl Exchange {
+    pub async fn open(node: &Node, credentials: Option<&Credentials>) -> Self {
+        let (sender, requests) = mpsc::unbounded();
+        Self { sender, answers: exchange(node, credentials, requests).await }
+    }
+
+    /// Sends one message, whose tags count from `first`.
+    fn send(&self, first: u64, calls: impl IntoIterator<Item = Call>) {
+        // If the stream has ended, its answers say why.
+        let _ = self.sender.unbounded_send(message(first, calls));
+    }
+
+    /// Sends one request, and again while the answer says to, as it may on a busy machine.
+    pub async fn ask(&mut self, call: Call) -> Result<Reply, Status> {
+        loop {
+            self.send(7, [call.clone()]);
+            let answers = self.answers.message().await?.unwrap().answers;
+            let [StreamAnswer { tag: 7, reply }] = &answers[..] else { panic!("{answers:?}") };
+            match reply.clone().unwrap() {
+                Reply::Problem(problem) if [429, 503, 504].contains(&problem.status) => {}
+                reply => return Ok(reply),
+            }
+        }
+    }
+
+    /// Reads to the end: the replies by tag, and the last status.
+    async fn finish(&mut self) -> (BTreeMap<u64, Reply>, Code) {
+        let mut replies = BTreeMap::new();
+        loop {
+            let answers = match self.answers.message().await {
+                Ok(Some(message)) => message.answers,
+                Ok(None) => return (replies, Code::Ok),
+                Err(status) => {
+                    assert!(!status.metadata().contains_key("tallydb-code"), "{status:?}");
+                    return (replies, status.code());
+                }
+            };
+            for StreamAnswer { tag, reply } in answers {
+                assert!(replies.insert(tag, reply.unwrap()).is_none(), "{tag} was answered twice");
+            }
+        }
+    }
+}
+
+async fn exchange(
+    node: &Node,
+    credentials: Option<&Credentials>,
+    requests: impl futures::Stream<Item = StreamRequests> + Send + 'static,
+) -> Streaming<StreamAnswers> {
+    let channel = grpc::channel(&node.grpc.to_string(), credentials).await.unwrap();
+    LedgerStreamClient::new(channel).exchange(requests).await.unwrap().into_inner()
+}
+
+fn message(first: u64, calls: impl IntoIterator<Item = Call>) -> StreamRequests {
+    let requests = (first..).zip(calls).map(|(tag, call)| StreamRequest { tag, call: Some(call) });
+    StreamRequests { requests: requests.collect() }
+}
+
+pub fn read(id: u64) -> Call {
+    Call::GetAccount(GetAccountRequest { id, at: None })
+}
+
+/// A reply in one word.
+pub fn gist(reply: &Reply) -> String {
+    match reply.clone() {
+        Reply::Problem(it) => it.code,
+        Reply::Receipt(it) => it.reason.unwrap_or(it.status),
+        Reply::Account(it) => it.available.to_string(),
+        Reply::Balances(it) => it.balances[0].balance().to_string(),
+        Reply::Transfer(it) => it.status,
+        Reply::Statement(it) => it.entries[0].id.clone(),
+        Reply::Opened(it) => it.id.to_string(),
+        Reply::HoldReceipt(it) => it.status,
+        Reply::Hold(it) => it.status,
+    }
+}
+
+#[tokio::test]
+async fn every_call_works_on_a_stream_and_a_bad_one_fails_alone() {
+    let cluster = Cluster::start(1);
+    let mut stream = Exchange::open(&cluster.node(1), None).await;
+    let hold = |id: &str| {
+        let Transfer { id, legs, metadata } = pay(id, 100, 100);
+        Call::PlaceHold(Hold { id, legs, metadata, expires_in_ms: 3_600_000 })
+    };
+    let (payer, id) = (2, String::from);
+    for (call, expected) in [
+        (Call::CreateTransfer(pay("lunch", 300, 300)), "committed"),
+        (Call::CreateTransfer(pay("lunch", 1, 1)), "id_conflict"),
+        (Call::CreateTransfer(pay("odd", 2, 1)), "invalid"),
+        (Call::CreateTransfer(pay("yacht", 701, 701)), "insufficient_funds"),
+        (read(300), "300"),
+        (read(404), "not_found"),
+        (Call::GetAccount(GetAccountRequest { id: 2, at: Some(1) }), "invalid"),
+        (Call::GetBalances(GetBalancesRequest { accounts: vec![2], ..Default::default() }), "700"),
+        (Call::GetTransfer(GetTransferRequest { payer, id: id("yacht") }), "declined"),
+        (Call::ListEntries(ListEntriesRequest { account: 2, ..Default::default() }), "lunch"),
+        (Call::OpenAccount(NewAccount { id: 9, ..Default::default() }), "9"),
+        (hold("room"), "held"),
+        (hold("car"), "held"),
+        (read(2), "500"),
+        (
+            Call::CaptureHold(CaptureHoldRequest { payer, id: id("room"), ..Default::default() }),
+            "captured",
+        ),
+        (Call::VoidHold(VoidHoldRequest { payer, id: id("car") }), "voided"),
+        (Call::GetHold(GetHoldRequest { payer, id: id("car"), at: None }), "voided"),
+    ] {
+        assert_eq!(gist(&stream.ask(call.clone()).await.unwrap()), expected, "{call:?}");
+    }
+
+    let requests = vec![StreamRequest { tag: 1, call: None }];
+    stream.sender.unbounded_send(StreamRequests { requests }).unwrap();
+    stream.sender.close_channel();
+    let (replies, ending) = stream.finish().await;
+    assert_eq!((gist(&replies[&1]), replies.len(), ending), ("invalid".into(), 1, Code::Ok));
+}
+
+#[tokio::test]
+async fn a_slow_request_holds_up_no_other() {
+    let cluster = Cluster::start(1);
+    let mut stream = Exchange::open(&cluster.node(1), None).await;
+    let now: u64 = cluster.get("/v1/clock").ok()["latest"].as_str().unwrap().parse().unwrap();
+    // This read waits until its moment has come.
+    let slow = Call::GetAccount(GetAccountRequest { id: 2, at: Some(now + 900_000_000) });
+    stream.send(0, [slow, Call::CreateTransfer(pay("odd", 2, 1))]);
+    stream.sender.close_channel();
+    let first = stream.answers.message().await.unwrap().unwrap().answers;
+    assert_eq!(Vec::from_iter(first.iter().map(|answer| answer.tag)), [1]);
+    let (replies, ending) = stream.finish().await;
+    assert_eq!((gist(&replies[&0]), ending), ("1000".into(), Code::Ok));
+}
+
+#[tokio::test]
+async fn a_message_that_is_too_large_ends_the_stream_after_the_answers_that_are_owed() {
+    let cluster = Cluster::start(1);
+    let mut stream = Exchange::open(&cluster.node(1), None).await;
+    stream.send(0, [Call::CreateTransfer(pay("before", 1, 1))]);
+    stream.send(1, vec![read(2); 200_000]);
+    let (replies, ending) = stream.finish().await;
+    assert_eq!((Vec::from_iter(replies.into_keys()), ending), (vec![0], Code::OutOfRange));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_client_that_does_not_read_is_held_back_and_loses_nothing() {
+    const MESSAGE: u64 = 1000;
+    /// Far more than the node's window and both ends' HTTP/2 windows hold.
+    const TOTAL: u64 = 3_000_000;
+    let cluster = Cluster::start(1);
+    let taken = Arc::new(AtomicU64::new(0));
+    let requests = stream::iter(0..TOTAL / MESSAGE).map({
+        let taken = taken.clone();
+        // These fail without troubling a range, so only the stream's own limit holds them back.
+        let calls = vec![Call::CreateTransfer(pay("odd", 2, 1)); MESSAGE as usize];
+        move |_| message(taken.fetch_add(MESSAGE, SeqCst), calls.clone())
+    });
+    let mut answers = exchange(&cluster.node(1), None, requests).await;
+    let mut before = 0;
+    while before == 0 || before != taken.load(SeqCst) {
+        before = taken.load(SeqCst);
+        sleep(Duration::from_secs(2)).await;
+    }
+    assert!(before < TOTAL / 2, "the node took {before} requests");
+    assert_eq!(cluster.balance(2), "1000", "others are still served");
+
+    let mut is_answered = vec![false; TOTAL as usize];
+    while let Some(message) = answers.message().await.unwrap() {
+        for answer in message.answers {
+            assert!(!std::mem::replace(&mut is_answered[answer.tag as usize], true));
+        }
+    }
+    assert!(!is_answered.contains(&false));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_node_that_is_told_to_stop_answers_every_transfer_that_it_started() {
+    let cluster = Cluster::start(3);
+    cluster.post("/v1/transfers", crate::transfer("plenty", 1, 2, 1 << 40)).ok();
+    let mut stream = Exchange::open(&cluster.node(3), None).await;
+    stream.ask(read(2)).await.unwrap();
+    let sender = stream.sender.clone();
+    tokio::spawn(async move {
+        let one = |tag: u64| message(tag, [Call::CreateTransfer(pay(&tag.to_string(), 1, 1))]);
+        for tag in 0.. {
+            let Ok(()) = sender.unbounded_send(one(tag)) else { return };
+            sleep(Duration::from_millis(1)).await;
+        }
+    });
+    let finish = tokio::spawn(async move { stream.finish().await });
+    cluster.lab.stop(NodeId(3)).unwrap();
+    let (replies, ending) = finish.await.unwrap();
+    assert_eq!(ending, Code::Unavailable);
+
+    let count = |word| replies.values().filter(|reply| gist(reply) == word).count();
+    let (committed, unknown) = (count("committed"), count("outcome_unknown"));
+    let paid: usize = cluster.balance(300).as_str().unwrap().parse().unwrap();
+    assert!(
+        committed > 0 && (committed..=committed + unknown).contains(&paid),
+        "{paid} {committed}"
+    );
+    assert_eq!(cluster.post("/v1/audits", json!({})).ok()["balanced"], true);
+}
