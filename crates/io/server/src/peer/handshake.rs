@@ -142,8 +142,9 @@ impl Peers {
                 offers.send(path.attach(socket)?).await.map_err(|_| ErrorKind::BrokenPipe.into())
             }
             Purpose::Frames => {
+                let from = path.remote.id;
                 let (incoming, _keep_open) = path.attach(socket)?;
-                self.receive_frames(incoming).await
+                self.receive_frames(from, incoming).await
             }
             Purpose::Members => {
                 path.attach(socket)?.1.send_all(stream::iter([Sent::now(self.members())])).await
