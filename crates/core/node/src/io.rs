@@ -96,6 +96,9 @@ pub struct Output {
     pub queue_depth: QueueDepth,
     /// When to poll again if nothing happens first.
     pub wake_at: Uptime,
+    /// Until this time, let inputs gather and do not poll, whatever `wake_at` says. It is at most
+    /// two milliseconds away. A driver that ignores it loses only efficiency.
+    pub gather_until: Uptime,
 }
 
 /// How a node is doing.

@@ -27,7 +27,9 @@
 //!   Nichols and Jacobson, [Controlling Queue Delay][codel], 2012. CoDel times each packet and
 //!   drops from the head of the queue. We time how long the queue has not been empty, and refuse
 //!   new arrivals.
-//! - **Group commit** (`store/proposals.rs`), across ranges as well as transactions.
+//! - **Group commit** (`store/proposals.rs`), across ranges as well as transactions. A busy node
+//!   works to a beat that all nodes share, and spends on it the time that commit wait would
+//!   waste (`cadence.rs`).
 //! - **Recovery by nonce** (`rejoin.rs`), for a node that may have lost its disk: Liskov and
 //!   Cowling, [Viewstamped Replication Revisited][vr], 2012. Our nonces are answered by the
 //!   ordinary heartbeats, with no recovery messages of their own.
@@ -79,6 +81,7 @@
 //! [vr]: https://pmg.csail.mit.edu/papers/vr-revisited.pdf
 
 mod admission;
+mod cadence;
 mod commit_wait;
 mod config;
 mod health;

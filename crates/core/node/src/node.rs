@@ -35,6 +35,7 @@ use self::{
 };
 use crate::{
     Config, Counters, Frame, Input, Output,
+    cadence::Cadence,
     health::{HealthMonitor, quarantine::Release},
     metrics::Stopwatch,
     net::{
@@ -71,6 +72,7 @@ pub fn found(me: NodeId, voters: &[NodeId], engine: &dyn Engine) -> tally_storag
 pub struct Node {
     config: Config,
     timers: Timers,
+    cadence: Cadence,
 
     // The replicas. Each borrows the host when it is called, and leaves its output there.
     host: Host,
@@ -157,6 +159,7 @@ impl Node {
             prefetch: None,
             snapshots: Snapshots::new(config.limits),
             timers: Timers::default(),
+            cadence: Cadence::default(),
             proposals: Proposals::default(),
             counters: Counters::default(),
             stopwatch: Stopwatch::new(),
@@ -212,6 +215,7 @@ impl Node {
     /// Does what the inputs and the time call for, and returns what the driver must do.
     pub fn poll(&mut self, now: Now) -> Output {
         self.set_time(now);
+        self.cadence.begin_turn(now.uptime, self.host.clock);
         let is_tick = self.run_timers();
         for peer in self.links.take_rerouted() {
             self.router.resend(now.uptime, peer);
@@ -219,14 +223,9 @@ impl Node {
         }
         self.admit_queued_calls();
         self.release_calls();
-        // A few passes see most local exchanges through. More would keep the driver waiting.
-        for _ in 0..4 {
-            self.propose();
-            self.advance_replicas();
-            self.carry_out_effects();
-            if !self.replicas.any_touched() {
-                break;
-            }
+        self.work();
+        if self.propose() {
+            self.work();
         }
         if now.uptime >= self.engine.due_at(self.host.out.engine.is_hurried()) {
             let is_due = self.engine.due_ranges(now.uptime);
@@ -236,12 +235,12 @@ impl Node {
         for (peer, message) in self.host.out.messages.drain(..) {
             self.outbox.to(peer).raft.push(message);
         }
-        let Outgoing { mut frames, replies } = self.outbox.take(now.uptime);
+        let Outgoing { mut frames, replies } = self.outbox.take(now.uptime, self.cadence.horizon());
         self.links.route(&mut frames);
         Output {
             frames,
             replies,
-            log: self.log.cut(&mut self.host.out.log, is_tick, now.uptime),
+            log: self.log.cut(&mut self.host.out.log, is_tick, &mut self.cadence, now.uptime),
             fetches: mem::take(&mut self.host.out.fetches),
             engine: mem::take(&mut self.engine.ready),
             queries: self.queries.take(),
@@ -250,6 +249,7 @@ impl Node {
             overloads: mem::take(&mut self.outbox.overloads),
             queue_depth: self.review_load(),
             wake_at: self.wake_at(),
+            gather_until: if self.has_work() { now.uptime } else { self.cadence.next_turn() },
         }
     }
 
@@ -283,12 +283,18 @@ impl Node {
         self.set_time(now);
     }
 
+    /// Whether the turn has left work undone that waits for nothing.
+    fn has_work(&self) -> bool {
+        self.replicas.any_touched() || self.admission.queue.is_ready()
+    }
+
     fn wake_at(&self) -> Uptime {
         let now = self.host.uptime;
         let times = [
-            (self.replicas.any_touched() || self.admission.queue.is_ready()).then_some(now),
+            self.has_work().then_some(now),
             self.proposals.due(self.outbox.pacer.next_round()),
             self.outbox.due(),
+            self.log.held_until(),
             self.host.out.engine.is_hurried().then(|| self.engine.due_at(true)),
             self.calls.next_due(self.monitor.believed(), now),
         ];
@@ -421,10 +427,25 @@ impl Node {
         }
     }
 
-    fn propose(&mut self) {
-        for range in self.proposals.take(self.host.uptime, self.outbox.pacer.next_round()) {
-            self.with(range, |replica, _| replica.propose());
+    /// Advances the replicas, and carries out their effects. A few passes see most local exchanges
+    /// through. More would keep the driver waiting.
+    fn work(&mut self) {
+        for _ in 0..4 {
+            self.advance_replicas();
+            self.carry_out_effects();
+            if !self.replicas.any_touched() {
+                break;
+            }
         }
+    }
+
+    /// Has the ranges propose their work, if that is due. Returns whether any did.
+    fn propose(&mut self) -> bool {
+        let ranges = self.proposals.take(&self.cadence, self.outbox.pacer.next_round());
+        for range in &ranges {
+            self.with(*range, |replica, _| replica.propose());
+        }
+        !ranges.is_empty()
     }
 
     fn advance_replicas(&mut self) {
@@ -439,7 +460,7 @@ impl Node {
                 self.proposals.add(range);
             }
             if replica.awaits(self.host.out.log.number) {
-                self.log.wait(range);
+                self.log.wait(range, replica.leads());
             }
             let events = replica.take_events();
             if more {

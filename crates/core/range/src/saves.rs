@@ -27,7 +27,7 @@ impl Saves {
 
     /// The last save, written or not.
     pub fn last(&self) -> Save {
-        self.as_of(u64::MAX)
+        self.0.back().copied().unwrap_or_default()
     }
 
     /// The last save in the batches up to `batch`.

@@ -33,7 +33,7 @@ const MAX_SLEEP: Duration = Duration::from_millis(100);
 
 /// Once turns take this long on average, the thread pads each turn to [`MIN_TURN`], so that inputs
 /// gather into larger batches. Every turn wakes several threads and sends several packets, however
-/// little it did.
+/// little it did. The node's own [`Output::gather_until`] does not cover a load of reads alone.
 const BUSY_TURN: Duration = Duration::from_micros(25);
 const MIN_TURN: Duration = Duration::from_micros(250);
 
@@ -154,6 +154,7 @@ impl Driver {
                 overloads,
                 queue_depth,
                 wake_at,
+                gather_until,
             } = timed("poll", || node.poll(now));
             self.inbox.update_queue_depth(queue_depth);
             crate::overloads::add(overloads);
@@ -185,9 +186,8 @@ impl Driver {
             let worked = tally_clock::uptime() - began;
             node.note_turn(worked);
             average_turn = (average_turn * 15 + worked) / 16;
-            if average_turn > BUSY_TURN && worked < MIN_TURN {
-                thread::sleep(MIN_TURN - worked);
-            }
+            let min_turn = if average_turn > BUSY_TURN { MIN_TURN } else { Duration::ZERO };
+            thread::sleep(gather_until.max(began + min_turn) - (began + worked));
             sleep = (wake_at - tally_clock::uptime()).min(MAX_SLEEP);
         }
     }

@@ -42,6 +42,8 @@ struct Process {
     node: Node,
     inbox: Vec<Input>,
     next_step: Timestamp,
+    /// The node has asked to take no step before this.
+    gather_until: Timestamp,
     backlog: Backlog,
     /// While the disk hangs, the jobs that would have ended.
     hung: Option<Vec<DiskJob>>,
@@ -103,6 +105,7 @@ impl Machine {
             node,
             inbox: Vec::new(),
             next_step: Timestamp::MAX,
+            gather_until: Timestamp::ZERO,
             backlog: Backlog::default(),
             hung: None,
             pause: None,
@@ -249,6 +252,8 @@ impl Machine {
             mem::take(&mut output.engine),
             mem::take(&mut output.queries),
         );
+        self.process.as_mut().expect("it is running").gather_until =
+            self.clock.when(output.gather_until);
         self.begin_disk_jobs(queue);
         // A step takes time, so a node that asks to be polled at once cannot stop the world.
         self.step_at(
@@ -260,7 +265,9 @@ impl Machine {
 
     fn step_at(&mut self, time: Timestamp, queue: &mut EventQueue<Event>) {
         let event = Event::Job(self.id(), self.incarnation, Job::Step);
-        if let Some(process) = self.process.as_mut().filter(|process| time < process.next_step) {
+        let Some(process) = &mut self.process else { return };
+        let time = time.max(process.gather_until);
+        if time < process.next_step {
             process.next_step = time;
             queue.at(time, event);
         }

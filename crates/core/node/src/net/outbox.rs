@@ -118,12 +118,12 @@ impl Outbox {
         (!self.frames.is_empty() || !self.replies.is_empty()).then(|| self.pacer.next_round())
     }
 
-    /// What may leave now.
-    pub fn take(&mut self, now: Uptime) -> Outgoing {
-        if self.due().is_none_or(|due| now < due) {
+    /// What may leave now, or would be allowed to by `horizon`.
+    pub fn take(&mut self, now: Uptime, horizon: Uptime) -> Outgoing {
+        if self.due().is_none_or(|due| horizon < due) {
             return Outgoing::default();
         }
-        self.pacer.begin_round(now);
+        self.pacer.begin_round(now, horizon);
         let mut try_send = |link| self.pacer.try_send(link, now);
         let frames = self.frames.extract_if(.., |peer, _| try_send(Origin::Node(*peer))).collect();
         let replies = self.replies.extract_if(.., |client, _| try_send(Origin::Client(client.0)));

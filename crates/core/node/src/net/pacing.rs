@@ -69,9 +69,10 @@ impl Pacer {
         self.next_round
     }
 
-    pub fn begin_round(&mut self, now: Uptime) {
+    /// Begins a round, in which every link may send whose interval ends by `horizon`.
+    pub fn begin_round(&mut self, now: Uptime, horizon: Uptime) {
         self.next_round = now + self.round_interval;
-        self.next_send.retain(|_, until| now < *until);
+        self.next_send.retain(|_, until| horizon < *until);
     }
 
     /// Whether a link may send in this round. If so, it counts as having sent.
@@ -101,7 +102,7 @@ mod tests {
         for millisecond in 0..9 {
             let now = Uptime::ZERO + Duration::from_millis(millisecond);
             assert!(now >= pacer.next_round());
-            pacer.begin_round(now);
+            pacer.begin_round(now, now);
             for ((link, first), sent) in links.iter().zip(&mut sent) {
                 sent.extend(
                     (millisecond >= *first && pacer.try_send(*link, now)).then_some(millisecond),

@@ -340,6 +340,7 @@ impl Node {
                 self.queries.ask(Query::Garbage { span, horizon, max_bytes }, job)
             }
             Effect::Timed(times) => {
+                self.cadence.note_commit(self.host.uptime - times.arrived);
                 self.stopwatch.durable(times, self.host.uptime, self.monitor.believed())
             }
         }

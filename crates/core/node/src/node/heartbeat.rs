@@ -83,6 +83,7 @@ impl Node {
     pub(super) fn heartbeat(&mut self) {
         let now = self.host.uptime;
         self.log.decay_sync_time();
+        self.cadence.review();
         self.review_recovery();
         // A node that refuses its calls reports little load, and would be given ever more leases.
         if self.engine.backlog() > BACKLOG_STOPS_LEASES

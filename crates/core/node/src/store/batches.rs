@@ -10,7 +10,11 @@ use tally_range::Host;
 use tally_storage::{LogWrite, Write};
 use tally_types::{Histogram, RangeId, Uptime};
 
-use crate::{EngineBatch, LogBatch, replicas::table::ReplicaTable};
+use crate::{
+    EngineBatch, LogBatch,
+    cadence::{BEAT, Cadence},
+    replicas::table::ReplicaTable,
+};
 
 /// A range's applied entries go to the engine at least this often. Large batches cost it less, and
 /// most intents come and go between two of them without ever being written.
@@ -34,6 +38,10 @@ pub(crate) struct LogQueue {
     batches: VecDeque<(u64, Uptime, Vec<RangeId>)>,
     /// The ranges that wait for the batch being filled.
     waiting: Vec<RangeId>,
+    /// Whether one of those is a follower or a candidate, so that another node waits too.
+    is_urgent: bool,
+    /// When the batch being filled must be cut, if it is being held back.
+    held_until: Option<Uptime>,
     /// The number of the last batch that was reported done.
     pub last_done: u64,
     /// A moving average of how long a batch takes.
@@ -44,21 +52,44 @@ pub(crate) struct LogQueue {
 
 impl LogQueue {
     /// Notes that a range waits for the batch being filled.
-    pub fn wait(&mut self, range: RangeId) {
+    pub fn wait(&mut self, range: RangeId, leads: bool) {
         self.waiting.push(range);
+        self.is_urgent |= !leads;
     }
 
-    /// Takes the batch being filled, if it is due. Nothing waits for a new commit index, so that
-    /// goes with the next entries, or at the next tick.
-    pub fn cut(&mut self, filling: &mut LogBatch, is_tick: bool, now: Uptime) -> Option<LogBatch> {
+    /// Takes the batch being filled, if it is due.
+    ///
+    /// Nothing waits for a new commit index, so that goes with the next entries, or at the next
+    /// tick. A leader does not need its own entries synced until its followers answer. So while the
+    /// node is in step they are held back, to share a sync with the entries that other leaders
+    /// proposed at the same moment.
+    pub fn cut(
+        &mut self,
+        filling: &mut LogBatch,
+        is_tick: bool,
+        cadence: &mut Cadence,
+        now: Uptime,
+    ) -> Option<LogBatch> {
         let LogBatch { number, writes, sync } = &*filling;
         let can_wait =
             !sync && writes.iter().all(|(_, write)| matches!(write, LogWrite::HardState(_)));
-        if can_wait && (writes.is_empty() || !is_tick) {
+        if can_wait && (writes.is_empty() || !is_tick || cadence.is_in_step()) {
             return None;
         }
+        let may_hold = cadence.is_in_step() && !self.is_urgent;
+        if may_hold && cadence.horizon() < *self.held_until.get_or_insert(now + BEAT) {
+            return None;
+        }
+        (self.is_urgent, self.held_until) = (false, None);
+        let appends = writes.iter().filter(|(_, write)| matches!(write, LogWrite::Append(_)));
+        cadence.note_entries(appends.count());
         self.batches.push_back((*number, now, std::mem::take(&mut self.waiting)));
         Some(filling.cut())
+    }
+
+    /// When the batch being filled must be cut, if it is being held back.
+    pub fn held_until(&self) -> Option<Uptime> {
+        self.held_until
     }
 
     /// Returns the ranges that waited for the batches up to `number`.

@@ -1,12 +1,13 @@
 //! Group commit: ranges gather their work, and all propose it to Raft at the same moment.
+//!
+//! Everything that costs per entry, message or sync is shared by all that arrived in between. The
+//! [`Cadence`] chooses the moments.
 
-use std::{mem, time::Duration};
+use std::mem;
 
 use tally_types::{RangeId, Uptime};
 
-/// Ranges log their work at most this often. Everything that costs per entry, message or sync is
-/// shared by all that arrived in between, and commit wait hides the delay.
-const PROPOSE_EVERY: Duration = Duration::from_micros(1500);
+use crate::cadence::Cadence;
 
 #[derive(Debug, Default)]
 pub(crate) struct Proposals {
@@ -27,12 +28,14 @@ impl Proposals {
         (!self.ranges.is_empty()).then_some(self.next.max(next_round))
     }
 
-    /// The ranges that are to propose now.
-    pub fn take(&mut self, now: Uptime, next_round: Uptime) -> Vec<RangeId> {
-        if self.due(next_round).is_none_or(|due| now < due) {
+    /// The ranges that are to propose in this turn. A busy node lets an unused moment pass, so that
+    /// it stays in step with its peers.
+    pub fn take(&mut self, cadence: &Cadence, next_round: Uptime) -> Vec<RangeId> {
+        let is_due = cadence.horizon() >= self.next.max(next_round);
+        if !is_due || (self.ranges.is_empty() && !cadence.is_in_step()) {
             return Vec::new();
         }
-        self.next = now + PROPOSE_EVERY;
+        self.next = cadence.next_proposals();
         mem::take(&mut self.ranges)
     }
 }

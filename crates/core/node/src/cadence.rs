@@ -1,0 +1,210 @@
+//! Batching on a timer: a busy node takes its turns on a beat, for which commit wait leaves time.
+//!
+//! A turn, a packet, a log entry and a sync each cost about the same however little they carry. A
+//! node that reacts to every input spends whatever time it has on ever smaller batches. But no
+//! commit can be answered until 2ε after it was stamped, and replication needs only part of that.
+//! The node spends the rest on letting inputs gather, as a database's group commit timer does
+//! (Helland et al., "Group Commit Timers and High Volume Transaction Systems", 1987).
+//!
+//! Beats fall on whole multiples of their length *by the interval clock*, so all nodes keep the same
+//! timetable without a word about it. Frames then arrive together and just before a beat, and one
+//! sync serves the entries of every leader. Here is a transfer with zones 1 ms apart:
+//!
+//! ```text
+//! ms    0         1.5        3          4.5        6         7.5      9
+//!       stamp ──▶ propose ─▶ followers  they ────▶ commit ─▶ decide   reply, as
+//!       prepare              sync       answer     vote               2ε is over
+//! ```
+//!
+//! The node batches only as much as it has reason to:
+//!
+//! | The node | Takes turns | Proposes |
+//! |---|---|---|
+//! | Is quiet: it logs few entries | At once | At once, but at most once in a beat's length |
+//! | Is busy, with no slack | At once | On every beat |
+//! | The same, and its thread is loaded | At once | On every other beat |
+//! | Is busy, with slack | On the beat | On every other beat |
+//!
+//! There is *slack* while three commits in four are durable in little more than 2ε, as measured.
+//! Distant zones, slow disks, contention and precise clocks all use it up.
+//!
+//! Nothing here bears on safety. Clocks that disagree only make the batches worse.
+
+use std::{mem, time::Duration};
+
+use tally_range::timing::HEARTBEAT_INTERVAL;
+use tally_types::{Interval, Uptime};
+
+/// A little longer than a frame takes between zones, so that a frame which leaves on one beat is
+/// there for the next.
+pub(crate) const BEAT: Duration = Duration::from_micros(1500);
+/// About what taking turns on the beat adds to a commit, whose steps mostly wait for the network
+/// anyway.
+const COST_OF_BEAT: Duration = Duration::from_micros(2000);
+
+/// A turn does what falls due this soon after it, which would otherwise wait a whole beat.
+const TOLERANCE: Duration = Duration::from_micros(200);
+
+/// The node is busy from when it logs this many entries between two reviews, until it logs
+/// fewer than half as many. One client that commits transfers one after another stays below both.
+const BUSY_ENTRIES: usize = 120;
+/// The slack is judged afresh after this many sampled commits.
+const SAMPLES_PER_JUDGEMENT: u32 = 32;
+/// The node's thread is short of time once it works this long between two reviews.
+const LOADED_WORK: Duration = HEARTBEAT_INTERVAL.checked_div(3).unwrap();
+
+#[derive(Debug, Default)]
+pub(crate) struct Cadence {
+    is_busy: bool,
+    is_loaded: bool,
+    /// The entries logged since the last review, as leader or as follower.
+    entries: usize,
+    /// How long the node's thread has worked since then.
+    worked: Duration,
+    has_slack: bool,
+    /// The commits sampled since the slack was judged, and how many of them had some.
+    samples: u32,
+    samples_with_slack: u32,
+    /// When the present turn began, and the clock's reading then.
+    now: Uptime,
+    clock: Option<Interval>,
+}
+
+impl Cadence {
+    pub fn begin_turn(&mut self, now: Uptime, clock: Option<Interval>) {
+        (self.now, self.clock) = (now, clock);
+    }
+
+    pub fn note_turn(&mut self, worked: Duration) {
+        self.worked += worked;
+    }
+
+    pub fn note_entries(&mut self, count: usize) {
+        self.entries += count;
+    }
+
+    /// Notes how long a commit took from its arrival until it was durable.
+    pub fn note_commit(&mut self, took: Duration) {
+        let on_the_beat = if self.has_slack { took } else { took + COST_OF_BEAT };
+        self.samples += 1;
+        self.samples_with_slack += u32::from(on_the_beat <= self.commit_wait() * 11 / 8);
+        if self.samples == SAMPLES_PER_JUDGEMENT {
+            self.has_slack = self.is_busy && self.samples_with_slack * 4 >= self.samples * 3;
+            (self.samples, self.samples_with_slack) = (0, 0);
+        }
+    }
+
+    /// Decides whether the node is busy. Call it at each heartbeat.
+    pub fn review(&mut self) {
+        let enough = if self.is_busy { BUSY_ENTRIES / 2 } else { BUSY_ENTRIES };
+        self.is_busy = mem::take(&mut self.entries) >= enough;
+        if !self.is_busy {
+            // The next load may be nothing like the last.
+            (self.has_slack, self.samples, self.samples_with_slack) = Default::default();
+        }
+        self.is_loaded = mem::take(&mut self.worked) >= LOADED_WORK;
+    }
+
+    /// Whether the node proposes at the same moments as its peers.
+    pub fn is_in_step(&self) -> bool {
+        self.is_busy && self.clock.is_some()
+    }
+
+    /// Whatever is due by this time should be done in the present turn.
+    pub fn horizon(&self) -> Uptime {
+        if self.has_slack { self.now + TOLERANCE } else { self.now }
+    }
+
+    /// The earliest time for the next turn.
+    pub fn next_turn(&self) -> Uptime {
+        self.next_multiple(BEAT).filter(|_| self.has_slack).unwrap_or(self.now)
+    }
+
+    /// The earliest time for the proposals that follow this turn's.
+    pub fn next_proposals(&self) -> Uptime {
+        let interval = if self.has_slack || self.is_loaded { BEAT * 2 } else { BEAT };
+        self.next_multiple(interval).unwrap_or(self.now + BEAT)
+    }
+
+    /// When the clock next shows a multiple of `interval`, if the node is in step.
+    fn next_multiple(&self, interval: Duration) -> Option<Uptime> {
+        let shown = self.clock.filter(|_| self.is_busy)?.middle() + TOLERANCE;
+        let past = Duration::from_nanos(shown.0 % interval.as_nanos() as u64);
+        Some(self.now + TOLERANCE + (interval - past))
+    }
+
+    /// The length of commit wait, 2ε.
+    fn commit_wait(&self) -> Duration {
+        self.clock.map_or(Duration::ZERO, |clock| clock.latest - clock.earliest)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tally_types::Timestamp;
+
+    use super::*;
+
+    fn us(micros: u64) -> Duration {
+        Duration::from_micros(micros)
+    }
+
+    /// A busy node, in a turn that began when its clock showed `shown` µs past a whole minute.
+    fn busy(uptime: Duration, shown: u64, epsilon: Duration) -> Cadence {
+        let middle = Timestamp::ZERO + Duration::from_secs(60) + us(shown);
+        let mut cadence = Cadence::default();
+        let clock = Interval { earliest: middle - epsilon, latest: middle + epsilon };
+        cadence.begin_turn(Uptime::ZERO + uptime, Some(clock));
+        cadence.note_entries(BUSY_ENTRIES);
+        cadence.review();
+        cadence
+    }
+
+    fn has_slack_after(cadence: &mut Cadence, took: Duration) -> bool {
+        (0..SAMPLES_PER_JUDGEMENT).for_each(|_| cadence.note_commit(took));
+        cadence.next_turn() > cadence.now
+    }
+
+    #[test]
+    fn nodes_share_a_timetable_whatever_their_uptimes_and_slack() {
+        let (mut one, other) = (busy(us(777), 1600, us(4000)), busy(us(12_345), 2600, us(4000)));
+        assert!(has_slack_after(&mut one, us(5000)));
+        assert_eq!([one.next_turn(), one.next_proposals()], [one.now + us(1400); 2]);
+        assert_eq!([other.next_turn(), other.next_proposals()], [other.now, other.now + us(400)]);
+    }
+
+    #[test]
+    fn a_turn_that_comes_a_little_early_counts_as_the_beat() {
+        let cadence = busy(us(0), 2990, us(4000));
+        assert_eq!(cadence.next_proposals(), cadence.now + us(1510));
+    }
+
+    #[test]
+    fn a_quiet_node_waits_for_nothing() {
+        let mut cadence = busy(us(0), 100, us(4000));
+        assert!(has_slack_after(&mut cadence, us(5000)));
+        cadence.note_entries(BUSY_ENTRIES / 2 - 1);
+        cadence.review();
+        assert_eq!([cadence.next_turn(), cadence.horizon()], [cadence.now; 2]);
+    }
+
+    #[test]
+    fn turns_wait_for_the_beat_only_while_commit_wait_hides_it() {
+        let mut cadence = busy(us(0), 0, us(4000));
+        let slack = [10_500, 7000, 10_500, 12_000].map(|it| has_slack_after(&mut cadence, us(it)));
+        assert_eq!(slack, [false, true, true, false]);
+
+        assert!(has_slack_after(&mut busy(us(0), 0, us(250_000)), us(40_000)));
+        assert!(!has_slack_after(&mut busy(us(0), 0, us(1000)), us(5000)));
+    }
+
+    #[test]
+    fn without_slack_only_a_loaded_thread_proposes_less_often() {
+        let mut cadence = busy(us(0), 0, us(4000));
+        assert_eq!(cadence.next_proposals(), cadence.now + BEAT);
+        cadence.note_turn(LOADED_WORK);
+        cadence.note_entries(BUSY_ENTRIES);
+        cadence.review();
+        assert_eq!(cadence.next_proposals(), cadence.now + BEAT * 2);
+    }
+}
