@@ -9,16 +9,16 @@ use tally_types::{
 use crate::{Garbage, Result};
 
 /// One blind write. The leaseholder has done all the reading, so that followers need do none.
+/// A version or a record may be written again, but never with other contents.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Change {
-    /// Adds a version, newer than all others of this row, and makes it the row's head.
+    /// Adds a version to a row's history.
     Version(Key, Version),
     /// Adds a transaction's record.
     Record(Key, Record),
-    /// Removes a version that no read needs any more.
+    /// Removes a version that no read needs any more, of a row that
+    /// [is collected](tally_types::is_collected).
     Forget(Garbage),
-    /// Adds a version to a row's history, and leaves its head alone.
-    Older(Key, Version),
 }
 
 impl Change {
@@ -49,7 +49,7 @@ pub enum Write {
     Changes(Bytes),
     /// Saves a range's applied state, or with `None` forgets the range.
     State(RangeId, Option<Bytes>),
-    /// Removes every head, version and record in a span.
+    /// Removes every version and record in a span.
     Clear(Span),
     /// Adds a chunk from [`Query::Export`], into a span that was cleared.
     Import(Bytes),
@@ -80,12 +80,8 @@ pub enum Query {
     Head(Key),
     /// A transaction's record. Answered with `Record`.
     Record(Key),
-    /// A row as of `at`, from its history alone, since its head may be in another range.
-    /// Answered with `Head`.
+    /// A row as of `at`. Answered with `Head`.
     HeadAt { key: Key, at: Timestamp },
-    /// As `HeadAt`, for a row whose head is in the range. It is quicker if the row has not changed
-    /// since `at`.
-    RowAt { key: Key, at: Timestamp },
     /// Up to `limit` of a row's versions, newest first, from `at` down to but not including
     /// `above`. Answered with `History`.
     History { key: Key, at: Timestamp, above: Timestamp, limit: u32 },
@@ -129,7 +125,7 @@ impl Query {
     pub fn urgency(&self) -> Urgency {
         match self {
             Self::Head(_) | Self::Record(_) => Urgency::LookUp,
-            Self::HeadAt { .. } | Self::RowAt { .. } | Self::History { .. } => Urgency::Past,
+            Self::HeadAt { .. } | Self::History { .. } => Urgency::Past,
             Self::Scan { kind: ScanKind::Sum, .. } => Urgency::Audit,
             _ => Urgency::Bulk,
         }

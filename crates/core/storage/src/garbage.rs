@@ -19,8 +19,7 @@ pub struct Garbage {
     pub written: Timestamp,
     /// The length of its value, by which an engine can tell when to rewrite its files.
     pub bytes: usize,
-    /// Whether the version is a tombstone and the last trace of its row. The row's head is then
-    /// removed with it.
+    /// Whether the version is a tombstone and the last trace of its row.
     pub is_head: bool,
 }
 

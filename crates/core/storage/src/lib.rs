@@ -1,4 +1,4 @@
-//! The storage interface: a Raft log, an MVCC storage engine, and in-memory versions of both.
+//! Storage without I/O: the interface of a Raft log, and an MVCC engine that stores history by time.
 //!
 //! A node has one [`Log`] and one [`Engine`], each shared by all its ranges. The Raft log (Ongaro
 //! and Ousterhout, [In Search of an Understandable Consensus Algorithm][raft], 2014) is also the
@@ -24,14 +24,16 @@
 //!
 //! So the node may truncate a range's log only up to what the engine has flushed.
 //!
-//! # In memory
+//! # The engines
 //!
-//! [`MemoryLog`] and [`MemoryEngine`] are the simplest stores that keep these contracts, and can be
-//! made to crash. The simulator runs on them, and the real stores are tested against them.
+//! [`PagedEngine`] is the real one, and its module explains the layout. It keeps its blocks in a
+//! [`BlockStore`]. [`MemoryEngine`] is that same engine on a store in memory, and can be made to
+//! crash. The simulator runs on it and on [`MemoryLog`]. [`ModelEngine`] is one sorted map, against
+//! which the others are tested.
 //!
 //! # Left out
 //!
-//! The real stores, which are in `tally-storage-disk`, and deciding when to write or flush.
+//! Files, which are in `tally-storage-disk`, and deciding when to write or flush.
 //!
 //! [raft]: https://raft.github.io/raft.pdf
 
@@ -40,12 +42,16 @@ mod engine;
 mod garbage;
 mod log;
 mod memory;
+mod model;
+mod paged;
 pub mod summary;
 
 pub use engine::*;
 pub use garbage::{Garbage, Sieve};
 pub use log::*;
 pub use memory::{MemoryEngine, MemoryLog};
+pub use model::ModelEngine;
+pub use paged::{Access, BlockStore, Compaction, Options, PagedEngine};
 
 /// A fault of the local disk. A node stops at the first one; its peers carry on.
 #[derive(Debug, thiserror::Error)]

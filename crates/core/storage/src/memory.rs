@@ -1,6 +1,5 @@
 //! The log and the engine in memory. They are deterministic, and a clone is a disk image.
 
-mod data;
 mod engine;
 mod log;
 

@@ -144,11 +144,10 @@ impl Tenure {
     /// Stores a restore's items, up to the first that is not this range's. The range must have been
     /// shut since before this tenure began, so that no row in memory can be outdated by the items.
     pub fn restore(&mut self, caller: Caller, items: &[Item]) {
-        let count = items.iter().take_while(|item| item.is_in(&self.span)).count();
+        let count = items.iter().take_while(|item| self.span.contains(&item.position())).count();
         for item in items[..count].iter().cloned() {
             self.out.redo.write(&match item {
-                Item::Newest(key, version) => Change::Version(key, version),
-                Item::Older(key, version) => Change::Older(key, version),
+                Item::Version(key, version) => Change::Version(key, version),
                 Item::Record(key, record) => Change::Record(key, record),
             });
         }

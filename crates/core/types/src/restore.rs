@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Key, Position, Record, Row, Span, Timestamp, Version};
+use crate::{Key, Position, Record, Row, Timestamp, Version};
 
 /// A replica says that a blank range is empty only if its safe time is this fresh, since the
 /// replica might have missed a restore. A restore waits this long between shutting the ranges and
@@ -51,14 +51,11 @@ impl Contents {
     }
 }
 
-/// One piece of a backup. A layer has one `Newest` for each row that it changes, so its items can
-/// be loaded in any order, and any number of times.
+/// One piece of a backup. Items can be loaded in any order, and any number of times.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Item {
-    /// A version that becomes the row's head.
-    Newest(Key, Version),
-    /// A version that does not become the row's head.
-    Older(Key, Version),
+    /// A version of a row.
+    Version(Key, Version),
     /// A transaction's record.
     Record(Key, Record),
 }
@@ -67,8 +64,8 @@ impl Item {
     /// The position that decides which range takes it.
     pub fn position(&self) -> Position {
         match self {
-            Self::Newest(key, _) | Self::Record(key, _) => Position::of(key.clone()),
-            Self::Older(key, version) => Position { key: key.clone(), at: version.head.written },
+            Self::Record(key, _) => Position::of(key.clone()),
+            Self::Version(key, version) => Position { key: key.clone(), at: version.head.written },
         }
     }
 
@@ -77,21 +74,12 @@ impl Item {
         const NUMBERS: usize = 24;
         NUMBERS
             + match self {
-                Self::Newest(key, version) | Self::Older(key, version) => {
+                Self::Version(key, version) => {
                     let cause = version.cause.as_ref().map_or(0, |cause| cause.len());
                     key.len() + cause + version.head.row.as_ref().map_or(0, Row::bytes)
                 }
                 Self::Record(key, record) => key.len() + record.memo.len(),
             }
-    }
-
-    /// Whether all that it writes lies in `span`.
-    pub fn is_in(&self, span: &Span) -> bool {
-        let version_fits = match self {
-            Self::Newest(key, version) => span.contains_at(key, version.head.written),
-            _ => true,
-        };
-        version_fits && span.contains(&self.position())
     }
 }
 

@@ -39,11 +39,13 @@ pub enum Bug {
     UncheckedScans,
     /// Rows are read at timestamps whose versions may have been collected.
     ReadBelowHorizon,
+    /// The engine leaves records out of a run's filter, and so says that it has never seen their ids.
+    FilterMissesIds,
 }
 
 impl Bug {
     /// Every bug.
-    pub const ALL: [Self; 16] = [
+    pub const ALL: [Self; 17] = [
         Self::NoCommitWait,
         Self::ReadSkipsCommitWait,
         Self::ServePastLease,
@@ -60,6 +62,7 @@ impl Bug {
         Self::ScanLeavesNoFloor,
         Self::UncheckedScans,
         Self::ReadBelowHorizon,
+        Self::FilterMissesIds,
     ];
 }
 

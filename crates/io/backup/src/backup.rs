@@ -4,9 +4,7 @@ use std::{cell::Cell, mem};
 
 use futures::{StreamExt, TryStreamExt, stream};
 use tally_client::{Client, with_retries};
-use tally_types::{
-    COLLECTED_PREFIX, Contents, Item, Key, ScanKind, Scanned, Span, Timestamp, Version,
-};
+use tally_types::{COLLECTED_PREFIX, Contents, Item, ScanKind, Scanned, Span, Timestamp, Version};
 
 use crate::{
     Archive, Error, Progress, Result, Summary,
@@ -117,9 +115,9 @@ impl Job<'_> {
 
     async fn copy(&self, piece: Span, kind: ScanKind) -> Result<Vec<Part>> {
         let (mut parts, mut items, mut bytes) = (Vec::new(), Vec::new(), 0);
-        let (mut rest, mut row) = (Some(piece), None);
+        let mut rest = Some(piece);
         while let Some(page) = cluster::page(self.client, &mut rest, self.at, kind).await? {
-            let page = itemize(page, &mut row)?;
+            let page = itemize(page)?;
             bytes += page.iter().map(Item::bytes).sum::<usize>();
             items.extend(page);
             if !items.is_empty() && (bytes >= PART_BYTES || rest.is_none()) {
@@ -141,20 +139,16 @@ impl Job<'_> {
     }
 }
 
-/// `row` is the key of the last version so far. A row's versions come newest first.
-fn itemize(page: Scanned, row: &mut Option<Key>) -> Result<Vec<Item>> {
+fn itemize(page: Scanned) -> Result<Vec<Item>> {
     Ok(match page {
-        Scanned::Versions(versions) => (versions.into_iter())
-            .map(|(key, version)| match row.replace(key.clone()) {
-                Some(last) if last == key => Item::Older(key, version),
-                _ => Item::Newest(key, version),
-            })
-            .collect(),
+        Scanned::Versions(versions) => {
+            versions.into_iter().map(|(key, version)| Item::Version(key, version)).collect()
+        }
         Scanned::Records(records) => {
             records.into_iter().map(|(key, record)| Item::Record(key, record)).collect()
         }
         Scanned::Rows(rows) => (rows.into_iter())
-            .map(|(key, head)| Item::Newest(key, Version::new(head, 0, None)))
+            .map(|(key, head)| Item::Version(key, Version::new(head, 0, None)))
             .collect(),
         _ => return Err(tally_client::Error::Unintelligible.into()),
     })

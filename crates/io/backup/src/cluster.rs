@@ -67,7 +67,7 @@ pub fn checksum_of(items: &[Item]) -> u64 {
     let mut checksum = Checksum::up_to(Timestamp::MAX);
     for item in items {
         match item {
-            Item::Newest(key, it) | Item::Older(key, it) => checksum.add_version(key, it),
+            Item::Version(key, it) => checksum.add_version(key, it),
             Item::Record(key, record) => checksum.add_record(key, record),
         }
     }

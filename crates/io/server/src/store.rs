@@ -31,11 +31,7 @@ impl Store {
         fs::create_dir_all(&root)
             .and_then(|()| dir.sync())
             .map_err(|error| Error::Io(error.to_string()))?;
-        let options = EngineOptions {
-            memory_bytes: config.engine_bytes(),
-            background_threads: usize::from(config.member().cores / 2).clamp(2, 8),
-            ..EngineOptions::default()
-        };
+        let options = EngineOptions::with_memory(config.engine_bytes());
         let log = DiskLog::open(root.join("log"))?;
         let engine = DiskEngine::open(root.join("engine"), options)?;
         Ok(Self { log, engine, dir, health, in_service: AtomicBool::new(false) })

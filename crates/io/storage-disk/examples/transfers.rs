@@ -222,7 +222,7 @@ fn read(engine: &dyn Engine, workload: &mut Workload) -> Result<()> {
 fn main() -> Result<()> {
     let settings = Settings::parse();
     let dir = tempfile::tempdir_in(&settings.dir).expect("the directory can be written");
-    let options = EngineOptions { memory_bytes: settings.memory_mib << 20, ..Default::default() };
+    let options = EngineOptions::with_memory(settings.memory_mib << 20);
     let engine = DiskEngine::open(&dir, options)?;
     let mut workload = Workload::new(&settings);
     workload.open_accounts(&engine)?;

@@ -2,18 +2,18 @@
 //!
 //! - [`DiskLog`] is on raft-engine. All ranges share one append-only log, so one sync makes a batch
 //!   for many ranges durable (group commit).
-//! - [`DiskEngine`] is on RocksDB, an LSM tree. RocksDB's write-ahead log is off, because the Raft
-//!   log plays that part: after a crash, replicas apply again the entries that the engine had not
-//!   flushed.
+//! - [`DiskEngine`] is the [`PagedEngine`](tally_storage::PagedEngine), with its blocks in RocksDB.
+//!   It has no write-ahead log, because the Raft log plays that part: after a crash, replicas apply
+//!   again the entries that the engine had not flushed.
 //!
-//! Both keep the contracts in [`tally_storage`], and are tested against the in-memory stores there.
+//! Both keep the contracts in [`tally_storage`], and are tested against the models there.
 //! Each needs a folder to itself, and refuses a folder that is marked with another format.
 //!
 //! Everything that is read is checked against a checksum, and damage is reported as
 //! [`Corrupt`](tally_storage::Error::Corrupt). `sync_marker` tells a torn write, which is harmless,
 //! from the loss of synced data.
 //!
-//! Left out: compression of tables, repair, and scrubbing. Damage is found only when the data is
+//! Left out: repair, and scrubbing. Damage is found only when the data is
 //! read. The node then stops, and its peers refill it.
 
 mod engine;
@@ -21,7 +21,7 @@ mod format;
 mod log;
 mod sync_marker;
 
-pub use engine::{DiskEngine, EngineOptions, ReadView};
+pub use engine::{DiskEngine, EngineOptions};
 pub use log::{DiskLog, LogOptions};
 
 fn io_error(error: std::io::Error) -> tally_storage::Error {

@@ -9,7 +9,7 @@ use std::{
 
 use common::*;
 use tally_storage::*;
-use tally_storage_disk::{DiskEngine, EngineOptions};
+use tally_storage_disk::DiskEngine;
 use tally_types::*;
 use tempfile::TempDir;
 
@@ -51,27 +51,18 @@ fn a_hot_rows_history_is_halved_again_and_again() {
     halve(&engine, &inside);
 }
 
+/// Nothing is sampled, so there is nothing that a client could rehearse against.
 #[test]
-fn keys_chosen_to_miss_one_engines_sample_do_not_miss_anothers() {
+fn every_large_record_is_measured_whatever_its_key() {
     let large = |row| {
         let Change::Record(key, record) = record(row, 1) else { panic!() };
         Change::Record(key, Record { memo: Value::new(&[0; 16_000]), ..record })
     };
-    // The client rehearses. A row that is sampled adds more to the estimate than its size.
-    let (rehearsal, _dir) = engine_with((0..1100).map(large));
-    let estimate = |end| measure(&rehearsal, &rows(0, end)).bytes;
-    let (sampled, missed): (Vec<_>, Vec<_>) =
-        (100..1100).partition(|row| estimate(row + 1) > estimate(*row));
-    let chosen = || sampled[..10].iter().chain(&missed).copied().map(large);
-    let share_seen = |sample_secret| {
-        let dir = TempDir::new().unwrap();
-        let engine = DiskEngine::open(&dir, EngineOptions { sample_secret, ..SMALL }).unwrap();
-        engine.write(&[changes(chosen())]).unwrap();
-        measure(&engine, &everything()).bytes as f64 / (chosen().count() * 16_000) as f64
-    };
-    assert!(share_seen(SMALL.sample_secret) < 0.1);
-    assert!((0.8..1.2).contains(&share_seen(2)));
-    assert_ne!(EngineOptions::default().sample_secret, EngineOptions::default().sample_secret);
+    let (engine, _dir) = engine_with((0..1100).map(large));
+    for end in 1..=1100 {
+        let share_seen = measure(&engine, &rows(0, end)).bytes as f64 / f64::from(end * 16_000);
+        assert!((1.0..1.01).contains(&share_seen), "{share_seen} of {end} records");
+    }
 }
 
 #[test]
@@ -84,13 +75,13 @@ fn one_payers_records_are_halved() {
 #[test]
 fn a_measure_counts_what_is_unflushed_and_not_what_is_cleared() {
     let (engine, _dir) = engine_with((0..10_000).map(|row| record(row, 1)));
-    // A key of 14 bytes and a value of 36.
+    // A key of 14 bytes and a value of 36, which a page packs into 31.
     let bytes = measure(&engine, &everything()).bytes;
     assert!((230_000..920_000).contains(&bytes), "{bytes}");
     engine.flush().unwrap();
     assert_eq!(measure(&engine, &everything()).bytes, bytes);
     engine.write(&[Write::Clear(rows(10, 10_000))]).unwrap();
-    assert_eq!(measure(&engine, &everything()).bytes, 500);
+    assert_eq!(measure(&engine, &everything()).bytes, 307);
 }
 
 /// A filter comes in pieces, and a search for a moment may begin in the piece before the row's.
@@ -113,7 +104,7 @@ fn no_filter_hides_a_rows_past() {
 fn long_scans_come_in_pieces_that_add_up() {
     let all = || (1..=2).flat_map(|at| (0..70_000).map(move |row| version(row, at)));
     let (disk, _dir) = engine_with(all());
-    let memory = MemoryEngine::default();
+    let memory = ModelEngine::default();
     memory.write(&[changes(all())]).unwrap();
     for kind in [ScanKind::Sum, ScanKind::Checksum] {
         let (span, at) = (everything(), Timestamp(1));
@@ -131,8 +122,8 @@ fn a_large_install_replaces_its_span_at_one_stroke() {
     let span = rows(10, 70_000);
     let (target, dir) = engine_with([5, 20, 65_000, 80_000].map(|row| version(row, 1)));
     stage(&target, Handle(2), export(&source, Handle(1), &span, 1 << 20).unwrap());
-    let staged_files = || dir.path().join("staging").read_dir().unwrap().count();
-    assert_eq!(staged_files(), 1);
+    let staged = bytes_in(dir.path());
+    assert!(staged > measure(&source, &span).bytes, "it is still in memory");
 
     let installed = AtomicBool::new(false);
     thread::scope(|scope| {
@@ -148,14 +139,15 @@ fn a_large_install_replaces_its_span_at_one_stroke() {
         installed.store(true, Ordering::Relaxed);
         result.unwrap();
     });
-    assert_eq!(staged_files(), 0);
 
     target.flush().unwrap();
     drop(target);
     let target = DiskEngine::open(&dir, SMALL).unwrap();
     source.write(&[changes([version(5, 1), version(80_000, 1)])]).unwrap();
     assert_eq!(contents(&target).unwrap(), contents(&source).unwrap());
-    assert_eq!(measure(&target, &span), measure(&source, &span));
+    // Their pages end at other places, and each page starts with a whole key.
+    let [copied, original] = [&target, &source].map(|engine| measure(engine, &span).bytes);
+    assert!(copied.abs_diff(original) < original / 100, "{copied} against {original}");
     assert_eq!(
         target.query(&Query::Record(record_key(99, 2))).unwrap(),
         source.query(&Query::Record(record_key(99, 2))).unwrap()

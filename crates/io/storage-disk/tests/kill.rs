@@ -111,7 +111,7 @@ fn a_killed_engine_comes_back_at_a_whole_batch() {
             }
         }
     }
-    let (dir, model) = (TempDir::new().unwrap(), MemoryEngine::default());
+    let (dir, model) = (TempDir::new().unwrap(), ModelEngine::default());
     for round in 0..8 {
         let test = "a_killed_engine_comes_back_at_a_whole_batch";
         let promised = kill_child(dir.path(), test, 1, Duration::from_millis(round * 7));
@@ -150,7 +150,7 @@ fn a_killed_install_leaves_the_range_old_or_new_or_forgotten() {
         return thread::sleep(Duration::from_secs(600));
     }
     let expected = [None, Some(1), Some(2)].map(|number| {
-        let model = MemoryEngine::default();
+        let model = ModelEngine::default();
         model.write(number.map(image).as_slice()).unwrap();
         contents(&model).unwrap()
     });
@@ -162,6 +162,11 @@ fn a_killed_install_leaves_the_range_old_or_new_or_forgotten() {
         let number = number_in(&engine, BUSY);
         assert!(promised == 1 || number == Some(2));
         assert_eq!(contents(&engine).unwrap(), expected[number.unwrap_or(0) as usize]);
-        assert_eq!(dir.path().join("staging").read_dir().unwrap().count(), 0);
+        // Nothing that was staged may be left behind.
+        engine.write(&[Write::Clear(everything())]).unwrap();
+        eventually(|| {
+            engine.flush().unwrap();
+            bytes_in(dir.path()) < 256 << 10
+        });
     }
 }

@@ -1,11 +1,11 @@
-//! Whatever is done to them, the stores on disk answer as the stores in memory do.
+//! Whatever is done to them, the real stores answer as their models do.
 
 mod common;
 
 use common::*;
 use proptest::{collection::vec, option, prelude::*, sample::select};
 use tally_storage::*;
-use tally_storage_disk::{DiskEngine, DiskLog, LogOptions};
+use tally_storage_disk::{DiskEngine, DiskLog, EngineOptions, LogOptions};
 use tally_types::*;
 use tempfile::TempDir;
 
@@ -13,6 +13,10 @@ use tempfile::TempDir;
 fn key() -> impl Strategy<Value = Key> {
     let stem = prop_oneof![5 => Just(vec![1]), 1 => Just(vec![1; 6]), 1 => Just(vec![1; 33]), 2 => Just(vec![COLLECTED_PREFIX])];
     (stem, vec(select(&[0u8, 0xff][..]), 0..3)).prop_map(|(stem, end)| Key::concat(&[&stem, &end]))
+}
+
+fn collected_key() -> impl Strategy<Value = Key> {
+    vec(select(&[0u8, 0xff][..]), 0..3).prop_map(|end| Key::concat(&[&[COLLECTED_PREFIX], &end]))
 }
 
 fn time() -> impl Strategy<Value = Timestamp> {
@@ -58,18 +62,19 @@ fn change() -> impl Strategy<Value = Change> {
         },
     );
     prop_oneof![
-        4 => (key(), version, 0..4).prop_map(|(key, version, turn)| match turn {
-            0 => Change::Older(key, version),
-            _ => Change::Version(key, version),
-        }),
+        4 => (key(), version).prop_map(|(key, version)| Change::Version(key, version)),
         1 => (key(), record).prop_map(|(key, record)| Change::Record(key, record)),
-        1 => (key(), any::<bool>()).prop_map(|(key, is_head)| Change::Forget(Garbage { key, written: Timestamp::ZERO, bytes: 0, is_head })),
+        1 => (collected_key(), any::<bool>()).prop_map(|(key, is_head)| Change::Forget(Garbage { key, written: Timestamp::ZERO, bytes: 0, is_head })),
     ]
 }
 
 #[derive(Clone, Debug)]
 enum Step {
-    Changes(Vec<Change>),
+    /// With `late`, the changes are older than some that came before, as when a replica catches up.
+    Changes {
+        new: Vec<Change>,
+        late: bool,
+    },
     Plain(Write),
     /// Copies a span from a pinned view back over the present data.
     Restore {
@@ -82,6 +87,8 @@ enum Step {
     Ask(Vec<Query>),
     Flush,
     Reopen,
+    /// Reopens without a flush.
+    Crash,
 }
 
 fn query() -> impl Strategy<Value = Query> {
@@ -91,8 +98,7 @@ fn query() -> impl Strategy<Value = Query> {
     prop_oneof![
         1 => key().prop_map(Query::Head),
         1 => key().prop_map(Query::Record),
-        1 => (key(), time()).prop_map(|(key, at)| Query::HeadAt { key, at }),
-        1 => (key(), time()).prop_map(|(key, at)| Query::RowAt { key, at }),
+        2 => (key(), time()).prop_map(|(key, at)| Query::HeadAt { key, at }),
         2 => (key(), time(), 0..100u64, 0..6u32).prop_map(|(key, at, above, limit)| {
             Query::History { key, at, above: Timestamp(above), limit }
         }),
@@ -118,14 +124,15 @@ fn step() -> impl Strategy<Value = Step> {
         |(view, span, max_bytes, install)| Step::Restore { view, span, max_bytes, install },
     );
     prop_oneof![
-        10 => vec(change(), 0..16).prop_map(Step::Changes),
+        10 => (vec(change(), 0..16), prop::bool::weighted(0.2)).prop_map(|(new, late)| Step::Changes { new, late }),
         2 => state.prop_map(Step::Plain),
         2 => span().prop_map(|span| Step::Plain(Write::Clear(span))),
         4 => handle().prop_map(|view| Step::Plain(Write::Pin(view))),
         1 => handle().prop_map(|view| Step::Plain(Write::Release(view))),
         4 => restore,
         8 => vec(query(), 10..30).prop_map(Step::Ask),
-        1 => Just(Step::Flush),
+        4 => Just(Step::Flush),
+        1 => Just(Step::Crash),
         1 => Just(Step::Reopen),
     ]
 }
@@ -168,25 +175,37 @@ fn compare(disk: &dyn Engine, memory: &dyn Engine, query: &Query) {
     }
 }
 
-fn mirror_engines(steps: Vec<Step>) {
-    let dir = TempDir::new().unwrap();
-    let (mut disk, memory) = (DiskEngine::open(&dir, SMALL).unwrap(), MemoryEngine::default());
+/// A timestamp that no change has yet: the clock's, or if `late` one from long before.
+fn unused(clock: Timestamp, late: bool, used: &mut Set<Timestamp>) -> Timestamp {
+    let from = if late { clock.0 / 2 + 1 } else { clock.0 };
+    (from..).map(Timestamp).find(|time| used.insert(*time)).unwrap()
+}
+
+/// `crash` gives the engine back as it was at its last flush.
+fn mirror_engine<E: Engine>(steps: Vec<Step>, mut disk: E, crash: impl Fn(E) -> E) {
+    let memory = ModelEngine::default();
     let (mut batch, mut clock, mut oldest) = (Vec::new(), Timestamp::ZERO, Map::default());
+    let (mut used, mut records) = (Set::default(), Map::default());
     for step in steps.into_iter().chain([Step::Flush]) {
-        if !matches!(step, Step::Changes(_) | Step::Plain(_)) {
+        if !matches!(step, Step::Changes { .. } | Step::Plain(_)) {
             disk.write(&batch).unwrap();
             memory.write(&std::mem::take(&mut batch)).unwrap();
         }
+        let restarts = matches!(step, Step::Reopen | Step::Crash);
         match step {
-            Step::Changes(mut new) => {
+            Step::Changes { mut new, late } => {
                 for change in &mut new {
-                    clock = clock.next();
+                    clock = Timestamp(clock.0 + if late { 0 } else { 2 });
                     match change {
-                        Change::Version(key, version) | Change::Older(key, version) => {
-                            version.head.written = clock;
-                            oldest.entry(key.clone()).or_insert(clock);
+                        Change::Version(key, version) => {
+                            version.head.written = unused(clock, late, &mut used);
+                            oldest.entry(key.clone()).or_insert(version.head.written);
                         }
-                        Change::Record(_, record) => record.timestamp = clock,
+                        // An id has one outcome, though a restore may write it twice.
+                        Change::Record(key, record) => {
+                            record.timestamp = unused(clock, late, &mut used);
+                            *record = records.entry(key.clone()).or_insert(record.clone()).clone();
+                        }
                         Change::Forget(garbage) => {
                             garbage.written = oldest.remove(&garbage.key).unwrap_or_default()
                         }
@@ -204,13 +223,12 @@ fn mirror_engines(steps: Vec<Step>) {
                 restore(&memory, view, &span, max_bytes, install),
             ),
             Step::Ask(queries) => queries.iter().for_each(|query| compare(&disk, &memory, query)),
-            Step::Flush => disk.flush().unwrap(),
-            Step::Reopen => {
-                disk.flush().unwrap();
-                drop(disk);
-                disk = DiskEngine::open(&dir, SMALL).unwrap();
-                memory.crash(|unflushed| unflushed);
-            }
+            Step::Flush | Step::Reopen => disk.flush().and(memory.flush()).unwrap(),
+            Step::Crash => {}
+        }
+        if restarts {
+            disk = crash(disk);
+            memory.crash();
         }
         assert_eq!(disk.recover().unwrap(), memory.recover().unwrap());
         assert_eq!(contents(&disk).unwrap(), contents(&memory).unwrap());
@@ -331,8 +349,16 @@ proptest! {
     #![proptest_config(ProptestConfig { cases: 48, max_shrink_time: 20_000, ..Default::default() })]
 
     #[test]
-    fn engines_agree(steps in vec(step(), 1..60)) {
-        mirror_engines(steps);
+    fn engines_agree(steps in vec(step(), 1..60), tiny: bool) {
+        // It must not flush by itself, or a crash would keep more than the model does.
+        let (buffer_bytes, buffer_batches) = (1 << 20, 1000);
+        let paged = if tiny { Options { buffer_bytes, buffer_batches, ..Options::TINY } } else { SMALL.paged };
+        let dir = TempDir::new().unwrap();
+        let open = || DiskEngine::open(&dir, EngineOptions { paged, ..SMALL }).unwrap();
+        mirror_engine(steps, open(), |engine| {
+            drop(engine);
+            open()
+        });
     }
 
     #[test]
@@ -341,5 +367,18 @@ proptest! {
     ) {
         // See `DiskLog` for why each needs a thread of its own.
         std::thread::spawn(|| mirror_logs(batches)).join().unwrap();
+    }
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig { cases: 600, max_shrink_time: 60_000, ..Default::default() })]
+
+    /// With no disk to wait for, many more and longer runs can be tried.
+    #[test]
+    fn the_simulators_engine_agrees(steps in vec(step(), 1..150)) {
+        mirror_engine(steps, MemoryEngine::default(), |engine| {
+            engine.crash(|_| 0);
+            engine
+        });
     }
 }

@@ -73,7 +73,7 @@ fn version(at: i64) -> Version {
 }
 
 fn newest(account: AccountId, at: i64) -> Item {
-    Item::Newest(keys::account(account), version(at))
+    Item::Version(keys::account(account), version(at))
 }
 
 #[test]
@@ -133,7 +133,7 @@ fn late_copies_of_old_versions_do_not_take_a_balance_back() {
     target.load(1, vec![newest(ALICE, 5)]).unwrap();
     assert_eq!(target.advance(loading(2)), None);
     target.load(2, vec![newest(ALICE, 9)]).unwrap();
-    target.load(2, vec![Item::Older(keys::account(ALICE), version(7))]).unwrap();
+    target.load(2, vec![Item::Version(keys::account(ALICE), version(7))]).unwrap();
     assert!(target.load(1, vec![newest(ALICE, 5)]).is_err());
     assert_eq!(target.advance(loading(1)), Some(loading(2)));
     assert_eq!(target.advance(RESTORED), None);

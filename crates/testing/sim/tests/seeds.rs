@@ -111,6 +111,11 @@ fn a_debit_that_counts_pending_credits_is_caught() {
 }
 
 #[test]
+fn a_filter_that_has_never_seen_an_old_id_is_caught() {
+    assert_caught(Bug::FilterMissesIds, &[Fault::LeaseTransfer]);
+}
+
+#[test]
 fn trusting_an_old_disk_is_caught() {
     assert_caught(Bug::OldDiskVotes, &[Fault::RollbackQuorum]);
 }

@@ -59,7 +59,6 @@ impl PlannedRead {
         let collected = is_collected(&key);
         let query = match limit {
             Some(limit) => Query::History { key, at, above, limit },
-            None if span.contains_key(&key) => Query::RowAt { key, at },
             None => Query::HeadAt { key, at },
         };
         (Self { caller, shape: hosted.shape(), at, limit, beyond, collected }, query)

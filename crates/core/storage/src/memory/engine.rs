@@ -1,26 +1,58 @@
-//! An engine in memory.
+//! The real engine, on a store in memory that can lose power.
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, fmt, sync::Arc};
 
 use bytes::Bytes;
 use parking_lot::Mutex;
 use tally_types::RangeId;
 
-use super::data::Data;
-use crate::{Answer, Engine, Handle, Query, Result, Write, chunk};
+use crate::{
+    Access, Answer, BlockStore, Compaction, Engine, Error, Handle, Options, PagedEngine, Query,
+    Result, Write,
+};
 
-/// An [`Engine`] in memory.
-#[derive(Debug, Default)]
+const INFALLIBLE: &str = "these batches were applied once already";
+
+/// A [`PagedEngine`] in memory, with [tiny](Options::TINY) sizes. It needs no threads: each flush
+/// commits the last compaction and starts another, so that writes come between the two.
 pub struct MemoryEngine(Mutex<State>);
 
-#[derive(Clone, Debug, Default)]
 struct State {
-    visible: Data,
-    flushed: Data,
-    /// The batches that lead from `flushed` to `visible`.
+    engine: PagedEngine,
+    store: Arc<MemoryStore>,
+    compaction: Option<Compaction>,
+    /// The store as of the last call to `flush`. The engine flushes by itself too, but a crash may
+    /// take it back as far as this.
+    flushed: Stored,
+    /// The batches since then.
     unflushed: Vec<Vec<Write>>,
-    views: BTreeMap<Handle, Data>,
-    areas: BTreeMap<Handle, Vec<Bytes>>,
+    /// The chunks in each staging area.
+    staged: BTreeMap<Handle, Vec<Bytes>>,
+}
+
+impl State {
+    /// Starts from a flushed store, and applies `batches`.
+    fn open(flushed: Stored, batches: &[Vec<Write>]) -> Self {
+        let store = Arc::new(MemoryStore(Mutex::new(flushed.clone())));
+        let engine = PagedEngine::open(store.clone(), Options::TINY).expect("it was flushed whole");
+        let (unflushed, staged) = (batches.to_vec(), BTreeMap::new());
+        batches.iter().for_each(|batch| engine.write(batch).expect(INFALLIBLE));
+        Self { engine, store, compaction: None, flushed, unflushed, staged }
+    }
+
+    fn flush_and_compact(&mut self) -> Result<()> {
+        self.engine.flush()?;
+        self.compaction.take().map_or(Ok(()), |done| self.engine.commit(done))?;
+        self.compaction = self.engine.compact()?;
+        Ok(())
+    }
+
+    fn flush(&mut self) -> Result<()> {
+        self.flush_and_compact()?;
+        self.flushed = self.store.0.lock().clone();
+        self.unflushed.clear();
+        Ok(())
+    }
 }
 
 impl MemoryEngine {
@@ -29,58 +61,58 @@ impl MemoryEngine {
     /// forgets the range, and the second brings it back.
     pub fn crash(&self, keep: impl FnOnce(usize) -> usize) {
         let mut state = self.0.lock();
-        let kept = keep(state.unflushed.len());
-        state.unflushed.truncate(kept);
-        state.flush().expect("these batches were applied once already");
-        let flushed = std::mem::take(&mut state.flushed);
-        *state = State { visible: flushed.clone(), flushed, ..State::default() };
+        let kept = keep(state.unflushed.len()).min(state.unflushed.len());
+        let mut survivor = State::open(state.flushed.clone(), &state.unflushed[..kept]);
+        survivor.flush().expect(INFALLIBLE);
+        *state = State::open(survivor.flushed, &[]);
     }
 
     /// How many pinned views and staging areas there are, so that tests can find leaks.
     pub fn open_handles(&self) -> usize {
-        let state = self.0.lock();
-        state.views.len() + state.areas.len()
+        self.0.lock().engine.open_handles()
     }
 }
 
+impl Default for MemoryEngine {
+    fn default() -> Self {
+        Self(Mutex::new(State::open(Stored::default(), &[])))
+    }
+}
+
+/// The copy has the same data, flushed and unflushed, but no staging areas.
 impl Clone for MemoryEngine {
     fn clone(&self) -> Self {
-        Self(Mutex::new(self.0.lock().clone()))
+        let state = self.0.lock();
+        Self(Mutex::new(State::open(state.flushed.clone(), &state.unflushed)))
     }
 }
 
-impl State {
-    fn write(&mut self, batch: Vec<Write>) -> Result<()> {
-        batch.iter().try_for_each(|write| self.visible.apply(write))?;
-        for write in &batch {
-            match write {
-                Write::Pin(view) => drop(self.views.insert(*view, self.visible.clone())),
-                Write::Release(handle) => {
-                    self.views.remove(handle);
-                    self.areas.remove(handle);
-                }
-                Write::Install { .. } => panic!("an install must be alone in its batch"),
-                _ => {}
-            }
-        }
-        self.unflushed.push(batch);
-        Ok(())
-    }
-
-    fn flush(&mut self) -> Result<()> {
-        self.unflushed.drain(..).flatten().try_for_each(|write| self.flushed.apply(&write))
+impl fmt::Debug for MemoryEngine {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        f.debug_struct("MemoryEngine").finish_non_exhaustive()
     }
 }
 
 impl Engine for MemoryEngine {
     fn write(&self, batch: &[Write]) -> Result<()> {
         let mut this = self.0.lock();
-        let [Write::Install { range, state, clear, staged }] = batch else {
-            return this.write(batch.to_vec());
-        };
-        let chunks = this.areas.remove(staged).into_iter().flatten().map(Write::Import);
-        this.write(vec![Write::State(*range, None), Write::Clear(clear.clone())])?;
-        this.write(chunks.chain([Write::State(*range, Some(state.clone()))]).collect())
+        this.engine.write(batch)?;
+        if let [Write::Install { range, state, clear, staged }] = batch {
+            let chunks = this.staged.remove(staged).into_iter().flatten().map(Write::Import);
+            let refill = chunks.chain([Write::State(*range, Some(state.clone()))]).collect();
+            let forget = vec![Write::State(*range, None), Write::Clear(clear.clone())];
+            this.unflushed.extend([forget, refill]);
+        } else {
+            for write in batch {
+                match write {
+                    Write::Release(handle) => drop(this.staged.remove(handle)),
+                    Write::Install { .. } => panic!("an install must be alone in its batch"),
+                    _ => {}
+                }
+            }
+            this.unflushed.push(batch.to_vec());
+        }
+        if this.engine.wants_flush() { this.flush_and_compact() } else { Ok(()) }
     }
 
     fn flush(&self) -> Result<()> {
@@ -88,38 +120,57 @@ impl Engine for MemoryEngine {
     }
 
     fn query(&self, query: &Query) -> Result<Answer> {
-        let State { visible: data, views, areas, .. } = &mut *self.0.lock();
-        Ok(match query {
-            Query::Head(key) => Answer::Head(data.head(key)),
-            Query::Record(key) => Answer::Record(data.record(key)),
-            // Trust the head, as the real engine does, so that the simulator notices a head that
-            // should not be trusted.
-            Query::RowAt { key, at } if data.head(key).written <= *at => {
-                Answer::Head(data.head(key))
-            }
-            Query::HeadAt { key, at } | Query::RowAt { key, at } => {
-                Answer::Head(data.head_at(key, *at))
-            }
-            Query::History { key, at, above, limit } => {
-                let versions = data.history(key, *at).take_while(|v| v.head.written > *above);
-                Answer::History(versions.take(*limit as usize).cloned().collect())
-            }
-            Query::Scan { span, at, kind } => data.scan(span, *at, *kind),
-            Query::Garbage { span, horizon, max_bytes } => data.garbage(span, *horizon, *max_bytes),
-            Query::Measure(span) => Answer::Size(data.measure(span)),
-            Query::Export { view, span, resume, max_bytes } => match views.get(view) {
-                Some(view) => view.export(span, resume.as_deref(), *max_bytes)?,
-                None => Answer::Failed,
-            },
-            Query::Stage { chunk, .. } if chunk::verify_checksum(chunk).is_none() => Answer::Failed,
-            Query::Stage { area, chunk } => {
-                areas.entry(*area).or_default().push(chunk.clone());
-                Answer::Staged
-            }
-        })
+        let mut this = self.0.lock();
+        let answer = this.engine.query(query)?;
+        if let (Query::Stage { area, chunk }, Answer::Staged) = (query, &answer) {
+            this.staged.entry(*area).or_default().push(chunk.clone());
+        }
+        Ok(answer)
     }
 
     fn recover(&self) -> Result<Vec<(RangeId, Bytes)>> {
-        Ok(self.0.lock().visible.states.clone().into_iter().collect())
+        self.0.lock().engine.recover()
+    }
+}
+
+#[derive(Clone, Default)]
+struct Stored {
+    tables: BTreeMap<u64, Arc<Vec<Bytes>>>,
+    manifest: Option<Bytes>,
+}
+
+struct MemoryStore(Mutex<Stored>);
+
+impl BlockStore for MemoryStore {
+    fn append(&self, table: u64, first: u32, blocks: Vec<Bytes>) -> Result<()> {
+        let mut stored = self.0.lock();
+        let table = Arc::make_mut(stored.tables.entry(table).or_default());
+        assert_eq!(table.len(), first as usize, "a table's id was used twice");
+        table.extend(blocks);
+        Ok(())
+    }
+
+    fn read(&self, table: u64, block: u32, _: Access) -> Result<Bytes> {
+        let stored = self.0.lock();
+        let found = stored.tables.get(&table).and_then(|blocks| blocks.get(block as usize));
+        found.cloned().ok_or_else(|| Error::Corrupt(format!("table {table} lacks block {block}")))
+    }
+
+    fn remove(&self, table: u64) -> Result<()> {
+        self.0.lock().tables.remove(&table);
+        Ok(())
+    }
+
+    fn tables(&self) -> Result<Vec<u64>> {
+        Ok(self.0.lock().tables.keys().copied().collect())
+    }
+
+    fn save_manifest(&self, manifest: &[u8]) -> Result<()> {
+        self.0.lock().manifest = Some(Bytes::copy_from_slice(manifest));
+        Ok(())
+    }
+
+    fn manifest(&self) -> Result<Option<Bytes>> {
+        Ok(self.0.lock().manifest.clone())
     }
 }

@@ -17,7 +17,6 @@ use std::{iter, sync::Arc};
 use crossbeam_channel::{Receiver, Sender, unbounded};
 use tally_node::{EngineBatch, Fetch, Input, LogBatch};
 use tally_storage::{Engine, Log, Query, Urgency};
-use tally_storage_disk::ReadView;
 
 use super::timed;
 use crate::{inbox::Inbox, process::spawn, store::Store};
@@ -28,15 +27,6 @@ const LOOK_UP_THREADS: usize = 8;
 const BULK_NICENESS: i32 = 10;
 
 type Queries = Vec<(u64, Query)>;
-
-/// One piece of an audit. The scan must look up an older version of each row that has changed since
-/// the audit's timestamp. So it reads the engine as of when it was queued, or it would cost more
-/// the longer it waited.
-struct AuditScan {
-    number: u64,
-    query: Query,
-    read_view: ReadView,
-}
 
 pub struct Workers {
     log: Sender<LogBatch>,
@@ -50,7 +40,7 @@ pub struct Workers {
 struct BackgroundQueues {
     historical: Sender<Queries>,
     bulk: Sender<Queries>,
-    audits: Sender<AuditScan>,
+    audits: Sender<Queries>,
 }
 
 /// What each of the threads holds.
@@ -66,13 +56,12 @@ impl Workers {
         let (fetches, fetch_queue) = unbounded();
         let (engine, engine_queue) = unbounded();
         let (flush, flush_queue) = unbounded();
-        let (audits, audit_queue) = unbounded();
-        let (look_ups, historical, bulk) = (Pool::new(64), Pool::new(8), Pool::new(1));
+        let [look_ups, historical, bulk, audits] = [64, 8, 1, 1].map(Pool::new);
 
         let background = BackgroundQueues {
             historical: historical.sender.clone(),
             bulk: bulk.sender.clone(),
-            audits,
+            audits: audits.sender.clone(),
         };
 
         let worker = Worker { store, inbox };
@@ -90,8 +79,8 @@ impl Workers {
         // An audit gives every node all its pieces at once. Even at a low priority, these threads
         // take cache and memory bandwidth from the node's thread.
         for _ in 0..(cores / 4).clamp(1, 8) {
-            let queue = audit_queue.clone();
-            worker.spawn("audit", move |worker| worker.answer_audits(&queue));
+            let audits = audits.clone();
+            worker.spawn("audit", move |worker| worker.answer_bulk(&audits));
         }
         for _ in 0..(cores / 2).clamp(2, 8) {
             let (historical, bulk) = (historical.clone(), bulk.clone());
@@ -186,12 +175,7 @@ impl Worker {
                     Urgency::LookUp => unreachable!("those were left"),
                     Urgency::Past => historical.push((number, query)),
                     Urgency::Bulk => send(&background.bulk, vec![(number, query)]),
-                    Urgency::Audit => {
-                        send(
-                            &background.audits,
-                            AuditScan { number, query, read_view: self.store.engine().read_view() },
-                        );
-                    }
+                    Urgency::Audit => send(&background.audits, vec![(number, query)]),
                 }
             }
             if !historical.is_empty() {
@@ -204,15 +188,6 @@ impl Worker {
     fn answer_bulk(&self, bulk: &Pool) {
         lower_priority();
         bulk.batches().for_each(|queries| self.answer(queries));
-    }
-
-    fn answer_audits(&self, queue: &Receiver<AuditScan>) {
-        lower_priority();
-        for AuditScan { number, query, read_view } in queue {
-            let Query::Scan { span, at, kind } = query else { unreachable!("an audit is a scan") };
-            let answer = self.store.or_stop(read_view.scan(&span, at, kind));
-            self.inbox.post(Input::Answers(vec![(number, answer)]));
-        }
     }
 
     fn answer(&self, queries: Queries) {

@@ -7,15 +7,20 @@ use std::{
 };
 
 use bytes::Bytes;
-use tally_storage::{Answer, Change, Engine, Entry, Handle, Query, Write, summary::Gathered};
+use tally_storage::{
+    Answer, Change, Engine, Entry, Handle, Options, Query, Write, summary::Gathered,
+};
 use tally_storage_disk::EngineOptions;
 use tally_types::{
     Attempt, Head, Key, Outcome, Position, Record, Row, ScanKind, Scanned, Size, Span, Timestamp,
     Value, Version,
 };
 
-pub const SMALL: EngineOptions =
-    EngineOptions { memory_bytes: 8 << 20, background_threads: 2, sample_secret: 1 };
+/// A server's pages, with buffers and epochs that a test can fill.
+pub const SMALL: EngineOptions = EngineOptions {
+    paged: Options { min_epoch_bytes: 1 << 20, epoch_ratio: 2, ..Options::with_memory(8 << 20, 1) },
+    cache_bytes: 2 << 20,
+};
 
 pub fn everything() -> Span {
     Span { start: Position::first(), end: Position::last() }
@@ -101,7 +106,7 @@ pub fn scan(
     })
 }
 
-/// Stands for all that an engine holds: versions, records and heads.
+/// Stands for all that an engine holds: versions, records and balances.
 pub fn contents(engine: &dyn Engine) -> tally_storage::Result<[Scanned; 2]> {
     let all = |kind| scan(engine, &everything(), Timestamp::MAX, kind);
     Ok([all(ScanKind::Checksum)?, all(ScanKind::Sum)?])

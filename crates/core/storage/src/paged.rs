@@ -1,0 +1,372 @@
+//! The storage engine: a log-structured merge tree (O'Neil, Cheng, Gawlick and O'Neil, [The
+//! Log-Structured Merge-Tree][lsm], 1996) that is partitioned by time.
+//!
+//! A ledger's history never changes, and arrives in order of time. So, unlike the usual tree, this
+//! one stops merging: history is cut into *epochs*, and a sealed epoch is one sorted run for good.
+//! Each epoch ends with a *checkpoint*, a run with every row as it then stood, much as a time split
+//! does in Lomet and Salzberg's [time-split B-tree][tsb] (1989).
+//!
+//! ```text
+//!  oldest                                                                          newest
+//!  ┌─────────────┐┌──┐┌─────────────┐┌──┐┌──────┐┌───┐┌───┐   ┌┐┌┐┌┐┌┐┌┐┌┐┌┐
+//!  │ sealed epoch││cp││ sealed epoch││cp││ run  ││run││run│   ││││││││││││││  ◀── write
+//!  └─────────────┘└──┘└─────────────┘└──┘└──────┘└───┘└───┘   └┘└┘└┘└┘└┘└┘└┘
+//!                                        └─ the open epoch ┘   the write buffer
+//!  └─────────────────── in a BlockStore ───────────────────┘   └─ in memory ─┘
+//! ```
+//!
+//! Every run is sorted by [position](tally_types::Position), and knows its span of time.
+//!
+//! | Read | Goes through |
+//! |---|---|
+//! | A row or an audit, now or at any past moment | The last checkpoint before that moment, and the runs from there up to it |
+//! | A statement | The runs from that moment back, until the page is full; filters skip those without the row |
+//! | Whether an id has a record | Every run's filter, unless the id is above all of that run's |
+//! | The history of a span of time | The runs that overlap that span |
+//!
+//! Only speed rests on the order of arrival. A replica that catches up, or a restore, writes old
+//! timestamps into new runs, and reads then find them there.
+//!
+//! # Durability
+//!
+//! A flush merges the write buffer into a run, and then saves a *manifest*, which lists the runs
+//! and holds the ranges' states as of the buffer's last batch. Nothing else is ever overwritten, so
+//! a crash leaves the engine at its last manifest. Tables that the manifest does not name are
+//! removed at the next start.
+//!
+//! # The modules
+//!
+//! From the bottom: [`page`] is the codec, [`run`] indexes pages, and [`table`] stores them.
+//! [`buffer`] and [`layout`] say which runs there are. [`view`] and [`scan`] answer queries through
+//! [`cursor`]s, while [`compaction`] and [`snapshot`] write new runs.
+//!
+//! # Left out
+//!
+//! Threads and files. The owner calls [`PagedEngine::compact`] when it suits, and a [`BlockStore`]
+//! keeps the blocks: RocksDB in a server, and a map in the simulator.
+//!
+//! [lsm]: https://doi.org/10.1007/s002360050048
+//! [tsb]: https://doi.org/10.1145/67544.66956
+
+mod buffer;
+mod compaction;
+mod cursor;
+mod filter;
+mod key_codec;
+mod layout;
+mod options;
+mod page;
+mod run;
+mod scan;
+mod snapshot;
+mod table;
+mod varint;
+mod view;
+
+use std::{collections::BTreeMap, mem, sync::Arc};
+
+use bytes::Bytes;
+use parking_lot::{Mutex, RwLock};
+use tally_types::{Key, RangeId, Span, Timestamp, wire};
+
+use self::{
+    buffer::Buffer,
+    compaction::Input,
+    layout::{Layout, Manifest},
+    page::Entry,
+    run::{Kind, Run},
+    snapshot::{Area, Chunk, Written},
+    table::Tables,
+    view::View,
+};
+pub use self::{
+    compaction::Compaction,
+    options::Options,
+    table::{Access, BlockStore},
+};
+use crate::{Answer, Change, Engine, Error, Handle, Query, Result, Write};
+
+type States = BTreeMap<RangeId, Bytes>;
+
+/// An [`Engine`] that packs history into pages, over any [`BlockStore`].
+///
+/// Its locks are taken in the order of its fields.
+pub struct PagedEngine {
+    /// What the manifest says. A flush holds this lock from start to end.
+    durable: Mutex<(Arc<Layout>, States)>,
+    /// Whoever changes `view` holds this lock.
+    writer: Mutex<Writer>,
+    view: RwLock<Arc<View>>,
+    pinned: Mutex<BTreeMap<Handle, Arc<View>>>,
+    areas: Mutex<BTreeMap<Handle, Arc<Mutex<Area>>>>,
+    tables: Arc<Tables>,
+}
+
+/// The next view, in the making.
+struct Writer {
+    view: View,
+    states: States,
+    /// Entries that are not in the write buffer yet.
+    entries: Vec<(Key, Entry)>,
+}
+
+impl PagedEngine {
+    /// Opens the engine that is in `store`, or starts one.
+    pub fn open(store: Arc<dyn BlockStore>, mut options: Options) -> Result<Self> {
+        let manifest: Manifest = match store.manifest()? {
+            Some(manifest) => wire::decode(&manifest)?,
+            None => Manifest::new(options.hash_seed, &Layout::default(), &States::new()),
+        };
+        options.hash_seed = manifest.hash_seed;
+        let found = store.tables()?;
+        if manifest.tables.keys().any(|table| !found.contains(table)) {
+            return Err(Error::Corrupt("a table in the manifest is missing".into()));
+        }
+        let next_id = found.iter().max().map_or(1, |last| last + 1);
+        let tables = Tables::new(store, options, next_id);
+        // Opening a table and dropping it has the next flush remove it.
+        let orphans = found.into_iter().filter(|table| !manifest.tables.contains_key(table));
+        orphans.for_each(|table| drop(tables.open(table, 0)));
+
+        let (layout, states) = manifest.open(&tables)?;
+        let layout = Arc::new(layout);
+        let buffers = vec![Buffer::new(0)];
+        let view = View { options, layout: Arc::clone(&layout), buffers, next_batch: 0 };
+        Ok(Self {
+            durable: Mutex::new((layout, states.clone())),
+            view: RwLock::new(Arc::new(view.clone())),
+            writer: Mutex::new(Writer { view, states, entries: Vec::new() }),
+            pinned: Mutex::default(),
+            areas: Mutex::default(),
+            tables,
+        })
+    }
+
+    /// Whether the write buffer is full. The owner should then flush, before a write has to.
+    pub fn wants_flush(&self) -> bool {
+        self.is_buffer_over(1)
+    }
+
+    fn is_buffer_over(&self, times: usize) -> bool {
+        let (view, options) = (self.view(), &self.tables.options);
+        let (batches, bytes) = view.buffers.last().expect("there always is one").size();
+        batches >= times * options.buffer_batches || bytes as usize >= times * options.buffer_bytes
+    }
+
+    /// Does the most pressing compaction, if any is due. That can take many seconds, and holds up
+    /// nothing. It has no effect until it is given to [`Self::commit`].
+    pub fn compact(&self) -> Result<Option<Compaction>> {
+        let layout = Arc::clone(&self.view().layout);
+        Compaction::run(&layout, &self.tables)
+    }
+
+    /// Lets a compaction take effect, and frees the space of what it replaced.
+    pub fn commit(&self, compaction: Compaction) -> Result<()> {
+        let mut durable = self.durable.lock();
+        self.change_view(|view| compaction.apply_to(Arc::make_mut(&mut view.layout)));
+        let (mut layout, states) = durable.clone();
+        compaction.apply_to(Arc::make_mut(&mut layout));
+        drop(compaction);
+        self.save(&mut durable, (layout, states))
+    }
+
+    /// How many pinned views and staging areas there are, so that tests can find leaks.
+    pub fn open_handles(&self) -> usize {
+        let pinned = self.pinned.lock().len();
+        pinned + self.areas.lock().len()
+    }
+
+    fn view(&self) -> Arc<View> {
+        Arc::clone(&self.view.read())
+    }
+
+    fn change_view(&self, change: impl FnOnce(&mut View)) {
+        let mut writer = self.writer.lock();
+        change(&mut writer.view);
+        self.publish(&writer);
+    }
+
+    fn publish(&self, writer: &Writer) -> Arc<View> {
+        let view = Arc::new(writer.view.clone());
+        // The old view may be the last to hold a buffer, so it is dropped outside the lock.
+        let _old = mem::replace(&mut *self.view.write(), Arc::clone(&view));
+        view
+    }
+
+    /// The tables that only the old manifest names must outlive it, so it is dropped last.
+    fn save(&self, durable: &mut (Arc<Layout>, States), new: (Arc<Layout>, States)) -> Result<()> {
+        let manifest = Manifest::new(self.tables.options.hash_seed, &new.0, &new.1);
+        self.tables.store.save_manifest(&wire::encode(&manifest))?;
+        *durable = new;
+        self.tables.remove_unused()
+    }
+
+    /// Merges all of a view's batches into a stored run. Returns that, with the spans that need it.
+    fn store_batches(&self, view: &View) -> Result<Option<(Arc<Run>, Vec<Span>)>> {
+        if view.next_batch == view.buffers[0].first {
+            return Ok(None);
+        }
+        let inputs = view.layout.partitions().iter().map(|partition| {
+            let runs = view.batches(partition, None).into_iter().rev().collect();
+            Input { span: partition.span.clone(), runs, is_oldest: false, checkpoint: None }
+        });
+        let (inputs, mut table) = (inputs.collect::<Vec<_>>(), self.tables.create());
+        let (root, spans) = compaction::merge(&inputs, Kind::History, view.options, &mut table)?;
+        Ok(Some((Run::open(table.finish()?, root)?, spans)))
+    }
+
+    fn apply(&self, write: &Write, writer: &mut Writer) -> Result<()> {
+        match write {
+            Write::Changes(encoded) => {
+                for change in Change::decode_all(encoded) {
+                    writer.entries.push(Entry::of(change?));
+                }
+            }
+            Write::State(range, Some(state)) => drop(writer.states.insert(*range, state.clone())),
+            Write::State(range, None) => drop(writer.states.remove(range)),
+            Write::Clear(span) => writer.clear(span, |_| Vec::new())?,
+            Write::Import(chunk) => {
+                let damaged = || Error::Corrupt("a chunk's checksum or format is wrong".into());
+                writer.import(&Chunk::open(chunk).ok_or_else(damaged)?)?;
+            }
+            Write::Install { range, state, clear, staged } => {
+                let area = self.areas.lock().remove(staged).unwrap_or_default();
+                let area = mem::take(&mut *area.lock());
+                writer.install(clear, area)?;
+                writer.states.insert(*range, state.clone());
+            }
+            Write::Pin(_) | Write::Release(_) => {}
+        }
+        Ok(())
+    }
+}
+
+impl Writer {
+    /// Moves the entries so far into the write buffer, as one batch.
+    fn end_batch(&mut self) -> Result<()> {
+        const MAX_KEPT_ENTRIES: usize = 1 << 15;
+        if !self.entries.is_empty() {
+            let buffer = self.view.buffers.last().expect("there always is one");
+            buffer.add(&self.entries, self.view.options)?;
+            self.view.next_batch += 1;
+            self.entries.clear();
+            self.entries.shrink_to(MAX_KEPT_ENTRIES);
+        }
+        Ok(())
+    }
+
+    fn clear(&mut self, span: &Span, runs: impl Fn(bool) -> Vec<Arc<Run>>) -> Result<()> {
+        self.end_batch()?;
+        Arc::make_mut(&mut self.view.layout).clear(span, self.view.next_batch, runs);
+        Ok(())
+    }
+
+    fn import(&mut self, chunk: &Chunk) -> Result<()> {
+        chunk.for_each(|key, entry| {
+            self.entries.push((Key::new(key), entry));
+            Ok(())
+        })
+    }
+
+    fn install(&mut self, span: &Span, area: Area) -> Result<()> {
+        match area.finish()? {
+            Area::Small(chunks) => {
+                self.clear(span, |_| Vec::new())?;
+                chunks.iter().try_for_each(|chunk| self.import(chunk))
+            }
+            Area::Written(Written { lasting, collected }) => {
+                self.clear(
+                    span,
+                    |is_collected| {
+                        if is_collected { collected.clone() } else { lasting.clone() }
+                    },
+                )
+            }
+            Area::Writing(_) => unreachable!("it was just finished"),
+        }
+    }
+}
+
+impl Engine for PagedEngine {
+    fn write(&self, batch: &[Write]) -> Result<()> {
+        // Backpressure, for when flushes cannot keep up.
+        if self.is_buffer_over(2) {
+            self.flush()?;
+        }
+        let mut writer = self.writer.lock();
+        batch.iter().try_for_each(|write| self.apply(write, &mut writer))?;
+        writer.end_batch()?;
+        let view = self.publish(&writer);
+        for write in batch {
+            match write {
+                Write::Pin(handle) => drop(self.pinned.lock().insert(*handle, Arc::clone(&view))),
+                Write::Release(handle) => {
+                    self.pinned.lock().remove(handle);
+                    self.areas.lock().remove(handle);
+                }
+                _ => {}
+            }
+        }
+        Ok(())
+    }
+
+    fn flush(&self) -> Result<()> {
+        let mut durable = self.durable.lock();
+        let (frozen, states) = {
+            let mut writer = self.writer.lock();
+            let frozen = writer.view.clone();
+            writer.view.buffers.push(Buffer::new(frozen.next_batch));
+            self.publish(&writer);
+            (frozen, writer.states.clone())
+        };
+        let stored = self.store_batches(&frozen)?;
+        let add_run = |layout: &mut Arc<Layout>| {
+            let Some((run, spans)) = &stored else { return };
+            for partition in Arc::make_mut(layout).partitions_mut() {
+                let next = spans.partition_point(|span| span.end <= partition.span.start);
+                let is_needed = spans.get(next).is_some_and(|it| it.overlaps(&partition.span));
+                // A partition that was cleared during the flush must not get its data back.
+                if is_needed && partition.first_batch < frozen.next_batch {
+                    partition.runs.push(Arc::clone(run));
+                }
+            }
+        };
+        self.change_view(|view| {
+            add_run(&mut view.layout);
+            view.buffers.drain(..frozen.buffers.len());
+        });
+        let mut layout = Arc::clone(&frozen.layout);
+        add_run(&mut layout);
+        self.save(&mut durable, (layout, states))
+    }
+
+    fn query(&self, query: &Query) -> Result<Answer> {
+        let view = self.view();
+        match query {
+            Query::Head(key) => view.head_at(key, Timestamp::MAX).map(Answer::Head),
+            Query::Record(key) => view.record(key).map(Answer::Record),
+            Query::HeadAt { key, at } => view.head_at(key, *at).map(Answer::Head),
+            Query::History { key, at, above, limit } => {
+                view.history(key, *at, *above, *limit as usize).map(Answer::History)
+            }
+            Query::Scan { span, at, kind } => view.scan(span, *at, *kind),
+            Query::Garbage { span, horizon, max_bytes } => view.garbage(span, *horizon, *max_bytes),
+            Query::Measure(span) => view.measure(span).map(Answer::Size),
+            Query::Export { view: handle, span, resume, max_bytes } => {
+                let pinned = self.pinned.lock().get(handle).cloned();
+                let export = |view: Arc<View>| view.export(span, resume.as_deref(), *max_bytes);
+                pinned.map_or(Ok(Answer::Failed), export)
+            }
+            Query::Stage { area, chunk } => {
+                let Some(chunk) = Chunk::open(chunk) else { return Ok(Answer::Failed) };
+                let area = Arc::clone(self.areas.lock().entry(*area).or_default());
+                let is_staged = area.lock().add(chunk, &self.tables)?;
+                Ok(if is_staged { Answer::Staged } else { Answer::Failed })
+            }
+        }
+    }
+
+    fn recover(&self) -> Result<Vec<(RangeId, Bytes)>> {
+        Ok(self.writer.lock().states.clone().into_iter().collect())
+    }
+}

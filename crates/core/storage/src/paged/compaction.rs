@@ -1,0 +1,235 @@
+//! Compaction: which runs to rewrite, and the rewriting.
+//!
+//! There are four reasons to, and each bounds something:
+//!
+//! | Work | When | What it bounds |
+//! |---|---|---|
+//! | Seal an epoch | The open epoch is several times as large as a checkpoint | What a read of any moment goes through |
+//! | Merge a tier | Many runs of like size have piled up | The number of runs |
+//! | Purge | Tombstones hide a third of the collected rows | The space of garbage |
+//! | Reclaim | A third of a table has been cleared or rewritten | The space of ranges that left |
+//!
+//! A sealed epoch is never merged again, so the work for each byte does not grow with the history.
+
+use std::{collections::BTreeMap, sync::Arc};
+
+use tally_types::{Span, Timestamp, Version, testhooks::reached};
+
+use super::{
+    Options,
+    cursor::{Merge, Wanted},
+    layout::{Layout, Partition},
+    page::Entry,
+    run::{Kind, Run, RunWriter},
+    table::{TableWriter, Tables},
+};
+use crate::Result;
+
+/// Consecutive runs of one partition, oldest first, which are to be merged.
+pub struct Input {
+    pub span: Span,
+    pub runs: Vec<Arc<Run>>,
+    /// Whether the partition has no older run, in which a tombstone could hide something.
+    pub is_oldest: bool,
+    /// The checkpoint just before the runs, if they are to be sealed and there is one.
+    pub checkpoint: Option<Arc<Run>>,
+}
+
+impl Input {
+    fn new(partition: &Partition, runs: &[Arc<Run>]) -> Self {
+        let is_oldest = Arc::ptr_eq(&runs[0], &partition.runs[0]);
+        Self { span: partition.span.clone(), runs: runs.to_vec(), is_oldest, checkpoint: None }
+    }
+
+    fn newest_first(&self) -> Vec<Arc<Run>> {
+        self.runs.iter().rev().cloned().collect()
+    }
+}
+
+/// The inputs of one new run, in order of their spans.
+struct Task {
+    inputs: Vec<Input>,
+    /// Whether a checkpoint follows the new run.
+    seals: bool,
+}
+
+/// Work that has been done in the store, and is still to take effect.
+pub struct Compaction {
+    /// Each input, and the runs that take its place.
+    replacements: Vec<(Input, Vec<Arc<Run>>)>,
+}
+
+impl Compaction {
+    /// Does the most pressing work, if any is due.
+    pub(super) fn run(layout: &Layout, tables: &Arc<Tables>) -> Result<Option<Self>> {
+        let Some(tasks) = plan(layout, &tables.options) else { return Ok(None) };
+        let (mut table, mut written) = (tables.create(), Vec::new());
+        for task in tasks {
+            let kind = task.inputs[0].runs[0].summary.kind;
+            let (merged, _) = merge(&task.inputs, kind, tables.options, &mut table)?;
+            let mut roots = vec![merged];
+            if task.seals {
+                roots.push(checkpoint(&task.inputs, tables.options, &mut table)?);
+            }
+            written.push((task, roots));
+        }
+        let (table, mut replacements) = (table.finish()?, Vec::new());
+        for (task, roots) in written {
+            let runs = roots.into_iter().map(|root| Run::open(Arc::clone(&table), root));
+            let runs = runs.collect::<Result<Vec<_>>>()?;
+            replacements.extend(task.inputs.into_iter().map(|input| (input, runs.clone())));
+        }
+        Ok(Some(Self { replacements }))
+    }
+
+    /// Takes effect wherever its inputs have not been cleared meanwhile.
+    pub(super) fn apply_to(&self, layout: &mut Layout) {
+        for (input, runs) in &self.replacements {
+            layout.replace(&input.span, &input.runs, runs);
+        }
+    }
+}
+
+/// Writes one run with all the inputs' entries. Returns its root block, and the spans of the inputs
+/// that had any.
+pub fn merge(
+    inputs: &[Input],
+    kind: Kind,
+    options: Options,
+    table: &mut TableWriter,
+) -> Result<(u32, Vec<Span>)> {
+    let (mut run, mut used) = (RunWriter::new(kind, options), Vec::new());
+    for input in inputs {
+        let runs = input.newest_first();
+        let mut merge = Merge::open(&runs, &input.span, Wanted::ALL)?;
+        used.extend(merge.peek().map(|_| input.span.clone()));
+        while let Some((key, entry)) = merge.decode() {
+            if !(input.is_oldest && matches!(entry, Entry::Forgotten { .. })) {
+                run.add(key, &entry, table)?;
+            }
+            merge.advance()?;
+        }
+    }
+    Ok((run.finish(table)?, used))
+}
+
+/// Writes each row's newest version, and returns the run's root block.
+fn checkpoint(inputs: &[Input], options: Options, table: &mut TableWriter) -> Result<u32> {
+    let mut run = RunWriter::new(Kind::Checkpoint, options);
+    for input in inputs {
+        let mut runs = input.newest_first();
+        runs.extend(input.checkpoint.clone());
+        let mut merge = Merge::open(&runs, &input.span, Wanted::versions_through(Timestamp::MAX))?;
+        while let Some(newest) = merge.peek() {
+            run.add(newest.key(), &Entry::Version(Version::new(newest.head(), 0, None)), table)?;
+            merge.skip_row()?;
+        }
+    }
+    run.finish(table)
+}
+
+/// How much of each run some partitions use, to the nearest section.
+struct Usage<'a>(BTreeMap<(u64, u32), (&'a Arc<Run>, u64)>);
+
+impl<'a> Usage<'a> {
+    fn of(
+        partitions: impl IntoIterator<Item = &'a Partition>,
+        runs: impl Fn(&'a Partition) -> &'a [Arc<Run>],
+    ) -> Self {
+        let (mut used, mut counted_through) = (BTreeMap::new(), BTreeMap::new());
+        for partition in partitions {
+            for run in runs(partition) {
+                let sections = run.sections.overlapping(&partition.span);
+                let counted = counted_through.insert(run.id(), sections.end).unwrap_or(0);
+                let uncounted = &run.sections.items[sections.start.max(counted)..sections.end];
+                let bytes = &mut used.entry(run.id()).or_insert((run, 0)).1;
+                *bytes += uncounted.iter().map(|section| section.bytes).sum::<u64>();
+            }
+        }
+        Self(used)
+    }
+
+    fn bytes(&self) -> u64 {
+        self.0.values().map(|(_, bytes)| bytes).sum()
+    }
+}
+
+fn plan(layout: &Layout, options: &Options) -> Option<Vec<Task>> {
+    let open = layout.partitions().iter().filter(|it| !it.open_epoch().is_empty());
+    let (collected, lasting): (Vec<_>, Vec<_>) = open.partition(|it| it.is_collected());
+    let task = seal(&lasting, options)
+        .or_else(|| purge(&collected, options))
+        .or_else(|| merge_tier(&lasting, options))
+        .or_else(|| merge_tier(&collected, options));
+    task.map(|task| vec![task]).or_else(|| reclaim(layout, options))
+}
+
+fn seal(partitions: &[&Partition], options: &Options) -> Option<Task> {
+    let open = Usage::of(partitions.iter().copied(), Partition::open_epoch);
+    let checkpoints = Usage::of(partitions.iter().copied(), |partition| {
+        partition.checkpoint().map(std::slice::from_ref).unwrap_or_default()
+    });
+    if open.bytes() < options.min_epoch_bytes.max(checkpoints.bytes() * options.epoch_ratio) {
+        return None;
+    }
+    reached("epoch sealed");
+    let input = |partition: &&Partition| Input {
+        checkpoint: partition.checkpoint().cloned(),
+        ..Input::new(partition, partition.open_epoch())
+    };
+    Some(Task { inputs: partitions.iter().map(input).collect(), seals: true })
+}
+
+fn purge(partitions: &[&Partition], options: &Options) -> Option<Task> {
+    let usage = Usage::of(partitions.iter().copied(), Partition::open_epoch);
+    let forgotten: u64 = usage.0.values().map(|(run, _)| run.summary.forgotten_bytes).sum();
+    if forgotten < options.slack_bytes.max(usage.bytes() / 3) {
+        return None;
+    }
+    reached("tombstones purged");
+    let inputs = partitions.iter().map(|partition| Input::new(partition, &partition.runs));
+    Some(Task { inputs: inputs.collect(), seals: false })
+}
+
+/// Size-tiered compaction. A tier is a partition's newest runs, as far back as each is at most
+/// twice as large as all those after it together.
+fn merge_tier(partitions: &[&Partition], options: &Options) -> Option<Task> {
+    let usage = Usage::of(partitions.iter().copied(), Partition::open_epoch);
+    let tier = partitions.iter().find_map(|partition| {
+        let (runs, mut newer) = (partition.open_epoch(), None::<u64>);
+        let fits = |run: &&Arc<Run>| {
+            let bytes = usage.0[&run.id()].1;
+            let fits = newer.is_none_or(|newer| bytes <= options.slack_bytes.max(2 * newer));
+            newer = Some(newer.unwrap_or(0) + bytes);
+            fits
+        };
+        let length = runs.iter().rev().take_while(fits).count();
+        (length >= options.tier_runs).then(|| &runs[runs.len() - length..])
+    })?;
+    reached("tier merged");
+    // The other partitions go along, or they would keep the old tables alive.
+    let inputs = partitions.iter().filter_map(|partition| {
+        let runs = partition.open_epoch();
+        let first = runs.iter().position(|run| tier.iter().any(|it| Arc::ptr_eq(it, run)))?;
+        Some(Input::new(partition, &runs[first..]))
+    });
+    Some(Task { inputs: inputs.collect(), seals: false })
+}
+
+/// Copies what is still used of one table, run by run.
+fn reclaim(layout: &Layout, options: &Options) -> Option<Vec<Task>> {
+    let usage = Usage::of(layout.partitions(), |partition| &partition.runs);
+    let runs: Vec<_> = usage.0.into_values().collect();
+    let wasteful = runs.chunk_by(|a, b| a.0.table.id() == b.0.table.id()).find(|runs| {
+        let (all, used) = (runs[0].0.table.bytes, runs.iter().map(|it| it.1).sum::<u64>());
+        all - used >= options.slack_bytes.max(all / 3)
+    })?;
+    reached("table reclaimed");
+    let task = |(run, _): &(&Arc<Run>, u64)| {
+        let users = layout.partitions().iter();
+        let users = users.filter(|partition| partition.runs.iter().any(|it| Arc::ptr_eq(it, run)));
+        let inputs = users.map(|partition| Input::new(partition, std::slice::from_ref(run)));
+        Task { inputs: inputs.collect(), seals: false }
+    };
+    Some(wasteful.iter().map(task).collect())
+}

@@ -1,0 +1,295 @@
+//! Reading runs in order of position: one with a [`Cursor`], and many at once with a [`Merge`].
+
+use std::{
+    borrow::Cow,
+    cmp::Ordering,
+    collections::{BinaryHeap, binary_heap::PeekMut},
+    sync::Arc,
+};
+
+use tally_types::{Key, Position, Span, Timestamp};
+
+use super::{
+    page::{Entry, PageReader},
+    run::{Index, Page, Run},
+    table::Access,
+};
+use crate::Result;
+
+/// Which entries a cursor stops at.
+#[derive(Clone, Copy, Debug)]
+pub struct Wanted {
+    pub versions: bool,
+    pub records: bool,
+    /// Only entries that happened from this timestamp on, and up to `through`.
+    pub from: Timestamp,
+    pub through: Timestamp,
+    pub access: Access,
+}
+
+impl Wanted {
+    pub const ALL: Self = Self {
+        versions: true,
+        records: true,
+        from: Timestamp::ZERO,
+        through: Timestamp::MAX,
+        access: Access::Scan,
+    };
+
+    /// The versions that a read at `at` could see.
+    pub fn versions_through(at: Timestamp) -> Self {
+        Self { records: false, through: at, ..Self::ALL }
+    }
+
+    /// Whether the run's span of time has any of them.
+    pub fn may_be_in(&self, run: &Run) -> bool {
+        run.summary.oldest <= self.through && self.from <= run.summary.newest
+    }
+
+    fn may_be_on(&self, page: &Page) -> bool {
+        let oldest = page.oldest_version;
+        self.records || (oldest <= self.through && oldest < Timestamp::MAX)
+    }
+
+    #[inline]
+    fn has(&self, entry: &PageReader) -> bool {
+        let kind = if entry.is_record() { self.records } else { self.versions };
+        kind && self.from <= entry.time() && entry.time() <= self.through
+    }
+}
+
+/// Stands at an entry of one run.
+pub struct Cursor<'a> {
+    entry: PageReader,
+    /// The run's place among those that are merged, counted from the newest.
+    age: usize,
+    run: &'a Run,
+    section: usize,
+    pages: Cow<'a, Index<Page>>,
+    /// The page of that section to read once `entry`'s is used up.
+    next_page: usize,
+    end: &'a Position,
+    end_rank: u128,
+    wanted: Wanted,
+}
+
+impl<'a> Cursor<'a> {
+    /// Goes to the first wanted entry in `span`, if there is one.
+    pub fn open(
+        run: &'a Run,
+        age: usize,
+        span: &'a Span,
+        wanted: Wanted,
+    ) -> Result<Option<Box<Self>>> {
+        if run.sections.items.is_empty() || !wanted.may_be_in(run) {
+            return Ok(None);
+        }
+        let section = run.sections.find(&span.start);
+        let pages = run.pages(section, wanted.access)?;
+        let (entry, next_page) = (PageReader::default(), pages.find(&span.start));
+        let (end, end_rank) = (&span.end, span.end.key.rank());
+        let mut cursor =
+            Box::new(Self { entry, age, run, section, pages, next_page, end, end_rank, wanted });
+        Ok(cursor.advance_to(&span.start)?.then_some(cursor))
+    }
+
+    pub fn entry(&self) -> &PageReader {
+        &self.entry
+    }
+
+    /// Moves to the next wanted entry, if the span has another.
+    #[inline]
+    pub fn advance(&mut self) -> Result<bool> {
+        loop {
+            while !self.entry.advance()? {
+                if !self.turn_page()? {
+                    return Ok(false);
+                }
+            }
+            let entry = &self.entry;
+            if entry.rank() >= self.end_rank && self.end.cmp_to(entry.key(), entry.at()).is_le() {
+                return Ok(false);
+            }
+            if self.wanted.has(entry) {
+                return Ok(true);
+            }
+        }
+    }
+
+    fn advance_to(&mut self, target: &Position) -> Result<bool> {
+        let rank = target.key.rank();
+        while self.advance()? {
+            let entry = &self.entry;
+            if entry.rank() >= rank && target.cmp_to(entry.key(), entry.at()).is_le() {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
+    /// Moves past the row at `key`. Pages that hold nothing but that row are not read.
+    #[inline]
+    fn skip_row(&mut self, key: &[u8]) -> Result<bool> {
+        if !self.advance()? {
+            return Ok(false);
+        }
+        if self.entry.key() != key {
+            return Ok(true);
+        }
+        let target = Position::of(Key::concat(&[key, &[0]]));
+        if self.pages.items.get(self.next_page).is_none_or(|next| next.first <= target) {
+            let section = self.run.sections.find(&target);
+            if section > self.section {
+                self.enter(section)?;
+            }
+            let page = self.pages.find(&target);
+            if page >= self.next_page {
+                self.next_page = page;
+                self.entry.open(Default::default());
+            }
+        }
+        self.advance_to(&target)
+    }
+
+    /// Opens the next page that may have a wanted entry, if the span has one.
+    fn turn_page(&mut self) -> Result<bool> {
+        loop {
+            let Some(page) = self.pages.items.get(self.next_page) else {
+                let next = self.run.sections.items.get(self.section + 1);
+                if next.is_none_or(|next| next.first >= *self.end) {
+                    return Ok(false);
+                }
+                self.enter(self.section + 1)?;
+                continue;
+            };
+            if page.first >= *self.end {
+                return Ok(false);
+            }
+            self.next_page += 1;
+            if self.wanted.may_be_on(page) {
+                self.entry.open(self.run.table.read(page.block, self.wanted.access)?);
+                return Ok(true);
+            }
+        }
+    }
+
+    fn enter(&mut self, section: usize) -> Result<()> {
+        self.pages = self.run.pages(section, self.wanted.access)?;
+        (self.section, self.next_page) = (section, 0);
+        Ok(())
+    }
+}
+
+/// For a max-heap: the greatest cursor has the first position, and of those the newest run.
+impl Ord for Cursor<'_> {
+    #[inline]
+    fn cmp(&self, other: &Self) -> Ordering {
+        let (ours, theirs) = (&self.entry, &other.entry);
+        theirs.rank().cmp(&ours.rank()).then_with(|| {
+            let by_key = cmp_same_rank(theirs.key(), ours.key());
+            by_key.then(ours.at().cmp(&theirs.at())).then(other.age.cmp(&self.age))
+        })
+    }
+}
+
+/// Compares keys that have the same rank. Short keys can then differ only in length.
+#[inline]
+pub fn cmp_same_rank(a: &[u8], b: &[u8]) -> Ordering {
+    if a.len().min(b.len()) <= size_of::<u128>() { a.len().cmp(&b.len()) } else { a.cmp(b) }
+}
+
+impl PartialOrd for Cursor<'_> {
+    #[inline]
+    fn partial_cmp(&self, other: &Self) -> Option<Ordering> {
+        Some(self.cmp(other))
+    }
+}
+
+impl PartialEq for Cursor<'_> {
+    fn eq(&self, other: &Self) -> bool {
+        self.cmp(other).is_eq()
+    }
+}
+
+impl Eq for Cursor<'_> {}
+
+/// A k-way merge. Where several runs have an entry at one position, only the newest run's is seen.
+#[derive(Default)]
+pub struct Merge<'a> {
+    cursors: BinaryHeap<Box<Cursor<'a>>>,
+    scratch: Vec<u8>,
+}
+
+impl<'a> Merge<'a> {
+    /// Merges `runs`, which are listed newest first.
+    pub fn open(runs: &'a [Arc<Run>], span: &'a Span, wanted: Wanted) -> Result<Self> {
+        let mut merge = Self::default();
+        for (age, run) in runs.iter().enumerate() {
+            merge.add(Cursor::open(run, age, span, wanted)?);
+        }
+        Ok(merge)
+    }
+
+    /// Adds a run, which must have nothing before the entries already passed.
+    pub fn add(&mut self, cursor: Option<Box<Cursor<'a>>>) {
+        self.cursors.extend(cursor);
+    }
+
+    /// The first entry that has not been passed. It may be a tombstone.
+    #[inline]
+    pub fn peek(&self) -> Option<&PageReader> {
+        self.cursors.peek().map(|cursor| &cursor.entry)
+    }
+
+    /// As [`Self::peek`], but with the entry decoded.
+    #[inline]
+    pub fn decode(&mut self) -> Option<(&[u8], Entry)> {
+        let first = &self.cursors.peek()?.entry;
+        Some((first.key(), first.entry(&mut self.scratch)))
+    }
+
+    /// Passes any tombstones that come first, with the versions that they hide.
+    #[inline]
+    pub fn skip_forgotten(&mut self) -> Result<&mut Self> {
+        while self.peek().is_some_and(PageReader::is_forgotten) {
+            self.advance()?;
+        }
+        Ok(self)
+    }
+
+    /// Passes the first position.
+    #[inline]
+    pub fn advance(&mut self) -> Result<()> {
+        let at = self.peek().map(PageReader::at);
+        self.pass(|entry| Some(entry.at()) == at, |cursor, _| cursor.advance())
+    }
+
+    /// Passes all that is left of the first entry's row.
+    #[inline]
+    pub fn skip_row(&mut self) -> Result<()> {
+        self.pass(|_| true, Cursor::skip_row)
+    }
+
+    /// Moves on each cursor that is at the first key, and that `is_there` accepts.
+    #[inline]
+    fn pass(
+        &mut self,
+        is_there: impl Fn(&PageReader) -> bool,
+        step: impl Fn(&mut Cursor<'a>, &[u8]) -> Result<bool>,
+    ) -> Result<()> {
+        let Some(first) = self.cursors.peek() else { return Ok(()) };
+        let (rank, key) = (first.entry.rank(), &mut self.scratch);
+        key.clear();
+        key.extend_from_slice(first.entry.key());
+        while let Some(mut cursor) = self.cursors.peek_mut()
+            && cursor.entry.rank() == rank
+            && is_there(&cursor.entry)
+            && cmp_same_rank(cursor.entry.key(), key).is_eq()
+        {
+            if !step(&mut cursor, key)? {
+                PeekMut::pop(cursor);
+            }
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,82 @@
+//! The engine's sizes. `journal/history-by-time.md` has the measurements behind them.
+
+use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+/// A [`PagedEngine`](super::PagedEngine)'s settings. All but the seed may differ from one start to
+/// the next.
+#[derive(Clone, Copy, Debug)]
+pub struct Options {
+    /// Seeds the hash of keys in a new store. Clients must not know it, or they could choose ids
+    /// that collide, and so slow look-ups down.
+    pub hash_seed: u64,
+    /// The write buffer is full once its pages take this much.
+    pub buffer_bytes: usize,
+    /// It is also full with this many batches, since a scan has to seek in each.
+    pub buffer_batches: usize,
+    /// Memory for filters and page indexes.
+    pub resident_bytes: usize,
+    /// A page ends once it is this large. A point read decodes half a page on average.
+    pub page_bytes: usize,
+    /// How many pages share a filter and a page index.
+    pub section_pages: usize,
+    /// How much is given to the store at once.
+    pub append_bytes: usize,
+    /// This many runs of like size are merged.
+    pub tier_runs: usize,
+    /// An epoch is sealed once it is this many times as large as its checkpoint. A higher ratio
+    /// saves space and filters, and a lower one makes audits quicker.
+    pub epoch_ratio: u64,
+    /// No smaller epoch is sealed, since each adds a filter to every look-up of a random id.
+    pub min_epoch_bytes: u64,
+    /// Less garbage than this is never worth a rewrite, and smaller runs all count as one size.
+    pub slack_bytes: u64,
+    /// Up to this size a snapshot goes through the write buffer, and gets no table of its own.
+    pub small_snapshot_bytes: usize,
+    /// A scan stops after this many rows or entries, so that no query takes long.
+    pub scan_step: usize,
+}
+
+impl Options {
+    /// Sizes so small that a few dozen writes reach every path, for tests and the simulator.
+    pub const TINY: Self = Self {
+        hash_seed: 0,
+        buffer_bytes: 4 << 10,
+        buffer_batches: 16,
+        resident_bytes: 8 << 10,
+        page_bytes: 128,
+        section_pages: 3,
+        append_bytes: 1 << 10,
+        tier_runs: 3,
+        epoch_ratio: 2,
+        min_epoch_bytes: 2 << 10,
+        slack_bytes: 256,
+        small_snapshot_bytes: 512,
+        scan_step: 100,
+    };
+
+    /// The settings for a server, which take about three quarters of `memory_bytes`. The rest is
+    /// for the store's cache.
+    pub const fn with_memory(memory_bytes: usize, hash_seed: u64) -> Self {
+        Self {
+            hash_seed,
+            // One buffer fills while another is flushed, and each has an index.
+            buffer_bytes: memory_bytes / 8,
+            buffer_batches: 2048,
+            resident_bytes: memory_bytes / 8 * 3,
+            page_bytes: 4 << 10,
+            section_pages: 256,
+            append_bytes: memory_bytes / 48,
+            tier_runs: 12,
+            epoch_ratio: 12,
+            min_epoch_bytes: 512 << 20,
+            slack_bytes: 2 << 20,
+            small_snapshot_bytes: 512 << 10,
+            scan_step: 1 << 16,
+        }
+    }
+
+    #[inline]
+    pub(super) fn hash(&self, key: &[u8]) -> u64 {
+        xxh3_64_with_seed(key, self.hash_seed)
+    }
+}

@@ -1,0 +1,288 @@
+//! A sorted run: immutable pages in order of position, under a two-level index.
+//!
+//! ```text
+//! summary    in memory      the run's span of time, and where each section starts
+//! section    about 1 MiB    a page index and a Bloom filter of keys, read when first needed
+//! page       about 4 KiB    entries
+//! ```
+
+use std::{
+    borrow::Cow,
+    mem,
+    ops::Range,
+    sync::{Arc, OnceLock},
+};
+
+use serde::{Deserialize, Serialize};
+use tally_types::{
+    Key, Position, Span, Timestamp, count_through, rank,
+    testhooks::{Bug, planted},
+    wire,
+};
+
+use super::{
+    Options,
+    filter::Filter,
+    key_codec::name,
+    page::{Entry, PageWriter},
+    table::{Access, Table, TableWriter},
+};
+use crate::Result;
+
+/// What a run is for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Kind {
+    /// One batch of writes, in memory. The write buffer's index stands in for its filters.
+    Batch,
+    /// Versions and records, in the store.
+    History,
+    /// The newest version of each row in all older runs, without its delta and cause. Nearly every
+    /// row is there, so it has no filters.
+    Checkpoint,
+}
+
+/// A page's line in its section's index.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Page {
+    pub first: Position,
+    pub block: u32,
+    pub bytes: u32,
+    /// The timestamp of its oldest version; the highest timestamp if it has only records.
+    pub oldest_version: Timestamp,
+}
+
+/// Things that each begin at a position, in order, and a quick way to search them.
+#[derive(Clone, Debug)]
+pub struct Index<T> {
+    pub items: Vec<T>,
+    ranks: Vec<u128>,
+}
+
+/// Something that begins at a position.
+pub trait Begins {
+    fn first(&self) -> &Position;
+}
+
+impl<T: Begins> Index<T> {
+    pub fn new(items: Vec<T>) -> Self {
+        Self { ranks: items.iter().map(|item| item.first().key.rank()).collect(), items }
+    }
+
+    /// How many items begin at or before `key` at the moment `at`.
+    #[inline]
+    pub fn count_through(&self, key: &[u8], at: Timestamp) -> usize {
+        count_through(&self.items, &self.ranks, T::first, key, at)
+    }
+
+    /// The last item that begins at or before `position`, or else the first.
+    pub fn find(&self, position: &Position) -> usize {
+        self.count_through(&position.key, position.at).saturating_sub(1)
+    }
+
+    /// The items that may have something in `span`.
+    pub fn overlapping(&self, span: &Span) -> Range<usize> {
+        let end = self.items.partition_point(|item| *item.first() < span.end);
+        self.find(&span.start).min(end)..end
+    }
+}
+
+impl Begins for Page {
+    fn first(&self) -> &Position {
+        &self.first
+    }
+}
+
+/// Some consecutive pages.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Section {
+    pub first: Position,
+    /// The size of its pages.
+    pub bytes: u64,
+    /// As [`Summary::highest_id`].
+    highest_id: u128,
+    index_block: u32,
+    filter_block: Option<u32>,
+    #[serde(skip)]
+    index: OnceLock<Index<Page>>,
+    #[serde(skip)]
+    filter: OnceLock<Filter>,
+}
+
+impl Begins for Section {
+    fn first(&self) -> &Position {
+        &self.first
+    }
+}
+
+/// What is known of a run without reading it.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Summary {
+    pub kind: Kind,
+    /// No entry happened before this.
+    pub oldest: Timestamp,
+    /// No entry happened after this.
+    pub newest: Timestamp,
+    /// The highest [`rank`] of any record's id (a zone map). If clients choose ids in order of
+    /// time, a new id is above this, and so is known to be absent with no filter.
+    pub highest_id: u128,
+    /// About how much its tombstones hide.
+    pub forgotten_bytes: u64,
+}
+
+/// A sorted run.
+pub struct Run {
+    pub summary: Summary,
+    pub sections: Index<Section>,
+    pub table: Arc<Table>,
+    /// The block with the summary and the sections, by which the manifest names the run.
+    pub root_block: u32,
+}
+
+impl Run {
+    pub fn open(table: Arc<Table>, root_block: u32) -> Result<Arc<Self>> {
+        let (summary, sections) = wire::decode(&table.read(root_block, Access::Scan)?)?;
+        Ok(Arc::new(Self { summary, sections: Index::new(sections), table, root_block }))
+    }
+
+    pub fn is_checkpoint(&self) -> bool {
+        self.summary.kind == Kind::Checkpoint
+    }
+
+    /// What tells this stored run from all others.
+    pub fn id(&self) -> (u64, u32) {
+        (self.table.id(), self.root_block)
+    }
+
+    /// The index of a section's pages.
+    pub fn pages(&self, section: usize, access: Access) -> Result<Cow<'_, Index<Page>>> {
+        let Section { index, index_block, .. } = &self.sections.items[section];
+        self.table.resident(index, (*index_block, access), |block| {
+            let pages: Vec<Page> = wire::decode(block)?;
+            let bytes = block.len() + pages.len() * size_of::<(Page, u128)>();
+            Ok((Index::new(pages), bytes))
+        })
+    }
+
+    /// The one section that could have a record at `key`, if there is any.
+    #[inline]
+    pub fn section_for_record(&self, key: &[u8]) -> Option<&Section> {
+        let id = rank(name(key));
+        if id > self.summary.highest_id {
+            return None;
+        }
+        let index = self.sections.count_through(key, Timestamp::MAX).checked_sub(1)?;
+        Some(&self.sections.items[index]).filter(|section| id <= section.highest_id)
+    }
+
+    /// Whether the run may have a version of the row at or after `from`. `hash` is of its key.
+    pub fn may_have_row(&self, from: &Position, hash: u64) -> Result<bool> {
+        let (before, after) =
+            self.sections.items.split_at(self.sections.count_through(&from.key, from.at));
+        if after.first().is_some_and(|next| next.first.key == from.key) {
+            return Ok(true);
+        }
+        before.last().map_or(Ok(false), |section| self.may_have(section, hash))
+    }
+
+    /// Whether a section may have the key with this hash.
+    #[inline]
+    pub fn may_have(&self, section: &Section, hash: u64) -> Result<bool> {
+        let Some(block) = section.filter_block else { return Ok(true) };
+        let decode = |block: &[u8]| Ok((Filter::decode(block)?, block.len()));
+        Ok(self.table.resident(&section.filter, (block, Access::Point), decode)?.may_contain(hash))
+    }
+}
+
+/// A run in the making. Several can write to one table at once.
+pub struct RunWriter {
+    options: Options,
+    summary: Summary,
+    sections: Vec<Section>,
+    /// The pages of the section in the making. The last is still in `page`, if that is not empty.
+    pages: Vec<Page>,
+    page: PageWriter,
+    /// The hashes of that section's keys, and its highest id.
+    hashes: Vec<u64>,
+    highest_id: u128,
+}
+
+impl RunWriter {
+    pub fn new(kind: Kind, options: Options) -> Self {
+        let (oldest, newest) = (Timestamp::MAX, Timestamp::ZERO);
+        let summary = Summary { kind, oldest, newest, highest_id: 0, forgotten_bytes: 0 };
+        let (sections, pages, page, hashes) = Default::default();
+        Self { options, summary, sections, pages, page, hashes, highest_id: 0 }
+    }
+
+    /// Adds an entry, which must lie after all those before.
+    pub fn add(&mut self, key: &[u8], entry: &Entry, table: &mut TableWriter) -> Result<()> {
+        if self.page.bytes() == 0 {
+            let first = Position { key: Key::new(key), at: entry.at() };
+            assert!(self.pages.last().is_none_or(|last| last.first < first), "a run is sorted");
+            self.pages.push(Page { first, block: 0, bytes: 0, oldest_version: Timestamp::MAX });
+        }
+        let (page, summary) = (self.pages.last_mut().expect("one is open"), &mut self.summary);
+        page.oldest_version = page.oldest_version.min(entry.at());
+        summary.oldest = summary.oldest.min(entry.time());
+        summary.newest = summary.newest.max(entry.time());
+        match entry {
+            Entry::Record(_) => self.highest_id = self.highest_id.max(rank(name(key))),
+            Entry::Forgotten { bytes, .. } => summary.forgotten_bytes += bytes,
+            Entry::Version(_) => {}
+        }
+        let is_dropped = matches!(entry, Entry::Record(_)) && planted(Bug::FilterMissesIds);
+        if summary.kind == Kind::History && !is_dropped {
+            let hash = self.options.hash(key);
+            if self.hashes.last() != Some(&hash) {
+                self.hashes.push(hash);
+            }
+        }
+        self.page.add(key, entry);
+        if self.page.bytes() >= self.options.page_bytes {
+            self.end_page(table)?;
+            if self.pages.len() >= self.options.section_pages {
+                self.end_section(table)?;
+            }
+        }
+        Ok(())
+    }
+
+    fn end_page(&mut self, table: &mut TableWriter) -> Result<()> {
+        let page = self.pages.last_mut().expect("one is open");
+        page.bytes = self.page.bytes() as u32;
+        page.block = table.add(self.page.finish())?;
+        table.page_bytes += u64::from(page.bytes);
+        Ok(())
+    }
+
+    fn end_section(&mut self, table: &mut TableWriter) -> Result<()> {
+        let filter_block = match self.summary.kind {
+            Kind::History => Some(table.add(Filter::encode(&self.hashes))?),
+            Kind::Batch | Kind::Checkpoint => None,
+        };
+        self.summary.highest_id = self.summary.highest_id.max(self.highest_id);
+        self.sections.push(Section {
+            first: self.pages[0].first.clone(),
+            bytes: self.pages.iter().map(|page| u64::from(page.bytes)).sum(),
+            highest_id: mem::take(&mut self.highest_id),
+            index_block: table.add(wire::encode(&self.pages).into())?,
+            filter_block,
+            index: OnceLock::new(),
+            filter: OnceLock::new(),
+        });
+        self.pages.clear();
+        self.hashes.clear();
+        Ok(())
+    }
+
+    /// Writes the rest, and returns the block for [`Run::open`].
+    pub fn finish(mut self, table: &mut TableWriter) -> Result<u32> {
+        if self.page.bytes() > 0 {
+            self.end_page(table)?;
+        }
+        if !self.pages.is_empty() {
+            self.end_section(table)?;
+        }
+        table.add(wire::encode(&(self.summary, self.sections)).into())
+    }
+}

@@ -1,0 +1,233 @@
+//! Reads of spans: audits, listings, checksums, garbage and sizes.
+
+use std::{collections::BTreeMap, ops::ControlFlow};
+
+use tally_types::{Key, Position, ScanKind, Scanned, Size, Span, Timestamp};
+
+use super::{
+    cursor::{Cursor, Merge, Wanted},
+    page::Entry,
+    run::Run,
+    table::Access,
+    view::{View, after},
+};
+use crate::{
+    Answer, Result, Sieve,
+    summary::{self, Checksum, Gathered},
+};
+
+/// A list of versions or records is full once they take about this much.
+const MAX_LIST_BYTES: usize = 256 << 10;
+/// What a listed version or record takes besides its keys and values.
+const ITEM_BYTES: usize = 24;
+/// A span that is smaller than this is measured entry by entry.
+const EXACT_BELOW: u64 = 256 << 10;
+/// A run that has more sections than this in a span is measured by sections, not by pages.
+const MAX_OPENED_SECTIONS: usize = 8;
+
+/// Whether a walk goes on. If it stops, the entry that was just offered has not been used.
+pub type Flow = ControlFlow<()>;
+
+impl View {
+    /// Offers `visit` each wanted entry in `span`, in order, with the bytes that it takes. Returns
+    /// the position at which `visit` stopped, if it did.
+    pub fn walk(
+        &self,
+        span: &Span,
+        wanted: Wanted,
+        mut visit: impl FnMut(&[u8], Entry, u64) -> Flow,
+    ) -> Result<Option<Position>> {
+        for (partition, part) in self.layout.within(span) {
+            let runs = self.history_runs(partition, None);
+            let mut merge = Merge::open(&runs, &part, wanted)?;
+            while let Some(first) = merge.skip_forgotten()?.peek() {
+                let (bytes, at) = (first.bytes(), first.at());
+                let (key, entry) = merge.decode().expect("it was just seen");
+                if visit(key, entry, bytes).is_break() {
+                    return Ok(Some(Position { key: Key::new(key), at }));
+                }
+                merge.advance()?;
+            }
+        }
+        Ok(None)
+    }
+
+    pub fn scan(&self, span: &Span, at: Timestamp, kind: ScanKind) -> Result<Answer> {
+        let since = |after: Timestamp| Wanted { from: after.next(), through: at, ..Wanted::ALL };
+        let mut gathered = match kind {
+            ScanKind::Sum => Gathered::Sums(BTreeMap::new()),
+            ScanKind::Rows(limit) => Gathered::Rows(Vec::new(), limit, 0),
+            ScanKind::LastChange(_) => Gathered::LastChange(Timestamp::ZERO),
+            ScanKind::Checksum => return self.checksum(span, at),
+            ScanKind::Versions(it) => {
+                return self.list(span, Wanted { records: false, ..since(it) });
+            }
+            ScanKind::Records(it) => {
+                return self.list(span, Wanted { versions: false, ..since(it) });
+            }
+        };
+        let next = self.gather(span, at, &mut gathered)?;
+        Ok(Answer::Scanned { result: gathered.finish(), next })
+    }
+
+    /// Gives `rows` each row of the span as of `at`. Returns where it stopped, if that is short of
+    /// the span's end.
+    fn gather(&self, span: &Span, at: Timestamp, rows: &mut Gathered) -> Result<Option<Position>> {
+        let (mut from, mut passed) = (span.start.clone(), 0);
+        let mut is_done = |rows: &Gathered| {
+            passed += 1;
+            passed > self.options.scan_step || rows.is_full()
+        };
+        loop {
+            // A row whose history is cut, by the span or between partitions, is read by itself.
+            if from.at != Timestamp::MAX {
+                if span.contains_at(&from.key, at) {
+                    if is_done(rows) {
+                        return Ok(Some(Position::of(from.key).max(span.start.clone())));
+                    }
+                    rows.add(&from.key, self.head_at(&from.key, at)?);
+                }
+                from = after(&from.key);
+            }
+            if from >= span.end {
+                return Ok(None);
+            }
+            let partition = self.layout.find(&from.key, from.at);
+            let end = (&partition.span.end).min(&span.end).clone();
+            let whole_rows = Span { start: from, end: Position::of(end.key.clone()) };
+            let runs = self.runs_as_of(partition, None, at);
+            let mut merge = Merge::open(&runs, &whole_rows, Wanted::versions_through(at))?;
+            while let Some(newest) = merge.skip_forgotten()?.peek() {
+                if is_done(rows) {
+                    return Ok(Some(Position::of(Key::new(newest.key()))));
+                }
+                rows.add(newest.key(), newest.head());
+                merge.skip_row()?;
+            }
+            if end == Position::last() {
+                return Ok(None);
+            }
+            from = end;
+        }
+    }
+
+    /// Lists versions or records, whichever are wanted.
+    fn list(&self, span: &Span, wanted: Wanted) -> Result<Answer> {
+        let (mut versions, mut records, mut bytes) = (Vec::new(), Vec::new(), 0);
+        let next = self.walk(span, wanted, |key, entry, _| {
+            if bytes >= MAX_LIST_BYTES || versions.len() + records.len() >= self.options.scan_step {
+                return Flow::Break(());
+            }
+            bytes += key.len() + ITEM_BYTES;
+            match entry {
+                Entry::Version(version) => {
+                    let causes = version.writes().filter_map(|(_, cause)| cause);
+                    bytes += causes.map(|cause| cause.len()).sum::<usize>();
+                    bytes += version.head.row.as_ref().map_or(0, |row| row.bytes());
+                    versions.push((Key::new(key), version));
+                }
+                Entry::Record(record) => {
+                    bytes += record.memo.len();
+                    records.push((Key::new(key), record));
+                }
+                Entry::Forgotten { .. } => {}
+            }
+            Flow::Continue(())
+        })?;
+        let result = match wanted.versions {
+            true => Scanned::Versions(versions),
+            false => Scanned::Records(records),
+        };
+        Ok(Answer::Scanned { result, next })
+    }
+
+    fn checksum(&self, span: &Span, at: Timestamp) -> Result<Answer> {
+        let (mut checksum, mut passed) = (Checksum::up_to(at), 0);
+        let next = self.walk(span, Wanted { through: at, ..Wanted::ALL }, |key, entry, _| {
+            let key = Key::new(key);
+            if passed >= self.options.scan_step && checksum.may_stop_at(&key) {
+                return Flow::Break(());
+            }
+            passed += 1;
+            match entry {
+                Entry::Version(version) => checksum.add_version(&key, &version),
+                Entry::Record(record) => checksum.add_record(&key, &record),
+                Entry::Forgotten { .. } => {}
+            }
+            Flow::Continue(())
+        })?;
+        Ok(Answer::Scanned { result: checksum.finish(), next })
+    }
+
+    pub fn garbage(&self, span: &Span, horizon: Timestamp, max_bytes: usize) -> Result<Answer> {
+        let (mut sieve, mut next) = (Sieve::new(&span.start, horizon, max_bytes), None);
+        self.walk(span, Wanted::versions_through(Timestamp::MAX), |key, entry, _| {
+            if let Entry::Version(version) = entry {
+                next = sieve.add(&Key::new(key), &version.head);
+            }
+            if next.is_some() { Flow::Break(()) } else { Flow::Continue(()) }
+        })?;
+        Ok(sieve.finish(next))
+    }
+
+    /// Measures a span's history from the runs' indexes, which no client can deceive. Checkpoints
+    /// do not count, since they do not move with a range.
+    pub fn measure(&self, span: &Span) -> Result<Size> {
+        let mut weights = Vec::new();
+        for (partition, part) in self.layout.within(span) {
+            for run in self.history_runs(partition, None) {
+                weigh(&run, &part, &mut weights)?;
+            }
+        }
+        if weights.iter().map(|(_, bytes)| bytes).sum::<u64>() < EXACT_BELOW {
+            weights.clear();
+            self.walk(span, Wanted::ALL, |key, entry, bytes| {
+                weights.push((Position { key: Key::new(key), at: entry.at() }, bytes));
+                Flow::Continue(())
+            })?;
+        }
+        weights.sort_by(|a, b| a.0.cmp(&b.0));
+        weights.dedup_by(|a, b| a.0 == b.0);
+        Ok(summary::size(&weights))
+    }
+}
+
+/// Adds positions of the run's entries in `span`, each with the bytes that it stands for: a whole
+/// section or page, or what lies in the span of a page at its edge.
+fn weigh(run: &Run, span: &Span, weights: &mut Vec<(Position, u64)>) -> Result<()> {
+    let sections = run.sections.overlapping(span);
+    let is_coarse = sections.len() > MAX_OPENED_SECTIONS;
+    for index in sections.clone() {
+        let section = &run.sections.items[index];
+        let (is_first, is_last) = (index == sections.start, index + 1 == sections.end);
+        if is_coarse && !is_first && !is_last {
+            weights.push((section.first.clone(), section.bytes));
+            continue;
+        }
+        let pages = run.pages(index, Access::Scan)?;
+        let overlapping = pages.overlapping(span);
+        for number in overlapping.clone() {
+            let page = &pages.items[number];
+            let next_section = || run.sections.items.get(index + 1).map(|next| &next.first);
+            let end = pages.items.get(number + 1).map(|next| &next.first).or_else(next_section);
+            if span.start <= page.first && end.is_some_and(|end| *end <= span.end) {
+                weights.push((page.first.clone(), page.bytes.into()));
+                continue;
+            }
+            let whole = Span { start: page.first.clone(), end: end.unwrap_or(&span.end).clone() };
+            weights.extend(weigh_entries(run, whole.within(span))?);
+        }
+    }
+    Ok(())
+}
+
+fn weigh_entries(run: &Run, span: Option<Span>) -> Result<Option<(Position, u64)>> {
+    let Some(span) = span else { return Ok(None) };
+    let Some(mut cursor) = Cursor::open(run, 0, &span, Wanted::ALL)? else { return Ok(None) };
+    let first = Position { key: Key::new(cursor.entry().key()), at: cursor.entry().at() };
+    let mut bytes = cursor.entry().bytes();
+    while cursor.advance()? {
+        bytes += cursor.entry().bytes();
+    }
+    Ok(Some((first, bytes)))
+}

@@ -1,0 +1,213 @@
+//! Moving a span between engines, for a replica's snapshot or a merge.
+//!
+//! A chunk is a header, one long page, and a checksum. The entries come in order of position,
+//! whatever runs the sender has them in. The first chunk's header says when the sender's epochs
+//! ended, and the receiver of a large span sorts the entries into the same epochs again. So a
+//! replica that was repaired reads its past as cheaply as the others do.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use tally_types::{
+    Key, Position, Span, Timestamp, Version, is_collected, testhooks::reached, wire,
+};
+
+use super::{
+    cursor::Wanted,
+    page::{Entry, PageReader, PageWriter},
+    run::{Kind, Run, RunWriter},
+    scan::Flow,
+    table::{TableWriter, Tables},
+    view::View,
+};
+use crate::{Answer, Error, Result, chunk};
+
+const CHUNK_FORMAT: u8 = 2;
+
+#[derive(Serialize, Deserialize)]
+struct Header {
+    format: u8,
+    is_last: bool,
+    /// The newest timestamp of each sealed epoch, in rising order. Only the first chunk has them.
+    epoch_ends: Vec<Timestamp>,
+}
+
+/// A chunk whose checksum and format are right.
+pub struct Chunk {
+    header: Header,
+    page: Bytes,
+}
+
+impl Chunk {
+    pub fn open(chunk: &Bytes) -> Option<Self> {
+        let mut contents = chunk::verify_checksum(chunk)?;
+        let header = wire::take::<Header>(&mut contents).ok()?;
+        (header.format == CHUNK_FORMAT).then(|| Self { header, page: chunk.slice_ref(contents) })
+    }
+
+    pub fn for_each(&self, mut take: impl FnMut(&[u8], Entry) -> Result<()>) -> Result<()> {
+        let (mut reader, mut scratch) = (PageReader::default(), Vec::new());
+        reader.open(self.page.clone());
+        while reader.advance()? {
+            if reader.is_forgotten() {
+                return Err(Error::Corrupt("a chunk holds a tombstone".into()));
+            }
+            take(reader.key(), reader.entry(&mut scratch))?;
+        }
+        Ok(())
+    }
+}
+
+impl View {
+    pub fn export(&self, span: &Span, resume: Option<&[u8]>, max_bytes: usize) -> Result<Answer> {
+        let (start, epoch_ends): (Position, _) = match resume {
+            Some(resume) => (wire::decode(resume)?, Vec::new()),
+            None => (span.start.clone(), self.epoch_ends(span)),
+        };
+        let mut page = PageWriter::default();
+        let next =
+            self.walk(&Span { start, end: span.end.clone() }, Wanted::ALL, |key, it, _| {
+                if page.bytes() >= max_bytes.max(1) {
+                    return Flow::Break(());
+                }
+                page.add(key, &it);
+                Flow::Continue(())
+            })?;
+        let header = Header { format: CHUNK_FORMAT, is_last: next.is_none(), epoch_ends };
+        let chunk = chunk::with_checksum([&wire::encode(&header), &*page.finish()].concat());
+        Ok(Answer::Chunk { chunk, resume: next.map(|next| wire::encode(&next).into()) })
+    }
+
+    /// When the epochs ended, in whichever of the span's partitions has the most.
+    fn epoch_ends(&self, span: &Span) -> Vec<Timestamp> {
+        let ends = self.layout.within(span).map(|(partition, _)| {
+            let checkpoints = partition.runs.iter().filter(|run| run.is_checkpoint());
+            checkpoints.map(|run| run.summary.newest).collect::<Vec<_>>()
+        });
+        let mut ends = ends.max_by_key(Vec::len).unwrap_or_default();
+        ends.sort_unstable();
+        ends.dedup();
+        ends
+    }
+}
+
+/// A snapshot that waits to be installed.
+pub enum Area {
+    /// Its chunks, while they are few enough to go through the write buffer.
+    Small(Vec<Chunk>),
+    Writing(Box<Epochs>),
+    Written(Written),
+}
+
+impl Default for Area {
+    fn default() -> Self {
+        Self::Small(Vec::new())
+    }
+}
+
+/// A snapshot's runs, oldest first.
+pub struct Written {
+    pub lasting: Vec<Arc<Run>>,
+    pub collected: Vec<Arc<Run>>,
+}
+
+impl Area {
+    /// Adds a chunk. Returns false if it came after the last.
+    pub fn add(&mut self, chunk: Chunk, tables: &Arc<Tables>) -> Result<bool> {
+        let is_last = chunk.header.is_last;
+        match self {
+            Self::Written(_) => return Ok(false),
+            Self::Writing(epochs) => epochs.add(&chunk)?,
+            Self::Small(chunks) => {
+                chunks.push(chunk);
+                let bytes: usize = chunks.iter().map(|chunk| chunk.page.len()).sum();
+                if bytes > tables.options.small_snapshot_bytes {
+                    reached("snapshot staged in the store");
+                    let mut epochs = Epochs::new(&chunks[0].header.epoch_ends, tables);
+                    chunks.iter().try_for_each(|chunk| epochs.add(chunk))?;
+                    *self = Self::Writing(Box::new(epochs));
+                }
+            }
+        }
+        // Finishing takes a sync, which the thread that installs the snapshot should be spared.
+        if is_last {
+            *self = std::mem::take(self).finish()?;
+        }
+        Ok(true)
+    }
+
+    /// Makes sure that it is not `Writing`.
+    pub fn finish(self) -> Result<Self> {
+        match self {
+            Self::Writing(epochs) => epochs.finish().map(Self::Written),
+            done => Ok(done),
+        }
+    }
+}
+
+/// Writes the runs and checkpoints of all of a snapshot's epochs at once.
+pub struct Epochs {
+    table: TableWriter,
+    ends: Vec<Timestamp>,
+    /// One for each end, and one for the open epoch.
+    histories: Vec<RunWriter>,
+    checkpoints: Vec<RunWriter>,
+    collected: RunWriter,
+    /// The last row, and how many checkpoints, from the oldest, still lack a version of it.
+    row: Option<(Key, usize)>,
+}
+
+impl Epochs {
+    fn new(ends: &[Timestamp], tables: &Arc<Tables>) -> Self {
+        let writer = |kind| RunWriter::new(kind, tables.options);
+        Self {
+            table: tables.create(),
+            ends: ends.to_vec(),
+            histories: (0..=ends.len()).map(|_| writer(Kind::History)).collect(),
+            checkpoints: ends.iter().map(|_| writer(Kind::Checkpoint)).collect(),
+            collected: writer(Kind::History),
+            row: None,
+        }
+    }
+
+    fn add(&mut self, chunk: &Chunk) -> Result<()> {
+        chunk.for_each(|key, entry| {
+            if is_collected(key) {
+                return self.collected.add(key, &entry, &mut self.table);
+            }
+            let epoch = self.ends.partition_point(|end| *end < entry.time());
+            self.histories[epoch].add(key, &entry, &mut self.table)?;
+            let Entry::Version(version) = entry else { return Ok(()) };
+            self.row.take_if(|(row, _)| **row != *key);
+            let (_, lacking) = self.row.get_or_insert_with(|| (Key::new(key), self.ends.len()));
+            // Versions come newest first, so each is the row's state from its own epoch on, until
+            // the epoch of the version before.
+            let head = Entry::Version(Version::new(version.head, 0, None));
+            for checkpoint in self.checkpoints.iter_mut().take(*lacking).skip(epoch) {
+                checkpoint.add(key, &head, &mut self.table)?;
+            }
+            *lacking = epoch.min(*lacking);
+            Ok(())
+        })
+    }
+
+    fn finish(self) -> Result<Written> {
+        let Self { mut table, histories, checkpoints, collected, .. } = self;
+        let (mut roots, mut checkpoints) = (Vec::new(), checkpoints.into_iter());
+        for history in histories {
+            for run in [history].into_iter().chain(checkpoints.next()) {
+                roots.push(run.finish(&mut table)?);
+            }
+        }
+        let collected = collected.finish(&mut table)?;
+        let table = table.finish()?;
+        let open = |roots: Vec<u32>| {
+            let runs = roots.into_iter().map(|root| Run::open(Arc::clone(&table), root));
+            let mut runs = runs.collect::<Result<Vec<_>>>()?;
+            runs.retain(|run| run.is_checkpoint() || !run.sections.items.is_empty());
+            Ok::<_, Error>(runs)
+        };
+        Ok(Written { lasting: open(roots)?, collected: open(vec![collected])? })
+    }
+}

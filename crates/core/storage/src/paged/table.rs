@@ -1,0 +1,199 @@
+//! Tables: immutable lists of blocks, in a [`BlockStore`] or in memory.
+
+use std::{
+    borrow::Cow,
+    mem,
+    sync::{
+        Arc, OnceLock,
+        atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed},
+    },
+};
+
+use bytes::Bytes;
+use parking_lot::Mutex;
+
+use super::Options;
+use crate::Result;
+
+/// What a [`PagedEngine`](super::PagedEngine) needs of a disk: files, checksums, a cache, and one
+/// value that changes atomically. Every call that returns has survived a crash.
+pub trait BlockStore: Send + Sync {
+    /// Adds blocks to a table, numbered from `first` on.
+    fn append(&self, table: u64, first: u32, blocks: Vec<Bytes>) -> Result<()>;
+
+    /// Reads a block. One that is missing or damaged is [`Corrupt`](crate::Error::Corrupt).
+    fn read(&self, table: u64, block: u32, access: Access) -> Result<Bytes>;
+
+    /// Frees a table's space. The table need not exist.
+    fn remove(&self, table: u64) -> Result<()>;
+
+    /// Every table that has a block.
+    fn tables(&self) -> Result<Vec<u64>>;
+
+    /// Replaces the manifest.
+    fn save_manifest(&self, manifest: &[u8]) -> Result<()>;
+
+    /// The manifest, unless none was ever saved.
+    fn manifest(&self) -> Result<Option<Bytes>>;
+}
+
+/// Why a block is read, which tells whether it is worth a place in a cache.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Access {
+    /// For one key. The block may well be wanted again.
+    Point,
+    /// As one of many in a row.
+    Scan,
+}
+
+/// An engine's store, and what its tables share.
+pub struct Tables {
+    pub store: Arc<dyn BlockStore>,
+    pub options: Options,
+    next_id: AtomicU64,
+    /// Tables that nothing refers to any more.
+    unused: Mutex<Vec<u64>>,
+    /// The memory that stored tables' filters and page indexes take.
+    resident_bytes: AtomicUsize,
+}
+
+impl Tables {
+    pub fn new(store: Arc<dyn BlockStore>, options: Options, next_id: u64) -> Arc<Self> {
+        let (unused, resident_bytes) = Default::default();
+        Arc::new(Self { store, options, next_id: next_id.into(), unused, resident_bytes })
+    }
+
+    /// Starts a table in the store.
+    pub fn create(self: &Arc<Self>) -> TableWriter {
+        let stored = self.stored(self.next_id.fetch_add(1, Relaxed));
+        TableWriter { stored: Some(stored), ..TableWriter::default() }
+    }
+
+    /// A table that is in the store, and has `bytes` of pages.
+    pub fn open(self: &Arc<Self>, id: u64, bytes: u64) -> Arc<Table> {
+        Arc::new(Table { blocks: Blocks::Stored(self.stored(id)), bytes })
+    }
+
+    fn stored(self: &Arc<Self>, id: u64) -> Stored {
+        Stored { id, tables: Arc::clone(self), resident_bytes: AtomicUsize::new(0) }
+    }
+
+    /// Frees the space of the tables that no view and no manifest needs.
+    pub fn remove_unused(&self) -> Result<()> {
+        let unused = mem::take(&mut *self.unused.lock());
+        unused.into_iter().try_for_each(|table| self.store.remove(table))
+    }
+}
+
+/// Keeps a table in the store, for as long as it lives.
+struct Stored {
+    id: u64,
+    tables: Arc<Tables>,
+    /// This table's part of [`Tables::resident_bytes`].
+    resident_bytes: AtomicUsize,
+}
+
+impl Drop for Stored {
+    fn drop(&mut self) {
+        self.tables.resident_bytes.fetch_sub(*self.resident_bytes.get_mut(), Relaxed);
+        self.tables.unused.lock().push(self.id);
+    }
+}
+
+enum Blocks {
+    Memory(Vec<Bytes>),
+    Stored(Stored),
+}
+
+/// The blocks of one or more runs.
+pub struct Table {
+    blocks: Blocks,
+    /// The size of all its pages.
+    pub bytes: u64,
+}
+
+impl Table {
+    /// Its id in the store; zero if it is in memory.
+    pub fn id(&self) -> u64 {
+        match &self.blocks {
+            Blocks::Memory(_) => 0,
+            Blocks::Stored(stored) => stored.id,
+        }
+    }
+
+    pub fn read(&self, block: u32, access: Access) -> Result<Bytes> {
+        match &self.blocks {
+            Blocks::Memory(blocks) => Ok(blocks[block as usize].clone()),
+            Blocks::Stored(stored) => stored.tables.store.read(stored.id, block, access),
+        }
+    }
+
+    /// A filter or a page index. The first point read decodes it into `slot`, where it can be used
+    /// with no lock, unless the memory for that has run out. From then on the store's cache has to
+    /// do. `decode` also says how much memory its result takes.
+    #[inline]
+    pub fn resident<'a, T: Clone>(
+        &self,
+        slot: &'a OnceLock<T>,
+        (block, access): (u32, Access),
+        decode: impl FnOnce(&[u8]) -> Result<(T, usize)>,
+    ) -> Result<Cow<'a, T>> {
+        if let Some(decoded) = slot.get() {
+            return Ok(Cow::Borrowed(decoded));
+        }
+        let Blocks::Stored(Stored { tables, resident_bytes, .. }) = &self.blocks else {
+            let (decoded, _) = decode(&self.read(block, access)?)?;
+            return Ok(Cow::Borrowed(slot.get_or_init(|| decoded)));
+        };
+        let has_room = tables.resident_bytes.load(Relaxed) < tables.options.resident_bytes;
+        if access == Access::Scan || !has_room {
+            return Ok(Cow::Owned(decode(&self.read(block, access)?)?.0));
+        }
+        let (decoded, bytes) = decode(&self.read(block, Access::Scan)?)?;
+        Ok(Cow::Borrowed(slot.get_or_init(|| {
+            tables.resident_bytes.fetch_add(bytes, Relaxed);
+            resident_bytes.fetch_add(bytes, Relaxed);
+            decoded
+        })))
+    }
+}
+
+/// A table in the making. The default stays in memory.
+#[derive(Default)]
+pub struct TableWriter {
+    stored: Option<Stored>,
+    /// How many blocks the store has been given.
+    appended: u32,
+    pending: Vec<Bytes>,
+    pending_bytes: usize,
+    /// The size of the pages so far, which those who write them add to.
+    pub page_bytes: u64,
+}
+
+impl TableWriter {
+    /// Adds a block, and returns its number.
+    pub fn add(&mut self, block: Bytes) -> Result<u32> {
+        let number = self.appended + self.pending.len() as u32;
+        self.pending_bytes += block.len();
+        self.pending.push(block);
+        if let Some(stored) = &self.stored
+            && self.pending_bytes >= stored.tables.options.append_bytes
+        {
+            stored.tables.store.append(stored.id, self.appended, mem::take(&mut self.pending))?;
+            (self.appended, self.pending_bytes) = (number + 1, 0);
+        }
+        Ok(number)
+    }
+
+    pub fn finish(self) -> Result<Arc<Table>> {
+        let blocks = match self.stored {
+            None => Blocks::Memory(self.pending),
+            Some(stored) if self.pending.is_empty() => Blocks::Stored(stored),
+            Some(stored) => {
+                stored.tables.store.append(stored.id, self.appended, self.pending)?;
+                Blocks::Stored(stored)
+            }
+        };
+        Ok(Arc::new(Table { blocks, bytes: self.page_bytes }))
+    }
+}

@@ -1,0 +1,37 @@
+//! Variable-length integers (LEB128), the building block of pages.
+
+/// Appends `value`, seven bits to a byte.
+#[inline]
+pub fn put(out: &mut Vec<u8>, mut value: u64) {
+    while value >= 0x80 {
+        out.push(value as u8 | 0x80);
+        value >>= 7;
+    }
+    out.push(value as u8);
+}
+
+/// Appends `value` in zigzag encoding, which keeps small negative numbers short too.
+#[inline]
+pub fn put_signed(out: &mut Vec<u8>, value: i64) {
+    put(out, (value << 1 ^ value >> 63) as u64);
+}
+
+/// Reads what [`put`] wrote, and moves past it.
+#[inline]
+pub fn take(bytes: &mut &[u8]) -> Option<u64> {
+    let mut value = 0;
+    for (index, byte) in bytes.iter().take(10).enumerate() {
+        value |= u64::from(byte & 0x7f) << (7 * index);
+        if *byte < 0x80 {
+            *bytes = &bytes[index + 1..];
+            return Some(value);
+        }
+    }
+    None
+}
+
+/// Reads what [`put_signed`] wrote, and moves past it.
+#[inline]
+pub fn take_signed(bytes: &mut &[u8]) -> Option<i64> {
+    take(bytes).map(|value| (value >> 1) as i64 ^ -((value & 1) as i64))
+}

@@ -1,0 +1,170 @@
+//! The engine as of one moment, and the reads of single keys.
+
+use std::{cmp::Reverse, sync::Arc};
+
+use tally_types::{Head, Key, Position, Record, Span, Timestamp, Version, testhooks::reached};
+
+use super::{
+    Options,
+    buffer::Buffer,
+    cursor::{Cursor, Merge, Wanted},
+    layout::{Layout, Partition},
+    page::Entry,
+    run::Run,
+    table::Access,
+};
+use crate::Result;
+
+/// All data as of the end of some write. Nothing that it can see ever changes.
+#[derive(Clone)]
+pub struct View {
+    pub options: Options,
+    pub layout: Arc<Layout>,
+    /// The buffer that takes new batches comes last. Any before it is being flushed.
+    pub buffers: Vec<Arc<Buffer>>,
+    /// The number of the first batch that it cannot see.
+    pub next_batch: u64,
+}
+
+impl View {
+    /// A partition's buffered batches, newest first: all of them, or those with the key whose hash
+    /// is given.
+    pub fn batches(&self, partition: &Partition, hash: Option<u64>) -> Vec<Arc<Run>> {
+        let (numbers, mut batches) = (partition.first_batch..self.next_batch, Vec::new());
+        self.buffers.iter().rev().for_each(|buffer| buffer.batches(&numbers, hash, &mut batches));
+        batches
+    }
+
+    /// The runs that have a partition's history, newest first.
+    pub fn history_runs(&self, partition: &Partition, hash: Option<u64>) -> Vec<Arc<Run>> {
+        let mut runs = self.batches(partition, hash);
+        runs.extend(partition.runs.iter().rev().filter(|run| !run.is_checkpoint()).cloned());
+        runs
+    }
+
+    /// The runs that say how a partition's rows stood at `at`, newest first. They end with the last
+    /// checkpoint that has nothing newer than `at`, which stands in for all runs before it.
+    pub fn runs_as_of(&self, part: &Partition, hash: Option<u64>, at: Timestamp) -> Vec<Arc<Run>> {
+        let mut runs = self.batches(part, hash);
+        for run in part.runs.iter().rev() {
+            if !run.is_checkpoint() && run.summary.oldest <= at {
+                runs.push(Arc::clone(run));
+            } else if run.is_checkpoint() && run.summary.newest <= at {
+                reached("read from a checkpoint");
+                runs.push(Arc::clone(run));
+                break;
+            }
+        }
+        runs
+    }
+
+    /// Looks for a record. Nearly always there is none, and the filters say so.
+    pub fn record(&self, key: &Key) -> Result<Option<Record>> {
+        let (partition, hash) = (self.layout.find(key, Timestamp::MAX), self.options.hash(key));
+        for batch in self.batches(partition, Some(hash)) {
+            if let Some(record) = record_in(&batch, key)? {
+                return Ok(Some(record));
+            }
+        }
+        // All the sections are found before any filter is read, so that the cache misses overlap.
+        let runs = partition.runs.iter().rev().filter(|run| !run.is_checkpoint());
+        let mut sections = Vec::with_capacity(partition.runs.len());
+        sections.extend(runs.filter_map(|run| Some((run, run.section_for_record(key)?))));
+        for (run, section) in sections {
+            if run.may_have(section, hash)?
+                && let Some(record) = record_in(run, key)?
+            {
+                reached("record found in a stored run");
+                return Ok(Some(record));
+            }
+        }
+        Ok(None)
+    }
+
+    /// A row as of `at`.
+    pub fn head_at(&self, key: &Key, at: Timestamp) -> Result<Head> {
+        let (hash, mut found) = (self.options.hash(key), Vec::new());
+        for (partition, part) in self.layout.within(&row_from(key, at)) {
+            // A checkpoint has only the newest version of a row. If the partition starts within
+            // the row's history, that version may lie outside it.
+            let Position { key: first, at: cut } = &partition.span.start;
+            let runs = match first == key && *cut != Timestamp::MAX {
+                true => self.history_runs(partition, Some(hash)),
+                false => self.runs_as_of(partition, Some(hash), at),
+            };
+            versions_in(&runs, &part, hash, Timestamp::ZERO, 1, &mut found)?;
+        }
+        Ok(found.pop().map(|version| version.head).unwrap_or_default())
+    }
+
+    /// Up to `limit` of a row's versions, newest first, from `at` down to but not including
+    /// `above`.
+    pub fn history(
+        &self,
+        key: &Key,
+        at: Timestamp,
+        above: Timestamp,
+        limit: usize,
+    ) -> Result<Vec<Version>> {
+        let (hash, mut found) = (self.options.hash(key), Vec::new());
+        let span = Span { end: Position { key: key.clone(), at: above }, ..row_from(key, at) };
+        for (partition, part) in self.layout.within(&span) {
+            let runs = self.history_runs(partition, Some(hash));
+            versions_in(&runs, &part, hash, above, limit, &mut found)?;
+        }
+        Ok(found)
+    }
+}
+
+/// The first position after all of `key`'s.
+pub fn after(key: &[u8]) -> Position {
+    Position::of(Key::concat(&[key, &[0]]))
+}
+
+/// A row's history from `at` down.
+fn row_from(key: &Key, at: Timestamp) -> Span {
+    Span { start: Position { key: key.clone(), at }, end: after(key) }
+}
+
+fn record_in(run: &Run, key: &Key) -> Result<Option<Record>> {
+    let end = Position { key: key.clone(), at: Timestamp::MAX.previous() };
+    let span = Span { start: Position::of(key.clone()), end };
+    let cursor = Cursor::open(run, 0, &span, Wanted { access: Access::Point, ..Wanted::ALL })?;
+    Ok(match cursor.map(|cursor| cursor.entry().entry(&mut Vec::new())) {
+        Some(Entry::Record(record)) => Some(record),
+        _ => None,
+    })
+}
+
+/// Adds the versions in `span`, which lies within one row and has none below `from`, until there
+/// are `limit`. A run is read only once the search has come down to its span of time.
+fn versions_in(
+    runs: &[Arc<Run>],
+    span: &Span,
+    hash: u64,
+    from: Timestamp,
+    limit: usize,
+    found: &mut Vec<Version>,
+) -> Result<()> {
+    let wanted = Wanted { from, access: Access::Point, ..Wanted::versions_through(span.start.at) };
+    let mut unread: Vec<_> = runs.iter().enumerate().filter(|it| wanted.may_be_in(it.1)).collect();
+    unread.sort_unstable_by_key(|(age, run)| (run.summary.newest, Reverse(*age)));
+    let mut merge = Merge::default();
+    while found.len() < limit {
+        while let Some((age, run)) = unread
+            .pop_if(|(_, run)| merge.peek().is_none_or(|first| first.time() <= run.summary.newest))
+        {
+            if run.may_have_row(&span.start, hash)? {
+                merge.add(Cursor::open(run, age, span, wanted)?);
+            }
+        }
+        let Some((_, entry)) = merge.decode() else { break };
+        if let Entry::Version(version) = entry {
+            found.push(version);
+        }
+        if found.len() < limit {
+            merge.advance()?;
+        }
+    }
+    Ok(())
+}

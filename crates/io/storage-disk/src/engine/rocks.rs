@@ -1,0 +1,210 @@
+//! A [`BlockStore`] on RocksDB, which provides the files, checksums, cache and atomicity.
+//!
+//! A block's key is its table's id and its number. Each append is flushed by itself, and so makes
+//! one file that overlaps no other. RocksDB therefore has nothing to compact, and removing a table
+//! is deleting its files.
+
+use std::path::Path;
+
+use bytes::Bytes;
+use parking_lot::Mutex;
+use rocksdb::{
+    BlockBasedIndexType, BlockBasedOptions, BottommostLevelCompaction, Cache, ColumnFamily,
+    ColumnFamilyDescriptor, CompactOptions, DB, DBCompressionType, DEFAULT_COLUMN_FAMILY_NAME,
+    ErrorKind, LogLevel, Options, ReadOptions, WriteOptions,
+};
+use tally_storage::{Access, BlockStore, Error, Result};
+
+use crate::{format, sync_marker::SyncMarker};
+
+const BLOCKS: &str = "blocks";
+/// The default family's one key. Its value is a count of the manifests so far, and then the last.
+const MANIFEST: &[u8] = b"manifest";
+
+/// Files are written at no more than this many bytes a second.
+/// Left to go as fast as they can, they starve the log for seconds.
+const WRITE_RATE: i64 = 192 << 20;
+/// That rate is kept over this many microseconds, so that it comes in small writes.
+const RATE_PERIOD: i64 = 4_000;
+/// Only this much is with the disk at once. A disk's speed varies, so no fixed rate keeps its queue
+/// short, and the log's syncs wait behind whatever is in it.
+const WRITE_BYTES: u64 = 128 << 10;
+
+pub struct RocksStore {
+    db: DB,
+    /// Held during an append, and false once the store is closing.
+    is_open: Mutex<bool>,
+    /// The count of manifests, which the marker has too. RocksDB takes damage to its own manifest
+    /// for a torn write, and silently goes back to an earlier state.
+    saved: Mutex<(u64, SyncMarker)>,
+}
+
+impl RocksStore {
+    /// No append may be larger than about `append_bytes`.
+    pub fn open(dir: &Path, cache_bytes: usize, append_bytes: usize) -> Result<Self> {
+        // RocksDB would start afresh if it had lost the file that names its manifest.
+        let fresh = !format::holds(dir, |name| name.ends_with(".sst"))?;
+        let mut options = database_options()?;
+        options.create_if_missing(fresh);
+        options.create_missing_column_families(fresh);
+        let families = [
+            ColumnFamilyDescriptor::new(DEFAULT_COLUMN_FAMILY_NAME, family_options()),
+            ColumnFamilyDescriptor::new(BLOCKS, block_options(cache_bytes, append_bytes)),
+        ];
+        let db = DB::open_cf_descriptors(&options, dir, families).map_err(engine_error)?;
+        let (marker, marked) = SyncMarker::open(dir)?;
+        let saved = read_manifest(&db)?.map_or(0, |(count, _)| count);
+        if saved < marked {
+            return Err(Error::Corrupt("the engine has lost batches that it had flushed".into()));
+        }
+        Ok(Self { db, is_open: Mutex::new(true), saved: Mutex::new((saved, marker)) })
+    }
+
+    /// Makes appends fail, so that a compaction under way ends soon.
+    pub fn close(&self) {
+        *self.is_open.lock() = false;
+    }
+
+    fn blocks(&self) -> &ColumnFamily {
+        self.db.cf_handle(BLOCKS).expect("it was opened")
+    }
+
+    /// Moves the files with these keys out of level 0, where every read would have to look at each
+    /// of them, and from where they cannot be deleted. No data is copied.
+    fn move_down(&self, first: [u8; 12], last: [u8; 12]) {
+        let mut options = CompactOptions::default();
+        options.set_bottommost_level_compaction(BottommostLevelCompaction::Skip);
+        self.db.compact_range_cf_opt(self.blocks(), Some(first), Some(last), &options);
+    }
+}
+
+impl BlockStore for RocksStore {
+    fn append(&self, table: u64, first: u32, blocks: Vec<Bytes>) -> Result<()> {
+        let is_open = self.is_open.lock();
+        if !*is_open {
+            return Err(Error::Io("the engine is closing".into()));
+        }
+        let (family, options, end) = (self.blocks(), unlogged(), first + blocks.len() as u32);
+        for (number, block) in (first..end).zip(blocks) {
+            self.db
+                .put_cf_opt(family, key(table, number), block, &options)
+                .map_err(engine_error)?;
+        }
+        self.db.flush_cf(family).map_err(engine_error)?;
+        self.move_down(key(table, first), key(table, end - 1));
+        Ok(())
+    }
+
+    fn read(&self, table: u64, block: u32, access: Access) -> Result<Bytes> {
+        let mut options = ReadOptions::default();
+        options.set_verify_checksums(true);
+        options.fill_cache(access == Access::Point);
+        let found = self.db.get_pinned_cf_opt(self.blocks(), key(table, block), &options);
+        let missing = || Error::Corrupt(format!("engine: table {table} lacks block {block}"));
+        Ok(Bytes::copy_from_slice(&found.map_err(engine_error)?.ok_or_else(missing)?))
+    }
+
+    fn remove(&self, table: u64) -> Result<()> {
+        let (first, last) = (key(table, 0), key(table, u32::MAX));
+        let _no_append = self.is_open.lock();
+        // A crash can have left a file in level 0.
+        self.move_down(first, last);
+        self.db.delete_file_in_range_cf(self.blocks(), first, last).map_err(engine_error)
+    }
+
+    fn tables(&self) -> Result<Vec<u64>> {
+        let files = self.db.live_files().map_err(engine_error)?;
+        let firsts = files.into_iter().filter(|file| file.column_family_name == BLOCKS);
+        let table = |key: Vec<u8>| Some(u64::from_be_bytes(*key.first_chunk()?));
+        let mut tables: Vec<_> = firsts.filter_map(|file| table(file.start_key?)).collect();
+        tables.sort_unstable();
+        tables.dedup();
+        Ok(tables)
+    }
+
+    fn save_manifest(&self, manifest: &[u8]) -> Result<()> {
+        let (count, marker) = &mut *self.saved.lock();
+        *count += 1;
+        let value = [&count.to_le_bytes(), manifest].concat();
+        self.db.put_opt(MANIFEST, value, &unlogged()).map_err(engine_error)?;
+        self.db.flush().map_err(engine_error)?;
+        marker.record(*count)
+    }
+
+    fn manifest(&self) -> Result<Option<Bytes>> {
+        Ok(read_manifest(&self.db)?.map(|(_, manifest)| manifest))
+    }
+}
+
+fn key(table: u64, block: u32) -> [u8; 12] {
+    let both = (u128::from(table) << 32 | u128::from(block)).to_be_bytes();
+    *both.last_chunk().expect("it has sixteen bytes")
+}
+
+fn read_manifest(db: &DB) -> Result<Option<(u64, Bytes)>> {
+    let Some(value) = db.get(MANIFEST).map_err(engine_error)? else { return Ok(None) };
+    let short = || Error::Corrupt("the engine's manifest is too short".into());
+    let (count, manifest) = value.split_first_chunk().ok_or_else(short)?;
+    Ok(Some((u64::from_le_bytes(*count), Bytes::copy_from_slice(manifest))))
+}
+
+/// Every write is flushed at once, so RocksDB's write-ahead log would only double it.
+fn unlogged() -> WriteOptions {
+    let mut options = WriteOptions::default();
+    options.disable_wal(true);
+    options
+}
+
+fn database_options() -> Result<Options> {
+    let mut options = Options::default();
+    options.set_paranoid_checks(true);
+    options.set_max_background_jobs(2);
+    options.set_ratelimiter(WRITE_RATE, RATE_PERIOD, 10);
+    options.set_avoid_unnecessary_blocking_io(true);
+    options.set_max_file_opening_threads(4);
+    // Scans read a file's blocks in order, so the kernel should read ahead of them.
+    options.set_advise_random_on_open(false);
+    options.set_log_level(LogLevel::Warn);
+    options.set_max_log_file_size(8 << 20);
+    options.set_keep_log_file_num(4);
+    options.set_writable_file_max_buffer_size(WRITE_BYTES);
+    options.set_bytes_per_sync(WRITE_BYTES / 2);
+    options.get_options_from_string("strict_bytes_per_sync=true").map_err(engine_error)
+}
+
+fn family_options() -> Options {
+    let mut options = Options::default();
+    options.set_compression_type(DBCompressionType::None);
+    options.set_num_levels(2);
+    options.set_level_compaction_dynamic_level_bytes(false);
+    options
+}
+
+fn block_options(cache_bytes: usize, append_bytes: usize) -> Options {
+    let mut tables = BlockBasedOptions::default();
+    tables.set_block_cache(&Cache::new_hyper_clock_cache(cache_bytes, 0));
+    // Smaller than a page, so that each page is read, checked and cached by itself.
+    tables.set_block_size(1 << 10);
+    // Indexes grow with the data, so they live in the cache, in small pieces.
+    tables.set_index_type(BlockBasedIndexType::TwoLevelIndexSearch);
+    tables.set_cache_index_and_filter_blocks(true);
+    tables.set_pin_top_level_index_and_filter(true);
+    let mut options = family_options();
+    options.set_block_based_table_factory(&tables);
+    options.set_write_buffer_size(2 * append_bytes + (64 << 20));
+    options.set_disable_auto_compactions(true);
+    options
+}
+
+fn engine_error(error: rocksdb::Error) -> Error {
+    let message = format!("engine: {error}");
+    // RocksDB looks only for files that it wrote, so one that is missing has been lost. So has a
+    // family, when the manifest ends early.
+    let signs = ["No such file", "does not exist", "Column family not found"];
+    let lost = signs.iter().any(|words| message.contains(words));
+    if lost || error.kind() == ErrorKind::Corruption {
+        Error::Corrupt(message)
+    } else {
+        Error::Io(message)
+    }
+}
