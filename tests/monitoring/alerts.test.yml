@@ -211,7 +211,7 @@ tests:
     interval: 1m
     input_series:
       - {series: 'tallydb_overloads_total{job="tallydb", instance="a", reason="node_queue"}', values: 0+40x10}
-      - {series: 'tallydb_overloads_total{job="tallydb", instance="a", reason="gateway_queue"}', values: 0+40x10}
+      - {series: 'tallydb_overloads_total{job="tallydb", instance="a", reason="crowded_account"}', values: 0+40x10}
       - {series: 'tallydb_overloads_total{job="tallydb", instance="b", reason="node_queue"}', values: 0x8 9000 9000}
     alert_rule_test:
       - alertname: TallyDBOverloaded

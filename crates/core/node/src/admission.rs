@@ -1,7 +1,25 @@
-//! Admission control: the parts that delay or refuse new work when the node is overloaded.
+//! Admission control: the one place where clients' calls wait for a node, or are refused by it.
 //!
-//! Clients' calls wait in the [`queue`], and a [`quota`] limits the rate of large writes. The
-//! policy that uses both is in `node/admission.rs`.
+//! ```text
+//!              ┌─ routes, pings, scans ──────────────▶ lane ─┐
+//!   a call ────┼─ reads ─────────────────────────────▶ lane ─┼─▶ the node, a turn's worth
+//!              └─ writes ─▶ its accounts' bulkheads ─▶ lane ─┘   at a time
+//! ```
+//!
+//! A call that is still here has had no effect, so refusing it is cheap and the refusal is certain.
+//! Once the node has taken a write, only finishing it can tell the client what happened. So the
+//! node takes no more than it can finish soon, and the excess waits here for a short while.
+//!
+//! - The [`queue`] shares each turn between its lanes, and closes a lane while the engine or other
+//!   nodes are behind.
+//! - A [`lane`] absorbs a burst or a stall, and refuses what has waited too long.
+//! - The [`bulkheads`] keep one crowded or stuck account from filling the node.
+//! - A [`quota`] limits the rate of large writes.
+//!
+//! Every number is in [`limits`]. `node/admission.rs` connects these parts to the node.
 
+mod bulkheads;
+mod lane;
+pub(crate) mod limits;
 pub(crate) mod queue;
 pub(crate) mod quota;

@@ -6,6 +6,8 @@ use tally_directory::Policy;
 pub use tally_range::Disk;
 use tally_types::{MERGE_LIMIT, Member, NodeId, limits::Sizes};
 
+use crate::admission::limits::{MAX_COMMITS_PER_ACCOUNT, MAX_OPEN_COMMITS, MAX_QUEUED_PREPARES};
+
 /// A node's settings.
 #[derive(Clone, Debug)]
 pub struct Config {
@@ -71,6 +73,8 @@ pub struct Limits {
     /// Prepares that the node has queued at other nodes. More commits would only queue there too,
     /// where they keep locks and can no longer be refused cheaply.
     pub queued_prepares: usize,
+    /// The weight of the unanswered commits that name one account. More wait their turn.
+    pub commits_per_account: usize,
     /// Log kept for replicas that are behind, over all ranges. Beyond it they need snapshots.
     pub log_bytes: u64,
     /// The size of one piece of a snapshot.
@@ -91,9 +95,9 @@ impl Default for Limits {
     fn default() -> Self {
         Self {
             cached_rows: 4_000_000,
-            open_commits: 65_536,
-            // Some 60 ms of a busy node's.
-            queued_prepares: 2048,
+            open_commits: MAX_OPEN_COMMITS,
+            queued_prepares: MAX_QUEUED_PREPARES,
+            commits_per_account: MAX_COMMITS_PER_ACCOUNT,
             log_bytes: 2 << 30,
             chunk_bytes: 1 << 20,
             snapshot_rate: 128 << 20,

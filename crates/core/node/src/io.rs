@@ -23,16 +23,6 @@ pub struct Arrival {
     pub at: Uptime,
 }
 
-/// The state of the admission queue, where calls wait for the node to have time for them.
-#[derive(Clone, Copy, Debug, Default)]
-pub struct QueueDepth {
-    /// The [weight](tally_types::Request::weight) of the calls in the queue.
-    pub waiting: usize,
-    /// The limit on that weight, counting calls on their way to the queue. The driver refuses any
-    /// more, since it can do that without the node's thread.
-    pub room: usize,
-}
-
 /// Something that happened.
 #[derive(Debug)]
 pub enum Input {
@@ -92,8 +82,6 @@ pub struct Output {
     pub disk: Disk,
     /// The calls that the node has refused as overloaded since the last poll.
     pub overloads: OverloadCounts,
-    /// Whether to bring more calls.
-    pub queue_depth: QueueDepth,
     /// When to poll again if nothing happens first.
     pub wake_at: Uptime,
     /// Until this time, let inputs gather and do not poll, whatever `wake_at` says. It is at most

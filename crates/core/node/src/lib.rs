@@ -24,9 +24,8 @@
 //!   Geo-Distributed SQL Database][cockroach], 2020. Ours also renew the leases and compare the
 //!   nodes' clocks, and a list of ranges that has not changed is not sent again.
 //! - **Admission control** (`admission.rs`) tells a burst from a standing queue, as CoDel does:
-//!   Nichols and Jacobson, [Controlling Queue Delay][codel], 2012. CoDel times each packet and
-//!   drops from the head of the queue. We time how long the queue has not been empty, and refuse
-//!   new arrivals.
+//!   Nichols and Jacobson, [Controlling Queue Delay][codel], 2012. It takes only the work that
+//!   it can finish soon, and gives each account a bulkhead.
 //! - **Group commit** (`store/proposals.rs`), across ranges as well as transactions. A busy node
 //!   works to a beat that all nodes share, and spends on it the time that commit wait would
 //!   waste (`cadence.rs`).
@@ -72,8 +71,7 @@
 //!
 //! # Left out
 //!
-//! Threads, sockets and authentication. The driver checks that a client may make a call, and
-//! refuses the calls for which the node says it has no room.
+//! Threads, sockets and authentication. The driver checks that a client may make a call.
 //!
 //! [spanner]: https://research.google.com/archive/spanner-osdi2012.pdf
 //! [cockroach]: https://doi.org/10.1145/3318464.3386134
@@ -96,7 +94,6 @@ mod reporter;
 mod store;
 mod timers;
 
-pub use admission::queue::MAX_WAITING_CALLS;
 pub use config::*;
 pub use io::*;
 pub use metrics::Timings;

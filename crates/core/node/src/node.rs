@@ -27,7 +27,7 @@ use tally_txn::Caller;
 use tally_types::{NodeId, Now, RangeId, Uptime, testhooks::reached, wire};
 
 use self::{
-    admission::{Admission, BACKLOG_STOPS_ENTRIES},
+    admission::Admission,
     calls::{Calls, RequestPurpose},
     heartbeat::HeartbeatCodec,
     relay::Relay,
@@ -35,6 +35,7 @@ use self::{
 };
 use crate::{
     Config, Counters, Frame, Input, Output,
+    admission::limits::BACKLOG_STOPS_ENTRIES,
     cadence::Cadence,
     health::{HealthMonitor, quarantine::Release},
     metrics::Stopwatch,
@@ -149,7 +150,7 @@ impl Node {
                 .tagged(relay::OWN_TAG),
             relay: Relay::new(rng.random()),
             reassembly: Reassembly::default(),
-            admission: Admission::new(),
+            admission: Admission::new(&config.limits),
             calls: Calls::new(),
             log: LogQueue::default(),
             engine: EngineQueue::new(config.limits.flush_bytes),
@@ -182,7 +183,7 @@ impl Node {
         self.set_time(now);
         match input {
             Input::Frame(frame) => self.receive(frame),
-            Input::Calls(arrival) => self.enqueue_calls(arrival),
+            Input::Calls(arrival) => self.take_arrival(arrival),
             Input::Logged(batch) => {
                 for range in self.log.done(batch, now.uptime, &mut self.stopwatch.timings.log) {
                     self.with(range, |replica, host| replica.synced(batch, host));
@@ -235,6 +236,7 @@ impl Node {
         for (peer, message) in self.host.out.messages.drain(..) {
             self.outbox.to(peer).raft.push(message);
         }
+        self.review_load();
         let Outgoing { mut frames, replies } = self.outbox.take(now.uptime, self.cadence.horizon());
         self.links.route(&mut frames);
         Output {
@@ -247,7 +249,6 @@ impl Node {
             members: self.reporter.members.take(),
             disk: self.recovery.disk(),
             overloads: mem::take(&mut self.outbox.overloads),
-            queue_depth: self.review_load(),
             wake_at: self.wake_at(),
             gather_until: if self.has_work() { now.uptime } else { self.cadence.next_turn() },
         }
@@ -285,7 +286,7 @@ impl Node {
 
     /// Whether the turn has left work undone that waits for nothing.
     fn has_work(&self) -> bool {
-        self.replicas.any_touched() || self.admission.queue.is_ready()
+        self.replicas.any_touched() || self.admission.queue.wants_turn()
     }
 
     fn wake_at(&self) -> Uptime {
@@ -328,7 +329,7 @@ impl Node {
                 .for_each(|coalesced| self.receive_heartbeat_response(from, coalesced));
             frame.snapshots.into_iter().for_each(|(id, step)| self.snapshot_step(from, id, step));
         }
-        self.warm_rows(&frame.calls);
+        self.warm_rows(frame.calls.iter());
         for call in frame.calls {
             self.take_peers_call(from, frame.incarnation, is_for_us, call);
         }

@@ -80,6 +80,7 @@ mod routes;
 mod search;
 mod table;
 
+pub use pending::RESEND_AFTER;
 pub use relays::{RELAY_ABOVE, Relays};
 pub use router::{Counters, Router};
 pub use routes::Routes;

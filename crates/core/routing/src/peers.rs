@@ -21,6 +21,9 @@ const RELAY_SILENCE_TIMEOUT: Duration = Duration::from_millis(50);
 /// A relay that has failed a call gets none for this long.
 const RELAY_BACKOFF: Duration = Duration::from_secs(1);
 
+/// A node that has answered none of its calls for this long is not working through a queue.
+const PROGRESS_TIMEOUT: Duration = Duration::from_millis(500);
+
 #[derive(Debug, Default)]
 struct Peer {
     /// Calls that it has not answered.
@@ -30,6 +33,8 @@ struct Peer {
     /// Calls to it are numbered. These are the last that was sent, and the highest it has answered.
     sent: u64,
     answered: u64,
+    /// When it last answered a call, or began to owe.
+    progressed: Uptime,
     /// When it was last heard or pinged, or began to owe.
     quiet_since: Uptime,
     /// The oldest ping since it was last heard.
@@ -88,8 +93,9 @@ impl Peers {
     /// is waiting for something of its own, such as a row, and says nothing about its node.
     pub fn under_way(&self, now: Uptime) -> usize {
         let peers = self.watched.iter().map(|node| &self.all[usize::from(node.0)]);
-        let answering =
+        let heard =
             peers.filter(|peer| peer.pinged.is_none() && now - peer.quiet_since < PING_INTERVAL);
+        let answering = heard.filter(|peer| now - peer.progressed < PROGRESS_TIMEOUT);
         answering.map(|peer| u64::from(peer.owed).min(peer.sent - peer.answered) as usize).sum()
     }
 
@@ -99,15 +105,19 @@ impl Peers {
         if (peer.owed == 0 || !is_probe && peer.owed == peer.probes) && peer.pinged.is_none() {
             peer.quiet_since = now;
         }
+        if peer.owed == 0 {
+            peer.progressed = now;
+        }
         peer.owed += 1;
         peer.probes += u32::from(is_probe);
         peer.sent += 1;
         peer.sent
     }
 
-    pub fn answered(&mut self, node: NodeId, number: u64) {
+    pub fn answered(&mut self, now: Uptime, node: NodeId, number: u64) {
         let peer = self.peer(node);
         peer.answered = peer.answered.max(number);
+        peer.progressed = now;
     }
 
     /// A call is no longer waiting for this node, whether or not it was answered.
@@ -256,7 +266,7 @@ mod tests {
         assert_eq!(peers.under_way(now), 10);
 
         peers.settled(node, false);
-        peers.answered(node, numbers[6]);
+        peers.answered(now, node, numbers[6]);
         assert_eq!(peers.under_way(now), 3, "the first six are stuck, not queued");
         assert_eq!(peers.under_way(now + PING_INTERVAL), 0);
     }

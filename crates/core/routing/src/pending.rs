@@ -10,7 +10,7 @@ use crate::{
 };
 
 /// A call is sent again after this long, in case it or its reply was lost on a link that works.
-pub(crate) const RESEND_AFTER: Duration = Duration::from_secs(2);
+pub const RESEND_AFTER: Duration = Duration::from_secs(2);
 
 /// A request with no leader to go to tries relays until it has had this many copies. That is one
 /// that finds the leader gone, one that tries it directly, and one that waits for the next.

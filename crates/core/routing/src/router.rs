@@ -167,7 +167,7 @@ impl<T> Router<T> {
                 self.learn_from(&response);
                 if let Some(pending) = self.withdraw(serial) {
                     if let RequestState::Sent { to, number, .. } = pending.state {
-                        self.peers.answered(to, number);
+                        self.peers.answered(now, to, number);
                         if pending.via == Some(from) {
                             self.peers.heard_by_detour(now, to);
                         }

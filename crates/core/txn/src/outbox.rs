@@ -24,7 +24,7 @@ pub enum Origin {
 }
 
 /// Whom to answer.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub struct Caller {
     /// Who called.
     pub origin: Origin,

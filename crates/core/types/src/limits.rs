@@ -78,7 +78,10 @@ pub fn transaction_weight(ops: usize, bytes: usize) -> usize {
 impl Transaction {
     /// See [`Request::weight`].
     pub fn weight(&self) -> usize {
-        let values: usize = self.ops.iter().map(value_bytes).sum();
+        // The legs of a transfer come before any operation with a value, so a payroll is weighed as
+        // quickly as a plain transfer.
+        let after_legs = self.ops.iter().rev().take_while(|op| op.action.delta() == 0);
+        let values: usize = after_legs.map(value_bytes).sum();
         transaction_weight(self.ops.len(), self.memo.len() + values)
     }
 }

@@ -35,10 +35,10 @@ reasons! {
     HealthChecks = "health_checks",
     /// Too many captures, voids and changes to accounts are being checked.
     PremiseChecks = "premise_checks",
-    /// A gateway's call waited too long for the node.
-    GatewayQueue = "gateway_queue",
-    /// A routing client's call found the node's admission queue full.
+    /// A call found the node's admission queue full, or waited there too long.
     NodeQueue = "node_queue",
+    /// A commit found too many others ahead of it for one of its accounts.
+    CrowdedAccount = "crowded_account",
     /// The node has too many commits under way.
     OpenCommits = "open_commits",
     /// Too many replies are in commit wait.

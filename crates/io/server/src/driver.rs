@@ -12,7 +12,7 @@ mod workers;
 use std::{mem, sync::Arc, thread, time::Duration};
 
 use tally_clock::Clock;
-use tally_node::{Arrival, ClientId, Disk, Input, MAX_WAITING_CALLS, Node, Output, QueueDepth};
+use tally_node::{Arrival, ClientId, Disk, Input, Node, Output};
 use tally_storage::Error;
 use tally_types::{Now, Rejection, Reply, Uptime};
 use tokio::sync::mpsc;
@@ -98,7 +98,6 @@ impl Driver {
                 return now;
             }
             self.inbox.take(&mut batch, Duration::ZERO);
-            self.inbox.update_queue_depth(QueueDepth { waiting: 0, room: MAX_WAITING_CALLS });
             batch.status_requests.clear();
             let refuse = |id| Reply { id, result: Err(Rejection::ClockUncertain) };
             for input in mem::take(&mut batch.inputs) {
@@ -152,11 +151,9 @@ impl Driver {
                 members,
                 disk,
                 overloads,
-                queue_depth,
                 wake_at,
                 gather_until,
             } = timed("poll", || node.poll(now));
-            self.inbox.update_queue_depth(queue_depth);
             crate::overloads::add(overloads);
             copy_guard.follow(disk);
             let was_quarantined = mem::replace(&mut quarantined, node.is_clock_quarantined());

@@ -20,8 +20,8 @@ use crate::{
 const MAX_QUEUED_BATCHES: usize = 4096;
 
 /// The weight of requests in flight beyond which more are refused. This bounds only memory, and is
-/// large so that requests for a dead range leave room for the rest. The nodes' sessions bound the
-/// delay.
+/// large so that requests for a dead range leave room for the rest. The nodes' admission control
+/// bounds the delay.
 const MAX_IN_FLIGHT: usize = 1 << 17;
 
 /// Starts the gateway on the current runtime.

@@ -1,40 +1,31 @@
 //! Everything that waits for the node's thread, with backpressure on frames and calls.
 //!
 //! A frame needs one permit, and a call needs one for each unit of its
-//! [weight](tally_types::Request::weight). When permits run out, senders wait. A frame's permit
-//! comes back when the node takes the frame. A call's permits come back only when the call has left
-//! the node's admission queue, so one bound covers both queues.
-//!
-//! After each turn the node reports its [`QueueDepth`], which also says when new calls should be
-//! refused instead of queued.
+//! [weight](tally_types::Request::weight). When permits run out, senders wait. Each turn takes
+//! everything and gives the permits back, so that happens only while the node's thread is stalled.
+//! Whether a call must wait longer, or be refused, is for the node's admission control to say.
 
 use std::{
     mem,
     pin::pin,
-    sync::atomic::{AtomicUsize, Ordering::Relaxed},
     time::{Duration, Instant},
 };
 
 use parking_lot::{Condvar, Mutex};
-use tally_node::{Arrival, ClientId, Frame, Input, MAX_WAITING_CALLS, QueueDepth, Status};
+use tally_node::{Arrival, ClientId, Frame, Input, Status};
 use tally_types::{Call, limits::weight_of};
 use tokio::sync::{Semaphore, oneshot};
 
 const MAX_WAITING_FRAMES: usize = 1024;
 /// The node counts as busy once a frame has waited this long for it.
 pub const BUSY_AFTER: Duration = Duration::from_millis(50);
+const MAX_WAITING_CALLS: usize = 1 << 16;
 
 pub struct Inbox {
     waiting: Mutex<Waiting>,
     arrived: Condvar,
     frames: Semaphore,
     calls: Semaphore,
-    /// The permits of the calls that the node has taken but not yet admitted.
-    lent: AtomicUsize,
-    /// The total of the calls' permits that have come back.
-    returned: AtomicUsize,
-    /// The last [`QueueDepth::room`].
-    room: AtomicUsize,
 }
 
 /// The inputs for one turn.
@@ -61,9 +52,6 @@ impl Inbox {
             arrived: Condvar::new(),
             frames: Semaphore::new(MAX_WAITING_FRAMES),
             calls: Semaphore::new(MAX_WAITING_CALLS),
-            lent: AtomicUsize::new(0),
-            returned: AtomicUsize::new(0),
-            room: AtomicUsize::new(MAX_WAITING_CALLS),
         }
     }
 
@@ -92,21 +80,6 @@ impl Inbox {
         if waited >= BUSY_AFTER {
             on_busy();
         }
-    }
-
-    /// Whether more calls wait than the node has room for, so that new calls should be refused.
-    pub fn is_overloaded(&self) -> bool {
-        self.waiting_weight() > self.room.load(Relaxed)
-    }
-
-    /// The weight of the calls that the node has yet to admit.
-    pub fn waiting_weight(&self) -> usize {
-        MAX_WAITING_CALLS - self.calls.available_permits()
-    }
-
-    /// The total weight of the calls that the node has admitted.
-    pub fn admitted_weight(&self) -> usize {
-        self.returned.load(Relaxed)
     }
 
     /// Queues calls, once there are permits for them.
@@ -144,21 +117,12 @@ impl Inbox {
             self.arrived.wait_for(&mut waiting, timeout);
         }
         mem::swap(&mut waiting.next, batch);
-        self.lent.fetch_add(mem::take(&mut waiting.permits), Relaxed);
+        let permits = mem::take(&mut waiting.permits);
         batch.inputs.extend(waiting.calls.drain(..).map(Input::Calls));
         drop(waiting);
         batch.first_frame_at = None;
+        self.calls.add_permits(permits);
         self.frames.add_permits(mem::take(&mut batch.frames));
-    }
-
-    /// Returns the permits of the calls that the node has admitted, and records how much room the
-    /// node has.
-    pub fn update_queue_depth(&self, queue_depth: QueueDepth) {
-        let lent = self.lent.fetch_min(queue_depth.waiting, Relaxed);
-        let returned = lent.saturating_sub(queue_depth.waiting);
-        self.calls.add_permits(returned);
-        self.returned.fetch_add(returned, Relaxed);
-        self.room.store(queue_depth.room, Relaxed);
     }
 }
 
@@ -175,7 +139,7 @@ mod tests {
     }
 
     #[test]
-    fn a_flood_of_calls_holds_up_only_calls_until_the_node_has_admitted_them() {
+    fn a_flood_of_calls_holds_up_only_calls_until_the_node_takes_them() {
         let (inbox, room) = (Inbox::new(), MAX_WAITING_CALLS);
         assert!(post(&inbox, 2 * room).is_some());
         assert!(post(&inbox, 1).is_none());
@@ -184,21 +148,7 @@ mod tests {
         let mut batch = Batch::default();
         inbox.take(&mut batch, Duration::ZERO);
         assert!(matches!(batch.inputs[..], [Input::Logged(1), Input::Calls(..)]));
-        inbox.update_queue_depth(QueueDepth { waiting: 2 * room, room });
-        assert!(post(&inbox, 1).is_none());
-        inbox.update_queue_depth(QueueDepth { waiting: 0, room });
         assert!(post(&inbox, room).is_some());
         assert!(post(&inbox, 1).is_none());
-    }
-
-    #[test]
-    fn calls_that_are_on_their_way_count_against_the_room_that_the_node_gives() {
-        let inbox = Inbox::new();
-        post(&inbox, 6);
-        inbox.take(&mut Batch::default(), Duration::ZERO);
-        inbox.update_queue_depth(QueueDepth { waiting: 4, room: 5 });
-        assert!(!inbox.is_overloaded());
-        post(&inbox, 2);
-        assert!(inbox.is_overloaded());
     }
 }

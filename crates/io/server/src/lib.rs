@@ -29,9 +29,9 @@
 //!
 //! # Backpressure and load shedding
 //!
-//! When the node falls behind, calls wait in the inbox, and a full inbox makes their senders wait.
-//! If the node stays behind, `sessions` refuses routing clients' calls at once, and gateways' calls
-//! after a second. `overloads` counts every refusal.
+//! A full inbox makes its senders wait, and a session stops reading from a client that does not read
+//! its replies. Which calls wait for the node, and which are refused, is decided inside the node,
+//! where the simulator runs it too. `overloads` counts every refusal.
 //!
 //! # Stopping
 //!

@@ -6,15 +6,9 @@
 //! 1. Backpressure: the session takes no more calls until the client reads.
 //! 2. Load shedding: a rejection takes the place of each large reply.
 //! 3. The session is closed.
-//!
-//! When the node has more calls than it can take, a routing client's calls are refused at once. A
-//! gateway's calls first wait in a [`gateway_queue`], since one HTTP batch brings thousands
-//! together.
-
-mod gateway_queue;
 
 use std::{
-    pin::Pin,
+    pin::{Pin, pin},
     sync::{
         Arc,
         atomic::{AtomicU64, AtomicUsize, Ordering::SeqCst},
@@ -22,11 +16,11 @@ use std::{
     task::{Context, Poll, ready},
 };
 
-use futures::Stream;
+use futures::{Stream, StreamExt};
 use parking_lot::Mutex;
 use tally_node::ClientId;
 use tally_types::{
-    Call, DataRequest, Map, Overload, OverloadCounts, Rejection, Reply, Request,
+    Call, Map, Overload, OverloadCounts, Rejection, Reply,
     limits::{MAX_BATCH_BYTES, MAX_REPLY_BYTES},
     wire,
 };
@@ -142,12 +136,6 @@ impl ReplyQueue {
     }
 }
 
-/// Whether a call may be refused because of overload. Calls that find routes or continue an audit
-/// are few, and refusing them wastes more work than it saves.
-pub fn is_sheddable(call: &Call) -> bool {
-    matches!(&call.request, Request::Data(it) if !matches!(it, DataRequest::Scan { .. }))
-}
-
 impl Calls {
     /// Gives calls to the node, once both the node and the session have room. Returns false if the
     /// session has ended.
@@ -161,9 +149,12 @@ impl Calls {
         true
     }
 
-    /// Whether the node has more calls waiting than it should.
-    pub fn is_overloaded(&self) -> bool {
-        self.inbox.is_overloaded()
+    /// Gives the node a gateway's calls, until `batches` or the session ends.
+    pub async fn serve_gateway(&self, batches: impl Stream<Item = Vec<Call>>) {
+        let mut batches = pin!(batches);
+        while let Some(calls) = batches.next().await
+            && self.submit(calls).await
+        {}
     }
 
     /// Answers calls that the node must not see.
@@ -217,7 +208,7 @@ impl Drop for Replies {
 
 #[cfg(test)]
 mod tests {
-    use futures::{FutureExt, StreamExt};
+    use futures::FutureExt;
     use tally_types::{
         CallId, Head, MAX_RESERVATIONS, Reservation, Response, Row, Timestamp, Value,
     };

@@ -60,10 +60,12 @@ impl Layout {
     /// another.
     pub(crate) fn draw(rng: &mut Rng) -> Self {
         let usual = Limits::default();
+        let cached_rows = rng.pick(&[0, 3, usual.cached_rows]);
         let limits = Limits {
-            cached_rows: rng.pick(&[0, 3, usual.cached_rows]),
+            cached_rows,
             open_commits: rng.pick(&[6, usual.open_commits, usual.open_commits]),
             queued_prepares: usual.queued_prepares,
+            commits_per_account: if cached_rows == 3 { 8 } else { usual.commits_per_account },
             log_bytes: rng.pick(&[10_000, 100_000, usual.log_bytes]),
             chunk_bytes: rng.pick(&[300, 4000, usual.chunk_bytes]),
             snapshot_rate: rng.pick(&[200_000, usual.snapshot_rate]),

@@ -5,31 +5,25 @@
 //! *saturated*, and refuses other nodes' prepares too. It never refuses a transaction's decision,
 //! which frees locks.
 
-use std::{slice, time::Duration};
+use std::{iter, slice};
 
 use tally_txn::Origin;
-use tally_types::{DataRequest, Overload, ProtocolRequest, RangeRequest, Request, Stage, Uptime};
+use tally_types::{
+    DataRequest, Overload, ProtocolRequest, RangeRequest, Rejection, Request, Stage, Uptime,
+};
 
 use super::Node;
 use crate::{
-    Arrival, QueueDepth,
-    admission::{queue::AdmissionQueue, quota::Quota},
+    Arrival, Limits,
+    admission::{
+        limits::{
+            BACKLOG_STOPS_CALLS, BACKLOG_STOPS_COMMITS, MAX_IN_COMMIT_WAIT, MAX_QUERIES,
+            MAX_VALUE_RATE, SATURATED_AFTER,
+        },
+        queue::{AdmissionQueue, Applicant, Backpressure},
+        quota::Quota,
+    },
 };
-
-// As bytes pile up for the engine, the node stops taking leases, then calls, then commits, and at
-// last Raft entries.
-pub(super) const BACKLOG_STOPS_LEASES: u64 = 16 << 20;
-const BACKLOG_STOPS_CALLS: u64 = 32 << 20;
-const BACKLOG_STOPS_COMMITS: u64 = 64 << 20;
-pub(super) const BACKLOG_STOPS_ENTRIES: u64 = 128 << 20;
-
-/// This many queries are a few milliseconds of work for the engine.
-const BUSY_QUERIES: usize = 2048;
-/// A node that has been busy for longer than this is not just working through a burst.
-const SATURATED_AFTER: Duration = Duration::from_millis(300);
-/// Bytes of users' keys and values a second, in the commits that a node takes.
-const VALUE_RATE: u32 = 16 << 20;
-const MAX_IN_COMMIT_WAIT: usize = 1 << 20;
 
 #[derive(Debug)]
 pub(super) struct Admission {
@@ -43,30 +37,55 @@ pub(super) struct Admission {
 }
 
 impl Admission {
-    pub fn new() -> Self {
+    pub fn new(limits: &Limits) -> Self {
         Self {
-            queue: AdmissionQueue::default(),
+            queue: AdmissionQueue::new(limits.commits_per_account),
             open_commits: 0,
-            commit_quota: Quota::new(VALUE_RATE),
+            commit_quota: Quota::new(MAX_VALUE_RATE),
             // Refusing a prepare wastes more work than refusing a commit does.
-            prepare_quota: Quota::new(VALUE_RATE * 2),
+            prepare_quota: Quota::new(MAX_VALUE_RATE * 2),
             busy_since: None,
         }
     }
 }
 
 impl Node {
-    pub(super) fn enqueue_calls(&mut self, arrival: Arrival) {
-        self.admission.queue.push(arrival);
-        self.admit_queued_calls();
+    /// Serves the calls that need not wait, and queues the rest.
+    pub(super) fn take_arrival(&mut self, Arrival { client, calls, at }: Arrival) {
+        let now = self.host.uptime;
+        self.timers.note_activity(now);
+        if self.admission.queue.has_time() {
+            self.warm_rows(calls.iter());
+        }
+        let mut served = 0;
+        for call in calls {
+            if let Some(admitted) =
+                self.admission.queue.offer(now, Applicant::new(client, call, at))
+            {
+                self.take_call(Origin::Client(client.0), admitted.call);
+                served += 1;
+            }
+        }
+        if served > 0 {
+            self.stopwatch.stage(Stage::Queue).add(now - at, served);
+        }
     }
 
+    /// Serves as many waiting calls as the turn has time for, and answers those that were refused.
     pub(super) fn admit_queued_calls(&mut self) {
-        while let Some(Arrival { client, calls, at }) = self.admission.queue.pop() {
-            self.timers.note_activity(self.host.uptime);
-            self.stopwatch.stage(Stage::Queue).add(self.host.uptime - at, calls.len() as u32);
-            self.warm_rows(&calls);
-            calls.into_iter().for_each(|call| self.take_call(Origin::Client(client.0), call));
+        let (now, queue) = (self.host.uptime, &mut self.admission.queue);
+        queue.advance(now);
+        let admitted = Vec::from_iter(iter::from_fn(|| queue.pop()));
+        if !admitted.is_empty() || queue.waiting() > 0 {
+            self.timers.note_activity(now);
+        }
+        for (caller, reason) in queue.take_refusals() {
+            self.reject(caller, Rejection::Overloaded(reason));
+        }
+        self.warm_rows(admitted.iter().map(|applicant| &applicant.call));
+        for Applicant { client, call, arrived, .. } in admitted {
+            self.stopwatch.stage(Stage::Queue).add(now - arrived, 1);
+            self.take_call(Origin::Client(client.0), call);
         }
     }
 
@@ -97,18 +116,17 @@ impl Node {
         Ok(())
     }
 
-    /// Ends a turn, and blocks the admission queue if the engine or other nodes are behind.
-    pub(super) fn review_load(&mut self) -> QueueDepth {
+    /// Ends a turn, and tells the admission queue whether the engine or other nodes are behind.
+    pub(super) fn review_load(&mut self) {
         let now = self.host.uptime;
-        let busy = self.queries.len() > BUSY_QUERIES || self.engine.backlog() > BACKLOG_STOPS_CALLS;
+        let busy = self.queries.len() > MAX_QUERIES || self.engine.backlog() > BACKLOG_STOPS_CALLS;
         if busy {
             self.admission.busy_since.get_or_insert(now);
         } else {
             self.admission.busy_since = None;
         }
-        let others_busy = self.router.under_way(now) > self.config.limits.queued_prepares;
-        self.admission.queue.end_turn(now, busy || others_busy);
-        self.admission.queue.queue_depth()
+        let participants = self.router.under_way(now) > self.config.limits.queued_prepares;
+        self.admission.queue.end_turn(Backpressure { engine: busy, participants });
     }
 
     /// Whether other nodes' prepares alone keep the engine busy. Refusing those prepares passes the

@@ -86,8 +86,8 @@ impl Calls {
 impl Node {
     /// Prefetches the calls' rows into the CPU's cache. Finding a row is mostly waiting for memory,
     /// and such waits overlap when they are back to back.
-    pub(super) fn warm_rows(&self, calls: &[Call]) {
-        let warmers = calls.iter().filter_map(|call| {
+    pub(super) fn warm_rows<'a>(&self, calls: impl Iterator<Item = &'a Call>) {
+        let warmers = calls.filter_map(|call| {
             let key = match &call.request {
                 Request::Data(DataRequest::Read { key, .. }) => key,
                 Request::Protocol(ProtocolRequest::Prepare { op, .. }) => &op.key,
@@ -274,6 +274,10 @@ impl Node {
             Err(Rejection::Redirect(_)) => self.counters.redirects += 1,
             Err(Rejection::Overloaded(reason)) => self.outbox.overloads.count(reason),
             _ => {}
+        }
+        // Most replies are rows and votes, which no commit is answered with.
+        if !matches!(result, Ok(Response::Row { .. } | Response::Vote(_))) {
+            self.admission.queue.answered(caller);
         }
         let reply = (caller.origin, Reply { id: caller.id, result });
         let clock = self.monitor.believed();

@@ -14,7 +14,8 @@ use tally_range::{Fitness, Heartbeat, HeartbeatResponse, LogPressure, Renewal, t
 use tally_storage::Query;
 use tally_types::{Map, NodeId, RangeId, Uptime, testhooks::reached};
 
-use super::{Node, admission::BACKLOG_STOPS_LEASES};
+use super::Node;
+use crate::admission::limits::BACKLOG_STOPS_LEASES;
 use crate::{
     net::{
         delta_list::DeltaExchange,

@@ -35,7 +35,7 @@ impl Node {
             lease_duration: self.host.lease_duration,
             leases: led().count(),
             moving: led().filter(|range| moves(range)).count(),
-            waiting: self.admission.queue.queue_depth().waiting,
+            waiting: self.admission.queue.waiting(),
             in_commit_wait: self.calls.commit_wait.len(),
             safe_time_lag: now
                 .interval

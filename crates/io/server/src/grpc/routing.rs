@@ -14,7 +14,7 @@ use tally_client::grpc::proto::{
 use tally_client::grpc::{check_format, state_format};
 use tally_security::{Permission, Role};
 use tally_types::{
-    Call, Contents, DataRequest, Denial, NodeId, Overload, RangeRequest, Rejection, Reply,
+    Call, Contents, DataRequest, Denial, NodeId, RangeRequest, Rejection, Reply,
     Request::Directory, Restore, ScanKind, Set, wire,
 };
 use tokio_util::sync::CancellationToken;
@@ -26,7 +26,7 @@ use super::WriteValidator;
 use crate::{
     access::{Grant, rules},
     peer::Peers,
-    sessions::{Calls, Sessions, is_sheddable},
+    sessions::{Calls, Sessions},
 };
 
 /// Calls are decoded this many at a time, since each takes far more room than its encoding.
@@ -172,8 +172,7 @@ async fn receive(
         while left > 0 {
             let count = left.min(CHUNK);
             left -= count;
-            let (mut admitted, refused) =
-                admit(&mut bytes, count, caller, calls.is_overloaded()).map_err(malformed)?;
+            let (mut admitted, refused) = admit(&mut bytes, count, caller).map_err(malformed)?;
             if !refused.is_empty() {
                 calls.refuse(refused);
             }
@@ -187,22 +186,16 @@ async fn receive(
     Ok(())
 }
 
-/// Decodes `count` calls, and answers those that a client may not make, or the node cannot take.
+/// Decodes `count` calls, and answers those that a client may not make.
 fn admit(
     bytes: &mut &[u8],
     count: usize,
     caller: &Caller,
-    overloaded: bool,
 ) -> Result<(Vec<Call>, Vec<Reply>), wire::Malformed> {
     let (mut admitted, mut refused) = (Vec::with_capacity(count), Vec::new());
     for _ in 0..count {
         let call: Call = wire::take(bytes)?;
-        let permitted = if overloaded && is_sheddable(&call) {
-            Err(Rejection::Overloaded(Overload::NodeQueue))
-        } else {
-            caller.permit(&call.request)
-        };
-        match permitted {
+        match caller.permit(&call.request) {
             Ok(()) => admitted.push(call),
             Err(rejection) => refused.push(Reply { id: call.id, result: Err(rejection) }),
         }

@@ -1,0 +1,181 @@
+//! Bulkheads (Nygard, "Release It!", 2007): a limit on the commits under way for each account.
+//!
+//! A commit takes a *permit*, which counts against each of its first few rows until the commit is
+//! answered. If one of those rows is at its limit, the commit waits in a lane of that row's own. So
+//! a flood on one account, or an account that is stuck, takes a bounded share of the node, and the
+//! commits of other accounts pass it.
+//!
+//! Rows are hashed into a fixed number of compartments, as flows are in stochastic fair queuing
+//! (McKenney, 1990). One account in some thousands shares a crowded account's fate.
+
+use std::{collections::BTreeMap, hash::BuildHasher};
+
+use smallvec::SmallVec;
+use tally_txn::Caller;
+use tally_types::{DataRequest, Forward, Map, Overload, Request, Uptime, testhooks::reached};
+
+use super::{
+    lane::{Applicant, Lane, Refusals},
+    limits::{BULKHEAD_TIMEOUT, MAX_QUEUED, MAX_WEIGHT_AT_BULKHEAD},
+};
+
+const COMPARTMENTS: u64 = 1 << 13;
+/// A commit counts against this many of its rows. Debits come first.
+const ROWS_COUNTED: usize = 4;
+
+type Compartment = u16;
+
+#[derive(Debug)]
+struct Permit {
+    compartments: SmallVec<[Compartment; ROWS_COUNTED]>,
+    weight: u32,
+    since: Uptime,
+}
+
+#[derive(Debug)]
+pub(super) struct Bulkheads {
+    limit: u32,
+    /// The weight of the permits in each compartment.
+    used: Box<[u32]>,
+    permits: Map<Caller, Permit>,
+    /// When to look for permits that have timed out.
+    next_sweep: Uptime,
+    /// The commits that wait for each full compartment.
+    lanes: BTreeMap<Compartment, Lane>,
+    /// The weight in those lanes.
+    waiting: usize,
+}
+
+impl Bulkheads {
+    pub fn new(limit: usize) -> Self {
+        Self {
+            limit: u32::try_from(limit).unwrap_or(u32::MAX),
+            used: vec![0; COMPARTMENTS as usize].into(),
+            permits: Map::default(),
+            next_sweep: Uptime::ZERO,
+            lanes: BTreeMap::new(),
+            waiting: 0,
+        }
+    }
+
+    pub fn waiting(&self) -> usize {
+        self.waiting
+    }
+
+    /// Gives the call back if it may go on. Otherwise it waits here, or is refused.
+    #[inline]
+    pub fn enter(
+        &mut self,
+        now: Uptime,
+        applicant: Applicant,
+        refusals: &mut Refusals,
+    ) -> Option<Applicant> {
+        self.try_permit(now, applicant, Self::is_busy, refusals)
+    }
+
+    /// Gives the call a permit and gives it back, unless one of its compartments `must_wait`.
+    #[inline]
+    fn try_permit(
+        &mut self,
+        now: Uptime,
+        applicant: Applicant,
+        must_wait: impl Fn(&Self, Compartment) -> bool,
+        refusals: &mut Refusals,
+    ) -> Option<Applicant> {
+        // A call that is only passing through a relay takes up nothing on this node.
+        let (Request::Data(DataRequest::Commit(transaction)), Forward::No) =
+            (&applicant.call.request, applicant.call.forward)
+        else {
+            return Some(applicant);
+        };
+        let rows = transaction.ops.iter().take(ROWS_COUNTED);
+        let hashes = rows.map(|op| self.permits.hasher().hash_one(&op.key));
+        let compartments: SmallVec<_> =
+            hashes.map(|hash| (hash % COMPARTMENTS) as Compartment).collect();
+        if let Some(&full) = compartments.iter().find(|it| must_wait(self, **it)) {
+            self.wait(now, full, applicant, refusals);
+            return None;
+        }
+
+        let weight = applicant.weight.min(MAX_WEIGHT_AT_BULKHEAD) as u32;
+        compartments.iter().for_each(|it| self.used[usize::from(*it)] += weight);
+        let permit = Permit { compartments, weight, since: now };
+        // A client may give two calls the same id.
+        if let Some(replaced) = self.permits.insert(applicant.caller(), permit) {
+            replaced.give_back(&mut self.used);
+        }
+        Some(applicant)
+    }
+
+    /// Takes back the permit of a call that has been answered, if it has one.
+    pub fn leave(&mut self, caller: Caller) {
+        if let Some(permit) = self.permits.remove(&caller) {
+            permit.give_back(&mut self.used);
+        }
+    }
+
+    /// Refuses the commits that have waited too long, and returns those that may now go on.
+    pub fn release(&mut self, now: Uptime, refusals: &mut Refusals) -> Vec<Applicant> {
+        if now >= self.next_sweep {
+            self.next_sweep = now + BULKHEAD_TIMEOUT / 10;
+            let overdue = self.permits.extract_if(|_, it| now - it.since >= BULKHEAD_TIMEOUT);
+            overdue.for_each(|(_, permit)| permit.give_back(&mut self.used));
+            self.permits.shrink_to(self.permits.len() * 4 + 1024);
+        }
+        let mut released = Vec::new();
+        for compartment in Vec::from_iter(self.lanes.keys().copied()) {
+            let mut lane = self.lanes.remove(&compartment).expect("it was just listed");
+            self.waiting -= lane.weight();
+            lane.expire(now, refusals);
+            while !self.is_full(compartment)
+                && let Some(applicant) = lane.pop()
+            {
+                // It may have to wait again, for another of its rows.
+                released.extend(self.try_permit(now, applicant, Self::is_full, refusals));
+            }
+            if !lane.is_empty() || lane.is_standing(now) {
+                self.waiting += lane.weight();
+                self.lanes.insert(compartment, lane);
+            }
+        }
+        released
+    }
+
+    /// Whether [`Self::release`] would let a commit go on.
+    pub fn can_release(&self) -> bool {
+        self.lanes.iter().any(|(compartment, lane)| !lane.is_empty() && !self.is_full(*compartment))
+    }
+
+    fn is_full(&self, compartment: Compartment) -> bool {
+        self.used[usize::from(compartment)] >= self.limit
+    }
+
+    /// Whether a new arrival must wait: it may not pass those that wait already.
+    fn is_busy(&self, compartment: Compartment) -> bool {
+        self.is_full(compartment) || self.lanes.get(&compartment).is_some_and(|it| !it.is_empty())
+    }
+
+    #[cold]
+    fn wait(
+        &mut self,
+        now: Uptime,
+        at: Compartment,
+        applicant: Applicant,
+        refusals: &mut Refusals,
+    ) {
+        reached("commit waits at a bulkhead");
+        if self.waiting >= MAX_QUEUED {
+            return refusals.push((applicant.caller(), Overload::CrowdedAccount));
+        }
+        let lane = self.lanes.entry(at).or_insert_with(|| Lane::new(Overload::CrowdedAccount));
+        self.waiting -= lane.weight();
+        lane.push(now, applicant, refusals);
+        self.waiting += lane.weight();
+    }
+}
+
+impl Permit {
+    fn give_back(self, used: &mut [u32]) {
+        self.compartments.iter().for_each(|it| used[usize::from(*it)] -= self.weight);
+    }
+}

@@ -1,0 +1,103 @@
+//! A first-in, first-out queue of calls that bounds their delay.
+//!
+//! It follows the idea of CoDel (Nichols and Jacobson, "Controlling Queue Delay", 2012). A queue
+//! that drains in time is absorbing a burst or a stall, and may grow long. A *standing* queue only
+//! adds delay, and is kept short. Here a queue is standing from when a call times out in it, until
+//! the refusals stop.
+//!
+//! Repeated calls go first. An earlier copy of such a call may have taken effect, so a refusal
+//! would not tell its client the outcome.
+
+use std::collections::VecDeque;
+
+use tally_txn::{Caller, Origin};
+use tally_types::{Call, Overload, Uptime};
+
+use super::limits::{MAX_QUEUED, MAX_QUEUED_WHILE_STANDING, QUEUE_TIMEOUT, STANDING_QUEUE_MEMORY};
+use crate::ClientId;
+
+/// A client's call that the node has not yet taken.
+#[derive(Debug)]
+pub(crate) struct Applicant {
+    pub client: ClientId,
+    pub call: Call,
+    pub arrived: Uptime,
+    pub weight: usize,
+}
+
+impl Applicant {
+    pub fn new(client: ClientId, call: Call, arrived: Uptime) -> Self {
+        Self { client, weight: call.request.weight(), call, arrived }
+    }
+
+    pub fn caller(&self) -> Caller {
+        Caller { origin: Origin::Client(self.client.0), id: self.call.id }
+    }
+}
+
+/// The callers that are to be told that the node is overloaded, and why.
+pub(crate) type Refusals = Vec<(Caller, Overload)>;
+
+#[derive(Debug)]
+pub(super) struct Lane {
+    repeated: VecDeque<Applicant>,
+    fresh: VecDeque<Applicant>,
+    weight: usize,
+    standing_until: Uptime,
+    /// What its refusals say.
+    reason: Overload,
+}
+
+impl Lane {
+    pub fn new(reason: Overload) -> Self {
+        let (repeated, fresh) = Default::default();
+        Self { repeated, fresh, weight: 0, standing_until: Uptime::ZERO, reason }
+    }
+
+    pub fn weight(&self) -> usize {
+        self.weight
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.weight == 0
+    }
+
+    pub fn is_standing(&self, now: Uptime) -> bool {
+        now < self.standing_until
+    }
+
+    /// Queues a call, or refuses it if there is no room.
+    pub fn push(&mut self, now: Uptime, applicant: Applicant, refusals: &mut Refusals) {
+        let is_repeat = applicant.call.id.is_repeat();
+        if self.is_standing(now) && !is_repeat && self.weight >= MAX_QUEUED_WHILE_STANDING {
+            self.standing_until = now + STANDING_QUEUE_MEMORY;
+            return refusals.push((applicant.caller(), self.reason));
+        }
+        if self.weight >= MAX_QUEUED {
+            return refusals.push((applicant.caller(), self.reason));
+        }
+        self.weight += applicant.weight;
+        let calls = if is_repeat { &mut self.repeated } else { &mut self.fresh };
+        calls.push_back(applicant);
+    }
+
+    pub fn pop(&mut self) -> Option<Applicant> {
+        let applicant = self.repeated.pop_front().or_else(|| self.fresh.pop_front())?;
+        self.weight -= applicant.weight;
+        Some(applicant)
+    }
+
+    /// Refuses the calls that have waited too long.
+    pub fn expire(&mut self, now: Uptime, refusals: &mut Refusals) {
+        for calls in [&mut self.repeated, &mut self.fresh] {
+            while let Some(late) = calls.pop_front_if(|it| now - it.arrived >= QUEUE_TIMEOUT) {
+                self.weight -= late.weight;
+                self.standing_until = now + STANDING_QUEUE_MEMORY;
+                refusals.push((late.caller(), self.reason));
+            }
+            if calls.is_empty() {
+                calls.shrink_to(MAX_QUEUED_WHILE_STANDING);
+            }
+        }
+    }
+}

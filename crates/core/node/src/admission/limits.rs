@@ -1,0 +1,63 @@
+//! Every limit of admission control. Calls are counted by
+//! [weight](tally_types::Request::weight), in which a plain transfer is one.
+
+use std::time::Duration;
+
+use tally_routing::RESEND_AFTER;
+
+// Waiting.
+
+/// A turn stops taking calls at this weight, which is a millisecond or two of work.
+pub const MAX_WEIGHT_PER_TURN: usize = 1024;
+/// A call that has waited this long is refused.
+pub const QUEUE_TIMEOUT: Duration = Duration::from_secs(1);
+/// The weight that may wait in one lane, and behind all bulkheads together.
+pub const MAX_QUEUED: usize = 1 << 17;
+/// The weight that may wait in a lane that has a standing queue.
+pub const MAX_QUEUED_WHILE_STANDING: usize = 4 * MAX_WEIGHT_PER_TURN;
+/// A queue no longer counts as standing once it has refused nothing for this long.
+pub const STANDING_QUEUE_MEMORY: Duration = Duration::from_millis(200);
+
+// Commits under way. The simulator shrinks the first three, through `Limits`.
+
+/// The weight of the commits that a node coordinates at once. It bounds memory and not delay, since
+/// it must leave room while some participant is dead.
+pub const MAX_OPEN_COMMITS: usize = 1 << 16;
+/// Prepares that a node has queued at other nodes. This is what bounds delay.
+pub const MAX_QUEUED_PREPARES: usize = 4096;
+/// The weight of the unanswered commits that name one account.
+pub const MAX_COMMITS_PER_ACCOUNT: usize = 2048;
+/// One commit counts for at most this much against an account, so several payrolls fit.
+pub const MAX_WEIGHT_AT_BULKHEAD: usize = MAX_COMMITS_PER_ACCOUNT / 8;
+/// A commit stops counting against its accounts after this long. It is then waiting for a failover,
+/// and a busy account's later commits should wait for that too, rather than be refused.
+pub const BULKHEAD_TIMEOUT: Duration = Duration::from_millis(500);
+/// Replies in commit wait.
+pub const MAX_IN_COMMIT_WAIT: usize = 1 << 20;
+/// Bytes of users' keys and values a second, in the commits that a node takes.
+pub const MAX_VALUE_RATE: u32 = 16 << 20;
+
+// The storage engine.
+
+/// This many queries are a few milliseconds of work for the engine.
+pub const MAX_QUERIES: usize = 2048;
+/// A node whose engine has been behind for longer than this is not just working through a burst.
+pub const SATURATED_AFTER: Duration = Duration::from_millis(300);
+// As bytes pile up for the engine, the node stops taking leases, then calls, then commits, and at
+// last Raft entries.
+pub const BACKLOG_STOPS_LEASES: u64 = 16 << 20;
+pub const BACKLOG_STOPS_CALLS: u64 = 32 << 20;
+pub const BACKLOG_STOPS_COMMITS: u64 = 64 << 20;
+pub const BACKLOG_STOPS_ENTRIES: u64 = 128 << 20;
+
+const _: () = {
+    // A refusal must be back before the router sends a second copy, with time to spare for sockets.
+    assert!(2 * QUEUE_TIMEOUT.as_millis() <= RESEND_AFTER.as_millis());
+    // One account cannot use up what all accounts share.
+    assert!(2 * MAX_COMMITS_PER_ACCOUNT <= MAX_QUEUED_PREPARES);
+    assert!(MAX_COMMITS_PER_ACCOUNT < MAX_QUEUED_WHILE_STANDING);
+    assert!(MAX_QUEUED_PREPARES < MAX_OPEN_COMMITS);
+    assert!(BACKLOG_STOPS_LEASES < BACKLOG_STOPS_CALLS);
+    assert!(BACKLOG_STOPS_CALLS < BACKLOG_STOPS_COMMITS);
+    assert!(BACKLOG_STOPS_COMMITS < BACKLOG_STOPS_ENTRIES);
+};

@@ -1,0 +1,195 @@
+use std::{iter, ops::Range, time::Duration};
+
+use tally_types::{Action, Call, CallId, Expect, Key, Op, Transaction, Value, When};
+
+use super::{super::limits::*, *};
+use crate::ClientId;
+
+const TURN: u64 = MAX_WEIGHT_PER_TURN as u64;
+const ACCOUNT: u64 = MAX_COMMITS_PER_ACCOUNT as u64;
+const CLEAR: Backpressure = Backpressure { engine: false, participants: false };
+const ENGINE: Backpressure = Backpressure { engine: true, participants: false };
+const PARTICIPANTS: Backpressure = Backpressure { engine: false, participants: true };
+
+/// Plays the node. Calls are known by their numbers.
+struct Rig {
+    queue: AdmissionQueue,
+    now: Uptime,
+    taken: Vec<u64>,
+    refused: Vec<u64>,
+}
+
+fn read(_: u64) -> Request {
+    DataRequest::Find(Key::default()).into()
+}
+
+fn payment(payer: u64, payee: u64) -> Request {
+    let op = |account: u64, amount| Op {
+        key: Key::new(&account.to_be_bytes()),
+        expect: Expect::Anything,
+        action: Action::Add(amount),
+    };
+    let (id, ops) = (Key::default(), vec![op(payer, -1), op(payee, 1)]);
+    DataRequest::Commit(Transaction { id, memo: Value::default(), ops, scanned: None }.into())
+        .into()
+}
+
+fn applicant(number: u64, copy: u64, request: Request, now: Uptime) -> Applicant {
+    Applicant::new(ClientId(1), Call::new(CallId(number << 8 | copy), request), now)
+}
+
+impl Rig {
+    fn new(backpressure: Backpressure) -> Self {
+        let mut queue = AdmissionQueue::new(MAX_COMMITS_PER_ACCOUNT);
+        queue.end_turn(backpressure);
+        Self { queue, now: Uptime::ZERO, taken: Vec::new(), refused: Vec::new() }
+    }
+
+    fn offer(&mut self, numbers: Range<u64>, request: impl Fn(u64) -> Request) {
+        self.offer_copies(1, numbers, request);
+    }
+
+    fn offer_copies(&mut self, copy: u64, numbers: Range<u64>, request: impl Fn(u64) -> Request) {
+        for number in numbers {
+            let applicant = applicant(number, copy, request(number), self.now);
+            self.taken.extend(self.queue.offer(self.now, applicant).map(|_| number));
+        }
+    }
+
+    fn answer(&mut self, numbers: Range<u64>) {
+        numbers.for_each(|it| self.queue.answered(applicant(it, 1, read(it), self.now).caller()));
+    }
+
+    /// Ends the turn, and returns the calls that it took.
+    fn turn(&mut self, then_wait: Duration, backpressure: Backpressure) -> Vec<u64> {
+        self.queue.advance(self.now);
+        self.taken.extend(iter::from_fn(|| self.queue.pop()).map(|it| it.call.id.0 >> 8));
+        self.refused.extend(self.queue.take_refusals().iter().map(|(it, _)| it.id.0 >> 8));
+        self.queue.end_turn(backpressure);
+        self.now = self.now + then_wait;
+        mem::take(&mut self.taken)
+    }
+
+    /// Takes turns that are `gap` apart, and returns all that they took.
+    fn turns(&mut self, count: usize, gap: Duration) -> Vec<u64> {
+        (0..count).flat_map(|_| self.turn(gap, CLEAR)).collect()
+    }
+}
+
+#[test]
+fn a_turn_takes_the_oldest_calls_and_none_while_the_engine_is_behind() {
+    let mut rig = Rig::new(CLEAR);
+    rig.offer(0..5 * TURN / 2, read);
+    assert!(rig.turn(Duration::ZERO, ENGINE).into_iter().eq(0..TURN));
+    assert!(rig.turn(Duration::ZERO, CLEAR).is_empty());
+    assert!(rig.turn(Duration::ZERO, CLEAR).into_iter().eq(TURN..2 * TURN));
+    assert_eq!(rig.queue.waiting(), MAX_WEIGHT_PER_TURN / 2);
+}
+
+#[test]
+fn heavy_calls_that_came_together_are_spread_over_turns() {
+    let history = |_| {
+        Request::from(DataRequest::History { key: Key::default(), when: When::Now, limit: 1000 })
+    };
+    let mut rig = Rig::new(CLEAR);
+    rig.offer(0..100, history);
+    let taken = rig.turn(Duration::ZERO, CLEAR).len();
+    assert!(taken < 20 && rig.queue.waiting() == (100 - taken) * history(0).weight());
+}
+
+#[test]
+fn a_burst_that_the_node_works_through_is_taken_whole() {
+    let mut rig = Rig::new(CLEAR);
+    rig.offer(0..80 * TURN, read);
+    assert!(rig.turns(100, QUEUE_TIMEOUT / 100).into_iter().eq(0..80 * TURN));
+    assert!(rig.refused.is_empty());
+}
+
+#[test]
+fn what_a_slow_node_cannot_take_in_time_is_refused_and_never_reaches_it() {
+    let mut rig = Rig::new(CLEAR);
+    rig.offer(0..5 * TURN, read);
+    assert!(rig.turns(5, QUEUE_TIMEOUT * 2 / 5).into_iter().eq(0..3 * TURN));
+    assert!(rig.refused.into_iter().eq(3 * TURN..5 * TURN));
+}
+
+#[test]
+fn a_queue_is_kept_short_only_while_it_stands() {
+    let mut rig = Rig::new(CLEAR);
+    let mut overload = |turns| {
+        for _ in 0..turns {
+            rig.offer(0..2 * TURN, read);
+            rig.turn(QUEUE_TIMEOUT / 20, CLEAR);
+        }
+        (rig.queue.waiting(), rig.refused.len())
+    };
+    assert_eq!(overload(30), (30 * MAX_WEIGHT_PER_TURN, 0), "so far it could be a burst");
+    assert!(overload(60).0 <= MAX_QUEUED_WHILE_STANDING);
+
+    rig.turns(10, STANDING_QUEUE_MEMORY / 5);
+    rig.offer(0..30 * TURN, read);
+    assert_eq!(rig.queue.waiting(), 29 * MAX_WEIGHT_PER_TURN);
+}
+
+#[test]
+fn memory_is_bounded_however_many_accounts_are_crowded() {
+    let mut rig = Rig::new(ENGINE);
+    let flood = 3 * MAX_QUEUED as u64;
+    rig.offer(0..flood, |number| payment(number % 8, 100));
+    rig.offer(flood..2 * flood, |number| payment(number, number + flood));
+    assert_eq!(rig.queue.waiting(), 2 * MAX_QUEUED);
+}
+
+#[test]
+fn retries_go_before_calls_that_can_still_be_refused() {
+    let mut rig = Rig::new(CLEAR);
+    rig.offer(0..2 * TURN, read);
+    rig.offer_copies(2, 0..TURN, read);
+    for expected in [0..TURN, 0..TURN, TURN..2 * TURN] {
+        assert!(rig.turn(QUEUE_TIMEOUT / 10, CLEAR).into_iter().eq(expected));
+    }
+}
+
+#[test]
+fn backpressure_holds_back_only_the_calls_that_would_add_to_it() {
+    for (backpressure, expected) in [(ENGINE, &[2][..]), (PARTICIPANTS, &[1, 2])] {
+        let mut rig = Rig::new(backpressure);
+        rig.offer(0..1, |_| payment(1, 2));
+        rig.offer(1..2, read);
+        rig.offer(2..3, |_| Request::Ping);
+        assert_eq!(rig.turn(Duration::ZERO, CLEAR), expected);
+    }
+}
+
+#[test]
+fn a_backlog_of_reads_does_not_starve_writes() {
+    let mut rig = Rig::new(ENGINE);
+    rig.offer(0..10 * TURN, read);
+    rig.offer(10 * TURN..20 * TURN, |number| payment(number, 0x1_0000 + number));
+    rig.turn(Duration::ZERO, CLEAR);
+    let writes = rig.turn(Duration::ZERO, CLEAR).into_iter().filter(|it| *it >= 10 * TURN);
+    assert_eq!(writes.count(), MAX_WEIGHT_PER_TURN / 2);
+}
+
+#[test]
+fn other_accounts_pass_a_crowded_payer_or_payee() {
+    for flood in [|n| payment(1, 10 + n % 100), |n| payment(10 + n % 100, 1)] {
+        let mut rig = Rig::new(CLEAR);
+        rig.offer(0..3 * ACCOUNT, flood);
+        assert!(rig.turns(10, Duration::ZERO).into_iter().eq(0..ACCOUNT));
+        rig.offer(99_999..100_000, |_| payment(2, 3));
+        assert_eq!(rig.turn(Duration::ZERO, CLEAR), [99_999]);
+
+        rig.answer(0..10);
+        assert!(rig.turns(10, Duration::ZERO).into_iter().eq(ACCOUNT..ACCOUNT + 10));
+    }
+}
+
+#[test]
+fn a_stuck_account_gets_a_trickle_and_the_rest_is_refused() {
+    let mut rig = Rig::new(CLEAR);
+    rig.offer(0..5 * ACCOUNT, |_| payment(1, 2));
+    assert!(rig.turns(200, QUEUE_TIMEOUT / 100).into_iter().eq(0..2 * ACCOUNT));
+    assert!(rig.refused.into_iter().eq(2 * ACCOUNT..5 * ACCOUNT));
+    assert_eq!(rig.queue.waiting(), 0);
+}

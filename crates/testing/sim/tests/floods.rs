@@ -1,0 +1,109 @@
+//! Floods, at the real limits of admission control. They must end in certain answers, and leave
+//! other accounts alone. See `journal/admission.md`.
+
+use std::time::Duration;
+
+use futures::future::{RemoteHandle, join_all};
+use tally_client::{AccountId, Error, Leg, NewAccount, Receipt, Status, Transfer, TransferId};
+use tally_sim::{BANK, Layout, Scene, ms};
+use tally_types::NodeId;
+
+const ALICE: u64 = 1000;
+const BOB: u64 = 2000;
+const CAROL: u64 = 3000;
+/// How many accounts follow each of those three in its range. They start with 10.
+const NEIGHBOURS: u64 = 20;
+
+type Sent = Vec<RemoteHandle<Result<Receipt, Error>>>;
+
+fn scene() -> Scene {
+    let mut scene = Scene::new(&Layout::plain(5), &[(ALICE, 2), (BOB, 3), (CAROL, 4)]);
+    for account in [ALICE, BOB, CAROL].into_iter().flat_map(|it| it + 1..=it + NEIGHBOURS) {
+        scene.ask(async move |client| client.open(NewAccount::new(AccountId(account))).await);
+        scene.pay(BANK.0, account, 10).result.unwrap();
+    }
+    scene
+}
+
+/// Sends `count` transfers, a hundred each millisecond.
+fn flood(scene: &mut Scene, count: u64, legs: impl Fn(u64) -> Vec<(u64, i64)>) -> Sent {
+    let mut sent = Vec::new();
+    for number in 0..count {
+        let legs = legs(number).into_iter().map(|(id, amount)| Leg::new(AccountId(id), amount));
+        let transfer =
+            Transfer::new(TransferId::new(&format!("f{number}")).unwrap(), legs).unwrap();
+        let client = scene.client.clone();
+        sent.push(scene.client.runtime().spawn(async move { client.transfer(&transfer).await }));
+        if number % 100 == 99 {
+            scene.run_for(ms(1));
+        }
+    }
+    sent
+}
+
+/// Checks that no outcome is unknown, and returns how many committed and how many were refused.
+fn certain_answers(scene: &mut Scene, sent: Sent) -> (i64, usize) {
+    let results = scene.finish(join_all(sent));
+    let count = |error| results.iter().filter(|it| it.as_ref().err() == Some(&error)).count();
+    assert_eq!(count(Error::OutcomeUnknown), 0);
+    let committed = results.iter().flatten().filter(|it| it.status == Status::Committed).count();
+    (committed as i64, count(Error::Overloaded))
+}
+
+fn set_sync_time(scene: &mut Scene, time: Duration) {
+    scene.nodes().into_iter().for_each(|node| scene.machine(node).disk_latency.log = time);
+}
+
+#[test]
+fn a_flood_on_slow_disks_is_refused_and_what_is_refused_never_takes_effect() {
+    let mut scene = scene();
+    set_sync_time(&mut scene, ms(300));
+    let sent = flood(&mut scene, 30_000, |_| vec![(ALICE, -1), (BOB, 1)]);
+    let (committed, refused) = certain_answers(&mut scene, sent);
+    assert!(committed > 2000 && refused > 10_000, "{committed} committed, {refused} refused");
+    set_sync_time(&mut scene, ms(1));
+    assert_eq!(scene.balance(BOB), Scene::FUNDS + committed);
+    scene.verify();
+}
+
+#[test]
+fn a_flood_on_scarce_accounts_gets_certain_answers() {
+    for sync_time in [ms(1), ms(200)] {
+        let mut scene = scene();
+        set_sync_time(&mut scene, sync_time);
+        let sent = flood(&mut scene, 20_000, |number| {
+            let [a, b, c] = [ALICE, BOB, CAROL].map(|it| it + 1 + number * (it / 1000) / 7 % 4);
+            match number % 4 {
+                0 => vec![(a, -3), (b, 3)],
+                1 => vec![(b, -4), (c, 4)],
+                2 => vec![(c, -5), (a, 5)],
+                _ => vec![(a, -1), (c, -1), (b, 2)],
+            }
+        });
+        assert!(certain_answers(&mut scene, sent).0 > 0);
+        set_sync_time(&mut scene, ms(1));
+        scene.verify();
+    }
+}
+
+/// Bob can pay only with Carol's gift, which is in doubt while her node is paused.
+#[test]
+fn a_flood_on_a_stuck_account_does_not_hold_up_its_neighbours() {
+    let mut scene = scene();
+    scene.begin_paying(CAROL, BOB, 500).forget();
+    scene.run_for(ms(3));
+    scene.pause(NodeId(4));
+    let all = Scene::FUNDS + 500;
+    let sent = flood(&mut scene, 10_000, |number| match number % 2 {
+        0 => vec![(BOB, -all), (ALICE, all)],
+        _ => vec![(ALICE, -1), (BOB, -all), (BANK.0, all + 1)],
+    });
+    assert!(scene.status(NodeId(3)).unwrap().waiting > 2000);
+    for (payer, payee) in [(BOB + 1, ALICE + 1), (ALICE + 2, BOB + 2)] {
+        let paid = scene.pay(payer, payee, 1);
+        assert!(paid.result.is_ok() && paid.took < ms(20), "{paid:?}");
+    }
+    scene.resume(NodeId(4));
+    certain_answers(&mut scene, sent);
+    scene.verify();
+}
