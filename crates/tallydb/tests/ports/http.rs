@@ -241,28 +241,25 @@ fn a_flood_is_refused_as_overloaded_and_what_is_refused_never_takes_effect() {
         (refused, open.map(|(transfer, _)| transfer).collect::<Vec<_>>())
     };
 
-    // A wave is seconds of work on such disks, and too small to meet any bound on memory. On a busy
-    // machine it may arrive as a trickle, so more follow.
-    let (senders, size) = (12, 4000);
-    let mut batches: Vec<(usize, Vec<Value>)> = Vec::new();
-    slow_disks(100);
-    let refused = eventually(|| {
+    // Several seconds' work on such disks, and too little to meet any bound on memory.
+    let (batches, size) = (10, 4000);
+    slow_disks(200);
+    let floods: Vec<_> = thread::scope(|scope| {
         let batch = |b| (0..size).map(|i| transfer(&format!("{b}-{i}"), 1, 300, 1)).collect();
-        thread::scope(|scope| {
-            let wave = (batches.len()..).take(senders);
-            let wave = wave.map(|b| scope.spawn(move || send(1 + b as u16 % 3, batch(b))));
-            batches.extend(wave.collect::<Vec<_>>().into_iter().map(|it| it.join().unwrap()));
-        });
-        Some(batches.iter().map(|(refused, _)| refused).sum::<usize>()).filter(|sum| *sum > 0)
+        let senders = (0..batches).map(|b| scope.spawn(move || send(1 + b as u16 % 3, batch(b))));
+        senders.collect::<Vec<_>>().into_iter().map(|sender| sender.join().unwrap()).collect()
     });
     slow_disks(0);
-    // Most of these wait in a gateway's queue, and never reach a node's thread.
+    let refused: usize = floods.iter().map(|(refused, _)| refused).sum();
+    assert!(refused > 0);
     assert!(cluster.overloads("") >= refused, "{} of {refused}", cluster.overloads(""));
+    let in_doubt: usize = floods.iter().map(|(_, in_doubt)| in_doubt.len()).sum();
+    assert!(in_doubt * 1000 < batches * size, "{in_doubt} are in doubt");
 
-    for some in batches.iter().flat_map(|(_, in_doubt)| in_doubt.chunks(500)) {
+    for some in floods.iter().flat_map(|(_, in_doubt)| in_doubt.chunks(500)) {
         eventually(|| (send(1, some.to_vec()) == (0, Vec::new())).then_some(()));
     }
-    assert_eq!(number(&cluster.balance(300)) as usize, batches.len() * size - refused);
+    assert_eq!(number(&cluster.balance(300)) as usize, batches * size - refused);
 }
 
 #[test]
