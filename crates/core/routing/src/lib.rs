@@ -60,8 +60,9 @@
 //!
 //! # Errors are exact
 //!
-//! Once any copy of a write has gone unanswered, the only error that the write can end with is
-//! `OutcomeUnknown`. Every other error means that each copy was turned away. Probes are reads, and
+//! While any copy of a write is unanswered, the only error that the write can end with is
+//! `OutcomeUnknown`. Every other error means that each copy was turned away, however late. A write
+//! is not sent again once there is too little time left to hear of it. Probes are reads, and
 //! suspected nodes get no writes, so a range that has lost its majority mostly gives a definite
 //! error.
 //!

@@ -2,7 +2,9 @@
 
 use std::time::Duration;
 
-use tally_types::{DataRequest, NodeId, ProtocolRequest, Request, Route, Serial, Uptime, When};
+use tally_types::{
+    DataRequest, NodeId, ProtocolRequest, Rejection, Request, Route, Serial, Uptime, When,
+};
 
 use crate::{
     peers::Peers,
@@ -36,6 +38,45 @@ pub(crate) enum RequestState {
     Sleeping,
 }
 
+/// The copies of a request whose fate is unknown.
+///
+/// A slow node may reject a copy long after the router gave up on it. That rejection is as certain
+/// as any other, and ends the doubt about that copy.
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct Doubts {
+    /// A bit for each unanswered copy, by its number.
+    unanswered: u16,
+    /// No rejection can end the doubt: a copy was interrupted, or there were too many to follow.
+    is_lasting: bool,
+}
+
+impl Doubts {
+    pub fn any(self) -> bool {
+        self.is_lasting || self.unanswered != 0
+    }
+
+    pub fn is_lasting(self) -> bool {
+        self.is_lasting
+    }
+
+    pub fn note_sent(&mut self, copy: u32) {
+        // Ids tell only so many copies apart.
+        self.is_lasting |= copy >= u16::BITS && self.unanswered != 0;
+    }
+
+    pub fn note_unanswered(&mut self, copy: u32) {
+        match 1u16.checked_shl(copy) {
+            Some(bit) => self.unanswered |= bit,
+            None => self.is_lasting = true,
+        }
+    }
+
+    pub fn note_rejected(&mut self, copy: u32, rejection: &Rejection) {
+        self.unanswered &= !1u16.checked_shl(copy).unwrap_or(0);
+        self.is_lasting |= matches!(rejection, Rejection::Interrupted(_));
+    }
+}
+
 #[derive(Debug)]
 pub(crate) struct Pending<T> {
     pub request: Request,
@@ -50,8 +91,7 @@ pub(crate) struct Pending<T> {
     pub relayed: bool,
     /// The newest took a detour through this node.
     pub via: Option<NodeId>,
-    /// A copy's fate is unknown.
-    pub in_doubt: bool,
+    pub doubts: Doubts,
     /// A node has refused because of its clock.
     pub clock_uncertain: bool,
 }
@@ -62,7 +102,12 @@ impl<T> Pending<T> {
     }
 
     pub fn may_have_written(&self) -> bool {
-        self.in_doubt && self.request.may_write()
+        self.doubts.any() && self.request.may_write()
+    }
+
+    /// Whether it is a write of which every copy that has ended was rejected.
+    pub fn is_unwritten(&self) -> bool {
+        !self.doubts.any() && self.request.may_write()
     }
 
     /// How long the newest copy may go unanswered. A scan that is merely long must not end up

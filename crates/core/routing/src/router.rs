@@ -21,7 +21,7 @@ use crate::{
     Relays, Routes,
     backoff::backoff,
     peers::Peers,
-    pending::{Owner, Pending, RESEND_AFTER, RequestState},
+    pending::{Doubts, Owner, Pending, RESEND_AFTER, RequestState},
     search::{RouteVersion, Search, SearchTarget},
     table::Table,
 };
@@ -312,7 +312,7 @@ impl<T> Router<T> {
             copies: 0,
             relayed: false,
             via: None,
-            in_doubt: false,
+            doubts: Doubts::default(),
             clock_uncertain: false,
         };
         self.pending.insert(serial, pending);
@@ -354,6 +354,7 @@ impl<T> Router<T> {
     ) {
         let Some(pending) = self.pending.get_mut(&serial) else { return };
         pending.copies += 1;
+        pending.doubts.note_sent(pending.copies);
         pending.via = self.peers.detour(node);
         pending.relayed = forward != Forward::No && pending.via.is_none();
         let (first_hop, forward) =
@@ -378,7 +379,13 @@ impl<T> Router<T> {
     fn rejected(&mut self, now: Uptime, from: NodeId, id: CallId, rejection: Rejection) {
         let serial = id.serial();
         let Some(pending) = self.pending.get_mut(&serial) else { return };
-        let RequestState::Sent { to, version, .. } = pending.state else { return };
+        pending.doubts.note_rejected(id.copy(), &rejection);
+        let RequestState::Sent { to, at, version, .. } = pending.state else {
+            if matches!(rejection, Rejection::Overloaded(_)) && pending.is_unwritten() {
+                self.finish(now, serial, Err(Failure::Overloaded));
+            }
+            return;
+        };
         if pending.via.unwrap_or(to) != from || id != CallId::new(serial, pending.copies) {
             return;
         }
@@ -386,7 +393,6 @@ impl<T> Router<T> {
         let from = to;
         self.peers.settled(from, pending.is_probe());
         pending.state = RequestState::Sleeping;
-        pending.in_doubt |= matches!(rejection, Rejection::Interrupted(_));
         pending.clock_uncertain |= rejection == Rejection::ClockUncertain;
         if let Owner::Probe(target) = pending.owner {
             self.pending.remove(&serial);
@@ -399,9 +405,18 @@ impl<T> Router<T> {
                 && self.routes.get(version.range).map(RouteVersion::of) == Some(*version)
         });
         let eager = pending.copies <= EAGER_TRIES;
+        // Another copy would probably take as long, and the deadline would leave it in doubt.
+        let is_too_late = pending.request.may_write()
+            && !pending.doubts.is_lasting()
+            && now + (now - at) >= pending.deadline;
         match rejection {
             Rejection::Invalid(reason) => self.finish(now, serial, Err(Failure::Invalid(reason))),
             Rejection::Denied(denial) => self.deny(now, serial, denial),
+            Rejection::Unavailable if is_too_late && pending.is_unwritten() => {
+                self.expire(now, serial)
+            }
+            // An earlier copy may yet be answered.
+            Rejection::Overloaded(_) if is_too_late && pending.may_have_written() => {}
             // It may be the relay's own trouble. The leaseholder will say if it is not.
             Rejection::Overloaded(_) | Rejection::Unavailable | Rejection::ClockUncertain
                 if pending.relayed =>
@@ -476,7 +491,8 @@ impl<T> Router<T> {
         if pending.relayed {
             self.peers.avoid_relay(now, to);
         }
-        (pending.state, pending.in_doubt) = (RequestState::Sleeping, true);
+        pending.state = RequestState::Sleeping;
+        pending.doubts.note_unanswered(pending.copies);
         self.dispatch(now, serial);
     }
 
@@ -529,7 +545,7 @@ impl<T> Router<T> {
         let mut pending = self.pending.remove(&serial)?;
         if let RequestState::Sent { to, .. } = pending.state {
             self.peers.settled(to, pending.is_probe());
-            pending.in_doubt = true;
+            pending.doubts.note_unanswered(pending.copies);
         }
         Some(pending)
     }

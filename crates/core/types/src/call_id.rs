@@ -58,7 +58,12 @@ impl CallId {
 
     /// Whether an earlier copy of the same request has been sent.
     pub fn is_repeat(self) -> bool {
-        self.0 % (1 << COPY_BITS) > 1
+        self.copy() > 1
+    }
+
+    /// Which copy of its request the call is. The count wraps at 256.
+    pub fn copy(self) -> u32 {
+        (self.0 % (1 << COPY_BITS)) as u32
     }
 }
 

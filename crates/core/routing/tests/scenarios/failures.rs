@@ -191,3 +191,43 @@ fn calls_take_a_detour_while_a_link_is_broken_or_until_the_relay_fails() {
     assert_eq!(world.writes(), [1, relay, relay, relay, 5 - relay, 1]);
     assert_eq!(world.servers, [1; 4]);
 }
+
+/// Has node 1 keep a write until a second copy has been sent, and then rejects both copies.
+fn reject_both_copies(first: Rejection, order: [usize; 2]) -> Answer {
+    let (mut world, _) = World::warm(None);
+    world.set([1], Mood::Slow(10_000));
+    let token = world.submit(write(5));
+    world.run(2500);
+    let writes = world.calls.iter().filter(|(_, call)| call.request.may_write());
+    let ids = Vec::from_iter(writes.map(|(_, call)| call.id));
+    let rejections = [first, Rejection::Overloaded(Overload::NodeQueue)];
+    for copy in order {
+        let reply = Reply { id: ids[copy], result: Err(rejections[copy].clone()) };
+        world.router.receive(world.uptime(), NodeId(1), reply);
+    }
+    world.finish(token).1
+}
+
+#[test]
+fn a_late_rejection_ends_the_doubt_about_its_copy_unless_it_is_an_interruption() {
+    for order in [[0, 1], [1, 0]] {
+        let refusal = Rejection::Overloaded(Overload::NodeQueue);
+        assert_eq!(reject_both_copies(refusal, order), Err(Failure::Overloaded));
+        let interruption = Rejection::Interrupted(Vec::new());
+        assert_eq!(reject_both_copies(interruption, order), Err(Failure::OutcomeUnknown));
+    }
+}
+
+#[test]
+fn a_write_is_not_sent_again_when_its_answer_would_come_too_late() {
+    let (mut world, _) = World::warm(None);
+    world.set([1], Mood::Slow(10_000));
+    let token = world.submit(write(5));
+    for _ in 0..3 {
+        world.run(1500);
+        let (_, call) = world.calls.iter().rfind(|(_, call)| call.request.may_write()).unwrap();
+        let reply = Reply { id: call.id, result: Err(Rejection::Unavailable) };
+        world.router.receive(world.uptime(), NodeId(1), reply);
+    }
+    assert_eq!(world.finish(token).1, Err(Failure::Unavailable));
+}
