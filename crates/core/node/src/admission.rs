@@ -1,9 +1,10 @@
 //! Admission control: the one place where clients' calls wait for a node, or are refused by it.
 //!
 //! ```text
-//!              ┌─ routes, pings, scans ──────────────▶ lane ─┐
-//!   a call ────┼─ reads ─────────────────────────────▶ lane ─┼─▶ the node, a turn's worth
-//!              └─ writes ─▶ its accounts' bulkheads ─▶ lane ─┘   at a time
+//!            ┌─ routes, pings, scans ──────────────────▶ lane ─┐
+//!   a call ──┼─ reads ─────────────────────────────────▶ lane ─┼─▶ the node, a turn's
+//!            └─ writes ─▶ bulkheads ─┬─ idle accounts ─▶ lane ─┤   worth at a time
+//!                                    └─ busy accounts ─▶ lane ─┘
 //! ```
 //!
 //! A call that is still here has had no effect, so refusing it is cheap and the refusal is certain.

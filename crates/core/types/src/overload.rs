@@ -29,7 +29,7 @@ reasons! {
     GatewayRequests = "gateway_requests",
     /// The large bodies being read take too much memory.
     RequestBodies = "request_bodies",
-    /// A batch ran out of time before a heavy item could start.
+    /// A batch ran out of time before an item could start.
     BatchTimeout = "batch_timeout",
     /// Too many health checks are under way.
     HealthChecks = "health_checks",

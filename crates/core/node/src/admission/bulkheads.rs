@@ -16,7 +16,7 @@ use tally_types::{DataRequest, Forward, Map, Overload, Request, Uptime, testhook
 
 use super::{
     lane::{Applicant, Lane, Refusals},
-    limits::{BULKHEAD_TIMEOUT, MAX_QUEUED, MAX_WEIGHT_AT_BULKHEAD},
+    limits::{BULKHEAD_TIMEOUT, MAX_QUEUED, MAX_SPARSE, MAX_WEIGHT_AT_BULKHEAD},
 };
 
 const COMPARTMENTS: u64 = 1 << 13;
@@ -78,7 +78,7 @@ impl Bulkheads {
     fn try_permit(
         &mut self,
         now: Uptime,
-        applicant: Applicant,
+        mut applicant: Applicant,
         must_wait: impl Fn(&Self, Compartment) -> bool,
         refusals: &mut Refusals,
     ) -> Option<Applicant> {
@@ -99,6 +99,8 @@ impl Bulkheads {
 
         let weight = applicant.weight.min(MAX_WEIGHT_AT_BULKHEAD) as u32;
         compartments.iter().for_each(|it| self.used[usize::from(*it)] += weight);
+        applicant.is_sparse =
+            compartments.iter().all(|it| self.used[usize::from(*it)] <= MAX_SPARSE);
         let permit = Permit { compartments, weight, since: now };
         // A client may give two calls the same id.
         if let Some(replaced) = self.permits.insert(applicant.caller(), permit) {

@@ -23,11 +23,13 @@ pub(crate) struct Applicant {
     pub call: Call,
     pub arrived: Uptime,
     pub weight: usize,
+    /// It is a commit, and its accounts have few others under way.
+    pub is_sparse: bool,
 }
 
 impl Applicant {
     pub fn new(client: ClientId, call: Call, arrived: Uptime) -> Self {
-        Self { client, weight: call.request.weight(), call, arrived }
+        Self { client, weight: call.request.weight(), call, arrived, is_sparse: false }
     }
 
     pub fn caller(&self) -> Caller {

@@ -27,6 +27,8 @@ pub const MAX_OPEN_COMMITS: usize = 1 << 16;
 pub const MAX_QUEUED_PREPARES: usize = 4096;
 /// The weight of the unanswered commits that name one account.
 pub const MAX_COMMITS_PER_ACCOUNT: usize = 2048;
+/// A commit whose accounts have at most this much under way does not queue behind busier ones.
+pub const MAX_SPARSE: u32 = 4;
 /// One commit counts for at most this much against an account, so several payrolls fit.
 pub const MAX_WEIGHT_AT_BULKHEAD: usize = MAX_COMMITS_PER_ACCOUNT / 8;
 /// A commit stops counting against its accounts after this long. It is then waiting for a failover,

@@ -23,14 +23,18 @@ enum Class {
     /// would waste more work than it saved: a node that answers no ping is taken for dead.
     Control,
     Read,
+    /// A commit on accounts that are otherwise idle. It passes a flood on many accounts, as a sparse
+    /// flow does in FQ-CoDel (RFC 8290).
+    SparseWrite,
     Write,
 }
 
-const CLASSES: [Class; 3] = [Class::Control, Class::Read, Class::Write];
+const CLASSES: [Class; 4] = [Class::Control, Class::Read, Class::SparseWrite, Class::Write];
 
 impl Class {
-    fn of(request: &Request) -> Self {
-        match request {
+    fn of(applicant: &Applicant) -> Self {
+        match &applicant.call.request {
+            _ if applicant.is_sparse => Self::SparseWrite,
             Request::Data(DataRequest::Commit(_) | DataRequest::Write(_)) => Self::Write,
             Request::Data(DataRequest::Scan { .. }) => Self::Control,
             Request::Data(_) => Self::Read,
@@ -53,7 +57,7 @@ impl Backpressure {
         match class {
             Class::Control => false,
             Class::Read => self.engine,
-            Class::Write => self.engine || self.participants,
+            Class::SparseWrite | Class::Write => self.engine || self.participants,
         }
     }
 }
@@ -87,7 +91,7 @@ impl AdmissionQueue {
     #[inline]
     pub fn offer(&mut self, now: Uptime, applicant: Applicant) -> Option<Applicant> {
         let applicant = self.bulkheads.enter(now, applicant, &mut self.refusals)?;
-        let class = Class::of(&applicant.call.request);
+        let class = Class::of(&applicant);
         // Arrivals leave half the turn to any other lanes' backlog.
         let share = if self.is_ready() { MAX_WEIGHT_PER_TURN / 2 } else { MAX_WEIGHT_PER_TURN };
         let lane = &mut self.lanes[class as usize];

@@ -20,9 +20,9 @@ const TIME_PER_WEIGHT: Duration = Duration::from_micros(100);
 /// Runs `items`, each with its weight, and returns their results in order. A slow item holds up
 /// none of the others. `run` is given each item's deadline.
 ///
-/// Plain items share one deadline, `timeout` from now. A heavy item has `timeout` from its own
-/// start, since an item that was cut short would have an unknown outcome. If the batch has run out
-/// of time before a heavy item starts, that item is refused as overloaded.
+/// Plain items share one deadline, `timeout` from now, and none starts in the last third of it. A heavy item has `timeout` from its own
+/// start, since an item that was cut short would have an unknown outcome. An item that has no time
+/// left to start is refused as overloaded.
 pub async fn each<T, R, F: Future<Output = Result<R>>>(
     items: impl Iterator<Item = Result<(T, usize)>>,
     timeout: Duration,
@@ -30,15 +30,15 @@ pub async fn each<T, R, F: Future<Output = Result<R>>>(
 ) -> Vec<Result<R>> {
     let mut deadline = Instant::now() + timeout;
     let (mut running, mut running_weight) = (FuturesUnordered::new(), 0);
-    let mut results = Vec::new();
+    let (mut results, mut has_time) = (Vec::new(), true);
     for (index, item) in items.enumerate() {
         match item {
             Err(problem) => results.push((index, Err(problem))),
-            Ok((item, 1)) => {
+            Ok((item, 1)) if has_time => {
                 running.push(tagged(index, 1, run(item, deadline)));
                 running_weight += 1;
             }
-            Ok(_) if Instant::now() >= deadline => {
+            Ok((_, weight)) if weight == 1 || Instant::now() >= deadline => {
                 results.push((index, Err(Problem::overloaded(Overload::BatchTimeout))));
                 // Parsing the rest of a large batch must not keep the thread from other requests.
                 tokio::task::yield_now().await;
@@ -53,6 +53,7 @@ pub async fn each<T, R, F: Future<Output = Result<R>>>(
             && let Some((index, weight, result)) = running.next().await
         {
             running_weight -= weight;
+            has_time = Instant::now() + timeout / 3 < deadline;
             results.push((index, result));
         }
     }
