@@ -35,6 +35,7 @@ that some entries mention was a sketch from before the code, and is not in the r
 **Speed,** in the order that it was found
 
 - [the-tail.md](the-tail.md): overload, collapse, and admission control
+- [admission.md](admission.md): one admission control, with a bulkhead for each account
 - [stalls.md](stalls.md): what stopped long runs for seconds
 - [one-thread.md](one-thread.md): getting more from the node's thread
 

@@ -2,7 +2,7 @@
 
 **Decision.** One admission queue stands before the node's thread, and refuses new calls once it has had a backlog for 300 ms. Work that was already taken goes first.
 
-**Status.** In use. [counting-refusals.md](counting-refusals.md) and [sizes.md](sizes.md) build on it.
+**Status.** The queues described here have given way to [one admission control](admission.md). [counting-refusals.md](counting-refusals.md) and [sizes.md](sizes.md) build on it.
 
 **Prior art.** CoDel, from Nichols and Jacobson, "Controlling Queue Delay" (2012); Bronson et al., "Metastable Failures in Distributed Systems" (2021).
 
@@ -103,8 +103,8 @@ is seconds of work. The outside check noticed that floods over HTTP ended in dou
 The calls waited at the door, half a second on average, and before that in sockets. After two seconds the router sent each again, and
 from then on no refusal was certain. Nodes spent their time on second copies, and on calls whose senders had given up.
 
-Now a gateway's calls stand in a line outside the node while its queue is long, and are refused after a second
-(`server/src/sessions/gateway_queue.rs`). Five nodes, no kills or cuts, and clients that send batches of 5,000 transfers for 8 s, resting for a second after
+Now a gateway's calls stand in a line outside the node while its queue is long, and are refused after a second.
+ Five nodes, no kills or cuts, and clients that send batches of 5,000 transfers for 8 s, resting for a second after
 a refusal. Thousands of transfers, one figure for each run, at c25f81b → with the line. The machine was shared, at load averages
 of 55 to 75 before and 20 to 45 after, which flatters the line:
 
