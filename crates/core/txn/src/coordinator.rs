@@ -350,7 +350,9 @@ impl Coordinator {
         let round = open.round.as_ref().expect("a voted id has a round");
         let rows: Vec<_> = round.rows().cloned().collect();
         open.contention.note_abort(vote_id, &rows);
-        let reason = open.contention.is_exhausted(rows.len()).then_some(Rejection::Unavailable);
+        let (first, _) = first_commit(&open.waiting).expect("an attempt's caller waits for it");
+        let waited = context.guard.uptime - open.waiting[first].since;
+        let reason = open.contention.gives_up(rows.len(), waited);
         self.abort(vote_id.open, reason, context);
     }
 

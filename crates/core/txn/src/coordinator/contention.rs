@@ -1,7 +1,9 @@
 //! The coordinator's contention policy: which row a retry prepares first, and when to stop
 //! retrying. Any choice here is safe, since an attempt with no outcome may always abort.
 
-use tally_types::{Attempt, Key};
+use std::time::Duration;
+
+use tally_types::{Attempt, Key, Overload, Rejection};
 
 use crate::outbox::VoteId;
 
@@ -9,6 +11,8 @@ use crate::outbox::VoteId;
 const MAX_WASTED_PREPARES: usize = 32;
 /// An id may retry this often, however many rows its transaction has.
 const MIN_RETRIES: usize = 2;
+/// An id does not retry after this long. Its caller must hear something before it gives up.
+const RETRY_TIMEOUT: Duration = Duration::from_millis(1200);
 
 /// What an id's aborted attempts have shown about where it meets contention.
 #[derive(Debug, Default)]
@@ -42,10 +46,14 @@ impl Contention {
         is_heads && rows.get(first_op as usize) < Some(&blocked.row)
     }
 
-    /// Whether to stop retrying a transaction of `row_count` rows, and leave it to the client,
-    /// whose back-off reduces the contention.
-    pub fn is_exhausted(&self, row_count: usize) -> bool {
-        self.aborts > (MAX_WASTED_PREPARES / row_count).max(MIN_RETRIES)
+    /// Why to stop retrying a transaction of `row_count` rows whose caller has `waited`, if it is
+    /// time to. The client's back-off then reduces the contention.
+    pub fn gives_up(&self, row_count: usize, waited: Duration) -> Option<Rejection> {
+        if waited >= RETRY_TIMEOUT {
+            return Some(Rejection::Overloaded(Overload::CrowdedAccount));
+        }
+        let max_aborts = (MAX_WASTED_PREPARES / row_count).max(MIN_RETRIES);
+        (self.aborts > max_aborts).then_some(Rejection::Unavailable)
     }
 
     /// Takes a refusal that came after its attempt had ended. Returns whether the refusal should
