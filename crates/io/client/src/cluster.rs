@@ -2,6 +2,7 @@
 
 use std::{sync::atomic::AtomicU64, time::Duration};
 
+use futures::future::join_all;
 use tally_ledger::Error;
 use tally_types::{Failure, NodeId, Request, Response};
 
@@ -39,6 +40,14 @@ impl Via {
 pub trait Cluster {
     /// Sends a request, as often as it takes, until it is answered or its time is up.
     fn call(&self, request: Request, via: Via) -> impl Future<Output = Result<Response, Failure>>;
+
+    /// Sends requests side by side, and returns their results in order, once all have one.
+    fn call_all(
+        &self,
+        requests: impl ExactSizeIterator<Item = Request>,
+    ) -> impl Future<Output = Vec<Result<Response, Failure>>> {
+        join_all(requests.map(|request| self.call(request, Via::Route)))
+    }
 
     /// Where to remember [`Client::beginning`], if anywhere. It starts at the last timestamp.
     fn cached_beginning(&self) -> Option<&AtomicU64> {

@@ -1,6 +1,6 @@
 //! Accounts, transfers, balances and statements.
 
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::{StreamExt, stream};
 use tally_ledger::{
     Account, AccountId, AsOf, Entry, Error, Invalid, MAX_ENTRIES, NewAccount, Opened, Receipt,
     Statement, Transfer, TransferId, keys,
@@ -51,20 +51,12 @@ impl<C: Cluster> Client<C> {
     /// Reads an account: `None` if it did not exist at that moment. Here and in every other read, a
     /// moment before the books began is invalid.
     pub async fn balance(&self, id: AccountId, when: When) -> Result<AsOf<Option<Account>>, Error> {
-        let read = self.read_account(id, when).await?;
+        let response = self.call(Account::request(id, when)).await;
+        let read = Account::from_response(id, response.map_err(|error| error.blaming("at"))?)?;
         if let (When::At(at), None) = (when, &read.value) {
             self.check_moment("at", at).await?;
         }
         Ok(read)
-    }
-
-    async fn read_account(
-        &self,
-        id: AccountId,
-        when: When,
-    ) -> Result<AsOf<Option<Account>>, Error> {
-        let response = self.call(Account::request(id, when)).await;
-        Account::from_response(id, response.map_err(|error| error.blaming("at"))?)
     }
 
     /// Reads accounts at one moment, in the order given: `None` for each that did not exist.
@@ -79,12 +71,15 @@ impl<C: Cluster> Client<C> {
             When::At(at) => (at, Vec::new()),
             _ => self.balance(first, when).await.map(|read| (read.timestamp, vec![read.value]))?,
         };
-        let rest = stream::iter(value.len()..ids.len());
-        let mut rest =
-            rest.map(|i| self.read_account(ids[i], When::At(timestamp))).buffered(WINDOW);
-        let blame = |error: Error| error.at_timestamp(matches!(when, When::At(_)));
-        while let Some(read) = rest.try_next().await.map_err(blame)? {
-            value.push(read.value);
+        let blame =
+            |failure| Error::from(failure).blaming("at").at_timestamp(matches!(when, When::At(_)));
+        let rest = &ids[value.len()..];
+        value.reserve(rest.len());
+        for ids in rest.chunks(WINDOW) {
+            let requests = (0..ids.len()).map(|i| Account::request(ids[i], When::At(timestamp)));
+            for (id, result) in ids.iter().zip(self.cluster.call_all(requests).await) {
+                value.push(Account::from_response(*id, result.map_err(blame)?)?.value);
+            }
         }
         if matches!(when, When::At(_)) && value.iter().all(Option::is_none) {
             self.check_moment("at", timestamp).await?;

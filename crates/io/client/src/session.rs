@@ -6,6 +6,7 @@ use std::{
 };
 
 use futures::channel::oneshot;
+use parking_lot::Mutex;
 use tally_ledger::{Account, AccountId, AsOf, Error, NewAccount, Opened, Receipt, Transfer};
 use tally_routing::Counters;
 use tally_types::{Failure, NodeId, Request, Response, When};
@@ -85,15 +86,53 @@ impl Cluster for Session {
         request: Request,
         via: Via,
     ) -> impl Future<Output = Result<Response, Failure>> + Send + use<> {
-        let lost = if request.may_write() { Failure::OutcomeUnknown } else { Failure::Unavailable };
+        let lost = lost(&request);
         let (sender, receiver) = oneshot::channel();
         self.submit(request, via, Completion::Wake(sender));
-        // The sender is dropped unused only if the runtime of the pool's task shuts down.
         async move { receiver.await.unwrap_or(Err(lost)) }
+    }
+
+    /// The caller is woken once, by the last result.
+    #[allow(refining_impl_trait, reason = "callers on tokio need to know that it is `Send`")]
+    fn call_all(
+        &self,
+        requests: impl ExactSizeIterator<Item = Request>,
+    ) -> impl Future<Output = Vec<Result<Response, Failure>>> + Send {
+        let (sender, receiver) = oneshot::channel();
+        let results = Vec::with_capacity(requests.len());
+        let gathering = Arc::new(Mutex::new(Gathering { results, sender: Some(sender) }));
+        for (index, request) in requests.enumerate() {
+            gathering.lock().results.push(Err(lost(&request)));
+            let gathering = gathering.clone();
+            let store = move |result| gathering.lock().results[index] = result;
+            self.submit(request, Via::Route, Completion::Call(Box::new(store)));
+        }
+        async move { receiver.await.expect("a gathering always sends") }
     }
 
     fn cached_beginning(&self) -> Option<&AtomicU64> {
         Some(self.lane.cached_beginning())
+    }
+}
+
+/// The result of a request whose completion is dropped unused. That happens only if the runtime of
+/// the pool's task shuts down.
+fn lost(request: &Request) -> Failure {
+    if request.may_write() { Failure::OutcomeUnknown } else { Failure::Unavailable }
+}
+
+/// The results of several requests. Each request's completion has a share in it, and the results
+/// are sent when the last share is dropped.
+struct Gathering {
+    results: Vec<Result<Response, Failure>>,
+    sender: Option<oneshot::Sender<Vec<Result<Response, Failure>>>>,
+}
+
+impl Drop for Gathering {
+    fn drop(&mut self) {
+        if let Some(sender) = self.sender.take() {
+            let _ = sender.send(std::mem::take(&mut self.results));
+        }
     }
 }
 

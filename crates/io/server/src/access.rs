@@ -116,6 +116,14 @@ impl Authorizer {
         Ok(())
     }
 
+    /// Whether the cache alone says that `token` has `permission`. If not, [`Self::authorize`] has
+    /// the last word.
+    pub fn is_known_to_permit(&self, token: Option<&str>, permission: Permission) -> bool {
+        let Some(shared) = &self.0 else { return true };
+        let token = token.filter(|token| Token::is_plausible(token));
+        token.is_some_and(|token| shared.check(TokenHash::of(token), permission).is_ok())
+    }
+
     /// Checks that `token` has `permission`. There is no grant where no token is needed.
     pub async fn authorize(
         &self,

@@ -49,7 +49,8 @@ pub async fn router(api: Arc<Api>, config: &Config, routing: Routing) -> anyhow:
         .add_service(reflection().build_v1()?)
         .add_service(reflection().build_v1alpha()?);
     let router = limits::layer(routes.into_axum_router(), config.client_timeout);
-    Ok(access::layers::grpc(router, &api.authorizer))
+    // Giving it its state builds each route now, and not for each request.
+    Ok(access::layers::grpc(router, &api.authorizer).with_state(()))
 }
 
 /// Keeps the health service in step with `/readyz`.

@@ -7,6 +7,7 @@ pub mod json;
 mod ledger;
 mod openapi;
 mod query;
+mod shortcut;
 mod tokens;
 
 use std::sync::Arc;
@@ -23,7 +24,8 @@ use axum::{
 use utoipa::OpenApi;
 use utoipa_axum::{router::OpenApiRouter, routes};
 
-use crate::{Config, access, api::Api, body, proto::Problem};
+use self::shortcut::Shortcut;
+use crate::{Config, access, api::Api, body, port::Site, proto::Problem};
 
 type Answer<T> = Result<Json<T>, Problem>;
 
@@ -50,7 +52,7 @@ pub fn routes() -> OpenApiRouter<Arc<Api>> {
 
 /// Everything on the HTTP port. `other_routes` are left out of the OpenAPI document, but pass
 /// through the same layers.
-pub fn router(api: Arc<Api>, config: &Config, other_routes: Router) -> Router {
+pub fn router(api: Arc<Api>, config: &Config, other_routes: Router) -> impl Site + use<> {
     let (router, document) = routes().split_for_parts();
     let document = openapi::complete(document, api.authorizer.is_secure());
     let text = Bytes::from(document.to_json().expect("it is plain data"));
@@ -63,7 +65,9 @@ pub fn router(api: Arc<Api>, config: &Config, other_routes: Router) -> Router {
         .fallback(async |uri: Uri| Problem::not_found(format!("there is no {}", uri.path())))
         .method_not_allowed_fallback(async || Problem::wrong_method())
         .layer(Extension(extract::BodyTimeout(config.client_timeout)));
-    access::layers::http(router, &api.authorizer).layer(from_fn(body::read_leftovers))
+    let router = access::layers::http(router, &api.authorizer).layer(from_fn(body::read_leftovers));
+    // Giving it its state builds each route now, and not for each request.
+    Shortcut::new(api, router.with_state(()))
 }
 
 /// Answers while the process is alive.

@@ -1,6 +1,7 @@
 //! A port for clients: how many may connect, their TLS, and how slow they may be.
 
 use std::{
+    convert::Infallible,
     io,
     net::SocketAddr,
     sync::{
@@ -10,7 +11,13 @@ use std::{
     time::Duration,
 };
 
-use axum::{Router, extract::ConnectInfo, http::Request};
+use axum::{
+    Router,
+    body::Body,
+    extract::{ConnectInfo, Request},
+    response::Response,
+};
+use futures::FutureExt;
 use hyper_util::{
     rt::{TokioExecutor, TokioIo, TokioTimer},
     server::{
@@ -29,7 +36,7 @@ use tokio::{
 };
 use tokio_rustls::TlsAcceptor;
 use tokio_util::{either::Either, sync::CancellationToken};
-use tower::ServiceExt;
+use tower::{ServiceExt, service_fn};
 
 use crate::Config;
 
@@ -39,6 +46,20 @@ const MAX_HEAD_BYTES: u32 = 64 << 10;
 const IDLE_TIMEOUT_FACTOR: u32 = 4;
 /// The pause when the system has no socket to spare.
 const BACKOFF: Duration = Duration::from_millis(50);
+
+/// What answers a port's requests.
+pub trait Site: Clone + Send + Sync + 'static {
+    /// Answers a request of the client at `from`.
+    fn answer(self, request: Request, from: SocketAddr) -> impl Future<Output = Response> + Send;
+}
+
+impl Site for Router {
+    async fn answer(self, mut request: Request, from: SocketAddr) -> Response {
+        request.extensions_mut().insert(ConnectInfo(from));
+        let Ok(response) = self.oneshot(request).await;
+        response
+    }
+}
 
 /// Serves HTTP/1.1 and HTTP/2, and so gRPC.
 pub struct Port {
@@ -86,8 +107,8 @@ impl Port {
     }
 
     /// Serves until `stop`, and then finishes the requests under way.
-    pub async fn serve(self, router: Router, stop: CancellationToken) {
-        let (router, connections) = (router.with_state(()), GracefulShutdown::new());
+    pub async fn serve(self, site: impl Site, stop: CancellationToken) {
+        let connections = GracefulShutdown::new();
         let accept = async {
             loop {
                 let permit = self.permits.clone().acquire_owned().await;
@@ -98,7 +119,7 @@ impl Port {
                 let connection = self.settings.clone().serve_connection(
                     socket,
                     from,
-                    router.clone(),
+                    site.clone(),
                     connections.watcher(),
                 );
                 tokio::spawn(async move {
@@ -120,19 +141,18 @@ impl ConnectionSettings {
         self: Arc<Self>,
         socket: TcpStream,
         from: SocketAddr,
-        router: Router,
+        site: impl Site,
         watcher: Watcher,
     ) -> io::Result<()> {
         socket.set_nodelay(true)?;
         // This is what drops a client that does not read its answers.
         SockRef::from(&socket).set_tcp_user_timeout(Some(IDLE_TIMEOUT_FACTOR * self.timeout))?;
         let has_asked = Arc::new(AtomicBool::new(false));
-        let service = router.map_request({
+        let service = service_fn({
             let has_asked = has_asked.clone();
-            move |mut request: Request<_>| {
+            move |request: Request<_>| {
                 has_asked.store(true, Relaxed);
-                request.extensions_mut().insert(ConnectInfo(from));
-                request
+                site.clone().answer(request.map(Body::new), from).map(Ok::<_, Infallible>)
             }
         });
         let serve = async {

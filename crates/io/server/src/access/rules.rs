@@ -68,6 +68,11 @@ pub const OPERATIONS: &[(&str, &str, Permission)] = &[
     ("POST /v1/admin/tokens/revoke",                  "Tokens/RevokeToken",      Administer),
 ];
 
+/// What an HTTP route needs, given as in [`OPERATIONS`].
+pub fn of_route(route: &str) -> Permission {
+    OPERATIONS.iter().find(|rule| rule.0 == route).map_or(Administer, |rule| rule.2)
+}
+
 /// What a request in a stream needs, which is what its unary call does.
 pub fn of_stream_call(call: &Call) -> Permission {
     match call {
