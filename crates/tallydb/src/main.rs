@@ -12,6 +12,7 @@ mod backup;
 mod books;
 mod cert;
 mod demo;
+mod dev;
 mod exit;
 mod holds;
 mod lab;
@@ -41,6 +42,10 @@ static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 enum Command {
     /// Start a cluster, move money, fail a node, audit, and clean up
     Demo,
+    /// Run one node and its clock in the foreground, for an application's own tests
+    ///
+    /// Once it serves, it prints `ready http=ADDRESS grpc=ADDRESS pg=ADDRESS`.
+    Dev(dev::Args),
     /// Run a node until SIGTERM, on which it first hands its leases away
     Start(ConfigArgs),
     /// Prepare a founder of a new cluster: once on each of the --seeds, before they first start
@@ -107,6 +112,7 @@ impl Command {
         }
         match self {
             Self::Demo => demo::run(),
+            Self::Dev(args) => dev::run(args),
             Self::Start(ConfigArgs(config)) => {
                 memory::keep_ready((config.memory_mib.min(4096) << 20) / 8);
                 tally_server::run(config)

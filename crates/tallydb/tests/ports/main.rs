@@ -2,6 +2,7 @@
 
 mod backup;
 mod deploy;
+mod dev;
 mod forgery;
 mod grpc;
 mod holds;

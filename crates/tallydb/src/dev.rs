@@ -1,0 +1,155 @@
+//! `tallydb dev`: a cluster of one node, with its time server, in this one process.
+//!
+//! It is the real server with small settings, so an application's tests meet the same rules as they
+//! will in production. Only replication is missing.
+
+use std::{
+    fs, io,
+    net::{Ipv4Addr, SocketAddr, TcpListener, UdpSocket},
+    os::unix::process::CommandExt,
+    path::{Path, PathBuf},
+    process::{Command, Stdio},
+    thread,
+    time::Duration,
+};
+
+use anyhow::{Context, ensure};
+use serde_json::json;
+use tally_client::{AccountId, Client, When};
+use tally_clock::{Reference, Source, TimeServer};
+use tally_server::{ClusterDescription, Config, Seed};
+use tally_types::NodeId;
+
+/// The node's data dir, within `--dir`.
+const DATA: &str = "dev-node";
+const USUAL_PG: SocketAddr = SocketAddr::new(std::net::IpAddr::V4(Ipv4Addr::LOCALHOST), 7432);
+
+#[derive(Debug, clap::Args)]
+pub struct Args {
+    /// Keep the data here, and resume from it. Other commands take the same --dir [default: keep
+    /// nothing]
+    #[arg(long)]
+    dir: Option<PathBuf>,
+    /// Where to serve HTTP; port 0 picks a free one. With this flag, the other ports are free ones
+    /// unless they are given too [default: 127.0.0.1:7402]
+    #[arg(long, value_name = "ADDRESS")]
+    http: Option<SocketAddr>,
+    /// Where to serve gRPC [default: 127.0.0.1:7401]
+    #[arg(long, value_name = "ADDRESS")]
+    grpc: Option<SocketAddr>,
+    /// Where to serve SQL [default: 127.0.0.1:7432]
+    #[arg(long, value_name = "ADDRESS")]
+    pg: Option<SocketAddr>,
+    /// Allow addresses beyond loopback. Whoever reaches a port can then do anything
+    #[arg(long)]
+    insecure: bool,
+}
+
+/// Returns only if the node cannot start.
+pub fn run(args: Args) -> anyhow::Result<()> {
+    let dir = args.dir.clone().map_or_else(temporary_dir, Ok)?;
+    let data_dir = dir.join(DATA);
+    let is_new = !data_dir.exists();
+    let is_lab = is_new && dir.join(ClusterDescription::FILE).exists();
+    ensure!(!is_lab, "{} holds a lab", dir.display());
+    fs::create_dir_all(&dir).with_context(|| format!("cannot create {}", dir.display()))?;
+
+    let config = args.config(data_dir, start_time_server()?)?;
+    if is_new {
+        tally_server::init(config.clone())?;
+    }
+    let announced = config.clone();
+    thread::spawn(move || {
+        if let Err(error) = announce(&dir, &announced) {
+            eprintln!("tallydb: {error:#}");
+        }
+    });
+    tally_server::run(config)
+}
+
+impl Args {
+    fn config(&self, data_dir: PathBuf, time_server: SocketAddr) -> anyhow::Result<Config> {
+        let (usual, any) = (Config::default(), SocketAddr::from((Ipv4Addr::LOCALHOST, 0)));
+        let choose = |given: Option<SocketAddr>, usual| {
+            let address = given.unwrap_or(if self.http.is_some() { any } else { usual });
+            TcpListener::bind(address).with_context(|| format!("cannot listen on {address}"))
+        };
+        // Each port is held until all are chosen, so that none is chosen twice.
+        let listeners = [
+            choose(self.http, usual.http_listen)?,
+            choose(self.grpc, usual.grpc_listen)?,
+            choose(self.pg, USUAL_PG)?,
+            choose(None, any)?,
+        ];
+        let [http, grpc, pg, peer] = listeners.each_ref().map(TcpListener::local_addr);
+        let (http, grpc, pg, peer) = (http?, grpc?, pg?, peer?);
+        Ok(Config {
+            cluster: "dev".into(),
+            id: 1,
+            data_dir,
+            http_listen: http,
+            http_advertise: Some(reachable(http).to_string()),
+            grpc_listen: grpc,
+            grpc_advertise: Some(reachable(grpc).to_string()),
+            pg_listen: Some(pg),
+            peer_listen: peer,
+            seeds: vec![Seed { id: NodeId(1), address: peer.to_string() }],
+            time_servers: vec![time_server.to_string()],
+            insecure: self.insecure,
+            memory_mib: 512,
+            sql_memory_mib: 256,
+            cores: Some(2),
+            ..usual
+        })
+    }
+}
+
+/// Where this machine reaches a port that listens on `address`.
+fn reachable(address: SocketAddr) -> SocketAddr {
+    match address.ip().is_unspecified() {
+        true => (Ipv4Addr::LOCALHOST, address.port()).into(),
+        false => address,
+    }
+}
+
+fn start_time_server() -> io::Result<SocketAddr> {
+    let socket = UdpSocket::bind((Ipv4Addr::LOCALHOST, 0))?;
+    let (address, source) = (socket.local_addr()?, Source::Reference(Reference::from_wall_clock()));
+    let server = TimeServer::new(socket, source, Duration::ZERO);
+    thread::Builder::new().name("time".into()).spawn(move || server.serve())?;
+    Ok(address)
+}
+
+/// A directory that goes when this process does. A node never cleans up, and tests tend to kill it,
+/// so a shell removes the directory once a pipe from this process has closed.
+fn temporary_dir() -> anyhow::Result<PathBuf> {
+    let dir = tempfile::Builder::new().prefix("tallydb-dev-").tempdir()?;
+    let mut remover = Command::new("sh");
+    remover.args(["-c", r#"read -r _; rm -rf "$0""#]).arg(dir.path()).process_group(0);
+    remover.stdin(Stdio::piped()).stdout(Stdio::null()).stderr(Stdio::null());
+    std::mem::forget(remover.spawn().context("cannot start a shell")?);
+    Ok(dir.keep())
+}
+
+/// Once the node serves, says where: in `dir` for other commands, and then as one line of output.
+fn announce(dir: &Path, config: &Config) -> anyhow::Result<()> {
+    let pg = config.pg_listen.expect("it was chosen");
+    let [http, grpc, pg] = [config.http_listen, config.grpc_listen, pg].map(reachable);
+    let serves = async || {
+        let client = Client::connect([grpc.to_string()]).await.ok()?;
+        client.balance(AccountId(0), When::Now).await.ok()
+    };
+    tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(async {
+        while serves().await.is_none() {
+            tokio::time::sleep(Duration::from_millis(10)).await;
+        }
+    });
+    let node = json!({
+        "id": 1, "zone": 1, "pid": std::process::id(), "data_dir": config.data_dir,
+        "http": http, "grpc": grpc, "pg": pg,
+    });
+    let description = json!({"dir": dir, "nodes": [node]});
+    fs::write(dir.join(ClusterDescription::FILE), format!("{description:#}\n"))?;
+    println!("ready http={http} grpc={grpc} pg={pg}");
+    Ok(())
+}
