@@ -1,0 +1,194 @@
+package tallydb
+
+import (
+	"context"
+	"math"
+	"math/big"
+	"time"
+
+	"tallydb/clients/go/internal/pb"
+)
+
+// Now asks a read for the present: a moment after every commit that has been acknowledged. Any other
+// time.Time asks for the books as they were then, to the nanosecond.
+var Now time.Time
+
+// A NewAccount is an account to open, with a balance of zero.
+type NewAccount struct {
+	ID uint64
+	// Empty means USD.
+	Currency string
+	// Money enters the books from accounts that may go below zero.
+	AllowNegative bool
+}
+
+// An Account is an account at some moment.
+type Account struct {
+	ID      uint64
+	Balance int64
+	// The balance, less the holds in force.
+	Available     int64
+	CreditLimit   int64
+	Currency      string
+	AllowNegative bool
+	// "open", "frozen" or "closed".
+	State string
+	// All this reflects exactly the commits at or before this time.
+	Time time.Time
+}
+
+// OpenAccount opens an account. To find it open already, on the same terms, is no error.
+func (c *Client) OpenAccount(ctx context.Context, account NewAccount) error {
+	request := &pb.NewAccount{Id: account.ID, Currency: optional(account.Currency), AllowNegative: &account.AllowNegative}
+	_, err := c.ask(ctx, writes, &pb.StreamRequest{Call: &pb.StreamRequest_OpenAccount{OpenAccount: request}})
+	return err
+}
+
+// Account reads an account, or fails with ErrNotFound if it did not exist at that time.
+func (c *Client) Account(ctx context.Context, id uint64, at time.Time) (Account, error) {
+	request := &pb.GetAccountRequest{Id: id, At: toTimestamp(at)}
+	answer, err := c.ask(ctx, reads, &pb.StreamRequest{Call: &pb.StreamRequest_GetAccount{GetAccount: request}})
+	if err != nil {
+		return Account{}, err
+	}
+	found := answer.GetAccount()
+	return Account{
+		ID:            found.GetId(),
+		Balance:       found.GetBalance(),
+		Available:     found.GetAvailable(),
+		CreditLimit:   found.GetCreditLimit(),
+		Currency:      found.GetCurrency(),
+		AllowNegative: found.GetAllowNegative(),
+		State:         found.GetState(),
+		Time:          fromTimestamp(found.GetTimestamp()),
+	}, nil
+}
+
+// Balances reads up to 65,536 balances at one moment, and returns that moment too. Accounts that did
+// not exist then are left out.
+func (c *Client) Balances(ctx context.Context, ids []uint64, at time.Time) (map[uint64]int64, time.Time, error) {
+	// The stream may still be encoding the request when a caller that gave up changes its slice.
+	request := &pb.GetBalancesRequest{Accounts: append([]uint64(nil), ids...), At: toTimestamp(at)}
+	answer, err := c.ask(ctx, reads, &pb.StreamRequest{Call: &pb.StreamRequest_GetBalances{GetBalances: request}})
+	if err != nil {
+		return nil, time.Time{}, err
+	}
+	balances := make(map[uint64]int64, len(ids))
+	for _, found := range answer.GetBalances().GetBalances() {
+		if found.Balance != nil {
+			balances[found.Account] = *found.Balance
+		}
+	}
+	return balances, fromTimestamp(answer.GetBalances().GetTimestamp()), nil
+}
+
+// An Entry is what one transfer did to one account.
+type Entry struct {
+	// These two identify the transfer.
+	Payer uint64
+	ID    string
+	// This account's leg, and its balance afterwards.
+	Amount  int64
+	Balance int64
+	Time    time.Time
+}
+
+// A Statement goes through an account's entries, newest first, and fetches pages as it needs them.
+//
+//	statement := client.Statement(alice, monthStart, monthEnd)
+//	for statement.Next(ctx) {
+//		fmt.Println(statement.Entry())
+//	}
+//	return statement.Err()
+type Statement struct {
+	client                 *Client
+	account                uint64
+	after, through, cursor *uint64
+	page                   []*pb.Entry
+	isLastPage             bool
+	entry                  Entry
+	err                    error
+}
+
+// Statement lists the entries that are later than after, and no later than through. A zero time
+// leaves that end open.
+func (c *Client) Statement(account uint64, after, through time.Time) *Statement {
+	return &Statement{client: c, account: account, after: toTimestamp(after), through: toTimestamp(through)}
+}
+
+// Next moves to the next entry. It returns false at the end, or on an error. After an error it can be
+// called again, and goes on from where it was.
+func (s *Statement) Next(ctx context.Context) bool {
+	for len(s.page) == 0 {
+		if s.isLastPage {
+			return false
+		}
+		request := &pb.ListEntriesRequest{Account: s.account, After: s.after, Through: s.through, Cursor: s.cursor}
+		var answer *pb.StreamAnswer
+		answer, s.err = s.client.ask(ctx, reads, &pb.StreamRequest{Call: &pb.StreamRequest_ListEntries{ListEntries: request}})
+		if s.err != nil {
+			return false
+		}
+		next := answer.GetStatement().GetNext()
+		s.page, s.cursor, s.isLastPage = answer.GetStatement().GetEntries(), &next, next == 0
+	}
+	first := s.page[0]
+	s.entry = Entry{first.Payer, first.Id, first.Amount, first.Balance, fromTimestamp(first.Timestamp)}
+	s.page = s.page[1:]
+	return true
+}
+
+// Entry is the one that Next moved to.
+func (s *Statement) Entry() Entry { return s.entry }
+
+// Err is why Next returned false, or nil at the end of the statement.
+func (s *Statement) Err() error { return s.err }
+
+// An Audit is the sum of all balances at one moment.
+type Audit struct {
+	Time     time.Time
+	Accounts uint64
+	// By currency.
+	Totals map[string]*big.Int
+	// Whether every total is zero.
+	Balanced bool
+}
+
+// Audit sums every balance. It needs the role of an auditor or an admin.
+func (c *Client) Audit(ctx context.Context, at time.Time) (Audit, error) {
+	var sums *pb.Audit
+	node := int(c.current.Load())
+	err := c.retry(ctx, reads, func(ctx context.Context) *Error {
+		var err error
+		sums, err = pb.NewLedgerClient(c.nodes[node]).RunAudit(c.authorized(ctx), &pb.AuditRequest{At: toTimestamp(at)})
+		if err != nil {
+			node = (node + 1) % len(c.nodes)
+			return fromStatus(err)
+		}
+		return nil
+	})
+	if err != nil {
+		return Audit{}, err
+	}
+	audit := Audit{fromTimestamp(sums.Timestamp), sums.Accounts, map[string]*big.Int{}, sums.Balanced}
+	for currency, total := range sums.Totals {
+		audit.Totals[currency], _ = new(big.Int).SetString(total, 10)
+	}
+	return audit, nil
+}
+
+// toTimestamp takes a time that no timestamp can hold to the first timestamp or the last.
+func toTimestamp(at time.Time) *uint64 {
+	var timestamp uint64
+	switch {
+	case at.IsZero():
+		return nil
+	case at.After(time.Unix(0, math.MaxInt64)):
+		timestamp = math.MaxInt64
+	case at.After(time.Unix(0, 0)):
+		timestamp = uint64(at.UnixNano())
+	}
+	return &timestamp
+}
+
+func fromTimestamp(timestamp uint64) time.Time { return time.Unix(0, int64(timestamp)).UTC() }

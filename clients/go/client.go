@@ -1,0 +1,203 @@
+// Package tallydb is a client of TallyDB, a ledger database.
+//
+//	client, err := tallydb.Connect(tallydb.Config{Addresses: []string{"node1:7401", "node2:7401"}})
+//	receipt, err := client.Transfer(ctx, tallydb.Transfer{
+//		ID:   tallydb.NewID(),
+//		Legs: []tallydb.Leg{{Account: alice, Amount: -2500}, {Account: shop, Amount: 2500}},
+//	})
+//	if err == nil && receipt.Decline != nil { /* The ledger said no, for good. */ }
+//
+// Every method blocks, and any number of goroutines may call at once. Their requests share one
+// stream to one node, in batches, so make one Client for the process.
+//
+// A request is retried, on another node if need be, until it has an answer or its context ends. That
+// is safe because every write is idempotent. If a write fails with ErrOutcomeUnknown, or the program
+// crashes, send it again later with the same ID. After any other error, nothing has happened.
+package tallydb
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"math/rand"
+	"sync/atomic"
+	"time"
+
+	"github.com/google/uuid"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/backoff"
+	"google.golang.org/grpc/credentials"
+	"google.golang.org/grpc/credentials/insecure"
+	"google.golang.org/protobuf/proto"
+
+	"tallydb/clients/go/internal/pb"
+)
+
+const (
+	// A request must fit in a stream's message, even behind a batch that is nearly full.
+	maxRequestBytes = 1<<20 - 2*batchBytes
+	// Retries pause for a random time up to a bound, which doubles from the first to the last.
+	firstPause = 10 * time.Millisecond
+	lastPause  = time.Second
+	// An HTTP/2 window that no load fills.
+	windowBytes = 16 << 20
+)
+
+// Config says how to reach a cluster.
+type Config struct {
+	// The gRPC addresses of some nodes, as host:port. Give several, to survive the loss of one.
+	Addresses []string
+	// For a secure cluster, settings that trust its authority, and a token.
+	TLS   *tls.Config
+	Token string
+	// How long a call may take if its context has no deadline. The default is 30 seconds.
+	Timeout time.Duration
+	// The client leaves a node that owes answers and has sent none for this long. The default is
+	// 3 seconds.
+	SilenceTimeout time.Duration
+}
+
+// A Client is a connection to a cluster.
+type Client struct {
+	config Config
+	nodes  []*grpc.ClientConn
+	// The index of the node that has the stream, or is being tried.
+	current atomic.Int32
+	queue   chan *attempt
+	// Ends when the client is closed.
+	life context.Context
+	stop context.CancelFunc
+}
+
+// Connect returns at once, and connects in the background. It fails only if config is wrong.
+func Connect(config Config) (*Client, error) {
+	if len(config.Addresses) == 0 {
+		return nil, errors.New("tallydb: no address is given")
+	}
+	if config.Token != "" && config.TLS == nil {
+		return nil, errors.New("tallydb: a token is sent only over TLS")
+	}
+	if config.Timeout == 0 {
+		config.Timeout = 30 * time.Second
+	}
+	if config.SilenceTimeout == 0 {
+		config.SilenceTimeout = 3 * time.Second
+	}
+	security := insecure.NewCredentials()
+	if config.TLS != nil {
+		security = credentials.NewTLS(config.TLS)
+	}
+	redial := backoff.Config{BaseDelay: 50 * time.Millisecond, Multiplier: 2, Jitter: 0.2, MaxDelay: lastPause}
+
+	c := &Client{config: config, queue: make(chan *attempt, 4096)}
+	c.life, c.stop = context.WithCancel(context.Background())
+	for _, address := range config.Addresses {
+		node, err := grpc.NewClient(address,
+			grpc.WithTransportCredentials(security),
+			grpc.WithConnectParams(grpc.ConnectParams{Backoff: redial, MinConnectTimeout: config.SilenceTimeout}),
+			grpc.WithInitialWindowSize(windowBytes),
+			grpc.WithInitialConnWindowSize(windowBytes))
+		if err != nil {
+			c.Close()
+			return nil, fmt.Errorf("tallydb: %w", err)
+		}
+		c.nodes = append(c.nodes, node)
+	}
+	// So that many processes spread over the nodes.
+	c.current.Store(int32(uuid.New().ID() % uint32(len(c.nodes))))
+	go c.keepStream()
+	return c, nil
+}
+
+// Close ends the calls under way, and all later ones, with ErrClosed or ErrOutcomeUnknown.
+func (c *Client) Close() {
+	c.stop()
+	for _, node := range c.nodes {
+		node.Close()
+	}
+}
+
+// Address is that of the node that the client is using.
+func (c *Client) Address() string {
+	return c.config.Addresses[c.current.Load()]
+}
+
+// NewID makes an id for a transfer or a hold: a time-ordered UUID (version 7). Store it before
+// sending the write, so that the program can send it again after a crash.
+func NewID() string {
+	return uuid.Must(uuid.NewV7()).String()
+}
+
+type effect bool
+
+const (
+	reads  effect = false
+	writes effect = true
+)
+
+// ask sends a request on the stream, until it has an answer that another try would not change.
+func (c *Client) ask(ctx context.Context, effect effect, request *pb.StreamRequest) (*pb.StreamAnswer, error) {
+	// A request that cannot be sent would end the stream for everybody, again and again.
+	encoded, err := proto.Marshal(request)
+	if err != nil {
+		return nil, &Error{Code: ErrInvalid.Code, Detail: err.Error()}
+	}
+	if len(encoded) > maxRequestBytes {
+		return nil, &Error{Code: ErrTooLarge.Code, Detail: fmt.Sprintf("a request has at most %d bytes", maxRequestBytes)}
+	}
+	var answer *pb.StreamAnswer
+	err = c.retry(ctx, effect, func(ctx context.Context) (problem *Error) {
+		answer, problem = c.try(ctx, &attempt{request: request, size: len(encoded), done: make(chan result, 1)})
+		return problem
+	})
+	return answer, err
+}
+
+// retry is the one place that decides what a failure says about a write. Once any try may have
+// taken effect, no later refusal can say that nothing happened.
+func (c *Client) retry(ctx context.Context, effect effect, try func(context.Context) *Error) error {
+	if _, ok := ctx.Deadline(); !ok {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeout(ctx, c.config.Timeout)
+		defer cancel()
+	}
+	inDoubt := false
+	for bound := firstPause; ; bound *= 2 {
+		problem := try(ctx)
+		if problem == nil {
+			return nil
+		}
+		inDoubt = inDoubt || problem.Is(ErrOutcomeUnknown)
+		if bound > lastPause {
+			bound = lastPause
+		}
+		if problem.isPassing() && c.pause(ctx, bound) {
+			continue
+		}
+		final := *problem
+		switch {
+		// A conflict shows that other legs have the id, so no try took effect.
+		case inDoubt && effect == writes && !problem.Is(ErrIDConflict):
+			final.Code = ErrOutcomeUnknown.Code
+		case problem.isPassing() && c.life.Err() != nil:
+			final = *ErrClosed
+		case problem.Is(ErrOutcomeUnknown):
+			final.Code = ErrUnavailable.Code
+		}
+		final.cause = ctx.Err()
+		return &final
+	}
+}
+
+// pause waits for a random time up to bound ("full jitter"), and says whether to go on.
+func (c *Client) pause(ctx context.Context, bound time.Duration) bool {
+	timer := time.NewTimer(time.Duration(rand.Int63n(int64(bound))))
+	defer timer.Stop()
+	select {
+	case <-timer.C:
+	case <-ctx.Done():
+	case <-c.life.Done():
+	}
+	return ctx.Err() == nil && c.life.Err() == nil
+}

@@ -1,0 +1,74 @@
+package tallydb
+
+import (
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"tallydb/clients/go/internal/pb"
+)
+
+// An Error says why a call failed. A decline is no error: see Receipt.
+//
+// Compare it with errors.Is, to one of the values below. If the call's context had ended, it also
+// matches that context's error.
+type Error struct {
+	// The same as over HTTP, such as "id_conflict".
+	Code string
+	// What happened, for people.
+	Detail string
+	// With ErrInvalid, the field at fault, such as "legs[1].amount".
+	Field string
+	cause error
+}
+
+// Only after ErrOutcomeUnknown may a call have changed anything, or do so later.
+var (
+	ErrOutcomeUnknown  = &Error{Code: "outcome_unknown"}
+	ErrInvalid         = &Error{Code: "invalid"}
+	ErrTooLarge        = &Error{Code: "too_large"}
+	ErrNotFound        = &Error{Code: "not_found"}
+	ErrIDConflict      = &Error{Code: "id_conflict"}
+	ErrUnauthenticated = &Error{Code: "unauthenticated"}
+	ErrForbidden       = &Error{Code: "forbidden"}
+	ErrOverloaded      = &Error{Code: "overloaded"}
+	ErrUnavailable     = &Error{Code: "unavailable"}
+	ErrClockUncertain  = &Error{Code: "clock_uncertain"}
+	ErrClosed          = &Error{Code: "closed", Detail: "the client has been closed"}
+)
+
+func (e *Error) Error() string { return "tallydb: " + e.Code + ": " + e.Detail }
+
+// Is compares codes.
+func (e *Error) Is(target error) bool {
+	other, ok := target.(*Error)
+	return ok && other.Code == e.Code
+}
+
+// Unwrap gives the error of the call's context, if that had ended.
+func (e *Error) Unwrap() error { return e.cause }
+
+// isPassing says whether the same request may succeed later.
+func (e *Error) isPassing() bool {
+	return e.Is(ErrOutcomeUnknown) || e.Is(ErrOverloaded) || e.Is(ErrUnavailable) || e.Is(ErrClockUncertain)
+}
+
+func fromProblem(problem *pb.Problem) *Error {
+	if problem == nil {
+		return nil
+	}
+	return &Error{Code: problem.Code, Detail: problem.Detail, Field: problem.GetField()}
+}
+
+// fromStatus is only for gRPC calls that changed nothing: a stream that did not open, or an audit.
+func fromStatus(err error) *Error {
+	kind := map[codes.Code]*Error{
+		codes.Unauthenticated:   ErrUnauthenticated,
+		codes.PermissionDenied:  ErrForbidden,
+		codes.InvalidArgument:   ErrInvalid,
+		codes.ResourceExhausted: ErrOverloaded,
+	}[status.Code(err)]
+	if kind == nil {
+		kind = ErrUnavailable
+	}
+	return &Error{Code: kind.Code, Detail: status.Convert(err).Message()}
+}

@@ -1,0 +1,190 @@
+package tallydb
+
+import (
+	"context"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"google.golang.org/grpc/metadata"
+
+	"tallydb/clients/go/internal/pb"
+)
+
+const (
+	// A batch ends with the request that takes it over this size.
+	batchBytes = 128 << 10
+	// The most that a request's tag and length add to its size.
+	envelopeBytes = 16
+	// The bound on the pause once every node has been tried in vain.
+	reconnectPause = 100 * time.Millisecond
+)
+
+// An attempt is one try at a request.
+type attempt struct {
+	request *pb.StreamRequest
+	size    int
+	// Set by whichever comes first: the stream, to send it, or its caller, to withdraw it.
+	claimed atomic.Bool
+	// Has room for the one result.
+	done chan result
+}
+
+type result struct {
+	answer  *pb.StreamAnswer
+	problem *Error
+}
+
+// try has an attempt sent once, and waits for what comes of it.
+func (c *Client) try(ctx context.Context, a *attempt) (*pb.StreamAnswer, *Error) {
+	unsent := &Error{Code: ErrUnavailable.Code, Detail: "no node took the request in time"}
+	if ctx.Err() != nil {
+		return nil, unsent
+	}
+	select {
+	case c.queue <- a:
+		select {
+		case result := <-a.done:
+			return result.answer, result.problem
+		case <-ctx.Done():
+		case <-c.life.Done():
+		}
+	case <-ctx.Done():
+	case <-c.life.Done():
+	}
+	if a.claimed.CompareAndSwap(false, true) {
+		return nil, unsent
+	}
+	return nil, &Error{Code: ErrOutcomeUnknown.Code, Detail: "no answer came in time"}
+}
+
+// keepStream keeps a stream open to one node after another, until the client is closed.
+func (c *Client) keepStream() {
+	for failures := 0; c.life.Err() == nil; c.current.Store((c.current.Load() + 1) % int32(len(c.nodes))) {
+		refusal := c.converse()
+		if refusal == nil {
+			failures = 0
+			continue
+		}
+		if failures++; failures < len(c.nodes) && refusal.isPassing() {
+			continue
+		}
+		// Callers get to know why, and try again themselves if that could help.
+		for waiting := len(c.queue); waiting > 0; waiting-- {
+			if a := <-c.queue; a.claimed.CompareAndSwap(false, true) {
+				a.done <- result{problem: refusal}
+			}
+		}
+		c.pause(c.life, reconnectPause)
+	}
+}
+
+// converse carries requests to the current node until the stream ends. If the stream cannot be
+// opened, it sends nothing and says why.
+func (c *Client) converse() *Error {
+	ctx, hangUp := context.WithCancel(c.authorized(c.life))
+	defer hangUp()
+	s := &stream{unanswered: map[uint64]*attempt{}, timeout: c.config.SilenceTimeout}
+	s.watchdog = time.AfterFunc(s.timeout, hangUp)
+	defer s.watchdog.Stop()
+
+	var err error
+	if s.rpc, err = pb.NewLedgerStreamClient(c.nodes[c.current.Load()]).Exchange(ctx); err != nil {
+		return fromStatus(err)
+	}
+	// Headers show that the node has taken the token, so a refusal leaves no request in doubt.
+	if headers, _ := s.rpc.Header(); headers == nil {
+		_, err = s.rpc.Recv()
+		return fromStatus(err)
+	}
+	s.watchdog.Stop()
+
+	sent := make(chan struct{})
+	go func() {
+		s.send(ctx, c.queue)
+		close(sent)
+	}()
+	err = s.receive()
+	hangUp()
+	<-sent
+	for _, a := range s.unanswered {
+		a.done <- result{problem: &Error{Code: ErrOutcomeUnknown.Code, Detail: "the stream ended: " + err.Error()}}
+	}
+	return nil
+}
+
+func (c *Client) authorized(ctx context.Context) context.Context {
+	if c.config.Token == "" {
+		return ctx
+	}
+	return metadata.AppendToOutgoingContext(ctx, "authorization", "Bearer "+c.config.Token)
+}
+
+// A stream is one call of LedgerStream.Exchange.
+type stream struct {
+	rpc     pb.LedgerStream_ExchangeClient
+	timeout time.Duration
+
+	mutex      sync.Mutex
+	unanswered map[uint64]*attempt
+	// Runs while answers are owed, and ends the stream if none comes.
+	watchdog *time.Timer
+}
+
+// send puts all that is waiting into each message. With no timer, a lone request leaves at once,
+// and batches grow with the load.
+func (s *stream) send(ctx context.Context, queue <-chan *attempt) {
+	for tag := uint64(0); ; {
+		var next *attempt
+		select {
+		case next = <-queue:
+		case <-ctx.Done():
+			return
+		}
+		message := &pb.StreamRequests{}
+		s.mutex.Lock()
+		owed := len(s.unanswered)
+		for size := 0; next != nil; {
+			if next.claimed.CompareAndSwap(false, true) {
+				tag++
+				size += next.size + envelopeBytes
+				s.unanswered[tag] = next
+				message.Requests = append(message.Requests, &pb.StreamRequest{Tag: tag, Call: next.request.Call})
+			}
+			if next = nil; size < batchBytes && len(queue) > 0 {
+				next = <-queue
+			}
+		}
+		if owed == 0 && len(s.unanswered) > 0 {
+			s.watchdog.Reset(s.timeout)
+		}
+		s.mutex.Unlock()
+		// If this fails, receive learns why.
+		if s.rpc.Send(message) != nil {
+			return
+		}
+	}
+}
+
+// receive hands out answers until the stream ends.
+func (s *stream) receive() error {
+	for {
+		message, err := s.rpc.Recv()
+		if err != nil {
+			return err
+		}
+		s.mutex.Lock()
+		for _, answer := range message.Answers {
+			if a := s.unanswered[answer.Tag]; a != nil {
+				delete(s.unanswered, answer.Tag)
+				a.done <- result{answer, fromProblem(answer.GetProblem())}
+			}
+		}
+		if len(s.unanswered) > 0 {
+			s.watchdog.Reset(s.timeout)
+		} else {
+			s.watchdog.Stop()
+		}
+		s.mutex.Unlock()
+	}
+}
