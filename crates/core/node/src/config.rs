@@ -3,7 +3,6 @@
 use std::time::Duration;
 
 use tally_directory::Policy;
-pub use tally_range::Disk;
 use tally_types::{MERGE_LIMIT, Member, NodeId, limits::Sizes};
 
 use crate::admission::limits::{MAX_COMMITS_PER_ACCOUNT, MAX_OPEN_COMMITS, MAX_QUEUED_PREPARES};
@@ -20,9 +19,8 @@ pub struct Config {
     /// The node refuses to serve while its clock's uncertainty ε is above this limit, which must be
     /// the same on every node.
     pub epsilon_limit: Duration,
-    /// What the driver knows of the disk's past. A disk with no replicas is blank, whatever this
-    /// says.
-    pub disk: Disk,
+    /// The store may be an old copy, so it gets a new id, which each range must admit.
+    pub restored: bool,
     /// Counts this node's votes in full, though no leader has confirmed its disk. It brings a
     /// range back with a bare majority, and can lose commits if the disk is an old copy.
     pub trust_disk: bool,
@@ -50,7 +48,7 @@ impl Config {
             member,
             seeds,
             epsilon_limit,
-            disk: Disk::Own,
+            restored: false,
             trust_disk: false,
             retention: Duration::from_secs(3600),
             send_every,

@@ -6,7 +6,7 @@ pub use tally_range::{Fetch, LogBatch};
 use tally_storage::{Answer, Entry, Query, Write};
 use tally_types::{Call, Member, NodeId, OverloadCounts, Reply, Uptime};
 
-use crate::{Disk, Frame, Timings};
+use crate::{Frame, Timings};
 
 /// Names a connection of a client or a gateway. The driver chooses it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -78,8 +78,6 @@ pub struct Output {
     pub queries: Vec<(u64, Query)>,
     /// The cluster's members, when they have changed.
     pub members: Option<Vec<Member>>,
-    /// What the next start may take the disk for, in [`Config::disk`](crate::Config::disk).
-    pub disk: Disk,
     /// The calls that the node has refused as overloaded since the last poll.
     pub overloads: OverloadCounts,
     /// When to poll again if nothing happens first.

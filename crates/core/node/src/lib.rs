@@ -99,4 +99,4 @@ pub use io::*;
 pub use metrics::Timings;
 pub use net::frame::Frame;
 pub use net::splitter::Splitter;
-pub use node::{Node, found};
+pub use node::{Node, found, found_with};

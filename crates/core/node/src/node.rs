@@ -19,7 +19,7 @@ use std::{mem, sync::Arc};
 use rand::{RngExt, SeedableRng, rngs::SmallRng};
 use tally_directory::DirectoryLeader;
 use tally_range::{
-    Disk, Host, Incarnation, RaftMessage, RangeState, Replica, ReplicaTrust, TenureId, timing,
+    Host, Incarnation, RaftMessage, RangeState, Replica, ReplicaTrust, StoreId, TenureId, timing,
 };
 use tally_routing::Router;
 use tally_storage::{Engine, Log, Write};
@@ -44,7 +44,7 @@ use crate::{
         outbox::{Outbox, Outgoing},
         splitter::Reassembly,
     },
-    rejoin::{recovery::Recovery, rounds::HeartbeatRounds},
+    rejoin::{recovery::Recovery, rounds::HeartbeatRounds, store_id},
     renewals::Renewals,
     replicas::{
         snapshot::{SnapshotContext, Snapshots},
@@ -64,8 +64,18 @@ use crate::{
 /// `voters`.
 pub fn found(me: NodeId, voters: &[NodeId], engine: &dyn Engine) -> tally_storage::Result<()> {
     assert!(voters.contains(&me), "only a voter founds a cluster");
+    found_with(RangeState::founding(voters), engine)
+}
+
+/// Like [`found`], for a cluster that begins with any ranges. `states` are those that the node
+/// votes in.
+pub fn found_with(
+    states: impl IntoIterator<Item = RangeState>,
+    engine: &dyn Engine,
+) -> tally_storage::Result<()> {
     let save = |state: RangeState| Write::State(state.descriptor.id, Some(state.encode()));
-    engine.write(&RangeState::founding(voters).map(save))?;
+    let writes = states.into_iter().map(save).chain([store_id::save(StoreId::FOUNDING)]);
+    engine.write(&writes.collect::<Vec<_>>())?;
     engine.flush()
 }
 
@@ -127,18 +137,17 @@ impl Node {
         let id = config.member.id;
         let latest = now.interval.expect("a node starts once its clock has a reading").latest;
         let mut rng = SmallRng::seed_from_u64(config.seed ^ latest.0);
-        let states = engine.recover()?;
-        // An empty disk has forgotten its votes, whatever the driver or the operator believes.
-        let (disk, trust_disk) =
-            if states.is_empty() { (Disk::Blank, false) } else { (config.disk, config.trust_disk) };
+        let (store, states) = store_id::open(engine, config.restored, &mut rng)?;
+        // An empty disk has forgotten its votes, whatever the operator believes.
+        let trust_disk = config.trust_disk && !states.is_empty();
         let sizes = config.limits.sizes;
         assert!(sizes.is_consistent(), "{sizes:?} do not fit together");
         let incarnation =
-            Incarnation { started: latest, disk, trust_disk, retention: config.retention, sizes };
+            Incarnation { started: latest, store, trust_disk, retention: config.retention, sizes };
         let stamped = latest + timing::max_stamp_ahead(config.epsilon_limit);
         let mut node = Self {
             monitor: HealthMonitor::new(config.epsilon_limit, stamped),
-            recovery: Recovery::new(disk, now.uptime),
+            recovery: Recovery::new(now.uptime),
             replicas: ReplicaTable::default(),
             stopped: StoppedReplicas::new(log.recover()?),
             outbox: Outbox::new(id, rng.random(), config.send_every, sizes.frame_bytes),
@@ -247,7 +256,6 @@ impl Node {
             engine: mem::take(&mut self.engine.ready),
             queries: self.queries.take(),
             members: self.reporter.members.take(),
-            disk: self.recovery.disk(),
             overloads: mem::take(&mut self.outbox.overloads),
             wake_at: self.wake_at(),
             gather_until: if self.has_work() { now.uptime } else { self.cadence.next_turn() },

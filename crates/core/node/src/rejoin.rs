@@ -5,6 +5,7 @@
 //! count for less, until a leader has *confirmed* that it holds all that it may have acknowledged.
 //! Those rules are in `tally_range`. This module has the parts that concern the whole node:
 //!
+//! - [`store_id`] gives a disk that is known to have forgotten a new identity.
 //! - [`recovery`] decides when the node has got back all the replicas that it should have.
 //! - [`directory_membership`] covers the one range that the directory cannot vouch for: its own.
 //! - [`rounds`] proves that a leader's word is newer than a restart, without trusting any clock.
@@ -15,3 +16,4 @@
 pub(crate) mod directory_membership;
 pub(crate) mod recovery;
 pub(crate) mod rounds;
+pub(crate) mod store_id;

@@ -31,7 +31,7 @@ pub(crate) use self::progress::MemberChange;
 use self::{election::Election, log::RangeLog};
 pub use self::{fetch::Fetch, trust::ReplicaTrust};
 use crate::{
-    Command, Fitness, Heartbeat, Host, RaftMessage, RangeState, fragment,
+    Command, Disk, Fitness, Heartbeat, Host, RaftMessage, RangeState, fragment,
     message::{VoteCheck, node_id},
     quorum::VoteTrust,
 };
@@ -47,6 +47,8 @@ pub(crate) struct Group {
     range: RangeId,
     node: RawNode<RangeLog>,
     pub trust: ReplicaTrust,
+    /// What the applied roster makes of this node's store.
+    pub disk: Disk,
     election: Election,
     unsynced: VecDeque<Unsynced>,
     entry_bytes: usize,
@@ -81,6 +83,7 @@ impl Group {
             range: state.descriptor.id,
             node,
             trust,
+            disk: state.roster.disk(host),
             election,
             unsynced: VecDeque::new(),
             entry_bytes: host.incarnation.sizes.entry_bytes,
@@ -182,7 +185,7 @@ impl Group {
         if !self.election.count(
             grant,
             vote_trust,
-            (host.id, self.trust.vote_trust(host)),
+            (host.id, self.trust.vote_trust(self.disk)),
             descriptor,
         ) {
             return;
@@ -221,7 +224,7 @@ impl Group {
                 if (raft.term, raft.state) != (term, StateRole::Candidate) {
                     return;
                 }
-                let own = (host.id, self.trust.vote_trust(host));
+                let own = (host.id, self.trust.vote_trust(self.disk));
                 for vote in
                     self.election.vote_stands((from, vote_trust), number as usize, own, descriptor)
                 {
@@ -232,7 +235,8 @@ impl Group {
     }
 
     fn send_vote_check(&self, to: NodeId, check: VoteCheck, host: &mut Host) {
-        let message = RaftMessage::of_vote_check(self.range, check, self.trust.vote_trust(host));
+        let message =
+            RaftMessage::of_vote_check(self.range, check, self.trust.vote_trust(self.disk));
         host.out.messages.push((to, message));
     }
 
@@ -254,7 +258,6 @@ impl Group {
             Message { commit, ..self.message(MessageType::MsgHeartbeat, from, heartbeat.term) };
         self.step(heartbeat, host);
         self.election.heard_leader(lease_duration, host.uptime);
-        self.trust.applied(self.node.raft.raft_log.applied);
         true
     }
 
@@ -402,7 +405,7 @@ impl Group {
     }
 
     fn send(&self, messages: Vec<Message>, host: &mut Host) {
-        let vote_trust = self.trust.vote_trust(host);
+        let vote_trust = self.trust.vote_trust(self.disk);
         let pack = |message| RaftMessage::pack(self.range, message, vote_trust);
         host.out.messages.extend(messages.into_iter().filter_map(pack));
     }
@@ -414,7 +417,6 @@ impl Group {
 
     pub fn applied(&mut self, index: u64) {
         self.node.advance_apply_to(index);
-        self.trust.applied(index);
         let wanted_from = self.wanted_in_memory();
         self.log_mut().evict(index.min(wanted_from));
     }

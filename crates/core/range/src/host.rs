@@ -10,7 +10,7 @@ use tally_types::{
     limits::Sizes,
 };
 
-use crate::{Child, Disk, Fetch, RaftMessage, Writes, timing};
+use crate::{Child, Fetch, RaftMessage, StoreId, Writes, timing};
 
 /// The node, as a replica sees it: the time, the progress of its stores, the state that its ranges
 /// share, and the outbox in which replicas leave work for the node.
@@ -95,8 +95,8 @@ impl Host {
 pub struct Incarnation {
     /// The clock's `latest` when the process started.
     pub started: Timestamp,
-    /// What the node could tell about its disk, or `Own` once it has recovered all that it forgot.
-    pub disk: Disk,
+    /// The store that it runs on.
+    pub store: StoreId,
     /// An operator vouches for the disk.
     pub trust_disk: bool,
     /// How long garbage collection keeps old MVCC versions, in the rows that it collects.
@@ -232,6 +232,8 @@ pub enum Event {
     LeaseLost,
     /// The range's descriptor changed.
     Reshaped,
+    /// The range admitted this node's store. The replica is confirmed once that is flushed.
+    Admitted,
     /// The range split, and this is the right half.
     Split(Box<Child>),
     /// The range absorbed this neighbour. Any replica of the neighbour on this node is obsolete.

@@ -77,6 +77,8 @@ pub(crate) struct Leader {
     admin_requests: Vec<AdminRequest>,
     /// When an admin request last needed a learner.
     learners_wanted: Uptime,
+    /// The index of the last `Admit` that this leader logged.
+    last_admission: u64,
 }
 
 impl Leader {
@@ -93,6 +95,7 @@ impl Leader {
             phase: Phase::Closed,
             admin_requests: Vec::new(),
             learners_wanted: now,
+            last_admission: 0,
         }
     }
 

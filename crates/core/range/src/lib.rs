@@ -24,7 +24,7 @@
 //!   log. See `safe_time.rs` and `replica/follower_reads.rs`.
 //! - **Recovery from amnesia** (Michael, Ports, Sharma and Szekeres, [Recovering Shared Objects
 //!   Without Stable Storage][amnesia], 2017). Our replicas do have disks, but do not assume that a
-//!   disk is current. See `quorum.rs`, `group/trust.rs` and `group/election.rs`.
+//!   disk is current. See `quorum.rs`, `roster.rs`, `group/trust.rs` and `group/election.rs`.
 //!
 //! # The way of a call
 //!
@@ -76,9 +76,11 @@
 //!
 //! A quorum that needs doubted votes must have one member more than a majority, which is safe with
 //! one old disk at a time. A node with no data never votes at all: it first gets a snapshot of the
-//! range, from the leader or, if no leader can be elected, from any replica. A node that knows that
-//! its disk was wiped or restored can only be that extra member, unless every voter is present. So
-//! any number of such nodes are safe, as long as one holder of each commit remembers it.
+//! range, from the leader or, if no leader can be elected, from any replica.
+//!
+//! A disk that was wiped, or is known to be a copy, gets a new [`StoreId`]. Until a range's log has
+//! admitted that store, the store can only be that extra member, unless every voter is present. So
+//! any number of such disks are safe, as long as one holder of each commit remembers it.
 //!
 //! # The storage engine
 //!
@@ -106,6 +108,7 @@ mod message;
 mod promises;
 mod quorum;
 mod replica;
+mod roster;
 mod safe_time;
 mod saves;
 mod stall;
@@ -122,5 +125,6 @@ pub use leader::MergeFailure;
 pub use message::{FollowerReply, Heartbeat, HeartbeatResponse, RaftMessage, Renewal};
 pub use quorum::Disk;
 pub use replica::Replica;
+pub use roster::{Admission, StoreId};
 pub use state::{Child, Command, MergeData, RangeState};
 pub use writes::Writes;

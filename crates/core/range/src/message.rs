@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use tally_storage::StoredLog;
 use tally_types::{NodeId, RangeId, Timestamp, Uptime};
 
-use crate::{quorum::VoteTrust, safe_time::SafePoint};
+use crate::{Admission, quorum::VoteTrust, safe_time::SafePoint};
 
 /// A leader's request to extend its leases, common to all the heartbeats in one frame.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -92,9 +92,10 @@ pub struct FollowerStatus {
     /// The follower is trusted, and takes entries, once it knows that its term is not from an old
     /// disk.
     pub(crate) vote_trust: VoteTrust,
-    /// The follower has caught up since it restarted. A learner says so only once its node's disk
-    /// is [`Disk::Own`](crate::Disk::Own).
+    /// The follower has caught up since it restarted, and its store's admission is flushed.
     pub(crate) confirmed: bool,
+    /// The follower asks for its store to be admitted.
+    pub(crate) admission: Option<Admission>,
     /// The follower would accept a lease transfer.
     pub(crate) could_lead: bool,
     pub(crate) last_index: u64,

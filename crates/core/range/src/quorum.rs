@@ -9,16 +9,14 @@ use std::cmp::Reverse;
 
 use tally_types::{Descriptor, NodeId};
 
-/// What a node could tell about its disk when it started.
+/// What a node's store is to one range, going by the range's roster (see `roster.rs`).
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Disk {
-    /// The disk looked like the one that the node left. So does a rolled-back snapshot of the whole
-    /// volume.
+    /// The range has admitted this store. A rolled-back snapshot of the whole volume passes for it.
     Own,
-    /// The disk had been restored from a copy.
+    /// The store is a copy of the one that the range admitted.
     Restored,
-    /// The disk was empty, at this start or at an earlier start since which the node has not caught
-    /// up.
+    /// The store began empty, and the range has yet to admit it.
     Blank,
 }
 

@@ -15,7 +15,7 @@ use tally_types::{
 
 use self::serve::{Queued, TenureInput};
 use crate::{
-    Child, Event, Fetch, Host, RaftMessage, RangeState, TenureId,
+    Child, Disk, Event, Fetch, Host, RaftMessage, RangeState, TenureId,
     deferred::Deferred,
     fragment::Fragments,
     group::{Group, ReplicaTrust},
@@ -171,6 +171,29 @@ impl Replica {
     /// Whether a leader has caught the replica up since it opened.
     pub fn is_confirmed(&self) -> bool {
         self.group.trust.is_confirmed()
+    }
+
+    /// What this node's store is to the range.
+    pub fn disk(&self) -> Disk {
+        self.group.disk
+    }
+
+    /// Whether the replica counts in full: it is confirmed, and the range has admitted its store.
+    pub fn is_caught_up(&self) -> bool {
+        self.is_confirmed() && self.disk() == Disk::Own
+    }
+
+    /// Whether the range has admitted this node's store, and a restart would still find it so.
+    fn is_admitted_for_good(&self, host: &Host) -> bool {
+        self.disk() == Disk::Own && self.saves.as_of(host.stores.flushed).is_admitted
+    }
+
+    /// Confirms the replica if it has caught up. It waits for its admission, because others act on
+    /// the confirmation: a learner is promoted, or an operator takes the next disk away.
+    fn review_trust(&mut self, host: &Host) {
+        if !self.is_confirmed() && self.is_admitted_for_good(host) {
+            self.group.trust.applied(self.state.applied.index);
+        }
     }
 
     /// The Raft leader, as far as the replica knows.

@@ -2,7 +2,7 @@
 
 use std::collections::VecDeque;
 
-use crate::{Host, RangeState};
+use crate::{Disk, Host, RangeState};
 
 /// A replica's state as it went into one engine batch.
 #[derive(Clone, Copy, Debug, Default)]
@@ -10,6 +10,8 @@ pub(crate) struct Save {
     batch: u64,
     pub applied: u64,
     pub generation: u64,
+    /// Whether the range had admitted this node's store.
+    pub is_admitted: bool,
 }
 
 /// The last save that is flushed, and all saves since.
@@ -22,7 +24,8 @@ impl Saves {
             self.0.pop_front();
         }
         let (applied, generation) = (state.applied.index, state.descriptor.generation);
-        self.0.push_back(Save { batch, applied, generation });
+        let is_admitted = state.roster.disk(host) == Disk::Own;
+        self.0.push_back(Save { batch, applied, generation, is_admitted });
     }
 
     /// The last save, written or not.

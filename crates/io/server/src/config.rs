@@ -6,7 +6,6 @@ use anyhow::{Context, bail, ensure};
 use clap::{ArgMatches, Args, Command, FromArgMatches, error::ErrorKind, parser::ValueSource};
 use serde::{Deserialize, Serialize};
 use tally_directory::Policy;
-use tally_node::Disk;
 use tally_security::{Identity, Subject, TokenHash};
 use tally_types::{Member, NodeId};
 
@@ -237,7 +236,7 @@ impl Config {
         node.epsilon_limit = self.epsilon_limit;
         node.retention = self.retention;
         node.trust_disk = self.trust_disk;
-        node.disk = if self.restored { Disk::Restored } else { Disk::Own };
+        node.restored = self.restored;
         node.send_every = self.send_every;
         node.policy = self.policy.clone();
         node.limits.cached_rows = (self.memory_mib << 20) / 4 / BYTES_PER_CACHED_ROW;

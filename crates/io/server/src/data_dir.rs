@@ -6,7 +6,6 @@
 //! | `identity` | The [`FormatMark`], the cluster and the node, under a checksum. |
 //! | `store/` | The log and the engine. |
 //! | `store/seal` | The copy guard. |
-//! | `blank` | The node started with no replicas, and has not caught up since. |
 //! | `corrupt` | Says why the store cannot be trusted. The next start sets the store aside. |
 //! | `damaged-N/` | A store that was set aside. Only an operator deletes it. |
 //!
@@ -16,7 +15,7 @@
 //! restored from a copy breaks that assumption, so the node must find out. The *copy guard* is a
 //! file that names its own inode and time of creation, and is replaced twice a second. A copy of
 //! the file has another inode, and so does not match. Old contents written over the current file
-//! name another file, and do not match either.
+//! name another file, and do not match either. A store whose copy guard does not match gets a new id.
 //!
 //! The rollback of a whole volume keeps inodes, so the copy guard cannot detect it.
 
@@ -31,12 +30,10 @@ use std::{
 };
 
 use anyhow::{Context, bail, ensure};
-use tally_node::Disk;
 use tally_types::{Formats, STORED_FORMATS};
 
 /// The copy guard lies inside the store, so that a store that is restored alone is detected too.
 const COPY_GUARD: &str = "store/seal";
-const BLANK: &str = "blank";
 /// A process that was just killed keeps its lock until the kernel has taken it apart.
 const LOCK_TIMEOUT: Duration = Duration::from_secs(3);
 
@@ -71,59 +68,19 @@ impl DataDir {
         self.store().exists() || self.path.join("damaged-1").exists()
     }
 
-    /// What the data dir's files say about whether the store is complete.
-    pub fn disk(&self) -> Disk {
-        match (self.copy_guard_matches(), self.is_blank()) {
-            (true, _) => Disk::Own,
-            (false, false) => Disk::Restored,
-            (false, true) => Disk::Blank,
-        }
-    }
-
-    /// Makes the next start see the store as `disk`. Only a new copy guard ends being blank.
-    pub fn record(&self, disk: Disk) -> io::Result<()> {
-        match disk {
-            Disk::Own => self.renew_copy_guard(),
-            Disk::Restored => self.clear_copy_guard(),
-            Disk::Blank => self.mark_blank(),
-        }
-    }
-
-    /// Records that the data dir, as it is now, holds all that the node should know.
+    /// Records that the store, as it is now, has forgotten nothing since it got its id.
     pub fn renew_copy_guard(&self) -> io::Result<()> {
-        self.write_with(COPY_GUARD, fingerprint)?;
-        if self.is_blank() { fs::remove_file(self.path.join(BLANK)) } else { Ok(()) }
+        self.write_with(COPY_GUARD, fingerprint)
     }
 
-    /// Records that the node started with no state of its own, which a restart must not let it
-    /// forget.
-    ///
-    /// The copy guard is *renamed* to `blank`, in one step that needs no new file. With two steps,
-    /// a crash or a full disk could leave neither file, and the store would pass for a restored
-    /// copy.
-    fn mark_blank(&self) -> io::Result<()> {
-        if self.copy_guard_matches()
-            && fs::rename(self.path.join(COPY_GUARD), self.path.join(BLANK)).is_ok()
-        {
-            return self.sync().and(File::open(self.store())?.sync_all());
-        }
-        // The rename fails if the store is a mount of its own. Even if `blank` cannot be written,
-        // the store is trusted less without a copy guard.
-        let marked = if self.is_blank() { Ok(()) } else { self.write(BLANK, "") };
-        marked.and(self.clear_copy_guard())
-    }
-
-    fn is_blank(&self) -> bool {
-        self.path.join(BLANK).exists()
-    }
-
-    fn clear_copy_guard(&self) -> io::Result<()> {
+    /// Has the store taken for a copy, until the next [`Self::renew_copy_guard`].
+    pub fn clear_copy_guard(&self) -> io::Result<()> {
         if self.copy_guard_matches() { self.write(COPY_GUARD, "") } else { Ok(()) }
     }
 
     /// False if files were restored from a copy, or the store was lost, since the last
     /// [`Self::renew_copy_guard`].
-    fn copy_guard_matches(&self) -> bool {
+    pub fn copy_guard_matches(&self) -> bool {
         let path = self.path.join(COPY_GUARD);
         let actual = File::open(&path).and_then(|file| fingerprint(&file));
         matches!((read(&path), actual), (Ok(Some(named)), Ok(actual)) if named == actual)
@@ -302,18 +259,6 @@ mod tests {
         fs::remove_dir_all(dir.store()).unwrap();
         fs::rename(copy, dir.store()).unwrap();
         assert!(!dir.copy_guard_matches());
-    }
-
-    #[test]
-    fn a_copy_guard_is_withdrawn_for_a_blank_mark_even_when_no_file_can_be_made() {
-        let root = used();
-        let dir = start(root.path(), "east", 1).unwrap();
-        dir.record(Disk::Own).unwrap();
-        fs::create_dir(root.path().join("blank.new")).unwrap();
-        let _ = dir.record(Disk::Blank);
-        assert_eq!(dir.disk(), Disk::Blank);
-        dir.record(Disk::Restored).unwrap();
-        assert_eq!(dir.disk(), Disk::Blank);
     }
 
     fn used() -> tempfile::TempDir {

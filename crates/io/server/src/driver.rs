@@ -2,9 +2,8 @@
 //!
 //! Each *turn* of the loop takes everything in the inbox, reads the clock, lets the node work, and
 //! passes the output to other threads. This thread bounds the node's throughput, so it leaves the
-//! encoding of messages to others. It makes system calls only to sleep, to wake other threads, to
-//! write the data dir's first copy guard, and after a restart to read the log entries that the node
-//! has yet to apply.
+//! encoding of messages to others. It makes system calls only to sleep, to wake other threads, and
+//! after a restart to read the log entries that the node has yet to apply.
 
 mod copy_guard;
 mod workers;
@@ -12,12 +11,12 @@ mod workers;
 use std::{mem, sync::Arc, thread, time::Duration};
 
 use tally_clock::Clock;
-use tally_node::{Arrival, ClientId, Disk, Input, Node, Output};
+use tally_node::{Arrival, ClientId, Input, Node, Output};
 use tally_storage::Error;
 use tally_types::{Now, Rejection, Reply, Uptime};
 use tokio::sync::mpsc;
 
-use self::{copy_guard::CopyGuardRenewer, workers::Workers};
+use self::workers::Workers;
 use crate::{
     Config,
     data_dir::DataDir,
@@ -72,19 +71,17 @@ impl Driver {
 
     fn recover(&self) -> tally_storage::Result<(Node, Arc<Store>)> {
         let mut config = self.config.node();
-        let io_error = |error: std::io::Error| Error::Io(error.to_string());
-        if config.disk != Disk::Own {
-            self.dir.record(config.disk).map_err(io_error)?;
+        // The operator's word must outlast a start that fails before the store has its new id.
+        if config.restored {
+            self.dir.clear_copy_guard().map_err(|error| Error::Io(error.to_string()))?;
         }
-        config.disk = self.dir.disk();
-        let store = Arc::new(Store::open(self.dir.clone(), &self.config, self.disk.clone())?);
-        let node = Node::start(config, store.clone(), store.engine(), self.await_clock())?;
-        // The node knows better than the data dir, since a store can be emptied and still keep its
-        // folder and its copy guard.
-        if node.disk() != Disk::Own {
-            self.dir.record(node.disk()).map_err(io_error)?;
+        config.restored = !self.dir.copy_guard_matches();
+        if config.restored {
             tracing::warn!("the data directory is new or a copy; peers will bring it up to date");
         }
+        let store = Arc::new(Store::open(self.dir.clone(), &self.config, self.disk.clone())?);
+        let node = Node::start(config, store.clone(), store.engine(), self.await_clock())?;
+        copy_guard::keep_renewing(&self.dir);
         store.enter_service();
         Ok((node, store))
     }
@@ -128,7 +125,6 @@ impl Driver {
         let mut batch = Batch::default();
         let (mut sleep, mut average_turn) = (Duration::ZERO, Duration::ZERO);
         let mut offset_noted_at = Uptime::ZERO;
-        let mut copy_guard = CopyGuardRenewer::new(self.dir.clone());
         let (mut steps_reported, mut quarantined) = (0, false);
         loop {
             self.inbox.take(&mut batch, sleep);
@@ -149,13 +145,11 @@ impl Driver {
                 engine,
                 queries,
                 members,
-                disk,
                 overloads,
                 wake_at,
                 gather_until,
             } = timed("poll", || node.poll(now));
             crate::overloads::add(overloads);
-            copy_guard.follow(disk);
             let was_quarantined = mem::replace(&mut quarantined, node.is_clock_quarantined());
             match (was_quarantined, quarantined) {
                 (false, true) => {

@@ -12,9 +12,9 @@ const INFALLIBLE: &str = "a store in memory fails only if the node misuses it";
 /// What is stored on a machine. The default is an empty disk.
 #[derive(Debug, Default)]
 pub struct Disk {
-    /// Whether the node last took this disk for its own. A server keeps that in its data dir, as
-    /// the copy guard.
-    pub copy_guard: Option<tally_node::Disk>,
+    /// Whether the next start will notice that this disk is a copy, as a server does by its copy
+    /// guard.
+    pub is_known_copy: bool,
     pub(crate) log: Arc<MemoryLog>,
     pub(crate) engine: MemoryEngine,
 }
@@ -43,7 +43,7 @@ impl Disk {
     /// An image of the volume, which holds just what a loss of power could leave.
     pub(crate) fn image(&self, rng: &mut Rng) -> Self {
         let (log, engine) = (Arc::new((*self.log).clone()), self.engine.clone());
-        let image = Self { copy_guard: self.copy_guard, log, engine };
+        let image = Self { is_known_copy: self.is_known_copy, log, engine };
         image.lose_power(rng);
         image
     }

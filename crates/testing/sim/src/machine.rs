@@ -95,12 +95,11 @@ impl Machine {
         }
         self.incarnation += 1;
         self.clock.reboot(queue.time() - self.rng.any_scale(Duration::from_secs(100)));
-        let disk = self.disk.copy_guard.unwrap_or(self.config.disk);
-        let config = Config { seed: self.rng.seed(), disk, ..self.config.clone() };
+        let restored = mem::take(&mut self.disk.is_known_copy) || self.config.restored;
+        let config = Config { seed: self.rng.seed(), restored, ..self.config.clone() };
         let now = self.clock.read(queue.time());
         let node = Node::start(config, self.disk.log.clone(), &self.disk.engine, now);
         let node = node.expect("a node starts on whatever a crash leaves");
-        self.disk.copy_guard = Some(node.disk());
         self.process = Some(Process {
             node,
             inbox: Vec::new(),
@@ -113,11 +112,6 @@ impl Machine {
             suspended: None,
         });
         self.step_at(queue.time(), queue);
-    }
-
-    /// Has the next start take the disk for the node's own.
-    pub(crate) fn mark_disk_as_own(&mut self) {
-        self.disk.copy_guard = Some(tally_node::Disk::Own);
     }
 
     pub(crate) fn crash(&mut self) {
@@ -236,9 +230,6 @@ impl Machine {
         let Process { node, inbox, backlog, .. } = self.process.as_mut().expect("it is running");
         inbox.drain(..inputs).for_each(|input| node.handle(now, input));
         let mut output = node.poll(polled);
-        if output.disk == tally_node::Disk::Own {
-            self.disk.copy_guard = Some(output.disk);
-        }
         for (range, write) in output.log.iter().flat_map(|batch| &batch.writes) {
             let LogWrite::Append(entries) = write else { continue };
             let bytes = entries.iter().map(|entry| entry.data.len()).max().unwrap_or(0);

@@ -353,12 +353,7 @@ impl<'a> Nemesis<'a> {
     }
 
     fn swap_disk(&mut self, node: NodeId, disk: Disk) {
-        if let Some(restored) = self.rolled_back.take_if(|node| self.world.is_restored(*node)) {
-            // An operator must wait until the node writes its copy guard, which can be seconds
-            // later. Writing the guard now lets the next disk go sooner than is promised to be
-            // safe, without stranding a range.
-            self.world.machine(restored).mark_disk_as_own();
-        }
+        self.rolled_back.take_if(|node| self.world.is_restored(*node));
         if self.layout.voters > 1 && self.rolled_back.is_none_or(|rolled_back| rolled_back == node)
         {
             self.rolled_back = Some(node);

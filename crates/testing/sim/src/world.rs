@@ -13,7 +13,6 @@ use serde::{Serialize, de::DeserializeOwned};
 use tally_client::Client;
 use tally_node::{Arrival, ClientId, Frame, Input, Output, Splitter, Status};
 use tally_range::RangeState;
-use tally_storage::{Engine, Write};
 use tally_types::{Call, DataRequest, Descriptor, NodeId, Reply, Request, Timestamp, wire};
 
 use crate::{
@@ -89,12 +88,11 @@ impl World {
     /// Founds a cluster that has these ranges from the first, and starts all its nodes.
     pub(crate) fn with_ranges(layout: &Layout, rng: Rng, ranges: &[Descriptor]) -> Self {
         let mut world = Self::blank(layout, rng);
-        for range in ranges {
-            let state = [Write::State(range.id, Some(RangeState::first(range.clone()).encode()))];
-            for &voter in &range.voters {
-                let engine = &world.machine(voter).disk.engine;
-                engine.write(&state).and_then(|()| engine.flush()).expect("a disk can be founded");
-            }
+        for node in layout.nodes() {
+            let own = ranges.iter().filter(|range| range.voters.contains(&node));
+            let engine = &world.machine(node).disk.engine;
+            tally_node::found_with(own.cloned().map(RangeState::first), engine)
+                .expect("an empty disk can be founded");
         }
         layout.nodes().into_iter().for_each(|node| world.start(node));
         world

@@ -22,8 +22,7 @@ use crate::net::{
 pub struct Frame {
     /// The sender.
     pub from: NodeId,
-    /// The sender's incarnation: a random number that changes when its process restarts, and when
-    /// it finishes recovering from a lost disk.
+    /// The sender's incarnation: a random number that changes when its process restarts.
     pub(crate) incarnation: u64,
     /// The incarnation of the receiver that the sender last heard from, if any.
     pub(crate) to_incarnation: Option<u64>,

@@ -93,17 +93,6 @@ impl Outbox {
         changed
     }
 
-    /// Goes on as a new incarnation, so that the node takes no heartbeat or snapshot offer that was
-    /// meant for the old one.
-    pub fn change_incarnation(&mut self, incarnation: u64) {
-        self.incarnation = incarnation;
-        self.frames.values_mut().for_each(|unsent| unsent.incarnation = incarnation);
-    }
-
-    pub fn incarnation(&self) -> u64 {
-        self.incarnation
-    }
-
     /// Whether the sender may be relying on what an earlier incarnation of this node told it.
     pub fn is_for_earlier_incarnation(&self, frame: &Frame) -> bool {
         frame.to_incarnation.is_some_and(|incarnation| incarnation != self.incarnation)

@@ -27,10 +27,6 @@ impl Node {
         let (leases, edition, renewed) =
             self.reporter.list(self.replicas.iter().filter_map(Replica::status).collect());
         let strays = self.replicas.iter().filter(|replica| self.is_stray(replica));
-        let roll_call = self.rounds.roll_call().filter(|(_, round)| {
-            let mut serving = self.replicas.iter().filter(|replica| replica.tenure().is_some());
-            serving.all(|replica| replica.has_led_since(*round))
-        });
         let report = Report {
             member: self.config.member.clone(),
             health: Health {
@@ -45,8 +41,7 @@ impl Node {
             renewed,
             strays: strays.map(|replica| replica.descriptor().clone()).collect(),
             nonce: self.reporter.nonce(),
-            roll_call: roll_call.map(|(roll_call, _)| roll_call),
-            recovering: self.recovery.lacks_ranges().then(|| self.outbox.incarnation()),
+            recovering: !self.recovery.has_list() || self.recovery.lacks_ranges(),
             members_digest: self.reporter.members_digest,
         };
         let purpose = RequestPurpose::Report(report.strays.iter().map(|stray| stray.id).collect());
@@ -66,12 +61,8 @@ impl Node {
             // The directory cannot speak for its own range.
             return self.rescue(RangeId::DIRECTORY);
         };
+        let response = *response;
         self.reporter.members_digest = response.members_digest;
-        if let Some(expected) = response.expected {
-            let is_back = |range| self.replicas.replica(range).is_some_and(Replica::is_confirmed);
-            self.recovery.expect(expected, is_back);
-        }
-        self.rounds.hear_roll_call(response.roll_call);
         if let Some(members) = response.members {
             self.router.set_seeds(members.iter().map(|member| member.id).collect());
             let zones = members.iter().map(|member| (member.id, member.zone));
@@ -90,11 +81,17 @@ impl Node {
         // not know.
         if response.led_since != Some(self.reporter.nonce()) {
             if self.recovery.directory_membership == DirectoryMembership::Unknown
+                || !self.recovery.has_list()
                 || !strays.is_empty()
             {
                 self.reporter.report_soon();
             }
             return;
+        }
+        match response.expected {
+            Some(ranges) => self.recovery.expect(ranges),
+            None if !self.recovery.has_list() => self.reporter.report_soon(),
+            None => {}
         }
         let has_replica = self.replica(RangeId::DIRECTORY).is_some();
         self.recovery.directory_membership.hear(

@@ -24,6 +24,7 @@ impl Node {
                 Event::LeaseLost => self.counters.leases_lost += 1,
                 Event::NeedsSnapshot(member) => self.offer_snapshot_as_leader(range, member),
                 Event::Reshaped => reshaped = true,
+                Event::Admitted => self.engine.flush_wanted = true,
                 Event::Split(child) => {
                     self.counters.splits += 1;
                     let id = child.state.descriptor.id;

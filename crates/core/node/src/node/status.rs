@@ -2,12 +2,11 @@
 
 use std::{collections::BTreeSet, time::Duration};
 
-use rand::RngExt;
 use tally_range::{Fitness, Replica, timing};
 use tally_types::{Activity, Descriptor, Interval, NodeId, Now, RangeId, Stage, Timestamp};
 
 use super::Node;
-use crate::{Counters, Disk, Status};
+use crate::{Counters, Status};
 
 struct Readiness {
     caught_up: bool,
@@ -23,7 +22,7 @@ impl Node {
         let moves = |range: &Descriptor| !range.learners.is_empty() || range.is_joint();
         let oldest_safe = self.replicas.iter().map(|replica| replica.safe_time()).min();
         Status {
-            ready: caught_up && !self.recovery.is_rejoining(),
+            ready: caught_up,
             fit: self.host.fitness == Fitness::Fit,
             clock_quarantined: self.is_clock_quarantined(),
             replicas: self.replicas.len(),
@@ -87,7 +86,7 @@ impl Node {
         // Nothing depends on a learner, so a node stays ready while ranges move to it.
         let votes = |replica: &&Replica| !replica.descriptor().learners.contains(&self.host.id);
         let unconfirmed =
-            self.replicas.iter().filter(votes).filter(|it| !it.is_confirmed()).count();
+            self.replicas.iter().filter(votes).filter(|it| !it.is_caught_up()).count();
         let unled =
             |replica: &&Replica| replica.leaderless_for(&self.host) >= timing::MAX_ELECTION_TIMEOUT;
         let leaderless = self.replicas.iter().filter(unled).count();
@@ -99,27 +98,10 @@ impl Node {
     }
 
     pub(super) fn review_recovery(&mut self) {
-        let is_confirmed = self.replica(RangeId::DIRECTORY).is_some_and(Replica::is_confirmed);
-        self.recovery.directory_membership.review(is_confirmed, self.log.last_done);
-        if self.recovery.is_rejoining() {
-            let now = Now { uptime: self.host.uptime, interval: self.monitor.reading() };
-            // A snapshot that is arriving or on offer may be of a range that the node has since
-            // left.
-            let is_receiving_snapshot =
-                !self.snapshots.receiver.is_idle() || self.stopped.is_installing();
-            if self.readiness(now).caught_up && !is_receiving_snapshot {
-                self.recovery.finish();
-                self.outbox.change_incarnation(self.host.rng.random());
-                self.host.incarnation.disk = self.recovery.disk();
-            }
-        }
-    }
-
-    /// What the next start may take the disk for. A driver must record this before the first poll,
-    /// and should then follow [`Output::disk`](crate::Output::disk), which only ever changes to
-    /// `Own`.
-    pub fn disk(&self) -> Disk {
-        self.recovery.disk()
+        let is_caught_up = |range| self.replicas.replica(range).is_some_and(Replica::is_caught_up);
+        self.recovery.review(is_caught_up);
+        let has_directory = is_caught_up(RangeId::DIRECTORY);
+        self.recovery.directory_membership.review(has_directory, self.log.last_done);
     }
 
     pub(super) fn activity(&self) -> Activity {

@@ -8,8 +8,8 @@
 //!
 //! A voter with no replica cannot vote, and its group may have no safe quorum without it. So a
 //! replica that has long had no leader offers snapshots too, which is called a *rescue*. The
-//! replica that a rescue makes is doubted, and its vote counts for even less if its node started on
-//! an empty disk.
+//! replica that a rescue makes is doubted, and its vote counts for even less if the range has not
+//! admitted its node's store.
 //!
 //! Nothing here opens or closes a replica. That is left to `node/lifecycle.rs` and
 //! `node/install.rs`.

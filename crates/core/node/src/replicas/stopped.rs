@@ -82,10 +82,6 @@ impl StoppedReplicas {
         self.installing.push(installing);
     }
 
-    pub fn is_installing(&self) -> bool {
-        !self.installing.is_empty()
-    }
-
     /// Whether the engine has no replica of the range on its way in or out.
     pub fn is_stable(&self, range: RangeId) -> bool {
         self.installing.iter().all(|installing| installing.state.descriptor.id != range)

@@ -7,11 +7,12 @@
 //!
 //! A doubted replica takes no entries. A vouched replica takes entries, and counts in full towards
 //! a lease. Only a confirmed replica's vote counts in full in an election. A replica that wins an
-//! election becomes vouched too.
+//! election becomes vouched too. A replica on a new store is confirmed only once the range has
+//! admitted that store (see `roster.rs`).
 
 use tally_types::testhooks::{Bug, planted, reached};
 
-use crate::{Heartbeat, Host, quorum::VoteTrust};
+use crate::{Disk, Heartbeat, Host, quorum::VoteTrust};
 
 /// What a replica has shown about its disk since the node started.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -50,21 +51,13 @@ impl ReplicaTrust {
     }
 
     /// What the replica's vote is worth, which rests on its remembering its log.
-    pub(crate) fn vote_trust(self, host: &Host) -> VoteTrust {
-        if self.is_confirmed() {
-            VoteTrust::Trusted
-        } else {
-            VoteTrust::Doubted(host.incarnation.disk)
-        }
+    pub(crate) fn vote_trust(self, disk: Disk) -> VoteTrust {
+        if self.is_confirmed() { VoteTrust::Trusted } else { VoteTrust::Doubted(disk) }
     }
 
     /// What the replica's promise of a lease is worth, which rests only on its knowing the term.
-    pub(crate) fn lease_trust(self, host: &Host) -> VoteTrust {
-        if self.is_vouched() {
-            VoteTrust::Trusted
-        } else {
-            VoteTrust::Doubted(host.incarnation.disk)
-        }
+    pub(crate) fn lease_trust(self, disk: Disk) -> VoteTrust {
+        if self.is_vouched() { VoteTrust::Trusted } else { VoteTrust::Doubted(disk) }
     }
 
     pub(crate) fn heard_heartbeat(&mut self, heartbeat: &Heartbeat) {

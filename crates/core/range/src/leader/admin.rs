@@ -88,7 +88,8 @@ impl Leader {
         index
     }
 
-    /// Leaves joint consensus, drops abandoned learners, and sheds the lease of an unfit node.
+    /// Sheds the lease of an unfit node, admits new stores, leaves joint consensus, and drops
+    /// abandoned learners.
     pub fn housekeep(&mut self, ctx: &mut LeaderContext) {
         let descriptor = &ctx.state.descriptor;
         let must_leave =
@@ -100,6 +101,10 @@ impl Leader {
             RangeChange::LeaseTransfer(successor)
         } else if !self.is_steady(ctx) {
             return;
+        } else if ctx.state.applied.index >= self.last_admission
+            && let Some(admission) = self.planner(ctx).admission()
+        {
+            RangeChange::Admit(admission)
         } else if descriptor.is_joint() && descriptor.voters.contains(&ctx.host.id) {
             RangeChange::Members(MemberChange::LeaveJoint)
         } else if let Some(learner) = descriptor.learners.first()
@@ -135,6 +140,11 @@ impl Leader {
             RangeChange::Members(change) => {
                 let promised = self.lease.asked;
                 self.log_within_tenure(ctx, |group| group.change_members(change, promised));
+            }
+            RangeChange::Admit(admission) => {
+                let admit = Command::Admit(admission);
+                self.last_admission =
+                    self.log_within_tenure(ctx, |group| _ = group.propose(&admit));
             }
             RangeChange::LeaseTransfer(successor) => self.transfer_lease(successor, ctx),
         }

@@ -16,7 +16,7 @@ use tally_types::{
 
 use super::{lease::Lease, merge::UndoneMerge};
 use crate::{
-    Command, Host, MergeData, RangeState,
+    Admission, Command, Host, MergeData, RangeState,
     group::{Group, MemberChange},
     message::FollowerStatus,
 };
@@ -78,6 +78,7 @@ pub(crate) enum RangeChange {
     /// Close the tenure, and log this command.
     Log(Command),
     Members(MemberChange),
+    Admit(Admission),
     LeaseTransfer(NodeId),
 }
 
@@ -257,6 +258,13 @@ impl Planner<'_> {
             self.state.descriptor.voters.iter().copied().filter(|voter| Some(*voter) != remove);
         let voters: Vec<_> = stay.chain(promote).collect();
         voters.iter().filter(|voter| self.is_caught_up(**voter)).count() > voters.len() / 2
+    }
+
+    /// A member's request for its store to be admitted, if there is one that still applies.
+    pub fn admission(&self) -> Option<Admission> {
+        let RangeState { descriptor, roster, .. } = self.state;
+        let mut requests = descriptor.members().filter_map(|node| self.follower(node)?.admission);
+        requests.find(|admission| roster.allows(admission, descriptor))
     }
 
     /// A voter that could take the lease now. The choice varies with the range, to spread leases.

@@ -8,7 +8,7 @@ use tally_storage::{Entry, LogPoint, Write};
 use tally_types::{Contents, Descriptor, Timestamp, testhooks::reached, wire};
 
 use super::Replica;
-use crate::{Child, Command, Event, Host, MergeData, safe_time::SafeTime};
+use crate::{Child, Command, Disk, Event, Host, MergeData, safe_time::SafeTime};
 
 impl Replica {
     /// Applies `entries` in order. Breaks, with the reason, if the replica cannot go on.
@@ -52,6 +52,7 @@ impl Replica {
 
         let applied = self.state.applied.index;
         self.group.applied(applied);
+        self.review_trust(host);
         self.safe.applied(applied);
         self.publish_safe_time();
         if self.descriptor().generation != generation {
@@ -102,6 +103,15 @@ impl Replica {
             }
             Command::Advance(_) => reached("restore overtaken by a write"),
             Command::Barrier => {}
+            Command::Admit(admission) => {
+                state.roster.admit(admission, &state.descriptor);
+                let was = mem::replace(&mut self.group.disk, state.roster.disk(host));
+                if was != Disk::Own && self.group.disk == Disk::Own {
+                    reached("store admitted");
+                    host.out.engine.hurry(state.descriptor.id);
+                    self.events.push(Event::Admitted);
+                }
+            }
             Command::Subsume => {
                 state.subsumed = true;
                 self.subsumed_at = host.uptime;

@@ -5,7 +5,7 @@ use tally_types::{NodeId, Timestamp, Uptime};
 
 use super::Replica;
 use crate::{
-    Disk, Event, FollowerReply, Heartbeat, HeartbeatResponse, Host, LogPressure, Renewal,
+    Event, FollowerReply, Heartbeat, HeartbeatResponse, Host, LogPressure, Renewal,
     leader::MAX_CAUGHT_UP_LAG, message::FollowerStatus, quorum::VoteTrust, safe_time::SafePoint,
 };
 
@@ -113,11 +113,7 @@ impl Replica {
             if heartbeat.last_index > self.state.applied.index + MAX_CAUGHT_UP_LAG {
                 host.behind = host.uptime;
             }
-            let mut follower = self.promise(renewal.until, host);
-            // A learner must not be promoted until its node has recorded the disk as its own. If
-            // the node restarted before then, its vote would be worth too little to elect anyone.
-            follower.confirmed &= heartbeat.to_voter || host.incarnation.disk == Disk::Own;
-            FollowerReply::Follows(follower)
+            FollowerReply::Follows(self.promise(renewal.until, host))
         } else {
             FollowerReply::Ahead(self.group.term())
         };
@@ -126,10 +122,13 @@ impl Replica {
 
     fn promise(&mut self, until: Timestamp, host: &mut Host) -> FollowerStatus {
         host.promised = host.promised.max(until);
+        self.review_trust(host);
+        let trust = self.group.trust;
         FollowerStatus {
             promised_before: self.promises.give(self.group.term(), until),
-            vote_trust: self.group.trust.lease_trust(host),
-            confirmed: self.is_confirmed(),
+            vote_trust: trust.lease_trust(self.group.disk),
+            confirmed: trust.is_confirmed() && self.is_admitted_for_good(host),
+            admission: self.state.roster.request(host).filter(|_| trust.is_vouched()),
             could_lead: host.wants_leases() && !self.stall.stepped_down_recently(host.uptime),
             last_index: self.group.last_index(),
             applied: self.state.applied.index,

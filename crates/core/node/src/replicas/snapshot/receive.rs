@@ -89,10 +89,6 @@ impl Receiver {
         Some((state?, incoming.area))
     }
 
-    pub fn is_idle(&self) -> bool {
-        self.0.is_empty()
-    }
-
     pub fn tick(&mut self, context: &mut SnapshotContext) {
         let now = context.host.uptime;
         let stalled =

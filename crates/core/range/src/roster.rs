@@ -1,0 +1,121 @@
+//! Store identities: which disk holds each member's replica, as agreed in the range's log.
+//!
+//! A node keeps its id when its disk is replaced, but the new *store* gets an id of its own. To
+//! each range it is then a newcomer, whose vote cannot make a majority, until the range's log
+//! *admits* it in place of the old store.
+//!
+//! ```text
+//! entry    7          8          9                       10
+//!          Redo       Redo       Admit(node 3: a → b)    Redo
+//!               ▲ store a is lost, and store b is made
+//! ```
+//!
+//! Entry 9 names a random id, so it is younger than all that store `a` acknowledged. A replica that
+//! has applied entry 9 has those entries too. So a replica can tell from its own state whether it
+//! has made good what its node forgot, with no clock and no word from any other range.
+
+use rand::{Rng, RngExt};
+use serde::{Deserialize, Serialize};
+use tally_types::{Descriptor, NodeId};
+
+use crate::{Disk, Host};
+
+/// Names one store of a node: its log and engine, from when they were empty or were put back from a
+/// copy.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct StoreId {
+    /// Shared by a store and all copies of it.
+    lineage: u64,
+    /// Tells those copies apart.
+    copy: u64,
+}
+
+impl StoreId {
+    /// The store of every founder. Each founder is initialised alone, and all must write the same
+    /// first state.
+    pub const FOUNDING: Self = Self { lineage: 0, copy: 0 };
+
+    /// The id of a store that is empty.
+    pub fn random(rng: &mut impl Rng) -> Self {
+        Self { lineage: rng.random(), copy: rng.random() }
+    }
+
+    /// The id of a copy of this store, which may lack what this store has done since.
+    pub fn copied(self, rng: &mut impl Rng) -> Self {
+        Self { copy: rng.random(), ..self }
+    }
+}
+
+/// A change to the roster. It is a compare-and-swap, so that a late request from a store that is
+/// gone cannot displace that store's successor.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Admission {
+    node: NodeId,
+    old: Option<StoreId>,
+    new: StoreId,
+}
+
+/// The store of each member that has been admitted. A new learner has none at first.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Roster(Vec<(NodeId, StoreId)>);
+
+impl Roster {
+    pub fn founding(descriptor: &Descriptor) -> Self {
+        Self(descriptor.members().map(|node| (node, StoreId::FOUNDING)).collect())
+    }
+
+    fn store_of(&self, node: NodeId) -> Option<StoreId> {
+        self.0.iter().find(|(member, _)| *member == node).map(|(_, store)| *store)
+    }
+
+    /// What this node's store is to the range.
+    pub fn disk(&self, host: &Host) -> Disk {
+        let own = host.incarnation.store;
+        match self.store_of(host.id) {
+            Some(admitted) if admitted == own => Disk::Own,
+            Some(admitted) if admitted.lineage == own.lineage => Disk::Restored,
+            _ => Disk::Blank,
+        }
+    }
+
+    /// The change that would admit this node's store, unless it is admitted already.
+    pub fn request(&self, host: &Host) -> Option<Admission> {
+        let (old, new) = (self.store_of(host.id), host.incarnation.store);
+        (old != Some(new)).then_some(Admission { node: host.id, old, new })
+    }
+
+    /// Whether `admission` would change the roster.
+    pub fn allows(&self, admission: &Admission, descriptor: &Descriptor) -> bool {
+        descriptor.members().any(|member| member == admission.node)
+            && self.store_of(admission.node) == admission.old
+    }
+
+    pub fn admit(&mut self, admission: Admission, descriptor: &Descriptor) {
+        if self.allows(&admission, descriptor) {
+            self.0.retain(|(member, _)| *member != admission.node);
+            self.0.push((admission.node, admission.new));
+        }
+    }
+
+    /// Drops the nodes that have left the range.
+    pub fn keep_members(&mut self, descriptor: &Descriptor) {
+        self.0.retain(|(node, _)| descriptor.members().any(|member| member == *node));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::RangeState;
+
+    #[test]
+    fn a_late_request_from_a_lost_store_does_not_displace_its_successor() {
+        let node = NodeId(1);
+        let [RangeState { descriptor, mut roster, .. }, _] = RangeState::founding(&[node]);
+        let [lost, successor] = [1, 2].map(|lineage| StoreId { lineage, copy: 0 });
+        for new in [successor, lost] {
+            roster.admit(Admission { node, old: Some(StoreId::FOUNDING), new }, &descriptor);
+        }
+        assert_eq!(roster.store_of(node), Some(successor));
+    }
+}

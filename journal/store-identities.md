@@ -1,0 +1,67 @@
+# An identity for each store
+
+**Decision.** Each store has a random id, and each range's log says which store holds each member's replica. Any other store is a newcomer to that range until the log admits it.
+
+**Status.** In use. It replaces the node-wide recovery of [lost-disks.md](lost-disks.md), and the roll call of [rejoin-without-clocks.md](rejoin-without-clocks.md). The quorum rule is unchanged.
+
+**Prior art.** CockroachDB's and TiKV's store ids; Kafka's directory ids for KRaft voters (KIP-853), where a voter is a node id and the id of its disk.
+
+## The problem
+
+Whether a node had made good a lost disk was one fact for the whole node, kept in two marker files. To set it, the node had to know
+that it had got back *every* range that counted on it, and any range could have moved to it unheard. So every leaseholder in the
+cluster had to answer a roll call, and one range without a leader kept every new node from being ready. Until then the node's votes
+counted for little even in the ranges that it had long caught up in, so a second lost disk could stop a range of three for good. The
+simulator hid that, by writing the marker for the node.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| A new Raft id for each store, swapped in by joint consensus | Not built. One node would be two members of a range, so routes, heartbeats, leases and placement would all need a second name for it. It also needs the present rule anyway: after a blackout in which two of five disks were lost, the three survivors are all doubted, and only the word of the other two *nodes* says that nobody else is coming |
+| The same, for restored copies too | A cluster whose every disk is a copy would have no member left |
+| **Keep Raft's ids, and log which store holds each** | One entry for each range of a replaced disk. What a replica's disk is worth becomes a function of its own applied state |
+
+## The design
+
+A store id has two random halves. An empty store draws both. A store that was put back from a copy keeps the first, its *lineage*,
+and draws the second. The id is flushed to the engine before the node sends anything. Founders all start with one fixed id, since
+each is initialised alone.
+
+A range's state has a *roster*: the store of each member. A split copies it. A replica compares its node's store with the roster:
+
+| The roster names | The replica's disk is |
+|---|---|
+| This store | `Own` |
+| Another store of this lineage | `Restored` |
+| Any other store, or none | `Blank` |
+
+A replica that is not `Own`, and that a leader has vouched for, applies for admission in its heartbeat responses. The leader logs
+`Admit`, which is a compare-and-swap on the roster, so a late application from a dead store cannot displace its successor. The
+replica is confirmed once it has flushed that entry's effect. A learner is promoted only then.
+
+## Why it is safe
+
+The quorum rule needs one thing of `Own`: unless the volume was rolled back unnoticed, the replica remembers all that its *node* ever
+acknowledged in this range and that could still matter.
+
+1. `Admit` names a random id, so it was proposed after that store was made, and so after every earlier store of the node had stopped.
+2. A replica is `Own` only if its applied state includes that entry. So the entry is committed, and the replica has all before it.
+3. An entry that an earlier store acknowledged, and that is ever committed, comes before `Admit`. If it is from an earlier term or the
+   same, that is the order of the log. It cannot be from a later term, since then a quorum had left the admitting leader before the
+   new store existed, and no quorum would have let that leader vouch for it.
+4. From then on the store remembers for itself. If it leaves the range it keeps the end of its log, as before.
+5. A range that splits off later is younger than the store, so no earlier store had any part in it. A range that split off earlier has
+   the old roster, and admits the store for itself. This is the question that a node-wide mark could not answer.
+
+None of this asks the directory, or a clock. A stale snapshot has a stale roster, so it can never pass for a new store's own past.
+
+Forgotten *votes* are still covered by the vote check, and a volume that is rolled back brings its id back with it, so replicas are still
+doubted after each restart, and a restarted node still records whether it is in the directory's range.
+
+## What it gives up
+
+`/readyz` now goes by the ranges that the directory lists for the node, and by leaders' heartbeats. It can miss a range that moved to the
+node unreported and has had no leader since. The node is `Blank` there for as long as it takes, so no commit is at risk from that disk or
+from any number of other emptied ones. But a blank replica can be the fourth vote beside a volume that was rolled back unnoticed, and
+`/readyz` no longer proves that there is none. [The promise](../docs/promises.md) says what to wait for instead.
