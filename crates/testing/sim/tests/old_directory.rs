@@ -62,7 +62,7 @@ fn assert_old_group_stays_dead(mut scene: Scene, informed: &[NodeId], disk_3: Di
 }
 
 fn restored(mut disk: Disk) -> Disk {
-    disk.copy_guard = Some(tally_node::Disk::Restored);
+    disk.is_known_copy = true;
     disk
 }
 
@@ -117,9 +117,8 @@ fn a_disk_from_before_it_joined_and_left_does_not_raise_the_old_directory() {
     assert_old_group_stays_dead(scene, &informed, before_it_joined, Disk::default());
 }
 
-/// Random runs write a node's copy guard as soon as its replicas are confirmed.
 #[test]
-fn a_copy_guard_written_early_does_not_raise_the_old_directory() {
+fn a_restart_before_it_is_ready_does_not_raise_the_old_directory() {
     let Moved { mut scene, informed, .. } = leave(cluster(5), &[N4, N5]);
     scene.swap_disk(N3, Disk::default());
     scene.start(N3);
@@ -127,9 +126,9 @@ fn a_copy_guard_written_early_does_not_raise_the_old_directory() {
         world.replica(N3, RangeId::FIRST_DATA).is_some_and(Replica::is_confirmed)
     };
     assert!(scene.run_until(ms(10), ms(5000), is_back));
-    let mut guarded = scene.copy_disk(N3);
-    assert_eq!(guarded.copy_guard.replace(tally_node::Disk::Own), Some(tally_node::Disk::Blank));
-    assert_old_group_stays_dead(scene, &informed, guarded, Disk::default());
+    assert!(!scene.status(N3).unwrap().ready);
+    let admitted = scene.copy_disk(N3);
+    assert_old_group_stays_dead(scene, &informed, admitted, Disk::default());
 }
 
 #[test]

@@ -116,12 +116,10 @@ fn an_emptied_node_is_not_ready_while_a_range_of_its_has_no_leader() {
     scene.start(N1);
     scene.run_for(ms(10_000));
     assert!(!scene.status(N1).unwrap().ready);
-    let disk = |scene: &mut Scene| scene.machine(N1).node().unwrap().disk();
-    assert_eq!(disk(&mut scene), tally_node::Disk::Blank);
 
     [N4, N5].into_iter().for_each(|node| scene.start(node));
     scene.verify();
-    assert_eq!(disk(&mut scene), tally_node::Disk::Own);
+    assert_eq!(scene.replica(N1, range).unwrap().disk(), tally_range::Disk::Own);
 }
 
 #[test]
@@ -179,13 +177,14 @@ fn a_cluster_comes_back_from_a_blackout_just_after_new_nodes_took_its_votes() {
 }
 
 #[test]
-fn a_second_disk_lost_before_the_first_node_was_ready_stops_a_range_of_three() {
+fn a_second_disk_lost_before_the_first_was_admitted_stops_a_range_of_three() {
     let mut scene = Scene::new(&Layout::plain(3), &[(ALICE, 1), (BOB, 1)]);
     scene.pay(ALICE, BOB, 5).result.unwrap();
+    let range = scene.range_of(ALICE);
     for node in [N2, N3] {
         scene.swap_disk(node, Disk::default());
         scene.start(node);
-        scene.run_for(ms(1500));
+        scene.run_until(ms(1), ms(1500), |world| world.replica(node, range).is_some());
         assert!(!scene.status(node).unwrap().ready);
         scene.kill(node);
     }

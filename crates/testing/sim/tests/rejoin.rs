@@ -150,7 +150,14 @@ fn an_emptied_node_with_a_slow_clock_does_not_take_old_news_of_its_ranges_for_ne
         scene.run_for(ms(4000));
     }
     assert!(scene.replica(N6, other).unwrap().is_confirmed());
-    assert_eq!(scene.machine(N6).node().unwrap().disk(), tally_node::Disk::Blank);
+
+    // If it took a stale snapshot for its own past, four nodes would go on without the commit.
+    scene.kill(N6);
+    scene.network.heal();
+    [N3, N6].into_iter().for_each(|node| scene.start(node));
+    scene.run_for(ms(20_000));
+    assert!(scene.replica(N6, range).is_none_or(|it| it.disk() == tally_range::Disk::Blank));
+    assert_eq!(scene.leaseholder(ALICE), None);
     heal_and_verify(&mut scene);
     assert_eq!(scene.balance(CAROL), 5);
 }
@@ -188,10 +195,14 @@ fn a_suspended_directory_leader_does_not_tell_a_voter_that_it_is_outside() {
     heal_and_verify(&mut scene);
 }
 
-/// Node 3 has left Alice's range, and has an emptied disk that it now calls its own. Only `stale`
-/// nodes can reach it. A snapshot from them would pass for its own past, and could raise the old
-/// group.
-fn assert_no_stale_snapshot(mut scene: Scene, range: RangeId, suspended: NodeId, stale: &[NodeId]) {
+/// Node 3 has left Alice's range, and has since become ready on an emptied disk. Only `stale` nodes
+/// can reach it. Returns what it makes of its disk, if it takes a snapshot from them.
+fn take_stale_snapshot(
+    mut scene: Scene,
+    range: RangeId,
+    suspended: NodeId,
+    stale: &[NodeId],
+) -> Option<tally_range::Disk> {
     await_ready(&mut scene, N3);
     let mut informed = scene.nodes();
     informed.retain(|node| !stale.contains(node));
@@ -200,9 +211,10 @@ fn assert_no_stale_snapshot(mut scene: Scene, range: RangeId, suspended: NodeId,
         .network
         .cut(&informed.iter().copied().filter(|node| *node != N3).collect::<Vec<_>>(), stale);
     scene.resume(suspended);
-    let has_snapshot = |world: &mut World| world.replica(N3, range).is_some();
-    assert!(!scene.run_until(ms(10), ms(5000), has_snapshot), "it took a stale snapshot");
+    scene.run_until(ms(10), ms(5000), |world| world.replica(N3, range).is_some());
+    let disk = scene.replica(N3, range).map(Replica::disk);
     heal_and_verify(&mut scene);
+    disk
 }
 
 #[test]
@@ -213,11 +225,11 @@ fn a_suspended_leader_gives_no_snapshot_to_a_node_that_has_left_and_been_emptied
     move_replica(&mut scene, range, N3, N6);
     scene.swap_disk(N3, Disk::default());
     scene.start(N3);
-    assert_no_stale_snapshot(scene, range, N2, &[N2]);
+    assert_eq!(take_stale_snapshot(scene, range, N2, &[N2]), None);
 }
 
 #[test]
-fn a_suspended_leader_gives_no_snapshot_to_a_node_that_has_been_emptied_and_left() {
+fn a_suspended_leaders_snapshot_is_not_the_past_of_a_node_that_has_been_emptied_and_left() {
     let (mut scene, range) = cluster();
     // Node 2 hears of the new incarnation while it still has a quorum, but cannot reach it.
     scene.network.cut_one_way(&[N2], &[N3]);
@@ -232,7 +244,9 @@ fn a_suspended_leader_gives_no_snapshot_to_a_node_that_has_been_emptied_and_left
     move_replica(&mut scene, range, N3, N6);
     scene.network.heal();
     scene.network.cut(&[N2], &[N1, N3, N4, N5, N6]);
-    assert_no_stale_snapshot(scene, range, N2, &[N2]);
+    // The offer was right when it was made, and so may be taken. But it names the old store.
+    let disk = take_stale_snapshot(scene, range, N2, &[N2]);
+    assert!(matches!(disk, None | Some(tally_range::Disk::Blank)), "{disk:?}");
 }
 
 #[test]
@@ -255,7 +269,7 @@ fn a_suspended_directory_leader_does_not_send_a_stray_to_a_node_that_has_left_an
     scene.network.cut(&[N1, N5], &[N2, N4, N6]);
     scene.network.cut_one_way(&[N5], &[N3]);
     scene.run_for(ms(300));
-    assert_no_stale_snapshot(scene, range, N1, &[N1, N5]);
+    assert_eq!(take_stale_snapshot(scene, range, N1, &[N1, N5]), None);
 }
 
 #[test]
