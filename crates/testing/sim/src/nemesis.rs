@@ -46,6 +46,8 @@ pub enum Fault {
     Uncertainty,
     /// A node comes back with an earlier copy of its disk
     OldDisk,
+    /// So it does, and knows that the disk is a copy
+    RestoredDisk,
     /// A node comes back with nothing
     EmptyDisk,
     /// A node forgets what a minority missed, and is left alone with them
@@ -118,16 +120,15 @@ pub(crate) struct Nemesis<'a> {
     reshapes: Vec<Request>,
     /// Images of disks, taken at random moments.
     images: BTreeMap<NodeId, Disk>,
-    /// The node whose disk was last swapped, until it has caught up. Only one at a time is
-    /// promised.
-    rolled_back: Option<NodeId>,
+    /// The nodes whose disks were swapped, until they have caught up, and whether each can tell.
+    lost_disks: BTreeMap<NodeId, bool>,
 }
 
 impl<'a> Nemesis<'a> {
     pub fn new(world: &'a mut World, layout: &'a Layout, accounts: u64, rng: Rng) -> Self {
         let operator = world.client(None).with_timeout(Duration::from_secs(5));
-        let (fault_ends, reshapes, images, rolled_back) = Default::default();
-        Self { world, layout, rng, accounts, operator, fault_ends, reshapes, images, rolled_back }
+        let (fault_ends, reshapes, images, lost_disks) = Default::default();
+        Self { world, layout, rng, accounts, operator, fault_ends, reshapes, images, lost_disks }
     }
 
     /// Injects faults until `end`, about `gap` apart, and then ends every fault.
@@ -188,8 +189,9 @@ impl<'a> Nemesis<'a> {
             Fault::Uncertainty => self.widen_clocks(victim),
             Fault::LyingClock => self.falsify_clocks(victim),
             Fault::Suspension => self.suspend(victim),
-            Fault::OldDisk => self.roll_back(victim),
-            Fault::EmptyDisk => self.swap_disk(victim, Disk::default()),
+            Fault::OldDisk => self.roll_back(victim, false),
+            Fault::RestoredDisk => self.roll_back(victim, true),
+            Fault::EmptyDisk => self.swap_disk(victim, Disk::default(), true),
             Fault::RollbackQuorum => self.isolate_rolled_back_quorum(victim),
             Fault::Split | Fault::Move | Fault::LeaseTransfer => self.order(fault),
             Fault::Carve | Fault::Merge => self.reshape(fault),
@@ -341,22 +343,27 @@ impl<'a> Nemesis<'a> {
         }
     }
 
-    fn roll_back(&mut self, victim: NodeId) {
-        let image = self.images.remove(&victim).unwrap_or_else(|| {
+    fn roll_back(&mut self, victim: NodeId, shows: bool) {
+        let mut image = self.images.remove(&victim).unwrap_or_else(|| {
             let (image, age) = (self.world.copy_disk(victim), self.rng.any_scale(ms(3000)));
             self.wait(age);
             image
         });
-        self.swap_disk(victim, image);
+        image.is_known_copy |= shows;
+        self.swap_disk(victim, image, shows);
         let next = self.victim();
         self.images.insert(next, self.world.copy_disk(next));
     }
 
-    fn swap_disk(&mut self, node: NodeId, disk: Disk) {
-        self.rolled_back.take_if(|node| self.world.is_restored(*node));
-        if self.layout.voters > 1 && self.rolled_back.is_none_or(|rolled_back| rolled_back == node)
-        {
-            self.rolled_back = Some(node);
+    /// Swaps a disk, if that is promised to be safe: for any minority of disks whose loss `shows`,
+    /// or for one alone that is rolled back unnoticed.
+    fn swap_disk(&mut self, node: NodeId, disk: Disk, shows: bool) {
+        self.lost_disks.retain(|node, _| !self.world.is_restored(*node));
+        let mut lost = self.lost_disks.clone();
+        lost.insert(node, shows);
+        let is_minority = lost.len() * 2 < usize::from(self.layout.voters);
+        if is_minority && (lost.len() == 1 || lost.values().all(|shows| *shows)) {
+            self.lost_disks = lost;
             self.world.swap_disk(node, disk);
             self.schedule_end(Duration::from_secs(1), FaultEnd::Start(node));
         }
@@ -372,7 +379,7 @@ impl<'a> Nemesis<'a> {
         self.world.network.cut(&behind, &[&informed[..], &[victim]].concat());
         let lag = self.rng.up_to(ms(2000));
         self.wait(lag);
-        self.swap_disk(victim, image);
+        self.swap_disk(victim, image, false);
         behind.push(victim);
         self.world.tell(format_args!("cut {behind:?} and {informed:?}"));
         self.world.network.heal();
