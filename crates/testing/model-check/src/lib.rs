@@ -1,9 +1,9 @@
-//! Explicit-state model checking of the lease and commit protocols.
+//! Explicit-state model checking of the lease and commit protocols, and of the rules for lost disks.
 //!
 //! The simulator runs the real code through a sample of schedules. A model is a summary of the
 //! code, and the [`stateright`] checker runs it through *every* schedule, at a size where that is
 //! possible. This is what TLC does for TLA+, but the models are Rust, and
-//! `cargo test -p tally-model-check` checks them. There are two:
+//! `cargo test -p tally-model-check` checks them. There are three:
 //!
 //! - [`lease`] has replicas, terms, lease promises and uncertain clocks. It shows that a *tenure*,
 //!   one unbroken spell of holding a range's lease, has stopped acting before the next begins. It
@@ -13,15 +13,18 @@
 //!   anything at any time. With honest clocks it takes the first model's result as given. With any
 //!   clocks it assumes only that a deposed tenure's log commits nothing more, and shows that every
 //!   promise but the one about reads still holds.
+//! - [`disks`] has a Raft log, the quorum rule for doubted replicas, and the admission of new
+//!   stores. It shows that no committed entry is lost with the disks that are promised.
 //!
 //! The properties are safety invariants, and a few rare states that the search must reach. Each
 //! model has *flaws* that can be switched on, to show that its properties can fail and that each
 //! rule of the protocol is needed.
 //!
-//! Left out: liveness, Raft itself, membership changes, merges, rolled-back disks, commit wait,
+//! Left out: liveness, Raft's messages, membership changes, merges, the vote check, commit wait,
 //! holds, scans, and contention beyond one rival withdrawal, so also two transfers with one
 //! timestamp. The models are written by hand from `tally-range` and `tally-txn`, and nothing but
 //! review keeps them true to that code.
 
 pub mod commit;
+pub mod disks;
 pub mod lease;

@@ -7,10 +7,13 @@ use std::{fmt::Debug, hash::Hash};
 use stateright::{Checker, HasDiscoveries, Model};
 use tally_model_check::{
     commit::{self, Clocks, Commit},
+    disks::{self, Disks},
     lease::{self, Leases},
 };
 
 const LEASES: Leases = Leases { terms: 2, restarts: 1, flaw: None };
+const THREE_DISKS: Disks = Disks { voters: 3, terms: 3, losses: 2, flaw: None };
+const FIVE_DISKS: Disks = Disks { voters: 5, terms: 2, ..THREE_DISKS };
 const COMMIT: Commit = Commit {
     clocks: Clocks::Honest,
     payee_apart: true,
@@ -50,6 +53,7 @@ trait Checkable:
 
 impl Checkable for Leases {}
 impl Checkable for Commit {}
+impl Checkable for Disks {}
 
 /// The checker finds that `flaw` breaks `property`. So do the steps in `story`, which without the
 /// flaw are impossible or harmless.
@@ -324,4 +328,38 @@ fn a_withdrawal_that_ignores_intents_overdraws_the_payer() {
     ];
     let model = Commit { scarce: true, ..OVERLAP };
     needs_rule(model, commit::Flaw::IgnoresIntents, commit::COVERED, &story);
+}
+
+#[test]
+fn lost_disks_lose_no_commit() {
+    THREE_DISKS.holds();
+    Disks { losses: 1, ..FIVE_DISKS }.holds();
+}
+
+#[test]
+#[ignore = "takes minutes without --release"]
+fn two_lost_disks_of_five_lose_no_commit() {
+    FIVE_DISKS.holds();
+}
+
+#[test]
+fn two_lost_disks_that_keep_their_ids_lose_a_commit() {
+    Disks { flaw: Some(disks::Flaw::KeepsStoreId), ..FIVE_DISKS }.breaks(disks::DURABLE);
+}
+
+#[test]
+fn two_new_stores_that_count_before_their_admission_lose_a_commit() {
+    Disks { flaw: Some(disks::Flaw::OwnBeforeAdmission), ..FIVE_DISKS }.breaks(disks::DURABLE);
+}
+
+#[test]
+fn a_rolled_back_disk_in_a_bare_majority_loses_a_commit_or_votes_twice() {
+    for property in [disks::DURABLE, disks::ONE_LEADER] {
+        Disks { flaw: Some(disks::Flaw::NoExtraVoter), ..THREE_DISKS }.breaks(property);
+    }
+}
+
+#[test]
+fn a_doubted_replica_that_takes_entries_helps_a_deposed_leader_commit() {
+    Disks { flaw: Some(disks::Flaw::NoVouching), ..THREE_DISKS }.breaks(disks::DURABLE);
 }
