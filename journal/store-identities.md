@@ -65,3 +65,10 @@ doubted after each restart, and a restarted node still records whether it is in 
 node unreported and has had no leader since. The node is `Blank` there for as long as it takes, so no commit is at risk from that disk or
 from any number of other emptied ones. But a blank replica can be the fourth vote beside a volume that was rolled back unnoticed, and
 `/readyz` no longer proves that there is none. [The promise](../docs/promises.md) says what to wait for instead.
+
+## Two processes with one id
+
+Step 1 of the argument assumes that a node runs once at a time. A cloned machine broke that, and its address then stayed in what nodes told
+clients, long after it had been killed. The directory could arbitrate, but it may be down, and frames do not pass through it. So each node
+decides for itself, at the handshake (`server/src/peer/claim.rs`): the first process keeps the id while its connections live. This guards
+against a mistake, and is no proof. Two processes on opposite sides of a partition are each accepted by their own side.

@@ -9,10 +9,12 @@
 //! cannot be reached or does not keep up, and the protocol resends what still matters.
 //!
 //! `handshake` makes the connections, `link` adds TLS, `codec` delimits and checksums messages, and
-//! `book` knows the other nodes' addresses. `queue` cuts frames to size, and gives heartbeats
+//! `book` knows the other nodes' addresses. `claim` keeps out a second process with a live node's
+//! id. `queue` cuts frames to size, and gives heartbeats
 //! priority.
 
 mod book;
+mod claim;
 mod codec;
 mod connection;
 mod handshake;
@@ -37,6 +39,7 @@ use tokio::{runtime::Handle, sync::mpsc, time::sleep_until};
 
 use self::{
     book::AddressBook,
+    claim::Refusals,
     queue::{FrameQueue, FrameSender, frame_queue},
 };
 pub use self::{
@@ -56,6 +59,9 @@ pub const REDIAL_PAUSE: Duration = Duration::from_millis(50);
 pub struct Peers {
     cluster: String,
     me: Member,
+    /// Names this process in its hellos.
+    process: u64,
+    refusals: Refusals,
     identity: Option<Identity>,
     inbox: Arc<Inbox>,
     sessions: Arc<Sessions>,
@@ -88,6 +94,8 @@ impl Peers {
         Arc::new(Self {
             cluster: config.cluster.clone(),
             me: config.member(),
+            process: rand::random(),
+            refusals: Refusals::new(Instant::now()),
             identity,
             inbox,
             sessions,
@@ -105,6 +113,11 @@ impl Peers {
 
     pub fn set_faults(&self, faults: NetworkFaults) {
         *self.faults.write() = faults;
+    }
+
+    /// Waits until peers have shown that another live process has this node's id.
+    pub async fn prove_duplicate(&self) {
+        self.refusals.prove_duplicate().await;
     }
 
     /// Takes the directory's list of members.

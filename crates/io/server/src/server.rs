@@ -2,7 +2,7 @@
 
 use std::{io, net::SocketAddr, sync::Arc, time::Duration};
 
-use anyhow::{Context, ensure};
+use anyhow::{Context, bail, ensure};
 use tally_clock::Clock;
 use tally_node::ClientId;
 use tally_security::Identity;
@@ -162,10 +162,12 @@ impl Server {
         tokio::spawn(logging::log_status_changes(inbox.clone()));
         let replies = deliver_replies(sessions);
         let finishing = config.request_timeout + LINGER;
-        Driver { config, dir, disk, clock: self.clock, inbox, peers, replies }.start();
+        Driver { config, dir, disk, clock: self.clock, inbox, peers: peers.clone(), replies }
+            .start();
 
         tokio::select! {
             ended = &mut ports => return Ok(ended.map(drop)?),
+            () = peers.prove_duplicate() => bail!("another process is running with this node's id"),
             () = self.signals.next() => tracing::info!("handing leases away"),
         }
         let leave = async {

@@ -1,8 +1,14 @@
 //! Where the other nodes are.
 
+use std::{
+    sync::{Arc, Weak},
+    time::Instant,
+};
+
 use rand::seq::IteratorRandom;
 use tally_types::{Map, Member, NodeId};
 
+use super::claim::Claim;
 use crate::Seed;
 
 /// Addresses come from the seeds, then the directory, then nodes' own hellos. A seed is asked about
@@ -13,11 +19,13 @@ pub struct AddressBook {
     listed: Map<NodeId, Member>,
     /// As they last described themselves. A node that moved says so before the directory knows.
     heard: Map<NodeId, Member>,
+    claims: Map<NodeId, Weak<Claim>>,
 }
 
 impl AddressBook {
     pub fn new(seeds: &[Seed]) -> Self {
-        Self { seeds: seeds.to_vec(), listed: Map::default(), heard: Map::default() }
+        let (listed, heard, claims) = Default::default();
+        Self { seeds: seeds.to_vec(), listed, heard, claims }
     }
 
     /// Takes the directory's list.
@@ -32,9 +40,25 @@ impl AddressBook {
         }
     }
 
-    /// Records what a node said of itself in its hello.
-    pub fn hear(&mut self, member: Member) {
+    /// Records what a process said of itself in its hello, and returns its claim to its node id.
+    /// Fails with the address of the process that has the id, if that is another.
+    pub fn hear(&mut self, process: u64, member: Member) -> Result<Arc<Claim>, String> {
+        let now = Instant::now();
+        match self.claim(member.id) {
+            Some(claim) if claim.process == process && claim.renew(now).is_ok() => {
+                return Ok(claim);
+            }
+            Some(claim) if !claim.yield_to(&member, now) => return Err(claim.member.peer.clone()),
+            _ => {}
+        }
+        let claim = Arc::new(Claim::new(process, member.clone(), now));
+        self.claims.insert(member.id, Arc::downgrade(&claim));
         self.heard.insert(member.id, member);
+        Ok(claim)
+    }
+
+    fn claim(&self, node: NodeId) -> Option<Arc<Claim>> {
+        self.claims.get(&node)?.upgrade()
     }
 
     /// The likeliest first.
@@ -50,9 +74,12 @@ impl AddressBook {
         self.seeds.iter().filter(|seed| seed.id != me).choose(&mut rand::rng()).cloned()
     }
 
-    /// `me` and all the others, in order of id.
+    /// `me` and all the others, in order of id. A node's own word beats the directory's only while
+    /// the node is connected.
     pub fn members(&self, me: &Member) -> Vec<Member> {
-        let all = [me].into_iter().chain(self.heard.values()).chain(self.listed.values());
+        let connected = self.heard.values().filter(|member| self.claim(member.id).is_some());
+        let all = [me].into_iter().chain(connected);
+        let all = all.chain(self.listed.values()).chain(self.heard.values());
         let mut members: Vec<_> = all.cloned().collect();
         members.sort_by_key(|member| member.id);
         members.dedup_by_key(|member| member.id);

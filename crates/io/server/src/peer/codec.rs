@@ -24,6 +24,10 @@ pub struct Hello {
     /// In full, so that a node that nobody has heard of can be answered.
     pub member: Member,
     pub purpose: Purpose,
+    /// A random number that tells this process from any other with the same node id.
+    pub process: u64,
+    /// In an answer, refuses the dialler: its node id belongs to the process at this address.
+    pub id_taken_by: Option<String>,
 }
 
 /// What a connection carries. Calls have their own, so that backpressure on calls delays no frame.

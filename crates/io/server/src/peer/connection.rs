@@ -18,6 +18,7 @@ use tokio::{
 };
 
 use super::{
+    claim::Claim,
     codec,
     link::{self, Link},
 };
@@ -45,6 +46,7 @@ pub fn tune(socket: &TcpStream) -> io::Result<()> {
 #[derive(Clone)]
 pub struct Path {
     pub remote: Member,
+    pub claim: Arc<Claim>,
     pub crosses_zones: bool,
     pub faults: Arc<RwLock<NetworkFaults>>,
 }
@@ -78,6 +80,7 @@ impl Incoming {
     pub async fn next<T: DeserializeOwned>(&mut self) -> io::Result<T> {
         loop {
             let message = self.reader.next().await?;
+            self.path.claim.renew(Instant::now())?;
             // With no data going the other way, Linux would send a packet to acknowledge each
             // message. It forgets this option whenever the connection has been quiet.
             self.options.set_tcp_quickack(false)?;

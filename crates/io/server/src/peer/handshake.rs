@@ -7,7 +7,7 @@
 use std::{
     io::{self, ErrorKind},
     sync::Arc,
-    time::Duration,
+    time::{Duration, Instant},
 };
 
 use futures::stream;
@@ -32,6 +32,13 @@ const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(1);
 /// Permits for connections that have yet to show that they come from a node. Further connections
 /// wait to be accepted.
 static PENDING_HANDSHAKES: Semaphore = Semaphore::const_new(1024);
+
+#[derive(Debug, thiserror::Error)]
+#[error("node {node} is already running, at {owner}")]
+struct IdTaken {
+    node: NodeId,
+    owner: String,
+}
 
 impl Peers {
     /// Tries each address that a node may have.
@@ -67,34 +74,40 @@ impl Peers {
         connection::tune(&socket)?;
         let mut socket =
             timeout(HANDSHAKE_TIMEOUT, link::connect(socket, self.identity.as_ref(), to)).await??;
-        self.greet(&mut socket, purpose).await?;
+        self.greet(&mut socket, self.hello(purpose)).await?;
         let hello = timeout(HANDSHAKE_TIMEOUT, Hello::read(&mut socket)).await??;
         if hello.member.id != to {
             return Err(invalid(format!("{address} is node {}", hello.member.id)));
         }
+        if let Some(owner) = hello.id_taken_by {
+            self.refusals.note(Instant::now());
+            return Err(io::Error::other(IdTaken { node: self.me.id, owner }));
+        }
         self.meet(hello)?.attach(socket)
     }
 
-    async fn greet(&self, socket: &mut Link, purpose: Purpose) -> io::Result<()> {
-        socket.write_all(&self.hello(purpose)).await?;
+    async fn greet(&self, socket: &mut Link, hello: Hello) -> io::Result<()> {
+        socket.write_all(&hello.encode()).await?;
         socket.flush().await
     }
 
-    pub(super) fn hello(&self, purpose: Purpose) -> Vec<u8> {
-        Hello { cluster: self.cluster.clone(), member: self.me.clone(), purpose }.encode()
+    pub(super) fn hello(&self, purpose: Purpose) -> Hello {
+        let (cluster, member) = (self.cluster.clone(), self.me.clone());
+        Hello { cluster, member, purpose, process: self.process, id_taken_by: None }
     }
 
     /// Checks who is at the other end, and remembers where it lives.
-    fn meet(&self, Hello { cluster, member, .. }: Hello) -> io::Result<Path> {
+    fn meet(&self, Hello { cluster, member, process, .. }: Hello) -> io::Result<Path> {
         if cluster != self.cluster {
             return Err(invalid(format!("it belongs to the cluster {cluster:?}")));
         }
         if member.id == self.me.id || !(1..NodeId::LIMIT).contains(&member.id.0) {
             return Err(invalid(format!("it claims to be node {}", member.id)));
         }
-        self.book.write().hear(member.clone());
+        let claim = self.book.write().hear(process, member.clone());
+        let claim = claim.map_err(|owner| io::Error::other(IdTaken { node: member.id, owner }))?;
         let crosses_zones = member.zone != self.me.zone;
-        Ok(Path { remote: member, crosses_zones, faults: self.faults.clone() })
+        Ok(Path { remote: member, claim, crosses_zones, faults: self.faults.clone() })
     }
 
     /// Answers other nodes, for ever.
@@ -125,7 +138,7 @@ impl Peers {
         let hello = timeout(5 * HANDSHAKE_TIMEOUT, Hello::read(&mut socket)).await?;
         if hello.as_ref().is_err_and(|error| error.kind() == ErrorKind::Unsupported) {
             // The dialler logs why it has no connection, so show it the format, and let it hang up.
-            self.greet(&mut socket, Purpose::Members).await?;
+            self.greet(&mut socket, self.hello(Purpose::Members)).await?;
             timeout(HANDSHAKE_TIMEOUT, tokio::io::copy(&mut socket, &mut tokio::io::sink()))
                 .await??;
         }
@@ -133,9 +146,12 @@ impl Peers {
         link::verify(&socket, hello.member.id)?;
         drop(permit);
         let purpose = hello.purpose;
-        // Even a node of another cluster gets a hello, so that it can tell its operator.
-        self.greet(&mut socket, purpose).await?;
-        let path = self.meet(hello)?;
+        let path = self.meet(hello);
+        // Even a node that is refused gets a hello, so that it can tell its operator.
+        let taken = path.as_ref().err().and_then(|error| error.get_ref()?.downcast_ref());
+        let id_taken_by = taken.map(|taken: &IdTaken| taken.owner.clone());
+        self.greet(&mut socket, Hello { id_taken_by, ..self.hello(purpose) }).await?;
+        let path = path?;
         match purpose {
             Purpose::Frames if path.remote.id < self.me.id => {
                 let offers = self.carrier(&mut self.carriers.lock(), path.remote.id).offers.clone();

@@ -92,7 +92,7 @@ async fn the_wrong_cluster_or_node_is_refused_at_both_ends() {
 
     // One that carries on regardless.
     let mut socket = TcpStream::connect(&east.seed.address).await.unwrap();
-    let mut bytes = west.peers.hello(Purpose::Calls);
+    let mut bytes = west.peers.hello(Purpose::Calls).encode();
     codec::append(&vec![Call::new(CallId(2), Request::Ping)], &mut bytes).unwrap();
     socket.write_all(&bytes).await.unwrap();
     let _ = tokio::io::copy(&mut socket, &mut tokio::io::sink()).await;
@@ -101,6 +101,33 @@ async fn the_wrong_cluster_or_node_is_refused_at_both_ends() {
     let misled = TestNode::start("east", 3, &[&Seed { id: NodeId(4), ..east.seed }]).await;
     let error = misled.peers.dial(NodeId(4), Purpose::Frames).await.err().unwrap();
     assert!(error.to_string().ends_with("is node 1"));
+}
+
+#[tokio::test]
+async fn a_second_process_with_a_live_id_is_refused_until_the_first_is_gone() {
+    let seed = TestNode::start("east", 1, &[]).await;
+    let first = TestNode::start("east", 2, &[&seed.seed]).await;
+    let second = TestNode::start("east", 2, &[&seed.seed]).await;
+    let address_of_two = || seed.peers.members()[1].peer.clone();
+    let connection = first.peers.dial(NodeId(1), Purpose::Calls).await.unwrap();
+
+    let refusal = second.call(&seed, &[1]).await.unwrap_err().to_string();
+    assert_eq!(refusal, format!("node 2 is already running, at {}", first.seed.address));
+    assert_eq!((seed.received(), address_of_two()), (vec![], first.seed.address.clone()));
+
+    drop(connection);
+    while second.call(&seed, &[2]).await.is_err() {
+        tokio::time::sleep(REDIAL_PAUSE).await;
+    }
+    assert_eq!((seed.received(), address_of_two()), (vec![2], second.seed.address.clone()));
+
+    // A process that has gone again does not outweigh the directory in what clients are told.
+    seed.peers.list(vec![first.peers.me.clone()]);
+    let deadline = Instant::now() + Duration::from_secs(30);
+    while address_of_two() != first.seed.address {
+        assert!(Instant::now() < deadline, "clients are still sent to the process that left");
+        tokio::time::sleep(REDIAL_PAUSE).await;
+    }
 }
 
 #[tokio::test]
@@ -160,7 +187,7 @@ async fn only_a_nodes_own_certificate_opens_a_secure_peer_port() {
     let socket = TcpStream::connect(&one.seed.address).await.unwrap();
     let client = TlsConnector::from(Arc::new(client.with_no_client_auth()));
     let mut socket = client.connect(node(1).name(), socket).await.unwrap();
-    let _ = socket.write_all(&two.peers.hello(Purpose::Calls)).await;
+    let _ = socket.write_all(&two.peers.hello(Purpose::Calls).encode()).await;
     assert!(Hello::read(&mut socket).await.is_err());
 
     two.call(&one, &[2]).await.unwrap();

@@ -1,0 +1,119 @@
+//! One process for each node id.
+//!
+//! A cloned machine runs a second process under a live node's id. Each process names itself in its
+//! hellos with a random number, and the first to connect *claims* the id. The claim lasts while one
+//! of its connections is open and not silent. Other processes are refused meanwhile, and once one
+//! has taken the claim over, the first is heard no more.
+
+use std::{
+    io,
+    time::{Duration, Instant},
+};
+
+use parking_lot::Mutex;
+use tally_types::Member;
+use tokio::sync::Notify;
+
+use super::codec::invalid;
+
+/// A claim lapses after this much silence. Even an idle node reports to the directory each second.
+const SILENCE_TIMEOUT: Duration = Duration::from_secs(3);
+/// The same, against a process that gives the same address. That is most likely a restart, whose
+/// predecessor's connections have yet to be read to their end.
+const RESTART_SILENCE_TIMEOUT: Duration = Duration::from_millis(250);
+/// A process that is refused for longer than any dead claim can last is a duplicate.
+const REFUSAL_TIMEOUT: Duration = SILENCE_TIMEOUT.saturating_add(Duration::from_secs(1));
+/// Only a process this young gives up, so that a duplicate cannot make the original stop.
+const PROBATION: Duration = Duration::from_secs(60);
+
+/// Another process's claim to a node id. Its connections share it.
+pub struct Claim {
+    pub process: u64,
+    pub member: Member,
+    /// When the process was last heard. `None` once another has taken over.
+    heard: Mutex<Option<Instant>>,
+}
+
+impl Claim {
+    pub fn new(process: u64, member: Member, now: Instant) -> Self {
+        Self { process, member, heard: Mutex::new(Some(now)) }
+    }
+
+    /// Notes a message from the process. Fails if the claim has been taken over.
+    pub fn renew(&self, now: Instant) -> io::Result<()> {
+        let mut heard = self.heard.lock();
+        let heard = heard.as_mut().ok_or_else(|| invalid("another process has taken its id"))?;
+        *heard = now;
+        Ok(())
+    }
+
+    /// Ends the claim in favour of `rival`, if it has lapsed. Returns whether it had.
+    pub fn yield_to(&self, rival: &Member, now: Instant) -> bool {
+        let is_restart = rival.peer == self.member.peer;
+        let timeout = if is_restart { RESTART_SILENCE_TIMEOUT } else { SILENCE_TIMEOUT };
+        let mut heard = self.heard.lock();
+        heard.take_if(|at| now.saturating_duration_since(*at) > timeout);
+        heard.is_none()
+    }
+}
+
+/// The refusals that this process has met, because another has its id.
+pub struct Refusals {
+    started: Instant,
+    /// The first and the last of the latest unbroken run of refusals.
+    run: Mutex<Option<(Instant, Instant)>>,
+    is_duplicate: Notify,
+}
+
+impl Refusals {
+    pub fn new(now: Instant) -> Self {
+        Self { started: now, run: Mutex::new(None), is_duplicate: Notify::new() }
+    }
+
+    pub fn note(&self, now: Instant) {
+        let mut run = self.run.lock();
+        let unbroken = run.filter(|(_, last)| now - *last < SILENCE_TIMEOUT);
+        let first = unbroken.map_or(now, |(first, _)| first);
+        *run = Some((first, now));
+        if now - first > REFUSAL_TIMEOUT && now - self.started < PROBATION {
+            self.is_duplicate.notify_one();
+        }
+    }
+
+    /// Waits until this process is known to be a duplicate.
+    pub async fn prove_duplicate(&self) {
+        self.is_duplicate.notified().await;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use futures::FutureExt;
+
+    use super::*;
+    use crate::Config;
+
+    #[test]
+    fn a_silent_process_loses_its_claim_and_is_heard_no_more() {
+        let (member, now) = (Config::default().member(), Instant::now());
+        let rival = Member { peer: "elsewhere:1".into(), ..member.clone() };
+        let claim = Claim::new(1, member, now);
+        claim.renew(now + SILENCE_TIMEOUT).unwrap();
+        assert!(!claim.yield_to(&rival, now + SILENCE_TIMEOUT * 2));
+        assert!(claim.yield_to(&rival, now + SILENCE_TIMEOUT * 3));
+        assert!(claim.renew(now + SILENCE_TIMEOUT * 3).is_err());
+    }
+
+    #[test]
+    fn only_a_young_process_that_is_refused_for_long_gives_up() {
+        let gives_up = |from: Duration, seconds| {
+            let started = Instant::now();
+            let refusals = Refusals::new(started);
+            (0..=seconds).for_each(|it| refusals.note(started + from + Duration::from_secs(it)));
+            refusals.prove_duplicate().now_or_never().is_some()
+        };
+        assert!(gives_up(Duration::ZERO, 5));
+        assert!(!gives_up(Duration::ZERO, 3));
+        assert!(!gives_up(PROBATION, 60));
+    }
+}
