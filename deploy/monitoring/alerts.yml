@@ -48,6 +48,12 @@ groups:
         labels: {severity: page}
         annotations:
           summary: "A range is closed for a merge that can neither finish nor be undone."
+      - alert: TallyDBLinkBroken
+        expr: tallydb_broken_link == 1
+        for: 1m
+        labels: {severity: ticket}
+        annotations:
+          summary: "The link between {{ $labels.instance }} and node {{ $labels.peer }} is broken."
       # No delay, since the nodes stop serving at `token_grace`. One that is merely cut off does not count.
       - alert: TallyDBTokensStale
         expr: count by (job) (tallydb_tokens_age_seconds > 15) > count by (job) (tallydb_tokens_age_seconds) / 2

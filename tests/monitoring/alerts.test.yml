@@ -90,6 +90,19 @@ tests:
           - exp_labels: {severity: page, job: tallydb}
             exp_annotations: {summary: "A range is closed for a merge that can neither finish nor be undone."}
 
+  - name: a link breaks for a moment, and later for good
+    interval: 1m
+    input_series:
+      - {series: 'tallydb_broken_link{job="tallydb", instance="a"}', values: 0 stale 0 0 stale}
+      - {series: 'tallydb_broken_link{job="tallydb", instance="a", peer="3"}', values: _ 1 stale _ 1x3}
+    alert_rule_test:
+      - {alertname: TallyDBLinkBroken, eval_time: 3m, exp_alerts: []}
+      - alertname: TallyDBLinkBroken
+        eval_time: 6m
+        exp_alerts:
+          - exp_labels: {severity: ticket, job: tallydb, instance: a, peer: "3"}
+            exp_annotations: {summary: "The link between a and node 3 is broken."}
+
   - name: a is cut off, and then the directory loses its majority
     interval: 1m
     input_series:

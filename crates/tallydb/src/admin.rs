@@ -188,7 +188,7 @@ async fn drain(client: &Client, id: NodeId) -> anyhow::Result<()> {
 }
 
 fn state(node: &NodeStatus) -> &'static str {
-    match (node.duty, node.health) {
+    match (node.duty, &node.health) {
         (Duty::Decommission, _) if node.replicas == 0 => "decommissioned",
         (Duty::Decommission, _) => "leaving",
         (Duty::Serve, None) => "silent",
@@ -201,7 +201,7 @@ fn describe_nodes(nodes: &[NodeStatus]) -> (Table, Vec<Value>) {
     let headings = ["node", "zone", "state", "grpc", "ε", "replicas", "leases", "size", "ops/s"];
     let (mut rows, mut json) = (table(headings), Vec::new());
     for node in nodes {
-        let (member, epsilon) = (&node.member, node.health.map(|health| health.epsilon));
+        let (member, epsilon) = (&node.member, node.health.as_ref().map(|it| it.epsilon));
         rows.add_row([
             member.id.to_string(),
             member.zone.to_string(),
@@ -247,10 +247,11 @@ fn summarise(nodes: &[NodeStatus], ranges: &[RangeInfo]) -> Summary {
     let is_silent = |id: &NodeId| nodes.iter().any(|it| it.member.id == *id && it.health.is_none());
     let leaderless = ranges.iter().filter(|range| !range.fresh).count();
     let degraded = ranges.iter().filter(|range| range.replicas.iter().any(is_silent)).count();
-    let reports = || nodes.iter().filter_map(|node| node.health);
+    let reports = || nodes.iter().filter_map(|node| node.health.as_ref());
     let stalled: BTreeSet<_> = reports().filter_map(|health| health.stalled).collect();
     let merging: BTreeSet<_> = reports().filter_map(|health| health.stuck_merge).collect();
-    let well = leaderless + degraded + stalled.len() + merging.len() == 0;
+    let broken_links = broken_links(nodes);
+    let well = leaderless + degraded + stalled.len() + merging.len() + broken_links.len() == 0;
     let (rows, nodes) = describe_nodes(nodes);
     let mut text = format!(
         "{rows}\n\n{} ranges: {leaderless} without a leader, {degraded} with a silent replica.",
@@ -262,11 +263,25 @@ fn summarise(nodes: &[NodeStatus], ranges: &[RangeInfo]) -> Summary {
     for range in &merging {
         text += &format!("\nRange {range} is stuck in a merge, and waits for the range before it.");
     }
+    for [a, b] in &broken_links {
+        text += &format!("\nThe link between nodes {a} and {b} is broken. Traffic goes round it.");
+    }
     let counts = json!({
         "total": ranges.len(), "leaderless": leaderless, "degraded": degraded,
         "stalled": stalled, "stuck_merges": merging,
     });
-    Summary { well, text, json: json!({ "well": well, "nodes": nodes, "ranges": counts }) }
+    let json =
+        json!({ "well": well, "nodes": nodes, "ranges": counts, "broken_links": broken_links });
+    Summary { well, text, json }
+}
+
+/// Each link that either of its ends reports as broken, with its lower end first.
+fn broken_links(nodes: &[NodeStatus]) -> BTreeSet<[NodeId; 2]> {
+    let links = nodes.iter().flat_map(|node| {
+        let peers = node.health.iter().flat_map(|health| &health.broken_links);
+        peers.map(|peer| [node.member.id.min(*peer), node.member.id.max(*peer)])
+    });
+    links.collect()
 }
 
 #[cfg(test)]
@@ -294,5 +309,12 @@ mod tests {
         let merging = status_with(Health { stuck_merge: Some(RangeId(8)), ..Health::default() });
         assert!(!merging.well && merging.text.contains("Range 8 is stuck in a merge"));
         assert_eq!(merging.json["ranges"]["stuck_merges"], json!([8]));
+    }
+
+    #[test]
+    fn status_fails_and_names_a_broken_link() {
+        let cut = status_with(Health { broken_links: vec![NodeId(3)], ..Health::default() });
+        assert!(!cut.well && cut.text.contains("The link between nodes 1 and 3 is broken"));
+        assert_eq!(cut.json["broken_links"], json!([[1, 3]]));
     }
 }

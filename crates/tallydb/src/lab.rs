@@ -5,7 +5,9 @@ use std::{path::PathBuf, str::FromStr, time::Duration};
 use anyhow::{Context, ensure};
 use humantime::parse_duration;
 use serde_json::json;
-use tally_lab::{ClockChange, DiskFaults, Lab, Manifest, Node, Options, Partition, State, Target};
+use tally_lab::{
+    ClockChange, DiskFaults, Lab, Manifest, Node, Options, Partition, State, Target, links_between,
+};
 use tally_types::NodeId;
 
 use crate::output::{Output, millis, table};
@@ -52,7 +54,21 @@ enum Command {
         #[arg(long)]
         one_way: bool,
     },
-    /// End the partition
+    /// Break the links between two groups of nodes, besides those that are broken already
+    ///
+    /// Several calls can build any shape of partial partition, such as a chain.
+    Cut {
+        /// Such as `1,2`
+        #[arg(value_name = "NODES")]
+        from: Side,
+        /// Such as `4`
+        #[arg(value_name = "NODES")]
+        to: Side,
+        /// Lose only what the first group sends to the second
+        #[arg(long)]
+        one_way: bool,
+    },
+    /// End the partition, and mend every broken link
     Heal,
     /// Spoil clocks. Returns once the nodes use the new interval
     ///
@@ -148,6 +164,9 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         Command::Partition { sides, one_way } => {
             lab.partition(Partition { sides: sides.into_iter().map(|it| it.0).collect(), one_way })
         }
+        Command::Cut { from, to, one_way } => {
+            lab.break_links(links_between(&from.0, &to.0, one_way))
+        }
         Command::Heal => lab.heal(),
         Command::Clock(Clock { zone, node, uncertainty, skew, drift, stall }) => {
             let node = node.map(|id| Target::Node(NodeId(id)));
@@ -195,7 +214,10 @@ pub fn show(manifest: &Manifest, output: Output) -> anyhow::Result<()> {
 fn faults(manifest: &Manifest, node: &Node) -> Vec<String> {
     let (clock, disk) = (node.clock, node.disk);
     let side = manifest.partition.sides.iter().position(|side| side.contains(&node.id));
+    let cut_from = manifest.broken_links.iter().filter(|(from, _)| *from == node.id);
+    let cut_from = Vec::from_iter(cut_from.map(|(_, to)| to.to_string()));
     let faults = [
+        (!cut_from.is_empty()).then(|| format!("cannot send to {}", cut_from.join(","))),
         side.map(|side| format!("on side {} of a partition", side + 1)),
         (clock.skew_ns != 0).then(|| format!("skew {:+} ms", clock.skew_ns as f64 / 1e6)),
         (clock.drift_ppm != 0).then(|| format!("drift {:+} ppm", clock.drift_ppm)),

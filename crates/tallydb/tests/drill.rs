@@ -43,3 +43,13 @@ fn ranges_change_shape_under_crashes_and_lose_nothing() {
         assert!(figure(name) > 0.0, "no {name}");
     }
 }
+
+#[test]
+fn no_request_fails_over_broken_links_and_the_nodes_name_them() {
+    let figure = drill("broken-links");
+    for name in
+        ["failed requests", "failed reads through gateways", "shapes that the nodes did not name"]
+    {
+        assert_eq!(figure(name), 0.0, "{name}");
+    }
+}

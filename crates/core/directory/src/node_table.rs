@@ -21,8 +21,8 @@ pub struct Node {
 
 impl Node {
     /// The node's health, unless it has stopped reporting.
-    pub fn health(&self, now: Uptime) -> Option<Health> {
-        self.heard.filter(|(at, _)| now - *at <= REPORT_TTL).map(|(_, health)| health)
+    pub fn health(&self, now: Uptime) -> Option<&Health> {
+        self.heard.as_ref().filter(|(at, _)| now - *at <= REPORT_TTL).map(|(_, health)| health)
     }
 }
 

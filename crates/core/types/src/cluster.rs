@@ -49,7 +49,7 @@ pub enum Duty {
 }
 
 /// A node's opinion of itself.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Health {
     /// Its clock's uncertainty.
     pub epsilon: Duration,
@@ -60,6 +60,8 @@ pub struct Health {
     pub stalled: Option<RangeId>,
     /// The first of its ranges that has long been subsumed for a merge.
     pub stuck_merge: Option<RangeId>,
+    /// The nodes that are up, but that it reaches or hears only through other nodes.
+    pub broken_links: Vec<NodeId>,
     /// What it has done, for the console.
     pub activity: Activity,
 }

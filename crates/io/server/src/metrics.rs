@@ -157,6 +157,14 @@ fn ranges(page: &mut Page, status: &Status) {
     }
     let (lag, counters) = (status.safe_time_lag.as_secs_f64(), status.counters);
     page.gauge("safe_time_lag_seconds", "The age of its oldest safe time.", lag);
+    let lease = status.lease_duration.as_secs_f64();
+    page.gauge("lease_duration_seconds", "How far ahead it asks for its leases to reach.", lease);
+    page.set(
+        "broken_link",
+        "Peers that it reaches only by a detour.",
+        "peer",
+        &status.broken_links,
+    );
     for (name, help, count) in [
         ("leases_opened", "Times that it began to serve a range.", counters.leases_opened),
         ("leases_lost", "Leases that ended without a hand-over.", counters.leases_lost),

@@ -198,7 +198,7 @@ const NODES: Table<NodeStatus> = Table {
         ("zone", Number(|it| it.member.zone.into())),
         ("live", Flag(|it| it.health.is_some())),
         ("decommissioning", Flag(|it| it.duty == Duty::Decommission)),
-        ("epsilon_ns", MaybeNumber(|it| Some(it.health?.epsilon.as_nanos() as u64))),
+        ("epsilon_ns", MaybeNumber(|it| Some(it.health.as_ref()?.epsilon.as_nanos() as u64))),
         ("replicas", Number(|it| it.replicas.into())),
         ("leases", Number(|it| it.leases.into())),
         ("bytes", Number(|it| it.bytes)),

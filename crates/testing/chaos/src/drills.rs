@@ -15,8 +15,10 @@
 mod clocks;
 mod failover;
 mod heat;
+mod links;
 mod majority;
 mod membership;
+mod outages;
 mod report;
 mod reshape;
 mod rig;
@@ -44,6 +46,9 @@ pub struct Args {
     /// How many accounts
     #[arg(long, default_value_t = 100_000, value_parser = clap::value_parser!(u64).range(64..))]
     accounts: u64,
+    /// How many nodes the lab starts with [default: 5 or 10, by the drill]
+    #[arg(long, value_parser = clap::value_parser!(u16).range(5..))]
+    nodes: Option<u16>,
     /// Picks the requests and the random choices [default: random]
     #[arg(long)]
     seed: Option<u64>,
@@ -80,6 +85,10 @@ enum Drill {
     StalledClock,
     /// A leaseholder is frozen until 3 s past its lease; one is killed; a zone is lost
     PausedLeader,
+    /// The busiest leaseholder is killed, frozen, made deaf, and cut off along with its zone
+    Failover,
+    /// Links break: one, in one direction or both; between two zones; as a bridge; as a chain
+    BrokenLinks,
     /// Half of the ranges lose their majority, first without the directory and then with it
     NoMajority,
 }
@@ -96,9 +105,11 @@ pub fn run(dir: Option<&Path>, args: &Args) -> anyhow::Result<()> {
         Drill::Reshape => (10, reshape::run),
         Drill::StalledClock => (5, clocks::run),
         Drill::PausedLeader => (10, failover::run),
+        Drill::Failover => (5, outages::run),
+        Drill::BrokenLinks => (5, links::run),
         Drill::NoMajority => (10, majority::run),
     };
-    let rig = Rig::found(dir, args, nodes)?;
+    let rig = Rig::found(dir, args, args.nodes.unwrap_or(nodes))?;
     let report = script(&rig)?;
     if args.json {
         eprintln!("{report}");

@@ -13,6 +13,13 @@ const GRACE_PERIOD: Duration = Duration::from_secs(20);
 /// How long a running node gets to take a fault. It may still be starting.
 const FAULT_TIMEOUT: Duration = Duration::from_secs(30);
 
+/// The links from each of `from` to each of `to`, and unless `one_way`, those back.
+pub fn links_between(from: &[NodeId], to: &[NodeId], one_way: bool) -> Vec<(NodeId, NodeId)> {
+    let there = from.iter().flat_map(|from| to.iter().map(move |to| (*from, *to)));
+    let back = there.clone().map(|(from, to)| (to, from)).filter(|_| !one_way);
+    there.chain(back).collect()
+}
+
 impl Lab {
     /// Asks a node to transfer its leases and end. Returns once it has.
     pub fn stop(&self, id: NodeId) -> anyhow::Result<()> {
@@ -50,9 +57,26 @@ impl Lab {
         manifest.enforce()
     }
 
-    /// Ends the partition. Other faults stay.
+    /// Breaks `links`, besides any that are broken already. Each is from its sending end to its
+    /// receiving end.
+    pub fn break_links(
+        &self,
+        links: impl IntoIterator<Item = (NodeId, NodeId)>,
+    ) -> anyhow::Result<()> {
+        let (_lock, mut manifest) = self.lock()?;
+        for (from, to) in links {
+            manifest.node(from).and(manifest.node(to))?;
+            ensure!(from != to, "node {from} is at both ends of a link");
+            manifest.broken_links.insert((from, to));
+        }
+        manifest.enforce()
+    }
+
+    /// Ends the partition, and mends every broken link. Other faults stay.
     pub fn heal(&self) -> anyhow::Result<()> {
-        self.partition(Partition::default())
+        let (_lock, mut manifest) = self.lock()?;
+        (manifest.partition, manifest.broken_links) = Default::default();
+        manifest.enforce()
     }
 
     /// Replaces the faults of a node's disk.

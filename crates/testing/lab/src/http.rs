@@ -52,6 +52,12 @@ impl Node {
         text.lines().find_map(value).with_context(|| format!("node {} has no {name}", self.id))
     }
 
+    /// Reads the balances of `accounts` through its gateway, and fails unless that succeeds.
+    pub fn read_balances(&self, accounts: &[u64]) -> anyhow::Result<()> {
+        let result = self.post("/v1/balances", serde_json::json!({ "accounts": accounts }));
+        result.map(drop).with_context(|| format!("node {} read no balances", self.id))
+    }
+
     /// Where it serves `path`.
     pub fn url(&self, path: &str) -> String {
         format!("{}://{}{path}", if self.root.is_some() { "https" } else { "http" }, self.http)

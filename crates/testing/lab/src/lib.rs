@@ -39,6 +39,7 @@ use std::{
 use anyhow::Context;
 pub use clocks::{ClockChange, Target};
 pub use cluster::disagreements;
+pub use faults::links_between;
 pub use http::{http_client, https_client};
 pub use manifest::{Manifest, Node, Partition, TimeServer};
 pub use options::Options;

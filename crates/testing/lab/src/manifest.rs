@@ -1,6 +1,7 @@
 //! `lab.json`, and the configuration files that are written from it.
 
 use std::{
+    collections::BTreeSet,
     fs::{self, File},
     io::Write,
     net::SocketAddr,
@@ -57,6 +58,9 @@ pub struct Manifest {
     pub flags: Vec<String>,
     /// The partition in force.
     pub partition: Partition,
+    /// The links that are broken besides, each from its sending end to its receiving end.
+    #[serde(default)]
+    pub broken_links: BTreeSet<(NodeId, NodeId)>,
     /// True time, as far as this lab is concerned.
     pub reference: Reference,
     /// The directory, and the boot of the machine, that the processes were started in.
@@ -234,10 +238,12 @@ impl Manifest {
     /// Both ends of a cut enforce it, so that it holds even if one of them could not be told.
     pub(crate) fn faults(&self, node: &Node) -> Faults {
         let ids = || self.nodes.iter().map(|other| other.id);
+        let drops =
+            |from, to| self.partition.drops(from, to) || self.broken_links.contains(&(from, to));
         let network = NetworkFaults {
             zone_delay: self.zone_rtt / 2,
-            drop_to: ids().filter(|&to| self.partition.drops(node.id, to)).collect(),
-            drop_from: ids().filter(|&from| self.partition.drops(from, node.id)).collect(),
+            drop_to: ids().filter(|&to| drops(node.id, to)).collect(),
+            drop_from: ids().filter(|&from| drops(from, node.id)).collect(),
         };
         Faults { network, disk: node.disk }
     }

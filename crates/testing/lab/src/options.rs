@@ -85,6 +85,7 @@ impl Manifest {
             memory_mib: (half_of_memory / usize::from(nodes)).clamp(128, 4096),
             cores: cores.div_ceil(nodes.into()).max(2) as u16,
             partition: Partition::default(),
+            broken_links: Default::default(),
             reference: Reference::from_wall_clock(),
             dir: dir.canonicalize()?,
             boot_id: manifest::boot_id()?,
@@ -114,6 +115,7 @@ impl Manifest {
         self.retention = options.retention.unwrap_or(self.retention);
         self.grow_to(nodes);
         self.partition = Partition::default();
+        self.broken_links.clear();
         for node in &mut self.nodes {
             (node.clock, node.disk) = (Fault::none(self.uncertainty), DiskFaults::default());
         }

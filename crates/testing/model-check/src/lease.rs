@@ -3,6 +3,10 @@
 //! Time may tick between any two steps, so a process can pause anywhere. Each step reads its clock
 //! anew, and gets an interval with the true time at one end or the other.
 //!
+//! The real lease duration adapts, and real elections wait for timers. Here each heartbeat asks for
+//! any duration, and an election may come at any time, so safety is shown to rest on neither. A
+//! tenure outlives a lapse of its lease, and serves again if the lease is renewed.
+//!
 //! Two things keep the states few. The present is always the same number, and a tick moves all
 //! else into the past, so time need never stop. And the replicas, being alike, are sorted after
 //! every step, so their indices in a trace are places and not names.
@@ -13,14 +17,15 @@ type Time = u8;
 type Term = u8;
 
 const REPLICAS: usize = 3;
-/// How far beyond its `latest` a leader's heartbeat asks its followers to promise.
-const LEASE_DURATION: Time = 1;
+/// How far beyond its `latest` a leader's heartbeat may ask its followers to promise.
+const MIN_LEASE_DURATION: Time = 0;
+const MAX_LEASE_DURATION: Time = 2;
 /// The width of a clock's interval.
 const ERROR: Time = 2;
 /// The true time. Zero stands for every time that no clock can still take for the present.
 const NOW: Time = ERROR + 1;
 /// A leader asks for nothing further than this beyond its `earliest`.
-const MAX_LEASE_AHEAD: Time = LEASE_DURATION + ERROR;
+const MAX_LEASE_AHEAD: Time = MAX_LEASE_DURATION + ERROR;
 
 /// No tenure acts once a later one has begun.
 pub const DISJOINT: &str = "leases are disjoint";
@@ -38,6 +43,8 @@ pub enum Flaw {
     ServesOnEarliest,
     /// A restarted replica believes that it has promised nothing.
     ForgetsPromises,
+    /// It believes that it has promised no more than the shortest lease, which is the usual one.
+    AssumesShortestLease,
 }
 
 /// The model, and its size.
@@ -96,7 +103,7 @@ struct Tenure {
 pub enum Step {
     Tick,
     Elect(usize, usize),
-    Renew(usize, usize, Clock),
+    Renew(usize, usize, Clock, Time),
     Open(usize, usize, Clock),
     Serve(usize, Clock),
     Close(usize, usize),
@@ -146,9 +153,8 @@ impl State {
         self.replicas[index].leader.as_mut()
     }
 
-    fn renew(&mut self, index: usize, follower: usize, clock: Clock) -> Option<()> {
+    fn renew(&mut self, index: usize, follower: usize, until: Time) -> Option<()> {
         self.lead(index, follower)?;
-        let until = clock.latest + LEASE_DURATION;
         let mut before = 0;
         for backer in [index, follower] {
             let backer = &mut self.replicas[backer];
@@ -223,7 +229,9 @@ impl Model for Leases {
             steps.extend(clocks.map(|clock| Step::Serve(index, clock)));
             for other in (0..REPLICAS).filter(|&other| other != index) {
                 steps.extend([Step::Elect(index, other), Step::Close(index, other)]);
-                steps.extend(clocks.map(|clock| Step::Renew(index, other, clock)));
+                for duration in MIN_LEASE_DURATION..=MAX_LEASE_DURATION {
+                    steps.extend(clocks.map(|clock| Step::Renew(index, other, clock, duration)));
+                }
                 steps.extend(clocks.map(|clock| Step::Open(index, other, clock)));
             }
         }
@@ -242,7 +250,9 @@ impl Model for Leases {
                 state.replicas[index].enter(term);
                 state.replicas[index].leader = Some(Leader::default());
             }
-            Step::Renew(index, follower, clock) => state.renew(index, follower, clock)?,
+            Step::Renew(index, follower, clock, duration) => {
+                state.renew(index, follower, clock.latest + duration)?
+            }
             Step::Open(index, follower, clock) => self.open(&mut state, index, follower, clock)?,
             Step::Serve(index, clock) => self.serve(&mut state, index, clock)?,
             Step::Close(index, follower) => {
@@ -250,8 +260,11 @@ impl Model for Leases {
                 (state.is_open, state.closed_at) = (false, tenure.high);
             }
             Step::Restart(index) => {
-                let assumed = NOW + MAX_LEASE_AHEAD;
-                let promised = if self.has(Flaw::ForgetsPromises) { 0 } else { assumed };
+                let promised = match self.flaw {
+                    Some(Flaw::ForgetsPromises) => 0,
+                    Some(Flaw::AssumesShortestLease) => NOW + MIN_LEASE_DURATION + ERROR,
+                    _ => NOW + MAX_LEASE_AHEAD,
+                };
                 let replica = &mut state.replicas[index];
                 (replica.promised, replica.promised_before_term) = (promised, promised);
                 replica.leader = None;

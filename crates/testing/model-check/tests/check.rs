@@ -94,6 +94,11 @@ fn leases_overlap_if_a_restart_forgets_promises() {
 }
 
 #[test]
+fn leases_overlap_if_a_restart_assumes_only_the_shortest_lease() {
+    Leases { flaw: Some(lease::Flaw::AssumesShortestLease), ..LEASES }.breaks(lease::DISJOINT);
+}
+
+#[test]
 fn a_successor_starts_too_low_if_its_predecessor_served_on_the_wrong_end_of_its_clock() {
     Leases { flaw: Some(lease::Flaw::ServesOnEarliest), ..LEASES }.breaks(lease::ABOVE);
 }

@@ -120,7 +120,11 @@ fn an_offered_range_waits_for_its_left_neighbour_and_is_reported() {
     assert_eq!(scene.leaseholder(BOB), None);
     assert_eq!(scene.status(N2).unwrap().stuck_merges, 1);
     let nodes = scene.ask(async |client| client.raw.nodes().await);
-    assert!(nodes.iter().any(|node| node.health.is_some_and(|it| it.stuck_merge == Some(range))));
+    assert!(
+        nodes
+            .iter()
+            .any(|node| node.health.as_ref().is_some_and(|it| it.stuck_merge == Some(range)))
+    );
 
     [N5, N6].into_iter().for_each(|node| scene.start(node));
     scene.verify();

@@ -61,7 +61,7 @@ fn a_range_that_is_slow_under_every_leader_is_reported_and_commits_in_the_end() 
     let is_reported = (0..100).any(|_| {
         scene.run_for(ms(200));
         let nodes = scene.ask(async |client| client.raw.nodes().await);
-        nodes.iter().any(|node| node.health.is_some_and(|it| it.stalled == Some(range)))
+        nodes.iter().any(|node| node.health.as_ref().is_some_and(|it| it.stalled == Some(range)))
     });
     assert!(is_reported);
     scene.finish(payment).unwrap();

@@ -110,7 +110,8 @@ impl<C: Copy> DirectoryLeader<C> {
 
     fn nodes(&self, now: Uptime) -> Vec<NodeStatus> {
         let described = self.node_table.iter().filter_map(|(id, node)| {
-            let (member, duty, health) = (node.member.clone()?, node.duty, node.health(now));
+            let (member, duty, health) =
+                (node.member.clone()?, node.duty, node.health(now).cloned());
             let (replicas, leases, bytes, load) = Default::default();
             Some((id, NodeStatus { member, duty, health, replicas, leases, bytes, load }))
         });

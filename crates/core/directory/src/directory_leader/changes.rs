@@ -141,7 +141,7 @@ impl<C: Copy> DirectoryLeader<C> {
 
     fn view(&self, now: Uptime) -> View<'_> {
         let nodes = self.node_table.iter().map(|(id, node)| {
-            let silence = now - node.heard.map_or(self.began, |(at, _)| at);
+            let silence = now - node.heard.as_ref().map_or(self.began, |(at, _)| *at);
             let state = match node.health(now) {
                 None if silence >= self.policy.repair_after => NodeState::Lost,
                 _ if node.duty == Duty::Decommission => NodeState::Leaving,

@@ -34,6 +34,7 @@ impl Node {
                 fit: self.host.wants_leases(),
                 stalled: self.stalled_ranges().min(),
                 stuck_merge: self.stuck_merges().min(),
+                broken_links: self.broken_links(),
                 activity: self.activity(),
             },
             leases,

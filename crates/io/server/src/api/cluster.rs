@@ -120,7 +120,7 @@ fn node(NodeStatus { member, duty, health, replicas, leases, bytes, load }: Node
         grpc: member.grpc,
         duty: duty.into(),
         live: health.is_some(),
-        fit: health.is_some_and(|health| health.fit),
+        fit: health.as_ref().is_some_and(|health| health.fit),
         epsilon_ms: health.map(|health| health.epsilon.as_secs_f64() * 1e3),
         replicas,
         leases,

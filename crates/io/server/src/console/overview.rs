@@ -43,6 +43,8 @@ struct Report {
     stalled: Option<RangeId>,
     /// One that has long been closed for a merge.
     stuck_merge: Option<RangeId>,
+    /// The nodes that it reaches, or hears, only through others.
+    broken_links: Vec<NodeId>,
     /// Absent while its clock gives no interval.
     epsilon: Option<f64>,
     offset: f64,
@@ -94,16 +96,17 @@ fn node(node: &NodeStatus) -> Node {
         leases: node.leases,
         bytes: node.bytes,
         load: node.load.round(),
-        report: node.health.map(report),
+        report: node.health.clone().map(report),
     }
 }
 
-fn report(Health { epsilon, fit, stalled, stuck_merge, activity }: Health) -> Report {
+fn report(Health { epsilon, fit, stalled, stuck_merge, broken_links, activity }: Health) -> Report {
     Report {
         at: millis(activity.at - Timestamp::ZERO),
         fit,
         stalled,
         stuck_merge,
+        broken_links,
         epsilon: (epsilon < Duration::MAX).then(|| millis(epsilon)),
         offset: activity.clock_offset as f64 / 1e6,
         outcomes: activity.outcomes,

@@ -15,6 +15,13 @@ impl Page {
         self.add(name, help, MetricType::GAUGE, vec![gauge(value)]);
     }
 
+    /// A gauge that is 1 for each of `members`, told apart by `label`. With none, it is a lone 0.
+    pub fn set(&mut self, name: &str, help: &str, label: &str, members: &[impl ToString]) {
+        let all = members.iter().map(|it| labelled(gauge(1.0), label, &it.to_string()));
+        let none = members.is_empty().then(|| gauge(0.0));
+        self.add(name, help, MetricType::GAUGE, all.chain(none).collect());
+    }
+
     /// A gauge that is always 1, and says what it has to say in its labels.
     pub fn info(&mut self, name: &str, help: &str, labels: &[(&str, String)]) {
         let metric = labels.iter().fold(gauge(1.0), |it, (name, value)| labelled(it, name, value));

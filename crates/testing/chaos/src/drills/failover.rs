@@ -80,7 +80,7 @@ pub fn run(rig: &Rig) -> anyhow::Result<Report> {
         let slowest =
             transfer_log.latency_ms(&(span.start - 1.0..span.end), 1.0).map(|ms| ms / 1e3);
         figures.push(
-            Figure::new(format!("the slowest transfer, after {cause}"), slowest, "s").at_most(2.5),
+            Figure::new(format!("the slowest transfer, after {cause}"), slowest, "s").at_most(0.7),
         );
     }
     figures.push(Figure::failures(&load));
