@@ -4,7 +4,9 @@
 //! clients, wait in the [`outbox`] until [`pacing`] lets them go. The driver then passes each frame
 //! through the [`splitter`], which cuts it to size. Heartbeats travel as a [`delta_list`], so that
 //! idle ranges cost almost no bytes. If the way to a peer is broken, [`links`] finds another.
+//! Entries for a peer that has fallen behind first pass through [`catch_up`].
 
+pub(crate) mod catch_up;
 pub(crate) mod delta_list;
 pub(crate) mod frame;
 pub(crate) mod links;

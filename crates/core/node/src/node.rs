@@ -40,6 +40,7 @@ use crate::{
     health::{HealthMonitor, quarantine::Release},
     metrics::Stopwatch,
     net::{
+        catch_up::CatchUp,
         links::Links,
         outbox::{Outbox, Outgoing},
         splitter::Reassembly,
@@ -107,6 +108,7 @@ pub struct Node {
     rounds: HeartbeatRounds,
     renewals: Renewals,
     outbox: Outbox,
+    catch_up: CatchUp,
     links: Links,
 
     // The way to the disk.
@@ -154,6 +156,7 @@ impl Node {
             heartbeat_codec: HeartbeatCodec::new(rng.random()),
             rounds: HeartbeatRounds::default(),
             renewals: Renewals::default(),
+            catch_up: CatchUp::new(sizes.append_bytes()),
             links: Links::new(id),
             router: Router::new(config.seeds.clone(), Some(id), rng.random())
                 .tagged(relay::OWN_TAG),
@@ -243,7 +246,9 @@ impl Node {
         }
 
         for (peer, message) in self.host.out.messages.drain(..) {
-            self.outbox.to(peer).raft.push(message);
+            if let Some(message) = self.catch_up.pass(peer, message, now.uptime) {
+                self.outbox.to(peer).raft.push(message);
+            }
         }
         self.review_load();
         let Outgoing { mut frames, replies } = self.outbox.take(now.uptime, self.cadence.horizon());
@@ -311,6 +316,7 @@ impl Node {
     }
 
     fn receive(&mut self, frame: Frame) {
+        self.renewals.heard(self.host.uptime);
         let Some(frame) = self.links.receive(frame) else { return };
         let Some(frame) = self.reassembly.receive(frame, self.host.uptime) else { return };
         if frame.has_answers() {

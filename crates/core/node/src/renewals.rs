@@ -18,6 +18,9 @@ use tally_types::{Interval, NodeId, Timestamp, Uptime};
 
 /// What is left of a remembered wait after one heartbeat. That halves it in seven seconds.
 const DECAY: f64 = 0.99;
+/// A node whose entries wait for its peers suspects that it is deaf after this long with no frame.
+/// If it is wrong, that only delays a renewal by a round trip.
+const DEAF_AFTER: Duration = Duration::from_millis(25);
 
 #[derive(Debug)]
 struct Peer {
@@ -35,6 +38,9 @@ pub(crate) struct Renewals {
     /// The peers that were not asked for a promise, since they had not been answering.
     skipped: Vec<NodeId>,
     has_peer_returned: bool,
+    /// When a frame last came from any peer.
+    heard: Uptime,
+    seems_deaf: bool,
     /// The clock's `latest` when all leases were last renewed.
     renewed_at: Timestamp,
 }
@@ -49,6 +55,11 @@ impl Renewals {
         // The quicker half of the peers make a quorum with this node.
         let wait = waits.get(waits.len().saturating_sub(1) / 2).copied().unwrap_or_default();
         (wait * 2).clamp(MIN_LEASE_DURATION, MAX_LEASE_DURATION)
+    }
+
+    /// Notes that a frame has come.
+    pub fn heard(&mut self, now: Uptime) {
+        (self.heard, self.seems_deaf) = (now, false);
     }
 
     /// Notes that `peer` has answered the heartbeat that asked for `renewal`.
@@ -66,7 +77,8 @@ impl Renewals {
     /// receive would gain nothing by the promise, and its successor would have to wait it out.
     pub fn asks(&mut self, peer: NodeId, duration: Duration, now: Uptime) -> bool {
         let timeout = timing::election_timeout(duration) / 2;
-        let is_answering = self.peers.get(&peer).is_some_and(|it| now - it.answered < timeout);
+        let is_answering =
+            !self.seems_deaf && self.peers.get(&peer).is_some_and(|it| now - it.answered < timeout);
         if !is_answering && !self.skipped.contains(&peer) {
             self.skipped.push(peer);
         }
@@ -81,8 +93,10 @@ impl Renewals {
         })
     }
 
-    /// Notes that all leases are about to be renewed.
-    pub fn begin(&mut self, clock: Option<Interval>) {
+    /// Notes that all leases are about to be renewed. `awaits_peers` says that entries are waiting to
+    /// commit.
+    pub fn begin(&mut self, clock: Option<Interval>, awaits_peers: bool, now: Uptime) {
+        self.seems_deaf = awaits_peers && now - self.heard > DEAF_AFTER;
         self.has_peer_returned = false;
         self.skipped.clear();
         self.renewed_at = clock.map_or(Timestamp::ZERO, |clock| clock.latest);

@@ -62,7 +62,13 @@ impl Host {
             fitness: Fitness::Unable,
             lease_duration: timing::MIN_LEASE_DURATION,
             behind: Uptime::ZERO,
-            stores: Stores { log, log_pressure: LogPressure::Low, written: 0, flushed: 0 },
+            stores: Stores {
+                log,
+                log_pressure: LogPressure::Low,
+                sync_time: Duration::ZERO,
+                written: 0,
+                flushed: 0,
+            },
             // Promises are not written to disk, so assume the furthest that an earlier incarnation
             // could have made.
             promised: incarnation.started + timing::max_lease_ahead(epsilon_limit),
@@ -122,6 +128,8 @@ pub struct Stores {
     pub log: Arc<dyn Log>,
     /// How badly the node needs to truncate its log.
     pub log_pressure: LogPressure,
+    /// About the longest that a sync of the log has lately taken.
+    pub sync_time: Duration,
     /// The last engine batch that queries can see.
     pub written: u64,
     /// The last engine batch that would survive a crash.

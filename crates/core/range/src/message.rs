@@ -268,6 +268,21 @@ impl RaftMessage {
         })
     }
 
+    /// Whether it is Raft's `AppendEntries`, with or without entries.
+    pub fn is_append(&self) -> bool {
+        self.kind == Kind::Append
+    }
+
+    /// Whether it has entries, all of which are committed already.
+    pub fn catches_up(&self) -> bool {
+        self.has_entries() && self.index + self.entries.len() as u64 <= self.commit
+    }
+
+    /// The size of its entries' data.
+    pub fn entry_bytes(&self) -> usize {
+        self.entries.iter().map(|entry| entry.data.len()).sum()
+    }
+
     /// Whether the message would add to the receiver's work on disk.
     pub fn has_entries(&self) -> bool {
         !self.entries.is_empty()

@@ -6,7 +6,7 @@ use std::{
 };
 
 use tally_node::Frame;
-use tally_types::{NodeId, wire};
+use tally_types::{NodeId, Timestamp, wire};
 
 use crate::Rng;
 
@@ -42,6 +42,8 @@ pub struct Network {
     cut: BTreeSet<(NodeId, NodeId)>,
     broken: BTreeSet<(NodeId, NodeId)>,
     delays: BTreeMap<(NodeId, NodeId), Duration>,
+    /// For each slow link, its bytes a second, and when it will have sent what it has been given.
+    slow_links: BTreeMap<(NodeId, NodeId), (u32, Timestamp)>,
 }
 
 impl Network {
@@ -56,6 +58,7 @@ impl Network {
             cut,
             broken,
             delays,
+            slow_links: BTreeMap::new(),
         }
     }
 
@@ -78,6 +81,27 @@ impl Network {
     /// Holds up what `from` sends to `to` from now on, by this much. Zero ends that.
     pub fn delay_one_way(&mut self, from: NodeId, to: NodeId, delay: Duration) {
         self.delays.insert((from, to), delay);
+    }
+
+    /// Has the link from `from` to `to` carry only this many bytes a second. Its frames queue without
+    /// bound, except that heartbeats which travel by themselves go first.
+    pub fn limit_bandwidth(&mut self, from: NodeId, to: NodeId, bytes_per_second: u32) {
+        self.slow_links.insert((from, to), (bytes_per_second, Timestamp::ZERO));
+    }
+
+    /// How long a frame that is sent `now` waits for its link.
+    pub(crate) fn queueing_delay(
+        &mut self,
+        link: (NodeId, NodeId),
+        frame: &Frame,
+        now: Timestamp,
+    ) -> Duration {
+        let Some((rate, free_at)) = self.slow_links.get_mut(&link) else { return Duration::ZERO };
+        if self.splits_off_heartbeats && frame.clone().take_heartbeats().is_some() {
+            return Duration::ZERO;
+        }
+        *free_at = now.max(*free_at) + Duration::from_secs(wire::size(frame) as u64) / *rate;
+        *free_at - now
     }
 
     pub(crate) fn extra_delay(&self, from: NodeId, to: NodeId) -> Duration {

@@ -407,6 +407,7 @@ impl World {
         }
         let delay =
             delay + self.network.extra_delay(from, to) + self.network.delay_for_size(&frame);
+        let delay = delay + self.network.queueing_delay((from, to), &frame, self.queue.time());
         let frame = Box::new(self.transmit(frame));
         if let Some(delay) = again {
             self.queue.after(delay, Event::Frame { from, to, frame: frame.clone() });

@@ -142,3 +142,38 @@ fn a_full_log_keeps_the_entries_that_a_new_voter_needs_before_anything_can_commi
     scene.verify();
     assert!(!testhooks::was_reached("snapshot replaced a replica"));
 }
+
+#[test]
+fn ranges_that_catch_up_over_a_slow_link_leave_room_for_its_calls() {
+    let (payee, behind) = (500, NodeId(3));
+    let payers = Vec::from_iter((1..=12).map(|number| number * 10));
+    let accounts = Vec::from_iter(payers.iter().map(|payer| (*payer, 2)).chain([(payee, 3)]));
+    let layout = Layout { jitter: ms(0), ..Layout::plain(5) };
+    let mut scene = Scene::new(&layout, &accounts);
+    scene.network.splits_off_heartbeats = true;
+    scene.network.cut(&[N2], &[behind]);
+    for number in 0..2400 {
+        let legs = [Leg::new(AccountId(payers[number % 12]), -1), Leg::new(BANK, 1)];
+        let transfer = Transfer::new(TransferId::new(&format!("large{number}")).unwrap(), legs);
+        let transfer = transfer.unwrap().with_metadata("m".repeat(10_000)).unwrap();
+        let client = scene.client.raw.clone();
+        scene.finish(async move { client.transfer(&transfer).await }).unwrap();
+    }
+
+    scene.network.heal();
+    scene.nodes().into_iter().for_each(|it| scene.network.limit_bandwidth(it, behind, 4_000_000));
+    scene.run_for(ms(1000));
+    let payments = scene.keep_paying(ALICE, payee, 100, ms(40));
+    let failed = payments.iter().filter(|paid| paid.result.is_err()).count();
+    let slowest = payments.iter().map(|paid| paid.took).max().unwrap();
+    assert!(failed == 0 && slowest < ms(250), "{failed} failed, and the slowest took {slowest:?}");
+
+    let applied =
+        |world: &World, node, range| world.replica(node, range).unwrap().state().applied.index;
+    let ranges = Vec::from_iter(payers.iter().map(|payer| scene.range_of(*payer)));
+    let is_caught_up = |world: &mut World| {
+        ranges.iter().all(|range| applied(world, behind, *range) == applied(world, N2, *range))
+    };
+    assert!(!is_caught_up(&mut scene), "the link was never short of entries to carry");
+    assert!(scene.run_until(ms(100), ms(15_000), is_caught_up));
+}

@@ -12,14 +12,15 @@ use tally_range::{RangeEffect, TenureId, timing};
 use tally_storage::Query;
 use tally_txn::{Caller, Effect, Origin, Referral, RequestTag, Reveals};
 use tally_types::{
-    Call, DataRequest, Forward, Interval, Overload, Position, ProtocolRequest, RangeId, Rejection,
-    Reply, Request, Response, TOO_FAR_AHEAD, Timestamp, Uptime, When,
+    Call, DataRequest, Forward, Interval, NodeId, Overload, Position, ProtocolRequest, RangeId,
+    Rejection, Reply, Request, Response, TOO_FAR_AHEAD, Timestamp, Uptime, When,
     testhooks::{Bug, planted},
 };
 
 use super::Node;
 use crate::{
-    commit_wait::CommitWait, health, replicas::snapshot::MergePurpose, store::queries::Job,
+    commit_wait::CommitWait, health, net::catch_up, replicas::snapshot::MergePurpose,
+    store::queries::Job,
 };
 
 /// How long a tenure's request to another range may take. It outlasts a failover there.
@@ -50,6 +51,8 @@ pub(super) enum RequestPurpose {
     RouteLookup(Caller, Position),
     /// A page of all the routes.
     RoutePrefetch,
+    /// A ping behind the entries that are catching this peer up.
+    CatchUp(NodeId),
 }
 
 /// A read whose timestamp is ahead of the clock, or of the safe time that it needs.
@@ -370,7 +373,11 @@ impl Node {
 
     /// Returns whether the router had anything.
     fn drain_router(&mut self) -> bool {
-        let me = self.host.id;
+        let (me, now) = (self.host.id, self.host.uptime);
+        for peer in self.catch_up.take_pings() {
+            let (deadline, purpose) = (now + catch_up::PING_TIMEOUT, RequestPurpose::CatchUp(peer));
+            self.router.submit_to(now, peer, Request::Ping, deadline, purpose);
+        }
         let mut own = Vec::new();
         for (node, call) in self.router.take_calls() {
             if node == me {
@@ -390,6 +397,10 @@ impl Node {
                     self.with(id.range, |replica, host| replica.hear(id, tag, result, host));
                 }
                 RequestPurpose::Notice => {}
+                RequestPurpose::CatchUp(peer) if result.is_ok() => {
+                    self.outbox.to(peer).raft.extend(self.catch_up.drained(peer, now));
+                }
+                RequestPurpose::CatchUp(peer) => self.catch_up.give_up_on(peer),
                 RequestPurpose::RoutePrefetch => self.fetched_routes(),
                 RequestPurpose::RouteLookup(caller, position) => {
                     self.finish_route_lookup(caller, &position)

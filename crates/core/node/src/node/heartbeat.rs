@@ -95,7 +95,10 @@ impl Node {
         }
         self.review_clock();
         self.monitor.review(self.health_sample(), self.log.stalled(now), now);
-        self.host.out.log.sync |= self.monitor.review_disk(self.log.take_slowest(), now);
+        let slowest = self.log.take_slowest();
+        self.host.out.log.sync |= self.monitor.review_disk(slowest, now);
+        let sync_time = &mut self.host.stores.sync_time;
+        *sync_time = (*sync_time * 7 / 8).max(slowest).max(self.log.stalled(now));
 
         let log_bytes: u64 = self.replicas.iter().map(|replica| replica.log_bytes()).sum();
         self.host.stores.log_pressure = match log_bytes / self.config.limits.log_bytes.max(1) {
@@ -124,7 +127,8 @@ impl Node {
 
     /// Sends heartbeats for all ranges, and returns the nodes that they go to.
     pub(super) fn renew_leases(&mut self) -> Vec<NodeId> {
-        self.renewals.begin(self.monitor.reading());
+        let awaits_peers = self.replicas.iter().any(|it| it.stalled_for(&self.host) > timing::TICK);
+        self.renewals.begin(self.monitor.reading(), awaits_peers, self.host.uptime);
         self.send_heartbeats(&self.replicas.ids())
     }
 
@@ -221,8 +225,9 @@ impl Node {
             return;
         }
         for response in responses {
+            let holds_entries = self.catch_up.holds(from, response.range);
             self.with(response.range, |replica, host| {
-                replica.heartbeat_answered(from, renewal, response, host)
+                replica.heartbeat_answered(from, renewal, response, holds_entries, host)
             });
         }
     }

@@ -107,8 +107,9 @@ impl Election {
 
     /// Resets the election timer, to give time to a campaign that has just begun here or elsewhere.
     pub fn reset_timer(&mut self, host: &mut Host) {
-        // A vote waits for the candidate's disk and then the voter's, so slow disks need longer.
-        let first = timing::election_timeout(host.lease_duration) / 2;
+        // A vote waits for the voter's disk, which may have to finish another sync first. This
+        // node's own disk is the best guess at that one, and failed terms make up for a bad guess.
+        let first = timing::election_timeout(host.lease_duration) / 2 + host.stores.sync_time * 3;
         let round = (first * (1 << (self.failed_terms.clamp(1, 5) - 1))).min(MAX_CAMPAIGN_TIMEOUT);
         self.timer = (host.uptime, round.mul_f32(host.rng.random_range(0.7..1.0)));
     }

@@ -62,7 +62,14 @@ impl Group {
     }
 
     /// Steps Raft with a follower's heartbeat response, which resends the entries that it lacks.
-    pub fn heartbeat_answered(&mut self, member: NodeId, last_index: u64, host: &mut Host) {
+    /// Nothing is resent while the node `holds_entries` back for that follower.
+    pub fn heartbeat_answered(
+        &mut self,
+        member: NodeId,
+        last_index: u64,
+        holds_entries: bool,
+        host: &mut Host,
+    ) {
         if last_index < self.matched(member) {
             self.forget_progress(member);
         }
@@ -70,6 +77,9 @@ impl Group {
         // the next commit needs are never throttled.
         let far_behind = last_index + FAR_BEHIND < self.committed();
         let window = if far_behind { MAX_IN_FLIGHT_CATCHING_UP } else { MAX_IN_FLIGHT };
+        if holds_entries {
+            return self.node.raft.adjust_max_inflight_msgs(member.0.into(), window);
+        }
         if self.progress(member).is_some_and(|progress| progress.ins.count() > window) {
             // The appends were most likely lost, and Raft would give up on only one of them at each
             // heartbeat.

@@ -136,12 +136,14 @@ impl Replica {
         }
     }
 
-    /// Takes a member's response to a heartbeat.
+    /// Takes a member's response to a heartbeat. `holds_entries` says that the node is holding back
+    /// some of this range's entries for that member.
     pub fn heartbeat_answered(
         &mut self,
         from: NodeId,
         renewal: Renewal,
         response: HeartbeatResponse,
+        holds_entries: bool,
         host: &mut Host,
     ) {
         let descriptor = &self.state.descriptor;
@@ -163,7 +165,7 @@ impl Replica {
                     }
                 }
                 if follower.vote_trust == VoteTrust::Trusted {
-                    self.group.heartbeat_answered(from, follower.last_index, host);
+                    self.group.heartbeat_answered(from, follower.last_index, holds_entries, host);
                 }
             }
             FollowerReply::Missing => {

@@ -4,9 +4,7 @@
 //! head-of-line blocking by other frames costs no lease.
 //!
 //! Admission control bounds the calls in the backlog. Replies are shed here by their size, since a
-//! small look-up can bring a large record. Log entries are bounded only by the count of frames:
-//! Raft's window is per range, so many ranges that catch up over one slow link delay all of that
-//! link's traffic.
+//! small look-up can bring a large record. The node itself limits the entries that catch a peer up.
 
 use std::{
     pin::Pin,

@@ -72,21 +72,23 @@ pub fn run(rig: &Rig) -> anyhow::Result<Report> {
             let began = trial.announce(format_args!("node {victim} {}", outage.name()));
             outage.begin(trial, victim)?;
             trial.sleep(OUTAGE);
+            let ended = trial.announce("it is back");
             outage.end(trial, victim)?;
             trial.await_ready()?;
             trial.sleep(RECOVERY);
             // Transfers that were under way when the fault came have waited too.
-            spans.push((outage, began - 0.5..trial.now() - 1.0));
+            spans.push((outage, began - 0.5..ended - 0.5, ended - 0.5..trial.now() - 1.0));
         }
         Ok((spans, lost_unasked))
     })?;
     let transfer_log = rig.transfer_log()?;
     let mut figures =
         vec![Figure::new("leases lost before any fault", lost_unasked, "").at_most(0.0)];
-    for (outage, span) in spans {
-        let slowest = transfer_log.latency_ms(&span, 1.0).map(|ms| ms / 1e3);
+    let slowest = |span| transfer_log.latency_ms(&span, 1.0).map(|ms| ms / 1e3);
+    for (outage, during, after) in spans {
         let name = format!("the slowest transfer, when a node {}", outage.name());
-        figures.push(Figure::new(name, slowest, "s").at_most(0.7));
+        figures.push(Figure::new(name, slowest(during), "s").at_most(0.7));
+        figures.push(Figure::new("and when it comes back", slowest(after), "s").at_most(0.7));
     }
     figures.push(Figure::failures(&load));
     rig.report(load, figures)
