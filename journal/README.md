@@ -21,6 +21,8 @@ that some entries mention was a sketch from before the code, and is not in the r
 - [clock-steps.md](clock-steps.md): catching a time source that steps, and when to trust it again
 - [consensus-library.md](consensus-library.md): why raft-rs, and how little of it is used
 - [leases.md](leases.md): promises that are never written down
+- [failover.md](failover.md): short leases that a stall does not cost
+- [broken-links.md](broken-links.md): going round a partial partition, and sharing a slow link
 - [lost-disks.md](lost-disks.md): what the vote of a node that may have forgotten is worth
 - [rejoin-without-clocks.md](rejoin-without-clocks.md): nonces and quorum rounds, in place of the timeouts that guarded a lost disk
 - [store-identities.md](store-identities.md): each range admits a new disk for itself, in its own log

@@ -41,6 +41,10 @@
 //! has certainly passed. So two leases never overlap, and a process may pause anywhere without
 //! giving a wrong answer.
 //!
+//! The leader's node chooses how long a lease to ask for, and the followers' election timeout follows
+//! from that. Neither matters to safety. If a lease lapses, its tenure is suspended until the lease
+//! is renewed or the leader steps down.
+//!
 //! Promises are not written to disk. A follower refuses to promise too far ahead, so after a
 //! restart it can assume the furthest promise possible. That holds even if its disk is an old copy.
 //!
@@ -56,12 +60,12 @@
 //! uncertainty is left out. The intervals are in [`timing`].
 //!
 //! ```text
-//! 10.0  A's heartbeat asks for a lease until 11.2. B and C promise it. Then A dies.
-//! 10.9  B has heard nothing for ELECTION_TIMEOUT. It campaigns, and C elects it.
-//!       C answers B's first heartbeat: "in earlier terms I promised up to 11.2".
+//! 10.0  A's heartbeat asks for a lease until 10.4. B and C promise it. Then A dies.
+//! 10.3  B has heard nothing for its election timeout. It campaigns, and C elects it.
+//!       C answers B's first heartbeat: "in earlier terms I promised up to 10.4".
 //!       The log has A's Open and no Close, so A may still be serving. B waits.
-//! 11.2  B's clock says that 11.2 has certainly passed. B logs Open, and once that is
-//!       applied it serves, with timestamps above 11.2.
+//! 10.4  B's clock says that 10.4 has certainly passed. B logs Open, and once that is
+//!       applied it serves, with timestamps above 10.4.
 //! ```
 //!
 //! Meanwhile B and C can both serve follower reads, up to the last safe time that A published.

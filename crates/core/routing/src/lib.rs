@@ -58,6 +58,14 @@
 //! node that owes replies and has gone quiet is pinged, and is suspected if it stays quiet. That
 //! node's calls then go elsewhere, and it gets nothing but pings until it is heard again.
 //!
+//! A failover is quicker than that, so after one unanswered ping the router also asks other replicas
+//! about the silent node's range. They answer as soon as the range has a new leader.
+//!
+//! It may be only the link to the node that has failed. So a suspect is pinged through other nodes
+//! too, as in Das, Gupta and Motivala, "SWIM: Scalable Weakly-consistent Infection-style Process
+//! Group Membership Protocol", 2002. If such a ping is answered, calls take the same *detour*, until
+//! a direct ping is answered again.
+//!
 //! # Errors are exact
 //!
 //! While any copy of a write is unanswered, the only error that the write can end with is

@@ -1,0 +1,71 @@
+# Failover in under half a second
+
+**Decision.** A lease lasts 0.4 s, and grows to 1.2 s while heartbeats are late. A lapse suspends a tenure and does not end it. A busy node says so from another thread. A node asks for no promise that it could not hear.
+
+**Status.** In use.
+
+**Prior art.** Chen, Toueg and Aguilera, "On the Quality of Service of Failure Detectors" (2002); Dadgar, Phillips and Currey, "Lifeguard: Local Health Awareness for More Accurate Failure Detection" (2018); CockroachDB's store liveness, which is the option that was not built.
+
+## The problem
+
+A failover took 1.2 s, and 2.1 s for a node that could send but not receive. The wait is the lease. Shorter timers alone gave 431 ms in the
+simulator, but then any stall of 280 ms cost a lease, and real turns of the node's thread [have taken 528 ms](stalls.md).
+
+## Options
+
+| | Failover | What costs a lease | Price |
+|---|---|---|---|
+| As it was | 1,220 ms | A stall of 820 ms | |
+| Every timer cut, with a heartbeat each 40 ms | 431 ms | A stall of 280 ms | 2.5 times the heartbeats |
+| An adaptive lease alone (reasoned) | The same | The first long stall, which nothing foretells | |
+| Leases by pair of nodes, renewed on a thread of their own (reasoned) | The same | A stuck thread, after 1.2 s | Promises made outside the thread that changes terms: a second protocol in the part that must not be wrong |
+| **Chosen** | 446 ms | A stuck thread, after 1.2 s. A pause of one whole process, after 0.2 to 0.3 s the first time | No heartbeat more |
+
+The last row separates two things that the lease had done at once. The *promise* must be short, since a successor waits for it. But whether to
+look for a successor at all is only a judgement, which safety never rests on. So the other thread promises nothing, and only gives advice.
+
+1. **A busy node says so.** When a frame has waited 50 ms for the node's thread, the task that reads frames answers `Frame::busy`. Followers put
+   off their campaigns, and leaders their stepping down. It needs no timer, so an idle node pays nothing. The *receiver* stops listening 1.2 s after
+   the last real heartbeat, so a node must still make progress.
+2. **A node does not hold its own stall against its peers,** or against its disk. A pause of a whole machine then costs no lease.
+3. **A lapse suspends the tenure.** Its calls queue, and answers that it asked for are held. If a quorum renews the lease in the same term, nobody else
+   has led, and to the tenure it is as if the process had paused. Without this, the first two would save the term and still lose the lease.
+4. **The lease adapts,** to twice the longest recent wait for a quorum's answer, which is halved every seven seconds. Waits up to 200 ms change nothing.
+   This is for what the others miss: a process that is starved as a whole, or a slow network.
+5. **A jump of ε renews the leases at once.** The clock's `latest` can leap past the lease's end, which now suspends the tenure for one round trip.
+
+## A node that cannot hear
+
+Such a node went on asking for its lease, and sending entries, until it stepped down. Only then did its followers' timers begin. Now entries from a
+known leader do not reset the election timer, and a leader sends a peer only empty heartbeats while that peer is not answering.
+
+| In the simulator, ε = 4 ms, the slowest transfer over 20 runs | |
+|---|---|
+| Killed, frozen, cut off, mute, or two zones without power | 421 to 430 ms |
+| Deaf: no promise is asked of a peer that has been silent for 150 ms | 519 ms |
+| **Deaf: nor of any, if entries wait and no frame has come for 25 ms** | 446 ms |
+
+A wrong suspicion costs one round trip, so it can be that eager. A leader that has stepped down for want of a quorum also redirects calls at once.
+It used to keep them for an election that it would be the last to hear of.
+
+## Routers
+
+A router gave a silent node 600 ms, which was now longer than the failover. Shorter pings would take an overloaded node for a dead one, and turn
+refusals into `outcome_unknown`. So the pings are as they were, and after 300 ms the router asks two other replicas about one of the node's ranges.
+It gives the node up early only on the news that the range has another leader.
+
+## What a restarted voter assumes
+
+The longest lease, whatever the leases in use were: it cannot know them. The model now lets each heartbeat ask for any duration, and
+`leases_overlap_if_a_restart_assumes_only_the_shortest_lease` shows what the tempting shortcut would do. The model always let a tenure outlive a lapse.
+
+## Wrong guesses
+
+- I counted `Frame::busy` as a sign of life for routers too. Calls to a node that stayed busy then waited for their 2 s resend.
+- A stall of the node's thread looked like a slow sync, so the node kept its leases through the stall and then gave them away as unfit.
+- I cut the campaign's timeout along with the rest. With syncs of 480 ms, one election then took 4.6 s. It now allows for the node's own sync time.
+- A lone voter that is promoting a learner now steps down after 300 ms of a cut, and as a follower it dropped the only copy of its entries from a full log.
+
+## Not tried
+
+A lease of 300 ms, with a heartbeat each 50 ms while the node has work. It should reach 0.35 s, but a pause of the whole process of 175 ms would then cost a lease.
