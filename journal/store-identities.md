@@ -28,16 +28,16 @@ A store id has two random halves. An empty store draws both. A store that was pu
 and draws the second. The id is flushed to the engine before the node sends anything. Founders all start with one fixed id, since
 each is initialised alone.
 
-A range's state has a *roster*: the store of each member. A split copies it. A replica compares its node's store with the roster:
+A range's state has a *store table*: the store of each member. A split copies it. A replica compares its node's store with the store table:
 
-| The roster names | The replica's disk is |
+| The store table names | The replica's disk is |
 |---|---|
 | This store | `Own` |
 | Another store of this lineage | `Restored` |
 | Any other store, or none | `Blank` |
 
 A replica that is not `Own`, and that a leader has vouched for, applies for admission in its heartbeat responses. The leader logs
-`Admit`, which is a compare-and-swap on the roster, so a late application from a dead store cannot displace its successor. The
+`Admit`, which is a compare-and-swap on the store table, so a late application from a dead store cannot displace its successor. The
 replica is confirmed once it has flushed that entry's effect. A learner is promoted only then.
 
 ## Why it is safe
@@ -52,9 +52,9 @@ acknowledged in this range and that could still matter.
    new store existed, and no quorum would have let that leader vouch for it.
 4. From then on the store remembers for itself. If it leaves the range it keeps the end of its log, as before.
 5. A range that splits off later is younger than the store, so no earlier store had any part in it. A range that split off earlier has
-   the old roster, and admits the store for itself. This is the question that a node-wide mark could not answer.
+   the old store table, and admits the store for itself. This is the question that a node-wide mark could not answer.
 
-None of this asks the directory, or a clock. A stale snapshot has a stale roster, so it can never pass for a new store's own past.
+None of this asks the directory, or a clock. A stale snapshot has a stale store table, so it can never pass for a new store's own past.
 
 Forgotten *votes* are still covered by the vote check, and a volume that is rolled back brings its id back with it, so replicas are still
 doubted after each restart, and a restarted node still records whether it is in the directory's range.

@@ -47,7 +47,7 @@ pub(crate) struct Group {
     range: RangeId,
     node: RawNode<RangeLog>,
     pub trust: ReplicaTrust,
-    /// What the applied roster makes of this node's store.
+    /// What the applied store table makes of this node's store.
     pub disk: Disk,
     election: Election,
     unsynced: VecDeque<Unsynced>,
@@ -83,7 +83,7 @@ impl Group {
             range: state.descriptor.id,
             node,
             trust,
-            disk: state.roster.disk(host),
+            disk: state.stores.disk(host),
             election,
             unsynced: VecDeque::new(),
             entry_bytes: host.incarnation.sizes.entry_bytes,

@@ -24,7 +24,7 @@
 //!   log. See `safe_time.rs` and `replica/follower_reads.rs`.
 //! - **Recovery from amnesia** (Michael, Ports, Sharma and Szekeres, [Recovering Shared Objects
 //!   Without Stable Storage][amnesia], 2017). Our replicas do have disks, but do not assume that a
-//!   disk is current. See `quorum.rs`, `roster.rs`, `group/trust.rs` and `group/election.rs`.
+//!   disk is current. See `quorum.rs`, `store_table.rs`, `group/trust.rs` and `group/election.rs`.
 //!
 //! # The way of a call
 //!
@@ -112,11 +112,11 @@ mod message;
 mod promises;
 mod quorum;
 mod replica;
-mod roster;
 mod safe_time;
 mod saves;
 mod stall;
 mod state;
+mod store_table;
 pub mod timing;
 mod writes;
 
@@ -129,6 +129,6 @@ pub use leader::MergeFailure;
 pub use message::{FollowerReply, Heartbeat, HeartbeatResponse, RaftMessage, Renewal};
 pub use quorum::Disk;
 pub use replica::Replica;
-pub use roster::{Admission, StoreId};
 pub use state::{Child, Command, MergeData, RangeState};
+pub use store_table::{Admission, StoreId};
 pub use writes::Writes;

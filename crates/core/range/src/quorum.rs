@@ -9,7 +9,7 @@ use std::cmp::Reverse;
 
 use tally_types::{Descriptor, NodeId};
 
-/// What a node's store is to one range, going by the range's roster (see `roster.rs`).
+/// What a node's store is to one range, going by the range's store table (see `store_table.rs`).
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Disk {
     /// The range has admitted this store. A rolled-back snapshot of the whole volume passes for it.

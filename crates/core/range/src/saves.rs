@@ -24,7 +24,7 @@ impl Saves {
             self.0.pop_front();
         }
         let (applied, generation) = (state.applied.index, state.descriptor.generation);
-        let is_admitted = state.roster.disk(host) == Disk::Own;
+        let is_admitted = state.stores.disk(host) == Disk::Own;
         self.0.push_back(Save { batch, applied, generation, is_admitted });
     }
 

@@ -11,7 +11,7 @@ use tally_types::{
     Contents, DIRECTORY_PREFIX, Descriptor, NodeId, Position, RangeId, Span, Timestamp, wire,
 };
 
-use crate::{Admission, message::node_id, roster::Roster};
+use crate::{Admission, message::node_id, store_table::StoreTable};
 
 /// Where every range's log begins. A node that was not there gets the range as a snapshot.
 const FIRST: LogPoint = LogPoint { index: 1, term: 1 };
@@ -109,7 +109,7 @@ pub struct RangeState {
     /// The range's bounds and members.
     pub descriptor: Arc<Descriptor>,
     /// The members' stores.
-    pub(crate) roster: Roster,
+    pub(crate) stores: StoreTable,
     /// The last entry applied.
     pub applied: LogPoint,
     /// The intents and staging records of unfinished transactions.
@@ -168,7 +168,7 @@ impl RangeState {
     /// The state of a range that a cluster is founded with.
     pub fn first(descriptor: Descriptor) -> Self {
         Self {
-            roster: Roster::founding(&descriptor),
+            stores: StoreTable::founding(&descriptor),
             descriptor: Arc::new(descriptor),
             applied: FIRST,
             locks: Locks::default(),
@@ -233,8 +233,8 @@ impl RangeState {
         let end_since = std::mem::replace(&mut self.end_since, descriptor.generation);
         let refused = std::mem::take(&mut self.refused);
         let locks = self.locks.split_off(&descriptor.span);
-        let roster = self.roster.clone();
-        Self { descriptor, roster, applied: FIRST, locks, end_since, refused, ..*self }
+        let stores = self.stores.clone();
+        Self { descriptor, stores, applied: FIRST, locks, end_since, refused, ..*self }
     }
 
     /// Whether `right` is the range that now starts where this one ends.
@@ -284,7 +284,7 @@ impl RangeState {
         descriptor.voters = nodes(&members.voters);
         descriptor.outgoing = nodes(&members.voters_outgoing);
         descriptor.learners = nodes(&members.learners);
-        self.roster.keep_members(&self.descriptor);
+        self.stores.keep_members(&self.descriptor);
         self.promised = self.promised.max(promised);
     }
 

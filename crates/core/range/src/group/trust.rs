@@ -8,7 +8,7 @@
 //! A doubted replica takes no entries. A vouched replica takes entries, and counts in full towards
 //! a lease. Only a confirmed replica's vote counts in full in an election. A replica that wins an
 //! election becomes vouched too. A replica on a new store is confirmed only once the range has
-//! admitted that store (see `roster.rs`).
+//! admitted that store (see `store_table.rs`).
 
 use tally_types::testhooks::{Bug, planted, reached};
 

@@ -262,9 +262,9 @@ impl Planner<'_> {
 
     /// A member's request for its store to be admitted, if there is one that still applies.
     pub fn admission(&self) -> Option<Admission> {
-        let RangeState { descriptor, roster, .. } = self.state;
+        let RangeState { descriptor, stores, .. } = self.state;
         let mut requests = descriptor.members().filter_map(|node| self.follower(node)?.admission);
-        requests.find(|admission| roster.allows(admission, descriptor))
+        requests.find(|admission| stores.allows(admission, descriptor))
     }
 
     /// A voter that could take the lease now. The choice varies with the range, to spread leases.

@@ -104,8 +104,8 @@ impl Replica {
             Command::Advance(_) => reached("restore overtaken by a write"),
             Command::Barrier => {}
             Command::Admit(admission) => {
-                state.roster.admit(admission, &state.descriptor);
-                let was = mem::replace(&mut self.group.disk, state.roster.disk(host));
+                state.stores.admit(admission, &state.descriptor);
+                let was = mem::replace(&mut self.group.disk, state.stores.disk(host));
                 if was != Disk::Own && self.group.disk == Disk::Own {
                     reached("store admitted");
                     host.out.engine.hurry(state.descriptor.id);

@@ -128,7 +128,7 @@ impl Replica {
             promised_before: self.promises.give(self.group.term(), until),
             vote_trust: trust.lease_trust(self.group.disk),
             confirmed: trust.is_confirmed() && self.is_admitted_for_good(host),
-            admission: self.state.roster.request(host).filter(|_| trust.is_vouched()),
+            admission: self.state.stores.request(host).filter(|_| trust.is_vouched()),
             could_lead: host.wants_leases() && !self.stall.stepped_down_recently(host.uptime),
             last_index: self.group.last_index(),
             applied: self.state.applied.index,

@@ -46,7 +46,7 @@ impl StoreId {
     }
 }
 
-/// A change to the roster. It is a compare-and-swap, so that a late request from a store that is
+/// A change to the store table. It is a compare-and-swap, so that a late request from a store that is
 /// gone cannot displace that store's successor.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Admission {
@@ -57,9 +57,9 @@ pub struct Admission {
 
 /// The store of each member that has been admitted. A new learner has none at first.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Roster(Vec<(NodeId, StoreId)>);
+pub(crate) struct StoreTable(Vec<(NodeId, StoreId)>);
 
-impl Roster {
+impl StoreTable {
     pub fn founding(descriptor: &Descriptor) -> Self {
         Self(descriptor.members().map(|node| (node, StoreId::FOUNDING)).collect())
     }
@@ -84,7 +84,7 @@ impl Roster {
         (old != Some(new)).then_some(Admission { node: host.id, old, new })
     }
 
-    /// Whether `admission` would change the roster.
+    /// Whether `admission` would change the store table.
     pub fn allows(&self, admission: &Admission, descriptor: &Descriptor) -> bool {
         descriptor.members().any(|member| member == admission.node)
             && self.store_of(admission.node) == admission.old
@@ -111,11 +111,11 @@ mod tests {
     #[test]
     fn a_late_request_from_a_lost_store_does_not_displace_its_successor() {
         let node = NodeId(1);
-        let [RangeState { descriptor, mut roster, .. }, _] = RangeState::founding(&[node]);
+        let [RangeState { descriptor, mut stores, .. }, _] = RangeState::founding(&[node]);
         let [lost, successor] = [1, 2].map(|lineage| StoreId { lineage, copy: 0 });
         for new in [successor, lost] {
-            roster.admit(Admission { node, old: Some(StoreId::FOUNDING), new }, &descriptor);
+            stores.admit(Admission { node, old: Some(StoreId::FOUNDING), new }, &descriptor);
         }
-        assert_eq!(roster.store_of(node), Some(successor));
+        assert_eq!(stores.store_of(node), Some(successor));
     }
 }
