@@ -38,9 +38,9 @@ use tally_types::{Interval, Uptime};
 /// A little longer than a frame takes between zones, so that a frame which leaves on one beat is
 /// there for the next.
 pub(crate) const BEAT: Duration = Duration::from_micros(1500);
-/// About what taking turns on the beat adds to a commit, whose steps mostly wait for the network
-/// anyway.
-const COST_OF_BEAT: Duration = Duration::from_micros(2000);
+/// About what one more node that takes its turns on the beat adds to the commits that it
+/// coordinates. Most of a commit's steps wait for the network, or for other nodes.
+const COST_OF_BEAT: Duration = Duration::from_micros(1000);
 
 /// A turn does what falls due this soon after it, which would otherwise wait a whole beat.
 const TOLERANCE: Duration = Duration::from_micros(200);
