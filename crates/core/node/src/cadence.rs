@@ -1,4 +1,4 @@
-//! Batching on a timer: a busy node takes its turns on a beat, for which commit wait leaves time.
+//! Batching on a timer: a busy node works in time slots, for which commit wait leaves room.
 //!
 //! A turn, a packet, a log entry and a sync each cost about the same however little they carry. A
 //! node that reacts to every input spends whatever time it has on ever smaller batches. But no
@@ -6,9 +6,9 @@
 //! The node spends the rest on letting inputs gather, as a database's group commit timer does
 //! (Helland et al., "Group Commit Timers and High Volume Transaction Systems", 1987).
 //!
-//! Beats fall on whole multiples of their length *by the interval clock*, so all nodes keep the same
-//! timetable without a word about it. Frames then arrive together and just before a beat, and one
-//! sync serves the entries of every leader. Here is a transfer with zones 1 ms apart:
+//! Slots begin at whole multiples of their length *by the interval clock*, so all nodes keep the
+//! same timetable without a word about it. Frames then arrive together, just before the next slot,
+//! and one sync serves the entries of every leader. Here is a transfer with zones 1 ms apart:
 //!
 //! ```text
 //! ms    0         1.5        3          4.5        6         7.5      9
@@ -20,10 +20,10 @@
 //!
 //! | The node | Takes turns | Proposes |
 //! |---|---|---|
-//! | Is quiet: it logs few entries | At once | At once, but at most once in a beat's length |
-//! | Is busy, with no slack | At once | On every beat |
-//! | The same, and its thread is loaded | At once | On every other beat |
-//! | Is busy, with slack | On the beat | On every other beat |
+//! | Is quiet: it logs few entries | At once | At once, but a slot's length apart |
+//! | Is busy, with no slack | At once | As each slot begins |
+//! | The same, and its thread is loaded | At once | As every other slot begins |
+//! | Is busy, with slack | As each slot begins | As every other slot begins |
 //!
 //! There is *slack* while three commits in four are durable in little more than 2ε, as measured.
 //! Distant zones, slow disks, contention and precise clocks all use it up.
@@ -35,14 +35,13 @@ use std::{mem, time::Duration};
 use tally_range::timing::HEARTBEAT_INTERVAL;
 use tally_types::{Interval, Uptime};
 
-/// A little longer than a frame takes between zones, so that a frame which leaves on one beat is
-/// there for the next.
-pub(crate) const BEAT: Duration = Duration::from_micros(1500);
-/// About what one more node that takes its turns on the beat adds to the commits that it
-/// coordinates. Most of a commit's steps wait for the network, or for other nodes.
-const COST_OF_BEAT: Duration = Duration::from_micros(1000);
-
-/// A turn does what falls due this soon after it, which would otherwise wait a whole beat.
+/// A little longer than a frame takes between zones, so that a frame which leaves as one slot begins
+/// is there for the next.
+pub(crate) const TIME_SLOT: Duration = Duration::from_micros(1500);
+/// About how much slower a node's commits get when it too takes one turn a slot. Most of a commit's
+/// steps wait for the network, or for other nodes.
+const COST_OF_SLOTS: Duration = Duration::from_micros(1000);
+/// A turn does what falls due this soon after it, which would otherwise wait for a whole slot.
 const TOLERANCE: Duration = Duration::from_micros(200);
 
 /// The node is busy from when it logs this many entries between two reviews, until it logs
@@ -85,9 +84,10 @@ impl Cadence {
 
     /// Notes how long a commit took from its arrival until it was durable.
     pub fn note_commit(&mut self, took: Duration) {
-        let on_the_beat = if self.has_slack { took } else { took + COST_OF_BEAT };
+        let in_slots = if self.has_slack { took } else { took + COST_OF_SLOTS };
         self.samples += 1;
-        self.samples_with_slack += u32::from(on_the_beat <= self.commit_wait() * 11 / 8);
+        // The limit is 11 ms at the usual ε. Slots round commit wait itself up to 9 ms.
+        self.samples_with_slack += u32::from(in_slots <= self.commit_wait() * 11 / 8);
         if self.samples == SAMPLES_PER_JUDGEMENT {
             self.has_slack = self.is_busy && self.samples_with_slack * 4 >= self.samples * 3;
             (self.samples, self.samples_with_slack) = (0, 0);
@@ -117,13 +117,13 @@ impl Cadence {
 
     /// The earliest time for the next turn.
     pub fn next_turn(&self) -> Uptime {
-        self.next_multiple(BEAT).filter(|_| self.has_slack).unwrap_or(self.now)
+        self.next_multiple(TIME_SLOT).filter(|_| self.has_slack).unwrap_or(self.now)
     }
 
     /// The earliest time for the proposals that follow this turn's.
     pub fn next_proposals(&self) -> Uptime {
-        let interval = if self.has_slack || self.is_loaded { BEAT * 2 } else { BEAT };
-        self.next_multiple(interval).unwrap_or(self.now + BEAT)
+        let interval = if self.has_slack || self.is_loaded { TIME_SLOT * 2 } else { TIME_SLOT };
+        self.next_multiple(interval).unwrap_or(self.now + TIME_SLOT)
     }
 
     /// When the clock next shows a multiple of `interval`, if the node is in step.
@@ -174,7 +174,7 @@ mod tests {
     }
 
     #[test]
-    fn a_turn_that_comes_a_little_early_counts_as_the_beat() {
+    fn a_turn_that_comes_a_little_early_counts_as_the_slots() {
         let cadence = busy(us(0), 2990, us(4000));
         assert_eq!(cadence.next_proposals(), cadence.now + us(1510));
     }
@@ -189,7 +189,7 @@ mod tests {
     }
 
     #[test]
-    fn turns_wait_for_the_beat_only_while_commit_wait_hides_it() {
+    fn turns_wait_for_a_slot_only_while_commit_wait_hides_it() {
         let mut cadence = busy(us(0), 0, us(4000));
         let slack = [10_500, 7000, 10_500, 12_000].map(|it| has_slack_after(&mut cadence, us(it)));
         assert_eq!(slack, [false, true, true, false]);
@@ -201,10 +201,10 @@ mod tests {
     #[test]
     fn without_slack_only_a_loaded_thread_proposes_less_often() {
         let mut cadence = busy(us(0), 0, us(4000));
-        assert_eq!(cadence.next_proposals(), cadence.now + BEAT);
+        assert_eq!(cadence.next_proposals(), cadence.now + TIME_SLOT);
         cadence.note_turn(LOADED_WORK);
         cadence.note_entries(BUSY_ENTRIES);
         cadence.review();
-        assert_eq!(cadence.next_proposals(), cadence.now + BEAT * 2);
+        assert_eq!(cadence.next_proposals(), cadence.now + TIME_SLOT * 2);
     }
 }

@@ -27,7 +27,7 @@
 //!   Nichols and Jacobson, [Controlling Queue Delay][codel], 2012. It takes only the work that
 //!   it can finish soon, and gives each account a bulkhead.
 //! - **Group commit** (`store/proposals.rs`), across ranges as well as transactions. A busy node
-//!   works to a beat that all nodes share, and spends on it the time that commit wait would
+//!   works in time slots that all nodes share, and spends on them the time that commit wait would
 //!   waste (`cadence.rs`).
 //! - **Recovery by nonce** (`rejoin.rs`), for a node that may have lost its disk: Liskov and
 //!   Cowling, [Viewstamped Replication Revisited][vr], 2012. Our nonces are answered by the

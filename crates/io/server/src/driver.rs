@@ -158,13 +158,14 @@ impl Driver {
                 (true, false) => tracing::info!("the clock is out of quarantine"),
                 _ => {}
             }
-            workers.submit(log, fetches, engine, queries);
             if let Some(members) = members {
                 self.peers.list(members);
             }
             if !frames.is_empty() {
                 self.peers.send(frames);
             }
+            // Frames went first, since they have to reach the other nodes before the next time slot.
+            workers.submit(log, fetches, engine, queries);
             if !replies.is_empty() {
                 let _ = self.replies.send(replies);
             }

@@ -12,7 +12,7 @@ use tally_types::{Histogram, RangeId, Uptime};
 
 use crate::{
     EngineBatch, LogBatch,
-    cadence::{BEAT, Cadence},
+    cadence::{Cadence, TIME_SLOT},
     replicas::table::ReplicaTable,
 };
 
@@ -77,7 +77,7 @@ impl LogQueue {
             return None;
         }
         let may_hold = cadence.is_in_step() && !self.is_urgent;
-        if may_hold && cadence.horizon() < *self.held_until.get_or_insert(now + BEAT) {
+        if may_hold && cadence.horizon() < *self.held_until.get_or_insert(now + TIME_SLOT) {
             return None;
         }
         (self.is_urgent, self.held_until) = (false, None);
