@@ -2,7 +2,7 @@
 
 **Decision.** A debit that may not fit joins its row's wait queue, and can close the row to later attempts until it has an answer. A transfer that would wait while it has intents on other rows aborts, and retries with the scarce row first.
 
-**Status.** In use.
+**Status.** In use, with the changes in [scarce-money.md](scarce-money.md).
 
 **Prior art.** Wait-die, from Rosenkrantz, Stearns and Lewis, "System Level Concurrency Control for Distributed Database Systems" (1978); Blasgen et al., "The Convoy Phenomenon" (1979).
 

@@ -136,7 +136,7 @@ fn the_only_lone_write_is_an_opening_and_the_rest_is_for_nodes() {
         DataRequest::Write(Box::new(Op { action: Action::Add(5), ..opening.clone() })).into(),
         DataRequest::Write(Box::new(Op { action: overdraft, ..opening.clone() })).into(),
         DataRequest::Write(Box::new(Op { key: Key::new(&[0, 1]), ..opening.clone() })).into(),
-        ProtocolRequest::Prepare { id: key.clone(), attempt, op: Box::new(opening) }.into(),
+        ProtocolRequest::Prepare { id: key.clone(), attempt, ranked: opening.into() }.into(),
         ProtocolRequest::Resolve { key: key.clone(), attempt, decision: Decision::Abort }.into(),
         DataRequest::History { key, when: When::Now, limit: u32::MAX }.into(),
         DataRequest::Read { key: Key::new(&[0, 1]), when: When::Now }.into(),

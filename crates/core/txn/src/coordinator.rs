@@ -197,8 +197,8 @@ impl Coordinator {
             waits
         });
         let Some(transaction) = next else { return drop(self.open.remove(handle)) };
-        let (stamped, contended) = (open.stamped.take(), open.contention.first_op);
-        open.round = Some(Round::start(handle, transaction, stamped, contended, context));
+        let (stamped, contention) = (open.stamped.take(), &open.contention);
+        open.round = Some(Round::start(handle, transaction, stamped, contention, context));
     }
 
     /// Counts a vote, or the failure to get one.
@@ -234,9 +234,6 @@ impl Coordinator {
             }
             Ok(Vote::Barred(bar)) => self.retry_above(vote_id.open, bar, context),
             Ok(Vote::Unprepared) if round.is_recovery() => self.abort(vote_id.open, None, context),
-            Ok(Vote::Unprepared) if round.may_wait_for(vote_id.op) => {
-                round.prepare_again(vote_id.op, context)
-            }
             Ok(Vote::Unprepared) => self.abort_and_retry(&vote_id, context),
             // Silence is not a "no": the client may have been told that this attempt committed.
             Err(_) if round.is_recovery() && !planted(Bug::SilenceAborts) => {
@@ -256,22 +253,19 @@ impl Coordinator {
         vote: Result<Vote, Failure>,
         context: &mut CoordinatorContext,
     ) {
-        let VoteId { open: handle, attempt, op, row: key } = vote_id;
-        match (vote, self.open.get_mut(handle)) {
+        match (vote, self.open.get_mut(vote_id.open)) {
             // The abort may have reached the row before the prepare did. Tell the row again, or its
             // readers would wait until it asked.
             (Ok(Vote::Prepared(_)), _) => {
+                let VoteId { attempt, row: key, .. } = vote_id;
                 let resolve = ProtocolRequest::Resolve { key, attempt, decision: Decision::Abort };
                 context.out.once_durable(Effect::Tell(resolve));
             }
-            // This row will most likely refuse the retry too. Prepare it first, so that the
-            // transaction need not queue at the contended row only to be refused.
             (Ok(Vote::Refused(..)), Some((_, open))) => {
-                let is_news = open.contention.take_late_refusal(attempt);
-                if is_news && open.round.as_ref().is_some_and(Round::awaits_first_vote) {
+                let may_restart = open.round.as_ref().is_some_and(Round::awaits_first_vote);
+                if open.contention.take_late_refusal(&vote_id, may_restart) {
                     reached("refusing row goes first");
-                    open.contention.first_op = Some(op);
-                    self.abort(handle, None, context);
+                    self.abort(vote_id.open, None, context);
                 }
             }
             _ => {}
@@ -348,11 +342,11 @@ impl Coordinator {
     fn abort_and_retry(&mut self, vote_id: &VoteId, context: &mut CoordinatorContext) {
         let open = &mut self.open[vote_id.open];
         let round = open.round.as_ref().expect("a voted id has a round");
-        let rows: Vec<_> = round.rows().cloned().collect();
-        open.contention.note_abort(vote_id, &rows);
+        let ops = &round.transaction().ops;
+        open.contention.note_abort(vote_id, ops);
         let (first, _) = first_commit(&open.waiting).expect("an attempt's caller waits for it");
         let waited = context.guard.uptime - open.waiting[first].since;
-        let reason = open.contention.gives_up(rows.len(), waited);
+        let reason = open.contention.gives_up(ops.len(), waited);
         self.abort(vote_id.open, reason, context);
     }
 

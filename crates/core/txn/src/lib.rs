@@ -13,7 +13,7 @@
 //! | [Escrow][escrow] | Many transfers on one account at once | `row.rs`, `escrow.rs` |
 //! | [Parallel commits][crdb] | Atomic commit across ranges | `coordinator/round.rs` |
 //! | Idempotent ids | A retry never pays twice | `coordinator.rs` |
-//! | [Wait-die][wait-die] | No deadlocks | `rows/write.rs` |
+//! | [Wait-die][wait-die] | No deadlocks | `rows/contention.rs` |
 //! | [Optimistic validation][occ] | Transactions that have read | `coordinator/recheck.rs` |
 //! | Fencing through the log | Atomicity, even if a clock lies | `redo.rs` |
 //!
@@ -142,19 +142,21 @@
 //! # Waiting, and wait-die
 //!
 //! A write that cannot be judged yet joins its row's *wait queue*. At first it waits only for the
-//! intents that were there before it. If that settles nothing, or if the write needs the row to
-//! itself, it *closes* the queue to younger attempts, so that even a row that is never idle drains.
+//! intents that were there before it. If that settles nothing, or the row is busy, or the write
+//! needs the row to itself, it *closes* the queue to younger attempts, so that even a row that is
+//! never idle drains. `rows/contention.rs` shows how the debits are then paid or declined.
 //!
 //! Deadlocks are prevented by age, and never detected. An attempt that has other intents may wait
 //! only for older attempts; otherwise it aborts and retries. That is wait-die with the ages
-//! reversed: in the paper the older transaction waits, and a retry keeps its age. Here a retry is a
-//! new attempt with a new timestamp. (A scan that validates an attempt may wait for a younger
-//! attempt, but only for 5 ms.)
+//! reversed: in the paper the older transaction waits. (A scan that validates an attempt may wait
+//! for a younger attempt, but only for 5 ms.)
 //!
 //! Transfers are stricter still, because waiting with an intent on one account makes a convoy of
 //! that account's waiters. A transfer aborts rather than wait, and its next attempt prepares the
-//! contended row first and alone, where it can wait without blocking another row. Only the credits
-//! of a transfer with many legs wait with intents elsewhere, and only behind older attempts.
+//! contended row first and alone, where it can wait without blocking another row. The retry keeps
+//! the age of the first attempt, so it cannot starve. Only the credits of a transfer with many legs
+//! wait with intents elsewhere, and only behind older attempts. `coordinator/contention.rs` makes
+//! these choices, and each prepare carries them to its row.
 //!
 //! # Fencing through the log
 //!

@@ -2,6 +2,7 @@
 //! reads. `write` adds intents to the rows, and `settle` turns intents into versions.
 
 mod cache;
+mod contention;
 mod recent;
 mod scan;
 mod settle;
@@ -41,6 +42,8 @@ const INTENT_WAIT_TIMEOUT: Duration = Duration::from_millis(1500);
 /// apply backpressure.
 const MAX_INTENTS: usize = 200_000;
 const MAX_WAITERS: usize = 200_000;
+/// The intents and waiters of one row together, so that a stuck row cannot use up either limit.
+const MAX_ON_ONE_ROW: usize = 180_000;
 
 #[derive(Debug, Default)]
 pub(crate) struct Rows {
@@ -144,6 +147,9 @@ impl Rows {
             Some(head) if !row.timeline.as_ref().is_some_and(|timeline| timeline.blocks(at)) => {
                 let head = self.recent.find(head, row.before, at).unwrap_or(head);
                 out.effects.push(reader.answer(key, at, head, row.changed_in, self.horizon));
+            }
+            _ if row.is_full() => {
+                out.reject(reader.caller, Rejection::Overloaded(Overload::CrowdedAccount))
             }
             _ if self.waiters >= max_waiting_readers(key, row.head.as_ref()) => {
                 out.reject(reader.caller, Rejection::Overloaded(Overload::RangeWaiters))

@@ -110,8 +110,9 @@ impl Tenure {
         request: ProtocolRequest,
     ) {
         match request {
-            ProtocolRequest::Prepare { id, attempt, op } => {
-                self.rows.write(guard, Writer::Remote { caller, id, attempt }, &op, &mut self.out);
+            ProtocolRequest::Prepare { id, attempt, ranked } => {
+                let writer = Writer::Remote { caller, id, attempt, priority: ranked.priority };
+                self.rows.write(guard, writer, &ranked.op, &mut self.out);
             }
             ProtocolRequest::QueryIntent { key, attempt } => {
                 self.rows.query_intent(caller, &key, attempt, &mut self.out);

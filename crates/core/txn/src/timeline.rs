@@ -55,6 +55,11 @@ impl<W> Default for Timeline<W> {
 }
 
 impl<W> Timeline<W> {
+    /// How many intents and waiters there are.
+    pub fn len(&self) -> usize {
+        self.slots.len()
+    }
+
     pub fn is_empty(&self) -> bool {
         self.slots.first().is_none()
     }

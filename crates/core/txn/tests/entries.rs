@@ -33,7 +33,7 @@ fn credit(rows: u64) -> (usize, usize) {
     let prepare = |tenure: &mut Tenure, guard: &mut LeaseGuard, number| {
         let (id, attempt) = (key(number), Attempt { began: Timestamp(number + 1), incarnation: 7 });
         let op = Op { key: id.clone(), expect: Expect::Anything, action: Action::Add(1) };
-        let prepare = ProtocolRequest::Prepare { id, attempt, op: op.into() };
+        let prepare = ProtocolRequest::Prepare { id, attempt, ranked: op.into() };
         tenure.serve_protocol(guard, caller(number), prepare);
     };
     (0..CREDITS).for_each(|number| prepare(&mut tenure, guard, number));

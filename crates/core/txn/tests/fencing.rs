@@ -64,7 +64,7 @@ impl Leaseholder {
 
     fn prepare_action(&mut self, attempt: Attempt, action: Action) -> Vote {
         let op = Op { key: key(), expect: Expect::Anything, action }.into();
-        match self.ask(ProtocolRequest::Prepare { id: key(), attempt, op }) {
+        match self.ask(ProtocolRequest::Prepare { id: key(), attempt, ranked: op }) {
             Some((_, Response::Vote(vote))) => vote,
             other => panic!("a prepare got {other:?}"),
         }

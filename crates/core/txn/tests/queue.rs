@@ -1,7 +1,9 @@
 //! Rows' wait queues, and wait-die.
 
 use tally_storage::Answer;
-use tally_txn::{Caller, Effect, LeaseGuard, Locks, Origin, Tenure, TimestampAllocator};
+use tally_txn::{
+    Caller, Effect, LeaseGuard, Locks, Origin, RequestTag, Tenure, TimestampAllocator,
+};
 use tally_types::*;
 
 use self::Told::{Abort, No, Yes};
@@ -10,6 +12,8 @@ use self::Told::{Abort, No, Yes};
 struct Participant {
     tenure: Tenure,
     timestamps: TimestampAllocator,
+    /// The prepares that it has sent as a coordinator.
+    asked: Vec<RequestTag>,
 }
 
 #[derive(Debug, PartialEq)]
@@ -49,12 +53,16 @@ impl Participant {
         tenure.serve_data(guard, caller(0), DataRequest::Read { key: key(), when: When::Now });
         let row = Some(Row::new(Value::default(), 10, 0));
         tenure.loaded(guard, &key(), Answer::Head(Head { written: Timestamp(1), row }));
-        Self { tenure, timestamps }
+        Self { tenure, timestamps, asked: Vec::new() }
     }
 
     fn add(&mut self, number: u64, delta: i64) -> Vec<Told> {
-        let op = op(Action::Add(delta)).into();
-        self.step(number, ProtocolRequest::Prepare { id: key(), attempt: attempt(number), op })
+        self.prepare(number, delta, Priority::default())
+    }
+
+    fn prepare(&mut self, number: u64, delta: i64, priority: Priority) -> Vec<Told> {
+        let ranked = Box::new(RankedOp { op: op(Action::Add(delta)), priority });
+        self.step(number, ProtocolRequest::Prepare { id: key(), attempt: attempt(number), ranked })
     }
 
     fn step(&mut self, number: u64, request: ProtocolRequest) -> Vec<Told> {
@@ -65,7 +73,8 @@ impl Participant {
     /// Is told to abort, and prepares again, as a coordinator with no other intents would.
     fn wait(&mut self, number: u64, delta: i64) {
         assert_eq!(self.add(number, delta), [Abort(number)]);
-        assert_eq!(self.add(number, delta), []);
+        let priority = Priority { patience: Patience::Anyone, backdated_millis: 0 };
+        assert_eq!(self.prepare(number, delta, priority), []);
     }
 
     fn end(&mut self, number: u64, decision: Decision) -> Vec<Told> {
@@ -79,14 +88,39 @@ impl Participant {
         self.end(number, Decision::Commit(attempt(at).began))
     }
 
+    /// Coordinates a payment from the row to one in another range.
+    fn pay(&mut self, number: u64, amount: i64) -> Vec<Told> {
+        let (id, payee) = (Key::new(&[1, number as u8]), Key::new(&[2]));
+        let ops = vec![op(Action::Add(-amount)), Op { key: payee, ..op(Action::Add(amount)) }];
+        let payment = Transaction { id: id.clone(), memo: Value::default(), ops, scanned: None };
+        let guard = &mut guard(&mut self.timestamps);
+        guard.clock.latest = attempt(number).began;
+        self.tenure.serve_data(guard, caller(number), DataRequest::Commit(payment.into()));
+        self.tenure.loaded(guard, &id, Answer::Record(None));
+        self.told()
+    }
+
+    /// Gives the payee's vote on the only payment that has asked for one.
+    fn hear(&mut self, vote: Result<Vote, Failure>) -> Vec<Told> {
+        assert_eq!(self.asked.len(), 1);
+        let (tag, guard) = (self.asked.remove(0), &mut guard(&mut self.timestamps));
+        self.tenure.hear(guard, tag, vote.map(Response::Vote));
+        self.told()
+    }
+
     fn told(&mut self) -> Vec<Told> {
         let replies = self.tenure.take_effects().filter_map(|(_, effect)| match effect {
             Effect::Reply(Caller { id: CallId(0), .. }, ..) => None,
             Effect::Reply(Caller { id: CallId(id), .. }, Ok(response), _) => Some(match response {
                 Response::Vote(Vote::Unprepared) => Abort(id),
                 Response::Vote(Vote::Refused(..)) => No(id),
+                Response::Record(Some(Record { outcome: Outcome::Refused { .. }, .. })) => No(id),
                 _ => Yes(id),
             }),
+            Effect::Ask(tag, _) => {
+                self.asked.push(tag);
+                None
+            }
             _ => None,
         });
         replies.collect()
@@ -144,6 +178,72 @@ fn a_queue_opens_when_the_attempt_that_closed_it_aborts() {
     let mut participant = with_a_closed_queue();
     participant.wait(6, 10);
     assert_eq!(participant.end(3, Decision::Abort), [Abort(3), Yes(6)]);
+}
+
+#[test]
+fn a_retry_passes_a_closed_queue_with_the_age_of_its_first_attempt() {
+    let mut participant = with_a_closed_queue();
+    assert_eq!(participant.add(20, 1), [Abort(20)]);
+    let priority = Priority { patience: Patience::Nobody, backdated_millis: 2 };
+    assert_eq!(participant.prepare(21, 1, priority), [Yes(21)]);
+}
+
+/// A row that six undecided credits would bring to 16.
+fn busy() -> Participant {
+    let mut participant = Participant::new();
+    (1..=6).for_each(|number| assert_eq!(participant.add(number, 1), [Yes(number)]));
+    participant
+}
+
+/// Payments 7 and 8 each want 15. The first has been admitted, and so has credit 9.
+fn with_a_gap() -> Participant {
+    let mut participant = busy();
+    assert_eq!([participant.pay(7, 15), participant.pay(8, 15)], [[], []]);
+    participant.wait(9, 100);
+    (1..=5).for_each(|number| assert_eq!(participant.commit(number, number), []));
+    assert_eq!(participant.commit(6, 6), [Yes(9)]);
+    participant
+}
+
+#[test]
+fn on_a_busy_row_a_debit_is_declined_below_credits_that_are_already_under_way() {
+    assert_eq!(with_a_gap().hear(Ok(Vote::Prepared(attempt(10).began))), [Yes(7), No(8)]);
+}
+
+#[test]
+fn a_debit_is_not_declined_in_a_gap_if_the_money_was_still_there() {
+    let mut participant = with_a_gap();
+    assert_eq!(participant.hear(Err(Failure::Unavailable)), []);
+    assert_eq!(participant.hear(Ok(Vote::Prepared(attempt(10).began))), [Yes(8)]);
+
+    let mut participant = with_a_gap();
+    assert_eq!(participant.hear(Ok(Vote::Prepared(attempt(1000).began))), [Yes(7)]);
+    assert_eq!(participant.commit(9, 900), []);
+    assert_eq!(participant.hear(Ok(Vote::Prepared(attempt(10).began))), [Yes(8)]);
+}
+
+#[test]
+fn no_gap_is_left_for_a_debit_whose_coordinator_is_elsewhere() {
+    let mut participant = busy();
+    [(7, -15), (8, -15), (9, 100)].into_iter().for_each(|(it, delta)| participant.wait(it, delta));
+    (1..=5).for_each(|number| assert_eq!(participant.commit(number, number), []));
+    assert_eq!(participant.commit(6, 6), [Yes(7)]);
+    assert_eq!(participant.commit(7, 10), [No(8), Yes(9)]);
+}
+
+#[test]
+fn reads_that_pile_up_on_a_stuck_row_leave_room_for_other_rows() {
+    let mut participant = Participant::new();
+    assert_eq!(participant.add(1, 1), [Yes(1)]);
+    let Participant { tenure, timestamps, .. } = &mut participant;
+    let mut guard = guard(timestamps);
+    guard.clock.latest = attempt(2).began;
+    let mut read = |key: Key| {
+        tenure.serve_data(&mut guard, caller(0), DataRequest::Read { key, when: When::Now });
+        tenure.take_effects().any(|(_, it)| matches!(it, Effect::Reply(_, Err(_), _)))
+    };
+    assert!((0..250_000).filter(|_| read(key())).count() > 0);
+    assert!(!read(Key::new(&[1, 1])));
 }
 
 #[test]

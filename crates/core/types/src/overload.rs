@@ -37,7 +37,7 @@ reasons! {
     PremiseChecks = "premise_checks",
     /// A call found the node's admission queue full, or waited there too long.
     NodeQueue = "node_queue",
-    /// A commit found too many others ahead of it for one of its accounts.
+    /// A request found too many others ahead of it for one of its accounts.
     CrowdedAccount = "crowded_account",
     /// The node has too many commits under way.
     OpenCommits = "open_commits",

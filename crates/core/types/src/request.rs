@@ -8,8 +8,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     Attempt, CallId, Contents, Decision, DirectoryRequest, Head, Interval, Key, NodeId, NodeStatus,
-    Op, Overload, Position, RangeStatus, Record, Refusal, Report, ReportResponse, Reshape, Restore,
-    Route, Row, Span, Timestamp, Transaction, Value, Version, Vote, is_collected,
+    Op, Overload, Position, RangeStatus, RankedOp, Record, Refusal, Report, ReportResponse,
+    Reshape, Restore, Route, Row, Span, Timestamp, Transaction, Value, Version, Vote, is_collected,
     limits::ITEM_BYTES, testhooks::reached,
 };
 
@@ -178,7 +178,7 @@ pub enum RangeRequest {
 #[allow(missing_docs, reason = "each variant's comment covers its fields")]
 pub enum ProtocolRequest {
     /// Asks a row to add an intent for one operation of the transaction `id`. Answered with `Vote`.
-    Prepare { id: Key, attempt: Attempt, op: Box<Op> },
+    Prepare { id: Key, attempt: Attempt, ranked: Box<RankedOp> },
     /// Asks, for a recovery, whether a row has an attempt's intent. It adds no intent, and keeps
     /// the attempt from adding one later. Answered with `Vote`.
     QueryIntent { key: Key, attempt: Attempt },
@@ -306,7 +306,7 @@ impl RangeRequest {
 impl ProtocolRequest {
     fn key(&self) -> &Key {
         match self {
-            Self::Prepare { op, .. } => &op.key,
+            Self::Prepare { ranked, .. } => &ranked.op.key,
             Self::QueryIntent { key, .. } | Self::Resolve { key, .. } => key,
             Self::QueryDecision { id, .. } => id,
         }
@@ -496,7 +496,10 @@ mod tests {
             (&[1, 2], range(RangeRequest::Restore(restore))),
             (&[2, 2], Request::Directory(DirectoryRequest::Nodes.into())),
             (&[3], Request::Ping),
-            (&[4, 0], protocol(ProtocolRequest::Prepare { id: key(), attempt, op: op() })),
+            (
+                &[4, 0],
+                protocol(ProtocolRequest::Prepare { id: key(), attempt, ranked: (*op()).into() }),
+            ),
             (&[4, 1], protocol(ProtocolRequest::QueryIntent { key: key(), attempt })),
             (&[4, 2], protocol(ProtocolRequest::Resolve { key: key(), attempt, decision })),
             (&[4, 3], protocol(ProtocolRequest::QueryDecision { id: key(), attempt })),

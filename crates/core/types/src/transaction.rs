@@ -223,6 +223,50 @@ impl Attempt {
     pub const OLDEST: Self = Self { began: Timestamp::ZERO, incarnation: 0 };
 }
 
+/// An operation as it is sent to its row.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RankedOp {
+    /// The operation.
+    pub op: Op,
+    /// How it ranks against others that want the row.
+    pub priority: Priority,
+}
+
+impl From<Op> for Box<RankedOp> {
+    fn from(op: Op) -> Self {
+        Self::new(RankedOp { op, priority: Priority::default() })
+    }
+}
+
+/// What a row needs to know of an attempt if it cannot admit the attempt's operation at once.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Priority {
+    /// Whom the operation may wait for. Rather than wait for anyone else, the attempt aborts.
+    pub patience: Patience,
+    /// The attempt counts as this much older than it is, because it is a retry.
+    pub backdated_millis: u16,
+}
+
+impl Priority {
+    /// The place of `attempt` in the order of ages.
+    pub fn age(self, attempt: Attempt) -> Attempt {
+        let backdated = Duration::from_millis(self.backdated_millis.into());
+        Attempt { began: attempt.began - backdated, ..attempt }
+    }
+}
+
+/// Whom an operation may wait for at its row.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Patience {
+    /// Its attempt may have intents on other rows, and must not keep those rows waiting.
+    #[default]
+    Nobody,
+    /// Its attempt may have intents on other rows. Waiting only for older attempts cannot deadlock.
+    Older,
+    /// Its attempt has no intents.
+    Anyone,
+}
+
 /// A participant row's answer to a prepare, as in two-phase commit.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Vote {

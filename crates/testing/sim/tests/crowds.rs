@@ -43,6 +43,15 @@ fn two_accounts_that_pay_each_other_more_than_can_go_round_get_answers() {
     assert!(slowest_under(Shape::PingPong, 8000, false) < 200);
 }
 
+/// A transfer that lost its age with each retry could starve, at some rates and not at others.
+#[test]
+fn two_accounts_that_pay_each_other_starve_no_transfer_at_any_nearby_rate() {
+    for rate in (7000..9000).step_by(100) {
+        let slowest = slowest_under(Shape::PingPong, rate, false);
+        assert!(slowest < 200, "{slowest} ms at {rate} a second");
+    }
+}
+
 #[test]
 fn a_crowd_that_depends_on_itself_for_funds_meets_its_deadline() {
     assert!(slowest_under(Shape::Knot, 4000, false) < 1000);

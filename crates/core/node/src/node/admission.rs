@@ -103,11 +103,11 @@ impl Node {
             Request::Data(DataRequest::Write(_)) | Request::Range(RangeRequest::Restore(_)) => {
                 self.check_room_for_writes()?;
             }
-            Request::Protocol(ProtocolRequest::Prepare { op, .. }) => {
+            Request::Protocol(ProtocolRequest::Prepare { ranked, .. }) => {
                 if self.is_saturated() {
                     return Err(Overload::EngineBacklog);
                 }
-                if !self.admission.prepare_quota.spend(slice::from_ref(op), now) {
+                if !self.admission.prepare_quota.spend(slice::from_ref(&ranked.op), now) {
                     return Err(Overload::WriteRate);
                 }
             }

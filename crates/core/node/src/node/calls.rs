@@ -93,7 +93,7 @@ impl Node {
         let warmers = calls.filter_map(|call| {
             let key = match &call.request {
                 Request::Data(DataRequest::Read { key, .. }) => key,
-                Request::Protocol(ProtocolRequest::Prepare { op, .. }) => &op.key,
+                Request::Protocol(ProtocolRequest::Prepare { ranked, .. }) => &ranked.op.key,
                 Request::Data(DataRequest::Commit(transaction)) => &transaction.ops.first()?.key,
                 _ => return None,
             };

@@ -53,8 +53,8 @@ impl Replica {
         let Some((leader, state)) = self.leaseholder(host) else {
             return self.serve_later(caller, Request::Protocol(request), host);
         };
-        if let ProtocolRequest::Prepare { op, .. } = &request {
-            leader.traffic.note_write(&op.key, &mut host.rng);
+        if let ProtocolRequest::Prepare { ranked, .. } = &request {
+            leader.traffic.note_write(&ranked.op.key, &mut host.rng);
             if let Some(rejection) = refuse_new_work(leader, state) {
                 return self.reply(caller, Err(rejection), host);
             }

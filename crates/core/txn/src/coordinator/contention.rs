@@ -1,11 +1,14 @@
-//! The coordinator's contention policy: which row a retry prepares first, and when to stop
-//! retrying. Any choice here is safe, since an attempt with no outcome may always abort.
+//! The coordinator's contention policy: which row an attempt prepares first, where it may wait, and
+//! when to stop retrying. The commit protocol is right whatever is chosen here, since an attempt
+//! with no outcome may always abort. The rows' side of the policy is in `rows/contention.rs`.
 
 use std::time::Duration;
 
-use tally_types::{Attempt, Key, Overload, Rejection};
+use tally_types::{
+    Attempt, Op, Overload, Patience, Priority, Rejection, Span, Timestamp, Transaction,
+};
 
-use crate::outbox::VoteId;
+use crate::{outbox::VoteId, row::uses_counter};
 
 /// How many prepares an id may waste on attempts that abort rather than wait.
 const MAX_WASTED_PREPARES: usize = 32;
@@ -13,37 +16,83 @@ const MAX_WASTED_PREPARES: usize = 32;
 const MIN_RETRIES: usize = 2;
 /// An id does not retry after this long. Its caller must hear something before it gives up.
 const RETRY_TIMEOUT: Duration = Duration::from_millis(1200);
+/// A transaction with more operations than this might never find all its rows free at once. Its
+/// credits wait, rather than abort the attempt.
+const MAX_NARROW_OPS: usize = 8;
+
+/// How one attempt goes about its rows.
+#[derive(Clone, Copy, Debug, Default)]
+pub(super) struct Plan {
+    /// The operation that is prepared first, and alone.
+    pub first_op: Option<u32>,
+    /// See [`Priority::backdated_millis`].
+    backdated_millis: u16,
+}
+
+impl Plan {
+    /// What the row of the operation `number` is told.
+    pub fn priority(self, ops: &[Op], number: u32) -> Priority {
+        let action = &ops[number as usize].action;
+        let patience = if self.first_op == Some(number) {
+            // The attempt has no intents yet, so nobody waits for it.
+            Patience::Anyone
+        } else if !uses_counter(action) || ops.len() > MAX_NARROW_OPS && action.delta() > 0 {
+            Patience::Older
+        } else {
+            // A transfer that waited here would block its other accounts, and through their
+            // waiters yet more accounts: a convoy.
+            Patience::Nobody
+        };
+        Priority { patience, backdated_millis: self.backdated_millis }
+    }
+}
 
 /// What an id's aborted attempts have shown about where it meets contention.
 #[derive(Debug, Default)]
 pub(super) struct Contention {
-    /// The operation that the next attempt prepares first, and alone.
-    pub first_op: Option<u32>,
-    /// The last attempt that aborted rather than wait.
+    /// The operation that the next attempt prepares first, if not the usual one.
+    first_op: Option<u32>,
+    /// When the first attempt began that aborted rather than wait.
+    since: Option<Timestamp>,
+    /// The last attempt that did so.
     last_aborted: Option<Attempt>,
     /// How many attempts have done so.
-    aborts: usize,
+    aborts: u32,
 }
 
 impl Contention {
-    /// Notes that an attempt on `rows` aborts rather than wait for the vote `blocked`. The next
+    /// Plans an attempt that begins at `began`, for the coordinator of `span`.
+    pub fn plan(&self, transaction: &Transaction, began: Timestamp, span: &Span) -> Plan {
+        let ops = &transaction.ops;
+        let contended = self.first_op.filter(|op| (*op as usize) < ops.len());
+        let first_op = contended.or(span.contains_key(&ops[0].key).then_some(0));
+        // A transfer keeps its age, or it could be turned away for ever. An attempt that may wait
+        // with intents does not, since it is the younger that may wait.
+        let since = self.since.filter(|_| never_waits_with_intents(ops)).unwrap_or(began);
+        let backdated_millis = u16::try_from((began - since).as_millis()).unwrap_or(u16::MAX);
+        Plan { first_op, backdated_millis }
+    }
+
+    /// Notes that an attempt on `ops` aborts rather than wait for the vote `blocked`. The next
     /// attempt usually prepares the blocked row first.
-    pub fn note_abort(&mut self, blocked: &VoteId, rows: &[Key]) {
-        if !self.keeps_first_op(blocked, rows) {
+    pub fn note_abort(&mut self, blocked: &VoteId, ops: &[Op]) {
+        if !self.keeps_first_op(blocked, ops) {
             self.first_op = Some(blocked.op);
         }
+        self.since.get_or_insert(blocked.attempt.began);
         self.last_aborted = Some(blocked.attempt);
         self.aborts += 1;
     }
 
     /// Two transactions that each begin with the row that the other needs could swap rows for ever,
     /// in a livelock. So half the time a transaction keeps its first row, if that has the lower
-    /// key. Both then begin with the same row, and queue there.
-    fn keeps_first_op(&self, blocked: &VoteId, rows: &[Key]) -> bool {
-        let Some(first_op) = self.first_op else { return false };
+    /// key. Both then begin with the same row, and queue there. A credit is never kept first, since
+    /// by now it is old enough to pass a closed queue.
+    fn keeps_first_op(&self, blocked: &VoteId, ops: &[Op]) -> bool {
+        let Some(first) = self.first_op.and_then(|op| ops.get(op as usize)) else { return false };
         // The parity of the timestamp's bits serves as a coin, since this crate has no randomness.
         let is_heads = blocked.attempt.began.0.count_ones().is_multiple_of(2);
-        is_heads && rows.get(first_op as usize) < Some(&blocked.row)
+        is_heads && first.key < blocked.row && first.action.delta() <= 0
     }
 
     /// Why to stop retrying a transaction of `row_count` rows whose caller has `waited`, if it is
@@ -53,12 +102,21 @@ impl Contention {
             return Some(Rejection::Overloaded(Overload::CrowdedAccount));
         }
         let max_aborts = (MAX_WASTED_PREPARES / row_count).max(MIN_RETRIES);
-        (self.aborts > max_aborts).then_some(Rejection::Unavailable)
+        (self.aborts as usize > max_aborts).then_some(Rejection::Unavailable)
     }
 
-    /// Takes a refusal that came after its attempt had ended. Returns whether the refusal should
-    /// steer the retry, as only the first refusal of the last aborted attempt does.
-    pub fn take_late_refusal(&mut self, attempt: Attempt) -> bool {
-        self.last_aborted.take_if(|aborted| *aborted == attempt).is_some()
+    /// Takes a refusal that came after its attempt had ended. That row will most likely refuse the
+    /// retry too, so it should go first: the transaction need not queue at the contended row only to
+    /// be refused. Returns whether to abort the retry, which `may_restart` says would cost nothing.
+    pub fn take_late_refusal(&mut self, refused: &VoteId, may_restart: bool) -> bool {
+        let is_news = self.last_aborted.take_if(|aborted| *aborted == refused.attempt).is_some();
+        if is_news && may_restart {
+            self.first_op = Some(refused.op);
+        }
+        is_news && may_restart
     }
+}
+
+fn never_waits_with_intents(ops: &[Op]) -> bool {
+    ops.len() <= MAX_NARROW_OPS && ops.iter().all(|op| uses_counter(&op.action))
 }

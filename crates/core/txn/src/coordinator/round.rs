@@ -12,21 +12,20 @@
 use std::sync::Arc;
 
 use tally_types::{
-    Attempt, Decision, Key, Outcome, ProtocolRequest, Span, Timestamp, Transaction, Uptime, Value,
-    testhooks::reached,
+    Attempt, Decision, Key, Outcome, ProtocolRequest, RankedOp, Span, Timestamp, Transaction,
+    Uptime, Value, testhooks::reached,
 };
 
-use super::{CoordinatorContext, Recheck};
+use super::{
+    CoordinatorContext, Recheck,
+    contention::{Contention, Plan},
+};
 use crate::{
     locks::{LockLog, LockNumber, StagingRecord},
     outbox::{Asked, CommitTimes, Effect, Outbox, VoteId},
     rows::Writer,
     slab_map::Handle,
 };
-
-/// A transaction with more operations than this might never find all its rows free at once. Its
-/// credits wait, rather than abort the attempt.
-const MAX_NARROW_OPS: usize = 8;
 
 /// Each phase begins when every vote that the phase before asked for is in.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -66,8 +65,7 @@ pub(super) struct Round {
     /// The staging record, once it is in the log.
     lock: Option<LockNumber>,
     phase: Phase,
-    /// The operation that goes first, by itself.
-    first_op: Option<u32>,
+    plan: Plan,
     /// How many votes have been asked for and are still to come.
     missing: usize,
     /// The highest prepare timestamp so far.
@@ -81,12 +79,11 @@ pub(super) struct Round {
 
 impl Round {
     /// Starts an attempt. `stamped` is a timestamp that was taken for it, and not yet used.
-    /// `contended` is the operation to prepare first, if an earlier attempt aborted on one.
     pub fn start(
         open: Handle,
         transaction: Arc<Transaction>,
         stamped: Option<Timestamp>,
-        contended: Option<u32>,
+        contention: &Contention,
         context: &mut CoordinatorContext,
     ) -> Self {
         let CoordinatorContext { span, rows, guard, .. } = context;
@@ -95,22 +92,21 @@ impl Round {
         let stamped = stamped.filter(|stamped| *stamped > floor);
         let began = stamped.unwrap_or_else(|| guard.timestamps.stamp(guard.clock.latest, floor));
         let attempt = guard.timestamps.attempt(began);
-        let contended = contended.filter(|op| (*op as usize) < transaction.ops.len());
-        let first_op = contended.or(span.contains_key(&transaction.ops[0].key).then_some(0));
+        let plan = contention.plan(&transaction, began, span);
         let mut round = Self {
             attempt,
             open,
             subject: Subject::Transaction(transaction),
             lock: None,
             phase: Phase::First,
-            first_op,
-            missing: usize::from(first_op.is_some()),
+            plan,
+            missing: usize::from(plan.first_op.is_some()),
             highest: began,
             refused: None,
             began: guard.uptime,
             locked: Uptime::MAX,
         };
-        match first_op {
+        match plan.first_op {
             Some(first_op) => round.ask(first_op, context),
             None => round.advance(context),
         }
@@ -136,7 +132,7 @@ impl Round {
             subject: Subject::Recovered(Box::new(staging)),
             lock: Some(lock),
             phase: Phase::Recovery,
-            first_op: None,
+            plan: Plan::default(),
             missing,
             highest,
             refused: None,
@@ -191,26 +187,7 @@ impl Round {
         }
     }
 
-    /// Whether to wait at a row that has asked the attempt to abort.
-    ///
-    /// At its first row the attempt has no intents, so nobody waits for it. A credit waits only
-    /// behind a closed wait queue, and so only for older attempts, which cannot deadlock.
-    pub fn may_wait_for(&self, op: u32) -> bool {
-        let ops = &self.transaction().ops;
-        match self.phase {
-            Phase::First => true,
-            Phase::Rechecking => false,
-            _ => ops.len() > MAX_NARROW_OPS && ops[op as usize].action.delta() > 0,
-        }
-    }
-
-    /// Sends the prepare again, which tells the row that the attempt may wait.
-    pub fn prepare_again(&self, op: u32, context: &mut CoordinatorContext) {
-        reached("row asked again");
-        self.ask(op, context);
-    }
-
-    fn transaction(&self) -> &Transaction {
+    pub fn transaction(&self) -> &Transaction {
         match &self.subject {
             Subject::Transaction(transaction) => transaction,
             Subject::Recovered(_) => unreachable!("a recovery only queries intents"),
@@ -257,7 +234,7 @@ impl Round {
     fn ask_rest(&self, local: bool, context: &mut CoordinatorContext) -> usize {
         let mut asked = 0;
         for (op, number) in self.transaction().ops.iter().zip(0..) {
-            if Some(number) != self.first_op && context.span.contains_key(&op.key) == local {
+            if Some(number) != self.plan.first_op && context.span.contains_key(&op.key) == local {
                 self.ask(number, context);
                 asked += 1;
             }
@@ -273,12 +250,12 @@ impl Round {
         let (Transaction { id, ops, .. }, attempt) = (self.transaction(), self.attempt);
         let op = &ops[number as usize];
         let vote_id = VoteId { open: self.open, attempt, op: number, row: op.key.clone() };
+        let priority = self.plan.priority(ops, number);
         if span.contains_key(&op.key) {
-            let is_first = self.first_op == Some(number);
-            rows.write(guard, Writer::Local { vote_id, id: id.clone(), is_first }, op, out);
+            rows.write(guard, Writer::Local { vote_id, id: id.clone(), priority }, op, out);
         } else {
-            let (id, op) = (id.clone(), Box::new(op.clone()));
-            out.ask(Asked::Vote(vote_id), ProtocolRequest::Prepare { id, attempt, op });
+            let (id, ranked) = (id.clone(), Box::new(RankedOp { op: op.clone(), priority }));
+            out.ask(Asked::Vote(vote_id), ProtocolRequest::Prepare { id, attempt, ranked });
         }
     }
 
@@ -315,7 +292,7 @@ impl Round {
     /// Otherwise it would admit the attempt later, and block its whole wait queue until it had
     /// asked for the decision.
     pub fn abandon(self, span: &Span, out: &mut Outbox) {
-        let (Phase::First | Phase::Local, Some(first_op)) = (self.phase, self.first_op) else {
+        let (Phase::First | Phase::Local, Some(first_op)) = (self.phase, self.plan.first_op) else {
             return;
         };
         let (key, attempt) = (self.transaction().ops[first_op as usize].key.clone(), self.attempt);
@@ -340,7 +317,7 @@ impl Round {
         for (key, number) in self.rows().zip(0..) {
             if span.contains_key(key) {
                 rows.resolve(guard, key, attempt, decision, out);
-            } else if asked || self.first_op == Some(number) {
+            } else if asked || self.plan.first_op == Some(number) {
                 // The record must be durable first. Otherwise the row could settle, and a recovery
                 // would find no intent there and abort a committed attempt.
                 let key = key.clone();

@@ -32,6 +32,11 @@ impl Cached {
         self.timeline.get_or_insert_default()
     }
 
+    /// Whether so much has piled up on the row that it must leave room for the range's others.
+    pub fn is_full(&self) -> bool {
+        self.timeline.as_ref().is_some_and(|timeline| timeline.len() >= super::MAX_ON_ONE_ROW)
+    }
+
     pub fn escrow(&self) -> &Escrow {
         self.timeline.as_ref().map_or(const { &Escrow::NONE }, |timeline| &timeline.escrow)
     }

@@ -11,6 +11,7 @@ use tally_types::{
 
 use super::{
     INTENT_WAIT_TIMEOUT, Rows,
+    contention::Closing,
     work::{Waiter, Work},
 };
 use crate::{
@@ -136,7 +137,7 @@ impl Rows {
             match work {
                 Work::Read(_) => unreachable!("a read is answered on the way"),
                 Work::Scan(caller, scan) => self.scan(guard, caller, scan, since, out),
-                Work::Load(write) => self.retry(guard, *write, None, out),
+                Work::Load(write) => self.retry(guard, *write, Closing::IfBusy, out),
                 Work::Queued(age) => queued.push(age),
             }
         }
@@ -144,7 +145,7 @@ impl Rows {
         queued.sort_unstable();
         for age in queued {
             if let Some(write) = self.queues.leave(key, age) {
-                self.retry(guard, write, Some(age), out);
+                self.retry(guard, write, Closing::Always, out);
             }
         }
         self.serve_closed_queue(guard, key, out);

@@ -1,7 +1,8 @@
 //! The requests that a row serves, and how each is answered.
 
 use tally_types::{
-    Attempt, Failure, Head, Key, Op, Refusal, Rejection, Response, Timestamp, Uptime, Vote,
+    Attempt, Failure, Head, Key, Op, Patience, Priority, Refusal, Rejection, Response, Timestamp,
+    Uptime, Vote,
     testhooks::{Bug, planted},
 };
 
@@ -33,6 +34,8 @@ pub(super) struct Write {
     pub writer: Writer,
     pub op: Op,
     pub since: Uptime,
+    /// Whether it has already waited in a gap. See `contention`.
+    pub had_gap: bool,
 }
 
 impl Work {
@@ -92,11 +95,10 @@ impl Reader {
 pub(crate) enum Writer {
     /// A client, with a lone write: a put or a delete outside any transaction.
     Alone(Caller),
-    /// This range's coordinator. `is_first` is set for the operation that the attempt prepares
-    /// first, and alone.
-    Local { vote_id: VoteId, id: Key, is_first: bool },
+    /// This range's coordinator.
+    Local { vote_id: VoteId, id: Key, priority: Priority },
     /// Another range's coordinator.
-    Remote { caller: Caller, id: Key, attempt: Attempt },
+    Remote { caller: Caller, id: Key, attempt: Attempt, priority: Priority },
 }
 
 impl Writer {
@@ -109,9 +111,11 @@ impl Writer {
         }
     }
 
-    /// Whether the attempt may have intents on other rows, where others could be waiting for it.
-    pub(super) fn may_have_intents(&self) -> bool {
-        matches!(self, Self::Local { is_first: false, .. } | Self::Remote { .. })
+    pub(super) fn priority(&self) -> Priority {
+        match self {
+            Self::Alone(_) => Priority { patience: Patience::Anyone, backdated_millis: 0 },
+            Self::Local { priority, .. } | Self::Remote { priority, .. } => *priority,
+        }
     }
 
     /// Says that the operation was admitted at `at`, or why it could not be.

@@ -19,6 +19,10 @@ impl<K: Ord + Copy, V> Slots<K, V> {
         Self { first: None, rest: BTreeMap::new() }
     }
 
+    pub fn len(&self) -> usize {
+        usize::from(self.first.is_some()) + self.rest.len()
+    }
+
     pub fn first(&self) -> Option<&(K, V)> {
         self.first.as_ref()
     }

@@ -1,0 +1,181 @@
+//! The rows' contention policy: who waits, who aborts instead, and how a debit on a busy account
+//! near zero gets its answer. It only delays writes, aborts attempts and raises floors, all of which
+//! are always safe. The coordinator's side of the policy is in `coordinator/contention.rs`.
+//!
+//! A credit is known to have committed only a round trip after its timestamp. So at every timestamp
+//! a busy account holds money that no debit could yet spend, and no debit can truly be declined.
+//! The row therefore takes credits in batches, with *gaps* between their timestamps:
+//!
+//! ```text
+//!  timestamps ─▶   credits  │      closed       │ debits │ declines │ credits
+//!                           ▲                   ▲        └── gap ───┘
+//!              a debit may not fit         the row has drained
+//! ```
+//!
+//! 1. A debit that may not fit closes the row's wait queue, which holds later writes back.
+//! 2. Once the intents have drained, the balance is exact. The debits that fit are admitted.
+//! 3. The others wait in the timeline, a little in the future, and the credits are admitted at once
+//!    above that. The next batch is thus under way while this one is being decided.
+//! 4. When the admitted debits have committed, those that wait are declined, inside the gap.
+
+use std::time::Duration;
+
+use tally_types::{Attempt, Key, Patience, Rejection, Timestamp, Uptime, testhooks::reached};
+
+use super::{
+    Rows,
+    wait_queue::{Closure, is_credit},
+    work::{Waiter, Work, Write, Writer},
+};
+use crate::{LeaseGuard, escrow::Escrow, outbox::Outbox, row::Judgement};
+
+/// A row with this many intents, some of them credits, will not fall idle by itself.
+const BUSY_INTENTS: u32 = 6;
+/// Bounds on a gap, whose length is estimated from a time that a stall can make far too long.
+const MIN_GAP: Duration = Duration::from_millis(3);
+const MAX_GAP: Duration = Duration::from_millis(40);
+
+/// Whether a write that has to wait closes its row's queue.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Closing {
+    /// Only if waiting for the present intents is unlikely to settle anything.
+    IfBusy,
+    /// No: the write is to wait in a gap.
+    Never,
+    /// Yes: the write has waited in vain.
+    Always,
+}
+
+impl Closing {
+    fn closes(self, write: &Write, escrow: &Escrow) -> bool {
+        let action = &write.op.action;
+        match self {
+            // It needs the row to itself.
+            _ if action.is_exclusive() => true,
+            Self::IfBusy => !is_credit(action) && escrow.best > 0 && escrow.intents >= BUSY_INTENTS,
+            Self::Never => false,
+            Self::Always => true,
+        }
+    }
+}
+
+impl Rows {
+    /// Puts a write that could not be done at `at` in its row's wait queue, or asks its attempt to
+    /// abort and retry (wait-die).
+    #[cold]
+    pub(super) fn wait(
+        &mut self,
+        now: Uptime,
+        write: Write,
+        at: Timestamp,
+        closing: Closing,
+        out: &mut Outbox,
+    ) {
+        let lone = Attempt { began: at, incarnation: 0 };
+        let attempt = write.writer.transaction().map_or(lone, |(_, attempt)| attempt);
+        let priority = write.writer.priority();
+        let age = priority.age(attempt);
+        let row = self.cache.get(&write.op.key).expect("it was just judged");
+        let youngest = row.timeline.as_ref().map_or(Attempt::OLDEST, |it| it.youngest);
+
+        let mut closure = self.queues.closure(&write.op.key);
+        if closure.is_none() && closing.closes(&write, row.escrow()) {
+            // The cutoff must cover the attempts that have intents here already.
+            closure = Some(Closure { by: age, cutoff: age.max(youngest), since: now });
+        }
+
+        // Behind an open queue, the write waits for the row's present intents. Behind a closed
+        // queue, it may also wait for any attempt up to the cutoff.
+        let youngest_blocker = closure.map_or(youngest, |closure| closure.cutoff);
+        let may_wait = match priority.patience {
+            Patience::Anyone => true,
+            // In every cycle of waits, some attempt waits for a younger one.
+            Patience::Older => age >= youngest_blocker,
+            Patience::Nobody => false,
+        };
+        if !may_wait {
+            reached("attempt aborted rather than wait");
+            return write.writer.abort_attempt(out);
+        }
+
+        reached("write waits on escrow");
+        if closure.is_none() {
+            // Later arrivals are stamped above `at`, so the write waits only for the intents that
+            // are already here.
+            row.floor = at;
+            row.timeline().wait(at, Waiter { since: write.since, work: Work::Queued(attempt) });
+            self.waiters += 1;
+        }
+        if let Some(copy) = self.queues.join(attempt, write, closure) {
+            copy.writer.reject(Rejection::Unavailable, out);
+        }
+    }
+
+    /// Retries every write in the row's wait queue, if the queue is closed and has nothing left to
+    /// wait for.
+    pub(super) fn serve_closed_queue(
+        &mut self,
+        guard: &mut LeaseGuard,
+        key: &Key,
+        out: &mut Outbox,
+    ) {
+        let Some(closure) = self.queues.closure(key) else { return };
+        let row = self.cache.get(key).expect("a row with a wait queue stays cached");
+        if row.escrow().intents > 0 && !self.queues.is_closed_for_nobody(key) {
+            return;
+        }
+        reached("closed wait queue served");
+        let (credits, others): (Vec<_>, Vec<_>) =
+            self.queues.take(key).into_iter().partition(|write| is_credit(&write.op.action));
+
+        // Refusals go first. Once a debit is admitted, it may not be possible to refuse another
+        // until the first is decided.
+        let (refused, others): (Vec<_>, Vec<_>) = others
+            .into_iter()
+            .partition(|write| matches!(self.judge_now(guard, write), Judgement::Refuse(_)));
+        let (mut unpaid, mut any_remote) = (Vec::new(), false);
+        for write in refused.into_iter().chain(others) {
+            let judgement = self.judge_now(guard, &write);
+            if judgement == Judgement::Wait && !write.op.action.is_exclusive() {
+                unpaid.push(write);
+            } else {
+                let is_remote = matches!(write.writer, Writer::Remote { .. });
+                any_remote |= is_remote && judgement == Judgement::Admit;
+                self.retry(guard, write, Closing::IfBusy, out);
+            }
+        }
+
+        let gap = gap(guard.uptime - closure.since, any_remote).filter(|_| !unpaid.is_empty());
+        if let Some(gap) = gap {
+            reached("gap left for declines");
+            let row = self.cache.get(key).expect("it was just judged");
+            row.floor = row.floor.max(guard.lease_end.min(guard.clock.latest + gap));
+        }
+        for mut write in unpaid {
+            // Without a gap, or if one was too short for it before, the write keeps the credits out
+            // until it has its answer.
+            let closing =
+                if gap.is_none() || write.had_gap { Closing::Always } else { Closing::Never };
+            write.had_gap = true;
+            self.retry(guard, write, closing, out);
+        }
+        credits.into_iter().for_each(|write| self.retry(guard, write, Closing::IfBusy, out));
+    }
+
+    fn judge_now(&mut self, guard: &LeaseGuard, write: &Write) -> Judgement {
+        let row = self.cache.get(&write.op.key).expect("a row with a wait queue stays cached");
+        row.judge(&write.op, guard.clock.latest, self.horizon)
+    }
+}
+
+/// How far ahead the debits that have just been admitted may commit, which is when their other rows
+/// will stamp them. That is a trip between zones, or about a quarter of the time that the row took to
+/// drain.
+///
+/// `None` if that is too far, as it is when a debit's coordinator must first hear its vote. A credit
+/// that was decided before its timestamp had come would raise its payer's floor into the future, and
+/// the longer commit wait would spread from account to account.
+fn gap(drained_in: Duration, any_remote: bool) -> Option<Duration> {
+    let gap = MIN_GAP.max(drained_in / 4);
+    (gap <= MAX_GAP && !any_remote).then_some(gap)
+}
