@@ -15,7 +15,6 @@ use std::{
 
 use anyhow::{Context, ensure};
 use serde_json::json;
-use tally_client::{AccountId, Client, When};
 use tally_clock::{Reference, Source, TimeServer};
 use tally_server::{ClusterDescription, Config, Seed};
 use tally_types::NodeId;
@@ -99,6 +98,9 @@ impl Args {
             memory_mib: 512,
             sql_memory_mib: 256,
             cores: Some(2),
+            is_alone: true,
+            // A node that starts must first wait out twice this. The clock is far better than that.
+            epsilon_limit: Duration::from_millis(100),
             ..usual
         })
     }
@@ -135,15 +137,16 @@ fn temporary_dir() -> anyhow::Result<PathBuf> {
 fn announce(dir: &Path, config: &Config) -> anyhow::Result<()> {
     let pg = config.pg_listen.expect("it was chosen");
     let [http, grpc, pg] = [config.http_listen, config.grpc_listen, pg].map(reachable);
-    let serves = async || {
-        let client = Client::connect([grpc.to_string()]).await.ok()?;
-        client.balance(AccountId(0), When::Now).await.ok()
-    };
-    tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(async {
-        while serves().await.is_none() {
-            tokio::time::sleep(Duration::from_millis(10)).await;
-        }
-    });
+    let agent =
+        ureq::Agent::config_builder().proxy(None).http_status_as_error(false).build().new_agent();
+    let status = |path| agent.get(format!("http://{http}{path}")).call().map(|it| it.status());
+    // A node can be ready a moment before its ranges have leases, which reading the routes needs.
+    while !["/readyz", "/v1/ranges"]
+        .into_iter()
+        .all(|path| status(path).is_ok_and(|it| it.is_success()))
+    {
+        thread::sleep(Duration::from_millis(10));
+    }
     let node = json!({
         "id": 1, "zone": 1, "pid": std::process::id(), "data_dir": config.data_dir,
         "http": http, "grpc": grpc, "pg": pg,

@@ -24,6 +24,8 @@ pub struct Config {
     /// Counts this node's votes in full, though no leader has confirmed its disk. It brings a
     /// range back with a bare majority, and can lose commits if the disk is an old copy.
     pub trust_disk: bool,
+    /// The cluster will never have another node, so its replicas campaign at once.
+    pub is_alone: bool,
     /// How long rows that are garbage-collected keep their old versions.
     pub retention: Duration,
     /// Frames and replies leave at most this often, so that each packet carries more.
@@ -50,6 +52,7 @@ impl Config {
             epsilon_limit,
             restored: false,
             trust_disk: false,
+            is_alone: false,
             retention: Duration::from_secs(3600),
             send_every,
             relay_above: tally_routing::RELAY_ABOVE,

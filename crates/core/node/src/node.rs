@@ -144,8 +144,14 @@ impl Node {
         let trust_disk = config.trust_disk && !states.is_empty();
         let sizes = config.limits.sizes;
         assert!(sizes.is_consistent(), "{sizes:?} do not fit together");
-        let incarnation =
-            Incarnation { started: latest, store, trust_disk, retention: config.retention, sizes };
+        let incarnation = Incarnation {
+            started: latest,
+            store,
+            trust_disk,
+            is_alone: config.is_alone,
+            retention: config.retention,
+            sizes,
+        };
         let stamped = latest + timing::max_stamp_ahead(config.epsilon_limit);
         let mut node = Self {
             monitor: HealthMonitor::new(config.epsilon_limit, stamped),

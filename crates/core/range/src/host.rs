@@ -105,6 +105,8 @@ pub struct Incarnation {
     pub store: StoreId,
     /// An operator vouches for the disk.
     pub trust_disk: bool,
+    /// The cluster will never have another node, so there is no leader to wait for.
+    pub is_alone: bool,
     /// How long garbage collection keeps old MVCC versions, in the rows that it collects.
     pub retention: Duration,
     /// How large log entries may be.

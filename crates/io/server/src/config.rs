@@ -137,6 +137,11 @@ pub struct Config {
     /// The faults that a lab's node starts with. Only in the file.
     #[arg(skip)]
     pub faults: Faults,
+    /// The cluster will never have another node, as in `tallydb dev`. So the node waits for none,
+    /// when it starts or when it stops.
+    #[arg(skip)]
+    #[serde(skip)]
+    pub is_alone: bool,
     /// The file that the settings were read from.
     #[arg(skip)]
     #[serde(skip)]
@@ -237,6 +242,7 @@ impl Config {
         node.retention = self.retention;
         node.trust_disk = self.trust_disk;
         node.restored = self.restored;
+        node.is_alone = self.is_alone;
         node.send_every = self.send_every;
         node.policy = self.policy.clone();
         node.limits.cached_rows = (self.memory_mib << 20) / 4 / BYTES_PER_CACHED_ROW;

@@ -161,6 +161,7 @@ impl Server {
 
         tokio::spawn(logging::log_status_changes(inbox.clone()));
         let replies = deliver_replies(sessions);
+        let is_alone = config.is_alone;
         let finishing = config.request_timeout + LINGER;
         Driver { config, dir, disk, clock: self.clock, inbox, peers: peers.clone(), replies }
             .start();
@@ -171,7 +172,10 @@ impl Server {
             () = self.signals.next() => tracing::info!("handing leases away"),
         }
         let leave = async {
-            step_down(&api.health, stop).await;
+            if !is_alone {
+                step_down(&api.health).await;
+            }
+            stop.cancel();
             timeout(finishing, ports).await
         };
         tokio::select! {
@@ -193,13 +197,12 @@ fn deliver_replies(sessions: Arc<Sessions>) -> mpsc::UnboundedSender<Vec<(Client
     replies
 }
 
-/// Transfers the leases to other nodes, and then has the ports take no more requests.
-async fn step_down(health: &Health, ports: CancellationToken) {
+/// Transfers the leases to other nodes.
+async fn step_down(health: &Health) {
     if !health.transfer_leases(LEASE_TRANSFER_TIMEOUT).await {
         tracing::warn!("no other node took all the leases, so they will run out");
     }
     sleep(LINGER).await;
-    ports.cancel();
 }
 
 struct Signals([Signal; 2]);

@@ -56,6 +56,7 @@ fn two_run_side_by_side_and_leave_nothing_behind_though_they_are_killed() {
     let left = || fs::read_dir(temporary.path()).unwrap().count();
     let [one, other] = [(); 2].map(|()| Dev::start(temporary.path(), &[]));
     one.pay();
+    other.ask("GET", "/readyz", Value::Null).ok();
     other.ask("GET", "/v1/accounts/2", Value::Null).problem(404, "not_found");
     assert_eq!(left(), 2);
     drop((one, other));

@@ -146,7 +146,7 @@ impl Election {
         if host.uptime < self.abstain_until {
             return false;
         }
-        if host.uptime < self.eager_until {
+        if host.uptime < self.eager_until || host.incarnation.is_alone {
             return host.uptime - self.asked >= TICK * 4;
         }
         let (since, delay) = self.timer;
