@@ -93,7 +93,7 @@ thread_costs() {
         jq -e 'first(.committed + .declined, .reads | select(. > 0)) / .seconds') || return
     sort -k 2 -gr "$work/cores" | awk -v rate="$rate" '
         { us = $2 * 1e6 / rate }
-        $1 ~ /^(engine|flush|query|past|bulk|reclaim|shredder|rocksdb.*)$/ { storage += us }
+        $1 ~ /^(engine|flush|query|past|bulk|compact|reclaim|shredder|rocksdb.*)$/ { storage += us }
         us >= 0.1 { line = line sprintf(" %s=%.1f", $1, us) }
         END { printf "  us%s STORAGE=%.1f\n", line, storage }'
 }
