@@ -16,6 +16,18 @@ pub fn of(column: &str, filters: &[Expr]) -> Bounds {
     filters.iter().fold(all(), |bounds, filter| intersect(&bounds, &allowed(column, filter)))
 }
 
+/// The first and the last timestamp that can pass the filters on the columns `timestamp` and `time`,
+/// which is the same moment in whole microseconds.
+pub fn of_time(filters: &[Expr]) -> Option<RangeInclusive<u64>> {
+    let nanoseconds = |micros: RangeInclusive<u64>| {
+        let [first, last] = [micros.start(), micros.end()].map(|it| it.saturating_mul(1000));
+        first..=last.saturating_add(999)
+    };
+    let times = unite(of("time", filters).into_iter().map(nanoseconds).collect());
+    let both = intersect(&of("timestamp", filters), &times);
+    Some(*both.first()?.start()..=*both.last()?.end())
+}
+
 fn all() -> Bounds {
     vec![0..=u64::MAX]
 }
@@ -42,7 +54,7 @@ fn allowed(column: &str, filter: &Expr) -> Bounds {
 fn compare(operator: Operator, with: &Expr) -> Option<Bounds> {
     let value = match with.as_literal()? {
         ScalarValue::Decimal128(value, _, 0) => (*value)?,
-        ScalarValue::Int64(value) => (*value)?.into(),
+        ScalarValue::Int64(value) | ScalarValue::TimestampMicrosecond(value, _) => (*value)?.into(),
         _ => return None,
     };
     let (first, last) = match operator {
@@ -94,6 +106,16 @@ mod tests {
         let listed = col("id").in_list(vec![id(20), id(7), id(10), id(-1), id(20)], false);
         assert_eq!(of("id", &[between.clone().or(listed.clone())]), [5..=10, 20..=20]);
         assert_eq!(of("id", &[between, listed]), [7..=7]);
+    }
+
+    #[test]
+    fn a_span_of_time_has_every_nanosecond_of_its_last_microsecond() {
+        let time = |micros| lit(ScalarValue::TimestampMicrosecond(Some(micros), None));
+        let (from, before) = (col("time").gt_eq(time(5)), col("time").lt(time(8)));
+        assert_eq!(of_time(&[]), Some(0..=u64::MAX));
+        assert_eq!(of_time(&[from.clone(), before]), Some(5000..=7999));
+        assert_eq!(of_time(&[from.clone(), col("timestamp").lt(lit(5500i64))]), Some(5000..=5499));
+        assert_eq!(of_time(&[from, col("timestamp").lt(lit(5000i64))]), None);
     }
 
     #[test]

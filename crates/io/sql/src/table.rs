@@ -120,8 +120,9 @@ impl<T: Send + 'static> Table<T> {
             }
         };
         let (at, user_supplied) = (snapshot.timestamp().await?, snapshot.as_of.is_some());
-        let earliest = bounds::of("timestamp", filters).first().map_or(0, |it| *it.start());
-        let kind = kind(Timestamp(earliest).previous());
+        // The engine reads only the part of history that lies in the scan's span of time.
+        let (earliest, latest) = bounds::of_time(filters).map_or((0, 0), |it| it.into_inner());
+        let (kind, through) = (kind(Timestamp(earliest).previous()), at.min(Timestamp(latest)));
         let pieces = pieces(&client, bounds::of(key, filters)).await;
         let readers = (0..pieces.len().clamp(1, PARALLEL_SCANS)).map(|first| {
             let share: Vec<_> =
@@ -130,7 +131,7 @@ impl<T: Send + 'static> Table<T> {
             Box::new(move || {
                 let client = client.clone();
                 let pages = stream::iter(share.clone())
-                    .flat_map(move |piece| client.clone().pages(piece, at, kind));
+                    .flat_map(move |piece| client.clone().pages(piece, through, kind));
                 pages
                     .map(move |page| {
                         read(page.map_err(|error| error.at_timestamp(user_supplied))?, at)

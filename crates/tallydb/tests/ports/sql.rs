@@ -128,6 +128,14 @@ fn as_of_shows_the_books_at_that_nanosecond() {
     for (filter, count) in [(">=", "2"), (">", "0"), ("=", "2"), ("<", "2")] {
         let sql = format!("SELECT count(*) FROM entries WHERE timestamp {filter} {paid}");
         assert_eq!(cluster.sql(&sql), count, "{sql}");
+        let sql = format!(
+            "SELECT count(*) FROM entries WHERE time {filter} '{}'",
+            date(paid / 1000 * 1000)
+        );
+        assert_eq!(cluster.sql(&sql), count, "{sql}");
+        // The filter is given only the rows that the scan was narrowed to.
+        let plan = cluster.sql(&format!("EXPLAIN ANALYZE {sql}"));
+        assert!(plan.contains(&format!("({count}/{count})")), "{plan}");
     }
 
     cluster.refuses("SET tallydb.as_of = 'yesterday'", "22023");
