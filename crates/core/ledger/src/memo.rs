@@ -3,8 +3,9 @@
 //!
 //! Every replica stores a memo for each transfer for good, so the memo is small: a header, which is
 //! twice the number of legs plus one if they name their currencies; the legs, as variable-length
-//! integers; and then the metadata, to the end or to [`END_OF_METADATA`]. Any other record starts
-//! with a zero, and is [`Special`].
+//! integers; and then the metadata, to the end or to [`END_OF_METADATA`]. If the legs name no
+//! currencies, the last leg has no amount, since they sum to zero. Any other record starts with a
+//! zero, and is [`Special`].
 
 use std::time::Duration;
 
@@ -23,8 +24,11 @@ pub(crate) fn encode(legs: &[Leg], metadata: &str) -> Value {
     let named = legs.iter().any(|leg| leg.currency != Currency::USD);
     let header = legs.len() * 2 + usize::from(named);
     let mut bytes = postcard::to_extend(&header, SmallVec::<[u8; 32]>::new()).expect(INFALLIBLE);
-    for leg in legs {
-        bytes = postcard::to_extend(&(leg.account.0, leg.amount), bytes).expect(INFALLIBLE);
+    for (index, leg) in legs.iter().enumerate() {
+        bytes = postcard::to_extend(&leg.account.0, bytes).expect(INFALLIBLE);
+        if named || index + 1 < legs.len() {
+            bytes = postcard::to_extend(&leg.amount, bytes).expect(INFALLIBLE);
+        }
         if named {
             bytes.extend_from_slice(&leg.currency.0);
         }
@@ -39,8 +43,13 @@ pub(crate) fn decode(mut bytes: &[u8]) -> Option<(Legs, &str)> {
         return None;
     }
     let mut legs = Legs::new();
-    for _ in 0..count {
-        let (account, amount) = wire::take(&mut bytes).ok()?;
+    for index in 0..count {
+        let account = wire::take(&mut bytes).ok()?;
+        let amount = if named || index + 1 < count {
+            wire::take(&mut bytes).ok()?
+        } else {
+            (-legs.iter().map(|leg| i128::from(leg.amount)).sum::<i128>()).try_into().ok()?
+        };
         let currency =
             if named { Currency::from_bytes(bytes.split_off(..3)?)? } else { Currency::USD };
         legs.push(Leg { account: AccountId(account), amount, currency });
