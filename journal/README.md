@@ -30,7 +30,8 @@ that some entries mention was a sketch from before the code, and is not in the r
 - [restart-time.md](restart-time.md): what a restarted node waits for, and why not longer
 - [undoing-merges.md](undoing-merges.md): a merge as a two-phase commit, and answers that rest on the log
 - [stalled-leaders.md](stalled-leaders.md): stepping down when heartbeats get through and entries do not
-- [storage-engine.md](storage-engine.md): RocksDB, sorted batches and tiers
+- [history-by-time.md](history-by-time.md): pages, epochs and checkpoints
+- [storage-engine.md](storage-engine.md): RocksDB, sorted batches and tiers, which they replaced
 - [sizes.md](sizes.md): cutting log entries and messages to size, and weighing requests
 - [server.md](server.md): the threads, connections and interfaces around a node
 - [shape-of-the-node.md](shape-of-the-node.md): how the node's code is divided

@@ -2,7 +2,7 @@
 
 **Decision.** RocksDB, fed sorted batches, with tiered compaction, no compression and no write-ahead log of its own.
 
-**Status.** In use. Compaction was tuned again in [stalls.md](stalls.md).
+**Status.** Replaced by [history-by-time.md](history-by-time.md). Compaction had been tuned again in [stalls.md](stalls.md).
 
 **Prior art.** O'Neil et al., "The Log-Structured Merge-Tree" (1996); RocksDB's universal compaction.
 

@@ -102,9 +102,9 @@ impl Default for Limits {
             log_bytes: 2 << 30,
             chunk_bytes: 1 << 20,
             snapshot_rate: 128 << 20,
-            flush_bytes: 256 << 20,
+            flush_bytes: 128 << 20,
             sizes: Sizes::USUAL,
-            // The engine stores each row's newest version twice, and a range's size counts it once.
+            // A range's size is an estimate, and it can grow until it is subsumed.
             merge_data_bytes: 2 * MERGE_LIMIT as usize,
             absorb_timeout: Duration::from_secs(5),
         }

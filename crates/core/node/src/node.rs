@@ -172,7 +172,7 @@ impl Node {
             calls: Calls::new(),
             log: LogQueue::default(),
             engine: EngineQueue::new(config.limits.flush_bytes),
-            queries: Queries::default(),
+            queries: Queries::new(engine.record_filter()),
             directory_leader: None,
             reporter: Reporter::new(rng.random()),
             prefetch: None,

@@ -1,41 +1,13 @@
 //! The storage engine: rows, their MVCC versions, records, and each range's applied state.
 
+use std::sync::Arc;
+
 use bytes::Bytes;
-use serde::{Deserialize, Serialize};
 use tally_types::{
-    Head, Key, Position, RangeId, Record, ScanKind, Scanned, Size, Span, Timestamp, Version, wire,
+    Head, Key, Position, RangeId, Record, ScanKind, Scanned, Size, Span, Timestamp, Version,
 };
 
 use crate::{Garbage, Result};
-
-/// One blind write. The leaseholder has done all the reading, so that followers need do none.
-/// A version or a record may be written again, but never with other contents.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Change {
-    /// Adds a version to a row's history.
-    Version(Key, Version),
-    /// Adds a transaction's record.
-    Record(Key, Record),
-    /// Removes a version that no read needs any more, of a row that
-    /// [is collected](tally_types::is_collected).
-    Forget(Garbage),
-}
-
-impl Change {
-    /// Adds this change to the contents of a [`Write::Changes`].
-    pub fn append_to(&self, encoded: &mut Vec<u8>) {
-        wire::append(self, encoded);
-    }
-
-    /// Reads the contents of a [`Write::Changes`].
-    pub fn decode_all(mut encoded: &[u8]) -> impl Iterator<Item = Result<Change>> {
-        std::iter::from_fn(move || {
-            (!encoded.is_empty()).then(|| {
-                wire::take(&mut encoded).inspect_err(|_| encoded = &[]).map_err(Into::into)
-            })
-        })
-    }
-}
 
 /// Names a pinned view, from which a snapshot is sent, or a staging area, in which a snapshot is
 /// received. Neither survives a restart.
@@ -45,7 +17,7 @@ pub struct Handle(pub u64);
 /// One step of a batch.
 #[derive(Clone, Debug, PartialEq)]
 pub enum Write {
-    /// Encoded [`Change`]s, just as they lay in a log entry.
+    /// Encoded [`Changes`](crate::Changes), just as they lay in a log entry.
     Changes(Bytes),
     /// Saves a range's applied state, or with `None` forgets the range.
     State(RangeId, Option<Bytes>),
@@ -157,6 +129,13 @@ pub enum Answer {
     Garbage { found: Vec<Garbage>, next: Option<Position> },
 }
 
+/// Spares most commits a [`Query::Record`]. It waits for neither a disk nor a lock, so the node's
+/// own thread can ask.
+pub trait RecordFilter: Send + Sync {
+    /// True only if the batches written so far have no record at `key`. False says nothing.
+    fn is_absent(&self, key: &Key) -> bool;
+}
+
 /// The engine. One thread writes and another flushes, while many may query.
 pub trait Engine: Send + Sync {
     /// Makes a batch visible to queries. After a crash the engine holds a prefix of the batches,
@@ -168,6 +147,9 @@ pub trait Engine: Send + Sync {
 
     /// Answers a query from the batches written so far.
     fn query(&self, query: &Query) -> Result<Answer>;
+
+    /// A filter that stays up to date with the batches written.
+    fn record_filter(&self) -> Arc<dyn RecordFilter>;
 
     /// Every range's saved state.
     fn recover(&self) -> Result<Vec<(RangeId, Bytes)>>;

@@ -37,6 +37,7 @@
 //!
 //! [raft]: https://raft.github.io/raft.pdf
 
+mod change;
 pub mod chunk;
 mod engine;
 mod garbage;
@@ -46,6 +47,7 @@ mod model;
 mod paged;
 pub mod summary;
 
+pub use change::{Change, Changes};
 pub use engine::*;
 pub use garbage::{Garbage, Sieve};
 pub use log::*;

@@ -1,6 +1,9 @@
 //! The engine's specification: one sorted map, against which the real engine is tested.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
 
 use bytes::Bytes;
 use parking_lot::Mutex;
@@ -10,7 +13,7 @@ use tally_types::{
 };
 
 use crate::{
-    Answer, Change, Engine, Error, Garbage, Handle, Query, Result, Sieve, Write, chunk,
+    Answer, Change, Engine, Error, Handle, Query, RecordFilter, Result, Sieve, Write, chunk,
     summary::{self, Checksum, Gathered},
 };
 
@@ -44,7 +47,7 @@ impl Engine for ModelEngine {
         for write in batch {
             match write {
                 Write::Changes(encoded) => {
-                    Change::decode_all(encoded).try_for_each(|it| it.map(|it| data.change(it)))?
+                    Change::decode_all(encoded.clone())?.into_iter().for_each(|it| data.change(it))
                 }
                 Write::State(range, Some(state)) => drop(data.states.insert(*range, state.clone())),
                 Write::State(range, None) => drop(data.states.remove(range)),
@@ -99,8 +102,20 @@ impl Engine for ModelEngine {
         })
     }
 
+    fn record_filter(&self) -> Arc<dyn RecordFilter> {
+        Arc::new(NoFilter)
+    }
+
     fn recover(&self) -> Result<Vec<(RangeId, Bytes)>> {
         Ok(self.0.lock().visible.states.clone().into_iter().collect())
+    }
+}
+
+struct NoFilter;
+
+impl RecordFilter for NoFilter {
+    fn is_absent(&self, _: &Key) -> bool {
+        false
     }
 }
 
@@ -126,7 +141,7 @@ impl Data {
             Change::Record(key, record) => {
                 self.items.insert(Position::of(key), Item::Record(record))
             }
-            Change::Forget(Garbage { key, written, .. }) => {
+            Change::Forget { key, written, .. } => {
                 self.items.remove(&Position { key, at: written })
             }
         };
@@ -203,7 +218,8 @@ impl Data {
                 let next = Position::of(key.clone()).max(span.start.clone());
                 return Answer::Scanned { result: gathered.finish(), next: Some(next) };
             }
-            gathered.add(key, self.head_at(key, at));
+            let head = self.head_at(key, at);
+            gathered.add(key, head.written, head.row.as_ref());
         }
         Answer::Scanned { result: gathered.finish(), next: None }
     }

@@ -55,7 +55,7 @@ mod filter;
 mod key_codec;
 mod layout;
 mod options;
-mod page;
+pub(crate) mod page;
 mod run;
 mod scan;
 mod snapshot;
@@ -73,7 +73,7 @@ use self::{
     buffer::Buffer,
     compaction::Input,
     layout::{Layout, Manifest},
-    page::Entry,
+    page::PageReader,
     run::{Kind, Run},
     snapshot::{Area, Chunk, Written},
     table::Tables,
@@ -84,7 +84,7 @@ pub use self::{
     options::Options,
     table::{Access, BlockStore},
 };
-use crate::{Answer, Change, Engine, Error, Handle, Query, Result, Write};
+use crate::{Answer, Change, Engine, Error, Handle, Query, RecordFilter, Result, Write};
 
 type States = BTreeMap<RangeId, Bytes>;
 
@@ -96,7 +96,7 @@ pub struct PagedEngine {
     durable: Mutex<(Arc<Layout>, States)>,
     /// Whoever changes `view` holds this lock.
     writer: Mutex<Writer>,
-    view: RwLock<Arc<View>>,
+    view: Arc<RwLock<Arc<View>>>,
     pinned: Mutex<BTreeMap<Handle, Arc<View>>>,
     areas: Mutex<BTreeMap<Handle, Arc<Mutex<Area>>>>,
     tables: Arc<Tables>,
@@ -106,8 +106,9 @@ pub struct PagedEngine {
 struct Writer {
     view: View,
     states: States,
-    /// Entries that are not in the write buffer yet.
-    entries: Vec<(Key, Entry)>,
+    /// Changes that are not in the write buffer yet.
+    changes: Vec<Change>,
+    reader: PageReader,
 }
 
 impl PagedEngine {
@@ -130,12 +131,17 @@ impl PagedEngine {
 
         let (layout, states) = manifest.open(&tables)?;
         let layout = Arc::new(layout);
-        let buffers = vec![Buffer::new(0)];
+        let buffers = vec![Arc::new(Buffer::new(&options))];
         let view = View { options, layout: Arc::clone(&layout), buffers, next_batch: 0 };
         Ok(Self {
             durable: Mutex::new((layout, states.clone())),
-            view: RwLock::new(Arc::new(view.clone())),
-            writer: Mutex::new(Writer { view, states, entries: Vec::new() }),
+            view: Arc::new(RwLock::new(Arc::new(view.clone()))),
+            writer: Mutex::new(Writer {
+                view,
+                states,
+                changes: Vec::new(),
+                reader: PageReader::default(),
+            }),
             pinned: Mutex::default(),
             areas: Mutex::default(),
             tables,
@@ -218,9 +224,10 @@ impl PagedEngine {
     fn apply(&self, write: &Write, writer: &mut Writer) -> Result<()> {
         match write {
             Write::Changes(encoded) => {
-                for change in Change::decode_all(encoded) {
-                    writer.entries.push(Entry::of(change?));
-                }
+                writer.reader.read_all(encoded.clone(), |key, entry| {
+                    writer.changes.push(entry.to_change(key));
+                    Ok(())
+                })?;
             }
             Write::State(range, Some(state)) => drop(writer.states.insert(*range, state.clone())),
             Write::State(range, None) => drop(writer.states.remove(range)),
@@ -242,15 +249,15 @@ impl PagedEngine {
 }
 
 impl Writer {
-    /// Moves the entries so far into the write buffer, as one batch.
+    /// Moves the changes so far into the write buffer, as one batch.
     fn end_batch(&mut self) -> Result<()> {
-        const MAX_KEPT_ENTRIES: usize = 1 << 15;
-        if !self.entries.is_empty() {
+        const MAX_KEPT_CHANGES: usize = 1 << 15;
+        if !self.changes.is_empty() {
             let buffer = self.view.buffers.last().expect("there always is one");
-            buffer.add(&self.entries, self.view.options)?;
+            buffer.add(&self.changes, self.view.options)?;
             self.view.next_batch += 1;
-            self.entries.clear();
-            self.entries.shrink_to(MAX_KEPT_ENTRIES);
+            self.changes.clear();
+            self.changes.shrink_to(MAX_KEPT_CHANGES);
         }
         Ok(())
     }
@@ -263,7 +270,7 @@ impl Writer {
 
     fn import(&mut self, chunk: &Chunk) -> Result<()> {
         chunk.for_each(|key, entry| {
-            self.entries.push((Key::new(key), entry));
+            self.changes.push(entry.to_change(key));
             Ok(())
         })
     }
@@ -284,6 +291,13 @@ impl Writer {
             }
             Area::Writing(_) => unreachable!("it was just finished"),
         }
+    }
+}
+
+impl RecordFilter for RwLock<Arc<View>> {
+    #[inline]
+    fn is_absent(&self, key: &Key) -> bool {
+        self.try_read().is_some_and(|view| view.surely_lacks_record(key))
     }
 }
 
@@ -312,10 +326,12 @@ impl Engine for PagedEngine {
 
     fn flush(&self) -> Result<()> {
         let mut durable = self.durable.lock();
+        let mut buffer = Buffer::new(&self.tables.options);
         let (frozen, states) = {
             let mut writer = self.writer.lock();
             let frozen = writer.view.clone();
-            writer.view.buffers.push(Buffer::new(frozen.next_batch));
+            buffer.first = frozen.next_batch;
+            writer.view.buffers.push(Arc::new(buffer));
             self.publish(&writer);
             (frozen, writer.states.clone())
         };
@@ -364,6 +380,10 @@ impl Engine for PagedEngine {
                 Ok(if is_staged { Answer::Staged } else { Answer::Failed })
             }
         }
+    }
+
+    fn record_filter(&self) -> Arc<dyn RecordFilter> {
+        self.view.clone()
     }
 
     fn recover(&self) -> Result<Vec<(RangeId, Bytes)>> {

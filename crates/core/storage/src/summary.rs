@@ -4,7 +4,8 @@ use std::collections::BTreeMap;
 
 use serde::Serialize;
 use tally_types::{
-    Head, Key, Position, Record, Scanned, Size, Sum, Timestamp, Value, Version, is_collected, wire,
+    Head, Key, Position, Record, Row, Scanned, Size, Sum, Timestamp, Value, Version, is_collected,
+    wire,
 };
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -23,19 +24,23 @@ pub enum Gathered {
 }
 
 impl Gathered {
-    /// Takes in a row.
-    pub fn add(&mut self, key: &[u8], head: Head) {
-        match (self, head.row) {
-            (Self::LastChange(last), _) => *last = head.written.max(*last),
+    /// Takes in a row, which was last written at `written`; `None` if that deleted it.
+    #[inline]
+    pub fn add(&mut self, key: &[u8], written: Timestamp, row: Option<&Row>) {
+        match (self, row) {
+            (Self::LastChange(last), _) => *last = written.max(*last),
             (_, None) => {}
             (Self::Sums(sums), Some(row)) => {
-                let (rows, total) = sums.entry(row.value).or_default();
+                let (rows, total) = match sums.get_mut(&row.value) {
+                    Some(sum) => sum,
+                    None => sums.entry(row.value.clone()).or_default(),
+                };
                 *rows += 1;
                 *total += i128::from(row.total);
             }
             (Self::Rows(rows, _, bytes), Some(row)) => {
                 *bytes += row.bytes();
-                rows.push((Key::new(key), Head { row: Some(row), ..head }));
+                rows.push((Key::new(key), Head { written, row: Some(row.clone()) }));
             }
         }
     }

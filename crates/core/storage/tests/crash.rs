@@ -31,9 +31,7 @@ fn a_log_keeps_what_was_synced_and_any_prefix_of_the_rest() {
 
 fn write_row(at: u64) -> Write {
     let head = Head { written: Timestamp(at), row: None };
-    let mut encoded = Vec::new();
-    Change::Version(Key::new(&[1]), Version::new(head, 0, None)).append_to(&mut encoded);
-    Write::Changes(encoded.into())
+    Write::Changes(Changes::encode([Change::Version(Key::new(&[1]), Version::new(head, 0, None))]))
 }
 
 /// The range's state, and when its row was written.

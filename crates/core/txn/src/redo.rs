@@ -6,7 +6,7 @@ use std::mem;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use tally_storage::{Change, Garbage};
+use tally_storage::{Change, Changes, Garbage};
 use tally_types::Timestamp;
 
 use crate::locks::{LockLog, LockTable, Locks};
@@ -59,7 +59,7 @@ pub(crate) struct RedoBuilder {
     logged: Timestamp,
     horizon: Timestamp,
     pub locks: LockLog,
-    changes: Vec<u8>,
+    changes: Changes,
 }
 
 impl RedoBuilder {
@@ -69,13 +69,15 @@ impl RedoBuilder {
     }
 
     pub fn is_empty(&self) -> bool {
-        self.high == Timestamp::ZERO && self.locks.segment().is_empty() && self.changes.is_empty()
+        self.high == Timestamp::ZERO
+            && self.locks.segment().is_empty()
+            && self.changes.encoded().is_empty()
     }
 
     /// Whether the tenure must take no new work, and settle no more intents, until this redo is
     /// taken.
     pub fn is_full(&self) -> bool {
-        self.locks.segment().len() + self.changes.len() >= MAX_BYTES
+        self.locks.segment().len() + self.changes.encoded().len() >= MAX_BYTES
     }
 
     /// The index whose commit makes everything done so far durable.
@@ -99,13 +101,13 @@ impl RedoBuilder {
     }
 
     pub fn write(&mut self, change: &Change) {
-        change.append_to(&mut self.changes);
+        self.changes.add(change);
     }
 
     /// Removes a version that no read at or above `horizon` needs.
     pub fn forget(&mut self, garbage: Garbage, horizon: Timestamp) {
         self.horizon = self.horizon.max(horizon);
-        self.write(&Change::Forget(garbage));
+        self.write(&garbage.into());
     }
 
     /// Takes the work so far, which must become the log's entry number `index`. `checkpoint` is for
@@ -118,10 +120,9 @@ impl RedoBuilder {
         self.index += 1;
         let kept_segments = self.locks.close_segment(checkpoint);
         let lock_bytes = self.locks.segment().len();
-        let body = [self.locks.segment(), &self.changes].concat();
+        let body = [self.locks.segment(), self.changes.encoded()].concat();
         self.locks.open_segment(KEPT_CAPACITY);
         self.changes.clear();
-        self.changes.shrink_to(KEPT_CAPACITY);
         self.logged = self.logged.max(self.high);
         let (high, horizon) = (mem::take(&mut self.high), mem::take(&mut self.horizon));
         Some(Redo { high, horizon, lock_bytes, kept_segments, body: body.into() })

@@ -245,6 +245,9 @@ impl Config {
         node.is_alone = self.is_alone;
         node.send_every = self.send_every;
         node.policy = self.policy.clone();
+        // Replicas are given the same writes, and a limit of their own keeps them from all flushing
+        // together.
+        node.limits.flush_bytes = node.limits.flush_bytes / 100 * rand::random_range(75..=125);
         node.limits.cached_rows = (self.memory_mib << 20) / 4 / BYTES_PER_CACHED_ROW;
         node
     }

@@ -11,17 +11,19 @@ use std::{
     time::{Duration, Instant},
 };
 
-use clap::Parser;
+use clap::{Parser, ValueEnum};
 use procfs::process::Process;
 use rand::{RngExt, SeedableRng, rngs::SmallRng};
 use rand_distr::{Distribution, Zipf};
 use rustix::time::{ClockId, clock_gettime};
-use tally_storage::{Answer, Change, Engine, Query, Result, Write};
+use tally_storage::{Answer, Change, Changes, Engine, Query, Result, Write};
 use tally_storage_disk::{DiskEngine, EngineOptions};
 use tally_types::*;
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
+const BEGINNING: Timestamp = Timestamp(1_800_000_000_000_000_000);
 
 #[derive(Parser)]
 struct Settings {
@@ -35,15 +37,34 @@ struct Settings {
     rate: u64,
     #[arg(long, default_value_t = 60)]
     seconds: u64,
-    #[arg(long, default_value_t = 100)]
+    /// Writes as fast as it can, with the timestamps and the batches that the rate would give.
+    #[arg(long)]
+    hurry: bool,
+    #[arg(long, default_value = "hex")]
+    ids: Ids,
+    #[arg(long, default_value_t = 10)]
     batch_ms: u64,
-    #[arg(long, default_value_t = 5)]
-    flush_seconds: u64,
+    /// Transfers between two flushes.
+    #[arg(long, default_value_t = 1_300_000)]
+    flush_after: u64,
+    #[arg(long, default_value_t = 8)]
+    epoch_ratio: u64,
     #[arg(long, default_value_t = 1536)]
     memory_mib: usize,
 }
 
+#[derive(Clone, Copy, ValueEnum)]
+enum Ids {
+    /// Sixteen random hexadecimal digits.
+    Hex,
+    /// Random UUIDs.
+    Uuid,
+    /// UUIDs in order of time.
+    Uuid7,
+}
+
 struct Workload {
+    ids: Ids,
     rng: SmallRng,
     popularity: Zipf<f64>,
     balances: Vec<i64>,
@@ -58,10 +79,11 @@ fn account_key(account: u64, kind: u8, id: &[u8]) -> Key {
 impl Workload {
     fn new(settings: &Settings) -> Self {
         Self {
+            ids: settings.ids,
             rng: SmallRng::seed_from_u64(1),
             popularity: Zipf::new(settings.accounts as f64, 0.9).expect("there are accounts"),
             balances: vec![100_000_000; settings.accounts as usize],
-            now: Timestamp(1_800_000_000_000_000_000),
+            now: BEGINNING,
             gap: Duration::from_nanos(1_000_000_000 / settings.rate),
         }
     }
@@ -70,10 +92,22 @@ impl Workload {
         self.popularity.sample(&mut self.rng) as u64 * 2_654_435_761 % self.balances.len() as u64
     }
 
-    /// A record's key, with an id of 12 to 36 random hexadecimal digits.
+    fn past_moment(&mut self) -> Timestamp {
+        Timestamp(self.rng.random_range(BEGINNING.0..self.now.0))
+    }
+
+    /// A record's key.
     fn id(&mut self, payer: u64) -> Key {
-        let digits = self.rng.random::<[u8; 36]>().map(|n| b"0123456789abcdef"[n as usize % 16]);
-        account_key(payer, 0, &digits[..self.rng.random_range(12..=36)])
+        let (random, millisecond) = (self.rng.random::<u128>(), self.now.0 / 1_000_000);
+        let mut id = match self.ids {
+            Ids::Hex => format!("{:016x}", random as u64),
+            Ids::Uuid => format!("{random:032x}"),
+            Ids::Uuid7 => format!("{millisecond:012x}{:020x}", random >> 48),
+        };
+        if id.len() == 32 {
+            [8, 13, 18, 23].into_iter().for_each(|place| id.insert(place, '-'));
+        }
+        account_key(payer, 0, id.as_bytes())
     }
 
     fn add(&mut self, account: u64, delta: i64, cause: Option<Key>) -> Change {
@@ -84,41 +118,45 @@ impl Workload {
         Change::Version(account_key(account, 1, &[]), Version::new(head, delta, cause))
     }
 
-    fn transfer(&mut self, out: &mut Vec<u8>) {
+    fn transfer(&mut self) -> Vec<Change> {
+        const MERCHANT: u64 = 7;
+        const FEES: u64 = 1_000_003;
         self.now = self.now + self.gap;
-        let payer = self.account();
-        let payee = if self.rng.random_bool(0.3) { 7 } else { self.account() };
-        let payee = if payee == payer { payer ^ 1 } else { payee } % self.balances.len() as u64;
+        let (payer, accounts) = (self.account(), self.balances.len() as u64);
+        let payee = if self.rng.random_bool(0.3) { MERCHANT } else { self.account() };
         let (id, amount) = (self.id(payer), self.rng.random_range(100..3000));
-        self.add(payer, -amount, Some(id.clone())).append_to(out);
-        self.add(payee, amount, Some(id.clone())).append_to(out);
-        let attempt = Attempt {
-            began: self.now - Duration::from_nanos(self.rng.random_range(0..2_000_000)),
-            incarnation: 7,
-        };
-        let memo = Value::new(&self.rng.random::<[u8; 20]>());
+        let mut legs = vec![(payer, -amount), (payee, amount)];
+        if self.rng.random_bool(0.1) {
+            legs = vec![(payer, -amount - 30), (payee, amount), (FEES % accounts, 30)];
+        }
+        // Two legs on one account would be two versions at one timestamp.
+        if legs[1..].iter().any(|leg| leg.0 == payer) || payee == FEES % accounts {
+            return self.transfer();
+        }
+        // A busy payee often pushes the commit's timestamp up.
+        let pushed = if payee == MERCHANT { self.rng.random_range(0..2_000_000) } else { 0 };
+        let attempt = Attempt { began: self.now - Duration::from_nanos(pushed), incarnation: 7 };
+        let (last, others) = legs.split_last().expect("there are legs");
+        let memo = Value::new(&wire::encode(&(others, last.0)));
         let record = Record { timestamp: self.now, attempt, outcome: Outcome::Committed, memo };
-        Change::Record(id, record).append_to(out);
+        let versions = legs.into_iter().map(|leg| self.add(leg.0, leg.1, Some(id.clone())));
+        [Change::Record(id.clone(), record)].into_iter().chain(versions).collect()
     }
 
-    /// As many log entries, of 32 transfers each.
+    /// As many log entries, of 8 transfers each.
     fn batch(&mut self, transfers: u64) -> Vec<Write> {
         let entry = |first| {
-            let mut encoded = Vec::new();
-            (first..transfers.min(first + 32)).for_each(|_| self.transfer(&mut encoded));
-            Write::Changes(encoded.into())
+            let changes = (first..transfers.min(first + 8)).flat_map(|_| self.transfer());
+            Write::Changes(Changes::encode(changes))
         };
-        (0..transfers).step_by(32).map(entry).collect()
+        (0..transfers).step_by(8).map(entry).collect()
     }
 
     fn open_accounts(&mut self, engine: &dyn Engine) -> Result<()> {
         let accounts = self.balances.len() as u64;
         for first in (0..accounts).step_by(20_000) {
-            let mut encoded = Vec::new();
-            for account in first..accounts.min(first + 20_000) {
-                self.add(account, 0, None).append_to(&mut encoded);
-            }
-            engine.write(&[Write::Changes(encoded.into())])?;
+            let opened = (first..accounts.min(first + 20_000)).map(|it| self.add(it, 0, None));
+            engine.write(&[Write::Changes(Changes::encode(opened))])?;
         }
         engine.flush()
     }
@@ -137,6 +175,16 @@ fn bytes_written() -> u64 {
     Process::myself().and_then(|me| me.io()).expect("Linux has /proc").write_bytes
 }
 
+fn await_compactions() {
+    loop {
+        let before = cpu(ClockId::ProcessCPUTime);
+        thread::sleep(Duration::from_secs(2));
+        if cpu(ClockId::ProcessCPUTime) - before < Duration::from_millis(20) {
+            return;
+        }
+    }
+}
+
 fn write(engine: &dyn Engine, workload: &mut Workload, settings: &Settings) -> Result<()> {
     let batches = settings.seconds * 1000 / settings.batch_ms;
     let per_batch = settings.rate * settings.batch_ms / 1000;
@@ -144,16 +192,16 @@ fn write(engine: &dyn Engine, workload: &mut Workload, settings: &Settings) -> R
     let (began, process) = (Instant::now(), cpu(ClockId::ProcessCPUTime));
     let [mut making, mut writing, mut slowest] = [Duration::ZERO; 3];
     thread::scope(|scope| {
-        let (_running, stopped) = mpsc::channel::<()>();
-        scope.spawn(move || {
-            let period = Duration::from_secs(settings.flush_seconds);
-            while stopped.recv_timeout(period) == Err(mpsc::RecvTimeoutError::Timeout) {
-                engine.flush().expect("the flush works");
-            }
-        });
+        let (flush, flushes) = mpsc::sync_channel(0);
+        scope.spawn(move || flushes.iter().for_each(|()| engine.flush().expect("a flush works")));
         (0..batches).try_for_each(|number| {
+            if (number + 1) % (settings.flush_after / per_batch) == 0 {
+                flush.send(()).expect("the flusher is there");
+            }
             let due = began + Duration::from_millis(number * settings.batch_ms);
-            thread::sleep(due.saturating_duration_since(Instant::now()));
+            if !settings.hurry {
+                thread::sleep(due.saturating_duration_since(Instant::now()));
+            }
             let idle = cpu(ClockId::ThreadCPUTime);
             let batch = workload.batch(per_batch);
             let (made, start) = (cpu(ClockId::ThreadCPUTime), Instant::now());
@@ -170,6 +218,7 @@ fn write(engine: &dyn Engine, workload: &mut Workload, settings: &Settings) -> R
         transfers / began.elapsed().as_secs_f64()
     );
     engine.flush()?;
+    await_compactions();
     let all = cpu(ClockId::ProcessCPUTime) - process - making;
     let [all, writing] = [all, writing].map(|time| time.as_secs_f64() * 1e6 / transfers);
     println!("per transfer: {all:.2} µs of CPU, {writing:.2} of them on the writer's thread");
@@ -210,27 +259,44 @@ fn read(engine: &dyn Engine, workload: &mut Workload) -> Result<()> {
     ask("a head", 100_000, |_, account| Query::Head(account_key(account, 1, &[])))?;
     ask("a past head", 20_000, |workload, account| Query::HeadAt {
         key: account_key(account, 1, &[]),
-        at: workload.now,
+        at: workload.past_moment(),
+    })?;
+    ask("a statement of 20", 20_000, |workload, account| Query::History {
+        key: account_key(account, 1, &[]),
+        at: workload.past_moment(),
+        above: Timestamp::ZERO,
+        limit: 21,
     })?;
     ask("measuring everything", 3, |_, _| Query::Measure(Span::of_prefix(1)))?;
+    let payers: Vec<_> = (0..300_000).map(|_| workload.account()).collect();
+    let (ids, filter) =
+        (payers.into_iter().map(|payer| workload.id(payer)), engine.record_filter());
+    let (mut ids, mut absent) = (ids.collect::<Vec<_>>().into_iter(), 0);
+    time("the record filter", 300_000, || {
+        absent += u32::from(ids.next().is_some_and(|id| filter.is_absent(&id)));
+        Ok(())
+    })?;
+    println!("it spared {:.1}% of look-ups", f64::from(absent) / 3000.0);
     time("an audit of the present", 1, || audit(engine, now, money))?;
-    time("an audit of half a second ago", 1, || {
-        audit(engine, now - Duration::from_millis(500), money)
-    })
+    for _ in 0..6 {
+        let at = workload.past_moment();
+        let what = format!("an audit of {:.0?} ago", Duration::from_nanos(now.0 - at.0));
+        time(&what, 1, || audit(engine, at, money))?;
+    }
+    Ok(())
 }
 
 fn main() -> Result<()> {
     let settings = Settings::parse();
     let dir = tempfile::tempdir_in(&settings.dir).expect("the directory can be written");
-    let options = EngineOptions::with_memory(settings.memory_mib << 20);
+    let mut options = EngineOptions::with_memory(settings.memory_mib << 20);
+    options.paged.epoch_ratio = settings.epoch_ratio;
     let engine = DiskEngine::open(&dir, options)?;
     let mut workload = Workload::new(&settings);
     workload.open_accounts(&engine)?;
     let before = size_on_disk(dir.path());
     write(&engine, &mut workload, &settings)?;
     read(&engine, &mut workload)?;
-    // Closing removes the output of any compaction that is under way.
-    drop(engine);
     let kept = size_on_disk(dir.path()).saturating_sub(before) / (settings.rate * settings.seconds);
     println!("per transfer: {kept} bytes kept");
     let peak = Process::myself().and_then(|me| me.status()).expect("Linux has /proc").vmhwm;

@@ -16,7 +16,9 @@ use std::{
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use tally_storage::{Answer, Engine, Error, Options, PagedEngine, Query, Result, Write};
+use tally_storage::{
+    Answer, Engine, Error, Options, PagedEngine, Query, RecordFilter, Result, Write,
+};
 use tally_types::RangeId;
 
 use self::{rocks::RocksStore, shredder::Shredder};
@@ -103,6 +105,10 @@ impl Engine for DiskEngine {
 
     fn query(&self, query: &Query) -> Result<Answer> {
         self.engine.query(query)
+    }
+
+    fn record_filter(&self) -> Arc<dyn RecordFilter> {
+        self.engine.record_filter()
     }
 
     fn recover(&self) -> Result<Vec<(RangeId, Bytes)>> {

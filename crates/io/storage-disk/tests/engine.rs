@@ -79,7 +79,8 @@ fn a_measure_counts_what_is_unflushed_and_not_what_is_cleared() {
     let bytes = measure(&engine, &everything()).bytes;
     assert!((230_000..920_000).contains(&bytes), "{bytes}");
     engine.flush().unwrap();
-    assert_eq!(measure(&engine, &everything()).bytes, bytes);
+    // Stored pages are larger than the write buffer's, and each page starts with a whole key.
+    assert!((bytes - bytes / 50..=bytes).contains(&measure(&engine, &everything()).bytes));
     engine.write(&[Write::Clear(rows(10, 10_000))]).unwrap();
     assert_eq!(measure(&engine, &everything()).bytes, 307);
 }
@@ -202,7 +203,7 @@ fn the_space_of_collected_versions_comes_back() {
 
     let search = Query::Garbage { span: span.clone(), horizon, max_bytes: usize::MAX };
     let Answer::Garbage { found, next: None } = engine.query(&search).unwrap() else { panic!() };
-    engine.write(&[changes(found.into_iter().map(Change::Forget))]).unwrap();
+    engine.write(&[changes(found.into_iter().map(Change::from))]).unwrap();
     eventually(|| {
         engine.flush().unwrap();
         bytes_in(dir.path()) < full / 4

@@ -64,7 +64,7 @@ fn change() -> impl Strategy<Value = Change> {
     prop_oneof![
         4 => (key(), version).prop_map(|(key, version)| Change::Version(key, version)),
         1 => (key(), record).prop_map(|(key, record)| Change::Record(key, record)),
-        1 => (collected_key(), any::<bool>()).prop_map(|(key, is_head)| Change::Forget(Garbage { key, written: Timestamp::ZERO, bytes: 0, is_head })),
+        1 => (collected_key(), 0..300u64).prop_map(|(key, bytes)| Change::Forget { key, written: Timestamp::ZERO, bytes }),
     ]
 }
 
@@ -166,6 +166,13 @@ fn compare(disk: &dyn Engine, memory: &dyn Engine, query: &Query) {
                 [disk, memory].map(|engine| scan(engine, span, *at, *kind).unwrap());
             assert_eq!(disk, memory, "{query:?}");
         }
+        Query::Record(key) => {
+            let record = memory.query(query).unwrap();
+            assert!(record == Answer::Record(None) || !disk.record_filter().is_absent(key));
+            assert_eq!(disk.query(query).unwrap(), record, "{query:?}");
+            // The query has brought the filters into memory.
+            assert!(record == Answer::Record(None) || !disk.record_filter().is_absent(key));
+        }
         Query::Measure(span) => {
             let [disk, memory] = [disk, memory].map(|engine| measure(engine, span));
             assert_eq!(disk.bytes == 0, memory.bytes == 0, "{query:?}");
@@ -206,8 +213,8 @@ fn mirror_engine<E: Engine>(steps: Vec<Step>, mut disk: E, crash: impl Fn(E) -> 
                             record.timestamp = unused(clock, late, &mut used);
                             *record = records.entry(key.clone()).or_insert(record.clone()).clone();
                         }
-                        Change::Forget(garbage) => {
-                            garbage.written = oldest.remove(&garbage.key).unwrap_or_default()
+                        Change::Forget { key, written, .. } => {
+                            *written = oldest.remove(key).unwrap_or_default()
                         }
                     }
                 }

@@ -44,9 +44,9 @@ fn decodes<T: Serialize + DeserializeOwned>(bytes: &[u8]) -> bool {
 /// Says which of the decoders took the bytes.
 fn decode_as_everything(bytes: &[u8]) -> [bool; 5] {
     if let Ok(Command::Redo { redo, .. }) = Command::decode(&bytes.to_vec().into()) {
-        Change::decode_all(&redo.apply_to(&mut Locks::default())).for_each(drop);
+        drop(Change::decode_all(redo.apply_to(&mut Locks::default())));
     }
-    Change::decode_all(bytes).for_each(drop);
+    drop(Change::decode_all(bytes.to_vec().into()));
     let _ = chunk::verify_checksum(bytes);
     [
         decodes::<Frame>(bytes),

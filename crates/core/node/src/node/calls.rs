@@ -9,7 +9,7 @@ use std::{collections::BTreeMap, mem, time::Duration};
 
 use tally_directory::Task;
 use tally_range::{RangeEffect, TenureId, timing};
-use tally_storage::Query;
+use tally_storage::{Answer, Query};
 use tally_txn::{Caller, Effect, Origin, Referral, RequestTag, Reveals};
 use tally_types::{
     Call, DataRequest, Forward, Interval, NodeId, Overload, Position, ProtocolRequest, RangeId,
@@ -337,6 +337,10 @@ impl Node {
             }
             Effect::LoadRow(key) => {
                 self.queries.ask(Query::Head(key.clone()), Job::Load(tenure, key))
+            }
+            Effect::LoadRecord(id) if self.queries.record_filter.is_absent(&id) => {
+                let absent = Answer::Record(None);
+                self.with(tenure.range, |replica, host| replica.loaded(tenure, &id, absent, host));
             }
             Effect::LoadRecord(id) => {
                 self.queries.ask(Query::Record(id.clone()), Job::Load(tenure, id))

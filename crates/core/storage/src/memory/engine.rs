@@ -4,11 +4,12 @@ use std::{collections::BTreeMap, fmt, sync::Arc};
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use tally_types::RangeId;
+use tally_types::{Key, RangeId};
+use xxhash_rust::xxh3::xxh3_64;
 
 use crate::{
     Access, Answer, BlockStore, Compaction, Engine, Error, Handle, Options, PagedEngine, Query,
-    Result, Write,
+    RecordFilter, Result, Write,
 };
 
 const INFALLIBLE: &str = "these batches were applied once already";
@@ -128,8 +129,21 @@ impl Engine for MemoryEngine {
         Ok(answer)
     }
 
+    fn record_filter(&self) -> Arc<dyn RecordFilter> {
+        Arc::new(HalfFilter(self.0.lock().engine.record_filter()))
+    }
+
     fn recover(&self) -> Result<Vec<(RangeId, Bytes)>> {
         self.0.lock().engine.recover()
+    }
+}
+
+/// Says nothing of half of all keys, so that simulations go on having look-ups under way.
+struct HalfFilter(Arc<dyn RecordFilter>);
+
+impl RecordFilter for HalfFilter {
+    fn is_absent(&self, key: &Key) -> bool {
+        xxh3_64(key).is_multiple_of(2) && self.0.is_absent(key)
     }
 }
 

@@ -4,19 +4,19 @@
 //! again. So a reader needs no more than a count of the batches that it may see. A hash index tells
 //! which batches have a key.
 
-use std::{cmp::Reverse, ops::Range, sync::Arc};
+use std::{cmp::Reverse, iter::successors, ops::Range, sync::Arc};
 
 use parking_lot::RwLock;
-use tally_types::{Key, Timestamp, is_collected};
+use tally_types::{Timestamp, is_collected};
 
 use super::{
     Options,
-    cursor::cmp_same_rank,
+    cursor::RANK_BYTES,
     page::Entry,
     run::{Kind, Run, RunWriter},
     table::TableWriter,
 };
-use crate::Result;
+use crate::{Change, Result};
 
 /// The index has a bucket for so many bytes of [`Options::buffer_bytes`].
 const BYTES_PER_BUCKET: usize = 48;
@@ -28,7 +28,6 @@ pub struct Buffer {
     contents: RwLock<Contents>,
 }
 
-#[derive(Default)]
 struct Contents {
     batches: Vec<Arc<Run>>,
     bytes: u64,
@@ -50,11 +49,22 @@ impl Contents {
     fn bucket(&self, hash: u64) -> usize {
         (((hash >> 32) * self.buckets.len() as u64) >> 32) as usize
     }
+
+    /// The batches that have the key with this hash, newest first.
+    #[inline]
+    fn batches_with(&self, hash: u64) -> impl Iterator<Item = usize> {
+        let link = |place: u32| Some(&self.links[place.checked_sub(1)? as usize]);
+        let chain = successors(link(self.buckets[self.bucket(hash)]), move |it| link(it.older));
+        chain.filter(move |link| link.tag == hash as u32).map(|link| link.batch as usize)
+    }
 }
 
 impl Buffer {
-    pub fn new(first: u64) -> Arc<Self> {
-        Arc::new(Self { first, contents: RwLock::default() })
+    pub fn new(options: &Options) -> Self {
+        let buckets = options.buffer_bytes.div_ceil(BYTES_PER_BUCKET);
+        let (buckets, links) = (vec![0; buckets], Vec::with_capacity(buckets));
+        let contents = Contents { batches: Vec::new(), bytes: 0, buckets, links };
+        Self { first: 0, contents: RwLock::new(contents) }
     }
 
     /// How many batches it has, and their size.
@@ -63,14 +73,10 @@ impl Buffer {
         (contents.batches.len(), contents.bytes)
     }
 
-    /// Adds a batch. Of two entries at one position, the later counts.
-    pub fn add(&self, entries: &[(Key, Entry)], options: Options) -> Result<()> {
-        let (batch, hashes) = pack(entries, options)?;
+    /// Adds a batch. Of two changes at one position, the later counts.
+    pub fn add(&self, changes: &[Change], options: Options) -> Result<()> {
+        let (batch, hashes) = pack(changes, options)?;
         let contents = &mut *self.contents.write();
-        if contents.buckets.is_empty() {
-            let buckets = options.buffer_bytes.div_ceil(BYTES_PER_BUCKET);
-            (contents.buckets, contents.links) = (vec![0; buckets], Vec::with_capacity(buckets));
-        }
         let number = contents.batches.len() as u32;
         for hash in hashes {
             let bucket = contents.bucket(hash);
@@ -87,42 +93,35 @@ impl Buffer {
     /// the batches that do not have that key.
     pub fn batches(&self, numbers: &Range<u64>, hash: Option<u64>, out: &mut Vec<Arc<Run>>) {
         let contents = self.contents.read();
-        let mut offer = |batch: usize| {
+        let offer = |batch: usize| {
             if numbers.contains(&(self.first + batch as u64)) {
                 out.push(Arc::clone(&contents.batches[batch]));
             }
         };
-        let Some(hash) = hash else { return (0..contents.batches.len()).rev().for_each(offer) };
-        let mut next = contents.buckets.get(contents.bucket(hash)).copied().unwrap_or(0);
-        while let Some(index) = next.checked_sub(1) {
-            let link = &contents.links[index as usize];
-            if link.tag == hash as u32 {
-                offer(link.batch as usize);
-            }
-            next = link.older;
+        match hash {
+            Some(hash) => contents.batches_with(hash).for_each(offer),
+            None => (0..contents.batches.len()).rev().for_each(offer),
         }
+    }
+
+    /// True only if no batch has the key with this hash. It does not wait for a writer.
+    #[inline]
+    pub fn surely_lacks(&self, hash: u64) -> bool {
+        self.contents.try_read().is_some_and(|it| it.batches_with(hash).next().is_none())
     }
 }
 
-/// Makes a run of `entries`, and lists the hashes of their keys.
-fn pack(entries: &[(Key, Entry)], options: Options) -> Result<(Arc<Run>, Vec<u64>)> {
-    let place = |(index, (key, entry)): (usize, &(Key, Entry))| {
-        (key.rank(), Reverse(entry.at()), Reverse(index as u32))
-    };
-    let mut order: Vec<_> = entries.iter().enumerate().map(place).collect();
-    let key_of = |place: &(u128, _, Reverse<u32>)| &entries[place.2.0 as usize].0;
-    let by_key = |a: &_, b: &_| cmp_same_rank(key_of(a), key_of(b));
-    order.sort_unstable_by(|a, b| a.0.cmp(&b.0).then_with(|| by_key(a, b).then(a.cmp(b))));
-    order.dedup_by(|a, b| (a.0, a.1) == (b.0, b.1) && by_key(a, b).is_eq());
-
+/// Makes a run of `changes`, and lists the hashes of their keys.
+fn pack(changes: &[Change], options: Options) -> Result<(Arc<Run>, Vec<u64>)> {
+    let order = sort(changes);
     let (mut table, mut run) = (TableWriter::default(), RunWriter::new(Kind::Batch, options));
     let mut hashes = Vec::with_capacity(order.len());
-    for (.., Reverse(index)) in order {
-        let (key, entry) = &entries[index as usize];
+    for Place { index: Reverse(index), .. } in order {
+        let (key, entry) = Entry::of(&changes[index as usize]);
         match entry {
-            Entry::Version(it) => assert!(it.head.written < Timestamp::MAX, "that is a record's"),
+            Entry::Version(it) => assert!(it.written < Timestamp::MAX, "that is a record's"),
             Entry::Forgotten { .. } => assert!(is_collected(key), "this row's history is for good"),
-            Entry::Record(_) => {}
+            Entry::Record { .. } => {}
         }
         run.add(key, entry, &mut table)?;
         hashes.push(options.hash(key));
@@ -130,4 +129,32 @@ fn pack(entries: &[(Key, Entry)], options: Options) -> Result<(Arc<Run>, Vec<u64
     hashes.dedup();
     let root = run.finish(&mut table)?;
     Ok((Run::open(table.finish()?, root)?, hashes))
+}
+
+/// Sorts as a change's position does, unless two keys differ only beyond their ranks.
+#[derive(PartialEq, Eq, PartialOrd, Ord)]
+struct Place {
+    rank: u128,
+    /// The key's length, but the same for all keys that are longer than their ranks.
+    length: u8,
+    at: Reverse<Timestamp>,
+    index: Reverse<u32>,
+}
+
+/// Puts `changes` in order of position, and leaves out all but the last at each.
+fn sort(changes: &[Change]) -> Vec<Place> {
+    let place = |(change, index)| {
+        let (key, entry) = Entry::of(change);
+        let length = key.len().min(RANK_BYTES + 1) as u8;
+        Place { rank: key.rank(), length, at: Reverse(entry.at()), index: Reverse(index) }
+    };
+    let key = |place: &Place| Entry::of(&changes[place.index.0 as usize]).0;
+    let is_long = |place: &Place| usize::from(place.length) > RANK_BYTES;
+    let mut order: Vec<_> = changes.iter().zip(0..).map(place).collect();
+    order.sort_unstable();
+    for alike in order.chunk_by_mut(|a, b| a.rank == b.rank && is_long(a) && is_long(b)) {
+        alike.sort_by(|a, b| key(a).cmp(key(b)));
+    }
+    order.dedup_by(|a, b| (a.rank, a.at) == (b.rank, b.at) && key(a) == key(b));
+    order
 }

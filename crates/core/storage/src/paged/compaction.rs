@@ -13,7 +13,7 @@
 
 use std::{collections::BTreeMap, sync::Arc};
 
-use tally_types::{Span, Timestamp, Version, testhooks::reached};
+use tally_types::{Span, Timestamp, testhooks::reached};
 
 use super::{
     Options,
@@ -105,7 +105,7 @@ pub fn merge(
         used.extend(merge.peek().map(|_| input.span.clone()));
         while let Some((key, entry)) = merge.decode() {
             if !(input.is_oldest && matches!(entry, Entry::Forgotten { .. })) {
-                run.add(key, &entry, table)?;
+                run.add(key, entry, table)?;
             }
             merge.advance()?;
         }
@@ -121,7 +121,7 @@ fn checkpoint(inputs: &[Input], options: Options, table: &mut TableWriter) -> Re
         runs.extend(input.checkpoint.clone());
         let mut merge = Merge::open(&runs, &input.span, Wanted::versions_through(Timestamp::MAX))?;
         while let Some(newest) = merge.peek() {
-            run.add(newest.key(), &Entry::Version(Version::new(newest.head(), 0, None)), table)?;
+            run.add(newest.key(), Entry::head(newest.time(), newest.row()), table)?;
             merge.skip_row()?;
         }
     }

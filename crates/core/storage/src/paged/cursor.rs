@@ -16,6 +16,9 @@ use super::{
 };
 use crate::Result;
 
+/// How much of a key its rank holds.
+pub const RANK_BYTES: usize = size_of::<u128>();
+
 /// Which entries a cursor stops at.
 #[derive(Clone, Copy, Debug)]
 pub struct Wanted {
@@ -61,8 +64,6 @@ impl Wanted {
 /// Stands at an entry of one run.
 pub struct Cursor<'a> {
     entry: PageReader,
-    /// The run's place among those that are merged, counted from the newest.
-    age: usize,
     run: &'a Run,
     section: usize,
     pages: Cow<'a, Index<Page>>,
@@ -75,12 +76,7 @@ pub struct Cursor<'a> {
 
 impl<'a> Cursor<'a> {
     /// Goes to the first wanted entry in `span`, if there is one.
-    pub fn open(
-        run: &'a Run,
-        age: usize,
-        span: &'a Span,
-        wanted: Wanted,
-    ) -> Result<Option<Box<Self>>> {
+    pub fn open(run: &'a Run, span: &'a Span, wanted: Wanted) -> Result<Option<Box<Self>>> {
         if run.sections.items.is_empty() || !wanted.may_be_in(run) {
             return Ok(None);
         }
@@ -89,7 +85,7 @@ impl<'a> Cursor<'a> {
         let (entry, next_page) = (PageReader::default(), pages.find(&span.start));
         let (end, end_rank) = (&span.end, span.end.key.rank());
         let mut cursor =
-            Box::new(Self { entry, age, run, section, pages, next_page, end, end_rank, wanted });
+            Box::new(Self { entry, run, section, pages, next_page, end, end_rank, wanted });
         Ok(cursor.advance_to(&span.start)?.then_some(cursor))
     }
 
@@ -106,12 +102,12 @@ impl<'a> Cursor<'a> {
                     return Ok(false);
                 }
             }
-            let entry = &self.entry;
-            if entry.rank() >= self.end_rank && self.end.cmp_to(entry.key(), entry.at()).is_le() {
-                return Ok(false);
-            }
-            if self.wanted.has(entry) {
-                return Ok(true);
+            if self.wanted.has(&self.entry) {
+                self.entry.unpack_key();
+                let (entry, end) = (&self.entry, self.end);
+                return Ok(
+                    entry.rank() < self.end_rank || end.cmp_to(entry.key(), entry.at()).is_gt()
+                );
             }
         }
     }
@@ -180,43 +176,64 @@ impl<'a> Cursor<'a> {
     }
 }
 
-/// For a max-heap: the greatest cursor has the first position, and of those the newest run.
-impl Ord for Cursor<'_> {
+/// A cursor in a merge's heap, with a copy of what nearly all comparisons need.
+struct Slot<'a> {
+    rank: u128,
+    key_length: usize,
+    at: Timestamp,
+    /// The run's place among those that are merged, counted from the newest.
+    age: usize,
+    cursor: Box<Cursor<'a>>,
+}
+
+impl Slot<'_> {
+    /// Catches up with the cursor.
+    #[inline]
+    fn update(&mut self) {
+        let entry = &self.cursor.entry;
+        (self.rank, self.key_length, self.at) = (entry.rank(), entry.key().len(), entry.at());
+    }
+}
+
+/// For a max-heap: the greatest slot has the first position, and of those the newest run.
+impl Ord for Slot<'_> {
     #[inline]
     fn cmp(&self, other: &Self) -> Ordering {
-        let (ours, theirs) = (&self.entry, &other.entry);
-        theirs.rank().cmp(&ours.rank()).then_with(|| {
-            let by_key = cmp_same_rank(theirs.key(), ours.key());
-            by_key.then(ours.at().cmp(&theirs.at())).then(other.age.cmp(&self.age))
+        other.rank.cmp(&self.rank).then_with(|| {
+            let by_key = match self.key_length.min(other.key_length) <= RANK_BYTES {
+                true => other.key_length.cmp(&self.key_length),
+                false => other.cursor.entry.key().cmp(self.cursor.entry.key()),
+            };
+            by_key.then(self.at.cmp(&other.at)).then(other.age.cmp(&self.age))
         })
     }
 }
 
 /// Compares keys that have the same rank. Short keys can then differ only in length.
 #[inline]
-pub fn cmp_same_rank(a: &[u8], b: &[u8]) -> Ordering {
-    if a.len().min(b.len()) <= size_of::<u128>() { a.len().cmp(&b.len()) } else { a.cmp(b) }
+fn cmp_same_rank(a: &[u8], b: &[u8]) -> Ordering {
+    if a.len().min(b.len()) <= RANK_BYTES { a.len().cmp(&b.len()) } else { a.cmp(b) }
 }
 
-impl PartialOrd for Cursor<'_> {
+impl PartialOrd for Slot<'_> {
     #[inline]
     fn partial_cmp(&self, other: &Self) -> Option<Ordering> {
         Some(self.cmp(other))
     }
 }
 
-impl PartialEq for Cursor<'_> {
+impl PartialEq for Slot<'_> {
     fn eq(&self, other: &Self) -> bool {
         self.cmp(other).is_eq()
     }
 }
 
-impl Eq for Cursor<'_> {}
+impl Eq for Slot<'_> {}
 
 /// A k-way merge. Where several runs have an entry at one position, only the newest run's is seen.
 #[derive(Default)]
 pub struct Merge<'a> {
-    cursors: BinaryHeap<Box<Cursor<'a>>>,
+    slots: BinaryHeap<Slot<'a>>,
     scratch: Vec<u8>,
 }
 
@@ -225,26 +242,30 @@ impl<'a> Merge<'a> {
     pub fn open(runs: &'a [Arc<Run>], span: &'a Span, wanted: Wanted) -> Result<Self> {
         let mut merge = Self::default();
         for (age, run) in runs.iter().enumerate() {
-            merge.add(Cursor::open(run, age, span, wanted)?);
+            merge.add(age, Cursor::open(run, span, wanted)?);
         }
         Ok(merge)
     }
 
-    /// Adds a run, which must have nothing before the entries already passed.
-    pub fn add(&mut self, cursor: Option<Box<Cursor<'a>>>) {
-        self.cursors.extend(cursor);
+    /// Adds the run that is `age` places from the newest. It must have nothing before the entries
+    /// already passed.
+    pub fn add(&mut self, age: usize, cursor: Option<Box<Cursor<'a>>>) {
+        let Some(cursor) = cursor else { return };
+        let mut slot = Slot { rank: 0, key_length: 0, at: Timestamp::ZERO, age, cursor };
+        slot.update();
+        self.slots.push(slot);
     }
 
     /// The first entry that has not been passed. It may be a tombstone.
     #[inline]
     pub fn peek(&self) -> Option<&PageReader> {
-        self.cursors.peek().map(|cursor| &cursor.entry)
+        self.slots.peek().map(|slot| &slot.cursor.entry)
     }
 
     /// As [`Self::peek`], but with the entry decoded.
     #[inline]
-    pub fn decode(&mut self) -> Option<(&[u8], Entry)> {
-        let first = &self.cursors.peek()?.entry;
+    pub fn decode(&mut self) -> Option<(&[u8], Entry<'_>)> {
+        let first = &self.slots.peek()?.cursor.entry;
         Some((first.key(), first.entry(&mut self.scratch)))
     }
 
@@ -260,8 +281,8 @@ impl<'a> Merge<'a> {
     /// Passes the first position.
     #[inline]
     pub fn advance(&mut self) -> Result<()> {
-        let at = self.peek().map(PageReader::at);
-        self.pass(|entry| Some(entry.at()) == at, |cursor, _| cursor.advance())
+        let first = self.slots.peek().map(|slot| slot.at);
+        self.pass(|at| Some(at) == first, |cursor, _| cursor.advance())
     }
 
     /// Passes all that is left of the first entry's row.
@@ -270,24 +291,26 @@ impl<'a> Merge<'a> {
         self.pass(|_| true, Cursor::skip_row)
     }
 
-    /// Moves on each cursor that is at the first key, and that `is_there` accepts.
+    /// Moves on each cursor that is at the first key, at a timestamp that `is_there` accepts.
     #[inline]
     fn pass(
         &mut self,
-        is_there: impl Fn(&PageReader) -> bool,
+        is_there: impl Fn(Timestamp) -> bool,
         step: impl Fn(&mut Cursor<'a>, &[u8]) -> Result<bool>,
     ) -> Result<()> {
-        let Some(first) = self.cursors.peek() else { return Ok(()) };
-        let (rank, key) = (first.entry.rank(), &mut self.scratch);
+        let Some(first) = self.slots.peek() else { return Ok(()) };
+        let (rank, key) = (first.rank, &mut self.scratch);
         key.clear();
-        key.extend_from_slice(first.entry.key());
-        while let Some(mut cursor) = self.cursors.peek_mut()
-            && cursor.entry.rank() == rank
-            && is_there(&cursor.entry)
-            && cmp_same_rank(cursor.entry.key(), key).is_eq()
+        key.extend_from_slice(first.cursor.entry.key());
+        while let Some(mut slot) = self.slots.peek_mut()
+            && slot.rank == rank
+            && is_there(slot.at)
+            && cmp_same_rank(slot.cursor.entry.key(), key).is_eq()
         {
-            if !step(&mut cursor, key)? {
-                PeekMut::pop(cursor);
+            if step(&mut slot.cursor, key)? {
+                slot.update();
+            } else {
+                PeekMut::pop(slot);
             }
         }
         Ok(())

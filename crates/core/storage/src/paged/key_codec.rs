@@ -13,22 +13,13 @@
 //! or other hexadecimal text takes four bits a digit, and leaves out the start that it shares with
 //! the previous name (front coding).
 
+use tally_types::rank;
+
 use super::varint;
 
 const STEM: usize = 10;
-const DIGITS: &[u8; 16] = b"0123456789abcdef";
 /// Where the digits of a UUID lie. There is a hyphen between each two groups.
 const UUID_GROUPS: [(usize, usize); 5] = [(0, 8), (9, 13), (14, 18), (19, 23), (24, 36)];
-
-/// The value of each hexadecimal digit. Any other byte has a value above 15.
-const VALUES: [u8; 256] = {
-    let (mut values, mut digit) = ([0xff; 256], 0);
-    while digit < 16 {
-        values[DIGITS[digit] as usize] = digit as u8;
-        digit += 1;
-    }
-    values
-};
 
 // A name's *form* is four times its length, plus one of these.
 const RAW: u64 = 0;
@@ -61,13 +52,50 @@ fn stem(key: &[u8]) -> [u8; STEM] {
     })
 }
 
-/// The last key that was written or read, but for its owner.
-#[derive(Debug, Default)]
-pub struct KeyCodec {
+/// All of a key but its owner and its packed name.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Shape {
     /// The stem's first byte, its last, and its length.
     frame: [u8; 3],
     form: u64,
-    packed: Vec<u8>,
+}
+
+impl Shape {
+    /// Puts the key with this shape, owner and packed name in `key`, and returns its rank.
+    #[inline]
+    pub fn unpack(self, owner: u64, packed: &[u8], key: &mut Vec<u8>) -> u128 {
+        let [first, last, length] = self.frame;
+        let stem = u128::from(first) << 120 | u128::from(owner) << 56 | u128::from(last) << 48;
+        key.clear();
+        key.extend_from_slice(&stem.to_be_bytes());
+        key.truncate(length.into());
+        if self.form == RAW && usize::from(length) == STEM {
+            return stem;
+        }
+        let end = key.len() + (self.form / 4) as usize;
+        match self.form % 4 {
+            RAW => key.extend_from_slice(packed),
+            HEX => unpack_digits(packed, key),
+            _ => {
+                let (quarters, mut uuid) = (packed.as_chunks().0, [b'-'; 36]);
+                let digits = [0, 1, 2, 3].map(|quarter| digits(quarters[quarter]));
+                for (group, (from, to)) in UUID_GROUPS.into_iter().enumerate() {
+                    uuid[from..to]
+                        .copy_from_slice(&digits.as_flattened()[from - group..to - group]);
+                }
+                key.extend_from_slice(&uuid);
+            }
+        }
+        key.truncate(end);
+        rank(key)
+    }
+}
+
+/// The last key that was written or read, but for its owner.
+#[derive(Debug, Default)]
+pub struct KeyCodec {
+    pub shape: Shape,
+    pub packed: Vec<u8>,
     scratch: Vec<u8>,
 }
 
@@ -77,7 +105,7 @@ impl KeyCodec {
 
     /// Forgets the last key, as at the start of a page.
     pub fn reset(&mut self) {
-        (self.frame, self.form) = ([0; 3], 0);
+        self.shape = Shape::default();
         self.packed.clear();
     }
 
@@ -86,13 +114,16 @@ impl KeyCodec {
     pub fn write(&mut self, key: &[u8], out: &mut Vec<u8>) -> u64 {
         let (mut flags, stem) = (0, stem(key));
         let frame = [stem[0], stem[STEM - 1], key.len().min(STEM) as u8];
-        if frame != self.frame {
-            (self.frame, flags) = (frame, FRAME);
+        if frame != self.shape.frame {
+            (self.shape.frame, flags) = (frame, FRAME);
             out.extend_from_slice(&frame);
         }
+        if key.len() <= STEM && self.shape.form == RAW {
+            return flags;
+        }
         let form = pack(name(key), &mut self.scratch);
-        if form != self.form {
-            (self.form, flags) = (form, flags | FORM);
+        if form != self.shape.form {
+            (self.shape.form, flags) = (form, flags | FORM);
             varint::put(out, form);
         }
         let mut shared = self.scratch.iter().zip(&self.packed).take_while(|(a, b)| a == b).count();
@@ -110,47 +141,29 @@ impl KeyCodec {
     /// Reads the next key. Only the lowest [`Self::FLAG_BITS`] of `flags` count.
     #[inline]
     pub fn read(&mut self, flags: u64, bytes: &mut &[u8]) -> Option<()> {
+        // A row's key is nearly always a stem alone.
+        if flags & (FRAME | FORM) == 0 && self.shape.form == RAW {
+            return Some(());
+        }
         if flags & FRAME != 0 {
-            self.frame = bytes.split_off(..3)?.try_into().ok()?;
+            self.shape.frame = bytes.split_off(..3)?.try_into().ok()?;
         }
         if flags & FORM != 0 {
-            self.form = varint::take(bytes)?;
+            self.shape.form = varint::take(bytes)?;
         }
         let shared = if flags & SHARED != 0 { varint::take(bytes)? as usize } else { 0 };
-        let length = match (self.form / 4, self.form % 4) {
+        let length = match (self.shape.form / 4, self.shape.form % 4) {
             (length, RAW) => length as usize,
             (length, HEX) => length.div_ceil(2) as usize,
             (36, UUID) => 16,
             _ => return None,
         };
-        if shared > self.packed.len() || usize::from(self.frame[2]) > STEM {
+        if shared > self.packed.len() || usize::from(self.shape.frame[2]) > STEM {
             return None;
         }
         self.packed.truncate(shared);
         self.packed.extend_from_slice(bytes.split_off(..length.checked_sub(shared)?)?);
         Some(())
-    }
-
-    /// Appends the key that was last read, given its owner.
-    #[inline]
-    pub fn append_key(&self, owner: u64, key: &mut Vec<u8>) {
-        let ([first, last, length], start) = (self.frame, key.len());
-        let mut stem = [first, 0, 0, 0, 0, 0, 0, 0, 0, last];
-        stem[1..9].copy_from_slice(&owner.to_be_bytes());
-        key.extend_from_slice(&stem);
-        key.truncate(start + usize::from(length));
-        let end = key.len() + (self.form / 4) as usize;
-        match self.form % 4 {
-            RAW => key.extend_from_slice(&self.packed),
-            HEX => unpack(&self.packed, key),
-            _ => {
-                for (group, (from, to)) in UUID_GROUPS.into_iter().enumerate() {
-                    unpack(&self.packed[(from - group) / 2..(to - group) / 2], key);
-                    key.push(b'-');
-                }
-            }
-        }
-        key.truncate(end);
     }
 }
 
@@ -158,37 +171,77 @@ impl KeyCodec {
 #[inline]
 fn pack(name: &[u8], packed: &mut Vec<u8>) -> u64 {
     packed.clear();
-    let has_hyphens = name.len() == 36 && UUID_GROUPS[..4].iter().all(|it| name[it.1] == b'-');
-    let packing = if name.is_empty() {
-        RAW
-    } else if has_hyphens && UUID_GROUPS.iter().all(|it| pack_digits(&name[it.0..it.1], packed)) {
-        UUID
-    } else if !has_hyphens && pack_digits(name, packed) {
-        HEX
+    if name.is_empty() {
+        return RAW;
+    }
+    let packing = if name.len() == 36 && UUID_GROUPS[..4].iter().all(|it| name[it.1] == b'-') {
+        let mut digits = [0; 32];
+        for (group, (from, to)) in UUID_GROUPS.into_iter().enumerate() {
+            digits[from - group..to - group].copy_from_slice(&name[from..to]);
+        }
+        pack_digits(&digits, packed).then_some(UUID)
     } else {
+        pack_digits(name, packed).then_some(HEX)
+    };
+    if packing.is_none() {
         packed.clear();
         packed.extend_from_slice(name);
-        RAW
-    };
-    name.len() as u64 * 4 + packing
+    }
+    name.len() as u64 * 4 + packing.unwrap_or(RAW)
 }
 
-/// Appends `digits`, two to a byte. Returns whether all of them were hexadecimal.
+/// Appends `text`, two digits to a byte. Returns whether all of it was hexadecimal.
 #[inline]
-fn pack_digits(digits: &[u8], packed: &mut Vec<u8>) -> bool {
-    let (mut seen, (pairs, odd)) = (0, digits.as_chunks());
-    let mut pack = |[high, low]: [u8; 2]| {
-        let (high, low) = (VALUES[usize::from(high)], VALUES[usize::from(low)]);
-        seen |= high | low;
-        high << 4 | low
-    };
-    packed.extend(pairs.iter().copied().map(&mut pack));
-    packed.extend(odd.first().map(|digit| pack([*digit, b'0'])));
-    seen < 16
+fn pack_digits(text: &[u8], packed: &mut Vec<u8>) -> bool {
+    let (whole, rest) = text.as_chunks::<8>();
+    let mut padded = [b'0'; 8];
+    padded.iter_mut().zip(rest).for_each(|(to, digit)| *to = *digit);
+    for text in whole.iter().chain((!rest.is_empty()).then_some(&padded)) {
+        let bytes = bytes(*text);
+        if digits(bytes) != *text {
+            return false;
+        }
+        packed.extend_from_slice(&bytes);
+    }
+    packed.truncate(text.len().div_ceil(2));
+    true
 }
 
+/// Appends two digits for each byte of `packed`, and perhaps some more.
 #[inline]
-fn unpack(packed: &[u8], out: &mut Vec<u8>) {
-    let digit = |value: u8| DIGITS[usize::from(value)];
-    out.extend(packed.iter().flat_map(|byte| [digit(byte >> 4), digit(byte & 15)]));
+fn unpack_digits(packed: &[u8], out: &mut Vec<u8>) {
+    let (whole, rest) = packed.as_chunks();
+    whole.iter().for_each(|bytes| out.extend_from_slice(&digits(*bytes)));
+    if !rest.is_empty() {
+        let mut padded = [0; 4];
+        padded[..rest.len()].copy_from_slice(rest);
+        out.extend_from_slice(&digits(padded));
+    }
+}
+
+// The next two functions work on all eight digits at once, each in its own byte of one number.
+const ONES: u64 = u64::from_le_bytes([1; 8]);
+const EVEN_BYTES: u64 = 0x00ff_00ff_00ff_00ff;
+const EVEN_PAIRS: u64 = 0x0000_ffff_0000_ffff;
+
+/// Four bytes in hexadecimal.
+#[inline]
+fn digits(bytes: [u8; 4]) -> [u8; 8] {
+    let bytes = u64::from(u32::from_le_bytes(bytes));
+    let pairs = (bytes | bytes << 16) & EVEN_PAIRS;
+    let spread = (pairs | pairs << 8) & EVEN_BYTES;
+    let values = (spread >> 4 | spread << 8) & (ONES * 15);
+    let is_letter = (values + ONES * 6) >> 4 & ONES;
+    (values + ONES * u64::from(b'0') + is_letter * u64::from(b'a' - 10 - b'0')).to_le_bytes()
+}
+
+/// The inverse of [`digits`]. Other text gives some bytes too.
+#[inline]
+fn bytes(digits: [u8; 8]) -> [u8; 4] {
+    let digits = u64::from_le_bytes(digits);
+    let is_letter = digits >> 6 & ONES;
+    let values = ((digits & (ONES * 15)) + is_letter * 9) & (ONES * 15);
+    let spread = (values << 4 | values >> 8) & EVEN_BYTES;
+    let pairs = (spread | spread >> 8) & EVEN_PAIRS;
+    ((pairs | pairs >> 16) as u32).to_le_bytes()
 }

@@ -15,6 +15,9 @@ pub struct Options {
     pub buffer_batches: usize,
     /// Memory for filters and page indexes.
     pub resident_bytes: usize,
+    /// The most filters that the [`RecordFilter`](crate::RecordFilter) probes for one id. Each is a
+    /// cache miss on the node's thread.
+    pub quick_filters: usize,
     /// A page ends once it is this large. A point read decodes half a page on average.
     pub page_bytes: usize,
     /// How many pages share a filter and a page index.
@@ -43,6 +46,7 @@ impl Options {
         buffer_bytes: 4 << 10,
         buffer_batches: 16,
         resident_bytes: 8 << 10,
+        quick_filters: 4,
         page_bytes: 128,
         section_pages: 3,
         append_bytes: 1 << 10,
@@ -63,11 +67,12 @@ impl Options {
             buffer_bytes: memory_bytes / 8,
             buffer_batches: 2048,
             resident_bytes: memory_bytes / 8 * 3,
+            quick_filters: 32,
             page_bytes: 4 << 10,
             section_pages: 256,
             append_bytes: memory_bytes / 48,
             tier_runs: 12,
-            epoch_ratio: 12,
+            epoch_ratio: 8,
             min_epoch_bytes: 512 << 20,
             slack_bytes: 2 << 20,
             small_snapshot_bytes: 512 << 10,

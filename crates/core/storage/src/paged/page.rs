@@ -16,12 +16,10 @@
 use std::ops::Range;
 
 use bytes::Bytes;
-use tally_types::{
-    Attempt, Head, Key, Outcome, Record, Row, Timestamp, Value, Version, rank, wire,
-};
+use tally_types::{Attempt, Head, Key, Outcome, Record, Row, Timestamp, Value, Version, wire};
 
 use super::{
-    key_codec::{KeyCodec, owner},
+    key_codec::{KeyCodec, Shape, owner},
     varint,
 };
 use crate::{Change, Error, Result};
@@ -50,28 +48,69 @@ const FORGOTTEN: u64 = NEW_ROW << 3;
 /// How many of an owner's records a version can refer to. The list then starts afresh.
 const MAX_RECORDS: usize = 128;
 
-/// What is stored at a position.
-#[derive(Clone, Debug, PartialEq)]
-pub enum Entry {
-    Record(Record),
-    Version(Version),
-    /// A tombstone, which hides the version at its position in older runs. That version took about
-    /// `bytes`.
+/// What is stored at a position: a [`Change`] without its key, whose contents are borrowed.
+#[derive(Clone, Copy, Debug)]
+pub enum Entry<'a> {
+    Record {
+        timestamp: Timestamp,
+        attempt: Attempt,
+        outcome: &'a Outcome,
+        memo: &'a [u8],
+    },
+    Version(VersionRef<'a>),
+    /// A tombstone, which hides the version at its position in older runs.
     Forgotten {
         written: Timestamp,
         bytes: u64,
     },
 }
 
-impl Entry {
-    pub fn of(change: Change) -> (Key, Self) {
+/// A borrowed [`Version`].
+#[derive(Clone, Copy, Debug)]
+pub struct VersionRef<'a> {
+    pub written: Timestamp,
+    pub row: Option<&'a Row>,
+    pub delta: i64,
+    pub cause: Option<&'a [u8]>,
+    pub tied: &'a [(i64, Option<Key>)],
+}
+
+impl<'a> Entry<'a> {
+    #[inline]
+    pub fn of(change: &'a Change) -> (&'a Key, Self) {
         match change {
-            Change::Version(key, version) => (key, Self::Version(version)),
-            Change::Record(key, record) => (key, Self::Record(record)),
-            Change::Forget(it) => {
-                let bytes = (it.key.len() + it.bytes) as u64;
-                (it.key, Self::Forgotten { written: it.written, bytes })
+            Change::Record(key, Record { timestamp, attempt, outcome, memo }) => {
+                (key, Self::Record { timestamp: *timestamp, attempt: *attempt, outcome, memo })
             }
+            Change::Version(key, Version { head, delta, cause, tied }) => {
+                let (written, row, cause) = (head.written, head.row.as_ref(), cause.as_deref());
+                (key, Self::Version(VersionRef { written, row, delta: *delta, cause, tied }))
+            }
+            Change::Forget { key, written, bytes } => {
+                (key, Self::Forgotten { written: *written, bytes: *bytes })
+            }
+        }
+    }
+
+    /// What a checkpoint keeps of a version.
+    #[inline]
+    pub fn head(written: Timestamp, row: Option<&'a Row>) -> Self {
+        Self::Version(VersionRef { written, row, delta: 0, cause: None, tied: &[] })
+    }
+
+    #[inline]
+    pub fn to_change(self, key: &[u8]) -> Change {
+        let key = Key::new(key);
+        match self {
+            Self::Record { timestamp, attempt, outcome, memo } => {
+                let (outcome, memo) = (outcome.clone(), Value::new(memo));
+                Change::Record(key, Record { timestamp, attempt, outcome, memo })
+            }
+            Self::Version(VersionRef { written, row, delta, cause, tied }) => {
+                let (head, cause) = (Head { written, row: row.cloned() }, cause.map(Key::new));
+                Change::Version(key, Version { head, delta, cause, tied: tied.to_vec() })
+            }
+            Self::Forgotten { written, bytes } => Change::Forget { key, written, bytes },
         }
     }
 
@@ -79,16 +118,15 @@ impl Entry {
     #[inline]
     pub fn time(&self) -> Timestamp {
         match self {
-            Self::Record(record) => record.timestamp,
-            Self::Version(version) => version.head.written,
-            Self::Forgotten { written, .. } => *written,
+            Self::Record { timestamp, .. } => *timestamp,
+            Self::Version(VersionRef { written, .. }) | Self::Forgotten { written, .. } => *written,
         }
     }
 
     /// The timestamp in its position. A record lies where its key begins.
     #[inline]
     pub fn at(&self) -> Timestamp {
-        if matches!(self, Self::Record(_)) { Timestamp::MAX } else { self.time() }
+        if matches!(self, Self::Record { .. }) { Timestamp::MAX } else { self.time() }
     }
 }
 
@@ -103,16 +141,17 @@ struct Context {
     /// The last version's row, and its delta.
     row: Row,
     delta: i64,
-    /// The timestamps of the present owner's records, and where their keys lie in `record_keys`.
-    records: Vec<(Timestamp, Range<usize>)>,
-    record_keys: Vec<u8>,
+    /// The present owner's records: each one's timestamp, its key's shape, and where its packed name
+    /// lies in `record_names`.
+    records: Vec<(Timestamp, Shape, Range<usize>)>,
+    record_names: Vec<u8>,
 }
 
 impl Default for Context {
     fn default() -> Self {
-        let (ids, rows, records, record_keys) = Default::default();
+        let (ids, rows, records, record_names) = Default::default();
         let (time, row) = (Timestamp::ZERO, Row::new(Value::default(), 0, 0));
-        Self { owner: 0, time, incarnation: 0, ids, rows, row, delta: 0, records, record_keys }
+        Self { owner: 0, time, incarnation: 0, ids, rows, row, delta: 0, records, record_names }
     }
 }
 
@@ -130,17 +169,25 @@ impl Context {
     fn set_owner(&mut self, owner: u64) {
         self.owner = owner;
         self.records.clear();
-        self.record_keys.clear();
+        self.record_names.clear();
     }
 
+    /// Notes the record whose key `ids` has just been through.
     #[inline]
-    fn note_record(&mut self, key: &[u8]) {
+    fn note_record(&mut self) {
         if self.records.len() == MAX_RECORDS {
             self.set_owner(self.owner);
         }
-        let start = self.record_keys.len();
-        self.record_keys.extend_from_slice(key);
-        self.records.push((self.time, start..self.record_keys.len()));
+        let start = self.record_names.len();
+        self.record_names.extend_from_slice(&self.ids.packed);
+        self.records.push((self.time, self.ids.shape, start..self.record_names.len()));
+    }
+
+    /// Puts the key of one of `records` in `key`.
+    #[inline]
+    fn record_key(&self, index: usize, key: &mut Vec<u8>) {
+        let (_, shape, name) = &self.records[index];
+        shape.unpack(self.owner, &self.record_names[name.clone()], key);
     }
 
     /// The total that the next version has, if it is the one before in the same row.
@@ -150,11 +197,12 @@ impl Context {
     }
 }
 
-/// Encodes entries, which must come in order of position.
+/// Encodes entries. They take the least room if they come in order of position.
 #[derive(Debug, Default)]
 pub struct PageWriter {
     out: Vec<u8>,
     context: Context,
+    scratch: Vec<u8>,
 }
 
 impl PageWriter {
@@ -163,38 +211,56 @@ impl PageWriter {
         self.out.len()
     }
 
+    /// The page so far.
+    pub fn encoded(&self) -> &[u8] {
+        &self.out
+    }
+
+    /// Begins another page.
+    pub fn clear(&mut self) {
+        const KEPT_CAPACITY: usize = 64 << 10;
+        self.out.clear();
+        self.out.shrink_to(KEPT_CAPACITY);
+        self.context.reset();
+    }
+
     /// Takes the page, and begins another.
     pub fn finish(&mut self) -> Bytes {
         let page = Bytes::copy_from_slice(&self.out);
-        self.out.clear();
-        self.context.reset();
+        self.clear();
         page
     }
 
-    pub fn add(&mut self, key: &[u8], entry: &Entry) {
+    pub fn add(&mut self, key: &[u8], entry: Entry) {
         let (start, mut flags) = (self.out.len(), 0);
         self.out.push(0);
         if owner(key) != self.context.owner {
             flags = NEW_OWNER;
-            varint::put(&mut self.out, owner(key).wrapping_sub(self.context.owner));
+            varint::put_signed(&mut self.out, owner(key).wrapping_sub(self.context.owner) as i64);
             self.context.set_owner(owner(key));
         }
         flags |= match entry {
-            Entry::Record(record) => self.record(key, record),
+            Entry::Record { timestamp, attempt, outcome, memo } => {
+                let key_flags = self.context.ids.write(key, &mut self.out) << ID_FLAGS;
+                key_flags | self.record(timestamp, attempt, outcome, memo)
+            }
             Entry::Version(version) => self.row_key(key) | self.version(version),
             Entry::Forgotten { written, bytes } => {
                 let key_flags = self.row_key(key);
-                self.time(*written);
-                varint::put(&mut self.out, *bytes);
+                self.time(written);
+                varint::put(&mut self.out, bytes);
                 key_flags | FORGOTTEN
             }
         };
         if flags < 0x80 {
             self.out[start] = flags as u8;
         } else {
-            let mut encoded = Vec::new();
-            varint::put(&mut encoded, flags);
-            self.out.splice(start..=start, encoded);
+            // The rest of the flags go at the end first, and then move into place.
+            let end = self.out.len();
+            self.out[start] = flags as u8 | 0x80;
+            varint::put(&mut self.out, flags >> 7);
+            let added = self.out.len() - end;
+            self.out[start + 1..].rotate_right(added);
         }
     }
 
@@ -207,32 +273,32 @@ impl PageWriter {
         self.context.time = time;
     }
 
-    fn record(&mut self, key: &[u8], record: &Record) -> u64 {
-        let mut flags = RECORD | self.context.ids.write(key, &mut self.out) << ID_FLAGS;
-        self.time(record.timestamp);
-        let (Self { out, context }, Attempt { began, incarnation }) = (self, record.attempt);
-        if began != record.timestamp {
+    fn record(&mut self, time: Timestamp, attempt: Attempt, outcome: &Outcome, memo: &[u8]) -> u64 {
+        self.time(time);
+        let (Self { out, context, .. }, Attempt { began, incarnation }) = (self, attempt);
+        let mut flags = RECORD;
+        if began != time {
             flags |= BEGAN_EARLIER;
-            varint::put(out, record.timestamp.0.wrapping_sub(began.0));
+            varint::put(out, time.0.wrapping_sub(began.0));
         }
         if incarnation != context.incarnation {
             (context.incarnation, flags) = (incarnation, flags | NEW_INCARNATION);
             out.extend_from_slice(&incarnation.to_le_bytes());
         }
-        if record.outcome != Outcome::Committed {
+        if *outcome != Outcome::Committed {
             flags |= REFUSED;
-            wire::append(&record.outcome, out);
+            wire::append(outcome, out);
         }
-        varint::put(out, record.memo.len() as u64);
-        out.extend_from_slice(&record.memo);
-        context.note_record(key);
+        varint::put(out, memo.len() as u64);
+        out.extend_from_slice(memo);
+        context.note_record();
         flags
     }
 
-    fn version(&mut self, version: &Version) -> u64 {
-        let mut flags = self.time_and_cause(version.head.written, version.cause.as_deref());
-        let Self { out, context } = self;
-        match &version.head.row {
+    fn version(&mut self, version: VersionRef) -> u64 {
+        let mut flags = self.time_and_cause(version.written, version.cause);
+        let Self { out, context, .. } = self;
+        match version.row {
             None => flags |= DELETED,
             Some(row) => {
                 if row.total != context.expected_total() {
@@ -250,7 +316,7 @@ impl PageWriter {
         varint::put_signed(out, version.delta);
         if !version.tied.is_empty() {
             flags |= TIED;
-            wire::append(&version.tied, out);
+            wire::append(version.tied, out);
         }
         flags
     }
@@ -260,14 +326,13 @@ impl PageWriter {
             self.time(written);
             return NO_CAUSE;
         };
-        let Context { records, record_keys, .. } = &self.context;
-        let is_cause = |(time, key): &(Timestamp, Range<usize>)| {
-            *time == written && record_keys[key.clone()] == *cause
-        };
-        if let Some(index) = records.iter().position(is_cause) {
-            self.context.time = written;
-            varint::put(&mut self.out, index as u64);
-            return RECORDED;
+        if let Some(index) = self.context.records.iter().position(|record| record.0 == written) {
+            self.context.record_key(index, &mut self.scratch);
+            if self.scratch == cause {
+                self.context.time = written;
+                varint::put(&mut self.out, index as u64);
+                return RECORDED;
+            }
         }
         self.time(written);
         let mut flags = 0;
@@ -279,14 +344,15 @@ impl PageWriter {
     }
 }
 
-/// Decodes a page, one entry at a time. Most entries are only passed over, so an entry's position
-/// is worked out at once, and the rest of it on request.
+/// Decodes a page, one entry at a time. Most entries are only passed over, so keys and causes are
+/// unpacked only on request.
 #[derive(Debug, Default)]
 pub struct PageReader {
     page: Bytes,
     /// Where the present entry lies in `page`.
     entry: Range<usize>,
     current: Current,
+    scratch: Vec<u8>,
 }
 
 #[derive(Debug, Default)]
@@ -311,6 +377,23 @@ impl PageReader {
         self.current.context.reset();
     }
 
+    /// Gives `take` each entry of `page`.
+    #[inline]
+    pub fn read_all(
+        &mut self,
+        page: Bytes,
+        mut take: impl FnMut(&[u8], Entry) -> Result<()>,
+    ) -> Result<()> {
+        let mut scratch = std::mem::take(&mut self.scratch);
+        self.open(page);
+        while self.advance()? {
+            self.unpack_key();
+            take(self.key(), self.entry(&mut scratch))?;
+        }
+        self.scratch = scratch;
+        Ok(())
+    }
+
     /// Moves to the next entry, if there is one.
     #[inline]
     pub fn advance(&mut self) -> Result<bool> {
@@ -324,12 +407,20 @@ impl PageReader {
         Ok(true)
     }
 
+    /// Works out the present entry's key, which [`Self::key`] and [`Self::rank`] need.
+    #[inline]
+    pub fn unpack_key(&mut self) {
+        let Current { context, key, flags, .. } = &mut self.current;
+        let codec = if *flags & RECORD != 0 { &context.ids } else { &context.rows };
+        self.current.rank = codec.shape.unpack(context.owner, &codec.packed, key);
+    }
+
     #[inline]
     pub fn key(&self) -> &[u8] {
         &self.current.key
     }
 
-    /// The [`rank`] of the key.
+    /// The [`rank`](tally_types::rank) of the key.
     #[inline]
     pub fn rank(&self) -> u128 {
         self.current.rank
@@ -364,39 +455,41 @@ impl PageReader {
 
     /// The row as this entry, which is a version, leaves it.
     #[inline]
-    pub fn head(&self) -> Head {
-        let row = (!self.current.has(DELETED)).then(|| self.current.context.row.clone());
-        Head { written: self.time(), row }
+    pub fn row(&self) -> Option<&Row> {
+        (!self.current.has(DELETED)).then_some(&self.current.context.row)
     }
 
-    /// The whole entry. `scratch` is room to work in.
+    /// The whole entry. Its cause is unpacked into `scratch`.
     #[inline]
-    pub fn entry(&self, scratch: &mut Vec<u8>) -> Entry {
+    pub fn entry<'a>(&'a self, scratch: &'a mut Vec<u8>) -> Entry<'a> {
         let (current, time) = (&self.current, self.time());
         let Current { context, number, .. } = current;
         if self.is_record() {
             let began = Timestamp(time.0.wrapping_sub(*number));
-            return Entry::Record(Record {
+            return Entry::Record {
                 timestamp: time,
                 attempt: Attempt { began, incarnation: context.incarnation },
-                outcome: current.outcome.clone().unwrap_or(Outcome::Committed),
-                memo: Value::new(&self.page[self.entry.end - current.memo_length..self.entry.end]),
-            });
+                outcome: current.outcome.as_ref().unwrap_or(&Outcome::Committed),
+                memo: &self.page[self.entry.end - current.memo_length..self.entry.end],
+            };
         }
         if self.is_forgotten() {
             return Entry::Forgotten { written: time, bytes: *number };
         }
-        let cause = if current.has(NO_CAUSE) {
-            None
-        } else if current.has(RECORDED) {
-            Some(Key::new(&context.record_keys[context.records[*number as usize].1.clone()]))
-        } else {
-            scratch.clear();
-            context.ids.append_key(*number, scratch);
-            Some(Key::new(scratch))
-        };
-        let tied = if current.has(TIED) { current.tied.clone() } else { Vec::new() };
-        Entry::Version(Version { head: self.head(), delta: context.delta, cause, tied })
+        if current.has(RECORDED) {
+            context.record_key(*number as usize, scratch);
+        } else if !current.has(NO_CAUSE) {
+            context.ids.shape.unpack(*number, &context.ids.packed, scratch);
+        }
+        let cause = (!current.has(NO_CAUSE)).then_some(&scratch[..]);
+        let tied = if current.has(TIED) { &current.tied[..] } else { &[] };
+        Entry::Version(VersionRef {
+            written: time,
+            row: self.row(),
+            delta: context.delta,
+            cause,
+            tied,
+        })
     }
 }
 
@@ -410,16 +503,14 @@ impl Current {
     fn read(&mut self, bytes: &mut &[u8]) -> Option<()> {
         self.flags = varint::take(bytes)?;
         if self.has(NEW_OWNER) {
-            self.context.set_owner(self.context.owner.wrapping_add(varint::take(bytes)?));
+            let difference = varint::take_signed(bytes)?;
+            self.context.set_owner(self.context.owner.wrapping_add_signed(difference));
         }
         let (codec, key_flags) = match self.has(RECORD) {
             true => (&mut self.context.ids, self.flags >> ID_FLAGS),
             false => (&mut self.context.rows, self.flags >> ROW_FLAGS),
         };
         codec.read(key_flags, bytes)?;
-        self.key.clear();
-        codec.append_key(self.context.owner, &mut self.key);
-        self.rank = rank(&self.key);
         if self.has(RECORD) {
             self.record(bytes)
         } else if self.has(FORGOTTEN) {
@@ -448,7 +539,7 @@ impl Current {
         self.outcome = if self.has(REFUSED) { Some(wire::take(bytes).ok()?) } else { None };
         self.memo_length = varint::take(bytes)? as usize;
         bytes.split_off(..self.memo_length)?;
-        self.context.note_record(&self.key);
+        self.context.note_record();
         Some(())
     }
 
@@ -504,35 +595,41 @@ mod tests {
         prop_oneof![4 => ledger, 1 => vec(any::<u8>(), 0..14).prop_map(|key| Key::new(&key))]
     }
 
-    fn entry() -> impl Strategy<Value = Entry> {
+    fn change() -> impl Strategy<Value = Change> {
         let time = || prop_oneof![0..3u64, any::<u64>()].prop_map(Timestamp);
         let number = || prop_oneof![-1..2i64, any::<i64>()];
         let value = || select(vec![&b""[..], b"USD\0", &[9; 200]]).prop_map(Value::new);
         let row = (value(), number(), number()).prop_map(|(it, a, b)| Row::new(it, a, b));
         let write = || (number(), option::weighted(0.8, key()));
         let tied = prop_oneof![9 => Just(Vec::new()), 1 => vec(write(), 1..3)];
-        let version = (time(), option::weighted(0.9, row), write(), tied).prop_map(
-            |(written, row, (delta, cause), tied)| {
-                Entry::Version(Version { head: Head { written, row }, delta, cause, tied })
+        let version = (key(), time(), option::weighted(0.9, row), write(), tied).prop_map(
+            |(key, written, row, (delta, cause), tied)| {
+                Change::Version(key, Version { head: Head { written, row }, delta, cause, tied })
             },
         );
         let refused = Outcome::Refused { op: 1, why: Refusal::BelowMinimum };
-        let record = (time(), time(), 0..2u32, select(vec![Outcome::Committed, refused]), value())
-            .prop_map(|(timestamp, began, incarnation, outcome, memo)| {
-                let attempt = Attempt { began, incarnation };
-                Entry::Record(Record { timestamp, attempt, outcome, memo })
-            });
-        let forgotten =
-            (time(), any::<u64>()).prop_map(|(written, bytes)| Entry::Forgotten { written, bytes });
+        let record =
+            (key(), time(), time(), 0..2u32, select(vec![Outcome::Committed, refused]), value())
+                .prop_map(|(key, timestamp, began, incarnation, outcome, memo)| {
+                    let attempt = Attempt { began, incarnation };
+                    Change::Record(key, Record { timestamp, attempt, outcome, memo })
+                });
+        let forgotten = (key(), time(), any::<u64>())
+            .prop_map(|(key, written, bytes)| Change::Forget { key, written, bytes });
         prop_oneof![5 => version, 4 => record, 1 => forgotten]
     }
 
-    fn decode(reader: &mut PageReader, page: Bytes) -> Result<Vec<(Key, Entry)>> {
+    fn add(writer: &mut PageWriter, change: &Change) {
+        let (key, entry) = Entry::of(change);
+        writer.add(key, entry);
+    }
+
+    fn decode(reader: &mut PageReader, page: Bytes) -> Result<Vec<Change>> {
         let mut entries = Vec::new();
-        reader.open(page);
-        while reader.advance()? {
-            entries.push((Key::new(reader.key()), reader.entry(&mut Vec::new())));
-        }
+        reader.read_all(page, |key, entry| {
+            entries.push(entry.to_change(key));
+            Ok(())
+        })?;
         Ok(entries)
     }
 
@@ -546,29 +643,27 @@ mod tests {
         for n in 0..200 {
             let attempt = Attempt { began: time(n), incarnation: 5 };
             let (outcome, memo) = (Outcome::Committed, Value::default());
-            entries.push((
-                id(n),
-                Entry::Record(Record { timestamp: time(n), attempt, outcome, memo }),
-            ));
+            entries
+                .push(Change::Record(id(n), Record { timestamp: time(n), attempt, outcome, memo }));
         }
         for n in 0..200 {
             let row = Some(Row::new(Value::new(b"USD\0"), n as i64, 0));
             let version = Version::new(Head { written: time(n), row }, -1, Some(id(n)));
-            entries.push((key(1, ""), Entry::Version(version)));
+            entries.push(Change::Version(key(1, ""), version));
         }
-        entries[..399].iter().for_each(|(key, entry)| writer.add(key, entry));
+        entries[..399].iter().for_each(|change| add(&mut writer, change));
         let before = writer.bytes();
-        writer.add(&entries[399].0, &entries[399].1);
+        add(&mut writer, &entries[399]);
         assert_eq!(writer.bytes() - before, 3);
         assert_eq!(decode(&mut PageReader::default(), writer.finish()).unwrap(), entries);
     }
 
     proptest! {
         #[test]
-        fn pages_give_back_what_was_put_in(pages in vec(vec((key(), entry()), 0..40), 1..4)) {
+        fn pages_give_back_what_was_put_in(pages in vec(vec(change(), 0..40), 1..4)) {
             let (mut writer, mut reader) = <(PageWriter, PageReader)>::default();
             for entries in pages {
-                entries.iter().for_each(|(key, entry)| writer.add(key, entry));
+                entries.iter().for_each(|change| add(&mut writer, change));
                 prop_assert_eq!(decode(&mut reader, writer.finish()).unwrap(), entries);
             }
         }

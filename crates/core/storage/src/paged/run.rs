@@ -108,6 +108,14 @@ pub struct Section {
     filter: OnceLock<Filter>,
 }
 
+impl Section {
+    /// Its filter, if that is in memory.
+    #[inline]
+    pub fn resident_filter(&self) -> Option<&Filter> {
+        self.filter.get()
+    }
+}
+
 impl Begins for Section {
     fn first(&self) -> &Position {
         &self.first
@@ -207,7 +215,11 @@ pub struct RunWriter {
 }
 
 impl RunWriter {
-    pub fn new(kind: Kind, options: Options) -> Self {
+    pub fn new(kind: Kind, mut options: Options) -> Self {
+        // A scan seeks in every batch, and a page in memory costs no read.
+        if kind == Kind::Batch {
+            options.page_bytes /= 4;
+        }
         let (oldest, newest) = (Timestamp::MAX, Timestamp::ZERO);
         let summary = Summary { kind, oldest, newest, highest_id: 0, forgotten_bytes: 0 };
         let (sections, pages, page, hashes) = Default::default();
@@ -215,7 +227,7 @@ impl RunWriter {
     }
 
     /// Adds an entry, which must lie after all those before.
-    pub fn add(&mut self, key: &[u8], entry: &Entry, table: &mut TableWriter) -> Result<()> {
+    pub fn add(&mut self, key: &[u8], entry: Entry, table: &mut TableWriter) -> Result<()> {
         if self.page.bytes() == 0 {
             let first = Position { key: Key::new(key), at: entry.at() };
             assert!(self.pages.last().is_none_or(|last| last.first < first), "a run is sorted");
@@ -226,11 +238,11 @@ impl RunWriter {
         summary.oldest = summary.oldest.min(entry.time());
         summary.newest = summary.newest.max(entry.time());
         match entry {
-            Entry::Record(_) => self.highest_id = self.highest_id.max(rank(name(key))),
+            Entry::Record { .. } => self.highest_id = self.highest_id.max(rank(name(key))),
             Entry::Forgotten { bytes, .. } => summary.forgotten_bytes += bytes,
             Entry::Version(_) => {}
         }
-        let is_dropped = matches!(entry, Entry::Record(_)) && planted(Bug::FilterMissesIds);
+        let is_dropped = matches!(entry, Entry::Record { .. }) && planted(Bug::FilterMissesIds);
         if summary.kind == Kind::History && !is_dropped {
             let hash = self.options.hash(key);
             if self.hashes.last() != Some(&hash) {

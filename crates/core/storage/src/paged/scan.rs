@@ -5,14 +5,14 @@ use std::{collections::BTreeMap, ops::ControlFlow};
 use tally_types::{Key, Position, ScanKind, Scanned, Size, Span, Timestamp};
 
 use super::{
-    cursor::{Cursor, Merge, Wanted},
+    cursor::{Merge, Wanted},
     page::Entry,
     run::Run,
     table::Access,
     view::{View, after},
 };
 use crate::{
-    Answer, Result, Sieve,
+    Answer, Change, Result, Sieve,
     summary::{self, Checksum, Gathered},
 };
 
@@ -85,7 +85,8 @@ impl View {
                     if is_done(rows) {
                         return Ok(Some(Position::of(from.key).max(span.start.clone())));
                     }
-                    rows.add(&from.key, self.head_at(&from.key, at)?);
+                    let head = self.head_at(&from.key, at)?;
+                    rows.add(&from.key, head.written, head.row.as_ref());
                 }
                 from = after(&from.key);
             }
@@ -101,7 +102,7 @@ impl View {
                 if is_done(rows) {
                     return Ok(Some(Position::of(Key::new(newest.key()))));
                 }
-                rows.add(newest.key(), newest.head());
+                rows.add(newest.key(), newest.time(), newest.row());
                 merge.skip_row()?;
             }
             if end == Position::last() {
@@ -119,18 +120,18 @@ impl View {
                 return Flow::Break(());
             }
             bytes += key.len() + ITEM_BYTES;
-            match entry {
-                Entry::Version(version) => {
+            match entry.to_change(key) {
+                Change::Version(key, version) => {
                     let causes = version.writes().filter_map(|(_, cause)| cause);
                     bytes += causes.map(|cause| cause.len()).sum::<usize>();
                     bytes += version.head.row.as_ref().map_or(0, |row| row.bytes());
-                    versions.push((Key::new(key), version));
+                    versions.push((key, version));
                 }
-                Entry::Record(record) => {
+                Change::Record(key, record) => {
                     bytes += record.memo.len();
-                    records.push((Key::new(key), record));
+                    records.push((key, record));
                 }
-                Entry::Forgotten { .. } => {}
+                Change::Forget { .. } => {}
             }
             Flow::Continue(())
         })?;
@@ -144,15 +145,14 @@ impl View {
     fn checksum(&self, span: &Span, at: Timestamp) -> Result<Answer> {
         let (mut checksum, mut passed) = (Checksum::up_to(at), 0);
         let next = self.walk(span, Wanted { through: at, ..Wanted::ALL }, |key, entry, _| {
-            let key = Key::new(key);
-            if passed >= self.options.scan_step && checksum.may_stop_at(&key) {
+            if passed >= self.options.scan_step && checksum.may_stop_at(&Key::new(key)) {
                 return Flow::Break(());
             }
             passed += 1;
-            match entry {
-                Entry::Version(version) => checksum.add_version(&key, &version),
-                Entry::Record(record) => checksum.add_record(&key, &record),
-                Entry::Forgotten { .. } => {}
+            match entry.to_change(key) {
+                Change::Version(key, version) => checksum.add_version(&key, &version),
+                Change::Record(key, record) => checksum.add_record(&key, &record),
+                Change::Forget { .. } => {}
             }
             Flow::Continue(())
         })?;
@@ -162,8 +162,8 @@ impl View {
     pub fn garbage(&self, span: &Span, horizon: Timestamp, max_bytes: usize) -> Result<Answer> {
         let (mut sieve, mut next) = (Sieve::new(&span.start, horizon, max_bytes), None);
         self.walk(span, Wanted::versions_through(Timestamp::MAX), |key, entry, _| {
-            if let Entry::Version(version) = entry {
-                next = sieve.add(&Key::new(key), &version.head);
+            if let Change::Version(key, version) = entry.to_change(key) {
+                next = sieve.add(&key, &version.head);
             }
             if next.is_some() { Flow::Break(()) } else { Flow::Continue(()) }
         })?;
@@ -192,42 +192,21 @@ impl View {
     }
 }
 
-/// Adds positions of the run's entries in `span`, each with the bytes that it stands for: a whole
-/// section or page, or what lies in the span of a page at its edge.
+/// Adds the positions at which the run's pages begin within `span`, each with the page's size. If
+/// there are many, most stand for whole sections.
 fn weigh(run: &Run, span: &Span, weights: &mut Vec<(Position, u64)>) -> Result<()> {
     let sections = run.sections.overlapping(span);
-    let is_coarse = sections.len() > MAX_OPENED_SECTIONS;
     for index in sections.clone() {
-        let section = &run.sections.items[index];
-        let (is_first, is_last) = (index == sections.start, index + 1 == sections.end);
-        if is_coarse && !is_first && !is_last {
+        let is_inner = index > sections.start && index + 1 < sections.end;
+        if is_inner && sections.len() > MAX_OPENED_SECTIONS {
+            let section = &run.sections.items[index];
             weights.push((section.first.clone(), section.bytes));
             continue;
         }
         let pages = run.pages(index, Access::Scan)?;
-        let overlapping = pages.overlapping(span);
-        for number in overlapping.clone() {
-            let page = &pages.items[number];
-            let next_section = || run.sections.items.get(index + 1).map(|next| &next.first);
-            let end = pages.items.get(number + 1).map(|next| &next.first).or_else(next_section);
-            if span.start <= page.first && end.is_some_and(|end| *end <= span.end) {
-                weights.push((page.first.clone(), page.bytes.into()));
-                continue;
-            }
-            let whole = Span { start: page.first.clone(), end: end.unwrap_or(&span.end).clone() };
-            weights.extend(weigh_entries(run, whole.within(span))?);
-        }
+        let inside =
+            pages.items[pages.overlapping(span)].iter().filter(|it| it.first >= span.start);
+        weights.extend(inside.map(|page| (page.first.clone(), page.bytes.into())));
     }
     Ok(())
-}
-
-fn weigh_entries(run: &Run, span: Option<Span>) -> Result<Option<(Position, u64)>> {
-    let Some(span) = span else { return Ok(None) };
-    let Some(mut cursor) = Cursor::open(run, 0, &span, Wanted::ALL)? else { return Ok(None) };
-    let first = Position { key: Key::new(cursor.entry().key()), at: cursor.entry().at() };
-    let mut bytes = cursor.entry().bytes();
-    while cursor.advance()? {
-        bytes += cursor.entry().bytes();
-    }
-    Ok(Some((first, bytes)))
 }

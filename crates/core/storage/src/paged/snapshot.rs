@@ -9,9 +9,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use tally_types::{
-    Key, Position, Span, Timestamp, Version, is_collected, testhooks::reached, wire,
-};
+use tally_types::{Key, Position, Span, Timestamp, is_collected, testhooks::reached, wire};
 
 use super::{
     cursor::Wanted,
@@ -47,15 +45,10 @@ impl Chunk {
     }
 
     pub fn for_each(&self, mut take: impl FnMut(&[u8], Entry) -> Result<()>) -> Result<()> {
-        let (mut reader, mut scratch) = (PageReader::default(), Vec::new());
-        reader.open(self.page.clone());
-        while reader.advance()? {
-            if reader.is_forgotten() {
-                return Err(Error::Corrupt("a chunk holds a tombstone".into()));
-            }
-            take(reader.key(), reader.entry(&mut scratch))?;
-        }
-        Ok(())
+        PageReader::default().read_all(self.page.clone(), |key, entry| match entry {
+            Entry::Forgotten { .. } => Err(Error::Corrupt("a chunk holds a tombstone".into())),
+            entry => take(key, entry),
+        })
     }
 }
 
@@ -71,7 +64,7 @@ impl View {
                 if page.bytes() >= max_bytes.max(1) {
                     return Flow::Break(());
                 }
-                page.add(key, &it);
+                page.add(key, it);
                 Flow::Continue(())
             })?;
         let header = Header { format: CHUNK_FORMAT, is_last: next.is_none(), epoch_ends };
@@ -174,18 +167,18 @@ impl Epochs {
     fn add(&mut self, chunk: &Chunk) -> Result<()> {
         chunk.for_each(|key, entry| {
             if is_collected(key) {
-                return self.collected.add(key, &entry, &mut self.table);
+                return self.collected.add(key, entry, &mut self.table);
             }
             let epoch = self.ends.partition_point(|end| *end < entry.time());
-            self.histories[epoch].add(key, &entry, &mut self.table)?;
+            self.histories[epoch].add(key, entry, &mut self.table)?;
             let Entry::Version(version) = entry else { return Ok(()) };
             self.row.take_if(|(row, _)| **row != *key);
             let (_, lacking) = self.row.get_or_insert_with(|| (Key::new(key), self.ends.len()));
             // Versions come newest first, so each is the row's state from its own epoch on, until
             // the epoch of the version before.
-            let head = Entry::Version(Version::new(version.head, 0, None));
+            let head = Entry::head(version.written, version.row);
             for checkpoint in self.checkpoints.iter_mut().take(*lacking).skip(epoch) {
-                checkpoint.add(key, &head, &mut self.table)?;
+                checkpoint.add(key, head, &mut self.table)?;
             }
             *lacking = epoch.min(*lacking);
             Ok(())

@@ -17,8 +17,23 @@ pub fn put_signed(out: &mut Vec<u8>, value: i64) {
 }
 
 /// Reads what [`put`] wrote, and moves past it.
-#[inline]
+#[inline(always)]
 pub fn take(bytes: &mut &[u8]) -> Option<u64> {
+    // Lengths vary from one number to the next, so a branch for each byte is often mispredicted.
+    if let Some(word) = bytes.first_chunk().copied().map(u64::from_le_bytes)
+        && let ends @ 1.. = !word & 0x8080_8080_8080_8080
+    {
+        *bytes = &bytes[ends.trailing_zeros() as usize / 8 + 1..];
+        let sevens = word & (ends ^ (ends - 1)) & 0x7f7f_7f7f_7f7f_7f7f;
+        let fourteens = sevens & 0x007f_007f_007f_007f | (sevens & 0x7f00_7f00_7f00_7f00) >> 1;
+        let halves = fourteens & 0x0000_3fff_0000_3fff | (fourteens & 0x3fff_0000_3fff_0000) >> 2;
+        return Some(halves & 0x0fff_ffff | halves >> 32 << 28);
+    }
+    take_bytewise(bytes)
+}
+
+#[cold]
+fn take_bytewise(bytes: &mut &[u8]) -> Option<u64> {
     let mut value = 0;
     for (index, byte) in bytes.iter().take(10).enumerate() {
         value |= u64::from(byte & 0x7f) << (7 * index);

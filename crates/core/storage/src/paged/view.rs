@@ -2,6 +2,7 @@
 
 use std::{cmp::Reverse, sync::Arc};
 
+use smallvec::SmallVec;
 use tally_types::{Head, Key, Position, Record, Span, Timestamp, Version, testhooks::reached};
 
 use super::{
@@ -9,11 +10,10 @@ use super::{
     buffer::Buffer,
     cursor::{Cursor, Merge, Wanted},
     layout::{Layout, Partition},
-    page::Entry,
     run::Run,
     table::Access,
 };
-use crate::Result;
+use crate::{Change, Result};
 
 /// All data as of the end of some write. Nothing that it can see ever changes.
 #[derive(Clone)]
@@ -56,6 +56,23 @@ impl View {
             }
         }
         runs
+    }
+
+    /// True only if there is no record at `key`, by what is in memory. It gives up rather than
+    /// probe more than a few filters.
+    #[inline]
+    pub fn surely_lacks_record(&self, key: &Key) -> bool {
+        let (partition, hash) = (self.layout.find(key, Timestamp::MAX), self.options.hash(key));
+        let mut filters = SmallVec::<[_; 16]>::new();
+        for run in partition.runs.iter().filter(|run| !run.is_checkpoint()) {
+            let Some(section) = run.section_for_record(key) else { continue };
+            match section.resident_filter() {
+                Some(filter) if filters.len() < self.options.quick_filters => filters.push(filter),
+                _ => return false,
+            }
+        }
+        !filters.iter().any(|filter| filter.may_contain(hash))
+            && self.buffers.iter().all(|buffer| buffer.surely_lacks(hash))
     }
 
     /// Looks for a record. Nearly always there is none, and the filters say so.
@@ -129,9 +146,9 @@ fn row_from(key: &Key, at: Timestamp) -> Span {
 fn record_in(run: &Run, key: &Key) -> Result<Option<Record>> {
     let end = Position { key: key.clone(), at: Timestamp::MAX.previous() };
     let span = Span { start: Position::of(key.clone()), end };
-    let cursor = Cursor::open(run, 0, &span, Wanted { access: Access::Point, ..Wanted::ALL })?;
-    Ok(match cursor.map(|cursor| cursor.entry().entry(&mut Vec::new())) {
-        Some(Entry::Record(record)) => Some(record),
+    let cursor = Cursor::open(run, &span, Wanted { access: Access::Point, ..Wanted::ALL })?;
+    Ok(match cursor.map(|cursor| cursor.entry().entry(&mut Vec::new()).to_change(key)) {
+        Some(Change::Record(_, record)) => Some(record),
         _ => None,
     })
 }
@@ -155,11 +172,11 @@ fn versions_in(
             .pop_if(|(_, run)| merge.peek().is_none_or(|first| first.time() <= run.summary.newest))
         {
             if run.may_have_row(&span.start, hash)? {
-                merge.add(Cursor::open(run, age, span, wanted)?);
+                merge.add(age, Cursor::open(run, span, wanted)?);
             }
         }
-        let Some((_, entry)) = merge.decode() else { break };
-        if let Entry::Version(version) = entry {
+        let Some((key, entry)) = merge.decode() else { break };
+        if let Change::Version(_, version) = entry.to_change(key) {
             found.push(version);
         }
         if found.len() < limit {

@@ -6,7 +6,7 @@ use futures::executor::block_on;
 use rand::{RngExt, SeedableRng, rngs::Xoshiro256PlusPlus};
 use tally_client::*;
 use tally_ledger::keys;
-use tally_storage::{Answer, Change, Engine, MemoryEngine, Query, Write};
+use tally_storage::{Answer, Change, Changes, Engine, MemoryEngine, Query, Write};
 use tally_types::*;
 
 use crate::nodes::{route, status};
@@ -30,7 +30,7 @@ fn cluster(seed: u64) -> Shifting {
     let mut put = |account, written, total, delta, cause| {
         let row = Some(Row::new(Value::new(b"USD\0"), total, i64::MIN));
         let version = Version::new(Head { written: Timestamp(written), row }, delta, cause);
-        Change::Version(keys::account(AccountId(account)), version).append_to(&mut changes);
+        changes.push(Change::Version(keys::account(AccountId(account)), version));
     };
     (1..=20).for_each(|account| put(account, OPENED, 0, 0, None));
     for n in 1..20 {
@@ -39,7 +39,7 @@ fn cluster(seed: u64) -> Shifting {
         put(1 + n, OPENED + n, 1, 1, cause);
     }
     let engine = MemoryEngine::default();
-    engine.write(&[Write::Changes(changes.into())]).unwrap();
+    engine.write(&[Write::Changes(Changes::encode(changes))]).unwrap();
     let rng = Xoshiro256PlusPlus::seed_from_u64(seed).into();
     Shifting { engine, rng, directory_down: seed.is_multiple_of(4), damaged: None, picks: 0.into() }
 }

@@ -8,7 +8,7 @@ use std::{
 
 use bytes::Bytes;
 use tally_storage::{
-    Answer, Change, Engine, Entry, Handle, Options, Query, Write, summary::Gathered,
+    Answer, Change, Changes, Engine, Entry, Handle, Options, Query, Write, summary::Gathered,
 };
 use tally_storage_disk::EngineOptions;
 use tally_types::{
@@ -52,9 +52,7 @@ pub fn record(row: u32, at: u64) -> Change {
 }
 
 pub fn changes(changes: impl IntoIterator<Item = Change>) -> Write {
-    let mut encoded = Vec::new();
-    changes.into_iter().for_each(|change| change.append_to(&mut encoded));
-    Write::Changes(encoded.into())
+    Write::Changes(Changes::encode(changes))
 }
 
 pub fn entry(index: u64, term: u64, bytes: usize) -> Entry {

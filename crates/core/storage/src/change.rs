@@ -1,0 +1,78 @@
+//! Blind writes, and their encoding in log entries.
+
+use bytes::Bytes;
+use tally_types::{Key, Record, Timestamp, Version};
+
+use crate::{
+    Garbage, Result,
+    paged::page::{Entry, PageReader, PageWriter},
+};
+
+/// One blind write. The leaseholder has done all the reading, so that followers need do none.
+/// A version or a record may be written again, but never with other contents.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Change {
+    /// Adds a version to a row's history.
+    Version(Key, Version),
+    /// Adds a transaction's record.
+    Record(Key, Record),
+    /// Removes a version that no read needs any more, of a row that
+    /// [is collected](tally_types::is_collected).
+    Forget {
+        /// The row.
+        key: Key,
+        /// The version's timestamp.
+        written: Timestamp,
+        /// About how much space that frees.
+        bytes: u64,
+    },
+}
+
+impl From<Garbage> for Change {
+    fn from(Garbage { key, written, bytes, .. }: Garbage) -> Self {
+        Self::Forget { bytes: (key.len() + bytes) as u64, key, written }
+    }
+}
+
+impl Change {
+    /// Reads the contents of a [`Write::Changes`](crate::Write::Changes).
+    pub fn decode_all(encoded: Bytes) -> Result<Vec<Self>> {
+        let mut changes = Vec::new();
+        PageReader::default().read_all(encoded, |key, entry| {
+            changes.push(entry.to_change(key));
+            Ok(())
+        })?;
+        Ok(changes)
+    }
+}
+
+/// The contents of a [`Write::Changes`](crate::Write::Changes), in the making. They are encoded
+/// as one of the engine's pages, though in the order in which they were made.
+#[derive(Debug, Default)]
+pub struct Changes(PageWriter);
+
+impl Changes {
+    /// Encodes `changes`.
+    pub fn encode(changes: impl IntoIterator<Item = Change>) -> Bytes {
+        let mut encoded = Self::default();
+        changes.into_iter().for_each(|change| encoded.add(&change));
+        encoded.0.finish()
+    }
+
+    /// Adds a change.
+    #[inline]
+    pub fn add(&mut self, change: &Change) {
+        let (key, entry) = Entry::of(change);
+        self.0.add(key, entry);
+    }
+
+    /// The changes so far.
+    pub fn encoded(&self) -> &[u8] {
+        self.0.encoded()
+    }
+
+    /// Starts again with no changes.
+    pub fn clear(&mut self) {
+        self.0.clear();
+    }
+}
