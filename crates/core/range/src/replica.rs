@@ -273,7 +273,7 @@ impl Replica {
         }
         self.lead(host, Leader::housekeep);
         self.lead(host, Leader::check_congestion);
-        if self.leaderless_for(host) > LEASE_WAIT_TIMEOUT {
+        if self.is_cut_off || self.leaderless_for(host) > LEASE_WAIT_TIMEOUT {
             self.deferred.abandon(&mut host.out);
         }
         self.expire_queue(host);

@@ -3,10 +3,13 @@
 use std::time::Duration;
 
 use futures::future::join_all;
+use tally_client::{AccountId, NewAccount};
 use tally_sim::{Layout, Scene, ms};
 use tally_types::NodeId;
 
 const ALICE: u64 = 10;
+/// His account is in Alice's range.
+const DAVE: u64 = 11;
 const BOB: u64 = 20;
 const CAROL: u64 = 30;
 
@@ -16,18 +19,21 @@ const OTHERS: [NodeId; 4] = [NodeId(1), NodeId(3), NodeId(4), NodeId(5)];
 
 fn scene(layout: &Layout) -> Scene {
     let mut scene = Scene::new(layout, &[(ALICE, 2), (BOB, 3), (CAROL, 4)]);
+    scene.ask(async |client| client.open(NewAccount::new(AccountId(DAVE))).await);
     scene.run_for(ms(3000));
     scene
 }
 
-/// Has Alice pay and be paid every 5 ms for `time`, and calls `act` before each pair of payments
+/// Has Alice pay and be paid every 5 ms for `time`, and calls `act` before each round of payments
 /// with the time so far. Returns the longest that a payment took.
 #[track_caller]
 fn slowest(scene: &mut Scene, time: u64, mut act: impl FnMut(&mut Scene, u64)) -> Duration {
     let mut payments = Vec::new();
     for elapsed in (0..time).step_by(5) {
         act(scene, elapsed);
-        payments.extend([scene.begin_paying(ALICE, BOB, 1), scene.begin_paying(CAROL, ALICE, 1)]);
+        for (from, to) in [(ALICE, BOB), (CAROL, ALICE), (ALICE, DAVE)] {
+            payments.push(scene.begin_paying(from, to, 1));
+        }
         scene.run_for(ms(5));
     }
     let payments = scene.finish(join_all(payments));
