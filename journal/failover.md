@@ -65,6 +65,8 @@ The longest lease, whatever the leases in use were: it cannot know them. The mod
 - A stall of the node's thread looked like a slow sync, so the node kept its leases through the stall and then gave them away as unfit.
 - The simulator said that a leader which is cut off costs no more than a dead one, and real processes said 0.67 s against 0.46. Replies whose entries
   had not committed were kept for 400 ms after the leader stepped down. My scenario had only transfers across ranges, which seldom have such a reply.
+- A deaf leader then still cost 625 ms. I blamed its entries for spoiling campaigns, and held them back, which changed nothing. The trace showed an
+  election on time. The node interrupted its old calls as it stepped down, and routers took those replies for a sign of life.
 - I cut the campaign's timeout along with the rest. With syncs of 480 ms, one election then took 4.6 s. It now allows for the node's own sync time.
 - A lone voter that is promoting a learner now steps down after 300 ms of a cut, and as a follower it dropped the only copy of its entries from a full log.
 

@@ -159,7 +159,9 @@ impl<T> Router<T> {
 
     /// Takes a node's reply.
     pub fn receive(&mut self, now: Uptime, from: NodeId, reply: Reply) {
-        self.heard(now, from);
+        if reply.is_sign_of_life() {
+            self.heard(now, from);
+        }
         let serial = reply.id.serial();
         match reply.result {
             // An answer is good whichever copy earned it, and however late.

@@ -54,6 +54,12 @@ pub struct Reply {
 }
 
 impl Reply {
+    /// Whether it shows that its sender hears the caller. A node that has stopped hearing anyone
+    /// interrupts the calls that it had, and does so only some time later.
+    pub fn is_sign_of_life(&self) -> bool {
+        !matches!(self.result, Err(Rejection::Interrupted(_)))
+    }
+
     /// About how many bytes of rows and records it has read. The rest of a reply is small.
     pub fn bytes_read(&self) -> usize {
         let row = |head: &Head| head.row.as_ref().map_or(0, Row::bytes);

@@ -315,7 +315,7 @@ impl<T: Transport> Driver<T> {
             }
             Event::Replies(from, replies) => {
                 self.down.remove(&from);
-                *self.heard(from) = true;
+                *self.heard(from) |= replies.iter().any(Reply::is_sign_of_life);
                 for reply in replies {
                     if let Some(slot) = self.touch(reply.id.tag()) {
                         slot.router.receive(now, from, reply);

@@ -76,22 +76,22 @@ fn a_frozen_leader_is_soon_replaced() {
 
 #[test]
 fn a_leader_that_only_clients_can_reach_is_soon_replaced() {
-    fails_over_within(600, |scene| scene.network.cut(&[LEADER], &OTHERS));
+    fails_over_within(500, |scene| scene.network.cut(&[LEADER], &OTHERS));
 }
 
 #[test]
 fn a_leader_that_can_send_but_not_receive_is_soon_replaced() {
-    fails_over_within(650, |scene| scene.network.break_links(&OTHERS, &[LEADER]));
+    fails_over_within(500, |scene| scene.network.break_links(&OTHERS, &[LEADER]));
 }
 
 #[test]
 fn a_leader_that_can_receive_but_not_send_is_soon_replaced() {
-    fails_over_within(600, |scene| scene.network.break_links(&[LEADER], &OTHERS));
+    fails_over_within(500, |scene| scene.network.break_links(&[LEADER], &OTHERS));
 }
 
 #[test]
 fn two_zones_that_lose_power_are_soon_replaced() {
-    fails_over_within(650, |scene| {
+    fails_over_within(500, |scene| {
         [LEADER, NodeId(3)].into_iter().for_each(|it| scene.cut_power(it))
     });
 }

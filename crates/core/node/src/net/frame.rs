@@ -152,7 +152,7 @@ impl Frame {
 
     /// Whether it answers something, and so shows that the sender also hears the receiver.
     pub(crate) fn has_answers(&self) -> bool {
-        !self.heartbeat_responses.is_empty() || !self.replies.is_empty()
+        !self.heartbeat_responses.is_empty() || self.replies.iter().any(Reply::is_sign_of_life)
     }
 
     /// Whether it has more than idle nodes send.
