@@ -10,6 +10,7 @@ mod engine;
 mod heartbeat;
 mod install;
 mod lifecycle;
+mod prefetch;
 mod relay;
 mod route_lookup;
 mod status;
@@ -324,7 +325,7 @@ impl Node {
     fn receive(&mut self, frame: Frame) {
         self.renewals.heard(self.host.uptime);
         let Some(frame) = self.links.receive(frame) else { return };
-        let Some(frame) = self.reassembly.receive(frame, self.host.uptime) else { return };
+        let Some(mut frame) = self.reassembly.receive(frame, self.host.uptime) else { return };
         if frame.has_answers() {
             self.router.heard(self.host.uptime, frame.from);
             self.relay.heard(self.host.uptime, frame.from);
@@ -349,11 +350,12 @@ impl Node {
                 .for_each(|coalesced| self.receive_heartbeat_response(from, coalesced));
             frame.snapshots.into_iter().for_each(|(id, step)| self.snapshot_step(from, id, step));
         }
-        self.warm_rows(frame.calls.iter());
-        for call in frame.calls {
-            self.take_peers_call(from, frame.incarnation, is_for_us, call);
-        }
-        frame.replies.into_iter().for_each(|reply| self.take_reply(from, reply));
+        self.take_in_groups(&mut frame.calls, Self::prefetch_calls, |node, call| {
+            node.take_peers_call(from, frame.incarnation, is_for_us, call);
+        });
+        self.take_in_groups(&mut frame.replies, Self::prefetch_replies, |node, reply| {
+            node.take_reply(from, reply);
+        });
     }
 
     /// Notes what any frame shows: whether there is work, and whether the sender has restarted.

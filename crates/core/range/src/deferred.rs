@@ -8,23 +8,36 @@ use tally_types::testhooks::reached;
 
 use crate::{Actions, RangeEffect};
 
+/// How many emptied lists a replica keeps for later entries, and the most that each may hold.
+const SPARE_LISTS: usize = 4;
+const MAX_SPARE_CAPACITY: usize = 256;
+
 /// Effects, keyed by the term and index of the log entry that they wait for. They outlive their
 /// tenure, and even their leader's term, because the entry often commits all the same.
 #[derive(Debug, Default)]
-pub(crate) struct Deferred(BTreeMap<(u64, u64), Vec<RangeEffect>>);
+pub(crate) struct Deferred {
+    waiting: BTreeMap<(u64, u64), Vec<RangeEffect>>,
+    spare: Vec<Vec<RangeEffect>>,
+}
 
 impl Deferred {
     pub fn push(&mut self, entry: LogPoint, effect: RangeEffect) {
-        self.0.entry((entry.term, entry.index)).or_default().push(effect);
+        let spare = || self.spare.pop().unwrap_or_default();
+        self.waiting.entry((entry.term, entry.index)).or_insert_with(spare).push(effect);
     }
 
     /// Releases the effects that waited for `entry`. Effects that waited for an earlier entry which
     /// was never applied have lost that entry to a new leader, so they fail.
     pub fn applied(&mut self, entry: LogPoint, out: &mut Actions) {
         let applied = (entry.term, entry.index);
-        while let Some(first) = self.0.first_entry().filter(|first| *first.key() <= applied) {
+        while let Some(first) = self.waiting.first_entry().filter(|first| *first.key() <= applied) {
             match first.remove_entry() {
-                (awaited, effects) if awaited == applied => out.effects.extend(effects),
+                (awaited, mut effects) if awaited == applied => {
+                    out.effects.append(&mut effects);
+                    if self.spare.len() < SPARE_LISTS && effects.capacity() <= MAX_SPARE_CAPACITY {
+                        self.spare.push(effects);
+                    }
+                }
                 (_, effects) => interrupt(effects, out),
             }
         }
@@ -32,7 +45,7 @@ impl Deferred {
 
     /// Fails every effect, because the replica may never learn whether the entries committed.
     pub fn abandon(&mut self, out: &mut Actions) {
-        std::mem::take(&mut self.0).into_values().for_each(|effects| interrupt(effects, out));
+        std::mem::take(&mut self.waiting).into_values().for_each(|effects| interrupt(effects, out));
     }
 }
 

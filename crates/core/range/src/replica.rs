@@ -297,11 +297,16 @@ impl Replica {
         }
     }
 
+    /// Passes on the tenure's effects that wait for no entry, ahead of [`Self::advance`].
+    pub fn release_effects(&mut self, host: &mut Host) {
+        self.lead(host, Leader::drain_effects);
+    }
+
     /// Does what is due, and returns whether there is more. `may_absorb` says whether a merged
     /// neighbour's keys are free on this node.
     pub fn advance(&mut self, host: &mut Host, may_absorb: impl Fn(&Descriptor) -> bool) -> bool {
         self.deliver_held(host);
-        self.lead(host, Leader::drain_effects);
+        self.release_effects(host);
         if self.group.has_work() {
             let entries = self.group.advance(host);
             if let Some(end) = self.apply(entries, host, may_absorb).break_value() {

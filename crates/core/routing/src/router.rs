@@ -157,6 +157,11 @@ impl<T> Router<T> {
         self.dispatch(now, serial);
     }
 
+    /// Prefetches what the reply to this call will need, and does nothing else.
+    pub fn prefetch(&self, call: CallId) {
+        self.pending.prefetch(&call.serial());
+    }
+
     /// Takes a node's reply.
     pub fn receive(&mut self, now: Uptime, from: NodeId, reply: Reply) {
         if reply.is_sign_of_life() {

@@ -5,14 +5,14 @@
 
 use std::hash::Hash;
 
-use tally_types::Map;
+use tally_types::SlabMap;
 
 /// With this many entries a map is left to drain, and another is begun.
 const FULL: usize = 14_000;
 
 /// Usually one map. The newest comes last.
 #[derive(Debug)]
-pub(crate) struct Table<K, T>(Vec<Map<K, T>>);
+pub(crate) struct Table<K, T>(Vec<SlabMap<K, T>>);
 
 impl<K: Eq + Hash, T> Table<K, T> {
     pub fn new() -> Self {
@@ -21,10 +21,14 @@ impl<K: Eq + Hash, T> Table<K, T> {
 
     /// `serial` must be new.
     pub fn insert(&mut self, serial: K, value: T) {
-        match self.0.last_mut().filter(|newest| newest.len() < FULL) {
-            Some(newest) => drop(newest.insert(serial, value)),
-            None => self.0.push(Map::from_iter([(serial, value)])),
+        if self.0.last().is_none_or(|newest| newest.len() >= FULL) {
+            self.0.push(SlabMap::default());
         }
+        self.0.last_mut().expect("there is one now").insert(serial, value);
+    }
+
+    pub fn prefetch(&self, serial: &K) {
+        self.0.iter().for_each(|map| map.probe(serial).prefetch());
     }
 
     pub fn contains_key(&self, serial: &K) -> bool {
@@ -32,26 +36,26 @@ impl<K: Eq + Hash, T> Table<K, T> {
     }
 
     pub fn get(&self, serial: &K) -> Option<&T> {
-        self.0.iter().rev().find_map(|map| map.get(serial))
+        self.0.iter().rev().find_map(|map| Some(&map[map.find(serial)?]))
     }
 
     pub fn get_mut(&mut self, serial: &K) -> Option<&mut T> {
-        self.0.iter_mut().rev().find_map(|map| map.get_mut(serial))
+        self.0.iter_mut().rev().find_map(|map| map.find(serial).map(|handle| &mut map[handle]))
     }
 
     pub fn remove(&mut self, serial: &K) -> Option<T> {
-        self.0.iter_mut().rev().find_map(|map| map.remove(serial))
+        self.0.iter_mut().rev().find_map(|map| Some(map.remove(map.find(serial)?).1))
     }
 
     pub fn iter(&self) -> impl Iterator<Item = (&K, &T)> {
-        self.0.iter().flatten()
+        self.0.iter().flat_map(SlabMap::iter).map(|(serial, value)| (serial, value))
     }
 
     /// Gives back the room of a pile that has gone, since going over a map takes as long as it is large.
     pub fn shrink(&mut self) {
         let older = ..self.0.len().saturating_sub(1);
         self.0.extract_if(older, |map| map.is_empty()).for_each(drop);
-        self.0.iter_mut().for_each(|map| map.shrink_to(map.len() * 4 + 1024));
+        self.0.iter_mut().for_each(SlabMap::shrink);
     }
 }
 

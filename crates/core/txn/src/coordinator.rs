@@ -14,8 +14,8 @@ use std::{collections::VecDeque, sync::Arc, time::Duration};
 use smallvec::SmallVec;
 use tally_storage::Change;
 use tally_types::{
-    Attempt, Decision, Failure, Key, Outcome, Overload, ProtocolRequest, Record, Refusal,
-    Rejection, Response, Set, Span, Timestamp, Transaction, Uptime, Vote,
+    Attempt, Decision, Failure, Key, Outcome, Overload, Probe, ProtocolRequest, Record, Refusal,
+    Rejection, Response, Set, SlabHandle, SlabMap, Span, Timestamp, Transaction, Uptime, Vote,
     limits::transaction_weight,
     testhooks::{Bug, planted, reached},
 };
@@ -27,7 +27,6 @@ use crate::{
     locks::{LockLog, LockTable},
     outbox::{Caller, Effect, Outbox, VoteId},
     rows::Rows,
-    slab_map::{Handle, SlabMap},
 };
 
 /// A caller that has waited this long for a recovery is told to ask again.
@@ -102,11 +101,21 @@ fn first_commit(waiting: &[Waiting]) -> Option<(usize, &Arc<Transaction>)> {
 pub(crate) struct Coordinator {
     open: SlabMap<Key, OpenId>,
     /// The open ids that may weigh more than a plain transfer, and some that no longer do.
-    heavy: Set<Handle>,
+    heavy: Set<SlabHandle>,
     /// Records that the engine does not have yet, with the log entry of each, and their order.
     recent: SlabMap<Key, (Record, u64)>,
-    recent_order: VecDeque<(u64, Handle)>,
+    recent_order: VecDeque<(u64, SlabHandle)>,
     recorded: u64,
+}
+
+/// The look-ups of one id, for prefetching.
+pub(crate) struct IdProbes<'a>(Probe<'a, Key, OpenId>, Probe<'a, Key, (Record, u64)>);
+
+impl IdProbes<'_> {
+    pub fn prefetch(&self) {
+        self.0.prefetch();
+        self.1.prefetch();
+    }
 }
 
 impl Coordinator {
@@ -120,6 +129,20 @@ impl Coordinator {
             coordinator.heavy.insert(handle);
         }
         coordinator
+    }
+
+    pub fn probe(&self, id: &Key) -> IdProbes<'_> {
+        IdProbes(self.open.probe(id), self.recent.probe(id))
+    }
+
+    pub fn prefetch(&self, open: SlabHandle) {
+        self.open.prefetch(open);
+    }
+
+    /// The transaction that runs for the open id with this handle, if there is one.
+    pub fn transaction(&self, open: SlabHandle) -> Option<&Transaction> {
+        let (_, transaction) = first_commit(&self.open.get(open)?.1.waiting)?;
+        Some(transaction)
     }
 
     /// The weight of the open ids. Only the few heavy ids have to be visited.
@@ -163,7 +186,7 @@ impl Coordinator {
     }
 
     /// Starts looking for the id's record, and loading the rows that a commit will need.
-    fn open_id(&mut self, id: &Key, want: &Want, context: &mut CoordinatorContext) -> Handle {
+    fn open_id(&mut self, id: &Key, want: &Want, context: &mut CoordinatorContext) -> SlabHandle {
         let CoordinatorContext { span, rows, guard, out } = context;
         out.at_once(Effect::LoadRecord(id.clone()));
         let mut stamped = None;
@@ -185,7 +208,7 @@ impl Coordinator {
     }
 
     /// Goes on with an id that has no record, and no attempt under way.
-    fn proceed(&mut self, handle: Handle, context: &mut CoordinatorContext) {
+    fn proceed(&mut self, handle: SlabHandle, context: &mut CoordinatorContext) {
         let open = &mut self.open[handle];
         let next = first_commit(&open.waiting).map(|(_, transaction)| transaction.clone());
         // A look-up waits for the attempt, whose timestamp may be older than the look-up is.
@@ -275,7 +298,7 @@ impl Coordinator {
     /// Logs the id's record, answers its callers, and tells the attempt's rows.
     fn record(
         &mut self,
-        handle: Handle,
+        handle: SlabHandle,
         timestamp: Timestamp,
         outcome: Outcome,
         context: &mut CoordinatorContext,
@@ -316,7 +339,7 @@ impl Coordinator {
 
     /// Aborts an attempt whose reads were stale at `at`, and tells its caller. The id's other
     /// callers may have read later, so they get another attempt.
-    fn conflict(&mut self, handle: Handle, at: Timestamp, context: &mut CoordinatorContext) {
+    fn conflict(&mut self, handle: SlabHandle, at: Timestamp, context: &mut CoordinatorContext) {
         reached("conflict");
         let waiting = &mut self.open[handle].waiting;
         let (place, _) = first_commit(waiting).expect("an attempt's caller waits for it");
@@ -330,7 +353,12 @@ impl Coordinator {
     }
 
     /// Aborts an attempt that a range has barred, and starts another above the bar.
-    fn retry_above(&mut self, handle: Handle, bar: Timestamp, context: &mut CoordinatorContext) {
+    fn retry_above(
+        &mut self,
+        handle: SlabHandle,
+        bar: Timestamp,
+        context: &mut CoordinatorContext,
+    ) {
         let (floor, guard) = (bar.max(context.rows.floor()), &mut *context.guard);
         let open = &mut self.open[handle];
         open.stamped = Some(guard.timestamps.stamp(guard.clock.latest, floor));
@@ -354,7 +382,7 @@ impl Coordinator {
     /// rejected. Without, they get another attempt.
     fn abort(
         &mut self,
-        handle: Handle,
+        handle: SlabHandle,
         reason: Option<Rejection>,
         context: &mut CoordinatorContext,
     ) {

@@ -223,7 +223,6 @@ mod outbox;
 mod redo;
 mod row;
 mod rows;
-mod slab_map;
 mod tenure;
 mod timeline;
 mod timestamps;
@@ -234,5 +233,5 @@ pub use outbox::{
     RequestTag, Reveals,
 };
 pub use redo::Redo;
-pub use tenure::{LeaseGuard, Tenure};
+pub use tenure::{LeaseGuard, PREFETCH_GROUP, Tenure, prefetch_for_answers, prefetch_for_requests};
 pub use timestamps::TimestampAllocator;

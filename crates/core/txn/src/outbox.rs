@@ -5,14 +5,10 @@ use std::collections::VecDeque;
 use slab::Slab;
 use tally_types::{
     Attempt, CallId, Failure, Key, NodeId, Position, ProtocolRequest, Rejection, Request, Response,
-    ScanKind, Span, Timestamp, Uptime, Vote,
+    ScanKind, SlabHandle, Span, Timestamp, Uptime, Vote, shrink_slab,
 };
 
-use crate::{
-    coordinator::Recheck,
-    redo::RedoBuilder,
-    slab_map::{Handle, shrink_slab},
-};
+use crate::{coordinator::Recheck, redo::RedoBuilder};
 
 /// Where a call came from.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -68,7 +64,7 @@ pub(crate) enum Asked {
 pub(crate) struct VoteId {
     /// Where the coordinator had the attempt's id. If the attempt has ended, another id may be
     /// there by now, with other attempts.
-    pub open: Handle,
+    pub open: SlabHandle,
     pub attempt: Attempt,
     pub op: u32,
     pub row: Key,
@@ -182,6 +178,11 @@ impl Outbox {
     pub fn ask(&mut self, why: Asked, request: impl Into<Request>) {
         let tag = RequestTag(self.asked.insert(why));
         self.at_once(Effect::Ask(tag, request.into()));
+    }
+
+    /// Why a request was sent.
+    pub fn asked(&self, tag: &RequestTag) -> &Asked {
+        &self.asked[tag.0]
     }
 
     /// Why the request was sent that has now been answered.

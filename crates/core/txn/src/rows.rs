@@ -16,23 +16,25 @@ use std::{
 };
 
 use tally_types::{
-    Attempt, Head, Key, Overload, Rejection, Response, Row, Timestamp, Uptime, Vote, is_collected,
-    testhooks::reached,
+    Attempt, Head, Key, Overload, Probe, Rejection, Response, Row, SlabMap, Timestamp, Uptime,
+    Vote, is_collected, testhooks::reached,
 };
 
-pub(crate) use self::work::{Reader, Writer};
 use self::{
     cache::Cache,
     recent::Recent,
-    settle::IntentState,
     wait_queue::WaitQueues,
     work::{Waiter, Work},
+};
+pub(crate) use self::{
+    cache::RowProbe,
+    settle::IntentState,
+    work::{Reader, Writer},
 };
 use crate::{
     LeaseGuard, Reveals,
     locks::{LockLog, LockTable},
     outbox::{Caller, Effect, Outbox},
-    slab_map::SlabMap,
     timeline::Timeline,
 };
 
@@ -107,8 +109,16 @@ impl Rows {
         self.cache.len()
     }
 
-    pub fn warmer<'a>(&'a self, key: &'a Key) -> impl Fn() + 'a {
-        self.cache.warmer(key)
+    pub fn probe_row(&self, key: &Key) -> RowProbe<'_> {
+        self.cache.probe(key)
+    }
+
+    pub fn probe_intent(
+        &self,
+        key: &Key,
+        attempt: Attempt,
+    ) -> Probe<'_, (Attempt, Key), IntentState> {
+        self.intents.probe(&(attempt, key.clone()))
     }
 
     /// Starts loading a row that will soon be wanted.

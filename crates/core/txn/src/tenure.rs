@@ -1,6 +1,8 @@
 //! A tenure: one unbroken spell of holding a range's lease. It is this crate's entry point, and
 //! hands each input to the coordinator or to the rows.
 
+mod prefetch;
+
 use std::time::Duration;
 
 use tally_storage::{Answer, Change};
@@ -9,6 +11,7 @@ use tally_types::{
     Timestamp, Uptime, When,
 };
 
+pub use self::prefetch::{PREFETCH_GROUP, prefetch_for_answers, prefetch_for_requests};
 use crate::{
     Caller, Effect, HistoricalScan, Locks, Redo, RequestTag, Reveals, TimestampAllocator,
     collector::Collector,
@@ -250,11 +253,6 @@ impl Tenure {
     /// The range's floor, and the highest timestamp that the tenure has served without logging it.
     pub fn served(&self) -> (Timestamp, Timestamp) {
         (self.rows.floor(), self.rows.high())
-    }
-
-    /// Returns a step that brings a row into the processor's cache, and does nothing else.
-    pub fn warmer<'a>(&'a self, key: &'a Key) -> impl Fn() + 'a {
-        self.rows.warmer(key)
     }
 
     /// How many rows are in memory.

@@ -8,10 +8,10 @@ mod slots;
 
 use std::ops::{Range, RangeInclusive};
 
-use tally_types::{Action, Attempt, Timestamp, testhooks::reached};
+use tally_types::{Action, Attempt, SlabHandle, Timestamp, testhooks::reached};
 
 use self::slots::Slots;
-use crate::{escrow::Escrow, slab_map::Handle};
+use crate::escrow::Escrow;
 
 pub(crate) const ALWAYS: RangeInclusive<Timestamp> = Timestamp::ZERO..=Timestamp::MAX;
 
@@ -28,9 +28,9 @@ const COMMITTED: Range<u64> = MAX_TIED..2 * MAX_TIED;
 #[derive(Debug)]
 pub(crate) enum Slot<W> {
     /// An undecided intent, at its prepare timestamp. Nothing behind it can go ahead.
-    Pending(Handle),
+    Pending(SlabHandle),
     /// A committed intent, at its commit timestamp.
-    Committed(Handle),
+    Committed(SlabHandle),
     /// Something that needs the row exactly as of this timestamp.
     Waiting(W),
 }
@@ -73,7 +73,7 @@ impl<W> Timeline<W> {
         &mut self,
         prepared: Timestamp,
         attempt: Attempt,
-        intent: Handle,
+        intent: SlabHandle,
         action: &Action,
     ) {
         self.escrow.add_intent(action);
@@ -84,7 +84,7 @@ impl<W> Timeline<W> {
     pub fn commit(
         &mut self,
         prepared: Timestamp,
-        intent: Handle,
+        intent: SlabHandle,
         action: &Action,
         committed: Timestamp,
     ) {
@@ -94,7 +94,7 @@ impl<W> Timeline<W> {
         self.insert(committed, COMMITTED, || Slot::Committed(intent));
     }
 
-    pub fn abort(&mut self, prepared: Timestamp, intent: Handle, action: &Action) {
+    pub fn abort(&mut self, prepared: Timestamp, intent: SlabHandle, action: &Action) {
         self.remove_pending(prepared, intent);
         self.escrow.remove_intent(action, false);
     }
@@ -125,7 +125,7 @@ impl<W> Timeline<W> {
 
     /// Takes the first slot if it is another commit at `at`. It belongs in the same version as the
     /// commit that [`Self::pop`] just gave out.
-    pub fn pop_tied(&mut self, at: Timestamp) -> Option<Handle> {
+    pub fn pop_tied(&mut self, at: Timestamp) -> Option<SlabHandle> {
         let first = self.slots.first().filter(|((first, _), _)| *first == at)?;
         let Slot::Committed(intent) = first.1 else { return None };
         self.slots.pop_first();
@@ -159,7 +159,7 @@ impl<W> Timeline<W> {
         panic!("too many intents at {at}");
     }
 
-    fn remove_pending(&mut self, prepared: Timestamp, intent: Handle) {
+    fn remove_pending(&mut self, prepared: Timestamp, intent: SlabHandle) {
         let is_it = |slot: &Slot<W>| matches!(slot, Slot::Pending(pending) if *pending == intent);
         let was_there = PENDING.into_iter().any(|tie| self.slots.remove_if((prepared, tie), is_it));
         assert!(was_there, "{intent:?} is no undecided intent at {prepared}");

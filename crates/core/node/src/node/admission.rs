@@ -9,7 +9,7 @@ use std::{iter, slice};
 
 use tally_txn::Origin;
 use tally_types::{
-    DataRequest, Overload, ProtocolRequest, RangeRequest, Rejection, Request, Stage, Uptime,
+    Call, DataRequest, Overload, ProtocolRequest, RangeRequest, Rejection, Request, Stage, Uptime,
 };
 
 use super::Node;
@@ -51,21 +51,22 @@ impl Admission {
 
 impl Node {
     /// Serves the calls that need not wait, and queues the rest.
-    pub(super) fn take_arrival(&mut self, Arrival { client, calls, at }: Arrival) {
+    pub(super) fn take_arrival(&mut self, Arrival { client, mut calls, at }: Arrival) {
         let now = self.host.uptime;
         self.timers.note_activity(now);
-        if self.admission.queue.has_time() {
-            self.warm_rows(calls.iter());
-        }
+        let prefetch = |node: &Self, calls: &[Call]| {
+            if node.admission.queue.has_time() {
+                node.prefetch_calls(calls);
+            }
+        };
         let mut served = 0;
-        for call in calls {
-            if let Some(admitted) =
-                self.admission.queue.offer(now, Applicant::new(client, call, at))
-            {
-                self.take_call(Origin::Client(client.0), admitted.call);
+        self.take_in_groups(&mut calls, prefetch, |node, call| {
+            let applicant = Applicant::new(client, call, at);
+            if let Some(admitted) = node.admission.queue.offer(now, applicant) {
+                node.take_call(Origin::Client(client.0), admitted.call);
                 served += 1;
             }
-        }
+        });
         if served > 0 {
             self.stopwatch.stage(Stage::Queue).add(now - at, served);
         }
@@ -75,18 +76,20 @@ impl Node {
     pub(super) fn admit_queued_calls(&mut self) {
         let (now, queue) = (self.host.uptime, &mut self.admission.queue);
         queue.advance(now);
-        let admitted = Vec::from_iter(iter::from_fn(|| queue.pop()));
+        let mut admitted = Vec::from_iter(iter::from_fn(|| queue.pop()));
         if !admitted.is_empty() || queue.waiting() > 0 {
             self.timers.note_activity(now);
         }
         for (caller, reason) in queue.take_refusals() {
             self.reject(caller, Rejection::Overloaded(reason));
         }
-        self.warm_rows(admitted.iter().map(|applicant| &applicant.call));
-        for Applicant { client, call, arrived, .. } in admitted {
-            self.stopwatch.stage(Stage::Queue).add(now - arrived, 1);
-            self.take_call(Origin::Client(client.0), call);
-        }
+        let prefetch = |node: &Self, group: &[Applicant]| {
+            node.prefetch_requests(group.iter().map(|applicant| &applicant.call.request));
+        };
+        self.take_in_groups(&mut admitted, prefetch, |node, admitted| {
+            node.stopwatch.stage(Stage::Queue).add(now - admitted.arrived, 1);
+            node.take_call(Origin::Client(admitted.client.0), admitted.call);
+        });
     }
 
     /// Takes the room that a request needs, or says which limit it met.

@@ -8,12 +8,12 @@
 use std::{collections::BTreeMap, mem, time::Duration};
 
 use tally_directory::Task;
-use tally_range::{RangeEffect, TenureId, timing};
+use tally_range::{Host, RangeEffect, Replica, TenureId, timing};
 use tally_storage::{Answer, Query};
 use tally_txn::{Caller, Effect, Origin, Referral, RequestTag, Reveals};
 use tally_types::{
-    Call, DataRequest, Forward, Interval, NodeId, Overload, Position, ProtocolRequest, RangeId,
-    Rejection, Reply, Request, Response, TOO_FAR_AHEAD, Timestamp, Uptime, When,
+    Call, DataRequest, Failure, Forward, Interval, NodeId, Overload, Position, RangeId, Rejection,
+    Reply, Request, Response, TOO_FAR_AHEAD, Timestamp, Uptime, When,
     testhooks::{Bug, planted},
 };
 
@@ -69,14 +69,18 @@ pub(super) struct Calls {
     pub commit_wait: CommitWait<(Origin, Reply)>,
     postponed: BTreeMap<(Uptime, u64), Postponed>,
     postponements: u64,
-    /// An empty list of effects, kept to reuse its allocation.
+    /// Empty lists, kept to reuse their memory, which is likely to be in the processor's cache.
     spare_effects: Vec<RangeEffect>,
+    spare_calls: Vec<Call>,
+    spare_results: Vec<(RequestPurpose, Result<Response, Failure>)>,
 }
 
 impl Calls {
     pub fn new() -> Self {
-        let (postponed, postponements, spare_effects) = Default::default();
-        Self { commit_wait: CommitWait::new(), postponed, postponements, spare_effects }
+        let (postponed, postponements) = Default::default();
+        let (spare_effects, spare_calls, spare_results) = Default::default();
+        let commit_wait = CommitWait::new();
+        Self { commit_wait, postponed, postponements, spare_effects, spare_calls, spare_results }
     }
 
     pub fn next_due(&self, clock: Option<Interval>, now: Uptime) -> Option<Uptime> {
@@ -87,22 +91,6 @@ impl Calls {
 }
 
 impl Node {
-    /// Prefetches the calls' rows into the CPU's cache. Finding a row is mostly waiting for memory,
-    /// and such waits overlap when they are back to back.
-    pub(super) fn warm_rows<'a>(&self, calls: impl Iterator<Item = &'a Call>) {
-        let warmers = calls.filter_map(|call| {
-            let key = match &call.request {
-                Request::Data(DataRequest::Read { key, .. }) => key,
-                Request::Protocol(ProtocolRequest::Prepare { ranked, .. }) => &ranked.op.key,
-                Request::Data(DataRequest::Commit(transaction)) => &transaction.ops.first()?.key,
-                _ => return None,
-            };
-            let (_, tenure) = self.replicas.find(key, Timestamp::MAX)?.replica.tenure()?;
-            Some(tenure.warmer(key))
-        });
-        warmers.collect::<Vec<_>>().into_iter().for_each(|warm| warm());
-    }
-
     /// Takes a call from a client or another node, to serve it or to relay it.
     pub(super) fn take_call(&mut self, origin: Origin, Call { id, request, forward }: Call) {
         let caller = Caller { origin, id };
@@ -146,7 +134,9 @@ impl Node {
                 self.serve_data(range, caller, request, arrived);
             }
             (Request::Protocol(request), Some(range)) => {
-                self.with(range, |replica, host| replica.serve_protocol(caller, request, host));
+                self.with_tenure(range, |replica, host| {
+                    replica.serve_protocol(caller, request, host)
+                });
             }
             (Request::Range(request), Some(range)) => {
                 self.with(range, |replica, host| replica.serve_range(caller, request, host));
@@ -186,7 +176,7 @@ impl Node {
                 Err(rejection) => return self.reject(caller, rejection),
             }
         }
-        self.with(range, |replica, host| replica.serve_data(caller, request, host));
+        self.with_tenure(range, |replica, host| replica.serve_data(caller, request, host));
     }
 
     /// How long a read above the safe time must wait, if the leaseholder cannot take it as it is.
@@ -297,21 +287,41 @@ impl Node {
         }
     }
 
+    /// Gives a replica an input for its tenure, and carries out the effects at once. Left until the
+    /// end of the turn, the effects of all inputs would pass through memory that is not cached.
+    pub(super) fn with_tenure(
+        &mut self,
+        range: RangeId,
+        call: impl FnOnce(&mut Replica, &mut Host),
+    ) {
+        self.with(range, |replica, host| {
+            call(replica, host);
+            replica.release_effects(host);
+        });
+        self.drain_effects();
+    }
+
+    /// Returns whether replicas had any effects to carry out.
+    fn drain_effects(&mut self) -> bool {
+        if self.host.out.effects.is_empty() {
+            return false;
+        }
+        let mut effects =
+            mem::replace(&mut self.host.out.effects, mem::take(&mut self.calls.spare_effects));
+        effects.drain(..).for_each(|effect| match effect {
+            RangeEffect::Tenure(tenure, effect) => self.carry_out(tenure, effect),
+            RangeEffect::Reply(_, caller, result) => self.reply(caller, result, Reveals::NOTHING),
+            RangeEffect::Refer(range, caller, referral) => self.refer(caller, referral, range),
+        });
+        self.calls.spare_effects = effects;
+        true
+    }
+
     /// Does what replicas and the router have asked for, until they ask for no more.
     pub(super) fn carry_out_effects(&mut self) {
         loop {
-            let mut effects =
-                mem::replace(&mut self.host.out.effects, mem::take(&mut self.calls.spare_effects));
             let retries = mem::take(&mut self.host.out.retries);
-            let idle = effects.is_empty() && retries.is_empty();
-            effects.drain(..).for_each(|effect| match effect {
-                RangeEffect::Tenure(tenure, effect) => self.carry_out(tenure, effect),
-                RangeEffect::Reply(_, caller, result) => {
-                    self.reply(caller, result, Reveals::NOTHING)
-                }
-                RangeEffect::Refer(range, caller, referral) => self.refer(caller, referral, range),
-            });
-            self.calls.spare_effects = effects;
+            let idle = !self.drain_effects() && retries.is_empty();
             for (caller, request) in retries {
                 self.dispatch(caller, request, self.host.uptime);
             }
@@ -377,12 +387,13 @@ impl Node {
 
     /// Returns whether the router had anything.
     fn drain_router(&mut self) -> bool {
-        let (me, now) = (self.host.id, self.host.uptime);
+        let now = self.host.uptime;
         for peer in self.catch_up.take_pings() {
             let (deadline, purpose) = (now + catch_up::PING_TIMEOUT, RequestPurpose::CatchUp(peer));
             self.router.submit_to(now, peer, Request::Ping, deadline, purpose);
         }
-        let mut own = Vec::new();
+        let me = self.host.id;
+        let mut own = mem::take(&mut self.calls.spare_calls);
         for (node, call) in self.router.take_calls() {
             if node == me {
                 own.push(call);
@@ -390,30 +401,35 @@ impl Node {
                 self.outbox.to(node).calls.push(call);
             }
         }
-        let finished: Vec<_> = self.router.take_finished().collect();
-        let busy = !own.is_empty() || !finished.is_empty();
-        for call in own {
-            self.serve(Caller { origin: Origin::Node(me), id: call.id }, call.request);
-        }
-        for (purpose, result) in finished {
-            match purpose {
-                RequestPurpose::Tenure(id, tag) => {
-                    self.with(id.range, |replica, host| replica.hear(id, tag, result, host));
-                }
-                RequestPurpose::Notice => {}
-                RequestPurpose::CatchUp(peer) if result.is_ok() => {
-                    self.outbox.to(peer).raft.extend(self.catch_up.drained(peer, now));
-                }
-                RequestPurpose::CatchUp(peer) => self.catch_up.give_up_on(peer),
-                RequestPurpose::RoutePrefetch => self.fetched_routes(),
-                RequestPurpose::RouteLookup(caller, position) => {
-                    self.finish_route_lookup(caller, &position)
-                }
-                RequestPurpose::DirectoryLeader(task) => self.directory_leader_heard(task, result),
-                RequestPurpose::Report(strays) => self.report_answered(result, strays),
-                RequestPurpose::Merge(purpose) => self.heard_of_merge(purpose, result),
-            }
-        }
+        let mut results = mem::take(&mut self.calls.spare_results);
+        let finished = self.router.take_finished();
+        results.extend(finished.filter(|(purpose, _)| !matches!(purpose, RequestPurpose::Notice)));
+        let busy = !own.is_empty() || !results.is_empty();
+        self.take_in_groups(&mut own, Self::prefetch_calls, |node, call| {
+            node.serve(Caller { origin: Origin::Node(me), id: call.id }, call.request);
+        });
+        self.take_in_groups(&mut results, Self::prefetch_results, Self::take_result);
+        (self.calls.spare_calls, self.calls.spare_results) = (own, results);
         busy
+    }
+
+    fn take_result(&mut self, (purpose, result): (RequestPurpose, Result<Response, Failure>)) {
+        match purpose {
+            RequestPurpose::Tenure(id, tag) => {
+                self.with_tenure(id.range, |replica, host| replica.hear(id, tag, result, host));
+            }
+            RequestPurpose::Notice => {}
+            RequestPurpose::CatchUp(peer) if result.is_ok() => {
+                self.outbox.to(peer).raft.extend(self.catch_up.drained(peer, self.host.uptime));
+            }
+            RequestPurpose::CatchUp(peer) => self.catch_up.give_up_on(peer),
+            RequestPurpose::RoutePrefetch => self.fetched_routes(),
+            RequestPurpose::RouteLookup(caller, position) => {
+                self.finish_route_lookup(caller, &position)
+            }
+            RequestPurpose::DirectoryLeader(task) => self.directory_leader_heard(task, result),
+            RequestPurpose::Report(strays) => self.report_answered(result, strays),
+            RequestPurpose::Merge(purpose) => self.heard_of_merge(purpose, result),
+        }
     }
 }

@@ -12,8 +12,8 @@
 use std::sync::Arc;
 
 use tally_types::{
-    Attempt, Decision, Key, Outcome, ProtocolRequest, RankedOp, Span, Timestamp, Transaction,
-    Uptime, Value, testhooks::reached,
+    Attempt, Decision, Key, Outcome, ProtocolRequest, RankedOp, SlabHandle, Span, Timestamp,
+    Transaction, Uptime, Value, testhooks::reached,
 };
 
 use super::{
@@ -24,7 +24,6 @@ use crate::{
     locks::{LockLog, LockNumber, StagingRecord},
     outbox::{Asked, CommitTimes, Effect, Outbox, VoteId},
     rows::Writer,
-    slab_map::Handle,
 };
 
 /// Each phase begins when every vote that the phase before asked for is in.
@@ -60,7 +59,7 @@ enum Subject {
 pub(super) struct Round {
     pub attempt: Attempt,
     /// The attempt's open id.
-    open: Handle,
+    open: SlabHandle,
     subject: Subject,
     /// The staging record, once it is in the log.
     lock: Option<LockNumber>,
@@ -80,7 +79,7 @@ pub(super) struct Round {
 impl Round {
     /// Starts an attempt. `stamped` is a timestamp that was taken for it, and not yet used.
     pub fn start(
-        open: Handle,
+        open: SlabHandle,
         transaction: Arc<Transaction>,
         stamped: Option<Timestamp>,
         contention: &Contention,
@@ -115,7 +114,7 @@ impl Round {
 
     /// Takes over an earlier tenure's attempt, and asks each of its rows whether it has the intent.
     pub fn recover(
-        open: Handle,
+        open: SlabHandle,
         lock: LockNumber,
         staging: StagingRecord,
         context: &mut CoordinatorContext,

@@ -1,8 +1,11 @@
 //! The rows that a tenure has in memory. With their floors, they are also its timestamp cache.
 
-use std::hint::black_box;
+use std::hash::BuildHasher;
 
-use tally_types::{Head, Key, Map, Op, Refusal, Timestamp, is_collected, testhooks::reached};
+use hashbrown::HashTable;
+use tally_types::{
+    FixedState, Head, Key, Op, Refusal, Timestamp, is_collected, prefetch, testhooks::reached,
+};
 
 use super::{Waiter, recent::Link};
 use crate::{
@@ -52,74 +55,114 @@ impl Cached {
     }
 }
 
+/// A row and its key, in two of the processor's cache lines.
+#[derive(Debug)]
+#[repr(align(64))]
+pub(crate) struct Entry {
+    key: Key,
+    row: Cached,
+}
+
+const _: () = assert!(size_of::<Entry>() <= 128);
+
+impl Entry {
+    pub fn prefetch_timeline(&self) {
+        if let Some(timeline) = &self.row.timeline {
+            prefetch(&**timeline);
+        }
+    }
+}
+
+/// A look-up of a row that has yet to touch the table's memory.
+pub(crate) struct RowProbe<'a> {
+    shard: &'a HashTable<Entry>,
+    hash: u64,
+}
+
+impl<'a> RowProbe<'a> {
+    /// Prefetches the entry that is most likely the row's, without waiting to compare its key.
+    pub fn prefetch(&self) -> Option<&'a Entry> {
+        self.shard.iter_hash(self.hash).next().inspect(|entry| prefetch(*entry))
+    }
+}
+
 /// A map that doubles in one go would stall the node, and fresh memory is slow to touch.
 const SHARDS: usize = 64;
 
 /// Rows by key, in shards that grow, and are swept, one at a time.
 #[derive(Debug)]
 pub(super) struct Cache {
-    shards: [Map<Key, Cached>; SHARDS],
+    shards: [HashTable<Entry>; SHARDS],
     /// The shard that was last searched for rows to evict.
     hand: usize,
     /// The rows whose values may be large. They are evicted as soon as they are idle.
     bulky: Vec<Key>,
 }
 
-fn shard(key: &Key) -> usize {
-    // Cheaper than a second hash. Keys that begin alike share a shard, which only makes that shard
-    // larger.
-    let rank = key.rank();
-    let folded = (rank >> 64) as u64 ^ rank as u64;
-    (folded.wrapping_mul(0x9e37_79b9_7f4a_7c15) >> (64 - SHARDS.ilog2())) as usize
+fn hash(key: &Key) -> u64 {
+    FixedState::default().hash_one(key)
+}
+
+/// A table uses both ends of a hash, so the shard is chosen by the middle.
+fn shard(hash: u64) -> usize {
+    (hash >> 32) as usize % SHARDS
 }
 
 impl Default for Cache {
     fn default() -> Self {
-        Self { shards: std::array::from_fn(|_| Map::default()), hand: 0, bulky: Vec::new() }
+        Self { shards: std::array::from_fn(|_| HashTable::new()), hand: 0, bulky: Vec::new() }
     }
 }
 
 impl Cache {
     pub fn len(&self) -> usize {
-        self.shards.iter().map(Map::len).sum()
+        self.shards.iter().map(HashTable::len).sum()
     }
 
     pub fn get(&mut self, key: &Key) -> Option<&mut Cached> {
-        self.shards[shard(key)].get_mut(key)
+        let hash = hash(key);
+        self.shards[shard(hash)].find_mut(hash, |it| it.key == *key).map(|it| &mut it.row)
     }
 
-    /// Returns a step that brings the row into the processor's cache, and does nothing else.
-    pub fn warmer<'a>(&'a self, key: &'a Key) -> impl Fn() + 'a {
-        let shard = &self.shards[shard(key)];
-        move || _ = black_box(shard.get(key).map(|row| (row.floor, row.head.is_some())))
+    pub fn probe(&self, key: &Key) -> RowProbe<'_> {
+        let hash = hash(key);
+        RowProbe { shard: &self.shards[shard(hash)], hash }
     }
 
     /// The row, which starts loading if it is new here.
     pub fn fetch(&mut self, key: &Key, out: &mut Outbox) -> &mut Cached {
-        self.shards[shard(key)].entry(key.clone()).or_insert_with(|| {
-            out.at_once(Effect::LoadRow(key.clone()));
-            if is_collected(key) {
-                self.bulky.push(key.clone());
+        let hashed = hash(key);
+        let entry = match self.shards[shard(hashed)].find_entry(hashed, |it| it.key == *key) {
+            Ok(entry) => entry,
+            Err(absent) => {
+                out.at_once(Effect::LoadRow(key.clone()));
+                if is_collected(key) {
+                    self.bulky.push(key.clone());
+                }
+                let new = Entry { key: key.clone(), row: Cached::default() };
+                absent.into_table().insert_unique(hashed, new, |it| hash(&it.key))
             }
-            Cached::default()
-        })
+        };
+        &mut entry.into_mut().row
     }
 
     /// Evicts the idle bulky rows, and up to `count` other idle rows. A row is idle if the engine
     /// has its head, and the range's `floor` covers its own. The range's floor trails the clock, so
     /// rows in use stay.
     pub fn evict(&mut self, mut count: usize, floor: Timestamp, written: u64) {
-        let is_idle = |_: &Key, row: &mut Cached| {
+        let is_idle = |Entry { row, .. }: &mut Entry| {
             row.head.is_some()
                 && row.timeline.is_none()
                 && row.floor <= floor
                 && row.changed_in <= written
         };
         self.bulky.retain(|key| {
-            let rows = &mut self.shards[shard(key)];
-            let stays = rows.get_mut(key).is_some_and(|row| !is_idle(key, row));
+            let hash = hash(key);
+            let found = self.shards[shard(hash)].find_entry(hash, |it| it.key == *key);
+            let Ok(mut entry) = found else { return false };
+            let stays = !is_idle(entry.get_mut());
             if !stays {
-                rows.remove(key);
+                entry.remove();
             }
             stays
         });
@@ -136,8 +179,8 @@ impl Cache {
     }
 
     pub fn into_waiters(self) -> impl Iterator<Item = Waiter> {
-        let rows = self.shards.into_iter().flat_map(Map::into_values);
-        rows.filter_map(|row| row.timeline)
+        let rows = self.shards.into_iter().flatten();
+        rows.filter_map(|entry| entry.row.timeline)
             .flat_map(|mut timeline| timeline.withdraw(ALWAYS, |_| true))
     }
 }

@@ -29,7 +29,7 @@ const SPARE_TIMELINES: usize = 256;
 
 /// An intent, and what is known of its decision.
 #[derive(Debug)]
-pub(super) struct IntentState {
+pub(crate) struct IntentState {
     pub intent: Intent,
     pub lock: LockNumber,
     status: Status,

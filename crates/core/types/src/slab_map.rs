@@ -11,17 +11,19 @@ use std::{
 
 use hashbrown::HashTable;
 use slab::Slab;
-use tally_types::FixedState;
+
+use crate::{FixedState, prefetch};
 
 /// The place of an entry in a [`SlabMap`]. Once the entry is removed, another may get its handle.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
-pub(crate) struct Handle(u32);
+pub struct SlabHandle(u32);
 
+/// A hash map whose entries stay in place, and can also be reached by their [handles](SlabHandle).
 #[derive(Debug)]
-pub(crate) struct SlabMap<K, V> {
+pub struct SlabMap<K, V> {
     entries: Slab<(K, V)>,
     /// The hash of each entry's key is kept here, so that the index can grow without the entries.
-    index: HashTable<(u32, Handle)>,
+    index: HashTable<(u32, SlabHandle)>,
 }
 
 impl<K, V> Default for SlabMap<K, V> {
@@ -40,11 +42,23 @@ fn widen(hash: u32) -> u64 {
 }
 
 impl<K: Hash + Eq, V> SlabMap<K, V> {
+    /// How many entries there are.
     pub fn len(&self) -> usize {
         self.entries.len()
     }
 
-    pub fn find(&self, key: &K) -> Option<Handle> {
+    /// Whether there are none.
+    pub fn is_empty(&self) -> bool {
+        self.entries.is_empty()
+    }
+
+    /// Hashes a key, so that its entry can be prefetched with little more work.
+    pub fn probe(&self, key: &K) -> Probe<'_, K, V> {
+        Probe { map: self, hash: hash(key) }
+    }
+
+    /// The handle of the entry with this key.
+    pub fn find(&self, key: &K) -> Option<SlabHandle> {
         let hash = hash(key);
         let is_it = |(its_hash, handle): &_| *its_hash == hash && self.key(*handle) == key;
         self.index.find(widen(hash), is_it).map(|(_, handle)| *handle)
@@ -52,37 +66,43 @@ impl<K: Hash + Eq, V> SlabMap<K, V> {
 
     /// Adds an entry, whose key must be new.
     #[inline]
-    pub fn insert(&mut self, key: K, value: V) -> Handle {
+    pub fn insert(&mut self, key: K, value: V) -> SlabHandle {
         let hash = hash(&key);
-        let handle = Handle(self.entries.insert((key, value)).try_into().expect("it is bounded"));
+        let handle =
+            SlabHandle(self.entries.insert((key, value)).try_into().expect("it is bounded"));
         self.index.insert_unique(widen(hash), (hash, handle), |(hash, _)| widen(*hash));
         handle
     }
 
+    /// Removes an entry, which must be there.
     #[inline]
-    pub fn remove(&mut self, handle: Handle) -> (K, V) {
+    pub fn remove(&mut self, handle: SlabHandle) -> (K, V) {
         let indexed = self.index.find_entry(widen(hash(self.key(handle))), |it| it.1 == handle);
         indexed.expect("every entry is in the index").remove();
         self.entries.remove(handle.0 as usize)
     }
 
-    pub fn key(&self, handle: Handle) -> &K {
+    fn key(&self, handle: SlabHandle) -> &K {
         &self.entries[handle.0 as usize].0
     }
 
-    pub fn get(&self, handle: Handle) -> Option<&(K, V)> {
+    /// The entry that has this handle now, if any does.
+    pub fn get(&self, handle: SlabHandle) -> Option<&(K, V)> {
         self.entries.get(handle.0 as usize)
     }
 
-    pub fn get_mut(&mut self, handle: Handle) -> Option<(&K, &mut V)> {
+    /// As [`Self::get`].
+    pub fn get_mut(&mut self, handle: SlabHandle) -> Option<(&K, &mut V)> {
         self.entries.get_mut(handle.0 as usize).map(|(key, value)| (&*key, value))
     }
 
-    // Both ways to iterate go by the index, which shrinks even when the slab cannot.
+    /// The entries, in an order that is the same in every run. It goes by the index, which shrinks
+    /// even when the slab cannot.
     pub fn iter(&self) -> impl Iterator<Item = &(K, V)> {
         self.index.iter().map(|(_, handle)| &self.entries[handle.0 as usize])
     }
 
+    /// Visits the entries, in the order of [`Self::iter`].
     pub fn for_each_mut(&mut self, mut visit: impl FnMut(&K, &mut V)) {
         for (_, handle) in &self.index {
             let (key, value) = &mut self.entries[handle.0 as usize];
@@ -90,6 +110,7 @@ impl<K: Hash + Eq, V> SlabMap<K, V> {
         }
     }
 
+    /// The values, in no useful order.
     pub fn into_values(self) -> impl Iterator<Item = V> {
         self.entries.into_iter().map(|(_, (_, value))| value)
     }
@@ -101,8 +122,35 @@ impl<K: Hash + Eq, V> SlabMap<K, V> {
     }
 }
 
+/// A look-up in a [`SlabMap`] that has yet to touch the map's memory.
+#[derive(Debug)]
+pub struct Probe<'a, K, V> {
+    map: &'a SlabMap<K, V>,
+    hash: u32,
+}
+
+impl<K, V> Probe<'_, K, V> {
+    /// Reads the index, and prefetches the entry if there seems to be one.
+    #[inline]
+    pub fn prefetch(&self) {
+        if let Some((_, handle)) = self.map.index.find(widen(self.hash), |it| it.0 == self.hash) {
+            self.map.prefetch(*handle);
+        }
+    }
+}
+
+impl<K, V> SlabMap<K, V> {
+    /// Prefetches the entry that has this handle now, if any does.
+    #[inline]
+    pub fn prefetch(&self, handle: SlabHandle) {
+        if let Some(entry) = self.entries.get(handle.0 as usize) {
+            prefetch(entry);
+        }
+    }
+}
+
 /// Gives back what a slab has to spare at its end, if that is much.
-pub(crate) fn shrink_slab<T>(slab: &mut Slab<T>) {
+pub fn shrink_slab<T>(slab: &mut Slab<T>) {
     if slab.capacity() > roomy(slab.len()) * 4 {
         slab.shrink_to_fit();
     }
@@ -113,16 +161,16 @@ fn roomy(len: usize) -> usize {
     len * 4 + 256
 }
 
-impl<K, V> Index<Handle> for SlabMap<K, V> {
+impl<K, V> Index<SlabHandle> for SlabMap<K, V> {
     type Output = V;
 
-    fn index(&self, handle: Handle) -> &V {
+    fn index(&self, handle: SlabHandle) -> &V {
         &self.entries[handle.0 as usize].1
     }
 }
 
-impl<K, V> IndexMut<Handle> for SlabMap<K, V> {
-    fn index_mut(&mut self, handle: Handle) -> &mut V {
+impl<K, V> IndexMut<SlabHandle> for SlabMap<K, V> {
+    fn index_mut(&mut self, handle: SlabHandle) -> &mut V {
         &mut self.entries[handle.0 as usize].1
     }
 }

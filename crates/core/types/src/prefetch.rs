@@ -1,0 +1,31 @@
+//! Software prefetching: asking the processor for memory that will soon be used.
+//!
+//! The node's thread mostly waits for memory. A cache miss that is waited for costs over ten times
+//! as much as one that overlaps with others, and unlike a load, a prefetch is never waited for.
+
+const CACHE_LINE: usize = 64;
+
+/// Starts bringing all of `value` into the processor's cache, and does nothing else.
+#[inline]
+pub fn prefetch<T: ?Sized>(value: &T) {
+    let start = std::ptr::from_ref(value).cast::<i8>();
+    let bytes = size_of_val(value);
+    for line in 0..bytes.div_ceil(CACHE_LINE) {
+        prefetch_line(start.wrapping_add(line * CACHE_LINE));
+    }
+    if align_of_val(value) < CACHE_LINE {
+        prefetch_line(start.wrapping_add(bytes.saturating_sub(1)));
+    }
+}
+
+#[cfg(target_arch = "x86_64")]
+#[allow(unsafe_code, reason = "stable Rust has no safe prefetch; see journal/memory-layout.md")]
+#[inline]
+fn prefetch_line(address: *const i8) {
+    use std::arch::x86_64::{_MM_HINT_T0, _mm_prefetch};
+    // SAFETY: every x86-64 processor has the instruction, which is only a hint and cannot fault.
+    unsafe { _mm_prefetch::<_MM_HINT_T0>(address) }
+}
+
+#[cfg(not(target_arch = "x86_64"))]
+fn prefetch_line(_: *const i8) {}
