@@ -254,7 +254,7 @@ impl Node {
 
         for (peer, message) in self.host.out.messages.drain(..) {
             if let Some(message) = self.catch_up.pass(peer, message, now.uptime) {
-                self.outbox.to(peer).raft.push(message);
+                self.outbox.raft(peer, message);
             }
         }
         self.review_load();
@@ -356,6 +356,7 @@ impl Node {
         self.take_in_groups(&mut frame.replies, Self::prefetch_replies, |node, reply| {
             node.take_reply(from, reply);
         });
+        self.take_results();
     }
 
     /// Notes what any frame shows: whether there is work, and whether the sender has restarted.
@@ -490,6 +491,7 @@ impl Node {
                 self.replicas.touch(range);
             }
             self.handle_events(range, events);
+            self.drain_effects();
         }
     }
 

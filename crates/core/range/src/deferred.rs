@@ -1,10 +1,10 @@
 //! Effects that wait for their log entries to commit.
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, mem};
 
 use tally_storage::LogPoint;
 use tally_txn::{Effect, Referral};
-use tally_types::testhooks::reached;
+use tally_types::{prefetch_spare, testhooks::reached};
 
 use crate::{Actions, RangeEffect};
 
@@ -23,7 +23,9 @@ pub(crate) struct Deferred {
 impl Deferred {
     pub fn push(&mut self, entry: LogPoint, effect: RangeEffect) {
         let spare = || self.spare.pop().unwrap_or_default();
-        self.waiting.entry((entry.term, entry.index)).or_insert_with(spare).push(effect);
+        let effects = self.waiting.entry((entry.term, entry.index)).or_insert_with(spare);
+        effects.push(effect);
+        prefetch_spare(effects);
     }
 
     /// Releases the effects that waited for `entry`. Effects that waited for an earlier entry which
@@ -33,6 +35,9 @@ impl Deferred {
         while let Some(first) = self.waiting.first_entry().filter(|first| *first.key() <= applied) {
             match first.remove_entry() {
                 (awaited, mut effects) if awaited == applied => {
+                    if out.effects.is_empty() {
+                        mem::swap(&mut out.effects, &mut effects);
+                    }
                     out.effects.append(&mut effects);
                     if self.spare.len() < SPARE_LISTS && effects.capacity() <= MAX_SPARE_CAPACITY {
                         self.spare.push(effects);
@@ -45,7 +50,7 @@ impl Deferred {
 
     /// Fails every effect, because the replica may never learn whether the entries committed.
     pub fn abandon(&mut self, out: &mut Actions) {
-        std::mem::take(&mut self.waiting).into_values().for_each(|effects| interrupt(effects, out));
+        mem::take(&mut self.waiting).into_values().for_each(|effects| interrupt(effects, out));
     }
 }
 

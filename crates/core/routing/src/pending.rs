@@ -21,7 +21,8 @@ const RELAYED_COPIES: u32 = 3;
 /// Who wants a request's result.
 #[derive(Debug)]
 pub(crate) enum Owner<T> {
-    Caller(T),
+    /// A caller, with its token unless it wants no result.
+    Caller(Option<T>),
     /// A probe, for a search or only to refresh the cache.
     Probe(Option<SearchTarget>),
     Lookup,

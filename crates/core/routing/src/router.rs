@@ -139,7 +139,14 @@ impl<T> Router<T> {
     /// with `Done` as soon as it has been sent.
     pub fn submit(&mut self, now: Uptime, request: Request, deadline: Uptime, token: T) {
         self.submitted += 1;
-        let serial = self.enter(request, Owner::Caller(token), deadline, None);
+        let serial = self.enter(request, Owner::Caller(Some(token)), deadline, None);
+        self.dispatch(now, serial);
+    }
+
+    /// As [`Self::submit`], for a request whose result nobody wants.
+    pub fn notify(&mut self, now: Uptime, request: Request, deadline: Uptime) {
+        self.submitted += 1;
+        let serial = self.enter(request, Owner::Caller(None), deadline, None);
         self.dispatch(now, serial);
     }
 
@@ -153,7 +160,7 @@ impl<T> Router<T> {
         token: T,
     ) {
         self.submitted += 1;
-        let serial = self.enter(request, Owner::Caller(token), deadline, Some(node));
+        let serial = self.enter(request, Owner::Caller(Some(token)), deadline, Some(node));
         self.dispatch(now, serial);
     }
 
@@ -572,7 +579,9 @@ impl<T> Router<T> {
         match pending.owner {
             Owner::Caller(token) => {
                 self.submitted -= 1;
-                self.finished.push((token, result));
+                if let Some(token) = token {
+                    self.finished.push((token, result));
+                }
             }
             Owner::Lookup => self.looking_up = false,
             Owner::Probe(_) => {

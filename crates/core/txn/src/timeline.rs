@@ -32,7 +32,7 @@ pub(crate) enum Slot<W> {
     /// A committed intent, at its commit timestamp.
     Committed(SlabHandle),
     /// Something that needs the row exactly as of this timestamp.
-    Waiting(W),
+    Waiting(Box<W>),
 }
 
 /// The intents and waiters of one row.
@@ -62,6 +62,15 @@ impl<W> Timeline<W> {
 
     pub fn is_empty(&self) -> bool {
         self.slots.first().is_none()
+    }
+
+    /// Whether an empty timeline is worth keeping for another row.
+    pub fn is_small(&self) -> bool {
+        self.slots.is_small()
+    }
+
+    pub fn prefetch_slots(&self) {
+        self.slots.prefetch_ends();
     }
 
     /// Whether the row as of `at` is still to be worked out.
@@ -106,7 +115,7 @@ impl<W> Timeline<W> {
 
     pub fn wait(&mut self, at: Timestamp, waiter: W) {
         self.sequence += 1;
-        let is_new = self.slots.try_insert((at, self.sequence), Slot::Waiting(waiter));
+        let is_new = self.slots.try_insert((at, self.sequence), Slot::Waiting(waiter.into()));
         assert!(is_new, "each waiter has a sequence number of its own");
     }
 
@@ -142,7 +151,7 @@ impl<W> Timeline<W> {
         let is_chosen = |slot: &Slot<W>| matches!(slot, Slot::Waiting(waiter) if chosen(waiter));
         let waiters =
             self.slots.extract_if(places, is_chosen).into_iter().filter_map(|slot| match slot {
-                Slot::Waiting(waiter) => Some(waiter),
+                Slot::Waiting(waiter) => Some(*waiter),
                 _ => None,
             });
         waiters.collect()

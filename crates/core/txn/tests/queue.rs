@@ -61,7 +61,7 @@ impl Participant {
     }
 
     fn prepare(&mut self, number: u64, delta: i64, priority: Priority) -> Vec<Told> {
-        let ranked = Box::new(RankedOp { op: op(Action::Add(delta)), priority });
+        let ranked = RankedOp { op: op(Action::Add(delta)), priority }.into();
         self.step(number, ProtocolRequest::Prepare { id: key(), attempt: attempt(number), ranked })
     }
 

@@ -137,13 +137,19 @@ impl Span {
     }
 
     /// Whether `key` itself is inside: its record, or its row's newest version.
+    #[inline]
     pub fn contains_key(&self, key: &[u8]) -> bool {
         self.contains_at(key, Timestamp::MAX)
     }
 
     /// Whether this span answers for `key` at the timestamp `at`.
+    #[inline]
     pub fn contains_at(&self, key: &[u8], at: Timestamp) -> bool {
-        self.start.cmp_to(key, at).is_le() && self.end.cmp_to(key, at).is_gt()
+        let (start, wanted, end) = (self.start.key.rank(), rank(key), self.end.key.rank());
+        if wanted == start || wanted == end {
+            return self.start.cmp_to(key, at).is_le() && self.end.cmp_to(key, at).is_gt();
+        }
+        start < wanted && wanted < end
     }
 
     /// Whether any position is inside both.

@@ -71,7 +71,7 @@ pub use foldhash::fast::FixedState;
 pub use format::*;
 pub use key::*;
 pub use overload::*;
-pub use prefetch::prefetch;
+pub use prefetch::*;
 pub use range::*;
 pub use request::*;
 pub use reservation::*;

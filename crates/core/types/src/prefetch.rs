@@ -18,6 +18,14 @@ pub fn prefetch<T: ?Sized>(value: &T) {
     }
 }
 
+/// Prefetches the room that the next pushes to `list` will fill. A store that misses the cache
+/// holds up all later stores, and soon the whole processor.
+#[inline]
+pub fn prefetch_spare<T>(list: &mut Vec<T>) {
+    let spare = list.spare_capacity_mut();
+    prefetch(&spare[..spare.len().min((4 * CACHE_LINE).div_ceil(size_of::<T>()))]);
+}
+
 #[cfg(target_arch = "x86_64")]
 #[allow(unsafe_code, reason = "stable Rust has no safe prefetch; see journal/memory-layout.md")]
 #[inline]

@@ -184,7 +184,7 @@ pub enum RangeRequest {
 #[allow(missing_docs, reason = "each variant's comment covers its fields")]
 pub enum ProtocolRequest {
     /// Asks a row to add an intent for one operation of the transaction `id`. Answered with `Vote`.
-    Prepare { id: Key, attempt: Attempt, ranked: Box<RankedOp> },
+    Prepare { id: Key, attempt: Attempt, ranked: Arc<RankedOp> },
     /// Asks, for a recovery, whether a row has an attempt's intent. It adds no intent, and keeps
     /// the attempt from adding one later. Answered with `Vote`.
     QueryIntent { key: Key, attempt: Attempt },

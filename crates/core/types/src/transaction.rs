@@ -1,6 +1,6 @@
 //! One-shot transactions, their outcomes, and the messages that commit them.
 
-use std::time::Duration;
+use std::{sync::Arc, time::Duration};
 
 use serde::{Deserialize, Serialize};
 
@@ -232,7 +232,7 @@ pub struct RankedOp {
     pub priority: Priority,
 }
 
-impl From<Op> for Box<RankedOp> {
+impl From<Op> for Arc<RankedOp> {
     fn from(op: Op) -> Self {
         Self::new(RankedOp { op, priority: Priority::default() })
     }

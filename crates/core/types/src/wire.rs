@@ -23,6 +23,16 @@ pub fn append<T: Serialize + ?Sized>(value: &T, bytes: &mut Vec<u8>) {
     postcard::serialize_with_flavor(value, Appender(bytes)).expect("writing to memory cannot fail");
 }
 
+/// As [`append`] of a number, but quicker.
+#[inline]
+pub fn append_varint(mut number: u64, bytes: &mut Vec<u8>) {
+    while number >= 0x80 {
+        bytes.push(number as u8 | 0x80);
+        number >>= 7;
+    }
+    bytes.push(number as u8);
+}
+
 /// How many bytes the encoding of `value` takes.
 pub fn size<T: Serialize + ?Sized>(value: &T) -> usize {
     postcard::serialize_with_flavor(value, Size::default()).expect("counting cannot fail")

@@ -5,8 +5,9 @@
 
 use std::{collections::BTreeMap, time::Duration};
 
+use tally_range::RaftMessage;
 use tally_txn::Origin;
-use tally_types::{Map, NodeId, Overload, OverloadCounts, Reply, Uptime};
+use tally_types::{Call, Map, NodeId, Overload, OverloadCounts, Reply, Uptime, prefetch_spare};
 
 use crate::{ClientId, Frame, net::pacing::Pacer};
 
@@ -17,6 +18,40 @@ pub(crate) struct Outgoing {
     pub replies: Vec<(ClientId, Vec<Reply>)>,
 }
 
+/// How much room to give a new list of one kind, going by the last send round. Growing a list step
+/// by step would copy it through memory that is not cached.
+#[derive(Debug, Default)]
+struct ListRoom(usize);
+
+impl ListRoom {
+    const MAX: usize = 256;
+
+    #[inline]
+    fn push<T>(&self, list: &mut Vec<T>, item: T) {
+        if list.is_empty() {
+            list.reserve(self.0);
+        }
+        list.push(item);
+        prefetch_spare(list);
+    }
+
+    fn learn(&mut self, lengths: impl Iterator<Item = usize>) {
+        let lengths = lengths.filter(|length| *length > 0);
+        let (lists, items) = lengths.fold((0, 0), |(lists, items), it| (lists + 1, items + it));
+        if let Some(twice_the_mean) = (2 * items).checked_div(lists) {
+            self.0 = twice_the_mean.min(Self::MAX);
+        }
+    }
+}
+
+#[derive(Debug, Default)]
+struct Rooms {
+    raft: ListRoom,
+    calls: ListRoom,
+    peers_replies: ListRoom,
+    clients_replies: ListRoom,
+}
+
 #[derive(Debug)]
 pub(crate) struct Outbox {
     from: NodeId,
@@ -25,6 +60,7 @@ pub(crate) struct Outbox {
     incarnations: Map<NodeId, u64>,
     frames: BTreeMap<NodeId, Frame>,
     replies: BTreeMap<ClientId, Vec<Reply>>,
+    rooms: Rooms,
     pub pacer: Pacer,
     /// Large replies beyond this, in one frame, are shed. Entries and votes would wait behind them.
     max_read_bytes: usize,
@@ -46,6 +82,7 @@ impl Outbox {
             incarnations,
             frames,
             replies,
+            rooms: Rooms::default(),
             pacer: Pacer::new(send_every),
             max_read_bytes,
             overloads,
@@ -54,24 +91,39 @@ impl Outbox {
 
     /// The frame being filled for a peer.
     pub fn to(&mut self, peer: NodeId) -> &mut Frame {
+        self.frame_and_rooms(peer).0
+    }
+
+    fn frame_and_rooms(&mut self, peer: NodeId) -> (&mut Frame, &Rooms) {
         let frame =
             || Frame::new(self.from, self.incarnation, self.incarnations.get(&peer).copied());
-        self.frames.entry(peer).or_insert_with(frame)
+        (self.frames.entry(peer).or_insert_with(frame), &self.rooms)
+    }
+
+    pub fn raft(&mut self, to: NodeId, message: RaftMessage) {
+        let (frame, rooms) = self.frame_and_rooms(to);
+        rooms.raft.push(&mut frame.raft, message);
+    }
+
+    pub fn call(&mut self, to: NodeId, call: Call) {
+        let (frame, rooms) = self.frame_and_rooms(to);
+        rooms.calls.push(&mut frame.calls, call);
     }
 
     pub fn reply(&mut self, to: Origin, mut reply: Reply) {
         let peer = match to {
             Origin::Client(client) => {
-                return self.replies.entry(ClientId(client)).or_default().push(reply);
+                let replies = self.replies.entry(ClientId(client)).or_default();
+                return self.rooms.clients_replies.push(replies, reply);
             }
             Origin::Node(peer) => peer,
         };
         if self.to(peer).bytes_read >= self.max_read_bytes && reply.shed(Overload::RelayedReads) {
             self.overloads.count(Overload::RelayedReads);
         }
-        let frame = self.to(peer);
+        let (frame, rooms) = self.frame_and_rooms(peer);
         frame.bytes_read += reply.bytes_read();
-        frame.replies.push(reply);
+        rooms.peers_replies.push(&mut frame.replies, reply);
     }
 
     /// Notes which incarnation of its sender `frame` is from. Returns whether the previous frame
@@ -113,6 +165,10 @@ impl Outbox {
             return Outgoing::default();
         }
         self.pacer.begin_round(now, horizon);
+        self.rooms.raft.learn(self.frames.values().map(|frame| frame.raft.len()));
+        self.rooms.calls.learn(self.frames.values().map(|frame| frame.calls.len()));
+        self.rooms.peers_replies.learn(self.frames.values().map(|frame| frame.replies.len()));
+        self.rooms.clients_replies.learn(self.replies.values().map(Vec::len));
         let mut try_send = |link| self.pacer.try_send(link, now);
         let frames = self.frames.extract_if(.., |peer, _| try_send(Origin::Node(*peer))).collect();
         let replies = self.replies.extract_if(.., |client, _| try_send(Origin::Client(client.0)));

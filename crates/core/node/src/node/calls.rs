@@ -41,8 +41,6 @@ const MAX_POSTPONED: usize = 1 << 17;
 #[derive(Debug)]
 pub(super) enum RequestPurpose {
     Tenure(TenureId, RequestTag),
-    /// A tenure's message whose answer does not matter.
-    Notice,
     DirectoryLeader(Task),
     /// A report that listed these ranges as strays.
     Report(Vec<RangeId>),
@@ -69,18 +67,19 @@ pub(super) struct Calls {
     pub commit_wait: CommitWait<(Origin, Reply)>,
     postponed: BTreeMap<(Uptime, u64), Postponed>,
     postponements: u64,
+    /// Calls from the node's router to the node itself.
+    own: Vec<Call>,
     /// Empty lists, kept to reuse their memory, which is likely to be in the processor's cache.
     spare_effects: Vec<RangeEffect>,
-    spare_calls: Vec<Call>,
     spare_results: Vec<(RequestPurpose, Result<Response, Failure>)>,
 }
 
 impl Calls {
     pub fn new() -> Self {
         let (postponed, postponements) = Default::default();
-        let (spare_effects, spare_calls, spare_results) = Default::default();
+        let (own, spare_effects, spare_results) = Default::default();
         let commit_wait = CommitWait::new();
-        Self { commit_wait, postponed, postponements, spare_effects, spare_calls, spare_results }
+        Self { commit_wait, postponed, postponements, own, spare_effects, spare_results }
     }
 
     pub fn next_due(&self, clock: Option<Interval>, now: Uptime) -> Option<Uptime> {
@@ -302,7 +301,7 @@ impl Node {
     }
 
     /// Returns whether replicas had any effects to carry out.
-    fn drain_effects(&mut self) -> bool {
+    pub(super) fn drain_effects(&mut self) -> bool {
         if self.host.out.effects.is_empty() {
             return false;
         }
@@ -343,7 +342,9 @@ impl Node {
                 self.send(request, TENURE_REQUEST_TIMEOUT, RequestPurpose::Tenure(tenure, tag))
             }
             Effect::Tell(request) => {
-                self.send(request.into(), TENURE_REQUEST_TIMEOUT, RequestPurpose::Notice)
+                let now = self.host.uptime;
+                self.router.notify(now, request.into(), now + TENURE_REQUEST_TIMEOUT);
+                self.take_router_calls();
             }
             Effect::LoadRow(key) => {
                 self.queries.ask(Query::Head(key.clone()), Job::Load(tenure, key))
@@ -383,6 +384,17 @@ impl Node {
 
     pub(super) fn send(&mut self, request: Request, timeout: Duration, purpose: RequestPurpose) {
         self.router.submit(self.host.uptime, request, self.host.uptime + timeout, purpose);
+        self.take_router_calls();
+    }
+
+    fn take_router_calls(&mut self) {
+        for (node, call) in self.router.take_calls() {
+            if node == self.host.id {
+                self.calls.own.push(call);
+            } else {
+                self.outbox.call(node, call);
+            }
+        }
     }
 
     /// Returns whether the router had anything.
@@ -392,25 +404,26 @@ impl Node {
             let (deadline, purpose) = (now + catch_up::PING_TIMEOUT, RequestPurpose::CatchUp(peer));
             self.router.submit_to(now, peer, Request::Ping, deadline, purpose);
         }
-        let me = self.host.id;
-        let mut own = mem::take(&mut self.calls.spare_calls);
-        for (node, call) in self.router.take_calls() {
-            if node == me {
-                own.push(call);
-            } else {
-                self.outbox.to(node).calls.push(call);
-            }
-        }
-        let mut results = mem::take(&mut self.calls.spare_results);
-        let finished = self.router.take_finished();
-        results.extend(finished.filter(|(purpose, _)| !matches!(purpose, RequestPurpose::Notice)));
-        let busy = !own.is_empty() || !results.is_empty();
+        self.take_router_calls();
+        let (origin, mut own) = (Origin::Node(self.host.id), mem::take(&mut self.calls.own));
+        let had_calls = !own.is_empty();
         self.take_in_groups(&mut own, Self::prefetch_calls, |node, call| {
-            node.serve(Caller { origin: Origin::Node(me), id: call.id }, call.request);
+            node.serve(Caller { origin, id: call.id }, call.request);
         });
+        // Keep the list's memory, and the calls that were made meanwhile.
+        own.append(&mut self.calls.own);
+        self.calls.own = own;
+        self.take_results() || had_calls
+    }
+
+    /// Hands out the results of the node's requests, and returns whether there were any.
+    pub(super) fn take_results(&mut self) -> bool {
+        let mut results = mem::take(&mut self.calls.spare_results);
+        results.extend(self.router.take_finished());
+        let had_results = !results.is_empty();
         self.take_in_groups(&mut results, Self::prefetch_results, Self::take_result);
-        (self.calls.spare_calls, self.calls.spare_results) = (own, results);
-        busy
+        self.calls.spare_results = results;
+        had_results
     }
 
     fn take_result(&mut self, (purpose, result): (RequestPurpose, Result<Response, Failure>)) {
@@ -418,7 +431,6 @@ impl Node {
             RequestPurpose::Tenure(id, tag) => {
                 self.with_tenure(id.range, |replica, host| replica.hear(id, tag, result, host));
             }
-            RequestPurpose::Notice => {}
             RequestPurpose::CatchUp(peer) if result.is_ok() => {
                 self.outbox.to(peer).raft.extend(self.catch_up.drained(peer, self.host.uptime));
             }

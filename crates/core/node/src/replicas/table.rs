@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use tally_range::Replica;
-use tally_types::{Descriptor, Map, RangeId, Route, Timestamp, Uptime, count_through};
+use tally_types::{Descriptor, Map, RangeId, Route, Timestamp, Uptime, count_through, rank};
 
 /// A replica, and the node's notes on it.
 pub(crate) struct Hosted {
@@ -37,16 +37,21 @@ pub(crate) struct Layout {
     ranges: Vec<Arc<Descriptor>>,
     /// The rank of each span's end key, which makes the search fast.
     ends: Vec<u128>,
+    /// The rank of each span's start key, and its range. Most searches need no descriptor.
+    starts: Vec<(u128, RangeId)>,
 }
 
 impl Layout {
+    #[inline]
     fn index(&self, key: &[u8], at: Timestamp) -> usize {
         count_through(&self.ranges, &self.ends, |range| &range.span.end, key, at)
     }
 
     pub fn find(&self, key: &[u8], at: Timestamp) -> Option<RangeId> {
-        let range = self.ranges.get(self.index(key, at))?;
-        range.span.start.cmp_to(key, at).is_le().then_some(range.id)
+        let index = self.index(key, at);
+        let (start, range) = *self.starts.get(index)?;
+        let is_inside = start < rank(key) || self.ranges[index].span.start.cmp_to(key, at).is_le();
+        is_inside.then_some(range)
     }
 
     pub fn overlapping<'a>(
@@ -160,7 +165,8 @@ impl ReplicaTable {
             assert!(pair[0].span.end <= pair[1].span.start, "replicas overlap: {pair:?}");
         }
         let ends = ranges.iter().map(|range| range.span.end.key.rank()).collect();
-        self.layout = Layout { ranges, ends };
+        let starts = ranges.iter().map(|range| (range.span.start.key.rank(), range.id)).collect();
+        self.layout = Layout { ranges, ends, starts };
     }
 
     /// The routes of a replica and those next to it here, which are what a split or merge made.

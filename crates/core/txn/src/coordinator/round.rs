@@ -253,7 +253,7 @@ impl Round {
         if span.contains_key(&op.key) {
             rows.write(guard, Writer::Local { vote_id, id: id.clone(), priority }, op, out);
         } else {
-            let (id, ranked) = (id.clone(), Box::new(RankedOp { op: op.clone(), priority }));
+            let (id, ranked) = (id.clone(), Arc::new(RankedOp { op: op.clone(), priority }));
             out.ask(Asked::Vote(vote_id), ProtocolRequest::Prepare { id, attempt, ranked });
         }
     }

@@ -78,7 +78,7 @@ impl Encoder {
     }
 
     pub fn remove(&mut self, age: u64) {
-        wire::append(&(age << 1 | REMOVAL), &mut self.bytes);
+        wire::append_varint(age << 1 | REMOVAL, &mut self.bytes);
     }
 
     pub fn add_intent(&mut self, attempt: Attempt, key: &Key, intent: &Intent) {
@@ -86,7 +86,7 @@ impl Encoder {
         self.transaction(if delay == 0 { 0 } else { DELAYED }, &intent.id, attempt);
         self.key(key);
         if delay != 0 {
-            wire::append(&delay, &mut self.bytes);
+            wire::append_varint(delay, &mut self.bytes);
         }
         wire::append(&intent.action, &mut self.bytes);
     }
@@ -107,11 +107,11 @@ impl Encoder {
     fn transaction(&mut self, flags: u64, id: &Key, attempt: Attempt) {
         let before = self.previous.attempt;
         if attempt == before && *id == self.previous.id {
-            return wire::append(&(flags | SAME_TRANSACTION), &mut self.bytes);
+            return wire::append_varint(flags | SAME_TRANSACTION, &mut self.bytes);
         }
         let is_same_incarnation = attempt.incarnation == before.incarnation;
         let flags = if is_same_incarnation { flags | SAME_INCARNATION } else { flags };
-        wire::append(&flags, &mut self.bytes);
+        wire::append_varint(flags, &mut self.bytes);
         self.key(id);
         wire::append(&attempt.began.0.wrapping_sub(before.began.0).cast_signed(), &mut self.bytes);
         if !is_same_incarnation {
@@ -123,7 +123,7 @@ impl Encoder {
     fn key(&mut self, key: &Key) {
         let alike = (key.rank() ^ self.previous.rank).leading_zeros() as usize / 8;
         let (shared, rest) = key.split_at(alike.min(key.len()).min(PREFIX_LIMIT - 1));
-        wire::append(&(rest.len() * PREFIX_LIMIT + shared.len()), &mut self.bytes);
+        wire::append_varint((rest.len() * PREFIX_LIMIT + shared.len()) as u64, &mut self.bytes);
         self.bytes.extend_from_slice(rest);
         self.previous.rank = key.rank();
     }

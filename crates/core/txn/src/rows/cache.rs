@@ -71,6 +71,12 @@ impl Entry {
             prefetch(&**timeline);
         }
     }
+
+    pub fn prefetch_slots(&self) {
+        if let Some(timeline) = &self.row.timeline {
+            timeline.prefetch_slots();
+        }
+    }
 }
 
 /// A look-up of a row that has yet to touch the table's memory.

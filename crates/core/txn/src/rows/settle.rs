@@ -159,7 +159,7 @@ impl Rows {
         let (Some(head), Some(timeline)) = (&mut row.head, &mut row.timeline) else { return woken };
         while let Some((at, slot)) = timeline.pop(!out.redo.is_full()) {
             let waiter = match slot {
-                Slot::Waiting(waiter) => waiter,
+                Slot::Waiting(waiter) => *waiter,
                 Slot::Pending(_) => unreachable!("an undecided intent is never popped"),
                 Slot::Committed(first) => {
                     let (before, mut version) = (head.clone(), None::<Version>);
@@ -207,6 +207,7 @@ impl Rows {
             self.deferred.insert(key.clone());
         }
         if let Some(mut done) = row.timeline.take_if(|timeline| timeline.is_empty())
+            && done.is_small()
             && self.spare.len() < SPARE_TIMELINES
         {
             done.youngest = Attempt::OLDEST;

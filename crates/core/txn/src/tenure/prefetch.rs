@@ -110,7 +110,8 @@ impl<'a> Probes<'a> {
     fn run(&self) {
         let rows: Group<_> = self.rows.iter().filter_map(RowProbe::prefetch).collect();
         self.intents.iter().for_each(Probe::prefetch);
-        self.ids.iter().for_each(IdProbes::prefetch);
         rows.iter().for_each(|row| row.prefetch_timeline());
+        self.ids.iter().for_each(IdProbes::prefetch);
+        rows.iter().for_each(|row| row.prefetch_slots());
     }
 }

@@ -1,76 +1,146 @@
-//! An ordered map that keeps its first entry inline. Most timelines never have a second slot, and
-//! so never touch the B-tree, whose one node would cost several cache misses.
+//! An ordered map for a timeline's slots, which mostly come at the back and go from the front.
+//!
+//! A sorted ring does that with far fewer cache misses than a B-tree. But a change in its middle
+//! takes linear time, and very many slots can pile up behind an intent that is in doubt. So the
+//! ring is bounded, and overflows into a B-tree.
 
 use std::{
-    collections::{BTreeMap, btree_map::Entry},
-    mem,
+    collections::{BTreeMap, VecDeque, btree_map::Entry},
     ops::RangeInclusive,
 };
 
+use tally_types::prefetch;
+
+const MAX_IN_RING: usize = if cfg!(test) { 4 } else { 2048 };
+
 #[derive(Debug)]
 pub(super) struct Slots<K, V> {
-    /// `None` only if there are no entries at all.
-    first: Option<(K, V)>,
-    rest: BTreeMap<K, V>,
+    /// The lowest keys. It is empty only if `overflow` is.
+    ring: VecDeque<(K, V)>,
+    overflow: BTreeMap<K, V>,
 }
 
 impl<K: Ord + Copy, V> Slots<K, V> {
     pub fn new() -> Self {
-        Self { first: None, rest: BTreeMap::new() }
+        Self { ring: VecDeque::new(), overflow: BTreeMap::new() }
     }
 
     pub fn len(&self) -> usize {
-        usize::from(self.first.is_some()) + self.rest.len()
+        self.ring.len() + self.overflow.len()
     }
 
     pub fn first(&self) -> Option<&(K, V)> {
-        self.first.as_ref()
+        self.ring.front()
+    }
+
+    pub fn prefetch_ends(&self) {
+        self.ring.front().into_iter().chain(self.ring.back()).for_each(prefetch);
+    }
+
+    /// Whether it keeps little memory when it is empty.
+    pub fn is_small(&self) -> bool {
+        self.ring.capacity() <= 16
     }
 
     #[inline]
     pub fn pop_first(&mut self) -> Option<(K, V)> {
-        let second = if self.rest.is_empty() { None } else { self.rest.pop_first() };
-        mem::replace(&mut self.first, second)
+        let first = self.ring.pop_front();
+        self.refill();
+        first
     }
 
     /// Adds an entry unless its key is taken, and returns whether it did.
     #[inline]
     pub fn try_insert(&mut self, key: K, value: V) -> bool {
-        let (key, value) = match &mut self.first {
-            None => {
-                self.first = Some((key, value));
-                return true;
-            }
-            Some(first) if key == first.0 => return false,
-            Some(first) if key < first.0 => mem::replace(first, (key, value)),
-            Some(_) => (key, value),
-        };
-        let Entry::Vacant(place) = self.rest.entry(key) else { return false };
-        place.insert(value);
+        if self.is_in_overflow(key) {
+            let Entry::Vacant(place) = self.overflow.entry(key) else { return false };
+            place.insert(value);
+            return true;
+        }
+        let Err(place) = self.search(key) else { return false };
+        self.ring.insert(place, (key, value));
+        if self.ring.len() > MAX_IN_RING {
+            self.overflow.extend(self.ring.pop_back());
+        }
         true
     }
 
     /// Removes the entry at `key` if `chosen` accepts it, and returns whether it did.
     #[inline]
     pub fn remove_if(&mut self, key: K, chosen: impl Fn(&V) -> bool) -> bool {
-        match &self.first {
-            Some((first, value)) if *first == key => chosen(value) && self.pop_first().is_some(),
-            _ => match self.rest.entry(key) {
-                Entry::Occupied(place) if chosen(place.get()) => {
-                    place.remove();
-                    true
-                }
-                _ => false,
-            },
+        if self.is_in_overflow(key) {
+            return self.overflow.extract_if(key..=key, |_, value| chosen(value)).count() > 0;
         }
+        let place = self.search(key).ok().filter(|place| chosen(&self.ring[*place].1));
+        let removed = place.and_then(|place| self.ring.remove(place));
+        self.refill();
+        removed.is_some()
     }
 
     /// Takes out, in order, the values within `keys` that `chosen` accepts.
     pub fn extract_if(&mut self, keys: RangeInclusive<K>, chosen: impl Fn(&V) -> bool) -> Vec<V> {
-        self.rest.extend(self.first.take());
-        let taken = self.rest.extract_if(keys, |_, value| chosen(value));
-        let taken = taken.map(|(_, value)| value).collect();
-        self.first = self.rest.pop_first();
+        let mut ring = Vec::from(std::mem::take(&mut self.ring));
+        let near = ring.extract_if(.., |(key, value)| keys.contains(key) && chosen(value));
+        let far = self.overflow.extract_if(keys.clone(), |_, value| chosen(value));
+        let taken = near.chain(far).map(|(_, value)| value).collect();
+        self.ring = ring.into();
+        self.refill();
         taken
+    }
+
+    fn is_in_overflow(&self, key: K) -> bool {
+        !self.overflow.is_empty() && self.ring.back().is_some_and(|(last, _)| *last < key)
+    }
+
+    /// The place of `key` in the ring, or else where it would go.
+    #[inline]
+    fn search(&self, key: K) -> Result<usize, usize> {
+        match (self.ring.front(), self.ring.back()) {
+            (Some((first, _)), _) if key == *first => Ok(0),
+            (Some((first, _)), _) if key < *first => Err(0),
+            (_, Some((last, _))) if key <= *last => self.ring.binary_search_by_key(&key, |it| it.0),
+            _ => Err(self.ring.len()),
+        }
+    }
+
+    #[inline]
+    fn refill(&mut self) {
+        if self.ring.is_empty() && !self.overflow.is_empty() {
+            self.ring.extend(self.overflow.extract_if(.., |_, _| true).take(MAX_IN_RING));
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use proptest::prelude::*;
+
+    use super::*;
+
+    proptest! {
+        #[test]
+        fn slots_behave_as_one_ordered_map(
+            steps in prop::collection::vec((0..8u8, 0..24u8, any::<u8>()), 1..200),
+        ) {
+            let (mut slots, mut model) = (Slots::new(), BTreeMap::new());
+            let is_even = |value: &u8| value.is_multiple_of(2);
+            for (step, key, value) in steps {
+                let mut extract = |keys| {
+                    let taken = model.extract_if(keys, |_, value| is_even(value));
+                    taken.map(|(_, value)| value).collect::<Vec<_>>()
+                };
+                match step {
+                    0 => assert_eq!(slots.extract_if(key..=key + 9, is_even), extract(key..=key + 9)),
+                    1 | 2 => assert_eq!(slots.remove_if(key, is_even), !extract(key..=key).is_empty()),
+                    3 => assert_eq!(slots.pop_first(), model.pop_first()),
+                    _ => {
+                        assert_eq!(slots.try_insert(key, value), !model.contains_key(&key));
+                        model.entry(key).or_insert(value);
+                    }
+                }
+                assert_eq!(slots.first().map(|(key, value)| (key, value)), model.first_key_value());
+            }
+            assert!(std::iter::from_fn(|| slots.pop_first()).eq(model));
+        }
     }
 }
