@@ -210,8 +210,14 @@ impl Node {
             }
             Input::Written(batch) => self.written(batch),
             Input::Flushed(batch) => self.flushed(batch),
-            Input::Answers(answers) => {
-                answers.into_iter().for_each(|(number, answer)| self.answered(number, answer));
+            Input::Answers(mut answers) => {
+                self.take_in_groups(
+                    &mut answers,
+                    Self::prefetch_answers,
+                    |node, (number, answer)| {
+                        node.answered(number, answer);
+                    },
+                );
             }
             Input::Fetched(fetch, entries) => {
                 self.with(fetch.range, |replica, _| replica.fetched(fetch, entries));

@@ -11,7 +11,9 @@ use tally_types::{
     Timestamp, Uptime, When,
 };
 
-pub use self::prefetch::{PREFETCH_GROUP, prefetch_for_answers, prefetch_for_requests};
+pub use self::prefetch::{
+    PREFETCH_GROUP, prefetch_for_answers, prefetch_for_loads, prefetch_for_requests,
+};
 use crate::{
     Caller, Effect, HistoricalScan, Locks, Redo, RequestTag, Reveals, TimestampAllocator,
     collector::Collector,

@@ -8,7 +8,7 @@ mod slots;
 
 use std::ops::{Range, RangeInclusive};
 
-use tally_types::{Action, Attempt, SlabHandle, Timestamp, testhooks::reached};
+use tally_types::{Action, Attempt, SlabHandle, Timestamp, prefetch, testhooks::reached};
 
 use self::slots::Slots;
 use crate::escrow::Escrow;
@@ -71,6 +71,15 @@ impl<W> Timeline<W> {
 
     pub fn prefetch_slots(&self) {
         self.slots.prefetch_ends();
+    }
+
+    /// Prefetches the waiters that are next in line.
+    pub fn prefetch_waiters(&self) {
+        for slot in self.slots.first_few() {
+            if let Slot::Waiting(waiter) = slot {
+                prefetch(&**waiter);
+            }
+        }
     }
 
     /// Whether the row as of `at` is still to be worked out.

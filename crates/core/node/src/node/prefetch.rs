@@ -1,11 +1,16 @@
 //! Taking calls and answers in groups, with their memory prefetched. This changes only the speed.
 
-use tally_txn::{PREFETCH_GROUP, prefetch_for_answers, prefetch_for_requests};
+use tally_range::TenureId;
+use tally_storage::Answer;
+use tally_txn::{
+    PREFETCH_GROUP, Tenure, prefetch_for_answers, prefetch_for_loads, prefetch_for_requests,
+};
 use tally_types::{
     Call, DataRequest, Failure, ProtocolRequest, Reply, Request, Response, prefetch,
 };
 
 use super::{Node, calls::RequestPurpose};
+use crate::store::queries::Job;
 
 impl Node {
     /// Gives each item to `take`, in order, and shows each group of them to `prefetch` first.
@@ -54,8 +59,23 @@ impl Node {
     pub(super) fn prefetch_results(&self, results: &[(RequestPurpose, Result<Response, Failure>)]) {
         prefetch_for_answers(results.iter().filter_map(|(purpose, _)| {
             let RequestPurpose::Tenure(asker, tag) = purpose else { return None };
-            let (running, tenure) = self.replicas.replica(asker.range)?.tenure()?;
-            (running == *asker).then_some((tenure, tag))
+            Some((self.running(*asker)?, tag))
         }));
+    }
+
+    pub(super) fn prefetch_answers(&self, answers: &[(u64, Answer)]) {
+        prefetch(answers);
+        answers.iter().for_each(|(number, _)| prefetch(self.queries.job(*number)));
+        prefetch_for_loads(answers.iter().filter_map(|(number, answer)| {
+            match (self.queries.job(*number), answer) {
+                (Job::Load(asker, key), Answer::Head(_)) => Some((self.running(*asker)?, key)),
+                _ => None,
+            }
+        }));
+    }
+
+    fn running(&self, id: TenureId) -> Option<&Tenure> {
+        let (running, tenure) = self.replicas.replica(id.range)?.tenure()?;
+        (running == id).then_some(tenure)
     }
 }

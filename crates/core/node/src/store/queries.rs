@@ -62,6 +62,10 @@ impl Queries {
         }
     }
 
+    pub fn job(&self, number: u64) -> &Job {
+        &self.jobs[number as usize]
+    }
+
     pub fn finish(&mut self, number: u64) -> Job {
         let job = self.jobs.remove(number as usize);
         self.reads -= usize::from(matches!(job, Job::Read(_)));

@@ -66,16 +66,8 @@ pub(crate) struct Entry {
 const _: () = assert!(size_of::<Entry>() <= 128);
 
 impl Entry {
-    pub fn prefetch_timeline(&self) {
-        if let Some(timeline) = &self.row.timeline {
-            prefetch(&**timeline);
-        }
-    }
-
-    pub fn prefetch_slots(&self) {
-        if let Some(timeline) = &self.row.timeline {
-            timeline.prefetch_slots();
-        }
+    pub fn timeline(&self) -> Option<&Timeline<Waiter>> {
+        self.row.timeline.as_deref()
     }
 }
 

@@ -13,9 +13,9 @@ use crate::outbox::{
 
 /// A request that waits in a row's timeline.
 #[derive(Debug)]
-pub(super) struct Waiter {
-    pub since: Uptime,
-    pub work: Work,
+pub(crate) struct Waiter {
+    pub(super) since: Uptime,
+    pub(super) work: Work,
 }
 
 #[derive(Debug)]

@@ -78,6 +78,13 @@ pub fn prefetch_for_answers<'a>(tags: impl Iterator<Item = (&'a Tenure, &'a Requ
     probes.run();
 }
 
+/// Prefetches what each tenure needs to take the head of a row that it is loading.
+pub fn prefetch_for_loads<'a>(rows: impl Iterator<Item = (&'a Tenure, &'a Key)>) {
+    let mut probes = Probes::default();
+    rows.for_each(|(tenure, key)| probes.add_row(tenure, key, None));
+    probes.run();
+}
+
 fn first_ops(transaction: &Transaction) -> &[Op] {
     &transaction.ops[..transaction.ops.len().min(MAX_OPS)]
 }
@@ -110,8 +117,10 @@ impl<'a> Probes<'a> {
     fn run(&self) {
         let rows: Group<_> = self.rows.iter().filter_map(RowProbe::prefetch).collect();
         self.intents.iter().for_each(Probe::prefetch);
-        rows.iter().for_each(|row| row.prefetch_timeline());
+        let timelines: Group<_> = rows.iter().filter_map(|row| row.timeline()).collect();
+        timelines.iter().for_each(|timeline| prefetch(*timeline));
         self.ids.iter().for_each(IdProbes::prefetch);
-        rows.iter().for_each(|row| row.prefetch_slots());
+        timelines.iter().for_each(|timeline| timeline.prefetch_slots());
+        timelines.iter().for_each(|timeline| timeline.prefetch_waiters());
     }
 }

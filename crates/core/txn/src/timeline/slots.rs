@@ -33,6 +33,11 @@ impl<K: Ord + Copy, V> Slots<K, V> {
         self.ring.front()
     }
 
+    /// Some of the first values, in order.
+    pub fn first_few(&self) -> impl Iterator<Item = &V> {
+        self.ring.iter().take(4).map(|(_, value)| value)
+    }
+
     pub fn prefetch_ends(&self) {
         self.ring.front().into_iter().chain(self.ring.back()).for_each(prefetch);
     }
