@@ -76,3 +76,27 @@ fn prepares_that_wait_for_a_row_do_not_hold_other_payments_up() {
     scene.finish(join_all(stuck));
     scene.verify();
 }
+
+/// The engine of a node that has come back is far behind, and clients still remember its leases.
+#[test]
+fn a_node_that_is_catching_up_redirects_payments_and_refuses_none() {
+    let mut scene = Scene::new(&Layout::plain(3), &[(ALICE, 3), (BOB, 1)]);
+    let (other, range) = (scene.client(None), scene.range_of(ALICE));
+    let raw_client = other.raw.clone();
+    scene.finish(async move { raw_client.move_lease(range, NodeId(1)).await }).unwrap();
+    scene.machine(COORDINATOR).disk_latency.engine = Duration::from_secs(3600);
+    let mut numbers = 0..;
+    while scene.status(COORDINATOR).unwrap().engine_backlog < 70 << 20 {
+        let payments = numbers.by_ref().take(50).map(|number| {
+            let id = TransferId::new(&format!("fat-{number}")).unwrap();
+            let legs = [Leg::new(AccountId(BOB), -1), Leg::new(BANK, 1)];
+            let fat = Transfer::new(id, legs).unwrap().with_metadata("m".repeat(16_000)).unwrap();
+            let client = other.clone();
+            async move { client.transfer(&fat).await }
+        });
+        let payments = join_all(payments);
+        scene.finish(payments);
+    }
+    scene.run_for(ms(500));
+    scene.pay(ALICE, BOB, 1).result.unwrap();
+}

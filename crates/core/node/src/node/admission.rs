@@ -7,6 +7,7 @@
 
 use std::{iter, slice};
 
+use tally_range::Replica;
 use tally_txn::Origin;
 use tally_types::{
     Call, DataRequest, Overload, ProtocolRequest, RangeRequest, Rejection, Request, Stage, Uptime,
@@ -122,7 +123,7 @@ impl Node {
     /// Ends a turn, and tells the admission queue whether the engine or other nodes are behind.
     pub(super) fn review_load(&mut self) {
         let now = self.host.uptime;
-        let busy = self.queries.len() > MAX_QUERIES || self.engine.backlog() > BACKLOG_STOPS_CALLS;
+        let busy = self.queries.len() > MAX_QUERIES || self.is_backlog_over(BACKLOG_STOPS_CALLS);
         if busy {
             self.admission.busy_since.get_or_insert(now);
         } else {
@@ -130,6 +131,12 @@ impl Node {
         }
         let participants = self.router.under_way(now) > self.config.limits.queued_prepares;
         self.admission.queue.end_turn(Backpressure { engine: busy, participants });
+    }
+
+    /// Whether the engine's backlog is a reason to take less. It is not on a node that leads no
+    /// range, such as one that is catching up after a restart: that node only redirects writes.
+    fn is_backlog_over(&self, limit: u64) -> bool {
+        self.engine.backlog() > limit && self.replicas.iter().any(Replica::leads)
     }
 
     /// Whether other nodes' prepares alone keep the engine busy. Refusing those prepares passes the
@@ -144,7 +151,7 @@ impl Node {
             Err(Overload::OpenCommits)
         } else if self.calls.commit_wait.len() >= MAX_IN_COMMIT_WAIT {
             Err(Overload::CommitWait)
-        } else if self.engine.backlog() > BACKLOG_STOPS_COMMITS {
+        } else if self.is_backlog_over(BACKLOG_STOPS_COMMITS) {
             Err(Overload::EngineBacklog)
         } else {
             Ok(())
