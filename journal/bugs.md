@@ -382,3 +382,7 @@ None lost money or changed an outcome.
 - **Two commits with one timestamp were stored a nanosecond apart,** so an audit at the first of those nanoseconds lacked a leg. Every way of preventing the tie
   rested on a clock or on a disk. Now the commits share one version, which lists both; an ordinal in each version's position would have reached every cursor and
   range boundary. Found in review; test `a_read_at_a_timestamp_that_two_commits_share_sees_both`.
+- **A second process with a live node's id was accepted,** and clients were sent to its address long after it had gone. Found by cloning a machine;
+  test `a_clone_of_a_live_node_stops_and_does_no_harm`.
+- **A node that was catching up refused transfers that it would only have redirected,** because its engine was behind. Found by restarting a node under
+  load; test `a_node_that_is_catching_up_redirects_payments_and_refuses_none`.

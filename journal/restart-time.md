@@ -2,7 +2,7 @@
 
 **Decision.** A leader never asks for a lease that reaches more than 1.4 s beyond its clock's `earliest`, so a restarted node need assume no more.
 
-**Status.** In use. The other options were only reasoned about.
+**Status.** In use, and measured below. The other options were only reasoned about.
 
 **Prior art.** Gray and Cheriton, "Leases" (1989), where a server that restarts waits out the longest lease that it may have granted.
 
@@ -22,3 +22,25 @@ it, against its own clock, and both clocks could be at the limit.
 `earliest` is never after true time, so the bound holds for any honest leader, whatever the follower's ε. The follower still checks,
 against its `latest`, which an honest leader always passes. So a leader whose clock is fast by more than about 0.2 s now gets no lease,
 where before it could be 2 s fast.
+
+## Measured
+
+Five real nodes on one machine, idle, with ε at 4 ms; three runs each, from the start of the process. The new column also has
+[store identities](store-identities.md) and the shorter election timers.
+
+| | 71188b4 | Now |
+|---|---|---|
+| First commit after all five are killed and started | 3.32 to 3.34 s | 1.49 to 1.50 s |
+| One killed node is ready again | 1.61 to 1.65 s | 1.15 to 1.16 s |
+| The same, on an emptied disk | 2.19 to 2.30 s | 1.35 to 1.46 s |
+| A node killed and started every half second, for 8 s (one run) | No commit | 151 commits from one client, at most 0.99 s apart |
+
+What is left is 1.1 s in which a restarted node stamps nothing, because its last run may have given out timestamps that far ahead.
+That is twice the limit on ε, and it falls with `--epsilon-limit`. The node votes and takes entries meanwhile.
+
+## Refusals as a node comes back
+
+At 50,000 transfers a second, a node that came back after five seconds could get a thousand transfers refused. I expected the cause at the
+leaders, which read their logs for it, or in leases that came back too soon. But the node held no lease. Catching up had put its
+engine behind, and admission control refused writes that the node would only have redirected. The engine's backlog now counts
+only on a node that leads some range.

@@ -59,6 +59,18 @@ None of this asks the directory, or a clock. A stale snapshot has a stale store 
 Forgotten *votes* are still covered by the vote check, and a volume that is rolled back brings its id back with it, so replicas are still
 doubted after each restart, and a restarted node still records whether it is in the directory's range.
 
+## Checks
+
+- Random runs no longer write the marker for a node, and lose the next disk the moment that the last is confirmed. They now also lose
+  up to a minority of disks at once, and restore known copies. 3,200 seeds passed, and 1,700 more with mostly faults of disks and ranges.
+- The model (`model-check/src/disks.rs`) holds in 127,410 states for three voters, three terms and two lost disks, and in 10,985,842 for
+  five voters, two terms and two lost disks. Leaving out any one of four rules loses a commit.
+
+## Wrong guesses
+
+I expected `Blank` to go altogether, and a new store to be a plain learner. But its *presence* is information that the survivors need. I also
+expected the record of the directory's membership to go. It stays, since it guards volumes that are rolled back, which keep their ids.
+
 ## What it gives up
 
 `/readyz` now goes by the ranges that the directory lists for the node, and by leaders' heartbeats. It can miss a range that moved to the

@@ -208,6 +208,24 @@ fn a_node_that_lost_its_disk_catches_up() {
 }
 
 #[test]
+fn a_clone_of_a_live_node_stops_and_does_no_harm() {
+    let lab = Lab::funded("--nodes 3 --zones 3");
+    let original = fs::read_to_string(lab.0.path().join("config/node3.toml")).unwrap();
+    let clone = original
+        .replace("data/node3", "data/clone")
+        .replace("_listen = \"127.0.0.1", "_listen = \"127.0.0.9");
+    let file = lab.0.path().join("clone.toml");
+    fs::write(&file, clone).unwrap();
+
+    let mut tallydb = Command::new(env!("CARGO_BIN_EXE_tallydb"));
+    let output = tallydb.args(["start", "--config"]).arg(file).output().unwrap();
+    assert_eq!(output.status.code(), Some(1));
+    assert!(String::from_utf8_lossy(&output.stderr).contains("node 3 is already running"));
+    lab.ask("range verify");
+    assert_eq!(lab.balance(2), "1000");
+}
+
+#[test]
 fn a_restart_does_not_pass_an_empty_disk_off_as_one_with_a_past() {
     stays_down_after_three_disks_are_lost(|dir| fs::remove_dir_all(dir).unwrap());
 }
