@@ -106,6 +106,10 @@ impl<T> Pending<T> {
         self.doubts.any() && self.request.may_write()
     }
 
+    pub fn is_clients_write(&self) -> bool {
+        matches!(self.request, Request::Data(_)) && self.request.may_write()
+    }
+
     /// Whether it is a write of which every copy that has ended was rejected.
     pub fn is_unwritten(&self) -> bool {
         !self.doubts.any() && self.request.may_write()

@@ -7,6 +7,7 @@ mod silence;
 use std::{
     cmp::Reverse,
     collections::{BTreeMap, BinaryHeap, VecDeque},
+    time::Duration,
 };
 
 use rand::{RngExt, SeedableRng, rngs::Xoshiro256PlusPlus};
@@ -79,6 +80,8 @@ pub struct Router<T> {
     submitted: usize,
     /// Nothing pending expires, or needs sending again, before this.
     sweep_at: Uptime,
+    /// How long the last answer to a client's write took to come.
+    write_time: Duration,
     sleepers: BinaryHeap<Reverse<(Uptime, Serial)>>,
     searches: BTreeMap<SearchTarget, Search>,
     /// Nodes that have gone silent, each with a range of its whose other replicas have been probed.
@@ -114,6 +117,7 @@ impl<T> Router<T> {
             pending: Table::new(),
             submitted: 0,
             sweep_at: Uptime::MAX,
+            write_time: Duration::ZERO,
             sleepers: BinaryHeap::new(),
             searches: BTreeMap::new(),
             silent_leaders: BTreeMap::new(),
@@ -180,7 +184,10 @@ impl<T> Router<T> {
             Ok(response) => {
                 self.learn_from(&response);
                 if let Some(pending) = self.withdraw(serial) {
-                    if let RequestState::Sent { to, number, .. } = pending.state {
+                    if let RequestState::Sent { to, at, number, .. } = pending.state {
+                        if pending.is_clients_write() {
+                            self.write_time = now - at;
+                        }
                         self.peers.answered(now, to, number);
                         if pending.via == Some(from) {
                             self.peers.heard_by_detour(now, to);
@@ -336,7 +343,12 @@ impl<T> Router<T> {
     /// Sends a request that is with no node, or has it wait.
     fn dispatch(&mut self, now: Uptime, serial: Serial) {
         let Some(pending) = self.pending.get(&serial) else { return };
-        if now >= pending.deadline {
+        // A write that has been held up can still fail for certain, while a copy that is sent too late
+        // leaves it in doubt. A new write always goes, so that `write_time` stays current.
+        let was_held_up = pending.copies > 0 || matches!(pending.state, RequestState::Waiting(_));
+        let is_cautious = was_held_up && pending.is_clients_write() && !pending.doubts.any();
+        let needed = if is_cautious { self.write_time * 2 } else { Duration::ZERO };
+        if now + needed >= pending.deadline {
             return self.expire(now, serial);
         }
         match self.next_hop(now, serial) {

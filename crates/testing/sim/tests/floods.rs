@@ -107,3 +107,28 @@ fn a_flood_on_a_stuck_account_does_not_hold_up_its_neighbours() {
     certain_answers(&mut scene, sent);
     scene.verify();
 }
+
+/// Each change keeps a range without a leaseholder for several syncs, and the calls that waited for
+/// it then have little time left.
+#[test]
+fn a_flood_on_slow_disks_gets_certain_answers_while_ranges_split_and_leases_move() {
+    let mut scene = scene();
+    set_sync_time(&mut scene, ms(300));
+    for (account, node) in [(ALICE, 5), (BOB, 1), (CAROL, 2)] {
+        let (client, range) = (scene.client.clone(), scene.range_of(account));
+        scene.client.runtime().detach(async move {
+            client.runtime().sleep(ms(account / 10)).await;
+            let _ = client.raw.split(AccountId(account + 10)).await;
+            let _ = client.raw.move_lease(range, NodeId(node)).await;
+            client.raw.split(AccountId(account + 5)).await
+        });
+    }
+    let accounts = [ALICE, BOB, CAROL];
+    let sent = flood(&mut scene, 50_000, |number| {
+        let payee = accounts[(number as usize + 1) % 3] + 1 + number % NEIGHBOURS;
+        vec![(accounts[number as usize % 3], -1), (payee, 1)]
+    });
+    assert!(certain_answers(&mut scene, sent).0 > 0);
+    set_sync_time(&mut scene, ms(1));
+    scene.verify();
+}

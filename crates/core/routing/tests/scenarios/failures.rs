@@ -231,3 +231,16 @@ fn a_write_is_not_sent_again_when_its_answer_would_come_too_late() {
     }
     assert_eq!(world.finish(token).1, Err(Failure::Unavailable));
 }
+
+#[test]
+fn a_write_that_was_held_up_is_not_sent_with_less_time_left_than_writes_are_taking() {
+    let (mut world, _) = World::warm(None);
+    world.set([1], Mood::Slow(1000));
+    assert_eq!(world.ask(write(5)), DONE);
+
+    world.set([1], Mood::StuckOn(5));
+    let token = world.submit(write(5));
+    world.run(4500);
+    world.set([1], Mood::Slow(1000));
+    assert_eq!(world.finish(token).1, Err(Failure::Unavailable));
+}
