@@ -67,6 +67,8 @@ pub(crate) struct Rows {
     /// How many requests wait in timelines.
     waiters: usize,
     queues: WaitQueues,
+    /// How long the last closed wait queue took to drain.
+    last_drain: Duration,
     /// Scans that wait for younger attempts: since when, at which row, and at which timestamp.
     scans_behind_younger: VecDeque<(Uptime, Key, Timestamp)>,
     /// Rows that may have intents to settle, for which the redo had no room.

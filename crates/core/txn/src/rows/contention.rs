@@ -18,7 +18,7 @@
 //!    above that. The next batch is thus under way while this one is being decided.
 //! 4. When the admitted debits have committed, those that wait are declined, inside the gap.
 
-use std::time::Duration;
+use std::{mem, time::Duration};
 
 use tally_types::{Attempt, Key, Patience, Rejection, Timestamp, Uptime, testhooks::reached};
 
@@ -145,7 +145,10 @@ impl Rows {
             }
         }
 
-        let gap = gap(guard.uptime - closure.since, any_remote).filter(|_| !unpaid.is_empty());
+        // One slow drain, as behind a wide transfer, says nothing about the distance between zones.
+        let drained_in = guard.uptime - closure.since;
+        let drained_in = drained_in.min(mem::replace(&mut self.last_drain, drained_in));
+        let gap = gap(drained_in, any_remote).filter(|_| !unpaid.is_empty());
         if let Some(gap) = gap {
             reached("gap left for declines");
             let row = self.cache.get(key).expect("it was just judged");
