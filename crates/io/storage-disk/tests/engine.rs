@@ -156,6 +156,22 @@ fn a_large_install_replaces_its_span_at_one_stroke() {
     assert_eq!(target.recover().unwrap(), [(RangeId(7), "new".into())]);
 }
 
+/// Log entries, snapshots and merges are all limited by their encoded size.
+#[test]
+fn a_large_row_that_does_not_change_takes_its_room_in_changes_and_chunks() {
+    const ROW_BYTES: usize = 2000;
+    let put = |at| {
+        let row = Some(Row::new(Value::new(&[7; ROW_BYTES]), 0, 0));
+        Change::Version(row_key(1), Version::new(Head { written: Timestamp(at), row }, 0, None))
+    };
+    let (engine, _dir) = engine_with((1..=1000).map(put));
+    engine.write(&[Write::Pin(Handle(1))]).unwrap();
+    let (span, max_bytes) = (everything(), 10 * ROW_BYTES);
+    let first = engine.query(&Query::Export { view: Handle(1), span, resume: None, max_bytes });
+    assert!(matches!(first, Ok(Answer::Chunk { resume: Some(_), .. })), "one chunk has it all");
+    assert!(Changes::encode((1..=1000).map(put)).len() >= 1000 * ROW_BYTES);
+}
+
 #[test]
 fn a_damaged_chunk_is_neither_staged_nor_imported() {
     let (disk, _dir) = engine_with([]);

@@ -11,7 +11,8 @@
 //!
 //! A row's versions lie newest first, so each total follows from the total and the amount before.
 //! Only a row's first entry has its owner and its total. The currency, the minimum and the
-//! reservations are stored when they change. A page can only be read from its start.
+//! reservations are stored when they change, or if they are large. A page can only be read from its
+//! start.
 
 use std::ops::Range;
 
@@ -47,6 +48,9 @@ const FORGOTTEN: u64 = NEW_ROW << 3;
 
 /// How many of an owner's records a version can refer to. The list then starts afresh.
 const MAX_RECORDS: usize = 128;
+/// A larger row is stored with every version, even if it has not changed. Log entries, chunks and
+/// merges are limited by their encoded size, so a few bytes must not decode into a great many.
+const MAX_SHARED_ROW_BYTES: usize = 128;
 
 /// What is stored at a position: a [`Change`] without its key, whose contents are borrowed.
 #[derive(Clone, Copy, Debug)]
@@ -306,7 +310,7 @@ impl PageWriter {
                     varint::put_signed(out, row.total);
                 }
                 context.row.total = row.total;
-                if *row != context.row {
+                if row.bytes() > MAX_SHARED_ROW_BYTES || *row != context.row {
                     (context.row, flags) = (row.clone(), flags | NEW_ROW);
                     wire::append(&Row { total: 0, ..row.clone() }, out);
                 }
