@@ -125,11 +125,11 @@ impl PagedEngine {
         }
         let next_id = found.iter().max().map_or(1, |last| last + 1);
         let tables = Tables::new(store, options, next_id);
-        // Opening a table and dropping it has the next flush remove it.
-        let orphans = found.into_iter().filter(|table| !manifest.tables.contains_key(table));
-        orphans.for_each(|table| drop(tables.open(table, 0)));
-
+        let orphans: Vec<_> = found.iter().filter(|it| !manifest.tables.contains_key(it)).collect();
         let (layout, states) = manifest.open(&tables)?;
+        // This cannot wait for a flush, which would fail if these tables have filled the disk.
+        orphans.into_iter().try_for_each(|table| tables.store.remove(*table))?;
+
         let layout = Arc::new(layout);
         let buffers = vec![Arc::new(Buffer::new(&options))];
         let view = View { options, layout: Arc::clone(&layout), buffers, next_batch: 0 };

@@ -172,6 +172,23 @@ fn a_large_row_that_does_not_change_takes_its_room_in_changes_and_chunks() {
     assert!(Changes::encode((1..=1000).map(put)).len() >= 1000 * ROW_BYTES);
 }
 
+/// A flush needs space of its own, so it could not free a disk that unfinished work has filled.
+#[test]
+fn the_space_of_unfinished_work_comes_back_at_a_start_with_no_flush() {
+    let (source, _dir) = engine_with((0..100_000).map(|row| record(row, 1)));
+    source.write(&[Write::Pin(Handle(1))]).unwrap();
+    let (target, dir) = engine_with([version(1, 1)]);
+    target.flush().unwrap();
+    let kept = contents(&target).unwrap();
+    stage(&target, Handle(2), export(&source, Handle(1), &everything(), 1 << 20).unwrap());
+    drop(target);
+    let full = bytes_in(dir.path());
+
+    let target = DiskEngine::open(&dir, SMALL).unwrap();
+    eventually(|| bytes_in(dir.path()) < full / 4);
+    assert_eq!(contents(&target).unwrap(), kept);
+}
+
 #[test]
 fn a_damaged_chunk_is_neither_staged_nor_imported() {
     let (disk, _dir) = engine_with([]);
