@@ -1,8 +1,8 @@
 //! Validation of the requests that a routing client builds for itself.
 
 use tally_types::{
-    Action, COLLECTED_PREFIX, DataRequest, DirectoryRequest, NodeId, Op, Order, Position,
-    RangeRequest, Request, ScanKind, Span, Transaction,
+    Action, COLLECTED_PREFIX, DataRequest, DirectoryRequest, Item, NodeId, Op, Order, Position,
+    RangeRequest, Request, Restore, ScanKind, Span, Timestamp, Transaction,
 };
 
 use crate::{
@@ -65,7 +65,15 @@ fn admit_range(request: &RangeRequest) -> Result<(), Invalid> {
         // Only an admin may send these, and only a range that was blank will take a restore.
         RangeRequest::Restore(_) | RangeRequest::Backup(_) => {
             let inside = Span::of_schemas().contains(request.position());
-            require(inside, "position", "is outside the key space")
+            require(inside, "position", "is outside the key space")?;
+            let RangeRequest::Restore(step) = request else { return Ok(()) };
+            let Restore::Load(.., items) = &**step else { return Ok(()) };
+            // The last timestamp is where a key's record lies.
+            let is_dated = |item: &Item| match item {
+                Item::Version(_, version) => version.head.written < Timestamp::MAX,
+                Item::Record(..) => true,
+            };
+            require(items.iter().all(is_dated), "items", "have a version at the end of time")
         }
     }
 }
