@@ -216,8 +216,9 @@ pub struct RunWriter {
 
 impl RunWriter {
     pub fn new(kind: Kind, mut options: Options) -> Self {
-        // A scan seeks in every batch, and a page in memory costs no read.
-        if kind == Kind::Batch {
+        // A scan seeks in every batch, and most loads of a row end in a checkpoint, whose entries
+        // are small. Each decodes half a page.
+        if kind != Kind::History {
             options.page_bytes /= 4;
         }
         let (oldest, newest) = (Timestamp::MAX, Timestamp::ZERO);
