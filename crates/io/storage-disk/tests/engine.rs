@@ -149,6 +149,7 @@ fn a_large_install_replaces_its_span_at_one_stroke() {
     // Their pages end at other places, and each page starts with a whole key.
     let [copied, original] = [&target, &source].map(|engine| measure(engine, &span).bytes);
     assert!(copied.abs_diff(original) < original / 100, "{copied} against {original}");
+    halve(&target, &span);
     assert_eq!(
         target.query(&Query::Record(record_key(99, 2))).unwrap(),
         source.query(&Query::Record(record_key(99, 2))).unwrap()

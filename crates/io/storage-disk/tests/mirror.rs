@@ -20,7 +20,7 @@ fn collected_key() -> impl Strategy<Value = Key> {
 }
 
 fn time() -> impl Strategy<Value = Timestamp> {
-    prop_oneof![3 => (0..200u64).prop_map(Timestamp), 1 => Just(Timestamp::MAX)]
+    prop_oneof![3 => (0..400u64).prop_map(Timestamp), 1 => Just(Timestamp::MAX)]
 }
 
 fn span() -> impl Strategy<Value = Span> {
@@ -44,9 +44,11 @@ fn change() -> impl Strategy<Value = Change> {
             }
             row
         });
-    let version = (option::weighted(0.9, row), any::<i64>(), option::of(key())).prop_map(
-        |(row, delta, cause)| Version {
-            tied: Vec::new(),
+    let tied =
+        prop_oneof![9 => Just(Vec::new()), 1 => vec((any::<i64>(), option::of(key())), 1..3)];
+    let version = (option::weighted(0.9, row), any::<i64>(), option::of(key()), tied).prop_map(
+        |(row, delta, cause, tied)| Version {
+            tied,
             head: Head { written: Timestamp::ZERO, row },
             delta,
             cause,
@@ -99,12 +101,12 @@ fn query() -> impl Strategy<Value = Query> {
         1 => key().prop_map(Query::Head),
         1 => key().prop_map(Query::Record),
         2 => (key(), time()).prop_map(|(key, at)| Query::HeadAt { key, at }),
-        2 => (key(), time(), 0..100u64, 0..6u32).prop_map(|(key, at, above, limit)| {
+        2 => (key(), time(), 0..200u64, 0..6u32).prop_map(|(key, at, above, limit)| {
             Query::History { key, at, above: Timestamp(above), limit }
         }),
         4 => (span(), time(), select(kinds.to_vec()))
             .prop_map(|(span, at, kind)| Query::Scan { span, at, kind }),
-        2 => (span(), time(), (0..60u64).prop_map(Timestamp), any::<bool>()).prop_map(
+        2 => (span(), time(), (0..120u64).prop_map(Timestamp), any::<bool>()).prop_map(
             |(span, at, after, versions)| {
                 let kind = if versions { ScanKind::Versions } else { ScanKind::Records };
                 Query::Scan { span, at, kind: kind(after) }
