@@ -1,7 +1,7 @@
 # scripts/cargo is cargo with a usable toolchain and a RocksDB that is compiled only once.
 CARGO := scripts/cargo
 
-.PHONY: build test lint advisories test-go demo setup conformance compare-postgres
+.PHONY: build build-pgo test lint advisories test-go demo setup conformance compare-postgres
 
 # The tests that use other people's tools, each on a lab of its own.
 OUTSIDE := test-monitoring test-console test-openapi test-examples test-client-go test-s3
@@ -10,6 +10,11 @@ OUTSIDE := test-monitoring test-console test-openapi test-examples test-client-g
 ## Leaves target/release/tallydb. Built alone, it gets none of the simulator's planted bugs.
 build: setup
 	$(CARGO) build --locked --release --package tallydb --features sql
+
+## The same, with profile-guided optimisation. It builds twice, and runs a lab in between.
+build-pgo: setup
+	@scripts/setup.sh pgo
+	scripts/pgo.sh --features sql
 
 ## Runs the lints and every test.
 test: lint

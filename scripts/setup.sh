@@ -6,6 +6,7 @@
 # With `sql`, it includes the clients that the SQL port and the tutorial are tested with, and the
 # PostgreSQL that the SQL port is compared with.
 # With `deny`, it includes cargo-deny, which Debian lacks: scripts/cargo-deny.txt pins it.
+# With `pgo`, it includes what scripts/pgo.sh needs.
 set -euo pipefail
 cd "$(dirname "$0")/.."
 . scripts/toolchain.sh
@@ -60,6 +61,10 @@ if [ "${1:-}" = postgres ]; then
     has jq || packages+=(jq)
 fi
 [ "${1:-}" != deny ] || has_venv || packages+=(ca-certificates python3-venv)
+if [ "${1:-}" = pgo ]; then
+    has jq || packages+=(jq)
+    ! find_rust || has "llvm-profdata-$(llvm_version)" || packages+=("llvm-$(llvm_version)")
+fi
 lacks_promtool=
 if [ "${1:-}" = outside ]; then
     for need in chromium:chromium go:golang-go javac:default-jdk-headless jq:jq mvn:maven \

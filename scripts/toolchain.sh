@@ -25,6 +25,9 @@ find_rust() {
     return 1
 }
 
+# The major version of the LLVM in rustc.
+llvm_version() { rustc --version --verbose | sed -n 's/^LLVM version: \([0-9]*\).*/\1/p'; }
+
 # Sets `venv` to a Python environment that has the packages in a requirements file.
 needs() {
     venv=$cache/python-$(sha256sum <"$1" | cut -c 1-16)
