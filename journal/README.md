@@ -43,6 +43,7 @@ that some entries mention was a sketch from before the code, and is not in the r
 - [admission.md](admission.md): one admission control, with a bulkhead for each account
 - [stalls.md](stalls.md): what stopped long runs for seconds
 - [one-thread.md](one-thread.md): getting more from the node's thread
+- [cadence.md](cadence.md): spending commit wait on larger batches, and profile-guided optimisation
 - [the-way-in.md](the-way-in.md): a streaming call for any language, and cheaper reads over HTTP
 
 **Many nodes**
