@@ -386,3 +386,11 @@ None lost money or changed an outcome.
   test `a_clone_of_a_live_node_stops_and_does_no_harm`.
 - **A node that was catching up refused transfers that it would only have redirected,** because its engine was behind. Found by restarting a node under
   load; test `a_node_that_is_catching_up_redirects_payments_and_refuses_none`.
+
+## Found by floods, and by trying nearby rates
+
+- **A flood ended in doubt though every copy had been refused.** The router ignored the refusal of a copy that it had given up on. Test
+  `a_late_rejection_ends_the_doubt_about_its_copy_unless_it_is_an_interruption`.
+- **A contended transfer went on retrying until its client's deadline,** on slow disks. Test `a_flood_on_scarce_accounts_gets_certain_answers`.
+- **Transfers starved between two accounts that pay each other.** See [scarce-money.md](scarce-money.md). Test
+  `two_accounts_that_pay_each_other_starve_no_transfer_at_any_nearby_rate`.
