@@ -394,3 +394,5 @@ None lost money or changed an outcome.
 - **A contended transfer went on retrying until its client's deadline,** on slow disks. Test `a_flood_on_scarce_accounts_gets_certain_answers`.
 - **Transfers starved between two accounts that pay each other.** See [scarce-money.md](scarce-money.md). Test
   `two_accounts_that_pay_each_other_starve_no_transfer_at_any_nearby_rate`.
+- **An emptied node said that it was ready while a range that had moved to it unreported still counted on it,** and was then the fourth vote beside a volume
+  that was rolled back. Found in review; test `an_emptied_node_is_not_ready_while_a_range_may_have_moved_to_it_unreported`.

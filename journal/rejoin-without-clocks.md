@@ -2,7 +2,7 @@
 
 **Decision.** Whatever must be newer than a node's restart is shown to be so by a nonce and a quorum's answer, never by a clock.
 
-**Status.** Built. Each hole below has a scenario in `crates/testing/sim/tests/rejoin.rs` that failed before. The roll call has since given way to [store identities](store-identities.md).
+**Status.** Built. Each hole below has a scenario in `crates/testing/sim/tests/rejoin.rs` that failed before. Since [store identities](store-identities.md), the roll call gates only readiness.
 
 **Prior art.** The recovery nonce of Liskov and Cowling, "Viewstamped Replication Revisited"; the crash-consistent quorums of Michael, Ports, Sharma and Szekeres, "Recovering Shared Objects Without Stable Storage"; Raft's ReadIndex.
 

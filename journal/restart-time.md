@@ -32,7 +32,6 @@ Five real nodes on one machine, idle, with ε at 4 ms; three runs each, from the
 |---|---|---|
 | First commit after all five are killed and started | 3.32 to 3.34 s | 1.49 to 1.50 s |
 | One killed node is ready again | 1.61 to 1.65 s | 1.15 to 1.16 s |
-| The same, on an emptied disk | 2.19 to 2.30 s | 1.35 to 1.46 s |
 | A node killed and started every half second, for 8 s (one run) | No commit | 151 commits from one client, at most 0.99 s apart |
 
 What is left is 1.1 s in which a restarted node stamps nothing, because its last run may have given out timestamps that far ahead.
@@ -43,4 +42,5 @@ That is twice the limit on ε, and it falls with `--epsilon-limit`. The node vot
 At 50,000 transfers a second, a node that came back after five seconds could get a thousand transfers refused. I expected the cause at the
 leaders, which read their logs for it, or in leases that came back too soon. But the node held no lease. Catching up had put its
 engine behind, and admission control refused writes that the node would only have redirected. The engine's backlog now counts
-only on a node that leads some range.
+only on a node that leads some range. At 55,000 a second, with five nodes on 12 cores of a busy machine, three returns then refused nothing,
+one of them on an emptied disk. Before, two of four had refused some.

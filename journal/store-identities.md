@@ -2,7 +2,7 @@
 
 **Decision.** Each store has a random id, and each range's log says which store holds each member's replica. Any other store is a newcomer to that range until the log admits it.
 
-**Status.** In use. It replaces the node-wide recovery of [lost-disks.md](lost-disks.md), and the roll call of [rejoin-without-clocks.md](rejoin-without-clocks.md). The quorum rule is unchanged.
+**Status.** In use. It replaces the node-wide recovery of [lost-disks.md](lost-disks.md). The roll call now gates only `/readyz`, and not for new nodes. The quorum rule is unchanged.
 
 **Prior art.** CockroachDB's and TiKV's store ids; Kafka's directory ids for KRaft voters (KIP-853), where a voter is a node id and the id of its disk.
 
@@ -71,12 +71,19 @@ doubted after each restart, and a restarted node still records whether it is in 
 I expected `Blank` to go altogether, and a new store to be a plain learner. But its *presence* is information that the survivors need. I also
 expected the record of the directory's membership to go. It stays, since it guards volumes that are rolled back, which keep their ids.
 
-## What it gives up
+## The roll call had to come back
 
-`/readyz` now goes by the ranges that the directory lists for the node, and by leaders' heartbeats. It can miss a range that moved to the
-node unreported and has had no leader since. The node is `Blank` there for as long as it takes, so no commit is at risk from that disk or
-from any number of other emptied ones. But a blank replica can be the fourth vote beside a volume that was rolled back unnoticed, and
-`/readyz` no longer proves that there is none. [The promise](../docs/promises.md) says what to wait for instead.
+I first deleted the roll call, let `/readyz` go by whatever ranges the directory listed, and wrote the gap down as a limit. Review turned it
+into a lost commit. A range moves to a node unreported, and loses its leader. The node is emptied, and says that it is ready. The operator then
+rolls another volume back, as the promise allows, and the blank replica is the fourth vote that should have shown the old disk up.
+
+| Option | Verdict |
+|---|---|
+| A blank replica is never the fourth vote | Does nothing for three voters, and stops four live nodes if one was emptied and another restarted |
+| A node that has been ready lends no presence to a range that has not admitted it | Safe, but one lost disk and a blackout could then stop a range of three for good |
+| **A roll call before an emptied or restored node is first ready** | The old guarantee. Votes do not wait for it, and nor does a node with a new id |
+
+So identities removed less than was hoped. What they did remove is any dependence of a *vote* on the directory or on other ranges.
 
 ## Two processes with one id
 

@@ -7,7 +7,7 @@ use std::{collections::BTreeMap, time::Duration};
 
 use tally_types::{
     DirectoryRequest, Failure, Order, Overload, RangeId, Rejection, Report, ReportResponse,
-    Request, Response, Route, Timestamp, Uptime,
+    Request, Response, RollCall, Route, Timestamp, Uptime,
 };
 
 use crate::{
@@ -59,6 +59,8 @@ pub struct DirectoryLeader<C> {
 
     range_table: RangeTable,
     node_table: NodeTable,
+    /// The last roll call that was begun. Number zero asks nothing.
+    roll_call: RollCall,
     /// The ranges that an operator has placed, and until when placement leaves each alone.
     manual_until: BTreeMap<RangeId, Uptime>,
 
@@ -83,13 +85,17 @@ pub struct DirectoryLeader<C> {
 
 impl<C: Copy> DirectoryLeader<C> {
     /// A directory leader that knows nothing yet. It starts by reading what its predecessors
-    /// stored. No row was written later than `written`.
-    pub fn new(policy: Policy, written: Timestamp, now: Uptime) -> Self {
+    /// stored.
+    ///
+    /// `tenure` is a number that no other directory leader has had. No row was written later than
+    /// `written`.
+    pub fn new(policy: Policy, tenure: u64, written: Timestamp, now: Uptime) -> Self {
         let mut directory_leader = Self {
             policy,
             began: now,
             range_table: RangeTable::default(),
             node_table: NodeTable::default(),
+            roll_call: RollCall { directory_leader: tenure, number: 0 },
             manual_until: BTreeMap::new(),
             loader: Loader::new(written),
             store: Store::default(),

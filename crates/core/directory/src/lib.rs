@@ -53,6 +53,13 @@
 //!
 //! If the directory leader dies after step 3, its successor learns of range 12 from the reports.
 //!
+//! # Roll calls
+//!
+//! A node that has lost its disk must learn which ranges count on it, from reports that are newer
+//! than the loss. So the directory leader begins a numbered *roll call*, and nodes repeat the
+//! number in later reports. The recovering node is told its ranges once every range has answered.
+//! No clock is involved. A node that the directory has never heard of needs no roll call.
+//!
 //! # Left out
 //!
 //! A decommissioned node stays on the list of members. The directory's range never splits: it holds

@@ -17,6 +17,9 @@ pub struct Node {
     pub heard: Option<(Uptime, Health)>,
     /// The last list of leases that the node sent in full, after that list's edition number.
     pub leases: Option<(u64, Vec<RangeStatus>)>,
+    /// The node's last incarnation that said it was recovering, and the number of the roll call
+    /// that was begun for that incarnation.
+    pub recovery: Option<(u64, u64)>,
 }
 
 impl Node {
@@ -53,6 +56,10 @@ impl NodeTable {
             self.digest = None;
             self.changed.push(member.clone());
         }
+    }
+
+    pub fn has_changed(&self) -> bool {
+        !self.changed.is_empty()
     }
 
     pub fn take_changed(&mut self) -> Vec<Member> {

@@ -23,6 +23,9 @@ pub struct RangeEntry {
     pub reported: Option<Uptime>,
     /// When any leaseholder last reported the range to this directory leader.
     pub heard: Option<Uptime>,
+    /// The descriptor was the range's newest at some time after the roll call with this number
+    /// began.
+    roll_call: u64,
     pub usage: Usage,
     /// A key with most of the load, and its share. It outlasts the report that named it, so that
     /// the second split around the key need not wait for a measurement after the first.
@@ -42,7 +45,7 @@ impl RangeEntry {
 
     fn set_descriptor(&mut self, now: Uptime, new: Arc<Descriptor>) {
         let old = std::mem::replace(&mut self.status.route.descriptor, new.clone());
-        self.reported = None;
+        (self.reported, self.roll_call) = (None, 0);
         if new.voters != old.voters {
             self.moved_at = Some(now);
         }
@@ -125,6 +128,11 @@ impl RangeTable {
             == Some(&Position::last())
     }
 
+    /// Whether every key's descriptor was the newest at some time after this roll call began.
+    pub fn is_current(&self, roll_call: u64) -> bool {
+        self.iter().all(|entry| entry.roll_call >= roll_call) && self.is_whole()
+    }
+
     pub fn has_changed(&self) -> bool {
         !self.changed.is_empty()
     }
@@ -150,8 +158,8 @@ impl RangeTable {
         }
     }
 
-    /// Takes a leaseholder's report, unless a newer route is known.
-    pub fn record_status(&mut self, now: Uptime, status: RangeStatus) {
+    /// Takes a leaseholder's report, which answers `roll_call`, unless a newer route is known.
+    pub fn record_status(&mut self, now: Uptime, roll_call: u64, status: RangeStatus) {
         self.learn(now, &status.route);
         let Some(entry) = self.entries.get_mut(&status.route.descriptor.span.start) else { return };
         if entry.status.route == status.route {
@@ -160,6 +168,7 @@ impl RangeTable {
                 entry.hot_key = load.hottest.as_ref().filter(|(_, share)| *share >= 0.5).cloned();
             }
             (entry.reported, entry.heard) = (Some(now), Some(now));
+            entry.roll_call = entry.roll_call.max(roll_call);
             let lease_expires = status.lease_expires.max(entry.status.lease_expires);
             entry.status = RangeStatus { lease_expires, ..status };
         }
@@ -209,6 +218,7 @@ impl RangeTable {
             status,
             reported: None,
             heard: None,
+            roll_call: 0,
             usage,
             hot_key,
             split_at: now,

@@ -179,9 +179,9 @@ impl Store {
         !self.wanted.contains_key(&slot)
     }
 
-    /// Whether the last change to every route is durable.
-    pub fn has_saved_routes(&self) -> bool {
-        self.wanted.range(Slot::Route(RangeId(0))..=Slot::Route(RangeId(u64::MAX))).next().is_none()
+    /// Whether the last change to every route and every member is durable.
+    pub fn has_saved_routes_and_members(&self) -> bool {
+        !self.wanted.keys().any(|slot| matches!(slot, Slot::Route(_) | Slot::Member(_)))
     }
 
     /// The next write to send.

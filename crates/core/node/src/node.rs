@@ -46,7 +46,11 @@ use crate::{
         outbox::{Outbox, Outgoing},
         splitter::Reassembly,
     },
-    rejoin::{recovery::Recovery, rounds::HeartbeatRounds, store_id},
+    rejoin::{
+        recovery::Recovery,
+        rounds::HeartbeatRounds,
+        store_id::{self, StoreRecord},
+    },
     renewals::Renewals,
     replicas::{
         snapshot::{SnapshotContext, Snapshots},
@@ -76,7 +80,8 @@ pub fn found_with(
     engine: &dyn Engine,
 ) -> tally_storage::Result<()> {
     let save = |state: RangeState| Write::State(state.descriptor.id, Some(state.encode()));
-    let writes = states.into_iter().map(save).chain([store_id::save(StoreId::FOUNDING)]);
+    let store = StoreRecord { id: StoreId::FOUNDING, was_ready: true };
+    let writes = states.into_iter().map(save).chain([store.save()]);
     engine.write(&writes.collect::<Vec<_>>())?;
     engine.flush()
 }
@@ -147,7 +152,8 @@ impl Node {
         assert!(sizes.is_consistent(), "{sizes:?} do not fit together");
         let incarnation = Incarnation {
             started: latest,
-            store,
+            store: store.id,
+            was_ready: store.was_ready,
             trust_disk,
             is_alone: config.is_alone,
             retention: config.retention,
@@ -156,7 +162,7 @@ impl Node {
         let stamped = latest + timing::max_stamp_ahead(config.epsilon_limit);
         let mut node = Self {
             monitor: HealthMonitor::new(config.epsilon_limit, stamped),
-            recovery: Recovery::new(now.uptime),
+            recovery: Recovery::new(store.was_ready, now.uptime),
             replicas: ReplicaTable::default(),
             stopped: StoppedReplicas::new(log.recover()?),
             outbox: Outbox::new(id, rng.random(), config.send_every, sizes.frame_bytes),

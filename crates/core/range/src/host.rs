@@ -103,6 +103,8 @@ pub struct Incarnation {
     pub started: Timestamp,
     /// The store that it runs on.
     pub store: StoreId,
+    /// Whether the node has ever been ready on that store.
+    pub was_ready: bool,
     /// An operator vouches for the disk.
     pub trust_disk: bool,
     /// The cluster will never have another node, so there is no leader to wait for.

@@ -87,8 +87,12 @@ pub struct Report {
     /// For [`ReportResponse::led_since`]. The nonce differs between incarnations, and changes
     /// whenever the node meets a new incarnation of a peer.
     pub nonce: u64,
-    /// The node has yet to catch up since it started, and asks which ranges count on it.
-    pub recovering: bool,
+    /// The last roll call that the node heard, if a quorum of each range in `leases` has answered
+    /// the node's heartbeats since.
+    pub roll_call: Option<RollCall>,
+    /// Set if the node started on an empty or restored disk, and has yet to get back all that it
+    /// should hold. The number is the node's incarnation.
+    pub recovering: Option<u64>,
     /// The digest from the last [`ReportResponse`], or zero.
     pub members_digest: u64,
 }
@@ -100,18 +104,35 @@ pub struct ReportResponse {
     pub members_digest: u64,
     /// The list of members, unless the report showed that the node has it.
     pub members: Option<Vec<Member>>,
-    /// For a node that is recovering, the ranges that it votes in. `None` while the directory's
-    /// routes are not all stored.
+    /// For a node that is recovering, the ranges that it is a member of. `None` until every range
+    /// has answered a roll call that began after the node's start, since any range could have moved
+    /// to the node.
     pub expected: Option<Vec<RangeId>>,
+    /// The directory leader's latest roll call.
+    pub roll_call: RollCall,
     /// The report's nonce, if a quorum of the directory's range has followed the directory leader
     /// since the leader first heard that nonce. Otherwise the leader may have been deposed, and
-    /// `expected`, `outside_at` and `routes` may be stale.
+    /// `outside_at` and `routes` may be stale.
     pub led_since: Option<u64>,
     /// Set if the node is not a member of the directory's own range, to the entry of that range's
     /// log as of which this is true.
     pub outside_at: Option<LogPoint>,
     /// The newest known route for the start of each stray.
     pub routes: Vec<Route>,
+}
+
+/// The directory leader's question to every leaseholder: which ranges do you still lead, now that
+/// you have heard this?
+///
+/// The directory leader begins a roll call whenever it hears of a node that has lost its disk. The
+/// answers are then newer than the loss, whatever any clock says.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RollCall {
+    /// Names the directory leader: the index at which its tenure opened, in the log of the
+    /// directory's range.
+    pub directory_leader: u64,
+    /// How many roll calls that leader has begun.
+    pub number: u64,
 }
 
 /// A node, as the directory sees it.

@@ -38,8 +38,14 @@ impl Scene {
     /// A cluster in which each of `accounts`, all above [`BANK`], has a range of its own, leased to
     /// the node named with it. The directory and the bank are leased to node 1.
     pub fn new(layout: &Layout, accounts: &[(u64, u16)]) -> Self {
+        Self::without(layout, accounts, &[])
+    }
+
+    /// As [`Self::new`], but the spares in `absent` have never been started.
+    pub fn without(layout: &Layout, accounts: &[(u64, u16)], absent: &[NodeId]) -> Self {
         let mut world = World::new(layout, Rng::new(0));
-        layout.nodes().into_iter().for_each(|node| world.start(node));
+        let present = layout.nodes().into_iter().filter(|node| !absent.contains(node));
+        present.for_each(|node| world.start(node));
         world.settle();
         let mut scene = Self { client: world.client(None), world, ids: Cell::default() };
         scene.ask(async |client| {

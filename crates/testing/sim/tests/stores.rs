@@ -1,9 +1,11 @@
 //! Disks and machines are replaced, and each range admits the new store for itself. See
 //! `journal/store-identities.md`.
 
+use tally_client::{AccountId, Cluster, Via};
+use tally_ledger::keys;
 use tally_range::Replica;
 use tally_sim::{Disk, Layout, Scene, World, ms};
-use tally_types::{NodeId, RangeId};
+use tally_types::{NodeId, RangeId, Request, Reshape};
 
 const ALICE: u64 = 10;
 const BOB: u64 = 20;
@@ -25,8 +27,9 @@ fn black_out(scene: &mut Scene) {
 }
 
 #[test]
-fn a_range_with_no_leader_keeps_no_other_ranges_node_from_being_ready() {
-    let mut scene = Scene::new(&Layout { spares: 3, ..Layout::plain(3) }, &[(ALICE, 1), (BOB, 1)]);
+fn a_range_with_no_leader_keeps_no_new_node_from_being_ready() {
+    let mut scene =
+        Scene::without(&Layout { spares: 3, ..Layout::plain(3) }, &[(ALICE, 1), (BOB, 1)], &[N4]);
     let range = scene.range_of(BOB);
     for (from, to) in [(N2, N5), (N3, N6)] {
         scene.ask(async move |client| client.raw.move_replica(range, from, to).await);
@@ -35,15 +38,37 @@ fn a_range_with_no_leader_keeps_no_other_ranges_node_from_being_ready() {
     scene.run_for(ms(3000));
     assert_eq!(scene.leaseholder(BOB), None);
 
-    // Node 2 has replicas to get back, and node 4 is as good as new.
-    for node in [N2, N4] {
-        scene.swap_disk(node, Disk::default());
-        scene.start(node);
-        assert!(scene.run_until(ms(100), ms(5000), |world| is_ready(world, node)));
-    }
+    scene.start(N4);
+    assert!(scene.run_until(ms(100), ms(5000), |world| is_ready(world, N4)));
     let range = scene.range_of(ALICE);
     scene.ask(async move |client| client.raw.move_replica(range, N3, N4).await);
     [N5, N6].into_iter().for_each(|node| scene.start(node));
+    scene.verify();
+}
+
+/// An operator who saw it ready could roll another volume back, and it would be the fourth vote.
+#[test]
+fn an_emptied_node_is_not_ready_while_a_range_may_have_moved_to_it_unreported() {
+    let mut scene = Scene::new(&Layout { spares: 1, ..Layout::plain(5) }, &[(ALICE, 2), (BOB, 1)]);
+    let range = scene.range_of(ALICE);
+    scene.run_for(ms(3000));
+    scene.network.cut(&[N2], &[N1]);
+    let change = Box::new(Reshape::Move { range, from: Some(N1), to: Some(N6) });
+    let request = Request::Reshape { position: keys::start_of(AccountId(ALICE)), change };
+    scene.ask(async |client| Ok(client.runtime().call(request, Via::Route).await)).unwrap();
+    scene.run_for(ms(20));
+    scene.network.cut(&[N2, N3, N6], &[N4, N5]);
+    scene.kill(N2);
+    scene.swap_disk(N6, Disk::default());
+
+    // A restart does not make it forget that it has yet to catch up.
+    for _ in 0..2 {
+        scene.kill(N6);
+        scene.start(N6);
+        assert!(!scene.run_until(ms(10), ms(10_000), |world| is_ready(world, N6)));
+    }
+    scene.network.heal();
+    scene.start(N2);
     scene.verify();
 }
 

@@ -3,7 +3,7 @@
 use std::{collections::BTreeMap, time::Duration};
 
 use tally_types::{
-    DirectoryRequest, Duty, NodeId, NodeStatus, Overload, RangeId, RangeStatus, Rejection, Report,
+    DirectoryRequest, Duty, NodeId, NodeStatus, Overload, RangeStatus, Rejection, Report,
     ReportResponse, Response, Uptime,
 };
 
@@ -28,6 +28,7 @@ impl<C: Copy> DirectoryLeader<C> {
             edition,
             renewed,
             strays,
+            roll_call,
             recovering,
             members_digest,
             nonce: _,
@@ -35,6 +36,10 @@ impl<C: Copy> DirectoryLeader<C> {
         let node = member.id;
         if !(1..NodeId::LIMIT).contains(&member.id.0) {
             return Err(Rejection::Invalid(format!("{} is not a valid node id", member.id)));
+        }
+        // No range can count on a node that the directory has never stored, so none is asked.
+        if self.loader.is_done() && self.node_table.get(node).is_none() {
+            self.node_table.get_or_insert(node).recovery = recovering.map(|it| (it, 0));
         }
         self.node_table.get_or_insert(member.id).heard = Some((now, health));
         self.node_table.describe(&member);
@@ -46,10 +51,20 @@ impl<C: Copy> DirectoryLeader<C> {
         let Some((_, leases)) = known.as_ref().filter(|(known, _)| *known == edition) else {
             return Err(Rejection::Invalid("the leases must be listed in full".into()));
         };
+        // An answer to another directory leader's roll call may be of any age.
+        let answered = roll_call
+            .filter(|it| it.directory_leader == self.roll_call.directory_leader)
+            .map_or(0, |it| it.number);
         for status in leases {
             let lease_expires = renewed.unwrap_or(status.lease_expires);
-            self.range_table.record_status(now, RangeStatus { lease_expires, ..status.clone() });
+            self.range_table.record_status(
+                now,
+                answered,
+                RangeStatus { lease_expires, ..status.clone() },
+            );
         }
+
+        let awaited = recovering.map(|incarnation| self.roll_call_for(node, incarnation));
 
         // A *stray* is a replica that has lost touch with its leader. A stray that is told of no
         // newer route offers itself to voters that may have left, so it must not be answered before
@@ -60,8 +75,13 @@ impl<C: Copy> DirectoryLeader<C> {
         // Until the rows are read the list lacks members, and the node's own list is better.
         let digest = if self.loader.is_done() { self.node_table.digest() } else { members_digest };
         let routes = strays.iter().filter_map(|stray| self.range_table.find(&stray.span.start));
+        let ranges = self.range_table.iter().map(|entry| entry.descriptor());
+        let expected = ranges.filter(|range| range.members().any(|member| member == node));
         Ok(ReportResponse {
-            expected: if recovering { self.ranges_counting_on(node) } else { None },
+            expected: awaited
+                .is_some_and(|roll_call| self.can_vouch(roll_call))
+                .then(|| expected.map(|range| range.id).collect()),
+            roll_call: self.roll_call,
             members_digest: digest,
             members: (digest != members_digest).then(|| self.node_table.members()),
             routes: routes.map(|entry| entry.status.route.clone()).collect(),
@@ -69,17 +89,26 @@ impl<C: Copy> DirectoryLeader<C> {
         })
     }
 
-    /// The ranges that `node` votes in, once the range table is read and saved. Otherwise a later
-    /// directory leader could name the node as a voter in a range that it has left and forgotten,
-    /// and strays would send it that range again.
-    fn ranges_counting_on(&self, node: NodeId) -> Option<Vec<RangeId>> {
-        let is_saved = !self.range_table.has_changed() && self.store.has_saved_routes();
-        if !(self.loader.is_done() && is_saved) {
-            return None;
+    /// The number of a roll call that began after this incarnation of a node did. Begins a roll
+    /// call if there is none.
+    fn roll_call_for(&mut self, node: NodeId, incarnation: u64) -> u64 {
+        let recovery = &mut self.node_table.get_or_insert(node).recovery;
+        if let Some((_, number)) = recovery.filter(|(known, _)| *known == incarnation) {
+            return number;
         }
-        let ranges = self.range_table.iter().map(|entry| entry.descriptor());
-        let voting = ranges.filter(|it| it.voters.contains(&node) || it.outgoing.contains(&node));
-        Some(voting.map(|range| range.id).collect())
+        self.roll_call.number += 1;
+        *recovery = Some((incarnation, self.roll_call.number));
+        self.roll_call.number
+    }
+
+    /// Whether a node that lost its disk before this roll call may go by the range table. The table
+    /// must be saved too. Otherwise a later directory leader could name the node as a voter in a
+    /// range that it has left, and strays would send it that range again.
+    fn can_vouch(&self, roll_call: u64) -> bool {
+        let is_saved = !self.range_table.has_changed()
+            && self.store.has_saved_routes_and_members()
+            && !self.node_table.has_changed();
+        self.loader.is_done() && is_saved && self.range_table.is_current(roll_call)
     }
 
     /// Answers a query, or keeps it for the next tick.

@@ -5,8 +5,8 @@ use std::time::Duration;
 use tally_directory::{DirectoryLeader, Policy};
 use tally_types::{
     DataRequest, DirectoryRequest, Duty, Health, Interval, NodeId, NodeStatus, Order, Position,
-    RangeId, RangeStatus, Rejection, Report, ReportResponse, Request, Reshape, Response, Route,
-    Timestamp, Uptime,
+    RangeId, RangeStatus, Rejection, Report, ReportResponse, Request, Reshape, Response, RollCall,
+    Route, Timestamp, Uptime,
 };
 
 use crate::toy::{Toy, Writes, at, seconds};
@@ -50,7 +50,8 @@ fn try_report(toy: &mut Toy, edit: impl FnOnce(&mut Report)) -> Result<Response,
         renewed: None,
         strays: vec![],
         nonce: 0,
-        recovering: false,
+        roll_call: None,
+        recovering: None,
         members_digest: 0,
     };
     edit(&mut report);
@@ -110,10 +111,37 @@ fn a_directory_leader_that_has_not_read_its_rows_leaves_no_stray_to_think_itself
     assert_eq!(answer, Err(Rejection::Unavailable));
 }
 
+/// What this incarnation of an emptied node is told, once every range has answered `roll_call`.
+fn response_after(toy: &mut Toy, incarnation: u64, roll_call: Option<RollCall>) -> ReportResponse {
+    let status =
+        |route| RangeStatus { route, lease_expires: Timestamp::MAX, size: None, load: None };
+    let leases = toy.ranges.iter().map(|range| status(range.route.clone())).collect();
+    report(toy, |report| {
+        (report.leases, report.roll_call, report.recovering) =
+            (leases, roll_call, Some(incarnation));
+    })
+}
+
+#[test]
+fn an_emptied_node_is_told_its_ranges_only_after_a_roll_call_begun_for_its_incarnation() {
+    let mut toy = manual(5);
+    let first = response_after(&mut toy, 1, None);
+    assert_eq!(first.expected, None);
+    assert!(response_after(&mut toy, 1, Some(first.roll_call)).expected.is_some());
+
+    // Neither a later incarnation nor a later directory leader can go by those answers.
+    assert_eq!(response_after(&mut toy, 2, Some(first.roll_call)).expected, None);
+    toy.replace_directory_leader();
+    toy.run(seconds(5));
+    let second = response_after(&mut toy, 2, Some(first.roll_call));
+    assert_eq!((second.roll_call.number, second.expected), (first.roll_call.number, None));
+    assert!(response_after(&mut toy, 2, Some(second.roll_call)).expected.is_some());
+}
+
 #[test]
 fn a_directory_leader_with_a_slow_clock_reads_all_that_its_predecessors_wrote() {
     let (now, written) = (Uptime::ZERO, Timestamp::ZERO + seconds(100));
-    let mut directory_leader = DirectoryLeader::<()>::new(Policy::default(), written, now);
+    let mut directory_leader = DirectoryLeader::<()>::new(Policy::default(), 1, written, now);
     let (task, _) = directory_leader.take_requests().remove(0);
     let slow = Interval::around(written - seconds(10), Duration::ZERO);
     directory_leader.finished(now, task, Ok(Response::Clock(slow)));
@@ -123,7 +151,10 @@ fn a_directory_leader_with_a_slow_clock_reads_all_that_its_predecessors_wrote() 
 
 #[test]
 fn an_emptied_node_is_told_its_ranges_only_once_the_routes_are_stored() {
-    let expected = |toy: &mut Toy| report(toy, |report| report.recovering = true).expected;
+    let expected = |toy: &mut Toy| {
+        let roll_call = response_after(toy, 1, None).roll_call;
+        response_after(toy, 1, Some(roll_call)).expected
+    };
     let mut toy = manual(6);
     assert!(expected(&mut toy).unwrap().contains(&DATA));
 

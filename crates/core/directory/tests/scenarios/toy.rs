@@ -73,7 +73,12 @@ impl Toy {
             writes: Writes::Work,
             delayed: Vec::new(),
             asked: Vec::new(),
-            directory_leader: DirectoryLeader::new(policy.clone(), Timestamp::ZERO, Uptime::ZERO),
+            directory_leader: DirectoryLeader::new(
+                policy.clone(),
+                0,
+                Timestamp::ZERO,
+                Uptime::ZERO,
+            ),
             policy,
             in_flight: Vec::new(),
             answers: Vec::new(),
@@ -96,7 +101,8 @@ impl Toy {
     /// Starts another directory leader. The requests of the old one stay in flight.
     pub fn replace_directory_leader(&mut self) -> Vec<usize> {
         self.now = self.now + TICK;
-        let directory_leader = DirectoryLeader::new(self.policy.clone(), Timestamp::ZERO, self.now);
+        let directory_leader =
+            DirectoryLeader::new(self.policy.clone(), self.now.0, Timestamp::ZERO, self.now);
         std::mem::replace(&mut self.directory_leader, directory_leader).take_callers()
     }
 
@@ -234,7 +240,8 @@ impl Toy {
                 leases: self.ranges.led_by(*id).map(status).collect(),
                 strays: Vec::new(),
                 nonce: 0,
-                recovering: false,
+                roll_call: None,
+                recovering: None,
                 members_digest: 0,
             };
             self.directory_leader.take_report(self.now, NOBODY, report, ReportResponse::default());

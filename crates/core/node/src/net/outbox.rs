@@ -145,6 +145,10 @@ impl Outbox {
         changed
     }
 
+    pub fn incarnation(&self) -> u64 {
+        self.incarnation
+    }
+
     /// Whether the sender may be relying on what an earlier incarnation of this node told it.
     pub fn is_for_earlier_incarnation(&self, frame: &Frame) -> bool {
         frame.to_incarnation.is_some_and(|incarnation| incarnation != self.incarnation)

@@ -27,6 +27,10 @@ impl Node {
         let (leases, edition, renewed) =
             self.reporter.list(self.replicas.iter().filter_map(Replica::status).collect());
         let strays = self.replicas.iter().filter(|replica| self.is_stray(replica));
+        let roll_call = self.rounds.roll_call().filter(|(_, round)| {
+            let mut serving = self.replicas.iter().filter(|replica| replica.tenure().is_some());
+            serving.all(|replica| replica.has_led_since(*round))
+        });
         let report = Report {
             member: self.config.member.clone(),
             health: Health {
@@ -42,7 +46,8 @@ impl Node {
             renewed,
             strays: strays.map(|replica| replica.descriptor().clone()).collect(),
             nonce: self.reporter.nonce(),
-            recovering: !self.recovery.has_list() || self.recovery.lacks_ranges(),
+            roll_call: roll_call.map(|(roll_call, _)| roll_call),
+            recovering: self.recovery.lacks_ranges().then(|| self.outbox.incarnation()),
             members_digest: self.reporter.members_digest,
         };
         let purpose = RequestPurpose::Report(report.strays.iter().map(|stray| stray.id).collect());
@@ -64,6 +69,7 @@ impl Node {
         };
         let response = *response;
         self.reporter.members_digest = response.members_digest;
+        self.rounds.hear_roll_call(response.roll_call);
         if let Some(members) = response.members {
             self.router.set_seeds(members.iter().map(|member| member.id).collect());
             let zones = members.iter().map(|member| (member.id, member.zone));
@@ -82,17 +88,14 @@ impl Node {
         // not know.
         if response.led_since != Some(self.reporter.nonce()) {
             if self.recovery.directory_membership == DirectoryMembership::Unknown
-                || !self.recovery.has_list()
                 || !strays.is_empty()
             {
                 self.reporter.report_soon();
             }
             return;
         }
-        match response.expected {
-            Some(ranges) => self.recovery.expect(ranges),
-            None if !self.recovery.has_list() => self.reporter.report_soon(),
-            None => {}
+        if let Some(ranges) = response.expected {
+            self.recovery.expect(ranges);
         }
         let has_replica = self.replica(RangeId::DIRECTORY).is_some();
         self.recovery.directory_membership.hear(

@@ -6,7 +6,7 @@ use tally_range::{Fitness, Replica, timing};
 use tally_types::{Activity, Descriptor, Interval, NodeId, Now, RangeId, Stage, Timestamp};
 
 use super::Node;
-use crate::{Counters, Status};
+use crate::{Counters, Status, rejoin::store_id::StoreRecord};
 
 struct Readiness {
     caught_up: bool,
@@ -102,6 +102,13 @@ impl Node {
         self.recovery.review(is_caught_up);
         let has_directory = is_caught_up(RangeId::DIRECTORY);
         self.recovery.directory_membership.review(has_directory, self.log.last_done);
+        let now = Now { uptime: self.host.uptime, interval: self.monitor.reading() };
+        if !self.host.incarnation.was_ready && self.readiness(now).caught_up {
+            self.host.incarnation.was_ready = true;
+            let store = StoreRecord { id: self.host.incarnation.store, was_ready: true };
+            self.host.out.engine.push(store.save());
+            self.engine.flush_wanted = true;
+        }
     }
 
     pub(super) fn activity(&self) -> Activity {

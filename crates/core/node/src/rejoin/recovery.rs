@@ -1,7 +1,10 @@
 //! Decides when a restarted node has every replica that it should, and so may report ready.
 //!
-//! An operator goes by this to take the next node down. No vote rests on it: each range decides for
-//! itself what this node's store is worth.
+//! No vote rests on this: each range decides for itself what the node's store is worth. But an
+//! operator goes by it to take the next disk away, and a store that a range has not admitted is no
+//! witness against a volume that is rolled back. So a node on a new store must know *all* the ranges
+//! that count on it. The directory lists them after a [roll call](tally_types::RollCall) of the
+//! leaseholders, or at once for a node that it has never heard of.
 
 use std::{collections::BTreeSet, time::Duration};
 
@@ -24,19 +27,18 @@ pub(crate) struct Recovery {
 }
 
 impl Recovery {
-    pub fn new(now: Uptime) -> Self {
-        Self { lacking: None, missed: now, directory_membership: DirectoryMembership::Unknown }
+    pub fn new(was_ready: bool, now: Uptime) -> Self {
+        Self {
+            lacking: was_ready.then(BTreeSet::new),
+            missed: now,
+            directory_membership: DirectoryMembership::Unknown,
+        }
     }
 
-    /// Whether the directory has listed the node's ranges. A range with no leader sends no
-    /// heartbeats, so only the directory can say that the node lacks none.
-    pub fn has_list(&self) -> bool {
-        self.lacking.is_some()
-    }
-
-    /// Whether the node is known to have ranges still to catch up in.
+    /// Whether the node may have ranges still to get back. A range with no leader sends no
+    /// heartbeats, so only the directory can say that there are none.
     pub fn lacks_ranges(&self) -> bool {
-        self.lacking.as_ref().is_some_and(|lacking| !lacking.is_empty())
+        self.lacking.as_ref().is_none_or(|lacking| !lacking.is_empty())
     }
 
     /// Takes the directory's list of the node's ranges. A range that an earlier list left out is
@@ -62,8 +64,7 @@ impl Recovery {
     /// Whether, as far as the node can tell, it has a replica of every range that it votes in, and
     /// knows whether it is a member of the directory's range.
     pub fn is_complete(&self, now: Uptime) -> bool {
-        self.has_list()
-            && !self.lacks_ranges()
+        !self.lacks_ranges()
             && now - self.missed > NONE_MISSING_AFTER
             && self.directory_membership == DirectoryMembership::Known
     }
@@ -74,10 +75,10 @@ mod tests {
     use super::*;
 
     #[test]
-    fn a_restarted_node_waits_for_the_ranges_that_are_on_every_list() {
+    fn a_lost_disk_waits_for_the_ranges_that_are_on_every_list() {
         let [kept, confirmed, left, new] = [1, 2, 3, 4].map(RangeId);
-        let mut recovery = Recovery::new(Uptime::ZERO);
-        assert!(!recovery.has_list());
+        let mut recovery = Recovery::new(false, Uptime::ZERO);
+        assert!(recovery.lacks_ranges());
         recovery.expect(vec![kept, confirmed, left]);
         recovery.review(|range| range == confirmed);
         recovery.expect(vec![kept, confirmed, new]);

@@ -12,12 +12,12 @@
 //! its recovery nonce (Liskov and Cowling, "Viewstamped Replication Revisited", section 4.3). It
 //! adds no message to the heartbeats.
 
-use tally_types::{Map, NodeId};
+use tally_types::{Map, NodeId, RollCall};
 
 /// A nonce, and the first round that began after it was heard.
 #[derive(Clone, Copy, Debug)]
-struct Heard {
-    nonce: u64,
+struct Heard<T> {
+    nonce: T,
     round: u64,
 }
 
@@ -26,9 +26,11 @@ pub(crate) struct HeartbeatRounds {
     /// The last round that has begun.
     last: u64,
     /// The incarnation that each peer's frames are from.
-    incarnations: Map<NodeId, Heard>,
+    incarnations: Map<NodeId, Heard<u64>>,
     /// The nonce in each node's reports to this node, as the directory leader.
-    reports: Map<NodeId, Heard>,
+    reports: Map<NodeId, Heard<u64>>,
+    /// The roll call in the last response from the directory.
+    roll_call: Option<Heard<RollCall>>,
 }
 
 impl HeartbeatRounds {
@@ -61,5 +63,16 @@ impl HeartbeatRounds {
             *heard = new;
         }
         heard.round
+    }
+
+    pub fn hear_roll_call(&mut self, roll_call: RollCall) {
+        if self.roll_call.is_none_or(|heard| heard.nonce != roll_call) {
+            self.roll_call = Some(Heard { nonce: roll_call, round: self.last + 1 });
+        }
+    }
+
+    /// The last roll call, and the first round after it was heard.
+    pub fn roll_call(&self) -> Option<(RollCall, u64)> {
+        self.roll_call.map(|heard| (heard.nonce, heard.round))
     }
 }

@@ -2,6 +2,7 @@
 
 use bytes::Bytes;
 use rand::Rng;
+use serde::{Deserialize, Serialize};
 use tally_range::StoreId;
 use tally_storage::{Engine, Result, Write};
 use tally_types::{RangeId, testhooks::reached, wire};
@@ -9,29 +10,40 @@ use tally_types::{RangeId, testhooks::reached, wire};
 /// The id is saved among the ranges' states, under a number that no range has.
 const SLOT: RangeId = RangeId(0);
 
-pub(crate) fn save(store: StoreId) -> Write {
-    Write::State(SLOT, Some(wire::encode(&store).into()))
+/// What a store records about itself.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct StoreRecord {
+    pub id: StoreId,
+    /// The node has been ready on this store, so it has got back all that earlier stores held.
+    pub was_ready: bool,
 }
 
-/// Returns the store's id, and the state of each of its ranges. A store that has no range, or is a
+impl StoreRecord {
+    pub fn save(self) -> Write {
+        Write::State(SLOT, Some(wire::encode(&self).into()))
+    }
+}
+
+/// Returns the store's record, and the state of each of its ranges. A store that has no range, or is a
 /// restored copy, first gets a new id.
 pub(crate) fn open(
     engine: &dyn Engine,
     is_restored: bool,
     rng: &mut impl Rng,
-) -> Result<(StoreId, Vec<(RangeId, Bytes)>)> {
+) -> Result<(StoreRecord, Vec<(RangeId, Bytes)>)> {
     let (saved, states): (Vec<_>, Vec<_>) =
         engine.recover()?.into_iter().partition(|(range, _)| *range == SLOT);
-    let saved: Option<StoreId> = saved.first().map(|(_, id)| wire::decode(id)).transpose()?;
-    let store = match saved.filter(|_| !states.is_empty()) {
+    let saved: Option<StoreRecord> = saved.first().map(|(_, id)| wire::decode(id)).transpose()?;
+    let id = match saved.filter(|_| !states.is_empty()) {
         Some(store) if !is_restored => return Ok((store, states)),
         Some(store) => {
             reached("store restored");
-            store.copied(rng)
+            store.id.copied(rng)
         }
         None => StoreId::random(rng),
     };
-    engine.write(&[save(store)])?;
+    let store = StoreRecord { id, was_ready: false };
+    engine.write(&[store.save()])?;
     engine.flush()?;
     Ok((store, states))
 }

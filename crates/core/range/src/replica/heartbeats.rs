@@ -113,7 +113,11 @@ impl Replica {
             if heartbeat.last_index > self.state.applied.index + MAX_CAUGHT_UP_LAG {
                 host.behind = host.uptime;
             }
-            FollowerReply::Follows(self.promise(renewal.until, host))
+            let mut follower = self.promise(renewal.until, host);
+            // No range may count on a node before the directory has stored that the node exists.
+            // If the node then lost its disk, it would pass for new, and be ready too soon.
+            follower.confirmed &= heartbeat.to_voter || host.incarnation.was_ready;
+            FollowerReply::Follows(follower)
         } else {
             FollowerReply::Ahead(self.group.term())
         };
