@@ -300,20 +300,24 @@ impl Node {
         self.drain_effects();
     }
 
-    /// Returns whether replicas had any effects to carry out.
+    /// Carries out replicas' effects, and those that follow at once. Returns whether there were any.
     pub(super) fn drain_effects(&mut self) -> bool {
-        if self.host.out.effects.is_empty() {
-            return false;
+        let had_effects = !self.host.out.effects.is_empty();
+        while !self.host.out.effects.is_empty() {
+            let spare = mem::take(&mut self.calls.spare_effects);
+            let mut effects = mem::replace(&mut self.host.out.effects, spare);
+            effects.drain(..).for_each(|effect| self.take_effect(effect));
+            self.calls.spare_effects = effects;
         }
-        let mut effects =
-            mem::replace(&mut self.host.out.effects, mem::take(&mut self.calls.spare_effects));
-        effects.drain(..).for_each(|effect| match effect {
+        had_effects
+    }
+
+    fn take_effect(&mut self, effect: RangeEffect) {
+        match effect {
             RangeEffect::Tenure(tenure, effect) => self.carry_out(tenure, effect),
             RangeEffect::Reply(_, caller, result) => self.reply(caller, result, Reveals::NOTHING),
             RangeEffect::Refer(range, caller, referral) => self.refer(caller, referral, range),
-        });
-        self.calls.spare_effects = effects;
-        true
+        }
     }
 
     /// Does what replicas and the router have asked for, until they ask for no more.
@@ -350,8 +354,10 @@ impl Node {
                 self.queries.ask(Query::Head(key.clone()), Job::Load(tenure, key))
             }
             Effect::LoadRecord(id) if self.queries.record_filter.is_absent(&id) => {
-                let absent = Answer::Record(None);
-                self.with(tenure.range, |replica, host| replica.loaded(tenure, &id, absent, host));
+                self.with(tenure.range, |replica, host| {
+                    replica.loaded(tenure, &id, Answer::Record(None), host);
+                    replica.release_effects(host);
+                });
             }
             Effect::LoadRecord(id) => {
                 self.queries.ask(Query::Record(id.clone()), Job::Load(tenure, id))
