@@ -16,6 +16,7 @@
 //! | [Wait-die][wait-die] | No deadlocks | `rows/contention.rs` |
 //! | [Optimistic validation][occ] | Transactions that have read | `coordinator/recheck.rs` |
 //! | Fencing through the log | Atomicity, even if a clock lies | `redo.rs` |
+//! | Group prefetching | Cache misses that overlap | `tenure/prefetch.rs` |
 //!
 //! # Terms
 //!
