@@ -28,7 +28,7 @@ impl<K: Eq + Hash, T> Table<K, T> {
     }
 
     pub fn prefetch(&self, serial: &K) {
-        self.0.iter().for_each(|map| map.probe(serial).prefetch());
+        self.0.iter().for_each(|map| map.begin_lookup(serial).prefetch());
     }
 
     pub fn contains_key(&self, serial: &K) -> bool {

@@ -14,8 +14,9 @@ use std::{collections::VecDeque, sync::Arc, time::Duration};
 use smallvec::SmallVec;
 use tally_storage::Change;
 use tally_types::{
-    Attempt, Decision, Failure, Key, Outcome, Overload, Probe, ProtocolRequest, Record, Refusal,
-    Rejection, Response, Set, SlabHandle, SlabMap, Span, Timestamp, Transaction, Uptime, Vote,
+    Attempt, Decision, Failure, Key, Outcome, Overload, ProtocolRequest, Record, Refusal,
+    Rejection, Response, Set, SlabHandle, SlabLookup, SlabMap, Span, Timestamp, Transaction,
+    Uptime, Vote,
     limits::transaction_weight,
     testhooks::{Bug, planted, reached},
 };
@@ -109,9 +110,9 @@ pub(crate) struct Coordinator {
 }
 
 /// The look-ups of one id, for prefetching.
-pub(crate) struct IdProbes<'a>(Probe<'a, Key, OpenId>, Probe<'a, Key, (Record, u64)>);
+pub(crate) struct IdLookups<'a>(SlabLookup<'a, Key, OpenId>, SlabLookup<'a, Key, (Record, u64)>);
 
-impl IdProbes<'_> {
+impl IdLookups<'_> {
     pub fn prefetch(&self) {
         self.0.prefetch();
         self.1.prefetch();
@@ -131,8 +132,8 @@ impl Coordinator {
         coordinator
     }
 
-    pub fn probe(&self, id: &Key) -> IdProbes<'_> {
-        IdProbes(self.open.probe(id), self.recent.probe(id))
+    pub fn begin_lookup(&self, id: &Key) -> IdLookups<'_> {
+        IdLookups(self.open.begin_lookup(id), self.recent.begin_lookup(id))
     }
 
     pub fn prefetch(&self, open: SlabHandle) {

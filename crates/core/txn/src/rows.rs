@@ -16,7 +16,7 @@ use std::{
 };
 
 use tally_types::{
-    Attempt, Head, Key, Overload, Probe, Rejection, Response, Row, SlabMap, Timestamp, Uptime,
+    Attempt, Head, Key, Overload, Rejection, Response, Row, SlabLookup, SlabMap, Timestamp, Uptime,
     Vote, is_collected, testhooks::reached,
 };
 
@@ -27,7 +27,7 @@ use self::{
     work::{Waiter, Work},
 };
 pub(crate) use self::{
-    cache::RowProbe,
+    cache::RowLookup,
     settle::IntentState,
     work::{Reader, Writer},
 };
@@ -111,16 +111,16 @@ impl Rows {
         self.cache.len()
     }
 
-    pub fn probe_row(&self, key: &Key) -> RowProbe<'_> {
-        self.cache.probe(key)
+    pub fn begin_row_lookup(&self, key: &Key) -> RowLookup<'_> {
+        self.cache.begin_lookup(key)
     }
 
-    pub fn probe_intent(
+    pub fn begin_intent_lookup(
         &self,
         key: &Key,
         attempt: Attempt,
-    ) -> Probe<'_, (Attempt, Key), IntentState> {
-        self.intents.probe(&(attempt, key.clone()))
+    ) -> SlabLookup<'_, (Attempt, Key), IntentState> {
+        self.intents.begin_lookup(&(attempt, key.clone()))
     }
 
     /// Starts loading a row that will soon be wanted.

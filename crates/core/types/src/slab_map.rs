@@ -53,8 +53,8 @@ impl<K: Hash + Eq, V> SlabMap<K, V> {
     }
 
     /// Hashes a key, so that its entry can be prefetched with little more work.
-    pub fn probe(&self, key: &K) -> Probe<'_, K, V> {
-        Probe { map: self, hash: hash(key) }
+    pub fn begin_lookup(&self, key: &K) -> SlabLookup<'_, K, V> {
+        SlabLookup { map: self, hash: hash(key) }
     }
 
     /// The handle of the entry with this key.
@@ -124,12 +124,12 @@ impl<K: Hash + Eq, V> SlabMap<K, V> {
 
 /// A look-up in a [`SlabMap`] that has yet to touch the map's memory.
 #[derive(Debug)]
-pub struct Probe<'a, K, V> {
+pub struct SlabLookup<'a, K, V> {
     map: &'a SlabMap<K, V>,
     hash: u32,
 }
 
-impl<K, V> Probe<'_, K, V> {
+impl<K, V> SlabLookup<'_, K, V> {
     /// Reads the index, and prefetches the entry if there seems to be one.
     #[inline]
     pub fn prefetch(&self) {

@@ -72,12 +72,12 @@ impl Entry {
 }
 
 /// A look-up of a row that has yet to touch the table's memory.
-pub(crate) struct RowProbe<'a> {
+pub(crate) struct RowLookup<'a> {
     shard: &'a HashTable<Entry>,
     hash: u64,
 }
 
-impl<'a> RowProbe<'a> {
+impl<'a> RowLookup<'a> {
     /// Prefetches the entry that is most likely the row's, without waiting to compare its key.
     pub fn prefetch(&self) -> Option<&'a Entry> {
         self.shard.iter_hash(self.hash).next().inspect(|entry| prefetch(*entry))
@@ -122,9 +122,9 @@ impl Cache {
         self.shards[shard(hash)].find_mut(hash, |it| it.key == *key).map(|it| &mut it.row)
     }
 
-    pub fn probe(&self, key: &Key) -> RowProbe<'_> {
+    pub fn begin_lookup(&self, key: &Key) -> RowLookup<'_> {
         let hash = hash(key);
-        RowProbe { shard: &self.shards[shard(hash)], hash }
+        RowLookup { shard: &self.shards[shard(hash)], hash }
     }
 
     /// The row, which starts loading if it is new here.

@@ -7,15 +7,15 @@
 
 use smallvec::SmallVec;
 use tally_types::{
-    Attempt, DataRequest, Key, Op, Probe, ProtocolRequest, Request, Transaction, prefetch,
+    Attempt, DataRequest, Key, Op, ProtocolRequest, Request, SlabLookup, Transaction, prefetch,
 };
 
 use super::Tenure;
 use crate::{
     RequestTag,
-    coordinator::IdProbes,
+    coordinator::IdLookups,
     outbox::Asked,
-    rows::{IntentState, RowProbe},
+    rows::{IntentState, RowLookup},
 };
 
 /// How many inputs to prefetch for at once. All that they need then fits in the nearest cache.
@@ -27,27 +27,27 @@ type Group<T> = SmallVec<[T; 2 * PREFETCH_GROUP]>;
 
 /// Prefetches what each tenure needs to serve its request.
 pub fn prefetch_for_requests<'a>(requests: impl Iterator<Item = (&'a Tenure, &'a Request)>) {
-    let (mut probes, mut commits) = (Probes::default(), Group::new());
+    let (mut lookups, mut commits) = (Lookups::default(), Group::new());
     for (tenure, request) in requests {
         match request {
-            Request::Data(DataRequest::Read { key, .. }) => probes.add_row(tenure, key, None),
+            Request::Data(DataRequest::Read { key, .. }) => lookups.add_row(tenure, key, None),
             Request::Data(DataRequest::Commit(transaction)) => {
                 prefetch(first_ops(transaction));
                 commits.push((tenure, transaction));
             }
             Request::Protocol(ProtocolRequest::Prepare { attempt, ranked, .. }) => {
-                probes.add_row(tenure, &ranked.op.key, Some(*attempt));
+                lookups.add_row(tenure, &ranked.op.key, Some(*attempt));
             }
             Request::Protocol(ProtocolRequest::Resolve { key, attempt, .. }) => {
-                probes.add_row(tenure, key, Some(*attempt));
+                lookups.add_row(tenure, key, Some(*attempt));
             }
             _ => {}
         }
     }
     for (tenure, transaction) in commits {
-        probes.add_transaction(tenure, transaction, None);
+        lookups.add_transaction(tenure, transaction, None);
     }
-    probes.run();
+    lookups.run();
 }
 
 /// Prefetches what each tenure needs to hear the answer to its request, if that is a vote.
@@ -71,18 +71,18 @@ pub fn prefetch_for_answers<'a>(tags: impl Iterator<Item = (&'a Tenure, &'a Requ
         }
     }
     commits.iter().for_each(|(_, transaction, _)| prefetch(first_ops(transaction)));
-    let mut probes = Probes::default();
+    let mut lookups = Lookups::default();
     for (tenure, transaction, attempt) in commits {
-        probes.add_transaction(tenure, transaction, Some(attempt));
+        lookups.add_transaction(tenure, transaction, Some(attempt));
     }
-    probes.run();
+    lookups.run();
 }
 
 /// Prefetches what each tenure needs to take the head of a row that it is loading.
 pub fn prefetch_for_loads<'a>(rows: impl Iterator<Item = (&'a Tenure, &'a Key)>) {
-    let mut probes = Probes::default();
-    rows.for_each(|(tenure, key)| probes.add_row(tenure, key, None));
-    probes.run();
+    let mut lookups = Lookups::default();
+    rows.for_each(|(tenure, key)| lookups.add_row(tenure, key, None));
+    lookups.run();
 }
 
 fn first_ops(transaction: &Transaction) -> &[Op] {
@@ -92,34 +92,34 @@ fn first_ops(transaction: &Transaction) -> &[Op] {
 /// Look-ups in hash tables, whose keys are hashed already. A look-up has to wait for the table, but
 /// the processor overlaps such waits if there is little work between them.
 #[derive(Default)]
-struct Probes<'a> {
-    rows: Group<RowProbe<'a>>,
-    intents: Group<Probe<'a, (Attempt, Key), IntentState>>,
-    ids: Group<IdProbes<'a>>,
+struct Lookups<'a> {
+    rows: Group<RowLookup<'a>>,
+    intents: Group<SlabLookup<'a, (Attempt, Key), IntentState>>,
+    ids: Group<IdLookups<'a>>,
 }
 
-impl<'a> Probes<'a> {
+impl<'a> Lookups<'a> {
     /// Adds a row, and the intent that `attempt` may have on it.
     fn add_row(&mut self, tenure: &'a Tenure, key: &Key, attempt: Option<Attempt>) {
-        self.rows.push(tenure.rows.probe_row(key));
+        self.rows.push(tenure.rows.begin_row_lookup(key));
         if let Some(attempt) = attempt {
-            self.intents.push(tenure.rows.probe_intent(key, attempt));
+            self.intents.push(tenure.rows.begin_intent_lookup(key, attempt));
         }
     }
 
     fn add_transaction(&mut self, tenure: &'a Tenure, it: &Transaction, attempt: Option<Attempt>) {
-        self.ids.push(tenure.coordinator.probe(&it.id));
+        self.ids.push(tenure.coordinator.begin_lookup(&it.id));
         for op in first_ops(it).iter().filter(|op| tenure.span.contains_key(&op.key)) {
             self.add_row(tenure, &op.key, attempt);
         }
     }
 
     fn run(&self) {
-        let rows: Group<_> = self.rows.iter().filter_map(RowProbe::prefetch).collect();
-        self.intents.iter().for_each(Probe::prefetch);
+        let rows: Group<_> = self.rows.iter().filter_map(RowLookup::prefetch).collect();
+        self.intents.iter().for_each(SlabLookup::prefetch);
         let timelines: Group<_> = rows.iter().filter_map(|row| row.timeline()).collect();
         timelines.iter().for_each(|timeline| prefetch(*timeline));
-        self.ids.iter().for_each(IdProbes::prefetch);
+        self.ids.iter().for_each(IdLookups::prefetch);
         timelines.iter().for_each(|timeline| timeline.prefetch_slots());
         timelines.iter().for_each(|timeline| timeline.prefetch_waiters());
     }
