@@ -76,6 +76,11 @@ A program that makes one read after another on a busy cluster gets at most one a
 `make build-pgo` is kept. At 70,000 a second, in three alternating pairs built without SQL, CPU for each transfer fell from 115, 114 and 114 µs to 110, 111 and 108. The nodes' own
 threads, which bound the rate, fell from 2.41, 2.43 and 2.37 cores to 2.27, 2.21 and 2.22.
 
+## Two nodes in each zone
+
+At 60,000 a second, one run each, ten nodes took the busiest node's thread from 0.49 of a core to 0.31, and CPU for each transfer from 131 µs to 164.
+They overloaded the 12 cores, with a p50 of 177 ms against 19. So this does not say what they would do on 32.
+
 ## What is left
 
 In slots throughout, the 3.7 cores were: the nodes' threads 0.95, frames 0.88, the log 0.73, calls 0.69, look-ups 0.29 and the engine 0.1. These were not built:
