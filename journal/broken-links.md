@@ -40,6 +40,21 @@ A gateway on each node pays between all accounts, and reads two at a time. Zones
 | A chain | 738, 731 ms | 26, 37 ms |
 | Two zones, in two cells | 833, 1,024 ms | 20, 31 ms |
 
+## On real processes
+
+`tallydb lab drill broken-links --rate 40000`: five nodes and the generator on 12 cores of a busy machine. These are all four runs, of three builds.
+No request failed in any, and the nodes named each shape.
+
+| Commit p99 from 2 s after the cut, in ms | Load average 92 | 95 | 151 | 54 |
+|---|---|---|---|---|
+| Two zones cut from each other | **74** | 28 | 45 | 24 |
+| A cut in one direction | 43 | 23 | 31 | 38 |
+| A bridge | 44 | 39 | 33 | 29 |
+| A chain | **101** | **61** | **126** | **112** |
+
+The target is 50 ms, and the chain missed it every time. A frame there takes up to four hops, each through a node's thread. Passing frames on from the
+threads that read them might close the gap; I did not try it.
+
 ## What it took besides
 
 - **Only an answer shows that a link works.** A node's router took any frame for a sign of life, so with a cut in one direction it never gave up.
@@ -54,7 +69,7 @@ heartbeat response opens it further. Heartbeats overtake the queue, so they kept
 
 A cap on the bytes in the server's queue would drop entries that Raft then sends again, and is out of the simulator's reach. Instead the node keeps one
 window for each peer, for entries that are committed already, and learns that the link has drained from a ping sent behind them. In the simulator, with
-twelve ranges 50 MB behind on such a link, no transfer over it fails, the slowest takes 73 ms, and the peer catches up in 13 s. I did not try it on a real slow link.
+twelve ranges 50 MB behind on such a link, no transfer over it fails, the slowest takes 73 ms, and the peer catches up in 13 s. With the window taken out, all 100 fail. I did not try it on a real slow link.
 
 ## Left out
 
