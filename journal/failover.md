@@ -67,12 +67,12 @@ The longest lease, whatever the leases in use were: it cannot know them. The mod
 |---|---|---|---|---|---|
 | The first build, counting the node's return too | 0.46 | 0.50 | 0.64 | 0.66 | 84 |
 | Before the two cures for cut-off leaders, below | 0.46, 0.40, 0.46 | 0.44, 0.48, 0.47 | 0.67, 0.63, 0.60 | 0.68, 0.66, 0.70 | 52, 102, 77 |
-| **As it is** | 0.49, 0.45 | 0.50, 0.47 | 0.47, 0.58 | 0.49, 0.44 | 46, 27 |
+| **As it is** | 0.49, 0.45, 0.49 | 0.50, 0.47, 0.42 | 0.47, 0.58, 0.56 | 0.49, 0.44, 0.40 | 46, 27, 58 |
 
 No request failed in a failover. In all runs but the first, 1,400 to 6,400 transfers were refused as the killed node came back. That was before
 [a cause of such refusals](restart-time.md#refusals-as-a-node-comes-back) was removed.
 
-With no fault, no lease was lost in three runs of 70 s at 65,000 a second and one of 60 s at 80,000, with transfers as slow as 796 ms. At the end of each the lease was
+With no fault, no lease was lost in three runs of 70 s at 65,000 a second and one of 60 s at 80,000, with transfers as slow as 796 ms, and 0.06% refused in two of them. At the end of each the lease was
 still 0.4 s. I have not run ten minutes at a stretch, nor measured an idle node again.
 
 ## Wrong guesses
