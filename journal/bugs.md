@@ -396,3 +396,10 @@ None lost money or changed an outcome.
   `two_accounts_that_pay_each_other_starve_no_transfer_at_any_nearby_rate`.
 - **An emptied node said that it was ready while a range that had moved to it unreported still counted on it,** and was then the fourth vote beside a volume
   that was rolled back. Found in review; test `an_emptied_node_is_not_ready_while_a_range_may_have_moved_to_it_unreported`.
+
+## Found by attacking store identities
+
+- **A stale snapshot could arrive after an emptied node had reported ready.** The node had helped to vote itself out of the range, and a replica that missed
+  that was rescuing it. Blank as it was, it made the last vote beside a volume that was then rolled back, and the old voters overwrote a commit. The node-wide
+  recovery had waited for snapshots and voided old offers, and both went with it. Now a rescue holds readiness back, and its sender asks the directory again
+  once the offer is accepted. Tests: `crates/testing/sim/tests/late_rescue.rs`.

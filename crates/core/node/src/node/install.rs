@@ -37,10 +37,17 @@ impl Node {
             }
             _ => false,
         };
+        if matches!(step, SnapshotStep::Next(0))
+            && self.snapshots.sender.accepted(id, self.host.uptime)
+        {
+            self.reporter.change_nonce();
+            return self.reporter.report_soon();
+        }
+        let is_rescue = matches!(step, SnapshotStep::Rescue(..));
         let (snapshots, context) = &mut self.snapshots_and_context();
         match step {
             SnapshotStep::Offer(new, _) | SnapshotStep::Rescue(new, _) => {
-                snapshots.receiver.offered((peer, id), new.id, is_wanted, context)
+                snapshots.receiver.offered((peer, id), new.id, is_rescue, is_wanted, context)
             }
             SnapshotStep::Chunk { number, data, state } => {
                 snapshots.receiver.stage((peer, id), number, data, state, context)

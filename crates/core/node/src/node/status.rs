@@ -93,6 +93,9 @@ impl Node {
         let caught_up = self.monitor.fitness(now) != Fitness::Unable
             && (leaderless == 0 || leaderless < self.replicas.len())
             && unconfirmed == 0
+            // What is arriving may be of a range that the node has left and forgotten.
+            && !self.snapshots.receiver.is_being_rescued()
+            && !self.stopped.is_installing_voter(self.host.id)
             && self.recovery.is_complete(now.uptime);
         Readiness { caught_up, unconfirmed, leaderless }
     }

@@ -11,6 +11,12 @@
 //! replica that a rescue makes is doubted, and its vote counts for even less if the range has not
 //! admitted its node's store.
 //!
+//! The sender of a rescue may have missed the receiver's removal from the range, and the receiver
+//! may have forgotten it. Once the receiver has been ready, another disk may be rolled back, so a
+//! stale replica must not turn up after that. The receiver is therefore not ready from when it
+//! accepts a rescue, and the sender then asks the directory a second time before it sends anything.
+//! If the receiver had been ready before, the directory knew by then that it had left.
+//!
 //! Nothing here opens or closes a replica. That is left to `node/lifecycle.rs` and
 //! `node/install.rs`.
 

@@ -4,7 +4,7 @@ use std::{collections::VecDeque, sync::Arc};
 
 use tally_range::{Host, RangeState, Replica, ReplicaTrust};
 use tally_storage::{LogPoint, LogWrite, StoredLog};
-use tally_types::{Descriptor, Map, RangeId, Span};
+use tally_types::{Descriptor, Map, NodeId, RangeId, Span};
 
 const MAX_CONFIRMED: usize = 1024;
 
@@ -80,6 +80,11 @@ impl StoppedReplicas {
     /// Opens this replica once its engine batch is flushed.
     pub fn install(&mut self, installing: Installing) {
         self.installing.push(installing);
+    }
+
+    /// Whether a replica that is about to open would give `node` a vote.
+    pub fn is_installing_voter(&self, node: NodeId) -> bool {
+        self.installing.iter().any(|it| !it.state.descriptor.learners.contains(&node))
     }
 
     /// Whether the engine has no replica of the range on its way in or out.

@@ -17,6 +17,7 @@ pub(crate) struct Receiver(BTreeMap<(NodeId, u64), IncomingSnapshot>);
 #[derive(Debug)]
 struct IncomingSnapshot {
     range: RangeId,
+    is_rescue: bool,
     area: Handle,
     /// The number of the next chunk.
     number: u64,
@@ -31,6 +32,7 @@ impl Receiver {
         &mut self,
         (from, id): (NodeId, u64),
         range: RangeId,
+        is_rescue: bool,
         is_wanted: bool,
         context: &mut SnapshotContext,
     ) {
@@ -43,7 +45,8 @@ impl Receiver {
             return context.tell(from, id, SnapshotStep::End);
         }
         let (area, asked) = (context.queries.new_handle(), Some(context.host.uptime));
-        self.0.insert((from, id), IncomingSnapshot { range, area, number: 0, asked, state: None });
+        let incoming = IncomingSnapshot { range, is_rescue, area, number: 0, asked, state: None };
+        self.0.insert((from, id), incoming);
         context.tell(from, id, SnapshotStep::Next(0));
     }
 
@@ -87,6 +90,10 @@ impl Receiver {
             context.release(incoming.area);
         }
         Some((state?, incoming.area))
+    }
+
+    pub fn is_being_rescued(&self) -> bool {
+        self.0.values().any(|incoming| incoming.is_rescue)
     }
 
     pub fn tick(&mut self, context: &mut SnapshotContext) {

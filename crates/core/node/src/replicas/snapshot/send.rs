@@ -30,6 +30,8 @@ struct OutgoingSnapshot {
     /// The number of the next chunk.
     number: u64,
     step: Step,
+    /// It is a rescue that must be offered again after it is accepted. See the parent module.
+    needs_second_offer: bool,
 }
 
 /// The range as it was when the offer was accepted.
@@ -46,6 +48,8 @@ struct Source {
 enum Step {
     /// Waiting for the receiver, since then.
     Sent(Uptime),
+    /// Accepted then, and waiting to be offered again.
+    Accepted(Uptime),
     Throttled,
     Reading,
 }
@@ -57,12 +61,21 @@ impl Sender {
         Self { outgoing: BTreeMap::new(), chunk_bytes, rate, send_at: Uptime::ZERO, sent_bytes: 0 }
     }
 
+    /// Offers a snapshot to a node that is known to be a member. If the node has accepted a rescue
+    /// already, this starts it.
     pub fn offer(&mut self, range: RangeId, to: NodeId, context: &mut SnapshotContext) {
+        let earlier = self.outgoing.iter_mut().find(|(_, out)| (out.range, out.to) == (range, to));
+        if let Some((&id, out)) = earlier {
+            if let Step::Accepted(at) = out.step {
+                (out.step, out.needs_second_offer) = (Step::Sent(at), false);
+                self.wanted(id, 0, context);
+            }
+            return;
+        }
         // Mere offers do not count, or a few that are always refused would crowd out the one that
         // makes room for them.
         if self.outgoing.values().filter(|out| out.source.is_some()).count()
             >= MAX_CONCURRENT_SNAPSHOTS
-            || self.outgoing.values().any(|out| (out.range, out.to) == (range, to))
         {
             return;
         }
@@ -74,9 +87,26 @@ impl Sender {
             return;
         }
         let offer = if replica.leads() { SnapshotStep::Offer } else { SnapshotStep::Rescue };
+        // The directory cannot speak for its own range, which `rejoin` guards in another way.
+        let needs_second_offer = !replica.leads() && range != RangeId::DIRECTORY;
+        if needs_second_offer {
+            reached("rescue offered");
+        }
         let (id, step) = (context.host.rng.random(), Step::Sent(context.host.uptime));
-        self.outgoing.insert(id, OutgoingSnapshot { range, to, source: None, number: 0, step });
+        let out = OutgoingSnapshot { range, to, source: None, number: 0, step, needs_second_offer };
+        self.outgoing.insert(id, out);
         context.tell(to, id, offer(state.descriptor.clone(), state.applied));
+    }
+
+    /// Notes that the receiver has accepted an offer. Returns whether that offer must now be made
+    /// again, on newer word from the directory, before any chunk is sent.
+    pub fn accepted(&mut self, id: u64, now: Uptime) -> bool {
+        let is_waiting = |out: &&mut OutgoingSnapshot| {
+            out.needs_second_offer && matches!(out.step, Step::Sent(_))
+        };
+        let Some(out) = self.outgoing.get_mut(&id).filter(is_waiting) else { return false };
+        out.step = Step::Accepted(now);
+        true
     }
 
     /// The receiver wants this chunk.
@@ -100,7 +130,9 @@ impl Sender {
         let mut stalled = Vec::new();
         for (id, out) in &mut self.outgoing {
             match (out.step, &out.source) {
-                (Step::Sent(at), _) if now - at > STEP_TIMEOUT => stalled.push(*id),
+                (Step::Sent(at) | Step::Accepted(at), _) if now - at > STEP_TIMEOUT => {
+                    stalled.push(*id)
+                }
                 (Step::Throttled, Some(source)) if now >= self.send_at => {
                     let (span, resume) = (source.span.clone(), source.resume.clone());
                     let query = Query::Export { view: source.view, span, resume, max_bytes };

@@ -1,0 +1,83 @@
+//! A replica that missed a move offers a snapshot to the node that left, whose disk has been emptied
+//! since. The directory hears of the move, and the node reports ready, while that is under way. One
+//! volume may then be rolled back, and the old voters must not become a second group.
+
+use tally_client::{AccountId, Cluster, NewAccount, Via};
+use tally_ledger::keys;
+use tally_range::Replica;
+use tally_sim::{Disk, Layout, Scene, World, ms};
+use tally_types::{NodeId, RangeId, Request, Reshape, testhooks};
+
+const ALICE: u64 = 10;
+/// Her account is in Alice's range, and starts empty.
+const CAROL: u64 = 11;
+
+const N1: NodeId = NodeId(1);
+const N2: NodeId = NodeId(2);
+const N3: NodeId = NodeId(3);
+const N4: NodeId = NodeId(4);
+/// The voters of every range but Alice's.
+const OTHERS: [NodeId; 3] = [NodeId(5), NodeId(6), NodeId(7)];
+
+/// The directory can hear of the move once the rescue has reached `step`.
+fn assert_old_group_stays_dead(step: &str) {
+    let mut scene = Scene::new(&Layout { spares: 4, ..Layout::plain(3) }, &[(ALICE, 2)]);
+    scene.ask(async |client| client.open(NewAccount::new(AccountId(CAROL))).await);
+    let range = scene.range_of(ALICE);
+    for other in [RangeId::DIRECTORY, RangeId::FIRST_DATA] {
+        for (from, to) in [N1, N2, N3].into_iter().zip(OTHERS) {
+            scene.ask(async move |client| client.raw.move_replica(other, from, to).await);
+        }
+    }
+    scene.run_for(ms(3000));
+    let old_disk = scene.copy_disk(N2);
+
+    // Node 4 takes the place of node 3. Neither node 1 nor the directory hears of it.
+    scene.network.cut(&[N1], &[N2, N3, N4]);
+    scene.network.cut(&[N2, N4], &OTHERS);
+    let change = Box::new(Reshape::Move { range, from: Some(N3), to: Some(N4) });
+    let request = Request::Reshape { position: keys::start_of(AccountId(ALICE)), change };
+    scene.ask(async |client| Ok(client.runtime().call(request, Via::Route).await)).unwrap();
+    scene.pay(ALICE, CAROL, 5).result.unwrap();
+
+    // Node 1 restarts, so that node 3 is the only voter that it has met and can make an offer to.
+    scene.kill(N1);
+    scene.swap_disk(N3, Disk::default());
+    for node in [N1, N3] {
+        scene.machine(node).config.seeds = OTHERS.to_vec();
+        scene.start(node);
+    }
+    scene.network.heal();
+    scene.network.cut(&[N2, N4], &[&[N1, N3][..], &OTHERS].concat());
+    scene.network.delay_one_way(N1, N3, ms(2800));
+    testhooks::take_reached();
+    assert!(scene.run_until(ms(1), ms(20_000), |_| testhooks::was_reached(step)));
+    assert!(!scene.status(N3).unwrap().ready);
+    scene.network.heal();
+    scene.network.cut(&[N1], &[N2, N4]);
+    assert!(scene.run_until(ms(1), ms(20_000), |world| world.status(N3).unwrap().ready));
+
+    scene.network.heal();
+    scene.network.cut(&[N1, N2, N3], &[&[N4][..], &OTHERS].concat());
+    scene.swap_disk(N2, old_disk);
+    scene.start(N2);
+    scene.run_for(ms(6000));
+    scene.network.delay_one_way(N1, N3, ms(0));
+    let has_leader = |world: &mut World| {
+        [N1, N2, N3].iter().any(|node| world.replica(*node, range).is_some_and(Replica::leads))
+    };
+    assert!(!scene.run_until(ms(10), ms(10_000), has_leader), "the old voters elected a leader");
+    scene.network.heal();
+    scene.verify();
+    assert_eq!(scene.balance(CAROL), 5);
+}
+
+#[test]
+fn a_rescue_that_was_offered_before_a_node_was_ready_raises_no_old_group() {
+    assert_old_group_stays_dead("rescue offered");
+}
+
+#[test]
+fn a_rescue_that_was_accepted_before_a_node_was_ready_raises_no_old_group() {
+    assert_old_group_stays_dead("rescue offered to a node with no replica");
+}
