@@ -150,6 +150,7 @@ fn an_emptied_node_with_a_slow_clock_does_not_take_old_news_of_its_ranges_for_ne
         scene.run_for(ms(4000));
     }
     assert!(scene.replica(N6, other).unwrap().is_confirmed());
+    assert!(!scene.status(N6).unwrap().ready, "it went by old news of its ranges");
 
     // If it took a stale snapshot for its own past, four nodes would go on without the commit.
     scene.kill(N6);
