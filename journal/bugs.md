@@ -403,3 +403,9 @@ None lost money or changed an outcome.
   that was rescuing it. Blank as it was, it made the last vote beside a volume that was then rolled back, and the old voters overwrote a commit. The node-wide
   recovery had waited for snapshots and voided old offers, and both went with it. Now a rescue holds readiness back, and its sender asks the directory again
   once the offer is accepted. Tests: `crates/testing/sim/tests/late_rescue.rs`.
+
+## Found by a sweep of 328,000 seeds
+
+- **One lost disk and a restart could stop a range of three voters for good.** A voter had missed the split that made the range, and had since left its
+  only other range. It restarted with no replica, took its store for an empty disk, and so was a second blank voter. Nothing was lost. A store that still has
+  its id now keeps its lineage. Seed 319593; test `a_store_that_restarts_with_no_range_is_not_taken_for_a_second_lost_disk`.

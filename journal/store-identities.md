@@ -24,7 +24,7 @@ simulator hid that, by writing the marker for the node.
 
 ## The design
 
-A store id has two random halves. An empty store draws both. A store that was put back from a copy keeps the first, its *lineage*,
+A store id has two random halves. An empty store draws both. A store that was put back from a copy, or that has an id but no range, keeps the first, its *lineage*,
 and draws the second. The id is flushed to the engine before the node sends anything. Founders all start with one fixed id, since
 each is initialised alone.
 

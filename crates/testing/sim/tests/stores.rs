@@ -155,3 +155,28 @@ fn a_blackout_costs_one_longest_lease_and_no_more() {
     assert!(serves(&scene));
     scene.verify();
 }
+
+/// Node 4 votes in the right half of a split that it never saw, and has no other range.
+#[test]
+fn a_store_that_restarts_with_no_range_is_not_taken_for_a_second_lost_disk() {
+    let mut scene = Scene::new(&Layout { spares: 1, ..Layout::plain(3) }, &[(ALICE, 1)]);
+    let left = scene.range_of(ALICE);
+    scene.ask(async move |client| client.raw.move_replica(left, N3, N4).await);
+    scene.settle();
+    scene.network.cut(&[N4], &[N1, N2, N3]);
+    scene.ask(async |client| client.raw.split(AccountId(BOB)).await);
+    scene.ask(async move |client| client.raw.move_replica(left, N4, N3).await);
+    scene.run_for(ms(1000));
+
+    // The right half's leader loses its disk, and node 4 hears only that it has left the left half.
+    scene.ask(async move |client| client.raw.move_lease(left, N3).await);
+    scene.swap_disk(N1, Disk::default());
+    scene.network.heal();
+    scene.network.cut(&[N4], &[N2]);
+    let is_empty = |world: &mut World| world.status(N4).unwrap().replicas == 0;
+    assert!(scene.run_until(ms(10), ms(30_000), is_empty));
+    scene.run_for(ms(3000));
+    scene.network.heal();
+    black_out(&mut scene);
+    scene.verify();
+}

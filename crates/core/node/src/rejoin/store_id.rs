@@ -25,7 +25,8 @@ impl StoreRecord {
 }
 
 /// Returns the store's record, and the state of each of its ranges. A store that has no range, or is a
-/// restored copy, first gets a new id.
+/// restored copy, first gets a new id. Both keep their lineage: a store with no range may still be a
+/// voter, in the right half of a split that it missed, and must not count there as a lost disk.
 pub(crate) fn open(
     engine: &dyn Engine,
     is_restored: bool,
@@ -34,8 +35,8 @@ pub(crate) fn open(
     let (saved, states): (Vec<_>, Vec<_>) =
         engine.recover()?.into_iter().partition(|(range, _)| *range == SLOT);
     let saved: Option<StoreRecord> = saved.first().map(|(_, id)| wire::decode(id)).transpose()?;
-    let id = match saved.filter(|_| !states.is_empty()) {
-        Some(store) if !is_restored => return Ok((store, states)),
+    let id = match saved {
+        Some(store) if !is_restored && !states.is_empty() => return Ok((store, states)),
         Some(store) => {
             reached("store restored");
             store.id.copied(rng)
