@@ -409,3 +409,6 @@ None lost money or changed an outcome.
 - **One lost disk and a restart could stop a range of three voters for good.** A voter had missed the split that made the range, and had since left its
   only other range. It restarted with no replica, took its store for an empty disk, and so was a second blank voter. Nothing was lost. A store that still has
   its id now keeps its lineage. Seed 319593; test `a_store_that_restarts_with_no_range_is_not_taken_for_a_second_lost_disk`.
+- **The simulator's closing read could never finish.** This was the test's mistake. It scanned dozens of ranges one after another, at 40 ms each, under a retention
+  window of one second, and was rightly refused as too old every time. After such a refusal it now reads the same keys at one snapshot, in concurrent pieces.
+  Seed 82513 and five more; test `the_workload_closes_even_if_one_scan_of_its_keys_outlasts_the_window`.

@@ -9,6 +9,7 @@ use tally_client::{
 };
 use tally_sim::{Layout, Scene, SimClient, ms};
 use tally_types::{DataRequest, Failure, NodeId, RangeId, ScanKind, Timestamp, When};
+use tally_workload::transactions::{Environment, Workload};
 
 type Txn = Transaction<SimClient>;
 
@@ -396,4 +397,25 @@ fn a_flood_of_large_values_is_shed_while_the_rest_goes_on() {
     let (taken, shed): (Vec<_>, Vec<_>) = scene.finish(flood).into_iter().partition(Result::is_ok);
     assert!((1..=8).contains(&taken.len()));
     assert!(shed.iter().all(|result| matches!(result, Err(Unfinished::Failed(Error::Overloaded)))));
+}
+
+#[test]
+fn the_workload_closes_even_if_one_scan_of_its_keys_outlasts_the_window() {
+    let retention = ms(1000);
+    let mut scene = Scene::new(&Layout { latency: ms(10), retention, ..Layout::plain(3) }, &[]);
+    for list in 0..60 {
+        let key = format!("list/{}/{list:04}", list % 4);
+        scene.ask(async move |client| client.raw.split_at_key(key.as_bytes()).await);
+    }
+    scene.settle();
+    let (client, clock) = (scene.client.raw.clone(), scene.client.runtime().clone());
+    let now = Box::new(move || clock.time().0);
+    let workload =
+        Workload::new(Environment { root: String::new(), accounts: 2, nodes: 3, retention, now });
+    scene.finish(async move {
+        let scan = client.begin().scan(KeyRange::default(), usize::MAX).await;
+        assert!(matches!(scan, Err(Error::Invalid(_))), "{scan:?}");
+        assert_eq!(workload.close(&client).await, Ok(()));
+        assert_eq!(workload.report().problems(), [""; 0]);
+    });
 }

@@ -64,6 +64,11 @@ fn below(runtime: &impl Runtime, bound: u64) -> u64 {
     runtime.random() as u64 % bound
 }
 
+/// Whether a read fell out of the retention window.
+fn is_expired(error: &Error) -> bool {
+    matches!(error, Error::Invalid(invalid) if invalid.problem.starts_with("is older"))
+}
+
 impl Workload {
     /// A workload with an empty history.
     pub fn new(environment: Environment) -> Self {
@@ -84,7 +89,13 @@ impl Workload {
     /// Learns every outcome, and then reads everything. If it fails, it can be called again.
     pub async fn close<C: Runtime>(&self, client: &Client<C>) -> Result<(), Error> {
         while self.resolve_one(client).await? {}
-        self.transact(client, &[TxnKind::ReadAll]).await
+        match self.transact(client, &[TxnKind::ReadAll]).await {
+            // A scan visits one range after another, and so can outlast a short window every time.
+            Err(error) if is_expired(&error) => {
+                self.transact(client, &[TxnKind::ReadAllInParallel]).await
+            }
+            result => result,
+        }
     }
 
     /// Checks the history so far, which must be closed.
@@ -231,9 +242,7 @@ impl Workload {
             Ok(_) | Err(Error::Overloaded | Error::Unavailable | Error::ClockUncertain) => {
                 RunOutcome::Failed
             }
-            Err(Error::Invalid(invalid)) if invalid.problem.starts_with("is older") => {
-                RunOutcome::Expired
-            }
+            Err(error) if is_expired(error) => RunOutcome::Expired,
             Err(error) => RunOutcome::Anomalous(format!("it was told: {error}")),
         };
         if let Some(transfer) = transfer {

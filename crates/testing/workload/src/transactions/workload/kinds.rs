@@ -1,5 +1,6 @@
 //! What the workload's transactions do.
 
+use futures::future::try_join_all;
 use tally_client::{AccountId, Cluster, Error, KeyRange, Leg, Runtime, Transfer, TransferId};
 
 use super::{Workload, below};
@@ -12,6 +13,9 @@ const SLOTS: u64 = 4;
 const NUMBERS_PER_GENERATION: u64 = 48;
 const SHIFTS: u64 = 2;
 const SHIFT_SIZE: usize = 3;
+/// Keys, after the workload's root and in order, that divide its data about evenly.
+const PIECE_BOUNDARIES: [&str; 7] =
+    ["list/0", "list/1", "list/2", "list/3", "order/", "shift/0", "shift/1"];
 
 /// A list's slot and generation.
 type List = (u64, u64);
@@ -42,6 +46,8 @@ pub enum TxnKind {
     },
     /// Scans all the workload's keys.
     ReadAll,
+    /// Scans the same keys at one snapshot, in pieces that are all read at once.
+    ReadAllInParallel,
 }
 
 impl Workload {
@@ -101,13 +107,28 @@ impl Workload {
                     txn.scan(KeyRange::between(register(from), register(REGISTERS)), limit).await?;
                 }
                 TxnKind::Pay { order, looks } => self.pay(txn, order, looks).await?,
-                TxnKind::ReadAll => {
-                    let all = txn.scan(KeyRange::prefix(self.key("")), usize::MAX).await?;
-                    for (key, value) in all.iter().filter(|(key, _)| key.contains("list/")) {
-                        txn.note(Step::Listed(key.clone(), numbers(Some(value))));
-                    }
-                }
+                TxnKind::ReadAll => self.read_all(txn, &[]).await?,
+                TxnKind::ReadAllInParallel => self.read_all(txn, &PIECE_BOUNDARIES).await?,
             }
+        }
+        Ok(())
+    }
+
+    /// Scans all the workload's keys, in concurrent pieces that meet at `boundaries`.
+    async fn read_all(
+        &self,
+        txn: &RecordingTxn<impl Cluster>,
+        boundaries: &[&str],
+    ) -> Result<(), Error> {
+        let (mut pieces, mut rest) = (Vec::new(), KeyRange::prefix(self.key("")));
+        for boundary in boundaries.iter().map(|boundary| self.key(boundary)) {
+            pieces.push(KeyRange::between(&rest.start, &boundary));
+            rest.start = boundary.into();
+        }
+        let scans = pieces.into_iter().chain([rest]).map(|piece| txn.scan(piece, usize::MAX));
+        let all = try_join_all(scans).await?.concat();
+        for (key, value) in all.iter().filter(|(key, _)| key.contains("list/")) {
+            txn.note(Step::Listed(key.clone(), numbers(Some(value))));
         }
         Ok(())
     }
