@@ -412,3 +412,6 @@ None lost money or changed an outcome.
 - **The simulator's closing read could never finish.** This was the test's mistake. It scanned dozens of ranges one after another, at 40 ms each, under a retention
   window of one second, and was rightly refused as too old every time. After such a refusal it now reads the same keys at one snapshot, in concurrent pieces.
   Seed 82513 and five more; test `the_workload_closes_even_if_one_scan_of_its_keys_outlasts_the_window`.
+- **A node whose clock was days slow called the present "too far in the future",** if its logs held no timestamp yet. Just after a start it knew of no peers, and so
+  took itself for a majority. And after a suspension it measured the request from its own clock alone, and so did not wait to hear from its peers. Seed 238324; tests
+  `a_node_that_starts_a_day_slow_does_not_call_the_present_the_future` and `a_node_whose_clock_has_just_lost_a_day_does_not_call_the_present_the_future`.

@@ -56,7 +56,7 @@ A node cannot see who picked a read's timestamp, so the client turns "too far in
 picked it. A user may also send back a timestamp that a fast node gave out. So a node answers `invalid` only if the timestamp is
 far ahead of its peers' clocks as well, and of every clock that it has ever seen in service. That was not enough: 4 of 300 simulator seeds with lying
 clocks still got `invalid`, from nodes whose own clock was slow. So the node also needs a majority to agree with its clock, and for a timestamp
-within the next hour it waits 0.7 s, until that agreement is newer than the request. A majority that has never seen the timestamp's clock still says `invalid`.
+within an hour of the furthest of those clocks it waits 0.7 s, until that agreement is newer than the request. A majority that has never seen the timestamp's clock still says `invalid`.
 
 ## What is not caught
 

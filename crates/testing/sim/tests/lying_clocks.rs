@@ -6,9 +6,10 @@
 use std::time::Duration;
 
 use tally_client::{AccountId, Cluster, Error, Leg, Status, Transfer, TransferId, Via};
-use tally_sim::{BANK, Layout, Scene, World, ms};
+use tally_ledger::Account;
+use tally_sim::{BANK, Layout, Rng, Scene, World, ms};
 use tally_types::{
-    NodeId, Response,
+    NodeId, Response, When,
     testhooks::{self, Bug},
 };
 
@@ -207,4 +208,37 @@ fn statements_through_a_future_date_work_once_a_fast_clock_is_corrected() {
     scene.settle();
     scene.pay(ALICE, BANK.0, 1).result.unwrap();
     assert_eq!(statement_through_tomorrow(&mut scene), Ok(()));
+}
+
+/// Asks one node for a read of the present, in a cluster whose logs hold no timestamp yet.
+fn assert_the_present_is_valid(world: &mut World, node: NodeId) {
+    let runtime = world.client(None).runtime().clone();
+    let request = Account::request(AccountId(ALICE), When::At(world.time()));
+    let read = world.finish(async move { runtime.call(request, Via::Node(node)).await });
+    let read = read.map_err(Error::from);
+    assert!(!matches!(read, Err(Error::Invalid(_))), "{read:?}");
+}
+
+#[test]
+fn a_node_that_starts_a_day_slow_does_not_call_the_present_the_future() {
+    for uptime in (0..300).step_by(20) {
+        let (mut world, slow) = (World::new(&Layout::plain(5), Rng::new(0)), NodeId(2));
+        world.kill(slow);
+        world.falsify_clock(slow, -(DAY.as_nanos() as i64));
+        world.network.cut(&[slow], &OTHERS);
+        world.start(slow);
+        world.run_for(ms(uptime));
+        assert_the_present_is_valid(&mut world, slow);
+    }
+}
+
+#[test]
+fn a_node_whose_clock_has_just_lost_a_day_does_not_call_the_present_the_future() {
+    let (mut world, slow) = (World::new(&Layout::plain(5), Rng::new(0)), NodeId(2));
+    world.run_for(ms(300));
+    world.suspend(slow);
+    world.run_for(ms(3000));
+    world.falsify_clock(slow, -(DAY.as_nanos() as i64));
+    world.resume(slow);
+    assert_the_present_is_valid(&mut world, slow);
 }

@@ -100,14 +100,15 @@ impl Quarantine {
         let Comparison { latest, peers, agreeing, contradicting } = comparison;
         // Silent peers count against, so that a zone which is cut off cannot vouch for itself.
         let has_majority = (agreeing + 1) * 2 > peers.unwrap_or(0) + 1;
-        self.has_majority = has_majority;
+        // A node that has just started does not know its peers yet, and so none has agreed with it.
+        self.has_majority = has_majority && peers.is_some();
         let Some(heartbeats_left) = self.heartbeats_left else {
             // A clock that no majority has agreed with yet has no vote of its own.
             let own_vote = usize::from(self.was_ever_agreed());
             if contradicting > agreeing + own_vote {
                 reached("clock outvoted by peers");
                 self.heartbeats_left = Some(self.heartbeats_to_release);
-            } else if has_majority && peers.is_some() {
+            } else if self.has_majority {
                 self.last_agreed = Some(latest);
             }
             return None;

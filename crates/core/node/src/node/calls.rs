@@ -213,7 +213,8 @@ impl Node {
         // The logs remember clocks that this incarnation of the node never saw.
         let logged = self.replicas.iter().map(|replica| replica.state().high);
         let logged = logged.max().unwrap_or_default();
-        let may_be_given_out = wanted - logged.max(self.monitor.furthest_clock()) <= MAX_READ_AHEAD;
+        let past_every_clock = wanted - logged.max(self.monitor.furthest_clock());
+        let may_be_given_out = past_every_clock <= MAX_READ_AHEAD;
         // If the logs are far ahead of this node's clock, it may be slow, however many peers agree.
         let may_be_slow = logged - (wanted - ahead) > MAX_READ_AHEAD;
         if may_be_given_out || may_be_slow || !self.monitor.quarantine.has_majority() {
@@ -222,7 +223,9 @@ impl Node {
         // A machine that was suspended wakes with a slow clock, and with its peers' old agreement.
         let until_peers_are_heard =
             arrived + health::PEER_HEALTH_TTL + timing::HEARTBEAT_INTERVAL - self.host.uptime;
-        if ahead <= MAX_SUSPECTED_SUSPENSION && !until_peers_are_heard.is_zero() {
+        // Its clock may have stepped back as well, so the clocks that it saw before count too.
+        let may_have_slept = ahead.min(past_every_clock) <= MAX_SUSPECTED_SUSPENSION;
+        if may_have_slept && !until_peers_are_heard.is_zero() {
             return Ok(until_peers_are_heard);
         }
         Err(Rejection::Invalid(format!("at: {TOO_FAR_AHEAD}")))
