@@ -415,3 +415,5 @@ None lost money or changed an outcome.
 - **A node whose clock was days slow called the present "too far in the future",** if its logs held no timestamp yet. Just after a start it knew of no peers, and so
   took itself for a majority. And after a suspension it measured the request from its own clock alone, and so did not wait to hear from its peers. Seed 238324; tests
   `a_node_that_starts_a_day_slow_does_not_call_the_present_the_future` and `a_node_whose_clock_has_just_lost_a_day_does_not_call_the_present_the_future`.
+- **A node took itself for a detour to a dead peer.** It ignored the forwarding of its own router's calls, and so answered the ping that was meant for the peer.
+  It then named a broken link for as long as the peer was down. Found in review; test `no_node_finds_a_detour_to_a_dead_node_through_itself`.

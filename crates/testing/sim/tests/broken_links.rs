@@ -164,3 +164,16 @@ fn a_detour_outlives_the_node_that_it_goes_through() {
     assert!(payments[200..].iter().all(|paid| paid.took <= LIMIT));
     assert_eq!(scene.status(NodeId(2)).unwrap().broken_links, [NodeId(3)], "node 1 is only dead");
 }
+
+/// Node 2 has prepares with node 3 when it dies, and so asks other nodes whether they can reach it.
+#[test]
+fn no_node_finds_a_detour_to_a_dead_node_through_itself() {
+    let mut scene = one_cell(false);
+    scene.pay(account_of(2), account_of(3), 1).result.unwrap();
+    scene.kill(NodeId(3));
+    let payments = scene.keep_paying(account_of(2), account_of(3), 300, ms(10));
+    assert!(payments.iter().all(|paid| paid.result.is_ok()));
+    for node in [1, 2, 4, 5] {
+        assert_eq!(scene.status(NodeId(node)).unwrap().broken_links, [], "at node {node}");
+    }
+}

@@ -417,7 +417,7 @@ impl Node {
         let (origin, mut own) = (Origin::Node(self.host.id), mem::take(&mut self.calls.own));
         let had_calls = !own.is_empty();
         self.take_in_groups(&mut own, Self::prefetch_calls, |node, call| {
-            node.serve(Caller { origin, id: call.id }, call.request);
+            node.take_call(origin, call);
         });
         // Keep the list's memory, and the calls that were made meanwhile.
         own.append(&mut self.calls.own);
