@@ -1,6 +1,6 @@
 // Package tallydb is a client of TallyDB, a ledger database.
 //
-//	client, err := tallydb.Connect(tallydb.Config{Addresses: []string{"node1:7401", "node2:7401"}})
+//	client, err := tallydb.Connect(tallydb.Config{Addresses: []string{"db-a:7401", "db-b:7401"}})
 //	receipt, err := client.Transfer(ctx, tallydb.Transfer{
 //		ID:   tallydb.NewID(),
 //		Legs: []tallydb.Leg{{Account: alice, Amount: -2500}, {Account: shop, Amount: 2500}},
