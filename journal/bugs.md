@@ -417,3 +417,7 @@ None lost money or changed an outcome.
   `a_node_that_starts_a_day_slow_does_not_call_the_present_the_future` and `a_node_whose_clock_has_just_lost_a_day_does_not_call_the_present_the_future`.
 - **A node took itself for a detour to a dead peer.** It ignored the forwarding of its own router's calls, and so answered the ping that was meant for the peer.
   It then named a broken link for as long as the peer was down. Found in review; test `no_node_finds_a_detour_to_a_dead_node_through_itself`.
+- **The simulator held a write to real-time order although a lying clock had stamped it.** Its client had given up just before the first lie, so it counted as ended,
+  but it waited two more seconds in a stalled node. The check was wrong, and now takes a write in doubt as still under way. Seed 36737 of b799102.
+- **The new engine let a few bytes decode into a large row,** so one log entry could take gigabytes; kept unfinished tables until a flush, which a full disk refuses;
+  and stopped on a restored version at the last timestamp. All three were found in review, and each has a test.

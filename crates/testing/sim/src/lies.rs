@@ -6,7 +6,7 @@
 
 use std::time::Duration;
 
-use tally_checker::{Event, Op};
+use tally_checker::{Event, Failure, Op};
 use tally_types::Timestamp;
 
 /// How clocks have lied in one run.
@@ -34,7 +34,14 @@ impl Lies {
         if rests_on_lease && self.met_restart {
             return None;
         }
-        let ended_before_the_lies = event.end < self.since.0;
+        // A write whose client gave up is still under way, and a lying clock may yet stamp it.
+        let is_in_doubt = matches!(
+            event.op,
+            Op::Open { answer: Err(Failure::Unknown), .. }
+                | Op::Transfer { answer: Err(Failure::Unknown), .. }
+                | Op::Act { answer: Err(Failure::Unknown), .. }
+        );
+        let ended_before_the_lies = event.end < self.since.0 && !is_in_doubt;
         Some(if ended_before_the_lies { event } else { Event { start: 0, ..event } })
     }
 }
