@@ -6,7 +6,7 @@
 
 use std::time::Duration;
 
-use tally_checker::{Event, Failure, Op};
+use tally_checker::{Act, Event, Failure, Legs, Op, TransferId};
 use tally_types::Timestamp;
 
 /// How clocks have lied in one run.
@@ -24,24 +24,72 @@ pub(crate) struct Lies {
 }
 
 impl Lies {
+    /// The events as they must be judged.
+    pub fn excuse_all(&self, events: &[Event]) -> Vec<Event> {
+        events.iter().filter_map(|event| self.excuse(event, events)).collect()
+    }
+
     /// The event as it must be judged; `None` if nothing is promised of it.
-    pub fn excuse(&self, event: Event) -> Option<Event> {
+    fn excuse(&self, event: &Event, events: &[Event]) -> Option<Event> {
         if event.start > self.until.0 {
-            return Some(event);
+            return Some(event.clone());
         }
         let rests_on_lease =
             matches!(event.op, Op::Read { .. } | Op::Statement { .. } | Op::Seen { .. });
         if rests_on_lease && self.met_restart {
             return None;
         }
-        // A write whose client gave up is still under way, and a lying clock may yet stamp it.
-        let is_in_doubt = matches!(
-            event.op,
-            Op::Open { answer: Err(Failure::Unknown), .. }
-                | Op::Transfer { answer: Err(Failure::Unknown), .. }
-                | Op::Act { answer: Err(Failure::Unknown), .. }
-        );
-        let ended_before_the_lies = event.end < self.since.0 && !is_in_doubt;
-        Some(if ended_before_the_lies { event } else { Event { start: 0, ..event } })
+        let ended_before_the_lies = event.end < self.since.0 && !self.is_under_way(event, events);
+        Some(Event { start: if ended_before_the_lies { event.start } else { 0 }, ..event.clone() })
+    }
+
+    /// Whether `event` is a write whose client gave up, and whose outcome nobody had learnt by the
+    /// first lie. A lying clock may then have stamped it.
+    fn is_under_way(&self, event: &Event, events: &[Event]) -> bool {
+        let Some((write, Err(Failure::Unknown))) = write_of(&event.op) else { return false };
+        let mut before = events.iter().filter(|other| other.end < self.since.0);
+        !before.any(|other| write_of(&other.op) == Some((write, Ok(()))))
+    }
+}
+
+/// What tells one write from another.
+#[derive(Clone, Copy, PartialEq)]
+enum Write<'a> {
+    Open(u64),
+    Act(TransferId, Act, &'a Legs),
+}
+
+/// The write that an operation makes or finds, and whether it learnt the outcome.
+fn write_of(op: &Op) -> Option<(Write<'_>, Result<(), Failure>)> {
+    Some(match op {
+        Op::Open { account, answer, .. } => (Write::Open(*account), answer.map(drop)),
+        Op::Transfer { id, legs, answer } => (Write::Act(*id, Act::Pay, legs), answer.map(drop)),
+        Op::Lookup { id, legs, answer: Some(_) } => (Write::Act(*id, Act::Pay, legs), Ok(())),
+        Op::Act { id, act, legs, answer } => (Write::Act(*id, *act, legs), answer.map(drop)),
+        _ => return None,
+    })
+}
+
+#[cfg(test)]
+mod tests {
+    use tally_checker::Outcome;
+
+    use super::*;
+
+    #[test]
+    fn a_write_in_doubt_is_excused_only_if_it_was_not_settled_before_the_first_lie() {
+        let lies = Lies { since: Timestamp(100), until: Timestamp(200), ..Lies::default() };
+        let try_ending = |end, answer| {
+            let op =
+                Op::Transfer { id: TransferId { payer: 1, id: 7 }, legs: Legs::default(), answer };
+            Event { start: end - 5, end, op }
+        };
+        let first_start = |retry_ends| {
+            let outcome = Outcome { timestamp: 1, declined: None, blamed: None };
+            let tries =
+                [try_ending(20, Err(Failure::Unknown)), try_ending(retry_ends, Ok(outcome))];
+            lies.excuse_all(&tries)[0].start
+        };
+        assert_eq!([first_start(99), first_start(101)], [15, 0]);
     }
 }

@@ -34,11 +34,7 @@ pub(crate) struct History {
 impl History {
     /// The events, as the checker must judge them.
     pub fn to_check(&self) -> Vec<Event> {
-        let events = self.events.iter().cloned();
-        match self.lies {
-            None => events.collect(),
-            Some(lies) => events.filter_map(|event| lies.excuse(event)).collect(),
-        }
+        self.lies.map_or_else(|| self.events.clone(), |lies| lies.excuse_all(&self.events))
     }
 }
 
