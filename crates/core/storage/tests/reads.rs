@@ -1,0 +1,167 @@
+//! What reads cost, counted in blocks: it must not grow with the history.
+
+use std::{
+    collections::BTreeMap,
+    sync::{
+        Arc,
+        atomic::{AtomicUsize, Ordering::Relaxed},
+    },
+};
+
+use bytes::Bytes;
+use parking_lot::Mutex;
+use tally_storage::*;
+use tally_types::*;
+
+const ROWS: u64 = 200;
+/// There is one transfer at each timestamp up to this.
+const END: u64 = 40_000;
+
+#[derive(Default)]
+struct CountingStore {
+    tables: Mutex<BTreeMap<u64, Vec<Bytes>>>,
+    reads: AtomicUsize,
+}
+
+impl BlockStore for CountingStore {
+    fn append(&self, table: u64, _: u32, blocks: Vec<Bytes>) -> Result<()> {
+        self.tables.lock().entry(table).or_default().extend(blocks);
+        Ok(())
+    }
+
+    fn read(&self, table: u64, block: u32, _: Access) -> Result<Bytes> {
+        self.reads.fetch_add(1, Relaxed);
+        Ok(self.tables.lock()[&table][block as usize].clone())
+    }
+
+    fn remove(&self, table: u64) -> Result<()> {
+        self.tables.lock().remove(&table);
+        Ok(())
+    }
+
+    fn tables(&self) -> Result<Vec<u64>> {
+        Ok(Vec::new())
+    }
+
+    fn save_manifest(&self, _: &[u8]) -> Result<()> {
+        Ok(())
+    }
+
+    fn manifest(&self) -> Result<Option<Bytes>> {
+        Ok(None)
+    }
+}
+
+struct Counted {
+    engine: PagedEngine,
+    store: Arc<CountingStore>,
+}
+
+fn key(row: u64, kind: u8, id: &str) -> Key {
+    Key::concat(&[&[1], &row.to_be_bytes(), &[kind], id.as_bytes()])
+}
+
+/// The key of a record whose id is ordered by time.
+fn id(at: u64) -> Key {
+    key(at * 7 % ROWS, 0, &format!("{at:08x}"))
+}
+
+impl Counted {
+    /// It keeps no filter or index in memory, so that every use of one is counted.
+    fn empty() -> Self {
+        let store = Arc::new(CountingStore::default());
+        let (buffer_bytes, scan_step) = (1 << 20, usize::MAX);
+        let options =
+            Options { resident_bytes: 0, epoch_ratio: 8, buffer_bytes, scan_step, ..Options::TINY };
+        Self { engine: PagedEngine::open(store.clone(), options).unwrap(), store }
+    }
+
+    fn with_history() -> Self {
+        let Self { engine, store } = Self::empty();
+        let transfer = |at: u64| {
+            let (timestamp, outcome) = (Timestamp(at), Outcome::Committed);
+            let attempt = Attempt { began: timestamp, incarnation: 1 };
+            let record = Record { timestamp, attempt, outcome, memo: Value::default() };
+            let row = Some(Row::new(Value::default(), at as i64, 0));
+            let version = Version::new(Head { written: timestamp, row }, 1, Some(id(at)));
+            [Change::Record(id(at), record), Change::Version(key(at * 7 % ROWS, 1, ""), version)]
+        };
+        for first in (1..=END).step_by(100) {
+            let changes = Changes::encode((first..first + 100).flat_map(transfer));
+            engine.write(&[Write::Changes(changes)]).and_then(|()| engine.flush()).unwrap();
+            while let Some(compaction) = engine.compact().unwrap() {
+                engine.commit(compaction).unwrap();
+            }
+        }
+        Self { engine, store }
+    }
+
+    /// The answer, and how many blocks it took.
+    fn ask(&self, query: Query) -> (Answer, usize) {
+        self.store.reads.store(0, Relaxed);
+        (self.engine.query(&query).unwrap(), self.store.reads.load(Relaxed))
+    }
+
+    fn scan(&self, at: u64, kind: ScanKind) -> (Scanned, usize) {
+        match self.ask(Query::Scan { span: Span::of_prefix(1), at: Timestamp(at), kind }) {
+            (Answer::Scanned { result, next: None }, blocks) => (result, blocks),
+            other => panic!("{other:?}"),
+        }
+    }
+
+    /// Any moment's audit, and any hundred transfers, take a small part of all that is stored.
+    fn assert_reads_by_time(&self) {
+        let (_, all) = self.scan(END, ScanKind::Checksum);
+        for at in (ROWS..=END).step_by(997) {
+            let total = (at + 1 - ROWS..=at).map(i128::from).sum();
+            let (sums, blocks) = self.scan(at, ScanKind::Sum);
+            assert_eq!(
+                sums,
+                Scanned::Sums(vec![Sum { value: Value::default(), rows: ROWS, total }])
+            );
+            assert!(blocks < all / 10, "an audit at {at} read {blocks} of {all} blocks");
+
+            let (records, blocks) = self.scan(at, ScanKind::Records(Timestamp(at - 100)));
+            assert!(matches!(records, Scanned::Records(records) if records.len() == 100));
+            assert!(blocks < all / 10, "a span that ends at {at} read {blocks} of {all} blocks");
+        }
+    }
+}
+
+#[test]
+fn a_read_of_the_past_goes_through_only_its_own_part_of_history() {
+    Counted::with_history().assert_reads_by_time();
+}
+
+#[test]
+fn so_it_does_on_a_replica_that_was_filled_by_a_snapshot() {
+    let (source, target, span) = (Counted::with_history(), Counted::empty(), Span::of_prefix(1));
+    let (view, staged, mut resume) = (Handle(1), Handle(2), None);
+    source.engine.write(&[Write::Pin(view)]).unwrap();
+    loop {
+        let export = Query::Export { view, span: span.clone(), resume, max_bytes: 1 << 16 };
+        let Answer::Chunk { chunk, resume: next } = source.ask(export).0 else { panic!() };
+        assert_eq!(target.ask(Query::Stage { area: staged, chunk }).0, Answer::Staged);
+        resume = next;
+        if resume.is_none() {
+            break;
+        }
+    }
+    let install = Write::Install { range: RangeId(1), state: Bytes::new(), clear: span, staged };
+    target.engine.write(&[install]).unwrap();
+    target.assert_reads_by_time();
+}
+
+#[test]
+fn a_new_id_that_is_ordered_by_time_needs_no_look_up() {
+    let counted = Counted::with_history();
+    let filter = counted.engine.record_filter();
+    for at in END + 1..END + 500 {
+        assert!(filter.is_absent(&id(at)));
+        assert_eq!(counted.ask(Query::Record(id(at))), (Answer::Record(None), 0));
+    }
+    for at in (1..=END).step_by(97).chain([END]) {
+        assert!(!filter.is_absent(&id(at)));
+        assert!(matches!(counted.ask(Query::Record(id(at))).0, Answer::Record(Some(_))));
+    }
+}
