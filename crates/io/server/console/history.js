@@ -121,7 +121,7 @@ function condition({ report, leaving, replicas }, now) {
   if (!report || now - report.at > SILENT_AFTER + report.epsilon) return is("silent", "bad", "fell silent");
   if (report.stalled) return is("stalled", "bad", `saw range ${report.stalled} stop committing`);
   if (report.stuck_merge) return is("stuck merge", "bad", `found range ${report.stuck_merge} stuck in a merge`);
-  if (report.broken_links.length) {
+  if (report.broken_links?.length) {
     const peers = report.broken_links.join(", ");
     return is(`cut from ${peers}`, "warn", `lost the link to node ${peers}, and took a detour`);
   }
