@@ -421,3 +421,8 @@ None lost money or changed an outcome.
   but it waited two more seconds in a stalled node. The check was wrong, and now takes a write in doubt as still under way. Seed 36737 of b799102.
 - **The new engine let a few bytes decode into a large row,** so one log entry could take gigabytes; kept unfinished tables until a flush, which a full disk refuses;
   and stopped on a restored version at the last timestamp. All three were found in review, and each has a test.
+- **A distant follower that was far behind caught up at only two appends for each round trip,** whatever the link could carry. With tiny entries and a
+  round trip of 20 ms that was 100 entries a second, and the replica was still behind a minute after the faults. The window now grows with the quickest
+  round trip, from 2 below 6 ms to 32. That alone made things worse where frames overtake each other, since each rejection costs the window: with 3 ms of
+  jitter, 4,000 appends took 67 simulated seconds and not 51. With a reorder buffer at the follower they take 14. Seeds 27091 and 165167; test
+  `a_distant_follower_catches_up_at_more_than_two_appends_a_round_trip`.

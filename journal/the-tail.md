@@ -60,7 +60,7 @@ no reads, the same build's p99 climbed steadily to the 5 s deadline, again and a
 | Engine batches every 100 ms again; a node that stays busy refuses prepares | 14% | 2.7 s |
 | And a follower is "far behind" only when it is behind what is *committed* | none | 90 ms |
 
-A follower that is far behind gets two appends at a time, so that catching up does not flood the leader. I
+A follower that is far behind gets two appends at a time (now more, if it is distant), so that catching up does not flood the leader. I
 measured "behind" from the end of the log. After one long stall every follower was, so the quorum itself was
 throttled, and the log grew faster than it could commit. My first guess, a slow participant, was at most part
 of it. The load on the machine differed between these runs.

@@ -12,6 +12,7 @@ mod election;
 mod fetch;
 mod log;
 mod progress;
+mod reorder;
 mod trust;
 
 use std::{collections::VecDeque, time::Duration};
@@ -28,7 +29,7 @@ use tally_types::{
 };
 
 pub(crate) use self::progress::MemberChange;
-use self::{election::Election, log::RangeLog};
+use self::{election::Election, log::RangeLog, reorder::ReorderBuffer};
 pub use self::{fetch::Fetch, trust::ReplicaTrust};
 use crate::{
     Command, Disk, Fitness, Heartbeat, Host, RaftMessage, RangeState, fragment,
@@ -50,6 +51,7 @@ pub(crate) struct Group {
     /// What the applied store table makes of this node's store.
     pub disk: Disk,
     election: Election,
+    early_appends: ReorderBuffer,
     unsynced: VecDeque<Unsynced>,
     entry_bytes: usize,
 }
@@ -85,6 +87,7 @@ impl Group {
             trust,
             disk: state.stores.disk(host),
             election,
+            early_appends: ReorderBuffer::default(),
             unsynced: VecDeque::new(),
             entry_bytes: host.incarnation.sizes.entry_bytes,
         }
@@ -156,6 +159,14 @@ impl Group {
         };
         match message.msg_type {
             MessageType::MsgAppend | MessageType::MsgTimeoutNow if !self.trust.is_vouched() => {}
+            MessageType::MsgAppend => {
+                if let Some(append) =
+                    self.early_appends.pass(message, self.last_index(), host.uptime)
+                {
+                    self.step(append, host);
+                    self.step_early_appends(host);
+                }
+            }
             MessageType::MsgTimeoutNow if host.fitness == Fitness::Unable => {}
             MessageType::MsgRequestPreVote
                 if self.is_leader() || self.election.is_sticky(host.uptime) => {}
@@ -171,6 +182,12 @@ impl Group {
                 }
             }
             _ => self.step(message, host),
+        }
+    }
+
+    fn step_early_appends(&mut self, host: &mut Host) {
+        while let Some(append) = self.early_appends.pop_due(self.last_index(), host.uptime) {
+            self.step(append, host);
         }
     }
 
@@ -295,6 +312,7 @@ impl Group {
 
     /// Starts a campaign if the election timeout has passed.
     pub fn tick(&mut self, descriptor: &Descriptor, host: &mut Host) {
+        self.step_early_appends(host);
         if self.is_leader() {
             self.election.heard = host.uptime;
         } else if host.fitness == Fitness::Unable {

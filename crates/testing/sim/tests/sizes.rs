@@ -4,7 +4,7 @@
 use futures::future::{RemoteHandle, join_all};
 use tally_client::{AccountId, Error, Leg, NewAccount, Receipt, Status, Transfer, TransferId};
 use tally_node::Limits;
-use tally_sim::{BANK, Disk, Layout, Scene, ms};
+use tally_sim::{BANK, Disk, Layout, Scene, World, ms};
 use tally_types::{NodeId, testhooks};
 
 const ALICE: u64 = 100;
@@ -184,5 +184,28 @@ fn a_snapshot_arrives_though_its_chunk_is_larger_than_a_frame() {
     testhooks::take_reached();
     scene.settle();
     assert_reached("frame fragmented");
+    scene.verify();
+}
+
+/// The follower lacks 4,000 appends, which at two for each round trip would take 80 s.
+#[test]
+fn a_distant_follower_catches_up_at_more_than_two_appends_a_round_trip() {
+    let limits = Limits { sizes: Layout::TINY, ..Limits::default() };
+    let layout = Layout { limits, latency: ms(20), ..Layout::plain(3) };
+    let mut scene = Scene::new(&layout, &[(ALICE, 2)]);
+    open(&mut scene, NEAR..NEAR + 1);
+    let (range, follower) = (scene.range_of(ALICE), NodeId(3));
+    let applied = |world: &World, node| world.replica(node, range).unwrap().state().applied.index;
+    scene.kill(follower);
+    let goal = applied(&scene, ALICES_NODE) + 4000;
+    for number in 0.. {
+        let payment = begin(&scene, fat(number, NEAR, 1));
+        scene.finish(payment).unwrap();
+        if applied(&scene, ALICES_NODE) >= goal {
+            break;
+        }
+    }
+    scene.start(follower);
+    assert!(scene.run_until(ms(100), ms(20_000), |world| applied(world, follower) >= goal));
     scene.verify();
 }

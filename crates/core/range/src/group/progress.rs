@@ -1,6 +1,8 @@
 //! What only a leader asks of Raft: its followers' progress, flow control, membership changes and
 //! leadership transfer.
 
+use std::time::Duration;
+
 use raft::{
     Progress,
     eraftpb::{ConfChangeSingle, ConfChangeTransition, ConfChangeType, ConfChangeV2, MessageType},
@@ -12,10 +14,13 @@ use crate::Host;
 
 /// How many appends may be in flight to one follower.
 pub(super) const MAX_IN_FLIGHT: usize = 128;
-/// The same limit for a follower that is far behind, whose appends are large and come from disk.
-const MAX_IN_FLIGHT_CATCHING_UP: usize = 2;
+/// The same limit for a follower that is far behind.
+pub(super) const MAX_IN_FLIGHT_CATCHING_UP: usize = 32;
+/// A follower that is far behind has large appends, which come from disk. It gets about one in each
+/// such interval, however far away it is.
+const CATCH_UP_INTERVAL: Duration = Duration::from_millis(2);
 /// A follower is far behind once it lacks this many entries.
-const FAR_BEHIND: u64 = 2 * MAX_IN_FLIGHT as u64;
+pub(super) const FAR_BEHIND: u64 = 2 * MAX_IN_FLIGHT as u64;
 
 /// One step in changing a range's members. Voters change only through joint consensus.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -24,6 +29,11 @@ pub(crate) enum MemberChange {
     RemoveLearner(NodeId),
     EnterJoint { promote: Option<NodeId>, remove: Option<NodeId> },
     LeaveJoint,
+}
+
+/// How many appends may be in flight to a follower that is far behind: the bandwidth-delay product.
+fn catch_up_window(round_trip: Duration) -> usize {
+    (round_trip.div_duration_f32(CATCH_UP_INTERVAL) as usize).clamp(2, MAX_IN_FLIGHT_CATCHING_UP)
 }
 
 impl Group {
@@ -67,6 +77,7 @@ impl Group {
         &mut self,
         member: NodeId,
         last_index: u64,
+        round_trip: Duration,
         holds_entries: bool,
         host: &mut Host,
     ) {
@@ -76,7 +87,7 @@ impl Group {
         // This compares with the commit index, and not the last index, so that the followers whom
         // the next commit needs are never throttled.
         let far_behind = last_index + FAR_BEHIND < self.committed();
-        let window = if far_behind { MAX_IN_FLIGHT_CATCHING_UP } else { MAX_IN_FLIGHT };
+        let window = if far_behind { catch_up_window(round_trip) } else { MAX_IN_FLIGHT };
         if holds_entries {
             return self.node.raft.adjust_max_inflight_msgs(member.0.into(), window);
         }

@@ -18,6 +18,8 @@ struct Promise {
     renewal: Renewal,
     follower: FollowerStatus,
     heard: Uptime,
+    /// The quickest that the member has answered, which leaves out queues and pauses.
+    round_trip: Duration,
 }
 
 #[derive(Debug)]
@@ -76,7 +78,8 @@ impl Lease {
         self.asked = self.asked.max(renewal.until);
         // Renewals are ordered by round, because `until` falls when a clock improves or steps back.
         if self.promises.get(&node).is_none_or(|promise| promise.renewal.round <= renewal.round) {
-            self.promises.insert(node, Promise { renewal, follower, heard: now });
+            let round_trip = self.round_trip(node).unwrap_or(Duration::MAX).min(now - renewal.sent);
+            self.promises.insert(node, Promise { renewal, follower, heard: now, round_trip });
         }
         let promise_of =
             |node| self.promises.get(&node).map(|it| (it.renewal, it.follower.vote_trust));
@@ -106,6 +109,11 @@ impl Lease {
         };
         quorum::quorum_reached(descriptor, |node| self.promises.get(&node).map(promised))
             .map(|lowest| lowest.0)
+    }
+
+    /// The least time that a member has taken to answer a heartbeat.
+    pub fn round_trip(&self, node: NodeId) -> Option<Duration> {
+        self.promises.get(&node).map(|promise| promise.round_trip)
     }
 
     /// A member's last reported status, if that is fresh.

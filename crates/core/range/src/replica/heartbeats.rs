@@ -169,7 +169,15 @@ impl Replica {
                     }
                 }
                 if follower.vote_trust == VoteTrust::Trusted {
-                    self.group.heartbeat_answered(from, follower.last_index, holds_entries, host);
+                    let round_trip = leader.lease.round_trip(from).unwrap_or_default();
+                    let last_index = follower.last_index;
+                    self.group.heartbeat_answered(
+                        from,
+                        last_index,
+                        round_trip,
+                        holds_entries,
+                        host,
+                    );
                 }
             }
             FollowerReply::Missing => {
