@@ -40,6 +40,8 @@ type LedgerStreamClient interface {
 	//
 	// A request that fails gets a Problem, and the stream goes on. The node stops reading from a stream
 	// that has about 32,000 plain requests unanswered or unread, so a client must read while it sends.
+	// It stops at about 1,000 while its streams together have too many. A node that has 128 streams
+	// open refuses another as `overloaded`.
 	//
 	// A stream ends once every request that the node has started is answered, and:
 	//
@@ -101,6 +103,8 @@ type LedgerStreamServer interface {
 	//
 	// A request that fails gets a Problem, and the stream goes on. The node stops reading from a stream
 	// that has about 32,000 plain requests unanswered or unread, so a client must read while it sends.
+	// It stops at about 1,000 while its streams together have too many. A node that has 128 streams
+	// open refuses another as `overloaded`.
 	//
 	// A stream ends once every request that the node has started is answered, and:
 	//

@@ -29,6 +29,8 @@ reasons! {
     GatewayRequests = "gateway_requests",
     /// The large bodies being read take too much memory.
     RequestBodies = "request_bodies",
+    /// Too many streaming calls are open.
+    OpenStreams = "open_streams",
     /// A batch ran out of time before an item could start.
     BatchTimeout = "batch_timeout",
     /// Too many health checks are under way.

@@ -7,7 +7,7 @@ mod write_validator;
 
 use std::{sync::Arc, time::Duration};
 
-use axum::Router;
+use axum::{Router, routing::post};
 use tally_client::grpc::proto::routing_server::RoutingServer;
 use tally_types::limits::MAX_CALLS_BYTES;
 use tonic::{Request, Response, Status, service::Routes};
@@ -18,10 +18,7 @@ use crate::{
     Config, access,
     api::Api,
     body::MAX_MESSAGE_BYTES,
-    proto::{
-        cluster_server::*, keys_server::*, ledger_server::*,
-        ledger_stream_server::LedgerStreamServer, tokens_server::*, *,
-    },
+    proto::{cluster_server::*, keys_server::*, ledger_server::*, tokens_server::*, *},
 };
 
 pub async fn router(api: Arc<Api>, config: &Config, routing: Routing) -> anyhow::Result<Router> {
@@ -38,9 +35,6 @@ pub async fn router(api: Arc<Api>, config: &Config, routing: Routing) -> anyhow:
         .add_service(
             LedgerServer::from_arc(api.clone()).max_decoding_message_size(MAX_MESSAGE_BYTES),
         )
-        .add_service(
-            LedgerStreamServer::new(streams).max_decoding_message_size(stream::MAX_REQUESTS_BYTES),
-        )
         .add_service(KeysServer::from_arc(api.clone()))
         .add_service(ClusterServer::from_arc(api.clone()))
         .add_service(TokensServer::from_arc(api.clone()))
@@ -48,7 +42,9 @@ pub async fn router(api: Arc<Api>, config: &Config, routing: Routing) -> anyhow:
         .add_service(health)
         .add_service(reflection().build_v1()?)
         .add_service(reflection().build_v1alpha()?);
-    let router = limits::layer(routes.into_axum_router(), config.client_timeout);
+    let exchange = post(move |request| streams.serve(request));
+    let router = routes.into_axum_router().route(stream::PATH, exchange);
+    let router = limits::layer(router, config.client_timeout);
     // Giving it its state builds each route now, and not for each request.
     Ok(access::layers::grpc(router, &api.authorizer).with_state(()))
 }

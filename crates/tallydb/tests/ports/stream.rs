@@ -230,3 +230,49 @@ async fn a_node_that_is_told_to_stop_answers_every_transfer_that_it_started() {
     );
     assert_eq!(cluster.post("/v1/audits", json!({})).ok()["balanced"], true);
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_node_refuses_a_stream_too_many_until_another_ends() {
+    let cluster = Cluster::start(1);
+    let channel = grpc::channel(&cluster.node(1).grpc.to_string(), None).await.unwrap();
+    let mut client = LedgerStreamClient::new(channel);
+    let mut open = Vec::new();
+    for _ in 0..128 {
+        let (sender, requests) = mpsc::unbounded();
+        let answers = client.exchange(requests).await.unwrap().into_inner();
+        open.push(Exchange { sender, answers });
+    }
+    let refusal = client.exchange(stream::pending()).await.expect_err("one too many");
+    assert_eq!(refusal.metadata().get("tallydb-code").unwrap(), "overloaded");
+
+    open[0].sender.close_channel();
+    assert_eq!(open[0].finish().await.1, Code::Ok);
+    let mut stream = Exchange::open(&cluster.node(1), None).await;
+    assert_eq!(gist(&stream.ask(read(2)).await.unwrap()), "1000");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn streams_that_are_not_read_take_little_memory_and_stop_no_other() {
+    const STREAMS: u64 = 32;
+    let cluster = Cluster::start(1);
+    let resident_mib = || {
+        let pid = cluster.node(1).process.pid.unwrap();
+        let status = std::fs::read_to_string(format!("/proc/{pid}/status")).unwrap();
+        let kib = status.lines().find_map(|line| line.strip_prefix("VmRSS:")).unwrap();
+        kib.trim_end_matches("kB").trim().parse::<u64>().unwrap() >> 10
+    };
+    let before = resident_mib();
+    let mut unread = Vec::new();
+    for _ in 0..STREAMS {
+        // An empty request takes two bytes, so this is just under the largest message.
+        let requests = vec![StreamRequest::default(); 500_000];
+        let mut stream = Exchange::open(&cluster.node(1), None).await;
+        stream.sender.unbounded_send(StreamRequests { requests }).unwrap();
+        stream.answers.message().await.unwrap().unwrap();
+        unread.push(stream);
+    }
+    let mut stream = Exchange::open(&cluster.node(1), None).await;
+    assert_eq!(gist(&stream.ask(read(2)).await.unwrap()), "1000");
+    let growth = resident_mib().saturating_sub(before);
+    assert!(growth < STREAMS * 20, "the node grew by {growth} MiB");
+}

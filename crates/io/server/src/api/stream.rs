@@ -7,7 +7,13 @@
 //! sending. So the window bounds both the work under way and the answers that a client leaves
 //! unread.
 
-use std::{sync::Arc, time::Instant};
+use std::{
+    sync::{
+        Arc,
+        atomic::{AtomicUsize, Ordering::Relaxed},
+    },
+    time::Instant,
+};
 
 use prost::Message;
 use tally_client::{AccountId, When};
@@ -25,6 +31,13 @@ use crate::{
 /// carry 30,000 requests a second while a range fails over, and is a quarter of what the gateway
 /// takes from everybody.
 const WINDOW: usize = 1 << 15;
+/// While all windows together weigh this much, which is twice what the gateway takes, each shrinks to
+/// [`SMALL_WINDOW`].
+const ALL_WINDOWS: usize = 8 * WINDOW;
+/// A stream can always have this much, so that clients that do not read cannot stop those that do.
+const SMALL_WINDOW: usize = 1 << 10;
+/// The weight in all the windows of the process.
+static TOTAL_WEIGHT: AtomicUsize = AtomicUsize::new(0);
 /// The weight of a request whose work or answer may be as large as the largest transfer.
 const UNKNOWN_WEIGHT: usize = 64;
 /// A message of answers ends with the first that takes it over this size.
@@ -75,13 +88,14 @@ impl Window {
     }
 
     pub fn has_room(&self) -> bool {
-        self.weight < WINDOW
+        self.weight < if TOTAL_WEIGHT.load(Relaxed) < ALL_WINDOWS { WINDOW } else { SMALL_WINDOW }
     }
 
     /// Starts a request. Whatever is wrong with it, it gets an answer.
     pub fn start(&mut self, StreamRequest { tag, call }: StreamRequest, now: Instant) {
         let weight = call.as_ref().map_or(1, weight);
         self.weight += weight;
+        TOTAL_WEIGHT.fetch_add(weight, Relaxed);
         let ticket = Ticket { tag, weight, sender: self.sender.clone() };
         match call {
             None => {
@@ -106,7 +120,7 @@ impl Window {
     pub async fn answers(&mut self) -> StreamAnswers {
         let mut next = self.finished.recv().await;
         let (mut answers, mut bytes) = (Vec::with_capacity(self.finished.len() + 1), 0);
-        let now = Instant::now();
+        let (now, weight_before) = (Instant::now(), self.weight);
         while let Some(Finished { tag, weight, uncounted, result }) = next.take() {
             self.weight -= weight;
             if let Some((operation, start)) = uncounted {
@@ -119,6 +133,7 @@ impl Window {
                 next = self.finished.try_recv().ok();
             }
         }
+        TOTAL_WEIGHT.fetch_sub(weight_before - self.weight, Relaxed);
         StreamAnswers { answers }
     }
 
@@ -138,6 +153,12 @@ impl Window {
             let account = read.map_err(Problem::from).and_then(|read| Account::found(id, read));
             ticket.answer(Some(("get_account", start)), account.map(Reply::Account));
         });
+    }
+}
+
+impl Drop for Window {
+    fn drop(&mut self) {
+        TOTAL_WEIGHT.fetch_sub(self.weight, Relaxed);
     }
 }
 

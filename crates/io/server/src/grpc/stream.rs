@@ -2,40 +2,77 @@
 //!
 //! A stream has no task of its own. It reads requests only while the transport asks it for answers,
 //! so a client that stops reading is soon not read from either.
+//!
+//! The memory of all streams together is bounded. Only so many are open, each holds one message and
+//! decodes a request only to start it, and their windows share a limit.
 
-use std::{sync::Arc, time::Instant, vec};
+use std::{future, sync::Arc, time::Instant};
 
+use axum::{body::Body, http};
+use bytes::{Buf, Bytes};
 use futures::{FutureExt, StreamExt, future::BoxFuture, stream, stream::BoxStream};
+use prost::{
+    DecodeError, Message,
+    encoding::{DecodeContext, decode_key},
+};
 use tally_client::Error;
 use tally_security::Role;
+use tally_types::Overload;
+use tokio::sync::{Semaphore, SemaphorePermit};
 use tokio_util::sync::CancellationToken;
-use tonic::{Request, Response, Status, Streaming};
+use tonic::{
+    Request, Response, Status, Streaming,
+    codec::{Codec, DecodeBuf, Decoder},
+    server::{Grpc, StreamingService},
+};
+use tonic_prost::ProstEncoder;
 
 use crate::{
     access::Grant,
     api::{Api, Window},
-    proto::{Problem, StreamAnswers, StreamRequest, StreamRequests, ledger_stream_server},
+    proto::{Problem, StreamAnswers, StreamRequest, StreamRequests},
 };
 
+pub const PATH: &str = "/tallydb.v1.LedgerStream/Exchange";
 /// The largest message of requests.
-pub const MAX_REQUESTS_BYTES: usize = 1 << 20;
+const MAX_REQUESTS_BYTES: usize = 1 << 20;
 /// Other tasks get a turn after this many of a message's requests have been started.
 const REQUESTS_PER_TURN: usize = 1024;
+/// Permits for the streams that the process has open.
+static OPEN_STREAMS: Semaphore = Semaphore::const_new(128);
 
+type Answers = BoxStream<'static, Result<StreamAnswers, Status>>;
+
+/// Takes the place of the generated server, which would decode each message whole.
+#[derive(Clone)]
 pub struct LedgerStream {
     pub api: Arc<Api>,
     /// Has every stream finish what it has started, and end.
     pub stop: CancellationToken,
 }
 
-#[tonic::async_trait]
-impl ledger_stream_server::LedgerStream for LedgerStream {
-    type ExchangeStream = BoxStream<'static, Result<StreamAnswers, Status>>;
+impl StreamingService<Unstarted> for LedgerStream {
+    type Response = StreamAnswers;
+    type ResponseStream = Answers;
+    type Future = future::Ready<Result<Response<Answers>, Status>>;
 
-    async fn exchange(
+    fn call(&mut self, request: Request<Streaming<Unstarted>>) -> Self::Future {
+        future::ready(self.exchange(request))
+    }
+}
+
+impl LedgerStream {
+    pub async fn serve(self, request: http::Request<Body>) -> http::Response<tonic::body::Body> {
+        let mut grpc = Grpc::new(LazyCodec).max_decoding_message_size(MAX_REQUESTS_BYTES);
+        grpc.streaming(self, request).await
+    }
+
+    fn exchange(
         &self,
-        request: Request<Streaming<StreamRequests>>,
-    ) -> Result<Response<Self::ExchangeStream>, Status> {
+        request: Request<Streaming<Unstarted>>,
+    ) -> Result<Response<Answers>, Status> {
+        let permit = OPEN_STREAMS.try_acquire();
+        let permit = permit.map_err(|_| Problem::overloaded(Overload::OpenStreams))?;
         let (_, mut extensions, messages) = request.into_parts();
         let (grant, stop) = (extensions.remove::<Grant>(), self.stop.clone());
         let window = Window::new(self.api.clone(), grant.as_ref().map_or(Role::Admin, Grant::role));
@@ -49,10 +86,11 @@ impl ledger_stream_server::LedgerStream for LedgerStream {
         };
         let exchange = Exchange {
             messages,
-            unstarted: vec::IntoIter::default(),
+            unstarted: Unstarted::default(),
             window,
             cut_off: cut_off.boxed(),
             ending: None,
+            _permit: permit,
         };
         let answers = stream::unfold(Box::new(exchange), async |mut exchange| {
             Some((exchange.next().await?, exchange))
@@ -62,29 +100,29 @@ impl ledger_stream_server::LedgerStream for LedgerStream {
 }
 
 struct Exchange {
-    messages: Streaming<StreamRequests>,
-    /// What is left of the last message.
-    unstarted: vec::IntoIter<StreamRequest>,
+    messages: Streaming<Unstarted>,
+    unstarted: Unstarted,
     window: Window,
     /// Says why, once the node stops or the caller's token lapses.
     cut_off: BoxFuture<'static, Status>,
     /// How the stream ends once its window is empty. No request is started after this is known.
     ending: Option<Result<(), Status>>,
+    _permit: SemaphorePermit<'static>,
 }
 
 impl Exchange {
     /// Starts requests until there are answers to send, or the stream ends.
     async fn next(&mut self) -> Option<Result<StreamAnswers, Status>> {
         while self.ending.is_none() {
-            let (has_room, has_unstarted) = (self.window.has_room(), self.unstarted.len() > 0);
+            let (has_room, has_unstarted) = (self.window.has_room(), !self.unstarted.0.is_empty());
             tokio::select! {
                 biased;
                 status = &mut self.cut_off => self.ending = Some(Err(status)),
                 answers = self.window.answers() => return Some(Ok(answers)),
                 () = tokio::task::yield_now(), if has_room && has_unstarted => self.start_some(),
                 message = self.messages.message(), if has_room && !has_unstarted => match message {
-                    Ok(Some(StreamRequests { requests })) => {
-                        self.unstarted = requests.into_iter();
+                    Ok(Some(requests)) => {
+                        self.unstarted = requests;
                         self.start_some();
                     }
                     ending => self.ending = Some(ending.map(drop)),
@@ -99,11 +137,58 @@ impl Exchange {
 
     fn start_some(&mut self) {
         let now = Instant::now();
-        for request in self.unstarted.by_ref().take(REQUESTS_PER_TURN) {
-            self.window.start(request, now);
+        let mut decoded = StreamRequests::default();
+        for _ in 0..REQUESTS_PER_TURN {
+            match self.unstarted.next(&mut decoded) {
+                Ok(Some(request)) => self.window.start(request, now),
+                Ok(None) => return,
+                Err(error) => return self.ending = Some(Err(Status::internal(error.to_string()))),
+            }
             if !self.window.has_room() {
                 return;
             }
         }
+    }
+}
+
+/// What is left of a [`StreamRequests`], still encoded. Decoded, it could be 60 times as large.
+#[derive(Default)]
+pub struct Unstarted(Bytes);
+
+impl Unstarted {
+    /// Decodes one more request, by way of the empty `scratch`.
+    fn next(&mut self, scratch: &mut StreamRequests) -> Result<Option<StreamRequest>, DecodeError> {
+        while scratch.requests.is_empty() && !self.0.is_empty() {
+            let (field, wire_type) = decode_key(&mut self.0)?;
+            scratch.merge_field(field, wire_type, &mut self.0, DecodeContext::default())?;
+        }
+        Ok(scratch.requests.pop())
+    }
+}
+
+/// Encodes answers as usual, and leaves requests encoded.
+struct LazyCodec;
+
+impl Codec for LazyCodec {
+    type Encode = StreamAnswers;
+    type Decode = Unstarted;
+    type Encoder = ProstEncoder<StreamAnswers>;
+    type Decoder = Self;
+
+    fn encoder(&mut self) -> Self::Encoder {
+        ProstEncoder::default()
+    }
+
+    fn decoder(&mut self) -> Self {
+        Self
+    }
+}
+
+impl Decoder for LazyCodec {
+    type Item = Unstarted;
+    type Error = Status;
+
+    fn decode(&mut self, message: &mut DecodeBuf<'_>) -> Result<Option<Unstarted>, Status> {
+        Ok(Some(Unstarted(message.copy_to_bytes(message.remaining()))))
     }
 }
