@@ -161,3 +161,8 @@ the hostile mix, four pairs of runs with 5e5149a showed no clear difference.
 
 Funding the accounts, with transfers of 1,001 legs, takes 16% longer: 23.3 s against 20.1. With every transaction weighing 1 it took 6% longer, so most of that is the
 weights. They stay, since they are what keeps a payroll batch from filling a node's memory.
+
+## Before history was stored by time
+
+On 5293004, one run of ten minutes at 100,000 a second had a p99 of 23 ms, on a quiet host with Intel Xeon cores. 150,000 held for 15 s in a new lab, and would not have
+fitted the disk for ten minutes. The runs are in [5293004.txt](../benchmarks/results/5293004.txt).

@@ -82,6 +82,15 @@ beyond that come through RocksDB's cache or from the disk. By arithmetic, at 3 T
 330 MB of filters, which fit. A commit with a random id then probes 70 filters, and one in eleven reads a page in vain. With time-ordered ids there are no filters to
 keep and no reads. One filter for the whole store would be flat, but it would have to be rebuilt from all of history at each start.
 
+## On five nodes
+
+The figures are in [the benchmarks](../docs/measurements/benchmarks.md#storage). Over ten minutes at 150,000 a second, a transfer kept 72 bytes and wrote 369, against
+about 180 and 930 before. Storage took 20.7 µs, and the servers' CPU rose 2% on the way to 90 million transfers. The engine alone had kept 69. I have not found the
+difference; a merge under way when the folder was measured could explain up to 6 bytes. Leaving the payer out of the memo, since the key has it, would save 3 more.
+
+Time-ordered UUIDs cost no less CPU than random ones in a short run. They save filters, which matter only in a large store, and their keys share a longer start, which
+makes sorting dearer.
+
 ## What went wrong
 
 - **Measuring a range decoded the pages at its edges, in every batch.** That was 5 µs a transfer at 40,000 a second, as much as all the flushing. It now uses only the

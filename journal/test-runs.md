@@ -65,6 +65,9 @@ account where there was one. The promises allow both while clocks lie. The other
 | Simulator, seeds 0 to 49,999, from here on a quarter with lying clocks | 5e5149a | 36 failed, none with wrong money; [three causes](bugs.md), all fixed |
 | Simulator, seeds 0 to 49,999, excusing less while clocks lie | 379021f | Two failed, with no wrong answer: a range waited for a voter that it had just promoted. Fixed |
 | Simulator, seeds 0 to 49,999 | 867613f | All pass, with 174.8 million requests checked |
+| Simulator, seeds 0 to 328,079 | 668d76c, an unpublished step towards dccec42 | 12 failed, none with wrong money: six in the workload's closing scan, three with a wrong error, and three that recovered slowly or never. [The causes](bugs.md) |
+| Simulator, seeds 0 to 149,999 | b799102 | Four failed: two in that closing scan, one in the check itself, and one that was still catching up along a chain of splits. The last may recur |
+| The black-box suite, and chaos for 240 s with 34 faults | 70edbcc | All 53 scenarios passed, with 20 million operations; so did chaos |
 | Chaos for an hour, 600 transfers a second, 511 faults | 9e2fd42 | Passed, with 12 million events checked |
 | Chaos for ten minutes, 2,000 a second, 90 faults | dfa6401 | Passed |
 | Chaos for 200 s on a secure cluster, with holds, general transactions and SQL | 663640f | Passed, with 2.2 million events checked |
