@@ -11,8 +11,8 @@
 //!
 //! A row's versions lie newest first, so each total follows from the total and the amount before.
 //! Only a row's first entry has its owner and its total. The currency, the minimum and the
-//! reservations are stored when they change, or if they are large. A page can only be read from its
-//! start.
+//! reservations are stored when they change, or if they are large. A memo usually names its record's
+//! owner, and is stored without that number. A page can only be read from its start.
 
 use std::ops::Range;
 
@@ -34,6 +34,8 @@ const ID_FLAGS: u32 = 6;
 const BEGAN_EARLIER: u64 = 1 << 2;
 const NEW_INCARNATION: u64 = 1 << 3;
 const REFUSED: u64 = 1 << 4;
+/// The owner's number has been cut out of the memo.
+const OWNER_IN_MEMO: u64 = 1 << 5;
 // Of a version.
 const NEW_TOTAL: u64 = 1 << 2;
 const NO_CAUSE: u64 = 1 << 3;
@@ -48,6 +50,9 @@ const FORGOTTEN: u64 = NEW_ROW << 3;
 
 /// How many of an owner's records a version can refer to. The list then starts afresh.
 const MAX_RECORDS: usize = 128;
+/// The owner's number is looked for at this many places at the start of a memo. The place is stored
+/// in one number with the length of what follows it.
+const OWNER_PLACES: usize = 16;
 /// A larger row is stored with every version, even if it has not changed. Log entries, chunks and
 /// merges are limited by their encoded size, so a few bytes must not decode into a great many.
 const MAX_SHARED_ROW_BYTES: usize = 128;
@@ -279,7 +284,7 @@ impl PageWriter {
 
     fn record(&mut self, time: Timestamp, attempt: Attempt, outcome: &Outcome, memo: &[u8]) -> u64 {
         self.time(time);
-        let (Self { out, context, .. }, Attempt { began, incarnation }) = (self, attempt);
+        let (Self { out, context, .. }, Attempt { began, incarnation }) = (&mut *self, attempt);
         let mut flags = RECORD;
         if began != time {
             flags |= BEGAN_EARLIER;
@@ -293,10 +298,25 @@ impl PageWriter {
             flags |= REFUSED;
             wire::append(outcome, out);
         }
-        varint::put(out, memo.len() as u64);
-        out.extend_from_slice(memo);
         context.note_record();
-        flags
+        flags | self.memo(memo)
+    }
+
+    fn memo(&mut self, memo: &[u8]) -> u64 {
+        let Self { out, context, scratch: owner } = self;
+        owner.clear();
+        varint::put(owner, context.owner);
+        let mut places = memo.windows(owner.len()).take(OWNER_PLACES);
+        let Some(place) = places.position(|there| there.iter().eq(&*owner)) else {
+            varint::put(out, memo.len() as u64);
+            out.extend_from_slice(memo);
+            return 0;
+        };
+        let after = &memo[place + owner.len()..];
+        varint::put(out, (after.len() * OWNER_PLACES + place) as u64);
+        out.extend_from_slice(&memo[..place]);
+        out.extend_from_slice(after);
+        OWNER_IN_MEMO
     }
 
     fn version(&mut self, version: VersionRef) -> u64 {
@@ -369,8 +389,10 @@ struct Current {
     /// began, or what a forgotten version took.
     number: u64,
     outcome: Option<Outcome>,
-    /// A record's memo ends its entry.
+    /// How much of a record's memo is stored, which ends its entry.
     memo_length: usize,
+    /// Where in the memo the owner's number belongs, if it was cut out.
+    owner_place: usize,
     tied: Vec<(i64, Option<Key>)>,
 }
 
@@ -463,7 +485,7 @@ impl PageReader {
         (!self.current.has(DELETED)).then_some(&self.current.context.row)
     }
 
-    /// The whole entry. Its cause is unpacked into `scratch`.
+    /// The whole entry. Its cause, or its memo, is unpacked into `scratch`.
     #[inline]
     pub fn entry<'a>(&'a self, scratch: &'a mut Vec<u8>) -> Entry<'a> {
         let (current, time) = (&self.current, self.time());
@@ -474,7 +496,7 @@ impl PageReader {
                 timestamp: time,
                 attempt: Attempt { began, incarnation: context.incarnation },
                 outcome: current.outcome.as_ref().unwrap_or(&Outcome::Committed),
-                memo: &self.page[self.entry.end - current.memo_length..self.entry.end],
+                memo: self.memo(scratch),
             };
         }
         if self.is_forgotten() {
@@ -494,6 +516,20 @@ impl PageReader {
             cause,
             tied,
         })
+    }
+
+    #[inline]
+    fn memo<'a>(&'a self, scratch: &'a mut Vec<u8>) -> &'a [u8] {
+        let stored = &self.page[self.entry.end - self.current.memo_length..self.entry.end];
+        if !self.current.has(OWNER_IN_MEMO) {
+            return stored;
+        }
+        let (before, after) = stored.split_at(self.current.owner_place);
+        scratch.clear();
+        scratch.extend_from_slice(before);
+        varint::put(scratch, self.current.context.owner);
+        scratch.extend_from_slice(after);
+        scratch
     }
 }
 
@@ -542,6 +578,10 @@ impl Current {
         }
         self.outcome = if self.has(REFUSED) { Some(wire::take(bytes).ok()?) } else { None };
         self.memo_length = varint::take(bytes)? as usize;
+        if self.has(OWNER_IN_MEMO) {
+            self.owner_place = self.memo_length % OWNER_PLACES;
+            self.memo_length = self.memo_length / OWNER_PLACES + self.owner_place;
+        }
         bytes.split_off(..self.memo_length)?;
         self.context.note_record();
         Some(())
@@ -612,8 +652,10 @@ mod tests {
             },
         );
         let refused = Outcome::Refused { op: 1, why: Refusal::BelowMinimum };
+        // Small bytes are often the owner's number.
+        let memo = prop_oneof![value(), vec(0..20u8, 0..40).prop_map(|memo| Value::new(&memo))];
         let record =
-            (key(), time(), time(), 0..2u32, select(vec![Outcome::Committed, refused]), value())
+            (key(), time(), time(), 0..2u32, select(vec![Outcome::Committed, refused]), memo)
                 .prop_map(|(key, timestamp, began, incarnation, outcome, memo)| {
                     let attempt = Attempt { began, incarnation };
                     Change::Record(key, Record { timestamp, attempt, outcome, memo })
@@ -660,6 +702,23 @@ mod tests {
         add(&mut writer, &entries[399]);
         assert_eq!(writer.bytes() - before, 3);
         assert_eq!(decode(&mut PageReader::default(), writer.finish()).unwrap(), entries);
+    }
+
+    #[test]
+    fn a_memo_is_stored_without_its_owners_number() {
+        let bytes = |named: u64| {
+            let key = Key::concat(&[&[1], &3_000_000u64.to_be_bytes(), b"\0id"]);
+            let (timestamp, memo) = (Timestamp(9), Value::new(&wire::encode(&(4u8, named, 77u8))));
+            let (attempt, outcome) =
+                (Attempt { began: timestamp, incarnation: 0 }, Outcome::Committed);
+            let record = Change::Record(key, Record { timestamp, attempt, outcome, memo });
+            let mut writer = PageWriter::default();
+            add(&mut writer, &record);
+            let page = writer.finish();
+            assert_eq!(decode(&mut PageReader::default(), page.clone()).unwrap(), [record]);
+            page.len()
+        };
+        assert_eq!(bytes(3_000_001) - bytes(3_000_000), 4);
     }
 
     proptest! {
