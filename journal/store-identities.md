@@ -85,6 +85,36 @@ rolls another volume back, as the promise allows, and the blank replica is the f
 
 So identities removed less than was hoped. What they did remove is any dependence of a *vote* on the directory or on other ranges.
 
+### Can an emptied node wait only for its own ranges?
+
+Not with what the directory knows today. The node must hear from every range that *could* count on it. The directory learns of a move
+from the range's own report, afterwards. So a range that is silent could have moved anywhere, and its last known members prove nothing.
+A majority of those members does not help either, since the range can have moved twice.
+
+One design looks safe on paper, and has not been built or tested. The directory would store "range R may gain node N" *before* it asks for
+a move, as a write-ahead intent, and the roll call would cover only the spans whose stored members or intents name the node. That needs three things
+which are not so today. A range must refuse any move that has no intent behind it. A request to move must name the generation that it is
+for, or a delayed one could outlive its intent. And intents must follow splits and merges that the directory has not heard of. The gain
+is small: `/readyz` of an emptied node, during an outage of a range that the node is not in. An operator can have that today by giving the
+replacement a new id, and ids [can be used again](../docs/operators/runbook.md#replace-a-node).
+
+## Stale snapshots, the third time
+
+Twice, a stale snapshot reached a node after it had been ready, and each time the fix was one more check before the offer. But an
+offer is only a message, and any check made before it can be arbitrarily old when it arrives. What kept the last hole shut was the
+receiver's timeout of 3 s, and a *duplicate* of the offer and its chunks is a new snapshot to the receiver, with a new timeout. Replaying one
+rescue 30 s late overwrote a committed entry.
+
+| Option | Verdict |
+|---|---|
+| Remember the ids of finished snapshots | Unbounded, and no help against an original that is merely late |
+| Take a new incarnation on becoming ready, as before store identities | Safe, but every peer takes it for a restart, and forgets the node's progress and promises |
+| Keep a node unready while any snapshot arrives | A stream of moves could keep it so for good |
+| **The receiver draws the snapshot's id, the sender checks membership after hearing it, and becoming ready drops all ids** | A challenge and response. It costs each snapshot one round of heartbeats, and replaces the second offer that only rescues had |
+
+The test of a suspended leader's snapshot had been loosened to allow a stale replica if it was `Blank`. That was the wrong guess: a blank replica is still
+the extra voter. The test has its first assertion back.
+
 ## Two processes with one id
 
 Step 1 of the argument assumes that a node runs once at a time. A cloned machine broke that, and its address then stayed in what nodes told

@@ -42,6 +42,7 @@ pub struct Network {
     cut: BTreeSet<(NodeId, NodeId)>,
     broken: BTreeSet<(NodeId, NodeId)>,
     delays: BTreeMap<(NodeId, NodeId), Duration>,
+    echoes: BTreeMap<(NodeId, NodeId), Duration>,
     /// For each slow link, its bytes a second, and when it will have sent what it has been given.
     slow_links: BTreeMap<(NodeId, NodeId), (u32, Timestamp)>,
 }
@@ -58,6 +59,7 @@ impl Network {
             cut,
             broken,
             delays,
+            echoes: BTreeMap::new(),
             slow_links: BTreeMap::new(),
         }
     }
@@ -81,6 +83,11 @@ impl Network {
     /// Holds up what `from` sends to `to` from now on, by this much. Zero ends that.
     pub fn delay_one_way(&mut self, from: NodeId, to: NodeId, delay: Duration) {
         self.delays.insert((from, to), delay);
+    }
+
+    /// Delivers what `from` sends to `to` from now on a second time, this long after it was sent.
+    pub fn duplicate_one_way(&mut self, from: NodeId, to: NodeId, delay: Duration) {
+        self.echoes.insert((from, to), delay);
     }
 
     /// Has the link from `from` to `to` carry only this many bytes a second. Its frames queue without
@@ -144,13 +151,20 @@ impl Network {
     }
 
     /// When a frame arrives, if it does, and when its duplicate does.
-    pub(crate) fn delivery(&self, rng: &mut Rng) -> Option<(Duration, Option<Duration>)> {
+    pub(crate) fn delivery(
+        &self,
+        link: (NodeId, NodeId),
+        rng: &mut Rng,
+    ) -> Option<(Duration, Option<Duration>)> {
         let NetworkFaults { loss, duplicates, stragglers, max_delay } = self.faults;
         if rng.chance(loss) {
             return None;
         }
         let trip = self.trip(rng);
         let mut late = |share| rng.chance(share).then(|| trip + rng.any_scale(max_delay));
-        Some((late(stragglers).unwrap_or(trip), late(duplicates)))
+        Some((
+            late(stragglers).unwrap_or(trip),
+            late(duplicates).or(self.echoes.get(&link).copied()),
+        ))
     }
 }

@@ -401,7 +401,7 @@ impl World {
     fn send_frame(&mut self, from: NodeId, to: NodeId, frame: Frame) {
         let (bytes, limit) = (wire::size(&frame), self.layout.limits.sizes.frame_bytes);
         assert!(bytes <= limit, "node {from} sent a frame of {bytes} bytes, over {limit}");
-        let Some((delay, again)) = self.network.delivery(&mut self.rng) else { return };
+        let Some((delay, again)) = self.network.delivery((from, to), &mut self.rng) else { return };
         if index(to) >= self.machines.len() || self.network.is_cut(from, to) {
             return;
         }

@@ -19,8 +19,9 @@ const N4: NodeId = NodeId(4);
 /// The voters of every range but Alice's.
 const OTHERS: [NodeId; 3] = [NodeId(5), NodeId(6), NodeId(7)];
 
-/// The directory can hear of the move once the rescue has reached `step`.
-fn assert_old_group_stays_dead(step: &str) {
+/// Alice's range has moved from node 3 to node 4, and node 3 has been emptied. Node 1 has missed the
+/// move, and the directory cannot hear of it. Also returns the disk that node 2 had before the move.
+fn unreported_move() -> (Scene, RangeId, Disk) {
     let mut scene = Scene::new(&Layout { spares: 4, ..Layout::plain(3) }, &[(ALICE, 2)]);
     scene.ask(async |client| client.open(NewAccount::new(AccountId(CAROL))).await);
     let range = scene.range_of(ALICE);
@@ -49,6 +50,12 @@ fn assert_old_group_stays_dead(step: &str) {
     }
     scene.network.heal();
     scene.network.cut(&[N2, N4], &[&[N1, N3][..], &OTHERS].concat());
+    (scene, range, old_disk)
+}
+
+/// The directory can hear of the move once the rescue has reached `step`.
+fn assert_old_group_stays_dead(step: &str) {
+    let (mut scene, range, old_disk) = unreported_move();
     scene.network.delay_one_way(N1, N3, ms(2800));
     testhooks::take_reached();
     assert!(scene.run_until(ms(1), ms(20_000), |_| testhooks::was_reached(step)));
@@ -56,7 +63,11 @@ fn assert_old_group_stays_dead(step: &str) {
     scene.network.heal();
     scene.network.cut(&[N1], &[N2, N4]);
     assert!(scene.run_until(ms(1), ms(20_000), |world| world.status(N3).unwrap().ready));
+    assert_a_rollback_is_harmless(scene, range, old_disk);
+}
 
+/// Node 3 has been ready, so node 2 may be rolled back. The old voters are then left to themselves.
+fn assert_a_rollback_is_harmless(mut scene: Scene, range: RangeId, old_disk: Disk) {
     scene.network.heal();
     scene.network.cut(&[N1, N2, N3], &[&[N4][..], &OTHERS].concat());
     scene.swap_disk(N2, old_disk);
@@ -80,4 +91,24 @@ fn a_rescue_that_was_offered_before_a_node_was_ready_raises_no_old_group() {
 #[test]
 fn a_rescue_that_was_accepted_before_a_node_was_ready_raises_no_old_group() {
     assert_old_group_stays_dead("rescue offered to a node with no replica");
+}
+
+#[test]
+fn a_duplicate_of_a_whole_rescue_raises_no_old_group() {
+    let (mut scene, range, old_disk) = unreported_move();
+    let (start, delay) = (scene.time(), ms(30_000));
+    scene.network.duplicate_one_way(N1, N3, delay);
+    assert!(scene.run_until(ms(1), ms(10_000), |world| world.replica(N3, range).is_some()));
+    let rescued_after = scene.time() - start;
+
+    // The directory hears of the move, and tells node 3, which drops the replica. Node 1 is not told.
+    scene.network.heal();
+    scene.network.cut(&[N1], &[&[N2, N3, N4][..], &OTHERS].concat());
+    assert!(scene.run_until(ms(1), ms(15_000), |world| world.status(N3).unwrap().ready));
+    assert!(scene.replica(N3, range).is_none());
+
+    // The duplicates arrive while the old voters are left to themselves.
+    let until_duplicates = start + delay + rescued_after - ms(1000) - scene.time();
+    scene.run_for(until_duplicates);
+    assert_a_rollback_is_harmless(scene, range, old_disk);
 }

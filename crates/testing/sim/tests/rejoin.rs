@@ -197,13 +197,8 @@ fn a_suspended_directory_leader_does_not_tell_a_voter_that_it_is_outside() {
 }
 
 /// Node 3 has left Alice's range, and has since become ready on an emptied disk. Only `stale` nodes
-/// can reach it. Returns what it makes of its disk, if it takes a snapshot from them.
-fn take_stale_snapshot(
-    mut scene: Scene,
-    range: RangeId,
-    suspended: NodeId,
-    stale: &[NodeId],
-) -> Option<tally_range::Disk> {
+/// can reach it. A snapshot from them could raise the old group.
+fn assert_no_stale_snapshot(mut scene: Scene, range: RangeId, suspended: NodeId, stale: &[NodeId]) {
     await_ready(&mut scene, N3);
     let mut informed = scene.nodes();
     informed.retain(|node| !stale.contains(node));
@@ -212,10 +207,9 @@ fn take_stale_snapshot(
         .network
         .cut(&informed.iter().copied().filter(|node| *node != N3).collect::<Vec<_>>(), stale);
     scene.resume(suspended);
-    scene.run_until(ms(10), ms(5000), |world| world.replica(N3, range).is_some());
-    let disk = scene.replica(N3, range).map(Replica::disk);
+    let has_snapshot = |world: &mut World| world.replica(N3, range).is_some();
+    assert!(!scene.run_until(ms(10), ms(5000), has_snapshot), "it took a stale snapshot");
     heal_and_verify(&mut scene);
-    disk
 }
 
 #[test]
@@ -226,11 +220,11 @@ fn a_suspended_leader_gives_no_snapshot_to_a_node_that_has_left_and_been_emptied
     move_replica(&mut scene, range, N3, N6);
     scene.swap_disk(N3, Disk::default());
     scene.start(N3);
-    assert_eq!(take_stale_snapshot(scene, range, N2, &[N2]), None);
+    assert_no_stale_snapshot(scene, range, N2, &[N2]);
 }
 
 #[test]
-fn a_suspended_leaders_snapshot_is_not_the_past_of_a_node_that_has_been_emptied_and_left() {
+fn a_suspended_leader_gives_no_snapshot_to_a_node_that_has_been_emptied_and_left() {
     let (mut scene, range) = cluster();
     // Node 2 hears of the new incarnation while it still has a quorum, but cannot reach it.
     scene.network.cut_one_way(&[N2], &[N3]);
@@ -245,9 +239,27 @@ fn a_suspended_leaders_snapshot_is_not_the_past_of_a_node_that_has_been_emptied_
     move_replica(&mut scene, range, N3, N6);
     scene.network.heal();
     scene.network.cut(&[N2], &[N1, N3, N4, N5, N6]);
-    // The offer was right when it was made, and so may be taken. But it names the old store.
-    let disk = take_stale_snapshot(scene, range, N2, &[N2]);
-    assert!(matches!(disk, None | Some(tally_range::Disk::Blank)), "{disk:?}");
+    assert_no_stale_snapshot(scene, range, N2, &[N2]);
+}
+
+#[test]
+fn a_snapshot_that_was_on_its_way_when_a_node_left_and_became_ready_is_not_installed() {
+    let (mut scene, range) = cluster();
+    // This makes the range's snapshot a large frame, and the others' small.
+    scene.keep_paying(ALICE, CAROL, 600, ms(1));
+    scene.network.large_frame_delays.insert(N2, ms(2900));
+    scene.swap_disk(N3, Disk::default());
+    scene.start(N3);
+    let is_sent = |world: &mut World| world.status(N2).unwrap().counters.snapshot_bytes > 0;
+    assert!(scene.run_until(ms(1), ms(5000), is_sent));
+    scene.run_for(ms(10));
+    scene.network.large_frame_delays.clear();
+
+    move_replica(&mut scene, range, N3, N6);
+    await_ready(&mut scene, N3);
+    let has_snapshot = |world: &mut World| world.replica(N3, range).is_some();
+    assert!(!scene.run_until(ms(1), ms(5000), has_snapshot), "it took a stale snapshot");
+    heal_and_verify(&mut scene);
 }
 
 #[test]
@@ -270,7 +282,7 @@ fn a_suspended_directory_leader_does_not_send_a_stray_to_a_node_that_has_left_an
     scene.network.cut(&[N1, N5], &[N2, N4, N6]);
     scene.network.cut_one_way(&[N5], &[N3]);
     scene.run_for(ms(300));
-    assert_eq!(take_stale_snapshot(scene, range, N1, &[N1, N5]), None);
+    assert_no_stale_snapshot(scene, range, N1, &[N1, N5]);
 }
 
 #[test]

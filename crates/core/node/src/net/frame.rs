@@ -200,16 +200,12 @@ pub(crate) enum SnapshotStep {
     Offer(Arc<Descriptor>, LogPoint),
     /// An offer from a replica with no leader, for a voter that has no replica at all.
     Rescue(Arc<Descriptor>, LogPoint),
+    /// The receiver takes the offer, and wants the first chunk. Later steps use this new id.
+    Accept(u64),
     /// The last chunk brings the range's state.
     Chunk { number: u64, data: Bytes, state: Option<Bytes> },
     /// The receiver wants this chunk.
     Next(u64),
     /// The receiver wants no more, whether or not it has it all.
     End,
-}
-
-impl SnapshotStep {
-    pub fn is_offer(&self) -> bool {
-        matches!(self, Self::Offer(..) | Self::Rescue(..))
-    }
 }

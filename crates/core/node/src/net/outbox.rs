@@ -135,11 +135,10 @@ impl Outbox {
             .is_some_and(|last| last != frame.incarnation);
         if let Some(unsent) = self.frames.get_mut(&frame.from) {
             unsent.to_incarnation = Some(frame.incarnation);
-            // A late frame can change the incarnation back. No heartbeat or snapshot offer may
-            // reach an incarnation that it was not meant for.
+            // A late frame can change the incarnation back. No heartbeat may reach an
+            // incarnation that it was not meant for.
             if changed {
                 unsent.heartbeats.clear();
-                unsent.snapshots.retain(|(_, step)| !step.is_offer());
             }
         }
         changed

@@ -119,7 +119,11 @@ impl Node {
         // The route is newer than the incarnations that this node has heard from, and the offer is
         // for those alone.
         voters.retain(|node| self.rounds.after_meeting(*node).is_some());
-        voters.into_iter().for_each(|voter| self.offer_snapshot(range, voter));
+        let (snapshots, context) = &mut self.snapshots_and_context();
+        for voter in voters {
+            snapshots.sender.confirm_rescue(range, voter, context);
+            snapshots.sender.offer(range, voter, context);
+        }
     }
 
     fn is_stray(&self, replica: &Replica) -> bool {

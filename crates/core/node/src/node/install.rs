@@ -7,25 +7,23 @@ use tally_storage::{Answer, Handle, LogPoint, Write};
 use tally_types::{Descriptor, NodeId, RangeId, testhooks::reached};
 
 use super::Node;
-use crate::{net::frame::SnapshotStep, replicas::stopped::Installing};
+use crate::{
+    net::frame::SnapshotStep,
+    replicas::{snapshot::MembershipCheck, stopped::Installing},
+};
 
 impl Node {
-    /// A leader that was deposed without knowing it must not send a snapshot to a node that has
-    /// since left the range and forgotten it. So a leader offers one only if it has led since it
-    /// first heard from that incarnation of the node.
+    /// An offer that is accepted and then fails its membership check keeps the receiver from taking
+    /// another for a while. So a leader makes none until it has led since it met the receiver.
     pub(super) fn offer_snapshot_as_leader(&mut self, range: RangeId, to: NodeId) {
         let (Some(replica), Some(round)) = (self.replica(range), self.rounds.after_meeting(to))
         else {
             return;
         };
         if replica.has_led_since(round) {
-            self.offer_snapshot(range, to);
+            let (snapshots, context) = &mut self.snapshots_and_context();
+            snapshots.sender.offer(range, to, context);
         }
-    }
-
-    pub(super) fn offer_snapshot(&mut self, range: RangeId, to: NodeId) {
-        let (snapshots, context) = &mut self.snapshots_and_context();
-        snapshots.sender.offer(range, to, context);
     }
 
     pub(super) fn snapshot_step(&mut self, peer: NodeId, id: u64, step: SnapshotStep) {
@@ -37,12 +35,6 @@ impl Node {
             }
             _ => false,
         };
-        if matches!(step, SnapshotStep::Next(0))
-            && self.snapshots.sender.accepted(id, self.host.uptime)
-        {
-            self.reporter.change_nonce();
-            return self.reporter.report_soon();
-        }
         let is_rescue = matches!(step, SnapshotStep::Rescue(..));
         let (snapshots, context) = &mut self.snapshots_and_context();
         match step {
@@ -52,8 +44,22 @@ impl Node {
             SnapshotStep::Chunk { number, data, state } => {
                 snapshots.receiver.stage((peer, id), number, data, state, context)
             }
+            SnapshotStep::Accept(new_id) => self.begin_membership_check(id, new_id),
             SnapshotStep::Next(number) => snapshots.sender.wanted(id, number, context),
             SnapshotStep::End => snapshots.sender.stop(id, context),
+        }
+    }
+
+    fn begin_membership_check(&mut self, offer: u64, id: u64) {
+        let next_round = self.rounds.next();
+        let (snapshots, context) = &mut self.snapshots_and_context();
+        match snapshots.sender.accepted(offer, id, next_round, context) {
+            Some((range, MembershipCheck::Quorum { .. })) => _ = self.send_heartbeats(&[range]),
+            Some((_, MembershipCheck::Directory)) => {
+                self.reporter.change_nonce();
+                self.reporter.report_soon();
+            }
+            None => {}
         }
     }
 

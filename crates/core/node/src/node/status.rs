@@ -22,7 +22,7 @@ impl Node {
         let moves = |range: &Descriptor| !range.learners.is_empty() || range.is_joint();
         let oldest_safe = self.replicas.iter().map(|replica| replica.safe_time()).min();
         Status {
-            ready: caught_up,
+            ready: caught_up && self.recovery.has_been_ready,
             fit: self.host.fitness == Fitness::Fit,
             clock_quarantined: self.is_clock_quarantined(),
             replicas: self.replicas.len(),
@@ -93,7 +93,7 @@ impl Node {
         let caught_up = self.monitor.fitness(now) != Fitness::Unable
             && (leaderless == 0 || leaderless < self.replicas.len())
             && unconfirmed == 0
-            // What is arriving may be of a range that the node has left and forgotten.
+            // A rescue means that a range counts on a replica which the node lacks.
             && !self.snapshots.receiver.is_being_rescued()
             && !self.stopped.is_installing_voter(self.host.id)
             && self.recovery.is_complete(now.uptime);
@@ -106,7 +106,13 @@ impl Node {
         let has_directory = is_caught_up(RangeId::DIRECTORY);
         self.recovery.directory_membership.review(has_directory, self.log.last_done);
         let now = Now { uptime: self.host.uptime, interval: self.monitor.reading() };
-        if !self.host.incarnation.was_ready && self.readiness(now).caught_up {
+        if self.recovery.has_been_ready || !self.readiness(now).caught_up {
+            return;
+        }
+        self.recovery.has_been_ready = true;
+        // What is arriving may be of a range that the node has left since it accepted the offer.
+        self.snapshots.receiver.drop_all();
+        if !self.host.incarnation.was_ready {
             self.host.incarnation.was_ready = true;
             let store = StoreRecord { id: self.host.incarnation.store, was_ready: true };
             self.host.out.engine.push(store.save());

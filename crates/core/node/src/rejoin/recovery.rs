@@ -24,6 +24,8 @@ pub(crate) struct Recovery {
     /// When a heartbeat last came for a voting replica that the node does not have.
     missed: Uptime,
     pub directory_membership: DirectoryMembership,
+    /// Whether this incarnation has been ready. It says that it is only once this is set.
+    pub has_been_ready: bool,
 }
 
 impl Recovery {
@@ -32,6 +34,7 @@ impl Recovery {
             lacking: was_ready.then(BTreeSet::new),
             missed: now,
             directory_membership: DirectoryMembership::Unknown,
+            has_been_ready: false,
         }
     }
 

@@ -40,6 +40,11 @@ impl HeartbeatRounds {
         self.last
     }
 
+    /// The first round that has yet to begin.
+    pub fn next(&self) -> u64 {
+        self.last + 1
+    }
+
     /// Takes the incarnation that a peer's frame is from. Returns whether it differs from the one
     /// last heard.
     pub fn hear_incarnation(&mut self, peer: NodeId, incarnation: u64) -> bool {

@@ -11,11 +11,22 @@
 //! replica that a rescue makes is doubted, and its vote counts for even less if the range has not
 //! admitted its node's store.
 //!
-//! The sender of a rescue may have missed the receiver's removal from the range, and the receiver
-//! may have forgotten it. Once the receiver has been ready, another disk may be rolled back, so a
-//! stale replica must not turn up after that. The receiver is therefore not ready from when it
-//! accepts a rescue, and the sender then asks the directory a second time before it sends anything.
-//! If the receiver had been ready before, the directory knew by then that it had left.
+//! Any sender may have missed the receiver's removal from the range, and the receiver may have lost
+//! the disk that remembered it. Once the receiver has been ready, another disk may be rolled back, so
+//! a stale replica must not turn up after that. A challenge and response sees to it, however long
+//! frames are delayed and however often they are repeated:
+//!
+//! ```text
+//! sender                                        receiver
+//!    │ Offer or Rescue ───────────────────────▶ draws a new id for the snapshot
+//!    │ ◀───────────────────────────── Accept(id)
+//!  checks that the receiver is still a member
+//!    │ chunks, under the new id ──────────────▶ installs them, unless it has dropped that id
+//! ```
+//!
+//! The sender's [`MembershipCheck`] begins after the id was drawn, and the receiver drops all its ids
+//! when it first becomes ready. So a snapshot that is installed after that moment rests on a check
+//! that was made after that moment.
 //!
 //! Nothing here opens or closes a replica. That is left to `node/lifecycle.rs` and
 //! `node/install.rs`.
@@ -31,6 +42,7 @@ use tally_storage::{Handle, Write};
 use tally_types::NodeId;
 
 pub(crate) use self::merge::{MergeId, MergePurpose, MergeRequest};
+pub(crate) use self::send::MembershipCheck;
 use self::{merge::Merges, receive::Receiver, send::Sender};
 use crate::{
     Limits,

@@ -3,21 +3,26 @@
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
+use rand::RngExt;
 use tally_range::RangeState;
 use tally_storage::{Answer, Handle, Query};
-use tally_types::{NodeId, RangeId, Uptime, wire};
+use tally_types::{NodeId, RangeId, Uptime, testhooks::reached, wire};
 
 use super::{MAX_CONCURRENT_SNAPSHOTS, STEP_TIMEOUT, SnapshotContext};
 use crate::{net::frame::SnapshotStep, store::queries::Job};
 
-/// Snapshots by their sender, and its id for them.
+/// Snapshots by their sender, and the id that this node drew for them.
 #[derive(Debug, Default)]
 pub(crate) struct Receiver(BTreeMap<(NodeId, u64), IncomingSnapshot>);
 
 #[derive(Debug)]
 struct IncomingSnapshot {
+    /// The sender's id for its offer.
+    offer: u64,
     range: RangeId,
     is_rescue: bool,
+    /// It is thrown away as soon as the engine has finished with its area.
+    is_dropped: bool,
     area: Handle,
     /// The number of the next chunk.
     number: u64,
@@ -30,24 +35,33 @@ impl Receiver {
     /// Answers an offer. `is_wanted` says whether the node needs the snapshot and could install it.
     pub fn offered(
         &mut self,
-        (from, id): (NodeId, u64),
+        (from, offer): (NodeId, u64),
         range: RangeId,
         is_rescue: bool,
         is_wanted: bool,
         context: &mut SnapshotContext,
     ) {
-        if self.0.contains_key(&(from, id)) {
+        if self.0.values().any(|incoming| incoming.offer == offer) {
             return;
         }
         let busy =
             self.0.len() >= MAX_CONCURRENT_SNAPSHOTS || self.0.values().any(|it| it.range == range);
         if busy || !is_wanted {
-            return context.tell(from, id, SnapshotStep::End);
+            return context.tell(from, offer, SnapshotStep::End);
         }
-        let (area, asked) = (context.queries.new_handle(), Some(context.host.uptime));
-        let incoming = IncomingSnapshot { range, is_rescue, area, number: 0, asked, state: None };
+        let incoming = IncomingSnapshot {
+            offer,
+            range,
+            is_rescue,
+            is_dropped: false,
+            area: context.queries.new_handle(),
+            number: 0,
+            asked: Some(context.host.uptime),
+            state: None,
+        };
+        let id = context.host.rng.random();
         self.0.insert((from, id), incoming);
-        context.tell(from, id, SnapshotStep::Next(0));
+        context.tell(from, offer, SnapshotStep::Accept(id));
     }
 
     pub fn stage(
@@ -74,7 +88,7 @@ impl Receiver {
         context: &mut SnapshotContext,
     ) -> Option<(RangeState, Handle)> {
         let mut incoming = self.0.remove(&(from, id))?;
-        let staged = *answer == Answer::Staged;
+        let staged = *answer == Answer::Staged && !incoming.is_dropped;
         if staged && incoming.state.is_none() {
             incoming.asked = Some(context.host.uptime);
             context.tell(from, id, SnapshotStep::Next(incoming.number));
@@ -96,10 +110,22 @@ impl Receiver {
         self.0.values().any(|incoming| incoming.is_rescue)
     }
 
+    /// Makes sure that no snapshot which has been accepted so far is installed.
+    pub fn drop_all(&mut self) {
+        for incoming in self.0.values_mut() {
+            reached("snapshot dropped by a node that became ready");
+            incoming.is_dropped = true;
+        }
+    }
+
     pub fn tick(&mut self, context: &mut SnapshotContext) {
         let now = context.host.uptime;
-        let stalled =
-            |_: &_, it: &mut IncomingSnapshot| it.asked.is_some_and(|at| now - at > STEP_TIMEOUT);
-        self.0.extract_if(.., stalled).for_each(|(_, incoming)| context.release(incoming.area));
+        let is_over = |_: &_, it: &mut IncomingSnapshot| {
+            it.asked.is_some_and(|at| it.is_dropped || now - at > STEP_TIMEOUT)
+        };
+        for ((from, id), incoming) in self.0.extract_if(.., is_over) {
+            context.release(incoming.area);
+            context.tell(from, id, SnapshotStep::End);
+        }
     }
 }

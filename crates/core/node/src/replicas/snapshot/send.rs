@@ -25,16 +25,23 @@ pub(crate) struct Sender {
 struct OutgoingSnapshot {
     range: RangeId,
     to: NodeId,
-    /// `None` until the offer is accepted.
+    /// `None` until the receiver's membership has been checked.
     source: Option<Source>,
     /// The number of the next chunk.
     number: u64,
     step: Step,
-    /// It is a rescue that must be offered again after it is accepted. See the parent module.
-    needs_second_offer: bool,
 }
 
-/// The range as it was when the offer was accepted.
+/// What must show that the receiver was still a member after it had accepted the offer.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum MembershipCheck {
+    /// A quorum grants the leader this round of heartbeats, or a later one.
+    Quorum { round: u64 },
+    /// A directory leader that has led since the node's next report names the receiver as a voter.
+    Directory,
+}
+
+/// The range as it was when the receiver's membership had been checked.
 #[derive(Debug)]
 struct Source {
     view: Handle,
@@ -46,10 +53,16 @@ struct Source {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum Step {
-    /// Waiting for the receiver, since then.
+    Offered {
+        at: Uptime,
+        is_rescue: bool,
+    },
+    Accepted {
+        at: Uptime,
+        check: MembershipCheck,
+    },
+    /// A chunk was sent then, and the receiver has yet to ask for the next.
     Sent(Uptime),
-    /// Accepted then, and waiting to be offered again.
-    Accepted(Uptime),
     Throttled,
     Reading,
 }
@@ -61,20 +74,14 @@ impl Sender {
         Self { outgoing: BTreeMap::new(), chunk_bytes, rate, send_at: Uptime::ZERO, sent_bytes: 0 }
     }
 
-    /// Offers a snapshot to a node that is known to be a member. If the node has accepted a rescue
-    /// already, this starts it.
+    /// Offers a snapshot to a node that seems to be a member.
     pub fn offer(&mut self, range: RangeId, to: NodeId, context: &mut SnapshotContext) {
-        let earlier = self.outgoing.iter_mut().find(|(_, out)| (out.range, out.to) == (range, to));
-        if let Some((&id, out)) = earlier {
-            if let Step::Accepted(at) = out.step {
-                (out.step, out.needs_second_offer) = (Step::Sent(at), false);
-                self.wanted(id, 0, context);
-            }
+        if self.outgoing.values().any(|out| (out.range, out.to) == (range, to)) {
             return;
         }
         // Mere offers do not count, or a few that are always refused would crowd out the one that
         // makes room for them.
-        if self.outgoing.values().filter(|out| out.source.is_some()).count()
+        if self.outgoing.values().filter(|out| !matches!(out.step, Step::Offered { .. })).count()
             >= MAX_CONCURRENT_SNAPSHOTS
         {
             return;
@@ -86,52 +93,92 @@ impl Sender {
             // range absorbed.
             return;
         }
-        let offer = if replica.leads() { SnapshotStep::Offer } else { SnapshotStep::Rescue };
-        // The directory cannot speak for its own range, which `rejoin` guards in another way.
-        let needs_second_offer = !replica.leads() && range != RangeId::DIRECTORY;
-        if needs_second_offer {
+        let is_rescue = !replica.leads();
+        if is_rescue && range != RangeId::DIRECTORY {
             reached("rescue offered");
         }
-        let (id, step) = (context.host.rng.random(), Step::Sent(context.host.uptime));
-        let out = OutgoingSnapshot { range, to, source: None, number: 0, step, needs_second_offer };
-        self.outgoing.insert(id, out);
+        let offer = if is_rescue { SnapshotStep::Rescue } else { SnapshotStep::Offer };
+        let (id, step) =
+            (context.host.rng.random(), Step::Offered { at: context.host.uptime, is_rescue });
+        self.outgoing.insert(id, OutgoingSnapshot { range, to, source: None, number: 0, step });
         context.tell(to, id, offer(state.descriptor.clone(), state.applied));
     }
 
-    /// Notes that the receiver has accepted an offer. Returns whether that offer must now be made
-    /// again, on newer word from the directory, before any chunk is sent.
-    pub fn accepted(&mut self, id: u64, now: Uptime) -> bool {
-        let is_waiting = |out: &&mut OutgoingSnapshot| {
-            out.needs_second_offer && matches!(out.step, Step::Sent(_))
+    /// The receiver has accepted an offer, and drawn `id` for the snapshot. Returns the range, and
+    /// the check that the caller must begin. `next_round` is the node's next round of heartbeats.
+    pub fn accepted(
+        &mut self,
+        offer: u64,
+        id: u64,
+        next_round: u64,
+        context: &mut SnapshotContext,
+    ) -> Option<(RangeId, MembershipCheck)> {
+        let Step::Offered { is_rescue, .. } = self.outgoing.get(&offer)?.step else { return None };
+        let out = self.outgoing.remove(&offer)?;
+        let check = if is_rescue {
+            MembershipCheck::Directory
+        } else {
+            MembershipCheck::Quorum { round: next_round }
         };
-        let Some(out) = self.outgoing.get_mut(&id).filter(is_waiting) else { return false };
-        out.step = Step::Accepted(now);
-        true
+        let (range, step) = (out.range, Step::Accepted { at: context.host.uptime, check });
+        self.outgoing.insert(id, OutgoingSnapshot { step, ..out });
+        if is_rescue && range == RangeId::DIRECTORY {
+            // The directory cannot speak for its own range, which `rejoin` guards in another way.
+            self.start(id, context);
+            return None;
+        }
+        Some((range, check))
+    }
+
+    /// Starts the rescue that `to` has accepted, if there is one. The directory has just named `to`
+    /// as a voter of `range`, in answer to the node's latest nonce.
+    pub fn confirm_rescue(&mut self, range: RangeId, to: NodeId, context: &mut SnapshotContext) {
+        let rescue = self.outgoing.iter().find(|(_, out)| {
+            (out.range, out.to) == (range, to)
+                && matches!(out.step, Step::Accepted { check: MembershipCheck::Directory, .. })
+        });
+        if let Some((&id, _)) = rescue {
+            self.start(id, context);
+        }
+    }
+
+    /// Pins the range as it is now, and queues its first chunk.
+    fn start(&mut self, id: u64, context: &mut SnapshotContext) {
+        let Some(mut out) = self.outgoing.remove(&id) else { return };
+        let Some(replica) = context.replicas.replica(out.range) else { return };
+        let (span, state) = (replica.descriptor().span.clone(), replica.state().encode());
+        let (view, pinned_in) = (context.pin(), context.engine.last_cut());
+        out.source = Some(Source { view, pinned_in, span, state, resume: None });
+        out.step = Step::Throttled;
+        self.outgoing.insert(id, out);
     }
 
     /// The receiver wants this chunk.
     pub fn wanted(&mut self, id: u64, number: u64, context: &mut SnapshotContext) {
-        let Some(mut out) = self.outgoing.remove(&id) else { return };
+        let Some(out) = self.outgoing.get_mut(&id) else { return };
         if number == out.number && matches!(out.step, Step::Sent(_)) {
-            if out.source.is_none() {
-                let Some(replica) = context.replicas.replica(out.range) else { return };
-                let (span, state) = (replica.descriptor().span.clone(), replica.state().encode());
-                let (view, pinned_in) = (context.pin(), context.engine.last_cut());
-                out.source = Some(Source { view, pinned_in, span, state, resume: None });
-            }
             out.step = Step::Throttled;
         }
-        self.outgoing.insert(id, out);
         self.tick(context);
     }
 
     pub fn tick(&mut self, context: &mut SnapshotContext) {
         let (now, max_bytes) = (context.host.uptime, self.chunk_bytes);
-        let mut stalled = Vec::new();
+        let (mut checked, mut stalled) = (Vec::new(), Vec::new());
         for (id, out) in &mut self.outgoing {
             match (out.step, &out.source) {
-                (Step::Sent(at) | Step::Accepted(at), _) if now - at > STEP_TIMEOUT => {
+                (Step::Offered { at, .. } | Step::Accepted { at, .. } | Step::Sent(at), _)
+                    if now - at > STEP_TIMEOUT =>
+                {
                     stalled.push(*id)
+                }
+                (Step::Accepted { check: MembershipCheck::Quorum { round }, .. }, _)
+                    if context
+                        .replicas
+                        .replica(out.range)
+                        .is_some_and(|it| it.has_led_since(round)) =>
+                {
+                    checked.push(*id)
                 }
                 (Step::Throttled, Some(source)) if now >= self.send_at => {
                     let (span, resume) = (source.span.clone(), source.resume.clone());
@@ -142,6 +189,7 @@ impl Sender {
                 _ => {}
             }
         }
+        checked.into_iter().for_each(|id| self.start(id, context));
         for id in stalled {
             reached("snapshot stalled");
             self.stop(id, context);
