@@ -426,3 +426,13 @@ None lost money or changed an outcome.
   round trip, from 2 below 6 ms to 32. That alone made things worse where frames overtake each other, since each rejection costs the window: with 3 ms of
   jitter, 4,000 appends took 67 simulated seconds and not 51. With a reorder buffer at the follower they take 14. Seeds 27091 and 165167; test
   `a_distant_follower_catches_up_at_more_than_two_appends_a_round_trip`.
+
+## Found by following up reviews
+
+- **A duplicate of a whole rescue put a stale replica on a node that had been ready,** and the old voters then overwrote a committed entry. A leader's snapshot
+  could do the same if the leader was suspended, or if a chunk was slow. The receiver now draws each snapshot's id, and
+  [drops them all when it becomes ready](store-identities.md#stale-snapshots-the-third-time). Tests: `a_duplicate_of_a_whole_rescue_raises_no_old_group`,
+  `a_snapshot_that_was_on_its_way_when_a_node_left_and_became_ready_is_not_installed` and
+  `a_suspended_leader_gives_no_snapshot_to_a_node_that_has_been_emptied_and_left`.
+- **A node that had been suspended for over an hour called the present "too far in the future":**
+  `a_node_that_was_suspended_for_two_hours_does_not_call_the_present_the_future`.

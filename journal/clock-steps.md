@@ -55,8 +55,11 @@ so one that started an hour fast would stay out for an hour. If it has stamped n
 A node cannot see who picked a read's timestamp, so the client turns "too far in the future" into `clock_uncertain` wherever the cluster
 picked it. A user may also send back a timestamp that a fast node gave out. So a node answers `invalid` only if the timestamp is
 far ahead of its peers' clocks as well, and of every clock that it has ever seen in service. That was not enough: 4 of 300 simulator seeds with lying
-clocks still got `invalid`, from nodes whose own clock was slow. So the node also needs a majority to agree with its clock, and for a timestamp
-within an hour of the furthest of those clocks it waits 0.7 s, until that agreement is newer than the request. A majority that has never seen the timestamp's clock still says `invalid`.
+clocks still got `invalid`, from nodes whose own clock was slow. So the node also needs a majority to agree with its clock, and
+it waits 0.7 s, until that agreement is newer than the request. A majority that has never seen the timestamp's clock still says `invalid`.
+
+At first the node skipped that wait beyond an hour, to keep "a statement through the end of the month" quick. But a machine can be suspended for longer than
+any such limit. So the node always waits, and the client asks the leaseholder's clock before it reads such a statement.
 
 ## What is not caught
 

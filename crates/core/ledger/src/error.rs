@@ -1,6 +1,6 @@
 //! Why an operation has no answer. A decline is an answer, and is not here.
 
-use tally_types::{Denial, Failure, TOO_FAR_AHEAD};
+use tally_types::{Denial, Failure};
 
 /// Input that can never be accepted.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -10,12 +10,14 @@ pub struct Invalid {
     pub field: String,
     /// What is wrong with it.
     pub problem: String,
+    /// Whether the field is a timestamp that a node found [too far ahead](Failure::TooFarAhead).
+    pub is_too_far_ahead: bool,
 }
 
 impl Invalid {
     /// Blames `field`.
     pub fn new(field: impl Into<String>, problem: impl Into<String>) -> Self {
-        Self { field: field.into(), problem: problem.into() }
+        Self { field: field.into(), problem: problem.into(), is_too_far_ahead: false }
     }
 }
 
@@ -75,7 +77,7 @@ impl Error {
     /// fault.
     pub fn at_picked_timestamp(self) -> Self {
         match self {
-            Self::Invalid(invalid) if invalid.problem == TOO_FAR_AHEAD => Self::ClockUncertain,
+            Self::Invalid(invalid) if invalid.is_too_far_ahead => Self::ClockUncertain,
             other => other,
         }
     }
@@ -88,7 +90,7 @@ impl Error {
     /// Names the field at fault, where a node refused a request that has only one suspect.
     pub fn blaming(self, field: &str) -> Self {
         match self {
-            Self::Invalid(invalid) => Invalid::new(field, invalid.problem).into(),
+            Self::Invalid(invalid) => Invalid { field: field.into(), ..invalid }.into(),
             other => other,
         }
     }
@@ -104,6 +106,10 @@ impl From<Failure> for Error {
                 let named = reason.split_once(": ").filter(|(field, _)| !field.contains(' '));
                 let (field, problem) = named.unwrap_or(("request", &reason));
                 Invalid::new(field, problem).into()
+            }
+            Failure::TooFarAhead => {
+                Invalid { is_too_far_ahead: true, ..Invalid::new("at", "too far in the future") }
+                    .into()
             }
             Failure::Denied(denial) => denial.into(),
             Failure::OutcomeUnknown => Self::OutcomeUnknown,

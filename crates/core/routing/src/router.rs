@@ -437,6 +437,7 @@ impl<T> Router<T> {
             && now + (now - at) >= pending.deadline;
         match rejection {
             Rejection::Invalid(reason) => self.finish(now, serial, Err(Failure::Invalid(reason))),
+            Rejection::TooFarAhead => self.finish(now, serial, Err(Failure::TooFarAhead)),
             Rejection::Denied(denial) => self.deny(now, serial, denial),
             Rejection::Unavailable if is_too_late && pending.is_unwritten() => {
                 self.expire(now, serial)

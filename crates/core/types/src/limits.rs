@@ -12,6 +12,8 @@
 //! That makes everything sendable. What keeps it from piling up is admission control, which counts
 //! each request by its [weight](Request::weight).
 
+use std::time::Duration;
+
 use crate::{
     Action, Call, DataRequest, Op, RangeRequest, Request, Restore, ScanKind, Transaction, wire,
 };
@@ -26,6 +28,8 @@ pub const MAX_BATCH_BYTES: usize = 1 << 20;
 pub const MAX_REPLY_BYTES: usize = 16 << 20;
 /// The most that a frame takes beyond its one item, or a Raft message beyond its entries' data.
 pub const MAX_HEADER_BYTES: usize = 128;
+/// A read of a timestamp further ahead of the clock than this is refused. Any other waits for it.
+pub const MAX_READ_AHEAD: Duration = Duration::from_millis(1500);
 
 const _: () = {
     assert!(Sizes::USUAL.is_consistent() && Sizes::USUAL.frame_bytes <= MAX_MESSAGE_BYTES);

@@ -410,9 +410,6 @@ pub enum Response {
     MergeRefused,
 }
 
-/// What [`Rejection::Invalid`] says of a read whose timestamp is far ahead of the node's clock.
-pub const TOO_FAR_AHEAD: &str = "too far in the future";
-
 /// Why one node did not answer one call. Except for `Interrupted`, the call changed nothing.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Rejection {
@@ -432,6 +429,9 @@ pub enum Rejection {
     Invalid(String),
     /// The caller's token does not allow it.
     Denied(Denial),
+    /// The request names a timestamp more than [`MAX_READ_AHEAD`](crate::limits::MAX_READ_AHEAD)
+    /// ahead of every clock that the node knows of.
+    TooFarAhead,
 }
 
 /// What is wrong with a caller's token.
@@ -460,6 +460,9 @@ pub enum Failure {
     /// It changed nothing, and never will.
     #[error("{0}")]
     Invalid(String),
+    /// It changed nothing, and never will.
+    #[error("the timestamp is too far in the future")]
+    TooFarAhead,
     /// It changed nothing, and never will.
     #[error(transparent)]
     Denied(Denial),

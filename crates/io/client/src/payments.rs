@@ -5,9 +5,11 @@ use tally_ledger::{
     Account, AccountId, AsOf, Entry, Error, Invalid, MAX_ENTRIES, NewAccount, Opened, Receipt,
     Statement, Transfer, TransferId, keys,
 };
-use tally_types::{DataRequest, Response, Timestamp, When};
+use tally_types::{
+    DataRequest, Failure, Position, RangeRequest, Response, Timestamp, When, limits::MAX_READ_AHEAD,
+};
 
-use crate::{Client, Cluster, cluster::WINDOW};
+use crate::{Client, Cluster, Via, cluster::WINDOW};
 
 impl<C: Cluster> Client<C> {
     /// Opens an account, unless it is open already with the same settings.
@@ -116,7 +118,13 @@ impl<C: Cluster> Client<C> {
             return Err(Invalid::new("through", "must not be before `after`").into());
         }
         let newest = cursor.into_iter().chain(through).min();
-        match self.entries(id, limit, after, newest.map_or(When::Now, When::At)).await {
+        let page = match through {
+            Some(through) if cursor.is_none() && self.seems_far_ahead(id, through).await => {
+                Err(Failure::TooFarAhead.into())
+            }
+            _ => self.entries(id, limit, after, newest.map_or(When::Now, When::At)).await,
+        };
+        match page {
             // Nodes refuse to wait for a moment that is far ahead, such as the end of this month.
             Err(refusal) if cursor.is_none() && through.is_some() && is_far_ahead(&refusal) => {
                 // An outage can outlast the gap, so the present may lie beyond it by now.
@@ -133,6 +141,14 @@ impl<C: Cluster> Client<C> {
             }
             page => page,
         }
+    }
+
+    /// Whether the account's leaseholder would refuse to read at `moment`. Its refusal is slow to
+    /// come, since it first has its peers confirm its clock.
+    async fn seems_far_ahead(&self, id: AccountId, moment: Timestamp) -> bool {
+        let request = RangeRequest::Clock(Position::of(keys::account(id)));
+        let clock = self.cluster.call(request.into(), Via::RouteBriefly).await;
+        matches!(clock, Ok(Response::Clock(now)) if moment - now.latest > MAX_READ_AHEAD)
     }
 
     async fn entries(
@@ -177,7 +193,7 @@ impl<C: Cluster> Client<C> {
 /// that once it has seen another clock run ahead of its own, and then blames the clocks.
 fn is_far_ahead(refusal: &Error) -> bool {
     match refusal {
-        Error::Invalid(invalid) => invalid.field == "cursor",
+        Error::Invalid(invalid) => invalid.is_too_far_ahead,
         refusal => *refusal == Error::ClockUncertain,
     }
 }

@@ -242,3 +242,23 @@ fn a_node_whose_clock_has_just_lost_a_day_does_not_call_the_present_the_future()
     world.resume(slow);
     assert_the_present_is_valid(&mut world, slow);
 }
+
+#[test]
+fn a_node_that_was_suspended_for_two_hours_does_not_call_the_present_the_future() {
+    let (mut world, slow) = (World::new(&Layout::plain(5), Rng::new(0)), NodeId(2));
+    world.run_for(ms(3000));
+    world.suspend(slow);
+    // The others are paused only to save simulating two hours of their heartbeats.
+    OTHERS.into_iter().for_each(|node| world.pause(node));
+    world.run_for(DAY / 12);
+    world.resume(slow);
+    assert_the_present_is_valid(&mut world, slow);
+}
+
+#[test]
+fn a_statement_through_a_future_date_does_not_wait_for_the_clocks_to_be_compared() {
+    let mut scene = Scene::new(&Layout::plain(5), &[(ALICE, 2)]);
+    let start = scene.time();
+    assert_eq!(statement_through_tomorrow(&mut scene), Ok(()));
+    assert!(scene.time() - start < ms(100));
+}

@@ -13,7 +13,8 @@ use tally_storage::{Answer, Query};
 use tally_txn::{Caller, Effect, Origin, Referral, RequestTag, Reveals};
 use tally_types::{
     Call, DataRequest, Failure, Forward, Interval, NodeId, Overload, Position, RangeId, Rejection,
-    Reply, Request, Response, TOO_FAR_AHEAD, Timestamp, Uptime, When,
+    Reply, Request, Response, Timestamp, Uptime, When,
+    limits::MAX_READ_AHEAD,
     testhooks::{Bug, planted},
 };
 
@@ -25,11 +26,6 @@ use crate::{
 
 /// How long a tenure's request to another range may take. It outlasts a failover there.
 const TENURE_REQUEST_TIMEOUT: Duration = Duration::from_secs(3);
-/// A read of a timestamp further ahead of the clock than this is refused.
-const MAX_READ_AHEAD: Duration = Duration::from_millis(1500);
-/// Up to this far ahead, the refusal waits for the peers to confirm the clock. Beyond it, the
-/// refusal comes at once, since a statement through the end of the month is an everyday request.
-const MAX_SUSPECTED_SUSPENSION: Duration = Duration::from_secs(3600);
 /// How long a scan waits for the safe time to reach its timestamp.
 const SCAN_WAIT_TIMEOUT: Duration = Duration::from_millis(1500);
 const SCAN_RETRY_INTERVAL: Duration = Duration::from_millis(20);
@@ -221,14 +217,13 @@ impl Node {
             return Err(Rejection::ClockUncertain);
         }
         // A machine that was suspended wakes with a slow clock, and with its peers' old agreement.
+        // It cannot tell for how long it slept, so no timestamp is far enough ahead to skip this.
         let until_peers_are_heard =
             arrived + health::PEER_HEALTH_TTL + timing::HEARTBEAT_INTERVAL - self.host.uptime;
-        // Its clock may have stepped back as well, so the clocks that it saw before count too.
-        let may_have_slept = ahead.min(past_every_clock) <= MAX_SUSPECTED_SUSPENSION;
-        if may_have_slept && !until_peers_are_heard.is_zero() {
+        if !until_peers_are_heard.is_zero() {
             return Ok(until_peers_are_heard);
         }
-        Err(Rejection::Invalid(format!("at: {TOO_FAR_AHEAD}")))
+        Err(Rejection::TooFarAhead)
     }
 
     fn postpone(&mut self, delay: Duration, call: Postponed) {

@@ -159,7 +159,7 @@ struct Stalling(Shifting, Cell<bool>);
 impl Cluster for Stalling {
     async fn call(&self, request: Request, via: Via) -> Result<Response, Failure> {
         if matches!(request, Request::Data(_)) && !self.1.replace(true) {
-            return Err(Failure::Invalid("at: too far in the future".into()));
+            return Err(Failure::TooFarAhead);
         }
         self.0.call(request, via).await
     }
@@ -211,9 +211,7 @@ struct FastPicker(Shifting);
 impl Cluster for FastPicker {
     async fn call(&self, request: Request, via: Via) -> Result<Response, Failure> {
         match &request {
-            Request::Data(read) if matches!(read.when(), When::At(_)) => {
-                Err(Failure::Invalid(format!("at: {TOO_FAR_AHEAD}")))
-            }
+            Request::Data(read) if matches!(read.when(), When::At(_)) => Err(Failure::TooFarAhead),
             _ => self.0.call(request, via).await,
         }
     }

@@ -12,7 +12,7 @@ pub fn find(runs: &[Run]) -> (usize, Vec<String>) {
         let kind = match run.outcome {
             RunOutcome::Committed(_) | RunOutcome::Read => "ok",
             RunOutcome::Declined(_) | RunOutcome::Failed | RunOutcome::Expired => "fail",
-            RunOutcome::Anomalous(_) => "info",
+            RunOutcome::Anomalous(_) | RunOutcome::TooFarAhead => "info",
         };
         let event = |kind: &str| {
             let steps = run.steps.iter().filter_map(|step| operation(step, kind == "ok"));

@@ -48,6 +48,8 @@ pub enum RunOutcome {
     Failed,
     /// It was told that its snapshot was too old.
     Expired,
+    /// It was told that its snapshot was too far in the future, which only a lying clock excuses.
+    TooFarAhead,
     /// The run got an answer that a correct database never gives, or never got an answer.
     Anomalous(String),
 }

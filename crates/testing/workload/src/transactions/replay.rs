@@ -68,6 +68,7 @@ fn judge(
         }
         RunOutcome::Committed(at) => versions.agree(run, at.previous()),
         RunOutcome::Expired if age < retention => Err(format!("it was too old after {age:?}")),
+        RunOutcome::TooFarAhead => Err("it was told that its snapshot is in the future".into()),
         RunOutcome::Anomalous(answer) => Err(answer.clone()),
         _ => Ok(()),
     }

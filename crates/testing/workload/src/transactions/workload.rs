@@ -12,7 +12,7 @@ use tally_client::{
     Client, Cluster, Commit, Ending, Error, KeyRange, NodeId, Receipt, Runtime, Status, Timestamp,
     Unfinished, Via, When,
 };
-use tally_types::{Failure, Request, Response, TOO_FAR_AHEAD};
+use tally_types::{Failure, Request, Response};
 
 use self::kinds::TxnKind;
 use crate::transactions::{
@@ -116,9 +116,7 @@ impl Workload {
             // who asks to read there may be told so. `Environment::now` must be true time for this.
             let asked_for_the_future =
                 run.historical.is_some() && run.snapshot > Some(Timestamp(run.end));
-            if asked_for_the_future
-                && matches!(&run.outcome, RunOutcome::Anomalous(it) if it.ends_with(TOO_FAR_AHEAD))
-            {
+            if asked_for_the_future && run.outcome == RunOutcome::TooFarAhead {
                 run.outcome = RunOutcome::Failed;
             }
         }
@@ -243,6 +241,7 @@ impl Workload {
                 RunOutcome::Failed
             }
             Err(error) if is_expired(error) => RunOutcome::Expired,
+            Err(Error::Invalid(invalid)) if invalid.is_too_far_ahead => RunOutcome::TooFarAhead,
             Err(error) => RunOutcome::Anomalous(format!("it was told: {error}")),
         };
         if let Some(transfer) = transfer {
