@@ -14,11 +14,14 @@ const ROOT: &str = "../../../proto";
 const FILES: &[&str] = &[
     "tallydb/v1/tokens.proto",
     "tallydb/v1/ledger.proto",
+    "tallydb/v1/changes.proto",
     "tallydb/v1/keys.proto",
     "tallydb/v1/cluster.proto",
 ];
 /// Its messages have no JSON form.
 const STREAM_FILE: &str = "tallydb/v1/stream.proto";
+/// Each kind of change has few of this message's fields, and its JSON has only those.
+const SPARSE_MESSAGE: &str = "Change";
 const DERIVE: &str = "#[derive(serde::Serialize, serde::Deserialize, utoipa::ToSchema)]";
 /// A timestamp, or an RFC 3339 time. The OpenAPI document has it for query parameters too.
 const MOMENT_PATTERN: &str = "^([0-9]{1,20}|[0-9]{4}-[0-9]{2}-[0-9]{2}[Tt ][0-9]{2}:[0-9]{2}:[0-9]{2}([.][0-9]+)?([Zz]|[+-][0-9]{2}:[0-9]{2}))$";
@@ -57,12 +60,13 @@ fn describe(mut builder: Builder, message: &DescriptorProto) -> Builder {
         return builder.field_attribute(format!("{name}.{oneof}"), attributes);
     }
     for field in &message.field {
-        builder = builder.field_attribute(format!("{name}.{}", field.name()), attributes(field));
+        let attributes = attributes(field, message.name() == SPARSE_MESSAGE);
+        builder = builder.field_attribute(format!("{name}.{}", field.name()), attributes);
     }
     builder.message_attribute(name, "#[serde(deny_unknown_fields)]")
 }
 
-fn attributes(field: &FieldDescriptorProto) -> String {
+fn attributes(field: &FieldDescriptorProto, is_sparse: bool) -> String {
     let (optional, repeated) = (field.proto3_optional(), field.label() == Label::Repeated);
     let as_string = field.options.as_ref().is_some_and(|it| it.jstype() == JsType::JsString);
     let (mut serde, mut schema) = (Vec::new(), None);
@@ -96,9 +100,12 @@ fn attributes(field: &FieldDescriptorProto) -> String {
         _ => {}
     }
     // Text or an account that does not apply is left out. Any other number that is absent is null.
-    if optional && (field.r#type() == Type::String || ["payer", "account"].contains(&field.name()))
-    {
+    let is_left_out =
+        field.r#type() == Type::String || ["payer", "account"].contains(&field.name());
+    if optional && (is_left_out || is_sparse) {
         serde.push(r#"skip_serializing_if = "Option::is_none""#);
+    } else if repeated && is_sparse {
+        serde.push(r#"default, skip_serializing_if = "Vec::is_empty""#);
     }
     let pattern = match field.r#type() {
         _ if is_moment => &format!(r#", pattern = "{MOMENT_PATTERN}""#),

@@ -14,6 +14,7 @@ mod cert;
 mod demo;
 mod dev;
 mod exit;
+mod feed;
 mod holds;
 mod lab;
 mod memory;
@@ -83,6 +84,11 @@ enum Command {
     Statement(Remote<books::Statement>),
     /// Sum every balance at one moment
     Audit(Remote<books::Audit>),
+    /// Print everything that commits, in order of timestamp, as JSON lines
+    ///
+    /// It goes on until it is stopped, and waits out failures. To resume, give --after the timestamp
+    /// of the last line, unless that line may have been followed by another with the same timestamp.
+    Feed(Remote<feed::Feed>),
     /// Copy the whole database, as of one moment, to a directory or to S3
     Backup(Remote<backup::Backup>),
     /// Fill an empty cluster from a backup
@@ -130,6 +136,7 @@ impl Command {
             Self::Balance(remote) => remote.run(),
             Self::Statement(remote) => remote.run(),
             Self::Audit(remote) => remote.run(),
+            Self::Feed(remote) => remote.run(),
             Self::Backup(remote) => remote.run(),
             Self::Restore(remote) => remote.run(),
             Self::Range(remote) => remote.run(),

@@ -152,7 +152,7 @@ fn admit_scan(span: &Span, kind: ScanKind) -> Result<(), Invalid> {
                 && !span.overlaps(&Span::of_prefix(COLLECTED_PREFIX));
             return require(lasting, "span", "has keys whose past is not kept");
         }
-        ScanKind::Sum => {}
+        ScanKind::Sum | ScanKind::Commits(_) => {}
     }
     let ledger = keys::span();
     require(ledger.start <= span.start && span.end <= ledger.end, "span", "is outside the ledger")

@@ -54,8 +54,19 @@ impl Amendment {
         Self { account: account.id, currency: account.currency, id, change }.checked()
     }
 
-    pub(crate) fn account(&self) -> AccountId {
+    /// The account that it changes.
+    pub fn account(&self) -> AccountId {
         self.account
+    }
+
+    /// Its id, which is unique among the changes to its account.
+    pub fn id(&self) -> &TransferId {
+        &self.id
+    }
+
+    /// What it does.
+    pub fn change(&self) -> &Change {
+        &self.change
     }
 
     /// Whether it is what [`Self::new`] makes for `account`.

@@ -40,6 +40,7 @@
 //! | [`Amendment`] | A transaction that sets an account's state, minimum or metadata |
 //! | [`Statement`] | A row's versions |
 //! | [`Audit`] | A sum over all rows, at one timestamp |
+//! | [`feed`] | The records and lone writes of a span of time, merged by timestamp |
 //!
 //! [`keys`] has the layout. Holds and amendments add no check to a transfer, because a leg already
 //! expects an open account and stays above the minimum.
@@ -96,6 +97,7 @@ mod admit;
 mod audit;
 mod change;
 mod error;
+pub mod feed;
 mod hold;
 pub mod keys;
 mod memo;

@@ -9,7 +9,8 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tally_types::{
-    Head, Key, Position, RangeId, Record, ScanKind, Scanned, Size, Span, Timestamp, Version, wire,
+    Committed, Head, Key, Position, RangeId, Record, ScanKind, Scanned, Size, Span, Timestamp,
+    Version, wire,
 };
 
 use crate::{
@@ -198,6 +199,17 @@ impl Data {
                     }
                     _ => None,
                 });
+            }
+            ScanKind::Commits(after) => {
+                let commits =
+                    self.within(span).filter_map(|(Position { key, .. }, item)| {
+                        match item.clone() {
+                            Item::Record(it) => Committed::of_record(key.clone(), it),
+                            Item::Version(it) => Committed::of_version(key.clone(), it),
+                        }
+                    });
+                let commits = commits.filter(|it| after < it.timestamp && it.timestamp <= at);
+                return Answer::Scanned { result: Scanned::Commits(commits.collect()), next: None };
             }
             ScanKind::Records(after) => {
                 return self.page(span, Scanned::Records, |item| match item {

@@ -424,6 +424,9 @@ impl Coordinator {
 
     /// The timestamp up to which no record is still to come.
     pub fn recorded_through(&self) -> Timestamp {
+        if planted(Bug::SafeTimePassesOpenCommits) {
+            return Timestamp::MAX;
+        }
         let rounds = self.open.iter().filter_map(|(_, open)| open.round.as_ref());
         rounds.map(|round| round.attempt.began.previous()).min().unwrap_or(Timestamp::MAX)
     }

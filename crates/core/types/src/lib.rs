@@ -47,6 +47,7 @@
 mod bytes;
 mod call_id;
 mod cluster;
+mod committed;
 mod format;
 mod key;
 pub mod limits;
@@ -67,6 +68,7 @@ pub mod wire;
 pub use bytes::{SmallBytes, rank};
 pub use call_id::*;
 pub use cluster::*;
+pub use committed::*;
 pub use foldhash::fast::FixedState;
 pub use format::*;
 pub use key::*;

@@ -102,7 +102,7 @@ impl Request {
             Self::Data(DataRequest::History { limit, .. }) => page(*limit),
             Self::Data(DataRequest::Scan { kind: ScanKind::Rows(limit), .. }) => page(*limit),
             Self::Data(DataRequest::Scan {
-                kind: ScanKind::Versions(_) | ScanKind::Records(_),
+                kind: ScanKind::Versions(_) | ScanKind::Records(_) | ScanKind::Commits(_),
                 ..
             }) => page(MAX_WEIGHED_ITEMS),
             Self::Range(RangeRequest::Restore(step)) => wire::size::<Restore>(step),

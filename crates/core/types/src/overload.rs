@@ -31,6 +31,8 @@ reasons! {
     RequestBodies = "request_bodies",
     /// Too many streaming calls are open.
     OpenStreams = "open_streams",
+    /// The gateway serves too many consumers of the change feed.
+    FeedConsumers = "feed_consumers",
     /// A batch ran out of time before an item could start.
     BatchTimeout = "batch_timeout",
     /// Too many health checks are under way.

@@ -7,10 +7,10 @@ use std::{sync::Arc, time::Duration};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Attempt, CallId, Contents, Decision, DirectoryRequest, Head, Interval, Key, NodeId, NodeStatus,
-    Op, Overload, Position, RangeStatus, RankedOp, Record, Refusal, Report, ReportResponse,
-    Reshape, Restore, Route, Row, Span, Timestamp, Transaction, Value, Version, Vote, is_collected,
-    limits::ITEM_BYTES, testhooks::reached,
+    Attempt, CallId, Committed, Contents, Decision, DirectoryRequest, Head, Interval, Key, NodeId,
+    NodeStatus, Op, Overload, Position, RangeStatus, RankedOp, Record, Refusal, Report,
+    ReportResponse, Reshape, Restore, Route, Row, Span, Timestamp, Transaction, Value, Version,
+    Vote, is_collected, limits::ITEM_BYTES, testhooks::reached,
 };
 
 /// A request, numbered by its sender.
@@ -76,6 +76,7 @@ impl Reply {
                     all.iter().map(|(key, it)| item(key, row(&it.head))).sum()
                 }
                 Scanned::Records(all) => all.iter().map(|(key, it)| item(key, it.memo.len())).sum(),
+                Scanned::Commits(all) => all.iter().map(Committed::bytes).sum(),
                 Scanned::Sums(_) | Scanned::Checksum(_) | Scanned::LastChange(_) => 0,
             },
             _ => 0,
@@ -335,6 +336,8 @@ pub enum ScanKind {
     Versions(Timestamp),
     /// The same for records.
     Records(Timestamp),
+    /// The same for whatever is [`Committed`].
+    Commits(Timestamp),
 }
 
 /// The result of a scan, one variant per [`ScanKind`].
@@ -352,6 +355,8 @@ pub enum Scanned {
     Versions(Vec<(Key, Version)>),
     /// In order of key.
     Records(Vec<(Key, Record)>),
+    /// In no particular order.
+    Commits(Vec<Committed>),
 }
 
 /// The rows that share one value.

@@ -41,11 +41,15 @@ pub enum Bug {
     ReadBelowHorizon,
     /// The engine leaves records out of a run's filter, and so says that it has never seen their ids.
     FilterMissesIds,
+    /// The safe time passes transactions whose records are still to be written.
+    SafeTimePassesOpenCommits,
+    /// The change feed drops the newest commits of a full window, and still claims their time.
+    FeedSkipsOverflow,
 }
 
 impl Bug {
     /// Every bug.
-    pub const ALL: [Self; 17] = [
+    pub const ALL: [Self; 19] = [
         Self::NoCommitWait,
         Self::ReadSkipsCommitWait,
         Self::ServePastLease,
@@ -63,6 +67,8 @@ impl Bug {
         Self::UncheckedScans,
         Self::ReadBelowHorizon,
         Self::FilterMissesIds,
+        Self::SafeTimePassesOpenCommits,
+        Self::FeedSkipsOverflow,
     ];
 }
 

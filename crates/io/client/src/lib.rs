@@ -46,6 +46,7 @@ mod audit;
 mod channel;
 mod cluster;
 mod driver;
+pub mod feed;
 pub mod grpc;
 mod holds;
 mod keys;

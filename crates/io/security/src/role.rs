@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 pub enum Role {
     /// Does anything
     Admin,
-    /// Moves money, and reads the accounts that it names
+    /// Moves money, and reads the change feed and the accounts that it names
     App,
     /// Reads everything, and changes nothing
     Auditor,
@@ -24,7 +24,7 @@ pub enum Permission {
     Public,
     /// To see how the cluster is doing. It shows no money.
     Observe,
-    /// To read accounts, transfers or keys that the caller names.
+    /// To read accounts, transfers or keys that the caller names, and the change feed.
     Read,
     /// To change them.
     Write,

@@ -1,6 +1,7 @@
 //! The operations that HTTP and gRPC both offer, on the messages that both use.
 
 mod batch;
+mod changes;
 mod cluster;
 mod convert;
 mod holds;
@@ -13,6 +14,7 @@ mod tokens;
 use std::time::{Duration, Instant};
 
 use tally_client::Client;
+use tokio_util::sync::CancellationToken;
 
 pub use self::stream::Window;
 use crate::{access::Authorizer, health::Health, metrics::Metrics, proto::Problem};
@@ -28,19 +30,22 @@ pub struct Api {
     pub health: Health,
     pub metrics: Metrics,
     gateway: Client,
+    feeds: changes::Feeds,
     timeout: Duration,
 }
 
 impl Api {
-    /// Each request may take `timeout`.
+    /// Each request may take `timeout`. Those that wait for changes end at `stop`.
     pub fn new(
         gateway: &Client,
         timeout: Duration,
         authorizer: Authorizer,
         health: Health,
         metrics: Metrics,
+        stop: CancellationToken,
     ) -> Self {
-        Self { authorizer, health, metrics, gateway: gateway.with_timeout(timeout), timeout }
+        let (gateway, feeds) = (gateway.with_timeout(timeout), changes::Feeds::new(stop));
+        Self { authorizer, health, metrics, gateway, feeds, timeout }
     }
 
     /// The gateway, for one request. The deadline is the router's to keep, since only it knows

@@ -1,5 +1,6 @@
 //! The gRPC port: the gateway's services, the routing service, health and reflection.
 
+mod changes;
 mod limits;
 mod routing;
 mod stream;
@@ -35,6 +36,7 @@ pub async fn router(api: Arc<Api>, config: &Config, routing: Routing) -> anyhow:
         .add_service(
             LedgerServer::from_arc(api.clone()).max_decoding_message_size(MAX_MESSAGE_BYTES),
         )
+        .add_service(changes_server::ChangesServer::new(changes::Changes(api.clone())))
         .add_service(KeysServer::from_arc(api.clone()))
         .add_service(ClusterServer::from_arc(api.clone()))
         .add_service(TokensServer::from_arc(api.clone()))
@@ -69,6 +71,7 @@ async fn report_health(reporter: &HealthReporter, status: ServingStatus) {
         "",
         ledger_server::SERVICE_NAME,
         ledger_stream_server::SERVICE_NAME,
+        changes_server::SERVICE_NAME,
         keys_server::SERVICE_NAME,
         cluster_server::SERVICE_NAME,
     ] {

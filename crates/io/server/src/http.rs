@@ -1,5 +1,6 @@
 //! The HTTP interface: the gRPC services as JSON, and the pages that operators' tools expect.
 
+mod changes;
 mod cluster;
 pub mod extract;
 mod holds;
@@ -43,6 +44,7 @@ pub fn routes() -> OpenApiRouter<Arc<Api>> {
     OpenApiRouter::with_openapi(Document::openapi())
         .merge(ledger::routes())
         .merge(holds::routes())
+        .merge(changes::routes())
         .merge(cluster::routes())
         .merge(tokens::routes())
         .routes(routes!(healthz))

@@ -137,9 +137,16 @@ impl Server {
             authorizer.clone(),
         );
         let metrics = Metrics::new(&config, self.identity.as_ref());
-        let api = Arc::new(Api::new(&gateway, config.request_timeout, authorizer, health, metrics));
-        let disk = DiskHealth::new(config.faults.disk);
         let stop = CancellationToken::new();
+        let api = Arc::new(Api::new(
+            &gateway,
+            config.request_timeout,
+            authorizer,
+            health,
+            metrics,
+            stop.clone(),
+        ));
+        let disk = DiskHealth::new(config.faults.disk);
 
         let lab = config.lab.then(|| Controls { peers: peers.clone(), disk: disk.clone() });
         if let Some((lab, file)) = lab.clone().zip(config.file.clone()) {

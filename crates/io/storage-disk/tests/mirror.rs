@@ -112,6 +112,9 @@ fn query() -> impl Strategy<Value = Query> {
                 Query::Scan { span, at, kind: kind(after) }
             }
         ),
+        1 => (span(), time(), 0..120u64).prop_map(|(span, at, after)| {
+            Query::Scan { span, at, kind: ScanKind::Commits(Timestamp(after)) }
+        }),
         1 => span().prop_map(Query::Measure),
         1 => (span(), time(), 0..200usize)
             .prop_map(|(span, horizon, max_bytes)| Query::Garbage { span, horizon, max_bytes }),

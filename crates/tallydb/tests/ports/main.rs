@@ -1,6 +1,7 @@
 //! A node's three ports and its process, tested from outside on a lab.
 
 mod backup;
+mod changes;
 mod deploy;
 mod dev;
 mod forgery;

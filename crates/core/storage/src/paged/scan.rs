@@ -2,11 +2,11 @@
 
 use std::{collections::BTreeMap, ops::ControlFlow};
 
-use tally_types::{Key, Position, ScanKind, Scanned, Size, Span, Timestamp};
+use tally_types::{Committed, Key, Position, ScanKind, Scanned, Size, Span, Timestamp};
 
 use super::{
     cursor::{Merge, Wanted},
-    page::Entry,
+    page::{Entry, VersionRef},
     run::Run,
     table::Access,
     view::{View, after},
@@ -18,6 +18,8 @@ use crate::{
 
 /// A list of versions or records is full once they take about this much.
 const MAX_LIST_BYTES: usize = 256 << 10;
+/// Passing over a section takes about as long as listing this many entries.
+const ENTRIES_PER_SECTION: usize = 4096;
 /// What a listed version or record takes besides its keys and values.
 const ITEM_BYTES: usize = 24;
 /// A span that is smaller than this is measured entry by entry.
@@ -65,6 +67,7 @@ impl View {
             ScanKind::Records(it) => {
                 return self.list(span, Wanted { versions: false, ..since(it) });
             }
+            ScanKind::Commits(it) => return self.list(span, since(it)),
         };
         let next = self.gather(span, at, &mut gathered)?;
         Ok(Answer::Scanned { result: gathered.finish(), next })
@@ -112,12 +115,19 @@ impl View {
         }
     }
 
-    /// Lists versions or records, whichever are wanted.
+    /// Lists versions or records, whichever are wanted. If both are, it lists what is committed.
     fn list(&self, span: &Span, wanted: Wanted) -> Result<Answer> {
         let (mut versions, mut records, mut bytes) = (Vec::new(), Vec::new(), 0);
-        let next = self.walk(span, wanted, |key, entry, _| {
+        let step = Span { start: span.start.clone(), end: self.end_of_step(span, wanted) };
+        let next = self.walk(&step, wanted, |key, entry, _| {
             if bytes >= MAX_LIST_BYTES || versions.len() + records.len() >= self.options.scan_step {
                 return Flow::Break(());
+            }
+            // Most versions are a transaction's, whose record stands for them.
+            if let Entry::Version(VersionRef { cause: Some(_), tied: [], .. }) = entry
+                && wanted.records
+            {
+                return Flow::Continue(());
             }
             bytes += key.len() + ITEM_BYTES;
             match entry.to_change(key) {
@@ -135,11 +145,32 @@ impl View {
             }
             Flow::Continue(())
         })?;
-        let result = match wanted.versions {
-            true => Scanned::Versions(versions),
-            false => Scanned::Records(records),
+        let result = match (wanted.versions, wanted.records) {
+            (true, false) => Scanned::Versions(versions),
+            (false, _) => Scanned::Records(records),
+            (true, true) => {
+                let writes = versions.into_iter().map(|(key, it)| Committed::of_version(key, it));
+                let records = records.into_iter().map(|(key, it)| Committed::of_record(key, it));
+                Scanned::Commits(writes.chain(records).flatten().collect())
+            }
         };
+        let next = next.or((step.end < span.end).then_some(step.end));
         Ok(Answer::Scanned { result, next })
+    }
+
+    /// How far into `span` one query for a list may go. A run is sorted by position, so a narrow
+    /// span of time can take a whole epoch's decoding and never fill a list.
+    fn end_of_step(&self, span: &Span, wanted: Wanted) -> Position {
+        let max_sections = (self.options.scan_step / ENTRIES_PER_SECTION).max(4);
+        let ends = self.layout.within(span).flat_map(|(partition, part)| {
+            let runs = partition.runs.iter();
+            let runs = runs.filter(move |run| !run.is_checkpoint() && wanted.may_be_in(run));
+            runs.filter_map(move |run| {
+                let beyond = run.sections.overlapping(&part).nth(max_sections)?;
+                Some(&run.sections.items[beyond].first)
+            })
+        });
+        ends.min().unwrap_or(&span.end).clone()
     }
 
     fn checksum(&self, span: &Span, at: Timestamp) -> Result<Answer> {

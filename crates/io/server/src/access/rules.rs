@@ -34,6 +34,8 @@ pub const OPERATIONS: &[(&str, &str, Permission)] = &[
     ("GET /v1/accounts/{payer}/transfers/{id}",       "Ledger/GetTransfer",      Read),
     ("GET /v1/accounts/{payer}/holds/{id}",           "Ledger/GetHold",          Read),
     ("GET /v1/accounts/{account}/metadata",           "Ledger/GetMetadata",      Read),
+    ("GET /v1/changes",                               "Changes/ListChanges",     Read),
+    ("",                                              "Changes/Follow",          Read),
 
     ("POST /v1/accounts",                             "Ledger/OpenAccount",      Write),
     ("POST /v1/accounts/batch",                       "Ledger/OpenAccounts",     Write),
@@ -97,6 +99,7 @@ pub fn of_request(request: &Request) -> Permission {
             DataRequest::Commit(_) | DataRequest::Write(_) => Write,
             DataRequest::Read { .. } | DataRequest::History { .. } | DataRequest::Find(_) => Read,
             DataRequest::Scan { kind: ScanKind::Checksum, .. } => Administer,
+            DataRequest::Scan { kind: ScanKind::Commits(_), .. } => Read,
             // Users' keys are an application's own data, and it may page through them.
             DataRequest::Scan { span, .. } if is_among_users(span) => Read,
             DataRequest::Scan { .. } => Audit,

@@ -52,7 +52,7 @@ pub fn when(at: Option<u64>, max_staleness_ms: Option<u64>) -> Result<When, Inva
     }
 }
 
-fn legs(legs: &[client::Leg]) -> Vec<Leg> {
+pub fn legs(legs: &[client::Leg]) -> Vec<Leg> {
     let legs = legs.iter().map(|leg| Leg {
         account: leg.account.0,
         amount: leg.amount,

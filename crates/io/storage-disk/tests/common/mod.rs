@@ -72,7 +72,7 @@ pub fn scan(
 ) -> tally_storage::Result<Scanned> {
     let (mut sums, mut rows, mut checksum) = (BTreeMap::<_, (u64, i128)>::new(), Vec::new(), 0u64);
     let (mut start, mut last) = (Some(span.start.clone()), Timestamp::ZERO);
-    let (mut versions, mut records) = (Vec::new(), Vec::new());
+    let (mut versions, mut records, mut commits) = (Vec::new(), Vec::new(), Vec::new());
     while let Some(from) = start {
         let rest = Span { start: from, end: span.end.clone() };
         let answer = engine.query(&Query::Scan { span: rest.clone(), at, kind })?;
@@ -91,6 +91,7 @@ pub fn scan(
             Scanned::LastChange(piece) => last = last.max(piece),
             Scanned::Versions(piece) => versions.extend(piece),
             Scanned::Records(piece) => records.extend(piece),
+            Scanned::Commits(piece) => commits.extend(piece),
         }
         start = next;
     }
@@ -101,6 +102,10 @@ pub fn scan(
         ScanKind::LastChange(_) => Scanned::LastChange(last),
         ScanKind::Versions(_) => Scanned::Versions(versions),
         ScanKind::Records(_) => Scanned::Records(records),
+        ScanKind::Commits(_) => {
+            commits.sort_by_cached_key(tally_types::wire::encode);
+            Scanned::Commits(commits)
+        }
     })
 }
 

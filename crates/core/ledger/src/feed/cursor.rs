@@ -1,0 +1,160 @@
+//! A consumer's place in the feed, and what has been read ahead of it.
+
+use std::{cmp::Ordering, collections::BinaryHeap, time::Duration};
+
+use tally_types::{Committed, CommittedBody, Timestamp};
+
+use super::{Event, Window};
+use crate::Error;
+
+/// The most changes that a page can be asked to have.
+pub const MAX_CHANGES: u32 = 10_000;
+/// A page ends once its changes take this much. gRPC libraries accept twice as much by default.
+const MAX_PAGE_BYTES: usize = 2 << 20;
+/// The length of the first window.
+const FIRST_STRIDE: Duration = Duration::from_millis(500);
+/// A window is at most this many times as long as the one before.
+const MAX_GROWTH: f64 = 16.0;
+/// A window is planned to fill this share of its memory.
+const PLANNED_FILL: f64 = 0.8;
+
+/// All the changes above one timestamp, and up to another.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Page {
+    /// Oldest first.
+    pub events: Vec<Event>,
+    /// Nothing at or below this is still to come. The next page begins above it.
+    pub through: Timestamp,
+}
+
+/// Takes complete [`Window`]s, and gives out [`Page`]s.
+#[derive(Debug)]
+pub struct Cursor {
+    after: Timestamp,
+    resolved: Timestamp,
+    /// Every commit above `after`, and up to `resolved`. A heap spreads the cost of sorting over
+    /// the pages, so that no thread stops for long.
+    ahead: BinaryHeap<OldestFirst>,
+    ahead_bytes: usize,
+    /// The length of the next window, unless the present comes first.
+    stride: Duration,
+}
+
+impl Cursor {
+    /// For a consumer that has everything at or below `after`.
+    pub fn new(after: Timestamp) -> Self {
+        let ahead = BinaryHeap::new();
+        Self { after, resolved: after, ahead, ahead_bytes: 0, stride: FIRST_STRIDE }
+    }
+
+    /// Where the next page begins.
+    pub fn after(&self) -> Timestamp {
+        self.after
+    }
+
+    /// How far the pages could reach with no more scans.
+    pub fn resolved(&self) -> Timestamp {
+        self.resolved
+    }
+
+    /// About how much memory it holds.
+    pub fn bytes(&self) -> usize {
+        self.ahead_bytes
+    }
+
+    /// Whether the next page would have a change.
+    pub fn has_changes(&self) -> bool {
+        !self.ahead.is_empty()
+    }
+
+    /// Whether enough has been read ahead for a page of `limit` changes.
+    pub fn has_page(&self, limit: u32) -> bool {
+        self.ahead.len() >= limit as usize || self.ahead_bytes >= MAX_PAGE_BYTES
+    }
+
+    /// The next window to scan, which may take `max_bytes`. It ends at `until` or before, and is
+    /// empty if `until` is resolved already.
+    pub fn window(&self, until: Timestamp, max_bytes: usize) -> Window {
+        let (after, through) = (self.resolved, until.min(self.resolved + self.stride));
+        Window { after, through: through.max(after), commits: Vec::new(), bytes: 0, max_bytes }
+    }
+
+    /// Takes a window for which every range has been scanned.
+    pub fn resolve(&mut self, window: Window) {
+        let Window { after, through, commits, bytes, max_bytes } = window;
+        assert_eq!(after, self.resolved, "the feed's windows must leave no gap");
+        let growth = (PLANNED_FILL * max_bytes as f64 / bytes as f64).min(MAX_GROWTH);
+        let stride = Duration::from_nanos(((through - after).as_nanos() as f64 * growth) as u64);
+        // A window that the present cut short says little, unless it was full even so.
+        if growth < 1.0 || stride > self.stride {
+            self.stride = stride.max(Duration::from_micros(1));
+        }
+        self.ahead.append(&mut commits.into_iter().map(OldestFirst).collect());
+        (self.resolved, self.ahead_bytes) = (through, self.ahead_bytes + bytes);
+    }
+
+    /// Goes on to `after` without a page, if that much is resolved and not given out yet.
+    #[must_use]
+    pub fn seek(&mut self, after: Timestamp) -> bool {
+        if !(self.after..=self.resolved).contains(&after) {
+            return false;
+        }
+        while self.oldest().is_some_and(|oldest| oldest <= after) {
+            self.pop();
+        }
+        self.after = after;
+        true
+    }
+
+    /// Gives out up to `limit` changes, or more if that keeps those with one timestamp together,
+    /// since `through` cannot point between them.
+    pub fn page(&mut self, limit: u32) -> Result<Page, Error> {
+        let mut events = Vec::with_capacity(self.ahead.len().min(limit as usize));
+        let (mut through, mut bytes) = (self.after, 0);
+        while let Some(oldest) = self.oldest()
+            && (oldest == through || (events.len() < limit as usize && bytes < MAX_PAGE_BYTES))
+        {
+            let commit = self.pop().expect("it was just seen");
+            // Start afresh, so that asking again cannot pass over what was taken for this page.
+            let event = Event::decode(&commit).inspect_err(|_| *self = Self::new(self.after))?;
+            (through, bytes) = (oldest, bytes + event.bytes());
+            events.push(event);
+        }
+        if self.ahead.is_empty() {
+            (through, self.ahead) = (self.resolved, BinaryHeap::new());
+        }
+        self.after = through;
+        Ok(Page { events, through })
+    }
+
+    fn oldest(&self) -> Option<Timestamp> {
+        self.ahead.peek().map(|OldestFirst(commit)| commit.timestamp)
+    }
+
+    fn pop(&mut self) -> Option<Committed> {
+        let OldestFirst(commit) = self.ahead.pop()?;
+        self.ahead_bytes -= commit.bytes();
+        Some(commit)
+    }
+}
+
+/// The feed's order, reversed for a max-heap. Of commits with one timestamp, openings come first,
+/// and then each goes by its key. So every consumer gets the same order.
+#[derive(Debug, PartialEq, Eq)]
+struct OldestFirst(Committed);
+
+impl Ord for OldestFirst {
+    fn cmp(&self, other: &Self) -> Ordering {
+        let is_transaction = |commit: &Committed| matches!(commit.body, CommittedBody::Memo(_));
+        let (this, other) = (&self.0, &other.0);
+        other.timestamp.cmp(&this.timestamp).then_with(|| {
+            (is_transaction(other), &other.key).cmp(&(is_transaction(this), &this.key))
+        })
+    }
+}
+
+impl PartialOrd for OldestFirst {
+    fn partial_cmp(&self, other: &Self) -> Option<Ordering> {
+        Some(self.cmp(other))
+    }
+}

@@ -1,0 +1,110 @@
+//! What a commit means in the ledger's terms.
+
+use tally_types::{Committed, CommittedBody, Timestamp};
+
+use crate::{
+    Account, AccountId, Amendment, Error, Hold, HoldEnding, Invalid, NewAccount, Transfer,
+    keys::{self, Step},
+    memo::{self, Special},
+};
+
+/// One change in the feed.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Event {
+    /// When it committed.
+    pub timestamp: Timestamp,
+    /// What committed.
+    pub kind: Kind,
+}
+
+/// What can commit. A decline changes nothing, and neither does a change to an account that found
+/// the account in the wanted state. A hold's expiry is not a commit.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Kind {
+    /// Money moved.
+    Transfer(Transfer),
+    /// Money was set aside.
+    Hold(Hold),
+    /// Money that a hold had set aside moved. The transfer has the hold's id and metadata.
+    Capture(Transfer),
+    /// This hold was given back.
+    Void(Hold),
+    /// An account was opened.
+    Opening(NewAccount),
+    /// An account was changed.
+    Amendment(Amendment),
+}
+
+impl Event {
+    /// Reads something that a scan of the ledger found. What it cannot read is an error, since the
+    /// feed must never skip a commit.
+    pub fn decode(committed: &Committed) -> Result<Self, Error> {
+        let Committed { timestamp, key, body } = committed;
+        let kind = match body {
+            CommittedBody::Memo(memo) => {
+                Kind::of_record(key, memo).or(Err(Error::Unintelligible))?
+            }
+            CommittedBody::Write(row) => {
+                let (id, row) =
+                    keys::parse_account(key).zip(row.as_ref()).ok_or(Error::Unintelligible)?;
+                let Account { currency, allow_negative, .. } =
+                    Account::from_row(id, row, *timestamp)?;
+                Kind::Opening(NewAccount { id, currency, allow_negative })
+            }
+        };
+        Ok(Self { timestamp: *timestamp, kind })
+    }
+
+    /// The one account whose span of the feed has this event: the payer, or the account that was
+    /// opened or changed.
+    pub fn account(&self) -> AccountId {
+        match &self.kind {
+            Kind::Opening(account) => account.id,
+            Kind::Amendment(amendment) => amendment.account(),
+            Kind::Transfer(transfer) | Kind::Capture(transfer) => transfer.payer(),
+            Kind::Hold(hold) | Kind::Void(hold) => hold.transfer().payer(),
+        }
+    }
+
+    /// A little more than it takes in a gRPC message. Pages are bounded by this.
+    pub(super) fn bytes(&self) -> usize {
+        const NAMES_AND_NUMBERS: usize = 64;
+        const LEG: usize = 32;
+        let of = |transfer: &Transfer| {
+            let id = transfer.id().as_bytes().len();
+            2 * id + LEG * transfer.legs().len() + transfer.metadata().len()
+        };
+        NAMES_AND_NUMBERS
+            + match &self.kind {
+                Kind::Transfer(transfer) | Kind::Capture(transfer) => of(transfer),
+                Kind::Hold(hold) | Kind::Void(hold) => of(hold.transfer()),
+                Kind::Opening(_) => 0,
+                Kind::Amendment(amendment) => match amendment.change() {
+                    crate::Change::Metadata(text) => amendment.id().as_bytes().len() + text.len(),
+                    _ => amendment.id().as_bytes().len(),
+                },
+            }
+    }
+}
+
+impl Kind {
+    fn of_record(key: &[u8], memo: &[u8]) -> Result<Self, Invalid> {
+        let (account, id, step) = keys::parse_record(key).ok_or_else(memo::malformed)?;
+        Ok(match step {
+            None if !memo::is_special(memo) => Self::Transfer(Transfer::from_memo(id, memo)?),
+            None => match Special::decode(memo) {
+                Some(Special::Hold { lasts, transfer }) => {
+                    Self::Hold(Hold::from_memo(id, lasts, &transfer)?)
+                }
+                _ => return Err(memo::malformed()),
+            },
+            Some(Step::Capture) => {
+                let ending = HoldEnding::from_memo(id.clone(), memo)?;
+                let metadata = ending.hold().transfer().metadata();
+                Self::Capture(Transfer::new(id, ending.taken())?.with_metadata(metadata)?)
+            }
+            Some(Step::Void) => Self::Void(HoldEnding::from_memo(id, memo)?.hold().clone()),
+            Some(Step::Change) => Self::Amendment(Amendment::from_memo(account, id, memo)?),
+        })
+    }
+}

@@ -1,0 +1,110 @@
+//! The feed's cursor, against a list of commits that it can only scan in order of key.
+
+use proptest::prelude::*;
+use tally_ledger::{
+    AccountId, Error, Leg, Transfer, TransferId,
+    feed::{Cursor, Event, MAX_CHANGES},
+};
+use tally_types::{Committed, CommittedBody, DataRequest, Request, ScanKind, Timestamp};
+
+const MILLISECOND: u64 = 1_000_000;
+
+fn commit(number: usize, timestamp: u64, metadata: &str) -> Committed {
+    let payer = AccountId(number as u64 % 7 + 1);
+    let legs = [Leg::new(payer, -1), Leg::new(AccountId(100), 1)];
+    let transfer = Transfer::new(TransferId::new(&number.to_string()).unwrap(), legs).unwrap();
+    let Request::Data(DataRequest::Commit(sent)) =
+        transfer.with_metadata(metadata).unwrap().request()
+    else {
+        panic!("a transfer is a commit")
+    };
+    let body = CommittedBody::Memo(sent.memo.clone());
+    Committed { timestamp: Timestamp(timestamp), key: sent.id.clone(), body }
+}
+
+/// Scans one window, three commits at a time. Every scan is asked for before the one before it
+/// is answered, so some have an end that the window has given up.
+fn scan(cursor: &mut Cursor, stored: &[Committed], until: Timestamp, max_bytes: usize) {
+    let mut window = cursor.window(until, max_bytes);
+    let mut asked = window.scan();
+    for piece in stored.chunks(3) {
+        let (at, ScanKind::Commits(after)) = std::mem::replace(&mut asked, window.scan()) else {
+            panic!("the feed scans for commits")
+        };
+        let found = piece.iter().filter(|it| after < it.timestamp && it.timestamp <= at);
+        window.add(found.cloned().collect());
+    }
+    cursor.resolve(window);
+}
+
+proptest! {
+    #[test]
+    fn pages_have_every_commit_once_in_order_and_never_part_a_timestamp(
+        moments in prop::collection::vec(1..60u64, 0..120),
+        gap in prop::sample::select(vec![1, MILLISECOND, 3_600_000 * MILLISECOND]),
+        limit in 1..9u32,
+        max_bytes in 0..3000usize,
+        restarts in any::<bool>(),
+    ) {
+        let commits = moments.iter().enumerate().map(|(number, at)| commit(number, at * gap, ""));
+        let mut stored: Vec<_> = commits.collect();
+        stored.sort_by(|a, b| a.key.cmp(&b.key));
+        let mut wanted: Vec<_> = stored.iter().map(|it| Event::decode(it).unwrap()).collect();
+        wanted.sort_by_key(|event| event.timestamp);
+        let most_tied = wanted.chunk_by(|a, b| a.timestamp == b.timestamp).map(<[_]>::len).max();
+        let tied_bytes = most_tied.unwrap_or(0) * commit(999, 0, "").bytes();
+
+        let (mut cursor, end, mut seen) = (Cursor::new(Timestamp::ZERO), Timestamp(60 * gap), vec![]);
+        while cursor.after() < end {
+            let after = cursor.after();
+            while !cursor.has_changes() && cursor.resolved() < end {
+                scan(&mut cursor, &stored, end, max_bytes);
+                prop_assert!(cursor.bytes() <= max_bytes.max(tied_bytes));
+            }
+            let page = cursor.page(limit).unwrap();
+            let due = wanted.iter().filter(|it| after < it.timestamp && it.timestamp <= page.through);
+            prop_assert!(page.through > after && due.eq(&page.events));
+            let beyond_limit = page.events.get(limit as usize - 1..).unwrap_or_default();
+            prop_assert!(beyond_limit.iter().all(|it| it.timestamp == beyond_limit[0].timestamp));
+            seen.extend(page.events);
+            if restarts {
+                cursor = Cursor::new(page.through);
+            }
+        }
+        prop_assert_eq!(seen, wanted);
+    }
+}
+
+#[test]
+fn a_page_of_large_transfers_ends_early() {
+    let metadata = "x".repeat(16 << 10);
+    let stored: Vec<_> = (1..=300).map(|number| commit(number, number as u64, &metadata)).collect();
+    let mut cursor = Cursor::new(Timestamp::ZERO);
+    scan(&mut cursor, &stored, Timestamp(1000), usize::MAX);
+    let page = cursor.page(MAX_CHANGES).unwrap();
+    assert_eq!((page.events.len(), page.through), (127, Timestamp(127)));
+}
+
+#[test]
+fn a_cursor_seeks_only_within_what_it_has_read_ahead() {
+    let stored: Vec<_> = (1..=9).map(|number| commit(number, number as u64 * 10, "")).collect();
+    let mut cursor = Cursor::new(Timestamp::ZERO);
+    scan(&mut cursor, &stored, Timestamp(75), usize::MAX);
+    assert!(!cursor.seek(Timestamp(76)) && cursor.seek(Timestamp(50)));
+    assert!(!cursor.seek(Timestamp(49)));
+    let page = cursor.page(MAX_CHANGES).unwrap();
+    let moments: Vec<_> = page.events.iter().map(|event| event.timestamp.0).collect();
+    assert_eq!((moments, page.through), (vec![60, 70], Timestamp(75)));
+}
+
+#[test]
+fn a_commit_that_cannot_be_read_is_never_passed_over() {
+    let mut stored = [commit(1, 10, ""), commit(2, 20, ""), commit(3, 30, "")];
+    stored[1].body = CommittedBody::Memo(Default::default());
+    let mut cursor = Cursor::new(Timestamp(5));
+    for _ in 0..2 {
+        scan(&mut cursor, &stored, Timestamp(40), usize::MAX);
+        assert_eq!(cursor.page(MAX_CHANGES), Err(Error::Unintelligible));
+        assert_eq!((cursor.after(), cursor.resolved()), (Timestamp(5), Timestamp(5)));
+    }
+}

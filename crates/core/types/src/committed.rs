@@ -1,0 +1,53 @@
+//! What the change feed needs of each write: that it took effect, when, and what it was.
+
+use serde::{Deserialize, Serialize};
+
+use crate::{Key, Outcome, Record, Row, Timestamp, Value, Version};
+
+/// A transaction that committed, or a lone write that was done. Each is stored at exactly one
+/// position, however many rows it changed, so scans of disjoint spans find it once.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Committed {
+    /// When it took effect.
+    pub timestamp: Timestamp,
+    /// The transaction's id, or the row that the lone write changed.
+    pub key: Key,
+    /// What it was.
+    pub body: CommittedBody,
+}
+
+/// What a schema can know of something that is [`Committed`].
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum CommittedBody {
+    /// The row as a lone write left it; `None` if the write deleted it.
+    Write(Option<Box<Row>>),
+    /// A transaction's memo.
+    Memo(Value),
+}
+
+impl Committed {
+    /// The transaction whose record this is, unless it was refused.
+    pub fn of_record(key: Key, record: Record) -> Option<Self> {
+        let Record { timestamp, outcome, memo, .. } = record;
+        let body = CommittedBody::Memo(memo);
+        (outcome == Outcome::Committed).then_some(Self { timestamp, key, body })
+    }
+
+    /// The lone write that made this version, if one did.
+    pub fn of_version(key: Key, version: Version) -> Option<Self> {
+        if version.writes().all(|(_, cause)| cause.is_some()) {
+            return None;
+        }
+        let body = CommittedBody::Write(version.head.row.map(Box::new));
+        Some(Self { timestamp: version.head.written, key, body })
+    }
+
+    /// About how much memory it takes.
+    pub fn bytes(&self) -> usize {
+        let body = match &self.body {
+            CommittedBody::Write(row) => row.as_ref().map_or(0, |it| size_of::<Row>() + it.bytes()),
+            CommittedBody::Memo(memo) => memo.len(),
+        };
+        size_of::<Self>() + self.key.len() + body
+    }
+}

@@ -1,0 +1,195 @@
+//! The change feed: everything that commits to the ledger, in order of timestamp.
+//!
+//! ```no_run
+//! # async fn follow(client: tally_client::Client) -> Result<(), tally_client::Error> {
+//! use std::time::Duration;
+//!
+//! let mut feed = client.feed(tally_client::feed::ALL_ACCOUNTS, None)?;
+//! loop {
+//!     let page = feed.next(1000, Duration::from_secs(10)).await?;
+//!     // Store `page.through` together with what the events did, and resume from there.
+//! }
+//! # }
+//! ```
+//!
+//! [`tally_ledger::feed`] says how it works, and has the logic. This module runs the scans.
+
+use std::{ops::RangeInclusive, time::Duration};
+
+use futures::{StreamExt, stream::FuturesUnordered};
+pub use tally_ledger::feed::{Event, Kind, MAX_CHANGES, Page};
+use tally_ledger::{AccountId, Error, Invalid, feed::Cursor, keys};
+use tally_types::{Scanned, Span, Timestamp};
+
+use crate::{Client, Runtime, Session, Via};
+
+/// The whole feed.
+pub const ALL_ACCOUNTS: RangeInclusive<AccountId> = AccountId(0)..=AccountId(u64::MAX);
+
+/// How far a feed that has caught up stays behind the clock. A healthy leaseholder's safe time is
+/// never quite this old, so its scans need not wait. Only speed depends on that.
+const TRAIL: Duration = Duration::from_millis(160);
+/// The shortest window of a feed that has caught up. Each window costs a scan of every range.
+const POLL_INTERVAL: Duration = Duration::from_millis(50);
+/// The same after a window that was empty.
+const IDLE_POLL_INTERVAL: Duration = Duration::from_millis(100);
+/// The ranges' bounds are looked up again after this many windows.
+const WINDOWS_PER_LOOKUP: u32 = 200;
+
+/// What one feed may use.
+#[derive(Clone, Copy, Debug)]
+pub struct Budget {
+    /// Memory for the changes that it reads ahead. The more it has, the less often a feed that is
+    /// catching up has the nodes decode the same history.
+    pub bytes: usize,
+    /// How many ranges it scans at once.
+    pub scans: usize,
+}
+
+impl Default for Budget {
+    fn default() -> Self {
+        Self { bytes: 64 << 20, scans: 64 }
+    }
+}
+
+/// One consumer's way through the change feed. The cluster knows nothing of it.
+#[derive(Debug)]
+pub struct Feed<C = Session> {
+    /// It may be changed between pages.
+    pub budget: Budget,
+    client: Client<C>,
+    accounts: RangeInclusive<AccountId>,
+    /// The moment that the consumer named, until a scan has shown that it is not in the future.
+    unproven: Option<Timestamp>,
+    /// `None` until the start has been checked against the beginning of the books.
+    cursor: Option<Cursor>,
+    pieces: Vec<Span>,
+    windows: u32,
+    was_idle: bool,
+}
+
+impl<C: Runtime> Client<C> {
+    /// The changes above the timestamp `after`, or else since the books began, whose
+    /// [account](Event::account) is among `accounts`.
+    pub fn feed(
+        &self,
+        accounts: RangeInclusive<AccountId>,
+        after: Option<Timestamp>,
+    ) -> Result<Feed<C>, Invalid> {
+        if accounts.is_empty() {
+            return Err(Invalid::new("last_account", "must not be below `first_account`"));
+        }
+        Ok(Feed {
+            budget: Budget::default(),
+            client: self.clone(),
+            accounts,
+            unproven: after,
+            cursor: None,
+            pieces: Vec::new(),
+            windows: 0,
+            was_idle: false,
+        })
+    }
+}
+
+impl<C: Runtime> Feed<C> {
+    /// The next page, of about `limit` changes at most. It comes as soon as there is a change, or
+    /// after about `wait`. If `wait` is zero, a page that is not full has everything that was
+    /// acknowledged before the call. So has any page that is empty.
+    ///
+    /// After an error, or if the future is dropped, the next call goes on from the last page.
+    pub async fn next(&mut self, limit: u32, wait: Duration) -> Result<Page, Error> {
+        if !(1..=MAX_CHANGES).contains(&limit) {
+            return Err(Invalid::new("limit", format!("must be 1 to {MAX_CHANGES}")).into());
+        }
+        self.start().await?;
+        let is_enough =
+            |cursor: &Cursor| cursor.has_page(limit) || (!wait.is_zero() && cursor.has_changes());
+        let (mut called, mut paused) = (None, Duration::ZERO);
+        while !is_enough(self.cursor()) {
+            let (clock, resolved) = (self.client.clock().await?, self.cursor().resolved());
+            let called = *called.get_or_insert(clock.latest);
+            // The pauses are counted too, since the cluster's clock may have stopped.
+            let is_late = paused.max(clock.latest - called) >= wait;
+            let until = if is_late { called } else { clock.earliest - TRAIL };
+            let interval = if self.was_idle { IDLE_POLL_INTERVAL } else { POLL_INTERVAL };
+            if self.unproven.is_some() || (is_late && resolved < until) {
+                self.scan_window(until).await?;
+            } else if is_late {
+                break;
+            } else if until - resolved >= interval / 2 {
+                self.scan_window(until).await?;
+            } else {
+                let pause = interval - (until - resolved);
+                self.client.cluster.pause(pause).await;
+                paused += pause;
+            }
+        }
+        self.cursor().page(limit)
+    }
+
+    /// Makes the next page begin above `after`, if this feed has read that far already and has
+    /// given out nothing beyond it.
+    #[must_use]
+    pub fn seek(&mut self, accounts: &RangeInclusive<AccountId>, after: Timestamp) -> bool {
+        let is_alike = self.accounts == *accounts && self.unproven.is_none();
+        is_alike && self.cursor.as_mut().is_some_and(|cursor| cursor.seek(after))
+    }
+
+    /// About how much memory it holds.
+    pub fn bytes(&self) -> usize {
+        self.cursor.as_ref().map_or(0, Cursor::bytes)
+    }
+
+    async fn start(&mut self) -> Result<(), Error> {
+        if self.cursor.is_none() {
+            let after = match self.unproven {
+                // A feed from the beginning can give out the moment just before it.
+                Some(after) => {
+                    self.client.check_moment("after", after.next()).await.map(|()| after)
+                }
+                None => self.client.beginning().await.map(Timestamp::previous),
+            };
+            self.cursor = Some(Cursor::new(after?));
+        }
+        Ok(())
+    }
+
+    fn cursor(&mut self) -> &mut Cursor {
+        self.cursor.as_mut().expect("the feed has started")
+    }
+
+    /// Scans every range for the next window, which ends by `until`.
+    async fn scan_window(&mut self, until: Timestamp) -> Result<(), Error> {
+        if self.windows.is_multiple_of(WINDOWS_PER_LOOKUP) {
+            let span = keys::span_of(*self.accounts.start(), *self.accounts.end());
+            self.pieces = self.client.pieces(span).await;
+        }
+        let Budget { bytes, scans: max_scans } = self.budget;
+        let mut window = self.cursor().window(until, bytes);
+        let is_chosen = self.unproven == Some(window.scan().0);
+        let (mut unscanned, mut scans) = (self.pieces.clone(), FuturesUnordered::new());
+        let mut has_commits = false;
+        loop {
+            while scans.len() < max_scans.max(1)
+                && let Some(span) = unscanned.pop()
+            {
+                let (at, kind) = window.scan();
+                scans.push(self.client.scan(span, at, kind, Via::RouteWithRetries));
+            }
+            let Some(scanned) = scans.next().await else { break };
+            let blame = |error: Error| error.at_timestamp(is_chosen).blaming("after");
+            let (Scanned::Commits(commits), rest) = scanned.map_err(blame)? else {
+                return Err(Error::Unintelligible);
+            };
+            has_commits |= !commits.is_empty();
+            window.add(commits);
+            unscanned.extend(rest);
+        }
+        drop(scans);
+        self.cursor().resolve(window);
+        (self.unproven, self.was_idle) = (None, !has_commits);
+        self.windows = self.windows.wrapping_add(1);
+        Ok(())
+    }
+}

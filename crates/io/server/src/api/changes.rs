@@ -1,0 +1,238 @@
+//! The `Changes` service: the change feed, by long polling and as a stream.
+//!
+//! Each consumer has a [`Feed`], which scans only when the consumer asks for a page. So a slow
+//! consumer costs only the memory of what was read ahead for it. Between two polls a feed is
+//! *parked*, and the next poll finds it by its cursor. That is only a cache: a poll that finds no
+//! feed starts one.
+
+use std::{
+    collections::VecDeque,
+    ops::RangeInclusive,
+    sync::Arc,
+    time::{Duration, Instant},
+};
+
+use futures::{Stream, stream};
+use parking_lot::Mutex;
+use tally_client::{
+    self as client, AccountId, Error, Timestamp,
+    feed::{Budget, Event, Feed, Kind, MAX_CHANGES, Page},
+};
+use tally_types::Overload;
+use tokio::{
+    sync::{OwnedSemaphorePermit, Semaphore},
+    time::{sleep, timeout},
+};
+use tokio_util::sync::CancellationToken;
+
+use super::{
+    Api, LONG_TIMEOUT_FACTOR, Result,
+    convert::{legs, metadata},
+};
+use crate::{access::Grant, proto::*};
+
+const DEFAULT_LIMIT: u32 = 1000;
+const MAX_WAIT: Duration = Duration::from_secs(60);
+/// A stream with no changes sends an empty page about this often.
+const HEARTBEAT_INTERVAL: Duration = Duration::from_secs(1);
+/// How long a stream waits after a failure that may pass.
+const RETRY_PAUSE: Duration = Duration::from_millis(100);
+/// The most polls and streams under way, and also the most parked feeds.
+const MAX_CONSUMERS: usize = 128;
+/// The polls and streams under way share this, and so leave most of the gateway to other requests.
+const SHARED_BUDGET: Budget = Budget { bytes: 128 << 20, scans: MAX_CONSUMERS };
+/// The parked feeds may hold this much more.
+const MAX_PARKED_BYTES: usize = 128 << 20;
+/// A feed that has been parked for this long is dropped at the next poll.
+const PARKING_TIMEOUT: Duration = Duration::from_secs(60);
+
+/// What one node keeps for the consumers that it serves.
+pub struct Feeds {
+    permits: Arc<Semaphore>,
+    /// Each with when it was parked, oldest first.
+    parked: Mutex<VecDeque<(Instant, Feed)>>,
+    stop: CancellationToken,
+}
+
+impl Feeds {
+    pub fn new(stop: CancellationToken) -> Self {
+        Self { permits: Arc::new(Semaphore::new(MAX_CONSUMERS)), parked: Mutex::default(), stop }
+    }
+
+    fn admit(&self) -> Result<OwnedSemaphorePermit> {
+        let permit = self.permits.clone().try_acquire_owned();
+        permit.map_err(|_| Problem::overloaded(Overload::FeedConsumers))
+    }
+
+    /// One consumer's share of the budget.
+    fn share(&self) -> Budget {
+        let sharers = (MAX_CONSUMERS - self.permits.available_permits()).max(2);
+        Budget { bytes: SHARED_BUDGET.bytes / sharers, scans: SHARED_BUDGET.scans / sharers }
+    }
+
+    fn unpark(&self, accounts: &RangeInclusive<AccountId>, after: Timestamp) -> Option<Feed> {
+        let mut parked = self.parked.lock();
+        let found = parked.iter_mut().rposition(|(_, feed)| feed.seek(accounts, after))?;
+        parked.remove(found).map(|(_, feed)| feed)
+    }
+
+    fn park(&self, feed: Feed) {
+        let mut parked = self.parked.lock();
+        parked.push_back((Instant::now(), feed));
+        let mut bytes: usize = parked.iter().map(|(_, feed)| feed.bytes()).sum();
+        while let Some((since, oldest)) = parked.front()
+            && (parked.len() > MAX_CONSUMERS
+                || bytes > MAX_PARKED_BYTES
+                || since.elapsed() > PARKING_TIMEOUT)
+        {
+            bytes -= oldest.bytes();
+            parked.pop_front();
+        }
+    }
+}
+
+impl Api {
+    pub async fn list_changes(&self, request: ListChangesRequest) -> Result<ChangePage> {
+        let poll = async {
+            let ListChangesRequest { after, limit, wait_ms, first_account, last_account } = request;
+            let wait = Duration::from_millis(wait_ms.unwrap_or_default());
+            if wait > MAX_WAIT {
+                let problem = format!("must be at most {}", MAX_WAIT.as_millis());
+                return Err(Problem::invalid("wait_ms", problem));
+            }
+            let _permit = self.feeds.admit()?;
+            let mut feed = self.open_feed(first_account, last_account, after)?;
+            let page = self.next_page(&mut feed, limit.unwrap_or(DEFAULT_LIMIT), wait);
+            let page = self.feeds.stop.run_until_cancelled(page).await;
+            self.feeds.park(feed);
+            Ok(page.ok_or_else(stopping)??.into())
+        };
+        // The wait is the consumer's choice, and says nothing of the node's latency.
+        let result = poll.await;
+        result.inspect_err(|problem| {
+            self.metrics.count("list_changes", Duration::ZERO, Some(problem))
+        })
+    }
+
+    /// The pages of a stream, which ends with its first error.
+    pub fn follow_changes(
+        self: Arc<Self>,
+        request: FollowRequest,
+        grant: Option<Grant>,
+    ) -> Result<impl Stream<Item = Result<ChangePage>>> {
+        let FollowRequest { after, limit, first_account, last_account } = request;
+        let permit = self.feeds.admit()?;
+        let feed = self.open_feed(first_account, last_account, after)?;
+        let limit = limit.unwrap_or(MAX_CHANGES);
+        let follower = Follower { api: self, feed, limit, grant, _permit: permit };
+        Ok(stream::try_unfold(follower, async |mut follower| {
+            Ok(Some((follower.next().await?, follower)))
+        }))
+    }
+
+    fn open_feed(&self, first: Option<u64>, last: Option<u64>, after: Option<u64>) -> Result<Feed> {
+        let accounts = AccountId(first.unwrap_or(0))..=AccountId(last.unwrap_or(u64::MAX));
+        let after = after.map(Timestamp);
+        match after.and_then(|after| self.feeds.unpark(&accounts, after)) {
+            Some(feed) => Ok(feed),
+            None => Ok(self.gateway.feed(accounts, after)?),
+        }
+    }
+
+    async fn next_page(
+        &self,
+        feed: &mut Feed,
+        limit: u32,
+        wait: Duration,
+    ) -> std::result::Result<Page, Error> {
+        feed.budget = self.feeds.share();
+        let page = timeout(wait + LONG_TIMEOUT_FACTOR * self.timeout, feed.next(limit, wait));
+        page.await.unwrap_or(Err(Error::Unavailable))
+    }
+}
+
+/// The consumer of a stream.
+struct Follower {
+    api: Arc<Api>,
+    feed: Feed,
+    limit: u32,
+    grant: Option<Grant>,
+    _permit: OwnedSemaphorePermit,
+}
+
+impl Follower {
+    async fn next(&mut self) -> Result<ChangePage> {
+        let Self { api, feed, limit, grant, .. } = self;
+        let page = async {
+            loop {
+                match api.next_page(feed, *limit, HEARTBEAT_INTERVAL).await {
+                    Err(error) if error.is_passing() => sleep(RETRY_PAUSE).await,
+                    result => return result,
+                }
+            }
+        };
+        tokio::select! {
+            biased;
+            () = api.feeds.stop.cancelled() => Err(stopping()),
+            problem = Grant::lapse(grant.as_ref()) => Err(problem),
+            page = page => Ok(page?.into()),
+        }
+    }
+}
+
+fn stopping() -> Problem {
+    Problem::because(Error::Unavailable, "the node is stopping")
+}
+
+impl From<Page> for ChangePage {
+    fn from(page: Page) -> Self {
+        Self { changes: page.events.iter().map(Change::from).collect(), through: page.through.0 }
+    }
+}
+
+impl From<&Event> for Change {
+    fn from(event: &Event) -> Self {
+        let (timestamp, account) = (event.timestamp.0, Some(event.account().0));
+        let paid = |kind: &str, transfer: &client::Transfer| Self {
+            kind: kind.into(),
+            timestamp,
+            payer: account,
+            id: Some(transfer.id().as_str().into()),
+            legs: legs(transfer.legs()),
+            metadata: metadata(transfer.metadata()),
+            ..Self::default()
+        };
+        let of_account =
+            |kind: &str| Self { kind: kind.into(), timestamp, account, ..Self::default() };
+        match &event.kind {
+            Kind::Transfer(transfer) => paid("transfer", transfer),
+            Kind::Capture(transfer) => {
+                Self { hold: Some(transfer.id().to_string()), ..paid("transfer", transfer) }
+            }
+            Kind::Hold(hold) => {
+                let expires_at = Some((event.timestamp + hold.lasts()).0);
+                Self { expires_at, ..paid("hold", hold.transfer()) }
+            }
+            Kind::Void(hold) => paid("void", hold.transfer()),
+            Kind::Opening(opened) => Self {
+                currency: Some(opened.currency.to_string()),
+                allow_negative: Some(opened.allow_negative),
+                ..of_account("account_opened")
+            },
+            Kind::Amendment(amendment) => {
+                let change = match amendment.change() {
+                    client::Change::Freeze => of_account("account_frozen"),
+                    client::Change::Unfreeze => of_account("account_unfrozen"),
+                    client::Change::Close => of_account("account_closed"),
+                    client::Change::CreditLimit(limit) => {
+                        Self { credit_limit: Some(*limit), ..of_account("credit_limit_set") }
+                    }
+                    client::Change::Metadata(text) => {
+                        Self { metadata: metadata(text), ..of_account("metadata_set") }
+                    }
+                };
+                Self { id: Some(amendment.id().to_string()), ..change }
+            }
+        }
+    }
+}

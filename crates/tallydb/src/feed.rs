@@ -1,0 +1,73 @@
+//! `tallydb feed`.
+
+use std::{
+    io::{self, Write},
+    time::Duration,
+};
+
+use tally_client::{AccountId, Client, Timestamp, feed::MAX_CHANGES};
+use tally_server::proto::Change;
+
+use crate::{
+    output::Output,
+    remote::{Verb, parse_time},
+};
+
+const RETRY_PAUSE: Duration = Duration::from_millis(500);
+
+#[derive(Debug, clap::Args)]
+pub struct Feed {
+    /// Only changes later than this timestamp or RFC 3339 time [default: since the books began]
+    #[arg(long, value_parser = parse_time)]
+    after: Option<Timestamp>,
+    /// Stop once everything up to this timestamp or RFC 3339 time is printed
+    #[arg(long, value_parser = parse_time)]
+    through: Option<Timestamp>,
+    /// Stop once everything that has been acknowledged so far is printed
+    #[arg(long, conflicts_with = "through")]
+    once: bool,
+    /// Only changes whose payer or account is at least this
+    #[arg(long, value_name = "ACCOUNT", default_value_t = 0, hide_default_value = true)]
+    first_account: u64,
+    /// Only changes whose payer or account is at most this
+    #[arg(long, value_name = "ACCOUNT", default_value_t = u64::MAX, hide_default_value = true)]
+    last_account: u64,
+}
+
+impl Verb for Feed {
+    async fn run(self, client: &Client, _: Output) -> anyhow::Result<()> {
+        let accounts = AccountId(self.first_account)..=AccountId(self.last_account);
+        let mut feed = client.feed(accounts, self.after)?;
+        let end = match self.through {
+            None if self.once => client.clock().await?.latest,
+            through => through.unwrap_or(Timestamp::MAX),
+        };
+        let mut lines = Vec::new();
+        loop {
+            let page = match feed.next(MAX_CHANGES, Duration::from_millis(200)).await {
+                Err(error) if error.is_passing() => {
+                    eprintln!("tallydb: {error}; trying again");
+                    tokio::time::sleep(RETRY_PAUSE).await;
+                    continue;
+                }
+                page => page?,
+            };
+            lines.clear();
+            for event in page.events.iter().take_while(|event| event.timestamp <= end) {
+                let start = lines.len();
+                serde_json::to_writer(&mut lines, &Change::from(event))?;
+                // Metadata is kept as it was sent, which may be with line breaks between its values.
+                let breaks = lines[start..].iter_mut().filter(|byte| matches!(byte, b'\n' | b'\r'));
+                breaks.for_each(|byte| *byte = b' ');
+                lines.push(b'\n');
+            }
+            match io::stdout().write_all(&lines) {
+                Err(error) if error.kind() == io::ErrorKind::BrokenPipe => return Ok(()),
+                written => written?,
+            }
+            if page.through >= end {
+                return Ok(());
+            }
+        }
+    }
+}

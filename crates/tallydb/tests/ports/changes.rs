@@ -1,0 +1,170 @@
+//! The change feed, over HTTP and gRPC, and on the command line.
+
+use std::{process::Command, thread};
+
+use serde_json::{Value, json};
+use tally_server::proto::{FollowRequest, changes_client::ChangesClient};
+use tally_types::NodeId;
+
+use crate::{Cluster, eventually, send_once, transfer};
+
+impl Cluster {
+    /// The changes and the `through` of one page.
+    fn changes(&self, query: &str) -> (Vec<Value>, String) {
+        let page = self.get(&format!("/v1/changes?{query}")).ok();
+        (page["changes"].as_array().unwrap().clone(), page["through"].as_str().unwrap().into())
+    }
+
+    /// Every change so far, asked for a few at a time from each node in turn.
+    fn paged_changes(&self, nodes: u16, query: &str) -> Vec<Value> {
+        let (mut all, mut after) = (Vec::new(), String::new());
+        for node in (1..=nodes).cycle() {
+            let path = format!("/v1/changes?limit=3&after={after}&{query}");
+            let ask = || Some(send_once(&self.node(node), "GET", &path, ""));
+            let page = eventually(|| ask().filter(|answer| answer.status != 503)).ok();
+            match page["changes"].as_array().unwrap().as_slice() {
+                [] => break,
+                changes => all.extend_from_slice(changes),
+            }
+            after = page["through"].as_str().unwrap().into();
+        }
+        all
+    }
+}
+
+fn legs(from: u64, to: u64, amount: i64) -> Value {
+    let leg = |account: u64, amount: i64| json!({"account": account.to_string(), "amount": amount.to_string(), "currency": "USD"});
+    json!([leg(from, -amount), leg(to, amount)])
+}
+
+#[test]
+fn the_feed_tells_of_every_kind_of_commit_and_of_no_decline() {
+    let cluster = Cluster::start(1);
+    cluster.post("/v1/admin/split", json!({"account": "200"})).ok();
+    let (start, after) = cluster.changes("");
+    let kinds: Vec<_> = start.iter().map(|change| &change["kind"]).collect();
+    assert_eq!(kinds, ["account_opened", "account_opened", "account_opened", "transfer"]);
+
+    let mut wanted = Vec::new();
+    let mut expect = |path: &str, body: Value, mut change: Value| {
+        let mut receipt = cluster.post(path, body).ok();
+        change["timestamp"] = receipt["timestamp"].take();
+        if change["kind"] == "hold" {
+            change["expires_at"] = receipt["expires_at"].take();
+        }
+        wanted.push(change);
+    };
+    let paid = |kind: &str, id: &str, amount| json!({"kind": kind, "payer": "2", "id": id, "legs": legs(2, 300, amount)});
+    let with = |mut value: Value, field: &str, more: Value| {
+        value[field] = more;
+        value
+    };
+    let hold = |id| with(transfer(id, 2, 300, 50), "expires_in_ms", json!(3_600_000));
+    let noted = |value| with(value, "metadata", json!({"order": 7}));
+    expect("/v1/transfers", noted(transfer("a", 2, 300, 5)), noted(paid("transfer", "a", 5)));
+    cluster.post("/v1/transfers", transfer("too much", 2, 300, 5000)).expect(422);
+    expect("/v1/holds", hold("b"), paid("hold", "b", 50));
+    let captured = with(paid("transfer", "b", 20), "hold", json!("b"));
+    expect("/v1/accounts/2/holds/b/capture", json!({"amount": 20}), captured);
+    expect("/v1/holds", hold("c"), paid("hold", "c", 50));
+    expect("/v1/accounts/2/holds/c/void", json!({}), paid("void", "c", 50));
+    let opened = json!({"kind": "account_opened", "account": "400", "currency": "EUR", "allow_negative": false});
+    expect("/v1/accounts", json!({"id": 400, "currency": "EUR"}), opened);
+    for (path, kind, mut fields) in [
+        ("freeze", "account_frozen", json!({})),
+        ("unfreeze", "account_unfrozen", json!({})),
+        ("credit_limit", "credit_limit_set", json!({"credit_limit": "9"})),
+        ("metadata", "metadata_set", json!({"metadata": ["x"]})),
+        ("close", "account_closed", json!({})),
+    ] {
+        fields["id"] = path.into();
+        let change = with(with(fields.clone(), "kind", kind.into()), "account", json!("400"));
+        expect(&format!("/v1/accounts/400/{path}"), fields, change);
+    }
+    cluster.post("/v1/accounts/400/close", json!({"id": "again"})).ok();
+    assert_eq!(cluster.changes(&format!("after={after}")).0, wanted);
+
+    let all = [start, wanted].concat();
+    assert_eq!(cluster.paged_changes(1, ""), all);
+    let is_low = |change: &Value| {
+        ["1", "2"].iter().any(|it| change["payer"] == *it || change["account"] == *it)
+    };
+    let (low, high): (Vec<_>, Vec<_>) = all.iter().cloned().partition(is_low);
+    assert_eq!(cluster.paged_changes(1, "last_account=2"), low);
+    assert_eq!(cluster.paged_changes(1, "first_account=3"), high);
+
+    let mut command = Command::new(env!("CARGO_BIN_EXE_tallydb"));
+    let output =
+        command.args(["feed", "--once", "--dir"]).arg(cluster.dir.path()).output().unwrap();
+    let lines = String::from_utf8(output.stdout).unwrap();
+    let printed: Vec<Value> = lines.lines().map(|line| line.parse().unwrap()).collect();
+    assert_eq!(printed, all);
+}
+
+#[test]
+fn a_poll_waits_for_a_change_and_mistakes_are_named() {
+    let cluster = Cluster::start(1);
+    let (_, after) = cluster.changes("");
+    let (none, later) = cluster.changes(&format!("after={after}&wait_ms=300"));
+    assert!(none.is_empty() && later > after);
+    thread::scope(|scope| {
+        let poll = scope.spawn(|| cluster.changes(&format!("after={later}&wait_ms=60000")).0);
+        thread::sleep(std::time::Duration::from_secs(1));
+        cluster.post("/v1/transfers", transfer("awaited", 2, 300, 1)).ok();
+        assert_eq!(poll.join().unwrap()[0]["id"], "awaited");
+    });
+    for (query, field) in [
+        ("after=1799000000000", "after"),
+        ("after=2200-01-01T00:00:00Z", "after"),
+        ("limit=0", "limit"),
+        ("limit=10001", "limit"),
+        ("wait_ms=60001", "wait_ms"),
+        ("first_account=3&last_account=2", "last_account"),
+        ("cursor=1", "cursor"),
+    ] {
+        assert_eq!(cluster.get(&format!("/v1/changes?{query}")).problem(400, "invalid"), field);
+    }
+}
+
+#[test]
+fn a_stream_and_a_cursor_outlast_splits_and_the_death_of_each_other_node() {
+    let cluster = Cluster::start(3);
+    let (_, after) = cluster.changes("");
+    let runtime = tokio::runtime::Runtime::new().unwrap();
+    let mut pages = runtime.block_on(async {
+        let address = format!("http://{}", cluster.node(1).grpc);
+        let request = FollowRequest { after: after.parse().ok(), ..FollowRequest::default() };
+        ChangesClient::connect(address).await.unwrap().follow(request).await.unwrap().into_inner()
+    });
+    let mut paid = Vec::new();
+    for (victim, cut) in [(2, "2"), (3, "200")] {
+        cluster.post("/v1/admin/split", json!({"account": cut})).ok();
+        for step in 0..10 {
+            if step == 5 {
+                cluster.lab.kill(NodeId(victim)).unwrap();
+            }
+            let (id, (from, to)) = (format!("{victim}-{step}"), [(1, 300), (300, 2)][step % 2]);
+            let receipt = cluster.post("/v1/transfers", transfer(&id, from, to, 1)).ok();
+            paid.push((id, receipt["timestamp"].as_str().unwrap().to_owned()));
+        }
+        cluster.lab.start(NodeId(victim)).unwrap();
+        eventually(|| {
+            Some(())
+                .filter(|()| send_once(&cluster.node(victim), "GET", "/readyz", "").status == 200)
+        });
+    }
+    let (mut streamed, last) = (Vec::new(), paid.last().unwrap().1.parse().unwrap());
+    loop {
+        let page = runtime.block_on(pages.message()).unwrap().unwrap();
+        streamed
+            .extend(page.changes.into_iter().map(|it| (it.id.unwrap(), it.timestamp.to_string())));
+        if page.through >= last {
+            break;
+        }
+    }
+    assert_eq!(streamed, paid);
+    let text = |value: &Value| value.as_str().unwrap().to_owned();
+    let polled = cluster.paged_changes(3, "");
+    let polled = polled[4..].iter().map(|it| (text(&it["id"]), text(&it["timestamp"])));
+    assert_eq!(polled.collect::<Vec<_>>(), paid);
+}
