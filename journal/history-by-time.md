@@ -86,10 +86,36 @@ keep and no reads. One filter for the whole store would be flat, but it would ha
 
 The figures are in [the benchmarks](../docs/measurements/benchmarks.md#storage). Over ten minutes at 150,000 a second, a transfer kept 72 bytes and wrote 369, against
 about 180 and 930 before. Storage took 20.7 µs, and the servers' CPU rose 2% on the way to 90 million transfers. The engine alone had kept 69. I have not found the
-difference; a merge under way when the folder was measured could explain up to 6 bytes. Leaving the payer out of the memo, since the key has it, would save 3 more.
+difference; a merge under way when the folder was measured could explain up to 6 bytes.
 
 Time-ordered UUIDs cost no less CPU than random ones in a short run. They save filters, which matter only in a large store, and their keys share a longer start, which
 makes sorting dearer.
+
+## The last bytes, audits, and a busy account's newest page
+
+**The payer is no longer stored in the memo.** The page codec looks for the record's owner in the memo's first bytes, and cuts it out. I did that in the codec and not in
+the ledger, so that a memo still means something without its key, and the log gains too. The other difference between the engine alone and real nodes is probably
+that real commits are pushed above their first timestamp more often, which takes three or four bytes. I did not count that.
+
+**An audit took long because of its largest range.** Ranges are cut by load, so a quiet one can hold much of the books, and its scans ran one after another: at 5,000
+transfers a second, with the machine idle, an audit still took 0.5 s. The client now cuts what a scan leaves into pieces of about that scan's width, and runs them side by side.
+
+I also tried to make the scan itself cheaper, with a reader that passes over ids without copying them, and over a row's older versions by their flags alone. Seven audits
+of the engine alone took 7.8 s of CPU, against 7.4 and 8.1 s before, so I took it out again. My guess had been that copying and comparing were the cost. With those gone, two thirds of the time
+was still in reading variable-length integers, each of which has to wait for the length of the one before. Only a list of each page's heads would avoid that, at
+about 10 bytes for each row in each run.
+
+**The newest page of a busy account's statement is a strong read,** and no layout makes that quick. It has to wait for every transfer that has reached the account: for the
+intent to be durable, the vote, the coordinator's record, the decision, and the version's own log entry. A strong read of that account's balance has a p99 of 27 ms, and the
+statement adds 8 for the engine's write. On paper it would take three changes to come under 20 ms:
+
+| Change | Would save about | Price |
+|---|---|---|
+| Keep recent versions whole in the tenure, and join them to the engine's | 8 ms | A cause kept in memory for every write |
+| Tell rows of a parallel commit before its record is durable, for reads only | 5 ms | One more message for each transfer, on the thread that limits throughput |
+| Wait only for the intents whose votes have left | 4 ms | A statement would no longer be the account as of one known timestamp |
+
+I built none of them. A page that ends at a given moment (`through`) waits for nothing once that moment has passed the safe time.
 
 ## What went wrong
 
