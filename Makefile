@@ -4,7 +4,7 @@ CARGO := scripts/cargo
 .PHONY: build build-pgo test lint advisories test-go demo setup conformance compare-postgres
 
 # The tests that use other people's tools, each on a lab of its own.
-OUTSIDE := test-monitoring test-console test-openapi test-examples test-client-go test-s3
+OUTSIDE := test-monitoring test-console test-openapi test-clients test-s3
 .PHONY: $(OUTSIDE) outside-tools debug-binary
 
 ## Leaves target/release/tallydb. Built alone, it gets none of the simulator's planted bugs.
@@ -57,13 +57,10 @@ test-console:
 test-openapi:
 	LAB_FLAGS=--secure scripts/with-lab.sh tests/openapi/test.sh
 
-## Runs examples/ in four languages. With a wide clock, even a slow client hangs up before its answer.
-test-examples:
-	LAB_FLAGS='--secure --uncertainty 100ms' scripts/with-lab.sh examples/test.sh
-
-## Tests the Go client library, with a node killed under load.
-test-client-go:
-	LAB_FLAGS=--secure scripts/with-lab.sh clients/go/test.sh
+## Installs each client library from its package, and runs the shared scenarios through all of them.
+test-clients:
+	clients/tests/install.sh
+	clients/tests/test.sh
 
 ## Backs up to a local S3 server, and restores from it.
 test-s3:

@@ -2,7 +2,7 @@
 # Installs, from Debian's packages, what the build, the tests and the README need and this machine lacks.
 # With the argument `go`, that includes Go, which only tests/conformance/ needs, and with
 # `postgres`, what only the comparison with PostgreSQL needs.
-# With `outside`, it includes what the tests of the console, the alerts and the examples need.
+# With `outside`, it includes what the tests of the console, the alerts and the client libraries need.
 # With `sql`, it includes the clients that the SQL port and the tutorial are tested with, and the
 # PostgreSQL that the SQL port is compared with.
 # With `deny`, it includes cargo-deny, which Debian lacks: scripts/cargo-deny.txt pins it.

@@ -26,7 +26,7 @@ jobs:
       - uses: actions/cache@v4
         with:
           path: ~/.cache/tallydb
-          key: tools-${{ hashFiles('Cargo.lock', 'scripts/*', 'tests/*/requirements.txt') }}
+          key: tools-${{ hashFiles('Cargo.lock', 'scripts/*', '**/requirements.txt') }}
           restore-keys: tools-
       - run: make test
 

@@ -6,7 +6,7 @@ import (
 	"math/big"
 	"time"
 
-	"tallydb/clients/go/internal/pb"
+	"tallydb.example/tallydb/internal/pb"
 )
 
 // Now asks a read for the present: a moment after every commit that has been acknowledged. Any other
@@ -64,14 +64,20 @@ func (c *Client) Account(ctx context.Context, id uint64, at time.Time) (Account,
 	}, nil
 }
 
-// Balances reads up to 65,536 balances at one moment, and returns that moment too. Accounts that did
-// not exist then are left out.
-func (c *Client) Balances(ctx context.Context, ids []uint64, at time.Time) (map[uint64]int64, time.Time, error) {
+// A Snapshot is balances at one moment.
+type Snapshot struct {
+	// By account. Accounts that did not exist then are left out.
+	Balances map[uint64]int64
+	Time     time.Time
+}
+
+// Balances reads up to 65,536 balances at one moment.
+func (c *Client) Balances(ctx context.Context, ids []uint64, at time.Time) (Snapshot, error) {
 	// The stream may still be encoding the request when a caller that gave up changes its slice.
 	request := &pb.GetBalancesRequest{Accounts: append([]uint64(nil), ids...), At: toTimestamp(at)}
 	answer, err := c.ask(ctx, reads, &pb.StreamRequest{Call: &pb.StreamRequest_GetBalances{GetBalances: request}})
 	if err != nil {
-		return nil, time.Time{}, err
+		return Snapshot{}, err
 	}
 	balances := make(map[uint64]int64, len(ids))
 	for _, found := range answer.GetBalances().GetBalances() {
@@ -79,7 +85,7 @@ func (c *Client) Balances(ctx context.Context, ids []uint64, at time.Time) (map[
 			balances[found.Account] = *found.Balance
 		}
 	}
-	return balances, fromTimestamp(answer.GetBalances().GetTimestamp()), nil
+	return Snapshot{balances, fromTimestamp(answer.GetBalances().GetTimestamp())}, nil
 }
 
 // An Entry is what one transfer did to one account.
@@ -156,17 +162,8 @@ type Audit struct {
 
 // Audit sums every balance. It needs the role of an auditor or an admin.
 func (c *Client) Audit(ctx context.Context, at time.Time) (Audit, error) {
-	var sums *pb.Audit
-	node := int(c.current.Load())
-	err := c.retry(ctx, reads, func(ctx context.Context) *Error {
-		var err error
-		sums, err = pb.NewLedgerClient(c.nodes[node]).RunAudit(c.authorized(ctx), &pb.AuditRequest{At: toTimestamp(at)})
-		if err != nil {
-			node = (node + 1) % len(c.nodes)
-			return fromStatus(err)
-		}
-		return nil
-	})
+	sums := &pb.Audit{}
+	err := c.call(ctx, reads, pb.Ledger_RunAudit_FullMethodName, &pb.AuditRequest{At: toTimestamp(at)}, sums, unbounded)
 	if err != nil {
 		return Audit{}, err
 	}

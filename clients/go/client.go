@@ -20,6 +20,7 @@ import (
 	"crypto/tls"
 	"errors"
 	"fmt"
+	"math"
 	"math/rand"
 	"sync/atomic"
 	"time"
@@ -29,9 +30,11 @@ import (
 	"google.golang.org/grpc/backoff"
 	"google.golang.org/grpc/credentials"
 	"google.golang.org/grpc/credentials/insecure"
+	"google.golang.org/grpc/keepalive"
+	"google.golang.org/grpc/metadata"
 	"google.golang.org/protobuf/proto"
 
-	"tallydb/clients/go/internal/pb"
+	"tallydb.example/tallydb/internal/pb"
 )
 
 const (
@@ -53,8 +56,8 @@ type Config struct {
 	Token string
 	// How long a call may take if its context has no deadline. The default is 30 seconds.
 	Timeout time.Duration
-	// The client leaves a node that owes answers and has sent none for this long. The default is
-	// 3 seconds.
+	// The client leaves a node that has owed answers this long, and has sent no useful one. The
+	// default is 3 seconds.
 	SilenceTimeout time.Duration
 }
 
@@ -63,8 +66,10 @@ type Client struct {
 	config Config
 	nodes  []*grpc.ClientConn
 	// The index of the node that has the stream, or is being tried.
-	current atomic.Int32
-	queue   chan *attempt
+	streamNode atomic.Int32
+	// The index of the node for calls that a stream cannot carry.
+	unaryNode atomic.Int32
+	queue     chan *attempt
 	// Ends when the client is closed.
 	life context.Context
 	stop context.CancelFunc
@@ -96,6 +101,8 @@ func Connect(config Config) (*Client, error) {
 		node, err := grpc.NewClient(address,
 			grpc.WithTransportCredentials(security),
 			grpc.WithConnectParams(grpc.ConnectParams{Backoff: redial, MinConnectTimeout: config.SilenceTimeout}),
+			grpc.WithKeepaliveParams(keepalive.ClientParameters{Time: 10 * time.Second}),
+			grpc.WithDefaultCallOptions(grpc.MaxCallRecvMsgSize(math.MaxInt32)),
 			grpc.WithInitialWindowSize(windowBytes),
 			grpc.WithInitialConnWindowSize(windowBytes))
 		if err != nil {
@@ -105,7 +112,8 @@ func Connect(config Config) (*Client, error) {
 		c.nodes = append(c.nodes, node)
 	}
 	// So that many processes spread over the nodes.
-	c.current.Store(int32(uuid.New().ID() % uint32(len(c.nodes))))
+	c.streamNode.Store(int32(uuid.New().ID() % uint32(len(c.nodes))))
+	c.unaryNode.Store(c.streamNode.Load())
 	go c.keepStream()
 	return c, nil
 }
@@ -120,7 +128,7 @@ func (c *Client) Close() {
 
 // Address is that of the node that the client is using.
 func (c *Client) Address() string {
-	return c.config.Addresses[c.current.Load()]
+	return c.config.Addresses[c.streamNode.Load()]
 }
 
 // NewID makes an id for a transfer or a hold: a time-ordered UUID (version 7). Store it before
@@ -154,6 +162,33 @@ func (c *Client) ask(ctx context.Context, effect effect, request *pb.StreamReque
 	return answer, err
 }
 
+// unbounded is the work of a call that may take all the time that its caller has.
+const unbounded = time.Duration(math.MaxInt64 / 2)
+
+// call makes a unary call, with retries. A healthy node takes no longer over it than work.
+func (c *Client) call(ctx context.Context, effect effect, method string, request, answer proto.Message, work time.Duration) error {
+	return c.retry(ctx, effect, func(ctx context.Context) *Error {
+		if c.life.Err() != nil {
+			return ErrClosed
+		}
+		ctx, cancel := context.WithTimeout(c.authorized(ctx), work+c.config.SilenceTimeout)
+		defer cancel()
+		node := c.unaryNode.Load()
+		var trailers metadata.MD
+		err := c.nodes[node].Invoke(ctx, method, request, answer, grpc.Trailer(&trailers))
+		if err == nil {
+			return nil
+		}
+		problem := fromStatus(err, trailers)
+		if problem.isTransient() {
+			c.unaryNode.CompareAndSwap(node, c.next(node))
+		}
+		return problem
+	})
+}
+
+func (c *Client) next(node int32) int32 { return (node + 1) % int32(len(c.nodes)) }
+
 // retry is the one place that decides what a failure says about a write. Once any try may have
 // taken effect, no later refusal can say that nothing happened.
 func (c *Client) retry(ctx context.Context, effect effect, try func(context.Context) *Error) error {
@@ -172,18 +207,16 @@ func (c *Client) retry(ctx context.Context, effect effect, try func(context.Cont
 		if bound > lastPause {
 			bound = lastPause
 		}
-		if problem.isPassing() && c.pause(ctx, bound) {
+		if problem.isTransient() && c.pause(ctx, bound) {
 			continue
 		}
-		final := *problem
+		final := *problem.withoutDoubt()
 		switch {
 		// A conflict shows that other legs have the id, so no try took effect.
 		case inDoubt && effect == writes && !problem.Is(ErrIDConflict):
 			final.Code = ErrOutcomeUnknown.Code
-		case problem.isPassing() && c.life.Err() != nil:
+		case problem.isTransient() && c.life.Err() != nil:
 			final = *ErrClosed
-		case problem.Is(ErrOutcomeUnknown):
-			final.Code = ErrUnavailable.Code
 		}
 		final.cause = ctx.Err()
 		return &final

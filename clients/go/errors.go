@@ -1,10 +1,10 @@
 package tallydb
 
 import (
-	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
 
-	"tallydb/clients/go/internal/pb"
+	"tallydb.example/tallydb/internal/pb"
 )
 
 // An Error says why a call failed. A decline is no error: see Receipt.
@@ -47,8 +47,8 @@ func (e *Error) Is(target error) bool {
 // Unwrap gives the error of the call's context, if that had ended.
 func (e *Error) Unwrap() error { return e.cause }
 
-// isPassing says whether the same request may succeed later.
-func (e *Error) isPassing() bool {
+// isTransient says whether the same request may succeed later.
+func (e *Error) isTransient() bool {
 	return e.Is(ErrOutcomeUnknown) || e.Is(ErrOverloaded) || e.Is(ErrUnavailable) || e.Is(ErrClockUncertain)
 }
 
@@ -59,16 +59,23 @@ func fromProblem(problem *pb.Problem) *Error {
 	return &Error{Code: problem.Code, Detail: problem.Detail, Field: problem.GetField()}
 }
 
-// fromStatus is only for gRPC calls that changed nothing: a stream that did not open, or an audit.
-func fromStatus(err error) *Error {
-	kind := map[codes.Code]*Error{
-		codes.Unauthenticated:   ErrUnauthenticated,
-		codes.PermissionDenied:  ErrForbidden,
-		codes.InvalidArgument:   ErrInvalid,
-		codes.ResourceExhausted: ErrOverloaded,
-	}[status.Code(err)]
-	if kind == nil {
-		kind = ErrUnavailable
+// fromStatus reads a failed gRPC call. A status without "tallydb-code", such as that of a broken
+// connection, promises nothing.
+func fromStatus(err error, trailers metadata.MD) *Error {
+	problem := &Error{Code: ErrOutcomeUnknown.Code, Detail: status.Convert(err).Message()}
+	if code := trailers.Get("tallydb-code"); len(code) > 0 {
+		problem.Code = code[0]
 	}
-	return &Error{Code: kind.Code, Detail: status.Convert(err).Message()}
+	if field := trailers.Get("tallydb-field"); len(field) > 0 {
+		problem.Field = field[0]
+	}
+	return problem
+}
+
+// withoutDoubt is the error for a request that was never sent, or that changes nothing.
+func (e *Error) withoutDoubt() *Error {
+	if e.Is(ErrOutcomeUnknown) {
+		return &Error{Code: ErrUnavailable.Code, Detail: e.Detail}
+	}
+	return e
 }

@@ -7,6 +7,7 @@ trap 'rm -rf "$tools"' EXIT
 GOBIN=$tools go install google.golang.org/protobuf/cmd/protoc-gen-go@v1.33.0
 GOBIN=$tools go install google.golang.org/grpc/cmd/protoc-gen-go-grpc@v1.3.0
 
+mkdir -p "${1:-.}"
 module=$(go list -m)
 files=(tallydb/v1/ledger.proto tallydb/v1/stream.proto)
 options=module=$module$(printf ",M%s=$module/internal/pb" "${files[@]}")

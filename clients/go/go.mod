@@ -1,4 +1,4 @@
-module tallydb/clients/go
+module tallydb.example/tallydb
 
 go 1.19
 

@@ -4,7 +4,7 @@ import (
 	"context"
 	"time"
 
-	"tallydb/clients/go/internal/pb"
+	"tallydb.example/tallydb/internal/pb"
 )
 
 // A Transfer is a movement of money. It is identified by its ID and its payer, which is the debited
@@ -68,17 +68,23 @@ func (c *Client) Transfer(ctx context.Context, transfer Transfer) (Receipt, erro
 	return fromReceipt(answer.GetReceipt(), err)
 }
 
+// A RecordedTransfer is a transfer and its outcome.
+type RecordedTransfer struct {
+	Transfer Transfer
+	Receipt  Receipt
+}
+
 // FindTransfer looks a transfer up. ErrNotFound says that it has no outcome yet, not that it never
 // will.
-func (c *Client) FindTransfer(ctx context.Context, payer uint64, id string) (Transfer, Receipt, error) {
+func (c *Client) FindTransfer(ctx context.Context, payer uint64, id string) (RecordedTransfer, error) {
 	request := &pb.GetTransferRequest{Payer: payer, Id: id}
 	answer, err := c.ask(ctx, reads, &pb.StreamRequest{Call: &pb.StreamRequest_GetTransfer{GetTransfer: request}})
 	found := answer.GetTransfer()
 	receipt, err := fromReceipt(found, err)
 	if err != nil {
-		return Transfer{}, Receipt{}, err
+		return RecordedTransfer{}, err
 	}
-	return Transfer{ID: id, Legs: fromLegs(found.GetLegs()), Metadata: found.GetMetadata()}, receipt, nil
+	return RecordedTransfer{Transfer{ID: id, Legs: fromLegs(found.Legs), Metadata: found.GetMetadata()}, receipt}, nil
 }
 
 // PlaceHold sets a transfer's debits aside until it is captured or voided, or its lifetime is over.
@@ -105,6 +111,28 @@ func (c *Client) VoidHold(ctx context.Context, payer uint64, id string) (Receipt
 	request := &pb.VoidHoldRequest{Payer: payer, Id: id}
 	answer, err := c.ask(ctx, writes, &pb.StreamRequest{Call: &pb.StreamRequest_VoidHold{VoidHold: request}})
 	return fromReceipt(answer.GetReceipt(), err)
+}
+
+// A RecordedHold is a hold, the outcome of placing it, and what has become of it.
+type RecordedHold struct {
+	RecordedTransfer
+	// "held", "captured", "voided", "expired" or "declined".
+	State string
+	// What has moved.
+	Captured []Leg
+}
+
+// FindHold looks a hold up.
+func (c *Client) FindHold(ctx context.Context, payer uint64, id string) (RecordedHold, error) {
+	request := &pb.GetHoldRequest{Payer: payer, Id: id}
+	answer, err := c.ask(ctx, reads, &pb.StreamRequest{Call: &pb.StreamRequest_GetHold{GetHold: request}})
+	found := answer.GetHold()
+	receipt, err := fromReceipt(found, err)
+	if err != nil {
+		return RecordedHold{}, err
+	}
+	hold := Transfer{ID: id, Legs: fromLegs(found.Legs), Metadata: found.GetMetadata()}
+	return RecordedHold{RecordedTransfer{hold, receipt}, found.Status, fromLegs(found.Captured)}, nil
 }
 
 // An outcome is any message that has a receipt's fields.

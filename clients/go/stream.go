@@ -8,7 +8,7 @@ import (
 
 	"google.golang.org/grpc/metadata"
 
-	"tallydb/clients/go/internal/pb"
+	"tallydb.example/tallydb/internal/pb"
 )
 
 const (
@@ -16,8 +16,8 @@ const (
 	batchBytes = 128 << 10
 	// The most that a request's tag and length add to its size.
 	envelopeBytes = 16
-	// The bound on the pause once every node has been tried in vain.
-	reconnectPause = 100 * time.Millisecond
+	// The bound on the pause after a stream has ended, or every node has been tried in vain.
+	reconnectPause = 50 * time.Millisecond
 )
 
 // An attempt is one try at a request.
@@ -60,13 +60,14 @@ func (c *Client) try(ctx context.Context, a *attempt) (*pb.StreamAnswer, *Error)
 
 // keepStream keeps a stream open to one node after another, until the client is closed.
 func (c *Client) keepStream() {
-	for failures := 0; c.life.Err() == nil; c.current.Store((c.current.Load() + 1) % int32(len(c.nodes))) {
+	for failures := 0; c.life.Err() == nil; c.streamNode.Store(c.next(c.streamNode.Load())) {
 		refusal := c.converse()
 		if refusal == nil {
 			failures = 0
+			c.pause(c.life, reconnectPause)
 			continue
 		}
-		if failures++; failures < len(c.nodes) && refusal.isPassing() {
+		if failures++; failures < len(c.nodes) && refusal.isTransient() {
 			continue
 		}
 		// Callers get to know why, and try again themselves if that could help.
@@ -89,13 +90,13 @@ func (c *Client) converse() *Error {
 	defer s.watchdog.Stop()
 
 	var err error
-	if s.rpc, err = pb.NewLedgerStreamClient(c.nodes[c.current.Load()]).Exchange(ctx); err != nil {
-		return fromStatus(err)
+	if s.rpc, err = pb.NewLedgerStreamClient(c.nodes[c.streamNode.Load()]).Exchange(ctx); err != nil {
+		return fromStatus(err, nil).withoutDoubt()
 	}
 	// Headers show that the node has taken the token, so a refusal leaves no request in doubt.
 	if headers, _ := s.rpc.Header(); headers == nil {
 		_, err = s.rpc.Recv()
-		return fromStatus(err)
+		return fromStatus(err, s.rpc.Trailer()).withoutDoubt()
 	}
 	s.watchdog.Stop()
 
@@ -127,8 +128,9 @@ type stream struct {
 
 	mutex      sync.Mutex
 	unanswered map[uint64]*attempt
-	// Runs while answers are owed, and ends the stream if none comes.
-	watchdog *time.Timer
+	// Ends the stream if it fires. It runs while the node owes a useful answer.
+	watchdog   *time.Timer
+	isWatching bool
 }
 
 // send puts all that is waiting into each message. With no timer, a lone request leaves at once,
@@ -143,7 +145,6 @@ func (s *stream) send(ctx context.Context, queue <-chan *attempt) {
 		}
 		message := &pb.StreamRequests{}
 		s.mutex.Lock()
-		owed := len(s.unanswered)
 		for size := 0; next != nil; {
 			if next.claimed.CompareAndSwap(false, true) {
 				tag++
@@ -155,8 +156,8 @@ func (s *stream) send(ctx context.Context, queue <-chan *attempt) {
 				next = <-queue
 			}
 		}
-		if owed == 0 && len(s.unanswered) > 0 {
-			s.watchdog.Reset(s.timeout)
+		if !s.isWatching {
+			s.restartWatchdog()
 		}
 		s.mutex.Unlock()
 		// If this fails, receive learns why.
@@ -174,17 +175,27 @@ func (s *stream) receive() error {
 			return err
 		}
 		s.mutex.Lock()
+		// A node that only says "not now", as one that is cut off does, is no better than a silent one.
+		isUseful := false
 		for _, answer := range message.Answers {
+			problem := fromProblem(answer.GetProblem())
+			isUseful = isUseful || problem == nil || !problem.isTransient()
 			if a := s.unanswered[answer.Tag]; a != nil {
 				delete(s.unanswered, answer.Tag)
-				a.done <- result{answer, fromProblem(answer.GetProblem())}
+				a.done <- result{answer, problem}
 			}
 		}
-		if len(s.unanswered) > 0 {
-			s.watchdog.Reset(s.timeout)
-		} else {
-			s.watchdog.Stop()
+		if isUseful {
+			s.restartWatchdog()
 		}
 		s.mutex.Unlock()
+	}
+}
+
+func (s *stream) restartWatchdog() {
+	if s.isWatching = len(s.unanswered) > 0; s.isWatching {
+		s.watchdog.Reset(s.timeout)
+	} else {
+		s.watchdog.Stop()
 	}
 }

@@ -1,0 +1,26 @@
+package tallydb.client;
+
+import java.time.Instant;
+
+/**
+ * An account at one moment.
+ *
+ * @param available the balance, less the holds in force
+ */
+public record Account(
+    long id,
+    long balance,
+    long available,
+    long creditLimit,
+    String currency,
+    boolean allowNegative,
+    State state,
+    Instant time) {
+  public enum State {
+    OPEN,
+    FROZEN,
+    CLOSED,
+    /** A state that is newer than this library. */
+    OTHER
+  }
+}

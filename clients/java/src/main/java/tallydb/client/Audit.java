@@ -1,0 +1,13 @@
+package tallydb.client;
+
+import java.math.BigInteger;
+import java.time.Instant;
+import java.util.Map;
+
+/**
+ * The sum of all balances at one moment.
+ *
+ * @param totals by currency
+ */
+public record Audit(
+    long accounts, Map<String, BigInteger> totals, boolean balanced, Instant time) {}

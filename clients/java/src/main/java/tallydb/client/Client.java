@@ -1,0 +1,238 @@
+package tallydb.client;
+
+import static tallydb.client.Messages.set;
+import static tallydb.client.Messages.setTime;
+import static tallydb.client.Retries.Effect.READ;
+import static tallydb.client.Retries.Effect.WRITE;
+
+import com.google.protobuf.Message;
+import com.google.protobuf.Parser;
+import java.io.IOException;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.Collection;
+import java.util.List;
+import java.util.Objects;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Stream;
+import tallydb.client.Retries.Effect;
+import tallydb.client.TallyException.Code;
+import tallydb.v1.AuditRequest;
+import tallydb.v1.CaptureHoldRequest;
+import tallydb.v1.GetAccountRequest;
+import tallydb.v1.GetBalancesRequest;
+import tallydb.v1.GetHoldRequest;
+import tallydb.v1.GetTransferRequest;
+import tallydb.v1.Hold;
+import tallydb.v1.ListEntriesRequest;
+import tallydb.v1.Statement;
+import tallydb.v1.StreamAnswer;
+import tallydb.v1.StreamRequest;
+import tallydb.v1.StreamRequests;
+import tallydb.v1.VoidHoldRequest;
+
+/**
+ * A connection to a cluster. Make one for the process: it batches the requests of all threads.
+ *
+ * <p>A request is retried, on another node if need be, until it has an answer or its time is up. A
+ * call that fails completes its future with a {@link TallyException}. Cancelling a future does not
+ * stop its request.
+ *
+ * <p>Account ids are unsigned, so print them with {@link Long#toUnsignedString}. A read with no
+ * time sees every commit that has been acknowledged.
+ */
+public final class Client implements AutoCloseable {
+  /** A request must fit in a stream's message of 1 MiB, even behind a batch that is nearly full. */
+  private static final int MAX_REQUEST_BYTES = 768 << 10;
+
+  private static final AtomicLong TAGS = new AtomicLong();
+
+  private final Connection connection;
+  private final Duration timeout;
+
+  private Client(Connection connection, Duration timeout) {
+    this.connection = connection;
+    this.timeout = timeout;
+  }
+
+  /**
+   * Returns at once, and connects in the background.
+   *
+   * @throws IOException if the authority's file cannot be read
+   */
+  public static Client connect(Config config) throws IOException {
+    return new Client(new Connection(config), config.timeout());
+  }
+
+  /**
+   * Makes a time-ordered id (UUID version 7). Store it first, to send the write again after a
+   * crash.
+   */
+  public static String newId() {
+    // RFC 9562: a random UUID, with milliseconds in its first 48 bits and another version.
+    var random = UUID.randomUUID();
+    long high =
+        System.currentTimeMillis() << 16 | 0x7000 | (random.getMostSignificantBits() & 0xfff);
+    return new UUID(high, random.getLeastSignificantBits()).toString();
+  }
+
+  /** Gives a view of this client, on the same connection, whose calls have another timeout. */
+  public Client withTimeout(Duration timeout) {
+    return new Client(connection, timeout);
+  }
+
+  /** That of the node that the client is using. */
+  public String address() {
+    return connection.address();
+  }
+
+  /** Ends the calls under way, and all later ones, as closed or with an unknown outcome. */
+  @Override
+  public void close() {
+    connection.close();
+  }
+
+  /** Opens an account. To find it open already, on the same terms, is no error. */
+  public CompletableFuture<Void> openAccount(NewAccount account) {
+    var message =
+        tallydb.v1.NewAccount.newBuilder()
+            .setId(account.id())
+            .setAllowNegative(account.allowNegative());
+    set(message::setCurrency, account.currency());
+    return ask(WRITE, request().setOpenAccount(message)).thenApply(answer -> null);
+  }
+
+  public CompletableFuture<Account> account(long id) {
+    return account(id, null);
+  }
+
+  /** Reads an account, or fails as not found if it did not exist at that time. */
+  public CompletableFuture<Account> account(long id, Instant at) {
+    var message = GetAccountRequest.newBuilder().setId(id);
+    setTime(message::setAt, at);
+    return ask(READ, request().setGetAccount(message))
+        .thenApply(answer -> Messages.fromAccount(answer.getAccount()));
+  }
+
+  public CompletableFuture<Snapshot> balances(Collection<Long> ids) {
+    return balances(ids, null);
+  }
+
+  /** Reads up to 65,536 balances at one moment. */
+  public CompletableFuture<Snapshot> balances(Collection<Long> ids, Instant at) {
+    var message = GetBalancesRequest.newBuilder().addAllAccounts(ids);
+    setTime(message::setAt, at);
+    return ask(READ, request().setGetBalances(message))
+        .thenApply(answer -> Messages.fromBalances(answer.getBalances()));
+  }
+
+  /**
+   * Goes through an account's entries. This blocks to fetch the first page, and the stream blocks
+   * for each later one. Either may throw a {@link TallyException}.
+   */
+  public Stream<Entry> statement(StatementQuery query) {
+    var message = ListEntriesRequest.newBuilder().setAccount(query.account());
+    setTime(message::setAfter, query.after());
+    setTime(message::setThrough, query.through());
+    return Stream.iterate(
+            entries(message),
+            Objects::nonNull,
+            page -> page.hasNext() ? entries(message.setCursor(page.getNext())) : null)
+        .flatMap(page -> page.getEntriesList().stream().map(Messages::fromEntry));
+  }
+
+  public CompletableFuture<Audit> audit() {
+    return audit(null);
+  }
+
+  /** Sums every balance. It needs the role of an auditor or an admin. */
+  public CompletableFuture<Audit> audit(Instant at) {
+    var message = AuditRequest.newBuilder();
+    setTime(message::setAt, at);
+    return call(READ, "Ledger/RunAudit", message, tallydb.v1.Audit.parser(), timeout)
+        .thenApply(Messages::fromAudit);
+  }
+
+  /** Commits or declines a transfer, once however often it is sent. */
+  public CompletableFuture<Receipt> transfer(Transfer transfer) {
+    return write(request().setCreateTransfer(Messages.toTransfer(transfer)));
+  }
+
+  /** Looks a transfer up. If it is not found, it has no outcome yet, but may still get one. */
+  public CompletableFuture<RecordedTransfer> findTransfer(long payer, String id) {
+    return ask(
+            READ,
+            request().setGetTransfer(GetTransferRequest.newBuilder().setPayer(payer).setId(id)))
+        .thenApply(answer -> Messages.fromRecordedTransfer(id, answer.getTransfer()));
+  }
+
+  /** Sets a transfer's debits aside until it is captured or voided, or its lifetime is over. */
+  public CompletableFuture<Receipt> placeHold(Transfer hold, Duration lifetime) {
+    var message = Hold.newBuilder().setId(hold.id()).addAllLegs(Messages.toLegs(hold.legs()));
+    message.setExpiresInMs(lifetime.toMillis());
+    set(message::setMetadata, hold.metadata());
+    return ask(WRITE, request().setPlaceHold(message))
+        .thenApply(answer -> Messages.fromHoldReceipt(answer.getHoldReceipt()));
+  }
+
+  /** Moves what a hold set aside: all of it, or only these legs. The rest is given back. */
+  public CompletableFuture<Receipt> captureHold(long payer, String hold, Leg... legs) {
+    var message = CaptureHoldRequest.newBuilder().setPayer(payer).setId(hold);
+    return write(request().setCaptureHold(message.addAllLegs(Messages.toLegs(List.of(legs)))));
+  }
+
+  /** Gives back what a hold set aside. */
+  public CompletableFuture<Receipt> voidHold(long payer, String hold) {
+    return write(request().setVoidHold(VoidHoldRequest.newBuilder().setPayer(payer).setId(hold)));
+  }
+
+  /** Looks a hold up. */
+  public CompletableFuture<RecordedHold> findHold(long payer, String hold) {
+    return ask(READ, request().setGetHold(GetHoldRequest.newBuilder().setPayer(payer).setId(hold)))
+        .thenApply(answer -> Messages.fromRecordedHold(hold, answer.getHold()));
+  }
+
+  private Statement entries(ListEntriesRequest.Builder message) {
+    return await(ask(READ, request().setListEntries(message))).getStatement();
+  }
+
+  private static StreamRequest.Builder request() {
+    return StreamRequest.newBuilder().setTag(TAGS.incrementAndGet());
+  }
+
+  private CompletableFuture<Receipt> write(StreamRequest.Builder request) {
+    return ask(WRITE, request).thenApply(answer -> Messages.fromReceipt(answer.getReceipt()));
+  }
+
+  /** Sends a request on the stream. */
+  private CompletableFuture<StreamAnswer> ask(Effect effect, StreamRequest.Builder request) {
+    long tag = request.getTag();
+    byte[] encoded = StreamRequests.newBuilder().addRequests(request).build().toByteArray();
+    if (encoded.length > MAX_REQUEST_BYTES) {
+      String detail = "a request has at most " + MAX_REQUEST_BYTES + " bytes";
+      return CompletableFuture.failedFuture(new TallyException(Code.TOO_LARGE, detail));
+    }
+    return new Retries<>(effect, timeout, nanos -> connection.send(tag, encoded, nanos)).run();
+  }
+
+  /** Makes a unary call. {@code work} is how long a healthy node may take over it. */
+  private <T> CompletableFuture<T> call(
+      Effect effect, String method, Message.Builder request, Parser<T> parser, Duration work) {
+    byte[] encoded = request.build().toByteArray();
+    return new Retries<>(
+            effect, timeout, nanos -> connection.call(method, encoded, nanos, work.toNanos()))
+        .run()
+        .thenApply(answer -> Messages.parse(parser, answer));
+  }
+
+  private static <T> T await(CompletableFuture<T> future) {
+    try {
+      return future.join();
+    } catch (CompletionException failure) {
+      throw failure.getCause() instanceof TallyException error ? error : failure;
+    }
+  }
+}

@@ -1,0 +1,55 @@
+package tallydb.client;
+
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+
+/**
+ * How to reach a cluster.
+ *
+ * @param addresses the gRPC addresses of some nodes, as host:port. Give several, to survive the
+ *     loss of one.
+ * @param ca a PEM file with the authority to trust, or null for the usual ones
+ * @param token for a secure cluster, or null
+ * @param timeout how long a call may take, with all its retries
+ * @param silenceTimeout the client leaves a node that has owed answers this long, and has sent no
+ *     useful one
+ */
+public record Config(
+    List<String> addresses,
+    boolean tls,
+    Path ca,
+    String token,
+    Duration timeout,
+    Duration silenceTimeout) {
+  public Config {
+    addresses = List.copyOf(addresses);
+  }
+
+  /** Without TLS, with a timeout of 30 seconds and a silence timeout of 3. */
+  public static Config of(List<String> addresses) {
+    return new Config(addresses, false, null, null, Duration.ofSeconds(30), Duration.ofSeconds(3));
+  }
+
+  public Config withTls(Path ca) {
+    return new Config(addresses, true, ca, token, timeout, silenceTimeout);
+  }
+
+  public Config withToken(String token) {
+    return new Config(addresses, tls, ca, token, timeout, silenceTimeout);
+  }
+
+  public Config withTimeout(Duration timeout) {
+    return new Config(addresses, tls, ca, token, timeout, silenceTimeout);
+  }
+
+  public Config withSilenceTimeout(Duration silenceTimeout) {
+    return new Config(addresses, tls, ca, token, timeout, silenceTimeout);
+  }
+
+  /** Leaves the token out, so that it is not logged. */
+  @Override
+  public String toString() {
+    return "Config" + addresses;
+  }
+}

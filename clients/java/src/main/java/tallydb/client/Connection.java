@@ -1,0 +1,301 @@
+package tallydb.client;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import io.grpc.CallOptions;
+import io.grpc.ClientCall;
+import io.grpc.Metadata;
+import io.grpc.MethodDescriptor.MethodType;
+import io.grpc.Status;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
+import java.util.concurrent.ScheduledThreadPoolExecutor;
+import java.util.concurrent.ThreadLocalRandom;
+import tallydb.client.TallyException.Code;
+import tallydb.v1.StreamAnswer;
+import tallydb.v1.StreamAnswers;
+
+/**
+ * Carries single tries at requests to the cluster. Most share one stream to one node, as
+ * docs/developers/streaming.md describes. The few calls that a stream cannot carry are unary.
+ *
+ * <p>One thread, the event loop, owns all the state, so there are no locks.
+ */
+final class Connection {
+  /** A batch ends with the request that takes it over this size. */
+  private static final int BATCH_BYTES = 128 << 10;
+
+  /** The bound on the random pause before a stream is opened to the next node. */
+  private static final long RECONNECT_PAUSE_MILLIS = 50;
+
+  /**
+   * One try at a request.
+   *
+   * @param encoded a StreamRequests with only this request. Protobuf merges messages that are laid
+   *     end to end.
+   */
+  private record Attempt(byte[] encoded, CompletableFuture<StreamAnswer> result) {}
+
+  private final ScheduledThreadPoolExecutor loop = newEventLoop();
+  private final Nodes nodes;
+  private final long silenceNanos;
+  private final Map<Long, Attempt> waiting = new LinkedHashMap<>();
+  private volatile int streamNode;
+  private int unaryNode;
+  private Stream stream;
+  private boolean isFlushDue;
+  private boolean isClosed;
+
+  /** Why the last stream did not open. */
+  private TallyException refusal;
+
+  Connection(Config config) throws IOException {
+    nodes = new Nodes(config);
+    silenceNanos = config.silenceTimeout().toNanos();
+    // The start is random, so that many processes spread over the nodes.
+    streamNode = unaryNode = ThreadLocalRandom.current().nextInt(config.addresses().size());
+    loop.execute(this::openStream);
+  }
+
+  String address() {
+    return nodes.address(streamNode);
+  }
+
+  void close() {
+    loop.execute(
+        () -> {
+          isClosed = true;
+          if (stream != null) stream.end(closed());
+          failWaiting(closed());
+          nodes.close();
+        });
+  }
+
+  /** Has a request sent once on the stream. */
+  CompletableFuture<StreamAnswer> send(long tag, byte[] encoded, long timeoutNanos) {
+    var result = new CompletableFuture<StreamAnswer>();
+    loop.execute(
+        () -> {
+          if (isClosed) {
+            result.completeExceptionally(closed());
+            return;
+          }
+          Runnable giveUp = () -> result.completeExceptionally(withdraw(tag));
+          Future<?> timer = loop.schedule(giveUp, timeoutNanos, NANOSECONDS);
+          result.whenComplete((answer, error) -> timer.cancel(false));
+          waiting.put(tag, new Attempt(encoded, result));
+          flushSoon();
+        });
+    return result;
+  }
+
+  /** Makes a unary call once. {@code workNanos} is how long a healthy node may take over it. */
+  CompletableFuture<byte[]> call(String method, byte[] encoded, long timeoutNanos, long workNanos) {
+    var call = new UnaryCall();
+    long nanos = Math.min(timeoutNanos, workNanos + silenceNanos);
+    loop.execute(() -> call.start(method, encoded, nanos));
+    return call.result;
+  }
+
+  /** For a request that was never sent, or that changes nothing. */
+  static TallyException withoutDoubt(TallyException error) {
+    boolean inDoubt = error.code() == Code.OUTCOME_UNKNOWN;
+    return inDoubt ? new TallyException(Code.UNAVAILABLE, error.detail()) : error;
+  }
+
+  /** Gives up on a try that has had no result, and says what is known of it. */
+  private TallyException withdraw(long tag) {
+    if (waiting.remove(tag) == null) {
+      return new TallyException(Code.OUTCOME_UNKNOWN, "no answer came in time");
+    }
+    if (refusal != null) return refusal;
+    return new TallyException(Code.UNAVAILABLE, "no node took the request in time");
+  }
+
+  private void failWaiting(TallyException error) {
+    waiting.values().forEach(attempt -> attempt.result.completeExceptionally(error));
+    waiting.clear();
+  }
+
+  private void openStream() {
+    if (isClosed) return;
+    stream = new Stream();
+    stream.start();
+  }
+
+  /** The requests that are already on their way to the loop leave together. */
+  private void flushSoon() {
+    if (isFlushDue) return;
+    isFlushDue = true;
+    loop.execute(
+        () -> {
+          isFlushDue = false;
+          while (!waiting.isEmpty() && stream != null && stream.isOpen && stream.rpc.isReady()) {
+            stream.sendBatch();
+          }
+        });
+  }
+
+  /** One call of LedgerStream.Exchange. */
+  private final class Stream extends ClientCall.Listener<byte[]> {
+    final Map<Long, Attempt> unanswered = new HashMap<>();
+    ClientCall<byte[], byte[]> rpc;
+    boolean isOpen;
+
+    /** Runs while the node owes its headers or a useful answer. */
+    Future<?> watchdog;
+
+    void start() {
+      var options = CallOptions.DEFAULT.withExecutor(loop);
+      rpc =
+          nodes.start(
+              streamNode, MethodType.BIDI_STREAMING, "LedgerStream/Exchange", options, this);
+      startWatchdog();
+    }
+
+    /** Headers show that the node has taken the token, so a refusal leaves no request in doubt. */
+    @Override
+    public void onHeaders(Metadata headers) {
+      isOpen = true;
+      refusal = null;
+      stopWatchdog();
+      flushSoon();
+    }
+
+    @Override
+    public void onReady() {
+      flushSoon();
+    }
+
+    @Override
+    public void onMessage(byte[] encoded) {
+      // A node that only says "not now", as one that is cut off does, is no better than a silent
+      // one.
+      boolean isUseful = false;
+      for (var answer : Messages.parse(StreamAnswers.parser(), encoded).getAnswersList()) {
+        var error = answer.hasProblem() ? Messages.fromProblem(answer.getProblem()) : null;
+        isUseful |= error == null || !error.isTransient();
+        var attempt = unanswered.remove(answer.getTag());
+        if (attempt == null) continue;
+        if (error == null) attempt.result.complete(answer);
+        else attempt.result.completeExceptionally(error);
+      }
+      if (isUseful) {
+        stopWatchdog();
+        if (!unanswered.isEmpty()) startWatchdog();
+      }
+      rpc.request(1);
+    }
+
+    @Override
+    public void onClose(Status status, Metadata trailers) {
+      end(Nodes.fromStatus(status, trailers));
+    }
+
+    void sendBatch() {
+      var batch = new ByteArrayOutputStream();
+      for (var next = waiting.entrySet().iterator();
+          next.hasNext() && batch.size() < BATCH_BYTES; ) {
+        var entry = next.next();
+        unanswered.put(entry.getKey(), entry.getValue());
+        batch.writeBytes(entry.getValue().encoded);
+        next.remove();
+      }
+      startWatchdog();
+      rpc.sendMessage(batch.toByteArray());
+    }
+
+    void end(TallyException ending) {
+      if (stream != this) return;
+      stream = null;
+      stopWatchdog();
+      rpc.cancel(ending.detail(), null);
+
+      var unknown =
+          new TallyException(Code.OUTCOME_UNKNOWN, "the stream ended: " + ending.detail());
+      unanswered.values().forEach(attempt -> attempt.result.completeExceptionally(unknown));
+      unanswered.clear();
+      if (!isOpen) {
+        refusal = withoutDoubt(ending);
+        if (!ending.isTransient()) failWaiting(ending);
+      }
+      streamNode = nodes.next(streamNode);
+      long pause = ThreadLocalRandom.current().nextLong(RECONNECT_PAUSE_MILLIS);
+      loop.schedule(Connection.this::openStream, pause, MILLISECONDS);
+    }
+
+    private void startWatchdog() {
+      if (watchdog != null) return;
+      Runnable leave =
+          () -> end(new TallyException(Code.UNAVAILABLE, address() + " has stopped answering"));
+      watchdog = loop.schedule(leave, silenceNanos, NANOSECONDS);
+    }
+
+    private void stopWatchdog() {
+      if (watchdog != null) watchdog.cancel(false);
+      watchdog = null;
+    }
+  }
+
+  private final class UnaryCall extends ClientCall.Listener<byte[]> {
+    final CompletableFuture<byte[]> result = new CompletableFuture<>();
+    int node;
+    byte[] answer;
+
+    void start(String method, byte[] encoded, long timeoutNanos) {
+      if (isClosed) {
+        result.completeExceptionally(closed());
+        return;
+      }
+      node = unaryNode;
+      var options =
+          CallOptions.DEFAULT.withExecutor(loop).withDeadlineAfter(timeoutNanos, NANOSECONDS);
+      var rpc = nodes.start(node, MethodType.UNARY, method, options, this);
+      rpc.sendMessage(encoded);
+      rpc.halfClose();
+    }
+
+    @Override
+    public void onMessage(byte[] encoded) {
+      answer = encoded;
+    }
+
+    @Override
+    public void onClose(Status status, Metadata trailers) {
+      if (status.isOk() && answer != null) {
+        result.complete(answer);
+        return;
+      }
+      var error = Nodes.fromStatus(status, trailers);
+      if (error.isTransient() && unaryNode == node) unaryNode = nodes.next(node);
+      result.completeExceptionally(error);
+    }
+  }
+
+  private static TallyException closed() {
+    return new TallyException(Code.CLOSED, "the client has been closed");
+  }
+
+  /** Its thread ends when it has nothing left to do, so it needs no shutting down. */
+  private static ScheduledThreadPoolExecutor newEventLoop() {
+    var loop =
+        new ScheduledThreadPoolExecutor(
+            1,
+            task -> {
+              var thread = new Thread(task, "tallydb-connection");
+              thread.setDaemon(true);
+              return thread;
+            });
+    loop.setRemoveOnCancelPolicy(true);
+    loop.setKeepAliveTime(10, SECONDS);
+    loop.allowCoreThreadTimeOut(true);
+    return loop;
+  }
+}

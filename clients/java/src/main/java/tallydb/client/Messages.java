@@ -1,0 +1,154 @@
+package tallydb.client;
+
+import com.google.protobuf.InvalidProtocolBufferException;
+import com.google.protobuf.Parser;
+import java.io.UncheckedIOException;
+import java.math.BigInteger;
+import java.time.Instant;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Consumer;
+import java.util.function.LongConsumer;
+import tallydb.client.TallyException.Code;
+
+/** Between the library's types and protobuf's. */
+final class Messages {
+  private static final Instant LAST_TIMESTAMP = fromTimestamp(Long.MAX_VALUE);
+
+  private Messages() {}
+
+  static <T> T parse(Parser<T> parser, byte[] encoded) {
+    try {
+      return parser.parseFrom(encoded);
+    } catch (InvalidProtocolBufferException error) {
+      throw new UncheckedIOException(error);
+    }
+  }
+
+  /** The constant that has this name in capitals, or else {@code other}. */
+  static <E extends Enum<E>> E named(String name, E other) {
+    try {
+      return Enum.valueOf(other.getDeclaringClass(), name.toUpperCase(Locale.ROOT));
+    } catch (IllegalArgumentException unknown) {
+      return other;
+    }
+  }
+
+  /** Sets an optional field, unless the value is null. */
+  static <T> void set(Consumer<T> setter, T value) {
+    if (value != null) setter.accept(value);
+  }
+
+  /** The same for a time. One that no timestamp can hold becomes the first or the last. */
+  static void setTime(LongConsumer setter, Instant time) {
+    if (time == null) return;
+    if (time.isBefore(Instant.EPOCH)) setter.accept(0);
+    else if (time.isAfter(LAST_TIMESTAMP)) setter.accept(Long.MAX_VALUE);
+    else setter.accept(time.getEpochSecond() * 1_000_000_000 + time.getNano());
+  }
+
+  static Instant fromTimestamp(long timestamp) {
+    return Instant.ofEpochSecond(0, timestamp);
+  }
+
+  static TallyException fromProblem(tallydb.v1.Problem it) {
+    return new TallyException(
+        named(it.getCode(), Code.OTHER), it.getDetail(), it.hasField() ? it.getField() : null);
+  }
+
+  static List<tallydb.v1.Leg> toLegs(List<Leg> legs) {
+    return legs.stream().map(Messages::toLeg).toList();
+  }
+
+  static tallydb.v1.Transfer toTransfer(Transfer transfer) {
+    var message =
+        tallydb.v1.Transfer.newBuilder().setId(transfer.id()).addAllLegs(toLegs(transfer.legs()));
+    set(message::setMetadata, transfer.metadata());
+    return message.build();
+  }
+
+  static Receipt fromReceipt(tallydb.v1.Receipt it) {
+    return receipt(it.getPayer(), it.getTimestamp(), it.getReason(), it.getAccount());
+  }
+
+  static Receipt fromHoldReceipt(tallydb.v1.HoldReceipt it) {
+    return receipt(it.getPayer(), it.getTimestamp(), it.getReason(), it.getAccount());
+  }
+
+  static RecordedTransfer fromRecordedTransfer(String id, tallydb.v1.RecordedTransfer it) {
+    return new RecordedTransfer(
+        new Transfer(id, fromLegs(it.getLegsList()), orNull(it.getMetadata())),
+        receipt(it.getPayer(), it.getTimestamp(), it.getReason(), it.getAccount()));
+  }
+
+  static RecordedHold fromRecordedHold(String id, tallydb.v1.RecordedHold it) {
+    return new RecordedHold(
+        new Transfer(id, fromLegs(it.getLegsList()), orNull(it.getMetadata())),
+        receipt(it.getPayer(), it.getTimestamp(), it.getReason(), it.getAccount()),
+        named(it.getStatus(), RecordedHold.State.OTHER),
+        fromLegs(it.getCapturedList()));
+  }
+
+  static Account fromAccount(tallydb.v1.Account it) {
+    return new Account(
+        it.getId(),
+        it.getBalance(),
+        it.getAvailable(),
+        it.getCreditLimit(),
+        it.getCurrency(),
+        it.getAllowNegative(),
+        named(it.getState(), Account.State.OTHER),
+        fromTimestamp(it.getTimestamp()));
+  }
+
+  static Snapshot fromBalances(tallydb.v1.Balances snapshot) {
+    Map<Long, Long> balances = new HashMap<>();
+    for (var it : snapshot.getBalancesList()) {
+      if (it.hasBalance()) balances.put(it.getAccount(), it.getBalance());
+    }
+    return new Snapshot(balances, fromTimestamp(snapshot.getTimestamp()));
+  }
+
+  static Entry fromEntry(tallydb.v1.Entry it) {
+    return new Entry(
+        it.getPayer(),
+        it.getId(),
+        it.getAmount(),
+        it.getBalance(),
+        fromTimestamp(it.getTimestamp()));
+  }
+
+  static Audit fromAudit(tallydb.v1.Audit it) {
+    Map<String, BigInteger> totals = new HashMap<>();
+    it.getTotalsMap().forEach((currency, total) -> totals.put(currency, new BigInteger(total)));
+    return new Audit(it.getAccounts(), totals, it.getBalanced(), fromTimestamp(it.getTimestamp()));
+  }
+
+  private static Receipt receipt(long payer, long timestamp, String reason, long account) {
+    // Every outcome has a timestamp. An answer of another kind must not pass for a commit.
+    if (timestamp == 0) throw new TallyException(Code.OUTCOME_UNKNOWN, "the answer is no receipt");
+    var decline =
+        Optional.ofNullable(orNull(reason))
+            .map(name -> new Decline(named(name, Decline.Reason.OTHER), account));
+    return new Receipt(payer, fromTimestamp(timestamp), decline);
+  }
+
+  private static tallydb.v1.Leg toLeg(Leg leg) {
+    var message = tallydb.v1.Leg.newBuilder().setAccount(leg.account()).setAmount(leg.amount());
+    set(message::setCurrency, leg.currency());
+    return message.build();
+  }
+
+  private static List<Leg> fromLegs(List<tallydb.v1.Leg> legs) {
+    return legs.stream()
+        .map(it -> new Leg(it.getAccount(), it.getAmount(), it.getCurrency()))
+        .toList();
+  }
+
+  private static String orNull(String text) {
+    return text.isEmpty() ? null : text;
+  }
+}

@@ -1,0 +1,123 @@
+package tallydb.client;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import io.grpc.CallOptions;
+import io.grpc.ChannelCredentials;
+import io.grpc.ClientCall;
+import io.grpc.ConnectivityState;
+import io.grpc.Grpc;
+import io.grpc.InsecureChannelCredentials;
+import io.grpc.ManagedChannel;
+import io.grpc.Metadata;
+import io.grpc.MethodDescriptor;
+import io.grpc.Status;
+import io.grpc.TlsChannelCredentials;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.List;
+import tallydb.client.TallyException.Code;
+
+/** A gRPC channel to each node. Its calls carry messages that are already encoded. */
+final class Nodes {
+  private static final MethodDescriptor.Marshaller<byte[]> AS_IS =
+      new MethodDescriptor.Marshaller<>() {
+        @Override
+        public InputStream stream(byte[] encoded) {
+          return new ByteArrayInputStream(encoded);
+        }
+
+        @Override
+        public byte[] parse(InputStream stream) {
+          try {
+            return stream.readAllBytes();
+          } catch (IOException error) {
+            throw new UncheckedIOException(error);
+          }
+        }
+      };
+
+  private final Config config;
+  private final List<ManagedChannel> channels = new ArrayList<>();
+
+  Nodes(Config config) throws IOException {
+    if (config.addresses().isEmpty()) throw new IllegalArgumentException("no address is given");
+    if (config.token() != null && !config.tls()) {
+      throw new IllegalArgumentException("a token is sent only over TLS");
+    }
+    this.config = config;
+    var credentials = credentials(config);
+    for (String address : config.addresses()) {
+      var builder = Grpc.newChannelBuilder(address, credentials).disableRetry();
+      channels.add(
+          builder.keepAliveTime(10, SECONDS).maxInboundMessageSize(Integer.MAX_VALUE).build());
+    }
+  }
+
+  String address(int node) {
+    return config.addresses().get(node);
+  }
+
+  int next(int node) {
+    return (node + 1) % channels.size();
+  }
+
+  void close() {
+    channels.forEach(ManagedChannel::shutdownNow);
+  }
+
+  /** Starts a call, and asks for its first answer. */
+  ClientCall<byte[], byte[]> start(
+      int node,
+      MethodDescriptor.MethodType type,
+      String name,
+      CallOptions options,
+      ClientCall.Listener<byte[]> listener) {
+    var channel = channels.get(node);
+    // Left alone, gRPC would wait up to two minutes before it dials a node that was down.
+    if (channel.getState(false) == ConnectivityState.TRANSIENT_FAILURE)
+      channel.resetConnectBackoff();
+    var method =
+        MethodDescriptor.newBuilder(AS_IS, AS_IS)
+            .setType(type)
+            .setFullMethodName("tallydb.v1." + name);
+    var headers = new Metadata();
+    if (config.token() != null) headers.put(key("authorization"), "Bearer " + config.token());
+    var rpc = channel.newCall(method.build(), options);
+    rpc.start(listener, headers);
+    rpc.request(1);
+    return rpc;
+  }
+
+  /**
+   * A status without {@code tallydb-code}, such as that of a broken connection, promises nothing.
+   */
+  static TallyException fromStatus(Status status, Metadata trailers) {
+    String code = trailers.get(key("tallydb-code"));
+    if (code == null) {
+      return new TallyException(
+          Code.OUTCOME_UNKNOWN,
+          status.getCode()
+              + ": "
+              + status.getDescription()
+              + (status.getCause() == null ? "" : ": " + status.getCause().getMessage()));
+    }
+    return new TallyException(
+        Messages.named(code, Code.OTHER),
+        status.getDescription(),
+        trailers.get(key("tallydb-field")));
+  }
+
+  private static ChannelCredentials credentials(Config config) throws IOException {
+    if (!config.tls()) return InsecureChannelCredentials.create();
+    if (config.ca() == null) return TlsChannelCredentials.create();
+    return TlsChannelCredentials.newBuilder().trustManager(config.ca().toFile()).build();
+  }
+
+  private static Metadata.Key<String> key(String name) {
+    return Metadata.Key.of(name, Metadata.ASCII_STRING_MARSHALLER);
+  }
+}

@@ -1,0 +1,63 @@
+"""A client of TallyDB, a ledger database. Start with `Client` or `AsyncClient`."""
+
+from ._async_client import AsyncClient
+from ._client import Client
+from ._errors import (
+    ClockUncertain,
+    Closed,
+    Error,
+    Forbidden,
+    IdConflict,
+    Invalid,
+    NotFound,
+    OutcomeUnknown,
+    Overloaded,
+    TooLarge,
+    Unauthenticated,
+    Unavailable,
+)
+from ._types import (
+    Account,
+    Audit,
+    Decline,
+    Entry,
+    Leg,
+    Moment,
+    Reason,
+    Receipt,
+    RecordedHold,
+    RecordedTransfer,
+    Snapshot,
+    Transfer,
+    new_id,
+)
+
+__all__ = [
+    "Account",
+    "AsyncClient",
+    "Audit",
+    "Client",
+    "ClockUncertain",
+    "Closed",
+    "Decline",
+    "Entry",
+    "Error",
+    "Forbidden",
+    "IdConflict",
+    "Invalid",
+    "Leg",
+    "Moment",
+    "NotFound",
+    "OutcomeUnknown",
+    "Overloaded",
+    "Reason",
+    "Receipt",
+    "RecordedHold",
+    "RecordedTransfer",
+    "Snapshot",
+    "TooLarge",
+    "Transfer",
+    "Unauthenticated",
+    "Unavailable",
+    "new_id",
+]

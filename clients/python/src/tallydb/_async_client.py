@@ -1,0 +1,133 @@
+"""The asyncio client."""
+
+import asyncio
+from collections import deque
+from collections.abc import AsyncIterator, Iterable, Sequence
+from contextlib import suppress
+from datetime import timedelta
+from functools import partial
+from typing import Any, Self, TypeVar
+
+from . import _calls as calls
+from ._base import BaseClient
+from ._errors import Error
+from ._retries import Retries
+from ._types import (
+    Account,
+    Audit,
+    Entry,
+    Leg,
+    Moment,
+    Receipt,
+    RecordedHold,
+    RecordedTransfer,
+    Snapshot,
+    Transfer,
+)
+
+T = TypeVar("T")
+
+
+class AsyncClient(BaseClient):
+    """`Client` for asyncio, which describes each method.
+
+    A write whose task is cancelled has an unknown outcome: send it again unchanged.
+    """
+
+    _inbox: "_Inbox | None" = None
+
+    async def __aenter__(self) -> Self:
+        return self
+
+    async def __aexit__(self, *exception: object) -> None:
+        self.close()
+
+    async def open_account(self, id: int, *, currency: str = "USD", allow_negative: bool = False) -> None:
+        await self._run(calls.open_account(id, currency, allow_negative))
+
+    async def account(self, id: int, *, at: Moment | None = None) -> Account:
+        return await self._run(calls.account(id, at))
+
+    async def balances(self, ids: Iterable[int], *, at: Moment | None = None) -> Snapshot:
+        return await self._run(calls.balances(ids, at))
+
+    def statement(
+        self, account: int, *, after: Moment | None = None, through: Moment | None = None
+    ) -> AsyncIterator[Entry]:
+        return self._pages(calls.statement(account, after, through))
+
+    async def audit(self, *, at: Moment | None = None) -> Audit:
+        return await self._run(calls.audit(at))
+
+    async def transfer(self, transfer: Transfer) -> Receipt:
+        return await self._run(calls.transfer(transfer))
+
+    async def find_transfer(self, payer: int, id: str) -> RecordedTransfer:
+        return await self._run(calls.find_transfer(payer, id))
+
+    async def place_hold(self, hold: Transfer, lifetime: timedelta) -> Receipt:
+        return await self._run(calls.place_hold(hold, lifetime))
+
+    async def capture_hold(self, payer: int, hold: str, *, legs: Sequence[Leg] = ()) -> Receipt:
+        return await self._run(calls.capture_hold(payer, hold, legs))
+
+    async def void_hold(self, payer: int, hold: str) -> Receipt:
+        return await self._run(calls.void_hold(payer, hold))
+
+    async def find_hold(self, payer: int, hold: str) -> RecordedHold:
+        return await self._run(calls.find_hold(payer, hold))
+
+    async def _pages(self, call: calls.Call[calls.Page[T]] | None) -> AsyncIterator[T]:
+        while call:
+            page = await self._run(call)
+            for item in page.items:
+                yield item
+            call = page.next
+
+    async def _run(self, call: calls.Call[T]) -> T:
+        retries = Retries(call.is_write, self._timeout)
+        while isinstance(result := await self._try(call, retries.seconds_left()), Error):
+            await asyncio.sleep(retries.pause_after(result))
+        return call.decode(result)
+
+    async def _try(self, call: calls.Call[T], timeout: float) -> Any:
+        loop, inbox = asyncio.get_running_loop(), self._inbox
+        if inbox is None or inbox.loop is not loop:
+            inbox = self._inbox = _Inbox(loop)
+        future = loop.create_future()
+        self._connection.send(call, timeout, partial(inbox.put, future))
+        timer = loop.call_later(timeout, _settle, future, None)
+        try:
+            result = await future
+        except asyncio.CancelledError:
+            self._connection.withdraw(call)
+            raise
+        finally:
+            timer.cancel()
+        return self._connection.withdraw(call) if result is None else result
+
+
+class _Inbox:
+    """Takes results from the connection's threads to an event loop, and wakes it once for many."""
+
+    def __init__(self, loop: asyncio.AbstractEventLoop) -> None:
+        self.loop = loop
+        self._results: deque[tuple[asyncio.Future[Any], Any]] = deque()
+        self._is_due = False
+
+    def put(self, future: asyncio.Future[Any], result: Any) -> None:
+        self._results.append((future, result))
+        if not self._is_due:
+            self._is_due = True
+            with suppress(RuntimeError):  # The loop has been closed, so nobody is waiting.
+                self.loop.call_soon_threadsafe(self._deliver)
+
+    def _deliver(self) -> None:
+        self._is_due = False
+        for _ in range(len(self._results)):
+            _settle(*self._results.popleft())
+
+
+def _settle(future: asyncio.Future[Any], result: Any) -> None:
+    if not future.done():
+        future.set_result(result)

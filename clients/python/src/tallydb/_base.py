@@ -1,0 +1,57 @@
+"""What the blocking client and the asyncio client share."""
+
+import copy
+import os
+from collections.abc import Sequence
+from pathlib import Path
+from typing import Self
+
+from ._connection import Connection
+
+
+class BaseClient:
+    def __init__(
+        self,
+        addresses: Sequence[str],
+        *,
+        tls: bool = False,
+        ca: str | os.PathLike[str] | None = None,
+        token: str | None = None,
+        timeout: float = 30,
+        silence_timeout: float = 3,
+    ) -> None:
+        """Returns at once, and connects in the background. After a fork, make a new client.
+
+        Args:
+            addresses: The gRPC addresses of some nodes, as host:port. Give several, to survive the
+                loss of one.
+            tls: Whether to use TLS. `ca` implies it.
+            ca: A PEM file with the authority to trust, in place of the usual ones.
+            token: For a secure cluster.
+            timeout: How many seconds a call may take, with all its retries.
+            silence_timeout: The client leaves a node that has owed answers for this many seconds,
+                and has sent no useful one.
+        """
+        if isinstance(addresses, str) or not addresses:
+            raise ValueError("give a list of addresses")
+        tls = tls or ca is not None
+        if token and not tls:
+            raise ValueError("a token is sent only over TLS")
+        roots = None if ca is None else Path(ca).read_bytes()
+        self._connection = Connection(addresses, roots, tls, token, silence_timeout)
+        self._timeout = timeout
+
+    def with_timeout(self, seconds: float) -> Self:
+        """Gives a view of this client, on the same connection, whose calls have another timeout."""
+        view = copy.copy(self)
+        view._timeout = seconds
+        return view
+
+    @property
+    def address(self) -> str:
+        """That of the node that the client is using."""
+        return self._connection.address
+
+    def close(self) -> None:
+        """Ends the calls under way, and all later ones, with `Closed` or `OutcomeUnknown`."""
+        self._connection.close()

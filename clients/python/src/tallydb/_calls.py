@@ -1,0 +1,216 @@
+"""Each call's request in protobuf, and how to read its answer. There is no I/O here."""
+
+import functools
+import itertools
+from collections.abc import Callable, Iterable, Sequence
+from dataclasses import dataclass
+from datetime import datetime, timedelta
+from operator import index
+from typing import Any, Generic, ParamSpec, TypeVar
+
+from ._errors import Invalid, OutcomeUnknown, TooLarge
+from ._types import (
+    EPOCH,
+    Account,
+    Audit,
+    Decline,
+    Entry,
+    Leg,
+    Moment,
+    Reason,
+    Receipt,
+    RecordedHold,
+    RecordedTransfer,
+    Snapshot,
+    Transfer,
+)
+from .v1 import ledger_pb2
+from .v1.stream_pb2 import StreamRequests
+
+# A request must fit in a stream's message of 1 MiB, even behind a batch that is nearly full.
+MAX_REQUEST_BYTES = 768 << 10
+
+T = TypeVar("T")
+P = ParamSpec("P")
+_tags = itertools.count(1)
+
+
+@dataclass(slots=True)
+class Call(Generic[T]):
+    tag: int
+    encoded: bytes
+    is_write: bool
+    decode: Callable[[Any], T]
+    method: str = ""
+    """The path of a unary call. It is empty for a request on the stream."""
+    work_seconds: float | None = None
+    """How long a healthy node may take over a unary call, if that is known."""
+
+
+@dataclass(slots=True)
+class Page(Generic[T]):
+    items: list[T]
+    next: "Call[Page[T]] | None"
+
+
+def _checked(build: Callable[P, T]) -> Callable[P, T]:
+    """Makes `Invalid` of what protobuf cannot hold exactly, such as a float or an integer of 65 bits."""
+
+    @functools.wraps(build)
+    def checked(*args: P.args, **kwargs: P.kwargs) -> T:
+        try:
+            return build(*args, **kwargs)
+        except (TypeError, ValueError) as error:
+            raise Invalid(str(error)) from error
+
+    return checked
+
+
+def _streamed(is_write: bool, decode: Callable[[Any], T], **request: Any) -> Call[T]:
+    tag, message = next(_tags), StreamRequests()
+    message.requests.add(tag=tag, **request)
+    encoded = message.SerializeToString()
+    if len(encoded) > MAX_REQUEST_BYTES:
+        raise TooLarge(f"a request has at most {MAX_REQUEST_BYTES} bytes")
+    return Call(tag, encoded, is_write, decode)
+
+
+def _read(decode: Callable[[Any], T], **request: Any) -> Call[T]:
+    return _streamed(False, decode, **request)
+
+
+def _write(decode: Callable[[Any], T], **request: Any) -> Call[T]:
+    return _streamed(True, decode, **request)
+
+
+@_checked
+def open_account(id: int, currency: str, allow_negative: bool) -> Call[None]:
+    return _write(lambda _: None, open_account=dict(id=id, currency=currency, allow_negative=allow_negative))
+
+
+@_checked
+def account(id: int, at: Moment | None) -> Call[Account]:
+    def decode(answer: Any) -> Account:
+        it = answer.account
+        return Account(
+            it.timestamp,
+            it.id,
+            it.balance,
+            it.available,
+            it.credit_limit,
+            it.currency,
+            it.allow_negative,
+            it.state,
+        )
+
+    return _read(decode, get_account=dict(id=id, at=_timestamp(at)))
+
+
+@_checked
+def balances(ids: Iterable[int], at: Moment | None) -> Call[Snapshot]:
+    def decode(answer: Any) -> Snapshot:
+        found = {it.account: it.balance for it in answer.balances.balances if it.HasField("balance")}
+        return Snapshot(answer.balances.timestamp, found)
+
+    return _read(decode, get_balances=dict(accounts=list(ids), at=_timestamp(at)))
+
+
+@_checked
+def statement(account: int, after: Moment | None, through: Moment | None) -> Call[Page[Entry]]:
+    request = dict(account=account, after=_timestamp(after), through=_timestamp(through))
+
+    def decode(answer: Any) -> Page[Entry]:
+        page = answer.statement
+        entries = [Entry(it.timestamp, it.payer, it.id, it.amount, it.balance) for it in page.entries]
+        if not page.HasField("next"):
+            return Page(entries, None)
+        return Page(entries, _read(decode, list_entries=dict(request, cursor=page.next)))
+
+    return _read(decode, list_entries=request)
+
+
+@_checked
+def audit(at: Moment | None) -> Call[Audit]:
+    def decode(encoded: bytes) -> Audit:
+        sums = ledger_pb2.Audit.FromString(encoded)
+        totals = {currency: int(total) for currency, total in sums.totals.items()}
+        return Audit(sums.timestamp, sums.accounts, totals, sums.balanced)
+
+    encoded = ledger_pb2.AuditRequest(at=_timestamp(at)).SerializeToString()
+    return Call(next(_tags), encoded, False, decode, "/tallydb.v1.Ledger/RunAudit")
+
+
+@_checked
+def transfer(transfer: Transfer) -> Call[Receipt]:
+    return _write(_decode_receipt, create_transfer=_to_transfer(transfer))
+
+
+@_checked
+def find_transfer(payer: int, id: str) -> Call[RecordedTransfer]:
+    def decode(answer: Any) -> RecordedTransfer:
+        return RecordedTransfer(_from_transfer(id, answer.transfer), _from_receipt(answer.transfer))
+
+    return _read(decode, get_transfer=dict(payer=payer, id=id))
+
+
+@_checked
+def place_hold(hold: Transfer, lifetime: timedelta) -> Call[Receipt]:
+    request = dict(_to_transfer(hold), expires_in_ms=lifetime // timedelta(milliseconds=1))
+    return _write(lambda answer: _from_receipt(answer.hold_receipt), place_hold=request)
+
+
+@_checked
+def capture_hold(payer: int, hold: str, legs: Sequence[Leg]) -> Call[Receipt]:
+    return _write(_decode_receipt, capture_hold=dict(payer=payer, id=hold, legs=_to_legs(legs)))
+
+
+@_checked
+def void_hold(payer: int, hold: str) -> Call[Receipt]:
+    return _write(_decode_receipt, void_hold=dict(payer=payer, id=hold))
+
+
+@_checked
+def find_hold(payer: int, hold: str) -> Call[RecordedHold]:
+    def decode(answer: Any) -> RecordedHold:
+        it = answer.hold
+        return RecordedHold(_from_transfer(hold, it), _from_receipt(it), it.status, _from_legs(it.captured))
+
+    return _read(decode, get_hold=dict(payer=payer, id=hold))
+
+
+def _timestamp(moment: Moment | None) -> int | None:
+    if not isinstance(moment, datetime):
+        return moment
+    if moment.utcoffset() is None:
+        raise Invalid(f"{moment} has no time zone")
+    return (moment - EPOCH) // timedelta(microseconds=1) * 1000
+
+
+def _to_legs(legs: Sequence[Leg]) -> list[dict[str, Any]]:
+    # Protobuf would take an account of None for account 0.
+    return [{"account": index(leg.account), "amount": leg.amount, "currency": leg.currency} for leg in legs]
+
+
+def _from_legs(messages: Any) -> list[Leg]:
+    return [Leg(leg.account, leg.amount, leg.currency) for leg in messages]
+
+
+def _to_transfer(transfer: Transfer) -> dict[str, Any]:
+    return {"id": transfer.id, "legs": _to_legs(transfer.legs), "metadata": transfer.metadata}
+
+
+def _from_transfer(id: str, message: Any) -> Transfer:
+    return Transfer(id, _from_legs(message.legs), metadata=message.metadata or None)
+
+
+def _decode_receipt(answer: Any) -> Receipt:
+    return _from_receipt(answer.receipt)
+
+
+def _from_receipt(message: Any) -> Receipt:
+    """Takes any message that has a receipt's fields."""
+    # Every outcome has a timestamp. An answer of another kind must not pass for a commit.
+    if not message.timestamp:
+        raise OutcomeUnknown("the answer is no receipt")
+    decline = Decline(Reason(message.reason), message.account) if message.reason else None
+    return Receipt(message.timestamp, message.payer, decline)

@@ -1,0 +1,214 @@
+"""Carries single tries at requests to the cluster, for both the blocking and the asyncio client.
+
+Most requests share one stream to one node, as docs/developers/streaming.md describes. Three threads
+serve it: one sends, one receives, and one opens it and watches for a node that has gone silent.
+The few calls that a stream cannot carry are unary.
+"""
+
+import copy
+import random
+import threading
+import time
+from collections import OrderedDict
+from collections.abc import Callable, Iterator, Sequence
+from dataclasses import dataclass, field
+from typing import Any
+
+import grpc
+
+from ._calls import Call
+from ._errors import Closed, Error, OutcomeUnknown, Unavailable, from_code
+from .v1.stream_pb2 import StreamAnswers
+
+# A batch ends with the request that takes it over this size.
+BATCH_BYTES = 128 << 10
+# The bound on the random pause before a stream is opened to the next node.
+RECONNECT_PAUSE = 0.05
+CHANNEL_OPTIONS = [
+    ("grpc.initial_reconnect_backoff_ms", 100),
+    ("grpc.max_reconnect_backoff_ms", 1000),
+    ("grpc.keepalive_time_ms", 10_000),
+    ("grpc.max_receive_message_length", -1),
+]
+
+OnResult = Callable[[Any], object]
+"""Takes the node's answer or an `Error`, on any thread. It must not block."""
+
+
+@dataclass
+class _Stream:
+    """One call of LedgerStream.Exchange."""
+
+    is_open: bool = False
+    ending: Error | None = None
+    unanswered: dict[int, OnResult] = field(default_factory=dict)
+    # Since when the node has owed us its headers or a useful answer.
+    silent_since: float | None = field(default_factory=time.monotonic)
+
+
+class Connection:
+    def __init__(
+        self, addresses: Sequence[str], ca: bytes | None, tls: bool, token: str | None, silence_timeout: float
+    ) -> None:
+        self._addresses = list(addresses)
+        self._channels = [
+            grpc.secure_channel(address, grpc.ssl_channel_credentials(ca), CHANNEL_OPTIONS)
+            if tls
+            else grpc.insecure_channel(address, CHANNEL_OPTIONS)
+            for address in addresses
+        ]
+        self._headers = (("authorization", f"Bearer {token}"),) if token else ()
+        self._silence_timeout = silence_timeout
+
+        # One lock guards all that follows, and each _Stream.
+        self._lock = threading.Lock()
+        self._sender_wakeup = threading.Condition(self._lock)
+        self._watchdog_wakeup = threading.Condition(self._lock)
+        # The start is random, so that many processes spread over the nodes.
+        self._stream_node = self._unary_node = random.randrange(len(addresses))
+        self._waiting: OrderedDict[int, tuple[bytes, OnResult]] = OrderedDict()
+        self._refusal: Error | None = None
+        self._is_closed = False
+        threading.Thread(target=self._keep_stream, name="tallydb-watchdog", daemon=True).start()
+
+    @property
+    def address(self) -> str:
+        return self._addresses[self._stream_node]
+
+    def close(self) -> None:
+        with self._lock:
+            self._is_closed = True
+            self._fail_waiting(Closed("the client has been closed"))
+            self._watchdog_wakeup.notify()
+        for channel in self._channels:
+            channel.close()
+
+    def send(self, call: Call[Any], timeout: float, on_result: OnResult) -> None:
+        """Has a request sent once."""
+        with self._lock:
+            if self._is_closed:
+                on_result(Closed("the client has been closed"))
+            elif call.method:
+                self._send_unary(call, timeout, on_result)
+            else:
+                if not self._waiting:
+                    self._sender_wakeup.notify()
+                self._waiting[call.tag] = (call.encoded, on_result)
+
+    def withdraw(self, call: Call[Any]) -> Error:
+        """Gives up on a try that has had no result, and says what is known of it."""
+        with self._lock:
+            if self._waiting.pop(call.tag, None) is None:
+                return OutcomeUnknown("no answer came in time")
+            return copy.copy(self._refusal) or Unavailable("no node took the request in time")
+
+    def _send_unary(self, call: Call[Any], timeout: float, on_result: OnResult) -> None:
+        node = self._unary_node
+
+        def finish(rpc: Any) -> None:
+            if rpc.code() == grpc.StatusCode.OK:
+                on_result(rpc.result())
+                return
+            error = _from_status(rpc)
+            if error.is_transient and self._unary_node == node:
+                self._unary_node = (node + 1) % len(self._channels)
+            on_result(error)
+
+        if call.work_seconds is not None:
+            timeout = min(timeout, call.work_seconds + self._silence_timeout)
+        method: Any = self._channels[node].unary_unary(call.method)
+        method.future(call.encoded, timeout=timeout, metadata=self._headers).add_done_callback(finish)
+
+    def _fail_waiting(self, error: Error) -> None:
+        for _, on_result in self._waiting.values():
+            on_result(copy.copy(error))
+        self._waiting.clear()
+
+    def _keep_stream(self) -> None:
+        """Keeps a stream open to one node after another, until the client is closed."""
+        with self._lock:
+            while not self._is_closed:
+                self._run_stream()
+                self._stream_node = (self._stream_node + 1) % len(self._channels)
+                self._watchdog_wakeup.wait(random.uniform(0, RECONNECT_PAUSE))
+
+    def _run_stream(self) -> None:
+        stream = _Stream()
+        exchange: Any = self._channels[self._stream_node].stream_stream(
+            "/tallydb.v1.LedgerStream/Exchange", response_deserializer=StreamAnswers.FromString
+        )
+        rpc = exchange(self._batches(stream), metadata=self._headers)
+        threading.Thread(
+            target=self._receive, args=(stream, rpc), name="tallydb-receive", daemon=True
+        ).start()
+
+        while stream.ending is None and not self._is_closed:
+            silence = 0 if stream.silent_since is None else time.monotonic() - stream.silent_since
+            if silence >= self._silence_timeout:
+                break
+            self._watchdog_wakeup.wait(self._silence_timeout - silence)
+        ending = stream.ending = stream.ending or OutcomeUnknown(f"{self.address} has stopped answering")
+        self._sender_wakeup.notify_all()
+        rpc.cancel()
+
+        while stream.unanswered:
+            stream.unanswered.popitem()[1](OutcomeUnknown(f"the stream ended: {ending.detail}"))
+        if not stream.is_open:
+            self._refusal = Unavailable(ending.detail) if isinstance(ending, OutcomeUnknown) else ending
+            if not ending.is_transient:
+                self._fail_waiting(ending)
+
+    def _batches(self, stream: _Stream) -> Iterator[bytes]:
+        """Puts all that is waiting into each message. With no timer, a lone request leaves at once."""
+        while True:
+            with self._lock:
+                self._sender_wakeup.wait_for(lambda: stream.ending or (stream.is_open and self._waiting))
+                if stream.ending:
+                    return
+                # Each request is a StreamRequests of its own, and protobuf merges messages laid end to end.
+                batch = bytearray()
+                while self._waiting and len(batch) < BATCH_BYTES:
+                    tag, (encoded, on_result) = self._waiting.popitem(last=False)
+                    stream.unanswered[tag] = on_result
+                    batch += encoded
+                if stream.silent_since is None:
+                    stream.silent_since = time.monotonic()
+            yield bytes(batch)
+
+    def _receive(self, stream: _Stream, rpc: Any) -> None:
+        try:
+            # Headers show that the node has taken the token, so a refusal leaves no request in doubt.
+            if rpc.initial_metadata():
+                with self._lock:
+                    stream.is_open, stream.silent_since, self._refusal = True, None, None
+                    self._sender_wakeup.notify_all()
+            for message in rpc:
+                with self._lock:
+                    _hand_out(stream, message)
+        except grpc.RpcError:
+            pass  # The call's status says why.
+        ending = _from_status(rpc)
+        with self._lock:
+            stream.ending = stream.ending or ending
+            self._watchdog_wakeup.notify()
+
+
+def _hand_out(stream: _Stream, message: StreamAnswers) -> None:
+    # A node that only says "not now", as one that is cut off does, is no better than a silent one.
+    is_useful = False
+    for answer in message.answers:
+        result: Any = answer
+        if answer.HasField("problem"):
+            result = from_code(answer.problem.code, answer.problem.detail, answer.problem.field)
+        is_useful = is_useful or result is answer or not result.is_transient
+        if on_result := stream.unanswered.pop(answer.tag, None):
+            on_result(result)
+    if is_useful:
+        stream.silent_since = time.monotonic() if stream.unanswered else None
+
+
+def _from_status(rpc: Any) -> Error:
+    """A status without `tallydb-code`, such as that of a broken connection, promises nothing."""
+    trailers = dict(rpc.trailing_metadata() or ())
+    code = trailers.get("tallydb-code", OutcomeUnknown.code)
+    return from_code(code, rpc.details() or rpc.code().name, trailers.get("tallydb-field"))

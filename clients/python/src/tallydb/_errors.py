@@ -1,0 +1,81 @@
+"""Why a call failed. A decline is no error: see `Receipt`."""
+
+from typing import ClassVar
+
+
+class Error(Exception):
+    """A call failed. Only after `OutcomeUnknown` may it have changed anything, or do so later."""
+
+    code: str
+    """The same as over HTTP, such as "id_conflict"."""
+    is_transient: ClassVar[bool] = False
+    """Whether the same request may succeed later. The client has already tried until its timeout."""
+
+    def __init__(self, detail: str, field: str | None = None) -> None:
+        super().__init__(detail)
+        self.detail = detail
+        self.field = field
+        """With `Invalid`, the field at fault, such as "legs[1].amount"."""
+
+
+class OutcomeUnknown(Error):
+    """The write may have happened, or may yet. Send it again unchanged."""
+
+    code = "outcome_unknown"
+    is_transient = True
+
+
+class Unavailable(Error):
+    code = "unavailable"
+    is_transient = True
+
+
+class Overloaded(Error):
+    code = "overloaded"
+    is_transient = True
+
+
+class ClockUncertain(Error):
+    code = "clock_uncertain"
+    is_transient = True
+
+
+class Invalid(Error):
+    code = "invalid"
+
+
+class TooLarge(Error):
+    code = "too_large"
+
+
+class NotFound(Error):
+    code = "not_found"
+
+
+class IdConflict(Error):
+    """The id is already that of a different write."""
+
+    code = "id_conflict"
+
+
+class Unauthenticated(Error):
+    code = "unauthenticated"
+
+
+class Forbidden(Error):
+    code = "forbidden"
+
+
+class Closed(Error):
+    """The client has been closed."""
+
+    code = "closed"
+
+
+_BY_CODE = {kind.code: kind for kind in Error.__subclasses__()}
+
+
+def from_code(code: str, detail: str, field: str | None = None) -> Error:
+    error = _BY_CODE.get(code, Error)(detail, field or None)
+    error.code = code
+    return error

@@ -1,0 +1,156 @@
+"""What the client takes and gives. proto/tallydb/v1/ledger.proto has the rules of each field."""
+
+import os
+import time
+from collections.abc import Sequence
+from dataclasses import KW_ONLY, dataclass
+from datetime import UTC, datetime, timedelta
+from enum import StrEnum
+from typing import Literal
+
+EPOCH = datetime(1970, 1, 1, tzinfo=UTC)
+
+Moment = int | datetime
+"""A `timestamp` from an earlier answer, or a datetime that has a time zone."""
+
+
+def new_id() -> str:
+    """Makes a time-ordered id (UUID version 7). Store it first, to send the write again after a crash."""
+    # RFC 9562: 48 bits of milliseconds, the version, the variant, and 74 random bits. Python has its
+    # own only from 3.14.
+    millis, noise = f"{time.time_ns() // 1_000_000:012x}", os.urandom(10).hex()
+    variant = "89ab"[int(noise[-1], 16) & 3]
+    return f"{millis[:8]}-{millis[8:]}-7{noise[:3]}-{variant}{noise[3:6]}-{noise[6:18]}"
+
+
+@dataclass(frozen=True, slots=True)
+class Timestamped:
+    timestamp: int
+    """Nanoseconds since the Unix epoch."""
+
+    @property
+    def time(self) -> datetime:
+        """The timestamp, rounded up to a microsecond so that a read at this time includes it."""
+        return EPOCH + timedelta(microseconds=-(-self.timestamp // 1000))
+
+
+@dataclass(frozen=True, slots=True)
+class Leg:
+    """One account's part in a transfer."""
+
+    account: int
+    amount: int
+    """In minor units, such as cents. It is negative for a debit."""
+    currency: str = "USD"
+
+
+@dataclass(frozen=True, slots=True)
+class Transfer:
+    """A movement of money. Its id and its payer, the debited account with the lowest number, identify it."""
+
+    id: str
+    legs: Sequence[Leg]
+    """On distinct accounts, and summing to zero in each currency."""
+    _: KW_ONLY
+    metadata: str | None = None
+    """Text to keep with it. SQL can look inside it if it is JSON."""
+
+
+class Reason(StrEnum):
+    """Why a write was declined."""
+
+    INSUFFICIENT_FUNDS = "insufficient_funds"
+    UNKNOWN_ACCOUNT = "unknown_account"
+    ACCOUNT_FROZEN = "account_frozen"
+    ACCOUNT_CLOSED = "account_closed"
+    CURRENCY_MISMATCH = "currency_mismatch"
+    OVERFLOW = "overflow"
+    TOO_MANY_HOLDS = "too_many_holds"
+    UNKNOWN_HOLD = "unknown_hold"
+    HOLD_CAPTURED = "hold_captured"
+    HOLD_VOIDED = "hold_voided"
+    HOLD_EXPIRED = "hold_expired"
+    OTHER = "other"
+    """A reason that is newer than this library."""
+
+    @classmethod
+    def _missing_(cls, value: object) -> "Reason":
+        return cls.OTHER
+
+
+@dataclass(frozen=True, slots=True)
+class Decline:
+    """The ledger's final "no". To try again, use a new id."""
+
+    reason: Reason
+    account: int
+    """The account that the reason is true of."""
+
+
+@dataclass(frozen=True, slots=True)
+class Receipt(Timestamped):
+    """The first and only outcome of a write."""
+
+    payer: int
+    decline: Decline | None
+    """None if the write took effect."""
+
+
+@dataclass(frozen=True, slots=True)
+class RecordedTransfer:
+    transfer: Transfer
+    receipt: Receipt
+
+
+@dataclass(frozen=True, slots=True)
+class RecordedHold:
+    """A hold, the outcome of placing it, and what has become of it."""
+
+    transfer: Transfer
+    receipt: Receipt
+    state: Literal["held", "captured", "voided", "expired", "declined"]
+    captured: Sequence[Leg]
+    """What has moved."""
+
+
+@dataclass(frozen=True, slots=True)
+class Account(Timestamped):
+    """An account at one moment."""
+
+    id: int
+    balance: int
+    available: int
+    """The balance, less the holds in force."""
+    credit_limit: int
+    currency: str
+    allow_negative: bool
+    state: Literal["open", "frozen", "closed"]
+
+
+@dataclass(frozen=True, slots=True)
+class Snapshot(Timestamped):
+    """Balances at one moment."""
+
+    balances: dict[int, int]
+    """By account. Accounts that did not exist then are left out."""
+
+
+@dataclass(frozen=True, slots=True)
+class Entry(Timestamped):
+    """What one transfer did to one account."""
+
+    payer: int
+    id: str
+    amount: int
+    balance: int
+    """The balance afterwards."""
+
+
+@dataclass(frozen=True, slots=True)
+class Audit(Timestamped):
+    """The sum of all balances at one moment."""
+
+    accounts: int
+    totals: dict[str, int]
+    """By currency."""
+    balanced: bool

@@ -1,0 +1,35 @@
+"""What only Python can get wrong, and needs no cluster. The shared scenarios are in clients/tests."""
+
+import unittest
+from datetime import datetime
+from decimal import Decimal
+
+from tallydb import Client, Invalid, Leg, Reason, Transfer
+
+
+class Test(unittest.TestCase):
+    def setUp(self):
+        self.client = self.enterContext(Client(["127.0.0.1:1"], timeout=0.1))
+
+    def test_a_leg_holds_only_exact_integers(self):
+        for leg in (
+            Leg(1, 2.5),
+            Leg(1, Decimal("2.5")),
+            Leg(1, 2**63),
+            Leg(-1, 1),
+            Leg(None, 1),
+            Leg(1, "1"),
+        ):
+            with self.subTest(leg), self.assertRaises(Invalid):
+                self.client.transfer(Transfer("id", [leg]))
+
+    def test_a_time_needs_a_zone(self):
+        with self.assertRaises(Invalid):
+            self.client.account(1, at=datetime(2027, 1, 1))
+
+    def test_a_newer_reason_is_still_a_decline(self):
+        self.assertIs(Reason("from_the_future"), Reason.OTHER)
+
+    def test_a_token_needs_tls(self):
+        with self.assertRaises(ValueError):
+            Client(["127.0.0.1:1"], token="secret")

@@ -1,0 +1,152 @@
+// Runs the scenarios' calls through the Go library. ../../README.md describes a driver.
+package main
+
+import (
+	"context"
+	"crypto/tls"
+	"crypto/x509"
+	"encoding/json"
+	"errors"
+	"os"
+	"strconv"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"tallydb.example/tallydb"
+)
+
+// A moment is a timestamp or an RFC 3339 time.
+type moment struct{ time.Time }
+
+func (m *moment) UnmarshalJSON(text []byte) error {
+	if timestamp, err := strconv.ParseInt(string(text), 10, 64); err == nil {
+		m.Time = time.Unix(0, timestamp)
+		return nil
+	}
+	return m.Time.UnmarshalJSON(text)
+}
+
+type request struct {
+	Tag                                     int
+	Call, CA, Token, Currency, ID, Hold     string
+	Addresses                               []string
+	TimeoutMs, SilenceTimeoutMs, LifetimeMs time.Duration
+	Account, Payer                          uint64
+	Accounts                                []uint64
+	TLS, AllowNegative                      bool
+	At, After, Through                      moment
+	Transfer                                tallydb.Transfer
+	Legs                                    []tallydb.Leg
+	Pairs                                   [][2]uint64
+	Seconds                                 time.Duration
+}
+
+var current atomic.Pointer[tallydb.Client]
+
+func connect(r request) error {
+	config := tallydb.Config{Addresses: r.Addresses, Token: r.Token, SilenceTimeout: r.SilenceTimeoutMs * time.Millisecond}
+	if r.TLS {
+		config.TLS = &tls.Config{}
+	}
+	if pem, err := os.ReadFile(r.CA); err == nil {
+		config.TLS.RootCAs = x509.NewCertPool()
+		config.TLS.RootCAs.AppendCertsFromPEM(pem)
+	}
+	client, err := tallydb.Connect(config)
+	current.Store(client)
+	return err
+}
+
+func run(r request) (any, error) {
+	ctx, cancel := context.WithTimeout(context.Background(), r.TimeoutMs*time.Millisecond)
+	defer cancel()
+	client := current.Load()
+	switch r.Call {
+	case "connect":
+		return nil, connect(r)
+	case "close":
+		client.Close()
+		return nil, nil
+	case "address":
+		return client.Address(), nil
+	case "newId":
+		return tallydb.NewID(), nil
+	case "openAccount":
+		return nil, client.OpenAccount(ctx, tallydb.NewAccount{ID: r.Account, Currency: r.Currency, AllowNegative: r.AllowNegative})
+	case "account":
+		return client.Account(ctx, r.Account, r.At.Time)
+	case "balances":
+		return client.Balances(ctx, r.Accounts, r.At.Time)
+	case "statement":
+		entries, statement := []tallydb.Entry{}, client.Statement(r.Account, r.After.Time, r.Through.Time)
+		for statement.Next(ctx) {
+			entries = append(entries, statement.Entry())
+		}
+		return entries, statement.Err()
+	case "audit":
+		return client.Audit(ctx, r.At.Time)
+	case "transfer":
+		return client.Transfer(ctx, r.Transfer)
+	case "findTransfer":
+		return client.FindTransfer(ctx, r.Payer, r.ID)
+	case "placeHold":
+		return client.PlaceHold(ctx, r.Transfer, r.LifetimeMs*time.Millisecond)
+	case "captureHold":
+		return client.CaptureHold(ctx, r.Payer, r.Hold, r.Legs...)
+	case "voidHold":
+		return client.VoidHold(ctx, r.Payer, r.Hold)
+	case "findHold":
+		return client.FindHold(ctx, r.Payer, r.Hold)
+	case "keepPaying":
+		return keepPaying(ctx, client, r), nil
+	}
+	panic("no such call: " + r.Call)
+}
+
+func keepPaying(ctx context.Context, client *tallydb.Client, r request) int64 {
+	end := time.Now().Add(r.Seconds * time.Second)
+	var count atomic.Int64
+	var payers sync.WaitGroup
+	for _, pair := range r.Pairs {
+		legs := []tallydb.Leg{{Account: pair[0], Amount: -1}, {Account: pair[1], Amount: 1}}
+		payers.Add(1)
+		go func() {
+			defer payers.Done()
+			for ; time.Now().Before(end); count.Add(1) {
+				if _, err := client.Transfer(ctx, tallydb.Transfer{ID: tallydb.NewID(), Legs: legs}); err != nil {
+					panic(err)
+				}
+			}
+		}()
+	}
+	payers.Wait()
+	return count.Load()
+}
+
+func main() {
+	var output sync.Mutex
+	for input := json.NewDecoder(os.Stdin); input.More(); {
+		var r request
+		if err := input.Decode(&r); err != nil {
+			panic(err)
+		}
+		go func() {
+			result, err := run(r)
+			answer := map[string]any{"tag": r.Tag, "result": result}
+			if problem := new(tallydb.Error); errors.As(err, &problem) {
+				answer["error"] = problem
+				if errors.Is(err, tallydb.ErrOutcomeUnknown) && !errors.Is(err, context.DeadlineExceeded) {
+					panic("the error does not match that of its context")
+				}
+			} else if err != nil {
+				panic(err)
+			}
+			output.Lock()
+			defer output.Unlock()
+			if err := json.NewEncoder(os.Stdout).Encode(answer); err != nil {
+				panic(err)
+			}
+		}()
+	}
+}

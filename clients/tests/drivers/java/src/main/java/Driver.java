@@ -1,0 +1,160 @@
+import com.google.gson.*;
+import java.io.*;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
+import java.time.*;
+import java.util.*;
+import java.util.concurrent.*;
+import tallydb.client.*;
+
+/**
+ * Runs the scenarios' calls through the Java library. clients/tests/README.md describes a driver.
+ */
+public class Driver {
+  record Request(
+      long tag,
+      String call,
+      long timeoutMs,
+      List<String> addresses,
+      boolean tls,
+      String ca,
+      String token,
+      long silenceTimeoutMs,
+      long account,
+      List<Long> accounts,
+      String currency,
+      boolean allowNegative,
+      Instant at,
+      Instant after,
+      Instant through,
+      Transfer transfer,
+      long payer,
+      String id,
+      String hold,
+      List<Leg> legs,
+      long lifetimeMs,
+      List<long[]> pairs,
+      long seconds) {}
+
+  static final Gson GSON =
+      new GsonBuilder()
+          .registerTypeAdapter(long.class, reading(json -> json.getAsBigInteger().longValue()))
+          .registerTypeAdapter(Long.class, reading(json -> json.getAsBigInteger().longValue()))
+          .registerTypeAdapter(
+              Instant.class,
+              reading(
+                  json ->
+                      json.isNumber()
+                          ? Instant.ofEpochSecond(0, json.getAsLong())
+                          : Instant.parse(json.getAsString())))
+          .registerTypeAdapter(Instant.class, writing(Instant::toString))
+          .registerTypeAdapter(Optional.class, writing((Optional<?> value) -> value.orElse(null)))
+          .registerTypeHierarchyAdapter(
+              Enum.class, writing((Enum<?> value) -> value.name().toLowerCase(Locale.ROOT)))
+          .registerTypeAdapter(
+              TallyException.class,
+              writing(
+                  (TallyException error) ->
+                      Map.of(
+                          "code", error.code(), "detail", error.detail(), "field", error.field())))
+          .create();
+
+  static volatile Client current;
+
+  static <T> JsonDeserializer<T> reading(java.util.function.Function<JsonPrimitive, T> read) {
+    return (json, type, context) -> read.apply(json.getAsJsonPrimitive());
+  }
+
+  static <T> JsonSerializer<T> writing(java.util.function.Function<T, Object> write) {
+    return (value, type, context) -> context.serialize(write.apply(value));
+  }
+
+  /** Gives the call's result, or a future of it. */
+  static Object start(Request r) throws IOException {
+    var client = current == null ? null : current.withTimeout(Duration.ofMillis(r.timeoutMs));
+    return switch (r.call) {
+      case "connect" -> {
+        var config =
+            Config.of(r.addresses)
+                .withToken(r.token)
+                .withSilenceTimeout(Duration.ofMillis(r.silenceTimeoutMs));
+        current =
+            Client.connect(r.tls ? config.withTls(r.ca == null ? null : Path.of(r.ca)) : config);
+        yield null;
+      }
+      case "close" -> {
+        client.close();
+        yield null;
+      }
+      case "address" -> client.address();
+      case "newId" -> Client.newId();
+      case "openAccount" ->
+          client.openAccount(new NewAccount(r.account, r.currency, r.allowNegative));
+      case "account" -> client.account(r.account, r.at);
+      case "balances" -> client.balances(r.accounts, r.at);
+      case "statement" ->
+          client.statement(StatementQuery.of(r.account).between(r.after, r.through)).toList();
+      case "audit" -> client.audit(r.at);
+      case "transfer" -> client.transfer(r.transfer);
+      case "findTransfer" -> client.findTransfer(r.payer, r.id);
+      case "placeHold" -> client.placeHold(r.transfer, Duration.ofMillis(r.lifetimeMs));
+      case "captureHold" ->
+          client.captureHold(
+              r.payer, r.hold, r.legs == null ? new Leg[0] : r.legs.toArray(Leg[]::new));
+      case "voidHold" -> client.voidHold(r.payer, r.hold);
+      case "findHold" -> client.findHold(r.payer, r.hold);
+      case "keepPaying" -> keepPaying(client, r);
+      default -> throw new IllegalArgumentException(r.call);
+    };
+  }
+
+  static long keepPaying(Client client, Request r) {
+    long end = System.nanoTime() + TimeUnit.SECONDS.toNanos(r.seconds);
+    var counts = new ArrayList<CompletableFuture<Long>>();
+    for (long[] pair : r.pairs) {
+      counts.add(new CompletableFuture<>());
+      pay(client, pair, end, 0, counts.get(counts.size() - 1));
+    }
+    return counts.stream().mapToLong(CompletableFuture::join).sum();
+  }
+
+  static void pay(Client client, long[] pair, long end, long made, CompletableFuture<Long> count) {
+    if (System.nanoTime() >= end) {
+      count.complete(made);
+      return;
+    }
+    client
+        .transfer(Transfer.of(Client.newId(), new Leg(pair[0], -1), new Leg(pair[1], 1)))
+        .whenComplete(
+            (receipt, error) -> {
+              if (error == null) pay(client, pair, end, made + 1, count);
+              else count.completeExceptionally(error);
+            });
+  }
+
+  static void answer(Request request) {
+    var answer = new HashMap<String, Object>(Map.of("tag", request.tag));
+    try {
+      Object result = start(request);
+      answer.put("result", result instanceof CompletableFuture<?> future ? future.join() : result);
+    } catch (IOException | RuntimeException failure) {
+      Throwable cause = failure instanceof CompletionException ? failure.getCause() : failure;
+      if (!(cause instanceof TallyException)) throw new IllegalStateException(cause);
+      answer.put("error", cause);
+    }
+    System.out.println(GSON.toJson(answer));
+  }
+
+  public static void main(String[] arguments) {
+    Thread.setDefaultUncaughtExceptionHandler(
+        (thread, failure) -> {
+          failure.printStackTrace();
+          System.exit(1);
+        });
+    var threads = Executors.newCachedThreadPool();
+    new BufferedReader(new InputStreamReader(System.in, StandardCharsets.UTF_8))
+        .lines()
+        .forEach(line -> threads.execute(() -> answer(GSON.fromJson(line, Request.class))));
+    threads.shutdown();
+  }
+}

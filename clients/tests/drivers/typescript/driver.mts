@@ -1,0 +1,105 @@
+// Runs the scenarios' calls through the TypeScript library. ../../README.md describes a driver.
+
+import { readFileSync } from "node:fs";
+import { createInterface } from "node:readline";
+import { Client, type Moment, newId, TallyError } from "tallydb";
+
+let client: Client;
+
+function moment(value: bigint | string | undefined): Moment | undefined {
+  return typeof value === "string" ? new Date(value) : value;
+}
+
+async function run(r: any): Promise<unknown> {
+  const timeoutMs = Number(r.timeoutMs);
+  const options = { ...r, timeoutMs, at: moment(r.at), after: moment(r.after), through: moment(r.through) };
+  switch (r.call) {
+    case "connect":
+      const ca = r.ca ? readFileSync(r.ca) : undefined;
+      client = new Client({
+        addresses: r.addresses,
+        tls: r.tls,
+        ca,
+        token: r.token,
+        silenceTimeoutMs: Number(r.silenceTimeoutMs),
+      });
+      return;
+    case "close":
+      return client.close();
+    case "address":
+      return client.address;
+    case "newId":
+      return newId();
+    case "openAccount":
+      return client.openAccount(
+        { id: r.account, currency: r.currency, allowNegative: r.allowNegative },
+        options,
+      );
+    case "account":
+      return client.account(r.account, options);
+    case "balances":
+      return client.balances(r.accounts, options);
+    case "statement":
+      const entries = [];
+      for await (const entry of client.statement(r.account, options)) entries.push(entry);
+      return entries;
+    case "audit":
+      return client.audit(options);
+    case "transfer":
+      return client.transfer(r.transfer, options);
+    case "findTransfer":
+      return client.findTransfer(r.payer, r.id, options);
+    case "placeHold":
+      return client.placeHold(r.transfer, Number(r.lifetimeMs), options);
+    case "captureHold":
+      return client.captureHold(r.payer, r.hold, options);
+    case "voidHold":
+      return client.voidHold(r.payer, r.hold, options);
+    case "findHold":
+      return client.findHold(r.payer, r.hold, options);
+    case "keepPaying":
+      return keepPaying(r.pairs, Number(r.seconds));
+  }
+  throw new Error(`no such call: ${r.call}`);
+}
+
+async function keepPaying(pairs: [bigint, bigint][], seconds: number): Promise<number> {
+  const end = performance.now() + 1000 * seconds;
+  let count = 0;
+  const payers = pairs.map(async ([from, to]) => {
+    const legs = [
+      { account: from, amount: -1n },
+      { account: to, amount: 1n },
+    ];
+    for (; performance.now() < end; count++) await client.transfer({ id: newId(), legs });
+  });
+  await Promise.all(payers);
+  return count;
+}
+
+// JSON.parse would round large integers, so they travel as {"bigint": "123"} inside this program.
+function parse(line: string): any {
+  const wrapped = line.replace(/"(?:[^"\\]+|\\.)*"|(-?\d+)/g, (token, digits) =>
+    digits ? `{"bigint":"${digits}"}` : token,
+  );
+  return JSON.parse(wrapped, (_, value) => (value?.bigint ? BigInt(value.bigint) : value));
+}
+
+function print(answer: object): void {
+  const wrapped = JSON.stringify(answer, (_, value) => {
+    if (typeof value === "bigint") return { bigint: String(value) };
+    return value instanceof Map ? Object.fromEntries(value) : value;
+  });
+  console.log(wrapped.replace(/\{"bigint":"(-?\d+)"\}/g, "$1"));
+}
+
+for await (const line of createInterface({ input: process.stdin })) {
+  const request = parse(line);
+  run(request).then(
+    (result) => print({ tag: request.tag, result }),
+    (error) => {
+      if (!(error instanceof TallyError)) throw error;
+      print({ tag: request.tag, error });
+    },
+  );
+}

@@ -1,0 +1,152 @@
+# What every client library must do. README.md describes the notation.
+
+- name: a transfer happens once, and its integers and times are exact
+  accounts: &bank-and-alice {bank: {allowNegative: true}, alice: {}}
+  steps:
+    - transfer:
+        transfer: &top-up
+          id: top-up-€
+          legs: {$bank: -9223372036854775806, $alice: 9223372036854775806}
+          metadata: '{"name": "Zoë 🙂"}'
+      gives: {payer: $bank, decline: null}
+      save: paid
+    - transfer: {transfer: *top-up}
+      gives: $paid
+    - findTransfer: {payer: $bank, id: top-up-€}
+      gives: {transfer: *top-up, receipt: $paid}
+    - account: {account: $alice, at: $paid.timestamp-1}
+      gives: {id: $alice, balance: 0, currency: USD, state: open, allowNegative: false, creditLimit: 0}
+    - balances: {accounts: [$alice, $bank, 404], at: $paid.timestamp}
+      gives:
+        timestamp: $paid.timestamp
+        balances: {$alice: 9223372036854775806, $bank: -9223372036854775806, 404: null}
+    # Where the native time is coarser than a timestamp, it must still include the commit.
+    - account: {account: $alice, at: $paid.time}
+      gives: {balance: 9223372036854775806}
+    - statement: {account: $alice, after: $paid.timestamp-1, through: $paid.time}
+      gives: [{payer: $bank, id: top-up-€, amount: 9223372036854775806, timestamp: $paid.timestamp}]
+    - statement: {account: $alice, after: $paid.time}
+      gives: []
+    - statement: {account: $alice, through: $paid.timestamp-1}
+      gives: []
+    - audit: {at: $paid.timestamp}
+      gives: {balanced: true, timestamp: $paid.timestamp, totals: {USD: 0}}
+
+- name: a decline is a result, and a mistake is an error
+  accounts: {alice: {}, bob: {}, chloe: {currency: EUR, allowNegative: true}, dieter: {currency: EUR}}
+  steps:
+    - transfer: {transfer: {id: lunch, legs: {$alice: -5, $bob: 5}}}
+      gives: {payer: $alice, decline: {reason: insufficient_funds, account: $alice}}
+    - transfer:
+        transfer:
+          id: euros
+          legs: [{account: $chloe, amount: -5, currency: EUR}, {account: $dieter, amount: 5, currency: EUR}]
+      gives: {decline: null}
+    - transfer: {transfer: {id: lunch, legs: {$alice: -6, $bob: 6}}}
+      fails: {code: id_conflict}
+    - transfer: {transfer: {id: lopsided, legs: {$alice: -5}}}
+      fails: {code: invalid, field: legs}
+    - transfer: {transfer: {id: huge, legs: {$alice: -5, $bob: 5}, metadata: $huge}}
+      fails: {code: too_large}
+    - account: {account: 404}
+      fails: {code: not_found}
+    - account: {account: $alice, at: "1900-01-01T00:00:00Z"}
+      fails: {code: invalid}
+    - audit: {at: 1799098307768}
+      fails: {code: invalid, field: at}
+    - close: {}
+    - transfer: {transfer: {id: late, legs: {$alice: -5, $bob: 5}}}
+      fails: {code: closed}
+    - audit: {}
+      fails: {code: closed}
+
+- name: holds are placed, captured and voided
+  accounts: *bank-and-alice
+  steps:
+    - transfer: {transfer: {id: top-up, legs: {$bank: -100, $alice: 100}}}
+    - placeHold: {transfer: &room {id: room, legs: {$alice: -60, $bank: 60}, metadata: "7"}, lifetimeMs: 3600000}
+      save: held
+    - placeHold: {transfer: {id: car, legs: {$alice: -30, $bank: 30}}, lifetimeMs: 3600000}
+    - placeHold: {transfer: {id: spa, legs: {$alice: -30, $bank: 30}}, lifetimeMs: 3600000}
+      gives: {decline: {reason: insufficient_funds, account: $alice}}
+    - account: {account: $alice}
+      gives: {balance: 100, available: 10}
+    - captureHold: {payer: $alice, hold: room, legs: {$alice: -45, $bank: 45}}
+    - voidHold: {payer: $alice, hold: car}
+    - captureHold: {payer: $alice, hold: car}
+      gives: {decline: {reason: hold_voided}}
+    - findHold: {payer: $alice, hold: room}
+      gives: {transfer: *room, receipt: $held, state: captured, captured: {$alice: -45, $bank: 45}}
+    - account: {account: $alice}
+      gives: {balance: 55, available: 55}
+
+- name: a token has its role, and a node must be trusted
+  steps:
+    - connect: {role: auditor}
+    - openAccount: &opening {account: 1, currency: USD, allowNegative: false}
+      fails: {code: forbidden}
+    - connect: {role: app}
+    - audit: {}
+      fails: {code: forbidden}
+    - connect: {token: null}
+    - openAccount: *opening
+      fails: {code: unauthenticated}
+    - audit: {}
+      fails: {code: unauthenticated}
+    # The usual authorities have not signed the lab's certificates.
+    - connect: {ca: null, tls: true}
+    - openAccount: {<<: *opening, timeoutMs: 1000}
+      fails: {code: unavailable}
+
+- name: only a write that was sent has an unknown outcome
+  accounts: *bank-and-alice
+  steps:
+    - connect: {addresses: ["127.0.0.1:1"]}
+    - transfer: {transfer: &cent {id: cent, legs: {$bank: -1, $alice: 1}}, timeoutMs: 1000}
+      fails: {code: unavailable}
+    # The first try is in doubt. That no node takes the later ones does not end the doubt.
+    - connect: {via: 2, nodes: [2], silenceTimeoutMs: 1000}
+    - lab: pause 2
+    - transfer: {transfer: *cent, timeoutMs: 2500}
+      fails: {code: outcome_unknown}
+    - account: {account: $alice, timeoutMs: 100}
+      fails: {code: unavailable}
+    - lab: resume 2
+    - connect: {}
+    - transfer: {transfer: *cent}
+      gives: {decline: null}
+    - account: {account: $alice}
+      gives: {balance: 1}
+
+- name: the client leaves a node that is silent
+  accounts: *bank-and-alice
+  steps:
+    - connect: {via: 2}
+    - lab: pause 2
+    - transfer: {transfer: *cent, timeoutMs: 1000}
+      fails: {code: outcome_unknown}
+    - transfer: {transfer: *cent}
+      gives: {decline: null}
+    - account: {account: $alice}
+      gives: {balance: 1}
+    - lab: resume 2
+
+- name: the client leaves a node that is cut off from the others
+  accounts: *bank-and-alice
+  steps:
+    - connect: {via: 3}
+    - lab: partition 3
+    - transfer: {transfer: *cent}
+      gives: {decline: null}
+    - account: {account: $alice}
+      gives: {balance: 1}
+    - lab: heal
+
+- name: every transfer happens once, though its node is killed under load
+  accounts: {bank: {allowNegative: true}, shop: {}}
+  steps:
+    - connect: {via: 1}
+    - underLoad: {fault: kill 1, workers: 200, before: 2000, after: 2000}
+    - audit: {}
+      gives: {balanced: true}
+    - lab: start 1

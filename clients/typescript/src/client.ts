@@ -1,0 +1,162 @@
+import { v7 as uuidV7 } from "uuid";
+import { Connection } from "./connection.js";
+import * as pb from "./generated/tallydb/v1/ledger.js";
+import { type StreamAnswer, type StreamRequest, StreamRequests } from "./generated/tallydb/v1/stream.js";
+import { encode, fromReceipt, fromTransfer, timestamped, toTimestamp, toTransfer } from "./messages.js";
+import { withRetries } from "./retries.js";
+import type * as types from "./types.js";
+
+/** A request must fit in a stream's message of 1 MiB, even behind a batch that is nearly full. */
+const MAX_REQUEST_BYTES = 768 << 10;
+
+/** Makes a time-ordered id (UUID version 7). Store it first, to send the write again after a crash. */
+export function newId(): string {
+  return uuidV7();
+}
+
+/**
+ * A connection to a cluster. Make one for the process: it batches all requests that are under way.
+ *
+ * A request is retried, on another node if need be, until it has an answer or its time is up. A call
+ * that fails rejects with a `TallyError`.
+ */
+export class Client {
+  readonly #connection: Connection;
+  readonly #timeoutMs: number;
+  #lastTag = 0n;
+
+  /** Returns at once, and connects in the background. It keeps the process alive until `close`. */
+  constructor(config: types.Config) {
+    this.#connection = new Connection(config);
+    this.#timeoutMs = config.timeoutMs ?? 30_000;
+  }
+
+  /** That of the node that the client is using. */
+  get address(): string {
+    return this.#connection.address;
+  }
+
+  /** Ends the calls under way, and all later ones, with `closed` or `outcome_unknown`. */
+  close(): void {
+    this.#connection.close();
+  }
+
+  /** Opens an account. To find it open already, on the same terms, is no error. */
+  async openAccount(account: types.NewAccount, options?: types.CallOptions): Promise<void> {
+    await this.#ask("write", { openAccount: account }, options);
+  }
+
+  /** Reads an account, or fails with `not_found` if it did not exist at that moment. */
+  async account(id: bigint, options?: types.ReadOptions): Promise<types.Account> {
+    const answer = await this.#ask("read", { getAccount: { id, at: toTimestamp(options?.at) } }, options);
+    const { timestamp, state, ...rest } = answer.account!;
+    return { ...rest, ...timestamped(timestamp), state: state as types.Account["state"] };
+  }
+
+  /** Reads up to 65,536 balances at one moment. */
+  async balances(ids: Iterable<bigint>, options?: types.ReadOptions): Promise<types.Snapshot> {
+    const getBalances = { accounts: [...ids], at: toTimestamp(options?.at) };
+    const snapshot = (await this.#ask("read", { getBalances }, options)).balances!;
+    const balances = new Map<bigint, bigint>();
+    for (const { account, balance } of snapshot.balances) {
+      if (balance !== undefined) balances.set(account, balance);
+    }
+    return { ...timestamped(snapshot.timestamp), balances };
+  }
+
+  /** Goes through an account's entries, newest first, and fetches pages as it needs them. */
+  async *statement(account: bigint, options?: types.StatementOptions): AsyncGenerator<types.Entry, void> {
+    const listEntries: pb.ListEntriesRequest = {
+      account,
+      after: toTimestamp(options?.after),
+      through: toTimestamp(options?.through),
+    };
+    do {
+      const page = (await this.#ask("read", { listEntries }, options)).statement!;
+      for (const entry of page.entries) yield { ...entry, ...timestamped(entry.timestamp) };
+      listEntries.cursor = page.next;
+    } while (listEntries.cursor !== undefined);
+  }
+
+  /** Sums every balance. It needs the role of an auditor or an admin. */
+  async audit(options?: types.ReadOptions): Promise<types.Audit> {
+    const request = encode(pb.AuditRequest, { at: toTimestamp(options?.at) });
+    const sums = pb.Audit.decode(await this.#call("read", "Ledger/RunAudit", request, Infinity, options));
+    const totals = new Map(Object.entries(sums.totals).map(([currency, total]) => [currency, BigInt(total)]));
+    return { ...sums, ...timestamped(sums.timestamp), totals };
+  }
+
+  /** Commits or declines a transfer, once however often it is sent. */
+  async transfer(transfer: types.Transfer, options?: types.CallOptions): Promise<types.Receipt> {
+    const answer = await this.#ask("write", { createTransfer: toTransfer(transfer) }, options);
+    return fromReceipt(answer.receipt);
+  }
+
+  /** Looks a transfer up. `not_found` says that it has no outcome yet, not that it never will. */
+  async findTransfer(
+    payer: bigint,
+    id: string,
+    options?: types.CallOptions,
+  ): Promise<types.RecordedTransfer> {
+    const found = (await this.#ask("read", { getTransfer: { payer, id } }, options)).transfer!;
+    return { transfer: fromTransfer(id, found), receipt: fromReceipt(found) };
+  }
+
+  /** Sets a transfer's debits aside until it is captured or voided, or its lifetime is over. */
+  async placeHold(
+    hold: types.Transfer,
+    lifetimeMs: number,
+    options?: types.CallOptions,
+  ): Promise<types.Receipt> {
+    const placeHold = { ...toTransfer(hold), expiresInMs: BigInt(Math.ceil(lifetimeMs)) };
+    return fromReceipt((await this.#ask("write", { placeHold }, options)).holdReceipt);
+  }
+
+  /** Moves what a hold set aside: all of it, or only some legs. The rest is given back. */
+  async captureHold(payer: bigint, hold: string, options?: types.CaptureOptions): Promise<types.Receipt> {
+    const captureHold = { payer, id: hold, legs: [...(options?.legs ?? [])] };
+    return fromReceipt((await this.#ask("write", { captureHold }, options)).receipt);
+  }
+
+  /** Gives back what a hold set aside. */
+  async voidHold(payer: bigint, hold: string, options?: types.CallOptions): Promise<types.Receipt> {
+    return fromReceipt((await this.#ask("write", { voidHold: { payer, id: hold } }, options)).receipt);
+  }
+
+  /** Looks a hold up. */
+  async findHold(payer: bigint, hold: string, options?: types.CallOptions): Promise<types.RecordedHold> {
+    const found = (await this.#ask("read", { getHold: { payer, id: hold } }, options)).hold!;
+    const state = found.status as types.RecordedHold["state"];
+    return {
+      transfer: fromTransfer(hold, found),
+      receipt: fromReceipt(found),
+      state,
+      captured: found.captured,
+    };
+  }
+
+  /** Sends a request on the stream. */
+  #ask(
+    effect: "read" | "write",
+    call: Omit<StreamRequest, "tag">,
+    options?: types.CallOptions,
+  ): Promise<StreamAnswer> {
+    const tag = ++this.#lastTag;
+    const encoded = encode(StreamRequests, { requests: [{ tag, ...call }] }, MAX_REQUEST_BYTES);
+    const tryOnce = (msLeft: number) => this.#connection.send(tag, encoded, msLeft);
+    return withRetries(effect, options?.timeoutMs ?? this.#timeoutMs, tryOnce);
+  }
+
+  /** Makes a unary call. `workMs` is how long a healthy node may take over it. */
+  #call(
+    effect: "read" | "write",
+    method: string,
+    encoded: Uint8Array,
+    workMs: number,
+    options?: types.CallOptions,
+  ): Promise<Buffer> {
+    const tryOnce = (msLeft: number) =>
+      this.#connection.call(`/tallydb.v1.${method}`, encoded, msLeft, workMs);
+    return withRetries(effect, options?.timeoutMs ?? this.#timeoutMs, tryOnce);
+  }
+}

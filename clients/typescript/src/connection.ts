@@ -1,0 +1,239 @@
+// Carries single tries at requests to the cluster. Most share one stream to one node, as
+// docs/developers/streaming.md describes. The few calls that a stream cannot carry are unary.
+
+import * as grpc from "@grpc/grpc-js";
+import { type ErrorCode, TallyError } from "./errors.js";
+import type { Problem } from "./generated/tallydb/v1/ledger.js";
+import { type StreamAnswer, StreamAnswers } from "./generated/tallydb/v1/stream.js";
+import type { Config } from "./types.js";
+
+/** A batch ends with the request that takes it over this size. */
+const BATCH_BYTES = 128 << 10;
+/** The bound on the random pause before a stream is opened to the next node. */
+const RECONNECT_PAUSE_MS = 50;
+const CHANNEL_OPTIONS: grpc.ChannelOptions = {
+  "grpc.initial_reconnect_backoff_ms": 100,
+  "grpc.max_reconnect_backoff_ms": 1000,
+  "grpc.keepalive_time_ms": 10_000,
+  "grpc.max_receive_message_length": -1,
+  // An HTTP/2 window that no load fills.
+  "grpc-node.flow_control_window": 16 << 20,
+};
+
+/** One try at a request. */
+interface Attempt {
+  /** A StreamRequests with only this request. Protobuf merges messages that are laid end to end. */
+  encoded: Uint8Array;
+  settle(result: StreamAnswer | TallyError): void;
+}
+
+/** One call of LedgerStream.Exchange. */
+interface Stream {
+  rpc: grpc.ClientDuplexStream<Buffer, StreamAnswers>;
+  isOpen: boolean;
+  unanswered: Map<bigint, Attempt>;
+  /** Runs while the node owes its headers or a useful answer. */
+  watchdog?: NodeJS.Timeout;
+}
+
+export class Connection {
+  private readonly nodes: grpc.Client[];
+  private readonly headers = new grpc.Metadata();
+  private readonly silenceTimeoutMs: number;
+  private streamNode: number;
+  private unaryNode: number;
+  private stream?: Stream;
+  private readonly waiting = new Map<bigint, Attempt>();
+  private isFlushDue = false;
+  /** Why the last stream did not open. */
+  private refusal?: TallyError;
+  private isClosed = false;
+
+  constructor(private readonly config: Config) {
+    const usesTls = config.tls || config.ca !== undefined;
+    if (config.addresses.length === 0) throw new TypeError("no address is given");
+    if (config.token && !usesTls) throw new TypeError("a token is sent only over TLS");
+    const credentials = usesTls
+      ? grpc.credentials.createSsl(config.ca === undefined ? null : Buffer.from(config.ca))
+      : grpc.credentials.createInsecure();
+    this.nodes = config.addresses.map((address) => new grpc.Client(address, credentials, CHANNEL_OPTIONS));
+    if (config.token) this.headers.set("authorization", `Bearer ${config.token}`);
+    this.silenceTimeoutMs = config.silenceTimeoutMs ?? 3000;
+    // The start is random, so that many processes spread over the nodes.
+    this.streamNode = this.unaryNode = Math.floor(Math.random() * this.nodes.length);
+    this.openStream();
+  }
+
+  get address(): string {
+    return this.config.addresses[this.streamNode];
+  }
+
+  close(): void {
+    this.isClosed = true;
+    if (this.stream) this.endStream(this.stream, closed());
+    this.failWaiting(closed());
+    for (const node of this.nodes) node.close();
+  }
+
+  /** Has a request sent once on the stream. */
+  send(tag: bigint, encoded: Uint8Array, timeoutMs: number): Promise<StreamAnswer | TallyError> {
+    return new Promise((resolve) => {
+      if (this.isClosed) return resolve(closed());
+      const timer = setTimeout(() => resolve(this.withdraw(tag)), timeoutMs);
+      const settle: Attempt["settle"] = (result) => {
+        clearTimeout(timer);
+        resolve(result);
+      };
+      this.waiting.set(tag, { encoded, settle });
+      this.flushSoon();
+    });
+  }
+
+  /** Makes a unary call once. `workMs` is how long a healthy node may take over it. */
+  call(method: string, encoded: Uint8Array, timeoutMs: number, workMs: number): Promise<Buffer | TallyError> {
+    return new Promise((resolve) => {
+      if (this.isClosed) return resolve(closed());
+      const node = this.unaryNode;
+      const options = { deadline: Date.now() + Math.min(timeoutMs, workMs + this.silenceTimeoutMs) };
+      const finish = (status: grpc.ServiceError | null, answer?: Buffer) => {
+        const result = status ? fromStatus(status) : answer!;
+        if (result instanceof TallyError && result.isTransient && this.unaryNode === node) {
+          this.unaryNode = (node + 1) % this.nodes.length;
+        }
+        resolve(result);
+      };
+      this.nodes[node].makeUnaryRequest(
+        method,
+        asIs,
+        asIs,
+        Buffer.from(encoded),
+        this.headers,
+        options,
+        finish,
+      );
+    });
+  }
+
+  /** Gives up on a try that has had no result, and says what is known of it. */
+  private withdraw(tag: bigint): TallyError {
+    if (!this.waiting.delete(tag)) return new TallyError("outcome_unknown", "no answer came in time");
+    return this.refusal ?? new TallyError("unavailable", "no node took the request in time");
+  }
+
+  private failWaiting(error: TallyError): void {
+    for (const attempt of this.waiting.values()) attempt.settle(error);
+    this.waiting.clear();
+  }
+
+  private openStream(): void {
+    if (this.isClosed) return;
+    const rpc = this.nodes[this.streamNode].makeBidiStreamRequest(
+      "/tallydb.v1.LedgerStream/Exchange",
+      asIs,
+      (encoded) => StreamAnswers.decode(encoded),
+      this.headers,
+    );
+    const stream: Stream = { rpc, isOpen: false, unanswered: new Map() };
+    this.stream = stream;
+    this.startWatchdog(stream);
+    // Headers show that the node has taken the token, so a refusal leaves no request in doubt.
+    rpc.on("metadata", () => {
+      stream.isOpen = true;
+      this.refusal = undefined;
+      stopWatchdog(stream);
+      this.flushSoon();
+    });
+    rpc.on("drain", () => this.flushSoon());
+    rpc.on("data", (message) => this.receive(stream, message));
+    rpc.on("status", (status) => this.endStream(stream, fromStatus(status)));
+    rpc.on("error", () => {}); // The status says why.
+  }
+
+  private endStream(stream: Stream, ending: TallyError): void {
+    if (this.stream !== stream) return;
+    this.stream = undefined;
+    stopWatchdog(stream);
+    stream.rpc.cancel();
+
+    const unknown = new TallyError("outcome_unknown", `the stream ended: ${ending.detail}`);
+    for (const attempt of stream.unanswered.values()) attempt.settle(unknown);
+    stream.unanswered.clear();
+    if (!stream.isOpen) {
+      this.refusal =
+        ending.code === "outcome_unknown" ? new TallyError("unavailable", ending.detail) : ending;
+      if (!ending.isTransient) this.failWaiting(ending);
+    }
+    this.streamNode = (this.streamNode + 1) % this.nodes.length;
+    setTimeout(() => this.openStream(), Math.random() * RECONNECT_PAUSE_MS);
+  }
+
+  private startWatchdog(stream: Stream): void {
+    const leave = () =>
+      this.endStream(stream, new TallyError("unavailable", `${this.address} has stopped answering`));
+    stream.watchdog ??= setTimeout(leave, this.silenceTimeoutMs);
+  }
+
+  /** The requests of one turn of the event loop leave together, so batches grow with the load. */
+  private flushSoon(): void {
+    if (this.isFlushDue) return;
+    this.isFlushDue = true;
+    setImmediate(() => {
+      this.isFlushDue = false;
+      while (this.waiting.size > 0 && this.stream?.isOpen && !this.stream.rpc.writableNeedDrain) {
+        this.sendBatch(this.stream);
+      }
+    });
+  }
+
+  private sendBatch(stream: Stream): void {
+    const batch: Uint8Array[] = [];
+    let bytes = 0;
+    for (const [tag, attempt] of this.waiting) {
+      this.waiting.delete(tag);
+      stream.unanswered.set(tag, attempt);
+      batch.push(attempt.encoded);
+      bytes += attempt.encoded.length;
+      if (bytes >= BATCH_BYTES) break;
+    }
+    this.startWatchdog(stream);
+    stream.rpc.write(Buffer.concat(batch));
+  }
+
+  private receive(stream: Stream, message: StreamAnswers): void {
+    // A node that only says "not now", as one that is cut off does, is no better than a silent one.
+    let isUseful = false;
+    for (const answer of message.answers) {
+      const error = answer.problem && fromProblem(answer.problem);
+      isUseful ||= !error?.isTransient;
+      stream.unanswered.get(answer.tag)?.settle(error ?? answer);
+      stream.unanswered.delete(answer.tag);
+    }
+    if (!isUseful) return;
+    stopWatchdog(stream);
+    if (stream.unanswered.size > 0) this.startWatchdog(stream);
+  }
+}
+
+function stopWatchdog(stream: Stream): void {
+  clearTimeout(stream.watchdog);
+  stream.watchdog = undefined;
+}
+
+function asIs(encoded: Buffer): Buffer {
+  return encoded;
+}
+
+function closed(): TallyError {
+  return new TallyError("closed", "the client has been closed");
+}
+
+export function fromProblem(problem: Problem): TallyError {
+  return new TallyError(problem.code as ErrorCode, problem.detail, problem.field);
+}
+
+/** A status without `tallydb-code`, such as that of a broken connection, promises nothing. */
+function fromStatus(status: grpc.StatusObject): TallyError {
+  const trailer = (key: string) => status.metadata.get(key)[0]?.toString();
+  const code = (trailer("tallydb-code") ?? "outcome_unknown") as ErrorCode;
+  return new TallyError(code, status.details, trailer("tallydb-field"));
+}

@@ -1,0 +1,50 @@
+// Between the library's types and protobuf's.
+
+import { TallyError } from "./errors.js";
+import type * as pb from "./generated/tallydb/v1/ledger.js";
+import type { Moment, Reason, Receipt, Timestamped, Transfer } from "./types.js";
+
+const NANOS_PER_MS = 1_000_000n;
+
+/** Makes `invalid` of what protobuf cannot hold exactly, such as a number or an integer of 65 bits. */
+export function encode<T>(type: pb.MessageFns<T>, message: T, maxBytes = Infinity): Uint8Array {
+  let encoded: Uint8Array;
+  try {
+    encoded = type.encode(message).finish();
+  } catch (error) {
+    throw new TallyError("invalid", String(error));
+  }
+  if (encoded.length > maxBytes) throw new TallyError("too_large", `a request has at most ${maxBytes} bytes`);
+  return encoded;
+}
+
+export function toTimestamp(moment: Moment | undefined): bigint | undefined {
+  if (!(moment instanceof Date)) return moment;
+  if (Number.isNaN(moment.getTime())) throw new TallyError("invalid", "the date is invalid");
+  return BigInt(moment.getTime()) * NANOS_PER_MS;
+}
+
+export function toDate(timestamp: bigint): Date {
+  return new Date(Number((timestamp + NANOS_PER_MS - 1n) / NANOS_PER_MS));
+}
+
+export function timestamped(timestamp: bigint): Timestamped {
+  return { timestamp, time: toDate(timestamp) };
+}
+
+export function toTransfer({ id, legs, metadata }: Transfer): pb.Transfer {
+  return { id, legs: legs as pb.Leg[], metadata };
+}
+
+export function fromTransfer(id: string, { legs, metadata }: Omit<pb.Transfer, "id">): Transfer {
+  return { id, legs, metadata };
+}
+
+/** Takes any message that has a receipt's fields. */
+export function fromReceipt(message: Omit<pb.Receipt, "status"> | undefined): Receipt {
+  // An answer of another kind must not pass for a commit.
+  if (!message) throw new TallyError("outcome_unknown", "the answer is no receipt");
+  const { timestamp, payer = 0n, reason, account = 0n } = message;
+  const decline = reason === undefined ? undefined : { reason: reason as Reason, account };
+  return { timestamp, time: toDate(timestamp), payer, decline };
+}
