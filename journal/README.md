@@ -59,6 +59,7 @@ that some entries mention was a sketch from before the code, and is not in the r
 **Around the core**
 
 - [security.md](security.md): tokens, signed time, and formats across upgrades
+- [action-log.md](action-log.md): recording who did what, and who may create money
 - [sql.md](sql.md): DataFusion, in a process of its own
 - [sql-dialect.md](sql-dialect.md): PostgreSQL's answer or an error, checked against a real PostgreSQL
 - [backup.md](backup.md): how a restore writes into the past

@@ -17,6 +17,7 @@ const FILES: &[&str] = &[
     "tallydb/v1/changes.proto",
     "tallydb/v1/keys.proto",
     "tallydb/v1/cluster.proto",
+    "tallydb/v1/actions.proto",
 ];
 /// Its messages have no JSON form.
 const STREAM_FILE: &str = "tallydb/v1/stream.proto";

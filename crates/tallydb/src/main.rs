@@ -7,6 +7,7 @@
 //! Left out: users' own keys, which only programs can reach.
 
 mod accounts;
+mod actions;
 mod admin;
 mod backup;
 mod books;
@@ -89,6 +90,8 @@ enum Command {
     /// It goes on until it is stopped, and waits out failures. To resume, give --after the timestamp
     /// of the last line, unless that line may have been followed by another with the same timestamp.
     Feed(Remote<feed::Feed>),
+    /// List who changed accounts, tokens or the cluster, oldest first
+    Actions(Remote<actions::Actions>),
     /// Copy the whole database, as of one moment, to a directory or to S3
     Backup(Remote<backup::Backup>),
     /// Fill an empty cluster from a backup
@@ -137,6 +140,7 @@ impl Command {
             Self::Statement(remote) => remote.run(),
             Self::Audit(remote) => remote.run(),
             Self::Feed(remote) => remote.run(),
+            Self::Actions(remote) => remote.run(),
             Self::Backup(remote) => remote.run(),
             Self::Restore(remote) => remote.run(),
             Self::Range(remote) => remote.run(),

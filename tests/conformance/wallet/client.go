@@ -48,14 +48,18 @@ func (w Write) request() (path string, fields, forGRPC body) {
 func (c client) write(w Write) Op {
 	op := Op{Write: &w, Receipt: new(Receipt)}
 	path, fields, forGRPC := w.request()
+	token := c.token
+	if w.Verb == Limit {
+		token = c.treasurer
+	}
 	op.Attempt = c.load.History.Try(c.node.ID, op.Receipt, func() api.Reply {
 		if !c.grpc {
-			return c.node.HTTP.PostAs(c.token, path, fields)
+			return c.node.HTTP.PostAs(token, path, fields)
 		}
 		for name, value := range forGRPC {
 			fields[name] = value
 		}
-		return api.Call(c.node.GRPC, c.token, "Ledger."+methods[w.Verb], fields)
+		return api.Call(c.node.GRPC, token, "Ledger."+methods[w.Verb], fields)
 	})
 	if op.Result == history.Denied { // Its token is never revoked.
 		op.Result = history.Malformed

@@ -36,6 +36,7 @@ type Wallets struct {
 	lab            *lab.Lab
 	load           *load.Load
 	token, auditor string
+	treasurer      string // sets credit limits
 	circles        []*circle
 	shop           []api.Account // it, and then its customers; nil until a scenario asks
 	serial         atomic.Uint64
@@ -69,7 +70,7 @@ func (w *Wallets) Accounts() (all []api.Account) {
 }
 
 func (w *Wallets) Start() {
-	w.token, w.auditor = w.lab.Token("app"), w.lab.Token("auditor")
+	w.token, w.auditor, w.treasurer = w.lab.Token("app"), w.lab.Token("auditor"), w.lab.Token("treasurer")
 	w.load.Open(w.Accounts())
 	for i, node := range w.load.Gateways() {
 		node := node

@@ -2,6 +2,7 @@
 
 use std::{fmt, str::FromStr};
 
+use serde::{Deserialize, Serialize};
 use tally_types::{
     Action, DataRequest, Expect, Op, Refusal, Request, Response, Row, Timestamp, Value, When,
 };
@@ -9,7 +10,7 @@ use tally_types::{
 use crate::{Error, Invalid, keys};
 
 /// Names an account. The client chooses it.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct AccountId(pub u64);
 
 impl fmt::Display for AccountId {

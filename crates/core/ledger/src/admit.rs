@@ -6,7 +6,7 @@ use tally_types::{
 };
 
 use crate::{
-    Amendment, Hold, HoldEnding, Invalid, MAX_ENTRIES, MAX_ID_BYTES, NewAccount, Transfer,
+    Amendment, Hold, HoldEnding, Invalid, MAX_ENTRIES, MAX_ID_BYTES, NewAccount, Transfer, actions,
     keys::{self, Step},
     memo::{self, Special},
     parse_row_value,
@@ -146,6 +146,9 @@ fn admit_scan(span: &Span, kind: ScanKind) -> Result<(), Invalid> {
         ScanKind::Checksum => return Ok(()),
         ScanKind::LastChange(_) => return Err(nodes_only()),
         ScanKind::Rows(limit) => admit_limit(limit, MAX_PAGE)?,
+        ScanKind::Versions(_) if actions::cluster_span().within(span).as_ref() == Some(span) => {
+            return Ok(());
+        }
         // A backup takes other schemas' keys too.
         ScanKind::Versions(_) | ScanKind::Records(_) => {
             let lasting = Span::of_schemas().contains(&span.start)

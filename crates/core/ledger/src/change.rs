@@ -13,6 +13,7 @@ use tally_types::{
 
 use crate::{
     Account, AccountId, AsOf, Currency, Error, Invalid, Receipt, State, Status, TransferId,
+    actions::Operation,
     check_metadata, hold,
     keys::{self, Step},
     memo::{self, Special},
@@ -92,6 +93,27 @@ impl Amendment {
         };
         let currency = Currency::from_bytes(&currency).ok_or_else(memo::malformed)?;
         Self { account, currency, id, change }.checked()
+    }
+
+    /// The amendment that `transaction` claims to make, if any.
+    #[inline]
+    pub(crate) fn of(transaction: &Transaction) -> Option<Self> {
+        if !memo::is_special(&transaction.memo) {
+            return None;
+        }
+        let (account, id, Some(Step::Change)) = keys::parse_record(&transaction.id)? else {
+            return None;
+        };
+        Self::from_memo(account, id, &transaction.memo).ok()
+    }
+
+    /// What the action log keeps of it.
+    pub(crate) fn operation(&self) -> Operation {
+        let change = match &self.change {
+            Change::Metadata(_) => Change::Metadata(String::new()),
+            other => other.clone(),
+        };
+        Operation::Change { account: self.account, id: self.id.as_str().into(), change }
     }
 
     /// The row's value after the change and before it, if the change is one of state.

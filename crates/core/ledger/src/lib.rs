@@ -38,6 +38,7 @@
 //! | [`Receipt`] | The transaction's record, which lies next to the payer's row |
 //! | [`Hold`] | A reservation in each row that it debits |
 //! | [`Amendment`] | A transaction that sets an account's state, minimum or metadata |
+//! | [`actions`] | A row for each, which names its caller |
 //! | [`Statement`] | A row's versions |
 //! | [`Audit`] | A sum over all rows, at one timestamp |
 //! | [`feed`] | The records and lone writes of a span of time, merged by timestamp |
@@ -93,6 +94,7 @@
 //! [oneil]: https://doi.org/10.1145/7239.7265
 
 mod account;
+pub mod actions;
 mod admit;
 mod audit;
 mod change;

@@ -95,6 +95,12 @@ impl Serial {
     }
 }
 
+impl From<Serial> for u64 {
+    fn from(serial: Serial) -> Self {
+        serial.0
+    }
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;

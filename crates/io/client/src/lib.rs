@@ -41,6 +41,7 @@
 //! - A [`Transport`] carries those messages: [`grpc`] streams from outside the cluster, or a node's
 //!   own links for its gateway.
 
+mod actions;
 mod admin;
 mod audit;
 mod channel;
@@ -57,6 +58,7 @@ mod retry;
 mod session;
 mod transaction;
 
+pub use actions::ActionPage;
 pub use admin::{Comparison, RangeInfo};
 pub use cluster::{Client, Cluster, Via};
 pub use driver::{Inbox, Transport};

@@ -15,6 +15,8 @@ pub enum Role {
     App,
     /// Reads everything, and changes nothing
     Auditor,
+    /// As app, and may also let accounts go below zero, which creates money
+    Treasurer,
 }
 
 /// What an operation asks of its caller.
@@ -28,6 +30,8 @@ pub enum Permission {
     Read,
     /// To change them.
     Write,
+    /// To open an account that may go negative, or to give one a credit limit.
+    GrantCredit,
     /// To go over all of the books.
     Audit,
     /// To change the cluster, or who may use it.
@@ -40,7 +44,8 @@ impl Role {
         match permission {
             Permission::Public | Permission::Observe | Permission::Read => true,
             Permission::Write => self != Self::Auditor,
-            Permission::Audit => self != Self::App,
+            Permission::GrantCredit => matches!(self, Self::Admin | Self::Treasurer),
+            Permission::Audit => matches!(self, Self::Admin | Self::Auditor),
             Permission::Administer => self == Self::Admin,
         }
     }
@@ -56,6 +61,6 @@ impl FromStr for Role {
     type Err = &'static str;
 
     fn from_str(text: &str) -> Result<Self, Self::Err> {
-        ValueEnum::from_str(text, false).map_err(|_| "must be admin, app or auditor")
+        ValueEnum::from_str(text, false).map_err(|_| "must be admin, treasurer, app or auditor")
     }
 }

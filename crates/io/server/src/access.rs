@@ -4,12 +4,13 @@
 //! caches the row and reads it again every second, so checking a token is a hash and a look-up in
 //! memory. A token that the cache lacks may be new, so it triggers an early refresh. [`rules`] says
 //! which permission each operation needs, and [`layers`] enforces the rules in front of every
-//! route.
+//! route. A [`Caller`] puts its name into the action log.
 //!
 //! A node that cannot read the row does not know which tokens have been revoked. The node trusts
 //! its cache for `token_grace`, and then answers `unavailable`. The exceptions are the root token,
 //! and requests that only observe, which operators need most just then.
 
+mod caller;
 pub mod layers;
 pub mod rules;
 mod token_table;
@@ -21,14 +22,17 @@ use std::{
 };
 
 use tally_client::{Client, Error};
-use tally_security::{Permission, Role, Token, TokenHash};
+use tally_security::{Permission, Token, TokenHash};
 use tally_types::{Denial, Map};
 use tokio::{
     sync::{Notify, watch},
     time::{sleep, timeout},
 };
 
-pub use self::token_table::{Holder, TokenTable};
+pub use self::{
+    caller::{Caller, OnBehalf},
+    token_table::{Holder, TokenTable},
+};
 use crate::{Config, proto::Problem};
 
 /// How often the token table is read.
@@ -186,10 +190,6 @@ impl Shared {
 }
 
 impl Grant {
-    pub fn role(&self) -> Role {
-        self.holder.role
-    }
-
     /// Waits until the token would no longer pass, and says why. Without a grant, waits for ever.
     pub async fn lapse(grant: Option<&Self>) -> Problem {
         let Some(Self { shared, hash, permission, .. }) = grant else { return pending().await };

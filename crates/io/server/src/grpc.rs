@@ -16,10 +16,13 @@ use tonic_health::{ServingStatus, server::HealthReporter};
 
 pub use self::{routing::Routing, write_validator::WriteValidator};
 use crate::{
-    Config, access,
+    Config,
+    access::{self, Caller},
     api::Api,
     body::MAX_MESSAGE_BYTES,
-    proto::{cluster_server::*, keys_server::*, ledger_server::*, tokens_server::*, *},
+    proto::{
+        actions_server::*, cluster_server::*, keys_server::*, ledger_server::*, tokens_server::*, *,
+    },
 };
 
 pub async fn router(api: Arc<Api>, config: &Config, routing: Routing) -> anyhow::Result<Router> {
@@ -39,6 +42,7 @@ pub async fn router(api: Arc<Api>, config: &Config, routing: Routing) -> anyhow:
         .add_service(changes_server::ChangesServer::new(changes::Changes(api.clone())))
         .add_service(KeysServer::from_arc(api.clone()))
         .add_service(ClusterServer::from_arc(api.clone()))
+        .add_service(ActionsServer::from_arc(api.clone()))
         .add_service(TokensServer::from_arc(api.clone()))
         .add_service(RoutingServer::new(routing).max_decoding_message_size(MAX_CALLS_BYTES))
         .add_service(health)
@@ -79,21 +83,22 @@ async fn report_health(reporter: &HealthReporter, status: ServingStatus) {
     }
 }
 
-/// Implements a service by passing each call to a method of [`Api`].
+/// Implements a service by passing each call to a method of [`Api`]. One that is marked `for Caller`
+/// is also told who is calling.
 macro_rules! service {
-    ($service:ident { $($call:ident($request:ty) -> $response:ty = $method:path;)* }) => {
+    ($service:ident { $($call:ident($request:ty) $(for $caller:ident)? -> $response:ty = $method:path;)* }) => {
         #[tonic::async_trait]
         impl $service for Api {
             $(async fn $call(&self, request: Request<$request>) -> Result<Response<$response>, Status> {
-                Ok(Response::new($method(self, request.into_inner()).await?))
+                Ok(Response::new($method(self, $(&$caller::of(request.extensions()),)? request.into_inner()).await?))
             })*
         }
     };
 }
 
 service!(Ledger {
-    open_account(NewAccount) -> OpenedAccount = Api::open_account;
-    open_accounts(OpenAccountsRequest) -> OpenAccountsResponse = Api::open_accounts;
+    open_account(NewAccount) for Caller -> OpenedAccount = Api::open_account;
+    open_accounts(OpenAccountsRequest) for Caller -> OpenAccountsResponse = Api::open_accounts;
     create_transfer(Transfer) -> Receipt = Api::create_transfer;
     create_transfers(CreateTransfersRequest) -> CreateTransfersResponse = Api::create_transfers;
     get_transfer(GetTransferRequest) -> RecordedTransfer = Api::get_transfer;
@@ -105,11 +110,11 @@ service!(Ledger {
     capture_hold(CaptureHoldRequest) -> Receipt = Api::capture_hold;
     void_hold(VoidHoldRequest) -> Receipt = Api::void_hold;
     get_hold(GetHoldRequest) -> RecordedHold = Api::get_hold;
-    freeze_account(ChangeStateRequest) -> Receipt = Api::freeze_account;
-    unfreeze_account(ChangeStateRequest) -> Receipt = Api::unfreeze_account;
-    close_account(ChangeStateRequest) -> Receipt = Api::close_account;
-    set_credit_limit(SetCreditLimitRequest) -> Receipt = Api::set_credit_limit;
-    set_metadata(SetMetadataRequest) -> Receipt = Api::set_metadata;
+    freeze_account(ChangeStateRequest) for Caller -> Receipt = Api::freeze_account;
+    unfreeze_account(ChangeStateRequest) for Caller -> Receipt = Api::unfreeze_account;
+    close_account(ChangeStateRequest) for Caller -> Receipt = Api::close_account;
+    set_credit_limit(SetCreditLimitRequest) for Caller -> Receipt = Api::set_credit_limit;
+    set_metadata(SetMetadataRequest) for Caller -> Receipt = Api::set_metadata;
     get_metadata(GetAccountRequest) -> AccountMetadata = Api::get_metadata;
 });
 
@@ -123,17 +128,21 @@ service!(Cluster {
     get_clock(ClockRequest) -> ClockInterval = Api::get_clock;
     list_ranges(ListRangesRequest) -> Ranges = Api::list_ranges;
     list_nodes(ListNodesRequest) -> Nodes = Api::list_nodes;
-    split(SplitRequest) -> Done = Api::split;
-    r#move(MoveRequest) -> Done = Api::move_replica;
-    lease(LeaseRequest) -> Done = Api::lease;
-    decommission(DutyRequest) -> Done = Api::decommission;
-    recommission(DutyRequest) -> Done = Api::recommission;
-    drain(DrainRequest) -> Done = Api::drain;
+    split(SplitRequest) for Caller -> Done = Api::split;
+    r#move(MoveRequest) for Caller -> Done = Api::move_replica;
+    lease(LeaseRequest) for Caller -> Done = Api::lease;
+    decommission(DutyRequest) for Caller -> Done = Api::decommission;
+    recommission(DutyRequest) for Caller -> Done = Api::recommission;
+    drain(DrainRequest) for Caller -> Done = Api::drain;
     compare_replicas(CompareReplicasRequest) -> Comparison = Api::compare_replicas;
 });
 
 service!(Tokens {
-    create_token(NewToken) -> CreatedToken = Api::create_token;
+    create_token(NewToken) for Caller -> CreatedToken = Api::create_token;
     list_tokens(ListTokensRequest) -> TokenList = Api::list_tokens;
-    revoke_token(RevokeTokenRequest) -> TokenHolder = Api::revoke_token;
+    revoke_token(RevokeTokenRequest) for Caller -> TokenHolder = Api::revoke_token;
+});
+
+service!(Actions {
+    list_actions(ListActionsRequest) -> ActionPage = Api::list_actions;
 });

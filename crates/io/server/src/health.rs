@@ -11,13 +11,14 @@ use std::{
 use tally_client::Error;
 use tally_clock::Clock;
 use tally_node::{Input, Status};
-use tally_types::{Interval, Now};
+use tally_types::{Interval, NodeId, Now};
 
 use crate::{
     Config, access::Authorizer, inbox::Inbox, metrics::Reading, proto::Problem, sessions::Sessions,
 };
 
 pub struct Health {
+    pub node: NodeId,
     clock: Clock,
     inbox: Arc<Inbox>,
     sessions: Arc<Sessions>,
@@ -35,7 +36,15 @@ impl Health {
         authorizer: Authorizer,
     ) -> Self {
         let (epsilon_limit, draining) = (config.epsilon_limit, AtomicBool::new(false));
-        Self { clock, inbox, sessions, authorizer, epsilon_limit, draining }
+        Self {
+            node: NodeId(config.id),
+            clock,
+            inbox,
+            sessions,
+            authorizer,
+            epsilon_limit,
+            draining,
+        }
     }
 
     pub fn clock(&self) -> Result<Interval, Error> {

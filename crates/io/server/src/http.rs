@@ -1,5 +1,6 @@
 //! The HTTP interface: the gRPC services as JSON, and the pages that operators' tools expect.
 
+mod actions;
 mod changes;
 mod cluster;
 pub mod extract;
@@ -47,6 +48,7 @@ pub fn routes() -> OpenApiRouter<Arc<Api>> {
         .merge(changes::routes())
         .merge(cluster::routes())
         .merge(tokens::routes())
+        .merge(actions::routes())
         .routes(routes!(healthz))
         .routes(routes!(readyz))
         .routes(routes!(metrics))

@@ -28,7 +28,7 @@ use futures::{
     stream::{self, BoxStream},
 };
 use tally_client::{AccountId, Client, Error, Timestamp};
-use tally_ledger::keys;
+use tally_ledger::{actions, keys};
 use tally_types::{ScanKind, Scanned, Span};
 
 use crate::{bounds, error::from_scan, session::Snapshot};
@@ -94,6 +94,8 @@ pub enum Source<T> {
         /// Reads a page of a scan at this timestamp.
         read: fn(Scanned, Timestamp) -> Result<Vec<T>, Error>,
     },
+    /// From the action log, at the query's timestamp.
+    ActionLog(fn(Scanned, Timestamp) -> Result<Vec<T>, Error>),
     /// From the cluster as it is now.
     Present(fn(Client) -> BoxFuture<'static, Result<Vec<T>, Error>>),
 }
@@ -113,8 +115,11 @@ impl<T: Send + 'static> Table<T> {
         filters: &[Expr],
     ) -> Result<Vec<Box<dyn Fn() -> Pages<T> + Send + Sync>>, Error> {
         let client = snapshot.client.clone();
-        let (key, kind, read) = match self.source {
-            Source::Scan { key, kind, read } => (key, kind, read),
+        let (pieces, kind, read) = match self.source {
+            Source::Scan { key, kind, read } => {
+                (pieces(&client, bounds::of(key, filters)).await, kind, read)
+            }
+            Source::ActionLog(read) => (actions::spans(None), ScanKind::Versions as _, read),
             Source::Present(list) => {
                 return Ok(vec![Box::new(move || stream::once(list(client.clone())).boxed())]);
             }
@@ -123,7 +128,6 @@ impl<T: Send + 'static> Table<T> {
         // The engine reads only the part of history that lies in the scan's span of time.
         let (earliest, latest) = bounds::of_time(filters).map_or((0, 0), |it| it.into_inner());
         let (kind, through) = (kind(Timestamp(earliest).previous()), at.min(Timestamp(latest)));
-        let pieces = pieces(&client, bounds::of(key, filters)).await;
         let readers = (0..pieces.len().clamp(1, PARALLEL_SCANS)).map(|first| {
             let share: Vec<_> =
                 pieces.iter().skip(first).step_by(PARALLEL_SCANS).cloned().collect();

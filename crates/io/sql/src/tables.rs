@@ -6,7 +6,8 @@ use datafusion::{catalog::TableProvider, common::Result, prelude::SessionContext
 use futures::FutureExt;
 use tally_client::RangeInfo;
 use tally_ledger::{
-    Account, Entry, Error, HoldEnding, HoldState, Placed, Receipt, Status, Transfer, keys,
+    Account, Entry, Error, HoldEnding, HoldState, Placed, Receipt, Status, Transfer,
+    actions::LoggedAction, keys,
 };
 use tally_types::{Duty, Key, NodeStatus, Record, Response, ScanKind, Scanned, Timestamp};
 
@@ -15,7 +16,8 @@ use crate::table::{
     Source, Table,
 };
 
-pub const NAMES: [&str; 6] = ["accounts", "entries", "transfers", "holds", "ranges", "nodes"];
+pub const NAMES: [&str; 7] =
+    ["accounts", "entries", "transfers", "holds", "actions", "ranges", "nodes"];
 
 pub async fn register(context: &SessionContext) -> Result<()> {
     let tables: [Arc<dyn TableProvider>; NAMES.len()] = [
@@ -23,6 +25,7 @@ pub async fn register(context: &SessionContext) -> Result<()> {
         Arc::new(ENTRIES),
         Arc::new(TRANSFERS),
         holds(context).await?,
+        Arc::new(ACTIONS),
         Arc::new(RANGES),
         Arc::new(NODES),
     ];
@@ -176,6 +179,29 @@ const ENDINGS: Table<(HoldEnding, Receipt)> = Table {
             records(page, |key, record| Ok(HoldEnding::scanned(&key, &record)?.filter(won)))
         },
     },
+};
+
+/// Each comes with its caller's address and its details, as text.
+const ACTIONS: Table<(LoggedAction, String, String)> = Table {
+    columns: &[
+        ("timestamp", Number(|(it, ..)| it.timestamp.0)),
+        ("time", Time(|(it, ..)| it.timestamp)),
+        ("caller", MaybeText(|(it, ..)| it.actor.name.as_deref())),
+        ("address", Text(|(_, address, _)| address)),
+        ("action", Text(|(it, ..)| it.operation.describe().0)),
+        ("account", MaybeId(|(it, ..)| Some(it.operation.account()?.0))),
+        ("details", Text(|(.., details)| details)),
+        ("status", Text(|(it, ..)| it.operation.status())),
+    ],
+    source: Source::ActionLog(|page, _| {
+        let Scanned::Versions(versions) = page else { return Err(Error::Unintelligible) };
+        let rows = versions.iter().map(|(_, version)| {
+            let action = LoggedAction::from_version(version)?;
+            let (address, (_, details)) = (action.actor.address, action.operation.describe());
+            Ok((action, address.to_string(), details))
+        });
+        rows.collect()
+    }),
 };
 
 const RANGES: Table<RangeInfo> = Table {

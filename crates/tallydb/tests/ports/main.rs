@@ -1,5 +1,6 @@
 //! A node's three ports and its process, tested from outside on a lab.
 
+mod actions;
 mod backup;
 mod changes;
 mod deploy;

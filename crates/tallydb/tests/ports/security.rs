@@ -36,10 +36,10 @@ const PUBLIC: [&str; 3] = ["/healthz", "/readyz", "/openapi.json"];
 /// Stands for a request without the header.
 const NO_TOKEN: &str = "";
 
-struct Secure(Cluster);
+pub struct Secure(pub Cluster);
 
 impl Secure {
-    fn start(nodes: u16) -> Self {
+    pub fn start(nodes: u16) -> Self {
         Self::up(&format!("--secure --nodes {nodes}"), "info")
     }
 
@@ -52,7 +52,7 @@ impl Secure {
         secure
     }
 
-    fn command(&self, words: &str) -> Command {
+    pub fn command(&self, words: &str) -> Command {
         let mut command = Command::new(TALLYDB);
         command.args(words.split(' ')).env("TALLYDB_DIR", self.0.dir.path());
         command
@@ -63,16 +63,16 @@ impl Secure {
         serde_json::from_slice(&fs::read(self.0.dir.path().join("lab.json")).unwrap()).unwrap()
     }
 
-    fn token(&self, role: Role) -> String {
+    pub fn token(&self, role: Role) -> String {
         self.manifest()["tokens"][role.to_string()].as_str().unwrap().into()
     }
 
-    fn credentials(&self, token: &str) -> Credentials {
+    pub fn credentials(&self, token: &str) -> Credentials {
         let manifest = self.manifest();
         Credentials::new(manifest["ca"].as_str().unwrap().as_ref(), token.parse().unwrap()).unwrap()
     }
 
-    fn ask_once(&self, node: u16, token: &str, route: &str, body: &Value) -> Answer {
+    pub fn ask_once(&self, node: u16, token: &str, route: &str, body: &Value) -> Answer {
         let (method, path) = route.split_once(' ').unwrap();
         let client = match token {
             NO_TOKEN => tally_lab::https_client(&self.credentials(token).ca),
@@ -82,14 +82,14 @@ impl Secure {
     }
 
     /// Asks again while the answer says to, as it may on a busy machine.
-    fn ask(&self, node: u16, token: &str, route: &str, body: Value) -> Answer {
+    pub fn ask(&self, node: u16, token: &str, route: &str, body: Value) -> Answer {
         eventually(|| {
             let answer = self.ask_once(node, token, route, &body);
             (![429, 503, 504].contains(&answer.status)).then_some(answer)
         })
     }
 
-    fn create(&self, name: &str, role: Role) -> String {
+    pub fn create(&self, name: &str, role: Role) -> String {
         eventually(|| {
             self.revoke(name);
             let request = json!({"name": name, "role": role});
@@ -114,7 +114,7 @@ impl Secure {
         ["nonsense".into(), Token::generate().reveal().into(), revoked, NO_TOKEN.into()]
     }
 
-    async fn connect(&self, token: &str) -> Result<Client, grpc::ConnectError> {
+    pub async fn connect(&self, token: &str) -> Result<Client, grpc::ConnectError> {
         let address = self.0.node(1).grpc.to_string();
         let client = Client::connect_as([address], Some(self.credentials(token))).await?;
         Ok(client.with_timeout(Duration::from_secs(60)))
@@ -207,7 +207,8 @@ fn http_refuses_a_missing_wrong_revoked_or_lesser_token() {
     ask(&app, "POST /v1/audits", json!({})).problem(403, "forbidden");
 
     for id in [1, 2] {
-        ask(&app, "POST /v1/accounts", json!({"id": id, "allow_negative": true})).ok();
+        let bank = json!({"id": id, "allow_negative": true});
+        ask(&secure.token(Role::Treasurer), "POST /v1/accounts", bank).ok();
     }
     ask(&auditor, "POST /v1/transfers", transfer("a", 1, 2, 5)).problem(403, "forbidden");
     ask(&app, "POST /v1/transfers", transfer("b", 1, 2, 7)).ok();

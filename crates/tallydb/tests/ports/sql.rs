@@ -248,6 +248,21 @@ fn jdbc_works() {
 }
 
 #[test]
+fn the_action_log_is_a_table() {
+    let cluster = Cluster::start(1);
+    cluster.post("/v1/admin/split", json!({"account": 2})).ok();
+    let frozen = cluster.post("/v1/accounts/2/freeze", json!({"id": "a"})).ok();
+    let all = "SELECT action, account, details, status FROM actions ORDER BY timestamp";
+    let expected = "open_account|1|with allow_negative|requested\n\
+        split||at account 2|requested\n\
+        freeze|2|id a|done";
+    assert_eq!(cluster.sql(all), expected);
+    let at = frozen["timestamp"].as_str().unwrap();
+    let latest = format!("SELECT action FROM actions WHERE timestamp >= {at} AND caller IS NULL");
+    assert_eq!(cluster.sql(&latest), "freeze");
+}
+
+#[test]
 fn a_secure_node_wants_tls_and_a_live_token_that_may_audit() {
     const BINARY: &str = env!("CARGO_BIN_EXE_tallydb");
     let cluster = Cluster::empty(1, Options { secure: true, ..Options::default() });

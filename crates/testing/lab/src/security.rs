@@ -92,7 +92,7 @@ impl Manifest {
     /// Has the cluster make the tokens that the lab lacks.
     pub(crate) fn make_tokens(&mut self) -> anyhow::Result<()> {
         let Some(Security { tokens, .. }) = &mut self.security else { return Ok(()) };
-        for role in [Role::Admin, Role::App, Role::Auditor] {
+        for role in [Role::Admin, Role::Treasurer, Role::App, Role::Auditor] {
             if tokens.contains_key(&role) {
                 continue;
             }

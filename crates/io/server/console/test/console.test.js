@@ -71,7 +71,7 @@ visit("an application may watch, but may not audit or cause a failure", async ({
 visit("an auditor follows a statement to the books at that moment", async ({ page, see, signIn }) => {
   const [mint, wallet] = ["18446744073709551615", "9007199254740993"];
   const post = async (path, data) => {
-    const answer = await page.request.post(home + path, { data, headers: { authorization: `Bearer ${tokens.app}` } });
+    const answer = await page.request.post(home + path, { data, headers: { authorization: `Bearer ${tokens.treasurer}` } });
     return [429, 503, 504].includes(answer.status()) ? post(path, data) : assert.ok(answer.ok(), await answer.text());
   };
   const pay = (id, amount) =>

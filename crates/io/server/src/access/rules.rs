@@ -1,4 +1,7 @@
 //! The permission that each operation needs. What is not listed here is for admins only.
+//!
+//! A write that lets an account go below zero also needs [`GrantCredit`]. That depends on the write's
+//! contents, and is checked by [`Caller::account_for`](super::Caller::account_for).
 
 use tally_security::Permission::{self, *};
 use tally_types::{DataRequest, DirectoryRequest, RangeRequest, Request, ScanKind, Span};
@@ -55,6 +58,7 @@ pub const OPERATIONS: &[(&str, &str, Permission)] = &[
     ("",                                              "Keys/Commit",             Write),
 
     ("POST /v1/audits",                               "Ledger/RunAudit",         Audit),
+    ("GET /v1/actions",                               "Actions/ListActions",     Audit),
 
     ("PUT /console/acts/{act}",                       "",                        Administer),
     ("DELETE /console/acts/{act}",                    "",                        Administer),

@@ -3,10 +3,11 @@
 use std::time::Instant;
 
 use tally_client::{AccountId, Error, NodeId, RangeId, RangeInfo};
+use tally_ledger::actions::Operation;
 use tally_types::{Duty, NodeStatus, Timestamp};
 
 use super::{Api, LONG_TIMEOUT_FACTOR, Result};
-use crate::proto::*;
+use crate::{access::Caller, proto::*};
 
 impl Api {
     pub async fn get_clock(&self, _: ClockRequest) -> Result<ClockInterval> {
@@ -33,35 +34,51 @@ impl Api {
         Ok((self.health.clock()?.middle(), nodes, ranges))
     }
 
-    pub async fn split(&self, request: SplitRequest) -> Result<Done> {
-        let result = self.long_running_client().split(AccountId(request.account)).await;
+    pub async fn split(&self, caller: &Caller, request: SplitRequest) -> Result<Done> {
+        let result = caller
+            .acting_through(self.long_running_client())
+            .split(AccountId(request.account))
+            .await;
         logged(request, result.map_err(|error| error.blaming("account")))
     }
 
-    pub async fn move_replica(&self, request: MoveRequest) -> Result<Done> {
+    pub async fn move_replica(&self, caller: &Caller, request: MoveRequest) -> Result<Done> {
         let (from, to) = (node_id("from", request.from)?, node_id("to", request.to)?);
         logged(
             request,
-            self.long_running_client().move_replica(RangeId(request.range), from, to).await,
+            caller
+                .acting_through(self.long_running_client())
+                .move_replica(RangeId(request.range), from, to)
+                .await,
         )
     }
 
-    pub async fn lease(&self, request: LeaseRequest) -> Result<Done> {
+    pub async fn lease(&self, caller: &Caller, request: LeaseRequest) -> Result<Done> {
         let to = node_id("to", request.to)?;
-        logged(request, self.long_running_client().move_lease(RangeId(request.range), to).await)
+        logged(
+            request,
+            caller
+                .acting_through(self.long_running_client())
+                .move_lease(RangeId(request.range), to)
+                .await,
+        )
     }
 
-    pub async fn decommission(&self, request: DutyRequest) -> Result<Done> {
-        let result = self.client().decommission(node_id("node", request.node)?).await;
+    pub async fn decommission(&self, caller: &Caller, request: DutyRequest) -> Result<Done> {
+        let result =
+            caller.acting_through(self.client()).decommission(node_id("node", request.node)?).await;
         logged((Duty::Decommission, request), result.map_err(|error| error.blaming("node")))
     }
 
-    pub async fn recommission(&self, request: DutyRequest) -> Result<Done> {
-        let result = self.client().recommission(node_id("node", request.node)?).await;
+    pub async fn recommission(&self, caller: &Caller, request: DutyRequest) -> Result<Done> {
+        let result =
+            caller.acting_through(self.client()).recommission(node_id("node", request.node)?).await;
         logged((Duty::Serve, request), result.map_err(|error| error.blaming("node")))
     }
 
-    pub async fn drain(&self, request: DrainRequest) -> Result<Done> {
+    pub async fn drain(&self, caller: &Caller, request: DrainRequest) -> Result<Done> {
+        let drain = Operation::Drain(self.health.node);
+        caller.announce(drain, &self.client()).await?;
         let drained = self.health.transfer_leases(LONG_TIMEOUT_FACTOR * self.timeout).await;
         logged(request, drained.then_some(()).ok_or(Error::OutcomeUnknown))
     }

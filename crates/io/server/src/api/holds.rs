@@ -8,7 +8,7 @@ use super::{
     Api, Result,
     convert::{self, parse_legs, when},
 };
-use crate::proto::*;
+use crate::{access::Caller, proto::*};
 
 impl Api {
     pub async fn place_hold(&self, hold: Hold) -> Result<HoldReceipt> {
@@ -54,30 +54,51 @@ impl Api {
         self.metrics.observe("get_hold", find).await
     }
 
-    pub async fn freeze_account(&self, request: ChangeStateRequest) -> Result<Receipt> {
-        self.change("freeze_account", request.account, request.id, Change::Freeze).await
+    pub async fn freeze_account(
+        &self,
+        caller: &Caller,
+        request: ChangeStateRequest,
+    ) -> Result<Receipt> {
+        self.change(caller, "freeze_account", request.account, request.id, Change::Freeze).await
     }
 
-    pub async fn unfreeze_account(&self, request: ChangeStateRequest) -> Result<Receipt> {
-        self.change("unfreeze_account", request.account, request.id, Change::Unfreeze).await
+    pub async fn unfreeze_account(
+        &self,
+        caller: &Caller,
+        request: ChangeStateRequest,
+    ) -> Result<Receipt> {
+        self.change(caller, "unfreeze_account", request.account, request.id, Change::Unfreeze).await
     }
 
-    pub async fn close_account(&self, request: ChangeStateRequest) -> Result<Receipt> {
-        self.change("close_account", request.account, request.id, Change::Close).await
+    pub async fn close_account(
+        &self,
+        caller: &Caller,
+        request: ChangeStateRequest,
+    ) -> Result<Receipt> {
+        self.change(caller, "close_account", request.account, request.id, Change::Close).await
     }
 
-    pub async fn set_credit_limit(&self, request: SetCreditLimitRequest) -> Result<Receipt> {
+    pub async fn set_credit_limit(
+        &self,
+        caller: &Caller,
+        request: SetCreditLimitRequest,
+    ) -> Result<Receipt> {
         let change = Change::CreditLimit(request.credit_limit);
-        self.change("set_credit_limit", request.account, request.id, change).await
+        self.change(caller, "set_credit_limit", request.account, request.id, change).await
     }
 
-    pub async fn set_metadata(&self, request: SetMetadataRequest) -> Result<Receipt> {
+    pub async fn set_metadata(
+        &self,
+        caller: &Caller,
+        request: SetMetadataRequest,
+    ) -> Result<Receipt> {
         let change = Change::Metadata(request.metadata.unwrap_or_default());
-        self.change("set_metadata", request.account, request.id, change).await
+        self.change(caller, "set_metadata", request.account, request.id, change).await
     }
 
     async fn change(
         &self,
+        caller: &Caller,
         operation: &'static str,
         account: u64,
         id: Option<String>,
@@ -86,7 +107,8 @@ impl Api {
         let make = async {
             let id = id.unwrap_or_else(|| format!("{:032x}", rand::random::<u128>()));
             let id = TransferId::new(&id)?;
-            let made = self.client().change_account(AccountId(account), &id, change).await?;
+            let client = caller.acting_through(self.client());
+            let made = client.change_account(AccountId(account), &id, change).await?;
             Ok(Receipt::of_change(made.ok_or_else(|| Problem::no_account(account))?))
         };
         self.metrics.observe(operation, make).await

@@ -4,29 +4,43 @@ use tally_client::{AccountId, Client, Timestamp, TransferId};
 use tally_types::limits::transaction_weight;
 
 use super::{Api, DEFAULT_PAGE, Result, batch, convert::when};
-use crate::proto::*;
+use crate::{
+    access::{Caller, OnBehalf},
+    proto::*,
+};
 
 /// The most items in one request.
 const MAX_BATCH: usize = 1 << 16;
 
 impl Api {
-    pub async fn open_account(&self, account: NewAccount) -> Result<OpenedAccount> {
-        self.metrics.observe("open_account", open(&self.client(), account)).await
+    pub async fn open_account(
+        &self,
+        caller: &Caller,
+        account: NewAccount,
+    ) -> Result<OpenedAccount> {
+        let client = caller.acting_through(self.client());
+        self.metrics.observe("open_account", open(&client, account)).await
     }
 
-    pub async fn open_accounts(&self, batch: OpenAccountsRequest) -> Result<OpenAccountsResponse> {
-        self.open_each(batch.accounts.into_iter().map(Ok)).await
+    pub async fn open_accounts(
+        &self,
+        caller: &Caller,
+        batch: OpenAccountsRequest,
+    ) -> Result<OpenAccountsResponse> {
+        self.open_each(caller, batch.accounts.into_iter().map(Ok)).await
     }
 
     /// Takes items that could not be read as well, to give each its place among the results.
     pub async fn open_each(
         &self,
+        caller: &Caller,
         accounts: impl ExactSizeIterator<Item = Result<NewAccount>>,
     ) -> Result<OpenAccountsResponse> {
         use open_account_result::Opening::{Opened, Problem};
         let batch = async {
             limit("accounts", accounts.len())?;
-            let (client, accounts) = (&self.client(), accounts.map(|account| Ok((account?, 1))));
+            let client = &caller.acting_through(self.client());
+            let accounts = accounts.map(|account| Ok((account?, 1)));
             Ok(batch::each(accounts, self.timeout, |account, _| open(client, account)).await)
         };
         let results = self.metrics.observe("open_accounts", batch).await?.into_iter();
@@ -130,7 +144,7 @@ fn limit(field: &str, items: usize) -> Result<()> {
     }
 }
 
-async fn open(client: &Client, account: NewAccount) -> Result<OpenedAccount> {
+async fn open(client: &Client<OnBehalf>, account: NewAccount) -> Result<OpenedAccount> {
     let id = account.id;
     let opened = client.open_account(account.try_into()?).await?;
     let status = if opened.created { "created" } else { "exists" }.into();

@@ -17,13 +17,12 @@ use std::{
 
 use prost::Message;
 use tally_client::{AccountId, When};
-use tally_security::Role;
 use tally_types::{Denial, limits::transaction_weight};
 use tokio::sync::mpsc;
 
 use super::{Api, DEFAULT_PAGE, Result};
 use crate::{
-    access::rules,
+    access::{Caller, rules},
     proto::{stream_answer::Reply, stream_request::Call, *},
 };
 
@@ -46,7 +45,7 @@ const ANSWER_BYTES: usize = 1 << 20;
 /// One stream's requests.
 pub struct Window {
     api: Arc<Api>,
-    role: Role,
+    caller: Caller,
     weight: usize,
     /// The window is what bounds this channel.
     sender: mpsc::UnboundedSender<Finished>,
@@ -77,10 +76,9 @@ impl Ticket {
 }
 
 impl Window {
-    /// For a caller with this `role`.
-    pub fn new(api: Arc<Api>, role: Role) -> Self {
+    pub fn new(api: Arc<Api>, caller: Caller) -> Self {
         let (sender, finished) = mpsc::unbounded_channel();
-        Self { api, role, weight: 0, sender, finished }
+        Self { api, caller, weight: 0, sender, finished }
     }
 
     pub fn is_empty(&self) -> bool {
@@ -102,7 +100,7 @@ impl Window {
                 let problem = Problem::invalid("call", "is missing, or newer than this node");
                 ticket.answer(None, Err(problem));
             }
-            Some(call) if !self.role.may(rules::of_stream_call(&call)) => {
+            Some(call) if !self.caller.role.may(rules::of_stream_call(&call)) => {
                 ticket.answer(None, Err(Denial::Forbidden.into()));
             }
             Some(Call::CreateTransfer(transfer)) => self.create_transfer(transfer, ticket, now),
@@ -110,8 +108,8 @@ impl Window {
                 self.get_account(id, ticket, now);
             }
             Some(call) => {
-                let api = self.api.clone();
-                tokio::spawn(async move { ticket.answer(None, run(&api, call).await) });
+                let (api, caller) = (self.api.clone(), self.caller.clone());
+                tokio::spawn(async move { ticket.answer(None, run(&api, &caller, call).await) });
             }
         }
     }
@@ -162,14 +160,14 @@ impl Drop for Window {
     }
 }
 
-async fn run(api: &Api, call: Call) -> Result<Reply> {
+async fn run(api: &Api, caller: &Caller, call: Call) -> Result<Reply> {
     Ok(match call {
         Call::CreateTransfer(request) => Reply::Receipt(api.create_transfer(request).await?),
         Call::GetAccount(request) => Reply::Account(api.get_account(request).await?),
         Call::GetBalances(request) => Reply::Balances(api.get_balances(request).await?),
         Call::GetTransfer(request) => Reply::Transfer(api.get_transfer(request).await?),
         Call::ListEntries(request) => Reply::Statement(api.list_entries(request).await?),
-        Call::OpenAccount(request) => Reply::Opened(api.open_account(request).await?),
+        Call::OpenAccount(request) => Reply::Opened(api.open_account(caller, request).await?),
         Call::PlaceHold(request) => Reply::HoldReceipt(api.place_hold(request).await?),
         Call::CaptureHold(request) => Reply::Receipt(api.capture_hold(request).await?),
         Call::VoidHold(request) => Reply::Receipt(api.void_hold(request).await?),

@@ -12,7 +12,7 @@ use tally_client::grpc::proto::{
     Batch, MemberAddress, MembersRequest, MembersResponse, routing_server,
 };
 use tally_client::grpc::{check_format, state_format};
-use tally_security::{Permission, Role};
+use tally_security::Permission;
 use tally_types::{
     Call, Contents, DataRequest, Denial, NodeId, RangeRequest, Rejection, Reply,
     Request::Directory, Restore, ScanKind, Set, wire,
@@ -24,7 +24,7 @@ use tracing::Span;
 
 use super::WriteValidator;
 use crate::{
-    access::{Grant, rules},
+    access::{Caller, Grant, rules},
     peer::Peers,
     sessions::{Calls, Sessions},
 };
@@ -55,19 +55,23 @@ impl routing_server::Routing for Routing {
         // stall the receiver at the inbox.
         let (stop, validator) = (self.stop.clone(), self.validator.clone());
         let (_, mut extensions, batches) = request.into_parts();
+        let caller = Caller::of(&extensions);
         let (grant, from) =
             (extensions.remove::<Grant>(), extensions.remove::<ConnectInfo<SocketAddr>>());
         let span =
             grant.as_ref().zip(from).map_or_else(Span::none, |(grant, from)| grant.span(from.0));
-        let role = grant.as_ref().map_or(Role::Admin, Grant::role);
-        let caller =
-            Caller { role, span, logged_tasks: Mutex::default(), first_refusal: Once::new() };
+        let guard = SessionGuard {
+            caller,
+            span,
+            logged_tasks: Mutex::default(),
+            first_refusal: Once::new(),
+        };
         let receiver = tokio::spawn(async move {
             let session = async {
                 tokio::select! {
                     biased;
                     problem = Grant::lapse(grant.as_ref()) => Err(problem.into()),
-                    ending = receive(batches, &calls, &caller, &validator) => ending,
+                    ending = receive(batches, &calls, &guard, &validator) => ending,
                 }
             };
             let ending = stop.run_until_cancelled(session).await;
@@ -98,19 +102,19 @@ impl routing_server::Routing for Routing {
     }
 }
 
-/// Who is calling. On a node without tokens, everybody is an admin.
-struct Caller {
-    role: Role,
+/// Checks each call of one session.
+struct SessionGuard {
+    caller: Caller,
     span: Span,
     /// An operator's task takes many calls, so a session logs only the first call of each task.
     logged_tasks: Mutex<Set<&'static str>>,
     first_refusal: Once,
 }
 
-impl Caller {
+impl SessionGuard {
     fn permit(&self, request: &tally_types::Request) -> Result<(), Rejection> {
         let need = rules::of_request(request);
-        if !self.role.may(need) {
+        if !self.caller.role.may(need) {
             self.first_refusal
                 .call_once(|| tracing::warn!(parent: &self.span, ?need, "refused a call"));
             return Err(Rejection::Denied(Denial::Forbidden));
@@ -162,7 +166,7 @@ fn operator_task(request: &tally_types::Request) -> Option<&'static str> {
 async fn receive(
     mut batches: Streaming<Batch>,
     calls: &Calls,
-    caller: &Caller,
+    guard: &SessionGuard,
     validator: &WriteValidator,
 ) -> Result<(), Status> {
     let malformed = |error: wire::Malformed| Status::invalid_argument(error.to_string());
@@ -172,11 +176,11 @@ async fn receive(
         while left > 0 {
             let count = left.min(CHUNK);
             left -= count;
-            let (mut admitted, refused) = admit(&mut bytes, count, caller).map_err(malformed)?;
+            let (mut admitted, refused) = admit(&mut bytes, count, guard).map_err(malformed)?;
             if !refused.is_empty() {
                 calls.refuse(refused);
             }
-            validator.divert(&mut admitted, calls);
+            validator.divert(&mut admitted, &guard.caller, calls);
             if !calls.submit(admitted).await {
                 return Err(Status::aborted("too many replies were left unread"));
             }
@@ -190,12 +194,12 @@ async fn receive(
 fn admit(
     bytes: &mut &[u8],
     count: usize,
-    caller: &Caller,
+    guard: &SessionGuard,
 ) -> Result<(Vec<Call>, Vec<Reply>), wire::Malformed> {
     let (mut admitted, mut refused) = (Vec::with_capacity(count), Vec::new());
     for _ in 0..count {
         let call: Call = wire::take(bytes)?;
-        match caller.permit(&call.request) {
+        match guard.permit(&call.request) {
             Ok(()) => admitted.push(call),
             Err(rejection) => refused.push(Reply { id: call.id, result: Err(rejection) }),
         }

@@ -16,7 +16,6 @@ use prost::{
     encoding::{DecodeContext, decode_key},
 };
 use tally_client::Error;
-use tally_security::Role;
 use tally_types::Overload;
 use tokio::sync::{Semaphore, SemaphorePermit};
 use tokio_util::sync::CancellationToken;
@@ -28,7 +27,7 @@ use tonic::{
 use tonic_prost::ProstEncoder;
 
 use crate::{
-    access::Grant,
+    access::{Caller, Grant},
     api::{Api, Window},
     proto::{Problem, StreamAnswers, StreamRequest, StreamRequests},
 };
@@ -74,8 +73,8 @@ impl LedgerStream {
         let permit = OPEN_STREAMS.try_acquire();
         let permit = permit.map_err(|_| Problem::overloaded(Overload::OpenStreams))?;
         let (_, mut extensions, messages) = request.into_parts();
+        let window = Window::new(self.api.clone(), Caller::of(&extensions));
         let (grant, stop) = (extensions.remove::<Grant>(), self.stop.clone());
-        let window = Window::new(self.api.clone(), grant.as_ref().map_or(Role::Admin, Grant::role));
         let cut_off = async move {
             let lapse = stop.run_until_cancelled(Grant::lapse(grant.as_ref())).await;
             let problem = lapse

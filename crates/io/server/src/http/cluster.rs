@@ -12,7 +12,7 @@ use super::{
     Answer,
     extract::{Payload, parameter},
 };
-use crate::{api::Api, proto::*};
+use crate::{access::Caller, api::Api, proto::*};
 
 pub fn routes() -> OpenApiRouter<Arc<Api>> {
     OpenApiRouter::new()
@@ -55,8 +55,12 @@ macro_rules! order {
         #[doc = $doc]
         #[utoipa::path(post, path = $path, request_body = $request,
                             responses((status = 200, body = $response, description = "Done.")))]
-        async fn $name(State(api): State<Arc<Api>>, body: Payload<$request>) -> Answer<$response> {
-            api.$name(body.0).await.map(Json)
+        async fn $name(
+            State(api): State<Arc<Api>>,
+            caller: Caller,
+            body: Payload<$request>,
+        ) -> Answer<$response> {
+            api.$name(&caller, body.0).await.map(Json)
         }
     };
 }
@@ -79,8 +83,13 @@ order!(
     "/v1/admin/drain",
     drain(DrainRequest) -> Done
 );
-order!(
-    "Has every replica hash its data up to one timestamp, and compares them.",
-    "/v1/admin/checksums",
-    compare_replicas(CompareReplicasRequest) -> Comparison
-);
+
+/// Has every replica hash its data up to one timestamp, and compares them.
+#[utoipa::path(post, path = "/v1/admin/checksums", request_body = CompareReplicasRequest,
+    responses((status = 200, body = Comparison, description = "Done.")))]
+async fn compare_replicas(
+    State(api): State<Arc<Api>>,
+    Payload(request): Payload<CompareReplicasRequest>,
+) -> Answer<Comparison> {
+    api.compare_replicas(request).await.map(Json)
+}

@@ -19,7 +19,7 @@ use super::{
     json::{self, decimal, verbatim},
     ledger::{Outcome, status_of},
 };
-use crate::{api::Api, proto::*};
+use crate::{access::Caller, api::Api, proto::*};
 
 pub fn routes() -> OpenApiRouter<Arc<Api>> {
     OpenApiRouter::new()
@@ -155,10 +155,11 @@ macro_rules! state_change {
         async fn $name(
             State(api): State<Arc<Api>>,
             Segments(account): Segments<String>,
+            caller: Caller,
             Payload(StateChange { id }): Payload<StateChange>,
         ) -> Outcome<Receipt> {
             let account = number("account", &account)?;
-            api.$name(ChangeStateRequest { account, id }).await.map(outcome)
+            api.$name(&caller, ChangeStateRequest { account, id }).await.map(outcome)
         }
     };
 }
@@ -186,10 +187,11 @@ state_change! {
 async fn set_credit_limit(
     State(api): State<Arc<Api>>,
     Segments(account): Segments<String>,
+    caller: Caller,
     Payload(CreditLimitChange { id, credit_limit }): Payload<CreditLimitChange>,
 ) -> Outcome<Receipt> {
     let request = SetCreditLimitRequest { account: number("account", &account)?, id, credit_limit };
-    api.set_credit_limit(request).await.map(outcome)
+    api.set_credit_limit(&caller, request).await.map(outcome)
 }
 
 /// Replaces an account's metadata.
@@ -200,10 +202,11 @@ async fn set_credit_limit(
 async fn set_metadata(
     State(api): State<Arc<Api>>,
     Segments(account): Segments<String>,
+    caller: Caller,
     Payload(MetadataChange { id, metadata }): Payload<MetadataChange>,
 ) -> Outcome<Receipt> {
     let request = SetMetadataRequest { account: number("account", &account)?, id, metadata };
-    api.set_metadata(request).await.map(outcome)
+    api.set_metadata(&caller, request).await.map(outcome)
 }
 
 /// Reads an account's metadata, now or at a past timestamp.

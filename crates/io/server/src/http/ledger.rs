@@ -16,7 +16,7 @@ use super::{
     extract::{Payload, Segments, moment, number, parameter},
     json,
 };
-use crate::{api::Api, body::WholeBody, proto::*};
+use crate::{access::Caller, api::Api, body::WholeBody, proto::*};
 
 pub fn routes() -> OpenApiRouter<Arc<Api>> {
     OpenApiRouter::new()
@@ -50,9 +50,10 @@ fn items<T: DeserializeOwned>(
     responses((status = 200, body = OpenedAccount, description = "Done.")))]
 async fn open_account(
     State(api): State<Arc<Api>>,
+    caller: Caller,
     Payload(account): Payload<NewAccount>,
 ) -> Answer<OpenedAccount> {
-    api.open_account(account).await.map(Json)
+    api.open_account(&caller, account).await.map(Json)
 }
 
 /// Opens many accounts, each independently.
@@ -60,6 +61,7 @@ async fn open_account(
     responses((status = 200, body = OpenAccountsResponse, description = "Done.")))]
 async fn open_accounts(
     State(api): State<Arc<Api>>,
+    caller: Caller,
     body: WholeBody,
 ) -> Answer<OpenAccountsResponse> {
     #[derive(Deserialize)]
@@ -70,7 +72,7 @@ async fn open_accounts(
     }
 
     let Batch { accounts } = json::parse(&body.bytes)?;
-    api.open_each(items(accounts)).await.map(Json)
+    api.open_each(&caller, items(accounts)).await.map(Json)
 }
 
 /// Commits or declines a transfer, once however often it is sent.

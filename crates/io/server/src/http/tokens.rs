@@ -6,7 +6,7 @@ use axum::{Json, extract::State};
 use utoipa_axum::{router::OpenApiRouter, routes};
 
 use super::{Answer, extract::Payload};
-use crate::{api::Api, proto::*};
+use crate::{access::Caller, api::Api, proto::*};
 
 pub fn routes() -> OpenApiRouter<Arc<Api>> {
     OpenApiRouter::new().routes(routes!(create_token, list_tokens)).routes(routes!(revoke_token))
@@ -17,9 +17,10 @@ pub fn routes() -> OpenApiRouter<Arc<Api>> {
     responses((status = 200, body = CreatedToken, description = "Done.")))]
 async fn create_token(
     State(api): State<Arc<Api>>,
+    caller: Caller,
     body: Payload<NewToken>,
 ) -> Answer<CreatedToken> {
-    api.create_token(body.0).await.map(Json)
+    api.create_token(&caller, body.0).await.map(Json)
 }
 
 /// Lists the tokens that have not been revoked.
@@ -34,7 +35,8 @@ async fn list_tokens(State(api): State<Arc<Api>>) -> Answer<TokenList> {
     responses((status = 200, body = TokenHolder, description = "Done.")))]
 async fn revoke_token(
     State(api): State<Arc<Api>>,
+    caller: Caller,
     body: Payload<RevokeTokenRequest>,
 ) -> Answer<TokenHolder> {
-    api.revoke_token(body.0).await.map(Json)
+    api.revoke_token(&caller, body.0).await.map(Json)
 }

@@ -1,0 +1,225 @@
+//! The action log: who changed an account, the cluster or its tokens, and when. It is what is often
+//! called an audit trail. In this code an *audit* is a sum of the books.
+//!
+//! Each action is one row, written once. The row's timestamp is the action's.
+//!
+//! ```text
+//! 05 | account, big-endian | 00 | id      a change to the account, written by that same transaction
+//! 05 | account, big-endian | 01 | name    a request to open the account with `allow_negative`
+//! 00 | u | nonce                          a request about the cluster or its tokens
+//! ```
+//!
+//! Actions on accounts belong to the books, and so are in backups. The others lie in the directory's
+//! range. They describe one cluster, and anywhere else they would keep it from being restored into.
+//!
+//! Only a server writes these rows, since only it knows who is calling.
+
+use std::net::SocketAddr;
+
+use serde::{Deserialize, Serialize};
+use tally_types::{
+    Action, Contents, DIRECTORY_PREFIX, DataRequest, DirectoryRequest, Duty, Expect, Key, NodeId,
+    Op, Order, Position, RangeRequest, Request, Restore, Span, Timestamp, Value, Version, wire,
+};
+
+use crate::{AccountId, Amendment, Change, Error, keys};
+
+/// The first byte of the keys of actions on accounts.
+const PREFIX: u8 = 5;
+const CLUSTER_PREFIX: [u8; 2] = [DIRECTORY_PREFIX, b'u'];
+
+/// Who made a request.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Actor {
+    /// The name of its token. `None` in a cluster that has no tokens.
+    pub name: Option<String>,
+    /// Where its connection came from.
+    pub address: SocketAddr,
+}
+
+/// Something that the log records.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[allow(missing_docs, reason = "each variant's comment covers its fields")]
+pub enum Operation {
+    /// A change to an account, with its id. The text of new metadata is left out.
+    Change { account: AccountId, id: String, change: Change },
+    /// Opening an account that may go negative without limit.
+    OpenUnlimited(AccountId),
+    /// An order to the directory.
+    Order(Order),
+    /// Having a node give up its leases.
+    Drain(NodeId),
+    /// Making a token.
+    CreateToken { name: String, role: String },
+    /// Revoking a token.
+    RevokeToken { name: String },
+    /// Taking a backup.
+    Backup,
+    /// Restoring the backup that has this timestamp.
+    Restore(Timestamp),
+    /// Opening the ranges that a restore had shut.
+    CallOffRestore,
+}
+
+impl Operation {
+    /// The operation that `request` begins, if the log records it. A backup or a restore asks every
+    /// range in turn, and begins with the first.
+    #[inline]
+    pub fn of(request: &Request) -> Option<Self> {
+        match request {
+            Request::Data(DataRequest::Commit(transaction)) => {
+                Amendment::of(transaction).map(|amendment| amendment.operation())
+            }
+            Request::Data(DataRequest::Write(op)) => match op.action {
+                Action::Put { minimum: ..0, .. } => {
+                    keys::parse_account(&op.key).map(Self::OpenUnlimited)
+                }
+                _ => None,
+            },
+            Request::Directory(request) => match &**request {
+                DirectoryRequest::Order(order) => Some(Self::Order(order.clone())),
+                _ => None,
+            },
+            Request::Range(request) => Self::of_range(request),
+            _ => None,
+        }
+    }
+
+    fn of_range(request: &RangeRequest) -> Option<Self> {
+        let operation = match request {
+            RangeRequest::Backup(_) => Self::Backup,
+            RangeRequest::Restore(step) => match **step {
+                Restore::Advance(_, Contents::Loading { backup, .. }) => Self::Restore(backup),
+                Restore::Advance(_, Contents::Written) => Self::CallOffRestore,
+                _ => return None,
+            },
+            _ => return None,
+        };
+        (*request.position() == Span::of_schemas().start).then_some(operation)
+    }
+
+    /// Whether it lets an account go below zero, which is how money is created.
+    pub fn grants_credit(&self) -> bool {
+        matches!(
+            self,
+            Self::OpenUnlimited(_) | Self::Change { change: Change::CreditLimit(1..), .. }
+        )
+    }
+
+    /// Whether it is logged by the transaction that does it, and so is in the log if and only if it
+    /// was done. Any other operation is logged first, and may then fail.
+    pub fn is_atomic(&self) -> bool {
+        matches!(self, Self::Change { .. })
+    }
+
+    /// What the interfaces say of an operation that is in the log.
+    pub fn status(&self) -> &'static str {
+        if self.is_atomic() { "done" } else { "requested" }
+    }
+
+    /// The account that it is on, if any.
+    pub fn account(&self) -> Option<AccountId> {
+        match self {
+            Self::Change { account, .. } | Self::OpenUnlimited(account) => Some(*account),
+            _ => None,
+        }
+    }
+
+    /// The name that the interfaces give it, and its arguments in words.
+    pub fn describe(&self) -> (&'static str, String) {
+        match self {
+            Self::Change { id, change, .. } => match change {
+                Change::Freeze => ("freeze", format!("id {id}")),
+                Change::Unfreeze => ("unfreeze", format!("id {id}")),
+                Change::Close => ("close", format!("id {id}")),
+                Change::CreditLimit(limit) => ("set_credit_limit", format!("to {limit}, id {id}")),
+                Change::Metadata(_) => ("set_metadata", format!("id {id}")),
+            },
+            Self::OpenUnlimited(_) => ("open_account", "with allow_negative".into()),
+            Self::Order(order) => describe_order(order),
+            Self::Drain(node) => ("drain", format!("node {node}")),
+            Self::CreateToken { name, role } => ("create_token", format!("{name}, as {role}")),
+            Self::RevokeToken { name } => ("revoke_token", name.clone()),
+            Self::Backup => ("backup", String::new()),
+            Self::Restore(backup) => ("restore", format!("backup {backup}")),
+            Self::CallOffRestore => ("call_off_restore", String::new()),
+        }
+    }
+
+    /// The key of its row. A repeat of a request must give the same `nonce`.
+    fn key(&self, actor: &Actor, nonce: u64) -> Key {
+        let on_account = |account: &AccountId, kind: u8, rest: &str| {
+            Key::concat(&[&[PREFIX], &account.0.to_be_bytes(), &[kind], rest.as_bytes()])
+        };
+        match self {
+            Self::Change { account, id, .. } => on_account(account, 0, id),
+            // Applications open their accounts again at every start.
+            Self::OpenUnlimited(account) => {
+                on_account(account, 1, actor.name.as_deref().unwrap_or_default())
+            }
+            _ => Key::concat(&[&CLUSTER_PREFIX, &nonce.to_be_bytes()]),
+        }
+    }
+
+    /// The write that logs it, unless its row exists.
+    pub fn logging(&self, actor: &Actor, nonce: u64) -> Op {
+        let value = Value::new(&wire::encode(&(actor, self)));
+        let action = Action::Put { value, minimum: 0 };
+        Op { key: self.key(actor, nonce), expect: Expect::Absent, action }
+    }
+}
+
+fn describe_order(order: &Order) -> (&'static str, String) {
+    match order {
+        Order::Split(position) => match keys::owner(&position.key) {
+            Some((account, _)) => ("split", format!("at account {account}")),
+            None => ("split", format!("at key {}", position.key.escape_ascii())),
+        },
+        Order::Move { range, from, to } => {
+            ("move", format!("range {range} from node {from} to node {to}"))
+        }
+        Order::Lease { range, to } => ("lease", format!("range {range} to node {to}")),
+        Order::Assign(node, Duty::Decommission) => ("decommission", format!("node {node}")),
+        Order::Assign(node, Duty::Serve) => ("recommission", format!("node {node}")),
+        Order::Merge(range) => ("merge", format!("range {range}")),
+    }
+}
+
+/// One entry of the log.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct LoggedAction {
+    /// When it was logged. For a change to an account, that is the change's own timestamp.
+    pub timestamp: Timestamp,
+    /// Who asked for it.
+    pub actor: Actor,
+    /// What was asked for.
+    pub operation: Operation,
+}
+
+impl LoggedAction {
+    /// Reads the value of a row that was written at `timestamp`.
+    pub fn from_row(timestamp: Timestamp, value: &[u8]) -> Result<Self, Error> {
+        let (actor, operation) = wire::decode(value).or(Err(Error::Unintelligible))?;
+        Ok(Self { timestamp, actor, operation })
+    }
+
+    /// Reads a version that a scan of [`spans`] found.
+    pub fn from_version(Version { head, .. }: &Version) -> Result<Self, Error> {
+        Self::from_row(head.written, &head.row.as_ref().ok_or(Error::Unintelligible)?.value)
+    }
+}
+
+/// Where the actions on one account lie, or else all actions.
+pub fn spans(account: Option<AccountId>) -> Vec<Span> {
+    let Some(account) = account else { return vec![cluster_span(), Span::of_prefix(PREFIX)] };
+    let position =
+        |kind| Position::of(Key::concat(&[&[PREFIX], &account.0.to_be_bytes(), &[kind]]));
+    vec![Span { start: position(0), end: position(2) }]
+}
+
+/// The actions that lie in the directory's range.
+pub(crate) fn cluster_span() -> Span {
+    let [prefix, kind] = CLUSTER_PREFIX;
+    let [start, end] = [kind, kind + 1].map(|kind| Position::of(Key::new(&[prefix, kind])));
+    Span { start, end }
+}

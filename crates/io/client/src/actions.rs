@@ -1,0 +1,74 @@
+//! Reading the action log.
+
+use tally_ledger::{
+    AccountId, Error, Invalid, MAX_ENTRIES,
+    actions::{self, LoggedAction},
+};
+use tally_types::{ScanKind, Scanned, Timestamp};
+
+use crate::{Client, Cluster, Via};
+
+/// Part of the action log.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct ActionPage {
+    /// Oldest first.
+    pub actions: Vec<LoggedAction>,
+    /// No action at or before this is still to come. It is the next page's `after`.
+    pub through: Timestamp,
+    /// Whether there are later actions already.
+    pub has_more: bool,
+}
+
+impl<C: Cluster> Client<C> {
+    /// Reads the first `limit` actions later than `after`, on one account or on anything. Actions
+    /// that share a timestamp stay on one page, even if that makes it longer.
+    pub async fn actions(
+        &self,
+        account: Option<AccountId>,
+        after: Option<Timestamp>,
+        limit: u32,
+    ) -> Result<ActionPage, Error> {
+        if !(1..=MAX_ENTRIES).contains(&limit) {
+            return Err(Invalid::new("limit", format!("must be 1 to {MAX_ENTRIES}")).into());
+        }
+        if let Some(after) = after {
+            self.check_moment("after", after).await?;
+        }
+        let (after, now) = (after.unwrap_or_default(), self.clock().await?.latest);
+        let mut page = ActionPage { actions: Vec::new(), through: now.max(after), has_more: false };
+        if after >= now {
+            return Ok(page);
+        }
+        // Rows come in order of key. Once the page is full, scans ask only for what would displace
+        // its last action.
+        for span in actions::spans(account) {
+            let mut rest = Some(span);
+            while let Some(span) = rest {
+                let scan = self.scan(span, page.through, ScanKind::Versions(after), Via::Route);
+                let (Scanned::Versions(versions), more) =
+                    scan.await.map_err(Error::at_picked_timestamp)?
+                else {
+                    return Err(Error::Unintelligible);
+                };
+                for (_, version) in &versions {
+                    page.actions.push(LoggedAction::from_version(version)?);
+                }
+                page.keep_oldest(limit as usize);
+                rest = more;
+            }
+        }
+        Ok(page)
+    }
+}
+
+impl ActionPage {
+    fn keep_oldest(&mut self, limit: usize) {
+        self.actions.sort_by_key(|action| action.timestamp);
+        let Some(last) = self.actions.get(limit - 1).map(|action| action.timestamp) else { return };
+        let kept = self.actions.partition_point(|action| action.timestamp <= last);
+        if kept < self.actions.len() {
+            self.actions.truncate(kept);
+            (self.through, self.has_more) = (last, true);
+        }
+    }
+}

@@ -1,0 +1,37 @@
+//! The `Actions` service.
+
+use tally_client::{AccountId, Timestamp};
+use tally_ledger::actions;
+
+use super::{Api, DEFAULT_PAGE, Result};
+use crate::proto::{ActionPage, ListActionsRequest, LoggedAction};
+
+impl Api {
+    pub async fn list_actions(&self, request: ListActionsRequest) -> Result<ActionPage> {
+        let (account, after) = (request.account.map(AccountId), request.after.map(Timestamp));
+        let (client, limit) = (self.long_running_client(), request.limit.unwrap_or(DEFAULT_PAGE));
+        Ok(client.actions(account, after, limit).await?.into())
+    }
+}
+
+impl From<tally_client::ActionPage> for ActionPage {
+    fn from(page: tally_client::ActionPage) -> Self {
+        let actions = page.actions.into_iter().map(LoggedAction::from).collect();
+        Self { actions, through: page.through.0, has_more: page.has_more }
+    }
+}
+
+impl From<actions::LoggedAction> for LoggedAction {
+    fn from(actions::LoggedAction { timestamp, actor, operation }: actions::LoggedAction) -> Self {
+        let (action, details) = operation.describe();
+        Self {
+            timestamp: timestamp.0,
+            caller: actor.name,
+            address: actor.address.to_string(),
+            action: action.into(),
+            account: operation.account().map(|account| account.0),
+            details,
+            status: operation.status().into(),
+        }
+    }
+}

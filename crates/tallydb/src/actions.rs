@@ -1,0 +1,45 @@
+//! `tallydb actions`.
+
+use serde_json::json;
+use tally_client::{AccountId, Client, Timestamp};
+use tally_server::proto::ActionPage;
+
+use crate::{
+    output::{Output, table, time},
+    remote::{Verb, parse_time},
+};
+
+#[derive(Debug, clap::Args)]
+pub struct Actions {
+    /// Only actions on this account
+    #[arg(long)]
+    account: Option<u64>,
+    /// Only actions later than this timestamp or RFC 3339 time
+    #[arg(long, value_parser = parse_time)]
+    after: Option<Timestamp>,
+    #[arg(long, default_value_t = 100)]
+    limit: u32,
+}
+
+impl Verb for Actions {
+    async fn run(self, client: &Client, output: Output) -> anyhow::Result<()> {
+        let page = client.actions(self.account.map(AccountId), self.after, self.limit).await?;
+        let page = ActionPage::from(page);
+        let mut rows = table(["time", "caller", "from", "action", "account", "details", "status"]);
+        for action in &page.actions {
+            rows.add_row([
+                &time(Timestamp(action.timestamp)),
+                action.caller.as_deref().unwrap_or_default(),
+                &action.address,
+                &action.action,
+                &action.account.map(|account| account.to_string()).unwrap_or_default(),
+                // An id is the caller's own text, and must not be able to redraw the terminal.
+                &action.details.escape_debug().to_string(),
+                &action.status,
+            ]);
+        }
+        let more =
+            page.has_more.then(|| format!("\n\nFor later actions, add --after {}.", page.through));
+        output.print(format_args!("{rows}{}", more.unwrap_or_default()), json!(page))
+    }
+}

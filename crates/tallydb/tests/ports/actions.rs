@@ -1,0 +1,215 @@
+//! The action log, and the right to grant credit, by every way into a node.
+
+use std::collections::BTreeSet;
+
+use serde_json::{Value, json};
+use tally_client::{
+    AccountId, Change, Cluster as _, Denial, Error, NewAccount, NodeId, TransferId, Via, When, grpc,
+};
+use tally_ledger::{
+    Amendment,
+    actions::{Actor, Operation},
+};
+use tally_security::Role;
+use tally_server::proto::{
+    self, ChangeStateRequest, ListActionsRequest, actions_client::ActionsClient,
+    ledger_client::LedgerClient, stream_request::Call,
+};
+use tally_types::{DataRequest, Failure, Request};
+
+use crate::{
+    Cluster, eventually,
+    security::Secure,
+    send_once,
+    stream::{Exchange, gist},
+};
+
+fn id(id: &str) -> TransferId {
+    TransferId::new(id).unwrap()
+}
+
+/// A page's actions as lines, without what differs from run to run.
+fn lines(page: &Value) -> Vec<String> {
+    let line = |action: &Value| {
+        assert!(action["address"].as_str().unwrap().starts_with("127.0.0.1:"), "{action}");
+        let fields = ["caller", "action", "account", "details", "status"];
+        let words = fields.iter().filter_map(|field| action[field].as_str());
+        words.filter(|word| !word.is_empty()).collect::<Vec<_>>().join(" | ")
+    };
+    page["actions"].as_array().unwrap().iter().map(line).collect()
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn every_action_is_logged_with_its_caller_and_outlives_a_blackout() {
+    let secure = Secure::start(3);
+    let [alice, auditor] = [secure.create("alice", Role::Admin), secure.token(Role::Auditor)];
+    let list =
+        |query: &str| secure.ask(2, &auditor, &format!("GET /v1/actions?{query}"), json!({}));
+    let start = list("").ok()["through"].as_str().unwrap().to_owned();
+    let post = |token: &str, path: &str, body| secure.ask(1, token, &format!("POST {path}"), body);
+
+    let created = post(&alice, "/v1/admin/tokens", json!({"name": "till", "role": "app"})).ok();
+    let till = created["token"].as_str().unwrap();
+    for _ in 0..2 {
+        post(&alice, "/v1/accounts", json!({"id": 1, "allow_negative": true})).ok();
+    }
+    post(till, "/v1/accounts", json!({"id": 2})).ok();
+    let frozen = post(till, "/v1/accounts/2/freeze", json!({"id": "a"})).ok();
+    // Neither a retry by somebody else, nor a change that is declined, is an action.
+    post(&alice, "/v1/accounts/2/freeze", json!({"id": "a"})).ok();
+    post(till, "/v1/accounts/2/close", json!({"id": "b"})).expect(422);
+
+    let address = secure.0.node(3).grpc.to_string();
+    let channel = async |token| grpc::channel(&address, Some(&secure.credentials(token))).await;
+    let unfreeze = ChangeStateRequest { account: 2, id: Some("c".into()) };
+    LedgerClient::new(channel(till).await.unwrap()).unfreeze_account(unfreeze).await.unwrap();
+
+    let routing = secure.connect(&alice).await.unwrap();
+    routing.change_account(AccountId(2), &id("d"), Change::CreditLimit(500)).await.unwrap();
+    routing.split(AccountId(2)).await.unwrap();
+    routing.begin_backup().await.unwrap();
+    post(&alice, "/v1/admin/recommission", json!({"node": 2})).ok();
+    post(&alice, "/v1/admin/tokens/revoke", json!({"name": "till"})).ok();
+    post(&alice, "/v1/admin/tokens/revoke", json!({"name": "nobody"})).expect(404);
+    post(&alice, "/v1/admin/drain", json!({})).ok();
+
+    let nodes = [1, 2, 3].map(NodeId);
+    nodes.iter().for_each(|node| secure.0.lab.kill(*node).unwrap());
+    nodes.iter().for_each(|node| secure.0.lab.start(*node).unwrap());
+    let expected = [
+        "alice | create_token | till, as app | requested",
+        "alice | open_account | 1 | with allow_negative | requested",
+        "till | freeze | 2 | id a | done",
+        "till | unfreeze | 2 | id c | done",
+        "alice | set_credit_limit | 2 | to 500, id d | done",
+        "alice | split | at account 2 | requested",
+        "alice | backup | requested",
+        "alice | recommission | node 2 | requested",
+        "alice | revoke_token | till | requested",
+        "alice | drain | node 1 | requested",
+    ];
+    let all = list(&format!("after={start}")).ok();
+    assert_eq!(lines(&all), expected);
+    assert_eq!(all["actions"][2]["timestamp"], frozen["timestamp"]);
+    assert_eq!(lines(&list("account=2").ok()), expected[2..5]);
+
+    let (mut paged, mut after) = (Vec::new(), start.clone());
+    for has_more in [true, true, true, false] {
+        let page = list(&format!("after={after}&limit=3")).ok();
+        assert_eq!(page["has_more"], has_more);
+        paged.extend(lines(&page));
+        after = page["through"].as_str().unwrap().into();
+    }
+    assert_eq!(paged, expected);
+
+    let request = ListActionsRequest { after: start.parse().ok(), ..Default::default() };
+    let page = ActionsClient::new(channel(&auditor).await.unwrap()).list_actions(request).await;
+    assert_eq!(lines(&json!(page.unwrap().into_inner())), expected);
+    let mut command = secure.command(&format!("actions --after {start} --json --timeout 60s"));
+    let printed = command.env("TALLYDB_TOKEN", &auditor).output().unwrap();
+    assert_eq!(lines(&serde_json::from_slice(&printed.stdout).unwrap()), expected);
+
+    let app = secure.token(Role::App);
+    secure.ask(1, &app, "GET /v1/actions", json!({})).problem(403, "forbidden");
+    let refusal = secure.connect(&app).await.unwrap().actions(None, None, 10).await;
+    assert_eq!(refusal, Err(Denial::Forbidden.into()));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn only_a_treasurer_or_an_admin_lets_an_account_go_below_zero() {
+    const FORBIDDEN: Option<Error> = Some(Error::Denied(Denial::Forbidden));
+    let secure = Secure::start(1);
+    let [app, treasurer] = [Role::App, Role::Treasurer].map(|role| secure.token(role));
+    let post = |token: &str, path: &str, body| secure.ask(1, token, &format!("POST {path}"), body);
+    let bank = json!({"id": 1, "allow_negative": true});
+    let limit = |limit: i64| json!({"credit_limit": limit});
+
+    post(&app, "/v1/accounts", bank.clone()).problem(403, "forbidden");
+    let batch = post(&app, "/v1/accounts/batch", json!({"accounts": [bank, {"id": 2}]})).ok();
+    assert_eq!(batch["results"][0]["code"], "forbidden");
+    assert_eq!(batch["results"][1]["status"], "created");
+    post(&app, "/v1/accounts/2/credit_limit", limit(1)).problem(403, "forbidden");
+
+    let mut stream = Exchange::open(&secure.0.node(1), Some(&secure.credentials(&app))).await;
+    let opening = proto::NewAccount { id: 1, allow_negative: Some(true), ..Default::default() };
+    assert_eq!(gist(&stream.ask(Call::OpenAccount(opening)).await.unwrap()), "forbidden");
+
+    let routing = secure.connect(&app).await.unwrap();
+    let opening = NewAccount { allow_negative: true, ..NewAccount::new(AccountId(1)) };
+    assert_eq!(routing.open_account(opening).await.err(), FORBIDDEN);
+    let changed = routing.change_account(AccountId(2), &id("a"), Change::CreditLimit(1)).await;
+    assert_eq!(changed.err(), FORBIDDEN);
+    secure.ask(1, &app, "GET /v1/accounts/1", json!({})).expect(404);
+
+    post(&treasurer, "/v1/accounts", bank).ok();
+    post(&treasurer, "/v1/accounts/2/credit_limit", limit(500)).ok();
+    post(&treasurer, "/v1/audits", json!({})).problem(403, "forbidden");
+    post(&treasurer, "/v1/admin/split", json!({"account": 2})).problem(403, "forbidden");
+    // Taking credit away creates nothing.
+    post(&app, "/v1/accounts/2/credit_limit", limit(0)).ok();
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_client_cannot_write_to_the_log_itself() {
+    let cluster = Cluster::start(1);
+    let client = tally_client::Client::connect([cluster.node(1).grpc.to_string()]).await.unwrap();
+    let account = client.balance(AccountId(2), When::Now).await.unwrap().value.unwrap();
+    let actor = Actor { name: Some("mallory".into()), address: cluster.node(1).grpc };
+    let honest = Amendment::new(&account, id("a"), Change::Freeze).unwrap().request();
+    let Request::Data(DataRequest::Commit(transaction)) = &honest else { panic!() };
+    let mut signed = (**transaction).clone();
+    signed.ops.push(Operation::of(&honest).unwrap().logging(&actor, 0));
+    let lone = Operation::Backup.logging(&actor, 0);
+    for forged in [DataRequest::Commit(signed.into()), DataRequest::Write(lone.into())] {
+        let result = client.cluster().call(forged.into(), Via::Route).await;
+        assert!(matches!(result, Err(Failure::Invalid(_))), "{result:?}");
+    }
+}
+
+#[test]
+fn the_log_has_exactly_the_changes_that_were_made_while_nodes_were_killed() {
+    let cluster = Cluster::start(3);
+    // The log's rows now lie in another range than the account's.
+    cluster.post("/v1/admin/split", json!({"account": 300})).ok();
+    let path = "/v1/accounts/2/credit_limit";
+    let change = |number: u32| json!({"id": number.to_string(), "credit_limit": number});
+    let first_node = cluster.node(1);
+    std::thread::scope(|scope| {
+        let killer = scope.spawn(|| {
+            for node in [2, 3].map(NodeId) {
+                for account in [2, 300] {
+                    let found = cluster.get(&format!("/v1/ranges?account={account}")).ok();
+                    let lease = json!({"range": found["ranges"][0]["id"], "to": node});
+                    cluster.post("/v1/admin/lease", lease).ok();
+                }
+                cluster.lab.kill(node).unwrap();
+                cluster.lab.start(node).unwrap();
+                let is_ready =
+                    || send_once(&cluster.node(node.0), "GET", "/readyz", "").status == 200;
+                eventually(|| is_ready().then_some(()));
+            }
+        });
+        // No change is sent twice, so some may be left in doubt.
+        let mut sent = 0;
+        while !killer.is_finished() && sent < 900 {
+            sent += 1;
+            send_once(&first_node, "POST", path, &change(sent).to_string());
+        }
+    });
+
+    // Each logged change is in the account's history, at its own timestamp, and no other is.
+    let page = cluster.get("/v1/actions?account=2&limit=1000").ok();
+    let limit_at =
+        |at: u64| cluster.get(&format!("/v1/accounts/2?at={at}")).ok()["credit_limit"].take();
+    let (mut previous, mut seen) = (json!("0"), BTreeSet::new());
+    for action in page["actions"].as_array().unwrap() {
+        let at: u64 = action["timestamp"].as_str().unwrap().parse().unwrap();
+        assert_eq!(limit_at(at - 1), previous, "a change before {action} is not in the log");
+        previous = limit_at(at);
+        let limit = previous.as_str().unwrap();
+        assert_eq!(action["details"], format!("to {limit}, id {limit}"));
+        assert!(seen.insert(limit.to_owned()));
+    }
+    assert!(!seen.is_empty());
+    assert_eq!(limit_at(page["through"].as_str().unwrap().parse().unwrap()), previous);
+}
