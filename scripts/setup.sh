@@ -76,6 +76,7 @@ if [ "${1:-}" = outside ]; then
 fi
 if [ "${1:-}" = sql ]; then
     compgen -G '/usr/lib/postgresql/*/bin/initdb' >/dev/null || lacks_postgres=yes
+    has_venv || packages+=(python3-venv)
     has psql || packages+=(postgresql-client)
     has jq || packages+=(jq)
     has javac || packages+=(default-jdk-headless)
@@ -108,3 +109,4 @@ if [ ${#packages[@]} != 0 ] || ! has_chrony || [ -n "$lacks_promtool$lacks_postg
     install_from_debian
 fi
 [ "${1:-}" != deny ] || needs scripts/cargo-deny.txt
+[ "${1:-}" != sql ] || needs crates/tallydb/tests/ports/sql/requirements.txt

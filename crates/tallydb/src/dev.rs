@@ -97,6 +97,7 @@ impl Args {
             insecure: self.insecure,
             memory_mib: 512,
             sql_memory_mib: 256,
+            sql_spill_mib: 1024,
             cores: Some(2),
             is_alone: true,
             // A node that starts must first wait out twice this. The clock is far better than that.

@@ -88,6 +88,9 @@ pub struct Config {
     /// The memory that running SQL queries may hold together, in MiB, on top of that.
     #[arg(long, env = "TALLYDB_SQL_MEMORY_MIB", default_value_t = 1024)]
     pub sql_memory_mib: usize,
+    /// The disk that their sorts and groups may spill to together, in MiB, under the data directory.
+    #[arg(long, env = "TALLYDB_SQL_SPILL_MIB", default_value_t = 8192)]
+    pub sql_spill_mib: u64,
     /// The processor cores to size thread pools for [default: all].
     #[arg(long, env = "TALLYDB_CORES")]
     pub cores: Option<u16>,

@@ -40,6 +40,8 @@ pub fn watch(listener: TcpListener, config: &Config) -> io::Result<()> {
         format!("--client-timeout={}", humantime::format_duration(config.client_timeout)),
         format!("--node={}", member.grpc),
         format!("--memory-mib={}", config.sql_memory_mib),
+        format!("--spill-dir={}", config.data_dir.join("sql-spill").display()),
+        format!("--spill-mib={}", config.sql_spill_mib),
         format!("--threads={}", (member.cores / 2).clamp(2, 8)),
     ];
     arguments.extend(config.certs.iter().map(|dir| format!("--certs={}", dir.display())));

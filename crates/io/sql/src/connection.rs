@@ -7,7 +7,7 @@ use std::{collections::HashMap, future::pending, io, net, sync::Arc, time::Durat
 
 use futures::{SinkExt, StreamExt};
 use pgwire::{
-    api::{ClientInfo, PgWireConnectionState, portal::Format, results::Tag},
+    api::{ClientInfo, PgWireConnectionState, portal::Format},
     messages::{
         PgWireBackendMessage as Answer, PgWireFrontendMessage as Message,
         response::{EmptyQueryResponse, ReadyForQuery, TransactionStatus},
@@ -24,7 +24,8 @@ use tokio_util::codec::Framed;
 use crate::{
     error::{Error, Result},
     login::{SessionSlot, login},
-    query::{Portal, Prepared, Work},
+    portal::{Portal, Portals, Work},
+    query::Prepared,
     server::Server,
     session::Session,
     statement::{self, Command, Statement},
@@ -40,7 +41,7 @@ pub struct Connection {
     pub slot: SessionSlot,
     pub session: Session,
     pub statements: HashMap<String, Arc<Prepared>>,
-    pub portals: HashMap<String, Portal>,
+    pub portals: Portals,
 }
 
 impl Connection {
@@ -127,62 +128,65 @@ impl Connection {
         }
         for statement in statements {
             let prepared = self.prepare(statement, &[]).await?;
-            let mut portal = prepared.bind(&self.slot.server.engine, None, &Format::UnifiedText)?;
+            let work = prepared.bind(&self.slot.server.engine, None).await?;
+            let mut portal = Portal::new(work, &Format::UnifiedText, &self.portals)?;
             if !portal.fields.is_empty() {
                 self.send_description(&portal.fields).await?;
             }
-            self.run(&mut portal, usize::MAX).await?;
+            self.run_until_timeout(&mut portal, usize::MAX).await?;
         }
         Ok(())
     }
 
     pub async fn prepare(&self, statement: Statement, declared: &[u32]) -> Result<Prepared> {
-        if !matches!(statement, Statement::Command(Command::Commit | Command::Rollback)) {
+        if !matches!(&statement, Statement::Command(it) if it.ends_failure()) {
             self.refuse_if_failed()?;
         }
         Prepared::new(&self.slot.server.engine, statement, declared).await
     }
 
-    fn refuse_if_failed(&self) -> Result<()> {
+    pub fn refuse_if_failed(&self) -> Result<()> {
         if self.session.status() == TransactionStatus::Error { Err(Error::Aborted) } else { Ok(()) }
     }
 
-    /// Runs a portal until it ends, or has sent `max_rows` rows.
-    pub async fn run(&mut self, portal: &mut Portal, max_rows: usize) -> Result<()> {
-        match &portal.work {
-            Work::Nothing => {
-                return self.send(Answer::EmptyQueryResponse(EmptyQueryResponse::new())).await;
-            }
-            Work::Command(command) => {
-                let tag = Tag::new(self.obey(command)?);
-                return self.send(Answer::CommandComplete(tag.into())).await;
-            }
-            Work::Show(_) | Work::Query(_) => self.refuse_if_failed()?,
-        }
-        let limit = self.session.timeout();
+    pub async fn run_until_timeout(&mut self, portal: &mut Portal, max_rows: usize) -> Result<()> {
+        let limit = self.session.timeout().filter(|_| !matches!(portal.work, Work::Command(_)));
         let overdue = async {
             match limit {
                 Some(limit) => sleep(limit).await,
                 None => pending().await,
             }
         };
-        let (engine, session) = (&self.slot.server.engine, &mut self.session);
         tokio::select! {
             biased;
             () = overdue => Err(Error::Canceled("statement timeout")),
-            result = portal.send(engine, session, &mut self.socket, max_rows) => result,
+            result = self.run(portal, max_rows) => result,
         }
     }
 
     /// Returns the command's tag.
-    fn obey(&mut self, command: &Command) -> Result<&'static str> {
-        if let Command::Commit | Command::Rollback = command {
-            self.portals.clear();
-            let committed = self.session.end(matches!(command, Command::Commit));
-            return Ok(if committed { "COMMIT" } else { "ROLLBACK" });
+    pub fn obey(&mut self, command: &Command) -> Result<&'static str> {
+        if !command.ends_failure() {
+            self.refuse_if_failed()?;
         }
-        self.refuse_if_failed()?;
         Ok(match command {
+            Command::Commit | Command::Rollback => {
+                self.portals.clear();
+                let committed = self.session.end(matches!(command, Command::Commit));
+                if committed { "COMMIT" } else { "ROLLBACK" }
+            }
+            Command::Savepoint(name) => self.session.save(name).map(|()| "SAVEPOINT")?,
+            Command::Release(name) => self.session.release(name).map(|()| "RELEASE")?,
+            Command::RollbackTo(name) => self.session.roll_back_to(name).map(|()| "ROLLBACK")?,
+            Command::Close(Some(name)) => {
+                self.portals.remove(name).ok_or_else(|| Error::NoPortal(name.clone()))?;
+                "CLOSE CURSOR"
+            }
+            Command::Close(None) => {
+                self.portals.clear();
+                "CLOSE CURSOR ALL"
+            }
+            Command::Unlisten => "UNLISTEN",
             Command::Begin => {
                 self.session.begin();
                 "BEGIN"
@@ -200,7 +204,7 @@ impl Connection {
                 self.statements.clear();
                 self.session.reset_all().map(|()| "DISCARD ALL")?
             }
-            Command::SetTransaction | Command::Commit | Command::Rollback => "SET",
+            Command::SetTransaction => "SET",
         })
     }
 

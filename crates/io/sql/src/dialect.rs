@@ -12,11 +12,13 @@
 //! Testing for Software", 1998). A test here fails if something is allowed that it does not
 //! compare.
 
+pub mod array;
 mod bind;
 mod cast;
 pub mod catalog;
 mod function;
 mod interval;
+mod json;
 mod number;
 mod output;
 mod rewrite;
@@ -30,8 +32,9 @@ use datafusion::common::DataFusionError;
 pub use self::{
     bind::bind,
     function::register,
-    output::encode_columns,
-    rewrite::{column_title, rewrite, wire_type},
+    json::JSONB_VERSION,
+    output::{describe, encode_columns, numeric_modifier},
+    rewrite::{folded, rewrite, wire_type},
 };
 
 fn unsupported(what: impl std::fmt::Display) -> DataFusionError {

@@ -3,27 +3,23 @@
 use std::sync::Arc;
 
 use datafusion::{
-    arrow::datatypes::DataType,
+    arrow::datatypes::Field,
     common::{
-        Result, ScalarValue,
+        Result,
         tree_node::{Transformed, TreeNode},
     },
     execution::{
-        SendableRecordBatchStream, SessionState,
-        disk_manager::{DiskManagerBuilder, DiskManagerMode},
-        object_store::ObjectStoreUrl,
+        SendableRecordBatchStream, SessionState, object_store::ObjectStoreUrl,
         runtime_env::RuntimeEnvBuilder,
     },
-    logical_expr::{ColumnarValue, LogicalPlan, Volatility, create_udf},
+    logical_expr::LogicalPlan,
     physical_plan::{ExecutionPlan, coop::CooperativeExec, execute_stream},
     prelude::{SQLOptions, SessionConfig, SessionContext},
     sql::{parser, sqlparser::ast},
 };
-use datafusion_pg_catalog::{
-    pg_catalog::context::EmptyContextProvider, setup_pg_catalog, sql::PostgresCompatibilityParser,
-};
+use datafusion_pg_catalog::sql::PostgresCompatibilityParser;
 
-use crate::{dialect, session::Snapshot, statement, tables};
+use crate::{catalog, dialect, session::Snapshot, spill, statement, tables};
 
 pub const DATABASE: &str = "tallydb";
 /// The Postgres whose catalog is imitated. Clients choose their queries by it.
@@ -36,6 +32,12 @@ pub struct Plan {
     is_of_catalog: bool,
 }
 
+impl Plan {
+    pub fn columns(&self) -> Vec<Field> {
+        self.logical.schema().fields().iter().map(|it| (**it).clone()).collect()
+    }
+}
+
 pub struct Engine {
     context: SessionContext,
     /// Bends the catalog queries of known tools into ones that DataFusion can plan.
@@ -43,41 +45,31 @@ pub struct Engine {
 }
 
 impl Engine {
-    pub async fn new(memory_bytes: usize, threads: usize) -> Result<Self> {
-        let runtime = RuntimeEnvBuilder::new()
-            .with_memory_limit(memory_bytes, 1.0)
-            .with_disk_manager_builder(
-                DiskManagerBuilder::default().with_mode(DiskManagerMode::Disabled),
-            )
-            .build_arc()?;
+    pub async fn new(runtime: RuntimeEnvBuilder, threads: usize) -> Result<Self> {
+        let runtime = runtime.build_arc()?;
         runtime.deregister_object_store(ObjectStoreUrl::local_filesystem().as_ref())?;
         let config = SessionConfig::new()
             .with_default_catalog_and_schema(DATABASE, "public")
             .with_information_schema(true)
             .with_target_partitions(threads)
+            .with_batch_size(spill::BATCH_ROWS)
+            // The pool keeps room for merging. This would be taken by every sort, on every thread.
+            .with_sort_spill_reservation_bytes(0)
+            // Tools wrap a query in another, and expect its order to hold, as it does in PostgreSQL.
+            .set_bool("datafusion.sql_parser.enable_subquery_sort_elimination", false)
             .set_str("datafusion.execution.time_zone", "+00:00")
             .set_bool("datafusion.sql_parser.parse_float_as_decimal", true);
         let context = SessionContext::new_with_config_rt(config, runtime);
         tables::register(&context).await?;
-        setup_pg_catalog(&context, DATABASE, EmptyContextProvider).map_err(|error| *error)?;
+        catalog::register(&context).await?;
         dialect::register(&context);
-
-        let version = ColumnarValue::Scalar(ScalarValue::from(format!("PostgreSQL {VERSION}")));
-        let version = Arc::new(move |_: &[ColumnarValue]| Ok(version.clone()));
-        context.register_udf(create_udf(
-            "version",
-            Vec::new(),
-            DataType::Utf8,
-            Volatility::Stable,
-            version,
-        ));
         Ok(Self { context, lenient: PostgresCompatibilityParser::new() })
     }
 
     pub async fn plan(&self, mut query: ast::Statement) -> Result<Plan> {
         let is_of_catalog = statement::is_of_catalog(&query);
         if is_of_catalog {
-            dialect::catalog::check(&query)?;
+            dialect::catalog::rewrite(&mut query)?;
         } else {
             dialect::rewrite(&mut query)?;
         }

@@ -31,6 +31,12 @@ pub enum Error {
     NoStatement(String),
     #[error("portal \"{0}\" does not exist")]
     NoPortal(String),
+    #[error("cursor \"{0}\" already exists")]
+    DuplicateCursor(String),
+    #[error("savepoint \"{0}\" does not exist")]
+    NoSavepoint(String),
+    #[error("{0} can only be used in transaction blocks")]
+    NoBlock(&'static str),
     #[error("database \"{0}\" does not exist; the only one is \"tallydb\"")]
     NoDatabase(String),
     #[error("this node accepts only TLS; set sslmode=verify-full")]
@@ -70,6 +76,9 @@ impl Error {
             Self::Canceled(_) => "57014",
             Self::NoStatement(_) => "26000",
             Self::NoPortal(_) => "34000",
+            Self::DuplicateCursor(_) => "42P03",
+            Self::NoSavepoint(_) => "3B001",
+            Self::NoBlock(_) => "25P01",
             Self::NoDatabase(_) => "3D000",
             Self::Plaintext => "28000",
             Self::Password => "28P01",
@@ -109,6 +118,7 @@ fn cluster_code(error: &tally_client::Error) -> &'static str {
 
 fn query_code(error: &DataFusionError) -> &'static str {
     match error.find_root() {
+        _ if is_past_spill_limit(error) => "53400",
         DataFusionError::External(cause) => cause.downcast_ref().map_or("XX000", cluster_code),
         DataFusionError::ResourcesExhausted(_) => "53200",
         DataFusionError::NotImplemented(_) => "0A000",
@@ -123,9 +133,18 @@ fn query_code(error: &DataFusionError) -> &'static str {
     }
 }
 
+/// DataFusion has no type for this error.
+fn is_past_spill_limit(error: &DataFusionError) -> bool {
+    error.to_string().contains("used disk space during the spilling process")
+}
+
 fn explain(error: &DataFusionError) -> String {
     match error.find_root() {
-        DataFusionError::ResourcesExhausted(_) => {
+        _ if is_past_spill_limit(error) => {
+            "out of disk: the running queries need more than the node's sql_spill_mib".into()
+        }
+        DataFusionError::ResourcesExhausted(why) => {
+            tracing::debug!(why, "a query ran out of memory");
             "out of memory: the running queries need more than the node's sql_memory_mib".into()
         }
         root => root.message().into_owned(),

@@ -17,12 +17,12 @@ use pgwire::{
 use crate::{
     connection::Connection,
     error::{Error, Result},
+    portal::Portal,
     query::Prepared,
     statement,
 };
 
 const MAX_STATEMENTS: usize = 1000;
-const MAX_PORTALS: usize = 32;
 
 impl Connection {
     pub async fn parse(&mut self, parse: Parse) -> Result<()> {
@@ -45,23 +45,20 @@ impl Connection {
         let prepared = self.statement(bind.statement_name.clone())?;
         let name = bind.portal_name.clone().unwrap_or_default();
         self.portals.remove(&name);
-        if self.portals.len() >= MAX_PORTALS {
-            return Err(Error::Limit("too many open portals"));
-        }
         let format = match &bind.result_column_format_codes[..] {
             [] => Format::UnifiedText,
             [code] => Format::from(*code),
             codes => Format::Individual(codes.to_vec()),
         };
-        let portal = prepared.bind(&self.slot.server.engine, Some(&bind), &format)?;
-        self.portals.insert(name, portal);
+        let work = prepared.bind(&self.slot.server.engine, Some(&bind)).await?;
+        self.keep(name, Portal::new(work, &format, &self.portals)?)?;
         self.send(Answer::BindComplete(BindComplete::new())).await
     }
 
     pub async fn describe(&mut self, describe: Describe) -> Result<()> {
         let fields = if describe.target_type == TARGET_TYPE_BYTE_STATEMENT {
             let prepared = self.statement(describe.name)?;
-            let fields = prepared.fields(&self.slot.server.engine)?;
+            let fields = prepared.fields(&self.slot.server.engine, &self.portals)?.into();
             let types = prepared.parameters.iter().map(|kind| kind.oid()).collect();
             self.send(Answer::ParameterDescription(ParameterDescription::new(types))).await?;
             fields
@@ -76,7 +73,7 @@ impl Connection {
         let name = execute.name.unwrap_or_default();
         let mut portal = self.portals.remove(&name).ok_or_else(|| Error::NoPortal(name.clone()))?;
         let max_rows = usize::try_from(execute.max_rows).ok().filter(|max_rows| *max_rows > 0);
-        self.run(&mut portal, max_rows.unwrap_or(usize::MAX)).await?;
+        self.run_until_timeout(&mut portal, max_rows.unwrap_or(usize::MAX)).await?;
         self.portals.insert(name, portal);
         Ok(())
     }

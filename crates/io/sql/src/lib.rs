@@ -16,19 +16,23 @@
 //!
 //! DataFusion moves the rows, but `dialect` computes the values, so that they are PostgreSQL's.
 //!
-//! Left out: writes, cursors, savepoints, `COPY`, session time zones, and spilling to disk.
+//! Left out: writes, cursors that go back or outlive their block, and session time zones.
 
 mod bounds;
+mod catalog;
 mod connection;
+mod copy;
 mod dialect;
 mod engine;
 mod error;
 mod extended;
 mod login;
+mod portal;
 mod process;
 mod query;
 mod server;
 mod session;
+mod spill;
 mod statement;
 mod table;
 mod tables;
@@ -65,6 +69,12 @@ pub struct Args {
     /// The memory that running queries may hold together.
     #[arg(long)]
     memory_mib: usize,
+    /// Where sorts and groups put what does not fit in memory. It is emptied first.
+    #[arg(long)]
+    spill_dir: PathBuf,
+    /// The most that they may put there together.
+    #[arg(long)]
+    spill_mib: u64,
     /// How many threads run queries.
     #[arg(long)]
     threads: usize,

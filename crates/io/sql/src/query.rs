@@ -1,64 +1,82 @@
-//! A statement's stages: planned, bound to its parameters, and read.
+//! A prepared statement, and how it is given its parameters.
+//!
+//! An array is not a value here. A statement with one among its parameters is planned again each
+//! time that it is bound, with a new parameter for each element: `id = ANY($1)` becomes
+//! `id = ANY(ARRAY[$2, $3])`. So a list of accounts narrows a scan, as a list in `IN` does.
 
-use std::{ops::ControlFlow, sync::Arc};
+use std::{collections::BTreeSet, ops::ControlFlow, sync::Arc};
 
-use arrow_pg::datatypes::{
-    arrow_schema_to_pg_fields, df::deserialize_parameters_with_server_types, encode_recordbatch,
-    field_into_pg_type,
-};
+use arrow_pg::datatypes::{df::deserialize_parameters_with_server_types, field_into_pg_type};
+use bytes::{Buf, Bytes};
 use datafusion::{
-    arrow::{
-        array::{RecordBatch, StringArray},
-        datatypes::{DataType, Field, Schema},
-    },
-    common::{DataFusionError, ParamValues, ScalarValue},
+    common::{ParamValues, ScalarValue},
     sql::sqlparser::{
         ast::{self, Expr, Value},
         dialect::PostgreSqlDialect,
         parser::Parser,
     },
 };
-use futures::{
-    SinkExt, StreamExt, TryStreamExt,
-    stream::{self, BoxStream},
-};
-use parking_lot::Mutex;
 use pgwire::{
     api::{
         Type,
         portal::{self, Format},
-        results::{FieldInfo, Tag},
+        results::FieldInfo,
         stmt::StoredStatement,
     },
-    messages::{
-        PgWireBackendMessage as Answer,
-        data::DataRow,
-        extendedquery::{Bind, PortalSuspended},
-    },
+    messages::extendedquery::Bind,
 };
 
 use crate::{
-    connection::Socket,
-    dialect,
+    dialect::{self, array},
     engine::{Engine, Plan},
     error::{Error, Result},
-    session::Session,
-    statement::{self, Command, Statement},
+    portal::{Portals, Work},
+    statement::{self, Statement},
 };
 
-#[derive(Clone, Default)]
-pub enum Work {
-    #[default]
-    Nothing,
-    Command(Command),
-    Show(String),
-    Query(Box<Plan>),
+const MAX_PARAMETERS: usize = u16::MAX as usize;
+
+/// The types that can be in an array, each with its array's type.
+const ARRAYS: [(Type, Type); 14] = [
+    (Type::BOOL, Type::BOOL_ARRAY),
+    (Type::INT2, Type::INT2_ARRAY),
+    (Type::INT4, Type::INT4_ARRAY),
+    (Type::INT8, Type::INT8_ARRAY),
+    (Type::OID, Type::OID_ARRAY),
+    (Type::NUMERIC, Type::NUMERIC_ARRAY),
+    (Type::FLOAT4, Type::FLOAT4_ARRAY),
+    (Type::FLOAT8, Type::FLOAT8_ARRAY),
+    (Type::TEXT, Type::TEXT_ARRAY),
+    (Type::VARCHAR, Type::VARCHAR_ARRAY),
+    (Type::DATE, Type::DATE_ARRAY),
+    (Type::TIMESTAMP, Type::TIMESTAMP_ARRAY),
+    (Type::TIMESTAMPTZ, Type::TIMESTAMPTZ_ARRAY),
+    (Type::INTERVAL, Type::INTERVAL_ARRAY),
+];
+
+fn element_type(array: &Type) -> Option<Type> {
+    ARRAYS.into_iter().find(|it| it.1 == *array).map(|it| it.0)
+}
+
+fn array_type(element: &Type) -> Result<Type> {
+    let found = ARRAYS.into_iter().find(|it| it.0 == *element);
+    found.map(|it| it.1).ok_or_else(|| Error::Unsupported(format!("an array of {element}")))
 }
 
 #[derive(Default)]
 pub struct Prepared {
     work: Work,
     pub parameters: Vec<Type>,
+    /// The query as it was given, if a parameter is an array.
+    unplanned: Option<Box<ast::Statement>>,
+}
+
+/// A parameter as the client sent it.
+#[derive(Clone)]
+struct Parameter {
+    kind: Type,
+    is_binary: bool,
+    bytes: Option<Bytes>,
 }
 
 impl Prepared {
@@ -66,91 +84,145 @@ impl Prepared {
     pub async fn new(engine: &Engine, statement: Statement, declared: &[u32]) -> Result<Self> {
         let known = |oid: &u32| Type::from_oid(*oid).filter(|kind| *kind != Type::UNKNOWN);
         let mut types: Vec<_> = declared.iter().map(known).collect();
+        let mut unplanned = None;
         let work = match statement {
-            Statement::Write(what) => return Err(Error::ReadOnly(what)),
-            Statement::Unsupported(what) => return Err(Error::Unsupported(what)),
+            Statement::Refused(error) => return Err(error),
             Statement::Command(command) => Work::Command(command),
             Statement::Show(name) => Work::Show(name),
-            Statement::Query(mut query) => {
-                infer_from_casts(&query, &mut types);
-                cast_parameters(&mut query, &types);
-                let plan = engine.plan(*query).await?;
-                for (name, field) in plan.logical.get_parameter_fields()? {
-                    let index =
-                        index_of(&name).ok_or(Error::Protocol("parameters are $1, $2..."))?;
-                    types.resize(types.len().max(index + 1), None);
-                    let inferred = || field_into_pg_type(&field?).ok();
-                    types[index] = types[index].take().or_else(inferred);
-                }
-                Work::Query(Box::new(plan))
+            Statement::Fetch { cursor, count } => Work::Fetch { cursor, count },
+            Statement::Query(query, delivery) => {
+                let (plan, has_arrays) = plan_and_infer(engine, *query.clone(), &mut types).await?;
+                unplanned = has_arrays.then_some(query);
+                Work::Query(Box::new(plan), delivery)
             }
         };
-        Ok(Self {
-            work,
-            parameters: types.into_iter().map(|it| it.unwrap_or(Type::TEXT)).collect(),
-        })
+        let parameters = types.into_iter().map(|it| it.unwrap_or(Type::TEXT)).collect();
+        Ok(Self { work, parameters, unplanned })
     }
 
     /// The result's columns, as far as they can be known without the parameters.
-    pub fn fields(&self, engine: &Engine) -> Result<Arc<Vec<FieldInfo>>> {
-        let optimized = match &self.work {
-            Work::Query(plan) => engine.optimize(plan).ok().map(|plan| Work::Query(plan.into())),
-            _ => None,
-        };
-        optimized.as_ref().unwrap_or(&self.work).fields(&Format::UnifiedText)
+    pub fn fields(&self, engine: &Engine, portals: &Portals) -> Result<Vec<FieldInfo>> {
+        let mut work = self.work.clone();
+        if let Work::Query(plan, _) = &mut work
+            && let Ok(optimized) = engine.optimize(plan)
+        {
+            **plan = optimized;
+        }
+        Ok(dialect::describe(&work.columns(portals)?, &Format::UnifiedText)?)
     }
 
-    pub fn bind(&self, engine: &Engine, bind: Option<&Bind>, format: &Format) -> Result<Portal> {
-        if bind.map_or(0, |bind| bind.parameters.len()) != self.parameters.len() {
+    pub async fn bind(&self, engine: &Engine, bind: Option<&Bind>) -> Result<Work> {
+        let mut parameters = self.given(bind)?;
+        let mut work = self.work.clone();
+        let Work::Query(plan, _) = &mut work else { return Ok(work) };
+        if let Some(mut query) = self.unplanned.clone() {
+            spread_arrays(&mut query, &mut parameters)?;
+            let types: Vec<_> = parameters.iter().map(|it| Some(it.kind.clone())).collect();
+            cast_parameters(&mut query, &types);
+            **plan = engine.plan(*query).await?;
+        }
+        if !parameters.is_empty() {
+            plan.logical = plan.logical.clone().with_param_values(decode(parameters)?)?;
+        }
+        **plan = engine.optimize(plan)?;
+        Ok(work)
+    }
+
+    fn given(&self, bind: Option<&Bind>) -> Result<Vec<Parameter>> {
+        let (values, codes) =
+            bind.map(|it| (&it.parameters[..], &it.parameter_format_codes[..])).unwrap_or_default();
+        if values.len() != self.parameters.len() {
             return Err(Error::Protocol("the number of parameters is wrong"));
         }
-        let mut work = self.work.clone();
-        if let Work::Query(plan) = &mut work {
-            if let Some(bind) = bind.filter(|bind| !bind.parameters.is_empty()) {
-                plan.logical = plan.logical.clone().with_param_values(self.values(bind)?)?;
-            }
-            **plan = engine.optimize(plan)?;
-        }
-        Ok(Portal { fields: work.fields(format)?, work, rows: Mutex::default() })
-    }
-
-    fn values(&self, bind: &Bind) -> Result<ParamValues> {
-        if ![0, 1, bind.parameters.len()].contains(&bind.parameter_format_codes.len()) {
+        if ![0, 1, values.len()].contains(&codes.len()) {
             return Err(Error::Protocol("the number of parameter formats is wrong"));
         }
-        let types = self.parameters.iter().cloned().map(Some).collect();
-        let statement = Arc::new(StoredStatement::new(String::new(), (), types));
-        // Each keeps its own type. Fitted to a column's, 0.5 would be rounded.
-        let bound = portal::Portal::try_new(bind, statement)?;
-        let mut values = deserialize_parameters_with_server_types(&bound, &[], &[])?;
-        // `arrow-pg` converts a `timestamptz` to UTC, but then calls it a `timestamp`.
-        if let ParamValues::List(values) = &mut values {
-            for (parameter, declared) in values.iter_mut().zip(&self.parameters) {
-                if let ScalarValue::TimestampMicrosecond(_, zone) = &mut parameter.value
-                    && *declared == Type::TIMESTAMPTZ
-                {
-                    *zone = Some("+00:00".into());
-                }
-            }
-        }
-        Ok(values)
+        let parameter = |(index, bytes): (usize, &Option<Bytes>)| Parameter {
+            kind: self.parameters[index].clone(),
+            is_binary: codes.get(index).or(codes.first()) == Some(&1),
+            bytes: bytes.clone(),
+        };
+        Ok(values.iter().enumerate().map(parameter).collect())
     }
+}
+
+/// Plans a query with one element in each array, and fills in the types that the client left out.
+/// Also returns whether there are arrays.
+async fn plan_and_infer(
+    engine: &Engine,
+    mut query: ast::Statement,
+    types: &mut Vec<Option<Type>>,
+) -> Result<(Plan, bool)> {
+    let arrays = survey_parameters(&query, types);
+    for &index in &arrays {
+        if let Some(declared) = &mut types[index] {
+            let refused = || Error::Unsupported(format!("ANY or ALL of the type {declared}"));
+            *declared = element_type(declared).ok_or_else(refused)?;
+        }
+    }
+    replace_parameters(&mut query, |index| {
+        arrays.contains(&index).then(|| array::of([placeholder(index)]))
+    });
+    cast_parameters(&mut query, types);
+    let plan = engine.plan(query).await?;
+    for (name, field) in plan.logical.get_parameter_fields()? {
+        let kind = index_of(&name).and_then(|index| types.get_mut(index));
+        let kind = kind.ok_or(Error::Protocol("parameters are $1, $2..."))?;
+        *kind = kind.take().or_else(|| field_into_pg_type(&field?).ok());
+    }
+    for &index in &arrays {
+        types[index] = Some(array_type(types[index].as_ref().unwrap_or(&Type::TEXT))?);
+    }
+    Ok((plan, !arrays.is_empty()))
 }
 
 fn index_of(placeholder: &str) -> Option<usize> {
     usize::from(placeholder.strip_prefix('$')?.parse::<u16>().ok()?).checked_sub(1)
 }
 
-/// Gives a parameter that the client did not declare the type to which the query casts it.
-fn infer_from_casts(query: &ast::Statement, types: &mut Vec<Option<Type>>) {
+fn placeholder(index: usize) -> Expr {
+    Expr::value(Value::Placeholder(format!("${}", index + 1)))
+}
+
+/// The index of the parameter that this is.
+fn as_parameter(expression: &Expr) -> Option<usize> {
+    match expression {
+        Expr::Value(literal) if let Value::Placeholder(name) = &literal.value => index_of(name),
+        Expr::Nested(inner) => as_parameter(inner),
+        _ => None,
+    }
+}
+
+/// Gives each parameter a place in `types`, and an undeclared one the type to which the query casts
+/// it. Returns those that are arrays.
+fn survey_parameters(query: &ast::Statement, types: &mut Vec<Option<Type>>) -> BTreeSet<usize> {
+    let mut arrays = BTreeSet::new();
     let _ = ast::visit_expressions(query, |expression| {
-        if let Expr::Cast { expr, data_type, .. } = expression
-            && let Expr::Value(literal) = &**expr
-            && let Value::Placeholder(name) = &literal.value
-            && let Some(index) = index_of(name)
-        {
+        let (operand, cast) = match expression {
+            Expr::Cast { expr, data_type, .. } => (&**expr, Some(data_type)),
+            other => (other, None),
+        };
+        if let Some(index) = as_parameter(operand) {
             types.resize(types.len().max(index + 1), None);
-            types[index] = types[index].take().or(dialect::wire_type(data_type));
+            let inferred = match cast.and_then(array::element_type) {
+                Some(element) => dialect::wire_type(element).and_then(|it| array_type(&it).ok()),
+                None => cast.and_then(dialect::wire_type),
+            };
+            types[index] = types[index].take().or(inferred);
+            arrays.extend(types[index].as_ref().and_then(element_type).map(|_| index));
+        }
+        arrays.extend(array::membership(expression).and_then(|it| as_parameter(it.array)));
+        ControlFlow::<()>::Continue(())
+    });
+    arrays
+}
+
+fn replace_parameters(query: &mut ast::Statement, with: impl Fn(usize) -> Option<Expr>) {
+    let _ = ast::visit_expressions_mut(query, |expression| {
+        if let Expr::Value(_) = expression
+            && let Some(replacement) = as_parameter(expression).and_then(&with)
+        {
+            *expression = replacement;
         }
         ControlFlow::<()>::Continue(())
     });
@@ -159,8 +231,8 @@ fn infer_from_casts(query: &ast::Statement, types: &mut Vec<Option<Type>>) {
 /// Tells the planner the types that the client declared, which it takes in no other way.
 fn cast_parameters(query: &mut ast::Statement, types: &[Option<Type>]) {
     let is_of_catalog = statement::is_of_catalog(query);
-    let cast = |placeholder: &str| {
-        let kind = match *types.get(index_of(placeholder)?)?.as_ref()? {
+    replace_parameters(query, |index| {
+        let kind = match *types.get(index)?.as_ref()? {
             Type::BOOL => "boolean",
             Type::INT2 | Type::INT4 => "integer",
             Type::INT8 => "bigint",
@@ -172,108 +244,90 @@ fn cast_parameters(query: &mut ast::Statement, types: &[Option<Type>]) {
             Type::TIMESTAMP => "timestamp",
             Type::TIMESTAMPTZ => "timestamptz",
             Type::INTERVAL => "interval",
+            Type::JSON => "json",
+            Type::JSONB => "jsonb",
             _ => return None,
         };
-        let text = format!("{placeholder}::{kind}");
+        let text = format!("{}::{kind}", placeholder(index));
         Parser::new(&PostgreSqlDialect {}).try_with_sql(&text).ok()?.parse_expr().ok()
-    };
-    let _ = ast::visit_expressions_mut(query, |expression| {
-        if let Expr::Value(literal) = expression
-            && let Value::Placeholder(name) = &literal.value
-            && let Some(cast) = cast(name)
-        {
-            *expression = cast;
-        }
-        ControlFlow::<()>::Continue(())
     });
 }
 
-impl Work {
-    fn fields(&self, format: &Format) -> Result<Arc<Vec<FieldInfo>>> {
-        let columns: Vec<_> = match self {
-            Self::Nothing | Self::Command(_) => return Ok(Arc::default()),
-            Self::Show(name) => vec![Field::new(name, DataType::Utf8, false)],
-            Self::Query(plan) => {
-                plan.logical.schema().fields().iter().map(|it| titled(it)).collect()
+/// Makes each element of each array a parameter of its own.
+fn spread_arrays(query: &mut ast::Statement, parameters: &mut Vec<Parameter>) -> Result<()> {
+    let mut spread = vec![None; parameters.len()];
+    for (index, places) in spread.iter_mut().enumerate() {
+        let Parameter { kind, is_binary, bytes } = parameters[index].clone();
+        let Some(kind) = element_type(&kind) else { continue };
+        let elements = match bytes {
+            // To `ANY` and `ALL`, an unknown array is the same as an array of one unknown.
+            None => vec![None],
+            Some(bytes) if is_binary => binary_elements(bytes, &kind)
+                .ok_or(Error::Protocol("an array must be well formed, and have one dimension"))?,
+            Some(bytes) => {
+                let text = str::from_utf8(&bytes).or(Err(Error::Protocol("text must be UTF-8")))?;
+                array::parse(text)?.into_iter().map(|it| it.map(Bytes::from)).collect()
             }
         };
-        if matches!(format, Format::Individual(codes) if codes.len() != columns.len()) {
-            return Err(Error::Protocol("the number of result formats is wrong"));
+        if parameters.len() + elements.len() > MAX_PARAMETERS {
+            return Err(Error::Limit("more than 65,535 parameters and elements of arrays"));
         }
-        Ok(Arc::new(arrow_schema_to_pg_fields(&Schema::new(columns), format, None)?))
+        *places = Some(parameters.len()..parameters.len() + elements.len());
+        parameters[index] = Parameter { kind: kind.clone(), is_binary, bytes: None };
+        let element = |bytes| Parameter { kind: kind.clone(), is_binary, bytes };
+        parameters.extend(elements.into_iter().map(element));
     }
+    replace_parameters(query, |index| Some(array::of(spread[index].clone()?.map(placeholder))));
+    Ok(())
 }
 
-/// Names `sum(accounts.balance)` as Postgres would: `sum`.
-fn titled(field: &Field) -> Field {
-    let mut field = field.clone().with_name(dialect::column_title(field.name()));
-    // `arrow-pg` knows only the narrower decimal. The values are encoded before it sees them.
-    if let DataType::Decimal256(_, scale) = *field.data_type() {
-        field.set_data_type(DataType::Decimal128(38, scale));
+/// Reads what PostgreSQL's `array_send` writes: a header, and each element after its length.
+fn binary_elements(mut bytes: Bytes, kind: &Type) -> Option<Vec<Option<Bytes>>> {
+    let mut header = || bytes.try_get_u32().ok();
+    let (dimensions, _has_nulls, oid) = (header()?, header()?, header()?);
+    let (count, _first_subscript) = match dimensions {
+        0 => (0, 0),
+        1 => (header()?, header()?),
+        _ => return None,
+    };
+    let mut elements = Vec::new();
+    for _ in 0..count {
+        elements.push(match usize::try_from(bytes.try_get_i32().ok()?) {
+            Ok(length) if length > bytes.len() => return None,
+            Ok(length) => Some(bytes.split_to(length)),
+            Err(_) => None,
+        });
     }
-    let is_word = |word: &str| word.bytes().all(|it| it.is_ascii_lowercase() || it == b'_');
-    let call = field.name().strip_suffix(')').and_then(|call| call.split_once('('));
-    let plain = |(name, rest): &(&str, &str)| is_word(name) && !rest.contains(") ");
-    match call.filter(plain) {
-        Some((function, _)) if !function.is_empty() => field.clone().with_name(function),
-        _ => field.clone(),
-    }
+    (oid == kind.oid() && bytes.is_empty()).then_some(elements)
 }
 
-/// A statement with its parameters, and the rest of its rows once it has started.
-pub struct Portal {
-    pub work: Work,
-    pub fields: Arc<Vec<FieldInfo>>,
-    /// The lock is never waited for. It only lets a portal be shared with a future.
-    rows: Mutex<Option<BoxStream<'static, Result<DataRow>>>>,
-}
-
-impl Portal {
-    /// Sends up to `max_rows` rows, no faster than the client reads them.
-    pub async fn send(
-        &mut self,
-        engine: &Engine,
-        session: &mut Session,
-        socket: &mut Socket,
-        max_rows: usize,
-    ) -> Result<()> {
-        let rows = match self.rows.get_mut().take() {
-            Some(rows) => rows,
-            None => self.start(engine, session).await?,
-        };
-        let rows = self.rows.get_mut().insert(rows);
-        for sent in 0..max_rows {
-            let Some(row) = rows.try_next().await? else {
-                let tag = match self.work {
-                    Work::Show(_) => Tag::new("SHOW"),
-                    _ => Tag::new("SELECT").with_rows(sent),
-                };
-                return Ok(socket.feed(Answer::CommandComplete(tag.into())).await?);
-            };
-            socket.feed(Answer::DataRow(row)).await?;
+/// Each value keeps its own type. Fitted to a column's, 0.5 would be rounded.
+fn decode(mut parameters: Vec<Parameter>) -> Result<ParamValues> {
+    // JSON is kept as text. `arrow-pg` would round its numbers.
+    for json in parameters.iter_mut().filter(|it| [Type::JSON, Type::JSONB].contains(&it.kind)) {
+        if let Some(bytes) = json.bytes.as_mut().filter(|_| json.is_binary)
+            && json.kind == Type::JSONB
+            && bytes.try_get_u8() != Ok(dialect::JSONB_VERSION)
+        {
+            return Err(Error::Protocol("unknown version of jsonb"));
         }
-        Ok(socket.feed(Answer::PortalSuspended(PortalSuspended::new())).await?)
+        json.kind = Type::TEXT;
     }
-
-    async fn start(
-        &self,
-        engine: &Engine,
-        session: &mut Session,
-    ) -> Result<BoxStream<'static, Result<DataRow>>> {
-        let batches = match &self.work {
-            Work::Query(plan) => engine.run(plan, session.snapshot()).await?.boxed(),
-            Work::Show(name) => {
-                let value = Arc::new(StringArray::from(vec![session.show(name).await?]));
-                let batch = RecordBatch::try_from_iter([(name, value as _)]);
-                stream::iter([batch.map_err(DataFusionError::from)]).boxed()
+    let types = parameters.iter().map(|it| Some(it.kind.clone())).collect();
+    let statement = Arc::new(StoredStatement::new(String::new(), (), types));
+    let codes = parameters.iter().map(|it| it.is_binary.into()).collect();
+    let bytes = parameters.iter().map(|it| it.bytes.clone()).collect();
+    let bound = portal::Portal::try_new(&Bind::new(None, None, codes, bytes, vec![]), statement)?;
+    let mut values = deserialize_parameters_with_server_types(&bound, &[], &[])?;
+    // `arrow-pg` converts a `timestamptz` to UTC, but then calls it a `timestamp`.
+    if let ParamValues::List(values) = &mut values {
+        for (value, parameter) in values.iter_mut().zip(&parameters) {
+            if let ScalarValue::TimestampMicrosecond(_, zone) = &mut value.value
+                && parameter.kind == Type::TIMESTAMPTZ
+            {
+                *zone = Some("+00:00".into());
             }
-            Work::Nothing | Work::Command(_) => stream::empty().boxed(),
-        };
-        let fields = self.fields.clone();
-        let columns = self.fields.clone();
-        let batches = batches.map(move |batch| dialect::encode_columns(batch?, &columns));
-        let encode = move |batch| stream::iter(encode_recordbatch(fields.clone(), batch));
-        let rows = batches.err_into::<Error>().map_ok(move |batch| encode(batch).err_into());
-        Ok(rows.try_flatten().fuse().boxed())
+        }
     }
+    Ok(values)
 }

@@ -26,7 +26,7 @@ use tokio::{
     time::sleep,
 };
 
-use crate::{Args, connection::Connection, engine::Engine};
+use crate::{Args, connection::Connection, engine::Engine, spill};
 
 /// How long the process stays with nobody connected.
 const LINGER: Duration = Duration::from_secs(60);
@@ -49,7 +49,7 @@ pub async fn serve(node: unix::net::UnixStream, args: Args) -> anyhow::Result<()
     let identity = args.certs.as_deref().map(|dir| Identity::load(dir, me)).transpose()?;
     let server = Arc::new(Server {
         tls: identity.map(|identity| identity.for_clients(&["postgresql"]).into()),
-        engine: Engine::new(args.memory_mib << 20, args.threads).await?,
+        engine: Engine::new(spill::runtime(&args)?, args.threads).await?,
         permits: Arc::new(Semaphore::new(MAX_SESSIONS)),
         cancels: Mutex::default(),
         args,

@@ -17,6 +17,8 @@ const AS_OF: &str = "tallydb.as_of";
 const SNAPSHOT: &str = "tallydb.snapshot";
 const TIMEOUT: &str = "statement_timeout";
 const MAX_SETTINGS: usize = 100;
+const MAX_SAVEPOINTS: usize = 100;
+const UTC: [&str; 4] = ["utc", "etc/utc", "gmt", "etc/gmt"];
 
 /// Settings that have one value only. A client is told them as it logs in.
 pub const FIXED: [(&str, &str); 11] = [
@@ -32,6 +34,19 @@ pub const FIXED: [(&str, &str); 11] = [
     ("transaction_read_only", "on"),
     ("transaction_isolation", "serializable"),
 ];
+
+/// More settings that have one value only, which tools ask for.
+const ALSO_FIXED: [(&str, &str); 4] = [
+    ("default_table_access_method", "heap"),
+    ("jit", "off"),
+    ("max_identifier_length", "63"),
+    ("server_version_num", "160000"),
+];
+
+pub fn fixed(name: &str) -> Option<&'static str> {
+    let mut all = FIXED.into_iter().chain(ALSO_FIXED);
+    all.find(|(fixed, _)| fixed.eq_ignore_ascii_case(name)).map(|(_, value)| value)
+}
 
 /// One moment of the books. If it is "now", the first read decides when that is.
 #[derive(Debug)]
@@ -76,7 +91,7 @@ impl Settings {
                 let limit = value.map(|it| parse_duration(it).ok_or(invalid(problem)));
                 self.timeout = limit.transpose()?.filter(|limit| !limit.is_zero());
             }
-            ("timezone", Some(zone)) if !zone.eq_ignore_ascii_case("utc") => {
+            ("timezone", Some(zone)) if !UTC.contains(&&*zone.to_lowercase()) => {
                 return Err(Error::Unsupported("a session time zone other than UTC".into()));
             }
             ("datestyle", Some(style)) if !style.to_lowercase().starts_with("iso") => {
@@ -115,6 +130,22 @@ struct Block {
     failed: bool,
     on_commit: Settings,
     on_rollback: Settings,
+    savepoints: Vec<Savepoint>,
+}
+
+impl Block {
+    /// The position of the latest savepoint of this name.
+    fn find(&self, name: &str) -> Result<usize> {
+        let found = self.savepoints.iter().rposition(|it| it.name == name);
+        found.ok_or_else(|| Error::NoSavepoint(name.into()))
+    }
+}
+
+/// Nothing is written, so settings are all that there is to roll back.
+struct Savepoint {
+    name: String,
+    settings: Settings,
+    on_commit: Settings,
 }
 
 pub struct Session {
@@ -156,7 +187,42 @@ impl Session {
 
     pub fn begin(&mut self) {
         let (on_commit, on_rollback) = (self.settings.clone(), self.settings.clone());
-        self.block.get_or_insert(Block { snapshot: None, failed: false, on_commit, on_rollback });
+        self.block.get_or_insert(Block {
+            snapshot: None,
+            failed: false,
+            on_commit,
+            on_rollback,
+            savepoints: Vec::new(),
+        });
+    }
+
+    pub fn save(&mut self, name: &str) -> Result<()> {
+        let block = self.block.as_mut().ok_or(Error::NoBlock("SAVEPOINT"))?;
+        if block.savepoints.len() >= MAX_SAVEPOINTS {
+            return Err(Error::Limit("too many savepoints"));
+        }
+        let (settings, on_commit) = (self.settings.clone(), block.on_commit.clone());
+        block.savepoints.push(Savepoint { name: name.into(), settings, on_commit });
+        Ok(())
+    }
+
+    pub fn release(&mut self, name: &str) -> Result<()> {
+        let block = self.block.as_mut().ok_or(Error::NoBlock("RELEASE SAVEPOINT"))?;
+        block.savepoints.truncate(block.find(name)?);
+        Ok(())
+    }
+
+    pub fn roll_back_to(&mut self, name: &str) -> Result<()> {
+        let block = self.block.as_mut().ok_or(Error::NoBlock("ROLLBACK TO SAVEPOINT"))?;
+        let position = block.find(name)?;
+        let Savepoint { settings, on_commit, .. } = &block.savepoints[position];
+        if block.snapshot.is_some() && settings.as_of != self.settings.as_of {
+            return Err(Error::SnapshotTaken);
+        }
+        (self.settings, block.on_commit) = (settings.clone(), on_commit.clone());
+        block.savepoints.truncate(position + 1);
+        block.failed = false;
+        Ok(())
     }
 
     pub fn fail(&mut self) {
@@ -194,10 +260,9 @@ impl Session {
     }
 
     pub async fn show(&mut self, name: &str) -> Result<String> {
-        let fixed = FIXED.iter().find(|(fixed, _)| fixed.eq_ignore_ascii_case(name));
-        Ok(match (name, fixed, self.settings.texts.get(name)) {
+        Ok(match (name, fixed(name), self.settings.texts.get(name)) {
             (SNAPSHOT, ..) => self.snapshot().timestamp().await?.to_string(),
-            (_, Some((_, value)), _) => (*value).into(),
+            (_, Some(value), _) => value.into(),
             (_, _, Some(value)) => value.clone(),
             (AS_OF | "application_name", ..) => String::new(),
             (TIMEOUT, ..) => "0".into(),

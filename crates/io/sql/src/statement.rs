@@ -3,14 +3,18 @@
 use std::ops::ControlFlow;
 
 use datafusion::sql::sqlparser::{
-    ast::{self, ContextModifier, Expr, Reset, Set, SetExpr, Value, Visit, Visitor},
+    ast::{
+        self, CloseCursor, ContextModifier, CopySource, CopyTarget, Expr, FetchDirection, Reset,
+        Set, SetExpr, Value, Visit, Visitor,
+    },
     dialect::PostgreSqlDialect,
     parser::Parser,
     tokenizer::{Token, Tokenizer},
 };
 
 use crate::{
-    dialect,
+    copy::CopyFormat,
+    dialect::{self, folded},
     engine::Engine,
     error::{Error, Result},
     tables,
@@ -25,14 +29,26 @@ const WRITES: &[&str] = &[
     "UPDATE", "VACUUM",
 ];
 
-#[derive(Clone, Debug)]
+#[derive(Debug)]
 pub enum Statement {
-    Query(Box<ast::Statement>),
+    Query(Box<ast::Statement>, Delivery),
     Show(String),
+    Fetch {
+        cursor: String,
+        count: usize,
+    },
     Command(Command),
     /// It fails when its turn comes, as the statements before it in the same message run first.
-    Write(String),
-    Unsupported(String),
+    Refused(Error),
+}
+
+/// How a query's rows reach the client.
+#[derive(Clone, Debug)]
+pub enum Delivery {
+    Rows,
+    Copy(CopyFormat),
+    /// Later, by `FETCH` from a cursor of this name.
+    Cursor(String),
 }
 
 /// A statement that returns no rows.
@@ -53,12 +69,27 @@ pub enum Command {
     /// One prepared statement, or all.
     Deallocate(Option<String>),
     DiscardAll,
+    Savepoint(String),
+    Release(String),
+    RollbackTo(String),
+    /// One cursor, or all.
+    Close(Option<String>),
+    /// Nobody can listen. Pools send this as they take a connection back.
+    Unlisten,
+}
+
+impl Command {
+    /// Whether a block that has failed accepts it.
+    pub fn ends_failure(&self) -> bool {
+        matches!(self, Self::Commit | Self::Rollback | Self::RollbackTo(_))
+    }
 }
 
 pub fn parse(engine: &Engine, text: &str) -> Result<Vec<Statement>> {
     if text.len() > MAX_BYTES {
         return Err(Error::Limit("the statement is longer than 1 MiB"));
     }
+    let text = dialect::catalog::substitute(text);
     // The lenient parser changes what queries mean: it turns a correlated subquery into NULL.
     // That will do for a description of the tables, but for nothing else.
     let parsed = match Parser::parse_sql(&PostgreSqlDialect {}, text) {
@@ -69,17 +100,19 @@ pub fn parse(engine: &Engine, text: &str) -> Result<Vec<Statement>> {
             }
             (_, Ok(statements)) => statements,
             (strict, Err(_)) => strict.map_err(|error| match first_word(text) {
+                _ if text.to_uppercase().contains("TO STDOUT") => error.into(),
                 word if WRITES.contains(&word.as_str()) => Error::ReadOnly(word),
                 _ => error.into(),
             })?,
         },
     };
-    Ok(parsed.into_iter().map(sort).collect())
+    Ok(parsed.into_iter().map(|it| sort(it).unwrap_or_else(Statement::Refused)).collect())
 }
 
 fn may_be_bent(statement: &ast::Statement) -> bool {
-    let is_query = matches!(statement, ast::Statement::Query(_) | ast::Statement::Explain { .. });
-    !is_query || is_of_catalog(statement)
+    use ast::Statement::{Copy, Declare, Explain, Query};
+    let has_query = matches!(statement, Query(_) | Explain { .. } | Copy { .. } | Declare { .. });
+    !has_query || is_of_catalog(statement)
 }
 
 /// Whether it describes the tables, and does not read them.
@@ -107,25 +140,41 @@ fn first_word(text: &str) -> String {
     word.unwrap_or_default()
 }
 
-fn sort(statement: ast::Statement) -> Statement {
+fn sort(statement: ast::Statement) -> Result<Statement> {
     use ast::Statement as Sql;
     if let ControlFlow::Break(write) = statement.visit(&mut FindWrite) {
-        return Statement::Write(write);
+        return Err(Error::ReadOnly(write));
     }
     let set = |name: &dyn ToString, value, local| Command::Set {
         name: name.to_string().replace('"', "").to_lowercase(),
         value,
         local,
     };
-    Statement::Command(match &statement {
-        Sql::Query(_) | Sql::Explain { .. } => return Statement::Query(Box::new(statement)),
+    Ok(Statement::Command(match &statement {
+        Sql::Query(_) | Sql::Explain { .. } => {
+            return Ok(Statement::Query(Box::new(statement), Delivery::Rows));
+        }
+        Sql::Copy { source, options, legacy_options, .. } => {
+            let format = CopyFormat::new(options, legacy_options)?;
+            return Ok(Statement::Query(copied(source)?.into(), Delivery::Copy(format)));
+        }
+        Sql::Declare { stmts } if let [cursor] = &stmts[..] => return declare(cursor),
+        Sql::Fetch { name, direction, into: None, .. } => {
+            return Ok(Statement::Fetch { cursor: folded(name), count: count(direction)? });
+        }
+        Sql::Close { cursor: CloseCursor::All } => Command::Close(None),
+        Sql::Close { cursor: CloseCursor::Specific { name } } => Command::Close(Some(folded(name))),
+        Sql::Savepoint { name } => Command::Savepoint(folded(name)),
+        Sql::ReleaseSavepoint { name } => Command::Release(folded(name)),
+        Sql::Rollback { chain: false, savepoint: Some(name) } => Command::RollbackTo(folded(name)),
+        Sql::UNLISTEN { .. } => Command::Unlisten,
         Sql::ShowVariable { variable } => {
             let words: Vec<_> = variable.iter().map(|word| word.value.to_lowercase()).collect();
-            return Statement::Show(match words.join(".").as_str() {
+            return Ok(Statement::Show(match words.join(".").as_str() {
                 "transaction.isolation.level" => "transaction_isolation".into(),
                 "time.zone" => "timezone".into(),
                 name => name.into(),
-            });
+            }));
         }
         Sql::StartTransaction { statements, .. } if statements.is_empty() => Command::Begin,
         Sql::Commit { chain: false, .. } => Command::Commit,
@@ -145,8 +194,43 @@ fn sort(statement: ast::Statement) -> Statement {
             Some(name.value.clone()).filter(|it| !it.eq_ignore_ascii_case("all")),
         ),
         Sql::Discard { object_type: ast::DiscardObject::ALL } => Command::DiscardAll,
-        _ => return Statement::Unsupported(statement.to_string().chars().take(40).collect()),
-    })
+        _ => return Err(Error::Unsupported(statement.to_string().chars().take(40).collect())),
+    }))
+}
+
+/// The query whose rows `COPY` sends.
+fn copied(source: &CopySource) -> Result<ast::Statement> {
+    let (table, columns) = match source {
+        CopySource::Query(query) => return Ok(ast::Statement::Query(query.clone())),
+        CopySource::Table { table_name, columns } => (table_name, columns),
+    };
+    let columns: Vec<_> = columns.iter().map(ToString::to_string).collect();
+    let columns = if columns.is_empty() { "*".into() } else { columns.join(", ") };
+    let query = format!("SELECT {columns} FROM {table}");
+    Ok(Parser::new(&PostgreSqlDialect {}).try_with_sql(&query)?.parse_statement()?)
+}
+
+fn declare(cursor: &ast::Declare) -> Result<Statement> {
+    let is_plain = ![cursor.binary, cursor.scroll, cursor.hold].contains(&Some(true));
+    match (&cursor.names[..], cursor.for_query.clone()) {
+        ([name], Some(query)) if is_plain => {
+            let query = ast::Statement::Query(query);
+            Ok(Statement::Query(query.into(), Delivery::Cursor(folded(name))))
+        }
+        _ => Err(Error::Unsupported("a cursor that is BINARY, SCROLL or WITH HOLD".into())),
+    }
+}
+
+/// How many rows a `FETCH` asks for. `FETCH 0` would be the last row again.
+fn count(direction: &FetchDirection) -> Result<usize> {
+    use FetchDirection::{All, Count, Forward, ForwardAll, Next};
+    let count = match direction {
+        Next | Forward { limit: None } => Some(1),
+        All | ForwardAll => Some(usize::MAX),
+        Count { limit } | Forward { limit: Some(limit) } => limit.to_string().parse().ok(),
+        _ => None,
+    };
+    count.filter(|it| *it > 0).ok_or_else(|| Error::Unsupported(format!("FETCH {direction}")))
 }
 
 fn setting(values: &[Expr]) -> Option<String> {
@@ -166,7 +250,8 @@ impl Visitor for FindWrite {
     type Break = String;
 
     fn pre_visit_statement(&mut self, statement: &ast::Statement) -> ControlFlow<String> {
-        if let ast::Statement::Query(_) = statement {
+        use ast::Statement::{Copy, Query};
+        if let Query(_) | Copy { to: true, target: CopyTarget::Stdout, .. } = statement {
             return ControlFlow::Continue(());
         }
         match first_word(&statement.to_string()) {

@@ -5,9 +5,11 @@
 --   ~~SELECT ...        Numerics agree to sixteen significant digits, give or take one in the last.
 --   !words => SELECT    PostgreSQL answers. TallyDB refuses with 0A000, and its message has these words.
 --   !!words => SELECT   The same, but DataFusion fails to plan it, and the code is another.
+--   COPY ...            The same messages, byte for byte.
 --   ? => SELECT ...     Both fail with a data exception.
 --
 -- `samples` is defined in samples.sql: k integer, n numeric(20), b bigint, t timestamptz, s text.
+-- So is `documents`: k integer, and j text that is JSON.
 
 -- The books
 SELECT * FROM entries ORDER BY timestamp, account
@@ -208,7 +210,83 @@ SELECT string_agg(s, ';' ORDER BY k DESC) FROM samples
 !pattern => SELECT substring('a12' FROM '1')
 !initcap => SELECT initcap('abc')
 !VARCHAR(2) => SELECT 'abc'::varchar(2)
-!COLLATE => SELECT 'a' < 'B' COLLATE "C"
+SELECT 'a' < 'B' COLLATE "C", s > 'b' COLLATE "C" FROM samples ORDER BY k
+!COLLATE => SELECT 'a' < 'B' COLLATE "POSIX"
 
 -- Last, since it changes PostgreSQL's session
+
+-- A subquery's order
+SELECT s FROM (SELECT * FROM samples ORDER BY n DESC, k) sorted WHERE k > 1
+SELECT account FROM (SELECT * FROM entries ORDER BY amount DESC, account) sorted LIMIT 2
+
+-- Arrays
+SELECT id FROM accounts WHERE id = ANY (ARRAY[2, 300, 18446744073709551615]) OR id = ANY ('{1}') ORDER BY id
+SELECT n = ANY ('{1, 50 ,NULL}'), n <> ALL ('{1,50}'), n <> ALL (ARRAY[1, NULL]), NOT n = ANY (ARRAY[k, 250]), n = ANY ('{0.5,1.0}'::numeric[]) FROM samples ORDER BY k
+SELECT n = ANY ('{}'), n <> ALL ('{ }'), n = ANY (ARRAY[]::numeric[]), n = ANY (NULL), n <> ALL (NULL::numeric[]), k = ANY (ARRAY[1.4, 2.5]::int[]) FROM samples ORDER BY k
+SELECT s = ANY ('{abc,""," Rent 12 ","a,b,,c",a\\b}'), s = ANY ('{ \ Rent 12\  , Éß日本 }'), 'null' = ANY ('{null}'), 'NULL' = ANY ('{"NULL"}'), 'NULL' = ANY ('{N\ULL}') FROM samples ORDER BY k
+SELECT k FROM samples WHERE t = ANY ('{"2027-01-05 03:00:00+01",2027-01-01}') OR t::date = ANY (ARRAY['2028-02-29']::date[]) ORDER BY k
+SELECT count(*) FROM samples WHERE n <> ALL ('{1,NULL}') OR n = ANY ('{}')
+SELECT count(*) = ANY ('{}'), count(*) <> ALL ('{}') FROM samples
+? => SELECT 1 = ANY ('{1,}')
+? => SELECT 'a' = ANY ('{"a"b}')
+? => SELECT 'a' = ANY ('a')
+? => SELECT 1 = ANY ('{1.5}')
+!ANY => SELECT 1 < ANY ('{1,2}')
+!ANY => SELECT 1 = ALL ('{1,2}')
+!array of arrays => SELECT 1 = ANY ('{{1},{2}}')
+!ARRAY => SELECT 1 = ANY (ARRAY[ARRAY[1]])
+!bounds => SELECT 1 = ANY ('[0:0]={1}')
+
+-- JSON
+SELECT id, metadata::jsonb ->> 'order', (metadata::json -> 'items' -> 0 ->> 'cents')::numeric FROM transfers ORDER BY timestamp
+SELECT id FROM transfers WHERE metadata::jsonb @> '{"order": "A-1"}'
+SELECT CASE WHEN metadata LIKE '{%' THEN metadata::jsonb ->> 'order' END AS o, sum(amount) FROM transfers GROUP BY o ORDER BY o
+SELECT j::json, j::jsonb, j::json::jsonb, j::jsonb::json, j::json::json::text, j::jsonb::jsonb::text, json_typeof(j::json), jsonb_typeof(j::jsonb) FROM documents ORDER BY k
+SELECT j::json -> 'a', j::json ->> 'a', j::json -> 0, j::json ->> 1, j::json -> -1, j::json ->> -9, j::json -> '0', j::json ->> '' FROM documents ORDER BY k
+SELECT j::jsonb -> 'a', j::jsonb ->> 'a', j::jsonb -> 0, j::jsonb ->> 1, j::jsonb ->> -1, j::jsonb -> -9, j::jsonb -> '0', j::jsonb -> k, j::jsonb -> NULL::text FROM documents ORDER BY k
+SELECT j::json #> '{a,b}', j::json #>> '{a,b,1}', j::json #> '{0}', j::json #>> ARRAY['-1', 'a'], json_extract_path(j::json, 'a'), json_extract_path_text(j::json, 'a', 'b', '0') FROM documents ORDER BY k
+SELECT j::jsonb #> '{a,b}', j::jsonb #>> '{a,b,1}', j::jsonb #> '{0}', j::jsonb #>> '{-1,a}', j::jsonb #> '{" +1"}', j::jsonb #> '{a,NULL}', jsonb_extract_path(j::jsonb, 'a'), jsonb_extract_path_text(j::jsonb, 'a', 'b', '0') FROM documents ORDER BY k
+SELECT j::jsonb ? 'a', j::jsonb ? '1', j::jsonb @> '1.0', j::jsonb @> '"a"', j::jsonb @> '{}', j::jsonb @> '[]', j::jsonb @> '[[2]]', j::jsonb @> '[2]', j::jsonb @> '{"a": {"b": [2]}}', j::jsonb @> '{"a": {"b": 2}}', j::jsonb @> '[{}]' FROM documents ORDER BY k
+SELECT a.j::jsonb @> b.j::jsonb, a.j::jsonb <@ b.j::jsonb FROM documents a, documents b ORDER BY a.k, b.k
+SELECT json_array_length('[1, [2, 3]]'::json), jsonb_array_length('[]'::jsonb), coalesce(NULL::jsonb, '{"b":1,"a":2}'), '{"a": null}'::jsonb -> 'a' IS NULL, '{"a": null}'::jsonb ->> 'a' IS NULL, '{"a": "b"}'::jsonb ->> 'a' || 'c' = 'bc'
+? => SELECT 'rent'::jsonb
+? => SELECT '{"a": 1,}'::json
+? => SELECT '01'::jsonb
+? => SELECT ''::jsonb
+? => SELECT '"\u0000"'::jsonb
+? => SELECT '"\ud800"'::jsonb
+? => SELECT '{"a": "\u0000", "a": 1}'::jsonb
+? => SELECT jsonb_array_length('{}'::jsonb)
+!JSON => SELECT '1.0'::jsonb = '1'::jsonb
+!JSON => SELECT j::jsonb FROM documents ORDER BY 1
+!JSON => SELECT DISTINCT j::jsonb FROM documents
+!JSON => SELECT j::jsonb FROM documents UNION SELECT '1'::jsonb
+!JSON => SELECT j::jsonb FROM documents INTERSECT SELECT '1'::jsonb
+!JSON => SELECT count(*) FROM documents GROUP BY j::jsonb
+!||(jsonb => SELECT '[1]'::jsonb || '[2]'
+!-(jsonb => SELECT '{"a": 1}'::jsonb - 'a'
+!::numeric(jsonb) => SELECT '1'::jsonb::numeric
+!path => SELECT '1'::jsonb #>> '{}'
+
+-- COPY
+COPY (SELECT * FROM entries ORDER BY timestamp, account) TO STDOUT
+COPY (SELECT * FROM transfers ORDER BY timestamp) TO STDOUT CSV HEADER
+COPY (SELECT * FROM accounts ORDER BY id) TO STDOUT WITH BINARY
+COPY (SELECT (SELECT sum(amount) FROM entries WHERE account = a.id) FROM accounts a ORDER BY id) TO STDOUT
+COPY (SELECT *, n * 0.001, n * 10000, t::date, t - '2027-01-01', k > 2, k / 3::float8, NULL FROM samples ORDER BY k) TO STDOUT (FORMAT binary)
+COPY (SELECT j::json, j::jsonb FROM documents ORDER BY k) TO STDOUT (FORMAT binary)
+COPY (SELECT * FROM samples ORDER BY k) TO STDOUT (HEADER)
+COPY (SELECT * FROM samples ORDER BY k) TO STDOUT (FORMAT 'text', DELIMITER ',', NULL 'abc', ENCODING 'UTF8')
+COPY (SELECT * FROM samples ORDER BY k) TO STDOUT (FORMAT csv, HEADER false)
+COPY (SELECT * FROM samples ORDER BY k) TO STDOUT (FORMAT csv, DELIMITER ' ', NULL 'abc', QUOTE '%', ESCAPE '_')
+COPY (SELECT j, k AS "a,""b" FROM documents ORDER BY k) TO STDOUT WITH DELIMITER ';' NULL '-' CSV HEADER ESCAPE '\'
+COPY (SELECT E'\b\f\n\r\t\\.|', 1 + 1) TO STDOUT (DELIMITER '|', HEADER true)
+COPY (SELECT '\.') TO STDOUT CSV
+COPY (SELECT 1 AS one WHERE false) TO STDOUT CSV HEADER
+COPY (SELECT 1 WHERE false) TO STDOUT (FORMAT binary)
+!FORCE_QUOTE => COPY (SELECT 1 AS one) TO STDOUT (FORMAT csv, FORCE_QUOTE (one))
+!ENCODING => COPY (SELECT 1) TO STDOUT (ENCODING 'LATIN1')
+!to_char => COPY (SELECT to_char(amount, '999') FROM entries) TO STDOUT
+
+-- This comes last, since PostgreSQL obeys it.
 !session time zone => SET timezone = 'America/New_York'

@@ -1,5 +1,5 @@
--- Goes before each query in corpus.sql that reads `samples`. It has the types of the tables' columns,
--- and values that a test cannot give the tables.
+-- Goes before each query in corpus.sql that reads `samples` or `documents`. It has the types of the
+-- tables' columns, and values that a test cannot give the tables.
 WITH samples AS (
     SELECT k, n::numeric(20) AS n, k::bigint * 1000000007 AS b, t::timestamptz AS t, s FROM (VALUES
         (1, '0', '2027-01-05 02:00:00+00', ''),
@@ -13,4 +13,11 @@ WITH samples AS (
         (9, '9223372036854775807', '2027-03-14 02:30:00+00', 'xxabxx'),
         (10, '-9223372036854775807', '2027-11-07 01:30:00+00', 'abc'),
         (11, '250', '2027-01-31 13:04:05.678+00', 'a\b'),
-        (12, NULL, NULL, NULL)) AS given(k, n, t, s))
+        (12, NULL, NULL, NULL)) AS given(k, n, t, s)),
+documents(k, j) AS (VALUES
+    (1, ' { "zz" : 1, "a": {"b" : [1,2.50 , "x"]}, "": null, "é": true, "b": false } '),
+    (2, '{"a": 1, "a": "tab\t \"\u00e9\ud83d\ude00\/\u0001\u007f"}'),
+    (3, '[1, "a", [2, 3], null, {"a": 18446744073709551615.10}]'),
+    (4, '[1e2, 1.0E-3, -0, -0.0, 12.5e1]'),
+    (5, '{"a": {"b": [2]}}'),
+    (6, '["a"]'), (7, '"a"'), (8, '1'), (9, 'null'), (10, 'true'), (11, '{}'), (12, '[]'), (13, NULL))

@@ -1,4 +1,4 @@
-//! The SQL port, through the real psql, psycopg and JDBC.
+//! The SQL port, through the real psql, psycopg and JDBC, and auditors' other tools.
 
 use std::{
     fs,
@@ -185,6 +185,9 @@ fn no_statement_changes_the_books_or_reaches_a_file_or_harms_the_node() {
         "EXPLAIN ANALYZE DELETE FROM accounts",
         "CREATE EXTERNAL TABLE users STORED AS CSV LOCATION '/etc/passwd'",
         "COPY accounts FROM '/etc/passwd'",
+        "COPY accounts FROM STDIN",
+        "COPY accounts TO PROGRAM 'true'",
+        "COPY (WITH gone AS (DELETE FROM accounts RETURNING id) SELECT * FROM gone) TO STDOUT",
         &format!("COPY accounts TO '{file}'"),
         &format!("COPY (SELECT 1) TO '{file}' STORED AS CSV"),
     ] {
@@ -197,7 +200,9 @@ fn no_statement_changes_the_books_or_reaches_a_file_or_harms_the_node() {
     assert!(elsewhere.unwrap_err().contains("does not exist"));
 
     // The first is counted, and stopped at the limit. The second ends the SQL process.
-    cluster.refuses("SELECT repeat('x', 2000) || value FROM range(1000000000) ORDER BY 1", "53200");
+    let wide = "SELECT repeat('x', 2000) || value AS text FROM range(1000000000)";
+    cluster
+        .refuses(&format!("SELECT 1 FROM ({wide}) a JOIN ({wide}) b ON a.text = b.text"), "53200");
     let enormous = "SELECT repeat('x', 1000000000 - value::int) FROM range(8)";
     cluster.refuses(enormous, "connection to server was lost");
     let answer = eventually(|| psql(&dsn(&cluster.node(1)), "SELECT count(*) FROM accounts").ok());
@@ -233,9 +238,60 @@ fn every_expression_agrees_with_postgres_or_is_an_error() {
     for (id, amount) in [("Rent-1", 7), ("rent-2", 250), ("odd", 333), ("too-much", 5000)] {
         cluster.post("/v1/transfers", transfer(id, 2, 300, amount));
     }
+    let order = json!({"order": "A-1", "items": [{"cents": 12}]});
+    for (id, metadata) in [("json", order), ("prose", json!("a \"tip\",\nwith thanks"))] {
+        let mut described = transfer(id, 2, 300, 12);
+        described["metadata"] = metadata;
+        cluster.post("/v1/transfers", described).ok();
+    }
     let corpus = concat!(env!("CARGO_MANIFEST_DIR"), "/../io/sql/tests/corpus.sql");
     let arguments = [format!("{HERE}/compare.py"), dsn(&cluster.node(1)), corpus.into()];
     run(Command::new("/usr/bin/python3").args(arguments)).unwrap_or_else(|error| panic!("{error}"));
+}
+
+#[test]
+fn auditors_own_tools_work_with_their_default_settings() {
+    let cluster = Cluster::start(1).with_extremes();
+    let script = r#". scripts/toolchain.sh && needs "$0/requirements.txt" && "$venv/bin/python" "$0/tools.py" "$1""#;
+    let url = format!("postgresql://auditor@{}/tallydb", cluster.node(1).pg);
+    let root = concat!(env!("CARGO_MANIFEST_DIR"), "/../..");
+    run(Command::new("bash").current_dir(root).args(["-ec", script, HERE, &url]))
+        .unwrap_or_else(|error| panic!("{error}"));
+}
+
+#[test]
+fn a_sort_larger_than_memory_spills_to_disk_within_a_bound() {
+    const ROWS: usize = 500_000;
+    let flags = ["--sql-memory-mib=64", "--sql-spill-mib=300"].map(String::from).into();
+    let cluster = Cluster::empty(1, Options { flags, ..Options::default() });
+    // 110 MB, in an order that the input does not have.
+    let sorted = |rows| {
+        let wide = format!(
+            "SELECT value * 7919 % {rows} AS n, value, repeat('x', 200) AS pad FROM range({rows})"
+        );
+        format!("SELECT * FROM ({wide}) wide ORDER BY n")
+    };
+    let answer = cluster.sql(&format!("COPY ({}) TO STDOUT", sorted(ROWS)));
+    assert_eq!(answer.lines().count(), ROWS);
+    for (position, line) in answer.lines().enumerate() {
+        let [n, value] =
+            [0, 1].map(|it| line.split_whitespace().nth(it).unwrap().parse::<usize>().unwrap());
+        assert_eq!([n, value * 7919 % ROWS], [position; 2]);
+    }
+
+    cluster.refuses(&sorted(1_000_000_000), "53400");
+    let files = || {
+        run(Command::new("find").arg(cluster.dir.path()).args([
+            "-path",
+            "*/sql-spill/*",
+            "-type",
+            "f",
+        ]))
+    };
+    eventually(|| files().ok().filter(String::is_empty));
+    // The query that failed has given back all its room.
+    let again = cluster.sql(&format!("{} OFFSET {}", sorted(ROWS), ROWS - 1));
+    assert!(again.starts_with(&format!("{}|", ROWS - 1)), "{again}");
 }
 
 #[test]

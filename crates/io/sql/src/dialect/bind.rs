@@ -130,8 +130,17 @@ fn common_type(arguments: &[Argument]) -> Result<Option<DataType>> {
     }))
 }
 
+/// JSON is kept as text, but PostgreSQL does not compare it as text.
+fn check_not_json(stored: &DataType) -> Result<()> {
+    if Type::of(stored).is_some_and(Type::is_json) {
+        return Err(unsupported("comparing, sorting or grouping JSON (use ->> or @>)"));
+    }
+    Ok(())
+}
+
 /// Arrow orders intervals by months, then days, then time, so that 36 hours are less than a day.
 fn check_key(stored: &DataType) -> Result<()> {
+    check_not_json(stored)?;
     if *stored == Type::Interval.stored() {
         return Err(unsupported(
             "sorting, grouping or matching by an interval other than time - time",
@@ -363,6 +372,7 @@ impl Binder<'_> {
     fn compare(&mut self, mut values: Vec<&mut Expr>) -> Result<()> {
         let arguments = self.arguments(values.iter().map(|it| &**it))?;
         let Some(common) = common_type(&arguments)? else { return Ok(()) };
+        check_not_json(&common)?;
         let is_exact = |stored: &DataType| Type::of(stored).is_some_and(Type::is_exact_number);
         for (value, argument) in values.iter_mut().zip(arguments) {
             // DataFusion compares exact numbers rightly, and a scan is narrowed only by a bare
@@ -436,18 +446,23 @@ fn unite(union: &Union) -> Result<LogicalPlan> {
 async fn everything_that_is_allowed_is_compared_with_postgres() {
     use crate::{engine::Engine, statement};
 
-    let engine = Engine::new(1 << 30, 1).await.unwrap();
+    let engine = Engine::new(Default::default(), 1).await.unwrap();
     let names = FUNCTIONS.iter().chain(EXPRESSIONS).map(|it| it.to_string());
     let mut missing: BTreeSet<_> = names.chain(OVERLOADS.iter().map(|it| it.signature())).collect();
     // Lines that begin otherwise are comments, or expect an error.
     for query in
         include_str!("../../tests/corpus.sql").lines().filter(|it| it.starts_with(['S', 'W', '~']))
     {
-        let samples =
-            if query.contains(" samples") { include_str!("../../tests/samples.sql") } else { "" };
+        let samples = if query.contains(" samples") || query.contains(" documents") {
+            include_str!("../../tests/samples.sql")
+        } else {
+            ""
+        };
         let query = format!("{samples}{}", query.trim_start_matches('~'));
         let parsed = statement::parse(&engine, &query).unwrap().remove(0);
-        let statement::Statement::Query(parsed) = parsed else { panic!("{query} is not a query") };
+        let statement::Statement::Query(parsed, _) = parsed else {
+            panic!("{query} is not a query")
+        };
         let bound = engine.plan(*parsed).await.and_then(|plan| bind(plan.logical));
         let (_, used) = bound.unwrap_or_else(|error| panic!("{query}: {error}"));
         missing.retain(|it| !used.contains(it));

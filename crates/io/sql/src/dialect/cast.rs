@@ -6,10 +6,11 @@ use datafusion::common::Result;
 
 use super::{
     function::{Overload, Returns, overload},
-    interval, invalid, number, out_of_range, time, unsupported,
+    interval, invalid, json, number, out_of_range, time, unsupported,
     value::{Type, Type::*, Value},
 };
 
+/// All but JSON, which converts only to and from text.
 pub const TYPES: [Type; 10] =
     [Integer, Bigint, Numeric, Double, Date, Timestamp, Timestamptz, Interval, Boolean, Text];
 
@@ -41,6 +42,7 @@ pub fn overloads() -> Vec<Overload> {
 pub fn convert(value: Value, source: Type, target: Type) -> Result<Value> {
     let overflow = || out_of_range(&target.name());
     let converted = match (value, target) {
+        (value, Json | Jsonb) if source == target => value,
         (Value::Text(text), _) => parse(text, target)?,
         (Value::Boolean(it), Text) => it.to_string().into(),
         (value, Text) => print(&value, source).into(),
@@ -76,6 +78,8 @@ fn parse(text: String, target: Type) -> Result<Value> {
     let malformed = || invalid(format!("invalid input for type {}: \"{text}\"", target.name()));
     Ok(match target {
         Text => text.into(),
+        Json => json::normalize(&text).map(|_| text)?.into(),
+        Jsonb => json::normalize(&text)?.into(),
         Integer | Bigint => word.parse::<i64>().map_err(|_| malformed())?.into(),
         Numeric => number::parse(word)?.into(),
         Double => {

@@ -1,14 +1,79 @@
 //! Queries that describe the tables. They keep DataFusion's dialect, which the imitation of
 //! `pg_catalog` is written for, and so they may not compute with times or fractions.
+//!
+//! Tools' queries about indexes, constraints and the like use much that DataFusion cannot plan. But
+//! there are no such things here, so [`rewrite`] can tell that the answer has no rows.
 
 use std::ops::ControlFlow;
 
 use datafusion::{
-    common::Result,
-    sql::sqlparser::ast::{self, DataType, Expr, ObjectName, Value},
+    common::{DataFusionError, Result},
+    sql::sqlparser::{
+        ast::{
+            self, DataType, Expr, FunctionArguments, GroupByExpr, Ident, JoinConstraint,
+            JoinOperator, ObjectName, Query, Select, SelectItem, SetExpr, TableFactor, Value,
+            VisitMut, VisitorMut,
+        },
+        dialect::PostgreSqlDialect,
+        parser::Parser,
+    },
 };
 
-use super::unsupported;
+use super::{
+    array, folded,
+    rewrite::{HIDDEN, expressions, flow, title},
+    unsupported,
+};
+
+/// The tables of things that TallyDB has none of.
+pub const EMPTY_TABLES: &[&str] = &[
+    "pg_attrdef",
+    "pg_collation",
+    "pg_constraint",
+    "pg_description",
+    "pg_enum",
+    "pg_index",
+    "pg_indexes",
+    "pg_inherits",
+    "pg_sequence",
+];
+
+/// Functions that the library lacks, each as an expression of its argument.
+const MACROS: &[(&str, &str)] = &[
+    // No lock can have been taken.
+    ("pg_advisory_unlock_all", "''"),
+    ("pg_type_is_visible", "true"),
+    (
+        "to_regclass",
+        "(SELECT min(oid) FROM pg_catalog.pg_class WHERE $1 IN (relname, 'public.' || relname))",
+    ),
+    (
+        "to_regtype",
+        "(SELECT min(oid) FROM pg_catalog.pg_type WHERE $1 IN (typname, format_type(oid, -1)))",
+    ),
+];
+
+/// Whole queries that cannot be planned: how to know each, and what to run instead.
+const SUBSTITUTES: &[(&str, &str)] = &[
+    // asyncpg asks what a type is made of. Of those that it does not know, we have only arrays.
+    (
+        "WITH RECURSIVE typeinfo_tree(",
+        "SELECT t.oid, 'pg_catalog' AS ns, t.typname AS name, t.typtype AS kind, NULL AS basetype,
+            t.typelem AS elemtype, e.typdelim AS elemdelim, NULL AS range_subtype,
+            NULL AS attrtypoids, NULL AS attrnames, 0 AS depth, NULL AS basetype_name,
+            e.typname AS elemtype_name, NULL AS range_subtype_name
+        FROM pg_type t JOIN pg_type e ON t.typelem = e.oid WHERE t.oid = ANY($1::oid[])",
+    ),
+    // pgcli asks for functions to complete. `pg_proc` has PostgreSQL's, most of which we refuse.
+    ("SELECT n.nspname schema_name, p.proname func_name,", "SELECT proname FROM pg_proc LIMIT 0"),
+    (
+        "SELECT * FROM unnest(current_schemas(true))",
+        "SELECT nspname FROM pg_namespace WHERE nspname IN ('pg_catalog', 'public') ORDER BY 1",
+    ),
+];
+
+const AGGREGATES: &[&str] =
+    &["array_agg", "bool_and", "bool_or", "count", "max", "min", "string_agg"];
 
 /// The functions, besides the catalog's own, with which tools describe tables.
 const FUNCTIONS: &[&str] = &[
@@ -16,24 +81,18 @@ const FUNCTIONS: &[&str] = &[
     "array",
     "array_contains",
     "array_has",
-    "bool_and",
-    "bool_or",
     "coalesce",
     "concat",
-    "count",
     "current_database",
     "current_schema",
     "current_user",
     "length",
     "lower",
-    "max",
-    "min",
     "nullif",
     "rank",
     "replace",
     "row_number",
     "session_user",
-    "string_agg",
     "unnest",
     "upper",
     "version",
@@ -43,7 +102,17 @@ fn is_catalog_function(name: &ObjectName) -> bool {
     let name = last_part(name);
     ["pg_", "has_"].iter().any(|prefix| name.starts_with(prefix))
         || name.ends_with("_description")
-        || matches!(&*name, "current_schemas" | "format_type" | "quote_ident" | "parse_ident")
+        || matches!(
+            &*name,
+            "current_schemas"
+                | "current_setting"
+                | "format_type"
+                | "parse_ident"
+                | "quote_ident"
+                | "set_config"
+                | "to_regclass"
+                | "to_regtype"
+        )
 }
 
 fn last_part(name: &ObjectName) -> String {
@@ -69,7 +138,172 @@ pub fn is_mentioned(statement: &ast::Statement) -> bool {
     table.is_break() || call.is_break()
 }
 
-pub fn check(statement: &ast::Statement) -> Result<()> {
+/// The text to run in place of a client's.
+pub fn substitute(text: &str) -> &str {
+    let begins = |start: &str| {
+        let (mut words, start) = (text.split_whitespace(), start.split_whitespace());
+        start.into_iter().all(|word| words.next() == Some(word))
+    };
+    SUBSTITUTES.iter().find(|(start, _)| begins(start)).map_or(text, |(_, substitute)| substitute)
+}
+
+/// Makes a query into one that DataFusion can plan, or refuses it.
+pub fn rewrite(statement: &mut ast::Statement) -> Result<()> {
+    statement.visit(&mut Rewriter).break_value().map_or(Ok(()), Err)?;
+    check(statement)
+}
+
+struct Rewriter;
+
+impl VisitorMut for Rewriter {
+    type Break = DataFusionError;
+
+    fn post_visit_query(&mut self, query: &mut Query) -> ControlFlow<Self::Break> {
+        if is_pruned(query) {
+            query.order_by = None;
+        }
+        ControlFlow::Continue(())
+    }
+
+    fn post_visit_select(&mut self, select: &mut Select) -> ControlFlow<Self::Break> {
+        prune(select);
+        ControlFlow::Continue(())
+    }
+
+    fn post_visit_expr(&mut self, expression: &mut Expr) -> ControlFlow<Self::Break> {
+        flow(array::expand(expression).and_then(|()| translate(expression)))
+    }
+}
+
+fn truth(value: bool) -> Expr {
+    Expr::value(Value::Boolean(value))
+}
+
+fn is_pruned(query: &Query) -> bool {
+    matches!(&*query.body, SetExpr::Select(it) if it.from.is_empty() && it.selection == Some(truth(false)))
+}
+
+fn is_empty(table: &TableFactor) -> bool {
+    match table {
+        TableFactor::Table { name, .. } => EMPTY_TABLES.contains(&&*last_part(name)),
+        TableFactor::Derived { subquery, .. } => is_pruned(subquery),
+        _ => false,
+    }
+}
+
+/// If a `SELECT` can have no rows, leaves nothing of it but its columns' names.
+fn prune(select: &mut Select) {
+    let mut has_no_rows = false;
+    for tables in &mut select.from {
+        let mut is_join_empty = is_empty(&tables.relation);
+        for join in &mut tables.joins {
+            match &mut join.join_operator {
+                JoinOperator::Join(_) | JoinOperator::Inner(_) | JoinOperator::CrossJoin(_) => {
+                    is_join_empty |= is_empty(&join.relation);
+                }
+                JoinOperator::Left(by) | JoinOperator::LeftOuter(by) => {
+                    if matches!(by, JoinConstraint::On(_)) && is_empty(&join.relation) {
+                        *by = JoinConstraint::On(truth(false));
+                    }
+                }
+                _ => is_join_empty = false,
+            }
+        }
+        has_no_rows |= is_join_empty;
+    }
+    if has_no_rows
+        && !is_one_group(select)
+        && let Some(columns) = null_columns(&select.projection)
+    {
+        (select.projection, select.selection) = (columns, Some(truth(false)));
+        select.group_by = GroupByExpr::Expressions(Vec::new(), Vec::new());
+        (select.from, select.having, select.distinct) = Default::default();
+    }
+}
+
+/// An aggregate without `GROUP BY` has a row even if its input has none.
+fn is_one_group(select: &Select) -> bool {
+    let aggregate = ast::visit_expressions(&select.projection, |expression| match expression {
+        Expr::Function(call) if AGGREGATES.contains(&&*last_part(&call.name)) => {
+            ControlFlow::Break(())
+        }
+        _ => ControlFlow::Continue(()),
+    });
+    let is_grouped =
+        !matches!(&select.group_by, GroupByExpr::Expressions(keys, _) if keys.is_empty());
+    !is_grouped && (aggregate.is_break() || select.having.is_some())
+}
+
+fn null_columns(items: &[SelectItem]) -> Option<Vec<SelectItem>> {
+    let mut names = Vec::new();
+    for item in items {
+        let name = match item {
+            SelectItem::UnnamedExpr(expr) => title(expr).unwrap_or("?column?".into()),
+            SelectItem::ExprWithAlias { alias, .. } => folded(alias),
+            _ => return None,
+        };
+        let is_taken = names.contains(&name);
+        names.push(if is_taken { format!("{name}{HIDDEN}{}", names.len()) } else { name });
+    }
+    let column = |name| SelectItem::ExprWithAlias {
+        expr: Expr::value(Value::Null),
+        alias: Ident::with_quote('"', name),
+    };
+    Some(names.into_iter().map(column).collect())
+}
+
+fn translate(expression: &mut Expr) -> Result<()> {
+    match expression {
+        Expr::Function(call) => {
+            let name = last_part(&call.name);
+            if let Some((_, body)) = MACROS.iter().find(|it| it.0 == name)
+                && let FunctionArguments::List(list) = &mut call.args
+            {
+                *expression =
+                    instantiate(body, expressions(&mut list.args)?.first().map(|it| &**it))?;
+            }
+        }
+        Expr::Subquery(query) if is_pruned(query) => *expression = Expr::value(Value::Null),
+        // Its conditions may be ones that DataFusion cannot plan.
+        Expr::Case { conditions, else_result, .. } => {
+            let mut results = conditions.iter().map(|it| &it.result).chain(else_result.as_deref());
+            if results.all(|it| *it == Expr::value(Value::Null)) {
+                *expression = Expr::value(Value::Null);
+            }
+        }
+        // The library would give the type's number.
+        Expr::Cast { expr, data_type: DataType::Text, .. } => {
+            if let Expr::Cast { expr: oid, data_type: DataType::Custom(name, _), .. } = &**expr
+                && last_part(name) == "regtype"
+            {
+                *expression = instantiate("format_type($1, -1)", Some(oid))?;
+            }
+        }
+        // DataFusion knows no escape character but the backslash.
+        Expr::Like { pattern, escape_char, .. } => {
+            if let Some(escape) = escape_char.take() {
+                **pattern = instantiate(&format!(r"replace($1, {escape}, '\')"), Some(pattern))?;
+            }
+        }
+        _ => {}
+    }
+    Ok(())
+}
+
+/// The expression `body`, with `argument` for `$1`.
+fn instantiate(body: &str, argument: Option<&Expr>) -> Result<Expr> {
+    let parsed = Parser::new(&PostgreSqlDialect {}).try_with_sql(body);
+    let mut body = parsed.and_then(|mut it| it.parse_expr()).map_err(unsupported)?;
+    let _ = ast::visit_expressions_mut(&mut body, |part| {
+        if matches!(part, Expr::Value(it) if matches!(it.value, Value::Placeholder(_))) {
+            *part = argument.cloned().unwrap_or(Expr::value(Value::Null));
+        }
+        ControlFlow::<()>::Continue(())
+    });
+    Ok(body)
+}
+
+fn check(statement: &ast::Statement) -> Result<()> {
     let refused = ast::visit_expressions(statement, |expression| {
         let is_allowed = match expression {
             Expr::Function(call) => {
@@ -77,6 +311,7 @@ pub fn check(statement: &ast::Statement) -> Result<()> {
                 is_catalog_function(&call.name)
                     || name.starts_with("array_")
                     || FUNCTIONS.contains(&&*name)
+                    || AGGREGATES.contains(&&*name)
             }
             Expr::Cast { data_type, .. } => !matches!(
                 data_type,

@@ -20,7 +20,7 @@ use datafusion::{
 };
 
 use super::{
-    cast, interval, number, text, time, unsupported,
+    cast, interval, json, number, text, time, unsupported,
     value::{self, ELAPSED, Type, VARIABLE_NUMERIC, Value},
 };
 
@@ -28,15 +28,21 @@ use super::{
 pub const PREFIX: &str = "pg:";
 
 pub static OVERLOADS: LazyLock<Vec<Overload>> = LazyLock::new(|| {
-    let groups =
-        [cast::overloads, number::overloads, time::overloads, interval::overloads, text::overloads];
+    let groups = [
+        cast::overloads,
+        number::overloads,
+        time::overloads,
+        interval::overloads,
+        text::overloads,
+        json::overloads,
+    ];
     groups.into_iter().flat_map(|group| group()).collect()
 });
 
 static ANY_ARGUMENTS: LazyLock<Signature> =
     LazyLock::new(|| Signature::variadic_any(Volatility::Immutable));
 
-type Body = Box<dyn Fn(&[Value]) -> Result<Value> + Send + Sync>;
+type Body = Box<dyn Fn(&[Value]) -> Result<Option<Value>> + Send + Sync>;
 
 /// A function of certain types. Its result is NULL if an argument is.
 pub struct Overload {
@@ -74,7 +80,17 @@ pub fn overload<T: Into<Value>>(
     returns: impl Into<Returns>,
     body: impl Fn(&[Value]) -> Result<T> + Send + Sync + 'static,
 ) -> Overload {
-    let body = Box::new(move |arguments: &[Value]| body(arguments).map(Into::into));
+    partial_overload(name, parameters, returns, move |arguments| body(arguments).map(Some))
+}
+
+/// An overload whose result may be NULL although no argument is.
+pub fn partial_overload<T: Into<Value>>(
+    name: &str,
+    parameters: impl Into<Vec<Type>>,
+    returns: impl Into<Returns>,
+    body: impl Fn(&[Value]) -> Result<Option<T>> + Send + Sync + 'static,
+) -> Overload {
+    let body = Box::new(move |arguments: &[Value]| Ok(body(arguments)?.map(Into::into)));
     Overload { name: name.into(), parameters: parameters.into(), returns: returns.into(), body }
 }
 
@@ -246,7 +262,7 @@ impl Function {
             arguments.push(cast::convert(value, source, target)?);
         }
         match &self.state {
-            State::Resolved(index, _) => (OVERLOADS[*index].body)(&arguments).map(Some),
+            State::Resolved(index, _) => (OVERLOADS[*index].body)(&arguments),
             _ => Ok(arguments.pop()),
         }
     }

@@ -215,8 +215,10 @@ pub fn to_binary(value: &BigDecimal) -> Vec<u8> {
     let (_, decimal) =
         value.with_scale(fraction_digits * 4).into_bigint_and_scale().0.to_radix_le(10);
     let base_10000 = |four: &[u8]| four.iter().rev().fold(0, |sum, it| sum * 10 + i16::from(*it));
-    let digits: Vec<i16> = decimal.chunks(4).rev().map(base_10000).collect();
+    let mut digits: Vec<i16> = decimal.chunks(4).rev().map(base_10000).collect();
     let weight = digits.len() as i16 - fraction_digits as i16 - 1;
+    while digits.pop_if(|it| *it == 0).is_some() {}
+    let weight = if digits.is_empty() { 0 } else { weight };
     let sign = if value.is_negative() { 0x4000 } else { 0 };
     let header = [digits.len() as i16, weight, sign, scale as i16];
     header.iter().chain(&digits).flat_map(|it| it.to_be_bytes()).collect()

@@ -2,16 +2,70 @@
 
 use std::sync::Arc;
 
+use arrow_pg::datatypes::field_into_pg_type;
 use datafusion::{
-    arrow::array::{ArrayRef, BinaryArray, RecordBatch},
+    arrow::{
+        array::{ArrayRef, BinaryArray, RecordBatch},
+        datatypes::{DataType, Field},
+    },
     common::Result,
 };
-use pgwire::api::results::{FieldFormat, FieldInfo};
+use pgwire::{
+    api::{
+        portal::Format,
+        results::{FieldFormat, FieldInfo},
+    },
+    error::PgWireResult,
+};
 
 use super::{
-    cast, number,
+    JSONB_VERSION, cast, number,
+    rewrite::column_title,
     value::{self, Type, Value},
 };
+
+/// The columns' names and types, as the client is told them.
+pub fn describe(columns: &[Field], format: &Format) -> PgWireResult<Vec<FieldInfo>> {
+    let describe = |(index, column): (usize, &Field)| {
+        let kind = match Type::of(column.data_type()) {
+            Some(kind @ (Type::Json | Type::Jsonb)) => kind.on_the_wire(),
+            _ if matches!(column.data_type(), DataType::Decimal256(..)) => {
+                Type::Numeric.on_the_wire()
+            }
+            _ if column.data_type().is_null() => Type::Text.on_the_wire(),
+            _ => field_into_pg_type(&column.clone().into())?,
+        };
+        let name = title(column.name()).into();
+        let field = FieldInfo::new(name, None, None, kind, format.format_for(index));
+        Ok(match *column.data_type() {
+            // Told less, DuckDB would round to a double.
+            DataType::Decimal128(precision, scale @ 0..) => {
+                field.with_type_modifier(numeric_modifier(precision.into(), scale.into()))
+            }
+            _ => field,
+        })
+    };
+    columns.iter().enumerate().map(describe).collect()
+}
+
+/// PostgreSQL's `typmod` for `numeric(precision, scale)`.
+pub fn numeric_modifier(precision: i32, scale: i32) -> i32 {
+    (precision << 16 | scale) + 4
+}
+
+/// Names `sum(accounts.balance)` as Postgres would: `sum`.
+fn title(name: &str) -> &str {
+    let name = column_title(name);
+    let is_word = |word: &str| word.bytes().all(|it| it.is_ascii_lowercase() || it == b'_');
+    match name.strip_suffix(')').and_then(|call| call.split_once('(')) {
+        Some((function, rest))
+            if !function.is_empty() && is_word(function) && !rest.contains(") ") =>
+        {
+            function
+        }
+        _ => name,
+    }
+}
 
 /// Replaces the columns that `arrow-pg` would write otherwise with their text or their bytes.
 pub fn encode_columns(batch: RecordBatch, fields: &[FieldInfo]) -> Result<RecordBatch> {
@@ -38,6 +92,10 @@ fn encode(column: &ArrayRef, format: FieldFormat) -> Result<ArrayRef> {
         (Some(Type::Interval), FieldFormat::Binary) => {
             let bytes = values()?.into_iter().map(|it| Some(it?.interval().to_binary()));
             Ok(Arc::new(BinaryArray::from_iter(bytes)))
+        }
+        (Some(Type::Jsonb), FieldFormat::Binary) => {
+            let versioned = |it: Value| [&[JSONB_VERSION], it.text().as_bytes()].concat();
+            Ok(Arc::new(BinaryArray::from_iter(values()?.into_iter().map(|it| it.map(versioned)))))
         }
         (None | Some(Type::Integer | Type::Bigint | Type::Boolean | Type::Text), _)
         | (_, FieldFormat::Binary) => Ok(column.clone()),

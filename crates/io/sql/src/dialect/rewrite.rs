@@ -17,14 +17,14 @@ use datafusion::{
 };
 
 use super::{
-    bind, cast,
+    array, bind, cast,
     function::{self, PREFIX},
     unsupported,
     value::Type,
 };
 
 /// DataFusion wants the names of a result's columns to differ. What follows this is not shown.
-const HIDDEN: char = '\u{1f}';
+pub const HIDDEN: char = '\u{1f}';
 
 pub fn column_title(name: &str) -> &str {
     name.split(HIDDEN).next().unwrap_or(name)
@@ -36,7 +36,7 @@ pub fn rewrite(statement: &mut ast::Statement) -> Result<()> {
 
 struct Rewriter;
 
-fn flow(result: Result<()>) -> ControlFlow<DataFusionError> {
+pub fn flow(result: Result<()>) -> ControlFlow<DataFusionError> {
     result.map_or_else(ControlFlow::Break, ControlFlow::Continue)
 }
 
@@ -89,13 +89,27 @@ impl VisitorMut for Rewriter {
         {
             *expression = number(format!("-{digits}"));
         }
-        ControlFlow::Continue(())
+        flow(array::expand(expression).and_then(|()| split_path(expression)))
     }
 
     fn post_visit_expr(&mut self, expression: &mut Expr) -> ControlFlow<Self::Break> {
         let original = mem::replace(expression, Expr::value(Value::Null));
         flow(translate(original).map(|translated| *expression = translated))
     }
+}
+
+/// Makes `json #>> '{a,b}'` into `json_extract_path_text(json, 'a', 'b')`.
+fn split_path(expression: &mut Expr) -> Result<()> {
+    let Expr::BinaryOp { left, op, right } = expression else { return Ok(()) };
+    let name = match op {
+        BinaryOperator::HashArrow => "json_extract_path",
+        BinaryOperator::HashLongArrow => "json_extract_path_text",
+        _ => return Ok(()),
+    };
+    let steps = array::elements(right)?.filter(|it| !it.is_empty());
+    let steps = steps.ok_or_else(|| unsupported("a path that is empty, or not spelt out,"))?;
+    *expression = datafusion_call(name, [(**left).clone()].into_iter().chain(steps));
+    Ok(())
 }
 
 fn check_set_operations(body: &SetExpr) -> Result<()> {
@@ -240,7 +254,8 @@ fn hide_shadowing_aliases(items: &mut [SelectItem], keys: &mut [OrderByExpr]) {
     }
 }
 
-fn folded(name: &Ident) -> String {
+/// A name as PostgreSQL keeps it: in lower case, unless it was quoted.
+pub fn folded(name: &Ident) -> String {
     if name.quote_style.is_some() { name.value.clone() } else { name.value.to_ascii_lowercase() }
 }
 
@@ -253,7 +268,7 @@ fn column_name(expression: &Expr) -> Option<String> {
     }
 }
 
-fn title(expression: &Expr) -> Option<String> {
+pub fn title(expression: &Expr) -> Option<String> {
     let word = match expression {
         Expr::Function(call) => return call.name.0.last()?.as_ident().map(folded),
         Expr::Cast { expr, .. } | Expr::Nested(expr) => return title(expr),
@@ -369,15 +384,17 @@ fn named_type(name: &DataType) -> Option<Type> {
         DataType::Interval { fields: None, precision: None } => Type::Interval,
         DataType::Bool | DataType::Boolean => Type::Boolean,
         DataType::Text | DataType::Varchar(None) | DataType::CharacterVarying(None) => Type::Text,
+        DataType::JSON => Type::Json,
+        DataType::JSONB => Type::Jsonb,
         _ => return None,
     })
 }
 
 /// The protocol's name for a type.
 pub fn wire_type(name: &DataType) -> Option<pgwire::api::Type> {
-    match named_type(name)? {
-        Type::Numeric => Some(pgwire::api::Type::NUMERIC),
-        other => arrow_pg::datatypes::into_pg_type(&other.stored()).ok(),
+    match name {
+        DataType::Custom(name, _) if name.to_string() == "oid" => Some(pgwire::api::Type::OID),
+        _ => named_type(name).map(Type::on_the_wire),
     }
 }
 
@@ -448,15 +465,25 @@ fn translate(expression: Expr) -> Result<Expr> {
             cast_to(Type::Interval, text)
         }
         Expr::BinaryOp { left, op, right } => match op {
-            Op::Plus | Op::Minus | Op::Multiply | Op::Divide | Op::Modulo | Op::StringConcat => {
-                call(&op.to_string(), [*left, *right])
-            }
+            Op::Plus
+            | Op::Minus
+            | Op::Multiply
+            | Op::Divide
+            | Op::Modulo
+            | Op::StringConcat
+            | Op::Arrow
+            | Op::LongArrow
+            | Op::Question
+            | Op::AtArrow
+            | Op::ArrowAt => call(&op.to_string(), [*left, *right]),
             Op::Eq | Op::NotEq | Op::Lt | Op::LtEq | Op::Gt | Op::GtEq | Op::And | Op::Or => {
                 Expr::BinaryOp { left, op, right }
             }
             _ => return Err(unsupported(format!("the operator {op}"))),
         },
         Expr::UnaryOp { op: UnaryOperator::Minus, expr } => call("-", [*expr]),
+        // All text sorts like that.
+        Expr::Collate { expr, collation } if collation.to_string() == r#""C""# => *expr,
         Expr::AtTimeZone { timestamp, time_zone } => call("timezone", [*time_zone, *timestamp]),
         Expr::Extract { field, expr, .. } => {
             call("extract", [quoted(field.to_string().trim_matches('\'')), *expr])
@@ -516,7 +543,9 @@ fn translate(expression: Expr) -> Result<Expr> {
         | Expr::Rollup(_)
         | Expr::Cube(_)
         | Expr::GroupingSets(_) => expression,
-        Expr::AnyOp { .. } | Expr::AllOp { .. } => return Err(unsupported("ANY or ALL")),
+        Expr::AnyOp { .. } | Expr::AllOp { .. } => {
+            return Err(unsupported("ANY or ALL, other than = ANY and <> ALL of an array,"));
+        }
         _ => {
             let text = expression.to_string().replace(PREFIX, "");
             return Err(unsupported(format!("the expression {text}")));
@@ -524,7 +553,7 @@ fn translate(expression: Expr) -> Result<Expr> {
     })
 }
 
-fn expressions(arguments: &mut [FunctionArg]) -> Result<Vec<&mut Expr>> {
+pub fn expressions(arguments: &mut [FunctionArg]) -> Result<Vec<&mut Expr>> {
     let mut expressions = Vec::new();
     for argument in arguments {
         match argument {
@@ -581,6 +610,20 @@ fn translate_call(mut function: ast::Function) -> Result<Expr> {
         }
         ("coalesce", [values @ .., last]) if !values.is_empty() => {
             return Ok(coalesce(values, last));
+        }
+        (
+            "json_extract_path"
+            | "json_extract_path_text"
+            | "jsonb_extract_path"
+            | "jsonb_extract_path_text",
+            [json, steps @ .., last],
+        ) => {
+            let parent =
+                steps.iter().fold(json.clone(), |json, it| call("#>", [json, (*it).clone()]));
+            return Ok(call(
+                if name.ends_with("text") { "#>>" } else { "#>" },
+                [parent, last.clone()],
+            ));
         }
         ("date", [time]) => return Ok(cast_to(Type::Date, time.clone())),
         ("round" | "trunc", [_, places]) => uncast(places),

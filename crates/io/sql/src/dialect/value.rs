@@ -9,6 +9,7 @@ use datafusion::{
         array::{
             Array, ArrayRef, AsArray, BooleanArray, PrimitiveArray, StringArray, new_null_array,
         },
+        compute,
         datatypes::{
             ArrowPrimitiveType, DataType, Date32Type, Decimal128Type, Decimal256Type,
             DurationMicrosecondType, Float64Type, Int32Type, Int64Type, IntervalMonthDayNano,
@@ -17,6 +18,7 @@ use datafusion::{
     },
     common::{Result, ScalarValue},
 };
+use pgwire::api::Type as Wire;
 
 use super::{interval::Interval, number, out_of_range, time, unsupported};
 
@@ -44,6 +46,8 @@ pub enum Type {
     Interval,
     Boolean,
     Text,
+    Json,
+    Jsonb,
 }
 
 impl Type {
@@ -59,6 +63,8 @@ impl Type {
             DataType::Interval(IntervalUnit::MonthDayNano) | &ELAPSED => Self::Interval,
             DataType::Boolean => Self::Boolean,
             DataType::Utf8 | DataType::LargeUtf8 | DataType::Utf8View => Self::Text,
+            DataType::Binary => Self::Json,
+            DataType::LargeBinary => Self::Jsonb,
             _ => return None,
         })
     }
@@ -75,11 +81,36 @@ impl Type {
             Self::Interval => DataType::Interval(IntervalUnit::MonthDayNano),
             Self::Boolean => DataType::Boolean,
             Self::Text => DataType::Utf8,
+            // These hold text too. They only have to differ from it, and from each other.
+            Self::Json => DataType::Binary,
+            Self::Jsonb => DataType::LargeBinary,
         }
     }
 
     pub fn name(self) -> String {
         format!("{self:?}").to_lowercase()
+    }
+
+    pub fn is_json(self) -> bool {
+        matches!(self, Self::Json | Self::Jsonb)
+    }
+
+    /// The protocol's name for it.
+    pub fn on_the_wire(self) -> Wire {
+        match self {
+            Self::Integer => Wire::INT4,
+            Self::Bigint => Wire::INT8,
+            Self::Numeric => Wire::NUMERIC,
+            Self::Double => Wire::FLOAT8,
+            Self::Date => Wire::DATE,
+            Self::Timestamp => Wire::TIMESTAMP,
+            Self::Timestamptz => Wire::TIMESTAMPTZ,
+            Self::Interval => Wire::INTERVAL,
+            Self::Boolean => Wire::BOOL,
+            Self::Text => Wire::TEXT,
+            Self::Json => Wire::JSON,
+            Self::Jsonb => Wire::JSONB,
+        }
     }
 
     pub fn is_exact_number(self) -> bool {
@@ -103,6 +134,7 @@ pub fn numeric(scale: i64) -> DataType {
 }
 
 /// A value that is not NULL. A `timestamptz` is a `Time` in UTC, which is every session's zone.
+/// JSON is `Text`.
 #[derive(Clone, Debug)]
 pub enum Value {
     Integer(i64),
@@ -173,6 +205,9 @@ pub fn read(array: &dyn Array, row: usize) -> Result<Option<Value>> {
         ScalarValue::DurationMicrosecond(Some(it)) => Interval::elapsed(it).into(),
         ScalarValue::Boolean(Some(it)) => it.into(),
         ScalarValue::LargeUtf8(Some(it)) | ScalarValue::Utf8View(Some(it)) => it.into(),
+        ScalarValue::Binary(Some(it)) | ScalarValue::LargeBinary(Some(it)) => {
+            String::from_utf8_lossy(&it).into_owned().into()
+        }
         _ => return Err(unsupported(format!("a value of type {}", array.data_type()))),
     }))
 }
@@ -240,6 +275,9 @@ pub fn write(values: &[Option<Value>], stored: &DataType) -> Result<ArrayRef> {
             Ok(Arc::new(StringArray::from_iter(
                 values.iter().map(|it| it.as_ref().map(Value::text)),
             )))
+        }
+        DataType::Binary | DataType::LargeBinary => {
+            Ok(compute::cast(&write(values, &DataType::Utf8)?, stored)?)
         }
         _ => Err(unsupported(format!("a result of type {stored}"))),
     }

@@ -11,6 +11,7 @@ from decimal import Decimal
 
 import psycopg
 from psycopg import errors
+from psycopg.types.json import Jsonb
 
 DSN, HTTP = sys.argv[1:]
 LAST_ID = 2**64 - 1
@@ -68,6 +69,19 @@ for options in [{}, {"binary": True}, {"prepare": True}]:
     now = datetime.now(timezone.utc)
     assert one("SELECT min(time) FROM entries WHERE time < %s", now, **options) < now
     assert one("SELECT replicas FROM ranges WHERE id = 1", **options) == [1]
+    for ids, count in [([], 0), ([2, 3], 1), ([None, 2, LAST_ID], 2), (["1", "2"], 2), (range(3000), 5)]:
+        for array in ["%s", "%s::numeric[]"] + ["%b"] * (ids != ["1", "2"] and ids != []):
+            assert one(f"SELECT count(*) FROM accounts WHERE id = ANY({array})", list(ids), **options) == count
+    assert one("SELECT count(*) FROM accounts WHERE id <> ALL(%s) AND id < %s", [1, 10], 20, **options) == 2
+    assert one("SELECT 1 <> ALL(%s::int[])", None, **options) is None
+    assert one("SELECT count(*) FROM transfers WHERE id = ANY(%s)", ["funding", 'a,"b\\'], **options) == 1
+    assert one("SELECT %s = ANY(%s)", noon, [now, noon], **options)
+    assert one("SELECT %s ->> 'id'", Jsonb({"id": LAST_ID * 10}), **options) == str(LAST_ID * 10)
+    assert one("SELECT %b -> %s", Jsonb({"a": [1]}), "a", **options) == [1]
+
+# An array narrows a scan: the filter is given only the rows that it keeps.
+plan = db.execute("EXPLAIN ANALYZE SELECT * FROM accounts WHERE id = ANY(%s)", [[1, 2, 10, LAST_ID]]).fetchall()
+assert "(4/4)" in str(plan), plan
 
 # A block sees one timestamp, and cannot be given another.
 with db.transaction():
@@ -92,6 +106,34 @@ assert balance() == 5
 for paid in range(6, 9):
     pay(f"up-to-{paid}", 1)
     assert one("SELECT balance FROM accounts WHERE id = %s", 300, prepare=True) == paid
+
+# A cursor sees the moment at which it was declared, and ends with its block.
+with db.transaction():
+    for binary in [False, True]:
+        with db.cursor("ids", binary=binary) as cursor:
+            cursor.execute("SELECT id FROM accounts WHERE id <> ALL(%s) ORDER BY id", [[1]])
+            assert (cursor.fetchone(), cursor.fetchmany(2)) == ((2,), [(10,), (11,)])
+            assert (len(cursor.fetchall()), cursor.fetchall()) == (3, [])
+with db.transaction():
+    db.execute("DECLARE early CURSOR FOR SELECT count(*) FROM transfers WHERE id = 'late'")
+    pay("late", 1)
+    assert one("FETCH NEXT FROM early") == 0
+    db.execute("DECLARE long CURSOR FOR SELECT value FROM range(1000000000000)")
+    fetched = [db.execute("FETCH 5000 FROM long").fetchall() for _ in range(4)]
+    assert sum(fetched, []) == [(it,) for it in range(20000)]
+    fails(errors.FeatureNotSupported, "FETCH BACKWARD 1 FROM long")
+fails(errors.InvalidCursorName, "FETCH 1 FROM early")
+fails(errors.NoActiveSqlTransaction, "DECLARE loose CURSOR FOR SELECT 1")
+
+# A savepoint undoes an error and settings, but not the choice of a moment.
+with db.transaction():
+    db.execute("SAVEPOINT a; SET statement_timeout = 9000")
+    fails(errors.UndefinedTable, "SELECT * FROM nowhere")
+    db.execute("ROLLBACK TO a")
+    assert one("SHOW statement_timeout") == "0"
+    db.execute(f"SET tallydb.as_of = '{first - 1}'")
+    assert balance() == 0
+    fails(errors.ActiveSqlTransaction, "ROLLBACK TO a")
 
 # Rows come while the query is still running, and it can be cancelled then, or before any come.
 rows = db.cursor().stream("SELECT value FROM range(1000000000000)")
@@ -122,4 +164,4 @@ db.execute("RESET statement_timeout")
 
 fails(errors.ReadOnlySqlTransaction, "UPDATE accounts SET balance = 0")
 fails(errors.UndefinedTable, "SELECT * FROM nowhere")
-assert balance() == 8
+assert balance() == 9

@@ -69,6 +69,15 @@ def answer(db, query, by_value):
     return [[cell(row, column) for column in range(result.nfields)] for row in range(len(rows))]
 
 
+def copied(db, statement):
+    """The messages of a COPY, each as a row of one cell. Or an error."""
+    try:
+        with db.cursor().copy(statement) as copy:
+            return [[(bytes(message),) * 3] for message in copy]
+    except psycopg.Error as error:
+        return error
+
+
 def is_close(ours, theirs):
     if not all(isinstance(it, Decimal) for it in ours[1:] + theirs[1:]):
         return False
@@ -78,8 +87,10 @@ def is_close(ours, theirs):
 def problem(ours, theirs, samples, line):
     expected, query = re.fullmatch(r"([!?].* => |~*)(.*)", line).groups()
     expected = expected.removesuffix(" => ")
-    query = samples + query if " samples" in query else query
-    got, wanted = (answer(db, query, expected.startswith("~")) for db in (ours, theirs))
+    is_copy = query.startswith("COPY")
+    if " samples" in query or " documents" in query:
+        query = query.replace("(", "(" + samples, 1) if is_copy else samples + query
+    got, wanted = (copied(db, query) if is_copy else answer(db, query, expected.startswith("~")) for db in (ours, theirs))
     if expected == "?":
         both_fail = all(isinstance(it, psycopg.DataError) for it in (got, wanted))
         return None if both_fail else f"both should fail: {got!r}, PostgreSQL: {wanted!r}"

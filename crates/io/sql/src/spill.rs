@@ -1,0 +1,86 @@
+//! The memory and the disk that all queries share.
+//!
+//! A sort that does not fit in memory is an external merge sort: DataFusion writes sorted runs to
+//! disk, and merges them. Grouping spills in the same way. Joins and windows cannot.
+//!
+//! An operator spills when the pool refuses it more memory, but spilling and merging need memory
+//! too. So [`Pool`] refuses at half full, and keeps the rest for those who have no choice.
+
+use std::{fmt, fs, io, sync::Arc};
+
+use datafusion::{
+    common::{Result, resources_err},
+    execution::{
+        disk_manager::{DiskManagerBuilder, DiskManagerMode},
+        memory_pool::{GreedyMemoryPool, MemoryLimit, MemoryPool, MemoryReservation},
+        runtime_env::RuntimeEnvBuilder,
+    },
+};
+
+use crate::Args;
+
+/// The rows in a batch. A merge holds about four batches of each run, so DataFusion's 8192 would
+/// leave room only for narrow rows.
+pub const BATCH_ROWS: usize = 1024;
+/// How many runs a thread merges at once. Left alone, it would take runs until the pool was empty.
+const MAX_MERGED_RUNS: usize = 8;
+/// An operator may always hold this share of the pool, so that its runs are not tiny.
+const SMALL_SHARE: usize = 128;
+
+pub fn runtime(args: &Args) -> io::Result<RuntimeEnvBuilder> {
+    // A process that was killed leaves its files behind.
+    if args.spill_dir.exists() {
+        fs::remove_dir_all(&args.spill_dir)?;
+    }
+    let disk = DiskManagerBuilder::default()
+        .with_mode(DiskManagerMode::Directories(vec![args.spill_dir.clone()]))
+        .with_max_temp_directory_size(args.spill_mib << 20)
+        .with_max_spill_merge_fan_in(MAX_MERGED_RUNS);
+    let limit = args.memory_mib << 20;
+    let memory = Arc::new(Pool { limit, inner: GreedyMemoryPool::new(limit) });
+    Ok(RuntimeEnvBuilder::new().with_memory_pool(memory).with_disk_manager_builder(disk))
+}
+
+#[derive(Debug)]
+struct Pool {
+    limit: usize,
+    inner: GreedyMemoryPool,
+}
+
+impl MemoryPool for Pool {
+    fn name(&self) -> &str {
+        "tallydb"
+    }
+
+    fn try_grow(&self, reservation: &MemoryReservation, additional: usize) -> Result<()> {
+        let should_spill = reservation.consumer().can_spill()
+            && reservation.size() > self.limit / SMALL_SHARE
+            && self.reserved() + additional > self.limit / 2;
+        if should_spill {
+            return resources_err!("half of the memory for queries is in use");
+        }
+        self.inner.try_grow(reservation, additional)
+    }
+
+    fn grow(&self, reservation: &MemoryReservation, additional: usize) {
+        self.inner.grow(reservation, additional);
+    }
+
+    fn shrink(&self, reservation: &MemoryReservation, bytes: usize) {
+        self.inner.shrink(reservation, bytes);
+    }
+
+    fn reserved(&self) -> usize {
+        self.inner.reserved()
+    }
+
+    fn memory_limit(&self) -> MemoryLimit {
+        self.inner.memory_limit()
+    }
+}
+
+impl fmt::Display for Pool {
+    fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+        self.inner.fmt(formatter)
+    }
+}
