@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use tally_server::ClusterArgs;
 
 use crate::{
-    Via,
+    FeedVia, Via,
     workload::{IdFormat, Mix, Plan, Trace, Workload},
 };
 
@@ -67,6 +67,9 @@ pub struct Args {
     /// Do not start an audit every 10 seconds
     #[arg(long)]
     pub no_audits: bool,
+    /// Follow the whole change feed too, check it, and report its lag and its rate
+    #[arg(long, value_enum, value_name = "VIA", num_args = 0..=1, default_missing_value = "grpc")]
+    pub feed: Option<FeedVia>,
     /// Picks the hot accounts and every request. Transfer ids are new regardless [default: random]
     #[arg(long)]
     pub seed: Option<u64>,

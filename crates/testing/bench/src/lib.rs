@@ -16,12 +16,14 @@
 //! accounts while it lasts, except through [`alongside`].
 //!
 //! The load goes through the Rust client, or with `--via` through nodes' gateways (`gateway`).
+//! With `--feed`, a consumer follows the change feed beside it, and its pages are checked too (`feed`).
 //!
 //! Left out: general transactions.
 
 mod args;
 mod baseline;
 mod distributed;
+mod feed;
 mod gateway;
 mod machine;
 mod meter;
@@ -36,6 +38,7 @@ mod workload;
 use std::time::Duration;
 
 pub use args::Args;
+pub use feed::{FeedFigures, FeedVia};
 pub use gateway::Via;
 pub use meter::Second;
 pub use run::{Load, alongside};

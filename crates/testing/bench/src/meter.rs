@@ -70,7 +70,7 @@ impl TryFrom<Buckets> for Latencies {
 }
 
 impl Latencies {
-    fn new(significant_digits: u8) -> Self {
+    pub fn new(significant_digits: u8) -> Self {
         Self(Histogram::new(significant_digits).expect("at most five digits"))
     }
 
@@ -90,7 +90,7 @@ impl Latencies {
         self.0.add(&other.0).expect("the histogram grows to fit");
     }
 
-    fn record(&mut self, latency: Duration) {
+    pub fn record(&mut self, latency: Duration) {
         self.0.record(latency.as_micros() as u64).expect("the histogram grows to fit");
     }
 }

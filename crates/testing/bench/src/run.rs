@@ -22,8 +22,9 @@ use tally_server::ClusterArgs;
 use tokio::runtime::Builder;
 
 use crate::{
-    Args, Summary, Usage, WAIT_TIMEOUT, baseline,
+    Args, FeedFigures, Summary, Usage, WAIT_TIMEOUT, baseline,
     distributed::{Guest, Host},
+    feed::Consumer,
     machine::{LoadThread, Machine},
     meter::Measurements,
     setup,
@@ -47,6 +48,8 @@ pub struct Measured {
     pub share: Share,
     /// Why the books could not be read at the end.
     pub unclosed: Option<anyhow::Error>,
+    /// `None` unless the change feed was followed.
+    pub feed: Option<anyhow::Result<FeedFigures>>,
 }
 
 /// What one machine measured, or several.
@@ -143,9 +146,25 @@ pub fn measure(args: &Args, started: impl FnOnce(Load)) -> anyhow::Result<Summar
         history: &history,
         ended: &ended,
     };
-    let mut share = machine.work(load_threads, &runtime, &client)?;
-    host.collect(&mut share)?;
-    told.iter().for_each(|event| recorder.record(event));
+    let end = OnceLock::new();
+    let (share, feed) = thread::scope(|threads| {
+        let consumer = args.feed.map(|via| {
+            let (scope, origin, recorder) = (&scope, origin.instant, history.recorder());
+            let consumer = Consumer { args, via, scope, baseline, origin, end: &end, recorder };
+            threads.spawn(|| consumer.run())
+        });
+        let share = machine.work(load_threads, &runtime, &client).and_then(|mut share| {
+            host.collect(&mut share)?;
+            told.iter().for_each(|event| recorder.record(event));
+            Ok(share)
+        });
+        let feed = consumer.map(|consumer| {
+            let present = runtime.block_on(baseline::present(&client));
+            end.get_or_init(|| *present.as_ref().unwrap_or(&baseline));
+            present.and(consumer.join().expect("the feed's consumer panicked"))
+        });
+        anyhow::Ok((share?, feed))
+    })?;
 
     let unclosed = runtime
         .block_on(baseline::record_closing(&client, &scope, &mut recorder, origin.instant))
@@ -167,6 +186,7 @@ pub fn measure(args: &Args, started: impl FnOnce(Load)) -> anyhow::Result<Summar
         length: ended.get().map_or(length, |end| length.min(*end)),
         share,
         unclosed,
+        feed,
     };
     Ok(Summary::new(args, measured, report, checking.elapsed()))
 }

@@ -7,7 +7,7 @@ use tally_checker::Report;
 use tally_client::Counters;
 
 use crate::{
-    Args, HistoryKind, IdFormat, Second, Usage, Via, Workload,
+    Args, FeedFigures, HistoryKind, IdFormat, Second, Usage, Via, Workload,
     run::{Measured, Share},
 };
 
@@ -63,6 +63,8 @@ pub struct Summary {
     pub audit_max_ms: f64,
     /// The `history` workload's requests about the past. They count in none of the figures above.
     pub history: BTreeMap<HistoryKind, HistoryFigures>,
+    /// Absent without `--feed`.
+    pub feed: Option<FeedFigures>,
 
     /// These five cover the warm-up too, and each client's first search for its routes.
     pub redirects: u64,
@@ -113,7 +115,8 @@ impl Measured {
     fn obstacles(&self) -> impl Iterator<Item = String> {
         let count = self.share.findings.unintelligible;
         let garbled = (count > 0).then(|| format!("{count} answers could not be understood"));
-        self.unclosed.iter().map(|error| format!("{error:#}")).chain(garbled)
+        let unfed = self.feed.iter().filter_map(|feed| feed.as_ref().err());
+        self.unclosed.iter().chain(unfed).map(|error| format!("{error:#}")).chain(garbled)
     }
 }
 
@@ -175,6 +178,7 @@ impl Summary {
             audit_p50_ms: total.audits.ms(0.5),
             audit_max_ms: total.audits.ms(1.0),
             history: history.collect(),
+            feed: run.feed.iter().flatten().next().copied(),
             redirects: sum.redirects,
             probes: sum.probes,
             lookups: sum.lookups,
@@ -250,6 +254,7 @@ impl fmt::Display for Summary {
             write!(f, "history    {kind:?}: {answered}, {failed} failed; ")?;
             writeln!(f, "p50 {p50:.1} ms, p99 {p99:.1} ms")?;
         }
+        self.feed.iter().try_for_each(|feed| writeln!(f, "feed       {feed}"))?;
         let Self { clients, redirects, lookups, .. } = self;
         writeln!(f, "routing    {clients} clients, {redirects} redirects, {lookups} look-ups")?;
         if let Self { machines: machines @ 2.., clock_error_ms: error, .. } = self {

@@ -5,7 +5,8 @@
 //! injected, left in place for a while, and healed. The next fault waits until every node is ready
 //! again. Throughout, the clocks are skewed both ways, and ranges are split and their leases and
 //! replicas moved. General transactions run beside the load, with the checks of
-//! [`tally_workload::transactions`], and so do audits in SQL.
+//! [`tally_workload::transactions`], and so do audits in SQL. A consumer follows the change feed
+//! over gRPC, and the feed must equal the history.
 //!
 //! A run passes if the history does, no node ends unasked, the cluster recovers from every fault,
 //! and the replicas of every range agree at the end. `report` draws it all as one HTML page.
@@ -134,7 +135,7 @@ fn run_faults_under_load(
     let Args { ref workload, accounts, rate, seconds, ref faults, .. } = *args;
     let flags = format!(
         "--workload {workload} --accounts {accounts} --rate {rate} --seconds {seconds} \
-         --seed {seed} --clients 16"
+         --seed {seed} --clients 16 --feed"
     );
     let runtime = &Builder::new_multi_thread().worker_threads(1).enable_all().build()?;
     let client = runtime.block_on(manifest.connect())?;

@@ -54,6 +54,41 @@ pub enum Op {
     Act { id: TransferId, act: Act, legs: Legs, answer: Result<Outcome, Failure> },
     /// Reading something other than a balance, as of `timestamp`.
     Seen { when: When, timestamp: u64, fact: Fact },
+    /// Reading a page of the change feed.
+    Feed(Box<FeedPage>),
+}
+
+/// What the change feed said took effect above one timestamp, and up to another.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct FeedPage {
+    /// Where the consumer was: its last page's `through`, or else where it began.
+    pub after: u64,
+    /// The page's resolved timestamp.
+    pub through: u64,
+    /// The first and the last account of the consumer's span.
+    pub accounts: (u64, u64),
+    /// Whether the page had to reach every commit that was acknowledged before it was asked for.
+    pub is_strong: bool,
+    /// Each with its timestamp, in the feed's order.
+    pub changes: Vec<(u64, Change)>,
+}
+
+/// Something that took effect.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[allow(missing_docs, reason = "each is like the operation of that name")]
+pub enum Change {
+    Open { account: u64, terms: Terms },
+    Act { id: TransferId, act: Act, legs: Legs },
+}
+
+impl Change {
+    /// The account whose span of the feed has it.
+    pub fn account(&self) -> u64 {
+        match self {
+            Self::Open { account, .. } => *account,
+            Self::Act { id, .. } => id.payer,
+        }
+    }
 }
 
 /// What a request with an id asks for.

@@ -13,6 +13,9 @@
 //! 3. `replay` takes the steps in timestamp order through a plain model of the books, in which a
 //!    hold expires when the replay gets there.
 //!
+//! A page of the change feed must list exactly the writes that the replay comes to in the page's span
+//! of time, in the same order.
+//!
 //! Real-time order falls out of the replay. The replay remembers the [`LatestStart`] among the
 //! operations that it has passed. If a commit was acknowledged, or seen by a read, before that
 //! start, then something that began after it was given an earlier timestamp. A read's own timestamp

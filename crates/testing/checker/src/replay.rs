@@ -1,12 +1,16 @@
 //! The third stage: a model of the books, taken through the steps in timestamp order.
 
+mod feed;
 mod lifecycle;
 
 use std::collections::{HashMap, HashSet};
 
 use foldhash::fast::FixedState;
 
-use self::lifecycle::{Lifecycle, Lifecycles};
+use self::{
+    feed::Feeds,
+    lifecycle::{Lifecycle, Lifecycles},
+};
 use crate::{
     Act, Entry, LatestStart, Leg, Legs, Reason, Report, State, Terms, TransferId, Violation,
     step::{Assertion, Step},
@@ -82,6 +86,7 @@ pub struct Replay {
     tainted: Vec<u64>,
     latest_start: LatestStart,
     lifecycles: Lifecycles,
+    feeds: Feeds,
 }
 
 impl Replay {
@@ -99,6 +104,7 @@ impl Replay {
             tainted,
             latest_start: LatestStart::default(),
             lifecycles: Lifecycles::default(),
+            feeds: Feeds::default(),
         };
         for (account, terms, balance) in inherited {
             replay.insert(account, Account { terms, balance, ..Account::default() });
@@ -117,7 +123,8 @@ impl Replay {
         replay
     }
 
-    pub fn finish(self) -> Report {
+    pub fn finish(mut self) -> Report {
+        self.feeds.pass(u64::MAX, &mut self.report);
         self.report
     }
 
@@ -140,6 +147,7 @@ impl Replay {
         if wrote {
             self.known_by(step.end, step.account(), (at, self.latest_start));
         }
+        self.compare_with_feed(step);
         match &step.assertion {
             Assertion::Created { account, terms } => self.create(*account, *terms, at),
             Assertion::Existed { account, terms } => self.existed(*account, *terms, at),
@@ -161,6 +169,7 @@ impl Replay {
                 self.entry(step, *account, entry.as_deref().copied())
             }
             Assertion::Audit { accounts } => self.audit(*accounts, at),
+            Assertion::Feed(_) | Assertion::FedOpening { .. } | Assertion::FedThrough => {}
         }
     }
 

@@ -4,7 +4,7 @@ use std::fmt;
 
 use serde::Serialize;
 
-use crate::{Act, Currency, Entry, Fact, Outcome, Reason, TransferId};
+use crate::{Act, Change, Currency, Entry, Fact, Outcome, Reason, TransferId};
 
 /// One bug breaks many answers, and the first few say the most.
 const KEPT_VIOLATIONS: usize = 20;
@@ -102,6 +102,12 @@ pub enum Violation {
     Overcaptured { id: TransferId, at: u64, account: u64 },
     #[error("a read at {at} saw {found:?}, not {expected:?}")]
     WrongFact { at: u64, found: Fact, expected: Fact },
+    #[error("the feed's page from {after} to {through} is out of order, or out of those bounds")]
+    DisorderlyFeed { after: u64, through: u64 },
+    #[error("the feed's page through {through} lacks {change:?}, which took effect at {at}")]
+    NotFed { at: u64, through: u64, change: Change },
+    #[error("the feed has {change:?} at {at}, which did not take effect then, or has it twice")]
+    WronglyFed { at: u64, change: Change },
 }
 
 impl Violation {
@@ -116,6 +122,7 @@ impl Violation {
             WrongMoment { .. } | WrongCommit { .. } | WrongDecline { .. } => Promise::Snapshots,
             WrongBalance { .. } | WrongEntry { .. } | Unbalanced { .. } => Promise::Snapshots,
             WrongEnding { .. } | Overcaptured { .. } | WrongFact { .. } => Promise::Snapshots,
+            DisorderlyFeed { .. } | NotFed { .. } | WronglyFed { .. } => Promise::Snapshots,
             MissingAccount { .. } | PhantomAccount { .. } | OpenedTwice { .. } => Promise::Keys,
             WrongCount { .. } | NeverSent { .. } | FalseConflict { .. } => Promise::Keys,
             RefusedButDone { .. } => Promise::NoGuessing,
@@ -142,6 +149,8 @@ pub struct Counts {
     pub acts: u64,
     /// Reads of holds, metadata and what is available, compared.
     pub facts: u64,
+    /// Changes in the feed's pages, compared.
+    pub changes: u64,
     /// Transfers whose outcome the recorder never learned. Their accounts cannot be checked.
     pub unsettled: u64,
 }
@@ -188,7 +197,7 @@ impl Report {
 impl fmt::Display for Report {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
         let Counts { events, committed, declined, balances, entries, audits, .. } = self.counts;
-        let Counts { acts, facts, unsettled, .. } = self.counts;
+        let Counts { acts, facts, changes, unsettled, .. } = self.counts;
         write!(
             f,
             "checked {events} events: {committed} commits, {declined} declines, \
@@ -196,6 +205,9 @@ impl fmt::Display for Report {
         )?;
         if acts + facts > 0 {
             write!(f, ", {acts} steps of holds and changes to accounts, {facts} reads of them")?;
+        }
+        if changes > 0 {
+            write!(f, ", {changes} changes in the feed")?;
         }
         for promise in Promise::ALL {
             match self.broken(promise) {

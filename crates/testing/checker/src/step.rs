@@ -4,7 +4,7 @@ use std::cmp::Reverse;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Act, Balances, Entry, Fact, Legs, Reason, Terms, TransferId, block::Timed};
+use crate::{Act, Balances, Entry, Fact, FeedPage, Legs, Reason, Terms, TransferId, block::Timed};
 
 /// An assertion, its timestamp, and when in real time a client learned of it.
 #[derive(Debug, Serialize, Deserialize)]
@@ -49,17 +49,29 @@ pub enum Assertion {
         accounts: u64,
     },
     Fact(Box<Fact>),
+    /// A page of the change feed begins.
+    Feed(Box<FeedPage>),
+    /// The feed told of an opening, which may be all that anybody knows of its timestamp.
+    FedOpening {
+        account: u64,
+        terms: Terms,
+    },
+    /// A page of the change feed ends. It counts only for real-time order.
+    FedThrough,
 }
 
 impl Step {
     /// A read sees the writes at its own timestamp. Of writes that tie, the last to start goes
-    /// first, so that its start is tested against the others' ends.
-    pub fn order(&self) -> (u64, bool, Reverse<u64>) {
-        let writes = matches!(
-            self.assertion,
-            Assertion::Created { .. } | Assertion::Transfer { declined: None, .. }
-        );
-        (self.timestamp, !writes, Reverse(self.start))
+    /// first, so that its start is tested against the others' ends. What the feed said comes before
+    /// the writes that it is compared with.
+    pub fn order(&self) -> (u64, u8, Reverse<u64>) {
+        let phase = match self.assertion {
+            Assertion::Feed(_) => 0,
+            Assertion::FedOpening { .. } => 1,
+            Assertion::Created { .. } | Assertion::Transfer { declined: None, .. } => 2,
+            _ => 3,
+        };
+        (self.timestamp, phase, Reverse(self.start))
     }
 
     /// The first account that it names, to help a reader find the operation.
@@ -67,10 +79,11 @@ impl Step {
         match &self.assertion {
             Assertion::Created { account, .. }
             | Assertion::Existed { account, .. }
+            | Assertion::FedOpening { account, .. }
             | Assertion::Newest { account, .. } => *account,
             Assertion::Transfer { id, .. } => id.payer,
             Assertion::Balances { balances, .. } => balances.first().map_or(0, |first| first.0),
-            Assertion::Audit { .. } => 0,
+            Assertion::Audit { .. } | Assertion::Feed(_) | Assertion::FedThrough => 0,
             Assertion::Fact(fact) => fact.account(),
         }
     }

@@ -2,7 +2,7 @@
 //! from.
 
 use crate::{
-    Act, Entry, Event, Failure, Op, Opened, Report, Terms, Violation, When,
+    Act, Change, Entry, Event, Failure, FeedPage, Op, Opened, Report, Terms, Violation, When,
     identity::{Mention, Said},
     step::{Assertion, Step},
 };
@@ -78,6 +78,23 @@ impl Survey {
                     self.report.add(Violation::Unbalanced { at, currency, total });
                 }
                 assertion(at, self.bound(when, at, start), Assertion::Audit { accounts });
+            }
+            Op::Feed(page) => {
+                let FeedPage { after, through, is_strong, ref changes, .. } = *page;
+                let is_within = |(at, _): &(u64, _)| after < *at && *at <= through;
+                if after > through
+                    || !changes.iter().all(is_within)
+                    || !changes.is_sorted_by_key(|it| it.0)
+                {
+                    return self.report.add(Violation::DisorderlyFeed { after, through });
+                }
+                for (at, change) in changes {
+                    if let Change::Open { account, terms } = *change {
+                        assertion(*at, 0, Assertion::FedOpening { account, terms });
+                    }
+                }
+                assertion(through, if is_strong { start } else { 0 }, Assertion::FedThrough);
+                assertion(after.saturating_add(1), 0, Assertion::Feed(page));
             }
             Op::Baseline { timestamp, accounts } => {
                 self.baseline = self.baseline.max(Some(timestamp));

@@ -361,3 +361,48 @@ fn a_credit_limit_counts_from_its_timestamp() {
     finds!(WrongCommit { .. }, [act(30, Act::Limit(10), 0, None), pay_at(40, 111, None)]);
     finds!(WrongCommit { .. }, [pay_at(30, 110, None), act(40, Act::Limit(10), 0, None)]);
 }
+
+#[test]
+fn the_feed_must_equal_the_history() {
+    let paid = |at, id, amount| {
+        let id = TransferId { payer: 1, id };
+        (at, Change::Act { id, act: Act::Pay, legs: legs(1, 2, amount) })
+    };
+    let opened = |at| (at, Change::Open { account: 7, terms: Terms::default() });
+    let page = |(after, through), accounts, is_strong, changes: &[(u64, Change)]| {
+        let page = FeedPage { after, through, accounts, is_strong, changes: changes.to_vec() };
+        event([900, 901], Op::Feed(Box::new(page)))
+    };
+    let found = |page: Event| {
+        let story = [
+            pay([30, 40], 5, committed(35)),
+            send([41, 44], 2, legs(1, 2, 500), declined(42, Reason::InsufficientFunds)),
+            send([45, 55], 3, legs(1, 2, 6), committed(50)),
+            open(7, Err(Unknown)),
+            past(58, 7, Some(0)),
+            page,
+        ];
+        report(&story).violations
+    };
+    let whole = |changes: &[_]| found(page((20, 60), (0, u64::MAX), true, changes));
+    let (first, second) = (paid(35, 1, 5), paid(50, 3, 6));
+    assert_eq!(whole(&[first.clone(), second.clone(), opened(57)]), []);
+    assert_eq!(found(page((35, 49), (0, 9), false, &[])), []);
+    assert_eq!(found(page((20, 60), (2, 6), true, &[])), []);
+
+    assert!(matches!(whole(&[second.clone(), opened(57)])[..], [NotFed { at: 35, .. }]));
+    assert!(matches!(whole(&[second.clone(), first.clone()])[..], [DisorderlyFeed { .. }]));
+    let with = |more| {
+        let mut changes = [first.clone(), second.clone(), opened(57), more];
+        changes.sort_by_key(|(at, _)| *at);
+        whole(&changes)
+    };
+    assert!(matches!(with(first.clone())[..], [WronglyFed { at: 35, .. }]));
+    assert!(matches!(with(paid(42, 2, 500))[..], [WronglyFed { at: 42, .. }]));
+    assert!(matches!(with(opened(60))[..], [WronglyFed { at: 60, .. }]));
+    assert!(matches!(with(paid(61, 4, 1))[..], [DisorderlyFeed { .. }]));
+    let altered = whole(&[first.clone(), paid(50, 3, 7), opened(57)]);
+    assert!(matches!(altered[..], [NotFed { at: 50, .. }, WronglyFed { at: 50, .. }]));
+    let stale = found(page((20, 49), (0, 9), true, &[first]));
+    assert!(matches!(stale[..], [OutOfOrder { at: 50, .. }, ..]));
+}

@@ -12,7 +12,7 @@ use tally_client::{AccountId, Comparison, Error};
 use tally_range::Replica;
 use tally_types::{Descriptor, NodeId, Position, RangeId};
 
-use crate::{RecordingClient, World, invariants::describe, ms, scans::Extract};
+use crate::{RecordingClient, World, feed, invariants::describe, ms, scans::Extract};
 
 /// How long a cluster may take to recover, not counting time in which it sends a snapshot.
 const RECOVERY_TIMEOUT: Duration = Duration::from_secs(60);
@@ -83,6 +83,7 @@ impl World {
         let client = self.client(None);
         self.finish(close_books(client.clone())).expect("a healed cluster answers");
         let all = self.finish(Extract::closing(client.clone())).expect("a healed cluster answers");
+        self.finish(feed::read_all(client.clone())).expect("a healed cluster answers");
         let report = tally_checker::check(self.history.borrow().to_check());
         assert!(report.passed(), "the history is wrong: {report}");
         all.verify(&client);

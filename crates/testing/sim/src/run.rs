@@ -10,8 +10,8 @@ use tally_checker::Counts;
 use tally_types::testhooks::{self, Bug};
 
 use crate::{
-    Fault, Layout, Rng, Trace, Workload, World, general::GeneralTransactions, ms, nemesis::Nemesis,
-    scans,
+    Fault, Layout, Rng, Trace, Workload, World, feed, general::GeneralTransactions, ms,
+    nemesis::Nemesis, scans,
 };
 
 /// All that a seed decides before its run begins.
@@ -36,6 +36,8 @@ pub struct Plan {
     rng: Rng,
     /// The generator of the client that scans under faults, if there is one.
     scanner: Option<Rng>,
+    /// The same for the consumer of the change feed.
+    follower: Option<Rng>,
 }
 
 /// How a run went.
@@ -53,6 +55,7 @@ impl Plan {
     /// The plan of one seed.
     pub fn new(seed: u64) -> Self {
         let (mut rng, mut scanner) = (Rng::new(seed), Rng::new(seed ^ 1 << 63));
+        let mut follower = Rng::new(seed ^ 1 << 62);
         Self {
             layout: Layout::draw(&mut rng.fork()),
             workload: Workload::draw(&mut rng.fork()),
@@ -64,6 +67,7 @@ impl Plan {
             trace: Trace::Off,
             rng,
             scanner: scanner.chance(0.5).then_some(scanner),
+            follower: follower.chance(0.5).then_some(follower),
         }
     }
 
@@ -94,11 +98,14 @@ impl Plan {
             (self.transactors > 0).then(|| GeneralTransactions::start(self, &clients, end));
         let scan = |rng| runtime.spawn(scans::keep_scanning(clients.clone(), rng, end));
         let scanner = self.scanner.clone().map(scan);
+        let accounts = self.workload.accounts;
+        let follow = |rng| runtime.spawn(feed::keep_following(clients.clone(), accounts, rng, end));
+        let follower = self.follower.clone().map(follow);
         let traffic = runtime.spawn(self.workload.clone().run(clients, rng.fork(), end));
         let nemesis = Nemesis::new(world, &self.layout, self.workload.accounts, rng.fork());
         nemesis.run(&self.faults, self.gap, end);
         world.finish(traffic);
-        scanner.into_iter().for_each(|scanner| world.finish(scanner));
+        scanner.into_iter().chain(follower).for_each(|reader| world.finish(reader));
         if let Some(general) = general {
             general.verify(world);
         }

@@ -3,7 +3,10 @@
 //! The closing scan covers all time, and answers to the history checker. The past never changes,
 //! so a scan that was made under faults must have found exactly its own part of that one.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
 
 use tally_checker::{self as check, Op};
 use tally_client::{Entry, Error, Transfer, Via};
@@ -113,6 +116,17 @@ impl Extract {
                 assert!(is_found, "a scan missed the record of {event:?}");
             }
         }
+        // An opening whose answer was lost has no timestamp for the checker to look for.
+        let pages = history.events.iter().filter_map(|event| match &event.op {
+            Op::Feed(page) => Some(page),
+            _ => None,
+        });
+        let fed: BTreeSet<_> = (pages.flat_map(|page| &page.changes))
+            .filter(|(_, change)| matches!(change, check::Change::Open { .. }))
+            .map(|(_, opening)| opening.account())
+            .collect();
+        let stored = self.versions.iter().filter_map(|(key, _)| Some(keys::parse_account(key)?.0));
+        assert_eq!(fed, stored.collect(), "the feed lacks an opening");
         for Self { after, at, versions, records } in &history.extracts {
             let is_within = |moment| *after < moment && moment <= *at;
             let wanted = self.versions.iter().filter(|(_, it)| is_within(it.head.written));

@@ -150,3 +150,14 @@ fn a_scan_that_leaves_no_floor_is_caught() {
 fn a_read_of_collected_versions_is_caught() {
     assert_caught_as(Bug::ReadBelowHorizon, &[Fault::LeaseTransfer], "was not true at");
 }
+
+#[test]
+fn a_safe_time_that_passes_open_commits_is_caught_by_the_feed() {
+    let faults = [Fault::Split, Fault::Pause, Fault::SlowDisk];
+    assert_caught_as(Bug::SafeTimePassesOpenCommits, &faults, "the feed's page through");
+}
+
+#[test]
+fn a_feed_that_skips_what_did_not_fit_is_caught() {
+    assert_caught_as(Bug::FeedSkipsOverflow, &[Fault::Split], "the feed's page through");
+}

@@ -7,10 +7,12 @@
 mod account_op;
 
 pub use account_op::{AccountOp, AccountOpGenerator, AccountOpResult};
-use tally_checker::{self as check, Failure, Op, Outcome};
+use account_op::{act, only};
+use tally_checker::{self as check, Act, Failure, Op, Outcome};
 use tally_client::{
-    Account, AccountId, Audit, Currency, Entry, Error, NewAccount, Opened, Reason, Receipt, Status,
-    Timestamp, Transfer, TransferId, When,
+    Account, AccountId, Audit, Change, Currency, Entry, Error, NewAccount, Opened, Reason, Receipt,
+    Status, Timestamp, Transfer, TransferId, When,
+    feed::{Event, Kind},
 };
 use tally_types::Response;
 
@@ -73,6 +75,35 @@ pub fn entry(entry: &Entry) -> check::Entry {
 pub fn audit(when: When, audit: Audit) -> Op {
     let totals = audit.totals.into_iter().map(|(code, total)| (currency(code), total)).collect();
     Op::Audit { when: moment(when), timestamp: audit.timestamp.0, accounts: audit.accounts, totals }
+}
+
+/// A change in the feed, with its timestamp.
+pub fn change(event: &Event) -> (u64, check::Change) {
+    let of = |transfer: &Transfer, act, legs| check::Change::Act {
+        id: identity(transfer.payer(), transfer.id()),
+        act,
+        legs,
+    };
+    let change = match &event.kind {
+        Kind::Transfer(transfer) => of(transfer, Act::Pay, legs(transfer)),
+        Kind::Capture(transfer) => of(transfer, Act::Capture, legs(transfer)),
+        Kind::Hold(hold) => {
+            let lasts = hold.lasts().as_nanos() as u64;
+            of(hold.transfer(), Act::Hold { lasts }, legs(hold.transfer()))
+        }
+        Kind::Void(hold) => of(hold.transfer(), Act::Void, only(event.account())),
+        Kind::Opening(new) => check::Change::Open {
+            account: new.id.0,
+            terms: terms(new.currency, new.allow_negative),
+        },
+        Kind::Amendment(made) => amendment(made.account(), made.id(), made.change()),
+    };
+    (event.timestamp.0, change)
+}
+
+/// A change to an account, as the feed tells of it.
+pub fn amendment(account: AccountId, id: &TransferId, change: &Change) -> check::Change {
+    check::Change::Act { id: identity(account, id), act: act(change), legs: only(account) }
 }
 
 /// What an account was opened with.

@@ -130,7 +130,7 @@ impl AccountOp {
     }
 }
 
-fn only(account: AccountId) -> check::Legs {
+pub(super) fn only(account: AccountId) -> check::Legs {
     let leg = check::Leg { account: account.0, amount: 0, currency: check::Currency::USD };
     [leg].into_iter().collect()
 }
@@ -139,7 +139,7 @@ fn digest(text: &str) -> u64 {
     if text.is_empty() { 0 } else { check::TransferId::new(0, text.as_bytes()).id }
 }
 
-fn act(change: &Change) -> Act {
+pub(super) fn act(change: &Change) -> Act {
     match change {
         Change::Freeze => Act::Freeze,
         Change::Unfreeze => Act::Unfreeze,

@@ -1,0 +1,107 @@
+//! The change feed's gRPC stream, as any language would follow it.
+
+use std::time::Duration;
+
+use anyhow::{Context, bail};
+use tally_checker::Change;
+use tally_client::{
+    self as client, AccountId, Client, Credentials, Hold, NewAccount, Timestamp, Transfer,
+    TransferId,
+    feed::{Event, Kind},
+    grpc, with_retries,
+};
+use tally_server::proto::{self, ChangePage, FollowRequest, changes_client::ChangesClient};
+use tally_workload::recorder as record;
+use tokio::time::{sleep, timeout};
+use tonic::{Code, Status, Streaming};
+
+use super::Page;
+
+/// A node that has sent no page for this long may be paused or cut off, so another is tried.
+const SILENCE_TIMEOUT: Duration = Duration::from_secs(3);
+const RECONNECT_PAUSE: Duration = Duration::from_millis(50);
+
+pub struct Follower {
+    /// The first is that of the node in use.
+    addresses: Vec<String>,
+    credentials: Option<Credentials>,
+    after: Timestamp,
+    stream: Option<Streaming<ChangePage>>,
+    /// Doubles while no node answers in time, since a page from far back can take longer.
+    timeout: Duration,
+}
+
+impl Follower {
+    pub async fn new(client: &Client, after: Timestamp) -> anyhow::Result<Self> {
+        let nodes = with_retries(|| client.nodes()).await.context("cannot list the nodes")?;
+        let addresses = nodes.into_iter().map(|node| node.member.grpc).collect();
+        let credentials = client.credentials().cloned();
+        Ok(Self { addresses, credentials, after, stream: None, timeout: SILENCE_TIMEOUT })
+    }
+
+    pub async fn next(&mut self) -> anyhow::Result<Page> {
+        loop {
+            match timeout(self.timeout, self.receive()).await {
+                Ok(Ok(page)) => {
+                    (self.after, self.timeout) = (Timestamp(page.through), SILENCE_TIMEOUT);
+                    let changes = page.changes.into_iter().map(translate);
+                    return Ok((changes.collect::<anyhow::Result<_>>()?, self.after));
+                }
+                Ok(Err(status)) if status.code() == Code::InvalidArgument => bail!(status),
+                Ok(Err(_)) => sleep(RECONNECT_PAUSE).await,
+                Err(_) => self.timeout *= 2,
+            }
+            self.stream = None;
+            self.addresses.rotate_left(1);
+        }
+    }
+
+    async fn receive(&mut self) -> Result<ChangePage, Status> {
+        let stream = match &mut self.stream {
+            Some(stream) => stream,
+            None => {
+                let channel = grpc::channel(&self.addresses[0], self.credentials.as_ref()).await;
+                let mut node = ChangesClient::new(channel.map_err(Status::from_error)?);
+                let request = FollowRequest { after: Some(self.after.0), ..Default::default() };
+                self.stream.insert(node.follow(request).await?.into_inner())
+            }
+        };
+        stream.message().await?.ok_or_else(|| Status::unavailable("the stream ended"))
+    }
+}
+
+fn translate(change: proto::Change) -> anyhow::Result<(u64, Change)> {
+    let timestamp = Timestamp(change.timestamp);
+    let id = change.id.unwrap_or_default();
+    let Some(account) = change.account.map(AccountId) else {
+        let sent = proto::Transfer { id, legs: change.legs, ..Default::default() };
+        let transfer = Transfer::try_from(sent)?;
+        anyhow::ensure!(change.payer == Some(transfer.payer().0), "a change has the wrong payer");
+        // A void does not say how long its hold would have lasted.
+        let lasts =
+            change.expires_at.map_or(Duration::from_secs(1), |at| Timestamp(at) - timestamp);
+        let kind = match (change.kind.as_str(), change.hold) {
+            ("transfer", None) => Kind::Transfer(transfer),
+            ("transfer", Some(_)) => Kind::Capture(transfer),
+            ("hold", None) => Kind::Hold(Hold::new(transfer, lasts)?),
+            ("void", None) => Kind::Void(Hold::new(transfer, lasts)?),
+            (other, _) => bail!("a change with a payer is of the kind {other}"),
+        };
+        return Ok(record::change(&Event { timestamp, kind }));
+    };
+    let amendment = match change.kind.as_str() {
+        "account_opened" => {
+            let currency = change.currency.unwrap_or_default().parse()?;
+            let allow_negative = change.allow_negative.context("an opening lacks its terms")?;
+            let kind = Kind::Opening(NewAccount { id: account, currency, allow_negative });
+            return Ok(record::change(&Event { timestamp, kind }));
+        }
+        "account_frozen" => client::Change::Freeze,
+        "account_unfrozen" => client::Change::Unfreeze,
+        "account_closed" => client::Change::Close,
+        "credit_limit_set" => client::Change::CreditLimit(change.credit_limit.context("no limit")?),
+        "metadata_set" => client::Change::Metadata(change.metadata.unwrap_or_default()),
+        other => bail!("a change with an account is of the kind {other}"),
+    };
+    Ok((timestamp.0, record::amendment(account, &TransferId::new(&id)?, &amendment)))
+}

@@ -1,0 +1,97 @@
+//! Consumers of the change feed. The history checker compares every page with what took effect.
+
+use std::{ops::RangeInclusive, time::Duration};
+
+use tally_checker::{FeedPage, Op};
+use tally_client::{
+    AccountId, Error,
+    feed::{ALL_ACCOUNTS, Budget, Feed, MAX_CHANGES},
+};
+use tally_types::{Timestamp, testhooks::reached};
+use tally_workload::recorder;
+
+use crate::{RecordingClient, Rng, SimClient, ms, recording_client::understood};
+
+/// No page of this many changes is large enough to end early.
+const MAX_SMALL_PAGE: usize = 10;
+
+/// One consumer, which records its pages.
+struct Consumer {
+    client: RecordingClient,
+    feed: Feed<SimClient>,
+    accounts: RangeInclusive<AccountId>,
+    after: Option<Timestamp>,
+}
+
+impl Consumer {
+    fn new(
+        client: RecordingClient,
+        accounts: RangeInclusive<AccountId>,
+        after: Option<Timestamp>,
+    ) -> Self {
+        let feed = client.raw.feed(accounts.clone(), after).expect("the span has an account");
+        Self { client, feed, accounts, after }
+    }
+
+    /// Reads a page, and returns how many changes it had.
+    async fn read(&mut self, limit: u32, wait: Duration) -> Result<usize, Error> {
+        let start = self.client.runtime().time();
+        let page = understood(self.feed.next(limit, wait).await)?;
+        let count = page.events.len();
+        let is_short = count < MAX_SMALL_PAGE.min(limit as usize);
+        let recorded = FeedPage {
+            after: self.after.replace(page.through).unwrap_or_default().0,
+            through: page.through.0,
+            accounts: (self.accounts.start().0, self.accounts.end().0),
+            is_strong: count == 0 || (wait.is_zero() && is_short),
+            changes: page.events.iter().map(recorder::change).collect(),
+        };
+        self.client.record(start, Op::Feed(Box::new(recorded)));
+        Ok(count)
+    }
+}
+
+/// Follows the feed until `end`. Now and then the consumer falls behind, or moves to another of
+/// `clients` with nothing but its cursor, or goes back to the beginning with another span.
+pub(crate) async fn keep_following(
+    clients: Vec<RecordingClient>,
+    accounts: u64,
+    mut rng: Rng,
+    end: Timestamp,
+) {
+    let runtime = clients[0].runtime().clone();
+    let (mut span, mut after) = (ALL_ACCOUNTS, None);
+    while runtime.time() < end {
+        let client = rng.pick(&clients).with_timeout(ms(rng.pick(&[400, 2000])));
+        let mut consumer = Consumer::new(client, span.clone(), after);
+        consumer.feed.budget =
+            Budget { bytes: rng.pick(&[4 << 10, 32 << 10, 1 << 20]), scans: rng.pick(&[2, 64]) };
+        let until = end.min(runtime.time() + rng.up_to(Duration::from_secs(8)));
+        while runtime.time() < until {
+            let (limit, wait) = (rng.pick(&[1, 7, 100, MAX_CHANGES]), rng.pick(&[0, 300, 300]));
+            match consumer.read(limit, ms(wait)).await {
+                Ok(0) => {}
+                Ok(_) => reached("a page of the feed under faults was checked"),
+                Err(error) => {
+                    assert!(error.is_passing(), "the feed refused its own cursor: {error}");
+                    runtime.sleep(ms(50)).await;
+                }
+            }
+            if rng.chance(0.02) {
+                runtime.sleep(rng.up_to(ms(2000))).await;
+            }
+        }
+        after = consumer.after;
+        if rng.chance(0.2) {
+            let first = rng.between(0..=accounts);
+            (span, after) = (AccountId(first)..=AccountId(rng.between(first..=2 * accounts)), None);
+        }
+    }
+}
+
+/// Reads the whole feed, once all else has ended.
+pub(crate) async fn read_all(client: RecordingClient) -> Result<(), Error> {
+    let mut consumer = Consumer::new(client, ALL_ACCOUNTS, None);
+    while consumer.read(MAX_CHANGES, Duration::ZERO).await? >= MAX_SMALL_PAGE {}
+    Ok(())
+}
