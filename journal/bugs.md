@@ -436,3 +436,8 @@ None lost money or changed an outcome.
   `a_suspended_leader_gives_no_snapshot_to_a_node_that_has_been_emptied_and_left`.
 - **A node that had been suspended for over an hour called the present "too far in the future":**
   `a_node_that_was_suspended_for_two_hours_does_not_call_the_present_the_future`.
+
+## Found by the change feed
+
+- **Commits could be stamped before the books began,** if the first leaseholder's clock was fast and it stamped nothing. The feed, which starts at the beginning,
+  left them out. The beginning is now a floor. Seed 1054; test `nothing_is_stamped_before_the_beginning_that_fast_clocks_gave_the_books`.

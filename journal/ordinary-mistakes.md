@@ -32,8 +32,8 @@ An audit at a timestamp in milliseconds is an audit of January 1970. It found no
 - *The first tenure of the founding range* (chosen). Its `Open` entry carries a clock reading, which the range's state keeps and splits
   hand on. No commit can come earlier, and none pays for it. A backup's manifest carries it, and a restore puts it back.
 
-The reading is only as good as the first leaseholder's clock. If that was fast, moments up to the time that it showed are refused when
-they find nothing, and as `after` or `as_of`.
+The reading is only as good as the first leaseholder's clock. At first, if that was fast, later commits could be stamped below it. The change feed
+starts at the beginning, and so missed them. The reading is now a floor, like any timestamp in the log.
 
 The check is in the client, which the gateway, the command line and SQL all use. A read that finds an account has proved its moment,
 so only an empty answer is checked, and a follower read of a real account still needs no leaseholder. The answer is cached, but only

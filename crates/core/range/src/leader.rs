@@ -158,7 +158,8 @@ impl Leader {
             }
             Phase::Opening(opened, floor) if applied >= opened && written + 1 >= opened => {
                 let Some(mut guard) = Self::lease_guard(&self.lease, ctx.host) else { return };
-                let RangeState { descriptor, locks, horizon, .. } = ctx.state;
+                let RangeState { descriptor, locks, horizon, high, .. } = ctx.state;
+                let floor = floor.max(*high);
                 let floor = if planted(Bug::ForgottenFloor) { Timestamp::ZERO } else { floor };
                 let (span, next) = (descriptor.span.clone(), ctx.group.last_index() + 1);
                 let tenure = Tenure::new(&mut guard, span, floor, locks, *horizon, next);

@@ -201,7 +201,8 @@ impl RangeState {
 
     pub(crate) fn open(&mut self, proposed: Timestamp) {
         self.opened = Some(self.applied.index);
-        self.founded.get_or_insert(proposed);
+        // Nothing may be stamped below the beginning, even if it was read from a fast clock.
+        self.high = self.high.max(*self.founded.get_or_insert(proposed));
     }
 
     pub(crate) fn close(&mut self, high: Timestamp) {

@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use tally_client::{AccountId, Cluster, Error, Leg, Status, Transfer, TransferId, Via};
+use tally_client::{AccountId, Cluster, Error, Leg, NewAccount, Status, Transfer, TransferId, Via};
 use tally_ledger::Account;
 use tally_sim::{BANK, Layout, Rng, Scene, World, ms};
 use tally_types::{
@@ -261,4 +261,30 @@ fn a_statement_through_a_future_date_does_not_wait_for_the_clocks_to_be_compared
     let start = scene.time();
     assert_eq!(statement_through_tomorrow(&mut scene), Ok(()));
     assert!(scene.time() - start < ms(100));
+}
+
+/// The first tenure says when the books began, and the change feed starts there.
+#[test]
+fn nothing_is_stamped_before_the_beginning_that_fast_clocks_gave_the_books() {
+    let mut world = World::new(&Layout::plain(3), Rng::new(0));
+    let nodes = world.nodes();
+    nodes.iter().for_each(|node| world.falsify_clock(*node, 20_000_000_000));
+    nodes.iter().for_each(|node| world.start(*node));
+    world.settle();
+    nodes.iter().for_each(|node| world.kill(*node));
+    nodes.iter().for_each(|node| world.falsify_clock(*node, 0));
+    nodes.iter().for_each(|node| world.start(*node));
+
+    let client = world.client(None);
+    let (opened, began) = world.finish(async move {
+        loop {
+            let opened = client.open(NewAccount::new(AccountId(ALICE))).await;
+            if let (Ok(opened), Ok(began)) = (opened, client.raw.beginning().await) {
+                return (opened, began);
+            }
+        }
+    });
+    assert!(opened.timestamp >= began, "{opened:?} is before {began}");
+    world.heal_clocks();
+    world.verify();
 }
