@@ -26,6 +26,7 @@ const SPARSE_MESSAGE: &str = "Change";
 const DERIVE: &str = "#[derive(serde::Serialize, serde::Deserialize, utoipa::ToSchema)]";
 /// A timestamp, or an RFC 3339 time. The OpenAPI document has it for query parameters too.
 const MOMENT_PATTERN: &str = "^([0-9]{1,20}|[0-9]{4}-[0-9]{2}-[0-9]{2}[Tt ][0-9]{2}:[0-9]{2}:[0-9]{2}([.][0-9]+)?([Zz]|[+-][0-9]{2}:[0-9]{2}))$";
+const DAY_PATTERN: &str = "^[0-9]{4}-[0-9]{2}-[0-9]{2}$";
 /// The result of an item in a batch is a `oneof`, but in JSON it is like the answer to that item.
 const RESULTS: [(&str, &str, &str); 2] = [
     ("OpenAccountResult", "opening", "open_account_result::Opening"),
@@ -75,7 +76,12 @@ fn attributes(field: &FieldDescriptorProto, is_sparse: bool) -> String {
         serde.push("default");
     }
     let is_moment = as_string && optional && ["at", "after", "through"].contains(&field.name());
+    let is_date = field.name() == "effective_at";
     match field.r#type() {
+        _ if is_date => {
+            serde.push(r#"with = "crate::http::json::date""#);
+            schema = Some("Option<String>");
+        }
         _ if is_moment => {
             serde.push(r#"with = "crate::http::json::moment""#);
             schema = Some("Option<String>");
@@ -98,17 +104,22 @@ fn attributes(field: &FieldDescriptorProto, is_sparse: bool) -> String {
         Type::Message if repeated && !field.type_name().ends_with("TotalsEntry") => {
             serde.push(r#"deserialize_with = "crate::http::json::objects""#);
         }
+        Type::Message if field.name() == "reverses" => {
+            serde.push(r#"deserialize_with = "crate::http::json::optional_object""#);
+        }
         _ => {}
     }
-    // Text or an account that does not apply is left out. Any other number that is absent is null.
-    let is_left_out =
-        field.r#type() == Type::String || ["payer", "account"].contains(&field.name());
+    // A number that is absent is null, unless it is an account or a date. The rest are left out.
+    let is_left_out = is_date
+        || matches!(field.r#type(), Type::String | Type::Message)
+        || ["payer", "account"].contains(&field.name());
     if optional && (is_left_out || is_sparse) {
         serde.push(r#"skip_serializing_if = "Option::is_none""#);
     } else if repeated && is_sparse {
         serde.push(r#"default, skip_serializing_if = "Vec::is_empty""#);
     }
     let pattern = match field.r#type() {
+        _ if is_date => &format!(r#", pattern = "{MOMENT_PATTERN}|{DAY_PATTERN}""#),
         _ if is_moment => &format!(r#", pattern = "{MOMENT_PATTERN}""#),
         Type::Sint64 if as_string => r#", pattern = "^-?[0-9]{1,19}$""#,
         _ if as_string => r#", pattern = "^[0-9]{1,20}$""#,

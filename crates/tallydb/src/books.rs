@@ -26,25 +26,54 @@ pub struct Statement {
     /// Only entries at or before this one
     #[arg(long, value_parser = parse_time)]
     through: Option<Timestamp>,
+    /// Begin with the oldest entries
+    #[arg(long)]
+    oldest_first: bool,
+    /// Also show each transfer's reference, effective date and metadata
+    #[arg(long)]
+    details: bool,
 }
 
 impl Verb for Statement {
     async fn run(self, client: &Client, output: Output) -> anyhow::Result<()> {
         let account = AccountId(self.account);
         let period = (self.after, self.through);
-        let page = client.statement_between(account, period, self.limit, self.cursor).await?;
-        let page = page.ok_or_else(|| missing(account))?;
+        let page = match self.oldest_first {
+            true => client.statement_from_oldest(account, period, self.limit, self.cursor).await?,
+            false => client.statement_between(account, period, self.limit, self.cursor).await?,
+        };
+        let mut page = page.ok_or_else(|| missing(account))?;
         let mut rows = table(["time", "payer", "id", "amount", "balance"]);
+        if self.details {
+            page = client.with_details(page).await?;
+            rows = table([
+                "time",
+                "payer",
+                "id",
+                "amount",
+                "balance",
+                "reference",
+                "effective",
+                "metadata",
+            ]);
+        }
         for entry in &page.entries {
-            rows.add_row([
+            let mut row = vec![
                 time(entry.timestamp),
                 entry.payer.to_string(),
                 entry.id.to_string(),
                 entry.amount.to_string(),
                 entry.balance.to_string(),
-            ]);
+            ];
+            if let Some(transfer) = &entry.transfer {
+                row.push(transfer.reference().map(ToString::to_string).unwrap_or_default());
+                row.push(transfer.effective_at().map(time).unwrap_or_default());
+                row.push(transfer.metadata().into());
+            }
+            rows.add_row(row);
         }
-        let more = page.next.map(|next| format!("\n\nFor older entries, add --cursor {next}."));
+        let rest = if self.oldest_first { "newer" } else { "older" };
+        let more = page.next.map(|next| format!("\n\nFor {rest} entries, add --cursor {next}."));
         let json = json!(proto::Statement::from(page));
         output.print(format_args!("{rows}{}", more.unwrap_or_default()), json)
     }

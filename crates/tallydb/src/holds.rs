@@ -4,7 +4,10 @@ use std::time::Duration;
 
 use anyhow::Context;
 use serde_json::json;
-use tally_client::{AccountId, Client, Hold, Leg, Portion, Timestamp, TransferId, When};
+use tally_client::{
+    AccountId, AsOf, Capture, Client, FoundHold, Hold, Leg, Portion, Reference, Timestamp,
+    TransferId, When,
+};
 use tally_server::proto::{HoldReceipt, Receipt, RecordedHold};
 
 use crate::{
@@ -32,7 +35,7 @@ enum HoldCommand {
         #[arg(long, value_parser = humantime::parse_duration)]
         expires_in: Duration,
     },
-    /// Move all or part of what is held, and give the rest back
+    /// Move all or part of what is held, and unless told otherwise give the rest back
     Capture {
         #[command(flatten)]
         name: Name,
@@ -42,6 +45,12 @@ enum HoldCommand {
         /// Only this much, of a hold with two legs
         #[arg(long, conflicts_with = "legs")]
         amount: Option<i64>,
+        /// Make the capture a transfer with this id, so that the hold can have several
+        #[arg(long, value_parser = TransferId::new)]
+        capture_id: Option<TransferId>,
+        /// Leave the rest held, for later captures
+        #[arg(long, requires = "capture_id")]
+        keep_rest: bool,
     },
     /// Give back all that is held
     Void(Name),
@@ -53,6 +62,11 @@ enum HoldCommand {
         #[arg(long, value_parser = parse_time)]
         at: Option<Timestamp>,
     },
+    /// Find the hold that was placed with a reference
+    Find {
+        #[arg(value_parser = Reference::new)]
+        reference: Reference,
+    },
 }
 
 impl Verb for Holds {
@@ -61,17 +75,39 @@ impl Verb for Holds {
             HoldCommand::Place { transfer, expires_in } => {
                 place(client, &Hold::new(transfer.build()?, expires_in)?, output).await
             }
-            HoldCommand::Capture { name: Name { payer, id }, legs, amount } => {
+            HoldCommand::Capture {
+                name: Name { payer, id },
+                legs,
+                amount,
+                capture_id,
+                keep_rest,
+            } => {
                 let listed = if legs.is_empty() { Portion::Whole } else { Portion::Legs(legs) };
                 let portion = amount.map_or(listed, Portion::Amount);
-                let receipt = client.capture(AccountId(payer), &id, &portion).await?;
-                conclude_ending("Capture of hold", &id, Receipt::new("captured", receipt), output)
+                let capture = Capture::new(capture_id.clone(), !keep_rest)?;
+                let receipt = client.capture_as(AccountId(payer), &id, capture, &portion).await?;
+                let receipt = Receipt::new("captured", receipt);
+                match capture_id {
+                    Some(own_id) => conclude("Capture", &own_id, receipt, output),
+                    None => conclude_ending("Capture of hold", &id, receipt, output),
+                }
             }
             HoldCommand::Void(Name { payer, id }) => {
                 let receipt = client.void(AccountId(payer), &id).await?;
                 conclude_ending("Void of hold", &id, Receipt::new("voided", receipt), output)
             }
-            HoldCommand::Show { name, at } => show(client, name, at, output).await,
+            HoldCommand::Show { name: Name { payer, id }, at } => {
+                let when = at.map_or(When::Now, When::At);
+                let read = client.find_hold(AccountId(payer), &id, when).await?;
+                let found = read.value.ok_or(No(format!("account {payer} has no hold {id}")))?;
+                show(&found, read.timestamp, output)
+            }
+            HoldCommand::Find { reference } => {
+                let found = client.find_hold_by_reference(&reference).await?;
+                let AsOf { timestamp, value } =
+                    found.ok_or(No(format!("no hold has the reference {reference}")))?;
+                show(&value, timestamp, output)
+            }
         }
     }
 }
@@ -98,18 +134,11 @@ fn conclude_ending(
     conclude(if receipt.reason.is_some() { step } else { "Hold" }, id, receipt, output)
 }
 
-async fn show(
-    client: &Client,
-    Name { payer, id }: Name,
-    at: Option<Timestamp>,
-    output: Output,
-) -> anyhow::Result<()> {
-    let read = client.find_hold(AccountId(payer), &id, at.map_or(When::Now, When::At)).await?;
-    let (placed, state) = read.value.ok_or(No(format!("account {payer} has no hold {id}")))?;
-    let hold =
-        RecordedHold { metadata: None, ..RecordedHold::new(&placed, &state, read.timestamp) };
+fn show(found: &FoundHold, at: Timestamp, output: Output) -> anyhow::Result<()> {
+    let (placed, id) = (&found.placed, found.placed.hold.transfer().id());
+    let hold = RecordedHold { metadata: None, ..RecordedHold::new(found, at) };
     let mut paragraphs = vec![
-        describe("Hold", &id, &Receipt::new("held", placed.receipt)),
+        describe("Hold", id, &Receipt::new("held", placed.receipt)),
         leg_table(&hold.legs).to_string(),
     ];
     paragraphs.extend(match hold.ended_at {
@@ -117,5 +146,9 @@ async fn show(
         None => hold.expires_at.map(|at| format!("It expires at {}.", time(Timestamp(at)))),
     });
     paragraphs.extend((!hold.captured.is_empty()).then(|| leg_table(&hold.captured).to_string()));
+    let named = found.captures.iter().filter(|(capture, _)| capture.id() != id);
+    paragraphs.extend(named.map(|(capture, receipt)| {
+        describe("Capture", capture.id(), &Receipt::new("committed", *receipt))
+    }));
     output.print(paragraphs.join("\n\n"), with_id_and_metadata(json!(hold), placed.hold.transfer()))
 }

@@ -3,7 +3,9 @@
 use anyhow::{Context, ensure};
 use comfy_table::Table;
 use serde_json::{Value, json};
-use tally_client::{AccountId, Client, Leg, Timestamp, Transfer, TransferId};
+use tally_client::{
+    AccountId, Client, DATE_FORMATS, Leg, Reference, Timestamp, Transfer, TransferId, TransferKey,
+};
 use tally_server::proto::{self, Receipt, RecordedTransfer};
 
 use crate::{
@@ -21,9 +23,23 @@ pub struct Transfers {
 #[derive(Debug, clap::Subcommand)]
 enum TransferCommand {
     /// Commit a transfer, exactly once for each payer and id
-    Send(TransferArgs),
+    Send {
+        #[command(flatten)]
+        transfer: TransferArgs,
+        /// Reverse some or all of this transfer, given as `PAYER/ID`
+        #[arg(long, value_parser = parse_key)]
+        reverses: Option<TransferKey>,
+        /// The business date, such as 2026-12-31
+        #[arg(long, value_parser = parse_date)]
+        effective_at: Option<Timestamp>,
+    },
     /// Look a transfer up
     Show(Name),
+    /// Find the transfer that committed with a reference
+    Find {
+        #[arg(value_parser = Reference::new)]
+        reference: Reference,
+    },
 }
 
 #[derive(Debug, clap::Args)]
@@ -38,11 +54,15 @@ pub struct TransferArgs {
     /// Text to keep with it
     #[arg(long, default_value = "", hide_default_value = true)]
     metadata: String,
+    /// A name that is unique in the whole ledger, by which it can be found
+    #[arg(long, value_parser = Reference::new)]
+    reference: Option<Reference>,
 }
 
 impl TransferArgs {
     pub fn build(self) -> anyhow::Result<Transfer> {
-        Ok(Transfer::new(id_or_random(self.id), self.legs)?.with_metadata(self.metadata)?)
+        let made = Transfer::new(id_or_random(self.id), self.legs)?.with_metadata(self.metadata)?;
+        Ok(self.reference.into_iter().fold(made, Transfer::with_reference))
     }
 }
 
@@ -56,30 +76,55 @@ pub struct Name {
 impl Verb for Transfers {
     async fn run(self, client: &Client, output: Output) -> anyhow::Result<()> {
         match self.command {
-            TransferCommand::Send(args) => {
-                let transfer = args.build()?;
+            TransferCommand::Send { transfer, reverses, effective_at } => {
+                let mut transfer = transfer.build()?;
+                if let Some(date) = effective_at {
+                    transfer = transfer.with_effective_at(date)?;
+                }
+                if let Some(original) = reverses {
+                    transfer = client.reversal(transfer, &original).await?;
+                }
                 let receipt = client.transfer(&transfer).await;
                 let receipt = receipt.with_context(|| format!("transfer {}", transfer.id()))?;
                 conclude("Transfer", transfer.id(), Receipt::new("committed", receipt), output)
             }
             TransferCommand::Show(Name { payer, id }) => {
                 let found = client.find_transfer(AccountId(payer), &id).await?;
-                let (transfer, receipt) =
-                    found.ok_or(No(format!("account {payer} has no transfer {id}")))?;
-                let recorded = RecordedTransfer {
-                    metadata: None,
-                    ..RecordedTransfer::new(&transfer, receipt)
-                };
-                let outcome = describe("Transfer", &id, &Receipt::new("committed", receipt));
-                let text = format!(
-                    "{outcome}\n\n{}\n\n{}",
-                    leg_table(&recorded.legs),
-                    transfer.metadata()
-                );
-                output.print(text.trim_end(), with_id_and_metadata(json!(recorded), &transfer))
+                show(found.ok_or(No(format!("account {payer} has no transfer {id}")))?, output)
+            }
+            TransferCommand::Find { reference } => {
+                let found = client.find_transfer_by_reference(&reference).await?;
+                let missing =
+                    No(format!("no transfer has committed with the reference {reference}"));
+                show(found.ok_or(missing)?, output)
             }
         }
     }
+}
+
+fn show(
+    (transfer, receipt): (Transfer, tally_client::Receipt),
+    output: Output,
+) -> anyhow::Result<()> {
+    let recorded = RecordedTransfer { metadata: None, ..RecordedTransfer::new(&transfer, receipt) };
+    let mut sentences =
+        vec![describe("Transfer", transfer.id(), &Receipt::new("committed", receipt))];
+    sentences.extend(transfer.reference().map(|it| format!("Its reference is {it}.")));
+    sentences.extend(transfer.reverses().map(|it| format!("It reverses {}/{}.", it.payer, it.id)));
+    sentences.extend(transfer.effective_at().map(|it| format!("It is effective at {}.", time(it))));
+    sentences.extend(transfer.hold().map(|it| format!("It is a capture of hold {it}.")));
+    let (outcome, legs) = (sentences.join(" "), leg_table(&recorded.legs));
+    let text = format!("{outcome}\n\n{legs}\n\n{}", transfer.metadata());
+    output.print(text.trim_end(), with_id_and_metadata(json!(recorded), &transfer))
+}
+
+fn parse_key(text: &str) -> anyhow::Result<TransferKey> {
+    let (payer, id) = text.split_once('/').context("expected PAYER/ID, such as 1/order-9")?;
+    Ok(TransferKey { payer: AccountId(payer.parse()?), id: TransferId::new(id)? })
+}
+
+fn parse_date(text: &str) -> anyhow::Result<Timestamp> {
+    tally_client::parse_date(text).with_context(|| format!("expected {DATE_FORMATS}"))
 }
 
 pub fn parse_leg(text: &str) -> anyhow::Result<Leg> {

@@ -48,6 +48,7 @@ const (
 	Ledger_CreateTransfer_FullMethodName  = "/tallydb.v1.Ledger/CreateTransfer"
 	Ledger_CreateTransfers_FullMethodName = "/tallydb.v1.Ledger/CreateTransfers"
 	Ledger_GetTransfer_FullMethodName     = "/tallydb.v1.Ledger/GetTransfer"
+	Ledger_FindTransfer_FullMethodName    = "/tallydb.v1.Ledger/FindTransfer"
 	Ledger_GetAccount_FullMethodName      = "/tallydb.v1.Ledger/GetAccount"
 	Ledger_GetBalances_FullMethodName     = "/tallydb.v1.Ledger/GetBalances"
 	Ledger_ListEntries_FullMethodName     = "/tallydb.v1.Ledger/ListEntries"
@@ -56,6 +57,7 @@ const (
 	Ledger_CaptureHold_FullMethodName     = "/tallydb.v1.Ledger/CaptureHold"
 	Ledger_VoidHold_FullMethodName        = "/tallydb.v1.Ledger/VoidHold"
 	Ledger_GetHold_FullMethodName         = "/tallydb.v1.Ledger/GetHold"
+	Ledger_FindHold_FullMethodName        = "/tallydb.v1.Ledger/FindHold"
 	Ledger_FreezeAccount_FullMethodName   = "/tallydb.v1.Ledger/FreezeAccount"
 	Ledger_UnfreezeAccount_FullMethodName = "/tallydb.v1.Ledger/UnfreezeAccount"
 	Ledger_CloseAccount_FullMethodName    = "/tallydb.v1.Ledger/CloseAccount"
@@ -74,10 +76,12 @@ type LedgerClient interface {
 	OpenAccounts(ctx context.Context, in *OpenAccountsRequest, opts ...grpc.CallOption) (*OpenAccountsResponse, error)
 	// Commits or declines a transfer, once however often it is sent. A decline is not an error.
 	CreateTransfer(ctx context.Context, in *Transfer, opts ...grpc.CallOption) (*Receipt, error)
-	// Commits or declines many transfers, each independently and in no particular order.
+	// Commits or declines many transfers: independently, in order, or all or none.
 	CreateTransfers(ctx context.Context, in *CreateTransfersRequest, opts ...grpc.CallOption) (*CreateTransfersResponse, error)
 	// Looks a transfer up.
 	GetTransfer(ctx context.Context, in *GetTransferRequest, opts ...grpc.CallOption) (*RecordedTransfer, error)
+	// Finds the transfer that committed with a reference.
+	FindTransfer(ctx context.Context, in *FindRequest, opts ...grpc.CallOption) (*RecordedTransfer, error)
 	// Reads an account, now or at a past timestamp.
 	GetAccount(ctx context.Context, in *GetAccountRequest, opts ...grpc.CallOption) (*Account, error)
 	// Reads many balances from one snapshot.
@@ -90,10 +94,12 @@ type LedgerClient interface {
 	PlaceHold(ctx context.Context, in *Hold, opts ...grpc.CallOption) (*HoldReceipt, error)
 	// Moves some or all of what a hold set aside, once however often it is sent.
 	CaptureHold(ctx context.Context, in *CaptureHoldRequest, opts ...grpc.CallOption) (*Receipt, error)
-	// Gives back what a hold set aside.
+	// Gives back what is left of a hold.
 	VoidHold(ctx context.Context, in *VoidHoldRequest, opts ...grpc.CallOption) (*Receipt, error)
 	// Looks a hold up, now or at a past timestamp.
 	GetHold(ctx context.Context, in *GetHoldRequest, opts ...grpc.CallOption) (*RecordedHold, error)
+	// Finds the hold that was placed with a reference.
+	FindHold(ctx context.Context, in *FindRequest, opts ...grpc.CallOption) (*RecordedHold, error)
 	// Has every transfer, hold and capture that touches an account declined.
 	FreezeAccount(ctx context.Context, in *ChangeStateRequest, opts ...grpc.CallOption) (*Receipt, error)
 	// Undoes a freeze.
@@ -155,6 +161,15 @@ func (c *ledgerClient) CreateTransfers(ctx context.Context, in *CreateTransfersR
 func (c *ledgerClient) GetTransfer(ctx context.Context, in *GetTransferRequest, opts ...grpc.CallOption) (*RecordedTransfer, error) {
 	out := new(RecordedTransfer)
 	err := c.cc.Invoke(ctx, Ledger_GetTransfer_FullMethodName, in, out, opts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *ledgerClient) FindTransfer(ctx context.Context, in *FindRequest, opts ...grpc.CallOption) (*RecordedTransfer, error) {
+	out := new(RecordedTransfer)
+	err := c.cc.Invoke(ctx, Ledger_FindTransfer_FullMethodName, in, out, opts...)
 	if err != nil {
 		return nil, err
 	}
@@ -233,6 +248,15 @@ func (c *ledgerClient) GetHold(ctx context.Context, in *GetHoldRequest, opts ...
 	return out, nil
 }
 
+func (c *ledgerClient) FindHold(ctx context.Context, in *FindRequest, opts ...grpc.CallOption) (*RecordedHold, error) {
+	out := new(RecordedHold)
+	err := c.cc.Invoke(ctx, Ledger_FindHold_FullMethodName, in, out, opts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *ledgerClient) FreezeAccount(ctx context.Context, in *ChangeStateRequest, opts ...grpc.CallOption) (*Receipt, error) {
 	out := new(Receipt)
 	err := c.cc.Invoke(ctx, Ledger_FreezeAccount_FullMethodName, in, out, opts...)
@@ -297,10 +321,12 @@ type LedgerServer interface {
 	OpenAccounts(context.Context, *OpenAccountsRequest) (*OpenAccountsResponse, error)
 	// Commits or declines a transfer, once however often it is sent. A decline is not an error.
 	CreateTransfer(context.Context, *Transfer) (*Receipt, error)
-	// Commits or declines many transfers, each independently and in no particular order.
+	// Commits or declines many transfers: independently, in order, or all or none.
 	CreateTransfers(context.Context, *CreateTransfersRequest) (*CreateTransfersResponse, error)
 	// Looks a transfer up.
 	GetTransfer(context.Context, *GetTransferRequest) (*RecordedTransfer, error)
+	// Finds the transfer that committed with a reference.
+	FindTransfer(context.Context, *FindRequest) (*RecordedTransfer, error)
 	// Reads an account, now or at a past timestamp.
 	GetAccount(context.Context, *GetAccountRequest) (*Account, error)
 	// Reads many balances from one snapshot.
@@ -313,10 +339,12 @@ type LedgerServer interface {
 	PlaceHold(context.Context, *Hold) (*HoldReceipt, error)
 	// Moves some or all of what a hold set aside, once however often it is sent.
 	CaptureHold(context.Context, *CaptureHoldRequest) (*Receipt, error)
-	// Gives back what a hold set aside.
+	// Gives back what is left of a hold.
 	VoidHold(context.Context, *VoidHoldRequest) (*Receipt, error)
 	// Looks a hold up, now or at a past timestamp.
 	GetHold(context.Context, *GetHoldRequest) (*RecordedHold, error)
+	// Finds the hold that was placed with a reference.
+	FindHold(context.Context, *FindRequest) (*RecordedHold, error)
 	// Has every transfer, hold and capture that touches an account declined.
 	FreezeAccount(context.Context, *ChangeStateRequest) (*Receipt, error)
 	// Undoes a freeze.
@@ -351,6 +379,9 @@ func (UnimplementedLedgerServer) CreateTransfers(context.Context, *CreateTransfe
 func (UnimplementedLedgerServer) GetTransfer(context.Context, *GetTransferRequest) (*RecordedTransfer, error) {
 	return nil, status.Errorf(codes.Unimplemented, "method GetTransfer not implemented")
 }
+func (UnimplementedLedgerServer) FindTransfer(context.Context, *FindRequest) (*RecordedTransfer, error) {
+	return nil, status.Errorf(codes.Unimplemented, "method FindTransfer not implemented")
+}
 func (UnimplementedLedgerServer) GetAccount(context.Context, *GetAccountRequest) (*Account, error) {
 	return nil, status.Errorf(codes.Unimplemented, "method GetAccount not implemented")
 }
@@ -374,6 +405,9 @@ func (UnimplementedLedgerServer) VoidHold(context.Context, *VoidHoldRequest) (*R
 }
 func (UnimplementedLedgerServer) GetHold(context.Context, *GetHoldRequest) (*RecordedHold, error) {
 	return nil, status.Errorf(codes.Unimplemented, "method GetHold not implemented")
+}
+func (UnimplementedLedgerServer) FindHold(context.Context, *FindRequest) (*RecordedHold, error) {
+	return nil, status.Errorf(codes.Unimplemented, "method FindHold not implemented")
 }
 func (UnimplementedLedgerServer) FreezeAccount(context.Context, *ChangeStateRequest) (*Receipt, error) {
 	return nil, status.Errorf(codes.Unimplemented, "method FreezeAccount not implemented")
@@ -492,6 +526,24 @@ func _Ledger_GetTransfer_Handler(srv interface{}, ctx context.Context, dec func(
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
 		return srv.(LedgerServer).GetTransfer(ctx, req.(*GetTransferRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Ledger_FindTransfer_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(FindRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(LedgerServer).FindTransfer(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Ledger_FindTransfer_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(LedgerServer).FindTransfer(ctx, req.(*FindRequest))
 	}
 	return interceptor(ctx, in, info, handler)
 }
@@ -640,6 +692,24 @@ func _Ledger_GetHold_Handler(srv interface{}, ctx context.Context, dec func(inte
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Ledger_FindHold_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(FindRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(LedgerServer).FindHold(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Ledger_FindHold_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(LedgerServer).FindHold(ctx, req.(*FindRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _Ledger_FreezeAccount_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(ChangeStateRequest)
 	if err := dec(in); err != nil {
@@ -776,6 +846,10 @@ var Ledger_ServiceDesc = grpc.ServiceDesc{
 			Handler:    _Ledger_GetTransfer_Handler,
 		},
 		{
+			MethodName: "FindTransfer",
+			Handler:    _Ledger_FindTransfer_Handler,
+		},
+		{
 			MethodName: "GetAccount",
 			Handler:    _Ledger_GetAccount_Handler,
 		},
@@ -806,6 +880,10 @@ var Ledger_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "GetHold",
 			Handler:    _Ledger_GetHold_Handler,
+		},
+		{
+			MethodName: "FindHold",
+			Handler:    _Ledger_FindHold_Handler,
 		},
 		{
 			MethodName: "FreezeAccount",

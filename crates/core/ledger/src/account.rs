@@ -19,22 +19,32 @@ impl fmt::Display for AccountId {
     }
 }
 
-/// Three capital letters, as in ISO 4217.
+/// A code of three to eight capital letters or digits that starts with a letter, such as `USD` or
+/// `USDC`.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub struct Currency(pub(crate) [u8; 3]);
+pub struct Currency([u8; 8]);
 
 impl Currency {
     /// The default.
-    pub const USD: Self = Self(*b"USD");
+    pub const USD: Self = Self(*b"USD\0\0\0\0\0");
 
-    pub(crate) fn from_bytes(bytes: &[u8]) -> Option<Self> {
-        let code: [u8; 3] = bytes.try_into().ok()?;
-        code.iter().all(u8::is_ascii_uppercase).then_some(Self(code))
+    pub(crate) fn from_bytes(code: &[u8]) -> Option<Self> {
+        let mut padded = [0; 8];
+        padded.get_mut(..code.len())?.copy_from_slice(code);
+        let is_code = code.len() >= 3
+            && code[0].is_ascii_uppercase()
+            && code.iter().all(|byte| byte.is_ascii_uppercase() || byte.is_ascii_digit());
+        is_code.then_some(Self(padded))
+    }
+
+    pub(crate) fn as_bytes(&self) -> &[u8] {
+        let padding = u64::from_le_bytes(self.0).leading_zeros() / 8;
+        &self.0[..8 - padding as usize]
     }
 
     /// The code.
     pub fn as_str(&self) -> &str {
-        str::from_utf8(&self.0).expect("a currency is ASCII")
+        str::from_utf8(self.as_bytes()).expect("a currency is ASCII")
     }
 }
 
@@ -48,8 +58,8 @@ impl FromStr for Currency {
     type Err = Invalid;
 
     fn from_str(code: &str) -> Result<Self, Invalid> {
-        Self::from_bytes(code.as_bytes())
-            .ok_or_else(|| Invalid::new("currency", "must be three capital letters, such as USD"))
+        let problem = "must be a capital letter and 2 to 7 more or digits, such as USD or USDC";
+        Self::from_bytes(code.as_bytes()).ok_or_else(|| Invalid::new("currency", problem))
     }
 }
 
@@ -90,8 +100,11 @@ impl State {
 /// The value of an account's row. A leg expects the whole value, which tests the currency and the
 /// state at once.
 pub(crate) fn row_value(currency: Currency, state: State) -> Value {
-    let [a, b, c] = currency.0;
-    Value::new(&[a, b, c, state as u8])
+    match currency.0 {
+        // The usual length is known when compiled, which makes the copy cheaper.
+        [a, b, c, 0, ..] => Value::new(&[a, b, c, state as u8]),
+        _ => Value::concat(&[currency.as_bytes(), &[state as u8]]),
+    }
 }
 
 pub(crate) fn parse_row_value(value: &[u8]) -> Result<(Currency, State), Error> {

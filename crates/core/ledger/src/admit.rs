@@ -6,8 +6,8 @@ use tally_types::{
 };
 
 use crate::{
-    Amendment, Hold, HoldEnding, Invalid, MAX_ENTRIES, MAX_ID_BYTES, NewAccount, Transfer, actions,
-    keys::{self, Step},
+    Amendment, Hold, HoldEnding, Invalid, Leg, MAX_ENTRIES, MAX_ID_BYTES, NewAccount, Transfer,
+    actions, keys,
     memo::{self, Special},
     parse_row_value,
 };
@@ -15,8 +15,8 @@ use crate::{
 /// The most rows or routes that one request may ask for.
 pub const MAX_PAGE: u32 = 10_000;
 
-/// The length of the ledger's longest key, which is a record's.
-const MAX_KEY_BYTES: usize = 12 + MAX_ID_BYTES;
+/// The length of the ledger's longest key, which is an allowance's.
+const MAX_KEY_BYTES: usize = 19 + MAX_ID_BYTES;
 
 /// Checks a request from a client that is not trusted.
 ///
@@ -47,11 +47,11 @@ fn admit_data(request: &DataRequest) -> Result<(), Invalid> {
             require(keys::parse_record(key).is_some(), "key", "does not name a record")
         }
         DataRequest::Read { key, .. } if keys::parse_metadata(key).is_some() => Ok(()),
-        DataRequest::Read { key, .. } => admit_account(key),
+        DataRequest::Read { key, .. } => admit_row(key),
         DataRequest::History { key, limit, .. } => {
             // A statement looks one entry ahead, to learn whether there is another page.
             admit_limit(*limit, MAX_ENTRIES + 1)?;
-            admit_account(key)
+            admit_row(key)
         }
         DataRequest::Scan { span, kind, .. } => admit_scan(span, *kind),
     }
@@ -92,9 +92,11 @@ fn admit_transfer(transaction: &Transaction) -> Result<(), Invalid> {
     let transfer = Transfer::from_memo(id, &transaction.memo)?;
     let (legs, ops) = (transfer.legs(), &transaction.ops);
     require(transfer.payer() == payer, "id", "does not name the payer")?;
-    let canonical = memo::encode(legs, transfer.metadata()) == transaction.memo;
-    require(canonical, "memo", "is not in its shortest form")?;
-    let same = legs.len() == ops.len() && legs.iter().zip(ops).all(|(leg, op)| leg.op() == *op);
+    require(transfer.memo() == transaction.memo, "memo", "is not in its shortest form")?;
+    let same = match transfer.extras {
+        None => legs.len() == ops.len() && legs.iter().zip(ops).all(|(leg, op)| leg.op() == *op),
+        Some(_) => transfer.ops(Leg::op) == *ops,
+    };
     require(same, "ops", "are not the legs in the memo")
 }
 
@@ -102,15 +104,12 @@ fn admit_transfer(transaction: &Transaction) -> Result<(), Invalid> {
 /// its account correctly is left to its [`Premise`](crate::Premise).
 fn admit_special(transaction: &Transaction) -> Result<(), Invalid> {
     let Transaction { id, memo, .. } = transaction;
-    let (account, id, step) =
+    let (account, id, _) =
         keys::parse_record(id).ok_or_else(|| Invalid::new("id", "does not name a record"))?;
-    let honest = match (step, Special::decode(memo)) {
-        (None, Some(Special::Hold { lasts, transfer })) => {
-            Hold::from_memo(id, lasts, &transfer)?.transaction()
-        }
-        (None, _) => return Err(memo::malformed()),
-        (Some(Step::Capture | Step::Void), _) => HoldEnding::from_memo(id, memo)?.transaction(),
-        (Some(Step::Change), _) => Amendment::from_memo(account, id, memo)?.transaction(),
+    let honest = match Special::decode(memo).ok_or_else(memo::malformed)? {
+        Special::Hold { lasts, transfer } => Hold::from_memo(id, lasts, &transfer)?.transaction(),
+        Special::Ending(ending) => HoldEnding::from_memo(id, ending)?.transaction(),
+        Special::Change { .. } => Amendment::from_memo(account, id, memo)?.transaction(),
     };
     require(honest == *transaction, "ops", "are not what the memo says")
 }
@@ -124,7 +123,11 @@ fn is_opening(op: &Op) -> bool {
     NewAccount { id, currency, allow_negative: *minimum < 0 }.op() == *op
 }
 
-fn admit_account(key: &[u8]) -> Result<(), Invalid> {
+/// Passes the key of an account, a reference or an allowance.
+fn admit_row(key: &[u8]) -> Result<(), Invalid> {
+    if let Some(&(keys::REFERENCE_PREFIX | keys::ALLOWANCE_PREFIX)) = key.first() {
+        return require(key.len() <= MAX_KEY_BYTES, "key", "is too long");
+    }
     require(keys::parse_account(key).is_some(), "key", "does not name an account")
 }
 

@@ -91,7 +91,7 @@ impl Amendment {
         let Some(Special::Change { currency, change }) = Special::decode(memo) else {
             return Err(memo::malformed());
         };
-        let currency = Currency::from_bytes(&currency).ok_or_else(memo::malformed)?;
+        let currency = currency.parse()?;
         Self { account, currency, id, change }.checked()
     }
 
@@ -144,7 +144,8 @@ impl Amendment {
             }
             (_, None) => unreachable!("the others change the state"),
         };
-        let memo = Special::Change { currency: self.currency.0, change: self.change.clone() };
+        let memo =
+            Special::Change { currency: self.currency.to_string(), change: self.change.clone() };
         Transaction {
             id: keys::step(self.account, &self.id, Step::Change),
             memo: memo.encode(),
@@ -173,7 +174,9 @@ impl Amendment {
                     status: Status::Committed,
                 })
             }
-            _ => Receipt::from_record(&record, self.account, std::iter::repeat(self.account)),
+            _ => {
+                Receipt::from_record(&record, self.account, std::iter::repeat(self.account.into()))
+            }
         }
     }
 }

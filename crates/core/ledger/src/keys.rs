@@ -1,26 +1,34 @@
 //! The ledger's key layout.
 //!
 //! ```text
-//! 01 | account, big-endian | 00 | id            the record of a transfer or hold that it paid
-//! 01 | account, big-endian | 00 | id | ff 00    that of the hold's capture
+//! 01 | account, big-endian | 00 | id            the record of a transfer, hold or named capture
+//! 01 | account, big-endian | 00 | id | ff 00    that of the hold's capture that has no id
 //! 01 | account, big-endian | 00 | id | ff 01    that of the hold's void
 //! 01 | account, big-endian | 00 | id | ff 02    that of a change to the account
 //! 01 | account, big-endian | 01                 the account's row, and behind it its history
 //! 02 | account, big-endian                      a row with its metadata
+//! 03 | reference                                a row that names the transfer or hold that has it
+//! 04 | payer, big-endian | 00 | id | ff | leg   an allowance: what is reversed of a transfer's leg
+//! 04 | payer, big-endian | 01 | id | ff | leg   what is captured of a hold's credit
+//! 04 | payer, big-endian | 02 | id              how many named captures a hold has had
 //! ```
 //!
 //! A payer's records lie beside its row, so the range that coordinates a transfer usually holds
-//! the payer's leg as well. An id is text, and so never holds `ff`. Metadata lies apart, so that an
-//! audit meets no rows but accounts.
+//! the payer's leg as well. An id is text, and so never holds `ff`. A leg is named by its account.
+//! The other rows lie apart, so that an audit meets no rows but accounts.
 
 use tally_types::{Key, Position, Span};
 
-use crate::{AccountId, TransferId};
+use crate::{AccountId, Reference, TransferId};
 
-/// The first byte of every key of the ledger, but for those of metadata.
+/// The first byte of the keys of accounts and records.
 pub const PREFIX: u8 = 1;
 /// The first byte of the keys of metadata.
 pub const METADATA_PREFIX: u8 = 2;
+/// The first byte of the keys of references.
+pub const REFERENCE_PREFIX: u8 = 3;
+/// The first byte of the keys of allowances.
+pub const ALLOWANCE_PREFIX: u8 = 4;
 
 const RECORD: u8 = 0;
 const ROW: u8 = 1;
@@ -32,6 +40,17 @@ pub(crate) enum Step {
     Capture = 0,
     Void = 1,
     Change = 2,
+}
+
+/// What an allowance bounds.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Allowance {
+    /// The reversals of a transfer, on its leg for this account.
+    Reversed(AccountId),
+    /// The captures of a hold, on its leg for this account.
+    Captured(AccountId),
+    /// The number of a hold's named captures. This row's history is also the list of them.
+    Captures,
 }
 
 /// All accounts and records.
@@ -62,6 +81,21 @@ pub(crate) fn step(account: AccountId, id: &TransferId, step: Step) -> Key {
 /// The key of an account's metadata.
 pub fn metadata(account: AccountId) -> Key {
     Key::concat(&[&[METADATA_PREFIX], &account.0.to_be_bytes()])
+}
+
+pub(crate) fn reference(reference: &Reference) -> Key {
+    Key::concat(&[&[REFERENCE_PREFIX], reference.as_str().as_bytes()])
+}
+
+pub(crate) fn allowance(payer: AccountId, id: &TransferId, allowance: Allowance) -> Key {
+    let (kind, leg) = match allowance {
+        Allowance::Reversed(account) => (0, Some(account)),
+        Allowance::Captured(account) => (1, Some(account)),
+        Allowance::Captures => (2, None),
+    };
+    let leg = leg.map(|account| [&[STEP][..], &account.0.to_be_bytes()].concat());
+    let stem = stem(payer, kind);
+    Key::concat(&[&[ALLOWANCE_PREFIX], &stem[1..], id.as_bytes(), &leg.unwrap_or_default()])
 }
 
 /// The account, if `key` is that of its metadata.

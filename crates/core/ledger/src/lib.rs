@@ -37,6 +37,8 @@
 //! | [`Transfer`] | A transaction with one bounded addition for each leg |
 //! | [`Receipt`] | The transaction's record, which lies next to the payer's row |
 //! | [`Hold`] | A reservation in each row that it debits |
+//! | [`Reference`] | A row that the transfer makes, and that must not exist before |
+//! | A [reversal](Transfer::reversing) | A transfer that also spends from its original's allowances |
 //! | [`Amendment`] | A transaction that sets an account's state, minimum or metadata |
 //! | [`actions`] | A row for each, which names its caller |
 //! | [`Statement`] | A row's versions |
@@ -88,7 +90,7 @@
 //! requests to [`admit()`], and then checks the request's [`Premise`] if it has one. This is
 //! validation, and has nothing to do with the node's admission queue.
 //!
-//! Left out: extending a hold, capturing a hold twice, and listing an account's holds.
+//! Left out: extending a hold, and listing an account's holds.
 //!
 //! [helland]: https://doi.org/10.1145/2181796.2187821
 //! [oneil]: https://doi.org/10.1145/7239.7265
@@ -99,6 +101,7 @@ mod admit;
 mod audit;
 mod change;
 mod error;
+mod extras;
 pub mod feed;
 mod hold;
 pub mod keys;
@@ -114,6 +117,7 @@ pub use admit::*;
 pub use audit::*;
 pub use change::*;
 pub use error::*;
+pub use extras::{Reference, TransferKey};
 pub use hold::*;
 pub use memo::END_OF_METADATA;
 pub use premise::*;

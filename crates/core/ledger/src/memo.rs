@@ -4,8 +4,8 @@
 //! Every replica stores a memo for each transfer for good, so the memo is small: a header, which is
 //! twice the number of legs plus one if they name their currencies; the legs, as variable-length
 //! integers; and then the metadata, to the end or to [`END_OF_METADATA`]. If the legs name no
-//! currencies, the last leg has no amount, since they sum to zero. Any other record starts with a
-//! zero, and is [`Special`].
+//! currencies, the last leg has no amount, since they sum to zero. A transfer that has [`Extras`]
+//! has a one and those in front. Any other record starts with a zero, and is [`Special`].
 
 use std::time::Duration;
 
@@ -13,7 +13,9 @@ use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 use tally_types::{Timestamp, Value, wire};
 
-use crate::{AccountId, Change, Currency, Invalid, Leg, Legs, MAX_LEGS};
+use crate::{
+    AccountId, Change, Currency, Invalid, Leg, Legs, MAX_LEGS, TransferId, extras::Extras,
+};
 
 /// Never a byte of text. What follows it in a memo is not the ledger's, but belongs to the general
 /// transaction that held the transfer.
@@ -30,7 +32,7 @@ pub(crate) fn encode(legs: &[Leg], metadata: &str) -> Value {
             bytes = postcard::to_extend(&leg.amount, bytes).expect(INFALLIBLE);
         }
         if named {
-            bytes.extend_from_slice(&leg.currency.0);
+            encode_currency(leg.currency, &mut bytes);
         }
     }
     Value::concat(&[&bytes, metadata.as_bytes()])
@@ -50,20 +52,68 @@ pub(crate) fn decode(mut bytes: &[u8]) -> Option<(Legs, &str)> {
         } else {
             (-legs.iter().map(|leg| i128::from(leg.amount)).sum::<i128>()).try_into().ok()?
         };
-        let currency =
-            if named { Currency::from_bytes(bytes.split_off(..3)?)? } else { Currency::USD };
+        let currency = if named { decode_currency(&mut bytes)? } else { Currency::USD };
         legs.push(Leg { account: AccountId(account), amount, currency });
     }
     let metadata = bytes.split(|byte| *byte == END_OF_METADATA).next()?;
     Some((legs, str::from_utf8(metadata).ok()?))
 }
 
+/// From a currency's third byte on, this bit says that another follows.
+const MORE: u8 = 0x80;
+
+fn encode_currency(currency: Currency, bytes: &mut SmallVec<[u8; 32]>) {
+    let code = currency.as_bytes();
+    let has_more = |place| (2..code.len() - 1).contains(&place);
+    let marked = code.iter().enumerate();
+    bytes.extend(marked.map(|(place, byte)| if has_more(place) { byte | MORE } else { *byte }));
+}
+
+fn decode_currency(bytes: &mut &[u8]) -> Option<Currency> {
+    let length = 3 + bytes.get(2..)?.iter().position(|byte| byte & MORE == 0)?;
+    let code: SmallVec<[u8; 8]> = bytes.split_off(..length)?.iter().map(|it| it & !MORE).collect();
+    Currency::from_bytes(&code)
+}
+
+const HAS_EXTRAS: u8 = 1;
+
+/// Puts `extras` in front of the memo of a plain transfer.
+pub(crate) fn extend(extras: &Extras, plain: &[u8]) -> Value {
+    Value::concat(&[&[HAS_EXTRAS], &wire::encode(extras), plain])
+}
+
+/// Takes the extras off the front of a transfer's memo, if it has any.
+pub(crate) fn take_extras(memo: &mut &[u8]) -> Result<Option<Box<Extras>>, Invalid> {
+    if !has_extras(memo) {
+        return Ok(None);
+    }
+    *memo = &memo[1..];
+    wire::take(memo).map(Some).map_err(|_| malformed())
+}
+
+pub(crate) fn has_extras(memo: &[u8]) -> bool {
+    memo.first() == Some(&HAS_EXTRAS)
+}
+
 /// The memo of anything but a transfer. Each `transfer` is the memo of the transfer that is held.
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) enum Special {
     Hold { lasts: Duration, transfer: Value },
-    Ending { since: Timestamp, lasts: Duration, transfer: Value, amounts: Vec<i64> },
-    Change { currency: [u8; 3], change: Change },
+    Ending(EndingMemo),
+    Change { currency: String, change: Change },
+}
+
+/// The memo of a capture or a void.
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct EndingMemo {
+    /// The hold's id, if the record lies under the capture's own.
+    pub hold: Option<TransferId>,
+    pub since: Timestamp,
+    pub lasts: Duration,
+    pub transfer: Value,
+    pub amounts: Vec<i64>,
+    pub is_final: bool,
+    pub is_rest: bool,
 }
 
 impl Special {

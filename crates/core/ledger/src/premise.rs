@@ -1,16 +1,15 @@
 //! What a write takes for granted about the books, and its rows cannot check.
 //!
 //! A capture quotes its hold, but a reservation names neither the hold's id nor its payees. A
-//! change to an account quotes the account's currency, and must suit the account's terms. A placed
-//! hold and an account's terms never change, so a server can look them up ahead of the write, with
-//! nothing locked in between.
+//! change to an account quotes the account's currency, and must suit the account's terms. A reversal
+//! quotes the amounts of its original. None of these ever changes, so a server can look them up ahead
+//! of the write, with nothing locked in between.
 
 use tally_types::{DataRequest, Request, Response, When};
 
 use crate::{
-    Account, Amendment, HoldEnding, Invalid, Placed, Status, Transfer,
-    keys::{self, Step},
-    memo,
+    Account, Amendment, HoldEnding, Invalid, Placed, Status, Transfer, TransferKey, keys,
+    memo::{self, Special},
 };
 
 /// What must be looked up before a write from a client that is not trusted may run.
@@ -21,51 +20,93 @@ pub struct Premise(Write);
 enum Write {
     Ending(HoldEnding),
     Amendment(Amendment),
+    Reversal(Transfer),
 }
 
 impl Premise {
-    /// The premise of a request which [`admit`](crate::admit()) has passed. Transfers and holds have
-    /// none.
+    /// The premises of a request which [`admit`](crate::admit()) has passed. Plain transfers and holds
+    /// have none.
     #[inline]
-    pub fn of(request: &Request) -> Option<Box<Self>> {
-        let Request::Data(DataRequest::Commit(transaction)) = request else { return None };
-        let memo = &transaction.memo;
-        if !memo::is_special(memo) {
-            return None;
+    pub fn of(request: &Request) -> Vec<Self> {
+        match request {
+            Request::Data(DataRequest::Commit(transaction))
+                if memo::is_special(&transaction.memo) || memo::has_extras(&transaction.memo) =>
+            {
+                Self::of_memo(&transaction.id, &transaction.memo).into_iter().collect()
+            }
+            _ => Vec::new(),
         }
-        let (account, id, step) = keys::parse_record(&transaction.id)?;
-        let write = match step? {
-            Step::Capture | Step::Void => HoldEnding::from_memo(id, memo).map(Write::Ending),
-            Step::Change => Amendment::from_memo(account, id, memo).map(Write::Amendment),
-        };
-        Some(Box::new(Self(write.expect("it was admitted"))))
     }
 
-    /// The request that looks up the hold or the account.
-    pub fn request(&self) -> Request {
+    fn of_memo(key: &[u8], memo: &[u8]) -> Option<Self> {
+        const ADMITTED: &str = "it was admitted";
+        let (account, id, _) = keys::parse_record(key)?;
+        Some(Self(match Special::decode(memo) {
+            Some(Special::Hold { .. }) => return None,
+            Some(Special::Ending(it)) => {
+                Write::Ending(HoldEnding::from_memo(id, it).expect(ADMITTED))
+            }
+            Some(Special::Change { .. }) => {
+                Write::Amendment(Amendment::from_memo(account, id, memo).expect(ADMITTED))
+            }
+            None => {
+                let transfer = Transfer::from_memo(id, memo).expect(ADMITTED);
+                transfer.reverses()?;
+                Write::Reversal(transfer)
+            }
+        }))
+    }
+
+    /// The requests that look up the hold, the account or the original. An original that was an
+    /// unnamed capture lies under a key of its own.
+    pub fn requests(&self) -> Vec<Request> {
         match &self.0 {
             Write::Ending(ending) => {
                 let held = ending.hold().transfer();
-                Transfer::find_request(held.payer(), held.id())
+                vec![Transfer::find_request(held.payer(), held.id())]
             }
-            Write::Amendment(amendment) => Account::request(amendment.account(), When::Now),
+            Write::Amendment(amendment) => vec![Account::request(amendment.account(), When::Now)],
+            Write::Reversal(reversal) => {
+                let TransferKey { payer, id } = original_of(reversal);
+                vec![Transfer::find_request(*payer, id), HoldEnding::find_capture(*payer, id)]
+            }
         }
     }
 
-    /// Checks the premise against the answer to [`Self::request`].
-    pub fn check(&self, response: Response) -> Result<(), Invalid> {
-        let (holds, problem) = match &self.0 {
+    /// Checks the premise against the answers to [`Self::requests`], of which one must bear it out.
+    pub fn check(&self, responses: Vec<Response>) -> Result<(), Invalid> {
+        if responses.into_iter().any(|response| self.is_borne_out(response)) {
+            return Ok(());
+        }
+        let problem = match self.0 {
+            Write::Ending(_) => "quotes no hold that was placed",
+            Write::Amendment(_) => "does not suit the account",
+            Write::Reversal(_) => "quotes no transfer that committed",
+        };
+        Err(Invalid::new("memo", problem))
+    }
+
+    fn is_borne_out(&self, response: Response) -> bool {
+        match &self.0 {
             Write::Ending(ending) => {
                 let placed = Placed::found(ending.hold().transfer().id(), response).ok().flatten();
                 let held = placed.filter(|placed| placed.receipt.status == Status::Committed);
-                (held.is_some_and(|held| ending.ends(&held)), "quotes no hold that was placed")
+                held.is_some_and(|held| ending.ends(&held))
             }
             Write::Amendment(amendment) => {
                 let read = Account::from_response(amendment.account(), response).ok();
-                let account = read.and_then(|read| read.value);
-                (account.is_some_and(|it| amendment.suits(&it)), "does not suit the account")
+                read.and_then(|read| read.value).is_some_and(|it| amendment.suits(&it))
             }
-        };
-        if holds { Ok(()) } else { Err(Invalid::new("memo", problem)) }
+            Write::Reversal(reversal) => {
+                let found = Transfer::found(&original_of(reversal).id, response).ok().flatten();
+                let found = found.filter(|(_, receipt)| receipt.status == Status::Committed);
+                found
+                    .is_some_and(|(it, _)| reversal.clone().reversing(&it).as_ref() == Ok(reversal))
+            }
+        }
     }
+}
+
+fn original_of(reversal: &Transfer) -> &TransferKey {
+    reversal.reverses().expect("it is a reversal")
 }

@@ -58,20 +58,52 @@ pub enum Reason {
     HoldExpired,
     /// The account has a balance, or a hold in force, and so cannot be closed.
     AccountNotEmpty,
+    /// Another transfer or hold has committed with this reference. The account is the payer.
+    ReferenceTaken,
+    /// With the earlier reversals, this one would undo more than the original did to the account.
+    ExceedsOriginal,
+    /// With the earlier captures, this one would move more than was held for the account.
+    ExceedsHold,
+    /// The hold has had as many captures as it can. The account is the payer.
+    TooManyCaptures,
+}
+
+/// What the refusal of one operation says about the books.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct Blame {
+    pub account: AccountId,
+    /// The reason, if the operation asked for more than its row had left.
+    pub shortfall: Reason,
+}
+
+impl From<AccountId> for Blame {
+    /// That of an operation on the account's own row.
+    fn from(account: AccountId) -> Self {
+        Self { account, shortfall: Reason::InsufficientFunds }
+    }
+}
+
+impl Blame {
+    pub fn decline(self, refusal: &Refusal) -> Result<Status, Error> {
+        let reason = match (refusal, self.shortfall) {
+            (Refusal::BelowMinimum, reason) | (_, reason @ Reason::ReferenceTaken) => reason,
+            _ => Reason::of(refusal)?,
+        };
+        Ok(Status::Declined { account: self.account, reason })
+    }
 }
 
 impl Receipt {
-    /// `accounts` are those of the transaction's operations, in order.
+    /// `blames` are those of the transaction's operations, in order.
     pub(crate) fn from_record(
         record: &Record,
         payer: AccountId,
-        mut accounts: impl Iterator<Item = AccountId>,
+        mut blames: impl Iterator<Item = Blame>,
     ) -> Result<Self, Error> {
         let status = match &record.outcome {
             Outcome::Committed => Status::Committed,
             Outcome::Refused { op, why } => {
-                let account = accounts.nth(*op as usize).ok_or(Error::Unintelligible)?;
-                Status::Declined { account, reason: Reason::of(why)? }
+                blames.nth(*op as usize).ok_or(Error::Unintelligible)?.decline(why)?
             }
         };
         Ok(Self { payer, timestamp: record.timestamp, status })
@@ -111,6 +143,10 @@ impl Reason {
             Self::HoldVoided => "hold_voided",
             Self::HoldExpired => "hold_expired",
             Self::AccountNotEmpty => "account_not_empty",
+            Self::ReferenceTaken => "reference_taken",
+            Self::ExceedsOriginal => "exceeds_original",
+            Self::ExceedsHold => "exceeds_hold",
+            Self::TooManyCaptures => "too_many_captures",
         }
     }
 }

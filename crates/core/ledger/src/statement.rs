@@ -2,7 +2,7 @@
 
 use tally_types::{Timestamp, Version};
 
-use crate::{AccountId, Error, TransferId, keys};
+use crate::{AccountId, Error, Transfer, TransferId, keys};
 
 /// The most entries on one page.
 pub const MAX_ENTRIES: u32 = 1000;
@@ -10,7 +10,7 @@ pub const MAX_ENTRIES: u32 = 1000;
 /// One page of an account's entries.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Statement {
-    /// Newest first.
+    /// Newest first, unless the oldest were asked for.
     pub entries: Vec<Entry>,
     /// The cursor of the next page, if there is one. It is the timestamp of that page's first
     /// entry, so later transfers do not shift it.
@@ -30,6 +30,8 @@ pub struct Entry {
     pub balance: i64,
     /// When the transfer committed.
     pub timestamp: Timestamp,
+    /// The whole transfer, if details were asked for.
+    pub transfer: Option<Box<Transfer>>,
 }
 
 impl Entry {
@@ -43,7 +45,8 @@ impl Entry {
             let (payer, id, _) = keys::parse_record(cause).ok_or(Error::Unintelligible)?;
             let total = version.head.row.as_ref().ok_or(Error::Unintelligible)?.total;
             // The balance fits in 64 bits, even where the sum of the later amounts does not.
-            entries.push(Self { payer, id, amount, balance: total.wrapping_sub(later), timestamp });
+            let balance = total.wrapping_sub(later);
+            entries.push(Self { payer, id, amount, balance, timestamp, transfer: None });
             later = later.wrapping_add(amount);
         }
         Ok(entries)
@@ -51,8 +54,8 @@ impl Entry {
 }
 
 impl Statement {
-    /// The page that starts with `entries`, which are newest first and must end with a whole
-    /// version. It has `limit` of them, or more if that keeps entries with one timestamp together,
+    /// The page that starts with `entries`, which are in order of time, either way, and must end with
+    /// a whole version. It has `limit` of them, or more if that keeps entries with one timestamp together,
     /// since a cursor cannot point between those.
     pub fn page(mut entries: Vec<Entry>, limit: usize) -> Self {
         let length = Self::length(&entries, limit);
@@ -67,10 +70,9 @@ impl Statement {
     }
 
     fn length(entries: &[Entry], limit: usize) -> usize {
-        match entries[..limit.min(entries.len())].last() {
-            Some(last) => entries.partition_point(|entry| entry.timestamp >= last.timestamp),
-            None => 0,
-        }
+        let (first, rest) = entries.split_at(limit.min(entries.len()));
+        let Some(last) = first.last() else { return 0 };
+        first.len() + rest.iter().take_while(|entry| entry.timestamp == last.timestamp).count()
     }
 }
 

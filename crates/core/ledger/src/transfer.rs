@@ -2,6 +2,7 @@
 
 use std::{fmt, sync::Arc};
 
+use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 use tally_types::{
     Action, DataRequest, Expect, Op, Record, Request, Response, SmallBytes, Transaction, Value,
@@ -9,8 +10,11 @@ use tally_types::{
 
 use crate::{
     AccountId, Currency, Error, HoldEnding, Invalid, Receipt, State,
+    extras::Extras,
     keys::{self, Step},
-    memo, row_value,
+    memo,
+    receipt::Blame,
+    row_value,
 };
 
 /// The most legs that a transfer can have.
@@ -22,7 +26,8 @@ pub const MAX_METADATA_BYTES: usize = 16 << 10;
 
 /// A transfer's idempotency key, which the client chooses. It is unique among the payer's
 /// transfers.
-#[derive(Clone, PartialEq, Eq, PartialOrd, Ord, Hash)]
+#[derive(Clone, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[serde(try_from = "String", into = "String")]
 pub struct TransferId(SmallBytes<38>);
 
 impl TransferId {
@@ -42,6 +47,20 @@ impl TransferId {
     /// The id as bytes.
     pub fn as_bytes(&self) -> &[u8] {
         &self.0
+    }
+}
+
+impl TryFrom<String> for TransferId {
+    type Error = Invalid;
+
+    fn try_from(id: String) -> Result<Self, Invalid> {
+        Self::new(&id)
+    }
+}
+
+impl From<TransferId> for String {
+    fn from(id: TransferId) -> Self {
+        id.as_str().into()
     }
 }
 
@@ -104,6 +123,7 @@ pub struct Transfer {
     id: TransferId,
     legs: Legs,
     metadata: String,
+    pub(crate) extras: Option<Box<Extras>>,
 }
 
 impl Transfer {
@@ -112,7 +132,7 @@ impl Transfer {
         let mut legs: Legs = legs.into_iter().collect();
         check(&legs)?;
         legs.sort_unstable_by_key(Leg::canonical_place);
-        Ok(Self { id, legs, metadata: String::new() })
+        Ok(Self { id, legs, metadata: String::new(), extras: None })
     }
 
     /// Attaches text that is kept with the transfer. It is no part of the transfer's identity: a
@@ -144,18 +164,34 @@ impl Transfer {
     }
 
     pub(crate) fn memo(&self) -> Value {
-        memo::encode(&self.legs, &self.metadata)
+        let plain = memo::encode(&self.legs, &self.metadata);
+        match &self.extras {
+            None => plain,
+            Some(extras) => memo::extend(extras, &plain),
+        }
+    }
+
+    /// Its preconditions, and then `op` of each leg.
+    pub(crate) fn ops(&self, op: impl Fn(&Leg) -> Op) -> Vec<Op> {
+        let legs = self.legs.iter().map(op);
+        match self.extras {
+            None => legs.collect(),
+            Some(_) => self.preconditions().into_iter().map(|(op, _)| op).chain(legs).collect(),
+        }
+    }
+
+    pub(crate) fn transaction(&self) -> Transaction {
+        Transaction {
+            id: keys::transfer(self.payer(), &self.id),
+            memo: self.memo(),
+            ops: self.ops(Leg::op),
+            scanned: None,
+        }
     }
 
     /// The request that commits it.
     pub fn request(&self) -> Request {
-        DataRequest::Commit(Arc::new(Transaction {
-            id: keys::transfer(self.payer(), &self.id),
-            memo: self.memo(),
-            ops: self.legs.iter().map(Leg::op).collect(),
-            scanned: None,
-        }))
-        .into()
+        DataRequest::Commit(Arc::new(self.transaction())).into()
     }
 
     /// Reads the answer to [`Self::request`].
@@ -164,8 +200,24 @@ impl Transfer {
         if memo::is_special(&record.memo) {
             return Err(Error::IdConflict);
         }
+        if self.extras.is_some() || memo::has_extras(&record.memo) {
+            let first = Self::from_memo(self.id.clone(), &record.memo);
+            let first = first.or(Err(Error::Unintelligible))?;
+            return if self.repeats(&first) {
+                first.receipt_from(&record)
+            } else {
+                Err(Error::IdConflict)
+            };
+        }
         let (legs, _) = memo::decode(&record.memo).ok_or(Error::Unintelligible)?;
         if legs == self.legs { self.receipt_from(&record) } else { Err(Error::IdConflict) }
+    }
+
+    /// Whether it is a retry of `first`, which has the same payer and id.
+    pub(crate) fn repeats(&self, first: &Self) -> bool {
+        self.legs == first.legs
+            && self.reference() == first.reference()
+            && self.reverses() == first.reverses()
     }
 
     /// The request that looks a transfer up.
@@ -173,38 +225,50 @@ impl Transfer {
         DataRequest::Find(keys::transfer(payer, id)).into()
     }
 
-    /// Reads the answer to [`Self::find_request`]: `None` also if the id is that of a hold.
+    /// Reads the answer to [`Self::find_request`]: `None` also if the id is that of a hold, or of a
+    /// capture that was declined.
     pub fn found(id: &TransferId, response: Response) -> Result<Option<(Self, Receipt)>, Error> {
         let Response::Record(record) = response else { return Err(Error::Unintelligible) };
-        record.map_or(Ok(None), |record| Self::plain(id.clone(), &record))
+        record.map_or(Ok(None), |record| Self::under_own_id(id.clone(), &record))
     }
 
     /// Reads any record of the ledger: `None` unless it is a transfer, or a capture that committed.
     pub fn from_record(key: &[u8], record: &Record) -> Result<Option<(Self, Receipt)>, Error> {
         match keys::parse_record(key).ok_or(Error::Unintelligible)? {
-            (_, id, None) => Self::plain(id, record),
-            (_, id, Some(Step::Capture)) => HoldEnding::from_record(id, record)
-                .map(|(ending, receipt)| ending.captured(receipt)),
+            (_, id, None) => Self::under_own_id(id, record),
+            (_, id, Some(Step::Capture)) => Self::captured(id, record),
             (_, _, Some(Step::Void | Step::Change)) => Ok(None),
         }
     }
 
-    fn plain(id: TransferId, record: &Record) -> Result<Option<(Self, Receipt)>, Error> {
+    fn captured(id: TransferId, record: &Record) -> Result<Option<(Self, Receipt)>, Error> {
+        let ending = HoldEnding::from_record(id, record)?;
+        Ok(ending.and_then(|(ending, receipt)| ending.captured(receipt)))
+    }
+
+    fn under_own_id(id: TransferId, record: &Record) -> Result<Option<(Self, Receipt)>, Error> {
         if memo::is_special(&record.memo) {
-            return Ok(None);
+            return Self::captured(id, record);
         }
         let transfer = Self::from_memo(id, &record.memo).or(Err(Error::Unintelligible))?;
         let receipt = transfer.receipt_from(record)?;
         Ok(Some((transfer, receipt)))
     }
 
-    /// Reads the record of a transaction that has one operation for each of these legs.
+    /// Reads the record of a transaction whose operations are as [`Self::ops`] makes them.
     pub(crate) fn receipt_from(&self, record: &Record) -> Result<Receipt, Error> {
-        Receipt::from_record(record, self.payer(), self.legs.iter().map(|leg| leg.account))
+        Receipt::from_record(record, self.payer(), self.blames())
+    }
+
+    pub(crate) fn blames(&self) -> impl Iterator<Item = Blame> {
+        let preconditions = self.preconditions().into_iter().map(|(_, blame)| blame);
+        preconditions.chain(self.legs.iter().map(|leg| leg.account.into()))
     }
 
     /// The transfer that a transaction or a record with this memo stands for.
-    pub fn from_memo(id: TransferId, memo: &[u8]) -> Result<Self, Invalid> {
+    pub fn from_memo(id: TransferId, mut memo: &[u8]) -> Result<Self, Invalid> {
+        let extras = memo::take_extras(&mut memo)?;
+        extras.as_deref().map_or(Ok(()), Extras::check)?;
         let (legs, metadata) = memo::decode(memo).ok_or_else(memo::malformed)?;
         check(&legs)?;
         if !legs.is_sorted_by_key(Leg::canonical_place) {
@@ -213,7 +277,7 @@ impl Transfer {
                 "must be the debits and then the credits, by account",
             ));
         }
-        Self { id, legs, metadata: String::new() }.with_metadata(metadata)
+        Self { id, legs, metadata: String::new(), extras }.with_metadata(metadata)
     }
 }
 

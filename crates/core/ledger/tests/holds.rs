@@ -118,9 +118,10 @@ proptest! {
     ) {
         let forged = damaged(&honest, *from.get(&wire::encode(&honest)), to);
         if let Some(request @ Request::Data(DataRequest::Commit(_))) = forged.filter(|it| admit(it).is_ok()) {
-            let actions: Vec<_> = transaction(request).ops.into_iter().map(|op| op.action).collect();
-            prop_assert_eq!(actions.iter().map(|it| i128::from(it.delta())).sum::<i128>(), 0);
-            prop_assert!(actions.iter().all(|it| it.deadline() == actions[0].deadline()));
+            let ops = transaction(request).ops;
+            let on_accounts = ops.iter().filter(|op| keys::parse_account(&op.key).is_some());
+            prop_assert_eq!(on_accounts.map(|op| i128::from(op.action.delta())).sum::<i128>(), 0);
+            prop_assert!(ops.iter().all(|op| op.action.deadline() == ops[0].action.deadline()));
         }
     }
 }

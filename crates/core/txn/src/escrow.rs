@@ -17,7 +17,7 @@ pub(crate) struct Escrow {
     pub exclusive: bool,
     /// How many intents would add a reservation.
     pub reserving: u32,
-    /// The reservations that intents would release, each named by when it began.
+    /// The reservations that intents would release or take from, each named by when it began.
     pub releasing: Vec<Timestamp>,
 }
 
@@ -40,7 +40,9 @@ impl Escrow {
         self.exclusive |= action.is_exclusive();
         match action {
             Action::Reserve { .. } => self.reserving += 1,
-            Action::Release { reservation, .. } => self.releasing.push(reservation.since),
+            Action::Release { reservation, .. } | Action::Take { reservation, .. } => {
+                self.releasing.push(reservation.since);
+            }
             _ => {}
         }
     }
@@ -62,7 +64,7 @@ impl Escrow {
         self.exclusive = false;
         match action {
             Action::Reserve { .. } => self.reserving -= 1,
-            Action::Release { reservation, .. } => {
+            Action::Release { reservation, .. } | Action::Take { reservation, .. } => {
                 self.releasing.retain(|since| *since != reservation.since);
             }
             _ => {}
@@ -77,6 +79,7 @@ fn bounds(action: &Action, committed: bool) -> (i128, i128) {
     match action {
         Action::Reserve { amount, .. } => (-i128::from(*amount), 0),
         Action::Release { reservation, .. } => (delta, reservation.amount.into()),
+        Action::Take { .. } => (delta, 0),
         _ if committed => (delta, delta),
         _ => (delta.min(0), delta.max(0)),
     }

@@ -2,7 +2,8 @@
 //! ahead, and the version that it leaves.
 
 use tally_types::{
-    Action, Expect, Head, Key, MAX_RESERVATIONS, Op, Refusal, Reservation, Row, Timestamp, Version,
+    Action, Expect, Head, Key, MAX_RESERVATIONS, Op, Refusal, Reservation, Row, Timestamp, Value,
+    Version,
     testhooks::{Bug, planted},
 };
 
@@ -60,12 +61,15 @@ pub(crate) fn judge(op: &Op, at: Timestamp, row: Option<&Row>, escrow: &Escrow) 
             judge_addition((*delta).into(), at, row, escrow)
         }
         (Action::Reserve { amount, .. }, Some(row)) => judge_reserving(*amount, at, row, escrow),
-        (Action::Release { reservation, .. }, Some(row)) => {
-            let there = row.reserved.in_force(at).any(|each| each == reservation);
-            let contested = escrow.releasing.contains(&reservation.since);
-            // A reservation that has only just committed may still be among the intents.
-            let perhaps = there || escrow.reserving > 0;
-            Judgement::of(there && !contested, perhaps, Refusal::NotReserved)
+        (
+            Action::Release { reservation, taking } | Action::Take { reservation, taking },
+            Some(row),
+        ) => judge_taking(reservation, *taking, at, row, escrow),
+        (Action::Spend { amount, allowance, .. }, row) => {
+            let total =
+                row.filter(|_| !planted(Bug::AllowanceForgetsUses)).map_or(0, |row| row.total);
+            let left = i128::from(*allowance) + i128::from(total) - i128::from(*amount);
+            Judgement::of(left + escrow.worst >= 0, left + escrow.best >= 0, Refusal::BelowMinimum)
         }
         (action, _) if action.is_exclusive() && escrow.intents > 0 => Judgement::Wait,
         (Action::Relabel { if_empty: true, .. }, Some(row))
@@ -103,6 +107,22 @@ fn judge_reserving(amount: u64, at: Timestamp, row: &Row, escrow: &Escrow) -> Ju
     }
 }
 
+fn judge_taking(
+    reservation: &Reservation,
+    taking: u64,
+    at: Timestamp,
+    row: &Row,
+    escrow: &Escrow,
+) -> Judgement {
+    match row.reserved.left_of(reservation, at) {
+        Some(_) if escrow.releasing.contains(&reservation.since) => Judgement::Wait,
+        Some(left) if taking <= left => Judgement::Admit,
+        Some(_) => Judgement::Refuse(Refusal::BelowMinimum),
+        // A reservation that has only just committed may still be among the intents.
+        None => Judgement::of(false, escrow.reserving > 0, Refusal::NotReserved),
+    }
+}
+
 /// Whether the row may take no more intents for now. Each intent settles into a version that lists
 /// all of the row's reservations, and [`MAX_LISTED`] bounds those lists.
 pub(crate) fn is_crowded(at: Timestamp, row: Option<&Row>, escrow: &Escrow) -> bool {
@@ -134,6 +154,7 @@ pub(crate) fn perform(
         (Action::Check, _) => return None,
         (Action::Delete, row) => *row = None,
         (Action::Put { value, minimum }, row @ None) => *row = Some(Row::new(value, 0, minimum)),
+        (Action::Spend { .. }, row @ None) => *row = Some(Row::new(Value::default(), delta, 0)),
         (action, row) => change(row.as_mut().expect("an intent keeps its row"), action, at),
     }
     assert!(at >= head.written, "versions must settle in timestamp order");
@@ -157,21 +178,24 @@ fn change(row: &mut Row, action: Action, at: Timestamp) {
             assert_covered(row);
         }
         Action::Release { reservation, taking } => {
-            let there = row.reserved.remove(&reservation);
-            assert!(there && taking <= reservation.amount, "took what was not reserved");
+            row.reserved.take(&reservation, taking);
+            row.reserved.remove(&reservation);
         }
+        Action::Take { reservation, taking } => row.reserved.take(&reservation, taking),
         Action::Put { value, minimum } => (row.value, row.minimum) = (value, minimum),
         Action::Relabel { value, .. } => row.value = value,
         Action::Limit(minimum) => row.minimum = minimum,
-        Action::Add(_) | Action::AddBefore { .. } | Action::Check | Action::Delete => {}
+        Action::Add(_)
+        | Action::AddBefore { .. }
+        | Action::Spend { .. }
+        | Action::Check
+        | Action::Delete => {}
     }
 }
 
 #[cfg(test)]
 mod tests {
     use std::time::Duration;
-
-    use tally_types::Value;
 
     use super::*;
 
@@ -235,6 +259,40 @@ mod tests {
         assert_eq!(on(&[RESERVED], &[RELEASE], Action::Add(-51), 10), Judgement::Wait);
         assert_eq!(on(&[], &[RESERVE], RELEASE, 9), Judgement::Wait);
         assert_eq!(on(&[], &[], RELEASE, 9), Judgement::Refuse(Refusal::NotReserved));
+    }
+
+    #[test]
+    fn what_is_taken_from_a_reservation_is_no_longer_reserved_and_cannot_be_taken_again() {
+        let take = |taking| Action::Take { reservation: RESERVED, taking };
+        assert_eq!(on(&[RESERVED], &[take(20)], take(1), 9), Judgement::Wait);
+        assert_eq!(on(&[RESERVED], &[take(20)], Action::Add(-81), 10), Judgement::Wait);
+
+        let mut row = Row::new(Value::default(), 100, 0);
+        row.reserved.add(RESERVED);
+        change(&mut row, take(20), Timestamp(5));
+        assert_eq!((row.total, row.unreserved(Timestamp(9))), (80, 40));
+        let judged = |action| {
+            let op = Op { key: Key::default(), expect: Expect::Anything, action };
+            judge(&op, Timestamp(9), Some(&row), &Escrow::NONE)
+        };
+        assert_eq!(judged(take(40)), Judgement::Admit);
+        assert_eq!(judged(take(41)), Judgement::Refuse(Refusal::BelowMinimum));
+        assert_eq!(judged(RELEASE), Judgement::Refuse(Refusal::BelowMinimum));
+    }
+
+    #[test]
+    fn an_allowance_is_shared_by_escrow_even_before_its_row_exists() {
+        let spend = |amount| Action::Spend { amount, allowance: 100, deadline: Timestamp::MAX };
+        let (mut head, mut escrow) = (Head::default(), Escrow::NONE);
+        let judged = |amount, head: &Head, escrow: &Escrow| {
+            let op = Op { key: Key::default(), expect: Expect::Anything, action: spend(amount) };
+            judge(&op, Timestamp(9), head.row.as_ref(), escrow)
+        };
+        escrow.add_intent(&spend(60));
+        assert_eq!(judged(40, &head, &escrow), Judgement::Admit);
+        assert_eq!(judged(41, &head, &escrow), Judgement::Wait);
+        perform(&mut head, spend(60), Timestamp(5), None);
+        assert_eq!(judged(41, &head, &Escrow::NONE), Judgement::Refuse(Refusal::BelowMinimum));
     }
 
     #[test]

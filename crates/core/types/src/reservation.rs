@@ -19,13 +19,14 @@ pub struct Reservation {
     pub since: Timestamp,
     /// The first timestamp at which it has lapsed.
     pub until: Timestamp,
-    /// How much.
+    /// How much was set aside at first.
     pub amount: u64,
 }
 
-/// The reservations that were in force when a row last changed, oldest first.
+/// The reservations that were in force when a row last changed, oldest first, each with how much of
+/// it has been taken.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Reservations(Option<Arc<Vec<Reservation>>>);
+pub struct Reservations(Option<Arc<Vec<(Reservation, u64)>>>);
 
 impl Reservations {
     /// Whether there are none, not even lapsed ones.
@@ -34,40 +35,61 @@ impl Reservations {
         self.0.is_none()
     }
 
-    pub(crate) fn all(&self) -> &[Reservation] {
+    fn all(&self) -> &[(Reservation, u64)] {
         self.0.as_deref().map_or(&[], Vec::as_slice)
     }
 
-    /// The reservations that have not lapsed by `at`.
-    pub fn in_force(&self, at: Timestamp) -> impl Iterator<Item = &Reservation> {
-        self.all().iter().filter(move |each| at < each.until)
+    /// About how much room they take.
+    pub(crate) fn bytes(&self) -> usize {
+        self.all().len() * size_of::<Reservation>()
+    }
+
+    /// The reservations that have not lapsed by `at`, each with what is left of it.
+    pub fn in_force(&self, at: Timestamp) -> impl Iterator<Item = (&Reservation, u64)> {
+        let in_force = self.all().iter().filter(move |(each, _)| at < each.until);
+        in_force.map(|(each, taken)| (each, each.amount.saturating_sub(*taken)))
+    }
+
+    /// What is left of `reservation`, if it is in force at `at`.
+    pub fn left_of(&self, reservation: &Reservation, at: Timestamp) -> Option<u64> {
+        self.in_force(at).find(|(each, _)| *each == reservation).map(|(_, left)| left)
     }
 
     /// The last moment up to `at` at which a reservation lapsed, or zero.
     pub fn last_lapsed(&self, at: Timestamp) -> Timestamp {
-        let lapses = self.all().iter().map(|each| each.until);
+        let lapses = self.all().iter().map(|(each, _)| each.until);
         lapses.filter(|until| *until <= at).max().unwrap_or_default()
     }
 
     /// Adds the newest.
     pub fn add(&mut self, reservation: Reservation) {
-        Arc::make_mut(self.0.get_or_insert_default()).push(reservation);
+        Arc::make_mut(self.0.get_or_insert_default()).push((reservation, 0));
     }
 
-    /// Removes one that equals `reservation`, and returns whether there was any.
-    pub fn remove(&mut self, reservation: &Reservation) -> bool {
-        let Some(place) = self.all().iter().position(|each| each == reservation) else {
-            return false;
-        };
+    fn place_of(&self, reservation: &Reservation) -> usize {
+        self.all().iter().position(|(each, _)| each == reservation).expect("it is reserved")
+    }
+
+    /// Takes `amount` from the first that equals `reservation`. Panics if there is none, or if less
+    /// is left of it.
+    pub fn take(&mut self, reservation: &Reservation, amount: u64) {
+        let place = self.place_of(reservation);
+        let (_, taken) = &mut Arc::make_mut(self.0.get_or_insert_default())[place];
+        assert!(amount <= reservation.amount - *taken, "took what was not reserved");
+        *taken += amount;
+    }
+
+    /// Removes the first that equals `reservation`. Panics if there is none.
+    pub fn remove(&mut self, reservation: &Reservation) {
+        let place = self.place_of(reservation);
         let kept = [&self.all()[..place], &self.all()[place + 1..]].concat();
         self.0 = (!kept.is_empty()).then(|| Arc::new(kept));
-        true
     }
 
     /// Keeps only those that `keep` accepts.
     pub fn retain(&mut self, keep: impl Fn(&Reservation) -> bool) {
-        if !self.all().iter().all(&keep) {
-            let kept: Vec<_> = self.all().iter().copied().filter(keep).collect();
+        if !self.all().iter().all(|(each, _)| keep(each)) {
+            let kept: Vec<_> = self.all().iter().copied().filter(|(each, _)| keep(each)).collect();
             self.0 = (!kept.is_empty()).then(|| Arc::new(kept));
         }
     }

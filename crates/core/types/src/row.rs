@@ -30,13 +30,13 @@ impl Row {
 
     /// About how much room its value and its reservations take, by which pages are bounded.
     pub fn bytes(&self) -> usize {
-        self.value.len() + size_of_val(self.reserved.all())
+        self.value.len() + self.reserved.bytes()
     }
 
     /// The counter, less what is reserved at `at`. The row must not have changed by then.
     #[inline]
     pub fn unreserved(&self, at: Timestamp) -> i128 {
-        let reserved = self.reserved.in_force(at).map(|each| i128::from(each.amount));
+        let reserved = self.reserved.in_force(at).map(|(_, left)| i128::from(left));
         i128::from(self.total) - reserved.sum::<i128>()
     }
 }

@@ -41,6 +41,8 @@ pub enum Bug {
     ReadBelowHorizon,
     /// The engine leaves records out of a run's filter, and so says that it has never seen their ids.
     FilterMissesIds,
+    /// An allowance is judged as if nothing had been spent from it.
+    AllowanceForgetsUses,
     /// The safe time passes transactions whose records are still to be written.
     SafeTimePassesOpenCommits,
     /// The change feed drops the newest commits of a full window, and still claims their time.
@@ -49,7 +51,7 @@ pub enum Bug {
 
 impl Bug {
     /// Every bug.
-    pub const ALL: [Self; 19] = [
+    pub const ALL: [Self; 20] = [
         Self::NoCommitWait,
         Self::ReadSkipsCommitWait,
         Self::ServePastLease,
@@ -67,6 +69,7 @@ impl Bug {
         Self::UncheckedScans,
         Self::ReadBelowHorizon,
         Self::FilterMissesIds,
+        Self::AllowanceForgetsUses,
         Self::SafeTimePassesOpenCommits,
         Self::FeedSkipsOverflow,
     ];

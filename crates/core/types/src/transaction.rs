@@ -96,9 +96,9 @@ pub enum Action {
     },
     /// Ends a reservation that is still in force, and subtracts some or none of it.
     Release {
-        /// The reservation.
+        /// The reservation, as it was made.
         reservation: Reservation,
-        /// At most its amount.
+        /// At most what is left of it.
         taking: u64,
     },
     /// As `Add`, but only at a timestamp below the deadline.
@@ -117,6 +117,23 @@ pub enum Action {
     },
     /// Sets the minimum of a row that exists, even to more than the counter.
     Limit(i64),
+    /// Subtracts part of a reservation that is still in force, and leaves the rest in force.
+    Take {
+        /// The reservation, as it was made.
+        reservation: Reservation,
+        /// At most what is left of it.
+        taking: u64,
+    },
+    /// Uses up part of an *allowance*: a counter that starts at zero, and only falls. Its row need
+    /// not exist, and is made by the first use.
+    Spend {
+        /// How much.
+        amount: u64,
+        /// The most that all uses together may take. No more than 64 bits can subtract.
+        allowance: u64,
+        /// The first timestamp that is too late.
+        deadline: Timestamp,
+    },
 }
 
 impl Action {
@@ -131,7 +148,9 @@ impl Action {
     pub fn delta(&self) -> i64 {
         match self {
             Self::Add(delta) | Self::AddBefore { delta, .. } => *delta,
-            Self::Release { taking, .. } => 0i64.saturating_sub_unsigned(*taking),
+            Self::Release { taking, .. }
+            | Self::Take { taking, .. }
+            | Self::Spend { amount: taking, .. } => 0i64.saturating_sub_unsigned(*taking),
             _ => 0,
         }
     }
@@ -140,11 +159,13 @@ impl Action {
     ///
     /// A transaction commits at the highest prepare timestamp of its operations. So it is sure to
     /// meet a deadline only if every operation carries that deadline. A transaction with a
-    /// `Release` must therefore give the reservation's deadline to all its operations.
+    /// `Release` or a `Take` must therefore give the reservation's deadline to all its operations.
     pub fn deadline(&self) -> Option<Timestamp> {
         match self {
-            Self::Release { reservation, .. } => Some(reservation.until),
-            Self::AddBefore { deadline, .. } => Some(*deadline),
+            Self::Release { reservation, .. } | Self::Take { reservation, .. } => {
+                Some(reservation.until)
+            }
+            Self::AddBefore { deadline, .. } | Self::Spend { deadline, .. } => Some(*deadline),
             _ => None,
         }
     }
@@ -163,7 +184,8 @@ pub enum Refusal {
         /// The minimum found.
         minimum: i64,
     },
-    /// The counter would fall below its minimum.
+    /// The counter would fall below its minimum, or more would be taken than is left of a
+    /// reservation or an allowance.
     BelowMinimum,
     /// The counter would not fit in 64 bits.
     Overflow,

@@ -2,13 +2,16 @@
 
 use futures::future::try_join;
 use tally_ledger::{
-    AccountId, Amendment, AsOf, Change, Error, Hold, HoldEnding, HoldState, Invalid, Placed,
-    Portion, Reason, Receipt, Status, Transfer, TransferId, metadata_from_response,
-    metadata_request,
+    AccountId, Amendment, AsOf, Capture, Change, Error, FoundHold, Hold, HoldEnding, MAX_CAPTURES,
+    Placed, Portion, Reason, Receipt, Reference, Status, Transfer, TransferId, keys,
+    metadata_from_response, metadata_request,
 };
-use tally_types::When;
+use tally_types::{Response, When};
 
 use crate::{Client, Cluster};
+
+/// Captures and voids, with their outcomes.
+type Endings = Vec<(HoldEnding, Receipt)>;
 
 impl<C: Cluster> Client<C> {
     /// Places or declines a hold. Idempotent: a retry returns the first outcome, whatever has
@@ -19,48 +22,72 @@ impl<C: Cluster> Client<C> {
 
     /// Moves some or all of what a hold set aside, and gives the rest back.
     ///
-    /// A hold has one capture, which keeps its first outcome as a transfer does. If that is a
-    /// decline, the hold can still be voided or expire. Only [`Reason::UnknownHold`] is not kept.
+    /// A hold has one such capture, which keeps its first outcome as a transfer does. If that is a
+    /// decline, the hold stays in force. Only [`Reason::UnknownHold`] is not kept.
     pub async fn capture(
         &self,
         payer: AccountId,
         id: &TransferId,
         portion: &Portion,
     ) -> Result<Receipt, Error> {
-        self.find_and_end(payer, id, |placed| placed.capture(portion)).await
+        self.capture_as(payer, id, Capture::Unnamed, portion).await
     }
 
-    /// Gives back all that a hold set aside. Like a capture, it keeps its first outcome.
-    pub async fn void(&self, payer: AccountId, id: &TransferId) -> Result<Receipt, Error> {
-        self.find_and_end(payer, id, |placed| Ok(placed.void())).await
-    }
-
-    async fn find_and_end(
+    /// As [`Self::capture`], but the capture may have an id of its own, and then need not be final.
+    /// It is a transfer of the payer's, with that id.
+    pub async fn capture_as(
         &self,
         payer: AccountId,
         id: &TransferId,
-        ending: impl Fn(&Placed) -> Result<HoldEnding, Invalid>,
+        capture: Capture,
+        portion: &Portion,
     ) -> Result<Receipt, Error> {
+        let earlier = async {
+            match portion {
+                Portion::Whole => self.named_captures(payer, id, When::Now).await,
+                Portion::Amount(_) | Portion::Legs(_) => Ok(Vec::new()),
+            }
+        };
+        match try_join(self.held(payer, id), earlier).await? {
+            (Ok(placed), earlier) => {
+                self.end_hold(&placed.capture_as(capture, portion, &earlier)?).await
+            }
+            (Err(unknown_hold), _) => Ok(unknown_hold),
+        }
+    }
+
+    /// Gives back all that is left of a hold. Like a capture, it keeps its first outcome.
+    pub async fn void(&self, payer: AccountId, id: &TransferId) -> Result<Receipt, Error> {
+        match self.held(payer, id).await? {
+            Ok(placed) => self.end_hold(&placed.void()).await,
+            Err(unknown_hold) => Ok(unknown_hold),
+        }
+    }
+
+    /// A hold that was placed and not declined, or else the decline of whatever needed it.
+    async fn held(
+        &self,
+        payer: AccountId,
+        id: &TransferId,
+    ) -> Result<Result<Placed, Receipt>, Error> {
         let held = |placed: &Placed| placed.receipt.status == Status::Committed;
         if let Some(placed) = self.placed(payer, id).await?.filter(held) {
-            return self.end_hold(&ending(&placed)?).await;
+            return Ok(Ok(placed));
         }
         // A decline needs a timestamp at which it is true, and only a read can fix one.
         let timestamp = self.balance(payer, When::Now).await?.timestamp;
         let status = Status::Declined { account: payer, reason: Reason::UnknownHold };
-        match self.placed(payer, id).await?.filter(held) {
-            Some(placed) => self.end_hold(&ending(&placed)?).await,
-            None => Ok(Receipt { payer, timestamp, status }),
-        }
+        Ok(self.placed(payer, id).await?.filter(held).ok_or(Receipt { payer, timestamp, status }))
     }
 
     /// Sends the capture or the void of a hold that is at hand, which saves looking it up.
     pub async fn end_hold(&self, ending: &HoldEnding) -> Result<Receipt, Error> {
         let mut receipt = ending.receipt(self.call(ending.request()).await?)?;
         if let Status::Declined { reason: reason @ Reason::HoldExpired, .. } = &mut receipt.status {
+            let held = ending.hold().transfer();
             // The decline is recorded, so no other error would be true.
-            let rival = self.call(ending.find_rival()).await.or(Err(Error::OutcomeUnknown))?;
-            *reason = ending.explain(rival)?;
+            let endings = self.endings(held.payer(), held.id()).await;
+            *reason = HoldEnding::explain(&endings.or(Err(Error::OutcomeUnknown))?);
         }
         Ok(receipt)
     }
@@ -71,32 +98,90 @@ impl<C: Cluster> Client<C> {
         payer: AccountId,
         id: &TransferId,
         when: When,
-    ) -> Result<AsOf<Option<(Placed, HoldState)>>, Error> {
+    ) -> Result<AsOf<Option<FoundHold>>, Error> {
         // Every step of a hold that commits writes the payer's row. Once that is read, none can
         // come at or below the read's timestamp, and those that did have their records.
         let timestamp = self.balance(payer, when).await?.timestamp;
         let Some(placed) = self.placed(payer, id).await? else {
             return Ok(AsOf { timestamp, value: None });
         };
-        let void =
-            async { HoldEnding::found(id, self.call(HoldEnding::find_void(payer, id)).await?) };
-        let (capture, void) = try_join(self.find_capture(payer, id), void).await?;
-        let state = placed.state(timestamp, capture, void.map(|(_, receipt)| receipt));
-        Ok(AsOf { timestamp, value: state.map(|state| (placed, state)) })
+        let named = self.named_captures(payer, id, When::At(timestamp));
+        let (mut endings, unnamed) = try_join(named, self.unnamed_endings(payer, id)).await?;
+        endings.extend(unnamed);
+        Ok(AsOf { timestamp, value: placed.as_of(timestamp, &endings) })
+    }
+
+    /// Looks up the hold that was placed with this reference, as it is now.
+    pub async fn find_hold_by_reference(
+        &self,
+        reference: &Reference,
+    ) -> Result<Option<AsOf<FoundHold>>, Error> {
+        let Some(owner) = self.owner_of(reference).await? else { return Ok(None) };
+        let AsOf { timestamp, value } = self.find_hold(owner.payer, &owner.id, When::Now).await?;
+        Ok(value.map(|value| AsOf { timestamp, value }))
     }
 
     async fn placed(&self, payer: AccountId, id: &TransferId) -> Result<Option<Placed>, Error> {
         Placed::found(id, self.call(Transfer::find_request(payer, id)).await?)
     }
 
-    /// The transfer that a hold became, if it was captured.
+    /// The captures and the void that a hold has had so far.
+    async fn endings(&self, payer: AccountId, id: &TransferId) -> Result<Endings, Error> {
+        let named = self.named_captures(payer, id, When::Now);
+        let (named, unnamed) = try_join(named, self.unnamed_endings(payer, id)).await?;
+        Ok([named, unnamed].concat())
+    }
+
+    async fn unnamed_endings(&self, payer: AccountId, id: &TransferId) -> Result<Endings, Error> {
+        let requests = [HoldEnding::find_capture(payer, id), HoldEnding::find_void(payer, id)];
+        let mut endings = Vec::new();
+        for result in self.cluster.call_all(requests.into_iter()).await {
+            endings.extend(HoldEnding::found(id, result?)?);
+        }
+        Ok(endings)
+    }
+
+    /// The named captures of a hold that had committed by then, oldest first.
+    async fn named_captures(
+        &self,
+        payer: AccountId,
+        id: &TransferId,
+        when: When,
+    ) -> Result<Endings, Error> {
+        let counted = self.call(HoldEnding::count_captures(payer, id, when)).await;
+        let Response::Row { head, .. } = counted.map_err(Error::at_picked_timestamp)? else {
+            return Err(Error::Unintelligible);
+        };
+        // With the count, a search for versions that are not there need not go through all history.
+        let count = head.row.map_or(0, |row| row.total.unsigned_abs().min(MAX_CAPTURES.into()));
+        let (mut ids, mut from) = (Vec::new(), Some(head.written));
+        while let Some(at) = from.filter(|_| ids.len() < count as usize) {
+            let limit = count as u32 - ids.len() as u32;
+            let listed = self.call(HoldEnding::list_captures(payer, id, at, limit)).await;
+            let Response::History { versions, next, .. } =
+                listed.map_err(Error::at_picked_timestamp)?
+            else {
+                return Err(Error::Unintelligible);
+            };
+            for (_, cause) in versions.iter().flat_map(|version| version.writes()) {
+                let key = cause.and_then(|cause| keys::parse_transfer(cause));
+                ids.push(key.ok_or(Error::Unintelligible)?.1);
+            }
+            from = next;
+        }
+        ids.reverse();
+        let requests = (0..ids.len()).map(|i| Transfer::find_request(payer, &ids[i]));
+        let found = ids.iter().zip(self.cluster.call_all(requests).await);
+        found.map(|(id, it)| HoldEnding::found(id, it?)?.ok_or(Error::Unintelligible)).collect()
+    }
+
+    /// The transfer that a hold became, if it had a capture with no id.
     pub(crate) async fn find_capture(
         &self,
         payer: AccountId,
         id: &TransferId,
     ) -> Result<Option<(Transfer, Receipt)>, Error> {
-        let found = HoldEnding::found(id, self.call(HoldEnding::find_capture(payer, id)).await?)?;
-        Ok(found.and_then(|(ending, receipt)| ending.captured(receipt)))
+        Transfer::found(id, self.call(HoldEnding::find_capture(payer, id)).await?)
     }
 
     /// Changes an account, once for each `id`, which is separate from those of its transfers.

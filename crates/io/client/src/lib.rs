@@ -56,6 +56,7 @@ mod payments;
 mod restore;
 mod retry;
 mod session;
+mod statements;
 mod transaction;
 
 pub use actions::ActionPage;
@@ -63,14 +64,15 @@ pub use admin::{Comparison, RangeInfo};
 pub use cluster::{Client, Cluster, Via};
 pub use driver::{Inbox, Transport};
 pub use keys::Page;
-pub use moments::{MOMENT_FORMATS, parse_moment, refuse_before};
+pub use moments::{DATE_FORMATS, MOMENT_FORMATS, parse_date, parse_moment, refuse_before};
+pub use payments::in_order;
 pub use retry::with_retries;
 pub use session::{Session, Settings};
 pub use tally_ledger::user_keys::{Commit, Ending, KeyRange, TransactionBuilder};
 pub use tally_ledger::{
-    Account, AccountId, AsOf, Audit, Change, Currency, Entry, Error, Hold, HoldEnding, HoldState,
-    Invalid, Leg, NewAccount, Opened, Placed, Portion, Reason, Receipt, State, Statement, Status,
-    Transfer, TransferId,
+    Account, AccountId, AsOf, Audit, Capture, Change, Currency, Entry, Error, FoundHold, Hold,
+    HoldEnding, HoldState, Invalid, Leg, NewAccount, Opened, Placed, Portion, Reason, Receipt,
+    Reference, State, Statement, Status, Transfer, TransferId, TransferKey,
 };
 pub use tally_routing::Counters;
 pub use tally_security::{Credentials, Token};

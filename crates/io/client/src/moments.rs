@@ -29,6 +29,15 @@ pub fn parse_moment(text: &str) -> Option<Timestamp> {
     Some(Timestamp(nanos.clamp(0, u64::MAX.into()) as u64))
 }
 
+/// What [`parse_date`] takes, for error messages.
+pub const DATE_FORMATS: &str =
+    "a date such as 2027-01-04, an RFC 3339 time, or nanoseconds since 1970";
+
+/// Reads a business date: a moment, or a day, which stands for its start in UTC.
+pub fn parse_date(text: &str) -> Option<Timestamp> {
+    parse_moment(text).or_else(|| parse_moment(&format!("{text}T00:00:00Z")))
+}
+
 /// Blames `field` if its `moment` is before the books `began`.
 pub fn refuse_before(began: Timestamp, field: &str, moment: Timestamp) -> Result<(), Invalid> {
     if moment >= began {

@@ -1,15 +1,13 @@
-//! Accounts, transfers, balances and statements.
+//! Accounts, transfers and balances.
 
 use futures::{StreamExt, stream};
 use tally_ledger::{
-    Account, AccountId, AsOf, Entry, Error, Invalid, MAX_ENTRIES, NewAccount, Opened, Receipt,
-    Statement, Transfer, TransferId, keys,
+    Account, AccountId, AsOf, Error, Invalid, NewAccount, Opened, Receipt, Reference, Status,
+    Transfer, TransferId, TransferKey,
 };
-use tally_types::{
-    DataRequest, Failure, Position, RangeRequest, Response, Timestamp, When, limits::MAX_READ_AHEAD,
-};
+use tally_types::{Response, When};
 
-use crate::{Client, Cluster, Via, cluster::WINDOW};
+use crate::{Client, Cluster, cluster::WINDOW};
 
 impl<C: Cluster> Client<C> {
     /// Opens an account, unless it is open already with the same settings.
@@ -35,8 +33,41 @@ impl<C: Cluster> Client<C> {
         commits.buffered(WINDOW).collect().await
     }
 
+    /// Sends transfers [one after another](in_order).
+    pub async fn transfers_in_order(&self, transfers: &[Transfer]) -> Vec<Result<Receipt, Error>> {
+        in_order((0..transfers.len()).map(|i| self.transfer(&transfers[i]))).await
+    }
+
+    /// Makes `transfer` a [reversal](Transfer::reversing) of a transfer that is not at hand. It has
+    /// yet to be sent.
+    pub async fn reversal(&self, transfer: Transfer, of: &TransferKey) -> Result<Transfer, Error> {
+        match self.find_transfer(of.payer, &of.id).await? {
+            Some((original, receipt)) if receipt.status == Status::Committed => {
+                Ok(transfer.reversing(&original)?)
+            }
+            _ => {
+                let problem = "must name a transfer that has committed, or a capture by its own id";
+                Err(Invalid::new("reverses", problem).into())
+            }
+        }
+    }
+
+    /// Looks up the transfer that committed with this reference.
+    pub async fn find_transfer_by_reference(
+        &self,
+        reference: &Reference,
+    ) -> Result<Option<(Transfer, Receipt)>, Error> {
+        let Some(owner) = self.owner_of(reference).await? else { return Ok(None) };
+        self.find_transfer(owner.payer, &owner.id).await
+    }
+
+    /// The transfer or hold that committed with this reference.
+    pub async fn owner_of(&self, reference: &Reference) -> Result<Option<TransferKey>, Error> {
+        Reference::owner(self.call(reference.request()).await?)
+    }
+
     /// Looks a transfer up. `None` says that it has no outcome yet, not that it never will. A hold
-    /// counts as a transfer once it is captured.
+    /// counts as a transfer once it has a capture with no id, and a capture once it has committed.
     pub async fn find_transfer(
         &self,
         payer: AccountId,
@@ -88,112 +119,20 @@ impl<C: Cluster> Client<C> {
         }
         Ok(AsOf { timestamp, value })
     }
-
-    /// Reads up to `limit` of an account's entries, newest first, from now or from the `cursor`
-    /// that an earlier page gave. `None` if the account did not exist.
-    pub async fn statement(
-        &self,
-        id: AccountId,
-        limit: u32,
-        cursor: Option<Timestamp>,
-    ) -> Result<Option<Statement>, Error> {
-        self.statement_between(id, (None, None), limit, cursor).await
-    }
-
-    /// As [`Self::statement`], but only the entries above `after` and at or below `through`, which
-    /// are what tells the balances at those two moments apart. Later pages have the `cursor` too.
-    pub async fn statement_between(
-        &self,
-        id: AccountId,
-        (after, through): (Option<Timestamp>, Option<Timestamp>),
-        limit: u32,
-        cursor: Option<Timestamp>,
-    ) -> Result<Option<Statement>, Error> {
-        if let Some(after) = after {
-            self.check_moment("after", after).await?;
-        }
-        let after = after.unwrap_or_default();
-        if let Some(through) = through.filter(|through| *through < after) {
-            self.check_moment("through", through).await?;
-            return Err(Invalid::new("through", "must not be before `after`").into());
-        }
-        let newest = cursor.into_iter().chain(through).min();
-        let page = match through {
-            Some(through) if cursor.is_none() && self.seems_far_ahead(id, through).await => {
-                Err(Failure::TooFarAhead.into())
-            }
-            _ => self.entries(id, limit, after, newest.map_or(When::Now, When::At)).await,
-        };
-        match page {
-            // Nodes refuse to wait for a moment that is far ahead, such as the end of this month.
-            Err(refusal) if cursor.is_none() && through.is_some() && is_far_ahead(&refusal) => {
-                // An outage can outlast the gap, so the present may lie beyond it by now.
-                let now = self.balance(id, When::Now).await?.timestamp;
-                let newest = When::At(now.min(through.unwrap_or(now)));
-                self.entries(id, limit, after, newest).await.map_err(Error::at_picked_timestamp)
-            }
-            Ok(None) => {
-                if let Some(newest) = newest {
-                    let field = if cursor == Some(newest) { "cursor" } else { "through" };
-                    self.check_moment(field, newest).await?;
-                }
-                Ok(None)
-            }
-            page => page,
-        }
-    }
-
-    /// Whether the account's leaseholder would refuse to read at `moment`. Its refusal is slow to
-    /// come, since it first has its peers confirm its clock.
-    async fn seems_far_ahead(&self, id: AccountId, moment: Timestamp) -> bool {
-        let request = RangeRequest::Clock(Position::of(keys::account(id)));
-        let clock = self.cluster.call(request.into(), Via::RouteBriefly).await;
-        matches!(clock, Ok(Response::Clock(now)) if moment - now.latest > MAX_READ_AHEAD)
-    }
-
-    async fn entries(
-        &self,
-        id: AccountId,
-        limit: u32,
-        after: Timestamp,
-        newest: When,
-    ) -> Result<Option<Statement>, Error> {
-        if !(1..=MAX_ENTRIES).contains(&limit) {
-            return Err(Invalid::new("limit", format!("must be 1 to {MAX_ENTRIES}")).into());
-        }
-        let (mut entries, mut seen, mut from) = (Vec::new(), 0usize, Some(newest));
-        let mut max_versions = MAX_ENTRIES as usize + 1;
-        // One entry more than was asked for tells whether there is another page, and where.
-        while let Some(when) = from.filter(|_| !Statement::overflows(&entries, limit as usize)) {
-            // Holds make versions that are no entries. The more there have been, the more to
-            // expect.
-            let wanted = (limit as usize).saturating_sub(entries.len()) + 1;
-            let limit = (wanted + seen.saturating_sub(entries.len())).min(max_versions) as u32;
-            let response =
-                self.call(DataRequest::History { key: keys::account(id), when, limit }).await;
-            let Response::History { versions, next, .. } =
-                response.map_err(|error| error.at_timestamp(when == newest).blaming("cursor"))?
-            else {
-                return Err(Error::Unintelligible);
-            };
-            seen += versions.len();
-            // A page of large versions is cut short after it is read, so asking for far more is
-            // waste.
-            max_versions = (2 * versions.len()).clamp(16, MAX_ENTRIES as usize + 1);
-            for version in versions.iter().filter(|version| version.head.written > after) {
-                entries.extend(Entry::from_version(version)?);
-            }
-            from = next.filter(|next| *next > after || seen == 0).map(When::At);
-        }
-        Ok((seen > 0).then(|| Statement::page(entries, limit as usize)))
-    }
 }
 
-/// Whether a read may have been refused for lying too far in the future. A node cannot be sure of
-/// that once it has seen another clock run ahead of its own, and then blames the clocks.
-fn is_far_ahead(refusal: &Error) -> bool {
-    match refusal {
-        Error::Invalid(invalid) => invalid.is_too_far_ahead,
-        refusal => *refusal == Error::ClockUncertain,
+/// Runs writes one after another, each once the one before has its answer. A decline is an answer, and
+/// so is an error that a retry would only repeat. After any other error the rest are not run, and are
+/// [`Error::Unavailable`], so that sending all of them again keeps the order.
+pub async fn in_order<T>(
+    writes: impl Iterator<Item = impl Future<Output = Result<T, Error>>>,
+) -> Vec<Result<T, Error>> {
+    let (mut results, mut is_stopped) = (Vec::new(), false);
+    for write in writes {
+        let result = if is_stopped { Err(Error::Unavailable) } else { write.await };
+        is_stopped =
+            result.as_ref().is_err_and(|it| it.is_passing() || *it == Error::Unintelligible);
+        results.push(result);
     }
+    results
 }

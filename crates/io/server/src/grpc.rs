@@ -102,6 +102,7 @@ service!(Ledger {
     create_transfer(Transfer) -> Receipt = Api::create_transfer;
     create_transfers(CreateTransfersRequest) -> CreateTransfersResponse = Api::create_transfers;
     get_transfer(GetTransferRequest) -> RecordedTransfer = Api::get_transfer;
+    find_transfer(FindRequest) -> RecordedTransfer = Api::find_transfer;
     get_account(GetAccountRequest) -> Account = Api::get_account;
     get_balances(GetBalancesRequest) -> Balances = Api::get_balances;
     list_entries(ListEntriesRequest) -> Statement = Api::list_entries;
@@ -110,6 +111,7 @@ service!(Ledger {
     capture_hold(CaptureHoldRequest) -> Receipt = Api::capture_hold;
     void_hold(VoidHoldRequest) -> Receipt = Api::void_hold;
     get_hold(GetHoldRequest) -> RecordedHold = Api::get_hold;
+    find_hold(FindRequest) -> RecordedHold = Api::find_hold;
     freeze_account(ChangeStateRequest) for Caller -> Receipt = Api::freeze_account;
     unfreeze_account(ChangeStateRequest) for Caller -> Receipt = Api::unfreeze_account;
     close_account(ChangeStateRequest) for Caller -> Receipt = Api::close_account;

@@ -48,6 +48,7 @@ pub enum Column<T> {
     MaybeText(fn(&T) -> Option<&str>),
     Flag(fn(&T) -> bool),
     Time(fn(&T) -> Timestamp),
+    MaybeTime(fn(&T) -> Option<Timestamp>),
 }
 
 impl<T> Column<T> {
@@ -70,6 +71,10 @@ impl<T> Column<T> {
             Self::Text(get) => Arc::new(StringArray::from_iter_values(rows.map(get))),
             Self::MaybeText(get) => Arc::new(StringArray::from_iter(rows.map(get))),
             Self::Flag(get) => Arc::new(BooleanArray::from_iter(rows.map(|it| Some(get(it))))),
+            Self::MaybeTime(get) => {
+                let times = rows.map(|it| get(it).map(|time| number(time.0 / 1000)));
+                Arc::new(TimestampMicrosecondArray::from_iter(times).with_timezone("+00:00"))
+            }
             Self::Time(get) => {
                 let times = rows.map(|it| number(get(it).0 / 1000));
                 Arc::new(TimestampMicrosecondArray::from_iter_values(times).with_timezone("+00:00"))
@@ -78,7 +83,10 @@ impl<T> Column<T> {
     }
 
     fn field(&self, name: &str) -> Field {
-        let nullable = matches!(self, Self::MaybeId(_) | Self::MaybeNumber(_) | Self::MaybeText(_));
+        let nullable = matches!(
+            self,
+            Self::MaybeId(_) | Self::MaybeNumber(_) | Self::MaybeText(_) | Self::MaybeTime(_)
+        );
         Field::new(name, self.array(&[]).data_type().clone(), nullable)
     }
 }

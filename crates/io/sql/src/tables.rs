@@ -12,7 +12,9 @@ use tally_ledger::{
 use tally_types::{Duty, Key, NodeStatus, Record, Response, ScanKind, Scanned, Timestamp};
 
 use crate::table::{
-    Column::{Amount, Flag, Id, MaybeId, MaybeNumber, MaybeText, Number, Numbers, Text, Time},
+    Column::{
+        Amount, Flag, Id, MaybeId, MaybeNumber, MaybeText, MaybeTime, Number, Numbers, Text, Time,
+    },
     Source, Table,
 };
 
@@ -94,6 +96,12 @@ const TRANSFERS: Table<(Transfer, Receipt)> = Table {
         ("metadata", MaybeText(|(it, _)| metadata(it))),
         ("timestamp", Number(|(_, it)| it.timestamp.0)),
         ("time", Time(|(_, it)| it.timestamp)),
+        ("declined_account", MaybeId(|(_, it)| declined_account(it))),
+        ("reference", MaybeText(|(it, _)| Some(it.reference()?.as_str()))),
+        ("reverses_payer", MaybeId(|(it, _)| Some(it.reverses()?.payer.0))),
+        ("reverses_id", MaybeText(|(it, _)| Some(it.reverses()?.id.as_str()))),
+        ("effective_at", MaybeTime(|(it, _)| it.effective_at())),
+        ("hold", MaybeText(|(it, _)| Some(it.hold()?.as_str()))),
     ],
     source: Source::Scan {
         key: "payer",
@@ -113,6 +121,13 @@ fn reason(receipt: &Receipt) -> Option<&'static str> {
     }
 }
 
+fn declined_account(receipt: &Receipt) -> Option<u64> {
+    match receipt.status {
+        Status::Committed => None,
+        Status::Declined { account, .. } => Some(account.0),
+    }
+}
+
 fn records<T>(
     page: Scanned,
     read: impl Fn(Key, Record) -> Result<Option<T>, Error>,
@@ -121,12 +136,17 @@ fn records<T>(
     records.into_iter().filter_map(|(key, record)| read(key, record).transpose()).collect()
 }
 
-/// A hold and its ending are two records, which need not be on one page, or in one range.
+/// A hold and its endings are separate records, which need not be on one page, or in one range.
 async fn holds(context: &SessionContext) -> Result<Arc<dyn TableProvider>> {
     const VIEW: &str = "
         SELECT p.payer, p.id, CASE WHEN e.status IS NULL THEN p.status ELSE e.status END AS status,
-            reason, currency, amount, captured, legs, metadata, timestamp, time, expires, ended
-        FROM placed p LEFT JOIN endings e ON p.payer = e.payer AND p.id = e.id";
+            reason, currency, amount, captured, legs, metadata, timestamp, time, expires, ended,
+            reference
+        FROM placed p LEFT JOIN (
+            SELECT payer, id, max(status) AS status, max(ended) AS ended,
+                CAST(sum(captured) AS DECIMAL(20, 0)) AS captured
+            FROM endings GROUP BY payer, id
+        ) e ON p.payer = e.payer AND p.id = e.id";
     context.register_table("placed", Arc::new(PLACED))?;
     context.register_table("endings", Arc::new(ENDINGS))?;
     let view = context.sql(VIEW).await?.into_view();
@@ -149,6 +169,7 @@ const PLACED: Table<(Placed, HoldState)> = Table {
         ("timestamp", Number(|(it, _)| it.receipt.timestamp.0)),
         ("time", Time(|(it, _)| it.receipt.timestamp)),
         ("expires", Time(|(it, _)| it.expires())),
+        ("reference", MaybeText(|(it, _)| Some(it.hold.transfer().reference()?.as_str()))),
     ],
     source: Source::Scan {
         key: "payer",
@@ -157,19 +178,25 @@ const PLACED: Table<(Placed, HoldState)> = Table {
             records(page, |key, record| {
                 let Some((_, id)) = keys::parse_transfer(&key) else { return Ok(None) };
                 let placed = Placed::found(&id, Response::Record(Some(record)))?;
-                Ok(placed.and_then(|it| it.state(at, None, None).map(|state| (it, state))))
+                Ok(placed.and_then(|it| it.state(at, &[]).map(|state| (it, state))))
             })
         },
     },
 };
 
+/// The captures and voids that committed. Only a hold's final one has a status.
 const ENDINGS: Table<(HoldEnding, Receipt)> = Table {
     columns: &[
         ("payer", Id(|(it, _)| it.hold().transfer().payer().0)),
         ("id", Text(|(it, _)| it.hold().transfer().id().as_str())),
-        ("status", Text(|(it, _)| if it.taken().is_empty() { "voided" } else { "captured" })),
+        (
+            "status",
+            MaybeText(|(it, _)| {
+                it.is_final().then_some(if it.is_void() { "voided" } else { "captured" })
+            }),
+        ),
         ("captured", MaybeId(|(it, _)| Some(it.taken().first()?.amount.unsigned_abs()))),
-        ("ended", Time(|(_, it)| it.timestamp)),
+        ("ended", MaybeTime(|(it, receipt)| it.is_final().then_some(receipt.timestamp))),
     ],
     source: Source::Scan {
         key: "payer",

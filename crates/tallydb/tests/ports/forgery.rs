@@ -65,3 +65,25 @@ async fn a_change_that_misquotes_its_account_is_refused() {
     }
     assert_eq!([read(1).await, read(300).await], before);
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_reversal_that_misquotes_its_original_is_refused() {
+    let cluster = Cluster::start(1);
+    let client = Client::connect([cluster.node(1).grpc.to_string()]).await.unwrap();
+    let pay = |name, from, to, amount: i64| {
+        let legs = [Leg::new(AccountId(from), -amount), Leg::new(AccountId(to), amount)];
+        Transfer::new(id(name), legs).unwrap()
+    };
+    client.transfer(&pay("sale", 2, 300, 10)).await.unwrap();
+    client.transfer(&pay("declined", 2, 300, 5000)).await.unwrap();
+    let placed = client.hold(&hold("hotel", 300)).await.unwrap();
+    let refund = |original: &Transfer| pay("refund", 300, 2, 20).reversing(original).unwrap();
+
+    let lies = [pay("sale", 2, 300, 20), pay("declined", 2, 300, 5000), pay("none", 2, 300, 20)];
+    for lie in lies.iter().chain([placed.hold.transfer()]) {
+        assert_refused(&client, refund(lie).request()).await;
+    }
+    client.end_hold(&placed.capture(&Portion::Whole).unwrap()).await.unwrap();
+    let honest = client.transfer(&refund(placed.hold.transfer())).await.unwrap();
+    assert_eq!(honest.status, Status::Committed);
+}

@@ -45,7 +45,7 @@ pub async fn settle<T>(
 
 pub fn pay(id: &str, debit: i64, credit: i64) -> Transfer {
     let leg = |account, amount| Leg { account, amount, currency: None };
-    Transfer { id: id.into(), legs: vec![leg(2, -debit), leg(300, credit)], metadata: None }
+    Transfer { id: id.into(), legs: vec![leg(2, -debit), leg(300, credit)], ..Default::default() }
 }
 
 #[tokio::test]
@@ -155,8 +155,8 @@ async fn a_client_or_a_peer_of_a_distant_release_is_told_so() {
 async fn grpc_holds_money_and_freezes_accounts() {
     let cluster = Cluster::start(1);
     let mut ledger = LedgerClient::new(connect(&cluster).await);
-    let Transfer { id, legs, metadata } = pay("room", 600, 600);
-    let hold = Hold { id: id.clone(), legs, metadata, expires_in_ms: 3_600_000 };
+    let Transfer { id, legs, metadata, .. } = pay("room", 600, 600);
+    let hold = Hold { id: id.clone(), legs, metadata, expires_in_ms: 3_600_000, reference: None };
     let held = settle(async || ledger.place_hold(hold.clone()).await).await.unwrap();
     assert_eq!(held.expires_at(), held.timestamp + 3_600_000_000_000);
 

@@ -41,7 +41,7 @@ fn as_json(legs: Legs) -> Value {
 
 fn as_message(id: &str, legs: Legs) -> proto::Transfer {
     let legs = legs.map(|(account, amount)| proto::Leg { account, amount, currency: None });
-    proto::Transfer { id: id.into(), legs: legs.into(), metadata: None }
+    proto::Transfer { id: id.into(), legs: legs.into(), ..Default::default() }
 }
 
 /// Sends the legs in every order, and returns the answer, which must always be the same.

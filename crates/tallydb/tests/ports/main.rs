@@ -13,6 +13,7 @@ mod keys;
 mod leg_order;
 mod moments;
 mod overloads;
+mod payments;
 mod process;
 mod security;
 #[cfg(feature = "sql")]

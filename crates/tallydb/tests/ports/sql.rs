@@ -63,6 +63,20 @@ impl Cluster {
 }
 
 #[test]
+fn an_order_shows_with_its_captures_and_its_refund() {
+    let cluster = Cluster::start(1);
+    cluster.sell();
+    let transfers = "SELECT id, hold, reference, reverses_payer, reverses_id, effective_at::date
+        FROM transfers WHERE payer > 1 ORDER BY timestamp";
+    let rows = "parcel-1|order||||\nparcel-2|order||||\nrefund||return-9|2|parcel-1|2026-12-31";
+    assert_eq!(cluster.sql(transfers), rows);
+    let holds = "SELECT reference, status, amount, captured, ended IS NULL FROM holds";
+    assert_eq!(cluster.sql(holds), "order-9|held|600|400|t");
+    cluster.post("/v1/accounts/2/holds/order/capture", json!({"id": "last", "amount": 1})).ok();
+    assert_eq!(cluster.sql(holds), "order-9|captured|600|401|f");
+}
+
+#[test]
 fn psql_lists_the_tables_and_reads_them_exactly() {
     let cluster = Cluster::start(1).with_extremes();
     let tables = cluster.sql(r"\dt");

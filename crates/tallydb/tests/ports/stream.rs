@@ -102,6 +102,13 @@ pub fn gist(reply: &Reply) -> String {
         Reply::Opened(it) => it.id.to_string(),
         Reply::HoldReceipt(it) => it.status,
         Reply::Hold(it) => it.status,
+        Reply::Results(it) => {
+            let gists = it.results.into_iter().map(|result| match result.outcome.unwrap() {
+                transfer_result::Outcome::Receipt(it) => gist(&Reply::Receipt(it)),
+                transfer_result::Outcome::Problem(it) => it.code,
+            });
+            gists.collect::<Vec<_>>().join(" ")
+        }
     }
 }
 
@@ -110,8 +117,8 @@ async fn every_call_works_on_a_stream_and_a_bad_one_fails_alone() {
     let cluster = Cluster::start(1);
     let mut stream = Exchange::open(&cluster.node(1), None).await;
     let hold = |id: &str| {
-        let Transfer { id, legs, metadata } = pay(id, 100, 100);
-        Call::PlaceHold(Hold { id, legs, metadata, expires_in_ms: 3_600_000 })
+        let Transfer { id, legs, metadata, .. } = pay(id, 100, 100);
+        Call::PlaceHold(Hold { id, legs, metadata, expires_in_ms: 3_600_000, reference: None })
     };
     let (payer, id) = (2, String::from);
     for (call, expected) in [

@@ -293,6 +293,10 @@ pub enum Reason {
     HoldVoided,
     HoldExpired,
     AccountNotEmpty,
+    ReferenceTaken,
+    ExceedsOriginal,
+    ExceedsHold,
+    TooManyCaptures,
 }
 
 /// Why a write got no outcome.

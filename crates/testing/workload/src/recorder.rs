@@ -166,6 +166,10 @@ fn outcome(receipt: &Receipt) -> Outcome {
             Reason::HoldVoided => check::Reason::HoldVoided,
             Reason::HoldExpired => check::Reason::HoldExpired,
             Reason::AccountNotEmpty => check::Reason::AccountNotEmpty,
+            Reason::ReferenceTaken => check::Reason::ReferenceTaken,
+            Reason::ExceedsOriginal => check::Reason::ExceedsOriginal,
+            Reason::ExceedsHold => check::Reason::ExceedsHold,
+            Reason::TooManyCaptures => check::Reason::TooManyCaptures,
         }),
     };
     let blamed = match receipt.status {

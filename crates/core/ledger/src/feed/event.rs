@@ -3,8 +3,8 @@
 use tally_types::{Committed, CommittedBody, Timestamp};
 
 use crate::{
-    Account, AccountId, Amendment, Error, Hold, HoldEnding, Invalid, NewAccount, Transfer,
-    keys::{self, Step},
+    Account, AccountId, Amendment, Error, Hold, HoldEnding, Invalid, MAX_ID_BYTES, NewAccount,
+    Transfer, keys,
     memo::{self, Special},
 };
 
@@ -25,9 +25,9 @@ pub enum Kind {
     Transfer(Transfer),
     /// Money was set aside.
     Hold(Hold),
-    /// Money that a hold had set aside moved. The transfer has the hold's id and metadata.
+    /// Money that a hold had set aside moved. The transfer [names](Transfer::hold) the hold.
     Capture(Transfer),
-    /// This hold was given back.
+    /// What was left of this hold was given back.
     Void(Hold),
     /// An account was opened.
     Opening(NewAccount),
@@ -72,7 +72,8 @@ impl Event {
         const LEG: usize = 32;
         let of = |transfer: &Transfer| {
             let id = transfer.id().as_bytes().len();
-            2 * id + LEG * transfer.legs().len() + transfer.metadata().len()
+            let extras = if transfer.extras.is_some() { 3 * MAX_ID_BYTES } else { 0 };
+            id + extras + LEG * transfer.legs().len() + transfer.metadata().len()
         };
         NAMES_AND_NUMBERS
             + match &self.kind {
@@ -89,22 +90,17 @@ impl Event {
 
 impl Kind {
     fn of_record(key: &[u8], memo: &[u8]) -> Result<Self, Invalid> {
-        let (account, id, step) = keys::parse_record(key).ok_or_else(memo::malformed)?;
-        Ok(match step {
-            None if !memo::is_special(memo) => Self::Transfer(Transfer::from_memo(id, memo)?),
-            None => match Special::decode(memo) {
-                Some(Special::Hold { lasts, transfer }) => {
-                    Self::Hold(Hold::from_memo(id, lasts, &transfer)?)
-                }
-                _ => return Err(memo::malformed()),
-            },
-            Some(Step::Capture) => {
-                let ending = HoldEnding::from_memo(id.clone(), memo)?;
-                let metadata = ending.hold().transfer().metadata();
-                Self::Capture(Transfer::new(id, ending.taken())?.with_metadata(metadata)?)
+        let (account, id, _) = keys::parse_record(key).ok_or_else(memo::malformed)?;
+        if !memo::is_special(memo) {
+            return Ok(Self::Transfer(Transfer::from_memo(id, memo)?));
+        }
+        Ok(match Special::decode(memo).ok_or_else(memo::malformed)? {
+            Special::Hold { lasts, transfer } => Self::Hold(Hold::from_memo(id, lasts, &transfer)?),
+            Special::Ending(ending) => {
+                let ending = HoldEnding::from_memo(id, ending)?;
+                ending.transfer().map_or_else(|| Self::Void(ending.hold().clone()), Self::Capture)
             }
-            Some(Step::Void) => Self::Void(HoldEnding::from_memo(id, memo)?.hold().clone()),
-            Some(Step::Change) => Self::Amendment(Amendment::from_memo(account, id, memo)?),
+            Special::Change { .. } => Self::Amendment(Amendment::from_memo(account, id, memo)?),
         })
     }
 }

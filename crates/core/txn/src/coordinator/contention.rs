@@ -5,7 +5,8 @@
 use std::time::Duration;
 
 use tally_types::{
-    Attempt, Op, Overload, Patience, Priority, Rejection, Span, Timestamp, Transaction,
+    Action, Attempt, Expect, Op, Overload, Patience, Priority, Rejection, Span, Timestamp,
+    Transaction,
 };
 
 use crate::{outbox::VoteId, row::uses_counter};
@@ -65,7 +66,8 @@ impl Contention {
     pub fn plan(&self, transaction: &Transaction, began: Timestamp, span: &Span) -> Plan {
         let ops = &transaction.ops;
         let contended = self.first_op.filter(|op| (*op as usize) < ops.len());
-        let first_op = contended.or(span.contains_key(&ops[0].key).then_some(0));
+        let leads = span.contains_key(&ops[0].key) || is_precondition(&ops[0]);
+        let first_op = contended.or(leads.then_some(0));
         // A transfer keeps its age, or it could be turned away for ever. An attempt that may wait
         // with intents does not, since it is the younger that may wait.
         let since = self.since.filter(|_| never_waits_with_intents(ops)).unwrap_or(began);
@@ -115,6 +117,13 @@ impl Contention {
         }
         is_news && may_restart
     }
+}
+
+/// A transaction's first operation goes first wherever its row is, if it takes a unique key or uses an
+/// allowance. That costs a round trip. But such a refusal is for good, and so tells the client more
+/// than a lack of money does, which is what a duplicate of a payment is likely to meet as well.
+fn is_precondition(op: &Op) -> bool {
+    op.expect == Expect::Absent || matches!(op.action, Action::Spend { .. })
 }
 
 fn never_waits_with_intents(ops: &[Op]) -> bool {

@@ -36,6 +36,8 @@ pub const OPERATIONS: &[(&str, &str, Permission)] = &[
     ("GET /v1/accounts/{id}/entries",                 "Ledger/ListEntries",      Read),
     ("GET /v1/accounts/{payer}/transfers/{id}",       "Ledger/GetTransfer",      Read),
     ("GET /v1/accounts/{payer}/holds/{id}",           "Ledger/GetHold",          Read),
+    ("GET /v1/transfers",                             "Ledger/FindTransfer",     Read),
+    ("GET /v1/holds",                                 "Ledger/FindHold",         Read),
     ("GET /v1/accounts/{account}/metadata",           "Ledger/GetMetadata",      Read),
     ("GET /v1/changes",                               "Changes/ListChanges",     Read),
     ("",                                              "Changes/Follow",          Read),
@@ -86,8 +88,11 @@ pub fn of_stream_call(call: &Call) -> Permission {
         | Call::GetBalances(_)
         | Call::GetTransfer(_)
         | Call::ListEntries(_)
-        | Call::GetHold(_) => Read,
+        | Call::GetHold(_)
+        | Call::FindTransfer(_)
+        | Call::FindHold(_) => Read,
         Call::CreateTransfer(_)
+        | Call::CreateTransfers(_)
         | Call::OpenAccount(_)
         | Call::PlaceHold(_)
         | Call::CaptureHold(_)

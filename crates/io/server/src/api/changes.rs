@@ -200,15 +200,16 @@ impl From<&Event> for Change {
             id: Some(transfer.id().as_str().into()),
             legs: legs(transfer.legs()),
             metadata: metadata(transfer.metadata()),
+            reference: transfer.reference().map(ToString::to_string),
+            reverses: transfer.reverses().map(TransferKey::from),
+            effective_at: transfer.effective_at().map(|date| date.0),
+            hold: transfer.hold().map(ToString::to_string),
             ..Self::default()
         };
         let of_account =
             |kind: &str| Self { kind: kind.into(), timestamp, account, ..Self::default() };
         match &event.kind {
-            Kind::Transfer(transfer) => paid("transfer", transfer),
-            Kind::Capture(transfer) => {
-                Self { hold: Some(transfer.id().to_string()), ..paid("transfer", transfer) }
-            }
+            Kind::Transfer(transfer) | Kind::Capture(transfer) => paid("transfer", transfer),
             Kind::Hold(hold) => {
                 let expires_at = Some((event.timestamp + hold.lasts()).0);
                 Self { expires_at, ..paid("hold", hold.transfer()) }

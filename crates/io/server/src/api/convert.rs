@@ -3,9 +3,10 @@
 use std::time::Duration;
 
 use tally_client::{
-    self as client, AccountId, Currency, HoldState, Invalid, Placed, Status, Timestamp, TransferId,
-    When,
+    self as client, AccountId, Currency, FoundHold, HoldState, Invalid, Placed, Reference, Status,
+    Timestamp, TransferId, When,
 };
+use tally_types::limits::transaction_weight;
 
 use crate::proto::*;
 
@@ -24,9 +25,45 @@ impl TryFrom<NewAccount> for client::NewAccount {
 impl TryFrom<Transfer> for client::Transfer {
     type Error = Invalid;
 
-    fn try_from(Transfer { id, legs, metadata }: Transfer) -> Result<Self, Invalid> {
-        Self::new(TransferId::new(&id)?, parse_legs(legs)?)?
-            .with_metadata(metadata.unwrap_or_default())
+    /// A reversal needs a look-up, and so [`Transfer::resolve`].
+    fn try_from(transfer: Transfer) -> Result<Self, Invalid> {
+        let Transfer { id, legs, metadata, reference, reverses, effective_at } = transfer;
+        assert!(reverses.is_none(), "a reversal would be sent as a plain transfer");
+        let mut made = Self::new(TransferId::new(&id)?, parse_legs(legs)?)?
+            .with_metadata(metadata.unwrap_or_default())?;
+        if let Some(reference) = reference {
+            made = made.with_reference(Reference::try_from(reference)?);
+        }
+        match effective_at {
+            Some(date) => made.with_effective_at(Timestamp(date)),
+            None => Ok(made),
+        }
+    }
+}
+
+impl Transfer {
+    /// The client's transfer. If it is a reversal, its original is looked up.
+    pub(crate) async fn resolve(
+        mut self,
+        client: &client::Client,
+    ) -> Result<client::Transfer, client::Error> {
+        let Some(TransferKey { payer, id }) = self.reverses.take() else {
+            return Ok(self.try_into()?);
+        };
+        let id = TransferId::new(&id).map_err(|it| Invalid::new("reverses.id", it.problem))?;
+        let original = client::TransferKey { payer: AccountId(payer), id };
+        // Boxed, so that the future of a plain transfer stays small.
+        Box::pin(client.reversal(self.try_into()?, &original)).await
+    }
+
+    pub(crate) fn weight(&self) -> usize {
+        transaction_weight(self.legs.len(), self.metadata.as_ref().map_or(0, String::len))
+    }
+}
+
+impl From<&client::TransferKey> for TransferKey {
+    fn from(key: &client::TransferKey) -> Self {
+        Self { payer: key.payer.0, id: key.id.to_string() }
     }
 }
 
@@ -88,8 +125,20 @@ impl RecordedTransfer {
     /// A transfer that was looked up.
     pub fn new(transfer: &client::Transfer, receipt: client::Receipt) -> Self {
         let Receipt { status, timestamp, reason, account, .. } = Receipt::new("committed", receipt);
-        let (legs, metadata) = (legs(transfer.legs()), metadata(transfer.metadata()));
-        Self { status, timestamp, reason, legs, metadata, payer: receipt.payer.0, account }
+        Self {
+            status,
+            timestamp,
+            reason,
+            legs: legs(transfer.legs()),
+            metadata: metadata(transfer.metadata()),
+            payer: receipt.payer.0,
+            account,
+            id: transfer.id().to_string(),
+            reference: transfer.reference().map(Reference::to_string),
+            reverses: transfer.reverses().map(TransferKey::from),
+            effective_at: transfer.effective_at().map(|date| date.0),
+            hold: transfer.hold().map(TransferId::to_string),
+        }
     }
 }
 
@@ -103,15 +152,20 @@ impl From<&Placed> for HoldReceipt {
 }
 
 impl RecordedHold {
-    /// A hold that had this `state` as of `at`.
-    pub fn new(placed: &Placed, state: &HoldState, at: Timestamp) -> Self {
+    /// A hold that was looked up as of `at`.
+    pub fn new(found: &FoundHold, at: Timestamp) -> Self {
+        let FoundHold { placed, state, captures } = found;
         let HoldReceipt { timestamp, reason, expires_at, payer, account, .. } = placed.into();
-        let (ended_at, captured) = match state {
-            HoldState::Declined(_) | HoldState::Held => (None, Vec::new()),
-            HoldState::Captured(at, taken) => (Some(at.0), legs(taken)),
-            HoldState::Voided(at) => (Some(at.0), Vec::new()),
-            HoldState::Expired => (expires_at, Vec::new()),
+        let ended_at = match state {
+            HoldState::Declined(_) | HoldState::Held => None,
+            HoldState::Captured(at) | HoldState::Voided(at) => Some(at.0),
+            HoldState::Expired => expires_at,
         };
+        let captures = captures.iter().map(|(capture, receipt)| Capture {
+            id: capture.id().to_string(),
+            timestamp: receipt.timestamp.0,
+            legs: legs(capture.legs()),
+        });
         let transfer = placed.hold.transfer();
         Self {
             status: state.as_str().into(),
@@ -121,7 +175,10 @@ impl RecordedHold {
             expires_at,
             ended_at,
             legs: legs(transfer.legs()),
-            captured,
+            captured: legs(&found.captured()),
+            captures: captures.collect(),
+            id: transfer.id().to_string(),
+            reference: transfer.reference().map(Reference::to_string),
             payer,
             account,
             metadata: metadata(transfer.metadata()),
@@ -155,12 +212,18 @@ impl Account {
 
 impl From<client::Statement> for Statement {
     fn from(page: client::Statement) -> Self {
-        let entries = page.entries.into_iter().map(|entry| Entry {
-            payer: entry.payer.0,
-            id: entry.id.to_string(),
-            amount: entry.amount,
-            balance: entry.balance,
-            timestamp: entry.timestamp.0,
+        let entries = page.entries.into_iter().map(|entry| {
+            let transfer = entry.transfer.as_deref();
+            Entry {
+                payer: entry.payer.0,
+                id: entry.id.to_string(),
+                amount: entry.amount,
+                balance: entry.balance,
+                timestamp: entry.timestamp.0,
+                metadata: transfer.and_then(|it| metadata(it.metadata())),
+                reference: transfer.and_then(|it| Some(it.reference()?.to_string())),
+                effective_at: transfer.and_then(|it| Some(it.effective_at()?.0)),
+            }
         });
         Self { entries: entries.collect(), next: page.next.map(|next| next.0) }
     }

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use tally_client::{self as client, AccountId, Change, Portion, TransferId};
+use tally_client::{self as client, AccountId, Change, Portion, Reference, TransferId};
 
 use super::{
     Api, Result,
@@ -13,8 +13,9 @@ use crate::{access::Caller, proto::*};
 impl Api {
     pub async fn place_hold(&self, hold: Hold) -> Result<HoldReceipt> {
         let place = async {
-            let Hold { id, legs, expires_in_ms, metadata } = hold;
-            let transfer = Transfer { id, legs, metadata }.try_into()?;
+            let Hold { id, legs, expires_in_ms, metadata, reference } = hold;
+            let transfer =
+                Transfer { id, legs, metadata, reference, ..Transfer::default() }.try_into()?;
             let hold = client::Hold::new(transfer, Duration::from_millis(expires_in_ms))?;
             Ok(self.client().hold(&hold).await?)
         };
@@ -30,7 +31,10 @@ impl Api {
                 (Some(_), _) => return Err(Problem::invalid("legs", "cannot go with `amount`")),
             };
             let (payer, id) = (AccountId(request.payer), TransferId::new(&request.id)?);
-            Ok(Receipt::new("captured", self.client().capture(payer, &id, &portion).await?))
+            let own_id = request.capture_id.as_deref().map(TransferId::new).transpose()?;
+            let capture = client::Capture::new(own_id, request.r#final.unwrap_or(true))?;
+            let receipt = self.client().capture_as(payer, &id, capture, &portion).await?;
+            Ok(Receipt::new("captured", receipt))
         };
         self.metrics.observe("capture_hold", capture).await
     }
@@ -48,10 +52,20 @@ impl Api {
             let (payer, id) = (AccountId(request.payer), TransferId::new(&request.id)?);
             let read = self.client().find_hold(payer, &id, when(request.at, None)?).await?;
             let missing = || Problem::not_found(format!("account {payer} has no hold {id:?}"));
-            let (placed, state) = read.value.ok_or_else(missing)?;
-            Ok(RecordedHold::new(&placed, &state, read.timestamp))
+            Ok(RecordedHold::new(&read.value.ok_or_else(missing)?, read.timestamp))
         };
         self.metrics.observe("get_hold", find).await
+    }
+
+    pub async fn find_hold(&self, FindRequest { reference }: FindRequest) -> Result<RecordedHold> {
+        let find = async {
+            let found = self.client().find_hold_by_reference(&Reference::new(&reference)?).await?;
+            found.ok_or_else(|| {
+                Problem::not_found(format!("no hold has the reference {reference:?}"))
+            })
+        };
+        let read = self.metrics.observe("find_hold", find).await?;
+        Ok(RecordedHold::new(&read.value, read.timestamp))
     }
 
     pub async fn freeze_account(

@@ -52,7 +52,7 @@ impl Api {
 
     pub async fn commit_keys(&self, request: CommitRequest) -> Result<CommitResponse> {
         let commit = async {
-            let commit = build_commit(request)?;
+            let commit = build_commit(&self.client(), request).await?;
             let payer = commit.transfer().map(|transfer| transfer.payer().0);
             let done = |status: &str, at: Timestamp| {
                 let (status, timestamp) = (status.into(), at.0);
@@ -73,14 +73,16 @@ impl Api {
     }
 }
 
-fn build_commit(request: CommitRequest) -> Result<client::Commit> {
+async fn build_commit(client: &client::Client, request: CommitRequest) -> Result<client::Commit> {
     let CommitRequest { id, snapshot, reads, scans, writes, transfer } = request;
     if id.is_some() && transfer.is_some() {
         return Err(Problem::invalid("id", "cannot go with a transfer, which has its own"));
     }
     let mut draft = TransactionBuilder::default();
     draft.snapshot = snapshot.map(Timestamp);
-    draft.transfer = transfer.map(TryInto::try_into).transpose()?;
+    if let Some(transfer) = transfer {
+        draft.transfer = Some(transfer.resolve(client).await?);
+    }
     reads.iter().try_for_each(|key| draft.read(key))?;
     scans.into_iter().try_for_each(|range| draft.scanned(range.into()))?;
     writes.iter().try_for_each(|write| draft.write(&write.key, write.value.as_deref()))?;

@@ -1,7 +1,6 @@
 //! The `Ledger` service.
 
-use tally_client::{AccountId, Client, Timestamp, TransferId};
-use tally_types::limits::transaction_weight;
+use tally_client::{AccountId, Client, Error, Reference, Timestamp, TransferId, in_order};
 
 use super::{Api, DEFAULT_PAGE, Result, batch, convert::when};
 use crate::{
@@ -11,6 +10,8 @@ use crate::{
 
 /// The most items in one request.
 const MAX_BATCH: usize = 1 << 16;
+/// The most in an ordered batch, each of which waits for the commit before it.
+const MAX_ORDERED: usize = 1000;
 
 impl Api {
     pub async fn open_account(
@@ -38,7 +39,7 @@ impl Api {
     ) -> Result<OpenAccountsResponse> {
         use open_account_result::Opening::{Opened, Problem};
         let batch = async {
-            limit("accounts", accounts.len())?;
+            limit("accounts", accounts.len(), MAX_BATCH)?;
             let client = &caller.acting_through(self.client());
             let accounts = accounts.map(|account| Ok((account?, 1)));
             Ok(batch::each(accounts, self.timeout, |account, _| open(client, account)).await)
@@ -50,39 +51,82 @@ impl Api {
     }
 
     pub async fn create_transfer(&self, transfer: Transfer) -> Result<Receipt> {
-        self.metrics.observe("create_transfer", commit(&self.client(), transfer)).await
+        let create = async { Ok(commit(&self.client(), transfer).await?) };
+        self.metrics.observe("create_transfer", create).await
     }
 
     pub async fn create_transfers(
         &self,
         batch: CreateTransfersRequest,
     ) -> Result<CreateTransfersResponse> {
-        self.create_each(batch.transfers.into_iter().map(Ok)).await
+        self.create_each(batch.transfers.into_iter().map(Ok), batch.mode).await
     }
 
     /// As [`Self::open_each`].
     pub async fn create_each(
         &self,
         transfers: impl ExactSizeIterator<Item = Result<Transfer>>,
+        mode: Option<String>,
     ) -> Result<CreateTransfersResponse> {
-        use transfer_result::Outcome::{Problem, Receipt};
+        use transfer_result::Outcome;
         let batch = async {
-            limit("transfers", transfers.len())?;
-            let weighed = transfers.map(|transfer| {
-                let transfer = transfer?;
-                let metadata_bytes = transfer.metadata.as_ref().map_or(0, String::len);
-                let weight = transaction_weight(transfer.legs.len(), metadata_bytes);
-                Ok((transfer, weight))
-            });
-            let run = |transfer, deadline| async move {
-                commit(&self.gateway.with_deadline(deadline), transfer).await
-            };
-            Ok(batch::each(weighed, self.timeout, run).await)
+            match mode.as_deref() {
+                None | Some("independent") => self.create_independently(transfers).await,
+                Some("ordered") => self.create_in_order(transfers).await,
+                Some(_) => Err(Problem::invalid("mode", "must be independent or ordered")),
+            }
         };
         let results = self.metrics.observe("create_transfers", batch).await?.into_iter();
-        let results = results.map(|it| Some(it.map_or_else(Problem, Receipt)));
+        let results = results.map(|it| Some(it.map_or_else(Outcome::Problem, Outcome::Receipt)));
         let results = results.map(|outcome| TransferResult { outcome }).collect();
         Ok(CreateTransfersResponse { results })
+    }
+
+    async fn create_independently(
+        &self,
+        transfers: impl ExactSizeIterator<Item = Result<Transfer>>,
+    ) -> Result<Vec<Result<Receipt>>> {
+        limit("transfers", transfers.len(), MAX_BATCH)?;
+        let weighed = transfers.map(|transfer| {
+            let transfer = transfer?;
+            let weight = transfer.weight();
+            Ok((transfer, weight))
+        });
+        let run = |transfer, deadline| async move {
+            Ok(commit(&self.gateway.with_deadline(deadline), transfer).await?)
+        };
+        Ok(batch::each(weighed, self.timeout, run).await)
+    }
+
+    /// Each transfer has a timeout of its own.
+    async fn create_in_order(
+        &self,
+        transfers: impl ExactSizeIterator<Item = Result<Transfer>>,
+    ) -> Result<Vec<Result<Receipt>>> {
+        limit("transfers", transfers.len(), MAX_ORDERED)?;
+        let commits: Vec<_> = transfers
+            .map(|transfer| async move {
+                match transfer {
+                    Ok(transfer) => commit(&self.client(), transfer).await.map(Ok),
+                    Err(malformed) => Ok(Err(malformed)),
+                }
+            })
+            .collect();
+        Ok(in_order(commits.into_iter()).await.into_iter().map(|result| result?).collect())
+    }
+
+    pub async fn find_transfer(
+        &self,
+        FindRequest { reference }: FindRequest,
+    ) -> Result<RecordedTransfer> {
+        let find = async {
+            let found =
+                self.client().find_transfer_by_reference(&Reference::new(&reference)?).await?;
+            let missing = || format!("no transfer has committed with the reference {reference:?}");
+            found.ok_or_else(|| Problem::not_found(missing()))
+        };
+        let (transfer, outcome) = self.metrics.observe("find_transfer", find).await?;
+        Ok(RecordedTransfer::new(&transfer, outcome))
     }
 
     pub async fn get_transfer(&self, request: GetTransferRequest) -> Result<RecordedTransfer> {
@@ -107,7 +151,7 @@ impl Api {
 
     pub async fn get_balances(&self, request: GetBalancesRequest) -> Result<Balances> {
         let read = async {
-            limit("accounts", request.accounts.len())?;
+            limit("accounts", request.accounts.len(), MAX_BATCH)?;
             let ids: Vec<_> = request.accounts.iter().copied().map(AccountId).collect();
             Ok(self.client().balances(&ids, when(request.at, request.max_staleness_ms)?).await?)
         };
@@ -124,9 +168,16 @@ impl Api {
         let read = async {
             let (id, limit) = (AccountId(request.account), request.limit.unwrap_or(DEFAULT_PAGE));
             let period = (request.after.map(Timestamp), request.through.map(Timestamp));
-            let cursor = request.cursor.map(Timestamp);
-            let page = self.client().statement_between(id, period, limit, cursor).await?;
-            page.ok_or_else(|| Problem::no_account(request.account))
+            let (client, cursor) = (self.client(), request.cursor.map(Timestamp));
+            let page = match request.order.as_deref() {
+                None | Some("newest") => {
+                    client.statement_between(id, period, limit, cursor).await?
+                }
+                Some("oldest") => client.statement_from_oldest(id, period, limit, cursor).await?,
+                Some(_) => return Err(Problem::invalid("order", "must be newest or oldest")),
+            };
+            let page = page.ok_or_else(|| Problem::no_account(request.account))?;
+            Ok(if request.details() { client.with_details(page).await? } else { page })
         };
         self.metrics.observe("list_entries", read).await.map(Statement::from)
     }
@@ -137,11 +188,11 @@ impl Api {
     }
 }
 
-fn limit(field: &str, items: usize) -> Result<()> {
-    match items {
-        ..=MAX_BATCH => Ok(()),
-        _ => Err(Problem::too_large(format!("`{field}` has at most {MAX_BATCH} items"))),
+fn limit(field: &str, items: usize, most: usize) -> Result<()> {
+    if items > most {
+        return Err(Problem::too_large(format!("`{field}` has at most {most} items")));
     }
+    Ok(())
 }
 
 async fn open(client: &Client<OnBehalf>, account: NewAccount) -> Result<OpenedAccount> {
@@ -151,6 +202,7 @@ async fn open(client: &Client<OnBehalf>, account: NewAccount) -> Result<OpenedAc
     Ok(OpenedAccount { id, status, timestamp: opened.timestamp.0 })
 }
 
-async fn commit(client: &Client, transfer: Transfer) -> Result<Receipt> {
-    Ok(Receipt::new("committed", client.transfer(&transfer.try_into()?).await?))
+async fn commit(client: &Client, transfer: Transfer) -> std::result::Result<Receipt, Error> {
+    let transfer = transfer.resolve(client).await?;
+    Ok(Receipt::new("committed", client.transfer(&transfer).await?))
 }

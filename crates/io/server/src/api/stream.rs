@@ -1,7 +1,7 @@
 //! The requests of one `LedgerStream` call: starting them, and gathering their answers.
 //!
-//! Transfers and strong reads go to the gateway with a callback, which costs no task and no future.
-//! Every other request is a task that calls the same method of [`Api`] as its unary call does.
+//! Strong reads, and transfers that reverse nothing, go to the gateway with a callback, which costs no
+//! task and no future. Every other request is a task that calls the same method of [`Api`] as its unary call does.
 //!
 //! A request stays in the stream's *window* from its start until its answer has been taken for
 //! sending. So the window bounds both the work under way and the answers that a client leaves
@@ -103,7 +103,9 @@ impl Window {
             Some(call) if !self.caller.role.may(rules::of_stream_call(&call)) => {
                 ticket.answer(None, Err(Denial::Forbidden.into()));
             }
-            Some(Call::CreateTransfer(transfer)) => self.create_transfer(transfer, ticket, now),
+            Some(Call::CreateTransfer(transfer)) if transfer.reverses.is_none() => {
+                self.create_transfer(transfer, ticket, now);
+            }
             Some(Call::GetAccount(GetAccountRequest { id, at: None })) => {
                 self.get_account(id, ticket, now);
             }
@@ -172,6 +174,9 @@ async fn run(api: &Api, caller: &Caller, call: Call) -> Result<Reply> {
         Call::CaptureHold(request) => Reply::Receipt(api.capture_hold(request).await?),
         Call::VoidHold(request) => Reply::Receipt(api.void_hold(request).await?),
         Call::GetHold(request) => Reply::Hold(api.get_hold(request).await?),
+        Call::CreateTransfers(request) => Reply::Results(api.create_transfers(request).await?),
+        Call::FindTransfer(request) => Reply::Transfer(api.find_transfer(request).await?),
+        Call::FindHold(request) => Reply::Hold(api.find_hold(request).await?),
     })
 }
 
@@ -182,13 +187,19 @@ fn weight(call: &Call) -> usize {
         | Call::PlaceHold(Hold { legs, metadata, .. }) => {
             transaction_weight(legs.len(), metadata.as_ref().map_or(0, String::len))
         }
+        Call::CreateTransfers(batch) => {
+            batch.transfers.iter().map(Transfer::weight).sum::<usize>().max(1)
+        }
         Call::GetAccount(_) | Call::OpenAccount(_) => 1,
         Call::GetBalances(request) => request.accounts.len().max(1),
         Call::ListEntries(request) => {
             (request.limit.unwrap_or(DEFAULT_PAGE) as usize).clamp(1, WINDOW)
         }
-        Call::GetTransfer(_) | Call::CaptureHold(_) | Call::VoidHold(_) | Call::GetHold(_) => {
-            UNKNOWN_WEIGHT
-        }
+        Call::GetTransfer(_)
+        | Call::FindTransfer(_)
+        | Call::FindHold(_)
+        | Call::CaptureHold(_)
+        | Call::VoidHold(_)
+        | Call::GetHold(_) => UNKNOWN_WEIGHT,
     }
 }

@@ -1,12 +1,13 @@
 //! Validates routing clients' writes before the node sees them.
 //!
-//! A routing client builds its own transactions, and some of them quote a stored hold or account.
-//! The client is not trusted, so the server looks up what was quoted (the write's [`Premise`]) and
-//! compares. Calls that go into the action log take the same detour.
+//! A routing client builds its own transactions, and some of them quote a stored hold, account or
+//! transfer. The client is not trusted, so the server looks up what was quoted (the write's [`Premise`])
+//! and compares. Calls that go into the action log take the same detour.
 
 use std::sync::Arc;
 
-use tally_client::{Client, Cluster, Via};
+use futures::future::try_join_all;
+use tally_client::{Client, Cluster};
 use tally_ledger::{Premise, actions::Operation};
 use tally_types::{Call, Failure, Overload, Rejection, Reply};
 use tokio::sync::Semaphore;
@@ -31,15 +32,15 @@ impl WriteValidator {
     /// the node by itself once that is seen to, so that no other call waits for it.
     pub fn divert(&self, admitted: &mut Vec<Call>, caller: &Caller, calls: &Calls) {
         admitted.retain(|call| {
-            let premise = Premise::of(&call.request);
-            if premise.is_none() && Operation::of(&call.request).is_none() {
+            let premises = Premise::of(&call.request);
+            if premises.is_empty() && Operation::of(&call.request).is_none() {
                 return true;
             }
             let (validator, mut call) = (self.clone(), call.clone());
             let (caller, calls) = (caller.clone(), calls.clone());
             tokio::spawn(async move {
-                let checked = match validator.room.try_acquire() {
-                    Ok(room) => validator.check(premise, &mut call, &caller).await.map(|()| room),
+                let checked = match validator.room.try_acquire_many(premises.len().max(1) as u32) {
+                    Ok(room) => validator.check(&premises, &mut call, &caller).await.map(|()| room),
                     Err(_) => Err(Rejection::Overloaded(Overload::PremiseChecks)),
                 };
                 match checked {
@@ -53,17 +54,19 @@ impl WriteValidator {
 
     async fn check(
         &self,
-        premise: Option<Box<Premise>>,
+        premises: &[Premise],
         call: &mut Call,
         caller: &Caller,
     ) -> Result<(), Rejection> {
-        if let Some(premise) = premise {
-            let found = self.gateway.cluster().call(premise.request(), Via::Route).await;
-            let checked = premise.check(found.map_err(rejection)?);
-            checked.map_err(|why| Rejection::Invalid(why.to_string()))?;
-        }
+        try_join_all(premises.iter().map(|premise| self.confirm(premise))).await?;
         let nonce = call.id.serial().into();
         caller.account_for(&mut call.request, nonce, &self.gateway).await.map_err(rejection)
+    }
+
+    async fn confirm(&self, premise: &Premise) -> Result<(), Rejection> {
+        let found = self.gateway.cluster().call_all(premise.requests().into_iter()).await;
+        let found = found.into_iter().collect::<Result<_, _>>().map_err(rejection)?;
+        premise.check(found).map_err(|why| Rejection::Invalid(why.to_string()))
     }
 }
 

@@ -79,6 +79,17 @@ pub fn moment(query: &Option<String>, name: &str) -> Result<Option<u64>, Problem
     }
 }
 
+/// Reads a query parameter that is `true` or `false`.
+pub fn flag(query: &Option<String>, name: &str) -> Result<Option<bool>, Problem> {
+    let parsed = find(query, name).map(|text| text.parse()).transpose();
+    parsed.map_err(|_| Problem::invalid(name, "must be true or false"))
+}
+
+/// Reads a query parameter that is text.
+pub fn text(query: &Option<String>, name: &str) -> Option<String> {
+    find(query, name).map(Cow::into_owned)
+}
+
 /// An empty parameter counts as absent. [`query`](super::query) has refused a repeated one.
 fn find<'a>(query: &'a Option<String>, name: &str) -> Option<Cow<'a, str>> {
     let mut pairs = form_urlencoded::parse(query.as_deref()?.as_bytes());

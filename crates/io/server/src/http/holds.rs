@@ -15,7 +15,7 @@ use utoipa_axum::{router::OpenApiRouter, routes};
 
 use super::{
     Answer,
-    extract::{Payload, Segments, moment, number},
+    extract::{Payload, Segments, moment, number, text},
     json::{self, decimal, verbatim},
     ledger::{Outcome, status_of},
 };
@@ -23,7 +23,7 @@ use crate::{access::Caller, api::Api, proto::*};
 
 pub fn routes() -> OpenApiRouter<Arc<Api>> {
     OpenApiRouter::new()
-        .routes(routes!(place_hold))
+        .routes(routes!(place_hold, find_hold))
         .routes(routes!(capture_hold))
         .routes(routes!(void_hold))
         .routes(routes!(get_hold))
@@ -34,10 +34,10 @@ pub fn routes() -> OpenApiRouter<Arc<Api>> {
         .routes(routes!(get_metadata, set_metadata))
 }
 
-/// How much of a hold to capture. With neither field, all of it. The rest is given back.
+/// How much of a hold to capture. With neither `amount` nor `legs`, all that is left.
 #[derive(Default, Deserialize, ToSchema)]
 #[serde(default, deny_unknown_fields)]
-struct Capture {
+struct NewCapture {
     /// This much, of a hold with two legs.
     #[serde(with = "decimal")]
     #[schema(value_type = Option<String>)]
@@ -46,6 +46,12 @@ struct Capture {
     #[serde(deserialize_with = "some_legs")]
     #[schema(min_items = 2)]
     legs: Vec<Leg>,
+    /// Makes the capture a transfer of the payer's, with this id. A hold can have 1,000 such captures,
+    /// and one with no id.
+    id: Option<String>,
+    /// Whether the rest is given back, as it is by default. Otherwise the rest stays held, and the
+    /// capture needs an id.
+    r#final: Option<bool>,
 }
 
 /// Further on, an empty list would pass for none at all, and so capture everything.
@@ -104,20 +110,21 @@ async fn place_hold(
 }
 
 /// Moves some or all of what a hold set aside, once however often it is sent.
-#[utoipa::path(post, path = "/v1/accounts/{payer}/holds/{id}/capture", request_body = Capture,
+#[utoipa::path(post, path = "/v1/accounts/{payer}/holds/{id}/capture", request_body = NewCapture,
     params(("payer" = String, Path), ("id" = String, Path)), responses(
     (status = 200, body = Receipt, description = "Captured."),
     (status = 422, body = Receipt, description = "Declined.")))]
 async fn capture_hold(
     State(api): State<Arc<Api>>,
     Segments((payer, id)): Segments<(String, String)>,
-    Payload(Capture { amount, legs }): Payload<Capture>,
+    Payload(NewCapture { amount, legs, id: capture_id, r#final }): Payload<NewCapture>,
 ) -> Outcome<Receipt> {
-    let request = CaptureHoldRequest { payer: number("payer", &payer)?, id, amount, legs };
+    let payer = number("payer", &payer)?;
+    let request = CaptureHoldRequest { payer, id, amount, legs, capture_id, r#final };
     api.capture_hold(request).await.map(outcome)
 }
 
-/// Gives back what a hold set aside.
+/// Gives back what is left of a hold.
 #[utoipa::path(post, path = "/v1/accounts/{payer}/holds/{id}/void", request_body = Void,
     params(("payer" = String, Path), ("id" = String, Path)), responses(
     (status = 200, body = Receipt, description = "Voided."),
@@ -142,6 +149,14 @@ async fn get_hold(
 ) -> Answer<RecordedHold> {
     let (payer, at) = (number("payer", &payer)?, moment(&query, "at")?);
     api.get_hold(GetHoldRequest { payer, id, at }).await.map(Json)
+}
+
+/// Finds the hold that was placed with a reference.
+#[utoipa::path(get, path = "/v1/holds", params(("reference" = String, Query)),
+    responses((status = 200, body = RecordedHold, description = "Done.")))]
+async fn find_hold(State(api): State<Arc<Api>>, RawQuery(query): RawQuery) -> Answer<RecordedHold> {
+    let reference = text(&query, "reference").unwrap_or_default();
+    api.find_hold(FindRequest { reference }).await.map(Json)
 }
 
 /// Defines the route of a change of state.

@@ -66,6 +66,13 @@ pub fn objects<'de, D: Deserializer<'de>, T: Deserialize<'de>>(
     Ok(Vec::<Object<T>>::deserialize(from)?.into_iter().map(|object| object.0).collect())
 }
 
+/// Reads an object, or null.
+pub fn optional_object<'de, D: Deserializer<'de>, T: Deserialize<'de>>(
+    from: D,
+) -> Result<Option<T>, D::Error> {
+    Ok(Option::<Object<T>>::deserialize(from)?.map(|object| object.0))
+}
+
 /// Integers, written as decimal strings and read from strings or numbers.
 pub mod decimal {
     use super::*;
@@ -184,22 +191,25 @@ pub mod decimal {
 
 /// An optional timestamp, which may also be given as an RFC 3339 time.
 pub mod moment {
-    use tally_client::{MOMENT_FORMATS, parse_moment};
+    use tally_client::{MOMENT_FORMATS, Timestamp, parse_moment};
 
     pub use super::decimal::serialize;
     use super::*;
 
     pub fn deserialize<'de, D: Deserializer<'de>>(from: D) -> Result<Option<u64>, D::Error> {
-        from.deserialize_any(Moment)
+        from.deserialize_any(Moment { formats: MOMENT_FORMATS, parse: parse_moment })
     }
 
-    struct Moment;
+    pub(super) struct Moment {
+        pub formats: &'static str,
+        pub parse: fn(&str) -> Option<Timestamp>,
+    }
 
     impl Visitor<'_> for Moment {
         type Value = Option<u64>;
 
         fn expecting(&self, f: &mut fmt::Formatter) -> fmt::Result {
-            f.write_str(MOMENT_FORMATS)
+            f.write_str(self.formats)
         }
 
         fn visit_unit<E>(self) -> Result<Self::Value, E> {
@@ -211,11 +221,23 @@ pub mod moment {
         }
 
         fn visit_str<E: de::Error>(self, text: &str) -> Result<Self::Value, E> {
-            match parse_moment(text) {
+            match (self.parse)(text) {
                 Some(moment) => Ok(Some(moment.0)),
                 None => Err(E::invalid_value(de::Unexpected::Str(text), &self)),
             }
         }
+    }
+}
+
+/// An optional business date: a [`moment`], or a day.
+pub mod date {
+    use tally_client::{DATE_FORMATS, parse_date};
+
+    pub use super::decimal::serialize;
+    use super::*;
+
+    pub fn deserialize<'de, D: Deserializer<'de>>(from: D) -> Result<Option<u64>, D::Error> {
+        from.deserialize_any(moment::Moment { formats: DATE_FORMATS, parse: parse_date })
     }
 }
 

@@ -13,7 +13,7 @@ use utoipa_axum::{router::OpenApiRouter, routes};
 
 use super::{
     Answer,
-    extract::{Payload, Segments, moment, number, parameter},
+    extract::{Payload, Segments, flag, moment, number, parameter, text},
     json,
 };
 use crate::{access::Caller, api::Api, body::WholeBody, proto::*};
@@ -22,7 +22,7 @@ pub fn routes() -> OpenApiRouter<Arc<Api>> {
     OpenApiRouter::new()
         .routes(routes!(open_account))
         .routes(routes!(open_accounts))
-        .routes(routes!(create_transfer))
+        .routes(routes!(create_transfer, find_transfer))
         .routes(routes!(create_transfers))
         .routes(routes!(get_transfer))
         .routes(routes!(get_account))
@@ -87,7 +87,7 @@ async fn create_transfer(
     Ok((status_of(&receipt.reason), Json(receipt)))
 }
 
-/// Commits or declines many transfers, each independently and in no particular order.
+/// Commits or declines many transfers: independently, in order, or all or none.
 #[utoipa::path(post, path = "/v1/transfers/batch", request_body = CreateTransfersRequest,
     responses((status = 200, body = CreateTransfersResponse, description = "Done.")))]
 async fn create_transfers(
@@ -99,10 +99,11 @@ async fn create_transfers(
     struct Batch<'a> {
         #[serde(borrow)]
         transfers: Vec<&'a RawValue>,
+        mode: Option<String>,
     }
 
-    let Batch { transfers } = json::parse(&body.bytes)?;
-    api.create_each(items(transfers)).await.map(Json)
+    let Batch { transfers, mode } = json::parse(&body.bytes)?;
+    api.create_each(items(transfers), mode).await.map(Json)
 }
 
 /// Looks a transfer up.
@@ -114,6 +115,17 @@ async fn get_transfer(
     Segments((payer, id)): Segments<(String, String)>,
 ) -> Answer<RecordedTransfer> {
     api.get_transfer(GetTransferRequest { payer: number("payer", &payer)?, id }).await.map(Json)
+}
+
+/// Finds the transfer that committed with a reference.
+#[utoipa::path(get, path = "/v1/transfers", params(("reference" = String, Query)),
+    responses((status = 200, body = RecordedTransfer, description = "Done.")))]
+async fn find_transfer(
+    State(api): State<Arc<Api>>,
+    RawQuery(query): RawQuery,
+) -> Answer<RecordedTransfer> {
+    let reference = text(&query, "reference").unwrap_or_default();
+    api.find_transfer(FindRequest { reference }).await.map(Json)
 }
 
 /// Reads an account, now or at a past timestamp.
@@ -139,14 +151,16 @@ async fn get_balances(
     api.get_balances(request).await.map(Json)
 }
 
-/// Reads a page of an account's statement, newest first.
+/// Reads a page of an account's statement.
 #[utoipa::path(get, path = "/v1/accounts/{id}/entries",
     params(
         ("id" = String, Path),
         ("limit" = Option<u32>, Query, description = "1 to 1,000; 100 by default."),
         ("cursor" = Option<String>, Query, description = "The `next` of the previous page."),
         ("after" = Option<String>, Query, description = "Only entries above this timestamp or RFC 3339 time."),
-        ("through" = Option<String>, Query, description = "Only entries at or below this one.")),
+        ("through" = Option<String>, Query, description = "Only entries at or below this one."),
+        ("details" = Option<bool>, Query, description = "Whether entries have their transfers' `metadata`, `reference` and `effective_at`."),
+        ("order" = Option<String>, Query, pattern = "^(newest|oldest)$", description = "`newest` first, the default, or `oldest` first.")),
     responses((status = 200, body = Statement, description = "Done.")))]
 async fn list_entries(
     State(api): State<Arc<Api>>,
@@ -159,6 +173,8 @@ async fn list_entries(
         cursor: moment(&query, "cursor")?,
         after: moment(&query, "after")?,
         through: moment(&query, "through")?,
+        details: flag(&query, "details")?,
+        order: text(&query, "order"),
     };
     api.list_entries(request).await.map(Json)
 }

@@ -18,7 +18,7 @@ pub fn create_transfer(transfer: &Transfer) -> Call {
         currency: (leg.currency != tally_client::Currency::USD).then(|| leg.currency.to_string()),
     };
     let (id, legs) = (transfer.id().as_str().into(), transfer.legs().iter().map(leg).collect());
-    Call::CreateTransfer(proto::Transfer { id, legs, metadata: None })
+    Call::CreateTransfer(proto::Transfer { id, legs, ..Default::default() })
 }
 
 pub fn receipt(transfer: &Transfer, reply: Reply) -> Result<Receipt, Error> {
@@ -50,7 +50,7 @@ pub fn lookup(payer: AccountId, id: &TransferId, reply: Reply) -> Result<Op, Err
         Reply::Problem(it) if it.code == NOT_FOUND => return Ok(record::lookup(payer, id, None)),
         other => return Err(error(other)),
     };
-    let transfer = proto::Transfer { id: id.as_str().into(), legs: it.legs, metadata: None };
+    let transfer = proto::Transfer { id: id.as_str().into(), legs: it.legs, ..Default::default() };
     let transfer = Transfer::try_from(transfer).map_err(|_| Error::Unintelligible)?;
     require(it.payer == payer.0)?;
     let status = status(&it.status, it.reason, it.account)?;
@@ -99,7 +99,14 @@ pub fn statement(account: AccountId, through: Timestamp, reply: Reply) -> Result
     let entries = page.entries.iter().map(|it| {
         let id = TransferId::new(&it.id).map_err(|_| Error::Unintelligible)?;
         let (payer, timestamp) = (AccountId(it.payer), Timestamp(it.timestamp));
-        Ok(record::entry(&Entry { payer, id, amount: it.amount, balance: it.balance, timestamp }))
+        Ok(record::entry(&Entry {
+            payer,
+            id,
+            amount: it.amount,
+            balance: it.balance,
+            timestamp,
+            transfer: None,
+        }))
     });
     Ok(Op::Statement {
         account: account.0,

@@ -96,10 +96,10 @@ impl AccountOp {
         let (when, timestamp, fact) = match *self {
             Self::FindHold(payer, ref id, when) => {
                 let read = client.find_hold(payer, id, when).await?;
-                let stage = read.value.and_then(|(_, state)| match state {
+                let stage = read.value.and_then(|found| match found.state {
                     HoldState::Declined(_) => None,
                     HoldState::Held => Some(Stage::Held),
-                    HoldState::Captured(at, _) => Some(Stage::Captured(at.0)),
+                    HoldState::Captured(at) => Some(Stage::Captured(at.0)),
                     HoldState::Voided(at) => Some(Stage::Voided(at.0)),
                     HoldState::Expired => Some(Stage::Expired),
                 });

@@ -1,0 +1,202 @@
+//! What a transfer may have besides its legs and metadata: a reference, an original that it
+//! reverses, and an effective date.
+//!
+//! The first two are *preconditions*: operations on rows of their own, in the same transaction as
+//! the legs. A reference is a unique index, a row that must not exist yet. The reversals of a
+//! transfer share an allowance for each of its legs, by escrow. A plain transfer has no [`Extras`],
+//! and pays nothing for them.
+
+use std::fmt;
+
+use serde::{Deserialize, Serialize};
+use tally_types::{
+    Action, DataRequest, Expect, Map, Op, Request, Response, Timestamp, Value, When,
+};
+
+use crate::{
+    AccountId, Error, Invalid, MAX_ID_BYTES, Reason, Transfer, TransferId,
+    keys::{self, Allowance},
+    receipt::Blame,
+};
+
+/// A name for a transfer or a hold that is unique in the whole ledger, such as an order's number.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[serde(try_from = "String")]
+pub struct Reference(String);
+
+impl Reference {
+    /// Takes any text of 1 to [`MAX_ID_BYTES`] bytes.
+    pub fn new(text: &str) -> Result<Self, Invalid> {
+        text.to_owned().try_into()
+    }
+
+    /// The reference as text.
+    pub fn as_str(&self) -> &str {
+        &self.0
+    }
+
+    /// The request that asks what has this reference.
+    pub fn request(&self) -> Request {
+        DataRequest::Read { key: keys::reference(self), when: When::Now }.into()
+    }
+
+    /// Reads the answer to [`Self::request`]: the transfer or hold that has committed with it.
+    pub fn owner(response: Response) -> Result<Option<TransferKey>, Error> {
+        let Response::Row { head, .. } = response else { return Err(Error::Unintelligible) };
+        let Some(row) = head.row else { return Ok(None) };
+        let (payer, id) = keys::parse_transfer(&row.value).ok_or(Error::Unintelligible)?;
+        Ok(Some(TransferKey { payer, id }))
+    }
+}
+
+impl TryFrom<String> for Reference {
+    type Error = Invalid;
+
+    fn try_from(text: String) -> Result<Self, Invalid> {
+        match text.len() {
+            1..=MAX_ID_BYTES => Ok(Self(text)),
+            _ => Err(Invalid::new("reference", format!("must be 1 to {MAX_ID_BYTES} bytes long"))),
+        }
+    }
+}
+
+impl fmt::Display for Reference {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        f.pad(&self.0)
+    }
+}
+
+/// The identity of a transfer or a hold.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct TransferKey {
+    /// The debited account with the lowest number.
+    pub payer: AccountId,
+    /// Unique among that account's.
+    pub id: TransferId,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Extras {
+    pub reference: Option<Reference>,
+    pub reversal: Option<Reversal>,
+    pub effective_at: Option<Timestamp>,
+    /// The hold that the transfer was captured from. That is in the capture's own memo.
+    #[serde(skip)]
+    pub hold: Option<TransferId>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Reversal {
+    original: TransferKey,
+    /// What the original moved on each of the reversal's legs. If the original has two legs, they
+    /// are equal, and only the first is listed.
+    allowances: Vec<u64>,
+}
+
+impl Transfer {
+    /// Gives it a reference, which is part of its identity. It is declined if anything else has
+    /// committed with that reference. If it is declined for any reason, the reference stays free.
+    pub fn with_reference(mut self, reference: Reference) -> Self {
+        self.extras.get_or_insert_default().reference = Some(reference);
+        self
+    }
+
+    /// Gives it a business date, from 1970 to 2262. Like metadata, that is only kept, and is no part
+    /// of its identity.
+    pub fn with_effective_at(mut self, date: Timestamp) -> Result<Self, Invalid> {
+        check_date(date)?;
+        self.extras.get_or_insert_default().effective_at = Some(date);
+        Ok(self)
+    }
+
+    /// Makes it a reversal of `original`, which must have committed. That is part of its identity.
+    /// Each leg must run against the original's on the same account, and it is declined if all the
+    /// reversals together would exceed that leg.
+    pub fn reversing(mut self, original: &Transfer) -> Result<Self, Invalid> {
+        let moved: Map<_, _> =
+            original.legs().iter().map(|leg| ((leg.account, leg.currency), leg.amount)).collect();
+        let mut allowances = Vec::new();
+        for leg in self.legs() {
+            let amount = moved.get(&(leg.account, leg.currency));
+            let Some(amount) = amount.filter(|amount| (**amount < 0) != (leg.amount < 0)) else {
+                let problem =
+                    format!("must run against the original's, but not on account {}", leg.account);
+                return Err(Invalid::new("legs", problem));
+            };
+            allowances.push(amount.unsigned_abs());
+        }
+        if original.legs().len() == 2 {
+            allowances.truncate(1);
+        }
+        let reversal = Reversal { original: original.key(), allowances };
+        self.extras.get_or_insert_default().reversal = Some(reversal);
+        Ok(self)
+    }
+
+    /// Its identity.
+    pub fn key(&self) -> TransferKey {
+        TransferKey { payer: self.payer(), id: self.id().clone() }
+    }
+
+    /// Its reference, if it has one.
+    pub fn reference(&self) -> Option<&Reference> {
+        self.extras.as_ref()?.reference.as_ref()
+    }
+
+    /// The transfer that it reverses, if any.
+    pub fn reverses(&self) -> Option<&TransferKey> {
+        Some(&self.extras.as_ref()?.reversal.as_ref()?.original)
+    }
+
+    /// Its business date, if it has one.
+    pub fn effective_at(&self) -> Option<Timestamp> {
+        self.extras.as_ref()?.effective_at
+    }
+
+    /// The id of the hold that it was captured from, if it is a capture. The payer is the same.
+    pub fn hold(&self) -> Option<&TransferId> {
+        self.extras.as_ref()?.hold.as_ref()
+    }
+
+    /// The operations that come before those of its legs.
+    pub(crate) fn preconditions(&self) -> Vec<(Op, Blame)> {
+        let Some(extras) = &self.extras else { return Vec::new() };
+        let mut all = Vec::new();
+        if let Some(reference) = &extras.reference {
+            let value = Value::new(&keys::transfer(self.payer(), self.id()));
+            let action = Action::Put { value, minimum: 0 };
+            let op = Op { key: keys::reference(reference), expect: Expect::Absent, action };
+            all.push((op, Blame { account: self.payer(), shortfall: Reason::ReferenceTaken }));
+        }
+        if let Some(Reversal { original, allowances }) = &extras.reversal {
+            for (leg, &allowance) in self.legs().iter().zip(allowances) {
+                let key =
+                    keys::allowance(original.payer, &original.id, Allowance::Reversed(leg.account));
+                let amount = leg.amount.unsigned_abs();
+                let action = Action::Spend { amount, allowance, deadline: Timestamp::MAX };
+                let blame = Blame { account: leg.account, shortfall: Reason::ExceedsOriginal };
+                all.push((Op { key, expect: Expect::Anything, action }, blame));
+            }
+        }
+        all
+    }
+}
+
+impl Extras {
+    /// Checks extras that were read from a memo. Whether a reversal quotes its original correctly is
+    /// left to its [`Premise`](crate::Premise).
+    pub fn check(&self) -> Result<(), Invalid> {
+        if *self == Self::default() {
+            return Err(Invalid::new("memo", "is not in its shortest form"));
+        }
+        self.effective_at.map_or(Ok(()), check_date)
+    }
+}
+
+/// The bounds are those of a signed count of nanoseconds, which is how SQL shows a time.
+fn check_date(date: Timestamp) -> Result<(), Invalid> {
+    match i64::try_from(date.0) {
+        Ok(1..) => Ok(()),
+        _ => Err(Invalid::new("effective_at", "must be after the start of 1970, and before 2262")),
+    }
+}
