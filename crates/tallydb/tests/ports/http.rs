@@ -142,7 +142,7 @@ fn bad_input_is_named_and_changes_nothing() {
     cluster
         .post("/v1/admin/move", json!({"range": 99, "from": 1, "to": 9}))
         .problem(400, "invalid");
-    cluster.get("/v1/transfers").problem(405, "method_not_allowed");
+    cluster.get("/v1/balances").problem(405, "method_not_allowed");
     cluster.get("/v2/anything").problem(404, "not_found");
     cluster.post("/v1/balances", json!({"accounts": [2], "max_staleness_ms": u64::MAX})).ok();
 
