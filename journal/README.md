@@ -62,7 +62,7 @@ that some entries mention was a sketch from before the code, and is not in the r
 - [action-log.md](action-log.md): recording who did what, and who may create money
 - [sql.md](sql.md): DataFusion, in a process of its own
 - [sql-dialect.md](sql-dialect.md): PostgreSQL's answer or an error, checked against a real PostgreSQL
-- [backup.md](backup.md): how a restore writes into the past
+- [backup.md](backup.md): how a restore writes into the past, and goes back to any moment
 - [change-feed.md](change-feed.md): every commit in one order, with no log of its own
 - [ordinary-mistakes.md](ordinary-mistakes.md): the order of legs, moments in the wrong unit, and misspelt parameters
 - [counting-refusals.md](counting-refusals.md): one counter that no limit can miss

@@ -40,6 +40,23 @@ Only the last was built.
 
 The parts are the core's own encoding under LZ4, not Parquet: nothing reads them but a restore.
 
+## Restoring to any moment
+
+Every item has its timestamp, so a restore to an earlier moment only leaves items out, and the checksum at that moment still proves the result.
+No log has to be shipped. What took thought was users' own keys, of which a backup had only the last version.
+
+| For users' keys | |
+|---|---|
+| Restore them as of the backup | They would disagree with the transfers that committed together with them |
+| Refuse any moment but a backup's own, if there are keys | An empty table does not show that there were none: a deleted key leaves no trace |
+| Copy whatever versions a replica still has | Replicas collect at their own pace. A scan that moves to another replica can miss a deletion and find the version that it hid |
+| **Copy the rows at an earlier moment, and all versions since** | Nothing above the horizon is collected, and a node refuses the scan once its start is below the horizon |
+
+The command does not know the nodes' retention, so it halves its reach until they accept it. For a moment before that reach, the records
+decide: they are kept for good, and only a general transaction's can have written keys. If none committed in between, the rows are right as they are.
+A restore loads only one version of each key. With several, in no order, the new cluster's collector could remove a deletion before the version
+under it had arrived.
+
 ## Measured
 
 A debug build, on a machine with a load average near 80 on 32 cores, so the times are rough. The standard mix ran

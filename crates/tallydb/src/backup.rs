@@ -6,7 +6,7 @@ use std::{
 };
 
 use serde_json::json;
-use tally_backup::{Archive, Error, Progress, Summary};
+use tally_backup::{Archive, Error, Progress, Summary, Target};
 use tally_client::{Client, Invalid, Timestamp};
 
 use crate::{
@@ -32,9 +32,12 @@ pub struct Restore {
     /// Where the backups are
     #[arg(long, value_name = "URL")]
     from: String,
-    /// The timestamp of the one to restore [default: the newest]
+    /// The moment to restore: any timestamp or RFC 3339 time up to the newest backup [default: that]
     #[arg(long, value_parser = parse_time)]
     at: Option<Timestamp>,
+    /// If the backups do not have users' own keys as of that moment, restore all else
+    #[arg(long)]
+    allow_no_keys: bool,
 }
 
 impl Verb for Backup {
@@ -48,21 +51,29 @@ impl Verb for Backup {
 impl Verb for Restore {
     async fn run(self, client: &Client, output: Output) -> anyhow::Result<()> {
         let archive = Archive::open(&self.from).map_err(classify)?;
-        let done = tally_backup::restore(client, &archive, self.at, &Lines::new()).await;
+        let target = Target { at: self.at, allow_no_keys: self.allow_no_keys };
+        let done = tally_backup::restore(client, &archive, target, &Lines::new()).await;
         report("Restored", done.map_err(classify)?, output)
     }
 }
 
 fn report(verb: &str, summary: Summary, output: Output) -> anyhow::Result<()> {
-    let Summary { timestamp, base, items, bytes } = summary;
-    let (time, size) = (output::time(timestamp), output::bytes(bytes));
+    let Summary { timestamp, backup, has_keys, base, items, bytes } = summary;
+    let (time, size) = (output::time(backup), output::bytes(bytes));
     let kind = base.map_or("full".into(), |base| format!("a layer on {base}"));
-    let text = format!(
-        "{verb} backup {timestamp} ({time}), {kind}: {items} versions and records, {size}."
-    );
-    let (timestamp, base) = (timestamp.to_string(), base.map(|base| base.to_string()));
-    output
-        .print(text, json!({"timestamp": timestamp, "base": base, "items": items, "bytes": bytes}))
+    let mut text =
+        format!("{verb} backup {backup} ({time}), {kind}: {items} versions and records, {size}.");
+    if timestamp < backup {
+        text += &format!(" All after {timestamp} ({}) was left out.", output::time(timestamp));
+    }
+    if !has_keys {
+        text += " So were all of users' own keys.";
+    }
+    let json = json!({
+        "timestamp": timestamp.to_string(), "backup": backup.to_string(), "has_keys": has_keys,
+        "base": base.map(|base| base.to_string()), "items": items, "bytes": bytes,
+    });
+    output.print(text, json)
 }
 
 /// Gives an error its exit code.

@@ -94,7 +94,7 @@ enum Command {
     Actions(Remote<actions::Actions>),
     /// Copy the whole database, as of one moment, to a directory or to S3
     Backup(Remote<backup::Backup>),
-    /// Fill an empty cluster from a backup
+    /// Fill an empty cluster from backups, as of any moment that they cover
     Restore(Remote<backup::Restore>),
     /// List, split, move and verify ranges
     #[command(visible_alias = "ranges")]

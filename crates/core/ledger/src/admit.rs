@@ -62,7 +62,7 @@ fn admit_range(request: &RangeRequest) -> Result<(), Invalid> {
         RangeRequest::Describe(position)
         | RangeRequest::Clock(position)
         | RangeRequest::Beginning(position) => admit_position(position),
-        // Only an admin may send these, and only a range that was blank will take a restore.
+        // Only an admin may send a restore, and only a range that was blank will take one.
         RangeRequest::Restore(_) | RangeRequest::Backup(_) => {
             let inside = Span::of_schemas().contains(request.position());
             require(inside, "position", "is outside the key space")?;

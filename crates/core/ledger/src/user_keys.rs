@@ -26,7 +26,7 @@ pub mod keys;
 
 pub use admit::admit;
 pub use builder::TransactionBuilder;
-pub use commit::{Commit, Ending};
+pub use commit::{Commit, Ending, may_have_written};
 pub use keys::KeyRange;
 
 /// The longest key, in bytes.

@@ -107,3 +107,21 @@ fn a_prefix_ends_after_its_last_key() {
     assert_eq!(KeyRange::prefix(b"a\xff"), KeyRange::between(b"a\xff", "b"));
     assert_eq!(KeyRange::prefix(b"\xff").span().unwrap().unwrap().end, keys::span().end);
 }
+
+#[test]
+fn a_record_shows_whether_its_transaction_may_have_written_users_keys() {
+    let wrote = |request: Request, outcome: Outcome| {
+        let Request::Data(DataRequest::Commit(sent)) = request else { panic!("{request:?}") };
+        let (timestamp, memo) = (Timestamp(9), sent.memo.clone());
+        may_have_written(&sent.id, &Record { timestamp, attempt: Attempt::OLDEST, outcome, memo })
+    };
+    assert!([true, false].into_iter().all(|pays| wrote(request(full(pays)), Outcome::Committed)));
+    assert!(!wrote(request(full(true)), Outcome::Refused { op: 0, why: Refusal::Absent }));
+    // These legs put the byte that marks a digest at every place in a memo.
+    for length in 0..30 {
+        let legs = [Leg::new(AccountId(u64::MAX), -5), Leg::new(AccountId(u64::MAX - 1), 5)];
+        let plain = Transfer::new(TransferId::new("t").unwrap(), legs).unwrap();
+        let plain = plain.with_metadata("x".repeat(length)).unwrap();
+        assert!(!wrote(plain.request(), Outcome::Committed));
+    }
+}

@@ -21,7 +21,7 @@ pub const BLANK_FOR: Duration = Duration::from_secs(2);
 pub enum Contents {
     /// Nothing was ever written to it.
     Blank,
-    /// It is shut, to take one layer of the backup that has this timestamp. The layers before are
+    /// It is shut, to take one layer of a backup as of this timestamp. The layers before are
     /// complete in every range. Layer zero has no data.
     Loading { layer: u32, backup: Timestamp },
     /// It began with this backup, of books that `began` at that timestamp.
@@ -66,6 +66,14 @@ impl Item {
         match self {
             Self::Record(key, _) => Position::of(key.clone()),
             Self::Version(key, version) => Position { key: key.clone(), at: version.head.written },
+        }
+    }
+
+    /// When it was written.
+    pub fn timestamp(&self) -> Timestamp {
+        match self {
+            Self::Record(_, record) => record.timestamp,
+            Self::Version(_, version) => version.head.written,
         }
     }
 

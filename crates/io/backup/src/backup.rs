@@ -1,9 +1,9 @@
 //! Taking a backup.
 
-use std::{cell::Cell, mem};
+use std::{cell::Cell, mem, time::Duration};
 
 use futures::{StreamExt, TryStreamExt, stream};
-use tally_client::{Client, with_retries};
+use tally_client::{Client, Error::Invalid, with_retries};
 use tally_types::{COLLECTED_PREFIX, Contents, Item, ScanKind, Scanned, Span, Timestamp, Version};
 
 use crate::{
@@ -15,6 +15,8 @@ use crate::{
 /// A part ends with the page that takes it past this, before compression.
 const PART_BYTES: usize = 8 << 20;
 const PAGE_ROWS: u32 = 10_000;
+/// If the nodes keep less than this of the collected rows' past, a backup takes none of it.
+const MIN_REACH: Duration = Duration::from_millis(250);
 
 /// Copies all that was acknowledged before now. An incremental backup is a layer on the newest
 /// complete one in the archive.
@@ -30,23 +32,35 @@ pub async fn backup(
         }
     }
     let base = if incremental { Some(newest(archive).await?) } else { None };
-    let at = with_retries(|| client.clock()).await?.latest;
-    if let Some(base) = base.as_ref().filter(|base| base.timestamp >= at) {
-        return Err(Error::FromTheFuture(base.timestamp));
-    }
-    let job = Job { client, archive, progress, at, parts: Cell::new(0), checksum: Cell::new(0) };
-    let manifest = match job.run(base.as_ref()).await {
-        Ok(manifest) => manifest,
-        Err(error) => {
-            // If this fails too, what is left has no manifest, and so is never restored.
-            let _ = archive.discard(at).await;
-            return Err(error);
+    let began = with_retries(|| client.beginning()).await?;
+    let (uncovered, mut reach) = (base.as_ref().map_or(began, |it| it.timestamp), Duration::MAX);
+    let manifest = loop {
+        let at = with_retries(|| client.clock()).await?.latest;
+        if let Some(base) = base.as_ref().filter(|base| base.timestamp >= at) {
+            return Err(Error::FromTheFuture(base.timestamp));
+        }
+        let rows_since = uncovered.max(at - reach).min(at);
+        let (parts, checksum) = Default::default();
+        let job = Job { client, archive, progress, at, parts, checksum };
+        let error = match job.run(base.as_ref(), began, rows_since).await {
+            Ok(manifest) => break manifest,
+            Err(error) => error,
+        };
+        // If this fails too, what is left has no manifest, and so is never restored.
+        let _ = archive.discard(at).await;
+        // Only the nodes know how far back they keep those rows' versions.
+        match (error, (at - rows_since) / 2) {
+            (Error::Cluster(Invalid(_)), half) if !half.is_zero() => {
+                reach = if half < MIN_REACH { Duration::ZERO } else { half };
+            }
+            (error, _) => return Err(error),
         }
     };
+    let at = manifest.timestamp;
     archive.write(&Manifest::name(at), manifest.encode()).await?;
     let parts = || manifest.history.iter().chain(&manifest.rows);
     let (items, bytes) = (parts().map(|it| it.items).sum(), parts().map(|it| it.bytes).sum());
-    Ok(Summary { timestamp: at, base: manifest.base, items, bytes })
+    Ok(Summary { timestamp: at, backup: at, has_keys: true, base: manifest.base, items, bytes })
 }
 
 /// The newest complete backup. A layer on one that has lost a file would be worth nothing.
@@ -75,16 +89,26 @@ struct Job<'a> {
 }
 
 impl Job<'_> {
-    async fn run(&self, base: Option<&Manifest>) -> Result<Manifest> {
-        // These come first, while their old versions are still there.
-        let pieces = self.client.pieces(Span::of_prefix(COLLECTED_PREFIX)).await;
-        let rows = self.copy_all("copying keys", pieces, &[ScanKind::Rows(PAGE_ROWS)]).await?;
+    async fn run(
+        &self,
+        base: Option<&Manifest>,
+        began: Timestamp,
+        rows_since: Timestamp,
+    ) -> Result<Manifest> {
+        // These come first, while their old versions are still there. One row shows whether they are.
+        let collected = Span::of_prefix(COLLECTED_PREFIX);
+        cluster::page(self.client, &mut Some(collected.clone()), rows_since, ScanKind::Rows(1))
+            .await?;
+        let scans =
+            [(rows_since, ScanKind::Rows(PAGE_ROWS)), (self.at, ScanKind::Versions(rows_since))];
+        let rows =
+            self.copy_all("copying keys", self.client.pieces(collected).await, &scans).await?;
 
         let (after, below) = base.map_or((Timestamp::ZERO, 0), |it| (it.timestamp, it.checksum));
         self.checksum.set(below);
-        let kinds = [ScanKind::Versions(after), ScanKind::Records(after)];
+        let scans = [(self.at, ScanKind::Versions(after)), (self.at, ScanKind::Records(after))];
         let history =
-            self.copy_all("copying history", cluster::lasting(self.client).await, &kinds).await?;
+            self.copy_all("copying history", cluster::lasting(self.client).await, &scans).await?;
 
         let checksum = cluster::checksum(self.client, self.at, self.progress).await?;
         if checksum != self.checksum.get() {
@@ -93,11 +117,12 @@ impl Job<'_> {
         Ok(Manifest {
             timestamp: self.at,
             cluster: Some(with_retries(|| self.client.cluster_name()).await?),
-            began: with_retries(|| self.client.beginning()).await?,
+            began,
             base: base.map(|it| it.timestamp),
             checksum,
             history,
             rows,
+            rows_since,
         })
     }
 
@@ -105,18 +130,19 @@ impl Job<'_> {
         &self,
         phase: &'static str,
         pieces: Vec<Span>,
-        kinds: &[ScanKind],
+        scans: &[(Timestamp, ScanKind)],
     ) -> Result<Vec<Part>> {
-        self.progress.begin(phase, (pieces.len() * kinds.len()) as u64);
-        let scans = pieces.iter().flat_map(|piece| kinds.iter().map(move |kind| (piece, *kind)));
-        let copies = stream::iter(scans).map(|(piece, kind)| self.copy(piece.clone(), kind));
+        self.progress.begin(phase, (pieces.len() * scans.len()) as u64);
+        let scans = pieces.iter().flat_map(|piece| scans.iter().map(move |scan| (piece, *scan)));
+        let copies =
+            stream::iter(scans).map(|(piece, (at, kind))| self.copy(piece.clone(), at, kind));
         copies.buffer_unordered(PARALLEL).try_concat().await
     }
 
-    async fn copy(&self, piece: Span, kind: ScanKind) -> Result<Vec<Part>> {
+    async fn copy(&self, piece: Span, at: Timestamp, kind: ScanKind) -> Result<Vec<Part>> {
         let (mut parts, mut items, mut bytes) = (Vec::new(), Vec::new(), 0);
         let mut rest = Some(piece);
-        while let Some(page) = cluster::page(self.client, &mut rest, self.at, kind).await? {
+        while let Some(page) = cluster::page(self.client, &mut rest, at, kind).await? {
             let page = itemize(page)?;
             bytes += page.iter().map(Item::bytes).sum::<usize>();
             items.extend(page);

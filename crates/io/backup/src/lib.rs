@@ -4,7 +4,11 @@
 //! scan: every version and record up to one timestamp, read from any replica while work goes on. An
 //! incremental backup takes the versions and records since the last backup, and is a *layer* on top
 //! of that backup. The exception is rows whose old versions are garbage-collected: every backup has
-//! all of those rows, as they were at its timestamp. Nothing here knows what an account is.
+//! all of those rows, with as much of their past as the nodes still keep. Nothing here knows what an
+//! account is.
+//!
+//! Every item has its timestamp, so a backup holds every earlier moment too. Point-in-time recovery
+//! takes the first backup after the wanted moment, and leaves out whatever is newer than the moment.
 //!
 //! ```text
 //! URL/1799000000000000000/00000000.part    parts: compressed lists of items
@@ -25,11 +29,12 @@ mod archive;
 mod backup;
 mod cluster;
 mod manifest;
+mod moment;
 mod restore;
 
 pub use archive::Archive;
 pub use backup::backup;
-pub use restore::restore;
+pub use restore::{Target, restore};
 use tally_types::{Timestamp, UnknownFormat};
 
 /// What was backed up or restored.
@@ -37,9 +42,13 @@ use tally_types::{Timestamp, UnknownFormat};
 pub struct Summary {
     /// The moment of which it is a copy.
     pub timestamp: Timestamp,
+    /// The backup that holds that moment.
+    pub backup: Timestamp,
+    /// False if a restore had to leave users' keys out.
+    pub has_keys: bool,
     /// For an incremental backup, that of the one below it.
     pub base: Option<Timestamp>,
-    /// Versions and records.
+    /// The versions and records in that backup, or for a restore in all its layers.
     pub items: u64,
     /// Their size in the archive.
     pub bytes: u64,
@@ -63,6 +72,13 @@ pub enum Error {
     NoBackup,
     #[error("backup {0} is missing or unfinished: it has no manifest; --at chooses another")]
     Unfinished(Timestamp),
+    #[error("no complete backup there reaches that moment; the newest is {0}")]
+    BeyondBackups(Timestamp),
+    #[error(
+        "users' keys were written at {written}, and backup {backup} has them only from {since} on; \
+         choose a later --at, or give --allow-no-keys to restore all else"
+    )]
+    KeysNotCovered { backup: Timestamp, written: Timestamp, since: Timestamp },
     #[error("the backup is damaged: {file} {problem}")]
     Damaged { file: String, problem: &'static str },
     #[error("the backup's {0}")]
@@ -74,7 +90,7 @@ pub enum Error {
          this one with its old data; found the new cluster under a new name"
     )]
     SameName(String),
-    #[error("the cluster is part of the way through a restore of backup {0}")]
+    #[error("the cluster is part of the way through a restore to {0}")]
     Restoring(Timestamp),
     #[error("backup {0} is ahead of this cluster's clocks")]
     FromTheFuture(Timestamp),

@@ -19,8 +19,11 @@ pub struct Manifest {
     pub checksum: u64,
     /// The versions and records since `base`.
     pub history: Vec<Part>,
-    /// The rows that lose their old versions. These replace the base's.
+    /// The rows that lose their old versions: each as it was at `rows_since`, and its versions from
+    /// then on. These replace the base's.
     pub rows: Vec<Part>,
+    /// The first moment at which it has those rows.
+    pub rows_since: Timestamp,
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -102,6 +105,7 @@ fn no_flipped_bit_in_a_manifest_goes_unnoticed() {
         checksum: 5,
         history,
         rows: Vec::new(),
+        rows_since: timestamp,
     };
     let whole = manifest.encode();
     assert!(Manifest::decode(timestamp, &whole).is_ok());

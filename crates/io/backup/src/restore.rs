@@ -10,6 +10,7 @@ use crate::{
     Archive, Error, Progress, Result, Summary,
     cluster::{self, PARALLEL},
     manifest::{Manifest, Part, damaged},
+    moment::Moment,
 };
 
 /// About how much goes into one log entry.
@@ -17,42 +18,47 @@ const LOAD_BYTES: usize = 512 << 10;
 /// A backup that is further ahead of the cluster's clocks than this is not waited for.
 const MAX_CLOCK_LEAD: Duration = Duration::from_secs(10);
 
-/// Fills an empty cluster with the backup taken `at`, or else the newest. If it is cut short, the
-/// ranges that are not complete serve nothing, and the same call finishes the work.
+/// What to restore.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Target {
+    /// Any moment up to the newest backup's, which is the default.
+    pub at: Option<Timestamp>,
+    /// Whether to go on without users' keys, if the backups do not have them as of that moment.
+    pub allow_no_keys: bool,
+}
+
+/// Fills an empty cluster with the database as it was at one moment. If it is cut short, the ranges
+/// that are not complete serve nothing, and the same call finishes the work.
 pub async fn restore(
     client: &Client,
     archive: &Archive,
-    at: Option<Timestamp>,
+    target: Target,
     progress: &dyn Progress,
 ) -> Result<Summary> {
-    let backup = match at {
-        Some(at) => at,
-        None => *archive.list().await?.first().ok_or(Error::NoBackup)?,
-    };
-    let manifests = match archive.layers(backup).await {
-        Ok(manifests) => manifests,
-        Err(missing) => {
-            // No backup is of a moment before its books began, and that is the better thing to say.
-            if let Some(began) = beginning(archive).await {
-                refuse_before(began, "at", backup).map_err(tally_client::Error::from)?;
-            }
-            return Err(missing);
-        }
-    };
+    let manifests = covering(archive, target.at).await?;
     let top = manifests.last().ok_or(Error::NoBackup)?;
+    let at = target.at.unwrap_or(top.timestamp);
+    refuse_before(top.began, "at", at).map_err(tally_client::Error::from)?;
     let mut layers: Vec<_> = manifests.iter().map(|it| &it.history[..]).collect();
     layers.push(&top.rows);
-    let job = Job { client, archive, progress, backup };
+    let job = Job { client, archive, progress, at };
 
     let reached = job.reached().await?;
     let name = with_retries(|| client.cluster_name()).await?;
     if manifests.iter().any(|manifest| manifest.cluster.as_ref() == Some(&name)) {
         return Err(Error::SameName(name));
     }
-    if backup > with_retries(|| client.clock()).await?.latest + MAX_CLOCK_LEAD {
-        return Err(Error::FromTheFuture(backup));
+    if at > with_retries(|| client.clock()).await?.latest + MAX_CLOCK_LEAD {
+        return Err(Error::FromTheFuture(at));
     }
-    job.verify(&layers, top).await?;
+    let moment = job.verify(&layers, top).await?;
+    if let Some(written) = moment.unknown_write.filter(|_| !target.allow_no_keys) {
+        return Err(Error::KeysNotCovered {
+            backup: top.timestamp,
+            written,
+            since: top.rows_since,
+        });
+    }
 
     // Nothing has changed so far.
     if reached <= job.loading(0) {
@@ -61,41 +67,49 @@ pub async fn restore(
     let shut = with_retries(|| client.clock()).await?.latest;
     for (parts, number) in layers.iter().zip(1..) {
         if reached <= job.loading(number) {
-            job.load(job.loading(number), parts).await?;
+            job.load(job.loading(number), parts, &moment).await?;
         }
     }
     // After this no replica still says that a range is blank, and no clock is behind the backup.
-    cluster::outlast(client, backup.max(shut + BLANK_FOR)).await?;
-    job.advance(Contents::Restored { backup, began: top.began }).await?;
+    cluster::outlast(client, at.max(shut + BLANK_FOR)).await?;
+    job.advance(Contents::Restored { backup: at, began: top.began }).await?;
 
-    if cluster::checksum(client, backup, progress).await? != top.checksum {
+    if cluster::checksum(client, at, progress).await? != moment.checksum {
         return Err(Error::Mismatch);
     }
     let parts = || layers.iter().copied().flatten();
     let (items, bytes) = (parts().map(|it| it.items).sum(), parts().map(|it| it.bytes).sum());
-    Ok(Summary { timestamp: backup, base: top.base, items, bytes })
+    let has_keys = moment.unknown_write.is_none();
+    Ok(Summary { timestamp: at, backup: top.timestamp, has_keys, base: top.base, items, bytes })
 }
 
-/// When the books in the archive's oldest complete backup began.
-async fn beginning(archive: &Archive) -> Option<Timestamp> {
-    for backup in archive.list().await.ok()?.into_iter().rev() {
-        if let Ok(layers) = archive.layers(backup).await {
-            return layers.first().map(|manifest| manifest.began);
+/// The layers of the oldest complete backup that reaches `at`, or else those of the newest backup.
+async fn covering(archive: &Archive, at: Option<Timestamp>) -> Result<Vec<Manifest>> {
+    let backups = archive.list().await?;
+    let Some(at) = at else {
+        return archive.layers(*backups.first().ok_or(Error::NoBackup)?).await;
+    };
+    let (later, earlier) = backups.split_at(backups.partition_point(|backup| *backup >= at));
+    for &backup in later.iter().rev().chain(earlier) {
+        match archive.layers(backup).await {
+            Err(Error::Unfinished(_)) => {}
+            _ if backup < at => return Err(Error::BeyondBackups(backup)),
+            layers => return layers,
         }
     }
-    None
+    Err(Error::NoBackup)
 }
 
 struct Job<'a> {
     client: &'a Client,
     archive: &'a Archive,
     progress: &'a dyn Progress,
-    backup: Timestamp,
+    at: Timestamp,
 }
 
 impl Job<'_> {
     fn loading(&self, layer: u32) -> Contents {
-        Contents::Loading { layer, backup: self.backup }
+        Contents::Loading { layer, backup: self.at }
     }
 
     /// How far an earlier try at this restore got. Fails if the cluster holds anything else.
@@ -105,7 +119,7 @@ impl Job<'_> {
         match ranges.into_iter().max().unwrap_or(Contents::Blank) {
             Contents::Blank => Ok(Contents::Blank),
             ours @ (Contents::Loading { backup, .. } | Contents::Restored { backup, .. })
-                if backup == self.backup && unfinished =>
+                if backup == self.at && unfinished =>
             {
                 Ok(ours)
             }
@@ -134,33 +148,39 @@ impl Job<'_> {
     }
 
     /// Reads every part, and checks that the layers of history make up the whole of it.
-    async fn verify(&self, layers: &[&[Part]], top: &Manifest) -> Result<()> {
+    async fn verify(&self, layers: &[&[Part]], top: &Manifest) -> Result<Moment> {
         self.progress.begin("checking the backup", layers.iter().map(|it| it.len() as u64).sum());
-        let mut sums = Vec::new();
-        for parts in layers {
-            let read = stream::iter(*parts).map(async |part| {
-                let sum = cluster::checksum_of(&self.archive.read(part).await?);
+        let mut moment = Moment::new(self.at, top);
+        for (parts, number) in layers.iter().zip(1..) {
+            let read = async |part| Result::Ok((part, self.archive.read(part).await?));
+            let mut parts = stream::iter(*parts).map(read).buffer_unordered(PARALLEL);
+            while let Some((part, items)) = parts.try_next().await? {
+                if number < layers.len() {
+                    moment.survey_history(items);
+                } else {
+                    moment.survey_rows(items);
+                }
                 self.progress.advance(1, part.bytes);
-                Result::Ok(sum)
-            });
-            let add = async |all: u64, sum| Ok(all.wrapping_add(sum));
-            sums.push(read.buffer_unordered(PARALLEL).try_fold(0, add).await?);
+            }
         }
-        // The last layer is the rows, which have no history.
-        sums.pop();
-        if sums.into_iter().fold(0, u64::wrapping_add) != top.checksum {
-            return Err(damaged(Manifest::name(self.backup), "does not match the layers below it"));
+        if moment.whole_checksum != top.checksum {
+            return Err(damaged(
+                Manifest::name(top.timestamp),
+                "does not match the layers below it",
+            ));
         }
-        Ok(())
+        Ok(moment)
     }
 
-    async fn load(&self, layer: Contents, parts: &[Part]) -> Result<()> {
+    async fn load(&self, layer: Contents, parts: &[Part], moment: &Moment) -> Result<()> {
         self.advance(layer).await?;
         if !parts.is_empty() {
             self.progress.begin("loading", parts.len() as u64);
         }
         let load = async |part| {
-            for items in batches(&self.archive.read(part).await?) {
+            let mut items = self.archive.read(part).await?;
+            items.retain(|item| moment.needs(item));
+            for items in batches(&items) {
                 with_retries(|| self.client.load_backup_items(layer, items)).await?;
             }
             self.progress.advance(1, part.bytes);

@@ -10,7 +10,7 @@ use std::{
 };
 
 use serde_json::{Value, json};
-use tally_backup::{Archive, Progress};
+use tally_backup::{Archive, Progress, Target};
 use tally_client::{
     Account, AccountId, Client, Commit, Ending, Entry, Error, Leg, NewAccount, Receipt, Timestamp,
     TransactionBuilder, Transfer, TransferId, When,
@@ -208,6 +208,78 @@ fn holds_states_metadata_and_users_keys_are_restored() {
     assert_eq!(fs::read_dir(archive).unwrap().count(), 3);
 }
 
+#[test]
+fn any_moment_between_backups_is_restored_with_its_books_its_keys_and_its_feed() {
+    let (source, archive) = (Cluster::start(1), tempfile::tempdir().unwrap());
+    let (old, archive) = (source.connect(), archive.path());
+    let pay = |id: &str| timestamp(&source.post("/v1/transfers", transfer(id, 2, 300, 1)).ok());
+    old.write("first", &[("kept", Some("1")), ("changed", Some("1")), ("gone", Some("1"))]);
+    let in_the_full = pay("a");
+    old.write("second", &[("changed", Some("2"))]);
+    source.back_up(&[], archive);
+    old.write("third", &[("changed", Some("3")), ("gone", None)]);
+    let in_the_layer = pay("b");
+    pay("c");
+    old.write("fourth", &[("kept", None), ("changed", Some("4")), ("new", Some("4"))]);
+    source.post("/v1/accounts", json!({"id": 400})).ok();
+    source.back_up(&["--incremental"], archive);
+    let last = source.back_up(&["--incremental"], archive);
+
+    let feed = |cluster: &Cluster| cluster.get("/v1/changes").ok()["changes"].take();
+    for (at, paid, keys) in [
+        (in_the_full.previous(), 0, [Some("1"), Some("1"), Some("1"), None]),
+        (in_the_layer, 2, [Some("1"), Some("3"), None, None]),
+    ] {
+        let target = Cluster::empty(1, Options::default());
+        let restore = |at: Timestamp| {
+            target.command(&["restore", "--at", &at.to_string(), "--from"], archive)
+        };
+        let (code, complaint) = restore(last.next()).unwrap_err();
+        assert!(code == NO && complaint.contains(&format!("newest is {last}")), "{complaint}");
+        assert_eq!(timestamp(&restore(at).unwrap()), at);
+
+        let new = target.connect();
+        assert_eq!(new.books(new.ask(async |it| it.clock().await).latest), old.books(at));
+        assert_eq!(target.balance(300), paid.to_string());
+        let found = ["kept", "changed", "gone", "new"].map(|key| new.get(key));
+        assert_eq!(found, keys.map(|value| value.map(String::from)));
+        let mut changes = feed(&source).as_array().unwrap().clone();
+        changes.retain(|change| timestamp(change) <= at);
+        assert_eq!(feed(&target), json!(changes));
+        // What came later never happened here, so its id is free.
+        let again = target.post("/v1/transfers", transfer("c", 2, 300, 5)).ok();
+        assert!(timestamp(&again) > last);
+    }
+}
+
+#[test]
+fn users_keys_are_never_restored_as_of_the_wrong_moment() {
+    let retention = Some(Duration::from_secs(4));
+    let source = Cluster::empty(1, Options { retention, ..Options::default() });
+    let (old, archive) = (source.connect(), tempfile::tempdir().unwrap());
+    old.write("first", &[("gone", Some("1")), ("kept", Some("1"))]);
+    let before = timestamp(&source.post("/v1/accounts", json!({"id": 7})).ok());
+    old.write("second", &[("gone", None)]);
+    let after = timestamp(&source.post("/v1/accounts", json!({"id": 8})).ok());
+    thread::sleep(Duration::from_secs(5));
+    source.back_up(&[], archive.path());
+
+    let restore = |target: &Cluster, at: Timestamp, flags: &[&str]| {
+        let at = at.to_string();
+        target.command(&[&["restore", "--at", &at], flags, &["--from"]].concat(), archive.path())
+    };
+    let target = Cluster::empty(1, Options::default());
+    let (code, complaint) = restore(&target, before, &[]).unwrap_err();
+    assert!(code == NO && complaint.contains("--allow-no-keys"), "{complaint}");
+    assert_eq!(restore(&target, before, &["--allow-no-keys"]).unwrap()["has_keys"], false);
+    assert_eq!((target.balance(7), target.connect().get("kept")), (json!("0"), None));
+
+    // Nothing wrote to them between this moment and the first at which the backup has them.
+    let target = Cluster::empty(1, Options::default());
+    restore(&target, after, &[]).unwrap();
+    assert_eq!(["kept", "gone"].map(|key| target.connect().get(key)), [Some("1".into()), None]);
+}
+
 fn files(archive: &Path) -> Vec<PathBuf> {
     let list = |dir: &Path| fs::read_dir(dir).unwrap().map(|entry| entry.unwrap().path());
     list(archive).flat_map(|backup| list(&backup)).collect()
@@ -297,7 +369,7 @@ fn an_interrupted_restore_serves_nothing_until_it_is_run_again() {
             tokio::select! {
                 biased;
                 () = fuse.blown.notified() => {}
-                ended = tally_backup::restore(&client, &archive, None, &fuse) => panic!("{ended:?}"),
+                ended = tally_backup::restore(&client, &archive, Target::default(), &fuse) => panic!("{ended:?}"),
             }
             let client = client.with_timeout(Duration::from_secs(2));
             assert_eq!(client.audit(None).await, Err(Error::Unavailable));
@@ -317,16 +389,19 @@ fn an_interrupted_restore_serves_nothing_until_it_is_run_again() {
 }
 
 #[test]
-fn only_an_admin_may_back_up_or_restore() {
+fn an_auditor_may_back_up_and_only_an_admin_may_restore() {
     let archive = tempfile::tempdir().unwrap();
-    for [verb, flag] in [["backup", "--to"], ["restore", "--from"]] {
+    for (verb, flag, denied, allowed) in [
+        ("backup", "--to", Role::App, Role::Auditor),
+        ("restore", "--from", Role::Auditor, Role::Admin),
+    ] {
         let cluster = Cluster::empty(1, Options { secure: true, ..Options::default() });
         let tokens = cluster.lab.manifest().unwrap().security.unwrap().tokens;
         let run = |role| {
             cluster.command(&[verb, "--token", tokens[&role].reveal(), flag], archive.path())
         };
-        assert_eq!([Role::App, Role::Auditor].map(|role| run(role).unwrap_err().0), [DENIED; 2]);
-        run(Role::Admin).unwrap();
+        assert_eq!([Role::App, denied].map(|role| run(role).unwrap_err().0), [DENIED; 2]);
+        run(allowed).unwrap();
     }
 }
 

@@ -3,6 +3,8 @@
 use std::{process::Command, thread};
 
 use serde_json::{Value, json};
+use tally_lab::Options;
+use tally_security::Role;
 use tally_server::proto::{FollowRequest, changes_client::ChangesClient};
 use tally_types::NodeId;
 
@@ -167,4 +169,55 @@ fn a_stream_and_a_cursor_outlast_splits_and_the_death_of_each_other_node() {
     let polled = cluster.paged_changes(3, "");
     let polled = polled[4..].iter().map(|it| (text(&it["id"]), text(&it["timestamp"])));
     assert_eq!(polled.collect::<Vec<_>>(), paid);
+}
+
+#[test]
+fn an_app_and_an_auditor_may_read_the_feed() {
+    let cluster = Cluster::empty(1, Options { secure: true, ..Options::default() });
+    cluster.run("account open 7").unwrap();
+    let manifest = cluster.lab.manifest().unwrap();
+    for role in [Role::App, Role::Auditor] {
+        let token = &manifest.security.as_ref().unwrap().tokens[&role];
+        let change = cluster.run(&format!("feed --once --token {}", token.reveal())).unwrap();
+        assert_eq!(change["account"], "7");
+    }
+}
+
+#[test]
+fn a_consumer_that_stops_reading_holds_nothing_up_and_loses_nothing() {
+    let cluster = Cluster::start(1);
+    let (_, after) = cluster.changes("");
+    let runtime = tokio::runtime::Runtime::new().unwrap();
+    let mut stalled = runtime.block_on(async {
+        let address = format!("http://{}", cluster.node(1).grpc);
+        let request = FollowRequest { after: after.parse().ok(), ..FollowRequest::default() };
+        ChangesClient::connect(address).await.unwrap().follow(request).await.unwrap().into_inner()
+    });
+    // This is several times what the stream's buffers and flow control let through.
+    let large = |number: u32| {
+        let mut transfer = transfer(&number.to_string(), 1, 300, 1);
+        transfer["metadata"] = "x".repeat(16_000).into();
+        transfer
+    };
+    for batch in 0..15 {
+        let transfers: Vec<_> = (batch * 100..batch * 100 + 100).map(large).collect();
+        let is_done = |result: &Value| result["status"] == "committed";
+        eventually(|| {
+            let answer = cluster.post("/v1/transfers/batch", json!({"transfers": transfers})).ok();
+            answer["results"].as_array().unwrap().iter().all(is_done).then_some(())
+        });
+    }
+    let (mut polled, mut after) = (Vec::new(), after);
+    while polled.len() < 1500 {
+        let (changes, through) = cluster.changes(&format!("after={after}"));
+        assert!((1..150).contains(&changes.len()), "a page has {} changes", changes.len());
+        polled.extend(changes.iter().map(|change| change["id"].as_str().unwrap().to_owned()));
+        after = through;
+    }
+    let mut streamed = Vec::new();
+    while streamed.len() < 1500 {
+        let page = runtime.block_on(stalled.message()).unwrap().unwrap();
+        streamed.extend(page.changes.into_iter().map(|change| change.id.unwrap()));
+    }
+    assert_eq!(streamed, polled);
 }

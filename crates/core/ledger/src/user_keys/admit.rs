@@ -29,6 +29,13 @@ pub fn admit(request: &Request) -> Result<(), Invalid> {
             require((1..=MAX_PAGE).contains(limit), "limit", "is out of bounds")?;
             require(KeyRange::from_span(span).is_some(), "span", "is not a range of users' keys")
         }
+        Request::Data(Scan { span, kind: ScanKind::Versions(_), .. })
+            if is_collected(&span.start.key) =>
+        {
+            let is_short = span.start.key.len().max(span.end.key.len()) <= MAX_POSITION_BYTES;
+            let sound = is_short && span.start < span.end && span.end <= keys::span().end;
+            require(sound, "span", "is not among users' keys")
+        }
         // Ranges begin and end at users' keys, which can be longer than the ledger's.
         Request::Data(Scan { span, kind: ScanKind::Checksum, .. })
             if is_collected(&span.start.key) || is_collected(&span.end.key) =>

@@ -4,7 +4,8 @@ use std::sync::Arc;
 
 use crate::{Error, Invalid, Receipt, Status, Transfer};
 use tally_types::{
-    DataRequest, Op, Outcome, Request, Response, ScannedSpans, Timestamp, Transaction, Value, wire,
+    DataRequest, Op, Outcome, Record, Request, Response, ScannedSpans, Timestamp, Transaction,
+    Value, wire,
 };
 use xxhash_rust::xxh3::xxh3_128;
 
@@ -99,6 +100,20 @@ impl Commit {
             None if record.outcome == Outcome::Committed => Ok(ending),
             None => Err(Error::Unintelligible),
         }
+    }
+}
+
+/// Whether this is the record of a general transaction that committed. No other kind writes to users'
+/// keys.
+pub fn may_have_written(key: &[u8], record: &Record) -> bool {
+    let mark = record.memo.len().checked_sub(DIGEST_SUFFIX_BYTES).map(|index| record.memo[index]);
+    if record.outcome != Outcome::Committed || mark != Some(crate::END_OF_METADATA) {
+        return false;
+    }
+    // The same byte can lie there by chance, in another kind of memo.
+    match crate::keys::parse_transfer(key).map(|(_, id)| Transfer::from_memo(id, &record.memo)) {
+        Some(transfer) => transfer.is_ok_and(|transfer| transfer.memo() != record.memo),
+        None => key.first() == Some(&keys::RECORD_PREFIX),
     }
 }
 

@@ -38,8 +38,8 @@ pub(crate) struct PlannedRead {
     limit: Option<u32>,
     /// Where the range ends, if the read would have gone on beyond that.
     beyond: Option<Position>,
-    /// Whether it reads rows whose old versions are garbage-collected.
-    collected: bool,
+    /// If it reads rows whose old versions are garbage-collected, the oldest moment that it needs.
+    collected_from: Option<Timestamp>,
 }
 
 impl PlannedRead {
@@ -56,12 +56,12 @@ impl PlannedRead {
         let beyond = (span.end.key == key).then(|| span.end.clone());
         let above = beyond.as_ref().map_or(Timestamp::ZERO, |end| end.at);
         let limit = limit.map(|limit| limit.clamp(1, MAX_PAGE_ITEMS));
-        let collected = is_collected(&key);
+        let collected_from = is_collected(&key).then_some(at);
         let query = match limit {
             Some(limit) => Query::History { key, at, above, limit },
             None => Query::HeadAt { key, at },
         };
-        (Self { caller, shape: hosted.shape(), at, limit, beyond, collected }, query)
+        (Self { caller, shape: hosted.shape(), at, limit, beyond, collected_from }, query)
     }
 
     fn of_scan(hosted: &Hosted, caller: Caller, scan: HistoricalScan) -> (Self, Query) {
@@ -73,15 +73,16 @@ impl PlannedRead {
             *rows = (*rows).clamp(1, MAX_PAGE_ITEMS);
         }
         let span = Span { start: wanted.start, end };
-        let collected = span.overlaps(&Span::of_prefix(COLLECTED_PREFIX));
-        let read = Self { caller, shape: hosted.shape(), at, limit: None, beyond, collected };
+        let from = if let ScanKind::Versions(after) = kind { after.min(at) } else { at };
+        let collected_from = span.overlaps(&Span::of_prefix(COLLECTED_PREFIX)).then_some(from);
+        let read = Self { caller, shape: hosted.shape(), at, limit: None, beyond, collected_from };
         (read, Query::Scan { span, at, kind })
     }
 
-    /// Refuses an answer if garbage collection may have removed versions that a read at `at` needs.
+    /// Refuses an answer if garbage collection may have removed versions that a read at `from` needs.
     /// The check comes after the query, since they may have been removed while the query ran.
     fn check_horizon(
-        &self,
+        from: Timestamp,
         mut horizon: Timestamp,
         answer: &mut Answer,
         host: &Host,
@@ -95,7 +96,7 @@ impl PlannedRead {
             // Even if nothing has been collected yet, so that a user's read does not work by luck.
             (_, Some(clock)) => horizon = horizon.max(clock.earliest - host.incarnation.retention),
         }
-        if self.at < horizon && !planted(Bug::ReadBelowHorizon) {
+        if from < horizon && !planted(Bug::ReadBelowHorizon) {
             reached("read below the horizon");
             let problem = "is older than the history that is kept, which starts at";
             return Err(Rejection::Invalid(format!("at: {problem} {horizon}")));
@@ -110,8 +111,8 @@ impl PlannedRead {
         horizon: Timestamp,
         host: &Host,
     ) -> Result<(Response, Timestamp), Rejection> {
-        if self.collected {
-            self.check_horizon(horizon, &mut answer, host)?;
+        if let Some(from) = self.collected_from {
+            Self::check_horizon(from, horizon, &mut answer, host)?;
         }
         let Self { at, limit, beyond, .. } = self;
         Ok(match (answer, limit) {

@@ -107,7 +107,10 @@ pub fn of_request(request: &Request) -> Permission {
         Request::Data(request) => match request {
             DataRequest::Commit(_) | DataRequest::Write(_) => Write,
             DataRequest::Read { .. } | DataRequest::History { .. } | DataRequest::Find(_) => Read,
-            DataRequest::Scan { kind: ScanKind::Checksum, .. } => Administer,
+            // A backup is checked against checksums, but has nothing of the directory's.
+            DataRequest::Scan { span, kind: ScanKind::Checksum, .. } => {
+                if Span::of_schemas().contains(&span.start) { Audit } else { Administer }
+            }
             DataRequest::Scan { kind: ScanKind::Commits(_), .. } => Read,
             // Users' keys are an application's own data, and it may page through them.
             DataRequest::Scan { span, .. } if is_among_users(span) => Read,
@@ -116,7 +119,8 @@ pub fn of_request(request: &Request) -> Permission {
         Request::Range(
             RangeRequest::Describe(_) | RangeRequest::Clock(_) | RangeRequest::Beginning(_),
         ) => Observe,
-        Request::Range(RangeRequest::Restore(_) | RangeRequest::Backup(_)) => Administer,
+        Request::Range(RangeRequest::Backup(_)) => Audit,
+        Request::Range(RangeRequest::Restore(_)) => Administer,
         Request::Directory(request) => match **request {
             DirectoryRequest::Lookup { .. }
             | DirectoryRequest::Ranges

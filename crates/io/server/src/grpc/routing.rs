@@ -121,7 +121,7 @@ impl SessionGuard {
         }
         tally_ledger::user_keys::admit(request)
             .map_err(|invalid| Rejection::Invalid(invalid.to_string()))?;
-        if need == Permission::Administer {
+        if matches!(need, Permission::Audit | Permission::Administer) {
             self.log(request);
         }
         Ok(())
