@@ -100,6 +100,17 @@ fn every_kind_of_request_about_the_past_is_checked_and_timed() {
 }
 
 #[test]
+fn the_change_feed_equals_the_history_both_ways() {
+    let lab = Lab::up(3);
+    for via in ["grpc", "rust"] {
+        let run = lab.run(&format!("{BENCH} --seconds 3 --workload hostile --feed {via}"));
+        let [fed, committed] = ["changes", "committed"].map(|count| run["checked"][count].as_u64());
+        assert!(committed > Some(0) && fed >= committed.map(|once| 2 * once), "{run}");
+        assert!(run["feed"]["lag_p99_ms"].as_f64() > Some(0.0), "{run}");
+    }
+}
+
+#[test]
 fn every_way_in_gives_right_answers() {
     for secure in ["", " --secure"] {
         let lab = Lab(tempfile::tempdir().unwrap());
@@ -203,6 +214,7 @@ fn a_short_spell_of_chaos_passes() {
     let findings = lab.run("lab chaos --json --seconds 40 --seed 1 --rate 100 --accounts 200");
     assert!(findings["episodes"][0]["recovered"].is_number(), "{findings}");
     assert!(findings["transactions"]["given_to_adya"].as_u64() > Some(0), "{findings}");
+    assert!(findings["load"]["checked"]["changes"].as_u64() > Some(0), "{findings}");
     let report = fs::read_to_string(lab.dir().join("chaos.html")).unwrap();
     assert_eq!(report.matches("<b class=good>kept</b>").count(), 5);
     assert_sql_was_checked(&findings);
