@@ -6,7 +6,10 @@ use anyhow::{Context, ensure};
 use comfy_table::Table;
 use serde_json::{Value, json};
 use tally_client::{AccountId, Client, NodeId, RangeId, RangeInfo};
-use tally_server::proto::{DrainRequest, cluster_client::ClusterClient};
+use tally_server::{
+    advice,
+    proto::{DrainRequest, cluster_client::ClusterClient},
+};
 use tally_types::{Duty, NodeStatus};
 use tokio::time::timeout;
 
@@ -58,6 +61,10 @@ enum RangeCommand {
 }
 
 impl Verb for Ranges {
+    fn is_diagnostic(&self) -> bool {
+        matches!(self.command, None | Some(RangeCommand::List { .. }))
+    }
+
     async fn run(self, client: &Client, output: Output) -> anyhow::Result<()> {
         let (only, account) = match self.command.unwrap_or(RangeCommand::List { account: None }) {
             RangeCommand::List { account } => (None, account),
@@ -99,13 +106,14 @@ pub fn range_table(ranges: &[RangeInfo]) -> Table {
             _ => "records or history".into(),
         };
         let replicas: Vec<_> = range.replicas.iter().map(NodeId::to_string).collect();
+        let load = range.status.load.as_ref().filter(|_| range.fresh);
         rows.add_row([
             range.id.to_string(),
             holds,
             replicas.join(","),
             range.leader.filter(|_| range.fresh).map_or("none".into(), |id| id.to_string()),
             range.status.size.as_ref().map(|size| bytes(size.bytes)).unwrap_or_default(),
-            range.status.load.as_ref().map(|load| format!("{:.0}", load.rate)).unwrap_or_default(),
+            load.map(|load| format!("{:.0}", load.rate)).unwrap_or_default(),
         ]);
     }
     rows
@@ -166,6 +174,10 @@ enum NodeCommand {
 }
 
 impl Verb for Nodes {
+    fn is_diagnostic(&self) -> bool {
+        matches!(self.command, None | Some(NodeCommand::List))
+    }
+
     async fn run(self, client: &Client, output: Output) -> anyhow::Result<()> {
         match self.command.unwrap_or(NodeCommand::List) {
             NodeCommand::List => {}
@@ -173,8 +185,8 @@ impl Verb for Nodes {
             NodeCommand::Decommission { node } => client.decommission(NodeId(node)).await?,
             NodeCommand::Recommission { node } => client.recommission(NodeId(node)).await?,
         }
-        let (rows, json) = describe_nodes(&client.nodes().await?);
-        output.print(rows, json!({ "nodes": json }))
+        let (text, json) = describe_nodes(&client.nodes().await?);
+        output.print(text, json!({ "nodes": json }))
     }
 }
 
@@ -197,7 +209,21 @@ fn state(node: &NodeStatus) -> &'static str {
     }
 }
 
-fn describe_nodes(nodes: &[NodeStatus]) -> (Table, Vec<Value>) {
+/// Why a node that is leaving may never get rid of its replicas.
+fn obstacle(leaving: &NodeStatus, nodes: &[NodeStatus]) -> Option<String> {
+    let (id, zone) = (leaving.member.id, leaving.member.zone);
+    let can_take_over = |node: &NodeStatus| {
+        node.member.zone == zone && node.duty == Duty::Serve && node.health.is_some()
+    };
+    (state(leaving) == "leaving" && !nodes.iter().any(can_take_over)).then(|| {
+        format!(
+            "Node {id} is leaving, but zone {zone} has no other node to take its replicas. Start \
+             one there, or run `tallydb node recommission {id}`."
+        )
+    })
+}
+
+fn describe_nodes(nodes: &[NodeStatus]) -> (String, Vec<Value>) {
     let headings = ["node", "zone", "state", "grpc", "ε", "replicas", "leases", "size", "ops/s"];
     let (mut rows, mut json) = (table(headings), Vec::new());
     for node in nodes {
@@ -218,15 +244,21 @@ fn describe_nodes(nodes: &[NodeStatus]) -> (Table, Vec<Value>) {
             "grpc": member.grpc, "http": member.http,
             "epsilon_ms": epsilon.map(|it| it.as_secs_f64() * 1e3),
             "replicas": node.replicas, "leases": node.leases, "bytes": node.bytes, "load": node.load,
+            "obstacle": obstacle(node, nodes),
         }));
     }
-    (rows, json)
+    let obstacles = nodes.iter().filter_map(|node| obstacle(node, nodes));
+    (obstacles.fold(rows.to_string(), |text, obstacle| format!("{text}\n\n{obstacle}")), json)
 }
 
 #[derive(Debug, clap::Args)]
 pub struct Status {}
 
 impl Verb for Status {
+    fn is_diagnostic(&self) -> bool {
+        true
+    }
+
     async fn run(self, client: &Client, output: Output) -> anyhow::Result<()> {
         let (nodes, ranges) = tokio::try_join!(client.nodes(), client.ranges())?;
         let Summary { well, text, json } = summarise(&nodes, &ranges);
@@ -252,6 +284,7 @@ fn summarise(nodes: &[NodeStatus], ranges: &[RangeInfo]) -> Summary {
     let merging: BTreeSet<_> = reports().filter_map(|health| health.stuck_merge).collect();
     let broken_links = broken_links(nodes);
     let well = leaderless + degraded + stalled.len() + merging.len() + broken_links.len() == 0;
+    let advice = advice::on_lost_majority(nodes, ranges);
     let (rows, nodes) = describe_nodes(nodes);
     let mut text = format!(
         "{rows}\n\n{} ranges: {leaderless} without a leader, {degraded} with a silent replica.",
@@ -266,12 +299,14 @@ fn summarise(nodes: &[NodeStatus], ranges: &[RangeInfo]) -> Summary {
     for [a, b] in &broken_links {
         text += &format!("\nThe link between nodes {a} and {b} is broken. Traffic goes round it.");
     }
+    if let Some(advice) = &advice {
+        text += &format!("\n{advice}");
+    }
     let counts = json!({
         "total": ranges.len(), "leaderless": leaderless, "degraded": degraded,
         "stalled": stalled, "stuck_merges": merging,
     });
-    let json =
-        json!({ "well": well, "nodes": nodes, "ranges": counts, "broken_links": broken_links });
+    let json = json!({ "well": well, "nodes": nodes, "ranges": counts, "broken_links": broken_links, "advice": advice });
     Summary { well, text, json }
 }
 

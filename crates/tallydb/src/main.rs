@@ -19,6 +19,7 @@ mod feed;
 mod holds;
 mod lab;
 mod memory;
+mod outage;
 mod output;
 mod remote;
 mod show;
@@ -26,9 +27,9 @@ mod time_server;
 mod tokens;
 mod transfers;
 
-use std::process::ExitCode;
+use std::{io, process::ExitCode};
 
-use clap::Parser;
+use clap::{CommandFactory, Parser};
 use remote::Remote;
 use tally_server::{ConfigArgs, LogFormat};
 
@@ -104,9 +105,18 @@ enum Command {
     Node(Remote<admin::Nodes>),
     /// Show whether the cluster is well
     Status(Remote<admin::Status>),
+    /// Print a script with which a shell completes these commands
+    Completions {
+        shell: clap_complete::Shell,
+    },
     Bench(tally_bench::Args),
     Check(tally_checker::Args),
 }
+
+/// `init` cannot tell a founder from a replacement, since the other founders may be serving already.
+const INIT_NOTICE: &str = "This node will found a new cluster. If it is meant to replace a node that \
+    has ever served, do not start it like this, since it would pass for that node with its past \
+    forgotten. Empty its `data_dir`, and start it without `init`.";
 
 fn release() -> &'static str {
     format!("{} ({})", env!("CARGO_PKG_VERSION"), tally_types::describe_formats()).leak()
@@ -126,7 +136,9 @@ impl Command {
                 memory::keep_ready((config.memory_mib.min(4096) << 20) / 8);
                 tally_server::run(config)
             }
-            Self::Init(ConfigArgs(config)) => tally_server::init(config),
+            Self::Init(ConfigArgs(config)) => {
+                tally_server::init(config).inspect(|()| eprintln!("{INIT_NOTICE}"))
+            }
             Self::TimeServer(args) => time_server::run(args),
             Self::Cert(command) => cert::run(command),
             Self::Token(remote) => remote.run(),
@@ -146,6 +158,10 @@ impl Command {
             Self::Range(remote) => remote.run(),
             Self::Node(remote) => remote.run(),
             Self::Status(remote) => remote.run(),
+            Self::Completions { shell } => {
+                clap_complete::generate(shell, &mut Self::command(), "tallydb", &mut io::stdout());
+                Ok(())
+            }
             Self::Bench(args) => {
                 memory::keep_ready(256 << 20);
                 tally_bench::run(args)
@@ -168,5 +184,5 @@ fn main() -> ExitCode {
 
 #[test]
 fn the_command_line_is_consistent() {
-    <Command as clap::CommandFactory>::command().debug_assert();
+    Command::command().debug_assert();
 }

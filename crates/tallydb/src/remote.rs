@@ -12,11 +12,17 @@ use tally_server::ClusterArgs;
 use tally_types::Member;
 use tonic::{Code, Response, Status};
 
-use crate::{exit::No, output::Output};
+use crate::{exit::No, outage, output::Output};
 
 /// A command that needs a cluster.
 pub trait Verb: clap::Args {
     async fn run(self, client: &Client, output: Output) -> anyhow::Result<()>;
+
+    /// Whether it is what an operator runs to find out what is wrong, and so must say something
+    /// useful even if the cluster cannot serve it.
+    fn is_diagnostic(&self) -> bool {
+        false
+    }
 
     /// Runs it instead, if in this form it needs no cluster after all.
     fn run_alone(&self, _: Output) -> Option<anyhow::Result<()>> {
@@ -49,7 +55,14 @@ impl<V: Verb> Remote<V> {
             if let Some(timeout) = self.timeout {
                 client = client.with_timeout(timeout);
             }
-            self.verb.run(&client, self.output).await
+            let is_diagnostic = self.verb.is_diagnostic();
+            let result = self.verb.run(&client, self.output).await;
+            let error = result.as_ref().err().and_then(anyhow::Error::downcast_ref);
+            if is_diagnostic && matches!(error, Some(Error::Unavailable | Error::ClockUncertain)) {
+                // The first failure is the one to report, if this fails too.
+                let _ = outage::explain(&self.cluster, self.output).await;
+            }
+            result
         })
     }
 }

@@ -92,6 +92,8 @@ pub struct Output {
 pub struct Status {
     /// Its clock is usable, it has reached the directory, and all its replicas have caught up.
     pub ready: bool,
+    /// It has no replica, and no directory has answered it since it started.
+    pub seeks_cluster: bool,
     /// Whether it would take a lease.
     pub fit: bool,
     /// Its clock stepped or its peers contradicted it, and they have not yet vouched for it again.

@@ -1,6 +1,6 @@
 //! The transport of clients outside the cluster: one gRPC stream to each node that they use.
 
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{collections::BTreeMap, error::Error as _, sync::Arc, time::Duration};
 
 use futures::{StreamExt, future::select_ok, stream};
 use parking_lot::Mutex;
@@ -40,6 +40,8 @@ const QUEUED_MESSAGES: usize = 4096;
 const RECONNECT_PAUSE: (Duration, Duration) =
     (Duration::from_millis(50), Duration::from_millis(400));
 const REFRESH_PAUSE: Duration = Duration::from_millis(250);
+const NOT_PLAIN_GRPC: &str = "the port took the connection, but does not speak gRPC in the clear. A \
+    secure cluster speaks only TLS, and needs its authority's certificate (--ca) and a token";
 
 /// None of the given addresses led to a node that would serve this client.
 #[derive(Debug, thiserror::Error)]
@@ -164,6 +166,10 @@ impl Book {
     ) -> Result<Result<Vec<(NodeId, u16, String)>, Status>, Trouble> {
         let answer = match self.dial(&address).await?.members(MembersRequest {}).await {
             Err(status) if denial(&status).is_some() => return Ok(Err(status)),
+            // A status that a node sent has no source. This one's is a TLS alert, read as HTTP/2.
+            Err(status) if self.credentials.is_none() && status.source().is_some() => {
+                return Err(NOT_PLAIN_GRPC.into());
+            }
             answer => answer?.into_inner(),
         };
         let members = answer.members.into_iter().map(|member| {

@@ -42,7 +42,12 @@ impl Chrony {
     fn report(&self) -> io::Result<String> {
         let mut command = Command::new("chronyc");
         command.args(self.host.iter().flat_map(|host| ["-h", host]));
-        let output = command.args(["-c", "-n", "tracking"]).output()?;
+        let output = command.args(["-c", "-n", "tracking"]).output().map_err(|error| {
+            io::Error::new(
+                error.kind(),
+                format!("cannot run `chronyc`, which must be on the PATH: {error}"),
+            )
+        })?;
         let text = |bytes| String::from_utf8_lossy(bytes).trim().to_owned();
         if !output.status.success() {
             let (stdout, stderr) = (text(&output.stdout), text(&output.stderr));

@@ -19,7 +19,7 @@ export async function call(method, path, { body, patience = 8000 } = {}) {
     if (answer.ok) return answer.status === 204 ? null : answer.json();
     if (answer.status !== 401) {
       const { detail = answer.statusText } = await answer.json().catch(() => ({}));
-      const message = `${detail.charAt(0).toUpperCase()}${detail.slice(1)}.`;
+      const message = `${detail.charAt(0).toUpperCase()}${detail.slice(1).replace(/\.$/, "")}.`;
       throw Object.assign(new Error(message), { status: answer.status });
     }
     // Another call may have got a new token meanwhile.

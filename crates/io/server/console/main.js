@@ -14,6 +14,8 @@ import { zones } from "./zones.js";
 /** The directory lists every range for each overview, so a large cluster is asked less often. */
 const pause = ranges => Math.min(5000, Math.max(1000, ranges / 2));
 
+const LATE_AFTER = 1500;
+
 const history = new History();
 const ranges = rangeTable();
 const panels = [...charts(history), heatMap(history), zones(ranges.chooseNode), ranges.show, showEvents];
@@ -44,13 +46,19 @@ function summarise({ cluster, node, nodes, ranges }) {
   showHealth(tone, `${count(alike)} of ${plural(members.length, "node")}: ${name}`);
 }
 
+/** Fades the figures while an overview is overdue, and hides them once it has failed. */
 async function poll() {
-  const began = performance.now();
+  const [began, view] = [performance.now(), $("#view-cluster")];
+  const overdue = setTimeout(() => view.classList.add("late"), LATE_AFTER);
   const answer = await call("GET", "console/overview").catch(error => error);
+  clearTimeout(overdue);
   setTimeout(poll, pause(overview?.ranges.length ?? 0) - (performance.now() - began));
-  $("#view-cluster").classList.toggle("stale", answer instanceof Error);
+  view.classList.remove("late");
+  view.classList.toggle("unknown", answer instanceof Error);
+  const trouble = answer instanceof Error ? answer.message : answer.advice;
+  Object.assign($("#outage"), { hidden: !trouble, textContent: trouble ?? "" });
   if (answer instanceof Error) {
-    showHealth("bad", answer.status >= 500 ? `No overview. ${answer.message}` : answer.message);
+    showHealth("bad", "No overview");
   } else {
     history.add((overview = answer));
     summarise(overview);

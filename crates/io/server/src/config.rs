@@ -162,6 +162,18 @@ impl Default for Config {
 impl Config {
     /// Checks the settings against each other.
     pub fn validate(&self) -> anyhow::Result<()> {
+        let required = [
+            ("`cluster`", self.cluster.is_empty()),
+            ("`id`", self.id == 0),
+            ("`seeds`", self.seeds.is_empty()),
+            ("`time_servers`", self.time_servers.is_empty()),
+        ];
+        let missing: Vec<_> = required.iter().filter(|it| it.1).map(|(name, _)| *name).collect();
+        ensure!(
+            missing.is_empty(),
+            "missing settings: {}. Give them as flags or in a --config file, or try `tallydb dev`",
+            missing.join(", ")
+        );
         let ids = 1..NodeId::LIMIT;
         ensure!(
             (1..=128).contains(&self.cluster.len()),
@@ -173,8 +185,6 @@ impl Config {
         ensure!(self.send_every <= Duration::from_millis(10), "`send_every` must be at most 10ms");
         ensure!(self.retention >= Duration::from_secs(1), "`retention` must be at least 1s");
         ensure!(self.memory_mib >= 64, "`memory_mib` must be at least 64");
-        ensure!(!self.seeds.is_empty(), "`seeds` must name at least one node");
-        ensure!(!self.time_servers.is_empty(), "`time_servers` must name at least one server");
         ensure!(self.lab || self.faults == Faults::default(), "`faults` needs `lab`");
         for (index, seed) in self.seeds.iter().enumerate() {
             ensure!(ids.contains(&seed.id.0), "seed {seed} has an id out of range");

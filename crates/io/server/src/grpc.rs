@@ -130,6 +130,7 @@ service!(Cluster {
     get_clock(ClockRequest) -> ClockInterval = Api::get_clock;
     list_ranges(ListRangesRequest) -> Ranges = Api::list_ranges;
     list_nodes(ListNodesRequest) -> Nodes = Api::list_nodes;
+    probe_nodes(ProbeNodesRequest) -> NodeProbes = Api::probe_nodes;
     split(SplitRequest) for Caller -> Done = Api::split;
     r#move(MoveRequest) for Caller -> Done = Api::move_replica;
     lease(LeaseRequest) for Caller -> Done = Api::lease;

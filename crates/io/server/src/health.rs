@@ -1,6 +1,7 @@
 //! This node's own health, and its graceful way out of service.
 
 use std::{
+    collections::BTreeSet,
     sync::{
         Arc,
         atomic::{AtomicBool, Ordering},
@@ -14,11 +15,14 @@ use tally_node::{Input, Status};
 use tally_types::{Interval, NodeId, Now};
 
 use crate::{
-    Config, access::Authorizer, inbox::Inbox, metrics::Reading, proto::Problem, sessions::Sessions,
+    Config, access::Authorizer, advice, inbox::Inbox, metrics::Reading, peer::Peers,
+    proto::Problem, sessions::Sessions,
 };
 
 pub struct Health {
     pub node: NodeId,
+    seeds: Vec<NodeId>,
+    peers: Arc<Peers>,
     clock: Clock,
     inbox: Arc<Inbox>,
     sessions: Arc<Sessions>,
@@ -33,11 +37,14 @@ impl Health {
         clock: Clock,
         inbox: Arc<Inbox>,
         sessions: Arc<Sessions>,
+        peers: Arc<Peers>,
         authorizer: Authorizer,
     ) -> Self {
         let (epsilon_limit, draining) = (config.epsilon_limit, AtomicBool::new(false));
         Self {
             node: NodeId(config.id),
+            seeds: config.seed_ids(),
+            peers,
             clock,
             inbox,
             sessions,
@@ -45,6 +52,17 @@ impl Health {
             epsilon_limit,
             draining,
         }
+    }
+
+    /// Every node that this one has heard of, by any means.
+    pub fn known_nodes(&self) -> BTreeSet<NodeId> {
+        let members = self.peers.members().into_iter().map(|member| member.id);
+        members.chain(self.seeds.iter().copied()).collect()
+    }
+
+    /// See [`Status::seeks_cluster`].
+    pub async fn seeks_cluster(&self) -> bool {
+        self.inbox.status().await.is_some_and(|status| status.seeks_cluster)
     }
 
     pub fn clock(&self) -> Result<Interval, Error> {
@@ -80,6 +98,7 @@ impl Health {
             _ if self.draining.load(Ordering::Relaxed) => "the node is draining",
             Some(Status { ready: true, .. }) if self.authorizer.is_ready() => return Ok(()),
             Some(Status { ready: true, .. }) => "the node cannot read the list of tokens",
+            Some(Status { seeks_cluster: true, .. }) => advice::NO_CLUSTER,
             Some(Status { unconfirmed: 1.., .. }) => "the node is catching up",
             Some(_) => "the node is not in touch with every range",
             None => "the node is starting, or stuck",

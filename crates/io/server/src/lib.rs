@@ -49,6 +49,7 @@
 //! Left out: any system but Linux, and changing settings or certificates without a restart.
 
 mod access;
+pub mod advice;
 mod api;
 mod body;
 mod cluster_args;

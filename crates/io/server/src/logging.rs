@@ -13,7 +13,7 @@ use tally_node::Status;
 use tally_types::OverloadCounts;
 use tracing_subscriber::EnvFilter;
 
-use crate::{inbox::Inbox, overloads};
+use crate::{advice, inbox::Inbox, overloads};
 
 /// How log lines are written.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, clap::ValueEnum)]
@@ -41,12 +41,16 @@ impl LogFormat {
 /// Logs each second's changes together, so that no failure can flood the log.
 pub(crate) async fn log_status_changes(inbox: Arc<Inbox>) {
     let (mut before, mut refused_before) = (Status::default(), OverloadCounts::ZERO);
-    loop {
+    for second in 1u64.. {
         tokio::time::sleep(Duration::from_secs(1)).await;
         let refused = overloads::totals();
         log_overloads(&refused_before, &refused);
         refused_before = refused;
         if let Some(now) = inbox.status().await {
+            // A node that joins a running cluster has found it well before the first of these.
+            if now.seeks_cluster && second % 60 == 5 {
+                tracing::warn!("{}", advice::NO_CLUSTER);
+            }
             log_changes(&before, &now);
             before = now;
         }

@@ -50,7 +50,12 @@ pub fn init(config: Config) -> anyhow::Result<()> {
     founders.sort();
     ensure!(founders.contains(&me), "node {me} is not a seed, so it should simply be started");
     let dir = Arc::new(DataDir::open(&config.data_dir, &config.cluster, config.id)?);
-    ensure!(!dir.was_used(), "{} already holds a node's data", config.data_dir.display());
+    ensure!(
+        !dir.was_used(),
+        "{} already holds a node's data. If this cluster has never served, because its nodes were \
+         started before `init`, empty that directory and run `init` again. Otherwise just start the node",
+        config.data_dir.display()
+    );
     let store = Store::open(dir.clone(), &config, DiskHealth::new(config.faults.disk))?;
     tally_node::found(me, &founders, store.engine())?;
     Ok(dir.renew_copy_guard()?)
@@ -134,6 +139,7 @@ impl Server {
             self.clock.clone(),
             inbox.clone(),
             sessions.clone(),
+            peers.clone(),
             authorizer.clone(),
         );
         let metrics = Metrics::new(&config, self.identity.as_ref());

@@ -12,6 +12,7 @@ mod http;
 mod keys;
 mod leg_order;
 mod moments;
+mod outages;
 mod overloads;
 mod payments;
 mod process;

@@ -152,7 +152,9 @@ impl<C: Copy> DirectoryLeader<C> {
                 node.bytes += entry.usage.bytes;
                 if entry.status.route.leader == Some(id) {
                     node.leases += 1;
-                    node.load += entry.usage.latest;
+                    if node.health.is_some() {
+                        node.load += entry.usage.latest;
+                    }
                 }
             }
         }

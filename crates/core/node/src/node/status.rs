@@ -23,6 +23,7 @@ impl Node {
         let oldest_safe = self.replicas.iter().map(|replica| replica.safe_time()).min();
         Status {
             ready: caught_up && self.recovery.has_been_ready,
+            seeks_cluster: self.replicas.len() == 0 && self.reporter.members_digest == 0,
             fit: self.host.fitness == Fitness::Fit,
             clock_quarantined: self.is_clock_quarantined(),
             replicas: self.replicas.len(),

@@ -81,6 +81,7 @@ visit("an auditor follows a statement to the books at that moment", async ({ pag
   for (let i = 0; i < 25; i++) await pay(`later-${i}`, "1");
   await post("v1/accounts", { id: 7 });
 
+  await page.setViewportSize({ width: 1200, height: 1000 });
   await page.goto(`${home}#statement`);
   await signIn(tokens.auditor);
   await page.getByLabel("Account", { exact: true }).fill("404");
@@ -130,6 +131,22 @@ visit("a visitor starts traffic and watches the three failures", async ({ page, 
   await see("#health", "3 nodes serving");
   await page.goto(`${home}#audit/now`);
   await see("#view-audit .pill", "The books balance");
+});
+
+visit("with no majority it names the nodes that are down, and shows no figures", async ({ page, see, signIn }) => {
+  await page.goto(home);
+  await signIn(tokens.admin);
+  await see("#health", "3 nodes serving");
+  const others = JSON.parse(readFileSync(`${TALLYDB_DIR}/lab.json`)).nodes.filter(node => node.http !== LAB_HTTP);
+  others.forEach(node => process.kill(node.pid, "SIGSTOP"));
+  try {
+    await see("#outage", `cannot reach nodes ${others.map(node => node.id).join(", ")}. Start them again`);
+    for (const figures of ["#throughput", "#zones", "#ranges"]) assert.ok(await page.locator(figures).isHidden());
+  } finally {
+    others.forEach(node => process.kill(node.pid, "SIGCONT"));
+  }
+  await see("#health", "3 nodes serving");
+  assert.ok((await page.locator("#outage").isHidden()) && (await page.locator("#zones").isVisible()));
 });
 
 visit("one silent node and one hot range stand out among thousands", async ({ page, see, signIn }) => {

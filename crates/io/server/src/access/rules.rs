@@ -25,6 +25,7 @@ pub const OPERATIONS: &[(&str, &str, Permission)] = &[
     ("GET /v1/clock",                                 "Cluster/GetClock",        Observe),
     ("GET /v1/ranges",                                "Cluster/ListRanges",      Observe),
     ("GET /v1/nodes",                                 "Cluster/ListNodes",       Observe),
+    ("GET /v1/nodes/probe",                           "Cluster/ProbeNodes",      Observe),
     ("",                                              "Routing/Members",         Observe),
 
     // Each call in a session is then checked with `of_request`.

@@ -1,13 +1,18 @@
 //! The `Cluster` service.
 
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
-use tally_client::{AccountId, Error, NodeId, RangeId, RangeInfo};
+use futures::future::join_all;
+use tally_client::{AccountId, Cluster, Error, NodeId, RangeId, RangeInfo, Via};
 use tally_ledger::actions::Operation;
-use tally_types::{Duty, NodeStatus, Timestamp};
+use tally_types::{Duty, NodeStatus, Request, Timestamp};
 
 use super::{Api, LONG_TIMEOUT_FACTOR, Result};
-use crate::{access::Caller, proto::*};
+use crate::{access::Caller, advice, proto::*};
+
+const PROBE_TIMEOUT: Duration = Duration::from_secs(1);
+/// Long enough for the directory to fail over, and for its new leader to hear from the nodes.
+const SURVEY_TIMEOUT: Duration = Duration::from_secs(4);
 
 impl Api {
     pub async fn get_clock(&self, _: ClockRequest) -> Result<ClockInterval> {
@@ -27,11 +32,32 @@ impl Api {
         Ok(Nodes { nodes: self.client().nodes().await?.into_iter().map(node).collect() })
     }
 
-    /// The time, and what the directory last heard of every node and range.
+    pub async fn probe_nodes(&self, _: ProbeNodesRequest) -> Result<NodeProbes> {
+        let (client, me) = (self.gateway.with_timeout(PROBE_TIMEOUT), self.health.node);
+        let ping =
+            async |id| (id, client.cluster().call(Request::Ping, Via::Node(id)).await.is_ok());
+        let answers = join_all(self.health.known_nodes().into_iter().map(ping)).await;
+        let silent: Vec<_> = answers.iter().filter(|(_, ok)| !ok).map(|(id, _)| *id).collect();
+        let mut advice = advice::without_directory(me, &silent);
+        if self.health.seeks_cluster().await {
+            advice = format!("Node {me} says that {}.", advice::NO_CLUSTER);
+        }
+        let nodes = answers.into_iter().map(|(id, answers)| NodeProbe { id: id.0.into(), answers });
+        Ok(NodeProbes { seen_from: me.0.into(), nodes: nodes.collect(), advice })
+    }
+
+    /// The time, and what the directory last heard of every node and range. If the directory does
+    /// not answer, the problem says which nodes do not either.
     pub async fn survey(&self) -> Result<(Timestamp, Vec<NodeStatus>, Vec<RangeInfo>)> {
-        let client = self.client();
-        let (nodes, ranges) = tokio::try_join!(client.nodes(), client.reported_ranges())?;
-        Ok((self.health.clock()?.middle(), nodes, ranges))
+        let client = self.gateway.with_timeout(SURVEY_TIMEOUT.min(self.timeout));
+        match tokio::try_join!(client.nodes(), client.reported_ranges()) {
+            Ok((nodes, ranges)) => Ok((self.health.clock()?.middle(), nodes, ranges)),
+            Err(Error::Unavailable) => {
+                let probes = self.probe_nodes(ProbeNodesRequest {}).await?;
+                Err(Problem::because(Error::Unavailable, &probes.advice))
+            }
+            Err(error) => Err(error.into()),
+        }
     }
 
     pub async fn split(&self, caller: &Caller, request: SplitRequest) -> Result<Done> {

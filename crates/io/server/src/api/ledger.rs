@@ -144,7 +144,8 @@ impl Api {
         GetAccountRequest { id, at }: GetAccountRequest,
     ) -> Result<Account> {
         let read = async {
-            Account::found(id, self.client().balance(AccountId(id), when(at, None)?).await?)
+            let read = self.client().balance(AccountId(id), when(at, None)?).await?;
+            Account::found(id, read).map_err(|_| Problem::no_account_yet(id, at))
         };
         self.metrics.observe("get_account", read).await
     }
@@ -176,7 +177,8 @@ impl Api {
                 Some("oldest") => client.statement_from_oldest(id, period, limit, cursor).await?,
                 Some(_) => return Err(Problem::invalid("order", "must be newest or oldest")),
             };
-            let page = page.ok_or_else(|| Problem::no_account(request.account))?;
+            let newest = request.cursor.into_iter().chain(request.through).min();
+            let page = page.ok_or_else(|| Problem::no_account_yet(request.account, newest))?;
             Ok(if request.details() { client.with_details(page).await? } else { page })
         };
         self.metrics.observe("list_entries", read).await.map(Statement::from)

@@ -43,6 +43,16 @@ impl Problem {
         Self::not_found(format!("there is no account {id}"))
     }
 
+    /// For a read that may be of the past.
+    pub(crate) fn no_account_yet(id: u64, at: Option<u64>) -> Self {
+        match at {
+            Some(at) => Self::not_found(format!(
+                "there was no account {id} at {at}; it may have been opened since"
+            )),
+            None => Self::no_account(id),
+        }
+    }
+
     pub(crate) fn conflict() -> Self {
         let detail = "something that the transaction read has changed; run it again";
         Self::new(StatusCode::PRECONDITION_FAILED, "conflict", detail)

@@ -5,7 +5,9 @@ use std::{fmt::Write, time::Duration};
 use serde::Serialize;
 use tally_client::RangeInfo;
 use tally_ledger::keys;
-use tally_types::{Duty, Health, Histogram, NodeId, NodeStatus, Position, RangeId, Timestamp};
+use tally_types::{Duty, Health, Histogram, NodeId, NodeStatus, Position, RangeId, Set, Timestamp};
+
+use crate::advice;
 
 #[derive(Default, Serialize)]
 pub struct Overview {
@@ -18,6 +20,8 @@ pub struct Overview {
     pub bounds: Vec<f64>,
     pub nodes: Vec<Node>,
     pub ranges: Vec<Range>,
+    /// What to do, if some ranges have lost their majority.
+    pub advice: Option<String>,
 }
 
 #[derive(Serialize)]
@@ -76,11 +80,14 @@ pub struct Range {
 
 impl Overview {
     pub fn of(at: Timestamp, nodes: &[NodeStatus], ranges: &[RangeInfo]) -> Self {
+        let silent = nodes.iter().filter(|node| node.health.is_none());
+        let silent: Set<_> = silent.map(|node| node.member.id).collect();
         Self {
             at: millis(at - Timestamp::ZERO),
             bounds: Histogram::bounds().map(millis).collect(),
             nodes: nodes.iter().map(node).collect(),
-            ranges: ranges.iter().map(range).collect(),
+            ranges: ranges.iter().map(|it| range(it, &silent)).collect(),
+            advice: advice::on_lost_majority(nodes, ranges),
             ..Self::default()
         }
     }
@@ -117,8 +124,10 @@ fn report(Health { epsilon, fit, stalled, stuck_merge, broken_links, activity }:
     }
 }
 
-fn range(range: &RangeInfo) -> Range {
-    let load = range.status.load.as_ref();
+/// The last report of a range whose leader has fallen `silent` says nothing of its load now.
+fn range(range: &RangeInfo, silent: &Set<NodeId>) -> Range {
+    let is_current = range.leader.is_some_and(|leader| !silent.contains(&leader));
+    let load = range.status.load.as_ref().filter(|_| is_current);
     let hottest = load.and_then(|load| load.hottest.as_ref()).filter(|(_, share)| *share >= 0.1);
     Range {
         id: range.id,

@@ -19,6 +19,7 @@ pub fn routes() -> OpenApiRouter<Arc<Api>> {
         .routes(routes!(get_clock))
         .routes(routes!(list_ranges))
         .routes(routes!(list_nodes))
+        .routes(routes!(probe_nodes))
         .routes(routes!(split))
         .routes(routes!(move_replica))
         .routes(routes!(lease))
@@ -47,6 +48,13 @@ async fn list_ranges(State(api): State<Arc<Api>>, RawQuery(query): RawQuery) -> 
     responses((status = 200, body = Nodes, description = "Done.")))]
 async fn list_nodes(State(api): State<Arc<Api>>) -> Answer<Nodes> {
     api.list_nodes(ListNodesRequest {}).await.map(Json)
+}
+
+/// Pings every node that this one knows of. Unlike `/v1/nodes`, it works with no majority.
+#[utoipa::path(get, path = "/v1/nodes/probe",
+    responses((status = 200, body = NodeProbes, description = "Done.")))]
+async fn probe_nodes(State(api): State<Arc<Api>>) -> Answer<NodeProbes> {
+    api.probe_nodes(ProbeNodesRequest {}).await.map(Json)
 }
 
 /// Declares a `POST` route that passes its body to the method of [`Api`] with the same name.

@@ -1,0 +1,116 @@
+//! What an operator is told when something is wrong.
+
+use std::process::Command;
+
+use serde_json::{Value, json};
+use tally_lab::Options;
+use tally_types::NodeId;
+
+use crate::{Cluster, eventually, security::Secure, send_once};
+
+/// A command's exit code, and all that it printed.
+fn tallydb(words: &str) -> (i32, String) {
+    let output =
+        Command::new(env!("CARGO_BIN_EXE_tallydb")).args(words.split(' ')).output().unwrap();
+    (
+        output.status.code().unwrap(),
+        String::from_utf8([output.stdout, output.stderr].concat()).unwrap(),
+    )
+}
+
+impl Cluster {
+    fn tallydb(&self, words: &str) -> (i32, String) {
+        tallydb(&format!("{words} --dir {}", self.dir.path().display()))
+    }
+}
+
+#[test]
+fn with_no_majority_the_tools_name_the_nodes_that_are_down_and_say_what_to_do() {
+    let cluster = Cluster::start(5);
+    [4, 5].into_iter().for_each(|node| cluster.lab.kill(NodeId(node)).unwrap());
+    cluster.lab.pause(NodeId(3)).unwrap();
+    let names_them = |text: &str| text.contains("cannot reach nodes 3, 4, 5. Start them again");
+    for command in ["status", "node list", "range list"] {
+        let code = eventually(|| {
+            let (code, text) = cluster.tallydb(command);
+            names_them(&text).then_some(code)
+        });
+        assert_eq!(code, 4, "{command}");
+    }
+    let printed = cluster.tallydb("status --json").1;
+    let status: Value = serde_json::from_str(printed.lines().next().unwrap()).unwrap();
+    assert_eq!(status["well"], false);
+    assert_eq!(status["nodes"][2], json!({"id": 3, "state": "silent"}));
+    let overview = || send_once(&cluster.node(1), "GET", "/console/overview", "");
+    eventually(|| Some(overview()).filter(|it| names_them(&it.text))).problem(503, "unavailable");
+
+    // The advice works.
+    cluster.lab.resume(NodeId(3)).unwrap();
+    cluster.lab.start(NodeId(4)).unwrap();
+    assert_eq!(cluster.balance(2), "1000");
+}
+
+#[test]
+fn a_range_that_lost_its_majority_is_explained_while_the_directory_is_well() {
+    let cluster = Cluster::empty(3, Options::default());
+    // Node 4 takes node 3's place in the directory's range. An order keeps placement off the other.
+    cluster.post("/v1/admin/lease", json!({"range": 2, "to": 1})).ok();
+    cluster.lab.add(None).unwrap();
+    eventually(|| {
+        let moved = json!({"range": 1, "from": 3, "to": 4});
+        (cluster.post("/v1/admin/move", moved).status == 200).then_some(())
+    });
+    cluster.post("/v1/admin/lease", json!({"range": 1, "to": 1})).ok();
+    let ranges = cluster.get("/v1/ranges?account=1").ok();
+    assert_eq!(ranges["ranges"][0]["replicas"], json!([1, 2, 3]));
+    [2, 3].into_iter().for_each(|node| cluster.lab.kill(NodeId(node)).unwrap());
+
+    let advice = "1 of 2 ranges cannot serve without nodes 2, 3. Start them again";
+    let code = eventually(|| Some(cluster.tallydb("status")).filter(|it| it.1.contains(advice))).0;
+    assert_eq!(code, 3);
+    eventually(|| cluster.get("/console/overview").text.contains(advice).then_some(()));
+}
+
+#[test]
+fn nodes_that_were_started_without_init_say_so() {
+    let cluster = Cluster::empty(1, Options::default());
+    let data_dir = cluster.node(1).data_dir;
+    cluster.lab.kill(NodeId(1)).unwrap();
+    std::fs::remove_dir_all(&data_dir).unwrap();
+    cluster.lab.start(NodeId(1)).unwrap();
+
+    let says_so = |text: String| text.contains("its seeds need `tallydb init`").then_some(());
+    eventually(|| says_so(send_once(&cluster.node(1), "GET", "/readyz", "").text));
+    eventually(|| says_so(cluster.tallydb("status").1));
+    eventually(|| says_so(cluster.logs()));
+
+    cluster.lab.kill(NodeId(1)).unwrap();
+    let init = format!("init --config {}", cluster.dir.path().join("config/node1.toml").display());
+    let (code, said) = tallydb(&init);
+    assert!(code != 0 && said.contains("empty that directory and run `init` again"), "{said}");
+    std::fs::remove_dir_all(&data_dir).unwrap();
+    let (code, said) = tallydb(&init);
+    assert!(code == 0 && said.contains("If it is meant to replace a node"), "{said}");
+    cluster.lab.start(NodeId(1)).unwrap();
+    cluster.get("/readyz").ok();
+}
+
+#[test]
+fn a_node_that_cannot_leave_says_why() {
+    let cluster = Cluster::empty(3, Options::default());
+    let said = eventually(|| Some(cluster.tallydb("node decommission 3")).filter(|it| it.0 == 0)).1;
+    assert!(said.contains("zone 3 has no other node to take its replicas"), "{said}");
+}
+
+#[test]
+fn a_command_without_credentials_is_told_of_tls() {
+    let secure = Secure::start(1);
+    let (_, said) = tallydb(&format!("status --address {}", secure.0.node(1).grpc));
+    assert!(said.contains("speaks only TLS") && !said.contains("GoAway"), "{said}");
+}
+
+#[test]
+fn every_missing_setting_is_named_at_once() {
+    let (_, said) = tallydb("start");
+    assert!(said.contains("`cluster`, `id`, `seeds`, `time_servers`"), "{said}");
+}
