@@ -64,6 +64,7 @@ that some entries mention was a sketch from before the code, and is not in the r
 - [sql-dialect.md](sql-dialect.md): PostgreSQL's answer or an error, checked against a real PostgreSQL
 - [backup.md](backup.md): how a restore writes into the past, and goes back to any moment
 - [change-feed.md](change-feed.md): every commit in one order, with no log of its own
+- [errors-for-operators.md](errors-for-operators.md): what the tools say with no majority, or with no `init`
 - [ordinary-mistakes.md](ordinary-mistakes.md): the order of legs, moments in the wrong unit, and misspelt parameters
 - [counting-refusals.md](counting-refusals.md): one counter that no limit can miss
 - [watching.md](watching.md): metrics and the console, without slowing commits

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use anyhow::Context;
 use tally_client::{
-    Client, Denial, Error, Invalid, MOMENT_FORMATS, Timestamp,
+    Client, Denial, Difference, Error, Invalid, MOMENT_FORMATS, Timestamp,
     grpc::{self, Channel},
     parse_moment,
 };
@@ -80,7 +80,7 @@ pub fn answer<T>(result: Result<Response<T>, Status>) -> anyhow::Result<T> {
     result.map(Response::into_inner).map_err(|status| match status.code() {
         Code::NotFound => No(status.message().into()).into(),
         Code::InvalidArgument => Invalid::new("request", status.message()).into(),
-        Code::AlreadyExists => Error::IdConflict.into(),
+        Code::AlreadyExists => Error::IdConflict(Difference::Other).into(),
         Code::Unauthenticated => Error::Denied(Denial::Unauthenticated).into(),
         Code::PermissionDenied => Error::Denied(Denial::Forbidden).into(),
         _ if status

@@ -7,7 +7,7 @@ use tally_types::{
     Action, DataRequest, Expect, Op, Refusal, Request, Response, Row, Timestamp, Value, When,
 };
 
-use crate::{Error, Invalid, keys};
+use crate::{Difference, Error, Invalid, keys};
 
 /// Names an account. The client chooses it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -168,10 +168,14 @@ impl NewAccount {
                 timestamp,
                 refusal: Some(Refusal::Mismatch { value, minimum }),
             } => {
+                if parse_row_value(&value)?.0 != self.currency {
+                    return Err(Error::IdConflict(Difference::Currency));
+                }
                 // A credit limit comes later, and is no part of the opening.
-                let same = parse_row_value(&value)?.0 == self.currency
-                    && (minimum == i64::MIN) == self.allow_negative;
-                same.then_some(Opened { timestamp, created: false }).ok_or(Error::IdConflict)
+                if (minimum == i64::MIN) != self.allow_negative {
+                    return Err(Error::IdConflict(Difference::AllowNegative));
+                }
+                Ok(Opened { timestamp, created: false })
             }
             _ => Err(Error::Unintelligible),
         }

@@ -12,7 +12,8 @@ use tally_types::{
 };
 
 use crate::{
-    Account, AccountId, AsOf, Currency, Error, Invalid, Receipt, State, Status, TransferId,
+    Account, AccountId, AsOf, Currency, Difference, Error, Invalid, Receipt, State, Status,
+    TransferId,
     actions::Operation,
     check_metadata, hold,
     keys::{self, Step},
@@ -164,7 +165,9 @@ impl Amendment {
         let record = hold::record(response)?.ok_or(Error::Unintelligible)?;
         let first = Self::from_memo(self.account, self.id.clone(), &record.memo);
         match (&record.outcome, self.states()) {
-            _ if first.or(Err(Error::Unintelligible))? != *self => Err(Error::IdConflict),
+            _ if first.or(Err(Error::Unintelligible))? != *self => {
+                Err(Error::IdConflict(Difference::Change))
+            }
             (Outcome::Refused { why: Refusal::Mismatch { value, .. }, .. }, Some([wanted, _]))
                 if *value == wanted =>
             {

@@ -21,6 +21,30 @@ impl Invalid {
     }
 }
 
+/// How a request differs from the first one with its id.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[allow(missing_docs, reason = "each variant's message says what it is")]
+pub enum Difference {
+    #[error("with other legs; look it up to compare them")]
+    Legs,
+    #[error("with another `reference`")]
+    Reference,
+    #[error("with another `reverses`")]
+    Reverses,
+    #[error("by another kind of request: transfers, holds and captures share their payer's ids")]
+    Kind,
+    #[error("by an account in another currency")]
+    Currency,
+    #[error("by an account with another `allow_negative`")]
+    AllowNegative,
+    #[error("by another change to this account")]
+    Change,
+    #[error("by a capture of other amounts, or of another hold, or with another `final`")]
+    Capture,
+    #[error("with other contents")]
+    Other,
+}
+
 /// Why an operation failed. Unless it says otherwise, the operation changed nothing, and never
 /// will.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -29,8 +53,8 @@ pub enum Error {
     #[error(transparent)]
     Invalid(#[from] Invalid),
     /// The id belongs to a different account or transfer.
-    #[error("the id is already in use, with other contents")]
-    IdConflict,
+    #[error("the id is already in use, {0}")]
+    IdConflict(Difference),
     /// The caller's token does not allow it.
     #[error(transparent)]
     Denied(#[from] Denial),
@@ -56,7 +80,7 @@ impl Error {
     pub fn code(&self) -> &'static str {
         match self {
             Self::Invalid(_) => "invalid",
-            Self::IdConflict => "id_conflict",
+            Self::IdConflict(_) => "id_conflict",
             Self::Denied(Denial::Unauthenticated) => "unauthenticated",
             Self::Denied(Denial::Forbidden) => "forbidden",
             Self::Overloaded => "overloaded",

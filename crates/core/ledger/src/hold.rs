@@ -12,7 +12,8 @@ use tally_types::{Action, DataRequest, Map, Record, Request, Response, Timestamp
 
 pub use self::ending::{Capture, HoldEnding, MAX_CAPTURES, Portion};
 use crate::{
-    Error, Invalid, Leg, Reason, Receipt, Status, Transfer, TransferId, keys, memo::Special,
+    Difference, Error, Invalid, Leg, Reason, Receipt, Status, Transfer, TransferId, keys,
+    memo::Special,
 };
 
 /// The longest that a hold can last.
@@ -75,8 +76,8 @@ impl Hold {
     /// Reads the answer to [`Self::request`].
     pub fn placed(&self, response: Response) -> Result<Placed, Error> {
         let placed = Placed::found(self.transfer.id(), response)?;
-        let same = |placed: &Placed| self.transfer.repeats(&placed.hold.transfer);
-        placed.filter(same).ok_or(Error::IdConflict)
+        let placed = placed.ok_or(Error::IdConflict(Difference::Kind))?;
+        self.transfer.check_repeats(&placed.hold.transfer).map(|()| placed)
     }
 
     /// Each of its legs, with the sum of `parts` on that account as its amount.

@@ -53,7 +53,7 @@
 //! Account 1 pays account 2 five dollars, and the client retries.
 //!
 //! ```
-//! use tally_ledger::{AccountId, Error, Leg, Status, Transfer, TransferId};
+//! use tally_ledger::{AccountId, Difference, Error, Leg, Status, Transfer, TransferId};
 //! use tally_types::{Attempt, DataRequest, Outcome, Record, Request, Response, Timestamp};
 //!
 //! let pay = |cents: i64| {
@@ -79,7 +79,7 @@
 //!
 //! // A retry gets the first outcome. The same id with another amount is an error.
 //! assert_eq!(pay(500)?.receipt(answer())?.timestamp, Timestamp(1000));
-//! assert_eq!(pay(600)?.receipt(answer()), Err(Error::IdConflict));
+//! assert_eq!(pay(600)?.receipt(answer()), Err(Error::IdConflict(Difference::Legs)));
 //! # Ok::<(), Error>(())
 //! ```
 //!

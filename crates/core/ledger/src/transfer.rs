@@ -9,7 +9,7 @@ use tally_types::{
 };
 
 use crate::{
-    AccountId, Currency, Error, HoldEnding, Invalid, Receipt, State,
+    AccountId, Currency, Difference, Error, HoldEnding, Invalid, Receipt, State,
     extras::Extras,
     keys::{self, Step},
     memo,
@@ -198,26 +198,34 @@ impl Transfer {
     pub fn receipt(&self, response: Response) -> Result<Receipt, Error> {
         let Response::Record(Some(record)) = response else { return Err(Error::Unintelligible) };
         if memo::is_special(&record.memo) {
-            return Err(Error::IdConflict);
+            return Err(Error::IdConflict(Difference::Kind));
         }
         if self.extras.is_some() || memo::has_extras(&record.memo) {
             let first = Self::from_memo(self.id.clone(), &record.memo);
             let first = first.or(Err(Error::Unintelligible))?;
-            return if self.repeats(&first) {
-                first.receipt_from(&record)
-            } else {
-                Err(Error::IdConflict)
-            };
+            self.check_repeats(&first)?;
+            return first.receipt_from(&record);
         }
         let (legs, _) = memo::decode(&record.memo).ok_or(Error::Unintelligible)?;
-        if legs == self.legs { self.receipt_from(&record) } else { Err(Error::IdConflict) }
+        if legs == self.legs {
+            self.receipt_from(&record)
+        } else {
+            Err(Error::IdConflict(Difference::Legs))
+        }
     }
 
-    /// Whether it is a retry of `first`, which has the same payer and id.
-    pub(crate) fn repeats(&self, first: &Self) -> bool {
-        self.legs == first.legs
-            && self.reference() == first.reference()
-            && self.reverses() == first.reverses()
+    /// Checks that it is a retry of `first`, which has the same payer and id.
+    pub(crate) fn check_repeats(&self, first: &Self) -> Result<(), Error> {
+        let difference = if self.legs != first.legs {
+            Difference::Legs
+        } else if self.reference() != first.reference() {
+            Difference::Reference
+        } else if self.reverses() != first.reverses() {
+            Difference::Reverses
+        } else {
+            return Ok(());
+        };
+        Err(Error::IdConflict(difference))
     }
 
     /// The request that looks a transfer up.

@@ -71,7 +71,10 @@ fn a_reused_id_conflicts_only_if_the_legs_differ() {
     let answer = record(&first, Outcome::Committed);
     let annotated = first.with_metadata("again").unwrap();
     assert_eq!(annotated.receipt(answer.clone()).unwrap().status, Status::Committed);
-    assert_eq!(transfer(&[(1, -6), (2, 6)]).unwrap().receipt(answer), Err(Error::IdConflict));
+    assert_eq!(
+        transfer(&[(1, -6), (2, 6)]).unwrap().receipt(answer),
+        Err(Error::IdConflict(Difference::Legs))
+    );
 }
 
 #[test]
@@ -98,8 +101,8 @@ fn opening_again_succeeds_only_with_the_same_settings() {
         NewAccount::new(AccountId(1)).opened(Response::Written { timestamp: Timestamp(9), refusal })
     };
     assert_eq!(found(b"USD\0", 0), Ok(Opened { timestamp: Timestamp(9), created: false }));
-    assert_eq!(found(b"EUR\0", 0), Err(Error::IdConflict));
-    assert_eq!(found(b"USD\0", i64::MIN), Err(Error::IdConflict));
+    assert_eq!(found(b"EUR\0", 0), Err(Error::IdConflict(Difference::Currency)));
+    assert_eq!(found(b"USD\0", i64::MIN), Err(Error::IdConflict(Difference::AllowNegative)));
 }
 
 #[test]

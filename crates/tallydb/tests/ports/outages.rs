@@ -6,7 +6,7 @@ use serde_json::{Value, json};
 use tally_lab::Options;
 use tally_types::NodeId;
 
-use crate::{Cluster, eventually, security::Secure, send_once};
+use crate::{Cluster, eventually, security::Secure, send_once, transfer};
 
 /// A command's exit code, and all that it printed.
 fn tallydb(words: &str) -> (i32, String) {
@@ -113,4 +113,21 @@ fn a_command_without_credentials_is_told_of_tls() {
 fn every_missing_setting_is_named_at_once() {
     let (_, said) = tallydb("start");
     assert!(said.contains("`cluster`, `id`, `seeds`, `time_servers`"), "{said}");
+}
+
+#[test]
+fn a_conflict_says_what_differs_and_a_read_of_the_past_says_that_it_is_one() {
+    let cluster = Cluster::start(1);
+    let detail = |path, body| cluster.post(path, body).expect(409)["detail"].to_string();
+    assert!(detail("/v1/transfers", transfer("funding", 1, 2, 999)).contains("other legs"));
+    assert!(
+        detail("/v1/accounts", json!({"id": 2, "currency": "EUR"})).contains("another currency")
+    );
+
+    let opened = cluster.post("/v1/accounts", json!({"id": 7})).ok();
+    let before = opened["timestamp"].as_str().unwrap().parse::<u64>().unwrap() - 1;
+    for query in [format!("?at={before}"), format!("/entries?through={before}")] {
+        let said = cluster.get(&format!("/v1/accounts/7{query}")).expect(404)["detail"].to_string();
+        assert!(said.contains("it may have been opened since"), "{said}");
+    }
 }

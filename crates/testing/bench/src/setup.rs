@@ -130,7 +130,7 @@ async fn open(client: &Client, accounts: Vec<NewAccount>) -> Result<(), Error> {
         let mut result = Ok(());
         for (answer, account) in client.open_accounts(&accounts).await.into_iter().zip(accounts) {
             match answer {
-                Ok(_) | Err(Error::IdConflict) => {}
+                Ok(_) | Err(Error::IdConflict(_)) => {}
                 Err(error) if error.is_passing() => {
                     unopened.lock().push(account);
                     result = Err(error);

@@ -106,7 +106,7 @@ impl PendingRequest {
             Err(_) if !first => Ending::RepeatFailed,
             Ok(Receipt { status: Status::Committed, .. }) => Ending::Committed,
             Ok(_) => Ending::Declined,
-            Err(Error::IdConflict) => Ending::IdConflict,
+            Err(Error::IdConflict(_)) => Ending::IdConflict,
             Err(error) => Ending::Failed(error.code()),
         };
         if let Err(error) = answer {

@@ -211,7 +211,7 @@ async fn resend<T, F: Future<Output = Result<T, Error>>>(
 ) -> Result<(), Error> {
     loop {
         match send().await {
-            Ok(_) | Err(Error::IdConflict) => return Ok(()),
+            Ok(_) | Err(Error::IdConflict(_)) => return Ok(()),
             Err(Error::Overloaded) => client.runtime().sleep(ms(50)).await,
             Err(error) => return Err(error),
         }

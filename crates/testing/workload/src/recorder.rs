@@ -115,7 +115,7 @@ pub fn terms(code: Currency, allow_negative: bool) -> check::Terms {
 pub fn failure(error: &Error) -> Failure {
     match error {
         Error::OutcomeUnknown | Error::Unintelligible => Failure::Unknown,
-        Error::IdConflict => Failure::Conflict,
+        Error::IdConflict(_) => Failure::Conflict,
         Error::Invalid(_)
         | Error::Denied(_)
         | Error::Overloaded

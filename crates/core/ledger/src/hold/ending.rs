@@ -20,7 +20,7 @@ use tally_types::{
 
 use super::{Hold, Placed, done_by, record};
 use crate::{
-    AccountId, Error, Invalid, Leg, Reason, Receipt, Status, Transfer, TransferId,
+    AccountId, Difference, Error, Invalid, Leg, Reason, Receipt, Status, Transfer, TransferId,
     keys::{self, Allowance, Step},
     memo::{self, EndingMemo, Special},
     receipt::Blame,
@@ -303,11 +303,11 @@ impl HoldEnding {
     /// decline for [`Reason::HoldExpired`] must go through [`Self::explain`].
     pub fn receipt(&self, response: Response) -> Result<Receipt, Error> {
         let record = record(response)?.ok_or(Error::Unintelligible)?;
-        let (first, receipt) =
-            Self::from_record(self.id().clone(), &record)?.ok_or(Error::IdConflict)?;
+        let (first, receipt) = Self::from_record(self.id().clone(), &record)?
+            .ok_or(Error::IdConflict(Difference::Kind))?;
         let is_retry = (&first.hold, &first.capture) == (&self.hold, &self.capture)
             && (first.amounts == self.amounts || first.is_rest && self.is_rest);
-        if is_retry { Ok(receipt) } else { Err(Error::IdConflict) }
+        if is_retry { Ok(receipt) } else { Err(Error::IdConflict(Difference::Capture)) }
     }
 
     /// Why a hold was no longer in force, given all its captures and its void.

@@ -78,7 +78,7 @@ visit("an auditor follows a statement to the books at that moment", async ({ pag
     post("v1/transfers", { id, legs: [{ account: mint, amount: `-${amount}` }, { account: wallet, amount }] });
   await post("v1/accounts/batch", { accounts: [{ id: mint, allow_negative: true }, { id: wallet }] });
   await pay("<b>first</b>", "9007199254740993");
-  for (let i = 0; i < 25; i++) await pay(`later-${i}`, "1");
+  for (let i = 0; i < 25; i++) await pay(`later-${i}-${"x".repeat(64)}`, "1");
   await post("v1/accounts", { id: 7 });
 
   await page.setViewportSize({ width: 1200, height: 1000 });
@@ -93,6 +93,8 @@ visit("an auditor follows a statement to the books at that moment", async ({ pag
   await page.getByRole("button", { name: "Older entries" }).click();
   const first = page.locator("tr", { hasText: "<b>first</b>" });
   assert.match(await first.innerText(), /\+90,071,992,547,409\.93/);
+  const hiddenWidth = page.locator("#view-statement .scrolls").evaluate(card => card.scrollWidth - card.clientWidth);
+  assert.equal(await hiddenWidth, 0, "the balances are cut off");
 
   const moment = await first.getByRole("link").first().innerText();
   await first.getByRole("link").first().click();

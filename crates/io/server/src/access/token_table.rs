@@ -3,7 +3,7 @@
 use std::{collections::BTreeMap, sync::Arc};
 
 use serde::{Deserialize, Serialize};
-use tally_client::{Client, Cluster, Error, Invalid, Via, When};
+use tally_client::{Client, Cluster, Difference, Error, Invalid, Via, When};
 use tally_security::{Role, TokenHash};
 use tally_types::{Action, DataRequest, Expect, Key, Map, Op, Response, TOKENS_KEY, Value, wire};
 
@@ -69,7 +69,7 @@ impl TokenTable {
     pub async fn add(client: &Client, holder: &Holder, hash: TokenHash) -> Result<(), Error> {
         let (name, entry) = (&holder.name, (holder.role, hash));
         let add = |table: &mut Self| match table.tokens.insert(name.clone(), entry) {
-            Some(old) if old != entry => Err(Error::IdConflict),
+            Some(old) if old != entry => Err(Error::IdConflict(Difference::Other)),
             None if table.tokens.len() > MAX_TOKENS => {
                 Err(Invalid::new("name", format!("there are {MAX_TOKENS} tokens already")).into())
             }

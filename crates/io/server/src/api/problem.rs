@@ -82,7 +82,7 @@ impl From<Error> for Problem {
     fn from(error: Error) -> Self {
         let (status, field) = match &error {
             Error::Invalid(invalid) => (StatusCode::BAD_REQUEST, Some(invalid.field.clone())),
-            Error::IdConflict => (StatusCode::CONFLICT, None),
+            Error::IdConflict(_) => (StatusCode::CONFLICT, None),
             Error::Denied(Denial::Unauthenticated) => (StatusCode::UNAUTHORIZED, None),
             Error::Denied(Denial::Forbidden) => (StatusCode::FORBIDDEN, None),
             Error::Overloaded => (StatusCode::TOO_MANY_REQUESTS, None),

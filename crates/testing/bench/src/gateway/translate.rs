@@ -3,8 +3,8 @@
 
 use tally_checker::Op;
 use tally_client::{
-    AccountId, Denial, Entry, Error, Invalid, Leg, NewAccount, Opened, Reason, Receipt, Status,
-    Timestamp, Transfer, TransferId, When,
+    AccountId, Denial, Difference, Entry, Error, Invalid, Leg, NewAccount, Opened, Reason, Receipt,
+    Status, Timestamp, Transfer, TransferId, When,
 };
 use tally_server::proto::{self, stream_answer::Reply, stream_request::Call};
 use tally_workload::recorder as record;
@@ -148,7 +148,7 @@ fn error(reply: Reply) -> Error {
         Error::Unavailable,
         Error::ClockUncertain,
         Error::OutcomeUnknown,
-        Error::IdConflict,
+        Error::IdConflict(Difference::Other),
         Denial::Unauthenticated.into(),
         Denial::Forbidden.into(),
         Invalid::new(problem.field(), &*problem.detail).into(),
