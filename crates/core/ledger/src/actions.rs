@@ -14,8 +14,6 @@
 //!
 //! Only a server writes these rows, since only it knows who is calling.
 
-use std::net::SocketAddr;
-
 use serde::{Deserialize, Serialize};
 use tally_types::{
     Action, Contents, DIRECTORY_PREFIX, DataRequest, DirectoryRequest, Duty, Expect, Key, NodeId,
@@ -33,8 +31,8 @@ const CLUSTER_PREFIX: [u8; 2] = [DIRECTORY_PREFIX, b'u'];
 pub struct Actor {
     /// The name of its token. `None` in a cluster that has no tokens.
     pub name: Option<String>,
-    /// Where its connection came from.
-    pub address: SocketAddr,
+    /// The address and port that its connection came from.
+    pub address: String,
 }
 
 /// Something that the log records.

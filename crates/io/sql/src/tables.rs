@@ -208,24 +208,24 @@ const ENDINGS: Table<(HoldEnding, Receipt)> = Table {
     },
 };
 
-/// Each comes with its caller's address and its details, as text.
-const ACTIONS: Table<(LoggedAction, String, String)> = Table {
+/// Each comes with its details.
+const ACTIONS: Table<(LoggedAction, String)> = Table {
     columns: &[
-        ("timestamp", Number(|(it, ..)| it.timestamp.0)),
-        ("time", Time(|(it, ..)| it.timestamp)),
-        ("caller", MaybeText(|(it, ..)| it.actor.name.as_deref())),
-        ("address", Text(|(_, address, _)| address)),
-        ("action", Text(|(it, ..)| it.operation.describe().0)),
-        ("account", MaybeId(|(it, ..)| Some(it.operation.account()?.0))),
-        ("details", Text(|(.., details)| details)),
-        ("status", Text(|(it, ..)| it.operation.status())),
+        ("timestamp", Number(|(it, _)| it.timestamp.0)),
+        ("time", Time(|(it, _)| it.timestamp)),
+        ("caller", MaybeText(|(it, _)| it.actor.name.as_deref())),
+        ("address", Text(|(it, _)| &it.actor.address)),
+        ("action", Text(|(it, _)| it.operation.describe().0)),
+        ("account", MaybeId(|(it, _)| Some(it.operation.account()?.0))),
+        ("details", Text(|(_, details)| details)),
+        ("status", Text(|(it, _)| it.operation.status())),
     ],
     source: Source::ActionLog(|page, _| {
         let Scanned::Versions(versions) = page else { return Err(Error::Unintelligible) };
         let rows = versions.iter().map(|(_, version)| {
             let action = LoggedAction::from_version(version)?;
-            let (address, (_, details)) = (action.actor.address, action.operation.describe());
-            Ok((action, address.to_string(), details))
+            let (_, details) = action.operation.describe();
+            Ok((action, details))
         });
         rows.collect()
     }),

@@ -154,7 +154,7 @@ async fn a_client_cannot_write_to_the_log_itself() {
     let cluster = Cluster::start(1);
     let client = tally_client::Client::connect([cluster.node(1).grpc.to_string()]).await.unwrap();
     let account = client.balance(AccountId(2), When::Now).await.unwrap().value.unwrap();
-    let actor = Actor { name: Some("mallory".into()), address: cluster.node(1).grpc };
+    let actor = Actor { name: Some("mallory".into()), address: "10.0.0.1:1".into() };
     let honest = Amendment::new(&account, id("a"), Change::Freeze).unwrap().request();
     let Request::Data(DataRequest::Commit(transaction)) = &honest else { panic!() };
     let mut signed = (**transaction).clone();

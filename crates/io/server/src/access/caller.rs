@@ -109,7 +109,7 @@ impl Caller {
     }
 
     fn actor(&self) -> Actor {
-        Actor { name: self.name.as_deref().map(String::from), address: self.address }
+        Actor { name: self.name.as_deref().map(String::from), address: self.address.to_string() }
     }
 }
 

@@ -27,7 +27,7 @@ impl From<actions::LoggedAction> for LoggedAction {
         Self {
             timestamp: timestamp.0,
             caller: actor.name,
-            address: actor.address.to_string(),
+            address: actor.address,
             action: action.into(),
             account: operation.account().map(|account| account.0),
             details,
