@@ -27,7 +27,7 @@ mod time_server;
 mod tokens;
 mod transfers;
 
-use std::{io, process::ExitCode};
+use std::process::ExitCode;
 
 use clap::{CommandFactory, Parser};
 use remote::Remote;
@@ -159,8 +159,9 @@ impl Command {
             Self::Node(remote) => remote.run(),
             Self::Status(remote) => remote.run(),
             Self::Completions { shell } => {
-                clap_complete::generate(shell, &mut Self::command(), "tallydb", &mut io::stdout());
-                Ok(())
+                let mut script = Vec::new();
+                clap_complete::generate(shell, &mut Self::command(), "tallydb", &mut script);
+                output::Output::default().print(String::from_utf8(script)?, serde_json::Value::Null)
             }
             Self::Bench(args) => {
                 memory::keep_ready(256 << 20);

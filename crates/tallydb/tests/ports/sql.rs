@@ -318,6 +318,18 @@ fn jdbc_works() {
 }
 
 #[test]
+fn the_information_schema_has_postgres_names_for_types() {
+    let cluster = Cluster::start(1);
+    let types = "SELECT DISTINCT c.data_type FROM information_schema.columns c \
+        WHERE table_schema = 'public' ORDER BY 1";
+    let expected = "ARRAY\nbigint\nboolean\nnumeric\ntext\ntimestamp with time zone";
+    assert_eq!(cluster.sql(types), expected);
+    let one = "SELECT columns.data_type FROM information_schema.columns \
+        WHERE table_name = 'accounts' AND column_name = 'balance'";
+    assert_eq!(cluster.sql(one), "numeric");
+}
+
+#[test]
 fn the_action_log_is_a_table() {
     let cluster = Cluster::start(1);
     cluster.post("/v1/admin/split", json!({"account": 2})).ok();

@@ -14,7 +14,7 @@ use datafusion::{
             JoinOperator, ObjectName, Query, Select, SelectItem, SetExpr, TableFactor, Value,
             VisitMut, VisitorMut,
         },
-        dialect::PostgreSqlDialect,
+        dialect::{GenericDialect, PostgreSqlDialect},
         parser::Parser,
     },
 };
@@ -71,6 +71,19 @@ const SUBSTITUTES: &[(&str, &str)] = &[
         "SELECT nspname FROM pg_namespace WHERE nspname IN ('pg_catalog', 'public') ORDER BY 1",
     ),
 ];
+
+/// What `information_schema.columns` stands for. DataFusion's own has Arrow's names for types.
+const COLUMNS: &str = "(SELECT * REPLACE (CASE
+        WHEN data_type LIKE 'Decimal%' THEN 'numeric'
+        WHEN data_type LIKE 'Timestamp%' THEN 'timestamp with time zone'
+        WHEN data_type LIKE 'List%' THEN 'ARRAY'
+        WHEN data_type LIKE 'Utf8%' THEN 'text'
+        WHEN data_type = 'Int64' THEN 'bigint'
+        WHEN data_type = 'Int32' THEN 'integer'
+        WHEN data_type = 'Int16' THEN 'smallint'
+        WHEN data_type = 'Float32' THEN 'real'
+        ELSE lower(data_type) END AS data_type)
+    FROM information_schema.columns) AS columns";
 
 const AGGREGATES: &[&str] =
     &["array_agg", "bool_and", "bool_or", "count", "max", "min", "string_agg"];
@@ -170,6 +183,10 @@ impl VisitorMut for Rewriter {
         ControlFlow::Continue(())
     }
 
+    fn post_visit_table_factor(&mut self, table: &mut TableFactor) -> ControlFlow<Self::Break> {
+        flow(translate_table(table))
+    }
+
     fn post_visit_expr(&mut self, expression: &mut Expr) -> ControlFlow<Self::Break> {
         flow(array::expand(expression).and_then(|()| translate(expression)))
     }
@@ -250,6 +267,21 @@ fn null_columns(items: &[SelectItem]) -> Option<Vec<SelectItem>> {
         alias: Ident::with_quote('"', name),
     };
     Some(names.into_iter().map(column).collect())
+}
+
+fn translate_table(table: &mut TableFactor) -> Result<()> {
+    let TableFactor::Table { name, alias: given, .. } = table else { return Ok(()) };
+    let parts = name.0.iter().rev().filter_map(|part| part.as_ident()).map(folded);
+    if !parts.take(2).eq(["columns", "information_schema"]) {
+        return Ok(());
+    }
+    let parser = Parser::new(&GenericDialect).try_with_sql(COLUMNS);
+    let mut view = parser.and_then(|mut it| it.parse_table_factor()).map_err(unsupported)?;
+    if let TableFactor::Derived { alias, .. } = &mut view {
+        *alias = given.take().or(alias.take());
+    }
+    *table = view;
+    Ok(())
 }
 
 fn translate(expression: &mut Expr) -> Result<()> {
