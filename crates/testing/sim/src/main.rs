@@ -47,7 +47,14 @@ struct Args {
 #[derive(clap::Subcommand)]
 enum Command {
     Scale(Scale),
-    Traffic(Traffic),
+    /// Offers a hostile load to five healthy nodes, checks the history, and prints the latencies
+    Traffic {
+        #[command(flatten)]
+        traffic: Traffic,
+        /// Simulate nothing, and print the load for `tallydb bench --trace FILE --ranges 10`
+        #[arg(long, conflicts_with_all = ["apart", "round_trip"])]
+        print_trace: bool,
+    },
 }
 
 fn parse_seeds(text: &str) -> Result<Range<u64>, &'static str> {
@@ -76,7 +83,8 @@ fn main() -> ExitCode {
     let args = Args::parse();
     match &args.command {
         Some(Command::Scale(scale)) => _ = scale.run(),
-        Some(Command::Traffic(traffic)) => println!("{}", traffic.run()),
+        Some(Command::Traffic { traffic, print_trace: true }) => print!("{}", traffic.trace()),
+        Some(Command::Traffic { traffic, .. }) => println!("{}", traffic.run()),
         None => return run_seeds(&args),
     }
     ExitCode::SUCCESS

@@ -1,6 +1,8 @@
 //! Loads that fight over scarce money. Nodes here take no time to compute, so each delay that
 //! shows is the protocol's own.
 
+mod trace;
+
 use std::{fmt, time::Duration};
 
 use futures::future::{join_all, try_join_all};
@@ -81,26 +83,23 @@ pub struct Latencies {
     pub failed: usize,
 }
 
+/// A transfer, the account that is read at the same moment, and the time until the next transfer.
+struct Arrival {
+    transfer: Transfer,
+    read: AccountId,
+    pause: Duration,
+}
+
 impl Traffic {
     /// Runs it. A wrong answer is a panic.
     pub fn run(&self) -> Latencies {
         let mut scene = self.scene();
-        let mut generator = TransferGenerator {
-            shape: self.shape,
-            crowd: self.crowd,
-            rng: Rng::new(0),
-            made: 0,
-            last: None,
-        };
         let mut requests = Vec::new();
-        for number in 0..u64::from(self.rate) * u64::from(self.millis) / 1000 {
-            let is_hostile = number % 2 == 0;
-            let transfer = if is_hostile { generator.hostile() } else { generator.bystander() };
-            let read = generator.rng.pick(transfer.legs()).account;
+        for Arrival { transfer, read, pause } in self.arrivals() {
             let client = scene.client.clone();
             let request = time(client, transfer, read);
             requests.push(scene.client.runtime().spawn(request));
-            scene.run_for(generator.rng.up_to(Duration::from_secs(2) / self.rate));
+            scene.run_for(pause);
         }
 
         let mut all = Latencies::default();
@@ -120,6 +119,19 @@ impl Traffic {
         }
         scene.verify();
         all
+    }
+
+    /// The load. Hostile transfers and bystanders take turns, in that order.
+    fn arrivals(&self) -> impl Iterator<Item = Arrival> {
+        let (shape, crowd, rng) = (self.shape, self.crowd, Rng::new(0));
+        let mut generator = TransferGenerator { shape, crowd, rng, made: 0, last: None };
+        (0..u64::from(self.rate) * u64::from(self.millis) / 1000).map(move |number| {
+            let is_hostile = number % 2 == 0;
+            let transfer = if is_hostile { generator.hostile() } else { generator.bystander() };
+            let read = generator.rng.pick(transfer.legs()).account;
+            let pause = generator.rng.up_to(Duration::from_secs(2) / self.rate);
+            Arrival { transfer, read, pause }
+        })
     }
 
     fn scene(&self) -> Scene {
