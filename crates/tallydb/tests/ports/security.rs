@@ -15,7 +15,7 @@ use tally_client::{
 };
 use tally_lab::{Lab, Partition};
 use tally_security::{Authority, Role};
-use tally_server::proto::{Done, stream_request::Call};
+use tally_server::proto::{Done, ledger_stream_client::LedgerStreamClient, stream_request::Call};
 use tally_types::{Action, DataRequest, Expect, Failure, Key, NodeId, Op, TOKENS_KEY};
 use tonic::{
     Code,
@@ -329,6 +329,21 @@ async fn a_stream_keeps_to_its_role_and_ends_with_its_token() {
         break ending;
     };
     assert_eq!(ending.code(), Code::Unauthenticated);
+}
+
+#[tokio::test]
+async fn one_token_cannot_take_every_stream() {
+    let secure = Secure::start(1);
+    let node = secure.0.node(1);
+    let [auditor, app] = [Role::Auditor, Role::App].map(|it| secure.credentials(&secure.token(it)));
+    let channel = tally_client::grpc::channel(&node.grpc.to_string(), Some(&auditor)).await;
+    let (mut client, mut open) = (LedgerStreamClient::new(channel.unwrap()), Vec::new());
+    while let Ok(stream) = client.exchange(futures::stream::pending()).await {
+        open.push(stream);
+    }
+    assert_eq!(open.len(), 96);
+    let mut app = Exchange::open(&node, Some(&app)).await;
+    assert_eq!(gist(&app.ask(stream::read(0)).await.unwrap()), "0");
 }
 
 #[test]

@@ -6,6 +6,8 @@
 //! The memory of all streams together is bounded. Only so many are open, each holds one message and
 //! decodes a request only to start it, and their windows share a limit.
 
+mod slots;
+
 use std::{future, sync::Arc, time::Instant};
 
 use axum::{body::Body, http};
@@ -17,7 +19,6 @@ use prost::{
 };
 use tally_client::Error;
 use tally_types::Overload;
-use tokio::sync::{Semaphore, SemaphorePermit};
 use tokio_util::sync::CancellationToken;
 use tonic::{
     Request, Response, Status, Streaming,
@@ -26,6 +27,7 @@ use tonic::{
 };
 use tonic_prost::ProstEncoder;
 
+use self::slots::{Slot, Slots};
 use crate::{
     access::{Caller, Grant},
     api::{Api, Window},
@@ -37,8 +39,8 @@ pub const PATH: &str = "/tallydb.v1.LedgerStream/Exchange";
 const MAX_REQUESTS_BYTES: usize = 1 << 20;
 /// Other tasks get a turn after this many of a message's requests have been started.
 const REQUESTS_PER_TURN: usize = 1024;
-/// Permits for the streams that the process has open.
-static OPEN_STREAMS: Semaphore = Semaphore::const_new(128);
+/// The streams that the process has open.
+static OPEN_STREAMS: Slots = Slots::new(128);
 
 type Answers = BoxStream<'static, Result<StreamAnswers, Status>>;
 
@@ -70,11 +72,11 @@ impl LedgerStream {
         &self,
         request: Request<Streaming<Unstarted>>,
     ) -> Result<Response<Answers>, Status> {
-        let permit = OPEN_STREAMS.try_acquire();
-        let permit = permit.map_err(|_| Problem::overloaded(Overload::OpenStreams))?;
         let (_, mut extensions, messages) = request.into_parts();
         let window = Window::new(self.api.clone(), Caller::of(&extensions));
         let (grant, stop) = (extensions.remove::<Grant>(), self.stop.clone());
+        let slot = OPEN_STREAMS.take(grant.as_ref().map(|grant| grant.holder.name.clone()));
+        let slot = slot.ok_or_else(|| Problem::overloaded(Overload::OpenStreams))?;
         let cut_off = async move {
             let lapse = stop.run_until_cancelled(Grant::lapse(grant.as_ref())).await;
             let problem = lapse
@@ -89,7 +91,7 @@ impl LedgerStream {
             window,
             cut_off: cut_off.boxed(),
             ending: None,
-            _permit: permit,
+            _slot: slot,
         };
         let answers = stream::unfold(Box::new(exchange), async |mut exchange| {
             Some((exchange.next().await?, exchange))
@@ -106,7 +108,7 @@ struct Exchange {
     cut_off: BoxFuture<'static, Status>,
     /// How the stream ends once its window is empty. No request is started after this is known.
     ending: Option<Result<(), Status>>,
-    _permit: SemaphorePermit<'static>,
+    _slot: Slot<'static>,
 }
 
 impl Exchange {
