@@ -87,6 +87,8 @@ enum Drill {
     PausedLeader,
     /// The busiest leaseholder is killed, frozen, made deaf, and cut off along with its zone
     Failover,
+    /// Every node is killed, and all are started again
+    Blackout,
     /// Links break: one, in one direction or both; between two zones; as a bridge; as a chain
     BrokenLinks,
     /// Half of the ranges lose their majority, first without the directory and then with it
@@ -106,6 +108,7 @@ pub fn run(dir: Option<&Path>, args: &Args) -> anyhow::Result<()> {
         Drill::StalledClock => (5, clocks::run),
         Drill::PausedLeader => (10, failover::run),
         Drill::Failover => (5, outages::run),
+        Drill::Blackout => (5, outages::blackout),
         Drill::BrokenLinks => (5, links::run),
         Drill::NoMajority => (10, majority::run),
     };

@@ -1,4 +1,5 @@
-//! How long clients wait when a leaseholder fails, in each of the ways in which it can.
+//! How long clients wait when a leaseholder fails, in each of the ways in which it can, and when
+//! all nodes fail at once.
 
 use anyhow::Context;
 use tally_bench::Workload;
@@ -91,5 +92,30 @@ pub fn run(rig: &Rig) -> anyhow::Result<Report> {
         figures.push(Figure::new("and when it comes back", slowest(after), "s").at_most(0.7));
     }
     figures.push(Figure::failures(&load));
+    rig.report(load, figures)
+}
+
+pub fn blackout(rig: &Rig) -> anyhow::Result<Report> {
+    let ((killed, started), load) = rig.under_load("--timeout 20s", |trial| {
+        trial.settle(SETTLE_TIMEOUT)?;
+        let nodes = Vec::from_iter(trial.nodes()?.iter().map(|node| node.id));
+        trial.announce("every node is killed");
+        nodes.iter().try_for_each(|node| trial.kill(*node))?;
+        let killed = trial.now();
+        trial.sleep(0.2);
+        let started = trial.announce("all are started");
+        nodes.iter().try_for_each(|node| trial.start(*node))?;
+        trial.await_ready()?;
+        trial.sleep(2.0 * RECOVERY);
+        Ok((killed, started))
+    })?;
+    let transfer_log = rig.transfer_log()?;
+    let waiting = transfer_log.sent(&(killed..started));
+    let ends = || waiting.iter().filter(|sent| sent.failure.is_none()).map(|it| it.end - started);
+    let figures = vec![
+        Figure::new("time to serve again", ends().min_by(f64::total_cmp), "s").at_most(2.0),
+        Figure::new("time to answer all that waited", ends().max_by(f64::total_cmp), "s"),
+        Figure::count("failed transfers", load.failed as usize),
+    ];
     rig.report(load, figures)
 }
