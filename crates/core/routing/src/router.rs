@@ -444,6 +444,10 @@ impl<T> Router<T> {
             }
             // An earlier copy may yet be answered.
             Rejection::Overloaded(_) if is_too_late && pending.may_have_written() => {}
+            // Only a leaseholder says this. Another copy would go ahead of those that wait there.
+            Rejection::Overloaded(Overload::CrowdedAccount) if pending.is_unwritten() => {
+                self.finish(now, serial, Err(Failure::Overloaded));
+            }
             // It may be the relay's own trouble. The leaseholder will say if it is not.
             Rejection::Overloaded(_) | Rejection::Unavailable | Rejection::ClockUncertain
                 if pending.relayed =>

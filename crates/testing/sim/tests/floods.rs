@@ -17,7 +17,11 @@ const NEIGHBOURS: u64 = 20;
 type Sent = Vec<RemoteHandle<Result<Receipt, Error>>>;
 
 fn scene() -> Scene {
-    let mut scene = Scene::new(&Layout::plain(5), &[(ALICE, 2), (BOB, 3), (CAROL, 4)]);
+    scene_of(&Layout::plain(5))
+}
+
+fn scene_of(layout: &Layout) -> Scene {
+    let mut scene = Scene::new(layout, &[(ALICE, 2), (BOB, 3), (CAROL, 4)]);
     for account in [ALICE, BOB, CAROL].into_iter().flat_map(|it| it + 1..=it + NEIGHBOURS) {
         scene.ask(async move |client| client.open(NewAccount::new(AccountId(account))).await);
         scene.pay(BANK.0, account, 10).result.unwrap();
@@ -64,6 +68,22 @@ fn a_flood_on_slow_disks_is_refused_and_what_is_refused_never_takes_effect() {
     set_sync_time(&mut scene, ms(1));
     assert_eq!(scene.balance(BOB), Scene::FUNDS + committed);
     scene.verify();
+}
+
+/// The client's relay is node 2, which is Alice's leaseholder and not Bob's.
+#[test]
+fn a_flood_that_comes_through_a_relay_waits_at_its_accounts_bulkhead() {
+    for (payer, leaseholder) in [(ALICE, NodeId(2)), (BOB, NodeId(3))] {
+        let mut scene = scene_of(&Layout { relays: true, ..Layout::plain(5) });
+        scene.run_for(ms(1500));
+        set_sync_time(&mut scene, ms(100));
+        let sent = flood(&mut scene, 4000, |_| vec![(payer, -1), (CAROL, 1)]);
+        scene.run_for(ms(5));
+        assert_eq!(scene.status(leaseholder).unwrap().waiting, 4000 - 2048);
+        assert_eq!(certain_answers(&mut scene, sent), (4000, 0));
+        set_sync_time(&mut scene, ms(1));
+        scene.verify();
+    }
 }
 
 #[test]

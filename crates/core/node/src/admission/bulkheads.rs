@@ -82,7 +82,7 @@ impl Bulkheads {
         must_wait: impl Fn(&Self, Compartment) -> bool,
         refusals: &mut Refusals,
     ) -> Option<Applicant> {
-        // A call that is only passing through a relay takes up nothing on this node.
+        // A call that is to be relayed takes its permit at the leaseholder.
         let (Request::Data(DataRequest::Commit(transaction)), Forward::No) =
             (&applicant.call.request, applicant.call.forward)
         else {

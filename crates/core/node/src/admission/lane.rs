@@ -14,12 +14,12 @@ use tally_txn::{Caller, Origin};
 use tally_types::{Call, Overload, Uptime};
 
 use super::limits::{MAX_QUEUED, MAX_QUEUED_WHILE_STANDING, QUEUE_TIMEOUT, STANDING_QUEUE_MEMORY};
-use crate::ClientId;
 
 /// A client's call that the node has not yet taken.
 #[derive(Debug)]
 pub(crate) struct Applicant {
-    pub client: ClientId,
+    /// The client, or the relay that passed its call on.
+    pub origin: Origin,
     pub call: Call,
     pub arrived: Uptime,
     pub weight: usize,
@@ -28,12 +28,17 @@ pub(crate) struct Applicant {
 }
 
 impl Applicant {
-    pub fn new(client: ClientId, call: Call, arrived: Uptime) -> Self {
-        Self { client, weight: call.request.weight(), call, arrived, is_sparse: false }
+    pub fn new(origin: Origin, call: Call, arrived: Uptime) -> Self {
+        Self { origin, weight: call.request.weight(), call, arrived, is_sparse: false }
     }
 
     pub fn caller(&self) -> Caller {
-        Caller { origin: Origin::Client(self.client.0), id: self.call.id }
+        Caller { origin: self.origin, id: self.call.id }
+    }
+
+    /// A relay gives calls ids of its own, which do not tell.
+    fn is_repeat(&self) -> bool {
+        matches!(self.origin, Origin::Client(_)) && self.call.id.is_repeat()
     }
 }
 
@@ -70,7 +75,7 @@ impl Lane {
 
     /// Queues a call, or refuses it if there is no room.
     pub fn push(&mut self, now: Uptime, applicant: Applicant, refusals: &mut Refusals) {
-        let is_repeat = applicant.call.id.is_repeat();
+        let is_repeat = applicant.is_repeat();
         if self.is_standing(now) && !is_repeat && self.weight >= MAX_QUEUED_WHILE_STANDING {
             self.standing_until = now + STANDING_QUEUE_MEMORY;
             return refusals.push((applicant.caller(), self.reason));

@@ -106,6 +106,13 @@ impl AdmissionQueue {
         None
     }
 
+    /// Takes a call that has already had its turn at a relay, and gives it back unless it must wait
+    /// at a bulkhead.
+    #[inline]
+    pub fn offer_relayed(&mut self, now: Uptime, applicant: Applicant) -> Option<Applicant> {
+        self.bulkheads.enter(now, applicant, &mut self.refusals)
+    }
+
     /// Notes that a call has been answered, or refused.
     pub fn answered(&mut self, caller: Caller) {
         self.bulkheads.leave(caller);

@@ -8,7 +8,7 @@
 use std::{iter, slice};
 
 use tally_range::Replica;
-use tally_txn::Origin;
+use tally_txn::{Caller, Origin};
 use tally_types::{
     Call, DataRequest, Overload, ProtocolRequest, RangeRequest, Rejection, Request, Stage, Uptime,
 };
@@ -62,14 +62,26 @@ impl Node {
         };
         let mut served = 0;
         self.take_in_groups(&mut calls, prefetch, |node, call| {
-            let applicant = Applicant::new(client, call, at);
+            let applicant = Applicant::new(Origin::Client(client.0), call, at);
             if let Some(admitted) = node.admission.queue.offer(now, applicant) {
-                node.take_call(Origin::Client(client.0), admitted.call);
+                node.take_call(admitted.origin, admitted.call);
                 served += 1;
             }
         });
         if served > 0 {
             self.stopwatch.stage(Stage::Queue).add(now - at, served);
+        }
+    }
+
+    /// Serves a call at the end of its way through a relay, which may have been this node.
+    pub(super) fn serve_relayed(&mut self, caller: Caller, request: Request) {
+        if !matches!(request, Request::Data(DataRequest::Commit(_))) {
+            return self.serve(caller, request);
+        }
+        let now = self.host.uptime;
+        let applicant = Applicant::new(caller.origin, Call::new(caller.id, request), now);
+        if let Some(admitted) = self.admission.queue.offer_relayed(now, applicant) {
+            self.serve(caller, admitted.call.request);
         }
     }
 
@@ -89,7 +101,7 @@ impl Node {
         };
         self.take_in_groups(&mut admitted, prefetch, |node, admitted| {
             node.stopwatch.stage(Stage::Queue).add(now - admitted.arrived, 1);
-            node.take_call(Origin::Client(admitted.client.0), admitted.call);
+            node.take_call(admitted.origin, admitted.call);
         });
     }
 

@@ -135,6 +135,7 @@ impl Node {
             *taken = call.id;
             match self.is_saturated() {
                 true => self.reject(caller, Rejection::Overloaded(Overload::EngineBacklog)),
+                false if call.forward == Forward::No => self.serve_relayed(caller, call.request),
                 false => self.take_call(origin, call),
             }
         }
@@ -162,7 +163,7 @@ impl Node {
         let last_resort = guess.filter(|_| request.is_decision());
         let range = self.replicas.layout().find(key, at);
         match (range, range.map_or(Hop::Nowhere, |range| self.hop(range, guess)), last_resort) {
-            (_, Hop::Here, _) => self.serve(caller, request),
+            (_, Hop::Here, _) => self.serve_relayed(caller, request),
             (_, Hop::To(to), _) | (_, _, Some(to)) => {
                 self.forward(caller, request, to, Forward::No)
             }
@@ -242,7 +243,7 @@ impl Node {
     /// Passes a call on to `to`, for a caller that cannot reach that node itself.
     pub(super) fn pass_to(&mut self, caller: Caller, request: Request, to: NodeId) {
         if to == self.host.id {
-            self.serve(caller, request);
+            self.serve_relayed(caller, request);
         } else if self.relay.reaches(to, Uptime::ZERO) {
             reached("call took a detour");
             self.forward(caller, request, to, Forward::No);

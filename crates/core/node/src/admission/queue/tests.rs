@@ -1,9 +1,9 @@
 use std::{iter, ops::Range, time::Duration};
 
+use tally_txn::Origin;
 use tally_types::{Action, Call, CallId, Expect, Key, Op, Transaction, Value, When};
 
 use super::{super::limits::*, *};
-use crate::ClientId;
 
 const TURN: u64 = MAX_WEIGHT_PER_TURN as u64;
 const ACCOUNT: u64 = MAX_COMMITS_PER_ACCOUNT as u64;
@@ -35,7 +35,7 @@ fn payment(payer: u64, payee: u64) -> Request {
 }
 
 fn applicant(number: u64, copy: u64, request: Request, now: Uptime) -> Applicant {
-    Applicant::new(ClientId(1), Call::new(CallId(number << 8 | copy), request), now)
+    Applicant::new(Origin::Client(1), Call::new(CallId(number << 8 | copy), request), now)
 }
 
 impl Rig {
