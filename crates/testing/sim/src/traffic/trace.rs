@@ -41,7 +41,8 @@ impl Traffic {
 }
 
 fn transfer(due: Duration, id: u64, legs: impl IntoIterator<Item = (u64, i64)>) -> Value {
-    let legs = legs.into_iter().map(|(account, amount)| json!({"account": account, "amount": amount}));
+    let legs =
+        legs.into_iter().map(|(account, amount)| json!({"account": account, "amount": amount}));
     let (id, legs) = (format!("{id:016x}"), Vec::from_iter(legs));
     json!({"at_us": due.as_micros(), "op": "transfer", "id": id, "legs": legs})
 }
