@@ -48,6 +48,7 @@ pub enum Shape {
 
 /// Offers a hostile load to five healthy nodes, checks the history, and prints the latencies.
 #[derive(Clone, Debug, clap::Args)]
+#[group(id = "load")]
 pub struct Traffic {
     /// What the hostile half looks like.
     pub shape: Shape,
