@@ -2,8 +2,8 @@
 //!
 //! Each heartbeat response brings a [`HealthSample`] of the peer, and the node judges itself by
 //! comparison. A node whose disk is much slower than its peers', or whose clock is much less
-//! certain, is *unfit*, and transfers its leases away. A node whose disk hangs, or whose clock is
-//! unusable or in [`quarantine`], is *unable*, and does not serve.
+//! certain, is *unfit*, and transfers its leases away. If all disks are slow, leases stay where they
+//! are. A node whose disk hangs, or whose clock is unusable or in [`quarantine`], is *unable*, and does not serve.
 
 pub(crate) mod quarantine;
 
@@ -24,7 +24,7 @@ pub(crate) const PEER_HEALTH_TTL: Duration = Duration::from_millis(600);
 const UNFIT_AFTER: Duration = Duration::from_millis(500);
 /// A node takes leases again only once it has been healthy for this long.
 const UNFIT_COOLDOWN: Duration = Duration::from_secs(3);
-/// A log sync that has taken this long makes the node unfit.
+/// A log sync that has taken this long makes the node slow, or unfit if its peers are faster.
 const SLOW_SYNC: Duration = Duration::from_millis(400);
 /// A log sync that has taken this long makes the node unable to serve.
 const HUNG_SYNC: Duration = Duration::from_millis(1000);
@@ -54,6 +54,7 @@ pub(crate) struct HealthMonitor {
     hung: bool,
     worse_since: Option<Uptime>,
     unfit_until: Uptime,
+    slow_until: Uptime,
     /// When to test a disk that was slow, so that it does not seem healthy merely by being idle.
     retest_at: Option<Uptime>,
     pub draining: bool,
@@ -61,7 +62,7 @@ pub(crate) struct HealthMonitor {
 
 impl HealthMonitor {
     pub fn new(epsilon_limit: Duration, quiet_until: Timestamp) -> Self {
-        let (peers, hung, worse_since, unfit_until, draining) = Default::default();
+        let (peers, hung, worse_since, unfit_until, slow_until, draining) = Default::default();
         Self {
             reading: None,
             epsilon_limit,
@@ -73,6 +74,7 @@ impl HealthMonitor {
             hung,
             worse_since,
             unfit_until,
+            slow_until,
             retest_at: None,
             draining,
         }
@@ -134,9 +136,8 @@ impl HealthMonitor {
         self.hung = stalled > HUNG_SYNC;
 
         let epsilon = |sample: HealthSample| sample.clock.map_or(Duration::MAX, Interval::epsilon);
-        // When every disk stalls, as a shared one does, moving leases only adds to the trouble.
-        let slower = self.is_worse(own, |sample| sample.sync_time, 4, Duration::from_millis(20));
-        let worse = slower || self.is_worse(own, epsilon, 2, Duration::from_millis(8));
+        let slower = self.is_slower(own.sync_time);
+        let worse = slower || self.is_worse(epsilon(own), epsilon, 2, Duration::from_millis(8));
         if worse {
             self.worse_since.get_or_insert(now);
         } else {
@@ -153,18 +154,26 @@ impl HealthMonitor {
     /// a test of the disk.
     pub fn review_disk(&mut self, slowest: Duration, now: Uptime) -> bool {
         // Hysteresis: a disk that is near the limit must not flap between fit and unfit.
-        let limit = if now < self.unfit_until { SLOW_SYNC / 2 } else { SLOW_SYNC };
-        if slowest > limit {
-            self.unfit_until = now + UNFIT_COOLDOWN;
+        let was_slow = now < self.unfit_until.max(self.slow_until);
+        if slowest > if was_slow { SLOW_SYNC / 2 } else { SLOW_SYNC } {
+            self.slow_until = now + UNFIT_COOLDOWN;
+            if self.is_slower(slowest) {
+                self.unfit_until = self.slow_until;
+            }
             self.retest_at = Some(now + UNFIT_COOLDOWN / 2);
         }
         self.retest_at.take_if(|at| now >= *at).is_some()
     }
 
+    /// When every disk stalls, as a shared one does, moving leases only adds to the trouble.
+    fn is_slower(&self, sync_time: Duration) -> bool {
+        self.is_worse(sync_time, |sample| sample.sync_time, 4, Duration::from_millis(20))
+    }
+
     /// Whether a measure is well above that of the better half of the peers.
     fn is_worse(
         &self,
-        own: HealthSample,
+        own: Duration,
         measure: impl Fn(HealthSample) -> Duration,
         factor: u32,
         slack: Duration,
@@ -172,7 +181,7 @@ impl HealthMonitor {
         let bar = |health: &PeerHealth| {
             measure(health.sample).saturating_mul(factor).saturating_add(slack)
         };
-        let better = self.peers.values().filter(|health| measure(own) > bar(health)).count();
+        let better = self.peers.values().filter(|health| own > bar(health)).count();
         better > 0 && better * 2 >= self.peers.len()
     }
 
@@ -204,6 +213,8 @@ impl HealthMonitor {
             Fitness::Unable
         } else if self.draining || now.uptime < self.unfit_until {
             Fitness::Unfit
+        } else if now.uptime < self.slow_until {
+            Fitness::Slow
         } else {
             Fitness::Fit
         }

@@ -122,6 +122,8 @@ pub enum Fitness {
     Unable,
     /// The node leads only if no fit node can.
     Unfit,
+    /// The node's disk is slow, but so are its peers'. It takes no more leases, and keeps those it has.
+    Slow,
     /// The node is healthy, and should lead.
     Fit,
 }

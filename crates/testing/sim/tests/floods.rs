@@ -152,3 +152,24 @@ fn a_flood_on_slow_disks_gets_certain_answers_while_ranges_split_and_leases_move
     set_sync_time(&mut scene, ms(1));
     scene.verify();
 }
+
+/// Disks do not all turn slow at the same instant. The first node to notice must not hand its leases
+/// to one that is about to, since each transfer interrupts the range's commits for several syncs.
+#[test]
+fn no_lease_moves_in_a_flood_when_all_disks_turn_slow() {
+    let mut scene = scene();
+    let leases = |scene: &Scene| {
+        Vec::from_iter(scene.nodes().into_iter().map(|node| scene.status(node).unwrap().leases))
+    };
+    let before = leases(&scene);
+    set_sync_time(&mut scene, ms(400));
+    let accounts = [ALICE, BOB, CAROL];
+    let sent = flood(&mut scene, 50_000, |number| {
+        let [payer, payee] = [0, 1].map(|it| accounts[(number as usize + it) % 3]);
+        vec![(payer, -1), (payee + 1 + number % NEIGHBOURS, 1)]
+    });
+    assert!(certain_answers(&mut scene, sent).0 > 0);
+    assert_eq!(leases(&scene), before);
+    set_sync_time(&mut scene, ms(1));
+    scene.verify();
+}

@@ -146,6 +146,7 @@ impl<C: Copy> DirectoryLeader<C> {
                 None if silence >= self.policy.repair_after => NodeState::Lost,
                 _ if node.duty == Duty::Decommission => NodeState::Leaving,
                 None => NodeState::Silent,
+                Some(health) if !health.broken_links.is_empty() => NodeState::Unfit,
                 Some(health) if health.fit && silence <= MAX_REPORT_DELAY => NodeState::Fit,
                 Some(_) => NodeState::Unfit,
             };

@@ -3,7 +3,7 @@
 use tally_types::{Key, Position, Span};
 
 use super::{
-    ChangeKind, Freedom,
+    ChangeKind, Freedom, NodeState,
     cells::Cells,
     projection::{Projection, Range, RangeIndex},
 };
@@ -65,8 +65,11 @@ pub fn split(cluster: &mut Projection, cells: &Cells) {
             cluster.nodes[leader].is_isolating = true;
         }
     }
+    // A split stops its range for several syncs, which gains nothing if no node can take a half.
+    let can_spread = cluster.nodes.iter().any(|node| node.state == NodeState::Fit);
     let splits = cluster.ranges.iter().enumerate().filter_map(|(index, range)| {
-        let at = split_by_load(cluster, index, limits).or_else(|| split_by_size(range, limits))?;
+        let by_load = split_by_load(cluster, index, limits).filter(|_| can_spread);
+        let at = by_load.or_else(|| split_by_size(range, limits))?;
         (range.allows(Freedom::JustMoved) && !range.is_directory()).then_some((index, at))
     });
     for (index, at) in splits.take(MAX_SPLITS).collect::<Vec<_>>() {

@@ -33,8 +33,8 @@ pub struct NodeView {
 pub enum NodeState {
     /// The node takes replicas and leases.
     Fit,
-    /// The node says that it should hold no leases, or its report is late. It is given replicas
-    /// when they need a place, but not for balance.
+    /// The node says that it should take no leases, or it has a broken link, or its report is late.
+    /// It is given replicas when they need a place, but not for balance.
     Unfit,
     /// The node has stopped reporting, but may well be back.
     Silent,

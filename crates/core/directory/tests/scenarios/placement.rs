@@ -326,6 +326,22 @@ fn an_unfit_node_is_given_no_leases_until_it_recovers() {
 }
 
 #[test]
+fn nothing_is_done_about_load_while_every_node_is_unfit_or_has_a_broken_link() {
+    let mut toy = busy(5, 5);
+    settle(&mut toy, "at first");
+    (1..=3).for_each(|id| toy.node(id).fit = false);
+    (toy.node(4).broken_links, toy.node(5).broken_links) = (vec![NodeId(5)], vec![NodeId(4)]);
+    toy.run(seconds(2));
+    let before = toy.asked.len();
+    toy.traffic.heats.push(Heat(MERCHANT..MERCHANT + 1, 90_000.0));
+    toy.run(seconds(10));
+    assert_eq!(toy.asked.len(), before);
+    (4..=5).for_each(|id| toy.node(id).broken_links.clear());
+    toy.run(seconds(10));
+    assert!(toy.asked.len() > before);
+}
+
+#[test]
 fn a_hot_range_splits_and_its_halves_move() {
     let mut toy = busy(15, 5);
     let hot = toy.ranges.find(&at(MERCHANT)).descriptor().clone();

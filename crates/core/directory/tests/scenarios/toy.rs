@@ -27,6 +27,7 @@ pub struct Node {
     pub member: Member,
     pub up: bool,
     pub fit: bool,
+    pub broken_links: Vec<NodeId>,
     /// It works, but its reports do not reach the directory leader.
     pub unheard: bool,
 }
@@ -91,7 +92,8 @@ impl Toy {
         let id = NodeId(self.nodes.len() as u16 + 1);
         let [peer, grpc, http] = ["peer", "grpc", "http"].map(|port| format!("node{id}:{port}"));
         let member = Member { id, zone, cores: 4, peer, grpc, http };
-        self.nodes.insert(id, Node { member, up: true, fit: true, unheard: false });
+        let broken_links = Vec::new();
+        self.nodes.insert(id, Node { member, up: true, fit: true, broken_links, unheard: false });
     }
 
     pub fn node(&mut self, id: u16) -> &mut Node {
@@ -235,6 +237,7 @@ impl Toy {
                 health: Health {
                     epsilon: Duration::from_millis(4),
                     fit: node.fit,
+                    broken_links: node.broken_links.clone(),
                     ..Health::default()
                 },
                 leases: self.ranges.led_by(*id).map(status).collect(),

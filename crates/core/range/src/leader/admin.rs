@@ -92,8 +92,8 @@ impl Leader {
     /// abandoned learners.
     pub fn housekeep(&mut self, ctx: &mut LeaderContext) {
         let descriptor = &ctx.state.descriptor;
-        let must_leave =
-            ctx.host.fitness != Fitness::Fit || !descriptor.voters.contains(&ctx.host.id);
+        let must_leave = matches!(ctx.host.fitness, Fitness::Unable | Fitness::Unfit)
+            || !descriptor.voters.contains(&ctx.host.id);
         let abandoned = ctx.host.uptime - self.learners_wanted > IDLE_LEARNER_TIMEOUT;
         let change = if matches!(self.phase, Phase::TransferringLease(_)) {
             return;
