@@ -174,7 +174,8 @@ impl Args {
             salt: choices.salt,
         };
         let reads = reads * f64::from(self.accounts_per_read);
-        mix.plan(self.threads((self.rate + reads) * f64::from(self.surge), choices))
+        let peak = f64::from(self.surge) * self.workload.burstiness();
+        mix.plan(self.threads((self.rate + reads) * peak, choices))
     }
 
     /// On all machines together.

@@ -11,6 +11,9 @@ use super::{Action, Moment, mix::Sampler, population::other_than};
 /// The fewest accounts that leave room for a transfer with several debits.
 pub const SMALLEST: u64 = 16;
 
+/// Requests come this many times as fast in a burst.
+pub const BURSTINESS: f64 = 4.0;
+
 const POCKETS: u64 = 64;
 const MAX_PAYEES: u64 = 512;
 /// How long the hot spot stays in one place, in seconds.
@@ -29,7 +32,7 @@ pub fn pockets(salt: u64) -> Range<u64> {
 /// Makes bursts: every two seconds, 400 ms of arrivals come in 100 ms, and silence follows.
 pub fn bunch(due: f64) -> f64 {
     let phase = due % 2.0;
-    if phase < 1.6 { due } else { due - (phase - 1.6) * 0.75 }
+    if phase < 1.6 { due } else { due - (phase - 1.6) * (1.0 - 1.0 / BURSTINESS) }
 }
 
 pub struct Hostile {

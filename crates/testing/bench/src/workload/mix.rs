@@ -167,6 +167,11 @@ impl Sampler {
 }
 
 impl Workload {
+    /// How many times its average rate it reaches in bursts.
+    pub fn burstiness(self) -> f64 {
+        if self == Self::Hostile { hostile::BURSTINESS } else { 1.0 }
+    }
+
     /// The merchant, or the middle of the hot range, in a run with this size and seed.
     pub fn hot_spot(self, accounts: u64, seed: u64) -> AccountId {
         let population = Population::new(accounts, seed);
