@@ -15,12 +15,13 @@ export TALLYDB_DIR=$work/lab
 trap '"$tallydb" lab down &>/dev/null || true; rm -rf "$work"' EXIT
 
 # In a trace, the ids of hostile transfers are 2^32 and more, and those of bystanders 2^31 and more.
+# A history has each id as eight bytes, the lowest first.
 figures='
     def within($share): .[(length - 1) * $share | floor] / 1e6 | round;
     def show: map(.end - .start) | sort | "\(within(0.5)) \(within(0.99)) \(within(1))";
     [inputs | .op.Transfer as $it | select($it) | {start, "end": .end, id: $it.id.id, answer: $it.answer}] |
-    "hostile \(map(select(.id >= 4294967296)) | show)" +
-    " | bystanders \(map(select(.id >= 2147483648 and .id < 4294967296)) | show)" +
+    "hostile \(map(select(.id[4] > 0)) | show)" +
+    " | bystanders \(map(select(.id[3] >= 128)) | show)" +
     " | ms: p50, p99, most | \(map(select(.answer.Ok.declined)) | length) declined," +
     " \(map(select(.answer.Err)) | length) failed"'
 

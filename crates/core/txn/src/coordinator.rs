@@ -244,6 +244,11 @@ impl Coordinator {
                     self.record(vote_id.open, at, outcome, context);
                 }
             }
+            Ok(Vote::Contended(at)) => {
+                round.contended.push(vote_id.op);
+                self.vote(vote_id, Ok(Vote::Prepared(at)), context);
+            }
+            Ok(Vote::Admitted) => round.go_on_unvoted(context),
             Ok(Vote::Refused(at, Refusal::Changed)) => self.conflict(vote_id.open, at, context),
             Ok(Vote::Refused(at, why)) => {
                 let outcome = Outcome::Refused { op: vote_id.op, why };
@@ -280,7 +285,7 @@ impl Coordinator {
         match (vote, self.open.get_mut(vote_id.open)) {
             // The abort may have reached the row before the prepare did. Tell the row again, or its
             // readers would wait until it asked.
-            (Ok(Vote::Prepared(_)), _) => {
+            (Ok(Vote::Prepared(_) | Vote::Contended(_) | Vote::Admitted), _) => {
                 let VoteId { attempt, row: key, .. } = vote_id;
                 let resolve = ProtocolRequest::Resolve { key, attempt, decision: Decision::Abort };
                 context.out.once_durable(Effect::Tell(resolve));
@@ -327,6 +332,9 @@ impl Coordinator {
             context.out.effects.push((certain_at.unwrap_or(recorded_in), Effect::Timed(times)));
         }
         self.recorded += 1;
+        if let Some(index) = certain_at {
+            round.announce_implicit_commit(timestamp, index, context.out);
+        }
         for Waiting { caller, want, .. } in &waiting {
             // A row always waits for the record. If the row settled sooner, a recovery could find
             // no intent there, and abort.

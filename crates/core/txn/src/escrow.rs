@@ -13,6 +13,8 @@ pub(crate) struct Escrow {
     pub best: i128,
     /// How many intents there are.
     pub intents: u32,
+    /// How many of them are not known to have committed.
+    pub undecided: u32,
     /// Whether an intent needs the row to itself, because it may change the row's value.
     pub exclusive: bool,
     /// How many intents would add a reservation.
@@ -27,6 +29,7 @@ impl Escrow {
         worst: 0,
         best: 0,
         intents: 0,
+        undecided: 0,
         exclusive: false,
         reserving: 0,
         releasing: Vec::new(),
@@ -37,6 +40,7 @@ impl Escrow {
         self.worst += down;
         self.best += up;
         self.intents += 1;
+        self.undecided += 1;
         self.exclusive |= action.is_exclusive();
         match action {
             Action::Reserve { .. } => self.reserving += 1,
@@ -52,6 +56,7 @@ impl Escrow {
         let (before, after) = (bounds(action, false), bounds(action, true));
         self.worst += after.0 - before.0;
         self.best += after.1 - before.1;
+        self.undecided -= 1;
     }
 
     /// Forgets an intent that was aborted, or that `committed` and is now in the row.
@@ -60,6 +65,7 @@ impl Escrow {
         self.worst -= down;
         self.best -= up;
         self.intents -= 1;
+        self.undecided -= u32::from(!committed);
         // An exclusive intent is the only one.
         self.exclusive = false;
         match action {

@@ -159,6 +159,14 @@
 //! wait with intents elsewhere, and only behind older attempts. `coordinator/contention.rs` makes
 //! these choices, and each prepare carries them to its row.
 //!
+//! Whoever waits for a row waits for rounds of replication, so a contended row is spared three:
+//!
+//! - The first row of a retry says at once that it has *admitted* its operation. The coordinator
+//!   goes on with a parallel commit, in which it asks that row again, now for a vote.
+//! - A contended row is told of the *implicit commit* of step 4. Its escrow can count on the intent
+//!   from then on, though the intent stays until the record is durable.
+//! - An attempt with no staging record tells its rows of an abort without waiting for the log.
+//!
 //! # Fencing through the log
 //!
 //! A tenure executes requests in memory, ahead of its log, and describes what it did in a [`Redo`],

@@ -22,6 +22,7 @@ use tally_types::{
 
 use self::{
     cache::Cache,
+    contention::ContendedRows,
     recent::Recent,
     wait_queue::WaitQueues,
     work::{Waiter, Work},
@@ -67,6 +68,7 @@ pub(crate) struct Rows {
     /// How many requests wait in timelines.
     waiters: usize,
     queues: WaitQueues,
+    contended: ContendedRows,
     /// How long the last closed wait queue took to drain.
     last_drain: Duration,
     /// Scans that wait for younger attempts: since when, at which row, and at which timestamp.

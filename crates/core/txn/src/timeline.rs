@@ -99,16 +99,10 @@ impl<W> Timeline<W> {
         self.insert(prepared, PENDING, || Slot::Pending(intent));
     }
 
-    pub fn commit(
-        &mut self,
-        prepared: Timestamp,
-        intent: SlabHandle,
-        action: &Action,
-        committed: Timestamp,
-    ) {
+    /// Lets an intent settle, once [`Escrow::commit`] has been told of it.
+    pub fn commit(&mut self, prepared: Timestamp, intent: SlabHandle, committed: Timestamp) {
         assert!(committed >= prepared);
         self.remove_pending(prepared, intent);
-        self.escrow.commit(action);
         self.insert(committed, COMMITTED, || Slot::Committed(intent));
     }
 

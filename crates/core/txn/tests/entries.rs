@@ -50,7 +50,7 @@ fn credit(rows: u64) -> (usize, usize) {
             match vote {
                 Vote::Prepared(at) => votes.push((id, at)),
                 Vote::Unprepared => prepare(&mut tenure, guard, id),
-                Vote::Refused(..) | Vote::Barred(_) => panic!("a credit got {vote:?}"),
+                _ => panic!("a credit got {vote:?}"),
             }
         }
         (index, largest, most) = (index + 1, largest.max(redo.body.len()), most.max(votes.len()));

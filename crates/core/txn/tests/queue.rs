@@ -232,6 +232,44 @@ fn no_gap_is_left_for_a_debit_whose_coordinator_is_elsewhere() {
 }
 
 #[test]
+fn a_row_drains_on_implicit_commits_but_keeps_their_intents_for_a_recovery() {
+    let mut participant = busy();
+    [(7, -16), (8, -16)].into_iter().for_each(|(it, delta)| participant.wait(it, delta));
+    let mut announce = |it| participant.end(it, Decision::ImplicitCommit(attempt(it).began));
+    (1..=5).for_each(|number| assert_eq!(announce(number), []));
+    assert_eq!(announce(6), [Yes(7)]);
+
+    let query = || ProtocolRequest::QueryIntent { key: key(), attempt: attempt(1) };
+    assert_eq!(participant.step(1, query()), [Yes(1)]);
+    assert_eq!(participant.commit(1, 1), []);
+    assert_eq!(participant.step(1, query()), [Abort(1)]);
+    assert_eq!(participant.end(7, Decision::ImplicitCommit(attempt(9).began)), [No(8)]);
+}
+
+#[test]
+fn a_stream_of_debits_does_not_keep_credits_out_twice_in_a_row() {
+    let mut participant = busy();
+    [(7, -11), (8, -11), (9, 100)].into_iter().for_each(|(it, delta)| participant.wait(it, delta));
+    (1..=5).for_each(|number| assert_eq!(participant.commit(number, number), []));
+    assert_eq!(participant.commit(6, 6), [Yes(7)]);
+    [(10, -5), (11, -5)].into_iter().for_each(|(it, delta)| participant.wait(it, delta));
+    assert_eq!(participant.commit(7, 12), [No(8), Yes(10), Yes(9)]);
+}
+
+#[test]
+fn a_put_does_not_need_a_drain_of_its_own() {
+    let mut participant = busy();
+    [(7, -15), (8, 1)].into_iter().for_each(|(it, delta)| participant.wait(it, delta));
+    let put = op(Action::Put { value: Value::new(b"new"), minimum: 0 });
+    let Participant { tenure, timestamps, .. } = &mut participant;
+    let mut guard = guard(timestamps);
+    guard.clock.latest = attempt(9).began;
+    tenure.serve_data(&mut guard, caller(9), DataRequest::Write(put.into()));
+    (1..=5).for_each(|number| assert_eq!(participant.commit(number, number), []));
+    assert_eq!(participant.commit(6, 6), [Yes(9), Yes(7), Yes(8)]);
+}
+
+#[test]
 fn reads_that_pile_up_on_a_stuck_row_leave_room_for_other_rows() {
     let mut participant = Participant::new();
     assert_eq!(participant.add(1, 1), [Yes(1)]);

@@ -285,7 +285,7 @@ pub enum Patience {
     Nobody,
     /// Its attempt may have intents on other rows. Waiting only for older attempts cannot deadlock.
     Older,
-    /// Its attempt has no intents.
+    /// Its attempt has no intents, and prepares no other row until this one has answered.
     Anyone,
 }
 
@@ -302,9 +302,15 @@ pub enum Vote {
     /// The row's range prepares no attempt that began at or below this timestamp, because a
     /// recovery may have aborted the attempt. Abort, and try again above the timestamp.
     Barred(Timestamp),
+    /// As `Prepared`, and others wait for the row. It wants to hear of an
+    /// [implicit commit](Decision::ImplicitCommit).
+    Contended(Timestamp),
+    /// The answer to an attempt that has no other intents ([`Patience::Anyone`]): its wait is over,
+    /// and the row has an intent that is not yet durable. Go on, and ask the row again for its vote.
+    Admitted,
 }
 
-/// How an attempt ended. Rows hear of a decision only once it is durable.
+/// How an attempt ended. Rows hear of a decision only once no failure can change it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Decision {
     /// The attempt committed at this timestamp.
@@ -314,4 +320,8 @@ pub enum Decision {
     /// The attempt was refused at this timestamp. The rows that it checked must not change at or
     /// below the timestamp.
     Refuse(Timestamp),
+    /// The attempt has committed at this timestamp, since its staging record and all its intents
+    /// are durable. The row may count on that, but must keep its intent for a recovery to find, until
+    /// `Commit` follows.
+    ImplicitCommit(Timestamp),
 }

@@ -7,7 +7,7 @@
 //! tenure that runs ahead of its log. A message, once sent, may arrive at any time, any number of
 //! times, or never. A row may refuse any prepare, as if other transfers had changed it, and a
 //! coordinator may give up on any vote, or ignore it and ask again. An attempt may prepare a row in
-//! another range before all else.
+//! another range before all else, and go on with or without that row's vote.
 //!
 //! With [`Clocks::Honest`] a tenure has stopped before the next begins. With [`Clocks::Any`] leases
 //! overlap: a *deposed* tenure goes on acting on its old state for as long as it likes. It can send
@@ -237,6 +237,9 @@ enum StepKind {
         clock: Time,
         row: usize,
     },
+    /// The row that was asked first has said that it admitted its operation. That promises nothing,
+    /// so the model lets the coordinator hear it at any time.
+    GoOn,
     Receive {
         message: Message,
         row: usize,
@@ -364,6 +367,7 @@ impl Model for Commit {
                 }
                 state.attempts.iter().for_each(|&attempt| may(StepKind::QueryDecision(attempt)));
                 may(StepKind::TimeOut);
+                may(StepKind::GoOn);
             }
             if self.reads && !state.was_read && tenure.holds(PAYEE) {
                 may(StepKind::Read);
@@ -397,6 +401,7 @@ impl Model for Commit {
                 tenure.lead(next, row, network)?;
                 state.attempts.push(next.attempt);
             }
+            StepKind::GoOn => tenure.go_on(self, network)?,
             StepKind::Receive { message, row, refuse } => {
                 tenure.receive(self, message, row, refuse, network)?;
             }

@@ -31,10 +31,11 @@ pub(super) struct Plan {
 }
 
 impl Plan {
-    /// What the row of the operation `number` is told.
-    pub fn priority(self, ops: &[Op], number: u32) -> Priority {
+    /// What the row of the operation `number` is told. `is_alone` says that no other row has been
+    /// asked yet.
+    pub fn priority(self, ops: &[Op], number: u32, is_alone: bool) -> Priority {
         let action = &ops[number as usize].action;
-        let patience = if self.first_op == Some(number) {
+        let patience = if is_alone {
             // The attempt has no intents yet, so nobody waits for it.
             Patience::Anyone
         } else if !uses_counter(action) || ops.len() > MAX_NARROW_OPS && action.delta() > 0 {

@@ -65,6 +65,10 @@ pub(super) struct Round {
     lock: Option<LockNumber>,
     phase: Phase,
     plan: Plan,
+    /// The operation that the first phase got a vote on, if it did.
+    voted_first: Option<u32>,
+    /// The operations whose rows want to hear of an implicit commit.
+    pub contended: Vec<u32>,
     /// How many votes have been asked for and are still to come.
     missing: usize,
     /// The highest prepare timestamp so far.
@@ -99,6 +103,8 @@ impl Round {
             lock: None,
             phase: Phase::First,
             plan,
+            voted_first: plan.first_op,
+            contended: Vec::new(),
             missing: usize::from(plan.first_op.is_some()),
             highest: began,
             refused: None,
@@ -106,7 +112,7 @@ impl Round {
             locked: Uptime::MAX,
         };
         match plan.first_op {
-            Some(first_op) => round.ask(first_op, context),
+            Some(first_op) => round.ask(first_op, true, context),
             None => round.advance(context),
         }
         round
@@ -132,6 +138,8 @@ impl Round {
             lock: Some(lock),
             phase: Phase::Recovery,
             plan: Plan::default(),
+            voted_first: None,
+            contended: Vec::new(),
             missing,
             highest,
             refused: None,
@@ -186,6 +194,15 @@ impl Round {
         }
     }
 
+    /// The first row, in another range, has admitted its operation. The attempt goes on without
+    /// waiting for that to be durable, and asks the row for its vote along with the others.
+    pub fn go_on_unvoted(&mut self, context: &mut CoordinatorContext) {
+        assert_eq!(self.phase, Phase::First, "only a first row answers without a vote");
+        reached("first row admitted");
+        (self.voted_first, self.missing) = (None, 0);
+        self.advance(context);
+    }
+
     pub fn transaction(&self) -> &Transaction {
         match &self.subject {
             Subject::Transaction(transaction) => transaction,
@@ -228,13 +245,13 @@ impl Round {
         self.lock = self.lock.map(|_| self.stage(id, log));
     }
 
-    /// Asks the rows in this range (if `local`) or those outside it, except the first row. Returns
-    /// how many it asked.
+    /// Asks the rows in this range (if `local`) or those outside it, except one that has voted.
+    /// Returns how many it asked.
     fn ask_rest(&self, local: bool, context: &mut CoordinatorContext) -> usize {
         let mut asked = 0;
         for (op, number) in self.transaction().ops.iter().zip(0..) {
-            if Some(number) != self.plan.first_op && context.span.contains_key(&op.key) == local {
-                self.ask(number, context);
+            if Some(number) != self.voted_first && context.span.contains_key(&op.key) == local {
+                self.ask(number, false, context);
                 asked += 1;
             }
         }
@@ -244,12 +261,13 @@ impl Round {
     fn ask(
         &self,
         number: u32,
+        is_alone: bool,
         CoordinatorContext { span, rows, guard, out }: &mut CoordinatorContext,
     ) {
         let (Transaction { id, ops, .. }, attempt) = (self.transaction(), self.attempt);
         let op = &ops[number as usize];
         let vote_id = VoteId { open: self.open, attempt, op: number, row: op.key.clone() };
-        let priority = self.plan.priority(ops, number);
+        let priority = self.plan.priority(ops, number, is_alone);
         if span.contains_key(&op.key) {
             rows.write(guard, Writer::Local { vote_id, id: id.clone(), priority }, op, out);
         } else {
@@ -278,6 +296,17 @@ impl Round {
             Phase::First | Phase::Local | Phase::Unstaged | Phase::Rechecking => None,
             Phase::Remote(index) => Some(index),
             Phase::Recovery => Some(0),
+        }
+    }
+
+    /// Tells the contended rows that the attempt has committed at `at`, as soon as the client may be
+    /// told: once the log entry `index` has committed.
+    pub fn announce_implicit_commit(&self, at: Timestamp, index: u64, out: &mut Outbox) {
+        let (attempt, decision) = (self.attempt, Decision::ImplicitCommit(at));
+        for op in &self.contended {
+            let key = self.transaction().ops[*op as usize].key.clone();
+            let resolve = ProtocolRequest::Resolve { key, attempt, decision };
+            out.effects.push((index, Effect::Tell(resolve)));
         }
     }
 
@@ -317,10 +346,16 @@ impl Round {
             if span.contains_key(key) {
                 rows.resolve(guard, key, attempt, decision, out);
             } else if asked || self.plan.first_op == Some(number) {
-                // The record must be durable first. Otherwise the row could settle, and a recovery
-                // would find no intent there and abort a committed attempt.
                 let key = key.clone();
-                out.once_durable(Effect::Tell(ProtocolRequest::Resolve { key, attempt, decision }));
+                let resolve = Effect::Tell(ProtocolRequest::Resolve { key, attempt, decision });
+                if self.lock.is_none() && decision == Decision::Abort {
+                    // With no staging record, no successor could commit the attempt.
+                    out.at_once(resolve);
+                } else {
+                    // The record must be durable first. Otherwise the row could settle, and a
+                    // recovery would find no intent there and abort a committed attempt.
+                    out.once_durable(resolve);
+                }
             }
         }
     }

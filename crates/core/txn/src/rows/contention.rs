@@ -13,27 +13,55 @@
 //! ```
 //!
 //! 1. A debit that may not fit closes the row's wait queue, which holds later writes back.
-//! 2. Once the intents have drained, the balance is exact. The debits that fit are admitted.
+//! 2. Once the row has *drained*, which is when all its intents are decided, the balance is exact. A
+//!    contended row hears of commits as soon as their clients could. The debits that fit are admitted.
 //! 3. The others wait in the timeline, a little in the future, and the credits are admitted at once
 //!    above that. The next batch is thus under way while this one is being decided.
 //! 4. When the admitted debits have committed, those that wait are declined, inside the gap.
 
 use std::{mem, time::Duration};
 
-use tally_types::{Attempt, Key, Patience, Rejection, Timestamp, Uptime, testhooks::reached};
+use tally_types::{Attempt, Key, Map, Patience, Rejection, Timestamp, Uptime, testhooks::reached};
 
 use super::{
     Rows,
     wait_queue::{Closure, is_credit},
     work::{Waiter, Work, Write, Writer},
 };
-use crate::{LeaseGuard, escrow::Escrow, outbox::Outbox, row::Judgement};
+use crate::{
+    LeaseGuard,
+    escrow::Escrow,
+    outbox::Outbox,
+    row::{Judgement, uses_counter},
+};
 
 /// A row with this many intents, some of them credits, will not fall idle by itself.
 const BUSY_INTENTS: u32 = 6;
 /// Bounds on a gap, whose length is estimated from a time that a stall can make far too long.
 const MIN_GAP: Duration = Duration::from_millis(3);
 const MAX_GAP: Duration = Duration::from_millis(40);
+
+/// A write that needs its row to itself goes ahead of those that have waited up to this much longer.
+const EXCLUSIVE_HEAD_START: Duration = Duration::from_millis(50);
+/// A row counts as contended for this long after a write had to wait for it.
+const CONTENTION_MEMORY: Duration = Duration::from_millis(200);
+
+/// The rows that ask to hear of implicit commits, each with when a write last waited for it. That
+/// costs a message for each intent, and spares whoever waits a round of replication.
+#[derive(Debug, Default)]
+pub(super) struct ContendedRows(Map<Key, Uptime>);
+
+impl ContendedRows {
+    #[inline]
+    pub fn contains(&self, key: &Key) -> bool {
+        self.0.contains_key(key)
+    }
+
+    pub fn forget(&mut self, now: Uptime) {
+        self.0.retain(|_, waited| now - *waited < CONTENTION_MEMORY);
+        self.0.shrink_to(self.0.len() * 4);
+    }
+}
 
 /// Whether a write that has to wait closes its row's queue.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -81,7 +109,8 @@ impl Rows {
         let mut closure = self.queues.closure(&write.op.key);
         if closure.is_none() && closing.closes(&write, row.escrow()) {
             // The cutoff must cover the attempts that have intents here already.
-            closure = Some(Closure { by: age, cutoff: age.max(youngest), since: now });
+            let (cutoff, awaits_settling) = (age.max(youngest), row.escrow().undecided == 0);
+            closure = Some(Closure { by: age, cutoff, since: now, awaits_settling });
         }
 
         // Behind an open queue, the write waits for the row's present intents. Behind a closed
@@ -99,6 +128,7 @@ impl Rows {
         }
 
         reached("write waits on escrow");
+        self.contended.0.insert(write.op.key.clone(), now);
         if closure.is_none() {
             // Later arrivals are stamped above `at`, so the write waits only for the intents that
             // are already here.
@@ -121,22 +151,53 @@ impl Rows {
     ) {
         let Some(closure) = self.queues.closure(key) else { return };
         let row = self.cache.get(key).expect("a row with a wait queue stays cached");
-        if row.escrow().intents > 0 && !self.queues.is_closed_for_nobody(key) {
+        let Escrow { intents, undecided, .. } = *row.escrow();
+        let awaited = if closure.awaits_settling { intents } else { undecided };
+        if awaited > 0 && !self.queues.is_closed_for_nobody(key) {
             return;
         }
         reached("closed wait queue served");
-        let (credits, others): (Vec<_>, Vec<_>) =
-            self.queues.take(key).into_iter().partition(|write| is_credit(&write.op.action));
+        let mut writes = self.queues.take(key);
+
+        // A write that needs the row to itself can have it now, and otherwise needs another drain.
+        let oldest = writes.iter().map(|write| write.since).min().expect("no queue is empty");
+        let goes_first = |write: &mut Write| {
+            !uses_counter(&write.op.action) && write.since - oldest < EXCLUSIVE_HEAD_START
+        };
+        for write in writes.extract_if(.., goes_first) {
+            self.retry(guard, write, Closing::Always, out);
+        }
+        let row = self.cache.get(key).expect("a row with a wait queue stays cached");
+        if !row.escrow().exclusive && self.queues.closure(key).is_none() {
+            let batch = writes.extract_if(.., |write| uses_counter(&write.op.action)).collect();
+            self.serve_batch(guard, key, batch, closure.since, out);
+        }
+        for write in writes {
+            self.retry(guard, write, Closing::Always, out);
+        }
+    }
+
+    /// Serves the debits and credits that waited for a row, which was closed `since` and has drained.
+    fn serve_batch(
+        &mut self,
+        guard: &mut LeaseGuard,
+        key: &Key,
+        batch: Vec<Write>,
+        since: Uptime,
+        out: &mut Outbox,
+    ) {
+        let (credits, debits): (Vec<_>, Vec<_>) =
+            batch.into_iter().partition(|write| is_credit(&write.op.action));
 
         // Refusals go first. Once a debit is admitted, it may not be possible to refuse another
         // until the first is decided.
-        let (refused, others): (Vec<_>, Vec<_>) = others
+        let (refused, debits): (Vec<_>, Vec<_>) = debits
             .into_iter()
             .partition(|write| matches!(self.judge_now(guard, write), Judgement::Refuse(_)));
         let (mut unpaid, mut any_remote) = (Vec::new(), false);
-        for write in refused.into_iter().chain(others) {
+        for write in refused.into_iter().chain(debits) {
             let judgement = self.judge_now(guard, &write);
-            if judgement == Judgement::Wait && !write.op.action.is_exclusive() {
+            if judgement == Judgement::Wait {
                 unpaid.push(write);
             } else {
                 let is_remote = matches!(write.writer, Writer::Remote { .. });
@@ -146,7 +207,7 @@ impl Rows {
         }
 
         // One slow drain, as behind a wide transfer, says nothing about the distance between zones.
-        let drained_in = guard.uptime - closure.since;
+        let drained_in = guard.uptime - since;
         let drained_in = drained_in.min(mem::replace(&mut self.last_drain, drained_in));
         let gap = gap(drained_in, any_remote).filter(|_| !unpaid.is_empty());
         if let Some(gap) = gap {
@@ -154,15 +215,17 @@ impl Rows {
             let row = self.cache.get(key).expect("it was just judged");
             row.floor = row.floor.max(guard.lease_end.min(guard.clock.latest + gap));
         }
-        for mut write in unpaid {
-            // Without a gap, or if one was too short for it before, the write keeps the credits out
-            // until it has its answer.
-            let closing =
-                if gap.is_none() || write.had_gap { Closing::Always } else { Closing::Never };
-            write.had_gap = true;
-            self.retry(guard, write, closing, out);
+        // Without a gap, or if one was too short for it before, a debit keeps the credits out until
+        // it has its answer. But not twice in a row, or a stream of debits would starve them.
+        let credits_are_due = credits.iter().any(|write| write.was_passed_over);
+        for write in unpaid {
+            let keeps_credits_out = !credits_are_due && (gap.is_none() || write.was_passed_over);
+            let closing = if keeps_credits_out { Closing::Always } else { Closing::Never };
+            self.retry(guard, Write { was_passed_over: true, ..write }, closing, out);
         }
-        credits.into_iter().for_each(|write| self.retry(guard, write, Closing::IfBusy, out));
+        for write in credits {
+            self.retry(guard, Write { was_passed_over: true, ..write }, Closing::IfBusy, out);
+        }
     }
 
     fn judge_now(&mut self, guard: &LeaseGuard, write: &Write) -> Judgement {

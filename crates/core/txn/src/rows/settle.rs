@@ -33,6 +33,8 @@ pub(crate) struct IntentState {
     pub intent: Intent,
     pub lock: LockNumber,
     status: Status,
+    /// Whether the row's escrow counts on it, which an implicit commit allows before `status` does.
+    is_certain: bool,
     since: Uptime,
 }
 
@@ -47,7 +49,7 @@ enum Status {
 
 impl IntentState {
     pub fn new(intent: Intent, lock: LockNumber, since: Uptime) -> Self {
-        Self { intent, lock, status: Status::Undecided, since }
+        Self { intent, lock, status: Status::Undecided, is_certain: false, since }
     }
 
     pub fn query_decision(&mut self, key: &Key, attempt: Attempt, out: &mut Outbox) {
@@ -58,7 +60,7 @@ impl IntentState {
 }
 
 impl Rows {
-    /// Acts on a decision that is durable, or that comes earlier in this range's own log.
+    /// Acts on a decision that no failure can change, or that comes earlier in this range's own log.
     pub fn resolve(
         &mut self,
         guard: &mut LeaseGuard,
@@ -83,14 +85,24 @@ impl Rows {
         match decision {
             // An intent above its own commit timestamp is a late copy of a prepare that has already
             // settled. It is dropped below, as if it had aborted.
-            Decision::Commit(at) if at >= *prepared => {
-                row.timeline().commit(*prepared, handle, action, at);
+            Decision::Commit(at) | Decision::ImplicitCommit(at) if at >= *prepared => {
+                if !mem::replace(&mut state.is_certain, true) {
+                    row.timeline().escrow.commit(action);
+                }
                 row.floor = row.floor.max(at);
+                if let Decision::ImplicitCommit(_) = decision {
+                    reached("implicit commit heard");
+                    return self.serve_closed_queue(guard, key, out);
+                }
+                row.timeline().commit(*prepared, handle, at);
                 state.status = Status::Committed;
             }
             _ => {
+                assert!(!state.is_certain, "an attempt that had committed ended as {decision:?}");
                 match decision {
-                    Decision::Commit(_) => reached("late copy of a prepare dropped"),
+                    Decision::Commit(_) | Decision::ImplicitCommit(_) => {
+                        reached("late copy of a prepare dropped")
+                    }
                     Decision::Refuse(at) => {
                         row.floor = row.floor.max(at);
                         out.redo.log_timestamp(at);
@@ -220,6 +232,7 @@ impl Rows {
     pub fn check_timeouts(&mut self, guard: &mut LeaseGuard, out: &mut Outbox) {
         let now = guard.uptime;
         self.intents.shrink();
+        self.contended.forget(now);
         let mut in_doubt = Set::default();
         self.intents.for_each_mut(|(attempt, key), state| {
             if state.status == Status::Undecided && now - state.since >= QUERY_DECISION_AFTER {

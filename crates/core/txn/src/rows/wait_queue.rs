@@ -18,6 +18,8 @@ pub(super) struct Closure {
     /// No intent on the row belongs to a younger attempt than this.
     pub cutoff: Attempt,
     pub since: Uptime,
+    /// Whether the row's intents were all decided already, so that only their settling can help.
+    pub awaits_settling: bool,
 }
 
 impl Closure {

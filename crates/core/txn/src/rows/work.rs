@@ -34,8 +34,8 @@ pub(super) struct Write {
     pub writer: Writer,
     pub op: Op,
     pub since: Uptime,
-    /// Whether it has already waited in a gap. See `contention`.
-    pub had_gap: bool,
+    /// Whether it has waited through a drain of its row, and got no answer. See `contention`.
+    pub was_passed_over: bool,
 }
 
 impl Work {
@@ -128,6 +128,20 @@ impl Writer {
                 out.once_durable(Effect::Reply(caller, Ok(written), Reveals::up_to(at)));
             }
             _ => self.vote(refusal.map_or(Vote::Prepared(at), |why| Vote::Refused(at, why)), out),
+        }
+    }
+
+    /// Says that the row has the attempt's intent, at `at`.
+    pub(super) fn prepared(self, at: Timestamp, is_contended: bool, out: &mut Outbox) {
+        out.redo.log_timestamp(at);
+        match self {
+            // It promises nothing, so it need not wait for the log.
+            Self::Remote { caller, priority, .. } if priority.patience == Patience::Anyone => {
+                let admitted = Ok(Response::Vote(Vote::Admitted));
+                out.at_once(Effect::Reply(caller, admitted, Reveals::NOTHING));
+            }
+            Self::Remote { .. } if is_contended => self.vote(Vote::Contended(at), out),
+            _ => self.vote(Vote::Prepared(at), out),
         }
     }
 

@@ -23,7 +23,7 @@ use crate::{
 struct Try {
     /// When the write arrived.
     since: Uptime,
-    had_gap: bool,
+    was_passed_over: bool,
     closing: Closing,
 }
 
@@ -43,7 +43,7 @@ impl Rows {
             guard,
             writer,
             op,
-            Try { since: guard.uptime, had_gap: false, closing: Closing::IfBusy },
+            Try { since: guard.uptime, was_passed_over: false, closing: Closing::IfBusy },
             out,
         );
     }
@@ -52,7 +52,7 @@ impl Rows {
     pub(super) fn retry(
         &mut self,
         guard: &mut LeaseGuard,
-        Write { writer, op, since, had_gap }: Write,
+        Write { writer, op, since, was_passed_over }: Write,
         closing: Closing,
         out: &mut Outbox,
     ) {
@@ -63,7 +63,7 @@ impl Rows {
         } else if out.redo.is_full() {
             writer.reject(Rejection::Overloaded(Overload::RangeLog), out);
         } else {
-            self.attempt(guard, writer, &op, Try { since, had_gap, closing }, out);
+            self.attempt(guard, writer, &op, Try { since, was_passed_over, closing }, out);
         }
     }
 
@@ -79,15 +79,19 @@ impl Rows {
         if let Writer::Remote { attempt, .. } = writer {
             if let Some(at) = self.prepared(&op.key, attempt) {
                 reached("prepare repeated");
-                return writer.vote(Vote::Prepared(at), out);
+                return writer.prepared(at, self.contended.contains(&op.key), out);
             }
             if attempt.began <= self.barred && !planted(Bug::UnbarredRecovery) {
                 reached("prepare barred");
                 return writer.vote(Vote::Barred(self.barred), out);
             }
         }
-        let waiting =
-            |writer| Write { writer, op: op.clone(), since: this.since, had_gap: this.had_gap };
+        let waiting = |writer| Write {
+            writer,
+            op: op.clone(),
+            since: this.since,
+            was_passed_over: this.was_passed_over,
+        };
         let row = self.cache.fetch(&op.key, out);
         if row.is_full() {
             return writer.reject(Rejection::Overloaded(Overload::CrowdedAccount), out);
@@ -126,7 +130,7 @@ impl Rows {
                     handle,
                     &op.action,
                 );
-                writer.answer(at, None, out);
+                writer.prepared(at, self.contended.contains(&op.key), out);
             }
             (Judgement::Admit, None) => {
                 self.recent.keep(head.clone(), at, &mut row.before);

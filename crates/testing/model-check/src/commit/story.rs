@@ -15,6 +15,7 @@ impl Display for Step {
             StepKind::Submit { refuse: false, .. } => write!(f, "takes the transfer"),
             StepKind::Submit { refuse: true, .. } => write!(f, "declines the transfer"),
             StepKind::Lead { row, .. } => write!(f, "asks the {} first", ROW_NAMES[row]),
+            StepKind::GoOn => write!(f, "goes on without its first vote"),
             StepKind::Receive { message, row, refuse } => {
                 describe(message, ROW_NAMES[row], f)?;
                 f.write_str(if refuse { " and refuses" } else { "" })

@@ -211,6 +211,12 @@ impl Tenure {
         })
     }
 
+    /// Goes on from the row that it asked first, which it then asks again.
+    pub fn go_on(&mut self, model: &Commit, network: &mut Network) -> Option<()> {
+        let round = self.round.filter(|round| round.is_leading)?;
+        self.ask_rest(model, round, false, network)
+    }
+
     /// Prepares its own rows, unless one is to `refuse`, and then logs the staging record and asks
     /// the other rows.
     fn ask_rest(
@@ -404,7 +410,8 @@ impl Tenure {
             }
         }
         self.write(data);
-        if model.has(Flaw::ResolvesEarly) {
+        let is_unstaged_abort = round.is_leading && record.is_none();
+        if is_unstaged_abort || model.has(Flaw::ResolvesEarly) {
             network.insert(Message::Decision(attempt, decision));
         }
         self.once_durable(Message::Decision(attempt, decision), network);
