@@ -5,14 +5,21 @@
 #   benchmarks/scarce.sh RATE SHAPE...      such as 10000 hovering ping-pong
 #
 # TALLYDB and SIM name the binaries [target/release/tallydb, target/release/tally-sim], and MILLIS
-# the length of each load [8000].
+# the length of each load [8000]. With ADDRESS, one shape runs on that cluster, which must be empty.
 set -euo pipefail
 
 tallydb=${TALLYDB:-target/release/tallydb}
 sim=${SIM:-target/release/tally-sim}
 work=$(mktemp -d)
-export TALLYDB_DIR=$work/lab
-trap '"$tallydb" lab down &>/dev/null || true; rm -rf "$work"' EXIT
+lab=$work/lab
+cluster=(--dir "$lab")
+[ -z "${ADDRESS:-}" ] || cluster=(--address "$ADDRESS")
+
+remove_lab() {
+    [ ! -d "$lab" ] || "$tallydb" lab down --dir "$lab" >/dev/null
+    rm -rf "$lab"
+}
+trap 'remove_lab; rm -rf "$work"' EXIT
 
 # In a trace, the ids of hostile transfers are 2^32 and more, and those of bystanders 2^31 and more.
 # A history has each id as eight bytes, the lowest first.
@@ -27,10 +34,9 @@ figures='
 
 for shape in "${@:2}"; do
     "$sim" traffic "$shape" --rate "$1" --millis "${MILLIS:-8000}" --print-trace >"$work/trace"
-    "$tallydb" lab up >/dev/null
-    "$tallydb" bench --trace "$work/trace" --ranges 10 --history "$work/history" --quiet &>"$work/log" ||
-        { cat "$work/log"; exit 1; }
-    "$tallydb" lab down >/dev/null
+    [ -n "${ADDRESS:-}" ] || "$tallydb" lab up --dir "$lab" >/dev/null
+    "$tallydb" bench "${cluster[@]}" --trace "$work/trace" --ranges 10 --history "$work/history" \
+        --quiet &>"$work/log" || { cat "$work/log"; exit 1; }
+    remove_lab
     echo "$shape:$1 $("$tallydb" check --print "$work/history" | grep '"Transfer"' | jq -nr "$figures")"
-    rm -r "$TALLYDB_DIR" "$work/history"
 done
