@@ -36,7 +36,8 @@ entry itself. The gateway's calls pass through the same function. That function 
 the body decides. A plain transfer pays one more test of its memo's first byte.
 
 A router sends copies of one order to several nodes. They share its serial number, which is the row's key, so they make one entry. A client chooses that number, so a key that
-is taken by another action or caller does not count as logged. An admin who repeats an identical order under an old number gets no second entry.
+is taken by another action does not count as logged. An admin who repeats an identical order under an old number gets no second entry. A backup's key is the minute
+instead, because an auditor may ask for one, and the directory's range never splits.
 
 ## Opening an account
 

@@ -6,7 +6,7 @@
 //! ```text
 //! 05 | account, big-endian | 00 | id      a change to the account, written by that same transaction
 //! 05 | account, big-endian | 01 | name    a request to open the account with `allow_negative`
-//! 00 | u | nonce                          a request about the cluster or its tokens
+//! 00 | u | nonce | name                   a request about the cluster or its tokens
 //! ```
 //!
 //! Actions on accounts belong to the books, and so are in backups. The others lie in the directory's
@@ -149,13 +149,12 @@ impl Operation {
         let on_account = |account: &AccountId, kind: u8, rest: &str| {
             Key::concat(&[&[PREFIX], &account.0.to_be_bytes(), &[kind], rest.as_bytes()])
         };
+        let name = actor.name.as_deref().unwrap_or_default();
         match self {
             Self::Change { account, id, .. } => on_account(account, 0, id),
             // Applications open their accounts again at every start.
-            Self::OpenUnlimited(account) => {
-                on_account(account, 1, actor.name.as_deref().unwrap_or_default())
-            }
-            _ => Key::concat(&[&CLUSTER_PREFIX, &nonce.to_be_bytes()]),
+            Self::OpenUnlimited(account) => on_account(account, 1, name),
+            _ => Key::concat(&[&CLUSTER_PREFIX, &nonce.to_be_bytes(), name.as_bytes()]),
         }
     }
 

@@ -1,11 +1,12 @@
 //! The action log, and the right to grant credit, by every way into a node.
 
-use std::collections::BTreeSet;
+use std::{collections::BTreeSet, time::Instant};
 
 use serde_json::{Value, json};
 use tally_client::{
     AccountId, Change, Cluster as _, Denial, Error, NewAccount, NodeId, TransferId, Via, When, grpc,
 };
+use tally_lab::Options;
 use tally_ledger::{
     Amendment,
     actions::{Actor, Operation},
@@ -212,4 +213,42 @@ fn the_log_has_exactly_the_changes_that_were_made_while_nodes_were_killed() {
     }
     assert!(!seen.is_empty());
     assert_eq!(limit_at(page["through"].as_str().unwrap().parse().unwrap()), previous);
+}
+
+#[test]
+fn a_restore_is_logged_once_and_brings_only_the_actions_on_accounts() {
+    let (old, new) = (Cluster::start(1), Cluster::empty(1, Options::default()));
+    old.post("/v1/accounts/2/freeze", json!({"id": "a"})).ok();
+    old.post("/v1/admin/split", json!({"account": 2})).ok();
+    let archive = old.dir.path().join("backups");
+    let taken = old.run(&format!("backup --to {}", archive.display())).unwrap();
+    new.run(&format!("restore --from {}", archive.display())).unwrap();
+    let restore = format!("restore | backup {} | requested", taken["timestamp"].as_str().unwrap());
+    let opening = "open_account | 1 | with allow_negative | requested";
+    let expected = [opening, "freeze | 2 | id a | done", &restore];
+    assert_eq!(lines(&new.get("/v1/actions").ok()), expected);
+}
+
+#[test]
+fn an_action_that_cannot_be_logged_is_not_done() {
+    let cluster = Cluster::start(3);
+    let others = [2, 3].map(NodeId);
+    others.iter().for_each(|node| cluster.lab.kill(*node).unwrap());
+    send_once(&cluster.node(1), "POST", "/v1/admin/drain", "{}").problem(503, "unavailable");
+    others.iter().for_each(|node| cluster.lab.start(*node).unwrap());
+    // A node that has been drained is never ready again.
+    cluster.get("/readyz").ok();
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn asking_for_backups_does_not_fill_the_log() {
+    let cluster = Cluster::empty(1, Options::default());
+    let client = tally_client::Client::connect([cluster.node(1).grpc.to_string()]).await.unwrap();
+    let began = Instant::now();
+    for _ in 0..20 {
+        client.begin_backup().await.unwrap();
+    }
+    let minutes_touched = began.elapsed().as_secs() as usize / 60 + 2;
+    let logged = client.actions(None, None, 100).await.unwrap().actions.len();
+    assert!((1..=minutes_touched).contains(&logged), "{logged}");
 }

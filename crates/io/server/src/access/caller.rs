@@ -3,7 +3,7 @@
 //! A routing client's calls and the gateway's both pass through [`Caller::account_for`], so an
 //! operation is logged, and its right to grant credit checked, in the same way whichever way it comes.
 
-use std::{convert::Infallible, net::SocketAddr, sync::Arc};
+use std::{convert::Infallible, net::SocketAddr, sync::Arc, time::UNIX_EPOCH};
 
 use axum::{
     extract::{ConnectInfo, FromRequestParts},
@@ -56,10 +56,12 @@ impl Caller {
                 Arc::make_mut(transaction).ops.push(operation.logging(&self.actor(), nonce));
                 Ok(())
             }
-            // A backup changes nothing, and may be the way to save the books from a cluster whose
-            // directory is gone.
             (Operation::Backup, _) => {
-                if let Err(error) = self.write(&operation, nonce, gateway).await {
+                // An auditor may ask for backups, and must not be able to fill the directory's range.
+                let minute = UNIX_EPOCH.elapsed().unwrap_or_default().as_secs() / 60;
+                // A backup changes nothing, and may be the way to save the books from a cluster whose
+                // directory is gone. So it goes ahead even if it cannot be logged.
+                if let Err(error) = self.write(&operation, minute, gateway).await {
                     tracing::warn!(%error, caller = ?self.actor(), "a backup is not in the action log");
                 }
                 Ok(())
@@ -92,9 +94,7 @@ impl Caller {
                     refusal: Some(Refusal::Mismatch { value, .. }),
                 }) => {
                     let found = LoggedAction::from_row(timestamp, &value);
-                    if found
-                        .is_ok_and(|it| it.operation == *operation && it.actor.name == actor.name)
-                    {
+                    if found.is_ok_and(|it| it.operation == *operation) {
                         return Ok(());
                     }
                 }
