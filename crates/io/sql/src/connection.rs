@@ -11,6 +11,7 @@ use pgwire::{
     messages::{
         PgWireBackendMessage as Answer, PgWireFrontendMessage as Message,
         response::{EmptyQueryResponse, ReadyForQuery, TransactionStatus},
+        startup::ParameterStatus,
     },
     tokio::server::{MaybeTls, PgWireMessageServerCodec, negotiate_tls},
 };
@@ -42,6 +43,8 @@ pub struct Connection {
     pub session: Session,
     pub statements: HashMap<String, Arc<Prepared>>,
     pub portals: Portals,
+    /// The time zone that the client was last told.
+    reported_zone: String,
 }
 
 impl Connection {
@@ -58,7 +61,8 @@ impl Connection {
         };
         socket.set_state(PgWireConnectionState::ReadyForQuery);
         let (statements, portals) = Default::default();
-        Self { socket, slot, session, statements, portals }.converse(&watched).await
+        let reported_zone = session.zone_name().into();
+ Self { socket, slot, session, statements, portals, reported_zone }.converse(&watched).await
     }
 
     async fn converse(mut self, watched: &TcpStream) -> io::Result<()> {
@@ -95,6 +99,11 @@ impl Connection {
         if status == TransactionStatus::Idle {
             self.portals.clear();
         }
+        if self.reported_zone != self.session.zone_name() {
+            self.reported_zone = self.session.zone_name().into();
+            let report = ParameterStatus::new("TimeZone".into(), self.reported_zone.clone());
+            self.socket.feed(Answer::ParameterStatus(report)).await?;
+        }
         self.socket.send(Answer::ReadyForQuery(ReadyForQuery::new(status))).await
     }
 
@@ -128,7 +137,7 @@ impl Connection {
         }
         for statement in statements {
             let prepared = self.prepare(statement, &[]).await?;
-            let work = prepared.bind(&self.slot.server.engine, None).await?;
+            let work = prepared.bind(&self.slot.server.engine, None, self.session.zone()).await?;
             let mut portal = Portal::new(work, &Format::UnifiedText, &self.portals)?;
             if !portal.fields.is_empty() {
                 self.send_description(&portal.fields).await?;

@@ -26,15 +26,17 @@ mod template;
 mod text;
 mod time;
 mod value;
+mod zone;
 
 use datafusion::common::DataFusionError;
 
 pub use self::{
     bind::bind,
-    function::register,
+    function::{localize, register},
     json::JSONB_VERSION,
     output::{describe, encode_columns, numeric_modifier},
     rewrite::{folded, rewrite, wire_type},
+    zone::Zone,
 };
 
 fn unsupported(what: impl std::fmt::Display) -> DataFusionError {

@@ -19,7 +19,7 @@ use datafusion::{
 };
 use datafusion_pg_catalog::sql::PostgresCompatibilityParser;
 
-use crate::{catalog, dialect, session::Snapshot, spill, statement, tables};
+use crate::{catalog, dialect::{self, Zone}, session::Snapshot, spill, statement, tables};
 
 pub const DATABASE: &str = "tallydb";
 /// The Postgres whose catalog is imitated. Clients choose their queries by it.
@@ -82,10 +82,13 @@ impl Engine {
     }
 
     /// Settles a plan's types and pushes its filters down.
-    pub fn optimize(&self, plan: &Plan) -> Result<Plan> {
+    pub fn optimize(&self, plan: &Plan, zone: Option<&Zone>) -> Result<Plan> {
         let mut logical = plan.logical.clone();
         if !plan.is_of_catalog {
             (logical, _) = dialect::bind(logical)?;
+            if let Some(zone) = zone {
+ logical = dialect::localize(logical, zone)?;
+}
         }
         Ok(Plan { logical: self.context.state().optimize(&logical)?, ..*plan })
     }

@@ -141,7 +141,7 @@ fn is_past_spill_limit(error: &DataFusionError) -> bool {
 fn explain(error: &DataFusionError) -> String {
     match error.find_root() {
         _ if is_past_spill_limit(error) => {
-            "out of disk: the running queries need more than the node's sql_spill_mib".into()
+            "out of disk: the running queries need more than the node's sql_spill_mib, or its disk is nearly full".into()
         }
         DataFusionError::ResourcesExhausted(why) => {
             tracing::debug!(why, "a query ran out of memory");

@@ -16,7 +16,7 @@
 //!
 //! DataFusion moves the rows, but `dialect` computes the values, so that they are PostgreSQL's.
 //!
-//! Left out: writes, cursors that go back or outlive their block, and session time zones.
+//! Left out: writes, and cursors that go back or outlive their block.
 
 mod bounds;
 mod catalog;

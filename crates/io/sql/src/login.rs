@@ -73,7 +73,7 @@ pub async fn login(
     slot.server.cancels.lock().insert(slot.key.clone(), slot.cancel.clone());
 
     socket.feed(Answer::Authentication(Authentication::Ok)).await?;
-    for (name, value) in FIXED {
+    for (name, value) in FIXED.into_iter().chain([("TimeZone", session.zone_name())]) {
         let status = ParameterStatus::new(name.into(), value.into());
         socket.feed(Answer::ParameterStatus(status)).await?;
     }

@@ -35,7 +35,7 @@ use pgwire::{
 use crate::{
     connection::Connection,
     copy::CopyFormat,
-    dialect,
+    dialect::{self, Zone},
     engine::Plan,
     error::{Error, Result},
     statement::{Command, Delivery},
@@ -96,6 +96,7 @@ struct Rows {
     batches: Mutex<BoxStream<'static, Result<RecordBatch, DataFusionError>>>,
     /// What is left of the last batch.
     rest: Option<RecordBatch>,
+    zone: Option<Zone>,
 }
 
 impl Rows {
@@ -113,7 +114,7 @@ impl Rows {
         if taken < batch.num_rows() {
             self.rest = Some(batch.slice(taken, batch.num_rows() - taken));
         }
-        let batch = dialect::encode_columns(batch.slice(0, taken), fields)?;
+        let batch = dialect::encode_columns(batch.slice(0, taken), fields, self.zone.as_ref())?;
         Ok(Some(encode_recordbatch(fields.clone(), batch).collect::<Result<_, _>>()?))
     }
 }
@@ -178,7 +179,7 @@ impl Connection {
             }
             _ => return Err(Error::Unsupported("FETCH from a portal that is not a query".into())),
         };
-        Ok(portal.rows.insert(Rows { batches: batches.into(), rest: None }))
+        Ok(portal.rows.insert(Rows { batches: batches.into(), rest: None, zone: self.session.zone().cloned() }))
     }
 
     /// Sends up to `max_rows` rows, no faster than the client reads them, and returns how many.

@@ -27,7 +27,7 @@ use pgwire::{
 };
 
 use crate::{
-    dialect::{self, array},
+    dialect::{self, Zone, array},
     engine::{Engine, Plan},
     error::{Error, Result},
     portal::{Portals, Work},
@@ -104,14 +104,14 @@ impl Prepared {
     pub fn fields(&self, engine: &Engine, portals: &Portals) -> Result<Vec<FieldInfo>> {
         let mut work = self.work.clone();
         if let Work::Query(plan, _) = &mut work
-            && let Ok(optimized) = engine.optimize(plan)
+            && let Ok(optimized) = engine.optimize(plan, None)
         {
             **plan = optimized;
         }
         Ok(dialect::describe(&work.columns(portals)?, &Format::UnifiedText)?)
     }
 
-    pub async fn bind(&self, engine: &Engine, bind: Option<&Bind>) -> Result<Work> {
+    pub async fn bind(&self, engine: &Engine, bind: Option<&Bind>, zone: Option<&Zone>) -> Result<Work> {
         let mut parameters = self.given(bind)?;
         let mut work = self.work.clone();
         let Work::Query(plan, _) = &mut work else { return Ok(work) };
@@ -124,7 +124,7 @@ impl Prepared {
         if !parameters.is_empty() {
             plan.logical = plan.logical.clone().with_param_values(decode(parameters)?)?;
         }
-        **plan = engine.optimize(plan)?;
+        **plan = engine.optimize(plan, zone)?;
         Ok(work)
     }
 

@@ -8,6 +8,7 @@ use tally_client::{Client, Timestamp};
 use tokio::sync::OnceCell;
 
 use crate::{
+    dialect::Zone,
     engine::VERSION,
     error::{Error, Result},
 };
@@ -16,18 +17,17 @@ const AS_OF: &str = "tallydb.as_of";
 /// Shows the timestamp that queries see.
 const SNAPSHOT: &str = "tallydb.snapshot";
 const TIMEOUT: &str = "statement_timeout";
+const ZONE: &str = "timezone";
 const MAX_SETTINGS: usize = 100;
 const MAX_SAVEPOINTS: usize = 100;
-const UTC: [&str; 4] = ["utc", "etc/utc", "gmt", "etc/gmt"];
 
 /// Settings that have one value only. A client is told them as it logs in.
-pub const FIXED: [(&str, &str); 11] = [
+pub const FIXED: [(&str, &str); 10] = [
     ("server_version", VERSION),
     ("server_encoding", "UTF8"),
     ("client_encoding", "UTF8"),
     ("DateStyle", "ISO, MDY"),
     ("IntervalStyle", "postgres"),
-    ("TimeZone", "UTC"),
     ("integer_datetimes", "on"),
     ("standard_conforming_strings", "on"),
     ("default_transaction_read_only", "on"),
@@ -73,6 +73,7 @@ impl Snapshot {
 struct Settings {
     as_of: Option<Timestamp>,
     timeout: Option<Duration>,
+    zone: Option<Zone>,
     /// All that were set, as given. Drivers set many that mean nothing here.
     texts: BTreeMap<String, String>,
 }
@@ -91,9 +92,7 @@ impl Settings {
                 let limit = value.map(|it| parse_duration(it).ok_or(invalid(problem)));
                 self.timeout = limit.transpose()?.filter(|limit| !limit.is_zero());
             }
-            ("timezone", Some(zone)) if !UTC.contains(&&*zone.to_lowercase()) => {
-                return Err(Error::Unsupported("a session time zone other than UTC".into()));
-            }
+            (ZONE, _) => self.zone = value.map_or(Ok(None), Zone::named)?,
             ("datestyle", Some(style)) if !style.to_lowercase().starts_with("iso") => {
                 return Err(Error::Unsupported("a DateStyle other than ISO".into()));
             }
@@ -173,6 +172,15 @@ impl Session {
 
     pub fn timeout(&self) -> Option<Duration> {
         self.settings.timeout
+    }
+
+    /// `None` for UTC.
+    pub fn zone(&self) -> Option<&Zone> {
+        self.settings.zone.as_ref()
+    }
+
+    pub fn zone_name(&self) -> &str {
+        self.zone().map_or("UTC", Zone::name)
     }
 
     /// What the next query sees.
@@ -262,6 +270,7 @@ impl Session {
     pub async fn show(&mut self, name: &str) -> Result<String> {
         Ok(match (name, fixed(name), self.settings.texts.get(name)) {
             (SNAPSHOT, ..) => self.snapshot().timestamp().await?.to_string(),
+            (ZONE, ..) => self.zone_name().into(),
             (_, Some(value), _) => value.into(),
             (_, _, Some(value)) => value.clone(),
             (AS_OF | "application_name", ..) => String::new(),

@@ -32,9 +32,13 @@ pub fn runtime(args: &Args) -> io::Result<RuntimeEnvBuilder> {
     if args.spill_dir.exists() {
         fs::remove_dir_all(&args.spill_dir)?;
     }
+    fs::create_dir(&args.spill_dir)?;
+    // The disk is the node's, which must not find it full.
+    let space = rustix::fs::statvfs(&args.spill_dir)?;
+    let max_bytes = (args.spill_mib << 20).min(space.f_bavail * space.f_frsize / 4);
     let disk = DiskManagerBuilder::default()
         .with_mode(DiskManagerMode::Directories(vec![args.spill_dir.clone()]))
-        .with_max_temp_directory_size(args.spill_mib << 20)
+        .with_max_temp_directory_size(max_bytes)
         .with_max_spill_merge_fan_in(MAX_MERGED_RUNS);
     let limit = args.memory_mib << 20;
     let memory = Arc::new(Pool { limit, inner: GreedyMemoryPool::new(limit) });

@@ -6,6 +6,7 @@
 --   !words => SELECT    PostgreSQL answers. TallyDB refuses with 0A000, and its message has these words.
 --   !!words => SELECT   The same, but DataFusion fails to plan it, and the code is another.
 --   COPY ...            The same messages, byte for byte.
+--   SET ...             Both obey it, for the lines that follow.
 --   ? => SELECT ...     Both fail with a data exception.
 --
 -- `samples` is defined in samples.sql: k integer, n numeric(20), b bigint, t timestamptz, s text.
@@ -288,5 +289,22 @@ COPY (SELECT 1 WHERE false) TO STDOUT (FORMAT binary)
 !ENCODING => COPY (SELECT 1) TO STDOUT (ENCODING 'LATIN1')
 !to_char => COPY (SELECT to_char(amount, '999') FROM entries) TO STDOUT
 
--- This comes last, since PostgreSQL obeys it.
-!session time zone => SET timezone = 'America/New_York'
+-- The session's time zone
+!time zone => SET timezone = 'CET'
+SET timezone = 'America/New_York'
+SELECT t, t::date, t::timestamp, t::text, t || '', concat(t), t::date::timestamptz, t::timestamp::timestamptz, (t AT TIME ZONE 'UTC')::timestamptz FROM samples ORDER BY k
+SELECT t + interval '1 day', t - interval '1 day', interval '1 month -1 day 2 hours' + t, t - interval '1 month 1 day 00:30', t + interval '24 hours', t - '2027-01-01', t - date '2027-06-01' FROM samples ORDER BY k
+SELECT date_trunc('day', t), date_trunc('hour', t), date_trunc('month', t::date), date_trunc('day', t, 'Asia/Tokyo'), date_bin('1 day', t, '2027-01-01'), extract(hour FROM t), extract(epoch FROM t), date_part('day', t), to_char(t, 'YYYY-MM-DD HH24:MI') FROM samples ORDER BY k
+SELECT t >= '2027-01-01', t < date '2027-01-01', t = timestamp '2027-03-14 03:00', t = ANY ('{2027-11-07 01:30,2027-01-01}'), coalesce(t, date '2027-01-01'), (SELECT min(t)::date FROM samples), max(t::date) OVER (PARTITION BY t::date) FROM samples ORDER BY k
+SELECT timestamptz '2027-03-14 02:30', timestamptz '2027-11-07 01:30', timestamptz '2027-01-01T00:00Z', to_timestamp('2027-07-01 12', 'YYYY-MM-DD HH24'), to_timestamp(1799000000), timestamp '2027-07-01' AT TIME ZONE 'UTC'
+SELECT x FROM (VALUES (timestamptz '2027-01-01'), (timestamptz '2027-07-01')) v(x) UNION SELECT date '2027-02-01' ORDER BY 1
+SELECT time::date, count(*), min(time) FROM entries WHERE time > current_date - 1 GROUP BY 1 ORDER BY 1
+COPY (SELECT t FROM samples ORDER BY k) TO STDOUT
+!not in UTC => SELECT age(t, '2020-01-01') FROM samples
+!not in UTC => SELECT to_char(t, 'HH24 TZ') FROM samples
+SET TIME ZONE 'Asia/Kolkata'
+SELECT t, t::date, t::timestamp, t::text, t || '', concat(t), t::date::timestamptz, t::timestamp::timestamptz, (t AT TIME ZONE 'UTC')::timestamptz FROM samples ORDER BY k
+SELECT t + interval '1 day', t - interval '1 day', interval '1 month -1 day 2 hours' + t, t - interval '1 month 1 day 00:30', t + interval '24 hours', t - '2027-01-01', t - date '2027-06-01' FROM samples ORDER BY k
+SELECT date_trunc('day', t), date_trunc('hour', t), date_trunc('month', t::date), date_trunc('day', t, 'Asia/Tokyo'), date_bin('1 day', t, '2027-01-01'), extract(hour FROM t), extract(epoch FROM t), date_part('day', t), to_char(t, 'YYYY-MM-DD HH24:MI') FROM samples ORDER BY k
+SET timezone = 'Etc/UTC'
+SELECT t, t::date FROM samples ORDER BY k

@@ -440,3 +440,38 @@ fn the_tables_agree_with_each_other_under_load_and_through_a_failure() {
     let count = cluster.sql("SELECT count(*) FROM transfers");
     assert_eq!(count, paid.into_inner().to_string());
 }
+
+#[test]
+fn a_cursor_and_a_copy_export_one_moment_under_load_and_through_a_failure() {
+    const LEDGER: &str = "SELECT amount, id FROM entries ORDER BY timestamp, account, id";
+    let cluster = Cluster::start(3);
+    cluster.post("/v1/admin/split", json!({"account": 100})).ok();
+    let pay = |round: u64| {
+        let batch = (0..100).map(|n| transfer(&format!("{round}-{n}"), 1, 300, 1 + n));
+        cluster.post("/v1/transfers/batch", json!({"transfers": batch.collect::<Vec<_>>()}));
+    };
+    (0..15).for_each(pay);
+    let victim = cluster.node(3).process.pid.unwrap();
+    let mut export = Command::new("psql");
+    export.args(["-XAtqw", "--field-separator=,", "--set=ON_ERROR_STOP=1", &dsn(&cluster.node(1))]);
+    for step in [
+        &format!("BEGIN; DECLARE ledger CURSOR FOR {LEDGER}; SHOW tallydb.snapshot"),
+        &format!(r"\! kill -9 {victim}"),
+        "FETCH 1500 FROM ledger; FETCH ALL FROM ledger",
+        &format!("COPY ({LEDGER}) TO STDOUT CSV"),
+    ] {
+        export.args(["-c", step]);
+    }
+    let exported = thread::scope(|scope| {
+        let export = scope.spawn(|| run(&mut export));
+        (15..).take_while(|_| !export.is_finished()).for_each(pay);
+        export.join().unwrap().unwrap()
+    });
+
+    let (snapshot, twice) = exported.split_once('\n').unwrap();
+    let books = cluster.sql(&format!("SET tallydb.as_of = '{snapshot}'; {LEDGER}")).replace('|', ",");
+    assert!(twice == format!("{books}\n{books}"), "the exports are not the books at {snapshot}");
+    let amounts = books.lines().map(|it| it.split_once(',').unwrap().0.parse::<i64>().unwrap());
+    assert_eq!(amounts.sum::<i64>(), 0);
+    assert!(books.lines().count() >= 3000);
+}

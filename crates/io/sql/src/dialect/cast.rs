@@ -93,7 +93,7 @@ fn parse(text: String, target: Type) -> Result<Value> {
         },
         Date => time::parse(word)?.local.date().into(),
         Timestamp => time::parse(word)?.local.into(),
-        Timestamptz => time::parse(word)?.utc.into(),
+        Timestamptz => time::parse(word).map(|it| it.utc.unwrap_or(it.local))?.into(),
         Interval => interval::Interval::parse(word)?.into(),
     })
 }

@@ -11,9 +11,9 @@ use datafusion::{
         array::ArrayRef,
         datatypes::{DataType, Field, FieldRef},
     },
-    common::{Result, ScalarValue, internal_err},
+    common::{Result, ScalarValue, internal_err, tree_node::{Transformed, TreeNode}},
     logical_expr::{
-        ColumnarValue, Expr, ReturnFieldArgs, ScalarFunctionArgs, ScalarUDF, ScalarUDFImpl,
+        ColumnarValue, Expr, LogicalPlan, ReturnFieldArgs, ScalarFunctionArgs, ScalarUDF, ScalarUDFImpl,
         Signature, Volatility,
     },
     prelude::SessionContext,
@@ -22,6 +22,7 @@ use datafusion::{
 use super::{
     cast, interval, json, number, text, time, unsupported,
     value::{self, ELAPSED, Type, VARIABLE_NUMERIC, Value},
+    zone::Zone,
 };
 
 /// Keeps these functions apart from DataFusion's of the same names.
@@ -46,8 +47,8 @@ type Body = Box<dyn Fn(&[Value]) -> Result<Option<Value>> + Send + Sync>;
 
 /// A function of certain types. Its result is NULL if an argument is.
 pub struct Overload {
-    name: String,
-    parameters: Vec<Type>,
+    pub name: String,
+    pub parameters: Vec<Type>,
     returns: Returns,
     body: Body,
 }
@@ -151,6 +152,10 @@ fn signature(name: &str, types: impl Iterator<Item = String>) -> String {
 }
 
 impl Overload {
+    pub fn call(&self, arguments: &[Value]) -> Result<Option<Value>> {
+        (self.body)(arguments)
+    }
+
     pub fn signature(&self) -> String {
         signature(&self.name, self.parameters.iter().map(|it| it.name()))
     }
@@ -224,7 +229,21 @@ pub fn convert(expression: Expr, target: DataType) -> Expr {
     Function::new("convert", State::Conversion(target)).call(vec![expression])
 }
 
-#[derive(Debug, PartialEq, Eq, Hash)]
+/// Has every call in a bound plan computed in this zone.
+pub fn localize(plan: LogicalPlan, zone: &Zone) -> Result<LogicalPlan> {
+    let localize = |mut expression: Expr| {
+        if let Expr::ScalarFunction(call) = &mut expression
+            && let Some(function) = call.func.inner().downcast_ref::<Function>()
+        {
+            call.func = Arc::new(Function { zone: Some(zone.clone()), ..function.clone() }.into());
+        }
+        Ok(Transformed::yes(expression))
+    };
+    let localized = plan.transform_up_with_subqueries(|step| step.map_expressions(|it| it.transform_up(localize)));
+    Ok(localized?.data)
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
 enum State {
     /// Parameters are still to be given, so the types may change.
     Unresolved,
@@ -232,16 +251,17 @@ enum State {
     Conversion(DataType),
 }
 
-#[derive(Debug, PartialEq, Eq, Hash)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
 struct Function {
     name: String,
     state: State,
+    zone: Option<Zone>,
 }
 
 impl Function {
     #[expect(clippy::new_ret_no_self)]
     fn new(name: &str, state: State) -> ScalarUDF {
-        Self { name: format!("{PREFIX}{name}"), state }.into()
+        Self { name: format!("{PREFIX}{name}"), state, zone: None }.into()
     }
 
     fn evaluate(&self, columns: &[ArrayRef], row: usize) -> Result<Option<Value>> {
@@ -259,10 +279,17 @@ impl Function {
                 source.widens_to(*target) || matches!(source, Type::Text | Type::Bigint)
             });
             let (source, target) = types.ok_or_else(|| unsupported("this mixture of types"))?;
-            arguments.push(cast::convert(value, source, target)?);
+            arguments.push(match &self.zone {
+                Some(zone) => zone.convert(value, source, target)?,
+                None => cast::convert(value, source, target)?,
+            });
         }
-        match &self.state {
-            State::Resolved(index, _) => (OVERLOADS[*index].body)(&arguments),
+        match (&self.state, &self.zone) {
+            (State::Resolved(index, _), None) => OVERLOADS[*index].call(&arguments),
+            (State::Resolved(index, result), Some(zone)) => {
+                let result = Type::of(result).expect("an overload's result has one of our types");
+                zone.call(&OVERLOADS[*index], arguments, result)
+            }
             _ => Ok(arguments.pop()),
         }
     }

@@ -19,7 +19,7 @@ use pgwire::{
 };
 
 use super::{
-    JSONB_VERSION, cast, number,
+    JSONB_VERSION, Zone, cast, number,
     rewrite::column_title,
     value::{self, Type, Value},
 };
@@ -68,7 +68,7 @@ fn title(name: &str) -> &str {
 }
 
 /// Replaces the columns that `arrow-pg` would write otherwise with their text or their bytes.
-pub fn encode_columns(batch: RecordBatch, fields: &[FieldInfo]) -> Result<RecordBatch> {
+pub fn encode_columns(batch: RecordBatch, fields: &[FieldInfo], zone: Option<&Zone>) -> Result<RecordBatch> {
     if fields.is_empty() {
         return Ok(batch);
     }
@@ -76,11 +76,11 @@ pub fn encode_columns(batch: RecordBatch, fields: &[FieldInfo]) -> Result<Record
         .columns()
         .iter()
         .zip(fields)
-        .map(|(column, field)| Ok((field.name(), encode(column, field.format())?)));
+        .map(|(column, field)| Ok((field.name(), encode(column, field.format(), zone)?)));
     Ok(RecordBatch::try_from_iter(columns.collect::<Result<Vec<_>>>()?)?)
 }
 
-fn encode(column: &ArrayRef, format: FieldFormat) -> Result<ArrayRef> {
+fn encode(column: &ArrayRef, format: FieldFormat, zone: Option<&Zone>) -> Result<ArrayRef> {
     let values =
         || (0..column.len()).map(|row| value::read(column, row)).collect::<Result<Vec<_>>>();
     match (Type::of(column.data_type()), format) {
@@ -100,9 +100,12 @@ fn encode(column: &ArrayRef, format: FieldFormat) -> Result<ArrayRef> {
         (None | Some(Type::Integer | Type::Bigint | Type::Boolean | Type::Text), _)
         | (_, FieldFormat::Binary) => Ok(column.clone()),
         (Some(source), FieldFormat::Text) => {
-            let texts =
-                values()?.into_iter().map(|it| Some(Value::Text(cast::print(&it?, source))));
-            value::write(&texts.collect::<Vec<_>>(), &Type::Text.stored())
+            let print = |value: Value| match zone {
+                Some(zone) if source == Type::Timestamptz => zone.print(&value).map(Value::Text),
+                _ => Ok(Value::Text(cast::print(&value, source))),
+            };
+            let texts = values()?.into_iter().map(|it| it.map(print).transpose());
+            value::write(&texts.collect::<Result<Vec<_>>>()?, &Type::Text.stored())
         }
     }
 }

@@ -120,7 +120,7 @@ fn from_epoch(seconds: &Value) -> Result<NaiveDateTime> {
     shift(&start, (since_start * 1e6).round_ties_even() as i64)
 }
 
-fn add(time: &NaiveDateTime, interval: &Interval, sign: i128) -> Result<NaiveDateTime> {
+pub fn add(time: &NaiveDateTime, interval: &Interval, sign: i128) -> Result<NaiveDateTime> {
     let interval = Interval::default().plus(interval, sign)?;
     let months = Months::new(interval.months.unsigned_abs());
     let moved = if interval.months < 0 {
@@ -159,7 +159,7 @@ fn bin(arguments: &[Value]) -> Result<NaiveDateTime> {
 }
 
 /// In lower case, and singular.
-fn unit_name(unit: &str) -> String {
+pub fn unit_name(unit: &str) -> String {
     let unit = unit.to_ascii_lowercase();
     unit.strip_suffix('s').unwrap_or(&unit).into()
 }
@@ -186,7 +186,7 @@ fn truncate(unit: &str, time: &NaiveDateTime) -> Result<NaiveDateTime> {
 }
 
 /// Below a day the offset stays as it was, so that a repeated hour is two hours.
-fn truncate_in_zone(arguments: &[Value]) -> Result<NaiveDateTime> {
+pub fn truncate_in_zone(arguments: &[Value]) -> Result<NaiveDateTime> {
     let (unit, time, zone) = (arguments[0].text(), arguments[1].time(), arguments[2].text());
     let local = to_local(zone, time)?;
     let truncated = truncate(unit, &local)?;
@@ -264,13 +264,13 @@ fn offset(zone: &str, utc: &NaiveDateTime) -> Result<i64> {
     Ok(i64::from(rules.offset_from_utc_datetime(utc).fix().local_minus_utc()) * SECOND)
 }
 
-fn to_local(zone: &str, utc: &NaiveDateTime) -> Result<NaiveDateTime> {
+pub fn to_local(zone: &str, utc: &NaiveDateTime) -> Result<NaiveDateTime> {
     shift(utc, offset(zone, utc)?)
 }
 
 /// A local time that is repeated has the offset from after the change. One that is skipped has the
 /// offset from before it.
-fn to_utc(zone: &str, local: &NaiveDateTime) -> Result<NaiveDateTime> {
+pub fn to_utc(zone: &str, local: &NaiveDateTime) -> Result<NaiveDateTime> {
     let after = offset(zone, &shift(local, DAY)?)?;
     let utc = shift(local, -after)?;
     if offset(zone, &utc)? == after {
@@ -282,7 +282,8 @@ fn to_utc(zone: &str, local: &NaiveDateTime) -> Result<NaiveDateTime> {
 pub struct Parsed {
     /// As it was written, ignoring any zone.
     pub local: NaiveDateTime,
-    pub utc: NaiveDateTime,
+    /// If it has an offset or a zone.
+    pub utc: Option<NaiveDateTime>,
 }
 
 /// Reads ISO 8601: a date, then perhaps a time of day, then perhaps an offset or a zone.
@@ -310,10 +311,11 @@ pub fn parse(text: &str) -> Result<Parsed> {
             let offset = parse_clock(&clock).filter(|it| *it < 16 * HOUR).ok_or_else(refused)?;
             shift(&local, if zone.starts_with('-') { offset } else { -offset })?
         }
-        None if zone.is_empty() || zone == "Z" => local,
+        None if zone.is_empty() => return Ok(Parsed { local, utc: None }),
+        None if zone == "Z" => local,
         None => to_utc(zone, &local)?,
     };
-    Ok(Parsed { local, utc })
+    Ok(Parsed { local, utc: Some(utc) })
 }
 
 pub fn unsigned(digits: &str) -> Option<i64> {

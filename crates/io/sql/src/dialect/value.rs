@@ -133,8 +133,7 @@ pub fn numeric(scale: i64) -> DataType {
     DataType::Decimal128(38, scale.max(0) as i8)
 }
 
-/// A value that is not NULL. A `timestamptz` is a `Time` in UTC, which is every session's zone.
-/// JSON is `Text`.
+/// A value that is not NULL. A `timestamptz` is a `Time` in UTC, and JSON is `Text`.
 #[derive(Clone, Debug)]
 pub enum Value {
     Integer(i64),

@@ -135,6 +135,13 @@ with db.transaction():
     assert balance() == 0
     fails(errors.ActiveSqlTransaction, "ROLLBACK TO a")
 
+# The driver is told of a change of time zone, and of its undoing.
+with db.transaction(force_rollback=True):
+    db.execute("SET timezone = 'Asia/Tokyo'")
+    assert one("SELECT %s", noon, binary=True).hour == 21
+    assert one("SELECT %s::timestamp", noon, prepare=True).hour == 21
+assert one("SELECT %s::timestamp", noon, prepare=True).hour == one("SELECT %s", noon, binary=True).hour == 12
+
 # Rows come while the query is still running, and it can be cancelled then, or before any come.
 rows = db.cursor().stream("SELECT value FROM range(1000000000000)")
 assert next(rows) == (0,)

@@ -87,6 +87,10 @@ def is_close(ours, theirs):
 def problem(ours, theirs, samples, line):
     expected, query = re.fullmatch(r"([!?].* => |~*)(.*)", line).groups()
     expected = expected.removesuffix(" => ")
+    if line.startswith("SET"):
+        for db in (ours, theirs):
+            db.execute(line)
+        return None
     is_copy = query.startswith("COPY")
     if " samples" in query or " documents" in query:
         query = query.replace("(", "(" + samples, 1) if is_copy else samples + query

@@ -147,10 +147,11 @@ def try_pgcli():
 
     with tempfile.TemporaryDirectory() as home:
         command = [Path(sys.executable).with_name("pgcli"), URL]
-        typed = "SELECT max(id) FROM accounts;\n\\dt\n\\d entries\n"
-        settings = {"HOME": home, "XDG_CONFIG_HOME": home, "TZ": "Etc/UTC", "PAGER": "cat"}
+        typed = "SELECT max(id), to_timestamp(0) FROM accounts;\n\\dt\n\\d entries\n"
+        # It sets the session's time zone to the machine's.
+        settings = {"HOME": home, "XDG_CONFIG_HOME": home, "TZ": "Europe/Paris", "PAGER": "cat"}
         shown = subprocess.run(command, input=typed, text=True, capture_output=True, env=os.environ | settings)
-    for wanted in [str(LAST_ID), "transfers", "timestamp with time zone"]:
+    for wanted in [str(LAST_ID), "01:00:00+01", "transfers", "timestamp with time zone"]:
         assert wanted in shown.stdout and "Traceback" not in shown.stderr, shown.stdout + shown.stderr
 
     # What its completion asks for, in a thread whose failure would not show above.
