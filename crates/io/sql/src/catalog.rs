@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use datafusion::{
-    arrow::datatypes::DataType,
+    arrow::datatypes::{DataType, Field, Schema},
     catalog::{MemorySchemaProvider, SchemaProvider, TableProvider, empty::EmptyTable},
     common::{Result, ScalarValue, not_impl_err},
     logical_expr::{ColumnarValue, Expr, Volatility, create_udf, when},
@@ -30,6 +30,9 @@ pub async fn register(context: &SessionContext) -> Result<()> {
             corrected.register_table(name.clone(), correct(context, &name, table)?)?;
         }
     }
+    let indexes = ["schemaname", "tablename", "indexname", "tablespace", "indexdef"];
+    let indexes = Schema::new(indexes.map(|it| Field::new(it, DataType::Utf8, true)).to_vec());
+    corrected.register_table("pg_indexes".into(), Arc::new(EmptyTable::new(indexes.into())))?;
     database.register_schema(SCHEMA, Arc::new(corrected))?;
 
     register_function(context, "version", 0, |_| Ok(format!("PostgreSQL {VERSION}")));

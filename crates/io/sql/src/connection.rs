@@ -62,7 +62,7 @@ impl Connection {
         socket.set_state(PgWireConnectionState::ReadyForQuery);
         let (statements, portals) = Default::default();
         let reported_zone = session.zone_name().into();
- Self { socket, slot, session, statements, portals, reported_zone }.converse(&watched).await
+        Self { socket, slot, session, statements, portals, reported_zone }.converse(&watched).await
     }
 
     async fn converse(mut self, watched: &TcpStream) -> io::Result<()> {

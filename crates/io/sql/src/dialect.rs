@@ -34,6 +34,7 @@ pub use self::{
     bind::bind,
     function::{localize, register},
     json::JSONB_VERSION,
+    number::from_binary as numeric_from_binary,
     output::{describe, encode_columns, numeric_modifier},
     rewrite::{folded, rewrite, wire_type},
     zone::Zone,

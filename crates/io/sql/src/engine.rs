@@ -19,7 +19,12 @@ use datafusion::{
 };
 use datafusion_pg_catalog::sql::PostgresCompatibilityParser;
 
-use crate::{catalog, dialect::{self, Zone}, session::Snapshot, spill, statement, tables};
+use crate::{
+    catalog,
+    dialect::{self, Zone},
+    session::Snapshot,
+    spill, statement, tables,
+};
 
 pub const DATABASE: &str = "tallydb";
 /// The Postgres whose catalog is imitated. Clients choose their queries by it.
@@ -87,8 +92,8 @@ impl Engine {
         if !plan.is_of_catalog {
             (logical, _) = dialect::bind(logical)?;
             if let Some(zone) = zone {
- logical = dialect::localize(logical, zone)?;
-}
+                logical = dialect::localize(logical, zone)?;
+            }
         }
         Ok(Plan { logical: self.context.state().optimize(&logical)?, ..*plan })
     }

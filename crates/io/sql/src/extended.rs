@@ -50,7 +50,8 @@ impl Connection {
             [code] => Format::from(*code),
             codes => Format::Individual(codes.to_vec()),
         };
-        let work = prepared.bind(&self.slot.server.engine, Some(&bind), self.session.zone()).await?;
+        let work =
+            prepared.bind(&self.slot.server.engine, Some(&bind), self.session.zone()).await?;
         self.keep(name, Portal::new(work, &format, &self.portals)?)?;
         self.send(Answer::BindComplete(BindComplete::new())).await
     }

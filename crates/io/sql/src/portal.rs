@@ -179,7 +179,11 @@ impl Connection {
             }
             _ => return Err(Error::Unsupported("FETCH from a portal that is not a query".into())),
         };
-        Ok(portal.rows.insert(Rows { batches: batches.into(), rest: None, zone: self.session.zone().cloned() }))
+        Ok(portal.rows.insert(Rows {
+            batches: batches.into(),
+            rest: None,
+            zone: self.session.zone().cloned(),
+        }))
     }
 
     /// Sends up to `max_rows` rows, no faster than the client reads them, and returns how many.

@@ -79,6 +79,30 @@ struct Parameter {
     bytes: Option<Bytes>,
 }
 
+impl Parameter {
+    /// `arrow-pg` would round the numbers in JSON, and a long `numeric` in binary. As text, they are
+    /// read exactly or not at all.
+    fn keep_digits(&mut self) -> Result<()> {
+        match (&self.kind, self.bytes.as_mut().filter(|_| self.is_binary)) {
+            (&Type::NUMERIC, Some(bytes)) => {
+                let value = dialect::numeric_from_binary(bytes);
+                let value =
+                    value.ok_or(Error::Protocol("a numeric must be well formed and finite"))?;
+                (*bytes, self.is_binary) = (value.to_plain_string().into(), false);
+            }
+            (&Type::JSONB, Some(bytes)) => {
+                if bytes.try_get_u8() != Ok(dialect::JSONB_VERSION) {
+                    return Err(Error::Protocol("unknown version of jsonb"));
+                }
+                self.kind = Type::TEXT;
+            }
+            (&Type::JSON | &Type::JSONB, _) => self.kind = Type::TEXT,
+            _ => {}
+        }
+        Ok(())
+    }
+}
+
 impl Prepared {
     /// `declared` has the types of the parameters, with zeros for those that are to be inferred.
     pub async fn new(engine: &Engine, statement: Statement, declared: &[u32]) -> Result<Self> {
@@ -111,7 +135,12 @@ impl Prepared {
         Ok(dialect::describe(&work.columns(portals)?, &Format::UnifiedText)?)
     }
 
-    pub async fn bind(&self, engine: &Engine, bind: Option<&Bind>, zone: Option<&Zone>) -> Result<Work> {
+    pub async fn bind(
+        &self,
+        engine: &Engine,
+        bind: Option<&Bind>,
+        zone: Option<&Zone>,
+    ) -> Result<Work> {
         let mut parameters = self.given(bind)?;
         let mut work = self.work.clone();
         let Work::Query(plan, _) = &mut work else { return Ok(work) };
@@ -303,16 +332,7 @@ fn binary_elements(mut bytes: Bytes, kind: &Type) -> Option<Vec<Option<Bytes>>> 
 
 /// Each value keeps its own type. Fitted to a column's, 0.5 would be rounded.
 fn decode(mut parameters: Vec<Parameter>) -> Result<ParamValues> {
-    // JSON is kept as text. `arrow-pg` would round its numbers.
-    for json in parameters.iter_mut().filter(|it| [Type::JSON, Type::JSONB].contains(&it.kind)) {
-        if let Some(bytes) = json.bytes.as_mut().filter(|_| json.is_binary)
-            && json.kind == Type::JSONB
-            && bytes.try_get_u8() != Ok(dialect::JSONB_VERSION)
-        {
-            return Err(Error::Protocol("unknown version of jsonb"));
-        }
-        json.kind = Type::TEXT;
-    }
+    parameters.iter_mut().try_for_each(Parameter::keep_digits)?;
     let types = parameters.iter().map(|it| Some(it.kind.clone())).collect();
     let statement = Arc::new(StoredStatement::new(String::new(), (), types));
     let codes = parameters.iter().map(|it| it.is_binary.into()).collect();

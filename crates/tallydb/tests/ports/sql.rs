@@ -469,7 +469,8 @@ fn a_cursor_and_a_copy_export_one_moment_under_load_and_through_a_failure() {
     });
 
     let (snapshot, twice) = exported.split_once('\n').unwrap();
-    let books = cluster.sql(&format!("SET tallydb.as_of = '{snapshot}'; {LEDGER}")).replace('|', ",");
+    let books =
+        cluster.sql(&format!("SET tallydb.as_of = '{snapshot}'; {LEDGER}")).replace('|', ",");
     assert!(twice == format!("{books}\n{books}"), "the exports are not the books at {snapshot}");
     let amounts = books.lines().map(|it| it.split_once(',').unwrap().0.parse::<i64>().unwrap());
     assert_eq!(amounts.sum::<i64>(), 0);

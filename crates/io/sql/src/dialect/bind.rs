@@ -450,8 +450,9 @@ async fn everything_that_is_allowed_is_compared_with_postgres() {
     let names = FUNCTIONS.iter().chain(EXPRESSIONS).map(|it| it.to_string());
     let mut missing: BTreeSet<_> = names.chain(OVERLOADS.iter().map(|it| it.signature())).collect();
     // Lines that begin otherwise are comments, are not queries, or expect an error.
-    for query in
-        include_str!("../../tests/corpus.sql").lines().filter(|it| it.starts_with(['S', 'W', '~']) && !it.starts_with("SET"))
+    for query in include_str!("../../tests/corpus.sql")
+        .lines()
+        .filter(|it| it.starts_with(['S', 'W', '~']) && !it.starts_with("SET"))
     {
         let samples = if query.contains(" samples") || query.contains(" documents") {
             include_str!("../../tests/samples.sql")

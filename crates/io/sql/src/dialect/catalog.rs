@@ -64,6 +64,12 @@ const SUBSTITUTES: &[(&str, &str)] = &[
             e.typname AS elemtype_name, NULL AS range_subtype_name
         FROM pg_type t JOIN pg_type e ON t.typelem = e.oid WHERE t.oid = ANY($1::oid[])",
     ),
+    // ADBC compares functions' names with zero, as if they were their numbers.
+    (
+        "SELECT oid, typname, typreceive, typbasetype, typrelid, typarray FROM pg_catalog.pg_type WHERE (typreceive != 0",
+        "SELECT oid, typname, typreceive, typbasetype, typrelid, typarray FROM pg_type
+        WHERE typreceive NOT IN ('-', 'array_recv') AND typtype != 'r'",
+    ),
     // pgcli asks for functions to complete. `pg_proc` has PostgreSQL's, most of which we refuse.
     ("SELECT n.nspname schema_name, p.proname func_name,", "SELECT proname FROM pg_proc LIMIT 0"),
     (
@@ -185,6 +191,14 @@ impl VisitorMut for Rewriter {
 
     fn post_visit_table_factor(&mut self, table: &mut TableFactor) -> ControlFlow<Self::Break> {
         flow(translate_table(table))
+    }
+
+    /// The library qualifies only the names of its own tables.
+    fn pre_visit_relation(&mut self, name: &mut ObjectName) -> ControlFlow<Self::Break> {
+        if last_part(name) == "pg_indexes" {
+            *name = vec![Ident::new("pg_catalog"), Ident::new("pg_indexes")].into();
+        }
+        ControlFlow::Continue(())
     }
 
     fn post_visit_expr(&mut self, expression: &mut Expr) -> ControlFlow<Self::Break> {

@@ -11,10 +11,13 @@ use datafusion::{
         array::ArrayRef,
         datatypes::{DataType, Field, FieldRef},
     },
-    common::{Result, ScalarValue, internal_err, tree_node::{Transformed, TreeNode}},
+    common::{
+        Result, ScalarValue, internal_err,
+        tree_node::{Transformed, TreeNode},
+    },
     logical_expr::{
-        ColumnarValue, Expr, LogicalPlan, ReturnFieldArgs, ScalarFunctionArgs, ScalarUDF, ScalarUDFImpl,
-        Signature, Volatility,
+        ColumnarValue, Expr, LogicalPlan, ReturnFieldArgs, ScalarFunctionArgs, ScalarUDF,
+        ScalarUDFImpl, Signature, Volatility,
     },
     prelude::SessionContext,
 };
@@ -239,7 +242,8 @@ pub fn localize(plan: LogicalPlan, zone: &Zone) -> Result<LogicalPlan> {
         }
         Ok(Transformed::yes(expression))
     };
-    let localized = plan.transform_up_with_subqueries(|step| step.map_expressions(|it| it.transform_up(localize)));
+    let localized = plan
+        .transform_up_with_subqueries(|step| step.map_expressions(|it| it.transform_up(localize)));
     Ok(localized?.data)
 }
 

@@ -223,3 +223,21 @@ pub fn to_binary(value: &BigDecimal) -> Vec<u8> {
     let header = [digits.len() as i16, weight, sign, scale as i16];
     header.iter().chain(&digits).flat_map(|it| it.to_be_bytes()).collect()
 }
+
+/// Reads what [`to_binary`] writes. `None` if it is malformed, NaN or infinite.
+pub fn from_binary(bytes: &[u8]) -> Option<BigDecimal> {
+    let (words, []) = bytes.as_chunks() else { return None };
+    let words: Vec<_> = words.iter().map(|it| i64::from(i16::from_be_bytes(*it))).collect();
+    let &[count, weight, sign @ (0 | 0x4000), scale, ref digits @ ..] = &words[..] else {
+        return None;
+    };
+    let is_well_formed = count == digits.len() as i64
+        && digits.iter().all(|it| (0..10_000).contains(it))
+        && [weight.abs(), count, scale].iter().all(|it| (0..=MAX_EXPONENT).contains(it));
+    if !is_well_formed {
+        return None;
+    }
+    let whole = digits.iter().fold(BigInt::ZERO, |sum, it| sum * 10_000 + it);
+    let value = BigDecimal::new(whole, (count - 1 - weight) * 4).with_scale(scale);
+    Some(if sign == 0 { value } else { -value })
+}

@@ -68,7 +68,11 @@ fn title(name: &str) -> &str {
 }
 
 /// Replaces the columns that `arrow-pg` would write otherwise with their text or their bytes.
-pub fn encode_columns(batch: RecordBatch, fields: &[FieldInfo], zone: Option<&Zone>) -> Result<RecordBatch> {
+pub fn encode_columns(
+    batch: RecordBatch,
+    fields: &[FieldInfo],
+    zone: Option<&Zone>,
+) -> Result<RecordBatch> {
     if fields.is_empty() {
         return Ok(batch);
     }

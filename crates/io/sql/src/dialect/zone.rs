@@ -60,7 +60,9 @@ impl Zone {
     pub fn convert(&self, value: Value, source: Type, target: Type) -> Result<Value> {
         match (source, target) {
             (Timestamptz, Text) => Ok(self.print(&value)?.into()),
-            (Timestamptz, Date | Timestamp) => cast::convert(self.local(&value)?, Timestamp, target),
+            (Timestamptz, Date | Timestamp) => {
+                cast::convert(self.local(&value)?, Timestamp, target)
+            }
             (Date | Timestamp, Timestamptz) => self.utc(&cast::convert(value, source, Timestamp)?),
             (Text, Timestamptz) => {
                 let parsed = time::parse(value.text().trim_ascii())?;
@@ -89,7 +91,9 @@ impl Zone {
             ("extract" | "date_part", _) if time::unit_name(arguments[0].text()) == "epoch" => {}
 
             ("extract" | "date_part", _) => arguments[1] = self.local(&arguments[1])?,
-            ("to_char", _) if ["TZ", "tz", "OF"].iter().any(|it| arguments[1].text().contains(it)) => {
+            ("to_char", _)
+                if ["TZ", "tz", "OF"].iter().any(|it| arguments[1].text().contains(it)) =>
+            {
                 return Err(refused("TZ or OF in a template"));
             }
             ("to_char", _) => arguments[0] = self.local(&arguments[0])?,
@@ -100,7 +104,9 @@ impl Zone {
                 }
             }
 
-            ("to_timestamp", _) => return overload.call(&arguments)?.map(|it| self.utc(&it)).transpose(),
+            ("to_timestamp", _) => {
+                return overload.call(&arguments)?.map(|it| self.utc(&it)).transpose();
+            }
             ("date_trunc", _) => {
                 arguments.push(self.0.to_string().into());
                 return Ok(Some(time::truncate_in_zone(&arguments)?.into()));
@@ -110,7 +116,9 @@ impl Zone {
                     arguments.reverse();
                 }
                 let sign = if name == "+" { 1 } else { -1 };
-                return Ok(Some(self.add(*arguments[0].time(), arguments[1].interval(), sign)?.into()));
+                return Ok(Some(
+                    self.add(*arguments[0].time(), arguments[1].interval(), sign)?.into(),
+                ));
             }
             (_, &[source]) if name == cast::name(result) => {
                 return self.convert(arguments.remove(0), source, result).map(Some);
@@ -121,7 +129,12 @@ impl Zone {
     }
 
     /// Months, and then days, keep the time on the local clock. The rest is time elapsed.
-    fn add(&self, mut utc: NaiveDateTime, interval: &Interval, sign: i128) -> Result<NaiveDateTime> {
+    fn add(
+        &self,
+        mut utc: NaiveDateTime,
+        interval: &Interval,
+        sign: i128,
+    ) -> Result<NaiveDateTime> {
         let (Interval { months, days, micros }, zero) = (*interval, Interval::default());
         for step in [Interval { months, ..zero }, Interval { days, ..zero }] {
             if step.length() != 0 {

@@ -35,9 +35,9 @@ def one(query, *parameters, **options):
     return value
 
 
-def fails(error, query):
+def fails(error, query, *parameters):
     try:
-        db.execute(query)
+        db.execute(query, parameters or None)
     except error:
         return
     raise AssertionError(f"{query} did not fail")
@@ -78,6 +78,11 @@ for options in [{}, {"binary": True}, {"prepare": True}]:
     assert one("SELECT %s = ANY(%s)", noon, [now, noon], **options)
     assert one("SELECT %s ->> 'id'", Jsonb({"id": LAST_ID * 10}), **options) == str(LAST_ID * 10)
     assert one("SELECT %b -> %s", Jsonb({"a": [1]}), "a", **options) == [1]
+
+# A numeric parameter is never rounded, though it may be refused.
+for exact in ["0", "-0.050", "120000", "12345678.000000001"]:
+    assert one("SELECT %b::text", Decimal(exact)) == exact
+fails(errors.DataError, "SELECT 0.1 = %b", Decimal("0.1" + "0" * 30 + "1"))
 
 # An array narrows a scan: the filter is given only the rows that it keeps.
 plan = db.execute("EXPLAIN ANALYZE SELECT * FROM accounts WHERE id = ANY(%s)", [[1, 2, 10, LAST_ID]]).fetchall()

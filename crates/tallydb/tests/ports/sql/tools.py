@@ -138,6 +138,9 @@ def try_polars():
     # From any server, connectorx fails on a numeric over 7.9e18.
     smaller = "SELECT * FROM entries WHERE abs(amount) < 1e18 ORDER BY timestamp, account"
     same(polars.read_database_uri(smaller, URL).rows(), rows(smaller))
+    # ADBC gives numerics as text.
+    read = polars.read_database_uri("SELECT account, timestamp FROM entries ORDER BY 1, 2", URL, engine="adbc")
+    same(read.rows(), rows("SELECT account::text AS id, timestamp FROM entries ORDER BY account, 2"))
     with psycopg.connect(URL) as db:
         same(polars.read_database(ENTRIES, db).rows(), rows(ENTRIES))
 
