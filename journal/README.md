@@ -62,6 +62,7 @@ that some entries mention was a sketch from before the code, and is not in the r
 - [action-log.md](action-log.md): recording who did what, and who may create money
 - [sql.md](sql.md): DataFusion, in a process of its own
 - [sql-dialect.md](sql-dialect.md): PostgreSQL's answer or an error, checked against a real PostgreSQL
+- [sql-tools.md](sql-tools.md): auditors' own tools: the catalog, arrays, JSON, and sorts that spill
 - [backup.md](backup.md): how a restore writes into the past, and goes back to any moment
 - [change-feed.md](change-feed.md): every commit in one order, with no log of its own
 - [errors-for-operators.md](errors-for-operators.md): what the tools say with no majority, or with no `init`

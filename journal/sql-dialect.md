@@ -3,6 +3,7 @@
 **Decision.** DataFusion only moves rows. Operators, casts and functions come from our own table, and all else is refused.
 
 **Status.** In use. [docs/developers/sql.md](../docs/developers/sql.md#what-is-supported) lists the differences that remain.
+[sql-tools.md](sql-tools.md) adds arrays, JSON, `COPY` and time zones under the same rule.
 
 **Prior art.** Differential testing (McKeeman, 1998), as in SQLite's sqllogictest. Overloads as in PostgreSQL's `pg_proc`.
 

@@ -34,7 +34,7 @@ pub use self::{
     bind::bind,
     function::{localize, register},
     json::JSONB_VERSION,
-    number::from_binary as numeric_from_binary,
+    number::numeric_parameter,
     output::{describe, encode_columns, numeric_modifier},
     rewrite::{folded, rewrite, wire_type},
     zone::Zone,

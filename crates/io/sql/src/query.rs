@@ -9,7 +9,7 @@ use std::{collections::BTreeSet, ops::ControlFlow, sync::Arc};
 use arrow_pg::datatypes::{df::deserialize_parameters_with_server_types, field_into_pg_type};
 use bytes::{Buf, Bytes};
 use datafusion::{
-    common::{ParamValues, ScalarValue},
+    common::ScalarValue,
     sql::sqlparser::{
         ast::{self, Expr, Value},
         dialect::PostgreSqlDialect,
@@ -79,30 +79,6 @@ struct Parameter {
     bytes: Option<Bytes>,
 }
 
-impl Parameter {
-    /// `arrow-pg` would round the numbers in JSON, and a long `numeric` in binary. As text, they are
-    /// read exactly or not at all.
-    fn keep_digits(&mut self) -> Result<()> {
-        match (&self.kind, self.bytes.as_mut().filter(|_| self.is_binary)) {
-            (&Type::NUMERIC, Some(bytes)) => {
-                let value = dialect::numeric_from_binary(bytes);
-                let value =
-                    value.ok_or(Error::Protocol("a numeric must be well formed and finite"))?;
-                (*bytes, self.is_binary) = (value.to_plain_string().into(), false);
-            }
-            (&Type::JSONB, Some(bytes)) => {
-                if bytes.try_get_u8() != Ok(dialect::JSONB_VERSION) {
-                    return Err(Error::Protocol("unknown version of jsonb"));
-                }
-                self.kind = Type::TEXT;
-            }
-            (&Type::JSON | &Type::JSONB, _) => self.kind = Type::TEXT,
-            _ => {}
-        }
-        Ok(())
-    }
-}
-
 impl Prepared {
     /// `declared` has the types of the parameters, with zeros for those that are to be inferred.
     pub async fn new(engine: &Engine, statement: Statement, declared: &[u32]) -> Result<Self> {
@@ -151,7 +127,8 @@ impl Prepared {
             **plan = engine.plan(*query).await?;
         }
         if !parameters.is_empty() {
-            plan.logical = plan.logical.clone().with_param_values(decode(parameters)?)?;
+            let values = parameters.into_iter().map(decode).collect::<Result<Vec<_>>>()?;
+            plan.logical = plan.logical.clone().with_param_values(values)?;
         }
         **plan = engine.optimize(plan, zone)?;
         Ok(work)
@@ -331,23 +308,29 @@ fn binary_elements(mut bytes: Bytes, kind: &Type) -> Option<Vec<Option<Bytes>>> 
 }
 
 /// Each value keeps its own type. Fitted to a column's, 0.5 would be rounded.
-fn decode(mut parameters: Vec<Parameter>) -> Result<ParamValues> {
-    parameters.iter_mut().try_for_each(Parameter::keep_digits)?;
-    let types = parameters.iter().map(|it| Some(it.kind.clone())).collect();
-    let statement = Arc::new(StoredStatement::new(String::new(), (), types));
-    let codes = parameters.iter().map(|it| it.is_binary.into()).collect();
-    let bytes = parameters.iter().map(|it| it.bytes.clone()).collect();
-    let bound = portal::Portal::try_new(&Bind::new(None, None, codes, bytes, vec![]), statement)?;
-    let mut values = deserialize_parameters_with_server_types(&bound, &[], &[])?;
-    // `arrow-pg` converts a `timestamptz` to UTC, but then calls it a `timestamp`.
-    if let ParamValues::List(values) = &mut values {
-        for (value, parameter) in values.iter_mut().zip(&parameters) {
-            if let ScalarValue::TimestampMicrosecond(_, zone) = &mut value.value
-                && parameter.kind == Type::TIMESTAMPTZ
-            {
-                *zone = Some("+00:00".into());
+fn decode(parameter: Parameter) -> Result<ScalarValue> {
+    let Parameter { mut kind, is_binary, mut bytes } = parameter;
+    // `arrow-pg` would round a long `numeric`, and the numbers in JSON.
+    match (&kind, &mut bytes) {
+        (&Type::NUMERIC, Some(bytes)) => return Ok(dialect::numeric_parameter(bytes, is_binary)?),
+        (&Type::JSONB, Some(bytes)) if is_binary => {
+            if bytes.try_get_u8() != Ok(dialect::JSONB_VERSION) {
+                return Err(Error::Protocol("unknown version of jsonb"));
             }
+            kind = Type::TEXT;
         }
+        (&Type::JSON | &Type::JSONB, _) => kind = Type::TEXT,
+        _ => {}
     }
-    Ok(values)
+    let statement = Arc::new(StoredStatement::new(String::new(), (), vec![Some(kind.clone())]));
+    let bind = Bind::new(None, None, vec![is_binary.into()], vec![bytes], Vec::new());
+    let bound = portal::Portal::try_new(&bind, statement)?;
+    let decoded = deserialize_parameters_with_server_types(&bound, &[], &[])?;
+    Ok(match decoded.get_placeholders_with_values("$1")?.value {
+        // `arrow-pg` converts a `timestamptz` to UTC, but then calls it a `timestamp`.
+        ScalarValue::TimestampMicrosecond(time, _) if kind == Type::TIMESTAMPTZ => {
+            ScalarValue::TimestampMicrosecond(time, Some("+00:00".into()))
+        }
+        value => value,
+    })
 }

@@ -3,7 +3,7 @@
 use bigdecimal::{BigDecimal, RoundingMode, Signed, Zero, num_bigint::BigInt};
 use datafusion::{
     arrow::error::ArrowError,
-    common::{DataFusionError, Result},
+    common::{DataFusionError, Result, ScalarValue},
 };
 
 use super::{
@@ -13,7 +13,7 @@ use super::{
         overload,
     },
     invalid, out_of_range, unsupported,
-    value::{Type::*, Value},
+    value::{self, Type::*, Value},
 };
 
 /// Bounds the exponents and decimal places that a query can ask for, and so the work per value.
@@ -224,8 +224,19 @@ pub fn to_binary(value: &BigDecimal) -> Vec<u8> {
     header.iter().chain(&digits).flat_map(|it| it.to_be_bytes()).collect()
 }
 
+/// A `numeric` parameter: exactly as the client sent it, or an error.
+pub fn numeric_parameter(bytes: &[u8], is_binary: bool) -> Result<ScalarValue> {
+    let number = if is_binary {
+        from_binary(bytes).ok_or_else(|| invalid("a parameter is not a finite number".into()))?
+    } else {
+        parse(&String::from_utf8_lossy(bytes.trim_ascii()))?
+    };
+    let stored = value::numeric(number.fractional_digit_count());
+    ScalarValue::try_from_array(&value::write(&[Some(number.into())], &stored)?, 0)
+}
+
 /// Reads what [`to_binary`] writes. `None` if it is malformed, NaN or infinite.
-pub fn from_binary(bytes: &[u8]) -> Option<BigDecimal> {
+fn from_binary(bytes: &[u8]) -> Option<BigDecimal> {
     let (words, []) = bytes.as_chunks() else { return None };
     let words: Vec<_> = words.iter().map(|it| i64::from(i16::from_be_bytes(*it))).collect();
     let &[count, weight, sign @ (0 | 0x4000), scale, ref digits @ ..] = &words[..] else {

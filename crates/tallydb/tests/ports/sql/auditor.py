@@ -80,9 +80,11 @@ for options in [{}, {"binary": True}, {"prepare": True}]:
     assert one("SELECT %b -> %s", Jsonb({"a": [1]}), "a", **options) == [1]
 
 # A numeric parameter is never rounded, though it may be refused.
-for exact in ["0", "-0.050", "120000", "12345678.000000001"]:
-    assert one("SELECT %b::text", Decimal(exact)) == exact
-fails(errors.DataError, "SELECT 0.1 = %b", Decimal("0.1" + "0" * 30 + "1"))
+for form in ["%t", "%b"]:
+    for exact in map(Decimal, ["0", "-0.050", "120000", "1E+20", "12345678.000000001", "0.1" + "0" * 30 + "1"]):
+        assert one(f"SELECT {form}", exact) == exact
+    for refused in map(Decimal, ["0.1" + "0" * 50 + "1", "NaN"]):
+        fails(errors.DataError, f"SELECT 0.1 = {form}", refused)
 
 # An array narrows a scan: the filter is given only the rows that it keeps.
 plan = db.execute("EXPLAIN ANALYZE SELECT * FROM accounts WHERE id = ANY(%s)", [[1, 2, 10, LAST_ID]]).fetchall()
