@@ -108,3 +108,14 @@ fn a_commit_that_cannot_be_read_is_never_passed_over() {
         assert_eq!((cursor.after(), cursor.resolved()), (Timestamp(5), Timestamp(5)));
     }
 }
+
+#[test]
+fn empty_windows_grow_and_those_that_are_given_up_shrink() {
+    let mut cursor = Cursor::new(Timestamp::ZERO);
+    (0..8).for_each(|_| scan(&mut cursor, &[], Timestamp::MAX, 1000));
+    let year = Timestamp(365 * 86_400_000 * MILLISECOND);
+    assert!(cursor.resolved() > year);
+    let mut length = || cursor.window(Timestamp::MAX, 1000).scan().0 - cursor.resolved();
+    let lengths = [length(), length(), length()];
+    assert_eq!(lengths, [1, 4, 16].map(|part| lengths[0] / part));
+}

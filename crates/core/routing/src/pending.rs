@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use tally_types::{
-    DataRequest, NodeId, ProtocolRequest, Rejection, Request, Route, ScanKind, Serial, Uptime, When,
+    DataRequest, NodeId, ProtocolRequest, Rejection, Request, Route, Serial, Uptime, When,
 };
 
 use crate::{
@@ -156,10 +156,7 @@ impl<T> Pending<T> {
             return Some(home);
         }
         // A read at a timestamp is mostly of one so recent that only the leaseholder can serve it.
-        // The change feed tries the leaseholder first, whose safe time is a heartbeat ahead.
-        let is_feed = matches!(request, DataRequest::Scan { kind: ScanKind::Commits(_), .. });
-        let is_urgent = is_feed && self.copies == 0;
-        let spread = (request.awaits_safe_time() && !is_urgent) || leader.is_none();
+        let spread = (request.awaits_safe_time() && !request.prefers_leader()) || leader.is_none();
         spread.then(|| peers.pick(voters, serial.rotation() + u64::from(self.copies)))?
     }
 }

@@ -287,6 +287,12 @@ impl DataRequest {
             && matches!(kind, ScanKind::Rows(_) | ScanKind::LastChange(_)))
     }
 
+    /// Whether it is a scan that should wait for the safe time at the leader, where that comes a
+    /// heartbeat sooner than at a follower. The change feed's scans are.
+    pub fn prefers_leader(&self) -> bool {
+        matches!(self, Self::Scan { kind: ScanKind::Commits(_), .. })
+    }
+
     /// The timestamp that it names, if any: that of a read, or of the reads that a commit rests on.
     pub fn moment(&self) -> Option<Timestamp> {
         match (self, self.when()) {

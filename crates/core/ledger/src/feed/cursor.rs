@@ -1,6 +1,6 @@
 //! A consumer's place in the feed, and what has been read ahead of it.
 
-use std::{cmp::Ordering, collections::BinaryHeap, time::Duration};
+use std::{cmp::Ordering, collections::BinaryHeap, mem, time::Duration};
 
 use tally_types::{Committed, CommittedBody, Timestamp};
 
@@ -38,13 +38,22 @@ pub struct Cursor {
     ahead_bytes: usize,
     /// The length of the next window, unless the present comes first.
     stride: Duration,
+    /// Whether a window has been given out, and has not come back.
+    is_scanning: bool,
 }
 
 impl Cursor {
     /// For a consumer that has everything at or below `after`.
     pub fn new(after: Timestamp) -> Self {
         let ahead = BinaryHeap::new();
-        Self { after, resolved: after, ahead, ahead_bytes: 0, stride: FIRST_STRIDE }
+        Self {
+            after,
+            resolved: after,
+            ahead,
+            ahead_bytes: 0,
+            stride: FIRST_STRIDE,
+            is_scanning: false,
+        }
     }
 
     /// Where the next page begins.
@@ -73,8 +82,12 @@ impl Cursor {
     }
 
     /// The next window to scan, which may take `max_bytes`. It ends at `until` or before, and is
-    /// empty if `until` is resolved already.
-    pub fn window(&self, until: Timestamp, max_bytes: usize) -> Window {
+    /// empty if `until` is resolved already. If the last window was given up, perhaps because it took
+    /// too long, this one is shorter.
+    pub fn window(&mut self, until: Timestamp, max_bytes: usize) -> Window {
+        if mem::replace(&mut self.is_scanning, true) {
+            self.stride = self.stride.min(FIRST_STRIDE.max(self.stride / 4));
+        }
         let (after, through) = (self.resolved, until.min(self.resolved + self.stride));
         Window { after, through: through.max(after), commits: Vec::new(), bytes: 0, max_bytes }
     }
@@ -83,6 +96,7 @@ impl Cursor {
     pub fn resolve(&mut self, window: Window) {
         let Window { after, through, commits, bytes, max_bytes } = window;
         assert_eq!(after, self.resolved, "the feed's windows must leave no gap");
+        self.is_scanning = false;
         let growth = (PLANNED_FILL * max_bytes as f64 / bytes as f64).min(MAX_GROWTH);
         let stride = Duration::from_nanos(((through - after).as_nanos() as f64 * growth) as u64);
         // A window that the present cut short says little, unless it was full even so.

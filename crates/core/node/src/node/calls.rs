@@ -161,8 +161,9 @@ impl Node {
             if let Some((historical, needs)) = replica.safe_read(&request, &self.host) {
                 return self.read_historical(range, caller, historical, needs);
             }
-            let is_early =
-                request.awaits_safe_time() && !replica.awaits_fence(&request, &self.host);
+            let is_early = request.awaits_safe_time()
+                && !replica.awaits_fence(&request, &self.host)
+                && (replica.leads() || !request.prefers_leader());
             match self.delay(moment, is_early, arrived) {
                 Ok(None) => {}
                 Ok(Some(delay)) => {
