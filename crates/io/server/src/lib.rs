@@ -74,6 +74,7 @@ pub mod proto;
 mod sent;
 mod server;
 mod sessions;
+mod slots;
 mod sql;
 mod store;
 

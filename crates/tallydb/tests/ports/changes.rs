@@ -221,3 +221,21 @@ fn a_consumer_that_stops_reading_holds_nothing_up_and_loses_nothing() {
     }
     assert_eq!(streamed, polled);
 }
+
+#[test]
+fn a_stream_ends_when_its_token_is_revoked() {
+    let cluster = Cluster::empty(1, Options { secure: true, ..Options::default() });
+    let made = cluster.run("token create follower --role app").unwrap();
+    let runtime = tokio::runtime::Runtime::new().unwrap();
+    let mut pages = runtime.block_on(async {
+        let mut credentials = cluster.lab.manifest().unwrap().credentials_of(Role::App).unwrap();
+        credentials.token = made["token"].as_str().unwrap().parse().unwrap();
+        let address = cluster.node(1).grpc.to_string();
+        let channel = tally_client::grpc::channel(&address, Some(&credentials)).await.unwrap();
+        ChangesClient::new(channel).follow(FollowRequest::default()).await.unwrap().into_inner()
+    });
+    assert!(runtime.block_on(pages.message()).unwrap().is_some());
+    cluster.run("token revoke follower").unwrap();
+    let status = eventually(|| runtime.block_on(pages.message()).err());
+    assert_eq!(status.code(), tonic::Code::Unauthenticated);
+}

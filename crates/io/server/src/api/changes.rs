@@ -19,17 +19,18 @@ use tally_client::{
     feed::{Budget, Event, Feed, Kind, MAX_CHANGES, Page},
 };
 use tally_types::Overload;
-use tokio::{
-    sync::{OwnedSemaphorePermit, Semaphore},
-    time::{sleep, timeout},
-};
+use tokio::time::{sleep, timeout};
 use tokio_util::sync::CancellationToken;
 
 use super::{
     Api, LONG_TIMEOUT_FACTOR, Result,
     convert::{legs, metadata},
 };
-use crate::{access::Grant, proto::*};
+use crate::{
+    access::Grant,
+    proto::*,
+    slots::{Slot, Slots},
+};
 
 const DEFAULT_LIMIT: u32 = 1000;
 const MAX_WAIT: Duration = Duration::from_secs(60);
@@ -46,9 +47,22 @@ const MAX_PARKED_BYTES: usize = 128 << 20;
 /// A feed that has been parked for this long is dropped at the next poll.
 const PARKING_TIMEOUT: Duration = Duration::from_secs(60);
 
+/// The polls and streams that the process has under way.
+static CONSUMERS: Slots = Slots::new(MAX_CONSUMERS);
+
+fn admit(grant: Option<&Grant>) -> Result<Slot<'static>> {
+    let slot = CONSUMERS.take(grant.map(|grant| grant.holder.name.clone()));
+    slot.ok_or_else(|| Problem::overloaded(Overload::FeedConsumers))
+}
+
+/// One consumer's share of the budget.
+fn share() -> Budget {
+    let sharers = CONSUMERS.taken().max(2);
+    Budget { bytes: SHARED_BUDGET.bytes / sharers, scans: SHARED_BUDGET.scans / sharers }
+}
+
 /// What one node keeps for the consumers that it serves.
 pub struct Feeds {
-    permits: Arc<Semaphore>,
     /// Each with when it was parked, oldest first.
     parked: Mutex<VecDeque<(Instant, Feed)>>,
     stop: CancellationToken,
@@ -56,18 +70,7 @@ pub struct Feeds {
 
 impl Feeds {
     pub fn new(stop: CancellationToken) -> Self {
-        Self { permits: Arc::new(Semaphore::new(MAX_CONSUMERS)), parked: Mutex::default(), stop }
-    }
-
-    fn admit(&self) -> Result<OwnedSemaphorePermit> {
-        let permit = self.permits.clone().try_acquire_owned();
-        permit.map_err(|_| Problem::overloaded(Overload::FeedConsumers))
-    }
-
-    /// One consumer's share of the budget.
-    fn share(&self) -> Budget {
-        let sharers = (MAX_CONSUMERS - self.permits.available_permits()).max(2);
-        Budget { bytes: SHARED_BUDGET.bytes / sharers, scans: SHARED_BUDGET.scans / sharers }
+        Self { parked: Mutex::default(), stop }
     }
 
     fn unpark(&self, accounts: &RangeInclusive<AccountId>, after: Timestamp) -> Option<Feed> {
@@ -92,7 +95,11 @@ impl Feeds {
 }
 
 impl Api {
-    pub async fn list_changes(&self, request: ListChangesRequest) -> Result<ChangePage> {
+    pub async fn list_changes(
+        &self,
+        request: ListChangesRequest,
+        grant: Option<Grant>,
+    ) -> Result<ChangePage> {
         let poll = async {
             let ListChangesRequest { after, limit, wait_ms, first_account, last_account } = request;
             let wait = Duration::from_millis(wait_ms.unwrap_or_default());
@@ -100,12 +107,12 @@ impl Api {
                 let problem = format!("must be at most {}", MAX_WAIT.as_millis());
                 return Err(Problem::invalid("wait_ms", problem));
             }
-            let _permit = self.feeds.admit()?;
+            let _slot = admit(grant.as_ref())?;
             let mut feed = self.open_feed(first_account, last_account, after)?;
             let page = self.next_page(&mut feed, limit.unwrap_or(DEFAULT_LIMIT), wait);
-            let page = self.feeds.stop.run_until_cancelled(page).await;
+            let page = self.unless_cut_off(grant.as_ref(), page).await;
             self.feeds.park(feed);
-            Ok(page.ok_or_else(stopping)??.into())
+            page
         };
         // The wait is the consumer's choice, and says nothing of the node's latency.
         let result = poll.await;
@@ -121,10 +128,10 @@ impl Api {
         grant: Option<Grant>,
     ) -> Result<impl Stream<Item = Result<ChangePage>>> {
         let FollowRequest { after, limit, first_account, last_account } = request;
-        let permit = self.feeds.admit()?;
+        let slot = admit(grant.as_ref())?;
         let feed = self.open_feed(first_account, last_account, after)?;
         let limit = limit.unwrap_or(MAX_CHANGES);
-        let follower = Follower { api: self, feed, limit, grant, _permit: permit };
+        let follower = Follower { api: self, feed, limit, grant, _slot: slot };
         Ok(stream::try_unfold(follower, async |mut follower| {
             Ok(Some((follower.next().await?, follower)))
         }))
@@ -145,9 +152,25 @@ impl Api {
         limit: u32,
         wait: Duration,
     ) -> std::result::Result<Page, Error> {
-        feed.budget = self.feeds.share();
+        feed.budget = share();
         let page = timeout(wait + LONG_TIMEOUT_FACTOR * self.timeout, feed.next(limit, wait));
         page.await.unwrap_or(Err(Error::Unavailable))
+    }
+
+    /// Waits for a page, unless the node stops or the consumer's token lapses first.
+    async fn unless_cut_off(
+        &self,
+        grant: Option<&Grant>,
+        page: impl Future<Output = std::result::Result<Page, Error>>,
+    ) -> Result<ChangePage> {
+        tokio::select! {
+            biased;
+            () = self.feeds.stop.cancelled() => {
+                Err(Problem::because(Error::Unavailable, "the node is stopping"))
+            }
+            problem = Grant::lapse(grant) => Err(problem),
+            page = page => Ok(page?.into()),
+        }
     }
 }
 
@@ -157,7 +180,7 @@ struct Follower {
     feed: Feed,
     limit: u32,
     grant: Option<Grant>,
-    _permit: OwnedSemaphorePermit,
+    _slot: Slot<'static>,
 }
 
 impl Follower {
@@ -171,17 +194,8 @@ impl Follower {
                 }
             }
         };
-        tokio::select! {
-            biased;
-            () = api.feeds.stop.cancelled() => Err(stopping()),
-            problem = Grant::lapse(grant.as_ref()) => Err(problem),
-            page = page => Ok(page?.into()),
-        }
+        api.unless_cut_off(grant.as_ref(), page).await
     }
-}
-
-fn stopping() -> Problem {
-    Problem::because(Error::Unavailable, "the node is stopping")
 }
 
 impl From<Page> for ChangePage {

@@ -22,7 +22,8 @@ impl changes_server::Changes for Changes {
         &self,
         request: Request<ListChangesRequest>,
     ) -> Result<Response<ChangePage>, Status> {
-        Ok(Response::new(self.0.list_changes(request.into_inner()).await?))
+        let (_, mut extensions, request) = request.into_parts();
+        Ok(Response::new(self.0.list_changes(request, extensions.remove::<Grant>()).await?))
     }
 
     async fn follow(

@@ -6,8 +6,6 @@
 //! The memory of all streams together is bounded. Only so many are open, each holds one message and
 //! decodes a request only to start it, and their windows share a limit.
 
-mod slots;
-
 use std::{future, sync::Arc, time::Instant};
 
 use axum::{body::Body, http};
@@ -27,11 +25,11 @@ use tonic::{
 };
 use tonic_prost::ProstEncoder;
 
-use self::slots::{Slot, Slots};
 use crate::{
     access::{Caller, Grant},
     api::{Api, Window},
     proto::{Problem, StreamAnswers, StreamRequest, StreamRequests},
+    slots::{Slot, Slots},
 };
 
 pub const PATH: &str = "/tallydb.v1.LedgerStream/Exchange";

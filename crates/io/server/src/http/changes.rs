@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use axum::{
-    Json,
+    Extension, Json,
     extract::{RawQuery, State},
 };
 use utoipa_axum::{router::OpenApiRouter, routes};
@@ -12,7 +12,7 @@ use super::{
     Answer,
     extract::{moment, parameter},
 };
-use crate::{api::Api, proto::*};
+use crate::{access::Grant, api::Api, proto::*};
 
 pub fn routes() -> OpenApiRouter<Arc<Api>> {
     OpenApiRouter::new().routes(routes!(list_changes))
@@ -29,6 +29,7 @@ pub fn routes() -> OpenApiRouter<Arc<Api>> {
     responses((status = 200, body = ChangePage, description = "Done.")))]
 async fn list_changes(
     State(api): State<Arc<Api>>,
+    grant: Option<Extension<Grant>>,
     RawQuery(query): RawQuery,
 ) -> Answer<ChangePage> {
     let request = ListChangesRequest {
@@ -38,5 +39,5 @@ async fn list_changes(
         first_account: parameter(&query, "first_account")?,
         last_account: parameter(&query, "last_account")?,
     };
-    api.list_changes(request).await.map(Json)
+    api.list_changes(request, grant.map(|Extension(grant)| grant)).await.map(Json)
 }

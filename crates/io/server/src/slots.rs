@@ -31,6 +31,11 @@ impl Slots {
         Self { capacity, taken: Mutex::new(Vec::new()) }
     }
 
+    /// How many are taken.
+    pub fn taken(&self) -> usize {
+        self.taken.lock().len()
+    }
+
     pub fn take(&self, owner: Owner) -> Option<Slot<'_>> {
         let mut taken = self.taken.lock();
         let held = taken.iter().filter(|it| it.is_some() && **it == owner).count();
