@@ -19,6 +19,15 @@ impl Cluster {
     }
 }
 
+/// Whether the kernel holds nothing more of what was sent on a connection within this machine.
+fn has_been_read(stream: &TcpStream) -> bool {
+    let ours = stream.local_addr().unwrap();
+    let sockets = procfs::net::tcp().unwrap();
+    let mut ends =
+        sockets.iter().filter(|it| [it.local_address, it.remote_address].contains(&ours));
+    ends.all(|end| end.tx_queue == 0 && end.rx_queue == 0)
+}
+
 #[test]
 fn bodies_that_find_no_room_are_counted_once_each_and_logged() {
     let cluster = Cluster::start(1);
@@ -26,12 +35,14 @@ fn bodies_that_find_no_room_are_counted_once_each_and_logged() {
     // Eight bodies that never end take all but eight bytes of the room for large ones.
     let size = 16 << 20;
     let head = format!("POST /v1/audits HTTP/1.1\r\nhost: a\r\ncontent-length: {size}\r\n\r\n");
-    let _unfinished = [(); 8].map(|()| {
+    let unfinished = [(); 8].map(|()| {
         let mut stream = TcpStream::connect(node.http).unwrap();
         stream.write_all(head.as_bytes()).unwrap();
         stream.write_all(&vec![b' '; size - 1]).unwrap();
         stream
     });
+    // Another body that came before the node had read them could get one of them refused instead.
+    eventually(|| unfinished.iter().all(has_been_read).then_some(()));
     let large = format!("{}{{\"accounts\": [1]}}", " ".repeat(1 << 20));
     let send = || send_once(&node, "POST", "/v1/balances", &large);
     eventually(|| (send().status == 429).then_some(()));
