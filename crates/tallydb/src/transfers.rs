@@ -4,7 +4,8 @@ use anyhow::{Context, ensure};
 use comfy_table::Table;
 use serde_json::{Value, json};
 use tally_client::{
-    AccountId, Client, DATE_FORMATS, Leg, Reference, Timestamp, Transfer, TransferId, TransferKey,
+    AccountId, AtomicBatch, Client, DATE_FORMATS, Leg, Reference, Timestamp, Transfer, TransferId,
+    TransferKey,
 };
 use tally_server::proto::{self, Receipt, RecordedTransfer};
 
@@ -32,6 +33,15 @@ enum TransferCommand {
         /// The business date, such as 2026-12-31
         #[arg(long, value_parser = parse_date)]
         effective_at: Option<Timestamp>,
+    },
+    /// Commit several transfers one after another, or all or none of them
+    Batch {
+        /// Each is `ID,LEG,LEG...`, such as `top-up,1=-500,2=500`
+        #[arg(required = true, num_args = 2.., value_parser = parse_transfer)]
+        transfers: Vec<Transfer>,
+        /// Commit all at one timestamp, or decline all
+        #[arg(long)]
+        atomic: bool,
     },
     /// Look a transfer up
     Show(Name),
@@ -88,6 +98,9 @@ impl Verb for Transfers {
                 let receipt = receipt.with_context(|| format!("transfer {}", transfer.id()))?;
                 conclude("Transfer", transfer.id(), Receipt::new("committed", receipt), output)
             }
+            TransferCommand::Batch { transfers, atomic } => {
+                send_batch(client, transfers, atomic, output).await
+            }
             TransferCommand::Show(Name { payer, id }) => {
                 let found = client.find_transfer(AccountId(payer), &id).await?;
                 show(found.ok_or(No(format!("account {payer} has no transfer {id}")))?, output)
@@ -100,6 +113,38 @@ impl Verb for Transfers {
             }
         }
     }
+}
+
+async fn send_batch(
+    client: &Client,
+    transfers: Vec<Transfer>,
+    is_atomic: bool,
+    output: Output,
+) -> anyhow::Result<()> {
+    let results = match is_atomic {
+        true => {
+            let receipts =
+                client.transfer_atomically(&AtomicBatch::new(transfers.clone())?).await?;
+            receipts.into_iter().map(Ok).collect()
+        }
+        false => client.transfers_in_order(&transfers).await,
+    };
+    let (mut lines, mut answers) = (Vec::new(), Vec::new());
+    for (transfer, result) in transfers.iter().zip(&results) {
+        let (line, answer) = match result.as_ref().map(|it| Receipt::new("committed", *it)) {
+            Ok(receipt) => (describe("Transfer", transfer.id(), &receipt), json!(receipt)),
+            Err(error) => {
+                (format!("Transfer {}: {error}.", transfer.id()), json!({"code": error.code()}))
+            }
+        };
+        lines.push(line);
+        answers.push(with_id(answer, transfer.id()));
+    }
+    output.print(lines.join("\n"), json!({ "results": answers }))?;
+    let receipts = results.into_iter().collect::<Result<Vec<_>, _>>()?;
+    let is_done = receipts.iter().all(|it| it.status == tally_client::Status::Committed);
+    ensure!(is_done, No("not all of them committed".into()));
+    Ok(())
 }
 
 fn show(
@@ -116,6 +161,12 @@ fn show(
     let (outcome, legs) = (sentences.join(" "), leg_table(&recorded.legs));
     let text = format!("{outcome}\n\n{legs}\n\n{}", transfer.metadata());
     output.print(text.trim_end(), with_id_and_metadata(json!(recorded), &transfer))
+}
+
+fn parse_transfer(text: &str) -> anyhow::Result<Transfer> {
+    let (id, legs) = text.split_once(',').context("expected ID,LEG,LEG, such as a,1=-500,2=500")?;
+    let legs = legs.split(',').map(parse_leg).collect::<Result<Vec<_>, _>>()?;
+    Ok(Transfer::new(TransferId::new(id)?, legs)?)
 }
 
 fn parse_key(text: &str) -> anyhow::Result<TransferKey> {

@@ -6,8 +6,8 @@ use tally_types::{
 };
 
 use crate::{
-    Amendment, Hold, HoldEnding, Invalid, Leg, MAX_ENTRIES, MAX_ID_BYTES, NewAccount, Transfer,
-    actions, keys,
+    Amendment, AtomicBatch, Hold, HoldEnding, Invalid, Leg, MAX_ENTRIES, MAX_ID_BYTES, NewAccount,
+    Transfer, actions, keys,
     memo::{self, Special},
     parse_row_value,
 };
@@ -37,6 +37,10 @@ fn admit_data(request: &DataRequest) -> Result<(), Invalid> {
     match request {
         DataRequest::Commit(transaction) if transaction.scanned.is_some() => {
             Err(Invalid::new("scanned", "is not for the ledger"))
+        }
+        DataRequest::Commit(transaction) if transaction.has_claims() => {
+            let honest = AtomicBatch::from_transaction(transaction)?;
+            require(honest.transaction() == &**transaction, "ops", "are not what the memos say")
         }
         DataRequest::Commit(transaction) if memo::is_special(&transaction.memo) => {
             admit_special(transaction)

@@ -41,6 +41,8 @@ pub enum Difference {
     Change,
     #[error("by a capture of other amounts, or of another hold, or with another `final`")]
     Capture,
+    #[error("by a transfer that was not in this very batch; look the ids up to see which")]
+    Batch,
     #[error("with other contents")]
     Other,
 }

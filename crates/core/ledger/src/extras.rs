@@ -14,7 +14,8 @@ use tally_types::{
 };
 
 use crate::{
-    AccountId, Error, Invalid, MAX_ID_BYTES, Reason, Transfer, TransferId,
+    AccountId, AsOf, Error, Invalid, MAX_ID_BYTES, Reason, Transfer, TransferId,
+    batch::Membership,
     keys::{self, Allowance},
     receipt::Blame,
 };
@@ -41,11 +42,13 @@ impl Reference {
     }
 
     /// Reads the answer to [`Self::request`]: the transfer or hold that has committed with it.
-    pub fn owner(response: Response) -> Result<Option<TransferKey>, Error> {
-        let Response::Row { head, .. } = response else { return Err(Error::Unintelligible) };
-        let Some(row) = head.row else { return Ok(None) };
+    pub fn owner(response: Response) -> Result<AsOf<Option<TransferKey>>, Error> {
+        let Response::Row { at: timestamp, head } = response else {
+            return Err(Error::Unintelligible);
+        };
+        let Some(row) = head.row else { return Ok(AsOf { timestamp, value: None }) };
         let (payer, id) = keys::parse_transfer(&row.value).ok_or(Error::Unintelligible)?;
-        Ok(Some(TransferKey { payer, id }))
+        Ok(AsOf { timestamp, value: Some(TransferKey { payer, id }) })
     }
 }
 
@@ -80,6 +83,8 @@ pub(crate) struct Extras {
     pub reference: Option<Reference>,
     pub reversal: Option<Reversal>,
     pub effective_at: Option<Timestamp>,
+    /// Only a transfer that was read from a record or a batch's transaction has this.
+    pub batch: Option<Membership>,
     /// The hold that the transfer was captured from. That is in the capture's own memo.
     #[serde(skip)]
     pub hold: Option<TransferId>,
@@ -158,6 +163,11 @@ impl Transfer {
         self.extras.as_ref()?.hold.as_ref()
     }
 
+    /// Its place in the atomic batch that gave it its outcome, if one did. The first is zero.
+    pub fn place_in_batch(&self) -> Option<u32> {
+        Some(self.extras.as_ref()?.batch.as_ref()?.place)
+    }
+
     /// The operations that come before those of its legs.
     pub(crate) fn preconditions(&self) -> Vec<(Op, Blame)> {
         let Some(extras) = &self.extras else { return Vec::new() };
@@ -186,9 +196,6 @@ impl Extras {
     /// Checks extras that were read from a memo. Whether a reversal quotes its original correctly is
     /// left to its [`Premise`](crate::Premise).
     pub fn check(&self) -> Result<(), Invalid> {
-        if *self == Self::default() {
-            return Err(Invalid::new("memo", "is not in its shortest form"));
-        }
         self.effective_at.map_or(Ok(()), check_date)
     }
 }

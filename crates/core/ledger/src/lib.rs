@@ -39,6 +39,7 @@
 //! | [`Hold`] | A reservation in each row that it debits |
 //! | [`Reference`] | A row that the transfer makes, and that must not exist before |
 //! | A [reversal](Transfer::reversing) | A transfer that also spends from its original's allowances |
+//! | [`AtomicBatch`] | One transaction, which gives its outcome to the ids of all its transfers |
 //! | [`Amendment`] | A transaction that sets an account's state, minimum or metadata |
 //! | [`actions`] | A row for each, which names its caller |
 //! | [`Statement`] | A row's versions |
@@ -99,6 +100,7 @@ mod account;
 pub mod actions;
 mod admit;
 mod audit;
+mod batch;
 mod change;
 mod error;
 mod extras;
@@ -115,6 +117,7 @@ pub mod user_keys;
 pub use account::*;
 pub use admit::*;
 pub use audit::*;
+pub use batch::{AtomicBatch, MAX_BATCH_METADATA_BYTES, MAX_BATCH_TRANSFERS};
 pub use change::*;
 pub use error::*;
 pub use extras::{Reference, TransferKey};

@@ -8,7 +8,7 @@
 use tally_types::{DataRequest, Request, Response, When};
 
 use crate::{
-    Account, Amendment, HoldEnding, Invalid, Placed, Status, Transfer, TransferKey, keys,
+    Account, Amendment, HoldEnding, Invalid, Placed, Status, Transfer, TransferKey, batch, keys,
     memo::{self, Special},
 };
 
@@ -32,7 +32,9 @@ impl Premise {
             Request::Data(DataRequest::Commit(transaction))
                 if memo::is_special(&transaction.memo) || memo::has_extras(&transaction.memo) =>
             {
-                Self::of_memo(&transaction.id, &transaction.memo).into_iter().collect()
+                batch::records(transaction)
+                    .filter_map(|(key, memo)| Self::of_memo(key, memo))
+                    .collect()
             }
             _ => Vec::new(),
         }

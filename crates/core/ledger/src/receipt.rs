@@ -66,6 +66,8 @@ pub enum Reason {
     ExceedsHold,
     /// The hold has had as many captures as it can. The account is the payer.
     TooManyCaptures,
+    /// The transfer's atomic batch was declined. The account is the payer.
+    BatchDeclined,
 }
 
 /// What the refusal of one operation says about the books.
@@ -118,7 +120,7 @@ impl Reason {
             Refusal::Overflow => Self::Overflow,
             Refusal::TooLate | Refusal::NotReserved => Self::HoldExpired,
             Refusal::TooManyReservations => Self::TooManyHolds,
-            Refusal::Changed => return Err(Error::Unintelligible),
+            Refusal::Changed | Refusal::Earlier => return Err(Error::Unintelligible),
             Refusal::NotEmpty => Self::AccountNotEmpty,
             Refusal::Mismatch { value, .. } => match parse_row_value(value)?.1 {
                 State::Open => Self::CurrencyMismatch,
@@ -147,6 +149,7 @@ impl Reason {
             Self::ExceedsOriginal => "exceeds_original",
             Self::ExceedsHold => "exceeds_hold",
             Self::TooManyCaptures => "too_many_captures",
+            Self::BatchDeclined => "batch_declined",
         }
     }
 }

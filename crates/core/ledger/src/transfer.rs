@@ -10,6 +10,7 @@ use tally_types::{
 
 use crate::{
     AccountId, Currency, Difference, Error, HoldEnding, Invalid, Receipt, State,
+    batch::Membership,
     extras::Extras,
     keys::{self, Step},
     memo,
@@ -164,11 +165,18 @@ impl Transfer {
     }
 
     pub(crate) fn memo(&self) -> Value {
-        let plain = memo::encode(&self.legs, &self.metadata);
-        match &self.extras {
-            None => plain,
-            Some(extras) => memo::extend(extras, &plain),
+        match self.extras {
+            None => memo::encode(&self.legs, &self.metadata),
+            Some(_) => self.memo_in(None),
         }
+    }
+
+    /// Its memo, as part of this `batch` or of none. Where it was found plays no part.
+    pub(crate) fn memo_in(&self, batch: Option<Membership>) -> Value {
+        let plain = memo::encode(&self.legs, &self.metadata);
+        let own = self.extras.as_deref().cloned().unwrap_or_default();
+        let extras = Extras { batch, hold: None, ..own };
+        if extras == Extras::default() { plain } else { memo::extend(&extras, &plain) }
     }
 
     /// Its preconditions, and then `op` of each leg.
@@ -263,9 +271,13 @@ impl Transfer {
         Ok(Some((transfer, receipt)))
     }
 
-    /// Reads the record of a transaction whose operations are as [`Self::ops`] makes them.
+    /// Reads the record of a transaction whose operations are as [`Self::ops`] makes them, or of
+    /// the batch that the transfer's memo names.
     pub(crate) fn receipt_from(&self, record: &Record) -> Result<Receipt, Error> {
-        Receipt::from_record(record, self.payer(), self.blames())
+        match self.extras.as_ref().and_then(|extras| extras.batch.as_ref()) {
+            None => Receipt::from_record(record, self.payer(), self.blames()),
+            Some(membership) => membership.receipt(self, record),
+        }
     }
 
     pub(crate) fn blames(&self) -> impl Iterator<Item = Blame> {

@@ -5,6 +5,7 @@
 //! open id has at most one attempt under way, which `round` takes through parallel commits.
 //! Duplicates wait for that attempt. When an attempt aborts, `contention` plans the next.
 
+mod claims;
 mod contention;
 mod recheck;
 mod round;
@@ -21,7 +22,7 @@ use tally_types::{
     testhooks::{Bug, planted, reached},
 };
 
-pub(crate) use self::recheck::Recheck;
+pub(crate) use self::{claims::Claim, recheck::Recheck};
 use self::{contention::Contention, round::Round};
 use crate::{
     LeaseGuard, Referral, Reveals,
@@ -54,6 +55,8 @@ pub(crate) enum Want {
     Find,
     /// Whether one attempt committed or aborted.
     Decision(Attempt),
+    /// That the id get the outcome of another id's transaction. See `claims`.
+    Claim(Box<Claim>),
 }
 
 #[derive(Debug)]
@@ -66,8 +69,9 @@ struct Waiting {
 /// An id whose record is being looked for, or made.
 #[derive(Debug, Default)]
 struct OpenId {
-    /// The attempt under way; `None` while the engine looks for the record.
+    /// The attempt under way; `None` while the engine looks for the record, or the id is claimed.
     round: Option<Round>,
+    is_claimed: bool,
     waiting: SmallVec<[Waiting; 1]>,
     /// The timestamp for the next attempt. The first is taken on arrival, so that commit wait runs
     /// while the engine looks.
@@ -81,7 +85,7 @@ impl OpenId {
     fn weight(&self) -> usize {
         let copies = self.waiting.iter().map(|waiting| match &waiting.want {
             Want::Commit(transaction) => transaction.weight(),
-            Want::Find | Want::Decision(_) => 0,
+            Want::Find | Want::Decision(_) | Want::Claim(_) => 0,
         });
         let staged = self.round.as_ref();
         let staged = staged.map_or(1, |it| transaction_weight(it.rows().len(), it.memo().len()));
@@ -103,6 +107,8 @@ pub(crate) struct Coordinator {
     open: SlabMap<Key, OpenId>,
     /// The open ids that may weigh more than a plain transfer, and some that no longer do.
     heavy: Set<SlabHandle>,
+    /// The open ids that are claimed.
+    claimed: Set<SlabHandle>,
     /// Records that the engine does not have yet, with the log entry of each, and their order.
     recent: SlabMap<Key, (Record, u64)>,
     recent_order: VecDeque<(u64, SlabHandle)>,
@@ -129,6 +135,7 @@ impl Coordinator {
             coordinator.open[handle].round = Some(round);
             coordinator.heavy.insert(handle);
         }
+        coordinator.inherit_claims(context);
         coordinator
     }
 
@@ -172,17 +179,21 @@ impl Coordinator {
         if matches!(&want, Want::Commit(transaction) if transaction.weight() > 1) {
             self.heavy.insert(handle);
         }
-        let (open, CoordinatorContext { guard, out, .. }) = (&mut self.open[handle], context);
+        let (open, CoordinatorContext { guard, out, .. }) = (&mut self.open[handle], &mut *context);
         match (&want, &open.round) {
             // The asker's attempt is not the one under way, so it has aborted. Say so now, because
             // the attempt under way may be waiting for the asker's intent to go.
             (Want::Decision(asked), Some(round)) if *asked != round.attempt => {
                 reply_no_record(answer(caller, &want, None), guard, out);
             }
+            (Want::Claim(_), Some(_)) => out.at_once(answer(caller, &want, None)),
             _ if open.waiting.len() >= MAX_WAITING => {
                 out.reject(caller, Rejection::Overloaded(Overload::RangeWaiters))
             }
             _ => open.waiting.push(Waiting { caller, want, since: guard.uptime }),
+        }
+        if open.is_claimed {
+            self.proceed(handle, context);
         }
     }
 
@@ -210,12 +221,19 @@ impl Coordinator {
 
     /// Goes on with an id that has no record, and no attempt under way.
     fn proceed(&mut self, handle: SlabHandle, context: &mut CoordinatorContext) {
-        let open = &mut self.open[handle];
+        let (id, open) = self.open.get_mut(handle).expect("the id is open");
         let next = first_commit(&open.waiting).map(|(_, transaction)| transaction.clone());
+        let is_claim = |waiting: &Waiting| matches!(waiting.want, Want::Claim(_));
+        if open.is_claimed || next.is_none() && open.waiting.iter().any(is_claim) {
+            return self.serve_claims(handle, context);
+        }
         // A look-up waits for the attempt, whose timestamp may be older than the look-up is.
         open.waiting.retain(|Waiting { caller, want, .. }| {
-            let waits = next.is_some() && !matches!(want, Want::Decision(_));
+            let waits = next.is_some() && matches!(want, Want::Commit(_) | Want::Find);
             if !waits {
+                if let Want::Find = want {
+                    context.rows.note_no_record(id, context.guard.clock.latest, context.out);
+                }
                 reply_no_record(answer(*caller, want, None), context.guard, context.out);
             }
             waits
@@ -252,9 +270,9 @@ impl Coordinator {
             Ok(Vote::Refused(at, Refusal::Changed)) => self.conflict(vote_id.open, at, context),
             Ok(Vote::Refused(at, why)) => {
                 let outcome = Outcome::Refused { op: vote_id.op, why };
-                if first_commit(waiting).is_some_and(|(_, transaction)| transaction.has_reads()) {
+                if first_commit(waiting).is_some_and(|(_, it)| it.has_reads() || it.has_claims()) {
                     // The refusal may come from stale reads, and must then not use the id up. Keep
-                    // it until the other votes show whether the reads were good.
+                    // it until the other votes show that the reads were good, and the claims too.
                     round.refused.get_or_insert(Box::new((at, outcome)));
                     self.vote(vote_id, Ok(Vote::Prepared(at)), context);
                 } else {
@@ -412,13 +430,13 @@ impl Coordinator {
         self.proceed(handle, context);
     }
 
-    /// Tells the callers of slow recoveries to ask again. Other attempts time out by themselves.
+    /// Tells the callers of slow recoveries and claims to ask again. Other attempts time out by themselves.
     pub fn check_timeouts(&mut self, now: Uptime, out: &mut Outbox) {
         self.open.shrink();
         self.heavy.retain(|handle| self.open.get(*handle).is_some_and(|(_, it)| it.weight() > 1));
         self.heavy.shrink_to(self.heavy.len() * 4 + 256);
         self.open.for_each_mut(|_, open| {
-            if open.round.as_ref().is_some_and(Round::is_recovery) {
+            if open.is_claimed || open.round.as_ref().is_some_and(Round::is_recovery) {
                 open.waiting.retain(|waiting| {
                     let overdue = now - waiting.since >= RECOVERY_WAIT_TIMEOUT;
                     if overdue {
@@ -486,6 +504,10 @@ fn reply_no_record(reply: Effect, guard: &LeaseGuard, out: &mut Outbox) {
 fn answer(caller: Caller, want: &Want, record: Option<&Record>) -> Effect {
     let (response, revealed) = match want {
         Want::Decision(attempt) => (Response::Decision(decision(*attempt, record)), None),
+        Want::Claim(_) => {
+            let taken = |record: &Record| Vote::Refused(record.timestamp, Refusal::Changed);
+            (Response::Vote(record.map_or(Vote::Unprepared, taken)), None)
+        }
         _ => (Response::Record(record.cloned()), record.map(|record| record.timestamp)),
     };
     let revealed = if planted(Bug::NoCommitWait) { None } else { revealed };

@@ -1,7 +1,7 @@
 //! Escrow: bounds on what a row's intents could do to its counter. The bounds are kept as running
 //! sums, so judging a new operation does not visit the intents.
 
-use tally_types::{Action, Timestamp};
+use tally_types::{Action, Swing, Timestamp};
 
 /// How the intents on a row could change it.
 #[derive(Debug)]
@@ -87,6 +87,11 @@ fn bounds(action: &Action, committed: bool) -> (i128, i128) {
         Action::Release { reservation, .. } => (delta, reservation.amount.into()),
         Action::Take { .. } => (delta, 0),
         _ if committed => (delta, delta),
+        // Another intent may commit first, and must leave room for every one of these.
+        Action::AddEach(additions) => {
+            let Swing { lowest, highest } = Swing::of(additions);
+            (lowest.map_or(0, |(lowest, _)| lowest.min(0)), highest)
+        }
         _ => (delta.min(0), delta.max(0)),
     }
 }

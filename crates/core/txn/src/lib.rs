@@ -13,6 +13,7 @@
 //! | [Escrow][escrow] | Many transfers on one account at once | `row.rs`, `escrow.rs` |
 //! | [Parallel commits][crdb] | Atomic commit across ranges | `coordinator/round.rs` |
 //! | Idempotent ids | A retry never pays twice | `coordinator.rs` |
+//! | Claims | One outcome for several ids | `coordinator/claims.rs` |
 //! | [Wait-die][wait-die] | No deadlocks | `rows/contention.rs` |
 //! | [Optimistic validation][occ] | Transactions that have read | `coordinator/recheck.rs` |
 //! | Fencing through the log | Atomicity, even if a clock lies | `redo.rs` |
@@ -138,7 +139,7 @@
 //!
 //! A *reservation* sets part of the counter aside until a timestamp; the ledger builds its holds on
 //! it. A reservation is judged as a debit is, and then counts against other debits until it is
-//! released or lapses.
+//! released or lapses. An *allowance* is a counter that only falls, to a bound that each use quotes.
 //!
 //! # Waiting, and wait-die
 //!

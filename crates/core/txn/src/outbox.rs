@@ -4,8 +4,8 @@ use std::collections::VecDeque;
 
 use slab::Slab;
 use tally_types::{
-    Attempt, CallId, Failure, Key, NodeId, Position, ProtocolRequest, Rejection, Request, Response,
-    ScanKind, SlabHandle, Span, Timestamp, Uptime, Vote, shrink_slab,
+    Attempt, CallId, Failure, Key, NodeId, Position, ProtocolRequest, Record, Rejection, Request,
+    Response, ScanKind, SlabHandle, Span, Timestamp, Uptime, Vote, shrink_slab,
 };
 
 use crate::{coordinator::Recheck, redo::RedoBuilder};
@@ -55,7 +55,15 @@ pub struct RequestTag(usize);
 #[derive(Debug)]
 pub(crate) enum Asked {
     Vote(VoteId),
-    Decision { key: Key, attempt: Attempt },
+    Decision {
+        key: Key,
+        attempt: Attempt,
+    },
+    /// Why the attempt was refused that has claimed this id.
+    Refusal {
+        key: Key,
+        attempt: Attempt,
+    },
     LastChange(Box<Recheck>),
 }
 
@@ -165,13 +173,21 @@ pub(crate) struct Outbox {
     /// Votes of this range's rows for this range's coordinator. They need not wait for the log,
     /// since whatever the coordinator does with them comes later in the same log.
     pub votes: VecDeque<(VoteId, Result<Vote, Failure>)>,
+    /// The records that claims have left, for this range's coordinator.
+    pub claimed: Vec<(Key, Record)>,
     /// The requests that are still to be answered, by tag.
     asked: Slab<Asked>,
 }
 
 impl Outbox {
     pub fn new(redo: RedoBuilder) -> Self {
-        Self { redo, effects: Vec::new(), votes: VecDeque::new(), asked: Slab::new() }
+        Self {
+            redo,
+            effects: Vec::new(),
+            votes: VecDeque::new(),
+            claimed: Vec::new(),
+            asked: Slab::new(),
+        }
     }
 
     /// Sends a request, and remembers why.

@@ -2,8 +2,8 @@
 //! ahead, and the version that it leaves.
 
 use tally_types::{
-    Action, Expect, Head, Key, MAX_RESERVATIONS, Op, Refusal, Reservation, Row, Timestamp, Value,
-    Version,
+    Action, Expect, Head, Key, MAX_RESERVATIONS, Op, Refusal, Reservation, Row, Swing, Timestamp,
+    Value, Version,
     testhooks::{Bug, planted},
 };
 
@@ -60,6 +60,7 @@ pub(crate) fn judge(op: &Op, at: Timestamp, row: Option<&Row>, escrow: &Escrow) 
         (Action::Add(delta) | Action::AddBefore { delta, .. }, Some(row)) => {
             judge_addition((*delta).into(), at, row, escrow)
         }
+        (Action::AddEach(additions), Some(row)) => judge_each(additions, at, row, escrow),
         (Action::Reserve { amount, .. }, Some(row)) => judge_reserving(*amount, at, row, escrow),
         (
             Action::Release { reservation, taking } | Action::Take { reservation, taking },
@@ -77,22 +78,40 @@ pub(crate) fn judge(op: &Op, at: Timestamp, row: Option<&Row>, escrow: &Escrow) 
         {
             Judgement::Refuse(Refusal::NotEmpty)
         }
-        (Action::Check | Action::Put { .. } | Action::Delete, _) | (_, Some(_)) => Judgement::Admit,
+        (Action::Check | Action::Put { .. } | Action::Delete | Action::Claim(_), _)
+        | (_, Some(_)) => Judgement::Admit,
         (_, None) => Judgement::Refuse(Refusal::Absent),
     }
 }
 
 fn judge_addition(delta: i128, at: Timestamp, row: &Row, escrow: &Escrow) -> Judgement {
-    let after = delta + if delta < 0 { row.unreserved(at) } else { row.total.into() };
+    if delta < 0 { judge_fall(delta, at, row, escrow) } else { judge_rise(delta, row, escrow) }
+}
+
+/// Whether the unreserved part of the counter stays at or above the minimum, if changed by `delta`.
+fn judge_fall(delta: i128, at: Timestamp, row: &Row, escrow: &Escrow) -> Judgement {
+    let (after, minimum) = (delta + row.unreserved(at), i128::from(row.minimum));
     let (lowest, highest) = (after + escrow.worst, after + escrow.best);
-    if delta < 0 {
-        let minimum = i128::from(row.minimum);
-        let lowest = if planted(Bug::DebitCountsPendingCredits) { highest } else { lowest };
-        let why = if row.minimum == i64::MIN { Refusal::Overflow } else { Refusal::BelowMinimum };
-        Judgement::of(lowest >= minimum, highest >= minimum, why)
-    } else {
-        let maximum = i128::from(i64::MAX);
-        Judgement::of(highest <= maximum, lowest <= maximum, Refusal::Overflow)
+    let lowest = if planted(Bug::DebitCountsPendingCredits) { highest } else { lowest };
+    let why = if row.minimum == i64::MIN { Refusal::Overflow } else { Refusal::BelowMinimum };
+    Judgement::of(lowest >= minimum, highest >= minimum, why)
+}
+
+fn judge_rise(delta: i128, row: &Row, escrow: &Escrow) -> Judgement {
+    let (after, maximum) = (delta + i128::from(row.total), i128::from(i64::MAX));
+    Judgement::of(
+        after + escrow.best <= maximum,
+        after + escrow.worst <= maximum,
+        Refusal::Overflow,
+    )
+}
+
+fn judge_each(additions: &[(i64, Key)], at: Timestamp, row: &Row, escrow: &Escrow) -> Judgement {
+    let Swing { lowest, highest } = Swing::of(additions);
+    let fall = lowest.map_or(Judgement::Admit, |(lowest, _)| judge_fall(lowest, at, row, escrow));
+    match fall {
+        Judgement::Admit if highest > 0 => judge_rise(highest, row, escrow),
+        fall => fall,
     }
 }
 
@@ -152,6 +171,12 @@ pub(crate) fn perform(
     let delta = action.delta();
     match (action, &mut head.row) {
         (Action::Check, _) => return None,
+        (Action::AddEach(additions), _) => {
+            let each = additions.into_iter();
+            let each = each
+                .filter_map(|(delta, cause)| perform(head, Action::Add(delta), at, Some(cause)));
+            return each.reduce(Version::tied_with);
+        }
         (Action::Delete, row) => *row = None,
         (Action::Put { value, minimum }, row @ None) => *row = Some(Row::new(value, 0, minimum)),
         (Action::Spend { .. }, row @ None) => *row = Some(Row::new(Value::default(), delta, 0)),
@@ -184,6 +209,7 @@ fn change(row: &mut Row, action: Action, at: Timestamp) {
         Action::Take { reservation, taking } => row.reserved.take(&reservation, taking),
         Action::Put { value, minimum } => (row.value, row.minimum) = (value, minimum),
         Action::Relabel { value, .. } => row.value = value,
+        Action::AddEach(_) | Action::Claim(_) => unreachable!("neither is one change to a row"),
         Action::Limit(minimum) => row.minimum = minimum,
         Action::Add(_)
         | Action::AddBefore { .. }
@@ -293,6 +319,17 @@ mod tests {
         assert_eq!(judged(41, &head, &escrow), Judgement::Wait);
         perform(&mut head, spend(60), Timestamp(5), None);
         assert_eq!(judged(41, &head, &Escrow::NONE), Judgement::Refuse(Refusal::BelowMinimum));
+    }
+
+    #[test]
+    fn a_series_of_additions_needs_room_for_each_step_and_keeps_that_room() {
+        let each = |deltas: &[i64]| {
+            Action::AddEach(deltas.iter().map(|delta| (*delta, Key::default())).collect())
+        };
+        assert_eq!(on(&[], &[], each(&[50, -150]), 9), Judgement::Admit);
+        assert_eq!(on(&[], &[], each(&[-101, 500]), 9), Judgement::Refuse(Refusal::BelowMinimum));
+        assert_eq!(on(&[], &[], each(&[i64::MAX, -200]), 9), Judgement::Refuse(Refusal::Overflow));
+        assert_eq!(on(&[], &[each(&[-100, 100])], Action::Add(-1), 9), Judgement::Wait);
     }
 
     #[test]

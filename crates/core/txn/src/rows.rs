@@ -2,6 +2,7 @@
 //! reads. `write` adds intents to the rows, and `settle` turns intents into versions.
 
 mod cache;
+mod claims;
 mod contention;
 mod recent;
 mod scan;

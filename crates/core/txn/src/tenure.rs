@@ -17,7 +17,7 @@ pub use self::prefetch::{
 use crate::{
     Caller, Effect, HistoricalScan, Locks, Redo, RequestTag, Reveals, TimestampAllocator,
     collector::Collector,
-    coordinator::{Coordinator, CoordinatorContext, Want},
+    coordinator::{Claim, Coordinator, CoordinatorContext, Want},
     outbox::{Asked, Outbox},
     redo::RedoBuilder,
     rows::{Reader, Rows, Writer},
@@ -83,7 +83,7 @@ impl Tenure {
                 self.ask(guard, caller, &transaction.id.clone(), Want::Commit(transaction));
             }
             DataRequest::Find(id) => self.ask(guard, caller, &id, Want::Find),
-            DataRequest::Write(op) if !op.action.is_exclusive() => {
+            DataRequest::Write(op) if !op.action.is_exclusive() || op.action.is_claim() => {
                 self.reject(
                     caller,
                     "op: needs a transaction, since repeating it would do it twice",
@@ -115,6 +115,15 @@ impl Tenure {
         request: ProtocolRequest,
     ) {
         match request {
+            ProtocolRequest::Prepare { id, attempt, ranked } if ranked.op.action.is_claim() => {
+                let claimed = ranked.op.key.clone();
+                self.ask(
+                    guard,
+                    caller,
+                    &claimed,
+                    Want::Claim(Box::new(Claim { id, attempt, ranked })),
+                );
+            }
             ProtocolRequest::Prepare { id, attempt, ranked } => {
                 let writer = Writer::Remote { caller, id, attempt, priority: ranked.priority };
                 self.rows.write(guard, writer, &ranked.op, &mut self.out);
@@ -179,7 +188,13 @@ impl Tenure {
             (Asked::Decision { key, attempt }, Ok(Response::Decision(decision))) => {
                 rows.resolve(guard, &key, attempt, decision, out);
             }
-            (Asked::Decision { key, attempt }, _) => rows.unanswered(key, attempt),
+            (Asked::Refusal { key, attempt }, Ok(Response::Record(Some(record)))) => {
+                assert_eq!(record.attempt, attempt, "a refused attempt has the record");
+                rows.end_claim(guard, &key, attempt, Some((record.timestamp, record.outcome)), out);
+            }
+            (Asked::Decision { key, attempt } | Asked::Refusal { key, attempt }, _) => {
+                rows.unanswered(key, attempt);
+            }
             (Asked::LastChange(recheck), result) => {
                 if let Some((vote_id, vote)) = recheck.hear(result, out) {
                     coordinator.vote(
@@ -209,11 +224,13 @@ impl Tenure {
         self.count_local_votes(guard);
     }
 
-    /// Call every few milliseconds. Settles deferred intents, and times out scans that may be in a
-    /// deadlock.
+    /// Call every few milliseconds. Settles deferred intents, times out scans that may be in a
+    /// deadlock, and frees the ids whose claims came to nothing.
     pub fn tick(&mut self, guard: &mut LeaseGuard) {
         self.rows.resume(guard, &mut self.out);
         self.rows.break_deadlocks(guard.uptime, &mut self.out);
+        let Self { span, rows, coordinator, out, .. } = self;
+        coordinator.release_claims(&mut CoordinatorContext { span, rows, guard, out });
         self.count_local_votes(guard);
     }
 
@@ -239,6 +256,9 @@ impl Tenure {
         let Self { span, rows, coordinator, out, .. } = self;
         while let Some((vote_id, vote)) = out.votes.pop_front() {
             coordinator.vote(vote_id, vote, &mut CoordinatorContext { span, rows, guard, out });
+        }
+        if !out.claimed.is_empty() {
+            coordinator.take_claimed_records(&mut CoordinatorContext { span, rows, guard, out });
         }
     }
 

@@ -119,7 +119,9 @@ pub fn weight_of(calls: &[Call]) -> usize {
 
 fn value_bytes(op: &Op) -> usize {
     match &op.action {
-        Action::Put { value, .. } | Action::Relabel { value, .. } => value.len(),
+        Action::Put { value, .. } | Action::Relabel { value, .. } | Action::Claim(value) => {
+            value.len()
+        }
         _ => 0,
     }
 }

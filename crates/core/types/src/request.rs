@@ -68,13 +68,11 @@ impl Reply {
             Ok(Response::Record(Some(record))) => record.memo.len(),
             Ok(Response::Row { head, .. }) => row(head),
             Ok(Response::History { versions, .. }) => {
-                versions.iter().map(|version| ITEM_BYTES + row(&version.head)).sum()
+                versions.iter().map(|version| ITEM_BYTES + version.bytes()).sum()
             }
             Ok(Response::Scanned { result, .. }) => match result {
                 Scanned::Rows(all) => all.iter().map(|(key, it)| item(key, row(it))).sum(),
-                Scanned::Versions(all) => {
-                    all.iter().map(|(key, it)| item(key, row(&it.head))).sum()
-                }
+                Scanned::Versions(all) => all.iter().map(|(key, it)| item(key, it.bytes())).sum(),
                 Scanned::Records(all) => all.iter().map(|(key, it)| item(key, it.memo.len())).sum(),
                 Scanned::Commits(all) => all.iter().map(Committed::bytes).sum(),
                 Scanned::Sums(_) | Scanned::Checksum(_) | Scanned::LastChange(_) => 0,

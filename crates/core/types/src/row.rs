@@ -123,7 +123,8 @@ pub struct Version {
     /// The id of the transaction that made the last write; `None` for a lone write.
     pub cause: Option<Key>,
     /// The `delta` and `cause` of each earlier write with the same timestamp, in the order applied.
-    /// There are none unless a node restarted with a slow clock, and gave out a timestamp again.
+    /// They come from an [`AddEach`](crate::Action::AddEach), or from a node that restarted with a slow
+    /// clock and gave out a timestamp again.
     pub tied: Vec<(i64, Option<Key>)>,
 }
 
@@ -134,10 +135,18 @@ impl Version {
     }
 
     /// Combines this version with the `next` that the row got at the same timestamp.
-    pub fn tied_with(mut self, next: Self) -> Self {
-        assert!(self.head.written == next.head.written && next.tied.is_empty());
+    pub fn tied_with(mut self, mut next: Self) -> Self {
+        assert!(self.head.written == next.head.written);
         self.tied.push((self.delta, self.cause));
+        self.tied.append(&mut next.tied);
         Self { tied: self.tied, ..next }
+    }
+
+    /// About how much room its row and its tied writes take, by which pages are bounded.
+    pub fn bytes(&self) -> usize {
+        let tied =
+            self.tied.iter().map(|it| size_of_val(it) + it.1.as_ref().map_or(0, |it| it.len()));
+        self.head.row.as_ref().map_or(0, Row::bytes) + tied.sum::<usize>()
     }
 
     /// The `delta` and `cause` of each write, the last first.

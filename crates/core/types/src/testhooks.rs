@@ -43,6 +43,8 @@ pub enum Bug {
     FilterMissesIds,
     /// An allowance is judged as if nothing had been spent from it.
     AllowanceForgetsUses,
+    /// A look-up finds nothing under an id whose claim has yet to leave its record.
+    LookupSkipsClaim,
     /// The safe time passes transactions whose records are still to be written.
     SafeTimePassesOpenCommits,
     /// The change feed drops the newest commits of a full window, and still claims their time.
@@ -51,7 +53,7 @@ pub enum Bug {
 
 impl Bug {
     /// Every bug.
-    pub const ALL: [Self; 20] = [
+    pub const ALL: [Self; 21] = [
         Self::NoCommitWait,
         Self::ReadSkipsCommitWait,
         Self::ServePastLease,
@@ -70,6 +72,7 @@ impl Bug {
         Self::ReadBelowHorizon,
         Self::FilterMissesIds,
         Self::AllowanceForgetsUses,
+        Self::LookupSkipsClaim,
         Self::SafeTimePassesOpenCommits,
         Self::FeedSkipsOverflow,
     ];

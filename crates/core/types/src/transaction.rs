@@ -26,6 +26,11 @@ impl Transaction {
         self.snapshot().is_some()
     }
 
+    /// Whether it gives its outcome to other ids too.
+    pub fn has_claims(&self) -> bool {
+        self.ops.last().is_some_and(|op| op.action.is_claim())
+    }
+
     /// The timestamp of the reads that the transaction depends on, if there are any.
     pub fn snapshot(&self) -> Option<Timestamp> {
         let rows = self.ops.iter().filter_map(|op| match op.expect {
@@ -134,13 +139,51 @@ pub enum Action {
         /// The first timestamp that is too late.
         deadline: Timestamp,
     },
+    /// Several additions, one after another, each of which must stay within the bounds. Each is a
+    /// write of its own in the row's version, with this cause. Their sum fits in 64 bits.
+    AddEach(Box<[(i64, Key)]>),
+    /// Takes another transaction's id, which is the operation's key and must have no record. That id
+    /// gets this transaction's outcome, in a record with this memo. Claims come last among the
+    /// operations.
+    Claim(Value),
+}
+
+/// How far a series of additions takes a counter on the way.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Swing {
+    /// The lowest sum after a subtraction, and which addition leaves it.
+    pub lowest: Option<(i128, usize)>,
+    /// The highest sum, or zero.
+    pub highest: i128,
+}
+
+impl Swing {
+    /// That of an [`Action::AddEach`].
+    pub fn of(additions: &[(i64, Key)]) -> Self {
+        let (mut swing, mut sum) = (Self::default(), 0);
+        for (place, (delta, _)) in additions.iter().enumerate() {
+            sum += i128::from(*delta);
+            swing.highest = swing.highest.max(sum);
+            if *delta < 0 && swing.lowest.is_none_or(|(lowest, _)| sum < lowest) {
+                swing.lowest = Some((sum, place));
+            }
+        }
+        swing
+    }
 }
 
 impl Action {
     /// Whether the action must have the row to itself. Checks, additions and reservations can share
     /// a row.
     pub fn is_exclusive(&self) -> bool {
-        matches!(self, Self::Put { .. } | Self::Delete | Self::Relabel { .. } | Self::Limit(_))
+        matches!(
+            self,
+            Self::Put { .. }
+                | Self::Delete
+                | Self::Relabel { .. }
+                | Self::Limit(_)
+                | Self::Claim(_)
+        )
     }
 
     /// What the action adds to the counter. A `Release` cannot take more than 64 bits can subtract.
@@ -151,8 +194,14 @@ impl Action {
             Self::Release { taking, .. }
             | Self::Take { taking, .. }
             | Self::Spend { amount: taking, .. } => 0i64.saturating_sub_unsigned(*taking),
+            Self::AddEach(additions) => sum(additions),
             _ => 0,
         }
+    }
+
+    /// Whether the operation's key is an id, and not a row.
+    pub fn is_claim(&self) -> bool {
+        matches!(self, Self::Claim(_))
     }
 
     /// The timestamp from which the action is refused.
@@ -169,6 +218,11 @@ impl Action {
             _ => None,
         }
     }
+}
+
+#[cold]
+fn sum(additions: &[(i64, Key)]) -> i64 {
+    additions.iter().fold(0, |sum, (delta, _)| sum.wrapping_add(*delta))
 }
 
 /// Why an operation could not be done. A refusal is true of the row at the timestamp that comes
@@ -197,9 +251,12 @@ pub enum Refusal {
     TooManyReservations,
     /// The counter is not zero, or some of it is reserved.
     NotEmpty,
-    /// The row has changed since it was read, or may have. This refusal is a conflict, and is never
-    /// recorded.
+    /// The row has changed since it was read, or may have, or a claimed id has a record. This refusal
+    /// is a conflict, and is never recorded.
     Changed,
+    /// In the record of a [claimed](Action::Claim) id: the transaction was refused, but at an earlier
+    /// timestamp than this record could have.
+    Earlier,
 }
 
 /// How a transaction ended.

@@ -116,7 +116,7 @@ impl<C: Cluster> Client<C> {
         &self,
         reference: &Reference,
     ) -> Result<Option<AsOf<FoundHold>>, Error> {
-        let Some(owner) = self.owner_of(reference).await? else { return Ok(None) };
+        let Some(owner) = self.owner_of(reference).await?.value else { return Ok(None) };
         let AsOf { timestamp, value } = self.find_hold(owner.payer, &owner.id, When::Now).await?;
         Ok(value.map(|value| AsOf { timestamp, value }))
     }

@@ -70,9 +70,10 @@ pub use retry::with_retries;
 pub use session::{Session, Settings};
 pub use tally_ledger::user_keys::{Commit, Ending, KeyRange, TransactionBuilder};
 pub use tally_ledger::{
-    Account, AccountId, AsOf, Audit, Capture, Change, Currency, Difference, Entry, Error,
-    FoundHold, Hold, HoldEnding, HoldState, Invalid, Leg, NewAccount, Opened, Placed, Portion,
-    Reason, Receipt, Reference, State, Statement, Status, Transfer, TransferId, TransferKey,
+    Account, AccountId, AsOf, AtomicBatch, Audit, Capture, Change, Currency, Difference, Entry,
+    Error, FoundHold, Hold, HoldEnding, HoldState, Invalid, Leg, NewAccount, Opened, Placed,
+    Portion, Reason, Receipt, Reference, State, Statement, Status, Transfer, TransferId,
+    TransferKey,
 };
 pub use tally_routing::Counters;
 pub use tally_security::{Credentials, Token};

@@ -2,8 +2,8 @@
 
 use futures::{StreamExt, stream};
 use tally_ledger::{
-    Account, AccountId, AsOf, Error, Invalid, NewAccount, Opened, Receipt, Reference, Status,
-    Transfer, TransferId, TransferKey,
+    Account, AccountId, AsOf, AtomicBatch, Error, Invalid, NewAccount, Opened, Receipt, Reference,
+    Status, Transfer, TransferId, TransferKey,
 };
 use tally_types::{Response, When};
 
@@ -38,6 +38,18 @@ impl<C: Cluster> Client<C> {
         in_order((0..transfers.len()).map(|i| self.transfer(&transfers[i]))).await
     }
 
+    /// Commits all of a batch at one timestamp, or declines all of it. The receipts are in order.
+    pub async fn transfer_atomically(&self, batch: &AtomicBatch) -> Result<Vec<Receipt>, Error> {
+        if let Some(receipts) = batch.receipts(self.call(batch.request()).await?)? {
+            return Ok(receipts);
+        }
+        let all = batch.transfers();
+        let requests = (0..all.len()).map(|i| Transfer::find_request(all[i].payer(), all[i].id()));
+        let found = all.iter().zip(self.cluster.call_all(requests).await);
+        // The decline is recorded, so no other error would be true.
+        found.map(|(it, found)| it.receipt(found.or(Err(Error::OutcomeUnknown))?)).collect()
+    }
+
     /// Makes `transfer` a [reversal](Transfer::reversing) of a transfer that is not at hand. It has
     /// yet to be sent.
     pub async fn reversal(&self, transfer: Transfer, of: &TransferKey) -> Result<Transfer, Error> {
@@ -57,12 +69,15 @@ impl<C: Cluster> Client<C> {
         &self,
         reference: &Reference,
     ) -> Result<Option<(Transfer, Receipt)>, Error> {
-        let Some(owner) = self.owner_of(reference).await? else { return Ok(None) };
+        let Some(owner) = self.owner_of(reference).await?.value else { return Ok(None) };
         self.find_transfer(owner.payer, &owner.id).await
     }
 
     /// The transfer or hold that committed with this reference.
-    pub async fn owner_of(&self, reference: &Reference) -> Result<Option<TransferKey>, Error> {
+    pub async fn owner_of(
+        &self,
+        reference: &Reference,
+    ) -> Result<AsOf<Option<TransferKey>>, Error> {
         Reference::owner(self.call(reference.request()).await?)
     }
 

@@ -217,6 +217,77 @@ fn an_ordered_batch_spends_what_it_has_just_been_paid() {
 }
 
 #[test]
+fn an_atomic_batch_commits_whole_and_each_transfer_keeps_its_identity() {
+    let cluster = Cluster::split();
+    let out = with(transfer("out", 400, 300, 70), json!({"reference": "out"}));
+    let transfers = [transfer("in", 2, 400, 100), out.clone(), transfer("change", 400, 2, 30)];
+    let results = cluster.batch("atomic", &transfers);
+    assert_eq!(column(&results, "status"), ["committed"; 3]);
+    assert_eq!(column(&results, "timestamp"), vec![results[0]["timestamp"].clone(); 3]);
+    assert_eq!(cluster.batch("atomic", &transfers), results);
+    assert_eq!(cluster.post("/v1/transfers", out.clone()).ok(), results[1]);
+    assert_eq!(cluster.get("/v1/transfers?reference=out").ok()["id"], "out");
+
+    let entries =
+        cluster.get("/v1/accounts/400/entries?order=oldest&limit=1").ok()["entries"].take();
+    assert_eq!(column(&entries, "id"), ["in", "out", "change"]);
+    assert_eq!(column(&entries, "balance"), ["100", "30", "0"]);
+    let changes = column(&cluster.get("/v1/changes").ok()["changes"], "id");
+    assert_eq!(changes[changes.len() - 3..], ["in", "out", "change"]);
+
+    // An id that has been used fails the batch, and leaves its other ids free.
+    let atomic = |transfers: &[Value]| {
+        cluster.post("/v1/transfers/batch", json!({"mode": "atomic", "transfers": transfers}))
+    };
+    let fresh = transfer("fresh", 2, 300, 1);
+    atomic(&[fresh.clone(), out]).problem(409, "id_conflict");
+    atomic(&transfers[..2]).problem(409, "id_conflict");
+    for (wrong, field) in
+        [(fresh.clone(), "transfers[1].id"), (refund("r", 1, "none"), "transfers[1].reverses")]
+    {
+        assert_eq!(atomic(&[fresh.clone(), wrong]).problem(400, "invalid"), field);
+    }
+    cluster.post("/v1/transfers", fresh).ok();
+    assert_eq!([2, 300, 400].map(|account| cluster.balance(account)), ["929", "71", "0"]);
+}
+
+#[test]
+fn an_atomic_batch_is_declined_whole_and_for_good() {
+    let cluster = Cluster::split();
+    // Nothing would be overdrawn in the end, but the order counts.
+    let transfers =
+        [transfer("a", 2, 300, 5), transfer("b", 400, 300, 9), transfer("c", 2, 400, 9)];
+    let results = cluster.batch("atomic", &transfers);
+    assert_eq!(column(&results, "status"), ["declined"; 3]);
+    assert_eq!([&results[0]["reason"], &results[2]["reason"]], ["batch_declined"; 2]);
+    assert_eq!([&results[1]["reason"], &results[1]["account"]], ["insufficient_funds", "400"]);
+
+    cluster.post("/v1/transfers", transfer("top-up", 1, 400, 100)).ok();
+    assert_eq!(cluster.batch("atomic", &transfers), results);
+    for (place, transfer) in transfers.into_iter().enumerate() {
+        assert_eq!(cluster.post("/v1/transfers", transfer).expect(422), results[place]);
+    }
+    assert_eq!(cluster.balance(300), "0");
+    assert_eq!(cluster.run("transfer batch d,300=-1,2=1 e,2=-1,300=1 --atomic").unwrap_err().0, 3);
+    cluster.run("transfer batch f,2=-1,300=1 g,300=-1,2=1 --atomic").unwrap();
+    cluster.run("transfer batch h,2=-1,300=1 i,300=-1,2=1").unwrap();
+}
+
+#[test]
+fn the_largest_atomic_batch_commits() {
+    let cluster = Cluster::split();
+    let hop = |n: usize| {
+        let (from, to) = [(2, 300), (300, 400), (400, 2)][n % 3];
+        let extras = json!({"reference": format!("{n:0128}"), "metadata": "m".repeat(500)});
+        with(transfer(&format!("{n:0128}"), from, to, 1000), extras)
+    };
+    let results = cluster.batch("atomic", &(0..1000).map(hop).collect::<Vec<_>>());
+    assert_eq!(column(&results, "status"), ["committed"; 1000]);
+    let entries = cluster.get("/v1/accounts/300/entries?details=true").ok()["entries"].take();
+    assert_eq!((entries.as_array().unwrap().len(), cluster.balance(300)), (667, "1000".into()));
+}
+
+#[test]
 fn a_statement_reads_the_same_from_either_end_and_can_have_details() {
     let cluster = Cluster::split();
     let sales: Vec<_> = (0..150).map(|n| transfer(&format!("sale-{n}"), 1, 300, 1)).collect();

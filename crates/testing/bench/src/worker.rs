@@ -115,7 +115,7 @@ impl PendingRequest {
             match record::failure(&error) {
                 Failure::Unknown => log.unknown.push(transfer),
                 Failure::Refused if log.refused.len() < REFUSALS_KEPT => log.refused.push(transfer),
-                Failure::Refused | Failure::Conflict => {}
+                Failure::Refused | Failure::Conflict | Failure::Excluded => {}
             }
         }
         self.close(Ok(op), ending, ending);
@@ -129,10 +129,10 @@ async fn run_account_op(
     account_op: &AccountOp,
 ) -> Result<(), Error> {
     let start = log.lock().origin.elapsed();
-    let AccountOpResult { op, result } = account_op.run(client).await;
+    let AccountOpResult { ops, result } = account_op.run(client).await;
     let mut log = log.lock();
     log.findings.unintelligible += u64::from(result == Err(Error::Unintelligible));
-    if let Some(op) = op {
+    for op in ops {
         log.record(start, op);
     }
     result.map(drop)

@@ -56,6 +56,37 @@ pub enum Op {
     Seen { when: When, timestamp: u64, fact: Fact },
     /// Reading a page of the change feed.
     Feed(Box<FeedPage>),
+    /// Sending one request that may have links, or several as an atomic batch. The answer has an outcome
+    /// for each.
+    Send { requests: Vec<Request>, answer: Result<Vec<Outcome>, Failure> },
+    /// Looking up a request that may have links. Without an answer, only its id counts.
+    Find { request: Box<Request>, answer: Option<Outcome> },
+    /// The timestamps of an ordered batch's outcomes. Its transfers have operations of their own.
+    Sequence { timestamps: Vec<(TransferId, u64)> },
+}
+
+/// A transfer, a hold, or a capture that has an id of its own.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Request {
+    /// Its identity.
+    pub id: TransferId,
+    /// Such a capture counts as [`Act::Pay`].
+    pub act: Act,
+    /// Its legs.
+    pub legs: Legs,
+    /// What else a retry must agree in.
+    pub links: Links,
+}
+
+/// What ties a request to others.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Links {
+    /// A digest of its reference.
+    pub reference: Option<u64>,
+    /// The transfer that it reverses.
+    pub reverses: Option<TransferId>,
+    /// The hold that it captures from, and whether it gives the rest back.
+    pub captures: Option<(TransferId, bool)>,
 }
 
 /// What the change feed said took effect above one timestamp, and up to another.
@@ -134,13 +165,18 @@ pub enum Fact {
     Hold { id: TransferId, stage: Option<Stage> },
     /// A digest of an account's metadata; zero if it had none.
     Metadata { account: u64, digest: u64 },
+    /// What had committed with the reference that has this digest.
+    Reference { digest: u64, owner: Option<TransferId> },
+    /// How many captures a hold had had, and what they had taken from its payer.
+    Captures { id: TransferId, count: u32, taken: i64 },
 }
 
 impl Fact {
     pub(crate) fn account(self) -> u64 {
         match self {
             Self::AccountStatus { account, .. } | Self::Metadata { account, .. } => account,
-            Self::Hold { id, .. } => id.payer,
+            Self::Hold { id, .. } | Self::Captures { id, .. } => id.payer,
+            Self::Reference { owner, .. } => owner.map_or(0, |owner| owner.payer),
         }
     }
 }
@@ -297,6 +333,7 @@ pub enum Reason {
     ExceedsOriginal,
     ExceedsHold,
     TooManyCaptures,
+    BatchDeclined,
 }
 
 /// Why a write got no outcome.
@@ -308,6 +345,8 @@ pub enum Failure {
     Conflict,
     /// It may have taken effect, or may yet.
     Unknown,
+    /// Another request has taken one of this batch's identities, so no copy of it will take effect.
+    Excluded,
 }
 
 /// One line of a statement.

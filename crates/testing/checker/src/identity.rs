@@ -3,9 +3,9 @@
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Act, Failure, Legs, Outcome, TransferId, Violation,
+    Act, Failure, Legs, Links, Outcome, Request, TransferId, Violation,
     block::Timed,
-    step::{Assertion, Step},
+    step::{Assertion, Context, Step},
     survey::Survey,
 };
 
@@ -18,6 +18,7 @@ pub struct Mention {
     pub end: u64,
     pub legs: Legs,
     pub said: Said,
+    pub context: Option<Box<Context>>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -29,6 +30,7 @@ pub enum Said {
 const UNKNOWN: Said = Said::Sent(Err(Failure::Unknown));
 const CONFLICT: Said = Said::Sent(Err(Failure::Conflict));
 const REFUSED: Said = Said::Sent(Err(Failure::Refused));
+const EXCLUDED: Said = Said::Sent(Err(Failure::Excluded));
 const NOT_FOUND: Said = Said::Found(None);
 
 impl Mention {
@@ -44,7 +46,15 @@ impl Mention {
     }
 
     fn asks_as(&self, other: &Self) -> bool {
-        self.act == other.act && self.legs == other.legs
+        self.act == other.act && self.legs == other.legs && self.links() == other.links()
+    }
+
+    fn links(&self) -> Links {
+        self.context.as_ref().map_or_else(Links::default, |context| context.links)
+    }
+
+    fn batch(&self) -> &[Request] {
+        self.context.as_ref().map_or(&[], |context| &context.batch)
     }
 
     fn may_have_run(&self) -> bool {
@@ -115,7 +125,10 @@ impl<'a> Mentions<'a> {
         }
         let Outcome { timestamp, declined, blamed } = outcome;
         let (act, legs) = (winner.act, Box::new(winner.legs.clone()));
-        let assertion = Assertion::Transfer { id, act, legs, declined, blamed };
+        // A request that was sent alone may have been answered with the outcome of its batch.
+        let in_batch = self.0.iter().find(|it| it.outcome().is_some() && !it.batch().is_empty());
+        let context = in_batch.unwrap_or(winner).context.clone();
+        let assertion = Assertion::Transfer { id, act, legs, declined, blamed, context };
         Some(Step { timestamp, start, end: known, assertion })
     }
 
@@ -153,7 +166,9 @@ impl<'a> Mentions<'a> {
     fn undecided(self, inherited: bool, survey: &mut Survey) {
         let denied = self.last_denied();
         let settled = |sent: &Mention| {
-            sent.end <= denied || self.saying(CONFLICT).any(|loser| loser.asks_as(sent))
+            sent.end <= denied
+                || self.saying(CONFLICT).any(|loser| loser.asks_as(sent))
+                || self.saying(EXCLUDED).any(|loser| loser.batch() == sent.batch())
         };
         if !self.saying(UNKNOWN).all(settled) {
             self.unsettled(survey);

@@ -11,7 +11,8 @@
 //! 2. `identity` gathers every request that names one transfer. They must agree on one outcome,
 //!    which becomes a step too. This is the check that transfers are idempotent.
 //! 3. `replay` takes the steps in timestamp order through a plain model of the books, in which a
-//!    hold expires when the replay gets there.
+//!    hold expires when the replay gets there. The transfers of an atomic batch share a timestamp,
+//!    and go in the batch's order.
 //!
 //! A page of the change feed must list exactly the writes that the replay comes to in the page's span
 //! of time, in the same order.
@@ -22,8 +23,8 @@
 //! may still be in the future when it returns, so a read vouches only for the commits that it saw.
 //!
 //! [`check`] does all this in memory. [`check_file`] does the same to a [`HistoryFile`] on every
-//! core, in memory that grows with the number of accounts and holds, and not with that of
-//! transfers.
+//! core, in memory that grows with the number of accounts, holds, references and reversals, and not
+//! with that of transfers.
 //!
 //! # What a recorder must do
 //!
@@ -35,7 +36,7 @@
 //!
 //! # What is left out
 //!
-//! Holds, states and credit limits from before the baseline. Nothing here judges speed, or whether
+//! Holds, states, credit limits, references and originals from before the baseline. Nothing here judges speed, or whether
 //! a request deserved to fail.
 
 mod block;

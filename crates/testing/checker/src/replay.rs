@@ -2,6 +2,7 @@
 
 mod feed;
 mod lifecycle;
+mod links;
 
 use std::collections::{HashMap, HashSet};
 
@@ -10,10 +11,11 @@ use foldhash::fast::FixedState;
 use self::{
     feed::Feeds,
     lifecycle::{Lifecycle, Lifecycles},
+    links::Linked,
 };
 use crate::{
     Act, Entry, LatestStart, Leg, Legs, Reason, Report, State, Terms, TransferId, Violation,
-    step::{Assertion, Step},
+    step::{Assertion, Context, Step},
     survey::Survey,
 };
 
@@ -37,13 +39,20 @@ impl Account {
         use Reason::*;
         [AccountFrozen, AccountClosed, CurrencyMismatch, InsufficientFunds, Overflow]
             .into_iter()
-            .find(|reason| self.objects(lifecycle, leg, *reason) == Some(true))
+            .find(|reason| self.objects(lifecycle, 0, leg, *reason) == Some(true))
     }
 
-    /// Whether `reason` is true of `leg`, if that can be known.
-    fn objects(&self, lifecycle: &Lifecycle, leg: &Leg, reason: Reason) -> Option<bool> {
+    /// Whether `reason` would be true of `leg` once `pending` was added, if that can be known.
+    fn objects(
+        &self,
+        lifecycle: &Lifecycle,
+        pending: i128,
+        leg: &Leg,
+        reason: Reason,
+    ) -> Option<bool> {
         let held = if leg.amount < 0 { lifecycle.held } else { 0 };
-        let after = i64::try_from(i128::from(self.balance) - held + i128::from(leg.amount)).ok();
+        let before = i128::from(self.balance) + pending;
+        let after = i64::try_from(before - held + i128::from(leg.amount)).ok();
         match reason {
             Reason::UnknownAccount if self.doubtful => None,
             Reason::InsufficientFunds | Reason::Overflow if self.tainted => None,
@@ -60,16 +69,21 @@ impl Account {
             _ => Some(false),
         }
     }
+}
 
-    fn post(
-        &mut self,
-        transfer: TransferId,
-        amount: i64,
-        changed @ (timestamp, _): (u64, LatestStart),
-    ) {
-        self.balance = self.balance.wrapping_add(amount);
-        self.newest = Some(Entry { transfer, amount, balance: self.balance, timestamp });
-        self.changed = changed;
+/// What a decline says.
+#[derive(Clone, Copy)]
+struct Decline {
+    id: TransferId,
+    act: Act,
+    reason: Reason,
+    blamed: Option<u64>,
+}
+
+impl Decline {
+    /// Whether the reason may be about this leg.
+    fn blames(self, leg: &Leg) -> bool {
+        self.blamed.is_none_or(|account| account == leg.account)
     }
 }
 
@@ -86,12 +100,16 @@ pub struct Replay {
     tainted: Vec<u64>,
     latest_start: LatestStart,
     lifecycles: Lifecycles,
+    linked: Linked,
+    /// An account's entries that came before another with the same timestamp, oldest first.
+    tied: HashMap<u64, Vec<Entry>, FixedState>,
     feeds: Feeds,
 }
 
 impl Replay {
     pub fn new(survey: Survey) -> Self {
-        let Survey { report, baseline, inherited, doubtful, mut untouched, mut tainted } = survey;
+        let Survey { report, baseline, inherited, doubtful, mut untouched, mut tainted, originals } =
+            survey;
         untouched.sort_unstable();
         tainted.sort_unstable();
         let mut replay = Self {
@@ -104,6 +122,8 @@ impl Replay {
             tainted,
             latest_start: LatestStart::default(),
             lifecycles: Lifecycles::default(),
+            linked: Linked::new(originals),
+            tied: HashMap::default(),
             feeds: Feeds::default(),
         };
         for (account, terms, balance) in inherited {
@@ -151,13 +171,17 @@ impl Replay {
         match &step.assertion {
             Assertion::Created { account, terms } => self.create(*account, *terms, at),
             Assertion::Existed { account, terms } => self.existed(*account, *terms, at),
-            Assertion::Transfer { id, act, legs, declined: None, .. } => {
-                self.act(*id, *act, legs, at)
+            Assertion::Transfer { id, act, legs, declined: None, context, .. } => {
+                let links = context.as_ref().map(|context| context.links).unwrap_or_default();
+                self.link(*id, *act, legs, links, at);
+                match links.captures {
+                    Some((hold, is_final)) => self.end_hold(hold, Some((*id, legs)), is_final, at),
+                    None => self.act(*id, *act, legs, at),
+                }
             }
-            Assertion::Transfer { id, act, legs, declined: Some(reason), blamed } => {
-                let mut suspects = Legs::from_slice(legs);
-                suspects.retain(|leg| blamed.is_none_or(|account| account == leg.account));
-                self.decline(*id, *act, &suspects, *reason, at);
+            Assertion::Transfer { id, act, legs, declined: Some(reason), blamed, context } => {
+                let decline = Decline { id: *id, act: *act, reason: *reason, blamed: *blamed };
+                self.decline(decline, legs, context.as_deref(), at);
             }
             Assertion::Fact(fact) => self.fact(step, **fact),
             Assertion::Balances { balances, closing } => {
@@ -165,9 +189,7 @@ impl Replay {
                     self.read(step, account, found, *closing);
                 }
             }
-            Assertion::Newest { account, entry } => {
-                self.entry(step, *account, entry.as_deref().copied())
-            }
+            Assertion::Newest { account, entries } => self.entries(step, *account, entries),
             Assertion::Audit { accounts } => self.audit(*accounts, at),
             Assertion::Feed(_) | Assertion::FedOpening { .. } | Assertion::FedThrough => {}
         }
@@ -215,11 +237,21 @@ impl Replay {
 
     fn pay(&mut self, id: TransferId, legs: &[Leg], at: u64) {
         self.report.counts.committed += 1;
-        let latest_start = self.latest_start;
         for leg in legs {
-            if let Some(account) = self.admit(id, leg, at) {
-                account.post(id, leg.amount, (at, latest_start));
-            }
+            self.post(id, leg, leg.amount, at);
+        }
+    }
+
+    /// Adds `amount` to the account of `leg`, which is what the account is tested against.
+    fn post(&mut self, transfer: TransferId, leg: &Leg, amount: i64, at: u64) {
+        let changed = (at, self.latest_start);
+        let Some(account) = self.admit(transfer, leg, at) else { return };
+        (account.balance, account.changed) = (account.balance.wrapping_add(amount), changed);
+        let entry = Entry { transfer, amount, balance: account.balance, timestamp: at };
+        if let Some(before) = account.newest.replace(entry).filter(|it| it.timestamp == at) {
+            let tied = self.tied.entry(leg.account).or_default();
+            tied.retain(|it| it.timestamp == at);
+            tied.push(before);
         }
     }
 
@@ -238,24 +270,30 @@ impl Replay {
         known
     }
 
-    fn decline(&mut self, id: TransferId, act: Act, legs: &[Leg], reason: Reason, at: u64) {
-        let counts = &mut self.report.counts;
+    fn decline(&mut self, decline: Decline, legs: &Legs, context: Option<&Context>, at: u64) {
+        let (Decline { id, act, reason, .. }, counts) = (decline, &mut self.report.counts);
         if act == Act::Pay {
             counts.declined += 1;
         } else {
             counts.acts += 1;
         }
-        if !self.may_decline(id, act, legs, reason) {
+        let mut suspects = Legs::from_slice(legs);
+        suspects.retain(|leg| decline.blames(leg));
+        let may_be_true = match context {
+            None => self.may_decline(id, act, &suspects, reason),
+            Some(context) => self.may_decline_linked(decline, &suspects, context),
+        };
+        if !may_be_true {
             self.report.add(Violation::WrongDecline { id, at, reason });
         }
     }
 
-    fn may_object(&self, leg: &Leg, reason: Reason) -> bool {
+    fn may_object(&self, pending: i128, leg: &Leg, reason: Reason) -> bool {
         match self.accounts.get(&leg.account) {
             None => reason == Reason::UnknownAccount,
             Some(_) if self.ambiguous.contains(&leg.account) => true,
             Some(known) => {
-                known.objects(&self.lifecycles.of(leg.account), leg, reason) != Some(false)
+                known.objects(&self.lifecycles.of(leg.account), pending, leg, reason) != Some(false)
             }
         }
     }
@@ -283,17 +321,26 @@ impl Replay {
         }
     }
 
-    fn entry(&mut self, step: &Step, account: u64, found: Option<Entry>) {
-        self.report.counts.entries += 1;
+    fn entries(&mut self, step: &Step, account: u64, link: &[Entry]) {
+        self.report.counts.entries += link.len().max(1) as u64;
         let unopened = Account::default();
         let known = self.accounts.get(&account).unwrap_or(&unopened);
-        let (expected, changed) = (known.newest, known.changed);
+        let (mut found, mut expected, changed) =
+            (link.first().copied(), known.newest, known.changed);
         let right = match (expected, found) {
             (None, Some(old)) => {
                 Some(old.timestamp) <= self.baseline && old.balance == known.balance
             }
             (None, None) => known.balance == 0,
-            (Some(_), _) => found == expected,
+            (Some(newest), _) => {
+                let tied = self.tied.get(&account).into_iter().flatten().rev();
+                let mut tied = tied.filter(|it| it.timestamp == newest.timestamp).copied();
+                let mut rest = link.iter().skip(1).copied();
+                while found == expected && found.is_some() {
+                    (found, expected) = (rest.next(), tied.next());
+                }
+                found == expected
+            }
         };
         if right || known.tainted {
             self.known_by(step.end, account, changed);

@@ -102,6 +102,14 @@ pub enum Violation {
     Overcaptured { id: TransferId, at: u64, account: u64 },
     #[error("a read at {at} saw {found:?}, not {expected:?}")]
     WrongFact { at: u64, found: Fact, expected: Fact },
+    #[error("transfer {id} committed at {at} with the reference that {owner} had")]
+    ReferenceReused { id: TransferId, at: u64, owner: TransferId },
+    #[error("the reversal {id} at {at} went beyond what its original did to account {account}")]
+    Overreversed { id: TransferId, at: u64, account: u64 },
+    #[error("the atomic batch that begins with {id} has the outcomes {outcomes:?}")]
+    TornBatch { id: TransferId, outcomes: Vec<Outcome> },
+    #[error("transfer {id} has no greater timestamp than {earlier}, before it in an ordered batch")]
+    OutOfSequence { id: TransferId, earlier: TransferId },
     #[error("the feed's page from {after} to {through} is out of order, or out of those bounds")]
     DisorderlyFeed { after: u64, through: u64 },
     #[error("the feed's page through {through} lacks {change:?}, which took effect at {at}")]
@@ -118,7 +126,8 @@ impl Violation {
             TwoOutcomes { .. } | TwoBodies { .. } | Forgotten { .. } | Lost { .. } => {
                 Promise::Durability
             }
-            OutOfOrder { .. } => Promise::Order,
+            OutOfOrder { .. } | OutOfSequence { .. } => Promise::Order,
+            ReferenceReused { .. } | Overreversed { .. } | TornBatch { .. } => Promise::Snapshots,
             WrongMoment { .. } | WrongCommit { .. } | WrongDecline { .. } => Promise::Snapshots,
             WrongBalance { .. } | WrongEntry { .. } | Unbalanced { .. } => Promise::Snapshots,
             WrongEnding { .. } | Overcaptured { .. } | WrongFact { .. } => Promise::Snapshots,

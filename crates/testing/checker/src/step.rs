@@ -4,7 +4,10 @@ use std::cmp::Reverse;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Act, Balances, Entry, Fact, FeedPage, Legs, Reason, Terms, TransferId, block::Timed};
+use crate::{
+    Act, Balances, Entry, Fact, FeedPage, Legs, Links, Reason, Request, Terms, TransferId,
+    block::Timed,
+};
 
 /// An assertion, its timestamp, and when in real time a client learned of it.
 #[derive(Debug, Serialize, Deserialize)]
@@ -34,16 +37,17 @@ pub enum Assertion {
         legs: Box<Legs>,
         declined: Option<Reason>,
         blamed: Option<u64>,
+        context: Option<Box<Context>>,
     },
     Balances {
         balances: Balances,
         closing: bool,
     },
-    /// The account's newest entry. A statement is a chain of these: each line is the newest just
-    /// before the line above it, which leaves no room for a gap.
+    /// The account's newest entries that share a timestamp, the last first. A statement is a chain of
+    /// these: each link is the newest just before the link above it, which leaves no room for a gap.
     Newest {
         account: u64,
-        entry: Option<Box<Entry>>,
+        entries: Vec<Entry>,
     },
     Audit {
         accounts: u64,
@@ -60,18 +64,32 @@ pub enum Assertion {
     FedThrough,
 }
 
+/// What a request has beyond its act and its legs. A plain one has no context.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Context {
+    pub links: Links,
+    /// Its atomic batch, if it was sent in one.
+    pub batch: Vec<Request>,
+    /// Its place there.
+    pub place: u32,
+}
+
 impl Step {
-    /// A read sees the writes at its own timestamp. Of writes that tie, the last to start goes
-    /// first, so that its start is tested against the others' ends. What the feed said comes before
-    /// the writes that it is compared with.
-    pub fn order(&self) -> (u64, u8, Reverse<u64>) {
+    /// A read sees the writes at its own timestamp. Of writes that tie, those of a batch keep their
+    /// order. Otherwise the last to start goes first, so that its start is tested against the others'
+    /// ends. What the feed said comes before the writes that it is compared with.
+    pub fn order(&self) -> (u64, u8, u32, Reverse<u64>) {
         let phase = match self.assertion {
             Assertion::Feed(_) => 0,
             Assertion::FedOpening { .. } => 1,
             Assertion::Created { .. } | Assertion::Transfer { declined: None, .. } => 2,
             _ => 3,
         };
-        (self.timestamp, phase, Reverse(self.start))
+        let place = match &self.assertion {
+            Assertion::Transfer { context: Some(context), .. } => context.place,
+            _ => 0,
+        };
+        (self.timestamp, phase, place, Reverse(self.start))
     }
 
     /// The first account that it names, to help a reader find the operation.

@@ -2,9 +2,10 @@
 //! from.
 
 use crate::{
-    Act, Change, Entry, Event, Failure, FeedPage, Op, Opened, Report, Terms, Violation, When,
+    Act, Change, Entry, Event, Failure, FeedPage, Op, Opened, Outcome, Reason, Report, Request,
+    Terms, TransferId, Violation, When,
     identity::{Mention, Said},
-    step::{Assertion, Step},
+    step::{Assertion, Context, Step},
 };
 
 /// What must be known before the replay begins.
@@ -20,6 +21,8 @@ pub struct Survey {
     pub untouched: Vec<(u64, u64)>,
     /// The accounts of transfers whose outcome was never learned.
     pub tainted: Vec<u64>,
+    /// The transfers that something reverses. The replay keeps only their legs.
+    pub originals: Vec<TransferId>,
 }
 
 impl Survey {
@@ -27,12 +30,15 @@ impl Survey {
         &mut self,
         event: Event,
         mut step: impl FnMut(Step),
-        mention: impl FnOnce(Mention),
+        mut mention: impl FnMut(Mention),
     ) {
         let Event { start, end, op } = event;
         self.report.counts.events += 1;
         let mut assertion =
             |timestamp, start, assertion| step(Step { timestamp, start, end, assertion });
+        let mut mention = |id, act, legs, said, context| {
+            mention(Mention { id, act, start, end, legs, said, context });
+        };
         match op {
             Op::Open { account, terms, answer } => match answer {
                 Ok(Opened::Created(at)) => {
@@ -43,16 +49,39 @@ impl Survey {
                     assertion(at, 0, Assertion::Existed { account, terms });
                 }
                 Err(Failure::Unknown) => self.doubtful.push((account, terms)),
-                Err(Failure::Refused | Failure::Conflict) => {}
+                Err(Failure::Refused | Failure::Conflict | Failure::Excluded) => {}
             },
             Op::Transfer { id, legs, answer } => {
-                mention(Mention { id, act: Act::Pay, start, end, legs, said: Said::Sent(answer) });
+                mention(id, Act::Pay, legs, Said::Sent(answer), None)
             }
             Op::Lookup { id, legs, answer } => {
-                mention(Mention { id, act: Act::Pay, start, end, legs, said: Said::Found(answer) });
+                mention(id, Act::Pay, legs, Said::Found(answer), None)
             }
-            Op::Act { id, act, legs, answer } => {
-                mention(Mention { id, act, start, end, legs, said: Said::Sent(answer) });
+            Op::Act { id, act, legs, answer } => mention(id, act, legs, Said::Sent(answer), None),
+            Op::Send { requests, answer } => {
+                self.originals.extend(requests.iter().filter_map(|it| it.links.reverses));
+                let batch = if requests.len() > 1 { requests.clone() } else { Vec::new() };
+                if let (Ok(outcomes), [first, _, ..]) = (&answer, &batch[..])
+                    && is_torn(outcomes)
+                {
+                    self.report
+                        .add(Violation::TornBatch { id: first.id, outcomes: outcomes.clone() });
+                }
+                for (Request { id, act, legs, links }, place) in requests.into_iter().zip(0..) {
+                    let answer = answer.as_ref().map(|all| all[place as usize]).map_err(|it| *it);
+                    let context = Context { links, batch: batch.clone(), place };
+                    mention(id, act, legs, Said::Sent(answer), Some(Box::new(context)));
+                }
+            }
+            Op::Find { request, answer } => {
+                let Request { id, act, legs, links } = *request;
+                let context = Context { links, ..Context::default() };
+                mention(id, act, legs, Said::Found(answer), Some(Box::new(context)));
+            }
+            Op::Sequence { timestamps } => {
+                for pair in timestamps.windows(2).filter(|pair| pair[0].1 >= pair[1].1) {
+                    self.report.add(Violation::OutOfSequence { id: pair[1].0, earlier: pair[0].0 });
+                }
             }
             Op::Seen { when, timestamp, fact } => {
                 assertion(
@@ -67,9 +96,12 @@ impl Survey {
             }
             Op::Statement { account, when, timestamp, entries, complete } => {
                 let (mut at, mut start) = (timestamp, self.bound(when, timestamp, start));
-                for entry in entries.into_iter().map(Some).chain(complete.then_some(None)) {
-                    assertion(at, start, Assertion::Newest { account, entry: entry.map(Box::new) });
-                    at = entry.map_or(0, |Entry { timestamp, .. }| timestamp.saturating_sub(1));
+                let links = entries.chunk_by(|a, b| a.timestamp == b.timestamp);
+                for link in links.chain(complete.then_some(&[][..])) {
+                    assertion(at, start, Assertion::Newest { account, entries: link.to_vec() });
+                    at = link
+                        .first()
+                        .map_or(0, |Entry { timestamp, .. }| timestamp.saturating_sub(1));
                     start = 0;
                 }
             }
@@ -125,5 +157,17 @@ impl Survey {
         self.doubtful.extend(other.doubtful);
         self.untouched.extend(other.untouched);
         self.tainted.extend(other.tainted);
+        self.originals.extend(other.originals);
+    }
+}
+
+/// Whether an atomic batch neither committed whole, at one timestamp, nor was declined whole, with at
+/// most one reason.
+fn is_torn(outcomes: &[Outcome]) -> bool {
+    let reasons = outcomes.iter().map(|outcome| outcome.declined);
+    match outcomes[0].declined {
+        None => outcomes.iter().any(|outcome| *outcome != outcomes[0]),
+        Some(_) if reasons.clone().any(|reason| reason.is_none()) => true,
+        Some(_) => reasons.filter(|it| *it != Some(Reason::BatchDeclined)).count() > 1,
     }
 }

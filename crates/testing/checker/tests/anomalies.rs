@@ -406,3 +406,116 @@ fn the_feed_must_equal_the_history() {
     let stale = found(page((20, 49), (0, 9), true, &[first]));
     assert!(matches!(stale[..], [OutOfOrder { at: 50, .. }, ..]));
 }
+
+fn request(id: u64, from: u64, to: u64, amount: i64) -> Request {
+    let (id, links) = (TransferId { payer: from, id }, Links::default());
+    Request { id, act: Act::Pay, legs: legs(from, to, amount), links }
+}
+
+/// Sends requests together, and is answered at once.
+fn send_all(at: u64, sent: &[(Request, Option<Reason>)]) -> Event {
+    let outcomes = sent.iter().map(|it| Outcome { timestamp: at, declined: it.1, blamed: None });
+    let requests = sent.iter().map(|it| it.0.clone()).collect();
+    event([at - 1, at + 1], Op::Send { requests, answer: Ok(outcomes.collect()) })
+}
+
+#[test]
+fn a_reference_belongs_to_the_first_transfer_that_commits_with_it() {
+    let links = Links { reference: Some(7), ..Links::default() };
+    let order =
+        |at, id, declined| send_all(at, &[(Request { links, ..request(id, 1, 2, 1) }, declined)]);
+    let (first, taken) = (TransferId { payer: 1, id: 1 }, Some(Reason::ReferenceTaken));
+    let owner = |at, owner| seen(at, Fact::Reference { digest: 7, owner });
+    passes(&[order(30, 1, None), order(40, 2, taken), owner(29, None), owner(30, Some(first))]);
+    finds!(ReferenceReused { .. }, [order(30, 1, None), order(40, 2, None)]);
+    finds!(WrongDecline { .. }, [order(40, 2, taken)]);
+    finds!(WrongFact { .. }, [order(30, 1, None), owner(50, None)]);
+    finds!(TwoBodies { .. }, [order(30, 1, None), pay([50, 60], 1, committed(30))]);
+}
+
+#[test]
+fn reversals_stay_within_their_original() {
+    let links = Links { reverses: Some(TransferId { payer: MINT, id: 0 }), ..Links::default() };
+    let back = |id, amount| Request { links, ..request(id, 1, MINT, amount) };
+    let (beyond, batch) = (Some(Reason::ExceedsOriginal), Some(Reason::BatchDeclined));
+    let start = [
+        send([21, 23], 1, legs(MINT, 1, 500), committed(22)),
+        send_all(30, &[(back(1, 60), None)]),
+    ];
+    let then = |sent: &[_]| [&start[..], &[send_all(40, sent)]].concat();
+    passes(&then(&[(back(2, 40), None)]));
+    passes(&then(&[(back(2, 41), beyond)]));
+    passes(&then(&[(back(2, 40), batch), (back(3, 1), beyond)]));
+    finds!(WrongDecline { .. }, then(&[(back(2, 40), beyond)]));
+    let report = report(&then(&[(back(2, 41), None)]));
+    assert!(
+        matches!(report.violations[..], [Overreversed { .. }, Overreversed { .. }]),
+        "{report}"
+    );
+}
+
+#[test]
+fn captures_share_their_hold() {
+    let hold = TransferId { payer: 1, id: 5 };
+    let parcel = |at, amount, is_final, declined| {
+        let links = Links { captures: Some((hold, is_final)), ..Links::default() };
+        send_all(at, &[(Request { links, ..request(at, 1, 2, amount) }, declined)])
+    };
+    let (first, beyond) = (parcel(40, 25, false, None), Some(Reason::ExceedsHold));
+    let then = |next| [held(), first.clone(), next];
+    passes(&then(parcel(50, 35, false, None)));
+    passes(&then(parcel(50, 36, false, beyond)));
+    passes(&then(seen(50, available(40))));
+    passes(&then(seen(80, available(75))));
+    passes(&then(seen(50, Fact::Captures { id: hold, count: 1, taken: 25 })));
+    finds!(WrongFact { .. }, then(seen(50, Fact::Captures { id: hold, count: 0, taken: 0 })));
+    finds!(WrongDecline { .. }, then(parcel(50, 35, false, beyond)));
+    finds!(WrongDecline { .. }, then(parcel(50, 1, false, Some(Reason::TooManyCaptures))));
+    finds!(WrongEnding { .. }, [held(), parcel(35, 1, true, None), first.clone()]);
+    let report = report(&then(parcel(50, 36, false, None)));
+    assert!(
+        matches!(report.violations[..], [Overcaptured { .. }, Overcaptured { .. }]),
+        "{report}"
+    );
+}
+
+#[test]
+fn an_atomic_batch_has_one_outcome_and_keeps_its_order() {
+    let (there, back) = (request(1, 1, 2, 100), request(2, 2, 1, 100));
+    let (short, batch) = (Some(Reason::InsufficientFunds), Some(Reason::BatchDeclined));
+    let both = |first: &Request, second: &Request, [a, b]: [_; 2]| {
+        send_all(30, &[(first.clone(), a), (second.clone(), b)])
+    };
+    passes(&[both(&there, &back, [None, None]), pay([50, 60], 100, committed(30))]);
+    passes(&[both(&back, &there, [short, batch])]);
+    finds!(WrongCommit { account: 2, .. }, [both(&back, &there, [None, None])]);
+    finds!(WrongDecline { .. }, [both(&there, &back, [batch, short])]);
+    finds!(TornBatch { .. }, [both(&there, &back, [None, batch])]);
+    finds!(WrongDecline { .. }, [send_all(30, &[(there.clone(), batch)])]);
+    finds!(
+        TwoOutcomes { .. },
+        [both(&there, &back, [None, None]), pay([50, 60], 100, committed(55))]
+    );
+
+    let entry =
+        |it: &Request, amount, balance| Entry { transfer: it.id, amount, balance, timestamp: 30 };
+    let (credit, debit) = (entry(&there, 100, 100), entry(&back, -100, 0));
+    let listing = |entries: &[Entry]| {
+        let (when, entries) = (When::At(40), entries.to_vec());
+        let statement = Op::Statement { account: 2, when, timestamp: 40, entries, complete: true };
+        [both(&there, &back, [None, None]), event([900, 901], statement)]
+    };
+    passes(&listing(&[debit, credit]));
+    finds!(WrongEntry { .. }, listing(&[debit]));
+    finds!(WrongEntry { .. }, listing(&[credit, debit]));
+}
+
+#[test]
+fn an_ordered_batch_has_rising_timestamps() {
+    let sequence = |times: [u64; 2]| {
+        let timestamps = (1..).zip(times).map(|(id, at)| (TransferId { payer: 1, id }, at));
+        [event([20, 60], Op::Sequence { timestamps: timestamps.collect() })]
+    };
+    passes(&sequence([30, 40]));
+    finds!(OutOfSequence { .. }, sequence([40, 30]));
+}

@@ -36,7 +36,8 @@ impl Lies {
         }
         let rests_on_lease =
             matches!(event.op, Op::Read { .. } | Op::Statement { .. } | Op::Seen { .. });
-        if rests_on_lease && self.met_restart {
+        let rests_on_clocks = matches!(event.op, Op::Sequence { .. }) && event.end >= self.since.0;
+        if rests_on_lease && self.met_restart || rests_on_clocks {
             return None;
         }
         let ended_before_the_lies = event.end < self.since.0 && !self.is_under_way(event, events);
@@ -46,9 +47,10 @@ impl Lies {
     /// Whether `event` is a write whose client gave up, and whose outcome nobody had learnt by the
     /// first lie. A lying clock may then have stamped it.
     fn is_under_way(&self, event: &Event, events: &[Event]) -> bool {
-        let Some((write, Err(Failure::Unknown))) = write_of(&event.op) else { return false };
-        let mut before = events.iter().filter(|other| other.end < self.since.0);
-        !before.any(|other| write_of(&other.op) == Some((write, Ok(()))))
+        let before = events.iter().filter(|other| other.end < self.since.0);
+        let learnt = |write| before.clone().any(|it| writes_of(&it.op).contains(&(write, Ok(()))));
+        let mut writes = writes_of(&event.op).into_iter();
+        writes.any(|(write, answer)| answer == Err(Failure::Unknown) && !learnt(write))
     }
 }
 
@@ -59,15 +61,22 @@ enum Write<'a> {
     Act(TransferId, Act, &'a Legs),
 }
 
-/// The write that an operation makes or finds, and whether it learnt the outcome.
-fn write_of(op: &Op) -> Option<(Write<'_>, Result<(), Failure>)> {
-    Some(match op {
+/// The writes that an operation makes or finds, and whether it learnt their outcomes.
+fn writes_of(op: &Op) -> Vec<(Write<'_>, Result<(), Failure>)> {
+    vec![match op {
         Op::Open { account, answer, .. } => (Write::Open(*account), answer.map(drop)),
         Op::Transfer { id, legs, answer } => (Write::Act(*id, Act::Pay, legs), answer.map(drop)),
         Op::Lookup { id, legs, answer: Some(_) } => (Write::Act(*id, Act::Pay, legs), Ok(())),
         Op::Act { id, act, legs, answer } => (Write::Act(*id, *act, legs), answer.map(drop)),
-        _ => return None,
-    })
+        Op::Send { requests, answer } => {
+            let answer = answer.as_ref().map(drop).map_err(|failure| *failure);
+            return requests
+                .iter()
+                .map(|it| (Write::Act(it.id, it.act, &it.legs), answer))
+                .collect();
+        }
+        _ => return Vec::new(),
+    }]
 }
 
 #[cfg(test)]

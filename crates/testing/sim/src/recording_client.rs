@@ -80,8 +80,8 @@ impl RecordingClient {
     /// Sends a request about a hold or an account's state.
     pub async fn run_account_op(&self, account_op: &AccountOp) -> Result<Option<Receipt>, Error> {
         let start = self.runtime().time();
-        let AccountOpResult { op, result } = account_op.run(&self.raw).await;
-        op.into_iter().for_each(|op| self.record(start, op));
+        let AccountOpResult { ops, result } = account_op.run(&self.raw).await;
+        ops.into_iter().for_each(|op| self.record(start, op));
         if result == Err(Error::OutcomeUnknown) {
             self.history.borrow_mut().doubtful.push(account_op.clone());
         }

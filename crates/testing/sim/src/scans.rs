@@ -111,7 +111,12 @@ impl Extract {
         let mut moments: Vec<_> = self.records.iter().map(|(_, it)| it.timestamp.0).collect();
         moments.sort();
         for event in &history.events {
-            if let Op::Act { answer: Ok(outcome), .. } = &event.op {
+            let outcomes = match &event.op {
+                Op::Act { answer: Ok(outcome), .. } => std::slice::from_ref(outcome),
+                Op::Send { answer: Ok(outcomes), .. } => outcomes,
+                _ => &[],
+            };
+            for outcome in outcomes {
                 let is_found = moments.binary_search(&outcome.timestamp).is_ok();
                 assert!(is_found, "a scan missed the record of {event:?}");
             }

@@ -5,7 +5,7 @@ use std::{cell::RefCell, rc::Rc, time::Duration};
 use futures::future::join_all;
 use tally_client::{AccountId, Currency, Leg, NewAccount, Transfer, TransferId};
 use tally_types::{Timestamp, When};
-use tally_workload::recorder::{AccountOp, AccountOpGenerator};
+use tally_workload::recorder::{AccountOp, AccountOpGenerator, PaymentOpGenerator};
 
 use crate::{RecordingClient, Rng};
 
@@ -32,6 +32,8 @@ pub struct Workload {
     /// The share of transfers that have kilobytes of metadata, and the share that name most
     /// accounts.
     pub heavy: f64,
+    /// The share of requests that are composed payments: batches, reversals and the like.
+    pub payments: f64,
 }
 
 impl Workload {
@@ -44,6 +46,7 @@ impl Workload {
             largest: rng.pick(&[3, 10, 10, 1000, i64::MAX as u64 / 5]),
             account_ops: rng.pick(&[0.0, 0.0, 0.3, 0.7]),
             heavy: rng.pick(&[0.0, 0.0, 0.05, 0.2]),
+            payments: rng.pick(&[0.0, 0.0, 0.0, 0.2, 0.6]),
         }
     }
 
@@ -51,8 +54,9 @@ impl Workload {
     pub(crate) async fn run(self, clients: Vec<RecordingClient>, rng: Rng, end: Timestamp) {
         let runtime = clients[0].runtime().clone();
         let gap = self.gap;
-        let (recent, moments, account_ops, lent) = Default::default();
-        let generator = Generator { shape: self, clients, rng, recent, moments, account_ops, lent };
+        let (recent, moments, account_ops, payments, lent) = Default::default();
+        let generator =
+            Generator { shape: self, clients, rng, recent, moments, account_ops, payments, lent };
         let generator = Rc::new(RefCell::new(generator));
         let openings = generator.borrow_mut().openings();
         for action in openings {
@@ -134,6 +138,7 @@ struct Generator {
     /// The timestamps of outcomes so far, and those at which holds expire.
     moments: Vec<Timestamp>,
     account_ops: AccountOpGenerator,
+    payments: PaymentOpGenerator,
     /// How many ids have gone to account operations.
     lent: u64,
 }
@@ -152,6 +157,10 @@ impl Generator {
     }
 
     fn action(&mut self, time: Timestamp) -> Action {
+        if self.shape.payments > 0.0 && self.rng.chance(self.shape.payments) {
+            let fresh = std::array::from_fn(|_| self.lend());
+            return Action::AccountOp(self.payments.next(self.rng.inner(), fresh));
+        }
         if self.rng.chance(self.shape.account_ops) {
             return Action::AccountOp(self.account_op(time));
         }
@@ -171,12 +180,17 @@ impl Generator {
         }
     }
 
-    fn account_op(&mut self, time: Timestamp) -> AccountOp {
+    /// A transfer with an id that no plain transfer has.
+    fn lend(&mut self) -> Transfer {
         self.lent += 1;
         let id = TransferId::new(&format!("c{:015x}", self.lent)).expect("a valid id");
         let count = self.rng.pick(&[2, 2, 2, 3]);
         let accounts = self.accounts(count);
-        let fresh = Transfer::new(id, self.legs(&accounts)).expect("a valid transfer");
+        Transfer::new(id, self.legs(&accounts)).expect("a valid transfer")
+    }
+
+    fn account_op(&mut self, time: Timestamp) -> AccountOp {
+        let fresh = self.lend();
         let mut account_op = self.account_ops.next(self.rng.inner(), fresh);
         account_op.read_at(self.when(time));
         account_op

@@ -120,6 +120,31 @@ fn trusting_an_old_disk_is_caught() {
     assert_caught(Bug::OldDiskVotes, &[Fault::RollbackQuorum]);
 }
 
+/// As [`assert_caught`], with composed payments, whose checks must say `finding`.
+#[track_caller]
+fn assert_caught_in_payments(bug: Bug, finding: &str) {
+    for mut plan in (0..200).map(Plan::new) {
+        (plan.faults, plan.gap, plan.length) = (vec![Fault::Split], ms(1000), ms(10_000));
+        (plan.workload.payments, plan.bug) = (0.8, Some(bug));
+        if plan.run().verdict.is_err_and(|problem| problem.contains(finding)) {
+            plan.bug = None;
+            plan.run().verdict.unwrap();
+            return;
+        }
+    }
+    panic!("{bug:?} went unnoticed");
+}
+
+#[test]
+fn an_allowance_that_forgets_its_uses_is_caught() {
+    assert_caught_in_payments(Bug::AllowanceForgetsUses, "beyond what its original did");
+}
+
+#[test]
+fn a_look_up_that_does_not_wait_for_a_claim_is_caught() {
+    assert_caught_in_payments(Bug::LookupSkipsClaim, "a node's answer made no sense");
+}
+
 /// As [`assert_caught`], with general transactions, whose checks must say `finding`.
 #[track_caller]
 fn assert_caught_as(bug: Bug, faults: &[Fault], finding: &str) {

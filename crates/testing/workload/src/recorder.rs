@@ -2,12 +2,14 @@
 //!
 //! The checker shares no code with the database, so something has to translate. The simulator and
 //! the benchmark both use this module, and draw their holds and changes to accounts from an
-//! [`AccountOpGenerator`].
+//! [`AccountOpGenerator`], and their composed payments from a [`PaymentOpGenerator`].
 
 mod account_op;
+mod payment_op;
 
 pub use account_op::{AccountOp, AccountOpGenerator, AccountOpResult};
 use account_op::{act, only};
+pub use payment_op::{Draft, PaymentOp, PaymentOpGenerator};
 use tally_checker::{self as check, Act, Failure, Op, Outcome};
 use tally_client::{
     Account, AccountId, Audit, Change, Currency, Entry, Error, NewAccount, Opened, Reason, Receipt,
@@ -86,7 +88,10 @@ pub fn change(event: &Event) -> (u64, check::Change) {
     };
     let change = match &event.kind {
         Kind::Transfer(transfer) => of(transfer, Act::Pay, legs(transfer)),
-        Kind::Capture(transfer) => of(transfer, Act::Capture, legs(transfer)),
+        Kind::Capture(transfer) => {
+            let is_unnamed = transfer.hold() == Some(transfer.id());
+            of(transfer, if is_unnamed { Act::Capture } else { Act::Pay }, legs(transfer))
+        }
         Kind::Hold(hold) => {
             let lasts = hold.lasts().as_nanos() as u64;
             of(hold.transfer(), Act::Hold { lasts }, legs(hold.transfer()))
@@ -170,6 +175,7 @@ fn outcome(receipt: &Receipt) -> Outcome {
             Reason::ExceedsOriginal => check::Reason::ExceedsOriginal,
             Reason::ExceedsHold => check::Reason::ExceedsHold,
             Reason::TooManyCaptures => check::Reason::TooManyCaptures,
+            Reason::BatchDeclined => check::Reason::BatchDeclined,
         }),
     };
     let blamed = match receipt.status {

@@ -134,6 +134,8 @@ impl Cursor {
             (through, bytes) = (oldest, bytes + event.bytes());
             events.push(event);
         }
+        // The transfers of an atomic batch share a timestamp, and go in the batch's order.
+        events.sort_by_key(|event| (event.timestamp, event.place_in_batch()));
         if self.ahead.is_empty() {
             (through, self.ahead) = (self.resolved, BinaryHeap::new());
         }

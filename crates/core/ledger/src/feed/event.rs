@@ -66,6 +66,11 @@ impl Event {
         }
     }
 
+    pub(super) fn place_in_batch(&self) -> Option<u32> {
+        let Kind::Transfer(transfer) = &self.kind else { return None };
+        transfer.place_in_batch()
+    }
+
     /// A little more than it takes in a gRPC message. Pages are bounded by this.
     pub(super) fn bytes(&self) -> usize {
         const NAMES_AND_NUMBERS: usize = 64;

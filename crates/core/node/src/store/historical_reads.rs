@@ -16,8 +16,8 @@ use tally_range::Host;
 use tally_storage::{Answer, Query};
 use tally_txn::{Caller, HistoricalRead, HistoricalRow, HistoricalScan};
 use tally_types::{
-    COLLECTED_PREFIX, Position, Rejection, Response, Row, ScanKind, Scanned, Span, Timestamp,
-    Version, is_collected,
+    COLLECTED_PREFIX, Position, Rejection, Response, ScanKind, Scanned, Span, Timestamp, Version,
+    is_collected,
     testhooks::{Bug, planted, reached},
 };
 
@@ -140,7 +140,7 @@ impl PlannedRead {
 fn fitting(versions: &[Version]) -> Option<usize> {
     let mut bytes = 0;
     let last = versions.iter().position(|version| {
-        bytes += version.head.row.as_ref().map_or(0, Row::bytes);
+        bytes += version.bytes();
         bytes >= MAX_PAGE_BYTES
     });
     last.map(|last| last + 1)

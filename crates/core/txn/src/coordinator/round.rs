@@ -12,7 +12,7 @@
 use std::sync::Arc;
 
 use tally_types::{
-    Attempt, Decision, Key, Outcome, ProtocolRequest, RankedOp, SlabHandle, Span, Timestamp,
+    Attempt, Decision, Key, Op, Outcome, ProtocolRequest, RankedOp, SlabHandle, Span, Timestamp,
     Transaction, Uptime, Value, testhooks::reached,
 };
 
@@ -250,7 +250,7 @@ impl Round {
     fn ask_rest(&self, local: bool, context: &mut CoordinatorContext) -> usize {
         let mut asked = 0;
         for (op, number) in self.transaction().ops.iter().zip(0..) {
-            if Some(number) != self.voted_first && context.span.contains_key(&op.key) == local {
+            if Some(number) != self.voted_first && is_local(op, context.span) == local {
                 self.ask(number, false, context);
                 asked += 1;
             }
@@ -268,7 +268,7 @@ impl Round {
         let op = &ops[number as usize];
         let vote_id = VoteId { open: self.open, attempt, op: number, row: op.key.clone() };
         let priority = self.plan.priority(ops, number, is_alone);
-        if span.contains_key(&op.key) {
+        if is_local(op, span) {
             rows.write(guard, Writer::Local { vote_id, id: id.clone(), priority }, op, out);
         } else {
             let (id, ranked) = (id.clone(), Arc::new(RankedOp { op: op.clone(), priority }));
@@ -359,6 +359,12 @@ impl Round {
             }
         }
     }
+}
+
+/// Whether the operation goes straight to this range's rows. A claim must pass its id's coordinator, so
+/// it is sent as a prepare even to this range.
+fn is_local(op: &Op, span: &Span) -> bool {
+    span.contains_key(&op.key) && !op.action.is_claim()
 }
 
 /// Asks a row whether it has the attempt's intent. The answer counts as the row's vote.

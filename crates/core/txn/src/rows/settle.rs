@@ -5,7 +5,7 @@ use std::{mem, time::Duration};
 
 use tally_storage::Change;
 use tally_types::{
-    Attempt, Decision, Head, Key, ProtocolRequest, Rejection, Set, Uptime, Version,
+    Attempt, DataRequest, Decision, Head, Key, ProtocolRequest, Rejection, Set, Uptime, Version,
     testhooks::reached,
 };
 
@@ -57,6 +57,13 @@ impl IntentState {
         let (key, id) = (key.clone(), self.intent.id.clone());
         out.ask(Asked::Decision { key, attempt }, ProtocolRequest::QueryDecision { id, attempt });
     }
+
+    /// Asks for the record of an attempt that was refused, since a decision does not say why.
+    pub fn query_refusal(&mut self, key: &Key, attempt: Attempt, out: &mut Outbox) {
+        self.status = Status::Queried;
+        let request = DataRequest::Find(self.intent.id.clone());
+        out.ask(Asked::Refusal { key: key.clone(), attempt }, request);
+    }
 }
 
 impl Rows {
@@ -79,6 +86,9 @@ impl Rows {
             }
             return;
         };
+        if self.intents[handle].intent.action.is_claim() {
+            return self.resolve_claim(guard, key, attempt, decision, out);
+        }
         let row = self.cache.get(key).expect("a row with an intent stays cached");
         let state = &mut self.intents[handle];
         let Intent { prepared, action, .. } = &state.intent;
@@ -143,7 +153,7 @@ impl Rows {
     }
 
     /// Moves a row on as far as it can go, and wakes what was waiting for that.
-    fn advance(&mut self, guard: &mut LeaseGuard, key: &Key, out: &mut Outbox) {
+    pub(super) fn advance(&mut self, guard: &mut LeaseGuard, key: &Key, out: &mut Outbox) {
         let mut queued = Vec::new();
         for Waiter { since, work } in self.settle(key, out) {
             match work {

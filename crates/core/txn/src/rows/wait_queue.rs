@@ -97,6 +97,10 @@ impl WaitQueues {
         self.queues.get(key)?.closure
     }
 
+    pub fn has(&self, key: &Key) -> bool {
+        self.queues.contains_key(key)
+    }
+
     pub fn find(&self, key: &Key, attempt: Attempt) -> Option<&Write> {
         Some(&self.queues.get(key)?.writes.get(&attempt)?.write)
     }

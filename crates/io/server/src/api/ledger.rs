@@ -1,6 +1,10 @@
 //! The `Ledger` service.
 
-use tally_client::{AccountId, Client, Error, Reference, Timestamp, TransferId, in_order};
+use futures::future::try_join_all;
+use tally_client::{
+    AccountId, AtomicBatch, Client, Error, Reference, Timestamp, TransferId, in_order,
+};
+use tally_ledger::MAX_BATCH_TRANSFERS;
 
 use super::{Api, DEFAULT_PAGE, Result, batch, convert::when};
 use crate::{
@@ -73,7 +77,8 @@ impl Api {
             match mode.as_deref() {
                 None | Some("independent") => self.create_independently(transfers).await,
                 Some("ordered") => self.create_in_order(transfers).await,
-                Some(_) => Err(Problem::invalid("mode", "must be independent or ordered")),
+                Some("atomic") => self.create_atomically(transfers).await,
+                Some(_) => Err(Problem::invalid("mode", "must be independent, ordered or atomic")),
             }
         };
         let results = self.metrics.observe("create_transfers", batch).await?.into_iter();
@@ -113,6 +118,28 @@ impl Api {
             })
             .collect();
         Ok(in_order(commits.into_iter()).await.into_iter().map(|result| result?).collect())
+    }
+
+    /// Whatever is wrong with one transfer fails them all.
+    async fn create_atomically(
+        &self,
+        transfers: impl ExactSizeIterator<Item = Result<Transfer>>,
+    ) -> Result<Vec<Result<Receipt>>> {
+        limit("transfers", transfers.len(), MAX_BATCH_TRANSFERS)?;
+        let client = &self.client();
+        let resolving = transfers.enumerate().map(|(place, transfer)| async move {
+            let resolved = async { Ok(transfer?.resolve(client).await?) };
+            resolved
+                .await
+                .map_err(|problem: Problem| problem.within(&format!("transfers[{place}]")))
+        });
+        let transfers = try_join_all(resolving.collect::<Vec<_>>()).await?;
+        let receipts = match &transfers[..] {
+            [] => Vec::new(),
+            [only] => vec![client.transfer(only).await?],
+            _ => client.transfer_atomically(&AtomicBatch::new(transfers)?).await?,
+        };
+        Ok(receipts.into_iter().map(|receipt| Ok(Receipt::new("committed", receipt))).collect())
     }
 
     pub async fn find_transfer(

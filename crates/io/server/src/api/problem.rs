@@ -68,6 +68,13 @@ impl Problem {
         Self { detail: detail.into(), ..error.into() }
     }
 
+    /// The problem of one part of a request, as a problem of the whole.
+    pub(crate) fn within(self, part: &str) -> Self {
+        let Some(field) = &self.field else { return self };
+        let (field, detail) = (format!("{part}.{field}"), format!("{part}.{}", self.detail));
+        Self { field: Some(field), detail, ..self }
+    }
+
     /// The answer to a gRPC request that a layer refuses before any service has seen it.
     pub(crate) fn into_grpc_response(self) -> Response {
         tonic::Status::from(self).into_http()

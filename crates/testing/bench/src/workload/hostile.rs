@@ -4,7 +4,7 @@ use std::{ops::Range, time::Duration};
 
 use rand::RngExt;
 use tally_ledger::{AccountId, Leg, NewAccount, Transfer};
-use tally_workload::recorder::AccountOpGenerator;
+use tally_workload::recorder::{AccountOpGenerator, PaymentOpGenerator};
 
 use super::{Action, Moment, mix::Sampler, population::other_than};
 
@@ -39,6 +39,7 @@ pub struct Hostile {
     pockets: Range<u64>,
     recent: Vec<Transfer>,
     account_ops: AccountOpGenerator,
+    payments: PaymentOpGenerator,
 }
 
 impl Hostile {
@@ -47,6 +48,7 @@ impl Hostile {
             pockets: pockets(salt),
             recent: Vec::new(),
             account_ops: AccountOpGenerator::default(),
+            payments: PaymentOpGenerator::default(),
         }
     }
 
@@ -101,17 +103,27 @@ impl Hostile {
             20..28 => (sampler.rng.random_range(1..=3), Moment::Within(age)),
             28..32 => return self.account_op(sampler, due, Moment::Now),
             32 => return self.account_op(sampler, due, Moment::Ago(age)),
+            33 => return self.payment(sampler, due),
             _ => (1, Moment::Now),
         };
         Action::Read(self.distinct(sampler, due, count).into(), moment)
     }
 
-    /// Only pockets are held or frozen, since the next run has others and would not know.
     fn account_op(&mut self, sampler: &mut Sampler, due: f64, moment: Moment) -> Action {
+        let fresh = self.out_of_pocket(sampler, due);
+        Action::AccountOp(Box::new(self.account_ops.next(&mut sampler.rng, fresh)), moment)
+    }
+
+    fn payment(&mut self, sampler: &mut Sampler, due: f64) -> Action {
+        let fresh = std::array::from_fn(|_| self.out_of_pocket(sampler, due));
+        Action::AccountOp(Box::new(self.payments.next(&mut sampler.rng, fresh)), Moment::Now)
+    }
+
+    /// Only pockets are held or frozen, since the next run has others and would not know.
+    fn out_of_pocket(&self, sampler: &mut Sampler, due: f64) -> Transfer {
         let payer = self.pocket(sampler);
         let payee = other_than(&[payer], || self.any(sampler, due));
-        let fresh = sampler.ids.pay(payer, payee, sampler.population.amount(&mut sampler.rng));
-        Action::AccountOp(Box::new(self.account_ops.next(&mut sampler.rng, fresh)), moment)
+        sampler.ids.pay(payer, payee, sampler.population.amount(&mut sampler.rng))
     }
 
     fn pocket(&self, sampler: &mut Sampler) -> AccountId {

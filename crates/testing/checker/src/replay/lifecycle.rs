@@ -3,6 +3,7 @@
 use std::collections::{BTreeSet, HashMap};
 
 use foldhash::fast::FixedState;
+use smallvec::SmallVec;
 
 use super::Replay;
 use crate::{
@@ -11,6 +12,8 @@ use crate::{
 
 /// An account may be refused another hold once it has this many.
 const MAX_HOLDS: u32 = 1024;
+/// A hold may be refused another capture once it has had this many.
+const MAX_CAPTURES: u32 = 1000;
 
 /// What an account has besides its balance. Most have none of it.
 #[derive(Clone, Copy, Default)]
@@ -26,9 +29,27 @@ pub struct Lifecycle {
 }
 
 struct Hold {
-    legs: Legs,
+    /// Each leg, and how much of it has been captured.
+    legs: SmallVec<[(Leg, i64); 2]>,
+    captures: u32,
     expires: u64,
     stage: Stage,
+}
+
+impl Hold {
+    /// Whether what is left of one of its legs is at least `part`.
+    fn covers(&self, part: &Leg) -> bool {
+        self.legs.iter().any(|(leg, taken)| {
+            let left = leg.amount.wrapping_sub(*taken);
+            leg.account == part.account && (left.min(0)..=left.max(0)).contains(&part.amount)
+        })
+    }
+
+    /// The accounts that it debits, each with what it still holds there.
+    fn held(&self) -> impl Iterator<Item = (u64, i128)> {
+        let debits = self.legs.iter().filter(|(leg, _)| leg.amount < 0);
+        debits.map(|(leg, taken)| (leg.account, i128::from(*taken) - i128::from(leg.amount)))
+    }
 }
 
 #[derive(Default)]
@@ -48,24 +69,36 @@ impl Lifecycles {
         self.holds.get(&id).map(|hold| hold.stage)
     }
 
-    /// Ends a hold that is in force, and returns its legs.
-    fn end(&mut self, id: TransferId, stage: Stage) -> Legs {
+    /// Ends a hold that is in force, and returns the accounts that it debits.
+    fn end(&mut self, id: TransferId, stage: Stage) -> Vec<u64> {
         let hold = self.holds.get_mut(&id).expect("it is in force");
         self.due.remove(&(hold.expires, id));
         hold.stage = stage;
-        for leg in debits(&hold.legs) {
-            let lifecycle = self.accounts.entry(leg.account).or_default();
-            (lifecycle.held, lifecycle.holds) =
-                (lifecycle.held + i128::from(leg.amount), lifecycle.holds - 1);
+        for (account, held) in hold.held() {
+            let lifecycle = self.accounts.entry(account).or_default();
+            (lifecycle.held, lifecycle.holds) = (lifecycle.held - held, lifecycle.holds - 1);
         }
-        std::mem::take(&mut hold.legs)
+        hold.held().map(|(account, _)| account).collect()
+    }
+
+    /// Captures a leg of a hold that is in force. Returns whether that much was left.
+    fn take(&mut self, id: TransferId, part: &Leg) -> bool {
+        let hold = self.holds.get_mut(&id).expect("it is in force");
+        let is_covered = hold.covers(part);
+        if let Some((leg, taken)) = hold.legs.iter_mut().find(|it| it.0.account == part.account) {
+            *taken = taken.wrapping_add(part.amount);
+            if leg.amount < 0 {
+                self.accounts.entry(leg.account).or_default().held += i128::from(part.amount);
+            }
+        }
+        is_covered
     }
 
     /// Expires the holds that are due by `at`. `latest_start` covers all the earlier steps.
     pub fn expire(&mut self, at: u64, latest_start: LatestStart) {
         while let Some(&(expires, id)) = self.due.first().filter(|next| next.0 <= at) {
-            for leg in debits(&self.end(id, Stage::Expired)) {
-                self.accounts.entry(leg.account).or_default().freed = (expires, latest_start);
+            for account in self.end(id, Stage::Expired) {
+                self.accounts.entry(account).or_default().freed = (expires, latest_start);
             }
         }
     }
@@ -92,23 +125,17 @@ impl Replay {
         match act {
             Act::Pay => return self.pay(id, legs, at),
             Act::Hold { lasts } => self.hold(id, legs, at, at.saturating_add(lasts)),
-            Act::Capture | Act::Void => match over(self.lifecycles.stage(id)) {
-                Some(reason) => self.report.add(Violation::WrongEnding { id, at, act, reason }),
-                None if act == Act::Void => {
-                    let held = self.lifecycles.end(id, Stage::Voided(at));
-                    self.touch(&held, at);
-                }
-                None => self.capture(id, legs, at),
-            },
+            Act::Capture => return self.end_hold(id, Some((id, legs)), true, at),
+            Act::Void => return self.end_hold(id, None, true, at),
             _ => self.amend(id, act, at),
         }
         self.report.counts.acts += 1;
     }
 
-    fn touch(&mut self, held: &[Leg], at: u64) {
+    fn touch(&mut self, accounts: impl IntoIterator<Item = u64>, at: u64) {
         let changed = (at, self.latest_start);
-        for leg in debits(held) {
-            self.accounts.entry(leg.account).and_modify(|account| account.changed = changed);
+        for account in accounts {
+            self.accounts.entry(account).and_modify(|account| account.changed = changed);
         }
     }
 
@@ -121,27 +148,40 @@ impl Replay {
             (lifecycle.held, lifecycle.holds) =
                 (lifecycle.held - i128::from(leg.amount), lifecycle.holds + 1);
         }
-        self.touch(legs, at);
-        self.lifecycles.holds.insert(id, Hold { legs: legs.clone(), expires, stage: Stage::Held });
+        self.touch(debits(legs).map(|leg| leg.account), at);
+        let legs = legs.iter().map(|leg| (*leg, 0)).collect();
+        self.lifecycles.holds.insert(id, Hold { legs, captures: 0, expires, stage: Stage::Held });
         self.lifecycles.due.insert((expires, id));
     }
 
-    fn capture(&mut self, id: TransferId, legs: &[Leg], at: u64) {
-        let (held, latest_start) =
-            (self.lifecycles.end(id, Stage::Captured(at)), self.latest_start);
-        self.touch(&held, at);
-        for leg in legs {
-            let covers = |most: &Leg| {
-                most.account == leg.account
-                    && (most.amount.min(0)..=most.amount.max(0)).contains(&leg.amount)
-            };
-            if !held.iter().any(covers) {
-                self.report.add(Violation::Overcaptured { id, at, account: leg.account });
+    /// Takes a void of the hold `id`, or a capture from it, with the id and the legs of the transfer
+    /// that the capture makes.
+    pub(super) fn end_hold(
+        &mut self,
+        id: TransferId,
+        capture: Option<(TransferId, &Legs)>,
+        is_final: bool,
+        at: u64,
+    ) {
+        self.report.counts.acts += 1;
+        if let Some(reason) = over(self.lifecycles.stage(id)) {
+            let act = if capture.is_some() { Act::Capture } else { Act::Void };
+            return self.report.add(Violation::WrongEnding { id, at, act, reason });
+        }
+        if let Some((transfer, legs)) = capture {
+            self.lifecycles.holds.entry(id).and_modify(|hold| hold.captures += 1);
+            for leg in legs {
+                if !self.lifecycles.take(id, leg) {
+                    self.report.add(Violation::Overcaptured { id, at, account: leg.account });
+                }
+                // Its debits were tested when they were set aside.
+                self.post(transfer, &Leg { amount: leg.amount.max(0), ..*leg }, leg.amount, at);
             }
-            // Its debits were tested when they were set aside.
-            if let Some(account) = self.admit(id, &Leg { amount: leg.amount.max(0), ..*leg }, at) {
-                account.post(id, leg.amount, (at, latest_start));
-            }
+        }
+        if is_final {
+            let stage = if capture.is_some() { Stage::Captured(at) } else { Stage::Voided(at) };
+            let accounts = self.lifecycles.end(id, stage);
+            self.touch(accounts, at);
         }
     }
 
@@ -153,7 +193,7 @@ impl Replay {
             (State::Closed, Act::Close) => None,
             (State::Closed, _) => Some(Reason::AccountClosed),
             (State::Frozen, Act::Close) => Some(Reason::AccountFrozen),
-            (_, Act::Close) if known.balance != 0 || lifecycle.holds > 0 => {
+            (_, Act::Close) if known.balance != 0 || lifecycle.held > 0 => {
                 Some(Reason::AccountNotEmpty)
             }
             _ => None,
@@ -193,7 +233,7 @@ impl Replay {
     ) -> bool {
         let any = |tested: fn(i64) -> i64| {
             let mut legs = legs.iter().map(|leg| Leg { amount: tested(leg.amount), ..*leg });
-            legs.any(|leg| self.may_object(&leg, reason))
+            legs.any(|leg| self.may_object(0, &leg, reason))
         };
         match act {
             Act::Pay => any(|amount| amount),
@@ -202,7 +242,11 @@ impl Replay {
             }
             Act::Hold { .. } => any(|amount| amount.min(0)),
             Act::Capture | Act::Void if over(self.lifecycles.stage(id)) == Some(reason) => true,
-            Act::Capture => any(|amount| amount.max(0)),
+            Act::Capture => match (reason, self.lifecycles.holds.get(&id)) {
+                (Reason::ExceedsHold, Some(hold)) => legs.iter().any(|leg| !hold.covers(leg)),
+                (Reason::TooManyCaptures, Some(hold)) => hold.captures >= MAX_CAPTURES,
+                _ => any(|amount| amount.max(0)),
+            },
             Act::Void => false,
             _ => self.obstacle(id.payer, act) == Some(reason),
         }
@@ -216,6 +260,14 @@ impl Replay {
         let known = self.accounts.get(&account);
         let expected = match found {
             Fact::Hold { id, .. } => Fact::Hold { id, stage: self.lifecycles.stage(id) },
+            Fact::Captures { id, .. } => {
+                let hold = self.lifecycles.holds.get(&id);
+                let (count, taken) = hold.map_or((0, 0), |it| (it.captures, it.legs[0].1));
+                Fact::Captures { id, count, taken: taken.wrapping_neg() }
+            }
+            Fact::Reference { digest, .. } => {
+                Fact::Reference { digest, owner: self.linked.owner_of(digest) }
+            }
             Fact::Metadata { .. } => Fact::Metadata { account, digest: lifecycle.metadata },
             Fact::AccountStatus { .. } => {
                 let available = i128::from(known.map_or(0, |known| known.balance)) - lifecycle.held;

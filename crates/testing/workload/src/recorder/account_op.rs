@@ -9,14 +9,15 @@ use tally_client::{
     State, Status, Transfer, TransferId, When,
 };
 
-use crate::recorder::{failure, identity, legs, moment, outcome};
+use crate::recorder::{PaymentOp, failure, identity, legs, moment, outcome};
 
 /// How many holds are kept to be ended and looked up.
 const REMEMBERED: usize = 32;
 /// Some holds expire before they are acknowledged, and many while an ending is under way.
-const HOLD_DURATIONS_MS: [u64; 8] = [1, 15, 30, 60, 120, 400, 1500, 4000];
+pub(super) const HOLD_DURATIONS_MS: [u64; 8] = [1, 15, 30, 60, 120, 400, 1500, 4000];
 
-/// A request about a hold, or about an account's state, credit limit or metadata.
+/// A request about a hold, about an account's state, credit limit or metadata, or for a composed
+/// payment.
 #[derive(Clone, Debug, PartialEq)]
 #[allow(missing_docs, reason = "each is the client's operation of that name")]
 pub enum AccountOp {
@@ -28,14 +29,15 @@ pub enum AccountOp {
     FindHold(AccountId, TransferId, When),
     Balance(AccountId, When),
     Metadata(AccountId, When),
+    Payment(PaymentOp),
 }
 
 /// How an [`AccountOp`] ended.
 #[derive(Debug)]
 pub struct AccountOpResult {
-    /// What to add to the history; `None` if the answer shows nothing.
-    pub op: Option<Op>,
-    /// The answer; `None` for a read, or if there was no such account.
+    /// What to add to the history; none if the answer shows nothing.
+    pub ops: Vec<Op>,
+    /// The answer; `None` for a read or a batch, or if there was no such account.
     pub result: Result<Option<Receipt>, Error>,
 }
 
@@ -69,10 +71,11 @@ impl AccountOp {
                 let result = client.change_account(*account, id, change.clone()).await;
                 (identity(*account, id), act(change), only(*account), result)
             }
+            Self::Payment(payment) => return payment.run(client).await,
             _ => {
                 let seen = self.look(client).await;
                 return AccountOpResult {
-                    op: seen.clone().ok().flatten(),
+                    ops: seen.iter().flatten().cloned().collect(),
                     result: seen.map(|_| None),
                 };
             }
@@ -89,7 +92,7 @@ impl AccountOp {
             Ok(receipt) => receipt.map(|it| Op::Act { id, act, legs, answer: Ok(outcome(&it)) }),
             Err(error) => Some(Op::Act { id, act, legs, answer: Err(failure(error)) }),
         };
-        AccountOpResult { op, result }
+        AccountOpResult { ops: op.into_iter().collect(), result }
     }
 
     async fn look<C: Cluster>(&self, client: &Client<C>) -> Result<Option<Op>, Error> {
@@ -135,7 +138,7 @@ pub(super) fn only(account: AccountId) -> check::Legs {
     [leg].into_iter().collect()
 }
 
-fn digest(text: &str) -> u64 {
+pub(super) fn digest(text: &str) -> u64 {
     if text.is_empty() { 0 } else { check::TransferId::new(0, text.as_bytes()).id }
 }
 

@@ -1,0 +1,217 @@
+//! Atomic batches: transfers that all commit at one timestamp, or are all declined.
+//!
+//! A batch is one transaction, under the id of its first transfer. It has one operation for each
+//! account, with that account's legs in order, so a transfer can spend what an earlier one credits. It
+//! *claims* the ids of the other transfers. Each transfer thus ends with an ordinary record and ordinary
+//! entries, and nothing that reads those needs to know of batches.
+
+use std::{collections::BTreeMap, sync::Arc};
+
+use serde::{Deserialize, Serialize};
+use tally_types::{
+    Action, DataRequest, Expect, Key, Op, Outcome, Record, Refusal, Request, Response, Swing,
+    Transaction, wire,
+};
+use xxhash_rust::xxh3::xxh3_128;
+
+use crate::{
+    Difference, Error, Invalid, Leg, MAX_LEGS, Reason, Receipt, Status, Transfer, keys, memo,
+};
+
+/// The most transfers in an atomic batch. Together they may have [`MAX_LEGS`] legs.
+pub const MAX_BATCH_TRANSFERS: usize = 1000;
+/// The most metadata that they may have together, in bytes.
+pub const MAX_BATCH_METADATA_BYTES: usize = 512 << 10;
+
+/// What a transfer's record says of its batch.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Membership {
+    /// Of the identities of all its transfers, in order. This tells a retry from another batch.
+    digest: [u8; 16],
+    pub place: u32,
+    /// The batch's operations whose refusal is laid to this transfer, each with the transfer's own
+    /// operation that it stands for.
+    answers_for: Vec<(u32, u32)>,
+}
+
+impl Membership {
+    /// The transfer's receipt. One transfer gets the reason for a decline.
+    pub fn receipt(&self, transfer: &Transfer, record: &Record) -> Result<Receipt, Error> {
+        let (payer, timestamp) = (transfer.payer(), record.timestamp);
+        let Outcome::Refused { op, why } = &record.outcome else {
+            return Ok(Receipt { payer, timestamp, status: Status::Committed });
+        };
+        let own = self.answers_for.iter().find(|(shared, _)| shared == op);
+        let status = match own.filter(|_| *why != Refusal::Earlier) {
+            Some((_, own)) => {
+                transfer.blames().nth(*own as usize).ok_or(Error::Unintelligible)?.decline(why)?
+            }
+            None => Status::Declined { account: payer, reason: Reason::BatchDeclined },
+        };
+        Ok(Receipt { payer, timestamp, status })
+    }
+}
+
+/// Transfers that all commit or are all declined. It is idempotent, as a whole and in each transfer.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct AtomicBatch {
+    transfers: Vec<Transfer>,
+    digest: [u8; 16],
+    transaction: Arc<Transaction>,
+}
+
+/// One of a transfer's own operations.
+struct Part {
+    op: Op,
+    /// The transfer's place in the batch, and the operation's in the transfer.
+    place: (usize, u32),
+}
+
+impl AtomicBatch {
+    /// Checks that the transfers can go together, in this order.
+    pub fn new(transfers: Vec<Transfer>) -> Result<Self, Invalid> {
+        check(&transfers)?;
+        let ids: Vec<_> = transfers.iter().map(|it| keys::transfer(it.payer(), it.id())).collect();
+        let digest = digest(&transfers);
+        let mut answers_for = vec![Vec::new(); transfers.len()];
+        let mut ops = Vec::new();
+        for (parts, number) in by_row(&transfers).iter().zip(0..) {
+            let (op, Part { place: (culprit, own), .. }) = join(parts, &ids)?;
+            answers_for[*culprit].push((number, *own));
+            ops.push(op);
+        }
+        let memos = transfers.iter().zip(answers_for).zip(0..).map(|((it, answers_for), place)| {
+            it.memo_in(Some(Membership { digest, place, answers_for }))
+        });
+        let mut records = ids.iter().cloned().zip(memos);
+        let (id, memo) = records.next().expect("it was checked");
+        let claim = |(key, memo)| Op { key, expect: Expect::Anything, action: Action::Claim(memo) };
+        ops.extend(records.map(claim));
+        let transaction = Arc::new(Transaction { id, memo, ops, scanned: None });
+        Ok(Self { transfers, digest, transaction })
+    }
+
+    /// The batch that `transaction` stands for, if its memos are to be believed.
+    pub(crate) fn from_transaction(transaction: &Transaction) -> Result<Self, Invalid> {
+        let read = |(key, memo): (&Key, _)| {
+            let (_, id) = keys::parse_transfer(key).ok_or_else(memo::malformed)?;
+            Transfer::from_memo(id, memo)
+        };
+        Self::new(records(transaction).map(read).collect::<Result<_, _>>()?)
+    }
+
+    /// Its transfers, in order.
+    pub fn transfers(&self) -> &[Transfer] {
+        &self.transfers
+    }
+
+    pub(crate) fn transaction(&self) -> &Transaction {
+        &self.transaction
+    }
+
+    /// The request that commits it.
+    pub fn request(&self) -> Request {
+        DataRequest::Commit(self.transaction.clone()).into()
+    }
+
+    /// Reads the answer to [`Self::request`]. `None` if the batch was declined, in which case each
+    /// transfer's receipt must be looked up. It is a conflict if any transfer has an outcome that is
+    /// not this batch's.
+    pub fn receipts(&self, response: Response) -> Result<Option<Vec<Receipt>>, Error> {
+        let record = match response {
+            Response::Record(Some(record)) => record,
+            Response::Conflict => return Err(Error::IdConflict(Difference::Batch)),
+            _ => return Err(Error::Unintelligible),
+        };
+        let extras = memo::take_extras(&mut &record.memo[..]).or(Err(Error::Unintelligible))?;
+        if extras.and_then(|it| it.batch).is_none_or(|first| first.digest != self.digest) {
+            return Err(Error::IdConflict(Difference::Batch));
+        }
+        let (timestamp, status) = (record.timestamp, Status::Committed);
+        let receipts =
+            self.transfers.iter().map(|it| Receipt { payer: it.payer(), timestamp, status });
+        Ok((record.outcome == Outcome::Committed).then(|| receipts.collect()))
+    }
+}
+
+/// The key and the memo of each record that a transaction makes.
+pub(crate) fn records(transaction: &Transaction) -> impl Iterator<Item = (&Key, &[u8])> {
+    let claims = transaction.ops.iter().filter_map(|op| match &op.action {
+        Action::Claim(memo) => Some((&op.key, &memo[..])),
+        _ => None,
+    });
+    std::iter::once((&transaction.id, &transaction.memo[..])).chain(claims)
+}
+
+fn check(transfers: &[Transfer]) -> Result<(), Invalid> {
+    let total = |size: fn(&Transfer) -> usize| transfers.iter().map(size).sum::<usize>();
+    let problem = if !(2..=MAX_BATCH_TRANSFERS).contains(&transfers.len()) {
+        format!("there must be 2 to {MAX_BATCH_TRANSFERS}")
+    } else if total(|it| it.legs().len()) > MAX_LEGS {
+        format!("must have at most {MAX_LEGS} legs together")
+    } else if total(|it| it.metadata().len()) > MAX_BATCH_METADATA_BYTES {
+        format!("must have at most {MAX_BATCH_METADATA_BYTES} bytes of metadata together")
+    } else {
+        let mut places = BTreeMap::new();
+        let twice =
+            (0..).zip(transfers).find(|(place, it)| places.insert(it.key(), *place).is_some());
+        let Some((place, _)) = twice else { return Ok(()) };
+        return Err(Invalid::new(format!("transfers[{place}].id"), "is in the batch twice"));
+    };
+    Err(Invalid::new("transfers", problem))
+}
+
+fn digest(transfers: &[Transfer]) -> [u8; 16] {
+    let identities = transfers
+        .iter()
+        .map(|it| (it.key(), memo::encode(it.legs(), ""), it.reference(), it.reverses()));
+    xxh3_128(&wire::encode(&identities.collect::<Vec<_>>())).to_le_bytes()
+}
+
+/// The transfers' operations, gathered by row. The rows are in the order in which they come up.
+fn by_row(transfers: &[Transfer]) -> Vec<Vec<Part>> {
+    let (mut rows, mut numbers) = (Vec::<Vec<Part>>::new(), BTreeMap::new());
+    for (place, transfer) in transfers.iter().enumerate() {
+        for (op, own) in transfer.ops(Leg::op).into_iter().zip(0..) {
+            let number = *numbers.entry(op.key.clone()).or_insert(rows.len());
+            if number == rows.len() {
+                rows.push(Vec::new());
+            }
+            rows[number].push(Part { op, place: (place, own) });
+        }
+    }
+    rows
+}
+
+/// Makes one operation of all those on a row. Also returns the part to blame if the row refuses it: the
+/// debit that goes lowest, or else the last.
+fn join<'a>(parts: &'a [Part], ids: &[Key]) -> Result<(Op, &'a Part), Invalid> {
+    let last = parts.last().expect("a row comes up through a part");
+    let invalid =
+        |field, problem| Invalid::new(format!("transfers[{}].{field}", last.place.0), problem);
+    let deltas = parts.iter().map(|part| i128::from(part.op.action.delta()));
+    let (action, culprit) = match last.op.action {
+        Action::Add(_) if parts.iter().any(|part| part.op.expect != last.op.expect) => {
+            return Err(invalid("legs", "have an account that the batch gives two currencies"));
+        }
+        Action::Add(_) if i64::try_from(deltas.clone().sum::<i128>()).is_err() => {
+            return Err(invalid(
+                "legs",
+                "have an account that the batch moves by more than 64 bits",
+            ));
+        }
+        Action::Add(_) => {
+            let additions = parts.iter().map(|it| (it.op.action.delta(), ids[it.place.0].clone()));
+            let additions: Box<[_]> = additions.collect();
+            let culprit = Swing::of(&additions).lowest.map_or(last, |(_, place)| &parts[place]);
+            (Action::AddEach(additions), culprit)
+        }
+        Action::Spend { allowance, deadline, .. } => {
+            let amount = u64::try_from(-deltas.sum::<i128>()).unwrap_or(u64::MAX);
+            (Action::Spend { amount, allowance, deadline }, last)
+        }
+        _ if parts.len() > 1 => return Err(invalid("reference", "is in the batch twice")),
+        ref action => (action.clone(), last),
+    };
+    Ok((Op { action, ..last.op.clone() }, culprit))
+}

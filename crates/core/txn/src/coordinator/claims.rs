@@ -1,0 +1,98 @@
+//! Claims: one transaction that gives its outcome to several ids. The ledger's atomic batches are built
+//! on them, so that every transfer in a batch is as idempotent as if it had been sent alone.
+//!
+//! The transaction runs under one of the ids, and has an [`Action::Claim`](tally_types::Action::Claim)
+//! for each of the others. A claim is prepared by way of its id's coordinator, which is in the same range:
+//!
+//! | The id | The claim |
+//! |---|---|
+//! | has a record | is refused, as a conflict, so nothing is recorded under any id |
+//! | has an attempt under way | aborts its own attempt, since waiting could deadlock |
+//! | has neither | goes on to `rows/claims.rs`, and the id is *claimed* |
+//!
+//! A claimed id stays open, and its commits and look-ups wait as they would for an attempt of its own.
+//! So an id that is not claimed costs nothing extra. A refusal of the transaction is recorded only once
+//! all its claims are prepared, because it too must become the outcome of every id.
+
+use std::sync::Arc;
+
+use tally_types::{
+    Attempt, Key, RankedOp, SlabHandle,
+    testhooks::{Bug, planted, reached},
+};
+
+use super::{Coordinator, CoordinatorContext, OpenId, Waiting, Want, answer, reply_no_record};
+use crate::rows::Writer;
+
+/// The prepare of a claim.
+#[derive(Debug)]
+pub(crate) struct Claim {
+    /// The id that the claiming transaction runs under.
+    pub id: Key,
+    pub attempt: Attempt,
+    pub ranked: Arc<RankedOp>,
+}
+
+impl Coordinator {
+    /// Opens the ids that earlier tenures left claimed. They have no records.
+    pub(super) fn inherit_claims(&mut self, context: &CoordinatorContext) {
+        for id in context.rows.claimed_ids() {
+            reached("claim inherited");
+            let open = OpenId { is_claimed: true, ..OpenId::default() };
+            self.claimed.insert(self.open.insert(id.clone(), open));
+        }
+    }
+
+    /// Goes on with an id that has no record and no attempt under way, and that is claimed or is about
+    /// to be.
+    #[cold]
+    pub(super) fn serve_claims(&mut self, handle: SlabHandle, context: &mut CoordinatorContext) {
+        let (open, CoordinatorContext { rows, guard, out, .. }) = (&mut self.open[handle], context);
+        open.is_claimed = true;
+        self.claimed.insert(handle);
+        open.waiting.retain(|Waiting { caller, want, .. }| {
+            match want {
+                Want::Claim(claim) => {
+                    let Claim { id, attempt, ranked } = &**claim;
+                    let (id, attempt, priority) = (id.clone(), *attempt, ranked.priority);
+                    let writer = Writer::Remote { caller: *caller, id, attempt, priority };
+                    rows.write(guard, writer, &ranked.op, out);
+                }
+                Want::Decision(_) => reply_no_record(answer(*caller, want, None), guard, out),
+                Want::Find if planted(Bug::LookupSkipsClaim) => {
+                    reply_no_record(answer(*caller, want, None), guard, out);
+                }
+                Want::Commit(_) | Want::Find => return true,
+            }
+            false
+        });
+    }
+
+    /// Closes the ids whose claims have left a record.
+    #[cold]
+    pub fn take_claimed_records(&mut self, context: &mut CoordinatorContext) {
+        let (index, out) = (context.out.redo.index_so_far(), &mut *context.out);
+        for (id, record) in std::mem::take(&mut out.claimed) {
+            let handle = self.open.find(&id).expect("a claimed id stays open");
+            self.claimed.remove(&handle);
+            for Waiting { caller, want, .. } in self.open.remove(handle).1.waiting {
+                out.effects.push((index, answer(caller, &want, Some(&record))));
+            }
+            self.recent_order.push_back((index, self.recent.insert(id, (record, index))));
+        }
+    }
+
+    /// Goes on with the ids whose claims have all ended without a record.
+    pub fn release_claims(&mut self, context: &mut CoordinatorContext) {
+        self.take_claimed_records(context);
+        for handle in std::mem::take(&mut self.claimed) {
+            let (id, open) = self.open.get_mut(handle).expect("a claimed id stays open");
+            open.is_claimed = context.rows.is_claimed(id);
+            if open.is_claimed {
+                self.claimed.insert(handle);
+            } else {
+                self.proceed(handle, context);
+            }
+        }
+    }
+}

@@ -1,0 +1,102 @@
+//! The rows' side of a claim, which `coordinator/claims.rs` describes.
+//!
+//! To the rows, a claimed id is a row that does not exist, and a claim is an exclusive intent on it. So
+//! it is logged, recovered and kept above reads as any intent is, and it holds the safe time back. It
+//! differs only in how it ends: it leaves a record, and not a version.
+
+use tally_storage::Change;
+use tally_types::{
+    Action, Attempt, Decision, Key, Outcome, Record, Refusal, Rejection, Timestamp,
+    testhooks::reached,
+};
+
+use super::Rows;
+use crate::{LeaseGuard, outbox::Outbox, timeline::ALWAYS};
+
+impl Rows {
+    /// Whether a claim on `id` has an intent, or waits to get one.
+    pub fn is_claimed(&mut self, id: &Key) -> bool {
+        self.cache.get(id).is_some_and(|row| row.timeline.is_some()) || self.queues.has(id)
+    }
+
+    /// Notes that `id` was found to have no record at `at`, so that no claim dates one below that.
+    pub fn note_no_record(&mut self, id: &Key, at: Timestamp, out: &mut Outbox) {
+        let row = self.cache.fetch(id, out);
+        row.floor = row.floor.max(at);
+        self.high = self.high.max(at);
+    }
+
+    /// The ids that have claims' intents.
+    pub fn claimed_ids(&self) -> impl Iterator<Item = &Key> {
+        let claims = self.intents.iter().filter(|(_, state)| state.intent.action.is_claim());
+        claims.map(|((_, id), _)| id)
+    }
+
+    /// As [`Self::resolve`], for a claim that has its intent.
+    #[cold]
+    pub(super) fn resolve_claim(
+        &mut self,
+        guard: &mut LeaseGuard,
+        id: &Key,
+        attempt: Attempt,
+        decision: Decision,
+        out: &mut Outbox,
+    ) {
+        match decision {
+            Decision::Abort => self.end_claim(guard, id, attempt, None, out),
+            Decision::Commit(at) => {
+                self.end_claim(guard, id, attempt, Some((at, Outcome::Committed)), out);
+            }
+            // A recovery may still ask for the intent.
+            Decision::ImplicitCommit(_) => {}
+            Decision::Refuse(_) => {
+                let handle = self.intents.find(&(attempt, id.clone())).expect("it has its intent");
+                self.intents[handle].query_refusal(id, attempt, out);
+            }
+        }
+    }
+
+    /// Removes a claim's intent, if that is still there. If the attempt had an outcome, that becomes
+    /// the id's record.
+    pub fn end_claim(
+        &mut self,
+        guard: &mut LeaseGuard,
+        id: &Key,
+        attempt: Attempt,
+        ending: Option<(Timestamp, Outcome)>,
+        out: &mut Outbox,
+    ) {
+        let Some(handle) = self.intents.find(&(attempt, id.clone())) else { return };
+        let (_, state) = self.intents.remove(handle);
+        let (prepared, row) = (state.intent.prepared, self.cache.get(id));
+        let row = row.expect("a row with an intent stays cached");
+        row.timeline().abort(prepared, handle, &state.intent.action);
+        out.redo.locks.remove(state.lock);
+
+        if let Some((at, mut outcome)) = ending {
+            // Nothing may appear below the intent. A commit is never that early, but a refusal can be.
+            if at < prepared {
+                reached("claim stamped above its refusal");
+                let Outcome::Refused { why, .. } = &mut outcome else {
+                    panic!("an attempt committed below one of its claims");
+                };
+                *why = Refusal::Earlier;
+            }
+            let Action::Claim(memo) = state.intent.action else { unreachable!("it is a claim") };
+            let record = Record { timestamp: at.max(prepared), attempt, outcome, memo };
+            out.redo.write(&Change::Record(id.clone(), record.clone()));
+            out.claimed.push((id.clone(), record));
+
+            // Rival claims must ask again, and will then meet the record.
+            for waiter in row.timeline().withdraw(ALWAYS, |_| true) {
+                self.waiters -= 1;
+                waiter.work.reject(Rejection::Unavailable, out);
+            }
+            for write in self.queues.take(id) {
+                write.writer.reject(Rejection::Unavailable, out);
+            }
+        }
+        row.changed_in = out.redo.index_so_far();
+        self.advance(guard, id, out);
+    }
+}
