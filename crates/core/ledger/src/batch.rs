@@ -85,7 +85,8 @@ impl AtomicBatch {
         });
         let mut records = ids.iter().cloned().zip(memos);
         let (id, memo) = records.next().expect("it was checked");
-        let claim = |(key, memo)| Op { key, expect: Expect::Anything, action: Action::Claim(memo) };
+        let claim =
+            |(key, memo)| Op { key, expect: Expect::Anything, action: Action::ClaimId(memo) };
         ops.extend(records.map(claim));
         let transaction = Arc::new(Transaction { id, memo, ops, scanned: None });
         Ok(Self { transfers, digest, transaction })
@@ -137,7 +138,7 @@ impl AtomicBatch {
 /// The key and the memo of each record that a transaction makes.
 pub(crate) fn records(transaction: &Transaction) -> impl Iterator<Item = (&Key, &[u8])> {
     let claims = transaction.ops.iter().filter_map(|op| match &op.action {
-        Action::Claim(memo) => Some((&op.key, &memo[..])),
+        Action::ClaimId(memo) => Some((&op.key, &memo[..])),
         _ => None,
     });
     std::iter::once((&transaction.id, &transaction.memo[..])).chain(claims)

@@ -22,7 +22,7 @@ use tally_types::{
     testhooks::{Bug, planted, reached},
 };
 
-pub(crate) use self::{claims::Claim, recheck::Recheck};
+pub(crate) use self::{claims::IdClaim, recheck::Recheck};
 use self::{contention::Contention, round::Round};
 use crate::{
     LeaseGuard, Referral, Reveals,
@@ -56,7 +56,7 @@ pub(crate) enum Want {
     /// Whether one attempt committed or aborted.
     Decision(Attempt),
     /// That the id get the outcome of another id's transaction. See `claims`.
-    Claim(Box<Claim>),
+    ClaimId(Box<IdClaim>),
 }
 
 #[derive(Debug)]
@@ -85,7 +85,7 @@ impl OpenId {
     fn weight(&self) -> usize {
         let copies = self.waiting.iter().map(|waiting| match &waiting.want {
             Want::Commit(transaction) => transaction.weight(),
-            Want::Find | Want::Decision(_) | Want::Claim(_) => 0,
+            Want::Find | Want::Decision(_) | Want::ClaimId(_) => 0,
         });
         let staged = self.round.as_ref();
         let staged = staged.map_or(1, |it| transaction_weight(it.rows().len(), it.memo().len()));
@@ -186,7 +186,7 @@ impl Coordinator {
             (Want::Decision(asked), Some(round)) if *asked != round.attempt => {
                 reply_no_record(answer(caller, &want, None), guard, out);
             }
-            (Want::Claim(_), Some(_)) => out.at_once(answer(caller, &want, None)),
+            (Want::ClaimId(_), Some(_)) => out.at_once(answer(caller, &want, None)),
             _ if open.waiting.len() >= MAX_WAITING => {
                 out.reject(caller, Rejection::Overloaded(Overload::RangeWaiters))
             }
@@ -223,7 +223,7 @@ impl Coordinator {
     fn proceed(&mut self, handle: SlabHandle, context: &mut CoordinatorContext) {
         let (id, open) = self.open.get_mut(handle).expect("the id is open");
         let next = first_commit(&open.waiting).map(|(_, transaction)| transaction.clone());
-        let is_claim = |waiting: &Waiting| matches!(waiting.want, Want::Claim(_));
+        let is_claim = |waiting: &Waiting| matches!(waiting.want, Want::ClaimId(_));
         if open.is_claimed || next.is_none() && open.waiting.iter().any(is_claim) {
             return self.serve_claims(handle, context);
         }
@@ -504,7 +504,7 @@ fn reply_no_record(reply: Effect, guard: &LeaseGuard, out: &mut Outbox) {
 fn answer(caller: Caller, want: &Want, record: Option<&Record>) -> Effect {
     let (response, revealed) = match want {
         Want::Decision(attempt) => (Response::Decision(decision(*attempt, record)), None),
-        Want::Claim(_) => {
+        Want::ClaimId(_) => {
             let taken = |record: &Record| Vote::Refused(record.timestamp, Refusal::Changed);
             (Response::Vote(record.map_or(Vote::Unprepared, taken)), None)
         }

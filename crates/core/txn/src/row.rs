@@ -78,7 +78,7 @@ pub(crate) fn judge(op: &Op, at: Timestamp, row: Option<&Row>, escrow: &Escrow) 
         {
             Judgement::Refuse(Refusal::NotEmpty)
         }
-        (Action::Check | Action::Put { .. } | Action::Delete | Action::Claim(_), _)
+        (Action::Check | Action::Put { .. } | Action::Delete | Action::ClaimId(_), _)
         | (_, Some(_)) => Judgement::Admit,
         (_, None) => Judgement::Refuse(Refusal::Absent),
     }
@@ -209,7 +209,7 @@ fn change(row: &mut Row, action: Action, at: Timestamp) {
         Action::Take { reservation, taking } => row.reserved.take(&reservation, taking),
         Action::Put { value, minimum } => (row.value, row.minimum) = (value, minimum),
         Action::Relabel { value, .. } => row.value = value,
-        Action::AddEach(_) | Action::Claim(_) => unreachable!("neither is one change to a row"),
+        Action::AddEach(_) | Action::ClaimId(_) => unreachable!("neither is one change to a row"),
         Action::Limit(minimum) => row.minimum = minimum,
         Action::Add(_)
         | Action::AddBefore { .. }

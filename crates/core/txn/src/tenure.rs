@@ -17,7 +17,7 @@ pub use self::prefetch::{
 use crate::{
     Caller, Effect, HistoricalScan, Locks, Redo, RequestTag, Reveals, TimestampAllocator,
     collector::Collector,
-    coordinator::{Claim, Coordinator, CoordinatorContext, Want},
+    coordinator::{Coordinator, CoordinatorContext, IdClaim, Want},
     outbox::{Asked, Outbox},
     redo::RedoBuilder,
     rows::{Reader, Rows, Writer},
@@ -121,7 +121,7 @@ impl Tenure {
                     guard,
                     caller,
                     &claimed,
-                    Want::Claim(Box::new(Claim { id, attempt, ranked })),
+                    Want::ClaimId(Box::new(IdClaim { id, attempt, ranked })),
                 );
             }
             ProtocolRequest::Prepare { id, attempt, ranked } => {

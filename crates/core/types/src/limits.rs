@@ -119,7 +119,7 @@ pub fn weight_of(calls: &[Call]) -> usize {
 
 fn value_bytes(op: &Op) -> usize {
     match &op.action {
-        Action::Put { value, .. } | Action::Relabel { value, .. } | Action::Claim(value) => {
+        Action::Put { value, .. } | Action::Relabel { value, .. } | Action::ClaimId(value) => {
             value.len()
         }
         _ => 0,

@@ -145,7 +145,7 @@ pub enum Action {
     /// Takes another transaction's id, which is the operation's key and must have no record. That id
     /// gets this transaction's outcome, in a record with this memo. Claims come last among the
     /// operations.
-    Claim(Value),
+    ClaimId(Value),
 }
 
 /// How far a series of additions takes a counter on the way.
@@ -182,7 +182,7 @@ impl Action {
                 | Self::Delete
                 | Self::Relabel { .. }
                 | Self::Limit(_)
-                | Self::Claim(_)
+                | Self::ClaimId(_)
         )
     }
 
@@ -201,7 +201,7 @@ impl Action {
 
     /// Whether the operation's key is an id, and not a row.
     pub fn is_claim(&self) -> bool {
-        matches!(self, Self::Claim(_))
+        matches!(self, Self::ClaimId(_))
     }
 
     /// The timestamp from which the action is refused.
@@ -254,7 +254,7 @@ pub enum Refusal {
     /// The row has changed since it was read, or may have, or a claimed id has a record. This refusal
     /// is a conflict, and is never recorded.
     Changed,
-    /// In the record of a [claimed](Action::Claim) id: the transaction was refused, but at an earlier
+    /// In the record of a [claimed](Action::ClaimId) id: the transaction was refused, but at an earlier
     /// timestamp than this record could have.
     Earlier,
 }

@@ -434,6 +434,19 @@ fn a_reference_belongs_to_the_first_transfer_that_commits_with_it() {
 }
 
 #[test]
+fn a_read_of_a_reference_vouches_for_its_owner_and_for_nothing_later() {
+    let links = Links { reference: Some(7), ..Links::default() };
+    let order = Request { links, ..request(1, 1, 2, 1) };
+    let answer = committed(50).map(|outcome| vec![outcome]);
+    let sent = event([25, 90], Op::Send { requests: vec![order.clone()], answer });
+    let fact = Fact::Reference { digest: 7, owner: Some(order.id) };
+    let found = event([30, 40], Op::Seen { when: When::Strong, timestamp: 70, fact });
+    let begun_later = |at| send([45, 95], 1, legs(MINT, 1, 1), committed(at));
+    passes(&[sent.clone(), found.clone(), begun_later(60)]);
+    finds!(OutOfOrder { .. }, [sent, found, begun_later(48)]);
+}
+
+#[test]
 fn reversals_stay_within_their_original() {
     let links = Links { reverses: Some(TransferId { payer: MINT, id: 0 }), ..Links::default() };
     let back = |id, amount| Request { links, ..request(id, 1, MINT, amount) };

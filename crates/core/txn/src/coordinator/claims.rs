@@ -1,7 +1,7 @@
 //! Claims: one transaction that gives its outcome to several ids. The ledger's atomic batches are built
 //! on them, so that every transfer in a batch is as idempotent as if it had been sent alone.
 //!
-//! The transaction runs under one of the ids, and has an [`Action::Claim`](tally_types::Action::Claim)
+//! The transaction runs under one of the ids, and has an [`Action::ClaimId`](tally_types::Action::ClaimId)
 //! for each of the others. A claim is prepared by way of its id's coordinator, which is in the same range:
 //!
 //! | The id | The claim |
@@ -26,7 +26,7 @@ use crate::rows::Writer;
 
 /// The prepare of a claim.
 #[derive(Debug)]
-pub(crate) struct Claim {
+pub(crate) struct IdClaim {
     /// The id that the claiming transaction runs under.
     pub id: Key,
     pub attempt: Attempt,
@@ -52,8 +52,8 @@ impl Coordinator {
         self.claimed.insert(handle);
         open.waiting.retain(|Waiting { caller, want, .. }| {
             match want {
-                Want::Claim(claim) => {
-                    let Claim { id, attempt, ranked } = &**claim;
+                Want::ClaimId(claim) => {
+                    let IdClaim { id, attempt, ranked } = &**claim;
                     let (id, attempt, priority) = (id.clone(), *attempt, ranked.priority);
                     let writer = Writer::Remote { caller: *caller, id, attempt, priority };
                     rows.write(guard, writer, &ranked.op, out);

@@ -82,7 +82,7 @@ impl Rows {
                 };
                 *why = Refusal::Earlier;
             }
-            let Action::Claim(memo) = state.intent.action else { unreachable!("it is a claim") };
+            let Action::ClaimId(memo) = state.intent.action else { unreachable!("it is a claim") };
             let record = Record { timestamp: at.max(prepared), attempt, outcome, memo };
             out.redo.write(&Change::Record(id.clone(), record.clone()));
             out.claimed.push((id.clone(), record));

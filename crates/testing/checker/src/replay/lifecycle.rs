@@ -275,11 +275,14 @@ impl Replay {
             }
         };
         let (tainted, changed) = known.map(|it| (it.tainted, it.changed)).unwrap_or_default();
-        if found == expected || tainted {
+        if found != expected && !tainted {
+            self.report.add(Violation::WrongFact { at, found, expected });
+        } else if let Fact::Reference { digest, .. } = found {
+            // It has not read the payer's account, and vouches only for the owner's commit.
+            self.known_by(step.end, account, self.linked.taken(digest));
+        } else {
             self.known_by(step.end, account, changed);
             self.known_by(step.end, account, lifecycle.freed);
-        } else {
-            self.report.add(Violation::WrongFact { at, found, expected });
         }
     }
 }

@@ -5,10 +5,13 @@ use std::collections::HashMap;
 use foldhash::fast::FixedState;
 
 use super::{Decline, Replay};
-use crate::{Act, Leg, Legs, Links, Reason, Request, TransferId, Violation, step::Context};
+use crate::{
+    Act, LatestStart, Leg, Legs, Links, Reason, Request, TransferId, Violation, step::Context,
+};
 
 pub struct Linked {
-    references: HashMap<u64, TransferId, FixedState>,
+    /// Each reference's owner, with its timestamp and the [`LatestStart`] as of then.
+    references: HashMap<u64, (TransferId, (u64, LatestStart)), FixedState>,
     /// What is left to reverse of each original's legs. It has none until it commits.
     originals: HashMap<TransferId, Legs, FixedState>,
 }
@@ -20,7 +23,12 @@ impl Linked {
     }
 
     pub fn owner_of(&self, reference: u64) -> Option<TransferId> {
-        self.references.get(&reference).copied()
+        self.references.get(&reference).map(|(owner, _)| *owner)
+    }
+
+    /// The commit that a read of this reference has seen, if it found an owner.
+    pub fn taken(&self, reference: u64) -> (u64, LatestStart) {
+        self.references.get(&reference).map(|(_, taken)| *taken).unwrap_or_default()
     }
 
     /// Whether a reversal can add `amount` to `account`.
@@ -34,8 +42,10 @@ impl Linked {
 impl Replay {
     /// Takes the links of an act that took effect.
     pub(super) fn link(&mut self, id: TransferId, act: Act, legs: &Legs, links: Links, at: u64) {
-        let Self { linked, report, .. } = self;
-        if let Some(owner) = links.reference.and_then(|it| linked.references.insert(it, id)) {
+        let (taken, Self { linked, report, .. }) = ((at, self.latest_start), self);
+        if let Some((owner, _)) =
+            links.reference.and_then(|it| linked.references.insert(it, (id, taken)))
+        {
             report.add(Violation::ReferenceReused { id, at, owner });
         }
         if let Some(original) = links.reverses {
