@@ -159,6 +159,18 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: "{{ $labels.instance }} will run out of space within a week."
+      - alert: TallyDBArchiveBehind
+        expr: tallydb_archive_lag_seconds > 3600
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: "History on {{ $labels.instance }} is over an hour late for the archive."
+      - alert: TallyDBArchiveUnreadable
+        expr: increase(tallydb_archive_failed_reads_total[5m]) > 0
+        for: 5m
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.instance }} cannot read old history from the archive."
       - alert: TallyDBDiskNearlyFull
         expr: tallydb_disk_free_bytes / tallydb_disk_size_bytes < 0.1
         for: 5m

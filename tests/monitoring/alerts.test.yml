@@ -299,6 +299,25 @@ tests:
           - exp_labels: {severity: ticket, job: tallydb, instance: a}
             exp_annotations: {summary: "a will run out of space within a week."}
 
+  - name: a's archive has gone, and b's failed once
+    interval: 1m
+    input_series:
+      - {series: 'tallydb_archive_lag_seconds{job="tallydb", instance="a"}', values: 3600+60x20}
+      - {series: 'tallydb_archive_lag_seconds{job="tallydb", instance="b"}', values: 20x20}
+      - {series: 'tallydb_archive_failed_reads_total{job="tallydb", instance="a"}', values: 0+3x20}
+      - {series: 'tallydb_archive_failed_reads_total{job="tallydb", instance="b"}', values: 0x12 1x7}
+    alert_rule_test:
+      - alertname: TallyDBArchiveBehind
+        eval_time: 15m
+        exp_alerts:
+          - exp_labels: {severity: ticket, job: tallydb, instance: a}
+            exp_annotations: {summary: "History on a is over an hour late for the archive."}
+      - alertname: TallyDBArchiveUnreadable
+        eval_time: 15m
+        exp_alerts:
+          - exp_labels: {severity: page, job: tallydb, instance: a}
+            exp_annotations: {summary: "a cannot read old history from the archive."}
+
   - name: b has room
     interval: 1m
     input_series:

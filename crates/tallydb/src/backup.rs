@@ -6,7 +6,7 @@ use std::{
 };
 
 use serde_json::json;
-use tally_backup::{Archive, Error, Progress, Summary, Target};
+use tally_backup::{Archive, BucketError, Error, Progress, Summary, Target};
 use tally_client::{Client, Invalid, Timestamp};
 
 use crate::{
@@ -80,8 +80,8 @@ fn report(verb: &str, summary: Summary, output: Output) -> anyhow::Result<()> {
 fn classify(error: Error) -> anyhow::Error {
     match error {
         Error::Cluster(error) => error.into(),
-        Error::Url(_) => Invalid::new("URL", error.to_string()).into(),
-        Error::Store(_) | Error::Disk(_) | Error::Mismatch => error.into(),
+        Error::Bucket(BucketError::Url(_)) => Invalid::new("URL", error.to_string()).into(),
+        Error::Bucket(_) | Error::Store(_) | Error::Disk(_) | Error::Mismatch => error.into(),
         refusal => No(refusal.to_string()).into(),
     }
 }

@@ -24,7 +24,9 @@ pub struct No(pub String);
 pub fn code(error: &anyhow::Error) -> ExitCode {
     ExitCode::from(match error.downcast_ref() {
         Some(Error::Invalid(_) | Error::IdConflict(_)) => 2,
-        Some(Error::Overloaded | Error::Unavailable | Error::ClockUncertain) => 4,
+        Some(
+            Error::Overloaded | Error::Unavailable | Error::ClockUncertain | Error::Archive(_),
+        ) => 4,
         Some(Error::OutcomeUnknown | Error::Unintelligible) => 5,
         Some(Error::Denied(_)) => 6,
         None if error.is::<Invalid>() => 2,

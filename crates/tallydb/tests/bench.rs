@@ -229,3 +229,13 @@ fn a_short_spell_of_chaos_passes_on_a_secure_lab() {
     assert_sql_was_checked(&findings);
     assert!(findings["episodes"][0]["recovered"].is_number(), "{findings}");
 }
+
+#[test]
+fn a_short_spell_of_chaos_passes_with_an_archive() {
+    let lab = Lab(tempfile::tempdir().unwrap());
+    lab.run("lab up --memory-mib 256 --archive-after 2s");
+    let findings = lab.run("lab chaos --json --seconds 40 --seed 3 --rate 100 --accounts 200");
+    assert!(findings["archive_outages"].as_u64() > Some(0), "{findings}");
+    let cluster = fs::read_dir(lab.dir().join("archive")).unwrap().next().unwrap().unwrap();
+    assert!(cluster.path().join("history").is_dir());
+}

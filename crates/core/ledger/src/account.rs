@@ -107,7 +107,8 @@ pub(crate) fn row_value(currency: Currency, state: State) -> Value {
     }
 }
 
-pub(crate) fn parse_row_value(value: &[u8]) -> Result<(Currency, State), Error> {
+/// Reads the value of an account's row.
+pub fn parse_row_value(value: &[u8]) -> Result<(Currency, State), Error> {
     let (state, currency) = match value.split_last() {
         Some((0, currency)) => (State::Open, currency),
         Some((1, currency)) => (State::Frozen, currency),

@@ -1,6 +1,6 @@
 //! Why an operation has no answer. A decline is an answer, and is not here.
 
-use tally_types::{Denial, Failure};
+use tally_types::{ArchiveFault, Denial, Failure};
 
 /// Input that can never be accepted.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -69,6 +69,9 @@ pub enum Error {
     /// The clocks that it needed were beyond their limit, or disagreed.
     #[error("clock uncertainty is beyond its limit, or clocks disagree")]
     ClockUncertain,
+    /// It needs history that has moved to the archive, which has failed.
+    #[error(transparent)]
+    Archive(ArchiveFault),
     /// The operation may have taken effect, or may yet.
     #[error("the outcome is unknown; send the request again unchanged")]
     OutcomeUnknown,
@@ -86,7 +89,7 @@ impl Error {
             Self::Denied(Denial::Unauthenticated) => "unauthenticated",
             Self::Denied(Denial::Forbidden) => "forbidden",
             Self::Overloaded => "overloaded",
-            Self::Unavailable => "unavailable",
+            Self::Unavailable | Self::Archive(_) => "unavailable",
             Self::ClockUncertain => "clock_uncertain",
             Self::OutcomeUnknown | Self::Unintelligible => "outcome_unknown",
         }
@@ -95,7 +98,7 @@ impl Error {
     /// Whether the error is transient, so that the same request may succeed later.
     pub fn is_passing(&self) -> bool {
         use Error::*;
-        matches!(self, Overloaded | Unavailable | ClockUncertain | OutcomeUnknown)
+        matches!(self, Overloaded | Unavailable | ClockUncertain | Archive(_) | OutcomeUnknown)
     }
 
     /// For the error of a read at a timestamp that the cluster picked, and not the user. If a node
@@ -138,6 +141,7 @@ impl From<Failure> for Error {
                     .into()
             }
             Failure::Denied(denial) => denial.into(),
+            Failure::Archive(fault) => Self::Archive(fault),
             Failure::OutcomeUnknown => Self::OutcomeUnknown,
         }
     }

@@ -145,6 +145,22 @@ pub(crate) fn parse_record(key: &[u8]) -> Option<(AccountId, TransferId, Option<
     parse_transfer(key).map(|(account, id)| (account, id, step))
 }
 
+/// The parts of any record's key, whatever its step: the payer, the id, and the step's number.
+pub fn split_record(key: &[u8]) -> Option<(AccountId, &str, Option<u8>)> {
+    let (payer, rest) = owner(key)?;
+    let (id, step) = match rest.strip_prefix(&[RECORD])? {
+        [id @ .., STEP, step] => (id, Some(*step)),
+        id => (id, None),
+    };
+    Some((payer, str::from_utf8(id).ok()?, step))
+}
+
+/// The inverse of [`split_record`].
+pub fn join_record(payer: AccountId, id: &[u8], step: Option<u8>) -> Key {
+    let step = step.map(|step| [STEP, step]);
+    Key::concat(&[&stem(payer, RECORD), id, step.as_slice().as_flattened()])
+}
+
 /// The lowest account whose balance lies at or after `position`; `None` past the last account.
 ///
 /// This is how the bounds of a range are shown: it holds the balances from that of its start up

@@ -28,6 +28,8 @@ pub struct Config {
     pub is_alone: bool,
     /// How long rows that are garbage-collected keep their old versions.
     pub retention: Duration,
+    /// If set, the ranges that this node leads move history of this age to the archive.
+    pub archive_after: Option<Duration>,
     /// Frames and replies leave at most this often, so that each packet carries more.
     pub send_every: Duration,
     /// In a cluster of more nodes than this, calls go through a replica in the caller's zone.
@@ -54,6 +56,7 @@ impl Config {
             trust_disk: false,
             is_alone: false,
             retention: Duration::from_secs(3600),
+            archive_after: None,
             send_every,
             relay_above: tally_routing::RELAY_ABOVE,
             limits,

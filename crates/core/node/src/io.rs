@@ -74,7 +74,8 @@ pub struct Output {
     pub fetches: Vec<Fetch>,
     /// For the engine.
     pub engine: Vec<EngineBatch>,
-    /// Queries for the engine, by number.
+    /// Queries for the engine, by number. One that is answered with [`Answer::NeedsArchive`] must
+    /// be asked again, of [`query_archive`](tally_storage::Engine::query_archive).
     pub queries: Vec<(u64, Query)>,
     /// The cluster's members, when they have changed.
     pub members: Option<Vec<Member>>,
@@ -126,6 +127,8 @@ pub struct Status {
     pub log_stalled: Duration,
     /// Bytes that wait for the engine.
     pub engine_backlog: u64,
+    /// For how long history of the ranges that it leads has been due to go to the archive.
+    pub archive_lag: Duration,
     /// What it has done since it started.
     pub counters: Counters,
     /// How long that took.
@@ -159,6 +162,10 @@ pub struct Counters {
     pub snapshots: u64,
     /// Bytes sent in snapshots.
     pub snapshot_bytes: u64,
+    /// Bytes of files that it has uploaded to the archive, and verified.
+    pub uploaded_bytes: u64,
+    /// Times that it failed to upload or publish a file.
+    pub failed_uploads: u64,
     /// Times that it was told of a step of its time sources.
     pub clock_steps: u64,
 }

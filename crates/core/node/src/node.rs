@@ -3,6 +3,7 @@
 //! Each submodule is the `impl Node` for one subject.
 
 mod admission;
+mod archiver;
 mod calls;
 mod directory;
 mod directory_leader;
@@ -29,6 +30,7 @@ use tally_types::{NodeId, Now, RangeId, Uptime, testhooks::reached, wire};
 
 use self::{
     admission::Admission,
+    archiver::Archiver,
     calls::{Calls, RequestPurpose},
     heartbeat::HeartbeatCodec,
     relay::Relay,
@@ -122,6 +124,7 @@ pub struct Node {
     log: LogQueue,
     engine: EngineQueue,
     queries: Queries,
+    archiver: Archiver,
 
     // Dealings with the directory.
     directory_leader: Option<(TenureId, DirectoryLeader<Caller>)>,
@@ -180,6 +183,7 @@ impl Node {
             log: LogQueue::default(),
             engine: EngineQueue::new(config.limits.flush_bytes),
             queries: Queries::new(engine.record_filter()),
+            archiver: Archiver::default(),
             directory_leader: None,
             reporter: Reporter::new(rng.random()),
             prefetch: None,
@@ -435,6 +439,7 @@ impl Node {
         self.tick_directory_leader();
         self.fetch_routes();
         self.tick_report();
+        self.tick_archiver();
         let (snapshots, context) = &mut self.snapshots_and_context();
         snapshots.tick(context);
         self.advance_merges();

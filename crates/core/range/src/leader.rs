@@ -73,6 +73,8 @@ pub(crate) struct Leader {
     /// The range takes no new work, because too much earlier work is unfinished.
     pub congested: bool,
     pub undone_merge: Option<UndoneMerge>,
+    /// The index of the last `Archive` that this leader logged.
+    pub last_archive_step: u64,
     phase: Phase,
     admin_requests: Vec<AdminRequest>,
     /// When an admin request last needed a learner.
@@ -92,6 +94,7 @@ impl Leader {
             proposed_safe: None,
             congested: false,
             undone_merge: None,
+            last_archive_step: 0,
             phase: Phase::Closed,
             admin_requests: Vec::new(),
             learners_wanted: now,

@@ -103,6 +103,7 @@
 //! [spanner]: https://www.usenix.org/conference/osdi12/technical-sessions/presentation/corbett
 //! [amnesia]: https://doi.org/10.4230/LIPIcs.DISC.2017.36
 
+mod archive;
 mod deferred;
 mod fragment;
 mod group;
@@ -120,6 +121,7 @@ mod store_table;
 pub mod timing;
 mod writes;
 
+pub use archive::{ArchiveState, ArchiveStep, ArchiveTask, end_of_period};
 pub use group::{Fetch, ReplicaTrust};
 pub use host::{
     Actions, Event, Fitness, Host, Incarnation, LogBatch, LogPressure, RangeEffect, Stores,

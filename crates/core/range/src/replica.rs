@@ -1,6 +1,7 @@
 //! A replica: its parts, and the order in which they get to act.
 
 mod apply;
+mod archive;
 mod follower_reads;
 mod heartbeats;
 mod merge;

@@ -11,7 +11,7 @@ use tally_types::{
     Contents, DIRECTORY_PREFIX, Descriptor, NodeId, Position, RangeId, Span, Timestamp, wire,
 };
 
-use crate::{Admission, message::node_id, store_table::StoreTable};
+use crate::{Admission, ArchiveState, ArchiveStep, message::node_id, store_table::StoreTable};
 
 /// Where every range's log begins. A node that was not there gets the range as a snapshot.
 const FIRST: LogPoint = LogPoint { index: 1, term: 1 };
@@ -60,6 +60,8 @@ pub enum Command {
     Barrier,
     /// A member's replica is now held by another store.
     Admit(Admission),
+    /// Some history is on its way to the archive.
+    Archive(ArchiveStep),
 }
 
 impl Command {
@@ -120,6 +122,8 @@ pub struct RangeState {
     pub offered: bool,
     /// The garbage collection threshold: collected rows can be read at this timestamp and above.
     pub horizon: Timestamp,
+    /// Which of its history is in the archive.
+    pub archive: ArchiveState,
     /// Whether the range is blank, written to, or at some stage of a restore.
     pub contents: Contents,
     /// When the first tenure opened, of the founding range that this one descends from.
@@ -175,6 +179,7 @@ impl RangeState {
             subsumed: false,
             offered: false,
             horizon: Timestamp::ZERO,
+            archive: ArchiveState::default(),
             contents: Contents::Blank,
             founded: None,
             opened: None,
@@ -235,7 +240,8 @@ impl RangeState {
         let refused = std::mem::take(&mut self.refused);
         let locks = self.locks.split_off(&descriptor.span);
         let stores = self.stores.clone();
-        Self { descriptor, stores, applied: FIRST, locks, end_since, refused, ..*self }
+        let archive = self.archive.split(&self.descriptor.span, &descriptor.span);
+        Self { descriptor, stores, applied: FIRST, locks, archive, end_since, refused, ..*self }
     }
 
     /// Whether `right` is the range that now starts where this one ends.
@@ -268,6 +274,7 @@ impl RangeState {
         merged.generation = merged.generation.max(right.descriptor.generation + 1);
         merged.span.end = right.descriptor.span.end.clone();
         self.locks.absorb(right.locks);
+        self.archive.absorb(right.archive, &right.descriptor.span);
         self.high = self.high.max(right.high);
         self.horizon = self.horizon.max(right.horizon);
         self.contents = self.contents.max(right.contents);

@@ -438,6 +438,7 @@ impl<T> Router<T> {
         match rejection {
             Rejection::Invalid(reason) => self.finish(now, serial, Err(Failure::Invalid(reason))),
             Rejection::TooFarAhead => self.finish(now, serial, Err(Failure::TooFarAhead)),
+            Rejection::Archive(fault) => self.finish(now, serial, Err(Failure::Archive(fault))),
             Rejection::Denied(denial) => self.deny(now, serial, denial),
             Rejection::Unavailable if is_too_late && pending.is_unwritten() => {
                 self.expire(now, serial)

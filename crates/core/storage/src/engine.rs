@@ -4,10 +4,11 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use tally_types::{
-    Head, Key, Position, RangeId, Record, ScanKind, Scanned, Size, Span, Timestamp, Version,
+    ArchiveFault, Head, Key, Position, RangeId, Record, ScanKind, Scanned, Size, Span, Timestamp,
+    Version,
 };
 
-use crate::{Garbage, Result};
+use crate::{Archive, ArchiveFile, Garbage, Result, Slice};
 
 /// Names a pinned view, from which a snapshot is sent, or a staging area, in which a snapshot is
 /// received. Neither survives a restart.
@@ -25,6 +26,10 @@ pub enum Write {
     Clear(Span),
     /// Adds a chunk from [`Query::Export`], into a span that was cleared.
     Import(Bytes),
+    /// Says that all of a span's history through a timestamp is in published files, and names the
+    /// newest, unless that slice was empty. The engine may then evict that history, and nothing may
+    /// be written into it.
+    Archived(Box<Slice>, Option<Arc<ArchiveFile>>),
     /// Keeps a view of the data as of the end of this batch, for [`Query::Export`].
     Pin(Handle),
     /// Drops a pinned view or a staging area, if it exists.
@@ -75,6 +80,11 @@ pub enum Query {
     /// Lists about `max_bytes` of the versions in a span that no read at or above `horizon` needs.
     /// The span starts at a key, or where the last list ended. Answered with `Garbage`.
     Garbage { span: Span, horizon: Timestamp, max_bytes: usize },
+    /// Copies a slice that can no longer change, or the start of its span, to a staged file with
+    /// this id, and reads that back. Answered with `Uploaded`.
+    Upload { id: u64, slice: Box<Slice> },
+    /// Publishes a staged file. Answered with `Published`.
+    Publish(Arc<ArchiveFile>),
 }
 
 /// How soon a [`Query`] is needed, most urgent first. Less urgent queries must not delay more
@@ -127,6 +137,14 @@ pub enum Answer {
     /// The versions that can be removed, and where to go on from if the search stopped before the
     /// span's end.
     Garbage { found: Vec<Garbage>, next: Option<Position> },
+    /// How much of the slice was copied and verified. There is no file if that much is empty.
+    Uploaded { slice: Box<Slice>, file: Option<Arc<ArchiveFile>> },
+    /// Whether the file is published. If not, it is lost, and never will be.
+    Published(bool),
+    /// The query must go to [`Engine::query_archive`].
+    NeedsArchive,
+    /// The query needs the archive, which has failed.
+    ArchiveFailed(ArchiveFault),
 }
 
 /// Spares most commits a [`Query::Record`]. It waits for neither a disk nor a lock, so the node's
@@ -145,8 +163,11 @@ pub trait Engine: Send + Sync {
     /// Makes every batch that was written before this call survive a crash.
     fn flush(&self) -> Result<()>;
 
-    /// Answers a query from the batches written so far.
+    /// Answers a query from the batches written so far. It never waits for the archive.
     fn query(&self, query: &Query) -> Result<Answer>;
+
+    /// Answers any query, with the help of the archive.
+    fn query_archive(&self, query: &Query, archive: &Arc<dyn Archive>) -> Result<Answer>;
 
     /// A filter that stays up to date with the batches written.
     fn record_filter(&self) -> Arc<dyn RecordFilter>;

@@ -31,15 +31,20 @@
 //! crash. The simulator runs on it and on [`MemoryLog`]. [`ModelEngine`] is one sorted map, against
 //! which the others are tested.
 //!
+//! Old history can move to an [`Archive`]. Queries then have the same answers, but those that need
+//! the archive must be asked again, on a thread that may wait for it.
+//!
 //! # Left out
 //!
 //! Files, which are in `tally-storage-disk`, and deciding when to write or flush.
 //!
 //! [raft]: https://raft.github.io/raft.pdf
 
+mod archive;
 mod change;
 pub mod chunk;
 mod engine;
+mod frontier;
 mod garbage;
 mod log;
 mod memory;
@@ -47,11 +52,13 @@ mod model;
 mod paged;
 pub mod summary;
 
+pub use archive::*;
 pub use change::{Change, Changes};
 pub use engine::*;
+pub use frontier::Frontier;
 pub use garbage::{Garbage, Sieve};
 pub use log::*;
-pub use memory::{MemoryEngine, MemoryLog};
+pub use memory::{ArchiveHealth, MemoryArchive, MemoryEngine, MemoryLog};
 pub use model::ModelEngine;
 pub use paged::{Access, BlockStore, Compaction, Options, PagedEngine};
 
@@ -67,6 +74,12 @@ pub enum Error {
     /// The disk refused, for instance because it is full.
     #[error("disk error: {0}")]
     Io(String),
+    /// No fault of the disk. It ends a query, whose answer is then [`Answer::NeedsArchive`].
+    #[error("the query needs the archive")]
+    NeedsArchive,
+    /// No fault of the disk. It ends a query, whose answer is then [`Answer::ArchiveFailed`].
+    #[error(transparent)]
+    Archive(#[from] tally_types::ArchiveFault),
 }
 
 /// The result of touching the disk.

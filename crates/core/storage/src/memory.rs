@@ -1,7 +1,9 @@
-//! The log and the engine in memory. They are deterministic, and a clone is a disk image.
+//! The log, the engine and the archive in memory. They are deterministic, and a clone is a disk image.
 
+mod archive;
 mod engine;
 mod log;
 
+pub use archive::{ArchiveHealth, MemoryArchive};
 pub use engine::MemoryEngine;
 pub use log::MemoryLog;

@@ -14,7 +14,8 @@ use tally_types::{
 };
 
 use crate::{
-    Answer, Change, Engine, Error, Handle, Query, RecordFilter, Result, Sieve, Write, chunk,
+    Answer, Archive, Change, Engine, Error, Handle, Query, RecordFilter, Result, Sieve, Write,
+    chunk,
     summary::{self, Checksum, Gathered},
 };
 
@@ -59,7 +60,7 @@ impl Engine for ModelEngine {
                     areas.remove(staged).iter().flatten().try_for_each(|it| data.import(it))?;
                     data.states.insert(*range, state.clone());
                 }
-                Write::Pin(_) | Write::Release(_) => {}
+                Write::Archived(..) | Write::Pin(_) | Write::Release(_) => {}
             }
         }
         for write in batch {
@@ -100,7 +101,13 @@ impl Engine for ModelEngine {
                 areas.entry(*area).or_default().push(chunk.clone());
                 Answer::Staged
             }
+            Query::Upload { .. } | Query::Publish(_) => Answer::Failed,
         })
+    }
+
+    /// It keeps all history itself.
+    fn query_archive(&self, query: &Query, _: &Arc<dyn Archive>) -> Result<Answer> {
+        self.query(query)
     }
 
     fn record_filter(&self) -> Arc<dyn RecordFilter> {

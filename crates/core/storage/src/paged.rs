@@ -34,6 +34,13 @@
 //! a crash leaves the engine at its last manifest. Tables that the manifest does not name are
 //! removed at the next start.
 //!
+//! # The archive
+//!
+//! A slice of old history is copied to an object store by an [`upload`]. Once its range has agreed
+//! on the file, each replica lists that in its [`catalog`], and an [`eviction`] later drops the
+//! history from the runs. Each row's last version stays, and each record leaves a fingerprint in an
+//! [`id_index`]. Reads of what has gone are in [`archived`].
+//!
 //! # The modules
 //!
 //! From the bottom: [`page`] is the codec, [`run`] indexes pages, and [`table`] stores them.
@@ -48,10 +55,14 @@
 //! [lsm]: https://doi.org/10.1007/s002360050048
 //! [tsb]: https://doi.org/10.1145/67544.66956
 
+mod archived;
 mod buffer;
+mod catalog;
 mod compaction;
 mod cursor;
+mod eviction;
 mod filter;
+mod id_index;
 mod key_codec;
 mod layout;
 mod options;
@@ -60,6 +71,7 @@ mod run;
 mod scan;
 mod snapshot;
 mod table;
+mod upload;
 mod varint;
 mod view;
 
@@ -71,6 +83,7 @@ use tally_types::{Key, RangeId, Span, Timestamp, wire};
 
 use self::{
     buffer::Buffer,
+    catalog::CatalogWriter,
     compaction::Input,
     layout::{Layout, Manifest},
     page::PageReader,
@@ -84,7 +97,7 @@ pub use self::{
     options::Options,
     table::{Access, BlockStore},
 };
-use crate::{Answer, Change, Engine, Error, Handle, Query, RecordFilter, Result, Write};
+use crate::{Answer, Archive, Change, Engine, Error, Handle, Query, RecordFilter, Result, Write};
 
 type States = BTreeMap<RangeId, Bytes>;
 
@@ -109,6 +122,8 @@ struct Writer {
     /// Changes that are not in the write buffer yet.
     changes: Vec<Change>,
     reader: PageReader,
+    /// No history after this is archived, in any partition.
+    archived_through: Timestamp,
 }
 
 impl PagedEngine {
@@ -132,15 +147,17 @@ impl PagedEngine {
 
         let layout = Arc::new(layout);
         let buffers = vec![Arc::new(Buffer::new(&options))];
-        let view = View { options, layout: Arc::clone(&layout), buffers, next_batch: 0 };
+        let view =
+            View { options, layout: Arc::clone(&layout), buffers, next_batch: 0, archive: None };
         Ok(Self {
-            durable: Mutex::new((layout, states.clone())),
+            durable: Mutex::new((Arc::clone(&layout), states.clone())),
             view: Arc::new(RwLock::new(Arc::new(view.clone()))),
             writer: Mutex::new(Writer {
                 view,
                 states,
                 changes: Vec::new(),
                 reader: PageReader::default(),
+                archived_through: layout.archived_through(),
             }),
             pinned: Mutex::default(),
             areas: Mutex::default(),
@@ -162,6 +179,10 @@ impl PagedEngine {
     /// Does the most pressing compaction, if any is due. That can take many seconds, and holds up
     /// nothing. It has no effect until it is given to [`Self::commit`].
     pub fn compact(&self) -> Result<Option<Compaction>> {
+        let durable = Arc::clone(&self.durable.lock().0);
+        if let Some(eviction) = Compaction::evict(&durable, &self.tables)? {
+            return Ok(Some(eviction));
+        }
         let layout = Arc::clone(&self.view().layout);
         Compaction::run(&layout, &self.tables)
     }
@@ -224,7 +245,16 @@ impl PagedEngine {
     fn apply(&self, write: &Write, writer: &mut Writer) -> Result<()> {
         match write {
             Write::Changes(encoded) => {
+                let layout = &writer.view.layout;
                 writer.reader.read_all(encoded.clone(), |key, entry| {
+                    if entry.time() <= writer.archived_through {
+                        let archived = &layout.find(key, entry.at()).catalog.progress.archived;
+                        let is_new = entry.time() > archived.at(key, entry.at());
+                        assert!(
+                            is_new || entry.time() == Timestamp::ZERO,
+                            "archived history is final"
+                        );
+                    }
                     writer.changes.push(entry.to_change(key));
                     Ok(())
                 })?;
@@ -234,17 +264,59 @@ impl PagedEngine {
             Write::Clear(span) => writer.clear(span, |_| Vec::new())?,
             Write::Import(chunk) => {
                 let damaged = || Error::Corrupt("a chunk's checksum or format is wrong".into());
-                writer.import(&Chunk::open(chunk).ok_or_else(damaged)?)?;
+                writer.import(&Chunk::open(chunk).ok_or_else(damaged)?, &self.tables)?;
             }
             Write::Install { range, state, clear, staged } => {
                 let area = self.areas.lock().remove(staged).unwrap_or_default();
                 let area = mem::take(&mut *area.lock());
-                writer.install(clear, area)?;
+                writer.install(clear, area, &self.tables)?;
                 writer.states.insert(*range, state.clone());
+            }
+            Write::Archived(slice, file) => {
+                Arc::make_mut(&mut writer.view.layout).note_archived(slice, file.as_ref());
             }
             Write::Pin(_) | Write::Release(_) => {}
         }
+        if matches!(write, Write::Import(_) | Write::Install { .. } | Write::Archived(..)) {
+            writer.archived_through = writer.view.layout.archived_through();
+        }
         Ok(())
+    }
+
+    fn answer(&self, view: &View, query: &Query) -> Result<Answer> {
+        match query {
+            Query::Head(key) => view.head_at(key, Timestamp::MAX).map(Answer::Head),
+            Query::Record(key) => view.record(key).map(Answer::Record),
+            Query::HeadAt { key, at } => view.head_at(key, *at).map(Answer::Head),
+            Query::History { key, at, above, limit } => {
+                view.history(key, *at, *above, *limit as usize).map(Answer::History)
+            }
+            Query::Scan { span, at, kind } => view.scan(span, *at, *kind),
+            Query::Garbage { span, horizon, max_bytes } => view.garbage(span, *horizon, *max_bytes),
+            Query::Measure(span) => view.measure(span).map(Answer::Size),
+            Query::Export { view: handle, span, resume, max_bytes } => {
+                let pinned = self.pinned.lock().get(handle).cloned();
+                let export = |view: Arc<View>| view.export(span, resume.as_deref(), *max_bytes);
+                pinned.map_or(Ok(Answer::Failed), export)
+            }
+            Query::Upload { id, slice } => view.upload(*id, slice),
+            Query::Publish(file) => view.publish(file),
+            Query::Stage { area, chunk } => {
+                let Some(chunk) = Chunk::open(chunk) else { return Ok(Answer::Failed) };
+                let area = Arc::clone(self.areas.lock().entry(*area).or_default());
+                let is_staged = area.lock().add(chunk, &self.tables)?;
+                Ok(if is_staged { Answer::Staged } else { Answer::Failed })
+            }
+        }
+    }
+}
+
+/// Trouble with the archive is an answer. Only the disk's own is an error.
+fn as_answer(error: Error) -> Result<Answer> {
+    match error {
+        Error::NeedsArchive => Ok(Answer::NeedsArchive),
+        Error::Archive(fault) => Ok(Answer::ArchiveFailed(fault)),
+        error => Err(error),
     }
 }
 
@@ -268,26 +340,31 @@ impl Writer {
         Ok(())
     }
 
-    fn import(&mut self, chunk: &Chunk) -> Result<()> {
+    fn import(&mut self, chunk: &Chunk, tables: &Arc<Tables>) -> Result<()> {
+        let mut catalog = CatalogWriter::new(tables);
+        catalog.add(chunk.catalog())?;
+        if let Some(catalog) = catalog.finish()? {
+            catalog.apply_to(Arc::make_mut(&mut self.view.layout));
+        }
         chunk.for_each(|key, entry| {
             self.changes.push(entry.to_change(key));
             Ok(())
         })
     }
 
-    fn install(&mut self, span: &Span, area: Area) -> Result<()> {
+    fn install(&mut self, span: &Span, area: Area, tables: &Arc<Tables>) -> Result<()> {
         match area.finish()? {
             Area::Small(chunks) => {
                 self.clear(span, |_| Vec::new())?;
-                chunks.iter().try_for_each(|chunk| self.import(chunk))
+                chunks.iter().try_for_each(|chunk| self.import(chunk, tables))
             }
-            Area::Written(Written { lasting, collected }) => {
-                self.clear(
-                    span,
-                    |is_collected| {
-                        if is_collected { collected.clone() } else { lasting.clone() }
-                    },
-                )
+            Area::Written(written) => {
+                let Written { lasting, collected, catalog } = *written;
+                self.clear(span, |is_collected| {
+                    if is_collected { &collected } else { &lasting }.clone()
+                })?;
+                catalog.inspect(|it| it.apply_to(Arc::make_mut(&mut self.view.layout)));
+                Ok(())
             }
             Area::Writing(_) => unreachable!("it was just finished"),
         }
@@ -357,29 +434,12 @@ impl Engine for PagedEngine {
     }
 
     fn query(&self, query: &Query) -> Result<Answer> {
-        let view = self.view();
-        match query {
-            Query::Head(key) => view.head_at(key, Timestamp::MAX).map(Answer::Head),
-            Query::Record(key) => view.record(key).map(Answer::Record),
-            Query::HeadAt { key, at } => view.head_at(key, *at).map(Answer::Head),
-            Query::History { key, at, above, limit } => {
-                view.history(key, *at, *above, *limit as usize).map(Answer::History)
-            }
-            Query::Scan { span, at, kind } => view.scan(span, *at, *kind),
-            Query::Garbage { span, horizon, max_bytes } => view.garbage(span, *horizon, *max_bytes),
-            Query::Measure(span) => view.measure(span).map(Answer::Size),
-            Query::Export { view: handle, span, resume, max_bytes } => {
-                let pinned = self.pinned.lock().get(handle).cloned();
-                let export = |view: Arc<View>| view.export(span, resume.as_deref(), *max_bytes);
-                pinned.map_or(Ok(Answer::Failed), export)
-            }
-            Query::Stage { area, chunk } => {
-                let Some(chunk) = Chunk::open(chunk) else { return Ok(Answer::Failed) };
-                let area = Arc::clone(self.areas.lock().entry(*area).or_default());
-                let is_staged = area.lock().add(chunk, &self.tables)?;
-                Ok(if is_staged { Answer::Staged } else { Answer::Failed })
-            }
-        }
+        self.answer(&self.view(), query).or_else(as_answer)
+    }
+
+    fn query_archive(&self, query: &Query, archive: &Arc<dyn Archive>) -> Result<Answer> {
+        let view = View { archive: Some(Arc::clone(archive)), ..View::clone(&self.view()) };
+        self.answer(&view, query).or_else(as_answer)
     }
 
     fn record_filter(&self) -> Arc<dyn RecordFilter> {

@@ -15,9 +15,9 @@ use std::{collections::VecDeque, sync::Arc, time::Duration};
 use smallvec::SmallVec;
 use tally_storage::Change;
 use tally_types::{
-    Attempt, Decision, Failure, Key, Outcome, Overload, ProtocolRequest, Record, Refusal,
-    Rejection, Response, Set, SlabHandle, SlabLookup, SlabMap, Span, Timestamp, Transaction,
-    Uptime, Vote,
+    ArchiveFault, Attempt, Decision, Failure, Key, Outcome, Overload, ProtocolRequest, Record,
+    Refusal, Rejection, Response, Set, SlabHandle, SlabLookup, SlabMap, Span, Timestamp,
+    Transaction, Uptime, Vote,
     limits::transaction_weight,
     testhooks::{Bug, planted, reached},
 };
@@ -216,6 +216,15 @@ impl Coordinator {
         let Some(record) = record else { return self.proceed(handle, context) };
         for Waiting { caller, want, .. } in self.open.remove(handle).1.waiting {
             context.out.at_once(answer(caller, &want, Some(&record)));
+        }
+    }
+
+    /// The id may have a record in the archive. Nobody can be told more, and no attempt may start.
+    pub fn load_failed(&mut self, id: &Key, fault: ArchiveFault, out: &mut Outbox) {
+        reached("record out of reach");
+        let handle = self.open.find(id).expect("a loading id stays open");
+        for waiting in self.open.remove(handle).1.waiting {
+            out.reject(waiting.caller, Rejection::Archive(fault));
         }
     }
 

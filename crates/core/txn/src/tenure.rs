@@ -216,6 +216,7 @@ impl Tenure {
             Answer::Record(record) => {
                 coordinator.loaded(key, record, &mut CoordinatorContext { span, rows, guard, out });
             }
+            Answer::ArchiveFailed(fault) => coordinator.load_failed(key, fault, out),
             Answer::Garbage { found, next } => {
                 collector.as_mut().expect("it asked").found(found, next, rows, out);
             }

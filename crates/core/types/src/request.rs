@@ -441,6 +441,22 @@ pub enum Rejection {
     /// The request names a timestamp more than [`MAX_READ_AHEAD`](crate::limits::MAX_READ_AHEAD)
     /// ahead of every clock that the node knows of.
     TooFarAhead,
+    /// The answer lies in the archive, which has failed.
+    Archive(ArchiveFault),
+}
+
+/// Why the archive was of no use. The log of the node that found out has the details.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+pub enum ArchiveFault {
+    /// The object store refused, or was too slow, or the node has too much waiting for it.
+    #[error("this needs history that is in the archive, which cannot be reached")]
+    Unreachable,
+    /// A file is missing, or is not what was written.
+    #[error("this needs history that is in the archive, where a file is missing or damaged")]
+    Damaged,
+    /// The node was started without the archive's URL.
+    #[error("this needs history that is in the archive, and the node has no archive configured")]
+    Unconfigured,
 }
 
 /// What is wrong with a caller's token.
@@ -475,6 +491,9 @@ pub enum Failure {
     /// It changed nothing, and never will.
     #[error(transparent)]
     Denied(Denial),
+    /// It changed nothing, and never will.
+    #[error(transparent)]
+    Archive(ArchiveFault),
     /// It may have taken effect, or may yet. Send it again unchanged.
     #[error("the outcome is unknown; send the request again unchanged")]
     OutcomeUnknown,

@@ -49,11 +49,15 @@ pub enum Bug {
     SafeTimePassesOpenCommits,
     /// The change feed drops the newest commits of a full window, and still claims their time.
     FeedSkipsOverflow,
+    /// A file is logged as archived without having been read back.
+    UnverifiedUpload,
+    /// An eviction drops records and keeps no fingerprints of them.
+    EvictionForgetsIds,
 }
 
 impl Bug {
     /// Every bug.
-    pub const ALL: [Self; 21] = [
+    pub const ALL: [Self; 23] = [
         Self::NoCommitWait,
         Self::ReadSkipsCommitWait,
         Self::ServePastLease,
@@ -75,6 +79,8 @@ impl Bug {
         Self::LookupSkipsClaim,
         Self::SafeTimePassesOpenCommits,
         Self::FeedSkipsOverflow,
+        Self::UnverifiedUpload,
+        Self::EvictionForgetsIds,
     ];
 }
 

@@ -35,6 +35,7 @@ mod restore;
 pub use archive::Archive;
 pub use backup::backup;
 pub use restore::{Target, restore};
+pub use tally_archive::Error as BucketError;
 use tally_types::{Timestamp, UnknownFormat};
 
 /// What was backed up or restored.
@@ -66,8 +67,6 @@ pub trait Progress {
 #[derive(Debug, thiserror::Error)]
 #[allow(missing_docs, reason = "each message says it")]
 pub enum Error {
-    #[error("{0} is not a directory, or a file:// or s3:// URL")]
-    Url(String),
     #[error("there is no complete backup there")]
     NoBackup,
     #[error("backup {0} is missing or unfinished: it has no manifest; --at chooses another")]
@@ -100,6 +99,8 @@ pub enum Error {
     Mismatch,
     #[error(transparent)]
     Cluster(#[from] tally_client::Error),
+    #[error(transparent)]
+    Bucket(#[from] BucketError),
     #[error(transparent)]
     Store(#[from] object_store::Error),
     #[error(transparent)]

@@ -104,6 +104,15 @@ pub struct Config {
     #[arg(value_parser = humantime::parse_duration)]
     #[serde(with = "humantime_serde")]
     pub retention: Duration,
+    /// Move old history here, as Parquet: a directory that all nodes share, or s3://BUCKET/PREFIX.
+    /// The same on every node, and for good [default: keep it all on the nodes].
+    #[arg(long, env = "TALLYDB_ARCHIVE", value_name = "URL")]
+    pub archive: Option<String>,
+    /// The age at which history moves to the `archive`.
+    #[arg(long, env = "TALLYDB_ARCHIVE_AFTER", default_value = "1h")]
+    #[arg(value_parser = humantime::parse_duration)]
+    #[serde(with = "humantime_serde")]
+    pub archive_after: Duration,
     /// How long a request over HTTP or gRPC may take. Audits, moves and batches of large transfers get longer.
     #[arg(long, env = "TALLYDB_REQUEST_TIMEOUT", default_value = "5s")]
     #[arg(value_parser = humantime::parse_duration)]
@@ -184,6 +193,10 @@ impl Config {
         ensure!(self.cores != Some(0), "`cores` must be at least 1");
         ensure!(self.send_every <= Duration::from_millis(10), "`send_every` must be at most 10ms");
         ensure!(self.retention >= Duration::from_secs(1), "`retention` must be at least 1s");
+        let is_old_enough = self.archive_after >= Duration::from_secs(1);
+        ensure!(is_old_enough, "`archive_after` must be at least 1s");
+        let bucket = self.archive.as_deref().map(tally_archive::Bucket::open);
+        bucket.transpose().context("`archive` cannot be used")?;
         ensure!(self.memory_mib >= 64, "`memory_mib` must be at least 64");
         ensure!(self.lab || self.faults == Faults::default(), "`faults` needs `lab`");
         for (index, seed) in self.seeds.iter().enumerate() {
@@ -246,6 +259,11 @@ impl Config {
         (self.memory_mib << 20) / 8 * 3
     }
 
+    /// The share for what has been read from the archive, out of that rest.
+    pub(crate) fn archive_cache_bytes(&self) -> usize {
+        (self.memory_mib << 20) / 16
+    }
+
     /// What the state machine needs to know.
     pub(crate) fn node(&self) -> tally_node::Config {
         const BYTES_PER_CACHED_ROW: usize = 256;
@@ -253,6 +271,7 @@ impl Config {
         node.cluster = self.cluster.clone();
         node.epsilon_limit = self.epsilon_limit;
         node.retention = self.retention;
+        node.archive_after = self.archive.is_some().then_some(self.archive_after);
         node.trust_disk = self.trust_disk;
         node.restored = self.restored;
         node.is_alone = self.is_alone;

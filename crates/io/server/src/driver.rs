@@ -5,6 +5,7 @@
 //! encoding of messages to others. It makes system calls only to sleep, to wake other threads, and
 //! after a restart to read the log entries that the node has yet to apply.
 
+pub mod archive;
 mod copy_guard;
 mod workers;
 
@@ -121,7 +122,7 @@ impl Driver {
 
     fn run(self, mut node: Node, store: Arc<Store>) {
         tracing::info!("recovered");
-        let workers = Workers::start(store, self.inbox.clone(), self.config.member().cores.into());
+        let workers = Workers::start(store, self.inbox.clone(), &self.config);
         let mut batch = Batch::default();
         let (mut sleep, mut average_turn) = (Duration::ZERO, Duration::ZERO);
         let mut offset_noted_at = Uptime::ZERO;

@@ -6,7 +6,10 @@
 mod page;
 mod space;
 
-use std::time::{Duration, Instant, SystemTime};
+use std::{
+    sync::atomic::Ordering::Relaxed,
+    time::{Duration, Instant, SystemTime},
+};
 
 use prometheus::{HistogramOpts, HistogramVec, IntCounterVec, Opts};
 use tally_node::Status;
@@ -14,7 +17,12 @@ use tally_security::Identity;
 use tally_types::{Histogram, Now, Stage};
 
 use self::{page::Page, space::SpaceWatch};
-use crate::{Config, overloads, proto::Problem};
+use crate::{
+    Config,
+    driver::archive::{FAILED_READS, READS},
+    overloads,
+    proto::Problem,
+};
 
 pub struct Metrics {
     latency: HistogramVec,
@@ -99,6 +107,7 @@ impl Metrics {
             calls(&mut page, status);
             ranges(&mut page, status);
             disk(&mut page, status);
+            archive(&mut page, status);
         }
         page.collect(&self.latency);
         page.collect(&self.problems);
@@ -182,4 +191,17 @@ fn disk(page: &mut Page, status: &Status) {
     page.histogram("log_write_seconds", "Writes to the log, with any sync.", &status.timings.log);
     page.gauge("log_stall_seconds", "The age of the oldest unfinished one.", stalled);
     page.gauge("engine_backlog_bytes", "Applied, and waiting for the engine.", backlog);
+}
+
+fn archive(page: &mut Page, Status { archive_lag, counters, .. }: &Status) {
+    let lag = archive_lag.as_secs_f64();
+    page.gauge("archive_lag_seconds", "How long history that it leads has been due to go.", lag);
+    for (name, help, count) in [
+        ("archive_uploaded_bytes", "Files uploaded and verified.", counters.uploaded_bytes),
+        ("archive_failed_uploads", "Failures to upload or publish one.", counters.failed_uploads),
+        ("archive_reads", "Reads that needed the archive.", READS.load(Relaxed)),
+        ("archive_failed_reads", "Those that it failed.", FAILED_READS.load(Relaxed)),
+    ] {
+        page.counter(name, help, count);
+    }
 }

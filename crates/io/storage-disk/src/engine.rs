@@ -17,7 +17,7 @@ use std::{
 use bytes::Bytes;
 use parking_lot::Mutex;
 use tally_storage::{
-    Answer, Engine, Error, Options, PagedEngine, Query, RecordFilter, Result, Write,
+    Answer, Archive, Engine, Error, Options, PagedEngine, Query, RecordFilter, Result, Write,
 };
 use tally_types::RangeId;
 
@@ -105,6 +105,10 @@ impl Engine for DiskEngine {
 
     fn query(&self, query: &Query) -> Result<Answer> {
         self.engine.query(query)
+    }
+
+    fn query_archive(&self, query: &Query, archive: &Arc<dyn Archive>) -> Result<Answer> {
+        self.engine.query_archive(query, archive)
     }
 
     fn record_filter(&self) -> Arc<dyn RecordFilter> {

@@ -1,6 +1,7 @@
 //! A node's three ports and its process, tested from outside on a lab.
 
 mod actions;
+mod archive;
 mod backup;
 mod changes;
 mod deploy;

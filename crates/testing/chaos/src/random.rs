@@ -6,7 +6,7 @@
 //! again. Throughout, the clocks are skewed both ways, and ranges are split and their leases and
 //! replicas moved. General transactions run beside the load, with the checks of
 //! [`tally_workload::transactions`], and so do audits in SQL. A consumer follows the change feed
-//! over gRPC, and the feed must equal the history.
+//! over gRPC, and the feed must equal the history. If the lab has an archive, that keeps going away.
 //!
 //! A run passes if the history does, no node ends unasked, the cluster recovers from every fault,
 //! and the replicas of every range agree at the end. `report` draws it all as one HTML page.
@@ -15,6 +15,7 @@
 //! simulator. Left out: faults that overlap, clocks that lie, and the loss of unsynced writes,
 //! since killing a process leaves the page cache whole.
 
+mod archive;
 mod churn;
 mod damage;
 mod fault;
@@ -84,6 +85,8 @@ struct Findings {
     episodes: Vec<Episode>,
     /// Splits, lease transfers and moves that were ordered and done.
     reshapes: u64,
+    /// Times that the archive was taken away.
+    archive_outages: u64,
     transactions: tally_workload::transactions::Report,
     /// `None` if the program has no SQL.
     sql: Option<sql::Report>,
@@ -151,13 +154,15 @@ fn run_faults_under_load(
         thread::scope(|scope| {
             let general = scope.spawn(|| runtime.block_on(general()));
             let sql = has_sql.then(|| scope.spawn(|| runtime.block_on(audits())));
+            let outages = scope.spawn(|| archive::run(manifest, seed, end));
             nemesis.run(faults, origin, end);
             let reshapes = runtime.block_on(churn).expect("the churn panicked");
             let sql = sql.map(|it| it.join().expect("the auditors panicked"));
-            Ok((reshapes, general.join().expect("the transactions panicked"), sql))
+            let outages = outages.join().expect("the archive's outages panicked")?;
+            Ok((reshapes, outages, general.join().expect("the transactions panicked"), sql))
         })
     };
-    let ((reshapes, transactions, sql), load) =
+    let ((reshapes, archive_outages, transactions, sql), load) =
         tally_bench::alongside(dir, "chaos.history", &flags, script)?;
     let (episodes, mut troubles) = nemesis.finish();
     let transactions =
@@ -166,5 +171,5 @@ fn run_faults_under_load(
     troubles.extend(sql.iter().flat_map(|it| it.wrong.clone()));
     troubles.extend(runtime.block_on(disagreements(&client)));
     let passed = load.verified && troubles.is_empty();
-    Ok(Findings { passed, troubles, episodes, reshapes, transactions, sql, load })
+    Ok(Findings { passed, troubles, episodes, reshapes, archive_outages, transactions, sql, load })
 }

@@ -17,6 +17,7 @@
 //!
 //! Left out: any system but Linux, and the loss of unsynced writes, which outlive a killed process.
 
+mod archive;
 mod clocks;
 mod cluster;
 mod faults;
@@ -37,6 +38,7 @@ use std::{
 };
 
 use anyhow::Context;
+pub use archive::ArchiveOutage;
 pub use clocks::{ClockChange, Target};
 pub use cluster::disagreements;
 pub use faults::links_between;

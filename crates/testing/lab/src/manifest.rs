@@ -50,6 +50,12 @@ pub struct Manifest {
     /// How long users' own keys keep their old versions.
     #[serde(with = "humantime_serde")]
     pub retention: Duration,
+    /// The archive's URL, unless it is the lab's own directory `archive`.
+    #[serde(default)]
+    pub archive: Option<String>,
+    /// The age at which history moves to the archive, if it does.
+    #[serde(default, with = "humantime_serde")]
+    pub archive_after: Option<Duration>,
     /// The cores that each node claims. It stays as the lab grows, or placement would take the
     /// later nodes for smaller machines.
     pub cores: u16,
@@ -156,6 +162,12 @@ impl Manifest {
         node.with_context(|| format!("no node {id}: the lab has 1 to {}", self.nodes.len()))
     }
 
+    /// Where old history goes, if anywhere.
+    pub fn archive_url(&self) -> Option<String> {
+        let own = || self.dir.join("archive").display().to_string();
+        self.archive_after.map(|_| self.archive.clone().unwrap_or_else(own))
+    }
+
     /// Where a node's output goes.
     pub fn log(&self, id: NodeId) -> PathBuf {
         self.dir.join(format!("logs/node{id}.log"))
@@ -226,6 +238,8 @@ impl Manifest {
             time_servers: self.time_servers.iter().map(|it| it.address.to_string()).collect(),
             memory_mib: self.memory_mib,
             retention: self.retention,
+            archive: self.archive_url(),
+            archive_after: self.archive_after.unwrap_or(Config::default().archive_after),
             cores: Some(self.cores),
             certs: self.certs(Subject::Node(node.id)),
             root_token_hash: self.security.as_ref().map(|it| it.root_token.hash()),

@@ -37,6 +37,12 @@ pub struct Options {
     /// How long your own keys keep their old versions [default: 1h, or as before]
     #[arg(long, value_parser = parse_duration)]
     pub retention: Option<Duration>,
+    /// Move old history to this directory, or s3://BUCKET/PREFIX, from now on
+    #[arg(long, value_name = "URL")]
+    pub archive: Option<String>,
+    /// The age at which it moves, by default to DIR/archive [default: 1h, or as before]
+    #[arg(long, value_parser = parse_duration)]
+    pub archive_after: Option<Duration>,
     /// TLS and tokens, from now on. lab.json gets the authority, and a token for each role
     #[arg(long)]
     pub secure: bool,
@@ -82,6 +88,8 @@ impl Manifest {
             zone_rtt: Duration::from_millis(2),
             uncertainty: Duration::from_millis(4),
             retention: Config::default().retention,
+            archive: None,
+            archive_after: None,
             memory_mib: (half_of_memory / usize::from(nodes)).clamp(128, 4096),
             cores: cores.div_ceil(nodes.into()).max(2) as u16,
             partition: Partition::default(),
@@ -113,6 +121,7 @@ impl Manifest {
             self.make_secure()?;
         }
         self.retention = options.retention.unwrap_or(self.retention);
+        self.set_archive(options.archive, options.archive_after)?;
         self.grow_to(nodes);
         self.partition = Partition::default();
         self.broken_links.clear();
@@ -120,6 +129,19 @@ impl Manifest {
             (node.clock, node.disk) = (Fault::none(self.uncertainty), DiskFaults::default());
         }
         self.config(&self.nodes[0], &self.nodes).validate()
+    }
+
+    fn set_archive(&mut self, url: Option<String>, after: Option<Duration>) -> anyhow::Result<()> {
+        match url {
+            // The nodes may be started again from any other working directory.
+            Some(path) if !path.contains("://") => {
+                self.archive = Some(std::path::absolute(path)?.display().to_string());
+            }
+            url => self.archive = url.or(self.archive.take()),
+        }
+        let usual = self.archive.as_ref().map(|_| Config::default().archive_after);
+        self.archive_after = after.or(self.archive_after).or(usual);
+        Ok(())
     }
 
     fn grow_to(&mut self, nodes: u16) {

@@ -87,8 +87,22 @@ impl World {
         let report = tally_checker::check(self.history.borrow().to_check());
         assert!(report.passed(), "the history is wrong: {report}");
         all.verify(&client);
+        self.verify_archive(&all);
         self.compare_replicas(&client);
         report.counts
+    }
+
+    /// The archive must catch up, and its files alone must then have all history, once.
+    fn verify_archive(&mut self, all: &Extract) {
+        let Some(age) = self.machines[0].config.archive_after else { return };
+        let has_caught_up = |world: &World| {
+            let mut leaseholders = world.leaseholders().into_iter();
+            world.tiling().is_ok()
+                && leaseholders.all(|(_, it)| it.unarchived_after().is_none_or(|it| it >= all.at))
+        };
+        self.run_until(POLL, SETTLE_TIMEOUT + age, |world| has_caught_up(world));
+        assert!(has_caught_up(self), "the archive never caught up");
+        all.verify_archived(self.archive.history());
     }
 
     /// A replica may give no checksum only because it has just been moved, merged or replaced.

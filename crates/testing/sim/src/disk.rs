@@ -3,11 +3,13 @@
 use std::{collections::VecDeque, mem, sync::Arc, time::Duration};
 
 use tally_node::{EngineBatch, Fetch, Input, LogBatch};
-use tally_storage::{Engine, Log, MemoryEngine, MemoryLog, Query};
+use tally_storage::{Answer, Archive, Engine, Log, MemoryEngine, MemoryLog, Query};
 
 use crate::Rng;
 
 const INFALLIBLE: &str = "a store in memory fails only if the node misuses it";
+/// The longest that a query waits for the archive.
+const ARCHIVE_LATENCY: Duration = Duration::from_millis(100);
 
 /// What is stored on a machine. The default is an empty disk.
 #[derive(Debug, Default)]
@@ -79,6 +81,8 @@ pub(crate) enum DiskJob {
     Write,
     Flush(u64),
     Query(u64, Query),
+    /// A query that has turned out to need the archive.
+    ArchiveQuery(u64, Query),
     Fetch(Fetch),
     /// A result on its way back to the node.
     Report(Box<Input>),
@@ -133,6 +137,7 @@ impl Backlog {
                 DiskJob::Sync { .. } => disk_latency.log / 2 + rng.up_to(disk_latency.log / 2),
                 DiskJob::Write => rng.up_to(disk_latency.engine),
                 DiskJob::Flush(_) => rng.up_to(disk_latency.engine * 20),
+                DiskJob::ArchiveQuery(..) => rng.any_scale(ARCHIVE_LATENCY),
                 DiskJob::Query(..) | DiskJob::Fetch(_) | DiskJob::Report(_) => {
                     rng.any_scale(disk_latency.query)
                 }
@@ -142,7 +147,13 @@ impl Backlog {
     }
 
     /// Ends a job, and returns what the node is to be told.
-    pub fn finish(&mut self, job: DiskJob, disk: &Disk, rng: &mut Rng) -> Option<Input> {
+    pub fn finish(
+        &mut self,
+        job: DiskJob,
+        disk: &Disk,
+        archive: &Arc<dyn Archive>,
+        rng: &mut Rng,
+    ) -> Option<Input> {
         match job {
             DiskJob::Sync { number, sync } => {
                 self.syncing = false;
@@ -168,7 +179,14 @@ impl Backlog {
                 })
             }
             DiskJob::Query(number, query) => {
-                let answer = disk.engine.query(&query).expect(INFALLIBLE);
+                self.begun.push(match disk.engine.query(&query).expect(INFALLIBLE) {
+                    Answer::NeedsArchive => DiskJob::ArchiveQuery(number, query),
+                    answer => DiskJob::Report(Input::Answers(vec![(number, answer)]).into()),
+                });
+                None
+            }
+            DiskJob::ArchiveQuery(number, query) => {
+                let answer = disk.engine.query_archive(&query, archive).expect(INFALLIBLE);
                 self.begun.push(DiskJob::Report(Input::Answers(vec![(number, answer)]).into()));
                 None
             }

@@ -26,6 +26,8 @@ pub struct Layout {
     pub send_every: Duration,
     /// How long users' keys keep their old versions.
     pub retention: Duration,
+    /// The age at which history moves to the archive, if it does.
+    pub archive_after: Option<Duration>,
     /// Whether calls go through relays, as they do in a large cluster.
     pub relays: bool,
     /// Every node's limits.
@@ -50,6 +52,7 @@ impl Layout {
             jitter: ms(1) / 10,
             send_every: Duration::ZERO,
             retention: Duration::from_secs(3600),
+            archive_after: None,
             relays: false,
             limits: Limits::default(),
             policy: Policy { automatic: false, ..Policy::default() },
@@ -100,6 +103,7 @@ impl Layout {
             limits,
             policy,
             retention: ms(rng.pick(&[1000, 1000, 3000, 3_600_000])),
+            archive_after: None,
         };
         layout.limits.sizes = rng.pick(&[Self::TINY, Self::SMALL, Sizes::USUAL, Sizes::USUAL]);
         layout
@@ -134,6 +138,7 @@ impl Layout {
         Config {
             send_every: self.send_every,
             retention: self.retention,
+            archive_after: self.archive_after,
             relay_above: self.relay_above(),
             limits,
             policy,

@@ -1,9 +1,9 @@
 //! One machine: a clock, a disk, and perhaps a process that runs a node.
 
-use std::{mem, time::Duration};
+use std::{mem, sync::Arc, time::Duration};
 
 use tally_node::{Config, Input, LogBatch, Node, Output, Status};
-use tally_storage::LogWrite;
+use tally_storage::{Archive, LogWrite};
 use tally_types::{NodeId, Now, Timestamp};
 
 use crate::{
@@ -32,6 +32,7 @@ pub struct Machine {
     /// What its next process starts with.
     pub config: Config,
     pub(crate) disk: Disk,
+    archive: Arc<dyn Archive>,
     /// Numbers the current process: how many times a process has started here.
     pub(crate) incarnation: u32,
     process: Option<Process>,
@@ -63,9 +64,9 @@ enum Pause {
 }
 
 impl Machine {
-    pub(crate) fn new(config: Config, clock: Clock, rng: Rng) -> Self {
+    pub(crate) fn new(config: Config, clock: Clock, archive: Arc<dyn Archive>, rng: Rng) -> Self {
         let (disk_latency, disk) = (DiskLatency::HEALTHY, Disk::default());
-        Self { clock, disk_latency, config, disk, incarnation: 0, process: None, rng }
+        Self { clock, disk_latency, config, disk, archive, incarnation: 0, process: None, rng }
     }
 
     /// Its node's id.
@@ -200,7 +201,9 @@ impl Machine {
         match (job, &mut process.hung) {
             (Job::Disk(job), Some(stuck)) => stuck.push(job),
             (Job::Disk(job), None) => {
-                if let Some(input) = process.backlog.finish(job, &self.disk, &mut self.rng) {
+                if let Some(input) =
+                    process.backlog.finish(job, &self.disk, &self.archive, &mut self.rng)
+                {
                     self.deliver(input, queue);
                 }
                 self.begin_disk_jobs(queue);

@@ -39,6 +39,9 @@ struct Args {
     /// Has only these kinds of fault, such as Crash,Carve,Merge, in place of each seed's own.
     #[arg(long, value_enum, value_delimiter = ',')]
     faults: Vec<Fault>,
+    /// Moves history to an archive, which fails now and then.
+    #[arg(long)]
+    archive: bool,
     /// How many seeds run at once. The default is one per core.
     #[arg(long)]
     jobs: Option<usize>,
@@ -70,6 +73,9 @@ fn parse_bug(text: &str) -> Result<Bug, String> {
 impl Args {
     fn plan(&self, seed: u64) -> Plan {
         let mut plan = Plan::new(seed);
+        if self.archive {
+            plan = plan.with_archive();
+        }
         plan.bug = self.plant;
         plan.trace = [Trace::Off, Trace::Story, Trace::Messages][usize::from(self.trace.min(2))];
         if !self.faults.is_empty() {

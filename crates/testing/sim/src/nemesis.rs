@@ -6,6 +6,7 @@ use std::{collections::BTreeMap, time::Duration};
 use clap::ValueEnum;
 use tally_client::{AccountId, Cluster, Via};
 use tally_ledger::keys;
+use tally_storage::ArchiveHealth;
 use tally_types::{
     Descriptor, NodeId, Position, RangeId, RangeStatus, Request, Reshape, Route, Timestamp,
 };
@@ -72,6 +73,8 @@ pub enum Fault {
     LyingClock,
     /// A node is frozen along with its clocks, which then lie by the time that they missed
     Suspension,
+    /// The archive is down, loses its answers, or loses or damages what it is given
+    FailingArchive,
 }
 
 impl Fault {
@@ -82,6 +85,7 @@ impl Fault {
     pub(crate) fn draw(rng: &mut Rng) -> Vec<Self> {
         let share = rng.pick(&[0.15, 0.3, 0.6]);
         let mut faults = Self::value_variants().to_vec();
+        faults.retain(|fault| *fault != Self::FailingArchive);
         faults.retain(|fault| !Self::LIES.contains(fault) && rng.chance(share));
         faults.push(rng.pick(&[Self::Crash, Self::Pause, Self::Isolation]));
         let orders = [Self::Split, Self::Move, Self::LeaseTransfer];
@@ -107,6 +111,7 @@ enum FaultEnd {
     EndLie(NodeId),
     HealPartition,
     HealNetwork,
+    HealArchive,
     Recommission(NodeId),
 }
 
@@ -189,6 +194,11 @@ impl<'a> Nemesis<'a> {
             Fault::Uncertainty => self.widen_clocks(victim),
             Fault::LyingClock => self.falsify_clocks(victim),
             Fault::Suspension => self.suspend(victim),
+            Fault::FailingArchive => {
+                use ArchiveHealth::*;
+                self.world.archive.set_health(self.rng.pick(&[Down, Mute, Corrupting, Losing]));
+                self.schedule_end(Duration::from_secs(4), FaultEnd::HealArchive);
+            }
             Fault::OldDisk => self.roll_back(victim, false),
             Fault::RestoredDisk => self.roll_back(victim, true),
             Fault::EmptyDisk => self.swap_disk(victim, Disk::default(), true),
@@ -482,6 +492,7 @@ impl<'a> Nemesis<'a> {
             FaultEnd::EndLie(node) => self.world.falsify_clock(node, 0),
             FaultEnd::HealPartition => self.world.network.heal(),
             FaultEnd::HealNetwork => self.world.network.faults = NetworkFaults::default(),
+            FaultEnd::HealArchive => self.world.archive.set_health(ArchiveHealth::Healthy),
             FaultEnd::Recommission(node) => {
                 let raw_client = self.operator.raw.clone();
                 self.operator.runtime().detach(async move { raw_client.recommission(node).await });

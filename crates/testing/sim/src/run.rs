@@ -71,6 +71,13 @@ impl Plan {
         }
     }
 
+    /// The same plan, but history soon moves to the archive, which fails now and then.
+    pub fn with_archive(mut self) -> Self {
+        self.layout.archive_after = Some(ms(self.rng.pick(&[0, 300, 1000, 3000])));
+        self.faults.extend([Fault::FailingArchive].repeat(self.faults.len().div_ceil(4)));
+        self
+    }
+
     /// Runs it on the calling thread.
     pub fn run(&self) -> Outcome {
         testhooks::plant(self.bug);

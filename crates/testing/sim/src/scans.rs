@@ -11,7 +11,10 @@ use std::{
 use tally_checker::{self as check, Op};
 use tally_client::{Entry, Error, Transfer, Via};
 use tally_ledger::keys;
-use tally_types::{Key, Record, ScanKind, Scanned, Timestamp, Version, testhooks::reached};
+use tally_storage::Change;
+use tally_types::{
+    Key, Position, Record, ScanKind, Scanned, Timestamp, Version, testhooks::reached,
+};
 use tally_workload::recorder;
 
 use crate::{RecordingClient, Rng, ms};
@@ -20,7 +23,7 @@ use crate::{RecordingClient, Rng, ms};
 #[derive(Debug, Default)]
 pub(crate) struct Extract {
     after: Timestamp,
-    at: Timestamp,
+    pub at: Timestamp,
     versions: Vec<(Key, Version)>,
     records: Vec<(Key, Record)>,
 }
@@ -102,6 +105,24 @@ impl Extract {
             client.record(start, recorder::lookup(sought.payer(), sought.id(), found));
         }
         Ok(all)
+    }
+
+    /// Of the closing extract: checks that the archive has just the same.
+    pub fn verify_archived(&self, archived: Vec<Change>) {
+        let (mut versions, mut records) = (Vec::new(), Vec::new());
+        for change in archived {
+            match change {
+                Change::Version(key, it) if it.head.written <= self.at => versions.push((key, it)),
+                Change::Record(key, it) if it.timestamp <= self.at => records.push((key, it)),
+                _ => {}
+            }
+        }
+        versions.retain(|(key, _)| keys::span().contains_key(key));
+        records.retain(|(key, _)| keys::span().contains_key(key));
+        versions.sort_by_key(|(key, it)| Position { key: key.clone(), at: it.head.written });
+        records.sort_by(|a, b| a.0.cmp(&b.0));
+        assert!(versions == self.versions, "the archive has the wrong versions");
+        assert!(records == self.records, "the archive has the wrong records");
     }
 
     /// Of the closing extract: checks what the history checker cannot.

@@ -5,6 +5,7 @@ use std::{
     fmt,
     hash::{DefaultHasher, Hash, Hasher},
     rc::Rc,
+    sync::Arc,
     time::Duration,
 };
 
@@ -13,6 +14,7 @@ use serde::{Serialize, de::DeserializeOwned};
 use tally_client::Client;
 use tally_node::{Arrival, ClientId, Frame, Input, Output, Splitter, Status};
 use tally_range::RangeState;
+use tally_storage::MemoryArchive;
 use tally_types::{Call, DataRequest, Descriptor, NodeId, Reply, Request, Timestamp, wire};
 
 use crate::{
@@ -55,6 +57,8 @@ pub enum Trace {
 pub struct World {
     /// The links between nodes.
     pub network: Network,
+    /// The object store that all nodes share.
+    pub archive: Arc<MemoryArchive>,
     /// How much is printed.
     pub trace: Trace,
     pub(crate) machines: Vec<Machine>,
@@ -99,14 +103,16 @@ impl World {
     }
 
     fn blank(layout: &Layout, mut rng: Rng) -> Self {
+        let archive = Arc::new(MemoryArchive::default());
         let machines = layout.nodes().into_iter().map(|node| {
             let drift = rng.pick(&[-DRIFT_LIMIT_PPM, 0, DRIFT_LIMIT_PPM]);
             let clock = Clock::new(START_TIME, layout.epsilon, drift);
-            Machine::new(layout.config(node), clock, rng.fork())
+            Machine::new(layout.config(node), clock, archive.clone(), rng.fork())
         });
         Self {
             machines: machines.collect(),
             network: Network::new(layout.latency, layout.jitter),
+            archive,
             trace: Trace::Off,
             history: Rc::default(),
             invariants: Invariants::new(),

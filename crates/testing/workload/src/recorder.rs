@@ -125,6 +125,7 @@ pub fn failure(error: &Error) -> Failure {
         | Error::Denied(_)
         | Error::Overloaded
         | Error::Unavailable
+        | Error::Archive(_)
         | Error::ClockUncertain => Failure::Refused,
     }
 }

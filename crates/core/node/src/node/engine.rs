@@ -1,6 +1,6 @@
 //! Starting historical reads, and taking the storage engine's answers and completions.
 
-use tally_storage::Answer;
+use tally_storage::{Answer, Query};
 use tally_txn::{Caller, HistoricalRead, Referral, Reveals};
 use tally_types::{
     Overload, RangeId, Rejection,
@@ -53,7 +53,12 @@ impl Node {
         }
         let hosted = self.replicas.get(range).expect("it was just found");
         let (read, query) = PlannedRead::plan(hosted, caller, historical);
-        let job = Job::Read(Box::new(read));
+        self.ask_once_written(range, needs, query, Job::Read(Box::new(read)));
+    }
+
+    /// Asks the engine, once it has applied the log of `range` up to the index `needs`.
+    pub(super) fn ask_once_written(&mut self, range: RangeId, needs: u64, query: Query, job: Job) {
+        let hosted = self.replicas.get(range).expect("the node has the range");
         if hosted.replica.written(&self.host) >= needs {
             self.queries.ask(query, job);
         } else if hosted.replica.is_unsaved() {
@@ -92,6 +97,7 @@ impl Node {
                 self.with(shape.range, |replica, _| replica.measured(size));
             }
             (Job::Measure(_), _) => {}
+            (Job::Archive(tenure, id), answer) => self.archive_task_ended(tenure, id, answer),
             (Job::Stage(from, id), answer) => self.staged(from, id, &answer),
             (Job::Export(id), answer) => {
                 let (snapshots, context) = &mut self.snapshots_and_context();

@@ -43,6 +43,7 @@ impl Node {
                 .map_or(Duration::ZERO, |(clock, safe)| clock.latest - safe),
             log_stalled: self.log.stalled(now.uptime),
             engine_backlog: self.engine.backlog(),
+            archive_lag: self.archive_lag(now.interval),
             counters: Counters {
                 snapshot_bytes: self.snapshots.sender.sent_bytes,
                 ..self.counters

@@ -30,6 +30,9 @@ const STATE_RATE: f64 = 24e6;
 const FLUSH_EVERY: Duration = Duration::from_secs(60);
 /// When ranges have changed shape, the engine is flushed sooner, but at most this often.
 const PROMPT_FLUSH_EVERY: Duration = Duration::from_secs(1);
+/// Or this often, while there are files of the archive that the engine may evict for once it has
+/// been flushed.
+const EVICTING_FLUSH_EVERY: Duration = Duration::from_secs(10);
 
 /// Log batches that have not been reported done.
 #[derive(Debug, Default)]
@@ -144,6 +147,7 @@ pub(crate) struct EngineQueue {
     flush_bytes: u64,
     /// Flush soon, even if there is little to flush.
     pub flush_wanted: bool,
+    has_unflushed_files: bool,
     pub ready: Vec<EngineBatch>,
 }
 
@@ -182,7 +186,11 @@ impl EngineQueue {
 
     fn wants_flush(&self, flushed: u64, now: Uptime) -> bool {
         let (batch, at) = self.flushing;
-        let every = if self.flush_wanted { PROMPT_FLUSH_EVERY } else { FLUSH_EVERY };
+        let every = match (self.flush_wanted, self.has_unflushed_files) {
+            (true, _) => PROMPT_FLUSH_EVERY,
+            (false, true) => EVICTING_FLUSH_EVERY,
+            (false, false) => FLUSH_EVERY,
+        };
         flushed >= batch
             && self.last > batch
             && (self.unflushed_bytes >= self.flush_bytes || now - at >= every)
@@ -213,6 +221,7 @@ impl EngineQueue {
             match write {
                 Write::Changes(data) | Write::Import(data) => bytes += data.len() as u64,
                 Write::State(_, Some(state)) => self.state_bytes += state.len() as u64,
+                Write::Archived(_, file) => self.has_unflushed_files |= file.is_some(),
                 _ => {}
             }
         }
@@ -220,6 +229,7 @@ impl EngineQueue {
         self.unflushed_bytes += bytes;
         if flush {
             (self.flushing, self.unflushed_bytes, self.flush_wanted) = ((self.last, now), 0, false);
+            self.has_unflushed_files = false;
         }
         self.ready.push(EngineBatch { number: self.last, writes, flush });
     }

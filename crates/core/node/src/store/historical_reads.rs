@@ -131,6 +131,7 @@ impl PlannedRead {
             (Answer::Scanned { result, next }, _) => {
                 (Response::Scanned { result, next: next.or(beyond).map(Box::new) }, at)
             }
+            (Answer::ArchiveFailed(fault), _) => return Err(Rejection::Archive(fault)),
             _ => return Err(Rejection::Unavailable),
         })
     }

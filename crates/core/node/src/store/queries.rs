@@ -27,6 +27,8 @@ pub(crate) enum Job {
     Stage(NodeId, u64),
     /// Reading the next chunk of a subsumed range.
     MergeData(MergeId),
+    /// Uploading or publishing the file with this id.
+    Archive(TenureId, u64),
 }
 
 pub(crate) struct Queries {

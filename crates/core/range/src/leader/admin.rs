@@ -12,7 +12,7 @@ use super::{
     planner::{NextStep, Planner, RangeChange},
 };
 use crate::{
-    Command, Fitness, RangeEffect,
+    ArchiveStep, Command, Fitness, RangeEffect,
     group::{Group, MemberChange},
     timing::IDLE_LEARNER_TIMEOUT,
 };
@@ -71,6 +71,11 @@ impl Leader {
     fn answer(&mut self, answer: RangeEffect, ctx: &mut LeaderContext) {
         let index = self.log_within_tenure(ctx, |group| _ = group.propose(&Command::Barrier));
         ctx.deferred.push(LogPoint { index, term: self.term }, answer);
+    }
+
+    pub fn log_archive_step(&mut self, step: ArchiveStep, ctx: &mut LeaderContext) {
+        let command = Command::Archive(step);
+        self.last_archive_step = self.log_within_tenure(ctx, |group| _ = group.propose(&command));
     }
 
     /// Has `propose` log one entry between two of the tenure's own, and returns its index.

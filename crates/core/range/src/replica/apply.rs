@@ -103,6 +103,10 @@ impl Replica {
             }
             Command::Advance(_) => reached("restore overtaken by a write"),
             Command::Barrier => {}
+            Command::Archive(step) => {
+                let writes = state.archive.apply(step, &state.descriptor.span);
+                writes.into_iter().for_each(|write| host.out.engine.push(write));
+            }
             Command::Admit(admission) => {
                 state.stores.admit(admission, &state.descriptor);
                 let was = mem::replace(&mut self.group.disk, state.stores.disk(host));

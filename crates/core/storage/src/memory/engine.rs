@@ -8,8 +8,8 @@ use tally_types::{Key, RangeId};
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::{
-    Access, Answer, BlockStore, Compaction, Engine, Error, Handle, Options, PagedEngine, Query,
-    RecordFilter, Result, Write,
+    Access, Answer, Archive, BlockStore, Compaction, Engine, Error, Handle, Options, PagedEngine,
+    Query, RecordFilter, Result, Write,
 };
 
 const INFALLIBLE: &str = "these batches were applied once already";
@@ -127,6 +127,10 @@ impl Engine for MemoryEngine {
             this.staged.entry(*area).or_default().push(chunk.clone());
         }
         Ok(answer)
+    }
+
+    fn query_archive(&self, query: &Query, archive: &Arc<dyn Archive>) -> Result<Answer> {
+        self.0.lock().engine.query_archive(query, archive)
     }
 
     fn record_filter(&self) -> Arc<dyn RecordFilter> {

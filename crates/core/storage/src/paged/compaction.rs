@@ -1,9 +1,10 @@
 //! Compaction: which runs to rewrite, and the rewriting.
 //!
-//! There are four reasons to, and each bounds something:
+//! There are five reasons to, and each bounds something:
 //!
 //! | Work | When | What it bounds |
 //! |---|---|---|
+//! | [Evict](super::eviction) | The archive has half of an old run | The space of history |
 //! | Seal an epoch | The open epoch is several times as large as a checkpoint | What a read of any moment goes through |
 //! | Merge a tier | Many runs of like size have piled up | The number of runs |
 //! | Purge | Tombstones hide a third of the collected rows | The space of garbage |
@@ -18,6 +19,7 @@ use tally_types::{Span, Timestamp, testhooks::reached};
 use super::{
     Options,
     cursor::{Merge, Wanted},
+    eviction::Eviction,
     layout::{Layout, Partition},
     page::Entry,
     run::{Kind, Run, RunWriter},
@@ -57,10 +59,17 @@ struct Task {
 pub struct Compaction {
     /// Each input, and the runs that take its place.
     replacements: Vec<(Input, Vec<Arc<Run>>)>,
+    evictions: Vec<Eviction>,
 }
 
 impl Compaction {
-    /// Does the most pressing work, if any is due.
+    /// Evicts archived history, if that is due.
+    pub(super) fn evict(durable: &Layout, tables: &Arc<Tables>) -> Result<Option<Self>> {
+        let evictions = Eviction::run(durable, tables)?;
+        Ok((!evictions.is_empty()).then_some(Self { replacements: Vec::new(), evictions }))
+    }
+
+    /// Does the most pressing other work, if any is due.
     pub(super) fn run(layout: &Layout, tables: &Arc<Tables>) -> Result<Option<Self>> {
         let Some(tasks) = plan(layout, &tables.options) else { return Ok(None) };
         let (mut table, mut written) = (tables.create(), Vec::new());
@@ -79,7 +88,7 @@ impl Compaction {
             let runs = runs.collect::<Result<Vec<_>>>()?;
             replacements.extend(task.inputs.into_iter().map(|input| (input, runs.clone())));
         }
-        Ok(Some(Self { replacements }))
+        Ok(Some(Self { replacements, evictions: Vec::new() }))
     }
 
     /// Takes effect wherever its inputs have not been cleared meanwhile.
@@ -87,6 +96,7 @@ impl Compaction {
         for (input, runs) in &self.replacements {
             layout.replace(&input.span, &input.runs, runs);
         }
+        self.evictions.iter().for_each(|eviction| eviction.apply_to(layout));
     }
 }
 

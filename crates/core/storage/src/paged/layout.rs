@@ -12,10 +12,12 @@ use serde::{Deserialize, Serialize};
 use tally_types::{COLLECTED_PREFIX, Position, RangeId, Span, Timestamp, is_collected};
 
 use super::{
+    catalog::{Catalog, Progress},
+    id_index::IdIndex,
     run::{Begins, Index, Run},
-    table::Tables,
+    table::{Table, Tables},
 };
-use crate::{Error, Result};
+use crate::{ArchiveFile, Error, Result};
 
 /// A span of keys whose data lies in the same runs.
 #[derive(Clone)]
@@ -25,6 +27,7 @@ pub struct Partition {
     pub runs: Vec<Arc<Run>>,
     /// The first batch in the write buffer that counts here. Earlier ones were cleared.
     pub first_batch: u64,
+    pub catalog: Catalog,
 }
 
 impl Begins for Partition {
@@ -34,6 +37,10 @@ impl Begins for Partition {
 }
 
 impl Partition {
+    fn new(span: Span, runs: Vec<Arc<Run>>, first_batch: u64) -> Self {
+        Self { span, runs, first_batch, catalog: Catalog::default() }
+    }
+
     /// Whether its rows are garbage-collected. Such a partition has no checkpoints, and the others
     /// have no tombstones.
     pub fn is_collected(&self) -> bool {
@@ -58,7 +65,7 @@ pub struct Layout(Index<Partition>);
 impl Default for Layout {
     fn default() -> Self {
         let span = Span { start: Position::first(), end: Position::last() };
-        let mut layout = Self::of(vec![Partition { span, runs: Vec::new(), first_batch: 0 }]);
+        let mut layout = Self::of(vec![Partition::new(span, Vec::new(), 0)]);
         layout.clear(&Span::of_prefix(COLLECTED_PREFIX), 0, |_| Vec::new());
         layout
     }
@@ -76,6 +83,18 @@ impl Layout {
     /// The partitions, whose runs may be changed.
     pub fn partitions_mut(&mut self) -> &mut [Partition] {
         &mut self.0.items
+    }
+
+    /// The partitions that overlap `span`, whose runs and catalogs may be changed.
+    pub fn overlapping_mut(&mut self, span: &Span) -> &mut [Partition] {
+        let overlapping = self.0.overlapping(span);
+        &mut self.0.items[overlapping]
+    }
+
+    /// The catalogs for `span`, each with its part of `span`. Collected rows are never archived.
+    pub fn catalogs_mut(&mut self, span: &Span) -> impl Iterator<Item = (&mut Catalog, Span)> {
+        let lasting = self.overlapping_mut(span).iter_mut().filter(|it| !it.is_collected());
+        lasting.filter_map(|it| Some((&mut it.catalog, it.span.within(span)?)))
     }
 
     /// The partition that holds `key` at the moment `at`.
@@ -98,7 +117,7 @@ impl Layout {
         let kinds = bounds.array_windows().map(|[a, b]| Span { start: a.clone(), end: b.clone() });
         let cleared = kinds.filter_map(|kind| kind.within(span)).map(|span| {
             let runs = runs(is_collected(&span.start.key));
-            Partition { span, runs, first_batch }
+            Partition::new(span, runs, first_batch)
         });
         let outside = |outside: Span| {
             let part =
@@ -114,8 +133,7 @@ impl Layout {
 
     /// Puts `new` in the place of the consecutive runs `old`, wherever in `span` those still are.
     pub fn replace(&mut self, span: &Span, old: &[Arc<Run>], new: &[Arc<Run>]) {
-        let overlapping = self.0.overlapping(span);
-        for Partition { span: part, runs, .. } in &mut self.0.items[overlapping] {
+        for Partition { span: part, runs, .. } in self.overlapping_mut(span) {
             let is_old = |runs: &[Arc<Run>]| runs.iter().zip(old).all(|(a, b)| Arc::ptr_eq(a, b));
             let is_covered = span.start <= part.start && part.end <= span.end;
             if is_covered && let Some(first) = runs.windows(old.len()).position(is_old) {
@@ -133,40 +151,72 @@ pub struct Manifest {
     states: Vec<(RangeId, Vec<u8>)>,
     /// The size of each table's pages, by the table's id.
     pub tables: BTreeMap<u64, u64>,
-    /// Each partition's span, and the ids of its runs.
-    partitions: Vec<(Span, Vec<(u64, u32)>)>,
+    partitions: Vec<SavedPartition>,
+}
+
+/// A partition, with its runs and indexes named by their tables and root blocks.
+#[derive(Serialize, Deserialize)]
+struct SavedPartition {
+    span: Span,
+    runs: Vec<(u64, u32)>,
+    progress: Progress,
+    recent: Vec<Arc<ArchiveFile>>,
+    indexes: Vec<(u64, u32)>,
 }
 
 impl Manifest {
     pub fn new(hash_seed: u64, layout: &Layout, states: &BTreeMap<RangeId, Bytes>) -> Self {
         let runs = layout.partitions().iter().flat_map(|partition| &partition.runs);
-        let list = |it: &Partition| (it.span.clone(), it.runs.iter().map(|run| run.id()).collect());
+        let indexes = layout.partitions().iter().flat_map(|partition| &partition.catalog.indexes);
+        let tables = runs.map(|run| &run.table).chain(indexes.map(|index| &index.table));
+        let list = |Partition { span, runs, catalog, .. }: &Partition| SavedPartition {
+            span: span.clone(),
+            runs: runs.iter().map(|run| run.id()).collect(),
+            progress: catalog.progress.clone(),
+            recent: catalog.recent.clone(),
+            indexes: catalog.indexes.iter().map(|it| (it.table.id(), it.root_block)).collect(),
+        };
         Self {
             hash_seed,
             states: states.iter().map(|(range, state)| (*range, state.to_vec())).collect(),
-            tables: runs.map(|run| (run.table.id(), run.table.bytes)).collect(),
+            tables: tables.map(|table| (table.id(), table.bytes)).collect(),
             partitions: layout.partitions().iter().map(list).collect(),
         }
     }
 
-    /// Opens the runs that it names.
+    /// Opens the runs and indexes that it names.
     pub fn open(self, store: &Arc<Tables>) -> Result<(Layout, BTreeMap<RangeId, Bytes>)> {
         let tables = self.tables.into_iter().map(|(id, bytes)| (id, store.open(id, bytes)));
-        let (tables, mut opened) = (BTreeMap::from_iter(tables), BTreeMap::new());
-        let mut open = |id @ (table, root)| {
-            if let Some(run) = opened.get(&id) {
-                return Ok(Arc::clone(run));
-            }
-            let unknown = || Error::Corrupt("the manifest has a run with no table".into());
-            let run = Run::open(Arc::clone(tables.get(&table).ok_or_else(unknown)?), root)?;
-            opened.insert(id, Arc::clone(&run));
-            Ok(run)
-        };
-        let partitions = self.partitions.into_iter().map(|(span, runs)| {
-            let runs = runs.into_iter().map(&mut open).collect::<Result<_>>()?;
-            Ok(Partition { span, runs, first_batch: 0 })
+        let (tables, (mut runs, mut indexes)) = (BTreeMap::from_iter(tables), Default::default());
+        let partitions = self.partitions.into_iter().map(|saved| {
+            let SavedPartition { span, progress, recent, .. } = saved;
+            let runs = open_each(&saved.runs, &tables, &mut runs, Run::open)?;
+            let indexes = open_each(&saved.indexes, &tables, &mut indexes, IdIndex::open)?;
+            Ok(Partition {
+                span,
+                runs,
+                first_batch: 0,
+                catalog: Catalog { progress, recent, indexes },
+            })
         });
         let layout = Layout::of(partitions.collect::<Result<_>>()?);
         Ok((layout, self.states.into_iter().map(|(range, it)| (range, it.into())).collect()))
     }
+}
+
+/// Opens runs or indexes. Partitions that list the same one share it.
+fn open_each<T>(
+    ids: &[(u64, u32)],
+    tables: &BTreeMap<u64, Arc<Table>>,
+    opened: &mut BTreeMap<(u64, u32), Arc<T>>,
+    open: fn(Arc<Table>, u32) -> Result<Arc<T>>,
+) -> Result<Vec<Arc<T>>> {
+    let shared = |id @ &(table, root): &(u64, u32)| {
+        if !opened.contains_key(id) {
+            let unknown = || Error::Corrupt("the manifest names an unknown table".into());
+            opened.insert(*id, open(Arc::clone(tables.get(&table).ok_or_else(unknown)?), root)?);
+        }
+        Ok(Arc::clone(&opened[id]))
+    };
+    ids.iter().map(shared).collect()
 }

@@ -37,6 +37,10 @@ pub struct Options {
     pub small_snapshot_bytes: usize,
     /// A scan stops after this many rows or entries, so that no query takes long.
     pub scan_step: usize,
+    /// A page in the archive ends once it is this large. A point read there fetches a whole page.
+    pub archive_page_bytes: usize,
+    /// A file in the archive has about this many pages of history, at most.
+    pub archive_file_pages: usize,
 }
 
 impl Options {
@@ -56,6 +60,8 @@ impl Options {
         slack_bytes: 256,
         small_snapshot_bytes: 512,
         scan_step: 100,
+        archive_page_bytes: 256,
+        archive_file_pages: 4,
     };
 
     /// The settings for a server, which take about three quarters of `memory_bytes`. The rest is
@@ -77,6 +83,8 @@ impl Options {
             slack_bytes: 2 << 20,
             small_snapshot_bytes: 512 << 10,
             scan_step: 1 << 16,
+            archive_page_bytes: 64 << 10,
+            archive_file_pages: 256,
         }
     }
 

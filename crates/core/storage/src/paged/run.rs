@@ -9,7 +9,7 @@
 use std::{
     borrow::Cow,
     mem,
-    ops::Range,
+    ops::{Range, RangeInclusive},
     sync::{Arc, OnceLock},
 };
 
@@ -22,6 +22,7 @@ use tally_types::{
 
 use super::{
     Options,
+    archived::ArchivedBlocks,
     filter::Filter,
     key_codec::name,
     page::{Entry, PageWriter},
@@ -150,6 +151,21 @@ impl Run {
     pub fn open(table: Arc<Table>, root_block: u32) -> Result<Arc<Self>> {
         let (summary, sections) = wire::decode(&table.read(root_block, Access::Scan)?)?;
         Ok(Arc::new(Self { summary, sections: Index::new(sections), table, root_block }))
+    }
+
+    /// A run in the archive, with nothing before `first`. It has one section, and no filter.
+    pub fn archived(
+        table: Arc<Table>,
+        kind: Kind,
+        first: Position,
+        times: RangeInclusive<Timestamp>,
+    ) -> Arc<Self> {
+        let ((oldest, newest), highest_id) = (times.into_inner(), u128::MAX);
+        let summary = Summary { kind, oldest, newest, highest_id, forgotten_bytes: 0 };
+        let (index_block, (index, filter)) = (ArchivedBlocks::INDEX, Default::default());
+        let section =
+            Section { first, bytes: 0, highest_id, index_block, filter_block: None, index, filter };
+        Arc::new(Self { summary, sections: Index::new(vec![section]), table, root_block: 0 })
     }
 
     pub fn is_checkpoint(&self) -> bool {

@@ -1,6 +1,6 @@
 //! Reads of spans: audits, listings, checksums, garbage and sizes.
 
-use std::{collections::BTreeMap, ops::ControlFlow};
+use std::{collections::BTreeMap, mem, ops::ControlFlow, sync::Arc};
 
 use tally_types::{Committed, Key, Position, ScanKind, Scanned, Size, Span, Timestamp};
 
@@ -31,8 +31,8 @@ const MAX_OPENED_SECTIONS: usize = 8;
 pub type Flow = ControlFlow<()>;
 
 impl View {
-    /// Offers `visit` each wanted entry in `span`, in order, with the bytes that it takes. Returns
-    /// the position at which `visit` stopped, if it did.
+    /// Offers `visit` each wanted entry in `span` that is on the disk, in order, with the bytes that
+    /// it takes. Returns the position at which `visit` stopped, if it did.
     pub fn walk(
         &self,
         span: &Span,
@@ -41,14 +41,28 @@ impl View {
     ) -> Result<Option<Position>> {
         for (partition, part) in self.layout.within(span) {
             let runs = self.history_runs(partition, None);
-            let mut merge = Merge::open(&runs, &part, wanted)?;
-            while let Some(first) = merge.skip_forgotten()?.peek() {
-                let (bytes, at) = (first.bytes(), first.at());
-                let (key, entry) = merge.decode().expect("it was just seen");
-                if visit(key, entry, bytes).is_break() {
-                    return Ok(Some(Position { key: Key::new(key), at }));
+            if let Some(stop) = walk_runs(&runs, &part, wanted, &mut visit)? {
+                return Ok(Some(stop));
+            }
+        }
+        Ok(None)
+    }
+
+    /// As [`Self::walk`], but with what has been evicted too.
+    fn walk_all(
+        &self,
+        span: &Span,
+        wanted: Wanted,
+        mut visit: impl FnMut(&[u8], Entry, u64) -> Flow,
+    ) -> Result<Option<Position>> {
+        for (partition, mut rest) in self.layout.within(span) {
+            while rest.start < rest.end {
+                let mut runs = self.history_runs(partition, None);
+                let end = self.add_archived_history((partition, &rest), wanted, &mut runs)?;
+                let piece = Span { start: mem::replace(&mut rest.start, end.clone()), end };
+                if let Some(stop) = walk_runs(&runs, &piece, wanted, &mut visit)? {
+                    return Ok(Some(stop));
                 }
-                merge.advance()?;
             }
         }
         Ok(None)
@@ -97,9 +111,10 @@ impl View {
                 return Ok(None);
             }
             let partition = self.layout.find(&from.key, from.at);
-            let end = (&partition.span.end).min(&span.end).clone();
-            let whole_rows = Span { start: from, end: Position::of(end.key.clone()) };
-            let runs = self.runs_as_of(partition, None, at);
+            let part = Span { start: from, end: (&partition.span.end).min(&span.end).clone() };
+            let mut runs = self.runs_as_of(partition, None, at);
+            let end = self.add_archived_as_of((partition, &part), at, &mut runs)?;
+            let whole_rows = Span { end: Position::of(end.key.clone()), ..part };
             let mut merge = Merge::open(&runs, &whole_rows, Wanted::versions_through(at))?;
             while let Some(newest) = merge.skip_forgotten()?.peek() {
                 if is_done(rows) {
@@ -119,7 +134,7 @@ impl View {
     fn list(&self, span: &Span, wanted: Wanted) -> Result<Answer> {
         let (mut versions, mut records, mut bytes) = (Vec::new(), Vec::new(), 0);
         let step = Span { start: span.start.clone(), end: self.end_of_step(span, wanted) };
-        let next = self.walk(&step, wanted, |key, entry, _| {
+        let next = self.walk_all(&step, wanted, |key, entry, _| {
             if bytes >= MAX_LIST_BYTES || versions.len() + records.len() >= self.options.scan_step {
                 return Flow::Break(());
             }
@@ -175,18 +190,19 @@ impl View {
 
     fn checksum(&self, span: &Span, at: Timestamp) -> Result<Answer> {
         let (mut checksum, mut passed) = (Checksum::up_to(at), 0);
-        let next = self.walk(span, Wanted { through: at, ..Wanted::ALL }, |key, entry, _| {
-            if passed >= self.options.scan_step && checksum.may_stop_at(&Key::new(key)) {
-                return Flow::Break(());
-            }
-            passed += 1;
-            match entry.to_change(key) {
-                Change::Version(key, version) => checksum.add_version(&key, &version),
-                Change::Record(key, record) => checksum.add_record(&key, &record),
-                Change::Forget { .. } => {}
-            }
-            Flow::Continue(())
-        })?;
+        let next =
+            self.walk_all(span, Wanted { through: at, ..Wanted::ALL }, |key, entry, _| {
+                if passed >= self.options.scan_step && checksum.may_stop_at(&Key::new(key)) {
+                    return Flow::Break(());
+                }
+                passed += 1;
+                match entry.to_change(key) {
+                    Change::Version(key, version) => checksum.add_version(&key, &version),
+                    Change::Record(key, record) => checksum.add_record(&key, &record),
+                    Change::Forget { .. } => {}
+                }
+                Flow::Continue(())
+            })?;
         Ok(Answer::Scanned { result: checksum.finish(), next })
     }
 
@@ -217,10 +233,33 @@ impl View {
                 Flow::Continue(())
             })?;
         }
+        let mut ids = BTreeMap::new();
+        for (partition, part) in self.layout.within(span) {
+            partition.catalog.indexes.iter().try_for_each(|index| index.weigh(&part, &mut ids))?;
+        }
+        weights.extend(ids);
         weights.sort_by(|a, b| a.0.cmp(&b.0));
         weights.dedup_by(|a, b| a.0 == b.0);
         Ok(summary::size(&weights))
     }
+}
+
+fn walk_runs(
+    runs: &[Arc<Run>],
+    span: &Span,
+    wanted: Wanted,
+    visit: &mut impl FnMut(&[u8], Entry, u64) -> Flow,
+) -> Result<Option<Position>> {
+    let mut merge = Merge::open(runs, span, wanted)?;
+    while let Some(first) = merge.skip_forgotten()?.peek() {
+        let (bytes, at) = (first.bytes(), first.at());
+        let (key, entry) = merge.decode().expect("it was just seen");
+        if visit(key, entry, bytes).is_break() {
+            return Ok(Some(Position { key: Key::new(key), at }));
+        }
+        merge.advance()?;
+    }
+    Ok(None)
 }
 
 /// Adds the positions at which the run's pages begin within `span`, each with the page's size. If

@@ -4,6 +4,9 @@
 //! whatever runs the sender has them in. The first chunk's header says when the sender's epochs
 //! ended, and the receiver of a large span sorts the entries into the same epochs again. So a
 //! replica that was repaired reads its past as cheaply as the others do.
+//!
+//! What has been evicted is not fetched back. Instead, the last chunks carry the span's
+//! [catalog](super::catalog).
 
 use std::sync::Arc;
 
@@ -12,6 +15,7 @@ use serde::{Deserialize, Serialize};
 use tally_types::{Key, Position, Span, Timestamp, is_collected, testhooks::reached, wire};
 
 use super::{
+    catalog::{CatalogPart, CatalogWriter, ImportedCatalog},
     cursor::Wanted,
     page::{Entry, PageReader, PageWriter},
     run::{Kind, Run, RunWriter},
@@ -29,19 +33,34 @@ struct Header {
     is_last: bool,
     /// The newest timestamp of each sealed epoch, in rising order. Only the first chunk has them.
     epoch_ends: Vec<Timestamp>,
+    catalog: Option<CatalogPart>,
+}
+
+/// Where an export goes on.
+#[derive(Serialize, Deserialize)]
+enum Resume {
+    Entries(Position),
+    /// With the catalog's ids from this fingerprint on. Zero is the start of the catalog.
+    Catalog(u128),
 }
 
 /// A chunk whose checksum and format are right.
 pub struct Chunk {
     header: Header,
     page: Bytes,
+    bytes: usize,
 }
 
 impl Chunk {
     pub fn open(chunk: &Bytes) -> Option<Self> {
         let mut contents = chunk::verify_checksum(chunk)?;
         let header = wire::take::<Header>(&mut contents).ok()?;
-        (header.format == CHUNK_FORMAT).then(|| Self { header, page: chunk.slice_ref(contents) })
+        let (page, bytes) = (chunk.slice_ref(contents), chunk.len());
+        (header.format == CHUNK_FORMAT).then_some(Self { header, page, bytes })
+    }
+
+    pub fn catalog(&self) -> Option<&CatalogPart> {
+        self.header.catalog.as_ref()
     }
 
     pub fn for_each(&self, mut take: impl FnMut(&[u8], Entry) -> Result<()>) -> Result<()> {
@@ -54,20 +73,30 @@ impl Chunk {
 
 impl View {
     pub fn export(&self, span: &Span, resume: Option<&[u8]>, max_bytes: usize) -> Result<Answer> {
-        let (start, epoch_ends): (Position, _) = match resume {
+        let (resume, epoch_ends) = match resume {
             Some(resume) => (wire::decode(resume)?, Vec::new()),
-            None => (span.start.clone(), self.epoch_ends(span)),
+            None => (Resume::Entries(span.start.clone()), self.epoch_ends(span)),
         };
         let mut page = PageWriter::default();
-        let next =
-            self.walk(&Span { start, end: span.end.clone() }, Wanted::ALL, |key, it, _| {
-                if page.bytes() >= max_bytes.max(1) {
-                    return Flow::Break(());
-                }
-                page.add(key, it);
-                Flow::Continue(())
-            })?;
-        let header = Header { format: CHUNK_FORMAT, is_last: next.is_none(), epoch_ends };
+        let (next, catalog) = match resume {
+            Resume::Entries(start) => {
+                let rest = Span { start, end: span.end.clone() };
+                let next = self.walk(&rest, Wanted::ALL, |key, entry, _| {
+                    if page.bytes() >= max_bytes.max(1) {
+                        return Flow::Break(());
+                    }
+                    page.add(key, entry);
+                    Flow::Continue(())
+                })?;
+                let catalog = self.layout.has_archived(span).then_some(Resume::Catalog(0));
+                (next.map(Resume::Entries).or(catalog), None)
+            }
+            Resume::Catalog(from) => {
+                let (part, next) = CatalogPart::export(&self.layout, span, from, max_bytes)?;
+                (next.map(Resume::Catalog), Some(part))
+            }
+        };
+        let header = Header { format: CHUNK_FORMAT, is_last: next.is_none(), epoch_ends, catalog };
         let chunk = chunk::with_checksum([&wire::encode(&header), &*page.finish()].concat());
         Ok(Answer::Chunk { chunk, resume: next.map(|next| wire::encode(&next).into()) })
     }
@@ -90,7 +119,7 @@ pub enum Area {
     /// Its chunks, while they are few enough to go through the write buffer.
     Small(Vec<Chunk>),
     Writing(Box<Epochs>),
-    Written(Written),
+    Written(Box<Written>),
 }
 
 impl Default for Area {
@@ -103,6 +132,7 @@ impl Default for Area {
 pub struct Written {
     pub lasting: Vec<Arc<Run>>,
     pub collected: Vec<Arc<Run>>,
+    pub catalog: Option<ImportedCatalog>,
 }
 
 impl Area {
@@ -114,7 +144,7 @@ impl Area {
             Self::Writing(epochs) => epochs.add(&chunk)?,
             Self::Small(chunks) => {
                 chunks.push(chunk);
-                let bytes: usize = chunks.iter().map(|chunk| chunk.page.len()).sum();
+                let bytes: usize = chunks.iter().map(|chunk| chunk.bytes).sum();
                 if bytes > tables.options.small_snapshot_bytes {
                     reached("snapshot staged in the store");
                     let mut epochs = Epochs::new(&chunks[0].header.epoch_ends, tables);
@@ -133,7 +163,7 @@ impl Area {
     /// Makes sure that it is not `Writing`.
     pub fn finish(self) -> Result<Self> {
         match self {
-            Self::Writing(epochs) => epochs.finish().map(Self::Written),
+            Self::Writing(epochs) => Ok(Self::Written(epochs.finish()?.into())),
             done => Ok(done),
         }
     }
@@ -147,6 +177,7 @@ pub struct Epochs {
     histories: Vec<RunWriter>,
     checkpoints: Vec<RunWriter>,
     collected: RunWriter,
+    catalog: CatalogWriter,
     /// The last row, and how many checkpoints, from the oldest, still lack a version of it.
     row: Option<(Key, usize)>,
 }
@@ -160,11 +191,13 @@ impl Epochs {
             histories: (0..=ends.len()).map(|_| writer(Kind::History)).collect(),
             checkpoints: ends.iter().map(|_| writer(Kind::Checkpoint)).collect(),
             collected: writer(Kind::History),
+            catalog: CatalogWriter::new(tables),
             row: None,
         }
     }
 
     fn add(&mut self, chunk: &Chunk) -> Result<()> {
+        self.catalog.add(chunk.catalog())?;
         chunk.for_each(|key, entry| {
             if is_collected(key) {
                 return self.collected.add(key, entry, &mut self.table);
@@ -186,7 +219,7 @@ impl Epochs {
     }
 
     fn finish(self) -> Result<Written> {
-        let Self { mut table, histories, checkpoints, collected, .. } = self;
+        let Self { mut table, histories, checkpoints, collected, catalog, .. } = self;
         let (mut roots, mut checkpoints) = (Vec::new(), checkpoints.into_iter());
         for history in histories {
             for run in [history].into_iter().chain(checkpoints.next()) {
@@ -201,6 +234,10 @@ impl Epochs {
             runs.retain(|run| run.is_checkpoint() || !run.sections.items.is_empty());
             Ok::<_, Error>(runs)
         };
-        Ok(Written { lasting: open(roots)?, collected: open(vec![collected])? })
+        Ok(Written {
+            lasting: open(roots)?,
+            collected: open(vec![collected])?,
+            catalog: catalog.finish()?,
+        })
     }
 }

@@ -1,4 +1,4 @@
-//! Tables: immutable lists of blocks, in a [`BlockStore`] or in memory.
+//! Tables: immutable lists of blocks, in a [`BlockStore`], in memory or in the archive.
 
 use std::{
     borrow::Cow,
@@ -12,7 +12,7 @@ use std::{
 use bytes::Bytes;
 use parking_lot::Mutex;
 
-use super::Options;
+use super::{Options, archived::ArchivedBlocks};
 use crate::Result;
 
 /// What a [`PagedEngine`](super::PagedEngine) needs of a disk: files, checksums, a cache, and one
@@ -103,6 +103,7 @@ impl Drop for Stored {
 enum Blocks {
     Memory(Vec<Bytes>),
     Stored(Stored),
+    Archived(ArchivedBlocks),
 }
 
 /// The blocks of one or more runs.
@@ -113,10 +114,14 @@ pub struct Table {
 }
 
 impl Table {
-    /// Its id in the store; zero if it is in memory.
+    pub fn archived(blocks: ArchivedBlocks) -> Arc<Self> {
+        Arc::new(Self { blocks: Blocks::Archived(blocks), bytes: 0 })
+    }
+
+    /// Its id in the store; zero if it is elsewhere.
     pub fn id(&self) -> u64 {
         match &self.blocks {
-            Blocks::Memory(_) => 0,
+            Blocks::Memory(_) | Blocks::Archived(_) => 0,
             Blocks::Stored(stored) => stored.id,
         }
     }
@@ -125,7 +130,25 @@ impl Table {
         match &self.blocks {
             Blocks::Memory(blocks) => Ok(blocks[block as usize].clone()),
             Blocks::Stored(stored) => stored.tables.store.read(stored.id, block, access),
+            Blocks::Archived(blocks) => blocks.read(block),
         }
+    }
+
+    /// Whether there is memory for one more filter or page index.
+    pub fn has_room(&self) -> bool {
+        let Blocks::Stored(Stored { tables, .. }) = &self.blocks else { return true };
+        tables.resident_bytes.load(Relaxed) < tables.options.resident_bytes
+    }
+
+    /// Puts something that takes `bytes` of that memory in `slot`, unless another thread has.
+    pub fn keep<'a, T>(&self, slot: &'a OnceLock<T>, value: T, bytes: usize) -> &'a T {
+        slot.get_or_init(|| {
+            if let Blocks::Stored(Stored { tables, resident_bytes, .. }) = &self.blocks {
+                tables.resident_bytes.fetch_add(bytes, Relaxed);
+                resident_bytes.fetch_add(bytes, Relaxed);
+            }
+            value
+        })
     }
 
     /// A filter or a page index. The first point read decodes it into `slot`, where it can be used
@@ -141,20 +164,12 @@ impl Table {
         if let Some(decoded) = slot.get() {
             return Ok(Cow::Borrowed(decoded));
         }
-        let Blocks::Stored(Stored { tables, resident_bytes, .. }) = &self.blocks else {
-            let (decoded, _) = decode(&self.read(block, access)?)?;
-            return Ok(Cow::Borrowed(slot.get_or_init(|| decoded)));
-        };
-        let has_room = tables.resident_bytes.load(Relaxed) < tables.options.resident_bytes;
-        if access == Access::Scan || !has_room {
+        if matches!(self.blocks, Blocks::Stored(_)) && (access == Access::Scan || !self.has_room())
+        {
             return Ok(Cow::Owned(decode(&self.read(block, access)?)?.0));
         }
         let (decoded, bytes) = decode(&self.read(block, Access::Scan)?)?;
-        Ok(Cow::Borrowed(slot.get_or_init(|| {
-            tables.resident_bytes.fetch_add(bytes, Relaxed);
-            resident_bytes.fetch_add(bytes, Relaxed);
-            decoded
-        })))
+        Ok(Cow::Borrowed(self.keep(slot, decoded, bytes)))
     }
 }
 

@@ -13,7 +13,7 @@ use super::{
     run::Run,
     table::Access,
 };
-use crate::{Change, Result};
+use crate::{Archive, Change, Result};
 
 /// All data as of the end of some write. Nothing that it can see ever changes.
 #[derive(Clone)]
@@ -24,6 +24,8 @@ pub struct View {
     pub buffers: Vec<Arc<Buffer>>,
     /// The number of the first batch that it cannot see.
     pub next_batch: u64,
+    /// Set only for a query that may wait for it.
+    pub archive: Option<Arc<dyn Archive>>,
 }
 
 impl View {
@@ -73,6 +75,7 @@ impl View {
         }
         !filters.iter().any(|filter| filter.may_contain(hash))
             && self.buffers.iter().all(|buffer| buffer.surely_lacks(hash))
+            && partition.catalog.indexes.iter().all(|index| index.surely_lacks(key))
     }
 
     /// Looks for a record. Nearly always there is none, and the filters say so.
@@ -95,7 +98,7 @@ impl View {
                 return Ok(Some(record));
             }
         }
-        Ok(None)
+        self.archived_record(partition, key)
     }
 
     /// A row as of `at`.
@@ -110,6 +113,12 @@ impl View {
                 false => self.runs_as_of(partition, Some(hash), at),
             };
             versions_in(&runs, &part, hash, Timestamp::ZERO, 1, &mut found)?;
+            if at < partition.catalog.progress.evicted_through {
+                self.add_archived_versions((partition, &part), (0, 1), &mut found)?;
+            }
+            if !found.is_empty() {
+                break;
+            }
         }
         Ok(found.pop().map(|version| version.head).unwrap_or_default())
     }
@@ -126,8 +135,9 @@ impl View {
         let (hash, mut found) = (self.options.hash(key), Vec::new());
         let span = Span { end: Position { key: key.clone(), at: above }, ..row_from(key, at) };
         for (partition, part) in self.layout.within(&span) {
-            let runs = self.history_runs(partition, Some(hash));
+            let (runs, first) = (self.history_runs(partition, Some(hash)), found.len());
             versions_in(&runs, &part, hash, above, limit, &mut found)?;
+            self.add_archived_versions((partition, &part), (first, limit), &mut found)?;
         }
         Ok(found)
     }
@@ -139,11 +149,11 @@ pub fn after(key: &[u8]) -> Position {
 }
 
 /// A row's history from `at` down.
-fn row_from(key: &Key, at: Timestamp) -> Span {
+pub fn row_from(key: &Key, at: Timestamp) -> Span {
     Span { start: Position { key: key.clone(), at }, end: after(key) }
 }
 
-fn record_in(run: &Run, key: &Key) -> Result<Option<Record>> {
+pub fn record_in(run: &Run, key: &Key) -> Result<Option<Record>> {
     let end = Position { key: key.clone(), at: Timestamp::MAX.previous() };
     let span = Span { start: Position::of(key.clone()), end };
     let cursor = Cursor::open(run, &span, Wanted { access: Access::Point, ..Wanted::ALL })?;
@@ -155,7 +165,7 @@ fn record_in(run: &Run, key: &Key) -> Result<Option<Record>> {
 
 /// Adds the versions in `span`, which lies within one row and has none below `from`, until there
 /// are `limit`. A run is read only once the search has come down to its span of time.
-fn versions_in(
+pub fn versions_in(
     runs: &[Arc<Run>],
     span: &Span,
     hash: u64,

@@ -93,7 +93,9 @@ impl From<Error> for Problem {
             Error::Denied(Denial::Unauthenticated) => (StatusCode::UNAUTHORIZED, None),
             Error::Denied(Denial::Forbidden) => (StatusCode::FORBIDDEN, None),
             Error::Overloaded => (StatusCode::TOO_MANY_REQUESTS, None),
-            Error::Unavailable | Error::ClockUncertain => (StatusCode::SERVICE_UNAVAILABLE, None),
+            Error::Unavailable | Error::ClockUncertain | Error::Archive(_) => {
+                (StatusCode::SERVICE_UNAVAILABLE, None)
+            }
             Error::OutcomeUnknown | Error::Unintelligible => (StatusCode::GATEWAY_TIMEOUT, None),
         };
         Self { field, ..Self::new(status, error.code(), &error) }

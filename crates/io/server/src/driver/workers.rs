@@ -8,6 +8,7 @@
 //! | `query` | Look-ups that commits wait for |
 //! | `past` | Historical reads |
 //! | `bulk`, `audit` | Large queries, at a low priority |
+//! | `archive`, `upload` | Whichever queries turn out to need the [archive](super::archive) |
 //!
 //! Their queues have no bound of their own, because the node must never block on a queue. The
 //! node's admission control bounds them, by taking no more work when the disk falls behind.
@@ -16,10 +17,10 @@ use std::{iter, sync::Arc};
 
 use crossbeam_channel::{Receiver, Sender, unbounded};
 use tally_node::{EngineBatch, Fetch, Input, LogBatch};
-use tally_storage::{Engine, Log, Query, Urgency};
+use tally_storage::{Answer, Engine, Log, Query, Urgency};
 
-use super::timed;
-use crate::{inbox::Inbox, process::spawn, store::Store};
+use super::{archive::ArchiveQueues, timed};
+use crate::{Config, inbox::Inbox, process::spawn, store::Store};
 
 /// However few cores there are: on a large store these threads mostly wait for the disk.
 const LOOK_UP_THREADS: usize = 8;
@@ -48,10 +49,12 @@ struct BackgroundQueues {
 struct Worker {
     store: Arc<Store>,
     inbox: Arc<Inbox>,
+    archive: ArchiveQueues,
 }
 
 impl Workers {
-    pub fn start(store: Arc<Store>, inbox: Arc<Inbox>, cores: usize) -> Self {
+    pub fn start(store: Arc<Store>, inbox: Arc<Inbox>, config: &Config) -> Self {
+        let cores = usize::from(config.member().cores);
         let (log, log_queue) = unbounded();
         let (fetches, fetch_queue) = unbounded();
         let (engine, engine_queue) = unbounded();
@@ -64,7 +67,7 @@ impl Workers {
             audits: audits.sender.clone(),
         };
 
-        let worker = Worker { store, inbox };
+        let worker = Worker { archive: ArchiveQueues::start(config, &store, &inbox), store, inbox };
         worker.spawn("log", move |worker| worker.write_log(&log_queue));
         worker.spawn("engine", move |worker| worker.write_engine(&engine_queue, &flush));
         worker.spawn("flush", move |worker| worker.flush_engine(&flush_queue));
@@ -117,7 +120,7 @@ fn send<T>(queue: &Sender<T>, work: T) {
 }
 
 /// Lowers the priority of the calling thread. On Linux, other threads keep theirs.
-fn lower_priority() {
+pub fn lower_priority() {
     if let Err(error) = rustix::process::nice(BULK_NICENESS) {
         tracing::warn!(%error, "audits will compete with commits for the processor");
     }
@@ -191,10 +194,16 @@ impl Worker {
     }
 
     fn answer(&self, queries: Queries) {
-        let answer =
-            |(number, query)| (number, self.store.or_stop(self.store.engine().query(&query)));
-        if !queries.is_empty() {
-            self.inbox.post(Input::Answers(queries.into_iter().map(answer).collect()));
+        let mut answers = Vec::with_capacity(queries.len());
+        for (number, query) in queries {
+            let answer = match self.store.or_stop(self.store.engine().query(&query)) {
+                Answer::NeedsArchive => self.archive.submit(number, query),
+                answer => Some(answer),
+            };
+            answers.extend(answer.map(|answer| (number, answer)));
+        }
+        if !answers.is_empty() {
+            self.inbox.post(Input::Answers(answers));
         }
     }
 }

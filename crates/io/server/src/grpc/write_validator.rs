@@ -76,6 +76,7 @@ fn rejection(failure: Failure) -> Rejection {
         Failure::Overloaded => Rejection::Overloaded(Overload::Downstream),
         Failure::ClockUncertain => Rejection::ClockUncertain,
         Failure::Denied(denial) => Rejection::Denied(denial),
+        Failure::Archive(fault) => Rejection::Archive(fault),
         _ => Rejection::Unavailable,
     }
 }

@@ -237,9 +237,10 @@ impl Workload {
             Ok(Ending::Committed(at)) if wrote => RunOutcome::Committed(*at),
             Ok(Ending::Committed(_)) => RunOutcome::Read,
             Ok(Ending::Declined(receipt)) => RunOutcome::Declined(receipt.timestamp),
-            Ok(_) | Err(Error::Overloaded | Error::Unavailable | Error::ClockUncertain) => {
-                RunOutcome::Failed
-            }
+            Ok(_)
+            | Err(
+                Error::Overloaded | Error::Unavailable | Error::ClockUncertain | Error::Archive(_),
+            ) => RunOutcome::Failed,
             Err(error) if is_expired(error) => RunOutcome::Expired,
             Err(Error::Invalid(invalid)) if invalid.is_too_far_ahead => RunOutcome::TooFarAhead,
             Err(error) => RunOutcome::Anomalous(format!("it was told: {error}")),

@@ -1,0 +1,137 @@
+//! How a range agrees on what is in the archive.
+//!
+//! The leaseholder copies one slice of history at a time, and each takes two log entries:
+//!
+//! 1. It writes a *staged* file, where no reader looks, reads that back, and logs `Stage`. The log
+//!    takes only one file for each slice, whoever else has uploaded it meanwhile.
+//! 2. It *publishes* that file, reads it back again, and logs `Publish`. Only now does the frontier
+//!    move, and may replicas evict the slice.
+//!
+//! So all that is published was named by the log, and nothing is there twice. Whichever leaseholder
+//! finds a staged file finishes the job, and after a split both halves do.
+
+use std::{mem, sync::Arc, time::Duration};
+
+use serde::{Deserialize, Serialize};
+use tally_storage::{ArchiveFile, Frontier, Slice, Write};
+use tally_types::{Span, Timestamp, testhooks::reached};
+
+/// No slice spans two days, since the archive has a folder for each.
+const DAY: Duration = Duration::from_secs(86_400);
+
+/// What a range's log says of the archive.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct ArchiveState {
+    /// All history up to here is published.
+    pub frontier: Frontier,
+    /// The files that are still to be published, each with the range's part of its span.
+    staged: Vec<(Span, Arc<ArchiveFile>)>,
+}
+
+/// A log entry that changes the [`ArchiveState`]. One that no longer fits the state does nothing.
+#[derive(Debug, Serialize, Deserialize)]
+pub enum ArchiveStep {
+    /// Nothing happened in this slice, so it needs no file.
+    Skip(Box<Slice>),
+    /// This file has the next slice of its span.
+    Stage(Arc<ArchiveFile>),
+    /// The staged file with this id is published.
+    Publish(u64),
+    /// The staged file with this id is lost, so its slice must be uploaded again.
+    Withdraw(u64),
+}
+
+/// What a leaseholder should do next.
+#[derive(Debug)]
+pub enum ArchiveTask {
+    /// Upload this slice, or as much of it as fills a file.
+    Upload(Box<Slice>),
+    /// Publish this file.
+    Publish(Arc<ArchiveFile>),
+}
+
+impl ArchiveTask {
+    /// The moment after which the history that it is about happened.
+    pub fn after(&self) -> Timestamp {
+        match self {
+            Self::Upload(slice) => slice.after,
+            Self::Publish(file) => file.slice.after,
+        }
+    }
+}
+
+impl ArchiveState {
+    /// The next task for a range with this span, if any history up to `through` is not published.
+    /// The books `began` before all of it.
+    pub(crate) fn task(
+        &self,
+        span: &Span,
+        began: Timestamp,
+        through: Timestamp,
+    ) -> Option<ArchiveTask> {
+        if let Some((_, file)) = self.staged.first() {
+            return Some(ArchiveTask::Publish(Arc::clone(file)));
+        }
+        let (span, after) = self.frontier.pieces(span).into_iter().min_by_key(|it| it.1)?;
+        let through = through.min(end_of_period(after.max(began).next(), DAY));
+        (after < through).then(|| ArchiveTask::Upload(Box::new(Slice { span, after, through })))
+    }
+
+    /// Returns what the engine must be told.
+    pub(crate) fn apply(&mut self, step: ArchiveStep, span: &Span) -> Vec<Write> {
+        let mut published = Vec::new();
+        match step {
+            ArchiveStep::Skip(slice) if self.is_next(&slice, span) => published.push((slice, None)),
+            ArchiveStep::Stage(file) if self.is_next(&file.slice, span) => {
+                self.staged.push((file.slice.span.clone(), file));
+            }
+            ArchiveStep::Skip(_) | ArchiveStep::Stage(_) => reached("upload overtaken"),
+            ArchiveStep::Publish(id) => {
+                for (span, file) in self.staged.extract_if(.., |(_, file)| file.id == id) {
+                    published.push((Box::new(Slice { span, ..file.slice }), Some(file)));
+                }
+            }
+            ArchiveStep::Withdraw(id) => {
+                reached("staged file withdrawn");
+                self.staged.retain(|(_, file)| file.id != id);
+            }
+        }
+        published.iter().for_each(|(slice, _)| self.frontier.raise(&slice.span, slice.through));
+        published.into_iter().map(|(slice, file)| Write::Archived(slice, file)).collect()
+    }
+
+    /// Whether a slice begins just where the frontier stands, and nothing is staged for it.
+    fn is_next(&self, slice: &Slice, range: &Span) -> bool {
+        slice.span.within(range).as_ref() == Some(&slice.span)
+            && self.frontier.pieces(&slice.span).iter().all(|(_, time)| *time == slice.after)
+            && !self.staged.iter().any(|(staged, _)| staged.overlaps(&slice.span))
+    }
+
+    /// Keeps the left half's share of the state, and returns the right half's.
+    pub(crate) fn split(&mut self, left: &Span, right: &Span) -> Self {
+        let whole = mem::take(self);
+        let share = |half: &Span| {
+            let clip = |(span, file): &(Span, _)| Some((span.within(half)?, Arc::clone(file)));
+            let staged = whole.staged.iter().filter_map(clip).collect();
+            Self { frontier: whole.frontier.within(half), staged }
+        };
+        if !whole.staged.is_empty() {
+            reached("range split with a staged file");
+        }
+        *self = share(left);
+        share(right)
+    }
+
+    pub(crate) fn absorb(&mut self, right: Self, span: &Span) {
+        if right.frontier.highest() != self.frontier.highest() {
+            reached("ranges merged with unequal frontiers");
+        }
+        self.frontier.raise_to(&right.frontier, span);
+        self.staged.extend(right.staged);
+    }
+}
+
+/// The last moment of the period that `time` is in, where periods count from the Unix epoch.
+pub fn end_of_period(time: Timestamp, period: Duration) -> Timestamp {
+    (Timestamp(time.0 - time.0 % period.as_nanos() as u64) + period).previous()
+}

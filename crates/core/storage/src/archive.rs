@@ -1,0 +1,78 @@
+//! The archive: an object store that takes old history off the nodes' disks (tiered storage).
+//!
+//! This is the engine's side of it. What the files look like is up to the [`Archive`]: to the
+//! engine a file is a list of pages, each an encoded [`Changes`](crate::Changes) in order of
+//! position. `tally_range::ArchiveState` tells how a range agrees on its files.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use tally_types::{ArchiveFault, Position, Span, Timestamp};
+
+/// The versions and records of one span that happened in one interval of time. Rows that
+/// [are collected](tally_types::is_collected) never count.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Slice {
+    /// Where they lie.
+    pub span: Span,
+    /// They all happened after this.
+    pub after: Timestamp,
+    /// And none after this.
+    pub through: Timestamp,
+}
+
+/// A file that holds one slice, and may end with a checkpoint.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ArchiveFile {
+    /// A random number that tells it from other uploads of the same slice.
+    pub id: u64,
+    /// What it holds.
+    pub slice: Slice,
+    /// How many pages the slice takes.
+    pub history_pages: u32,
+    /// How many pages follow those. If there are any, they have every row that lies wholly within
+    /// the span, as it stood at the slice's end.
+    pub checkpoint_pages: u32,
+    /// What the archive needs to tell that the file is whole.
+    pub digest: Digest,
+}
+
+/// The size and the checksums of a stored file.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Digest {
+    /// The file's size.
+    pub bytes: u64,
+    /// The checksum of all of it.
+    pub checksum: u64,
+    /// The size of its footer, which has the checksums of its pages.
+    pub footer_bytes: u64,
+    /// The footer's checksum.
+    pub footer_checksum: u64,
+}
+
+/// The result of touching the archive.
+pub type ArchiveResult<T> = Result<T, ArchiveFault>;
+
+/// What the engine needs of an object store. A file is first *staged*, where no reader looks, and
+/// *published* once its range's log has named it. No call returns damaged data.
+pub trait Archive: Send + Sync {
+    /// Stages a file with these pages. The file's own digest is not set yet.
+    fn stage(&self, file: &ArchiveFile, pages: &[Bytes]) -> ArchiveResult<Digest>;
+
+    /// Reads all of a staged file's pages back from the store, and from no cache.
+    fn read_staged(&self, file: &ArchiveFile) -> ArchiveResult<Vec<Bytes>>;
+
+    /// Publishes a staged file unless that has been done, and reads it back to check its digest.
+    /// Returns false if the file is neither staged nor published.
+    fn publish(&self, file: &ArchiveFile) -> ArchiveResult<bool>;
+
+    /// Fails unless the store has something by a published file's name. It asks no cache.
+    fn check_exists(&self, file: &ArchiveFile) -> ArchiveResult<()>;
+
+    /// The position at which each page of a published file begins.
+    fn page_starts(&self, file: &ArchiveFile) -> ArchiveResult<Arc<[Position]>>;
+
+    /// One page of a published file.
+    fn page(&self, file: &ArchiveFile, page: u32) -> ArchiveResult<Bytes>;
+}

@@ -1,0 +1,369 @@
+//! The index of ids: what a node keeps of each record that has left for the archive.
+//!
+//! A *fingerprint* is a key's first 9 bytes, which name its owner, followed by a 40-bit hash of
+//! the whole key. An index is a sorted list of fingerprints, each with a moment that tells which
+//! file has the record. It stores their differences, as in a Golomb-coded set, so an id takes
+//! about seven bytes. A new id matches by chance once in 2^40 times for each archived id of the
+//! same owner, and then costs a needless trip to the archive. An archived id always matches.
+//!
+//! Because the owner comes first, an index can be clipped to a span, apart from the owners at the
+//! span's ends, whose fingerprints it keeps whole. Unlike Bloom filters, indexes can also be
+//! merged, so a look-up goes through a number of them that grows with the logarithm of the history.
+
+use std::{
+    collections::BTreeMap,
+    mem,
+    ops::Range,
+    sync::{Arc, OnceLock},
+};
+
+use serde::{Deserialize, Serialize};
+use tally_types::{Key, Position, Span, Timestamp, rank, wire};
+use xxhash_rust::xxh3::xxh3_64;
+
+use super::{
+    Options,
+    filter::Filter,
+    key_codec::name,
+    table::{Access, Table, TableWriter, Tables},
+};
+use crate::{ArchiveFile, Error, Result};
+
+const OWNER_BYTES: usize = 9;
+const HASH_BITS: u32 = 40;
+
+/// The same on every node, since indexes travel in snapshots. A client that crafts a collision
+/// gains only a trip to the archive, which any old id gives it too.
+#[inline]
+pub fn fingerprint(key: &[u8]) -> u128 {
+    owner(key) << HASH_BITS | u128::from(xxh3_64(key) >> (u64::BITS - HASH_BITS))
+}
+
+#[inline]
+fn owner(key: &[u8]) -> u128 {
+    rank(key) >> (8 * (size_of::<u128>() - OWNER_BYTES))
+}
+
+/// Whether two fingerprints are of one owner. If not, their keys sort as they do.
+pub fn is_same_owner(a: u128, b: u128) -> bool {
+    a >> HASH_BITS == b >> HASH_BITS
+}
+
+/// The fingerprints that keys in `span` can have.
+pub fn fingerprints_in(span: &Span) -> Range<u128> {
+    owner(&span.start.key) << HASH_BITS..(owner(&span.end.key) + 1) << HASH_BITS
+}
+
+/// Where the keys of a fingerprint's owner begin.
+fn owners_start(fingerprint: u128) -> Position {
+    let bytes = (fingerprint >> HASH_BITS).to_be_bytes();
+    Position::of(Key::new(&bytes[bytes.len() - OWNER_BYTES..]))
+}
+
+#[inline]
+fn filter_hash(fingerprint: u128) -> u64 {
+    xxh3_64(&fingerprint.to_le_bytes())
+}
+
+/// A record's fingerprint, and a moment within the slice that holds the record.
+pub type Id = (u128, Timestamp);
+
+/// Encodes ids, which must come in order. Moments are few, so a page has only their numbers.
+#[derive(Default)]
+pub struct IdEncoder {
+    pub page: Vec<u8>,
+    pub moments: Vec<Timestamp>,
+    numbers: BTreeMap<Timestamp, usize>,
+    last: u128,
+}
+
+impl IdEncoder {
+    pub fn add(&mut self, (fingerprint, moment): Id) {
+        let before = if self.page.is_empty() { 0 } else { self.last };
+        assert!(self.last <= fingerprint, "an index is sorted");
+        let number = *self.numbers.entry(moment).or_insert_with(|| {
+            self.moments.push(moment);
+            self.moments.len() - 1
+        });
+        wire::append(&(fingerprint - before, number), &mut self.page);
+        self.last = fingerprint;
+    }
+
+    /// Whether a page that has reached `bytes` can end before `next`. Equal fingerprints stay
+    /// together, so that a look-up reads one page.
+    pub fn is_full_before(&self, next: u128, bytes: usize) -> bool {
+        self.page.len() >= bytes.max(1) && self.last != next
+    }
+}
+
+/// Reads what an [`IdEncoder`] wrote.
+pub fn decode_ids(mut page: &[u8], moments: &[Timestamp]) -> Result<Vec<Id>> {
+    let (mut ids, mut fingerprint) = (Vec::with_capacity(page.len() / 6), 0u128);
+    while !page.is_empty() {
+        let (difference, number): (u128, usize) = wire::take(&mut page)?;
+        fingerprint = fingerprint.wrapping_add(difference);
+        let unknown = || Error::Corrupt("an index of ids names an unknown moment".into());
+        ids.push((fingerprint, *moments.get(number).ok_or_else(unknown)?));
+    }
+    Ok(ids)
+}
+
+/// Each page's first fingerprint, its block and its size.
+type Pages = Vec<(u128, u32, u32)>;
+
+/// Some consecutive pages.
+#[derive(Serialize, Deserialize)]
+struct Section {
+    first: u128,
+    bytes: u64,
+    pages_block: u32,
+    #[serde(skip)]
+    pages: OnceLock<Pages>,
+    /// Made from the pages when first needed, and never stored.
+    #[serde(skip)]
+    filter: OnceLock<Filter>,
+}
+
+#[derive(Default, Serialize, Deserialize)]
+struct Root {
+    files: Vec<Arc<ArchiveFile>>,
+    moments: Vec<Timestamp>,
+    highest_id: u128,
+    sections: Vec<Section>,
+}
+
+/// An index of ids, in a table of its own. It also lists the files whose records those are.
+pub struct IdIndex {
+    root: Root,
+    pub table: Arc<Table>,
+    pub root_block: u32,
+}
+
+impl IdIndex {
+    pub fn open(table: Arc<Table>, root_block: u32) -> Result<Arc<Self>> {
+        let root = wire::decode(&table.read(root_block, Access::Scan)?)?;
+        Ok(Arc::new(Self { root, table, root_block }))
+    }
+
+    pub fn files(&self) -> &[Arc<ArchiveFile>] {
+        &self.root.files
+    }
+
+    /// As a run's [`highest_id`](super::run::Summary::highest_id).
+    pub fn highest_id(&self) -> u128 {
+        self.root.highest_id
+    }
+
+    /// The one section that could have `key`, if there is any.
+    #[inline]
+    fn section_for(&self, key: &[u8], fingerprint: u128) -> Option<&Section> {
+        if rank(name(key)) > self.root.highest_id {
+            return None;
+        }
+        let sections = &self.root.sections;
+        sections[..sections.partition_point(|section| section.first <= fingerprint)].last()
+    }
+
+    /// True only if it does not have `key`, by what is in memory.
+    #[inline]
+    pub fn surely_lacks(&self, key: &[u8]) -> bool {
+        let fingerprint = fingerprint(key);
+        self.section_for(key, fingerprint).is_none_or(|section| {
+            section.filter.get().is_some_and(|it| !it.may_contain(filter_hash(fingerprint)))
+        })
+    }
+
+    /// The moments of all ids that match `key`. Nearly always there is none.
+    pub fn moments_of(&self, key: &[u8]) -> Result<Vec<Timestamp>> {
+        let fingerprint = fingerprint(key);
+        let Some(section) = self.section_for(key, fingerprint) else { return Ok(Vec::new()) };
+        if self.filter(section)?.is_some_and(|it| !it.may_contain(filter_hash(fingerprint))) {
+            return Ok(Vec::new());
+        }
+        let pages = self.pages(section, Access::Point)?;
+        let (_, block, _) = pages[pages.partition_point(|page| page.0 <= fingerprint) - 1];
+        let ids = self.read(block, Access::Point)?.into_iter();
+        Ok(ids.filter(|id| id.0 == fingerprint).map(|(_, moment)| moment).collect())
+    }
+
+    /// A section's filter, unless the memory for filters has run out.
+    fn filter<'a>(&self, section: &'a Section) -> Result<Option<&'a Filter>> {
+        if section.filter.get().is_some() || !self.table.has_room() {
+            return Ok(section.filter.get());
+        }
+        let mut hashes = Vec::new();
+        for (_, block, _) in self.pages(section, Access::Point)?.iter() {
+            hashes.extend(self.read(*block, Access::Scan)?.iter().map(|id| filter_hash(id.0)));
+        }
+        let encoded = Filter::encode(&hashes);
+        Ok(Some(self.table.keep(&section.filter, Filter::decode(&encoded)?, encoded.len())))
+    }
+
+    fn pages<'a>(&self, it: &'a Section, access: Access) -> Result<std::borrow::Cow<'a, Pages>> {
+        self.table.resident(&it.pages, (it.pages_block, access), |block| {
+            let pages: Pages = wire::decode(block)?;
+            let bytes = size_of_val(&pages[..]);
+            Ok((pages, bytes))
+        })
+    }
+
+    fn read(&self, block: u32, access: Access) -> Result<Vec<Id>> {
+        decode_ids(&self.table.read(block, access)?, &self.root.moments)
+    }
+
+    fn sections_in(&self, wanted: &Range<u128>) -> &[Section] {
+        let sections = &self.root.sections[..];
+        &sections[overlapping(sections, |section| section.first, wanted)]
+    }
+
+    /// How much of it `span` uses, to the nearest section.
+    pub fn bytes_in(&self, span: &Span) -> u64 {
+        self.sections_in(&fingerprints_in(span)).iter().map(|section| section.bytes).sum()
+    }
+
+    /// Adds places within `span` at which owners begin, each with the bytes that it stands for.
+    pub fn weigh(&self, span: &Span, weights: &mut BTreeMap<Position, u64>) -> Result<()> {
+        let mut add = |first: u128, bytes: u64| {
+            let start = owners_start(first);
+            if span.contains(&start) {
+                *weights.entry(start).or_default() += bytes;
+            }
+        };
+        let sections = self.sections_in(&fingerprints_in(span));
+        for (place, section) in sections.iter().enumerate() {
+            if place > 0 && place + 1 < sections.len() {
+                add(section.first, section.bytes);
+                continue;
+            }
+            let pages = self.pages(section, Access::Scan)?;
+            pages.iter().for_each(|(first, _, bytes)| add(*first, u64::from(*bytes)));
+        }
+        Ok(())
+    }
+}
+
+/// Of things that each begin at a fingerprint, those that may have any of the wanted.
+fn overlapping<T>(items: &[T], first: impl Fn(&T) -> u128, wanted: &Range<u128>) -> Range<usize> {
+    let end = items.partition_point(|item| first(item) < wanted.end);
+    items.partition_point(|item| first(item) <= wanted.start).saturating_sub(1).min(end)..end
+}
+
+/// The ids that are left to read in one index. Each list has the next of its kind last.
+struct Source<'a> {
+    index: &'a IdIndex,
+    wanted: Range<u128>,
+    sections: &'a [Section],
+    blocks: Vec<u32>,
+    ids: Vec<Id>,
+}
+
+impl Source<'_> {
+    fn peek(&mut self) -> Result<Option<Id>> {
+        while self.ids.is_empty() {
+            if let Some(block) = self.blocks.pop() {
+                self.ids = self.index.read(block, Access::Scan)?;
+                self.ids.retain(|id| self.wanted.contains(&id.0));
+                self.ids.reverse();
+            } else if let Some(section) = self.sections.split_off_first() {
+                let pages = self.index.pages(section, Access::Scan)?;
+                let wanted = &pages[overlapping(&pages, |page| page.0, &self.wanted)];
+                self.blocks = wanted.iter().rev().map(|page| page.1).collect();
+            } else {
+                return Ok(None);
+            }
+        }
+        Ok(self.ids.last().copied())
+    }
+}
+
+/// A k-way merge of parts of indexes, without duplicates.
+pub struct IdMerge<'a>(Vec<Source<'a>>);
+
+impl<'a> IdMerge<'a> {
+    pub fn new(parts: impl IntoIterator<Item = (&'a IdIndex, Range<u128>)>) -> Self {
+        let source = |(index, wanted): (&'a IdIndex, Range<u128>)| {
+            let sections = index.sections_in(&wanted);
+            Source { index, wanted, sections, blocks: Vec::new(), ids: Vec::new() }
+        };
+        Self(parts.into_iter().map(source).collect())
+    }
+
+    pub fn next(&mut self) -> Result<Option<Id>> {
+        let mut first = None::<Id>;
+        for source in &mut self.0 {
+            first = first.into_iter().chain(source.peek()?).min();
+        }
+        self.0.iter_mut().for_each(|source| _ = source.ids.pop_if(|id| Some(*id) == first));
+        Ok(first)
+    }
+}
+
+/// An index in the making.
+pub struct IdIndexWriter {
+    options: Options,
+    table: TableWriter,
+    root: Root,
+    /// The pages of the section in the making. The last is still in `ids`, if that has any.
+    pages: Pages,
+    ids: IdEncoder,
+}
+
+impl IdIndexWriter {
+    pub fn new(tables: &Arc<Tables>) -> Self {
+        let (root, pages, ids) = Default::default();
+        Self { options: tables.options, table: tables.create(), root, pages, ids }
+    }
+
+    /// Lists some more files, and raises the zone map.
+    pub fn cover(&mut self, files: impl IntoIterator<Item = Arc<ArchiveFile>>, highest_id: u128) {
+        self.root.files.extend(files);
+        self.root.highest_id = self.root.highest_id.max(highest_id);
+    }
+
+    /// Adds an id, which must not sort before any that came earlier.
+    pub fn add(&mut self, id: Id) -> Result<()> {
+        if self.ids.is_full_before(id.0, self.options.page_bytes) {
+            self.end_page()?;
+            if self.pages.len() >= self.options.section_pages {
+                self.end_section()?;
+            }
+        }
+        if self.ids.page.is_empty() {
+            self.pages.push((id.0, 0, 0));
+        }
+        self.ids.add(id);
+        Ok(())
+    }
+
+    fn end_page(&mut self) -> Result<()> {
+        let (_, block, bytes) = self.pages.last_mut().expect("one is open");
+        *bytes = self.ids.page.len() as u32;
+        *block = self.table.add(mem::take(&mut self.ids.page).into())?;
+        self.table.page_bytes += u64::from(*bytes);
+        Ok(())
+    }
+
+    fn end_section(&mut self) -> Result<()> {
+        let pages = mem::take(&mut self.pages);
+        self.root.sections.push(Section {
+            first: pages[0].0,
+            bytes: pages.iter().map(|page| u64::from(page.2)).sum(),
+            pages_block: self.table.add(wire::encode(&pages).into())?,
+            pages: OnceLock::new(),
+            filter: OnceLock::new(),
+        });
+        Ok(())
+    }
+
+    pub fn finish(mut self) -> Result<Arc<IdIndex>> {
+        if !self.ids.page.is_empty() {
+            self.end_page()?;
+            self.end_section()?;
+        }
+        self.root.moments = self.ids.moments;
+        self.root.files.sort_by_key(|file| (file.slice.through, file.id));
+        self.root.files.dedup();
+        let root_block = self.table.add(wire::encode(&self.root).into())?;
+        IdIndex::open(self.table.finish()?, root_block)
+    }
+}

@@ -1,0 +1,150 @@
+//! Copying a slice of history to the archive.
+
+use std::{cmp::Reverse, sync::Arc};
+
+use bytes::Bytes;
+use tally_types::{
+    ArchiveFault, Key, Position, Span, is_collected,
+    testhooks::{Bug, planted, reached},
+};
+
+use super::{
+    cursor::{Merge, Wanted},
+    page::{Entry, PageWriter},
+    scan::Flow,
+    view::{View, after},
+};
+use crate::{Answer, ArchiveFile, Digest, Result, Slice};
+
+/// A file's pages, in the making.
+struct Pages {
+    full: Vec<Bytes>,
+    open: PageWriter,
+    page_bytes: usize,
+}
+
+impl Pages {
+    fn add(&mut self, key: &[u8], entry: Entry) {
+        self.open.add(key, entry);
+        if self.open.bytes() >= self.page_bytes {
+            self.end_page();
+        }
+    }
+
+    /// Returns how many pages there now are.
+    fn end_page(&mut self) -> u32 {
+        if self.open.bytes() > 0 {
+            self.full.push(self.open.finish());
+        }
+        self.full.len() as u32
+    }
+}
+
+impl View {
+    /// Stages as much of a slice as fills one file, and checks the copy by reading it back.
+    pub fn upload(&self, id: u64, slice: &Slice) -> Result<Answer> {
+        let (archive, page_bytes) = (self.archive()?, self.options.archive_page_bytes);
+        let mut pages = Pages { full: Vec::new(), open: PageWriter::default(), page_bytes };
+        let end = self.add_history(slice, &mut pages)?;
+        let slice = Slice { span: Span { start: slice.span.start.clone(), end }, ..*slice };
+        let history_pages = pages.end_page();
+        if history_pages == 0 {
+            return Ok(Answer::Uploaded { slice: slice.into(), file: None });
+        }
+        self.check_archive()?;
+        if self.is_checkpoint_due(&slice.span) {
+            self.add_checkpoint(&slice, &mut pages)?;
+        }
+        let (checkpoint_pages, digest) = (pages.end_page() - history_pages, Digest::default());
+        let mut file = ArchiveFile { id, slice, history_pages, checkpoint_pages, digest };
+        file.digest = archive.stage(&file, &pages.full)?;
+        if !planted(Bug::UnverifiedUpload) && archive.read_staged(&file)? != pages.full {
+            reached("upload read back wrong");
+            return Err(ArchiveFault::Damaged.into());
+        }
+        Ok(Answer::Uploaded { slice: file.slice.clone().into(), file: Some(Arc::new(file)) })
+    }
+
+    /// Publishes a staged file, or finds that it is lost.
+    pub fn publish(&self, file: &ArchiveFile) -> Result<Answer> {
+        self.check_archive()?;
+        Ok(Answer::Published(self.archive()?.publish(file)?))
+    }
+
+    /// Fails unless the store has the newest file that this engine knows of. That stops a node
+    /// from archiving to a place of its own: a wrong URL, or a directory that is not mounted.
+    fn check_archive(&self) -> Result<()> {
+        let catalogs = self.layout.partitions().iter().map(|partition| &partition.catalog);
+        let lasts = catalogs.filter_map(|catalog| {
+            let indexed = catalog.indexes.iter().filter_map(|index| index.files().last());
+            indexed.chain(&catalog.recent).next_back()
+        });
+        let Some(newest) = lasts.max_by_key(|file| file.slice.through) else { return Ok(()) };
+        Ok(self.archive()?.check_exists(newest)?)
+    }
+
+    /// Adds the slice's entries until the file is full, and returns where it stopped. That is
+    /// between two keys, unless one row's history would make the file twice too large.
+    fn add_history(&self, slice: &Slice, pages: &mut Pages) -> Result<Position> {
+        let wanted = Wanted { from: slice.after.next(), through: slice.through, ..Wanted::ALL };
+        let (mut last_key, mut end) = (Vec::new(), None);
+        self.walk(&slice.span, wanted, |key, entry, _| {
+            let (filled, is_new_key) = (pages.full.len(), last_key != key);
+            if filled >= self.options.archive_file_pages * if is_new_key { 1 } else { 2 } {
+                reached("slice cut into several files");
+                let start = Position::of(Key::new(key));
+                end = Some(if is_new_key { start } else { Position { at: entry.at(), ..start } });
+                return Flow::Break(());
+            }
+            if !is_collected(key) {
+                key.clone_into(&mut last_key);
+                pages.add(key, entry);
+            }
+            Flow::Continue(())
+        })?;
+        Ok(end.unwrap_or_else(|| slice.span.end.clone()))
+    }
+
+    /// As with epochs, a checkpoint is due once the history since the last is several times as
+    /// large. That bounds both what checkpoints cost, and what a read of the past goes through.
+    fn is_checkpoint_due(&self, span: &Span) -> bool {
+        let Some(start) = whole_rows(span).map(|rows| rows.start) else { return false };
+        let mut files: Vec<_> = (self.layout.find(&start.key, start.at).catalog.files(span))
+            .filter(|file| file.slice.span.contains(&start))
+            .collect();
+        files.sort_by_key(|file| Reverse(file.slice.through));
+        let mut since = 1;
+        for file in files {
+            if file.checkpoint_pages > 0 {
+                return since >= self.options.epoch_ratio * u64::from(file.checkpoint_pages);
+            }
+            since += u64::from(file.history_pages);
+        }
+        true
+    }
+
+    fn add_checkpoint(&self, slice: &Slice, pages: &mut Pages) -> Result<()> {
+        let Some(rows) = whole_rows(&slice.span) else { return Ok(()) };
+        let mut last_row = None::<Vec<u8>>;
+        for (partition, part) in self.layout.within(&rows).filter(|it| !it.0.is_collected()) {
+            let runs = self.runs_as_of(partition, None, slice.through);
+            let mut merge = Merge::open(&runs, &part, Wanted::versions_through(slice.through))?;
+            while let Some(newest) = merge.peek() {
+                // A row that lies in several partitions has its newest version in the first.
+                if last_row.as_deref() != Some(newest.key()) {
+                    newest.key().clone_into(last_row.get_or_insert_default());
+                    pages.add(newest.key(), Entry::head(newest.time(), newest.row()));
+                }
+                merge.skip_row()?;
+            }
+        }
+        Ok(())
+    }
+}
+
+/// What is left of `span` without the rows whose history it cuts.
+pub fn whole_rows(span: &Span) -> Option<Span> {
+    let is_cut = span.start != Position::of(span.start.key.clone());
+    let start = if is_cut { after(&span.start.key) } else { span.start.clone() };
+    Span { start, end: Position::of(span.end.key.clone()) }.within(span)
+}

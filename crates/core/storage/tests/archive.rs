@@ -1,0 +1,274 @@
+//! Engines that move history to the archive must answer as the model does, which keeps it all.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use proptest::{collection::vec, prelude::*};
+use tally_storage::*;
+use tally_types::*;
+
+const ROWS: u64 = 6;
+
+fn key(row: u64, kind: u8, id: &str) -> Key {
+    Key::concat(&[&[1], &row.to_be_bytes(), &[kind], id.as_bytes()])
+}
+
+/// A range, which lives on one of two engines.
+struct Range {
+    span: Span,
+    home: usize,
+    frontier: Frontier,
+}
+
+struct Rig {
+    engines: [MemoryEngine; 2],
+    model: ModelEngine,
+    archive: Arc<MemoryArchive>,
+    ranges: Vec<Range>,
+    /// The position of all that has been written, in order of time.
+    written: Vec<Position>,
+    now: u64,
+    files: u64,
+}
+
+impl Rig {
+    fn new() -> Self {
+        let range = Range { span: Span::of_prefix(1), home: 0, frontier: Frontier::default() };
+        let (engines, model, archive, written) = Default::default();
+        Self { engines, model, archive, ranges: vec![range], written, now: 0, files: 0 }
+    }
+
+    fn range_of(&self, position: &Position) -> &Range {
+        self.ranges.iter().find(|range| range.span.contains(position)).unwrap()
+    }
+
+    fn ask(&self, range: &Range, query: &Query) -> Answer {
+        let (engine, archive) =
+            (&self.engines[range.home], self.archive.clone() as Arc<dyn Archive>);
+        match engine.query(query).unwrap() {
+            Answer::NeedsArchive => engine.query_archive(query, &archive).unwrap(),
+            answer => answer,
+        }
+    }
+
+    /// Low rows are busy, and high ones lie dormant for long spells.
+    fn transfer(&mut self, choice: u64) {
+        self.now += 1;
+        let (row, timestamp) = (u64::from(choice.trailing_zeros()) % ROWS, Timestamp(self.now));
+        let id = key(choice / 64 % ROWS, 0, &format!("{:x}-{}", choice >> 60, self.now));
+        let (attempt, memo) = (Attempt { began: timestamp, incarnation: 1 }, Value::default());
+        let record = Record { timestamp, attempt, outcome: Outcome::Committed, memo };
+        let state =
+            (!choice.is_multiple_of(23)).then(|| Row::new(Value::default(), self.now as i64, 0));
+        let version = Version::new(Head { written: timestamp, row: state }, 1, Some(id.clone()));
+        let leg = Position { key: key(row, 1, ""), at: timestamp };
+        for (position, change) in [
+            (Position::of(id.clone()), Change::Record(id, record)),
+            (leg.clone(), Change::Version(leg.key, version)),
+        ] {
+            let write = [Write::Changes(Changes::encode([change]))];
+            self.engines[self.range_of(&position).home].write(&write).unwrap();
+            self.model.write(&write).unwrap();
+            self.written.push(position);
+        }
+    }
+
+    /// Archives one file's worth of a range, leaving the newest `young` timestamps out.
+    fn archive(&mut self, range: usize, young: u64) {
+        let Range { span, frontier, home } = &self.ranges[range];
+        let (span, after) = frontier.pieces(span).into_iter().min_by_key(|it| it.1).unwrap();
+        let through = Timestamp(self.now.saturating_sub(young)).max(after);
+        self.files += 1;
+        let upload = Query::Upload { id: self.files, slice: Slice { span, after, through }.into() };
+        let Answer::Uploaded { slice, file } = self.ask(&self.ranges[range], &upload) else {
+            panic!()
+        };
+        if let Some(file) = file.clone() {
+            assert_eq!(
+                self.ask(&self.ranges[range], &Query::Publish(file)),
+                Answer::Published(true)
+            );
+        }
+        self.engines[*home].write(&[Write::Archived(slice.clone(), file)]).unwrap();
+        self.ranges[range].frontier.raise(&slice.span, through);
+    }
+
+    /// Cuts at a record, or just below a version, even one that has been evicted.
+    fn split(&mut self, choice: u64) {
+        let Some(item) = self.written.get(choice as usize % self.written.len().max(1)) else {
+            return;
+        };
+        let at = if item.at == Timestamp::MAX { item.at } else { item.at.previous() };
+        let cut = Position { key: item.key.clone(), at };
+        let place = self.ranges.iter().position(|range| range.span.contains(&cut)).unwrap();
+        let left = &mut self.ranges[place];
+        if left.span.start < cut {
+            let span = Span { start: cut.clone(), end: std::mem::replace(&mut left.span.end, cut) };
+            let right = Range { span, home: left.home, frontier: left.frontier.clone() };
+            self.ranges.insert(place + 1, right);
+        }
+    }
+
+    /// As a snapshot does, or else as a merge does.
+    fn move_to(&mut self, range: usize, home: usize, is_staged: bool) {
+        let (Range { span, home: from, .. }, view, staged) =
+            (&self.ranges[range], Handle(1), Handle(2));
+        let (source, target) = (&self.engines[*from], &self.engines[home]);
+        source.write(&[Write::Pin(view)]).unwrap();
+        let (mut chunks, mut next) = (Vec::new(), Some(None));
+        while let Some(resume) = next {
+            let export = Query::Export { view, span: span.clone(), resume, max_bytes: 200 };
+            let Answer::Chunk { chunk, resume } = source.query(&export).unwrap() else { panic!() };
+            chunks.push(chunk);
+            next = resume.map(Some);
+        }
+        source.write(&[Write::Release(view), Write::Clear(span.clone())]).unwrap();
+        if is_staged {
+            for chunk in chunks {
+                assert_eq!(
+                    target.query(&Query::Stage { area: staged, chunk }).unwrap(),
+                    Answer::Staged
+                );
+            }
+            let (range, state, clear) = (RangeId(1), Bytes::new(), span.clone());
+            target.write(&[Write::Install { range, state, clear, staged }]).unwrap();
+        } else {
+            let imports = chunks.into_iter().map(Write::Import);
+            target
+                .write(&Vec::from_iter([Write::Clear(span.clone())].into_iter().chain(imports)))
+                .unwrap();
+        }
+        self.ranges[range].home = home;
+    }
+
+    fn merge(&mut self, right: usize) {
+        self.move_to(right, self.ranges[right - 1].home, false);
+        let Range { span, frontier, .. } = self.ranges.remove(right);
+        let left = &mut self.ranges[right - 1];
+        left.frontier = left.frontier.within(&left.span);
+        left.frontier.raise_to(&frontier, &span);
+        left.span.end = span.end;
+    }
+
+    fn step(&mut self, kind: u8, choice: u64) {
+        let range = (choice >> 8) as usize % self.ranges.len();
+        let home = self.ranges[range].home;
+        match kind {
+            0..8 => (0..8).for_each(|turn| self.transfer(choice.rotate_left(turn * 8))),
+            8..16 => self.archive(range, choice % 20),
+            16..20 => self.engines[home].flush().unwrap(),
+            20 => self.engines[home].crash(|unflushed| unflushed),
+            21 => self.split(choice),
+            22 => self.move_to(range, 1 - home, true),
+            23 if range > 0 => self.merge(range),
+            _ => self.compare(Timestamp(choice % (self.now + 1)), choice >> 32),
+        }
+    }
+
+    /// All of a scan, a page at a time.
+    fn scan(
+        span: &Span,
+        at: Timestamp,
+        kind: ScanKind,
+        ask: impl Fn(&Query) -> Answer,
+    ) -> Vec<String> {
+        let (mut found, mut sum, mut start) = (Vec::new(), 0u64, Some(span.start.clone()));
+        while let Some(from) = start {
+            let span = Span { start: from, end: span.end.clone() };
+            let Answer::Scanned { result, next } = ask(&Query::Scan { span, at, kind }) else {
+                panic!()
+            };
+            match result {
+                Scanned::Rows(all) => found.extend(all.iter().map(|it| format!("{it:?}"))),
+                Scanned::Versions(all) => found.extend(all.iter().map(|it| format!("{it:?}"))),
+                Scanned::Records(all) => found.extend(all.iter().map(|it| format!("{it:?}"))),
+                Scanned::Checksum(part) => sum = sum.wrapping_add(part),
+                other => panic!("{other:?}"),
+            }
+            start = next;
+        }
+        found.push(sum.to_string());
+        found
+    }
+
+    fn compare(&self, at: Timestamp, choice: u64) {
+        let model = |query: &Query| self.model.query(query).unwrap();
+        for key in (0..ROWS).map(|row| key(row, 1, "")) {
+            let range = self.range_of(&Position { key: key.clone(), at });
+            let above = if range.span.end.key == key { range.span.end.at } else { Timestamp::ZERO };
+            let history = |limit| Query::History { key: key.clone(), at, above, limit };
+            for query in
+                [history(1), history(4), history(999), Query::HeadAt { key: key.clone(), at }]
+            {
+                assert_eq!(self.ask(range, &query), model(&query), "{query:?}");
+            }
+            let (range, now) = (self.range_of(&Position::of(key.clone())), Query::Head(key));
+            assert_eq!(self.engines[range.home].query(&now).unwrap(), model(&now));
+        }
+        let after = Timestamp(choice % (at.0 + 1));
+        let kinds = [
+            ScanKind::Rows(2),
+            ScanKind::Versions(after),
+            ScanKind::Records(after),
+            ScanKind::Checksum,
+        ];
+        for (range, kind) in self.ranges.iter().flat_map(|range| kinds.map(|kind| (range, kind))) {
+            let found = Self::scan(&range.span, at, kind, |query| self.ask(range, query));
+            assert_eq!(found, Self::scan(&range.span, at, kind, model), "{kind:?} at {at}");
+        }
+    }
+
+    /// Every old id is known, and no new one needs the archive.
+    fn compare_ids(&self) {
+        for position in self.written.iter().filter(|position| position.at == Timestamp::MAX) {
+            let (range, old) = (self.range_of(position), Query::Record(position.key.clone()));
+            assert_eq!(self.ask(range, &old), self.model.query(&old).unwrap());
+            assert!(!self.engines[range.home].record_filter().is_absent(&position.key));
+            let new = Key::concat(&[&position.key, b"+"]);
+            let engine = &self.engines[self.range_of(&Position::of(new.clone())).home];
+            assert_eq!(engine.query(&Query::Record(new)).unwrap(), Answer::Record(None));
+        }
+    }
+}
+
+proptest! {
+    #[test]
+    fn answers_stay_the_same_through_splits_moves_and_merges(
+        steps in vec((0..27u8, any::<u64>()), 20..300),
+    ) {
+        let mut rig = Rig::new();
+        steps.into_iter().for_each(|(kind, choice)| rig.step(kind, choice));
+        (0..=rig.now).step_by(13).for_each(|at| rig.compare(Timestamp(at), at * 31));
+        rig.compare_ids();
+    }
+}
+
+#[test]
+fn only_rows_and_fingerprints_stay_and_what_has_gone_is_an_error_while_the_archive_is_down() {
+    const TRANSFERS: u64 = 4000;
+    let mut rig = Rig::new();
+    for number in 0..TRANSFERS {
+        rig.transfer(number.wrapping_mul(0x9e37_79b9_7f4a_7c15));
+        while number % 100 == 99
+            && rig.ranges[0].frontier.pieces(&rig.ranges[0].span)
+                != [(Span::of_prefix(1), Timestamp(rig.now))]
+        {
+            rig.archive(0, 0);
+        }
+    }
+    (0..9).for_each(|_| rig.engines[0].flush().unwrap());
+    let range = &rig.ranges[0];
+    let Answer::Size(size) = rig.ask(range, &Query::Measure(range.span.clone())) else { panic!() };
+    assert!((5 * TRANSFERS..8 * TRANSFERS).contains(&size.bytes), "{size:?}");
+
+    rig.archive.set_health(ArchiveHealth::Down);
+    let (row, now, past) = (key(0, 1, ""), Timestamp(rig.now), Timestamp(500));
+    let audit = |at| Query::Scan { span: range.span.clone(), at, kind: ScanKind::Sum };
+    for query in [audit(now), Query::Head(row.clone()), Query::Record(key(0, 0, "0-new"))] {
+        assert_eq!(rig.ask(range, &query), rig.model.query(&query).unwrap());
+    }
+    let old_id = Query::Record(rig.written[0].key.clone());
+    for query in [audit(past), Query::HeadAt { key: row, at: past }, old_id] {
+        assert_eq!(rig.ask(range, &query), Answer::ArchiveFailed(ArchiveFault::Unreachable));
+    }
+}

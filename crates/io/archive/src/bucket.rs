@@ -1,0 +1,94 @@
+//! A place for files, which is named by a URL. Backups are kept in one too.
+
+use std::{fs, io, path::PathBuf, sync::Arc};
+
+use bytes::Bytes;
+use object_store::{
+    ObjectStore, ObjectStoreExt,
+    aws::{AmazonS3Builder, AmazonS3ConfigKey},
+    local::LocalFileSystem,
+    path::Path,
+    prefix::PrefixStore,
+};
+
+use crate::{Error, Result};
+
+/// A directory, or a prefix in an S3 bucket.
+pub struct Bucket {
+    /// For reading. Write through the bucket's own methods, which also sync.
+    pub store: Arc<dyn ObjectStore>,
+    /// Set if it is a directory, whose files the library does not sync.
+    pub directory: Option<PathBuf>,
+}
+
+impl Bucket {
+    /// Takes a path, `file:///path` or `s3://bucket/prefix`. S3's settings come from the usual
+    /// `AWS_` variables. A directory need not exist until something is written.
+    pub fn open(url: &str) -> Result<Self> {
+        let path = match url.split_once("://") {
+            None => url,
+            Some(("file", path)) => path,
+            Some(("s3", place)) => {
+                let (bucket, prefix) = place.split_once('/').unwrap_or((place, ""));
+                let mut s3 = AmazonS3Builder::from_env().with_bucket_name(bucket);
+                let endpoint = s3.get_config_value(&AmazonS3ConfigKey::Endpoint);
+                if endpoint.is_some_and(|endpoint| endpoint.starts_with("http://")) {
+                    s3 = s3.with_allow_http(true);
+                }
+                let store = Arc::new(PrefixStore::new(s3.build()?, prefix));
+                return Ok(Self { store, directory: None });
+            }
+            Some(_) => return Err(Error::Url(url.into())),
+        };
+        let directory = resolve(std::path::absolute(path)?);
+        let prefix = Path::from_absolute_path(&directory).or(Err(Error::Url(url.into())))?;
+        let store = PrefixStore::new(LocalFileSystem::new(), prefix);
+        Ok(Self { store: Arc::new(store), directory: Some(directory) })
+    }
+
+    /// All of a file, if it exists.
+    pub async fn get(&self, name: &Path) -> Result<Option<Bytes>> {
+        match self.store.get(name).await {
+            Err(object_store::Error::NotFound { .. }) => Ok(None),
+            found => Ok(Some(found?.bytes().await?)),
+        }
+    }
+
+    /// Returns once the file would survive a loss of power.
+    pub async fn put(&self, name: &Path, bytes: Bytes) -> Result<()> {
+        self.store.put(name, bytes.into()).await?;
+        self.sync(name).await
+    }
+
+    /// Makes sure that a file, which exists, would survive a loss of power.
+    pub(crate) async fn sync(&self, name: &Path) -> Result<()> {
+        let Some(directory) = &self.directory else { return Ok(()) };
+        let file = directory.join(name.as_ref());
+        let sync = move || {
+            // Any folder above it may be new too. One that cannot be read is not.
+            file.ancestors().try_for_each(|path| match fs::File::open(path) {
+                Err(error) if error.kind() == io::ErrorKind::PermissionDenied => Ok(()),
+                opened => opened?.sync_all().or_else(|error| match error.kind() {
+                    io::ErrorKind::InvalidInput if path != file => Ok(()),
+                    _ => Err(error),
+                }),
+            })
+        };
+        Ok(tokio::task::spawn_blocking(sync).await.map_err(io::Error::from)??)
+    }
+}
+
+/// Gets rid of `..` in the part of a path that exists, since the library refuses it.
+fn resolve(path: PathBuf) -> PathBuf {
+    let mut real = path.ancestors().filter_map(|start| {
+        Some(
+            start
+                .canonicalize()
+                .ok()?
+                .components()
+                .chain(path.strip_prefix(start).ok()?.components())
+                .collect(),
+        )
+    });
+    real.next().unwrap_or_else(|| path.clone())
+}

@@ -1,0 +1,158 @@
+//! One Parquet file, with a checksum for each of its row groups.
+
+use std::{io::Cursor, ops::Range, sync::Arc};
+
+use bytes::Bytes;
+use parquet::{
+    errors::ParquetError,
+    file::{
+        FOOTER_SIZE,
+        metadata::{KeyValue, ParquetMetaData, ParquetMetaDataReader},
+        reader::{ChunkReader, Length},
+        writer::SerializedFileWriter,
+    },
+    schema::parser::parse_message_type,
+};
+use serde::{Deserialize, Serialize};
+use tally_storage::{ArchiveFile, Change, Changes, Digest};
+use tally_types::{Position, wire};
+use xxhash_rust::xxh3::xxh3_64;
+
+use crate::{
+    Error, Result,
+    columns::{Columns, SCHEMA, properties},
+    rows::position,
+};
+
+/// The key, in the footer's metadata, of a list of [`Group`]s. Another format needs another key.
+const GROUPS: &str = "tallydb.groups.1";
+
+/// What the footer says of a row group, beyond what Parquet does.
+#[derive(Serialize, Deserialize)]
+struct Group {
+    first: Position,
+    bytes: Range<u64>,
+    checksum: u64,
+}
+
+/// Makes a file of the engine's pages.
+pub fn encode(file: &ArchiveFile, pages: &[Bytes]) -> Result<(Bytes, Digest)> {
+    let schema = Arc::new(parse_message_type(SCHEMA)?);
+    let mut writer = SerializedFileWriter::new(Vec::new(), schema, Arc::new(properties()))?;
+    let mut groups = Vec::new();
+    for (number, page) in (0..).zip(pages) {
+        let changes = Change::decode_all(page.clone()).expect("the engine has just encoded it");
+        let part = if number < file.history_pages { "history" } else { "checkpoint" };
+        let start = writer.bytes_written();
+        let mut group = writer.next_row_group()?;
+        Columns::of(&changes, part).write(&mut group)?;
+        group.close()?;
+        writer.flush()?;
+        let (bytes, checksum) =
+            (start as u64..writer.bytes_written() as u64, xxh3_64(&writer.inner()[start..]));
+        groups.push(Group { first: position(&changes[0]), bytes, checksum });
+    }
+    let footer_start = writer.bytes_written();
+    for (key, value) in [
+        (GROUPS, hex::encode(wire::encode(&groups))),
+        ("tallydb.after", file.slice.after.to_string()),
+        ("tallydb.through", file.slice.through.to_string()),
+    ] {
+        writer.append_key_value_metadata(KeyValue::new(key.into(), value));
+    }
+    let bytes = Bytes::from(writer.into_inner()?);
+    let footer = &bytes[footer_start..];
+    let digest = Digest {
+        bytes: bytes.len() as u64,
+        checksum: xxh3_64(&bytes),
+        footer_bytes: footer.len() as u64,
+        footer_checksum: xxh3_64(footer),
+    };
+    Ok((bytes, digest))
+}
+
+/// Fails unless `bytes` have this checksum.
+pub fn check(bytes: &[u8], checksum: u64) -> Result<()> {
+    if xxh3_64(bytes) == checksum { Ok(()) } else { Err(Error::Damaged("a checksum is wrong")) }
+}
+
+/// The end of a file, which says where everything is.
+pub struct Footer {
+    metadata: ParquetMetaData,
+    /// Where each row group lies in the file, and its checksum.
+    groups: Vec<(Range<u64>, u64)>,
+    /// The position at which each begins.
+    pub starts: Arc<[Position]>,
+}
+
+impl Footer {
+    /// Where it lies in its file.
+    pub fn bytes(digest: &Digest) -> Range<u64> {
+        digest.bytes - digest.footer_bytes..digest.bytes
+    }
+
+    pub fn decode(bytes: &[u8], digest: &Digest) -> Result<Self> {
+        check(bytes, digest.footer_checksum)?;
+        let metadata = ParquetMetaDataReader::decode_metadata(&bytes[..bytes.len() - FOOTER_SIZE])?;
+        let mut pairs = metadata.file_metadata().key_value_metadata().into_iter().flatten();
+        let groups = pairs.find(|pair| pair.key == GROUPS).and_then(|pair| {
+            wire::decode::<Vec<Group>>(&hex::decode(pair.value.as_ref()?).ok()?).ok()
+        });
+        let groups = groups.ok_or(Error::Damaged("its format is unknown"))?.into_iter();
+        let (starts, groups): (Vec<_>, _) =
+            groups.map(|group| (group.first, (group.bytes, group.checksum))).unzip();
+        Ok(Self { metadata, groups, starts: starts.into() })
+    }
+
+    /// About how much memory it takes.
+    pub fn memory(&self) -> usize {
+        self.metadata.memory_size()
+    }
+
+    /// Where a row group lies in the file.
+    pub fn group_bytes(&self, group: usize) -> Range<u64> {
+        self.groups[group].0.clone()
+    }
+
+    /// Turns those bytes back into the engine's page.
+    pub fn decode_group(&self, group: usize, bytes: Bytes) -> Result<Bytes> {
+        let (Range { start, .. }, checksum) = self.groups[group];
+        check(&bytes, checksum)?;
+        let fragment = Arc::new(Fragment { start, bytes });
+        let columns = Columns::read(self.metadata.row_group(group), &fragment)?;
+        Ok(Changes::encode(columns.changes().ok_or(Error::Damaged("a row makes no sense"))?))
+    }
+}
+
+/// The part of a file that has been fetched.
+struct Fragment {
+    start: u64,
+    bytes: Bytes,
+}
+
+impl Fragment {
+    fn rest(&self, start: u64, at_least: usize) -> parquet::errors::Result<Bytes> {
+        let skipped = start.checked_sub(self.start).map(|skipped| skipped as usize);
+        let skipped = skipped.filter(|skipped| skipped + at_least <= self.bytes.len());
+        let outside = || ParquetError::EOF("a column lies outside its row group".into());
+        Ok(self.bytes.slice(skipped.ok_or_else(outside)?..))
+    }
+}
+
+impl Length for Fragment {
+    fn len(&self) -> u64 {
+        self.start + self.bytes.len() as u64
+    }
+}
+
+impl ChunkReader for Fragment {
+    type T = Cursor<Bytes>;
+
+    fn get_read(&self, start: u64) -> parquet::errors::Result<Self::T> {
+        self.rest(start, 0).map(Cursor::new)
+    }
+
+    fn get_bytes(&self, start: u64, length: usize) -> parquet::errors::Result<Bytes> {
+        Ok(self.rest(start, length)?.slice(..length))
+    }
+}

@@ -1,0 +1,211 @@
+//! The files' names, their way from staged to published, and a cache of what has been read.
+
+use std::{
+    ops::Range,
+    sync::Arc,
+    time::{Duration, Instant},
+};
+
+use bytes::Bytes;
+use chrono::DateTime;
+use object_store::{ObjectStoreExt, path::Path};
+use parking_lot::Mutex;
+use quick_cache::{Weighter, sync::Cache};
+use tally_storage::{Archive, ArchiveFile, ArchiveResult, Digest};
+use tally_types::{ArchiveFault, Position};
+use tokio::runtime::Handle;
+
+use crate::{
+    Bucket, Error, Result,
+    file::{self, Footer},
+};
+
+/// A caller is waiting, and should hear what is wrong before its own deadline.
+const READ_TIMEOUT: Duration = Duration::from_secs(2);
+/// For work on a whole file.
+const WRITE_TIMEOUT: Duration = Duration::from_secs(120);
+const WARN_EVERY: Duration = Duration::from_secs(1);
+
+/// An [`Archive`] of Parquet files. Its methods block, so call them on threads of their own.
+pub struct ParquetArchive {
+    bucket: Bucket,
+    /// The cluster's own folder in the bucket.
+    folder: Path,
+    runtime: Handle,
+    footers: Cache<u64, Arc<Footer>, BySize>,
+    pages: Cache<(u64, u32), Bytes, BySize>,
+    /// When a failure was last logged.
+    warned: Mutex<Option<Instant>>,
+}
+
+#[derive(Clone)]
+struct BySize;
+
+impl Weighter<u64, Arc<Footer>> for BySize {
+    fn weight(&self, _: &u64, footer: &Arc<Footer>) -> u64 {
+        footer.memory() as u64
+    }
+}
+
+impl Weighter<(u64, u32), Bytes> for BySize {
+    fn weight(&self, _: &(u64, u32), page: &Bytes) -> u64 {
+        page.len() as u64
+    }
+}
+
+impl ParquetArchive {
+    /// One cluster's archive. The store's futures run on `runtime`, which needs a worker thread.
+    pub fn new(bucket: Bucket, cluster: &str, cache_bytes: usize, runtime: Handle) -> Self {
+        let is_plain = |it: char| it.is_ascii_alphanumeric() || "-_".contains(it);
+        let folder = Path::from(cluster.replace(|it| !is_plain(it), "_"));
+        // The expected number of items decides how many shards a cache has, and no item may be
+        // larger than a shard.
+        let half = cache_bytes as u64 / 2;
+        let (footers, pages) =
+            (Cache::with_weighter(32, half, BySize), Cache::with_weighter(256, half, BySize));
+        Self { bucket, folder, runtime, footers, pages, warned: Mutex::default() }
+    }
+
+    fn staged(&self, file: &ArchiveFile) -> Path {
+        Path::from(format!("{}/staging/{:016x}.parquet", self.folder, file.id))
+    }
+
+    fn published(&self, file: &ArchiveFile) -> Path {
+        let (id, through) = (file.id, file.slice.through);
+        let date = DateTime::from_timestamp_nanos(through.0 as i64).date_naive();
+        Path::from(format!("{}/history/date={date}/{through}-{id:016x}.parquet", self.folder))
+    }
+
+    fn wait<T>(&self, limit: Duration, work: impl Future<Output = Result<T>>) -> Result<T> {
+        let limited = async { tokio::time::timeout(limit, work).await };
+        self.runtime.block_on(limited).unwrap_or(Err(Error::Timeout))
+    }
+
+    /// All of a file, checked, if it exists.
+    fn get(&self, name: &Path, digest: &Digest) -> Result<Option<Bytes>> {
+        let found = self.wait(WRITE_TIMEOUT, self.bucket.get(name))?;
+        found.iter().try_for_each(|bytes| file::check(bytes, digest.checksum))?;
+        Ok(found)
+    }
+
+    fn get_range(&self, file: &ArchiveFile, range: Range<u64>) -> Result<Bytes> {
+        let (name, store) = (self.published(file), &self.bucket.store);
+        self.wait(READ_TIMEOUT, async {
+            match store.get_range(&name, range).await {
+                // The store's own complaint of a range that lies beyond the end has no type.
+                Err(_) if store.head(&name).await?.size != file.digest.bytes => {
+                    Err(Error::Damaged("it has the wrong size"))
+                }
+                result => Ok(result?),
+            }
+        })
+    }
+
+    fn footer(&self, file: &ArchiveFile) -> Result<Arc<Footer>> {
+        if let Some(footer) = self.footers.get(&file.id) {
+            return Ok(footer);
+        }
+        let bytes = self.get_range(file, Footer::bytes(&file.digest))?;
+        let footer = Arc::new(Footer::decode(&bytes, &file.digest)?);
+        self.footers.insert(file.id, Arc::clone(&footer));
+        Ok(footer)
+    }
+
+    /// Both halves of a split may do this at once, on different nodes. Only a copy of the staged
+    /// file is ever published, so whoever finds neither, in that order, knows that it is lost.
+    fn try_to_publish(&self, file: &ArchiveFile) -> Result<bool> {
+        let (staged, published, store) =
+            (self.staged(file), self.published(file), &self.bucket.store);
+        match self.get(&staged, &file.digest) {
+            // In a directory the copy is a hard link, so it never replaces a synced file with one
+            // that is not.
+            Ok(Some(_)) => self.unless_gone(store.copy(&staged, &published))?,
+            Ok(None) => {}
+            Err(Error::Damaged(problem)) => {
+                tracing::warn!(file = %staged, problem, "discarding a damaged upload");
+                self.unless_gone(store.delete(&staged))?;
+            }
+            Err(error) => return Err(error),
+        }
+        if self.get(&published, &file.digest)?.is_none() {
+            return Ok(false);
+        }
+        self.wait(WRITE_TIMEOUT, self.bucket.sync(&published))?;
+        self.unless_gone(store.delete(&staged))?;
+        Ok(true)
+    }
+
+    /// Does something with a file that another node may have deleted.
+    fn unless_gone(&self, work: impl Future<Output = object_store::Result<()>>) -> Result<()> {
+        match self.wait(WRITE_TIMEOUT, async { Ok(work.await?) }) {
+            Err(Error::Store(object_store::Error::NotFound { .. })) => Ok(()),
+            result => result,
+        }
+    }
+
+    /// Does some work on a file. If that fails, logs why, and says only which kind of fault it is.
+    fn judged<T>(&self, name: &Path, work: impl FnOnce() -> Result<T>) -> ArchiveResult<T> {
+        work().map_err(|error| {
+            let mut warned = self.warned.lock();
+            if warned.is_none_or(|last| last.elapsed() >= WARN_EVERY) {
+                *warned = Some(Instant::now());
+                tracing::warn!(file = %name, %error, "the archive failed");
+            }
+            match error {
+                Error::Damaged(_)
+                | Error::Parquet(_)
+                | Error::Store(object_store::Error::NotFound { .. }) => ArchiveFault::Damaged,
+                _ => ArchiveFault::Unreachable,
+            }
+        })
+    }
+}
+
+impl Archive for ParquetArchive {
+    fn stage(&self, file: &ArchiveFile, pages: &[Bytes]) -> ArchiveResult<Digest> {
+        let name = self.staged(file);
+        self.judged(&name, || {
+            let (bytes, digest) = file::encode(file, pages)?;
+            self.wait(WRITE_TIMEOUT, self.bucket.put(&name, bytes))?;
+            Ok(digest)
+        })
+    }
+
+    fn read_staged(&self, file: &ArchiveFile) -> ArchiveResult<Vec<Bytes>> {
+        let name = self.staged(file);
+        self.judged(&name, || {
+            let bytes = self.get(&name, &file.digest)?.ok_or(Error::Damaged("it has gone"))?;
+            let part = |range: Range<u64>| bytes.slice(range.start as usize..range.end as usize);
+            let footer = Footer::decode(&part(Footer::bytes(&file.digest)), &file.digest)?;
+            let page = |group| footer.decode_group(group, part(footer.group_bytes(group)));
+            (0..footer.starts.len()).map(page).collect()
+        })
+    }
+
+    fn publish(&self, file: &ArchiveFile) -> ArchiveResult<bool> {
+        self.judged(&self.published(file), || self.try_to_publish(file))
+    }
+
+    fn check_exists(&self, file: &ArchiveFile) -> ArchiveResult<()> {
+        let name = self.published(file);
+        let head = async { Ok(self.bucket.store.head(&name).await.map(drop)?) };
+        self.judged(&name, || self.wait(WRITE_TIMEOUT, head))
+    }
+
+    fn page_starts(&self, file: &ArchiveFile) -> ArchiveResult<Arc<[Position]>> {
+        self.judged(&self.published(file), || Ok(Arc::clone(&self.footer(file)?.starts)))
+    }
+
+    fn page(&self, file: &ArchiveFile, number: u32) -> ArchiveResult<Bytes> {
+        if let Some(page) = self.pages.get(&(file.id, number)) {
+            return Ok(page);
+        }
+        self.judged(&self.published(file), || {
+            let (footer, group) = (self.footer(file)?, number as usize);
+            let page =
+                footer.decode_group(group, self.get_range(file, footer.group_bytes(group))?)?;
+            self.pages.insert((file.id, number), page.clone());
+            Ok(page)
+        })
+    }
+}

@@ -1,0 +1,162 @@
+//! Files give back just what they were given, or else an error.
+
+use std::{
+    collections::BTreeMap,
+    fs,
+    path::{Path, PathBuf},
+};
+
+use bytes::Bytes;
+use proptest::{collection::vec, option, prelude::*, sample::select};
+use tally_archive::{Bucket, ParquetArchive};
+use tally_ledger::{AccountId, keys};
+use tally_storage::{Archive, ArchiveFile, Change, Changes, Digest, Slice};
+use tally_types::*;
+use tokio::runtime::Runtime;
+
+struct Fixture {
+    dir: tempfile::TempDir,
+    runtime: Runtime,
+}
+
+impl Fixture {
+    fn new() -> Self {
+        let mut runtime = tokio::runtime::Builder::new_multi_thread();
+        let runtime = runtime.worker_threads(1).enable_all().build().unwrap();
+        Self { dir: tempfile::tempdir().unwrap(), runtime }
+    }
+
+    /// As another node would see it, with nothing in its cache.
+    fn archive(&self) -> ParquetArchive {
+        let bucket = Bucket::open(self.dir.path().to_str().unwrap()).unwrap();
+        ParquetArchive::new(bucket, "my books", 1 << 20, self.runtime.handle().clone())
+    }
+
+    fn stage(&self, pages: &[Bytes]) -> ArchiveFile {
+        let (after, through) = (Timestamp::ZERO, Timestamp(1_800_000_000_000_000_000));
+        let slice = Slice { span: Span::of_schemas(), after, through };
+        let (history_pages, digest) = (pages.len() as u32, Digest::default());
+        let file = ArchiveFile { id: 7, slice, history_pages, checkpoint_pages: 0, digest };
+        ArchiveFile { digest: self.archive().stage(&file, pages).unwrap(), ..file }
+    }
+
+    fn staged(&self) -> PathBuf {
+        self.dir.path().join("my_books/staging/0000000000000007.parquet")
+    }
+
+    fn published(&self) -> PathBuf {
+        let name = "my_books/history/date=2027-01-15/1800000000000000000-0000000000000007.parquet";
+        self.dir.path().join(name)
+    }
+}
+
+/// So few that records, causes and timestamps often meet.
+fn key() -> impl Strategy<Value = Key> {
+    let owner = || select(vec![0, 1, u64::MAX]).prop_map(AccountId);
+    let record =
+        (owner(), select(vec![&b"a"[..], b"", b"\xfe", "é".as_bytes()]), option::of(0..5u8));
+    prop_oneof![
+        4 => record.prop_map(|(payer, id, step)| keys::join_record(payer, id, step)),
+        3 => owner().prop_map(keys::account),
+        1 => vec(any::<u8>(), 0..12).prop_map(|key| Key::new(&key)),
+    ]
+}
+
+fn change() -> impl Strategy<Value = (Position, Change)> {
+    let time = || prop_oneof![4 => 1..3u64, 1 => 0..u64::MAX].prop_map(Timestamp);
+    let number = || prop_oneof![-1..2i64, any::<i64>()];
+    let value = || select(vec![&b""[..], b"USD\0", &[4, 1, 9, 2], &[0, 9]]).prop_map(Value::new);
+    let row = (value(), number(), number(), any::<bool>()).prop_map(|(it, total, least, holds)| {
+        let reserved = holds.then_some(vec![(1u64, 2u64, 3u64)]);
+        Row {
+            reserved: wire::decode(&wire::encode(&reserved)).unwrap(),
+            ..Row::new(it, total, least)
+        }
+    });
+    let write = || (number(), option::weighted(0.8, key()));
+    let tied = prop_oneof![4 => Just(Vec::new()), 1 => vec(write(), 1..3)];
+    let version = (key(), time(), option::weighted(0.9, row), write(), tied).prop_map(
+        |(key, written, row, (delta, cause), tied)| {
+            let version = Version { head: Head { written, row }, delta, cause, tied };
+            (Position { key: key.clone(), at: written }, Change::Version(key, version))
+        },
+    );
+    let outcome =
+        select(vec![Outcome::Committed, Outcome::Refused { op: 1, why: Refusal::Absent }]);
+    let record = (key(), time(), time(), any::<u32>(), outcome, value()).prop_map(
+        |(key, timestamp, began, incarnation, outcome, memo)| {
+            let record =
+                Record { timestamp, attempt: Attempt { began, incarnation }, outcome, memo };
+            (Position::of(key.clone()), Change::Record(key, record))
+        },
+    );
+    prop_oneof![version, record]
+}
+
+proptest! {
+    #[test]
+    fn any_pages_come_back_the_same(pages in vec(vec(change(), 1..60), 1..4)) {
+        let sorted: Vec<_> = pages.into_iter().map(BTreeMap::from_iter).collect();
+        let pages: Vec<_> = sorted.iter().map(|it| Changes::encode(it.values().cloned())).collect();
+        let fixture = Fixture::new();
+        let (file, archive) = (fixture.stage(&pages), fixture.archive());
+        prop_assert_eq!(&archive.read_staged(&file).unwrap(), &pages);
+        prop_assert_eq!(archive.publish(&file), Ok(true));
+        let starts = archive.page_starts(&file).unwrap();
+        prop_assert!(starts.iter().eq(sorted.iter().flat_map(|page| page.keys().next())));
+        for (number, page) in (0..).zip(pages) {
+            prop_assert_eq!(archive.page(&file, number), Ok(page));
+        }
+    }
+}
+
+fn a_page() -> Bytes {
+    let head = Head { written: Timestamp(5), row: Some(Row::new(Value::new(b"USD\0"), 9, 0)) };
+    Changes::encode([Change::Version(keys::account(AccountId(1)), Version::new(head, 9, None))])
+}
+
+fn flip(path: &Path, byte: usize) {
+    let mut bytes = fs::read(path).unwrap();
+    bytes[byte] ^= 0x10;
+    fs::write(path, bytes).unwrap();
+}
+
+#[test]
+fn no_damage_gives_a_wrong_page() {
+    let fixture = Fixture::new();
+    let (file, path) = (fixture.stage(&[a_page()]), fixture.published());
+    assert_eq!(fixture.archive().publish(&file), Ok(true));
+    let read = || fixture.archive().page(&file, 0);
+    // The first four bytes only say that it is Parquet.
+    for byte in (4..file.digest.bytes as usize).step_by(3) {
+        flip(&path, byte);
+        assert_eq!(read(), Err(ArchiveFault::Damaged), "at byte {byte}");
+        flip(&path, byte);
+    }
+    assert_eq!(read(), Ok(a_page()));
+    for length in [file.digest.bytes - 1, 10, 0] {
+        fs::File::options().write(true).open(&path).unwrap().set_len(length).unwrap();
+        assert_eq!(read(), Err(ArchiveFault::Damaged), "with {length} bytes");
+    }
+    fs::remove_file(&path).unwrap();
+    assert_eq!(read(), Err(ArchiveFault::Damaged));
+    assert_eq!(fixture.archive().check_exists(&file), Err(ArchiveFault::Damaged));
+}
+
+#[test]
+fn a_file_is_published_once_and_only_if_it_is_whole() {
+    let fixture = Fixture::new();
+    let (file, archive) = (fixture.stage(&[a_page()]), fixture.archive());
+    flip(&fixture.staged(), 9);
+    assert_eq!(archive.read_staged(&file), Err(ArchiveFault::Damaged));
+    assert_eq!(archive.publish(&file), Ok(false));
+    assert!(!fixture.staged().exists() && !fixture.published().exists());
+
+    let file = fixture.stage(&[a_page()]);
+    assert_eq!([archive.publish(&file), archive.publish(&file)], [Ok(true); 2]);
+    assert!(!fixture.staged().exists() && fixture.published().exists());
+
+    // Others may be reading it, so it must not be taken for lost, and its slice published again.
+    flip(&fixture.published(), 9);
+    assert_eq!(archive.publish(&file), Err(ArchiveFault::Damaged));
+}

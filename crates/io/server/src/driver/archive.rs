@@ -1,0 +1,96 @@
+//! The threads that wait for the archive, so that no other thread ever does.
+
+use std::{
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering::Relaxed},
+    },
+    time::{Duration, Instant},
+};
+
+use crossbeam_channel::{Receiver, Sender, bounded};
+use tally_archive::{Bucket, ParquetArchive};
+use tally_node::Input;
+use tally_storage::{Answer, Archive, Engine, Query};
+use tally_types::ArchiveFault;
+
+use super::workers::lower_priority;
+use crate::{Config, inbox::Inbox, process, store::Store};
+
+const READ_THREADS: usize = 8;
+/// Uploads take seconds, so they have threads of their own.
+const UPLOAD_THREADS: usize = 2;
+const MAX_QUEUED: usize = 16_384;
+/// A read that has waited this long for a thread fails. Its caller is about to give up.
+const QUEUE_TIMEOUT: Duration = Duration::from_secs(2);
+
+/// Reads that needed the archive, since the process started.
+pub static READS: AtomicU64 = AtomicU64::new(0);
+/// Those that it failed.
+pub static FAILED_READS: AtomicU64 = AtomicU64::new(0);
+
+type Queued = (u64, Query, Instant);
+
+/// The queues of reads and of uploads, if the node has an archive.
+#[derive(Clone)]
+pub struct ArchiveQueues(Option<[Sender<Queued>; 2]>);
+
+impl ArchiveQueues {
+    pub fn start(config: &Config, store: &Arc<Store>, inbox: &Arc<Inbox>) -> Self {
+        let Some(url) = &config.archive else { return Self(None) };
+        let bucket = Bucket::open(url).expect("the settings were validated");
+        let runtime = Arc::new(process::runtime("bucket", 1).expect("threads can be started"));
+        let (cache_bytes, handle) = (config.archive_cache_bytes(), runtime.handle().clone());
+        let archive: Arc<dyn Archive> =
+            Arc::new(ParquetArchive::new(bucket, &config.cluster, cache_bytes, handle));
+        Self(Some([("archive", READ_THREADS), ("upload", UPLOAD_THREADS)].map(
+            |(name, threads)| {
+                let (sender, queue) = bounded(MAX_QUEUED);
+                for queue in vec![queue; threads] {
+                    let (archive, store, inbox) = (archive.clone(), store.clone(), inbox.clone());
+                    let runtime = runtime.clone();
+                    process::spawn(name, move || {
+                        let _runs_meanwhile = runtime;
+                        work(&queue, &archive, &store, &inbox);
+                    });
+                }
+                sender
+            },
+        )))
+    }
+
+    /// Takes a query that needs the archive. Returns its answer if that is known at once.
+    pub fn submit(&self, number: u64, query: Query) -> Option<Answer> {
+        let is_read = is_read(&query);
+        READS.fetch_add(is_read.into(), Relaxed);
+        let fault = match &self.0 {
+            None => ArchiveFault::Unconfigured,
+            Some([reads, uploads]) => {
+                let queue = if is_read { reads } else { uploads };
+                queue.try_send((number, query, Instant::now())).err()?;
+                ArchiveFault::Unreachable
+            }
+        };
+        FAILED_READS.fetch_add(is_read.into(), Relaxed);
+        Some(Answer::ArchiveFailed(fault))
+    }
+}
+
+fn is_read(query: &Query) -> bool {
+    !matches!(query, Query::Upload { .. } | Query::Publish(_))
+}
+
+fn work(queue: &Receiver<Queued>, archive: &Arc<dyn Archive>, store: &Store, inbox: &Inbox) {
+    lower_priority();
+    for (number, query, since) in queue {
+        let answer = if is_read(&query) && since.elapsed() > QUEUE_TIMEOUT {
+            Answer::ArchiveFailed(ArchiveFault::Unreachable)
+        } else {
+            store.or_stop(store.engine().query_archive(&query, archive))
+        };
+        if is_read(&query) && matches!(answer, Answer::ArchiveFailed(_)) {
+            FAILED_READS.fetch_add(1, Relaxed);
+        }
+        inbox.post(Input::Answers(vec![(number, answer)]));
+    }
+}

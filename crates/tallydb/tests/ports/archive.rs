@@ -1,0 +1,166 @@
+//! History that has moved to the archive: the same answers, or a clear error.
+
+use std::{fs, path::PathBuf, time::Duration};
+
+use serde_json::{Value, json};
+use tally_lab::{ArchiveOutage, Options};
+
+use crate::{Cluster, eventually, send_once, transfer};
+
+const TRANSFERS: u64 = 600;
+
+/// A method, a path and a body.
+type Question = (&'static str, String, String);
+
+/// Some are declined, and some have metadata or a reference.
+fn payment(number: u64) -> Value {
+    let (from, amount) = if number % 7 == 3 { (300, 1 << 40) } else { (1, number as i64 + 1) };
+    let mut payment = transfer(&format!("pay-{number}"), from, 100 + number % 40, amount);
+    match number % 10 {
+        0 => payment["metadata"] = json!(format!("order {number}")),
+        1 => payment["reference"] = json!(format!("ref-{number}")),
+        _ => {}
+    }
+    payment
+}
+
+impl Cluster {
+    /// Returns the cluster, and the moment halfway through its history.
+    fn with_history() -> (Self, String) {
+        let cluster = Self::start(3);
+        let accounts = Vec::from_iter((100..140).map(|id| json!({"id": id})));
+        cluster.post("/v1/accounts/batch", json!({"accounts": accounts})).ok();
+        cluster.post("/v1/admin/split", json!({"account": 120})).ok();
+        let pay = |number| cluster.post("/v1/transfers", payment(number)).json["timestamp"].take();
+        let moments: Vec<_> = (0..TRANSFERS).map(pay).collect();
+        let mut hold = transfer("hold", 2, 100, 50);
+        hold["expires_in_ms"] = json!(3_600_000);
+        cluster.post("/v1/holds", hold).ok();
+        cluster.post("/v1/accounts/2/holds/hold/capture", json!({})).ok();
+        (cluster, moments[TRANSFERS as usize / 2].as_str().unwrap().into())
+    }
+
+    fn answers(&self, questions: &[Question]) -> Vec<(u16, Value)> {
+        let answers = questions.iter().map(|(method, path, body)| self.send(method, path, body));
+        answers.map(|answer| (answer.status, answer.json)).collect()
+    }
+
+    /// Starts again with nothing in memory, and with an archive in the lab's directory.
+    fn restart_with_archive(&self) {
+        self.lab.down().unwrap();
+        let archive_after = Some(Duration::from_secs(1));
+        self.lab.up(Options { archive_after, ..Options::default() }).unwrap();
+    }
+
+    /// The sum of a metric over all nodes.
+    fn metric(&self, name: &str) -> f64 {
+        let value = |id| {
+            let page = send_once(&self.node(id), "GET", "/metrics", "").text;
+            page.lines().find_map(|line| line.strip_prefix(name)?.trim().parse::<f64>().ok())
+        };
+        eventually(|| (1..=3).map(value).sum())
+    }
+
+    fn await_archive(&self) {
+        self.post("/v1/audits", json!({})).ok();
+        std::thread::sleep(Duration::from_secs(2));
+        eventually(|| (self.metric("tallydb_archive_lag_seconds") == 0.0).then_some(()));
+    }
+
+    fn archived_files(&self) -> Vec<PathBuf> {
+        let cluster = self.lab.manifest().unwrap().cluster;
+        let list = |dir: PathBuf| fs::read_dir(dir).unwrap().map(|it| it.unwrap().path());
+        list(self.dir.path().join("archive").join(cluster).join("history")).flat_map(list).collect()
+    }
+
+    /// Waits until each question fails, for a reason that has these words.
+    fn await_failures(&self, questions: &[Question], words: &str) {
+        for (method, path, body) in questions {
+            let answer = eventually(|| {
+                Some(send_once(&self.node(1), method, path, body))
+                    .filter(|it| it.text.contains(words))
+            });
+            answer.problem(503, "unavailable");
+        }
+    }
+}
+
+/// Questions whose answers lie in the archive.
+fn questions(middle: &str) -> Vec<Question> {
+    let get = |path: String| ("GET", path, String::new());
+    vec![
+        ("POST", "/v1/transfers".into(), payment(20).to_string()),
+        ("POST", "/v1/transfers".into(), payment(3).to_string()),
+        ("POST", "/v1/transfers".into(), transfer("pay-20", 1, 2, 9).to_string()),
+        ("POST", "/v1/audits".into(), json!({"at": middle}).to_string()),
+        get("/v1/accounts/1/transfers/pay-30".into()),
+        get("/v1/transfers?reference=ref-11".into()),
+        get(format!("/v1/accounts/125?at={middle}")),
+        get("/v1/accounts/125/entries?details=true".into()),
+        get("/v1/accounts/105/entries?order=oldest".into()),
+        get(format!("/v1/accounts/1/entries?limit=200&cursor={middle}")),
+        get(format!("/v1/changes?after={middle}&limit=50")),
+    ]
+}
+
+#[test]
+fn archived_history_gives_the_same_answers_or_says_what_is_wrong() {
+    let (cluster, middle) = Cluster::with_history();
+    let questions = questions(&middle);
+    let before = cluster.answers(&questions);
+    let statuses: Vec<_> = before.iter().map(|(status, _)| *status).collect();
+    assert_eq!(statuses, [200, 422, 409, 200, 200, 200, 200, 200, 200, 200, 200], "{before:?}");
+    cluster.restart_with_archive();
+    cluster.await_archive();
+
+    // That these fail shows that the history has left the nodes.
+    let outage = ArchiveOutage::begin(&cluster.lab.manifest().unwrap()).unwrap();
+    cluster.await_failures(&questions, "the archive, which cannot be reached");
+    let reads = cluster.metric("tallydb_archive_reads_total");
+    for number in 0..50 {
+        cluster.post("/v1/transfers", transfer(&format!("new-{number}"), 2, 300, 1)).ok();
+    }
+    assert_eq!(cluster.post("/v1/audits", json!({})).ok()["balanced"], true);
+    assert_eq!(cluster.metric("tallydb_archive_reads_total"), reads);
+    eventually(|| (cluster.metric("tallydb_archive_failed_uploads_total") > 0.0).then_some(()));
+    eventually(|| (cluster.metric("tallydb_archive_lag_seconds") > 2.0).then_some(()));
+    drop(outage);
+    assert_eq!(cluster.answers(&questions), before);
+    cluster.await_archive();
+
+    let backups = tempfile::tempdir().unwrap();
+    cluster.run(&format!("backup --to {}", backups.path().display())).unwrap();
+    let restored = Cluster::empty(1, Options::default());
+    restored.run(&format!("restore --from {}", backups.path().display())).unwrap();
+    assert_eq!(restored.answers(&questions), before);
+
+    for file in cluster.archived_files() {
+        let mut bytes = fs::read(&file).unwrap();
+        let end = bytes.len() - 20;
+        bytes[end] ^= 1;
+        fs::write(file, bytes).unwrap();
+    }
+    cluster.restart_with_archive();
+    cluster.await_failures(&questions, "a file is missing or damaged");
+    cluster.post("/v1/transfers", transfer("last", 2, 300, 1)).ok();
+}
+
+/// It runs the guide's own SQL, and compares with TallyDB's audit and TallyDB's SQL.
+#[cfg(feature = "sql")]
+#[test]
+fn duckdb_reads_the_files_and_agrees() {
+    let (cluster, middle) = Cluster::with_history();
+    let audit = cluster.post("/v1/audits", json!({"at": middle})).ok();
+    cluster.restart_with_archive();
+    cluster.await_archive();
+    let script = r#". scripts/toolchain.sh && needs "$0/sql/requirements.txt" &&
+        "$venv/bin/python" "$0/archive.py" "$@""#;
+    let history = cluster.archived_files()[0].ancestors().nth(2).unwrap().to_owned();
+    let output = std::process::Command::new("bash")
+        .current_dir(concat!(env!("CARGO_MANIFEST_DIR"), "/../.."))
+        .args(["-c", script, "crates/tallydb/tests/ports"])
+        .args([history.display().to_string(), cluster.node(1).pg.to_string(), audit.to_string()])
+        .output()
+        .unwrap();
+    assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
+}
