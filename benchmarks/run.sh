@@ -26,6 +26,7 @@ RATE is the transfers offered per second. The cases:
 The environment may set:
   TALLYDB     the binary [target/release/tallydb]
   ACCOUNTS    how many accounts [5000000]
+  NODES       how many nodes, in five zones [5]
   DURATION    seconds measured in each case [20], after WARMUP seconds [3]
   SEED        picks the hot accounts, which are the same in every case [random]
   VIA         the way in: rust, stream, grpc or http [rust]
@@ -41,6 +42,7 @@ USAGE
 
 tallydb=${TALLYDB:-target/release/tallydb}
 accounts=${ACCOUNTS:-5000000}
+nodes=${NODES:-5}
 duration=${DURATION:-20}
 warmup=${WARMUP:-3}
 seed=${SEED:-$RANDOM}
@@ -73,13 +75,13 @@ ticks() {
 # Leaves each kind's cores, over all nodes, in $work/cores.
 threads() {
     { ticks | sed 's/^/-1 /'; sleep "$1"; ticks | sed 's/^/1 /'; } |
-        awk -v span="$(($1 * $(getconf CLK_TCK)))" -v cores="$work/cores" '
+        awk -v span="$(($1 * $(getconf CLK_TCK)))" -v cores="$work/cores" -v nodes="$nodes" '
             { share = $1 * $4 * 100 / span; used[$3, $2] += share; all[$3] += share }
             END {
                 printf "  cpu%%"
                 for (name in all) if (all[name] >= 25) {
                     printf " %s", name
-                    for (n = 1; n <= 5; n++) printf "%s%.0f", (n == 1 ? "=" : "/"), used[name, n]
+                    for (n = 1; n <= nodes; n++) printf "%s%.0f", (n == 1 ? "=" : "/"), used[name, n]
                 }
                 print ""
                 for (name in all) print name, all[name] / 100 >cores
@@ -179,7 +181,9 @@ past='
     def r: . * 10 | round / 10;
     .history | to_entries | select(length > 0) | "  p50/p99 " + (map(.key + (.value |
         "=\(.p50_ms | r)/\(.p99_ms | r)" + if .failed > 0 then "(\(.failed) failed)" else "" end)) | join(" "))'
-timeline='"  p99/s " + ([.timeline[] | select(.warmup | not) | .commit_p99_ms | round] | join(" "))'
+timeline='[.timeline[] | select(.warmup | not)] |
+    "  p99/s " + (map(.commit_p99_ms | round) | join(" ")),
+    (map(.read_p99_ms | round) | select(max > 0) | "  read p99/s " + join(" "))'
 
 [ $# -gt 0 ] || usage
 work=$(mktemp -d)
@@ -187,7 +191,7 @@ export TALLYDB_DIR=$work/lab
 watchers=()
 trap 'unwatch; lab down 2>/dev/null; rm -rf "$work"' EXIT
 trap 'exit 1' INT TERM
-lab up ${SECURE:+--secure}
+lab up --nodes "$nodes" ${SECURE:+--secure}
 
 for name in "$@"; do
     value=${name#*:}
@@ -205,7 +209,7 @@ for name in "$@"; do
         kill:*) meanwhile=kill_a_node DETAIL=timeline bench --rate "$value"; lab start 2 ;;
         surge:*) DETAIL=timeline bench --rate "$value" --surge 4 ;;
         epsilon:*) lab clock --uncertainty "${value}ms"; echo "$name"; sleep 2 ;;
-        rtt:*) lab down; lab up --zone-rtt "${value}ms"; echo "$name" ;;
+        rtt:*) lab down; lab up --nodes "$nodes" --zone-rtt "${value}ms"; echo "$name" ;;
         *) usage ;;
     esac
 done
