@@ -82,6 +82,7 @@ mod admission;
 mod cadence;
 mod commit_wait;
 mod config;
+mod executor;
 mod health;
 mod io;
 mod metrics;
@@ -95,6 +96,7 @@ mod store;
 mod timers;
 
 pub use config::*;
+pub use executor::{Batch, Executor, Serial};
 pub use io::*;
 pub use metrics::Timings;
 pub use net::frame::Frame;

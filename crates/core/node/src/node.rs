@@ -37,7 +37,7 @@ use self::{
     route_lookup::RoutePrefetch,
 };
 use crate::{
-    Config, Counters, Frame, Input, Output,
+    Config, Counters, Executor, Frame, Input, Output, Serial,
     admission::limits::BACKLOG_STOPS_ENTRIES,
     cadence::Cadence,
     health::{HealthMonitor, quarantine::Release},
@@ -99,6 +99,7 @@ pub struct Node {
     replicas: ReplicaTable,
     stopped: StoppedReplicas,
     snapshots: Snapshots,
+    executor: Arc<dyn Executor>,
 
     // Whether the clock and the disk can be trusted.
     monitor: HealthMonitor,
@@ -182,7 +183,8 @@ impl Node {
             calls: Calls::new(),
             log: LogQueue::default(),
             engine: EngineQueue::new(config.limits.flush_bytes),
-            queries: Queries::new(engine.record_filter()),
+            queries: Queries::default(),
+            executor: Arc::new(Serial(engine.record_filter())),
             archiver: Archiver::default(),
             directory_leader: None,
             reporter: Reporter::new(rng.random()),
@@ -204,6 +206,11 @@ impl Node {
         }
         node.replicas.lay_out();
         Ok(node)
+    }
+
+    /// Has `executor` run the tenures' batches from now on, in place of [`Serial`].
+    pub fn set_executor(&mut self, executor: Arc<dyn Executor>) {
+        self.executor = executor;
     }
 
     /// Takes an input. `now` must have been read after the input arrived: that is what lets a

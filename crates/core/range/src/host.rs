@@ -217,6 +217,8 @@ pub struct Actions {
     pub effects: Vec<RangeEffect>,
     /// Calls that waited at a replica, to be dispatched afresh.
     pub retries: Vec<(Caller, Request)>,
+    /// The ranges whose tenures have inputs to run. A range may be listed more than once.
+    pub runnable: Vec<RangeId>,
 }
 
 impl Actions {

@@ -9,6 +9,7 @@
 //! pause of the process.
 
 mod admin;
+mod batch;
 mod lease;
 mod merge;
 mod planner;
@@ -23,8 +24,8 @@ use tally_types::{
     testhooks::{Bug, planted, reached},
 };
 
-pub use self::merge::MergeFailure;
 pub(crate) use self::planner::{AdminGoal, AdminRequest, MAX_CAUGHT_UP_LAG};
+pub use self::{batch::Batch, merge::MergeFailure};
 use self::{lease::Lease, merge::UndoneMerge, traffic::Traffic};
 use crate::{
     Command, Event, Host, RangeEffect, RangeState, TenureId,
@@ -57,6 +58,8 @@ enum Phase {
     /// `Open` is logged at this index, and the tenure will start above this floor.
     Opening(u64, Timestamp),
     Serving(TenureId, Box<Tenure>),
+    /// The serving tenure is away in a [`Batch`], for part of one turn of the node.
+    Lent,
     /// The range is closed, and another voter was told at this time to take over.
     TransferringLease(Uptime),
 }
@@ -114,11 +117,14 @@ impl Leader {
 
     /// The running tenure, for uses that need no lease.
     pub fn tenure(&self) -> Option<(TenureId, &Tenure)> {
-        let Phase::Serving(id, tenure) = &self.phase else { return None };
-        Some((*id, tenure))
+        match &self.phase {
+            Phase::Serving(id, tenure) => Some((*id, tenure)),
+            Phase::Lent => panic!("a tenure must be given back before it is used"),
+            _ => None,
+        }
     }
 
-    /// The only way to make the tenure act. This is the lease check for every read and write.
+    /// This and [`Self::begin_batch`] are the only ways to make the tenure act. Both check the lease.
     pub fn act<'a>(&'a mut self, host: &'a mut Host) -> Option<(&'a mut Tenure, LeaseGuard<'a>)> {
         let Phase::Serving(_, tenure) = &mut self.phase else { return None };
         Some((tenure, Self::lease_guard(&self.lease, host)?))
@@ -204,13 +210,15 @@ impl Leader {
     /// Ends the tenure, if there is one, and returns the highest timestamp that it served.
     fn end_tenure(&mut self, ctx: &mut LeaderContext) -> Option<Timestamp> {
         match mem::replace(&mut self.phase, Phase::Closed) {
-            Phase::Serving(id, tenure) => {
+            Phase::Serving(id, mut tenure) => {
+                ctx.host.out.retries.extend(tenure.withdraw_calls());
                 let (effects, high) = tenure.end();
                 release_or_defer(self.term, id, effects.into_iter(), ctx);
                 Some(high)
             }
             Phase::Opening(_, floor) => Some(floor),
             Phase::Closed | Phase::TransferringLease(_) => None,
+            Phase::Lent => panic!("a tenure must be given back before it can end"),
         }
     }
 

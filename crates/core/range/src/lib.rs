@@ -127,7 +127,7 @@ pub use host::{
     Actions, Event, Fitness, Host, Incarnation, LogBatch, LogPressure, RangeEffect, Stores,
     TenureId,
 };
-pub use leader::MergeFailure;
+pub use leader::{Batch, MergeFailure};
 pub use message::{FollowerReply, Heartbeat, HeartbeatResponse, RaftMessage, Renewal};
 pub use quorum::Disk;
 pub use replica::Replica;

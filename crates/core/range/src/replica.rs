@@ -14,7 +14,7 @@ use tally_types::{
     Descriptor, NodeId, RangeStatus, Route, Size, Timestamp, Uptime, testhooks::reached,
 };
 
-use self::serve::{Queued, TenureInput};
+use self::serve::Queued;
 use crate::{
     Child, Disk, Event, Fetch, Host, RaftMessage, RangeState, TenureId,
     deferred::Deferred,
@@ -49,9 +49,6 @@ pub struct Replica {
     /// Routers' probes (`Describe`), which only ask who the leaseholder is. They start to wait
     /// after a shorter silence from the leader than other calls do, and they wait for longer.
     probes: VecDeque<Queued>,
-    /// Answers that wait for a suspended tenure, which must not miss one and then carry on. The
-    /// tenure asked for each of them, and asks for nothing while it is suspended.
-    held: VecDeque<(TenureId, TenureInput)>,
     /// The replica stepped down for want of a quorum, and has known no leader since.
     is_cut_off: bool,
     /// The leader allows the log to be truncated up to this index.
@@ -97,7 +94,6 @@ impl Replica {
             events,
             queue,
             probes,
-            held: VecDeque::new(),
             is_cut_off: false,
             truncatable: 0,
             stall: StallDetector::default(),
@@ -298,16 +294,11 @@ impl Replica {
         }
     }
 
-    /// Passes on the tenure's effects that wait for no entry, ahead of [`Self::advance`].
-    pub fn release_effects(&mut self, host: &mut Host) {
-        self.lead(host, Leader::drain_effects);
-    }
-
     /// Does what is due, and returns whether there is more. `may_absorb` says whether a merged
     /// neighbour's keys are free on this node.
     pub fn advance(&mut self, host: &mut Host, may_absorb: impl Fn(&Descriptor) -> bool) -> bool {
-        self.deliver_held(host);
-        self.release_effects(host);
+        self.resume_inputs(host);
+        self.lead(host, Leader::drain_effects);
         if self.group.has_work() {
             let entries = self.group.advance(host);
             if let Some(end) = self.apply(entries, host, may_absorb).break_value() {

@@ -152,6 +152,11 @@ pub enum Answer {
 pub trait RecordFilter: Send + Sync {
     /// True only if the batches written so far have no record at `key`. False says nothing.
     fn is_absent(&self, key: &Key) -> bool;
+
+    /// [`Self::is_absent`] for each key. It can be quicker, by overlapping their cache misses.
+    fn are_absent(&self, keys: &[Key]) -> Vec<bool> {
+        keys.iter().map(|key| self.is_absent(key)).collect()
+    }
 }
 
 /// The engine. One thread writes and another flushes, while many may query.

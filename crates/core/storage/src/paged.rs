@@ -372,9 +372,15 @@ impl Writer {
 }
 
 impl RecordFilter for RwLock<Arc<View>> {
-    #[inline]
     fn is_absent(&self, key: &Key) -> bool {
-        self.try_read().is_some_and(|view| view.surely_lacks_record(key))
+        self.are_absent(std::slice::from_ref(key))[0]
+    }
+
+    fn are_absent(&self, keys: &[Key]) -> Vec<bool> {
+        match self.try_read() {
+            Some(view) => view.surely_lacks_records(keys),
+            None => vec![false; keys.len()],
+        }
     }
 }
 

@@ -243,8 +243,5 @@ pub use outbox::{
     RequestTag, Reveals,
 };
 pub use redo::Redo;
-pub use tenure::{
-    LeaseGuard, PREFETCH_GROUP, Tenure, prefetch_for_answers, prefetch_for_loads,
-    prefetch_for_requests,
-};
+pub use tenure::{LeaseGuard, PREFETCH_GROUP, Tenure, TenureInput};
 pub use timestamps::TimestampAllocator;

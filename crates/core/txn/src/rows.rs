@@ -171,7 +171,8 @@ impl Rows {
             }
             _ => {
                 self.waiters += 1;
-                row.timeline().wait(at, Waiter { since: guard.uptime, work: Work::Read(reader) });
+                let waiter = Waiter { since: guard.uptime, work: Work::Read(reader) };
+                row.timeline_from(&mut self.spare).wait(at, waiter);
             }
         }
     }

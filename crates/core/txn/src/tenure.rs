@@ -1,6 +1,7 @@
 //! A tenure: one unbroken spell of holding a range's lease. It is this crate's entry point, and
 //! hands each input to the coordinator or to the rows.
 
+mod inputs;
 mod prefetch;
 
 use std::time::Duration;
@@ -11,9 +12,7 @@ use tally_types::{
     Timestamp, Uptime, When,
 };
 
-pub use self::prefetch::{
-    PREFETCH_GROUP, prefetch_for_answers, prefetch_for_loads, prefetch_for_requests,
-};
+pub use self::{inputs::TenureInput, prefetch::PREFETCH_GROUP};
 use crate::{
     Caller, Effect, HistoricalScan, Locks, Redo, RequestTag, Reveals, TimestampAllocator,
     collector::Collector,
@@ -26,6 +25,8 @@ use crate::{
 /// How far the range's floor trails the clock: far enough for a prepare to arrive with its
 /// coordinator's timestamp and keep it.
 const FLOOR_LAG: Duration = Duration::from_millis(50);
+/// The lists of inputs and effects keep room for this many.
+const KEPT_ROOM: usize = 1024;
 
 /// Proof that the lease was checked: the right to act for a range at one moment.
 ///
@@ -50,6 +51,8 @@ pub struct Tenure {
     rows: Rows,
     coordinator: Coordinator,
     collector: Option<Collector>,
+    /// See [`Self::enqueue`].
+    inputs: Vec<TenureInput>,
     out: Outbox,
 }
 
@@ -70,7 +73,7 @@ impl Tenure {
         rows.horizon = horizon;
         let mut context = CoordinatorContext { span: &span, rows: &mut rows, guard, out: &mut out };
         let coordinator = Coordinator::new(locks, &mut context);
-        Self { collector: Collector::new(&span), span, rows, coordinator, out }
+        Self { collector: Collector::new(&span), span, rows, coordinator, inputs: Vec::new(), out }
     }
 
     /// Takes a client's read or write. A commit is coordinated here if its id is in this range.
@@ -210,7 +213,7 @@ impl Tenure {
 
     /// Takes the answer to something that this tenure asked of the engine.
     pub fn loaded(&mut self, guard: &mut LeaseGuard, key: &Key, answer: Answer) {
-        let Self { span, rows, coordinator, collector, out } = self;
+        let Self { span, rows, coordinator, collector, out, .. } = self;
         match answer {
             Answer::Head(head) => rows.loaded(guard, key, head, out),
             Answer::Record(record) => {
@@ -267,6 +270,8 @@ impl Tenure {
     /// has, and up to `rows` idle rows.
     pub fn shrink(&mut self, written: u64, rows: usize) {
         self.coordinator.forget(written);
+        self.inputs.shrink_to(KEPT_ROOM);
+        self.out.effects.shrink_to(KEPT_ROOM);
         self.out.shrink();
         if !self.collector.as_ref().is_some_and(Collector::is_searching) {
             self.rows.evict(rows, written);

@@ -1,7 +1,8 @@
 //! Timestamps that no other transaction has.
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, sync::Arc};
 
+use parking_lot::Mutex;
 use tally_types::{Attempt, NodeId, Timestamp};
 
 const SLOT: u64 = NodeId::LIMIT as u64;
@@ -11,10 +12,18 @@ const SLOT: u64 = NodeId::LIMIT as u64;
 ///
 /// The timestamps are unique but not increasing. A row whose floor lies in the future gets a
 /// timestamp above that floor, without lengthening the commit wait of every other row.
-#[derive(Debug)]
+///
+/// Clones share what has been given out, so tenures that run at once on several threads never get
+/// the same timestamp.
+#[derive(Clone, Debug)]
 pub struct TimestampAllocator {
     node: u64,
     incarnation: u32,
+    slots: Arc<Mutex<Slots>>,
+}
+
+#[derive(Debug)]
+struct Slots {
     /// No slot below this is given out again.
     lowest: u64,
     /// Intervals of slots given out at or above `lowest`, from the first to one past the last.
@@ -27,8 +36,8 @@ impl TimestampAllocator {
     /// restarted. That bound comes from a clock, so attempts also carry the random `incarnation`.
     pub fn new(node: NodeId, incarnation: u32, used: Timestamp) -> Self {
         assert!(node.0 < NodeId::LIMIT);
-        let (lowest, taken) = (used.0 / SLOT + 1, BTreeMap::new());
-        Self { node: node.0.into(), incarnation, lowest, taken, is_unused: true }
+        let slots = Slots { lowest: used.0 / SLOT + 1, taken: BTreeMap::new(), is_unused: true };
+        Self { node: node.0.into(), incarnation, slots: Arc::new(Mutex::new(slots)) }
     }
 
     /// The name of the attempt that begins at `stamp`, which this allocator gave out.
@@ -38,16 +47,32 @@ impl TimestampAllocator {
 
     /// The lowest unused timestamp above both the clock's `latest` and `floor`.
     pub fn stamp(&mut self, latest: Timestamp, floor: Timestamp) -> Timestamp {
+        let slot = self.slots.lock().take(self.slot_above(latest), self.slot_above(floor));
+        Timestamp(slot * SLOT + self.node)
+    }
+
+    /// Whether it has given out no timestamp yet.
+    pub fn is_unused(&self) -> bool {
+        self.slots.lock().is_unused
+    }
+
+    fn slot_above(&self, timestamp: Timestamp) -> u64 {
+        (timestamp.0 + SLOT - self.node) / SLOT
+    }
+}
+
+impl Slots {
+    /// Takes the lowest free slot that is at least `present` and `wanted`.
+    fn take(&mut self, present: u64, wanted: u64) -> u64 {
         self.is_unused = false;
-        self.lowest = self.lowest.max(self.slot_above(latest));
+        self.lowest = self.lowest.max(present);
         while let Some(run) = self.taken.first_entry().filter(|run| *run.key() <= self.lowest) {
             self.lowest = self.lowest.max(run.remove());
         }
 
-        let wanted = self.slot_above(floor);
         if wanted <= self.lowest {
             self.lowest += 1;
-            return Timestamp((self.lowest - 1) * SLOT + self.node);
+            return self.lowest - 1;
         }
         let (first, slot) = match self.taken.range(..=wanted).next_back() {
             Some((&first, &end)) if end >= wanted => (first, end),
@@ -55,16 +80,7 @@ impl TimestampAllocator {
         };
         let end = self.taken.remove(&(slot + 1)).unwrap_or(slot + 1);
         self.taken.insert(first, end);
-        Timestamp(slot * SLOT + self.node)
-    }
-
-    /// Whether it has given out no timestamp yet.
-    pub fn is_unused(&self) -> bool {
-        self.is_unused
-    }
-
-    fn slot_above(&self, timestamp: Timestamp) -> u64 {
-        (timestamp.0 + SLOT - self.node) / SLOT
+        slot
     }
 }
 
@@ -90,6 +106,15 @@ mod tests {
                     prop_assert!(seen.insert(stamp));
                 }
             }
+        }
+    }
+
+    #[test]
+    fn clones_never_give_the_same_stamp() {
+        let mut first = TimestampAllocator::new(NodeId(1), 0, Timestamp::ZERO);
+        let mut second = first.clone();
+        for floor in [Timestamp::ZERO, Timestamp(1_000_000)] {
+            assert_ne!(first.stamp(Timestamp(5000), floor), second.stamp(Timestamp(5000), floor));
         }
     }
 

@@ -7,17 +7,18 @@
 
 pub mod archive;
 mod copy_guard;
+mod tenure_threads;
 mod workers;
 
 use std::{mem, sync::Arc, thread, time::Duration};
 
 use tally_clock::Clock;
 use tally_node::{Arrival, ClientId, Input, Node, Output};
-use tally_storage::Error;
+use tally_storage::{Engine, Error};
 use tally_types::{Now, Rejection, Reply, Uptime};
 use tokio::sync::mpsc;
 
-use self::workers::Workers;
+use self::{tenure_threads::TenureThreads, workers::Workers};
 use crate::{
     Config,
     data_dir::DataDir,
@@ -122,6 +123,8 @@ impl Driver {
 
     fn run(self, mut node: Node, store: Arc<Store>) {
         tracing::info!("recovered");
+        let (cores, records) = (self.config.member().cores.into(), store.engine().record_filter());
+        node.set_executor(Arc::new(TenureThreads::start(cores, records)));
         let workers = Workers::start(store, self.inbox.clone(), &self.config);
         let mut batch = Batch::default();
         let (mut sleep, mut average_turn) = (Duration::ZERO, Duration::ZERO);

@@ -47,6 +47,7 @@ mod clock;
 mod closing;
 mod disk;
 mod event_queue;
+mod executor;
 mod feed;
 mod general;
 mod invariants;

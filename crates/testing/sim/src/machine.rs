@@ -3,13 +3,14 @@
 use std::{mem, sync::Arc, time::Duration};
 
 use tally_node::{Config, Input, LogBatch, Node, Output, Status};
-use tally_storage::{Archive, LogWrite};
+use tally_storage::{Archive, Engine, LogWrite};
 use tally_types::{NodeId, Now, Timestamp};
 
 use crate::{
     Clock, Disk, DiskLatency, Rng,
     disk::{Backlog, DiskJob},
     event_queue::EventQueue,
+    executor::Shuffled,
     world::Event,
 };
 
@@ -97,10 +98,13 @@ impl Machine {
         self.incarnation += 1;
         self.clock.reboot(queue.time() - self.rng.any_scale(Duration::from_secs(100)));
         let restored = mem::take(&mut self.disk.is_known_copy) || self.config.restored;
-        let config = Config { seed: self.rng.seed(), restored, ..self.config.clone() };
+        let seed = self.rng.seed();
+        let config = Config { seed, restored, ..self.config.clone() };
         let now = self.clock.read(queue.time());
         let node = Node::start(config, self.disk.log.clone(), &self.disk.engine, now);
-        let node = node.expect("a node starts on whatever a crash leaves");
+        let mut node = node.expect("a node starts on whatever a crash leaves");
+        let records = self.disk.engine.record_filter();
+        node.set_executor(Arc::new(Shuffled { rng: Rng::new(seed).into(), records }));
         self.process = Some(Process {
             node,
             inbox: Vec::new(),

@@ -13,7 +13,7 @@ use tally_types::{
     Call, DataRequest, Overload, ProtocolRequest, RangeRequest, Rejection, Request, Stage, Uptime,
 };
 
-use super::Node;
+use super::{Node, prefetch::prefetch_requests};
 use crate::{
     Arrival, Limits,
     admission::{
@@ -96,8 +96,8 @@ impl Node {
         for (caller, reason) in queue.take_refusals() {
             self.reject(caller, Rejection::Overloaded(reason));
         }
-        let prefetch = |node: &Self, group: &[Applicant]| {
-            node.prefetch_requests(group.iter().map(|applicant| &applicant.call.request));
+        let prefetch = |_: &Self, group: &[Applicant]| {
+            prefetch_requests(group.iter().map(|applicant| &applicant.call.request));
         };
         self.take_in_groups(&mut admitted, prefetch, |node, admitted| {
             node.stopwatch.stage(Stage::Queue).add(now - admitted.arrived, 1);

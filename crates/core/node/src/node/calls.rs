@@ -5,11 +5,11 @@
 //! for what it needs as [`Effect`]s. Its reply goes through [`Node::reply`] into commit wait, and
 //! from there to the outbox.
 
-use std::{collections::BTreeMap, mem, time::Duration};
+use std::{collections::BTreeMap, mem, sync::Arc, time::Duration};
 
 use tally_directory::Task;
-use tally_range::{Host, RangeEffect, Replica, TenureId, timing};
-use tally_storage::{Answer, Query};
+use tally_range::{RangeEffect, TenureId, timing};
+use tally_storage::Query;
 use tally_txn::{Caller, Effect, Origin, Referral, RequestTag, Reveals};
 use tally_types::{
     Call, DataRequest, Failure, Forward, Interval, NodeId, Overload, Position, RangeId, Rejection,
@@ -129,9 +129,7 @@ impl Node {
                 self.serve_data(range, caller, request, arrived);
             }
             (Request::Protocol(request), Some(range)) => {
-                self.with_tenure(range, |replica, host| {
-                    replica.serve_protocol(caller, request, host)
-                });
+                self.with(range, |replica, host| replica.serve_protocol(caller, request, host));
             }
             (Request::Range(request), Some(range)) => {
                 self.with(range, |replica, host| replica.serve_range(caller, request, host));
@@ -172,7 +170,7 @@ impl Node {
                 Err(rejection) => return self.reject(caller, rejection),
             }
         }
-        self.with_tenure(range, |replica, host| replica.serve_data(caller, request, host));
+        self.with(range, |replica, host| replica.serve_data(caller, request, host));
     }
 
     /// How long a read above the safe time must wait, if the leaseholder cannot take it as it is.
@@ -285,18 +283,23 @@ impl Node {
         }
     }
 
-    /// Gives a replica an input for its tenure, and carries out the effects at once. Left until the
-    /// end of the turn, the effects of all inputs would pass through memory that is not cached.
-    pub(super) fn with_tenure(
-        &mut self,
-        range: RangeId,
-        call: impl FnOnce(&mut Replica, &mut Host),
-    ) {
-        self.with(range, |replica, host| {
-            call(replica, host);
-            replica.release_effects(host);
+    /// Runs the inputs that are queued at tenures, and returns whether there were any. Each batch's
+    /// effects are carried out while other batches may still be running. That is safe because no
+    /// effect needs a tenure.
+    fn run_batches(&mut self) -> bool {
+        if self.host.out.runnable.is_empty() {
+            return false;
+        }
+        let mut batches = Vec::with_capacity(self.host.out.runnable.len());
+        while let Some(range) = self.host.out.runnable.pop() {
+            let replica = self.replicas.touch(range);
+            batches.extend(replica.and_then(|replica| replica.begin_batch(&mut self.host)));
+        }
+        Arc::clone(&self.executor).run(batches, &mut |batch| {
+            self.with(batch.range(), |replica, host| replica.finish_batch(batch, host));
+            self.drain_effects();
         });
-        self.drain_effects();
+        true
     }
 
     /// Carries out replicas' effects, and those that follow at once. Returns whether there were any.
@@ -328,7 +331,8 @@ impl Node {
                 self.dispatch(caller, request, self.host.uptime);
             }
             self.drain_directory_leader();
-            if !self.drain_router() && idle {
+            // Batches go last, so that they are as large as they can be.
+            if !self.drain_router() && idle && !self.run_batches() {
                 return;
             }
         }
@@ -351,12 +355,6 @@ impl Node {
             }
             Effect::LoadRow(key) => {
                 self.queries.ask(Query::Head(key.clone()), Job::Load(tenure, key))
-            }
-            Effect::LoadRecord(id) if self.queries.record_filter.is_absent(&id) => {
-                self.with(tenure.range, |replica, host| {
-                    replica.loaded(tenure, &id, Answer::Record(None), host);
-                    replica.release_effects(host);
-                });
             }
             Effect::LoadRecord(id) => {
                 self.queries.ask(Query::Record(id.clone()), Job::Load(tenure, id))
@@ -426,7 +424,7 @@ impl Node {
         let mut results = mem::take(&mut self.calls.spare_results);
         results.extend(self.router.take_finished());
         let had_results = !results.is_empty();
-        self.take_in_groups(&mut results, Self::prefetch_results, Self::take_result);
+        results.drain(..).for_each(|result| self.take_result(result));
         self.calls.spare_results = results;
         had_results
     }
@@ -434,7 +432,7 @@ impl Node {
     fn take_result(&mut self, (purpose, result): (RequestPurpose, Result<Response, Failure>)) {
         match purpose {
             RequestPurpose::Tenure(id, tag) => {
-                self.with_tenure(id.range, |replica, host| replica.hear(id, tag, result, host));
+                self.with(id.range, |replica, host| replica.hear(id, tag, result, host));
             }
             RequestPurpose::CatchUp(peer) if result.is_ok() => {
                 self.outbox.to(peer).raft.extend(self.catch_up.drained(peer, self.host.uptime));

@@ -88,7 +88,7 @@ impl Node {
     pub(super) fn answered(&mut self, number: u64, answer: Answer) {
         match (self.queries.finish(number), answer) {
             (Job::Load(id, key), answer) => {
-                self.with_tenure(id.range, |replica, host| replica.loaded(id, &key, answer, host));
+                self.with(id.range, |replica, host| replica.loaded(id, key, answer, host));
             }
             (Job::Read(read), answer) => self.finish_read(*read, answer),
             (Job::Measure(shape), Answer::Size(size))

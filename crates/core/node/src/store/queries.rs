@@ -1,10 +1,10 @@
 //! Queries that the node has put to its engine, and what each was for.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::collections::BTreeMap;
 
 use slab::Slab;
 use tally_range::TenureId;
-use tally_storage::{Handle, Query, RecordFilter};
+use tally_storage::{Handle, Query};
 use tally_types::{Key, NodeId};
 
 use crate::{
@@ -31,9 +31,8 @@ pub(crate) enum Job {
     Archive(TenureId, u64),
 }
 
+#[derive(Default)]
 pub(crate) struct Queries {
-    /// Makes most look-ups of records needless.
-    pub record_filter: Arc<dyn RecordFilter>,
     jobs: Slab<Job>,
     ready: Vec<(u64, Query)>,
     /// Queries that must wait until an engine batch is written, by that batch's number.
@@ -44,11 +43,6 @@ pub(crate) struct Queries {
 }
 
 impl Queries {
-    pub fn new(record_filter: Arc<dyn RecordFilter>) -> Self {
-        let (jobs, ready, early) = Default::default();
-        Self { record_filter, jobs, ready, early, written: 0, handles: 0, reads: 0 }
-    }
-
     pub fn ask(&mut self, query: Query, job: Job) {
         self.ask_after(self.written, query, job);
     }

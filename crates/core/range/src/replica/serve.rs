@@ -1,9 +1,7 @@
 //! Deciding who answers a call: the tenure, the engine, another node, or nobody yet.
 
-use std::mem;
-
 use tally_storage::Answer;
-use tally_txn::{Caller, LeaseGuard, Referral, RequestTag, Tenure};
+use tally_txn::{Caller, LeaseGuard, Referral, RequestTag, Tenure, TenureInput};
 use tally_types::{
     DataRequest, Failure, Key, Overload, Position, ProtocolRequest, RangeRequest, Rejection,
     Request, Reshape, Response, Restore, Uptime, testhooks::reached,
@@ -11,7 +9,7 @@ use tally_types::{
 
 use super::Replica;
 use crate::{
-    Host, RangeState, TenureId,
+    Batch, Host, RangeState, TenureId,
     leader::{AdminGoal, AdminRequest, Leader},
     timing::{LEADER_SUSPICION_TIMEOUT, LEASE_WAIT_TIMEOUT, PROBE_WAIT_TIMEOUT},
 };
@@ -26,13 +24,6 @@ pub(super) struct Queued {
     since: Uptime,
 }
 
-/// The answer to something that a tenure asked of another range, or of the engine.
-#[derive(Debug)]
-pub(super) enum TenureInput {
-    Heard(RequestTag, Result<Response, Failure>),
-    Loaded(Key, Answer),
-}
-
 impl Replica {
     /// Takes a client's read or write that needs the lease.
     pub fn serve_data(&mut self, caller: Caller, request: DataRequest, host: &mut Host) {
@@ -43,8 +34,7 @@ impl Replica {
         if let Some(rejection) = refuse_new_work(leader, state) {
             return self.reply(caller, Err(rejection), host);
         }
-        let (tenure, guard) = &mut leader.act(host).expect("the lease was just checked");
-        tenure.serve_data(guard, caller, request);
+        leader.enqueue(TenureInput::Data(caller, request), host);
     }
 
     /// Takes a step of the commit protocol. Only a prepare is new work, and so can be refused. The
@@ -59,8 +49,7 @@ impl Replica {
                 return self.reply(caller, Err(rejection), host);
             }
         }
-        let (tenure, guard) = &mut leader.act(host).expect("the lease was just checked");
-        tenure.serve_protocol(guard, caller, request);
+        leader.enqueue(TenureInput::Protocol(caller, request), host);
     }
 
     /// Takes a client's request about the range itself.
@@ -203,32 +192,35 @@ impl Replica {
     }
 
     /// Delivers the result of a tenure's query of the engine, if that tenure still runs.
-    pub fn loaded(&mut self, id: TenureId, key: &Key, answer: Answer, host: &mut Host) {
-        self.deliver(id, TenureInput::Loaded(key.clone(), answer), host);
+    pub fn loaded(&mut self, id: TenureId, key: Key, answer: Answer, host: &mut Host) {
+        self.deliver(id, TenureInput::Loaded(key, answer), host);
     }
 
     fn deliver(&mut self, id: TenureId, input: TenureInput, host: &mut Host) {
-        if self.tenure().is_none_or(|(running, _)| running != id) {
-            return;
-        }
-        match (self.act(host), input) {
-            (Some((tenure, mut guard)), TenureInput::Heard(tag, result)) => {
-                tenure.hear(&mut guard, tag, result);
-            }
-            (Some((tenure, mut guard)), TenureInput::Loaded(key, answer)) => {
-                tenure.loaded(&mut guard, &key, answer);
-            }
-            (None, input) => self.held.push_back((id, input)),
+        if let Some(leader) = &mut self.leader
+            && leader.tenure().is_some_and(|(running, _)| running == id)
+        {
+            leader.enqueue(input, host);
         }
     }
 
-    /// Delivers the held answers, or drops them, once their tenure is no longer suspended.
-    pub(super) fn deliver_held(&mut self, host: &mut Host) {
-        if !self.held.is_empty() && (self.act(host).is_some() || self.tenure().is_none()) {
-            for (id, input) in mem::take(&mut self.held) {
-                self.deliver(id, input, host);
-            }
+    /// Has the node run the answers that waited for a suspended tenure, once it may act again.
+    pub(super) fn resume_inputs(&mut self, host: &mut Host) {
+        if self.tenure().is_some_and(|(_, tenure)| tenure.queued() > 0) && self.act(host).is_some()
+        {
+            host.out.runnable.push(self.state.descriptor.id);
         }
+    }
+
+    /// Lends out the tenure with its queued inputs, if it has any and the lease covers the clock's
+    /// present reading. Call it for each range in [`Actions::runnable`](crate::Actions::runnable).
+    pub fn begin_batch(&mut self, host: &mut Host) -> Option<Batch> {
+        self.leader.as_mut()?.begin_batch(host)
+    }
+
+    /// Takes back a batch that has been run.
+    pub fn finish_batch(&mut self, batch: Batch, host: &mut Host) {
+        self.lead(host, |leader, ctx| leader.finish_batch(batch, ctx));
     }
 
     pub(super) fn act<'a>(

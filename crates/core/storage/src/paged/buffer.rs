@@ -7,7 +7,7 @@
 use std::{cmp::Reverse, iter::successors, ops::Range, sync::Arc};
 
 use parking_lot::RwLock;
-use tally_types::{Timestamp, is_collected};
+use tally_types::{Timestamp, is_collected, prefetch};
 
 use super::{
     Options,
@@ -50,11 +50,19 @@ impl Contents {
         (((hash >> 32) * self.buckets.len() as u64) >> 32) as usize
     }
 
+    fn link(&self, place: u32) -> Option<&Link> {
+        Some(&self.links[place.checked_sub(1)? as usize])
+    }
+
+    /// The newest link in a hash's bucket.
+    fn first_link(&self, hash: u64) -> Option<&Link> {
+        self.link(self.buckets[self.bucket(hash)])
+    }
+
     /// The batches that have the key with this hash, newest first.
     #[inline]
     fn batches_with(&self, hash: u64) -> impl Iterator<Item = usize> {
-        let link = |place: u32| Some(&self.links[place.checked_sub(1)? as usize]);
-        let chain = successors(link(self.buckets[self.bucket(hash)]), move |it| link(it.older));
+        let chain = successors(self.first_link(hash), |link| self.link(link.older));
         chain.filter(move |link| link.tag == hash as u32).map(|link| link.batch as usize)
     }
 }
@@ -104,10 +112,17 @@ impl Buffer {
         }
     }
 
-    /// True only if no batch has the key with this hash. It does not wait for a writer.
-    #[inline]
-    pub fn surely_lacks(&self, hash: u64) -> bool {
-        self.contents.try_read().is_some_and(|it| it.batches_with(hash).next().is_none())
+    /// Clears the place in `lacks` of each key that a batch may have, given the keys' hashes. It does
+    /// not wait for a writer.
+    pub fn keep_surely_lacked(&self, hashes: &[u64], lacks: &mut [bool]) {
+        let Some(contents) = self.contents.try_read() else { return lacks.fill(false) };
+        hashes.iter().for_each(|hash| prefetch(&contents.buckets[contents.bucket(*hash)]));
+        let first_links = || hashes.iter().filter_map(|hash| contents.first_link(*hash));
+        first_links().for_each(prefetch);
+        first_links().filter_map(|link| contents.link(link.older)).for_each(prefetch);
+        for (hash, lacks) in hashes.iter().zip(lacks) {
+            *lacks &= contents.batches_with(*hash).next().is_none();
+        }
     }
 }
 

@@ -2,6 +2,7 @@
 //! Filters*, 2007), in the form that Parquet specifies. A look-up reads one cache line.
 
 use bytes::Bytes;
+use tally_types::prefetch;
 
 use crate::{Error, Result};
 
@@ -47,6 +48,12 @@ impl Filter {
             Block(std::array::from_fn(|word| u32::from_le_bytes(bytes.as_chunks().0[word])))
         };
         Ok(Self(blocks.iter().map(block).collect()))
+    }
+
+    /// Prefetches what [`Self::may_contain`] will read.
+    #[inline]
+    pub fn prefetch(&self, hash: u64) {
+        prefetch(&self.0[place(hash, self.0.len()).0]);
     }
 
     #[inline]

@@ -9,6 +9,7 @@ use super::{
     Options,
     buffer::Buffer,
     cursor::{Cursor, Merge, Wanted},
+    filter::Filter,
     layout::{Layout, Partition},
     run::Run,
     table::Access,
@@ -60,22 +61,38 @@ impl View {
         runs
     }
 
-    /// True only if there is no record at `key`, by what is in memory. It gives up rather than
-    /// probe more than a few filters.
+    /// For each key, true only if there is no record there, by what is in memory. It gives up rather
+    /// than probe more than a few filters. All the probes are prefetched before any is read.
+    pub fn surely_lacks_records(&self, keys: &[Key]) -> Vec<bool> {
+        let hashes: SmallVec<[_; 32]> = keys.iter().map(|key| self.options.hash(key)).collect();
+        let mut probes = SmallVec::<[_; 256]>::new();
+        let mut lacks = Vec::with_capacity(keys.len());
+        for (index, (key, hash)) in keys.iter().zip(&hashes).enumerate() {
+            lacks.push(self.visit_record_filters(key, |filter| {
+                filter.prefetch(*hash);
+                probes.push((index, filter));
+            }));
+        }
+        self.buffers.iter().for_each(|buffer| buffer.keep_surely_lacked(&hashes, &mut lacks));
+        for (index, filter) in probes {
+            lacks[index] &= !filter.may_contain(hashes[index]);
+        }
+        lacks
+    }
+
+    /// Visits the filters of the runs that could have a record at `key`. Returns false if there may be
+    /// a record that those filters do not cover, in the store or in the archive.
     #[inline]
-    pub fn surely_lacks_record(&self, key: &Key) -> bool {
-        let (partition, hash) = (self.layout.find(key, Timestamp::MAX), self.options.hash(key));
-        let mut filters = SmallVec::<[_; 16]>::new();
-        for run in partition.runs.iter().filter(|run| !run.is_checkpoint()) {
-            let Some(section) = run.section_for_record(key) else { continue };
+    fn visit_record_filters<'a>(&'a self, key: &Key, mut visit: impl FnMut(&'a Filter)) -> bool {
+        let partition = self.layout.find(key, Timestamp::MAX);
+        let runs = partition.runs.iter().filter(|run| !run.is_checkpoint());
+        for (visited, section) in runs.filter_map(|run| run.section_for_record(key)).enumerate() {
             match section.resident_filter() {
-                Some(filter) if filters.len() < self.options.quick_filters => filters.push(filter),
+                Some(filter) if visited < self.options.quick_filters => visit(filter),
                 _ => return false,
             }
         }
-        !filters.iter().any(|filter| filter.may_contain(hash))
-            && self.buffers.iter().all(|buffer| buffer.surely_lacks(hash))
-            && partition.catalog.indexes.iter().all(|index| index.surely_lacks(key))
+        partition.catalog.indexes.iter().all(|index| index.surely_lacks(key))
     }
 
     /// Looks for a record. Nearly always there is none, and the filters say so.

@@ -35,6 +35,15 @@ impl Cached {
         self.timeline.get_or_insert_default()
     }
 
+    /// As [`Self::timeline`], but a row that has none takes one of the `spare` timelines.
+    #[allow(clippy::vec_box, reason = "the boxes are what is kept")]
+    pub fn timeline_from(
+        &mut self,
+        spare: &mut Vec<Box<Timeline<Waiter>>>,
+    ) -> &mut Timeline<Waiter> {
+        self.timeline.get_or_insert_with(|| spare.pop().unwrap_or_default())
+    }
+
     /// Whether so much has piled up on the row that it must leave room for the range's others.
     pub fn is_full(&self) -> bool {
         self.timeline.as_ref().is_some_and(|timeline| timeline.len() >= super::MAX_ON_ONE_ROW)

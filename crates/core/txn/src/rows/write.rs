@@ -99,7 +99,8 @@ impl Rows {
         let Some(written) = row.head.as_ref().map(|head| head.written) else {
             let work = Work::Load(Box::new(waiting(writer)));
             self.waiters += 1;
-            return row.timeline().wait(Timestamp::ZERO, Waiter { since: this.since, work });
+            let timeline = row.timeline_from(&mut self.spare);
+            return timeline.wait(Timestamp::ZERO, Waiter { since: this.since, work });
         };
 
         // Keep the coordinator's timestamp if the floor allows. It is the lowest that will do, and
@@ -123,8 +124,7 @@ impl Rows {
                 let lock = out.redo.locks.add_intent(attempt, &op.key, &intent);
                 let state = IntentState::new(intent, lock, guard.uptime);
                 let handle = self.intents.insert((attempt, op.key.clone()), state);
-                let spare = || self.spare.pop().unwrap_or_default();
-                row.timeline.get_or_insert_with(spare).add_intent(
+                row.timeline_from(&mut self.spare).add_intent(
                     at,
                     priority.age(attempt),
                     handle,

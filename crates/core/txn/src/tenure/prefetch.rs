@@ -6,13 +6,13 @@
 //! at a time, and the misses overlap. Nothing here changes any state.
 
 use smallvec::SmallVec;
+use tally_storage::Answer;
 use tally_types::{
-    Attempt, DataRequest, Key, Op, ProtocolRequest, Request, SlabLookup, Transaction, prefetch,
+    Attempt, DataRequest, Key, Op, ProtocolRequest, SlabLookup, Transaction, prefetch,
 };
 
-use super::Tenure;
+use super::{Tenure, TenureInput};
 use crate::{
-    RequestTag,
     coordinator::IdLookups,
     outbox::Asked,
     rows::{IntentState, RowLookup},
@@ -25,64 +25,55 @@ const MAX_OPS: usize = 4;
 
 type Group<T> = SmallVec<[T; 2 * PREFETCH_GROUP]>;
 
-/// Prefetches what each tenure needs to serve its request.
-pub fn prefetch_for_requests<'a>(requests: impl Iterator<Item = (&'a Tenure, &'a Request)>) {
-    let (mut lookups, mut commits) = (Lookups::default(), Group::new());
-    for (tenure, request) in requests {
-        match request {
-            Request::Data(DataRequest::Read { key, .. }) => lookups.add_row(tenure, key, None),
-            Request::Data(DataRequest::Commit(transaction)) => {
-                prefetch(first_ops(transaction));
-                commits.push((tenure, transaction));
+impl Tenure {
+    /// Prefetches what the tenure needs to act on these inputs.
+    pub(super) fn prefetch(&self, inputs: &[TenureInput]) {
+        // Another thread may have queued the inputs, so even they are not in this core's cache.
+        prefetch(inputs);
+        let (mut commits, mut prepares, mut asked) = (Group::new(), Group::new(), Group::new());
+        let mut lookups = Lookups::new(self);
+        for input in inputs {
+            match input {
+                TenureInput::Data(_, DataRequest::Commit(transaction)) => {
+                    prefetch(&**transaction);
+                    commits.push((&**transaction, None));
+                }
+                TenureInput::Protocol(_, ProtocolRequest::Prepare { attempt, ranked, .. }) => {
+                    prefetch(&**ranked);
+                    prepares.push((ranked, *attempt));
+                }
+                TenureInput::Protocol(_, ProtocolRequest::Resolve { key, attempt, .. }) => {
+                    lookups.add_row(key, Some(*attempt));
+                }
+                TenureInput::Data(_, DataRequest::Read { key, .. })
+                | TenureInput::Loaded(key, Answer::Head(_)) => lookups.add_row(key, None),
+                TenureInput::Heard(tag, _) => {
+                    prefetch(self.out.asked(tag));
+                    asked.push(self.out.asked(tag));
+                }
+                _ => {}
             }
-            Request::Protocol(ProtocolRequest::Prepare { attempt, ranked, .. }) => {
-                lookups.add_row(tenure, &ranked.op.key, Some(*attempt));
+        }
+        let votes = asked.iter().filter_map(|asked| match asked {
+            Asked::Vote(vote_id) => Some(vote_id),
+            _ => None,
+        });
+        votes.clone().for_each(|vote_id| self.coordinator.prefetch(vote_id.open));
+        prepares
+            .iter()
+            .for_each(|(ranked, attempt)| lookups.add_row(&ranked.op.key, Some(*attempt)));
+        for vote_id in votes {
+            if let Some(transaction) = self.coordinator.transaction(vote_id.open) {
+                prefetch(transaction);
+                commits.push((transaction, Some(vote_id.attempt)));
             }
-            Request::Protocol(ProtocolRequest::Resolve { key, attempt, .. }) => {
-                lookups.add_row(tenure, key, Some(*attempt));
-            }
-            _ => {}
         }
+        commits.iter().for_each(|(transaction, _)| prefetch(first_ops(transaction)));
+        commits
+            .iter()
+            .for_each(|(transaction, attempt)| lookups.add_transaction(transaction, *attempt));
+        lookups.run();
     }
-    for (tenure, transaction) in commits {
-        lookups.add_transaction(tenure, transaction, None);
-    }
-    lookups.run();
-}
-
-/// Prefetches what each tenure needs to hear the answer to its request, if that is a vote.
-pub fn prefetch_for_answers<'a>(tags: impl Iterator<Item = (&'a Tenure, &'a RequestTag)>) {
-    let asked: Group<_> = tags
-        .map(|(tenure, tag)| (tenure, tenure.out.asked(tag)))
-        .inspect(|(_, asked)| prefetch(*asked))
-        .collect();
-    let mut votes = Group::new();
-    for (tenure, asked) in asked {
-        if let Asked::Vote(vote_id) = asked {
-            tenure.coordinator.prefetch(vote_id.open);
-            votes.push((tenure, vote_id));
-        }
-    }
-    let mut commits = Group::new();
-    for (tenure, vote_id) in votes {
-        if let Some(transaction) = tenure.coordinator.transaction(vote_id.open) {
-            prefetch(transaction);
-            commits.push((tenure, transaction, vote_id.attempt));
-        }
-    }
-    commits.iter().for_each(|(_, transaction, _)| prefetch(first_ops(transaction)));
-    let mut lookups = Lookups::default();
-    for (tenure, transaction, attempt) in commits {
-        lookups.add_transaction(tenure, transaction, Some(attempt));
-    }
-    lookups.run();
-}
-
-/// Prefetches what each tenure needs to take the head of a row that it is loading.
-pub fn prefetch_for_loads<'a>(rows: impl Iterator<Item = (&'a Tenure, &'a Key)>) {
-    let mut lookups = Lookups::default();
-    rows.for_each(|(tenure, key)| lookups.add_row(tenure, key, None));
-    lookups.run();
 }
 
 fn first_ops(transaction: &Transaction) -> &[Op] {
@@ -91,26 +82,31 @@ fn first_ops(transaction: &Transaction) -> &[Op] {
 
 /// Look-ups in hash tables, whose keys are hashed already. A look-up has to wait for the table, but
 /// the processor overlaps such waits if there is little work between them.
-#[derive(Default)]
 struct Lookups<'a> {
+    tenure: &'a Tenure,
     rows: Group<RowLookup<'a>>,
     intents: Group<SlabLookup<'a, (Attempt, Key), IntentState>>,
     ids: Group<IdLookups<'a>>,
 }
 
 impl<'a> Lookups<'a> {
+    fn new(tenure: &'a Tenure) -> Self {
+        Self { tenure, rows: Group::new(), intents: Group::new(), ids: Group::new() }
+    }
+
     /// Adds a row, and the intent that `attempt` may have on it.
-    fn add_row(&mut self, tenure: &'a Tenure, key: &Key, attempt: Option<Attempt>) {
-        self.rows.push(tenure.rows.begin_row_lookup(key));
+    fn add_row(&mut self, key: &Key, attempt: Option<Attempt>) {
+        self.rows.push(self.tenure.rows.begin_row_lookup(key));
         if let Some(attempt) = attempt {
-            self.intents.push(tenure.rows.begin_intent_lookup(key, attempt));
+            self.intents.push(self.tenure.rows.begin_intent_lookup(key, attempt));
         }
     }
 
-    fn add_transaction(&mut self, tenure: &'a Tenure, it: &Transaction, attempt: Option<Attempt>) {
+    fn add_transaction(&mut self, it: &Transaction, attempt: Option<Attempt>) {
+        let tenure = self.tenure;
         self.ids.push(tenure.coordinator.begin_lookup(&it.id));
         for op in first_ops(it).iter().filter(|op| tenure.span.contains_key(&op.key)) {
-            self.add_row(tenure, &op.key, attempt);
+            self.add_row(&op.key, attempt);
         }
     }
 

@@ -1,0 +1,114 @@
+//! Taking a tenure's inputs in batches.
+//!
+//! A node queues each input at its tenure, and runs the queues later in the same turn. A batch needs
+//! only one check of the lease, and its cache misses can overlap. It touches nothing outside the
+//! tenure but the timestamp allocator, so several tenures can run at once, on different threads.
+//!
+//! An input that is still queued has had no effect. It might as well be on its way to the node.
+
+use std::mem;
+
+use smallvec::SmallVec;
+use tally_storage::{Answer, RecordFilter};
+use tally_types::{
+    DataRequest, Failure, Key, ProtocolRequest, Request, Response, prefetch_spare,
+    testhooks::reached,
+};
+
+use super::{LeaseGuard, PREFETCH_GROUP, Tenure};
+use crate::{Caller, Effect, RequestTag};
+
+/// Something for a tenure to act on.
+#[derive(Debug)]
+pub enum TenureInput {
+    /// For [`Tenure::serve_data`].
+    Data(Caller, DataRequest),
+    /// For [`Tenure::serve_protocol`].
+    Protocol(Caller, ProtocolRequest),
+    /// For [`Tenure::hear`].
+    Heard(RequestTag, Result<Response, Failure>),
+    /// For [`Tenure::loaded`].
+    Loaded(Key, Answer),
+}
+
+impl Tenure {
+    /// Keeps an input for [`Self::run`].
+    #[inline]
+    pub fn enqueue(&mut self, input: TenureInput) {
+        self.inputs.push(input);
+        prefetch_spare(&mut self.inputs);
+    }
+
+    /// How many inputs are queued.
+    pub fn queued(&self) -> usize {
+        self.inputs.len()
+    }
+
+    /// Acts on the queued inputs, in order. The clock may have gone back since they were queued, and
+    /// a call whose timestamp is now ahead of it stays in the queue.
+    pub fn run(&mut self, guard: &mut LeaseGuard, records: &dyn RecordFilter) {
+        let mut inputs = mem::take(&mut self.inputs);
+        let mut rest = inputs.drain(..);
+        while let Some(group) = rest.as_slice().chunks(PREFETCH_GROUP).next() {
+            self.prefetch(group);
+            let first_effect = self.out.effects.len();
+            rest.by_ref().take(PREFETCH_GROUP).for_each(|input| self.take(guard, input));
+            self.skip_needless_look_ups(guard, first_effect, records);
+        }
+        drop(rest);
+        inputs.append(&mut self.inputs);
+        self.inputs = inputs;
+    }
+
+    /// Takes the calls out of the queue, so that they can be served later or elsewhere. Answers stay,
+    /// since the tenure must not miss one and then carry on.
+    pub fn withdraw_calls(&mut self) -> impl Iterator<Item = (Caller, Request)> {
+        let is_call =
+            |input: &mut _| matches!(input, TenureInput::Data(..) | TenureInput::Protocol(..));
+        self.inputs.extract_if(.., is_call).map(|input| match input {
+            TenureInput::Data(caller, request) => (caller, request.into()),
+            TenureInput::Protocol(caller, request) => (caller, request.into()),
+            TenureInput::Heard(..) | TenureInput::Loaded(..) => unreachable!("those were left"),
+        })
+    }
+
+    fn take(&mut self, guard: &mut LeaseGuard, input: TenureInput) {
+        match input {
+            TenureInput::Data(_, ref request) if request.moment() > Some(guard.clock.latest) => {
+                reached("queued call ahead of the clock");
+                self.inputs.push(input);
+            }
+            TenureInput::Data(caller, request) => self.serve_data(guard, caller, request),
+            TenureInput::Protocol(caller, request) => self.serve_protocol(guard, caller, request),
+            TenureInput::Heard(tag, result) => self.hear(guard, tag, result),
+            TenureInput::Loaded(key, answer) => self.loaded(guard, &key, answer),
+        }
+    }
+
+    /// Answers the look-ups of records, among the effects from `first_effect` on, that the engine's
+    /// filters can answer. That is nearly all of them.
+    fn skip_needless_look_ups(
+        &mut self,
+        guard: &mut LeaseGuard,
+        first_effect: usize,
+        records: &dyn RecordFilter,
+    ) {
+        let is_look_up = |(_, effect): &mut _| matches!(effect, Effect::LoadRecord(_));
+        let look_ups = self.out.effects.extract_if(first_effect.., is_look_up);
+        let ids: SmallVec<[Key; PREFETCH_GROUP]> = look_ups
+            .map(
+                |(_, effect)| if let Effect::LoadRecord(id) = effect { id } else { unreachable!() },
+            )
+            .collect();
+        if ids.is_empty() {
+            return;
+        }
+        for (id, is_absent) in ids.iter().zip(records.are_absent(&ids)) {
+            if is_absent {
+                self.loaded(guard, id, Answer::Record(None));
+            } else {
+                self.out.at_once(Effect::LoadRecord(id.clone()));
+            }
+        }
+    }
+}
