@@ -24,9 +24,12 @@
 //! | Is busy, with no slack | At once | As each slot begins |
 //! | The same, and its thread is loaded | At once | As every other slot begins |
 //! | Is busy, with slack | As each slot begins | As every other slot begins |
+//! | Is under heavy load | The same | The same |
 //!
 //! There is *slack* while three commits in four are durable in little more than 2ε, as measured.
-//! Distant zones, slow disks, contention and precise clocks all use it up.
+//! Distant zones, slow disks, contention and precise clocks all use it up. Under *heavy load*, which
+//! is a second or so of very many writes, slots make commits some milliseconds slower than commit
+//! wait alone would. They also save a fifth of the node's CPU, which by then matters more.
 //!
 //! Nothing here bears on safety. Clocks that disagree only make the batches worse.
 
@@ -51,6 +54,11 @@ const BUSY_ENTRIES: usize = 120;
 const SAMPLES_PER_JUDGEMENT: u32 = 32;
 /// The node's thread is short of time once it works this long between two reviews.
 const LOADED_WORK: Duration = HEARTBEAT_INTERVAL.checked_div(3).unwrap();
+/// The load is heavy from when the node takes this many commits and prepares between two reviews, on
+/// average, until it takes a quarter fewer. That is 64,000 a second.
+const HEAVY_WRITES: usize = 6400;
+/// The average is over about this many reviews, so that a short burst does not count.
+const REVIEWS_AVERAGED: usize = 8;
 
 #[derive(Debug, Default)]
 pub(crate) struct Cadence {
@@ -60,6 +68,10 @@ pub(crate) struct Cadence {
     entries: usize,
     /// How long the node's thread has worked since then.
     worked: Duration,
+    /// The commits and prepares taken since then, and the moving average of that.
+    writes: usize,
+    average_writes: usize,
+    is_heavy: bool,
     has_slack: bool,
     /// The commits sampled since the slack was judged, and how many of them had some.
     samples: u32,
@@ -82,9 +94,14 @@ impl Cadence {
         self.entries += count;
     }
 
+    /// Notes a commit or a prepare that the node has taken.
+    pub fn note_write(&mut self) {
+        self.writes += 1;
+    }
+
     /// Notes how long a commit took from its arrival until it was durable.
     pub fn note_commit(&mut self, took: Duration) {
-        let in_slots = if self.has_slack { took } else { took + COST_OF_SLOTS };
+        let in_slots = if self.uses_slots() { took } else { took + COST_OF_SLOTS };
         self.samples += 1;
         // The limit is 11 ms at the usual ε. Slots round commit wait itself up to 9 ms.
         self.samples_with_slack += u32::from(in_slots <= self.commit_wait() * 11 / 8);
@@ -103,6 +120,16 @@ impl Cadence {
             (self.has_slack, self.samples, self.samples_with_slack) = Default::default();
         }
         self.is_loaded = mem::take(&mut self.worked) >= LOADED_WORK;
+        let writes = mem::take(&mut self.writes);
+        self.average_writes =
+            (self.average_writes * (REVIEWS_AVERAGED - 1) + writes) / REVIEWS_AVERAGED;
+        let enough = if self.is_heavy { HEAVY_WRITES * 3 / 4 } else { HEAVY_WRITES };
+        self.is_heavy = self.is_busy && self.average_writes >= enough;
+    }
+
+    /// Whether the node takes only one turn in each slot.
+    fn uses_slots(&self) -> bool {
+        self.has_slack || self.is_heavy
     }
 
     /// Whether the node proposes at the same moments as its peers.
@@ -112,17 +139,17 @@ impl Cadence {
 
     /// Whatever is due by this time should be done in the present turn.
     pub fn horizon(&self) -> Uptime {
-        if self.has_slack { self.now + TOLERANCE } else { self.now }
+        if self.uses_slots() { self.now + TOLERANCE } else { self.now }
     }
 
     /// The earliest time for the next turn.
     pub fn next_turn(&self) -> Uptime {
-        self.next_multiple(TIME_SLOT).filter(|_| self.has_slack).unwrap_or(self.now)
+        self.next_multiple(TIME_SLOT).filter(|_| self.uses_slots()).unwrap_or(self.now)
     }
 
     /// The earliest time for the proposals that follow this turn's.
     pub fn next_proposals(&self) -> Uptime {
-        let interval = if self.has_slack || self.is_loaded { TIME_SLOT * 2 } else { TIME_SLOT };
+        let interval = if self.uses_slots() || self.is_loaded { TIME_SLOT * 2 } else { TIME_SLOT };
         self.next_multiple(interval).unwrap_or(self.now + TIME_SLOT)
     }
 
@@ -196,6 +223,23 @@ mod tests {
 
         assert!(has_slack_after(&mut busy(us(0), 0, us(250_000)), us(40_000)));
         assert!(!has_slack_after(&mut busy(us(0), 0, us(1000)), us(5000)));
+    }
+
+    #[test]
+    fn a_lasting_heavy_load_works_in_slots_without_slack_and_a_burst_does_not() {
+        let mut cadence = busy(us(0), 0, us(4000));
+        let mut is_in_slots_after = |reviews, writes| {
+            for _ in 0..reviews {
+                cadence.note_entries(BUSY_ENTRIES);
+                (0..writes).for_each(|_| cadence.note_write());
+                cadence.review();
+            }
+            cadence.next_turn() > cadence.now
+        };
+        assert!(!is_in_slots_after(2, 3 * HEAVY_WRITES));
+        assert!(is_in_slots_after(30, HEAVY_WRITES * 5 / 4));
+        assert!(is_in_slots_after(30, HEAVY_WRITES * 7 / 8));
+        assert!(!is_in_slots_after(30, HEAVY_WRITES / 2));
     }
 
     #[test]

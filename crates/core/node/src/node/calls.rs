@@ -12,8 +12,8 @@ use tally_range::{RangeEffect, TenureId, timing};
 use tally_storage::Query;
 use tally_txn::{Caller, Effect, Origin, Referral, RequestTag, Reveals};
 use tally_types::{
-    Call, DataRequest, Failure, Forward, Interval, NodeId, Overload, Position, RangeId, Rejection,
-    Reply, Request, Response, Timestamp, Uptime, When,
+    Call, DataRequest, Failure, Forward, Interval, NodeId, Overload, Position, ProtocolRequest,
+    RangeId, Rejection, Reply, Request, Response, Timestamp, Uptime, When,
     limits::MAX_READ_AHEAD,
     testhooks::{Bug, planted},
 };
@@ -105,6 +105,11 @@ impl Node {
             let is_read = matches!(data, DataRequest::Read { .. } | DataRequest::History { .. });
             self.counters.reads += u64::from(is_read);
             self.counters.commits += u64::from(matches!(data, DataRequest::Commit(_)));
+        }
+        if let Request::Data(DataRequest::Commit(_))
+        | Request::Protocol(ProtocolRequest::Prepare { .. }) = request
+        {
+            self.cadence.note_write();
         }
         self.dispatch(caller, request, self.host.uptime);
     }
