@@ -7,7 +7,8 @@
 //! tenure that runs ahead of its log. A message, once sent, may arrive at any time, any number of
 //! times, or never. A row may refuse any prepare, as if other transfers had changed it, and a
 //! coordinator may give up on any vote, or ignore it and ask again. An attempt may prepare a row in
-//! another range before all else, and go on with or without that row's vote.
+//! another range before all else, and go on with or without that row's vote. If money is scarce, the
+//! payee is told of an *implicit commit*, and spends the credit while that is still an intent.
 //!
 //! With [`Clocks::Honest`] a tenure has stopped before the next begins. With [`Clocks::Any`] leases
 //! overlap: a *deposed* tenure goes on acting on its old state for as long as it likes. It can send
@@ -29,7 +30,9 @@ use std::{collections::BTreeSet, ops::RangeInclusive};
 
 use stateright::{Model, Property};
 
-pub use self::promises::{ACKNOWLEDGED, ATOMIC, BALANCED, COVERED, EXACTLY_ONCE, READS_HOLD};
+pub use self::promises::{
+    ACKNOWLEDGED, ATOMIC, BALANCED, CERTAIN, COVERED, EXACTLY_ONCE, READS_HOLD,
+};
 use self::tenure::Tenure;
 
 type Time = u8;
@@ -76,6 +79,8 @@ pub enum Flaw {
     KeepsLateCopies,
     /// Rows are told the decision before the record is durable.
     ResolvesEarly,
+    /// A row is told of an implicit commit before the staging record is durable.
+    AnnouncesEarly,
     /// A new tenure does not start above what the last one served.
     ForgetsFloor,
 }
@@ -120,6 +125,8 @@ struct Data {
     high: Time,
     /// Whether the rival withdrawal has taken the payer's money.
     is_withdrawn: bool,
+    /// The commit timestamp that the payee counted on, if it has spent its credit.
+    spent_above: Option<Time>,
 }
 
 impl Data {
@@ -196,6 +203,8 @@ enum Message {
     Vote(RoundId, usize, Vote),
     /// To any row: the commit timestamp, or `None` for an abort.
     Decision(Attempt, Option<Time>),
+    /// To the payee: the staging record and all intents are durable, and make this timestamp.
+    ImplicitCommit(Attempt, Time),
     /// To the client.
     Outcome(Record),
     /// To the client: this attempt changed nothing, and never will.

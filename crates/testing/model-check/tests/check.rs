@@ -168,6 +168,26 @@ fn a_row_that_settles_before_the_record_is_durable_can_be_the_only_one() {
 }
 
 #[test]
+fn a_credit_that_is_spent_before_it_settles_survives_failures_and_a_split() {
+    Commit { attempts: 1, failures: 2, reads: false, scarce: true, ..COMMIT }.holds();
+}
+
+#[test]
+fn a_row_that_hears_of_a_commit_before_the_staging_record_is_durable_spends_what_never_comes() {
+    let story = [
+        "coordinator takes the transfer",
+        "participant gets the payee's prepare of attempt 1",
+        "participant commits an entry",
+        "coordinator hears the payee prepared at 1",
+        "participant lets the payee spend what attempt 1 credits at 1",
+        "participant commits an entry",
+        "coordinator is replaced",
+    ];
+    let sound = Commit { scarce: true, ..OVERLAP };
+    needs_rule(sound, commit::Flaw::AnnouncesEarly, commit::CERTAIN, &story);
+}
+
+#[test]
 fn a_forgotten_floor_lets_a_commit_slip_under_a_read() {
     Commit { flaw: Some(commit::Flaw::ForgetsFloor), ..COMMIT }.breaks(commit::READS_HOLD);
 }

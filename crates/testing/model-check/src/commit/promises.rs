@@ -16,6 +16,9 @@ pub const EXACTLY_ONCE: &str = "no row changes twice";
 pub const BALANCED: &str = "the books sum to zero";
 /// Scarce money goes to the transfer or to its rival, and not to both.
 pub const COVERED: &str = "the payer is never overdrawn";
+/// A row may spend a credit on the word of an implicit commit, and asserts that no other decision
+/// follows one.
+pub const CERTAIN: &str = "an implicit commit stays true";
 /// The transfer never commits at or below a timestamp at which it was found absent. Of all the
 /// promises, only this one needs honest clocks.
 pub const READS_HOLD: &str = "what was read stays true";
@@ -39,6 +42,11 @@ pub(super) fn all(model: &Commit) -> Vec<Property<Commit>> {
     ];
     if model.scarce {
         all.push(Property::always(COVERED, |_, state: &State| state.durable().debits() <= 1));
+        all.push(Property::always(CERTAIN, |_, state: &State| implicit_commits_hold(state)));
+        all.push(Property::sometimes("a spent credit needs recovery", |_, state: &State| {
+            let mut rounds = state.tenures.iter().filter_map(|tenure| tenure.round());
+            rounds.any(|round| round.is_recovery()) && state.durable().spent_above.is_some()
+        }));
         all.push(Property::sometimes("the rival gets the money", |_, state: &State| {
             !state.attempts.is_empty() && state.durable().is_withdrawn
         }));
@@ -121,6 +129,23 @@ fn is_atomic(data: Data) -> bool {
         Some((_, at)) if row.versions > 0 => row.written == at,
         Some((attempt, at)) => prepared(row, attempt).is_some_and(|prepared| prepared <= at),
     })
+}
+
+fn implicit_commits_hold(state: &State) -> bool {
+    let data = state.durable();
+    let committed = outcome(data).and_then(|record| record.committed);
+    let is_contradicted = |attempt, at| {
+        let is_other = |message: &Message| match *message {
+            Message::Decision(about, decision) => about == attempt && decision != Some(at),
+            _ => false,
+        };
+        state.network.iter().any(is_other)
+    };
+    data.spent_above.is_none_or(|at| committed == Some(at))
+        && !state.network.iter().any(|message| match *message {
+            Message::ImplicitCommit(attempt, at) => is_contradicted(attempt, at),
+            _ => false,
+        })
 }
 
 fn keeps_its_word(state: &State) -> bool {

@@ -43,6 +43,9 @@ fn describe(message: Message, row: &str, f: &mut Formatter) -> fmt::Result {
         Message::Vote(_, _, Vote::Barred(at)) => write!(f, "hears the {row} is barred up to {at}"),
         Message::Decision(attempt, Some(at)) => write!(f, "commits {attempt} on the {row} at {at}"),
         Message::Decision(attempt, None) => write!(f, "aborts {attempt} on the {row}"),
+        Message::ImplicitCommit(attempt, at) => {
+            write!(f, "lets the {row} spend what {attempt} credits at {at}")
+        }
         Message::Outcome(_) | Message::Unavailable(_) => unreachable!("it goes to the client"),
     }
 }

@@ -68,6 +68,7 @@ impl Tenure {
             (next.saved.rows[row], next.floors[row]) = (self.saved.rows[row], floor);
         }
         next.saved.is_withdrawn = next.holds(PAYER) && self.saved.is_withdrawn;
+        next.saved.spent_above = self.saved.spent_above.filter(|_| next.holds(PAYEE));
         if let Some(attempt) = next.saved.staging_record {
             let id = RoundId { attempt, kind: RoundKind::Recovery(number) };
             next.round = Some(Round::new(id));
@@ -122,6 +123,7 @@ impl Tenure {
             data.rows[row] = self.saved.rows[row];
         }
         data.is_withdrawn |= self.saved.is_withdrawn;
+        data.spent_above = data.spent_above.or(self.saved.spent_above);
     }
 
     /// Once a deposed tenure has logged anything, it sends only what a coordinator sends without
@@ -160,6 +162,7 @@ impl Tenure {
         match message {
             Message::Prepare(_, to) | Message::QueryIntent(_, to) => to == row && self.holds(row),
             Message::Decision(..) => self.holds(row),
+            Message::ImplicitCommit(..) => row == PAYEE && self.holds(row),
             Message::Vote(round, from, _) => from == row && self.round() == Some(round),
             Message::Outcome(_) | Message::Unavailable(_) => false,
         }
@@ -274,6 +277,11 @@ impl Tenure {
                 self.resolve(model, &mut data, row, attempt, decision);
                 self.write(data);
             }
+            Message::ImplicitCommit(attempt, at) => {
+                data.rows[row].intent(attempt).filter(|prepared| *prepared <= at)?;
+                self.floors[row] = self.floors[row].max(at);
+                self.write(Data { spent_above: Some(at), ..data });
+            }
             Message::Vote(_, _, vote) => self.count(model, row, vote, refuse, network)?,
             Message::Outcome(_) | Message::Unavailable(_) => return None,
         }
@@ -375,11 +383,17 @@ impl Tenure {
                 // This is what parallel commits gains: the client hears as soon as the staging
                 // record is durable.
                 let staging_record = Some(round.id.attempt);
+                let is_announced = model.scarce && !round.id.is_recovery();
+                let announcement = (record.committed.filter(|_| is_announced))
+                    .map(|at| Message::ImplicitCommit(record.attempt, at));
+                if model.has(Flaw::AnnouncesEarly) {
+                    network.extend(announcement);
+                }
                 match self.log.iter_mut().find(|(data, _)| data.staging_record == staging_record) {
                     Some((_, waiting)) if self.saved.staging_record != staging_record => waiting,
                     _ => &mut *network,
                 }
-                .insert(Message::Outcome(record));
+                .extend(announcement.into_iter().chain([Message::Outcome(record)]));
                 Some(record)
             }
             Vote::Refused => Some(Record { attempt: round.id.attempt, committed: None }),
