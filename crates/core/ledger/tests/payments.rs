@@ -123,3 +123,16 @@ proptest! {
         }
     }
 }
+
+/// A restore to a moment leaves users' keys out if a later record may have written some. A batch's memos
+/// have a digest near their end, in which any byte may look like a general transaction's mark.
+#[test]
+fn no_transfer_of_a_batch_seems_to_have_written_users_keys() {
+    for number in 0..2000 {
+        let batch = AtomicBatch::new(vec![pay(&number.to_string(), 1, 2, 5), pay("b", 2, 3, 5)]);
+        let Transaction { id, memo, .. } = transaction(batch.unwrap().request());
+        let (timestamp, attempt, outcome) = (Timestamp(1), Attempt::OLDEST, Outcome::Committed);
+        let record = Record { timestamp, attempt, outcome, memo };
+        assert!(!user_keys::may_have_written(&id, &record), "batch {number}");
+    }
+}

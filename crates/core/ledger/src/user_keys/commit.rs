@@ -106,13 +106,13 @@ impl Commit {
 /// Whether this is the record of a general transaction that committed. No other kind writes to users'
 /// keys.
 pub fn may_have_written(key: &[u8], record: &Record) -> bool {
-    let mark = record.memo.len().checked_sub(DIGEST_SUFFIX_BYTES).map(|index| record.memo[index]);
-    if record.outcome != Outcome::Committed || mark != Some(crate::END_OF_METADATA) {
+    let (own, suffix) = record.memo.split_at(record.memo.len().saturating_sub(DIGEST_SUFFIX_BYTES));
+    if record.outcome != Outcome::Committed || suffix.first() != Some(&crate::END_OF_METADATA) {
         return false;
     }
-    // The same byte can lie there by chance, in another kind of memo.
+    // The same byte can lie there by chance. Only the mark has a transfer's whole memo before it.
     match crate::keys::parse_transfer(key).map(|(_, id)| Transfer::from_memo(id, &record.memo)) {
-        Some(transfer) => transfer.is_ok_and(|transfer| transfer.memo() != record.memo),
+        Some(transfer) => transfer.is_ok_and(|transfer| *transfer.memo() == *own),
         None => key.first() == Some(&keys::RECORD_PREFIX),
     }
 }
