@@ -441,3 +441,13 @@ None lost money or changed an outcome.
 
 - **Commits could be stamped before the books began,** if the first leaseholder's clock was fast and it stamped nothing. The feed, which starts at the beginning,
   left them out. The beginning is now a floor. Seed 1054; test `nothing_is_stamped_before_the_beginning_that_fast_clocks_gave_the_books`.
+
+## Found by reading the claims beside their neighbours
+
+- **A deposed tenure with a lying clock could panic on a claim,** in two ways. It might hold a copy of the claim above the commit timestamp, because its successor's
+  vote had counted. Or it had refused a batch in memory, looked the refusal up, and found its successor's record. Both asserts were true only of a tenure that
+  still leads. Such a claim is now dropped, as a late copy of a prepare is: `a_deposed_tenure_drops_a_claim_that_lies_above_its_commit` and
+  `a_deposed_tenure_drops_a_refused_claim_if_another_attempt_has_the_record`.
+- **`restore --at` took some transfers of atomic batches for writes to users' keys,** when a byte of the batch's digest looked like a general transaction's mark.
+  It then refused a moment that the backups covered, or with `--allow-no-keys` left every key out. The mark now counts only right after a transfer's
+  whole memo: `no_transfer_of_a_batch_seems_to_have_written_users_keys`.

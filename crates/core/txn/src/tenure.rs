@@ -192,8 +192,11 @@ impl Tenure {
                 rows.resolve(guard, &key, attempt, decision, out);
             }
             (Asked::Refusal { key, attempt }, Ok(Response::Record(Some(record)))) => {
-                assert_eq!(record.attempt, attempt, "a refused attempt has the record");
-                rows.end_claim(guard, &key, attempt, Some((record.timestamp, record.outcome)), out);
+                // This range's own coordinator tells of a refusal before that is durable. If the tenure
+                // has been deposed since, the record may be another attempt's.
+                let ending =
+                    (record.attempt == attempt).then_some((record.timestamp, record.outcome));
+                rows.end_claim(guard, &key, attempt, ending, out);
             }
             (Asked::Decision { key, attempt } | Asked::Refusal { key, attempt }, _) => {
                 rows.unanswered(key, attempt);

@@ -193,3 +193,62 @@ fn a_look_up_that_finds_nothing_waits_for_a_new_entry() {
     let answer = coordinator.response();
     assert!(matches!(answer, Some((NEXT_ENTRY, Response::Record(None)))), "{answer:?}");
 }
+
+/// Takes the tenure's effects, and returns the last request that it has sent.
+fn last_request(tenure: &mut Tenure) -> RequestTag {
+    let asks = tenure.take_effects().filter_map(|(_, effect)| match effect {
+        Effect::Ask(tag, _) => Some(tag),
+        _ => None,
+    });
+    asks.last().expect("it has sent a request")
+}
+
+/// A tenure with a claim's intent at `prepared`, and the id that is claimed.
+fn with_claim(attempt: Attempt, prepared: Timestamp) -> (Leaseholder, Key) {
+    let (mut participant, claimed) = (Leaseholder::above(Timestamp::ZERO), Key::new(&[1, 1]));
+    let action = Action::ClaimId(Value::default());
+    let ranked = Op { key: claimed.clone(), expect: Expect::Anything, action }.into();
+    participant.ask(ProtocolRequest::Prepare { id: key(), attempt, ranked });
+    let Leaseholder { tenure, timestamps } = &mut participant;
+    let guard = &mut guard(timestamps);
+    tenure.loaded(guard, &claimed, Answer::Record(None));
+    tenure.loaded(guard, &claimed, Answer::Head(Head { written: prepared.previous(), row: None }));
+    let vote = participant.response().map(|(_, vote)| vote);
+    assert!(matches!(vote, Some(Response::Vote(Vote::Prepared(at))) if at >= prepared), "{vote:?}");
+    (participant, claimed)
+}
+
+fn assert_claim_was_dropped(mut participant: Leaseholder, claimed: Key, attempt: Attempt) {
+    let answer = participant.ask(ProtocolRequest::QueryIntent { key: claimed, attempt });
+    assert!(matches!(answer, Some((_, Response::Vote(Vote::Unprepared)))), "{answer:?}");
+    let redo = participant.tenure.take_redo(NEXT_ENTRY).unwrap();
+    assert_eq!(redo.stored_bytes(), 0, "it wrote a record");
+}
+
+/// Its successor prepared another copy of the claim, at a lower timestamp, and that vote counted.
+#[test]
+fn a_deposed_tenure_drops_a_claim_that_lies_above_its_commit() {
+    let attempt = Attempt { began: BEGAN, incarnation: 1 };
+    let (mut deposed, key) = with_claim(attempt, Timestamp(200_000));
+    let decision = Decision::Commit(BEGAN);
+    deposed.ask(ProtocolRequest::Resolve { key: key.clone(), attempt, decision });
+    assert_claim_was_dropped(deposed, key, attempt);
+}
+
+/// The refusal was its own, and never became durable. Its successor ran the transaction again.
+#[test]
+fn a_deposed_tenure_drops_a_refused_claim_if_another_attempt_has_the_record() {
+    let attempt = Attempt { began: BEGAN, incarnation: 1 };
+    let (mut deposed, key) = with_claim(attempt, BEGAN);
+    let Leaseholder { tenure, timestamps } = &mut deposed;
+    let (guard, decision) = (&mut guard(timestamps), Decision::Refuse(BEGAN));
+    let resolve = ProtocolRequest::Resolve { key: key.clone(), attempt, decision };
+    tenure.serve_protocol(guard, CALLER, resolve);
+
+    let (timestamp, memo) = (Timestamp(200_000), Value::default());
+    let retry = Attempt { began: timestamp, incarnation: 2 };
+    let record = Record { timestamp, attempt: retry, outcome: Outcome::Committed, memo };
+    let tag = last_request(tenure);
+    tenure.hear(guard, tag, Ok(Response::Record(Some(record))));
+    assert_claim_was_dropped(deposed, key, attempt);
+}

@@ -73,13 +73,15 @@ impl Rows {
         row.timeline().abort(prepared, handle, &state.intent.action);
         out.redo.locks.remove(state.lock);
 
+        // A claim above its own commit is a copy whose vote was not counted, as in `Self::resolve`.
+        let ending =
+            ending.filter(|(at, outcome)| *at >= prepared || *outcome != Outcome::Committed);
         if let Some((at, mut outcome)) = ending {
-            // Nothing may appear below the intent. A commit is never that early, but a refusal can be.
-            if at < prepared {
+            // Nothing may appear below the intent, and a refusal can be that early.
+            if let Outcome::Refused { why, .. } = &mut outcome
+                && at < prepared
+            {
                 reached("claim stamped above its refusal");
-                let Outcome::Refused { why, .. } = &mut outcome else {
-                    panic!("an attempt committed below one of its claims");
-                };
                 *why = Refusal::Earlier;
             }
             let Action::ClaimId(memo) = state.intent.action else { unreachable!("it is a claim") };
