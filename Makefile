@@ -62,7 +62,7 @@ test-clients:
 	clients/tests/install.sh
 	clients/tests/test.sh
 
-## Backs up to a local S3 server, and restores from it.
+## Backs up to a local S3 server, restores from it, and archives to it.
 test-s3:
 	scripts/with-lab.sh tests/s3/test.sh
 

@@ -1,5 +1,6 @@
 #!/usr/bin/env bash
-# Backs a lab up to moto's S3 server, and restores that into another lab. Run by `make test-s3`.
+# Backs a lab up to moto's S3 server, and restores that into another lab, which archives there too.
+# Run by `make test-s3`.
 set -euo pipefail
 cd "$(dirname "$0")/../.."
 . scripts/toolchain.sh
@@ -25,10 +26,21 @@ full=$("$TALLYDB" backup --to $url --json | jq -r .timestamp)
 pay 25
 "$TALLYDB" backup --to $url --incremental
 
-"$TALLYDB" lab up --dir "$target" --nodes 1 --memory-mib 256 >/dev/null
+"$TALLYDB" lab up --dir "$target" --nodes 1 --memory-mib 256 --archive s3://books/archive --archive-after 1s >/dev/null
 "$TALLYDB" restore --dir "$target" --from $url
 "$TALLYDB" statement 2 --dir "$target" --json | jq --exit-status '.entries[0].balance == "525"' >/dev/null
 diff <("$TALLYDB" statement 2) <("$TALLYDB" statement 2 --dir "$target")
+
+# The statement stays the same, until and once it comes from the archive.
+metrics=$(jq -r '.nodes[0].http' "$target/lab.json")/metrics
+is_read() { curl --silent --fail "$metrics" | grep '^tallydb_archive_reads_total [1-9]' >/dev/null; }
+for _ in $(seq 120); do
+    diff <("$TALLYDB" statement 2) <("$TALLYDB" statement 2 --dir "$target")
+    is_read && break
+    sleep 1
+done
+is_read
+"$TALLYDB" backup --dir "$target" --to s3://books/thin --json | jq --exit-status '.archived_items > 0' >/dev/null
 
 s3 DELETE "books/nightly/$full/00000000.part"
 complaint=$("$TALLYDB" backup --to $url --incremental 2>&1) && exit 1

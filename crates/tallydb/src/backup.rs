@@ -6,8 +6,9 @@ use std::{
 };
 
 use serde_json::json;
-use tally_backup::{Archive, BucketError, Error, Progress, Summary, Target};
+use tally_backup::{BucketError, Error, Progress, Repository, Summary, Target};
 use tally_client::{Client, Invalid, Timestamp};
+use tally_server::ClusterDescription;
 
 use crate::{
     exit::No,
@@ -25,6 +26,13 @@ pub struct Backup {
     /// Copy only the history since the newest backup there
     #[arg(long)]
     incremental: bool,
+    /// The cluster's archive. What it holds is not copied, so a restore needs it too [default: a
+    /// lab's --archive]
+    #[arg(long, env = "TALLYDB_ARCHIVE", value_name = "URL")]
+    archive: Option<String>,
+    /// Copy what the archive holds too, so that the backup needs nothing else
+    #[arg(long)]
+    self_contained: bool,
 }
 
 #[derive(Debug, clap::Args)]
@@ -38,31 +46,49 @@ pub struct Restore {
     /// If the backups do not have users' own keys as of that moment, restore all else
     #[arg(long)]
     allow_no_keys: bool,
+    /// Where the old cluster's archive is now [default: where it was at the backup]
+    #[arg(long, value_name = "URL")]
+    old_archive: Option<String>,
+}
+
+fn open(url: &str, archive: Option<String>) -> anyhow::Result<Repository> {
+    let opened = Repository::open(url);
+    match archive {
+        Some(archive) => opened.and_then(|it| it.with_archive(&archive)).map_err(classify),
+        None => opened.map_err(classify),
+    }
 }
 
 impl Verb for Backup {
+    fn take_defaults(&mut self, lab: ClusterDescription) {
+        self.archive = self.archive.take().or(lab.archive);
+    }
+
     async fn run(self, client: &Client, output: Output) -> anyhow::Result<()> {
-        let archive = Archive::open(&self.to).map_err(classify)?;
-        let done = tally_backup::backup(client, &archive, self.incremental, &Lines::new()).await;
+        let repository = open(&self.to, self.archive.filter(|_| !self.self_contained))?;
+        let done = tally_backup::backup(client, &repository, self.incremental, &Lines::new()).await;
         report("Saved", done.map_err(classify)?, output)
     }
 }
 
 impl Verb for Restore {
     async fn run(self, client: &Client, output: Output) -> anyhow::Result<()> {
-        let archive = Archive::open(&self.from).map_err(classify)?;
+        let repository = open(&self.from, self.old_archive)?;
         let target = Target { at: self.at, allow_no_keys: self.allow_no_keys };
-        let done = tally_backup::restore(client, &archive, target, &Lines::new()).await;
+        let done = tally_backup::restore(client, &repository, target, &Lines::new()).await;
         report("Restored", done.map_err(classify)?, output)
     }
 }
 
 fn report(verb: &str, summary: Summary, output: Output) -> anyhow::Result<()> {
-    let Summary { timestamp, backup, has_keys, base, items, bytes } = summary;
+    let Summary { timestamp, backup, has_keys, base, items, bytes, archived_items } = summary;
     let (time, size) = (output::time(backup), output::bytes(bytes));
     let kind = base.map_or("full".into(), |base| format!("a layer on {base}"));
     let mut text =
         format!("{verb} backup {backup} ({time}), {kind}: {items} versions and records, {size}.");
+    if archived_items > 0 {
+        text += &format!(" {archived_items} of them lie in the archive.");
+    }
     if timestamp < backup {
         text += &format!(" All after {timestamp} ({}) was left out.", output::time(timestamp));
     }
@@ -72,6 +98,7 @@ fn report(verb: &str, summary: Summary, output: Output) -> anyhow::Result<()> {
     let json = json!({
         "timestamp": timestamp.to_string(), "backup": backup.to_string(), "has_keys": has_keys,
         "base": base.map(|base| base.to_string()), "items": items, "bytes": bytes,
+        "archived_items": archived_items,
     });
     output.print(text, json)
 }

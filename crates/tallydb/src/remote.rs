@@ -8,7 +8,7 @@ use tally_client::{
     grpc::{self, Channel},
     parse_moment,
 };
-use tally_server::ClusterArgs;
+use tally_server::{ClusterArgs, ClusterDescription};
 use tally_types::Member;
 use tonic::{Code, Response, Status};
 
@@ -23,6 +23,9 @@ pub trait Verb: clap::Args {
     fn is_diagnostic(&self) -> bool {
         false
     }
+
+    /// Takes defaults for its flags from the description of a lab.
+    fn take_defaults(&mut self, _: ClusterDescription) {}
 
     /// Runs it instead, if in this form it needs no cluster after all.
     fn run_alone(&self, _: Output) -> Option<anyhow::Result<()>> {
@@ -45,10 +48,11 @@ pub struct Remote<V: Verb> {
 }
 
 impl<V: Verb> Remote<V> {
-    pub fn run(self) -> anyhow::Result<()> {
+    pub fn run(mut self) -> anyhow::Result<()> {
         if let Some(result) = self.verb.run_alone(self.output) {
             return result;
         }
+        self.cluster.description()?.into_iter().for_each(|lab| self.verb.take_defaults(lab));
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
         runtime.block_on(async {
             let mut client = self.cluster.connect().await?;

@@ -67,7 +67,7 @@ fn admit_range(request: &RangeRequest) -> Result<(), Invalid> {
         | RangeRequest::Clock(position)
         | RangeRequest::Beginning(position) => admit_position(position),
         // Only an admin may send a restore, and only a range that was blank will take one.
-        RangeRequest::Restore(_) | RangeRequest::Backup(_) => {
+        RangeRequest::Restore(_) | RangeRequest::Backup(_) | RangeRequest::Archived(_) => {
             let inside = Span::of_schemas().contains(request.position());
             require(inside, "position", "is outside the key space")?;
             let RangeRequest::Restore(step) = request else { return Ok(()) };

@@ -298,6 +298,9 @@ impl Coordinator {
             Err(Failure::Overloaded) => {
                 self.abort(vote_id.open, Some(Rejection::Overloaded(Overload::Downstream)), context)
             }
+            Err(Failure::Archive(fault)) => {
+                self.abort(vote_id.open, Some(Rejection::Archive(fault)), context)
+            }
             Err(_) => self.abort(vote_id.open, Some(Rejection::Unavailable), context),
         }
     }

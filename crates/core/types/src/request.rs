@@ -176,6 +176,8 @@ pub enum RangeRequest {
     Beginning(Position),
     /// The first step of a backup. Answered with `Contents`.
     Backup(Position),
+    /// Asks how much of the range's history is in the archive. Answered with `Archived`.
+    Archived(Position),
 }
 
 /// A step of the commit protocol, between a transaction's coordinator and one of its rows.
@@ -308,6 +310,7 @@ impl RangeRequest {
             Self::Describe(position)
             | Self::Clock(position)
             | Self::Beginning(position)
+            | Self::Archived(position)
             | Self::Backup(position) => position,
             Self::Restore(step) => step.position(),
         }
@@ -417,6 +420,8 @@ pub enum Response {
     Beginning(Timestamp),
     /// The range has logged that it will never absorb that merge data.
     MergeRefused,
+    /// All of a range's history through this timestamp is published, and where the range ends.
+    Archived { through: Timestamp, end: Box<Position> },
 }
 
 /// Why one node did not answer one call. Except for `Interrupted`, the call changed nothing.

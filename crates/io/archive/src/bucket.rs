@@ -14,6 +14,7 @@ use object_store::{
 use crate::{Error, Result};
 
 /// A directory, or a prefix in an S3 bucket.
+#[derive(Clone)]
 pub struct Bucket {
     /// For reading. Write through the bucket's own methods, which also sync.
     pub store: Arc<dyn ObjectStore>,

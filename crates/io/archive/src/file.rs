@@ -26,6 +26,8 @@ use crate::{
 
 /// The key, in the footer's metadata, of a list of [`Group`]s. Another format needs another key.
 const GROUPS: &str = "tallydb.groups.1";
+const HISTORY: &str = "history";
+const SENSELESS: Error = Error::Damaged("it makes no sense");
 
 /// What the footer says of a row group, beyond what Parquet does.
 #[derive(Serialize, Deserialize)]
@@ -42,7 +44,7 @@ pub fn encode(file: &ArchiveFile, pages: &[Bytes]) -> Result<(Bytes, Digest)> {
     let mut groups = Vec::new();
     for (number, page) in (0..).zip(pages) {
         let changes = Change::decode_all(page.clone()).expect("the engine has just encoded it");
-        let part = if number < file.history_pages { "history" } else { "checkpoint" };
+        let part = if number < file.history_pages { HISTORY } else { "checkpoint" };
         let start = writer.bytes_written();
         let mut group = writer.next_row_group()?;
         Columns::of(&changes, part).write(&mut group)?;
@@ -93,6 +95,10 @@ impl Footer {
 
     pub fn decode(bytes: &[u8], digest: &Digest) -> Result<Self> {
         check(bytes, digest.footer_checksum)?;
+        Self::parse(bytes)
+    }
+
+    fn parse(bytes: &[u8]) -> Result<Self> {
         let metadata = ParquetMetaDataReader::decode_metadata(&bytes[..bytes.len() - FOOTER_SIZE])?;
         let mut pairs = metadata.file_metadata().key_value_metadata().into_iter().flatten();
         let groups = pairs.find(|pair| pair.key == GROUPS).and_then(|pair| {
@@ -116,12 +122,32 @@ impl Footer {
 
     /// Turns those bytes back into the engine's page.
     pub fn decode_group(&self, group: usize, bytes: Bytes) -> Result<Bytes> {
+        Ok(Changes::encode(self.columns(group, bytes)?.changes().ok_or(SENSELESS)?))
+    }
+
+    fn columns(&self, group: usize, bytes: Bytes) -> Result<Columns> {
         let (Range { start, .. }, checksum) = self.groups[group];
         check(&bytes, checksum)?;
-        let fragment = Arc::new(Fragment { start, bytes });
-        let columns = Columns::read(self.metadata.row_group(group), &fragment)?;
-        Ok(Changes::encode(columns.changes().ok_or(Error::Damaged("a row makes no sense"))?))
+        let metadata = self.metadata.row_groups().get(group).ok_or(SENSELESS)?;
+        Columns::read(metadata, &Arc::new(Fragment { start, bytes }))
     }
+}
+
+/// All the history in a file, for a reader that has no digest, and so must check the result itself.
+pub fn read_history(file: Bytes) -> Result<Vec<Change>> {
+    // A Parquet file ends with its metadata, the length of that, and four letters.
+    let &[a, b, c, d, ..] = file.last_chunk::<FOOTER_SIZE>().ok_or(SENSELESS)?;
+    let footer_bytes = u32::from_le_bytes([a, b, c, d]) as usize + FOOTER_SIZE;
+    let footer = Footer::parse(&file[file.len().checked_sub(footer_bytes).ok_or(SENSELESS)?..])?;
+    let mut changes = Vec::new();
+    for (group, (range, _)) in footer.groups.iter().enumerate() {
+        let bytes = file.get(range.start as usize..range.end as usize).ok_or(SENSELESS)?;
+        let columns = footer.columns(group, file.slice_ref(bytes))?;
+        if columns.rows > 0 && columns.part.get(0) == Some(HISTORY.as_bytes()) {
+            changes.extend(columns.changes().ok_or(SENSELESS)?);
+        }
+    }
+    Ok(changes)
 }
 
 /// The part of a file that has been fetched.

@@ -29,7 +29,8 @@ mod store;
 use std::io;
 
 pub use bucket::Bucket;
-pub use store::ParquetArchive;
+pub use file::read_history;
+pub use store::{ParquetArchive, list_history};
 
 /// Why a bucket, or a file in it, could not be used.
 #[derive(Debug, thiserror::Error)]

@@ -8,11 +8,12 @@ use std::{
 
 use bytes::Bytes;
 use chrono::DateTime;
-use object_store::{ObjectStoreExt, path::Path};
+use futures::TryStreamExt;
+use object_store::{ObjectStore, ObjectStoreExt, path::Path};
 use parking_lot::Mutex;
 use quick_cache::{Weighter, sync::Cache};
 use tally_storage::{Archive, ArchiveFile, ArchiveResult, Digest};
-use tally_types::{ArchiveFault, Position};
+use tally_types::{ArchiveFault, Position, Timestamp};
 use tokio::runtime::Handle;
 
 use crate::{
@@ -53,17 +54,31 @@ impl Weighter<(u64, u32), Bytes> for BySize {
     }
 }
 
+fn folder(cluster: &str) -> Path {
+    let is_plain = |it: char| it.is_ascii_alphanumeric() || "-_".contains(it);
+    Path::from(cluster.replace(|it| !is_plain(it), "_"))
+}
+
+/// The names of a cluster's published files that may have history after a timestamp.
+pub async fn list_history(bucket: &Bucket, cluster: &str, after: Timestamp) -> Result<Vec<Path>> {
+    let history = Path::from(format!("{}/history", folder(cluster)));
+    let names = bucket.store.list(Some(&history)).map_ok(|file| file.location);
+    let mut names: Vec<_> = names.try_collect().await?;
+    let through = |name: &Path| name.filename()?.split_once('-')?.0.parse().ok().map(Timestamp);
+    names.retain(|name| name.extension() == Some("parquet") && through(name) > Some(after));
+    names.sort();
+    Ok(names)
+}
+
 impl ParquetArchive {
     /// One cluster's archive. The store's futures run on `runtime`, which needs a worker thread.
     pub fn new(bucket: Bucket, cluster: &str, cache_bytes: usize, runtime: Handle) -> Self {
-        let is_plain = |it: char| it.is_ascii_alphanumeric() || "-_".contains(it);
-        let folder = Path::from(cluster.replace(|it| !is_plain(it), "_"));
         // The expected number of items decides how many shards a cache has, and no item may be
         // larger than a shard.
         let half = cache_bytes as u64 / 2;
         let (footers, pages) =
             (Cache::with_weighter(32, half, BySize), Cache::with_weighter(256, half, BySize));
-        Self { bucket, folder, runtime, footers, pages, warned: Mutex::default() }
+        Self { bucket, folder: folder(cluster), runtime, footers, pages, warned: Mutex::default() }
     }
 
     fn staged(&self, file: &ArchiveFile) -> Path {

@@ -7,7 +7,8 @@ use tally_client::{Client, Error::Invalid, with_retries};
 use tally_types::{COLLECTED_PREFIX, Contents, Item, ScanKind, Scanned, Span, Timestamp, Version};
 
 use crate::{
-    Archive, Error, Progress, Result, Summary,
+    Error, Progress, Repository, Result, Summary,
+    archived::Archived,
     cluster::{self, PARALLEL},
     manifest::{Manifest, Part},
 };
@@ -19,10 +20,10 @@ const PAGE_ROWS: u32 = 10_000;
 const MIN_REACH: Duration = Duration::from_millis(250);
 
 /// Copies all that was acknowledged before now. An incremental backup is a layer on the newest
-/// complete one in the archive.
+/// complete one in the repository.
 pub async fn backup(
     client: &Client,
-    archive: &Archive,
+    repository: &Repository,
     incremental: bool,
     progress: &dyn Progress,
 ) -> Result<Summary> {
@@ -31,7 +32,7 @@ pub async fn backup(
             return Err(Error::Restoring(backup));
         }
     }
-    let base = if incremental { Some(newest(archive).await?) } else { None };
+    let base = if incremental { Some(newest(repository).await?) } else { None };
     let began = with_retries(|| client.beginning()).await?;
     let (uncovered, mut reach) = (base.as_ref().map_or(began, |it| it.timestamp), Duration::MAX);
     let manifest = loop {
@@ -41,13 +42,13 @@ pub async fn backup(
         }
         let rows_since = uncovered.max(at - reach).min(at);
         let (parts, checksum) = Default::default();
-        let job = Job { client, archive, progress, at, parts, checksum };
+        let job = Job { client, repository, progress, at, parts, checksum };
         let error = match job.run(base.as_ref(), began, rows_since).await {
             Ok(manifest) => break manifest,
             Err(error) => error,
         };
         // If this fails too, what is left has no manifest, and so is never restored.
-        let _ = archive.discard(at).await;
+        let _ = repository.discard(at).await;
         // Only the nodes know how far back they keep those rows' versions.
         match (error, (at - rows_since) / 2) {
             (Error::Cluster(Invalid(_)), half) if !half.is_zero() => {
@@ -57,21 +58,29 @@ pub async fn backup(
         }
     };
     let at = manifest.timestamp;
-    archive.write(&Manifest::name(at), manifest.encode()).await?;
-    let parts = || manifest.history.iter().chain(&manifest.rows);
-    let (items, bytes) = (parts().map(|it| it.items).sum(), parts().map(|it| it.bytes).sum());
-    Ok(Summary { timestamp: at, backup: at, has_keys: true, base: manifest.base, items, bytes })
+    repository.write(&Manifest::name(at), manifest.encode()).await?;
+    let (items, archived_items, bytes) =
+        Part::totals(manifest.history.iter().chain(&manifest.rows));
+    Ok(Summary {
+        timestamp: at,
+        backup: at,
+        has_keys: true,
+        base: manifest.base,
+        items,
+        bytes,
+        archived_items,
+    })
 }
 
 /// The newest complete backup. A layer on one that has lost a file would be worth nothing.
-async fn newest(archive: &Archive) -> Result<Manifest> {
-    for timestamp in archive.list().await? {
-        let mut layers = match archive.layers(timestamp).await {
+async fn newest(repository: &Repository) -> Result<Manifest> {
+    for timestamp in repository.list().await? {
+        let mut layers = match repository.layers(timestamp).await {
             Err(Error::Unfinished(_)) => continue,
             layers => layers?,
         };
         let parts = stream::iter(layers.iter().flat_map(|layer| &layer.history)).map(Ok);
-        parts.try_for_each_concurrent(PARALLEL, |part| archive.glance_at(part)).await?;
+        parts.try_for_each_concurrent(PARALLEL, |part| repository.glance_at(part)).await?;
         return layers.pop().ok_or(Error::NoBackup);
     }
     Err(Error::NoBackup)
@@ -79,7 +88,7 @@ async fn newest(archive: &Archive) -> Result<Manifest> {
 
 struct Job<'a> {
     client: &'a Client,
-    archive: &'a Archive,
+    repository: &'a Repository,
     progress: &'a dyn Progress,
     at: Timestamp,
     /// How many have been begun.
@@ -106,17 +115,23 @@ impl Job<'_> {
 
         let (after, below) = base.map_or((Timestamp::ZERO, 0), |it| (it.timestamp, it.checksum));
         self.checksum.set(below);
+        let name = with_retries(|| self.client.cluster_name()).await?;
+        let (mut history, after) = self.name_archived(&name, after).await?;
         let scans = [(self.at, ScanKind::Versions(after)), (self.at, ScanKind::Records(after))];
-        let history =
-            self.copy_all("copying history", cluster::lasting(self.client).await, &scans).await?;
+        let pieces = cluster::lasting(self.client).await;
+        history.extend(self.copy_all("copying history", pieces, &scans).await?);
 
         let checksum = cluster::checksum(self.client, self.at, self.progress).await?;
         if checksum != self.checksum.get() {
-            return Err(if base.is_some() { Error::OtherHistory } else { Error::Mismatch });
+            return Err(match (&self.repository.archive, base) {
+                (Some(url), _) => Error::OtherArchive(url.clone()),
+                (None, Some(_)) => Error::OtherHistory,
+                (None, None) => Error::Mismatch,
+            });
         }
         Ok(Manifest {
             timestamp: self.at,
-            cluster: Some(with_retries(|| self.client.cluster_name()).await?),
+            cluster: Some(name),
             began,
             base: base.map(|it| it.timestamp),
             checksum,
@@ -124,6 +139,20 @@ impl Job<'_> {
             rows,
             rows_since,
         })
+    }
+
+    /// The parts in the archive that have history after a timestamp, and how far they have all of it.
+    async fn name_archived(
+        &self,
+        cluster: &str,
+        after: Timestamp,
+    ) -> Result<(Vec<Part>, Timestamp)> {
+        let Some(url) = self.repository.archive.clone() else { return Ok((Vec::new(), after)) };
+        let through = with_retries(|| self.client.archived_through()).await?.clamp(after, self.at);
+        let (parts, checksum) =
+            Archived { url, after, through }.parts(cluster, self.progress).await?;
+        self.checksum.update(|sum| sum.wrapping_add(checksum));
+        Ok((parts, through))
     }
 
     async fn copy_all(
@@ -159,7 +188,7 @@ impl Job<'_> {
         self.checksum.update(|sum| sum.wrapping_add(cluster::checksum_of(&items)));
         let number = self.parts.replace(self.parts.get() + 1);
         let (part, bytes) = Part::encode(format!("{}/{number:08}.part", self.at), &items);
-        self.archive.write(&part.name, bytes).await?;
+        self.repository.write(&part.name, bytes).await?;
         self.progress.advance(0, part.bytes);
         Ok(part)
     }

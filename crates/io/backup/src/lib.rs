@@ -16,6 +16,9 @@
 //!                         manifest.json    written last: each part's SHA-256, and the layer below
 //! ```
 //!
+//! If the cluster has an archive, the manifest can name that archive's files as parts, and only newer
+//! history is copied.
+//!
 //! Backup and restore both check their work with the checksum by which replicas are compared. That
 //! checksum is a sum over versions and records, so the layers' sums must add up to the cluster's
 //! own.
@@ -25,15 +28,16 @@
 //!
 //! Left out: the directory, and so tokens and manual splits; encryption; deleting old backups.
 
-mod archive;
+mod archived;
 mod backup;
 mod cluster;
 mod manifest;
 mod moment;
+mod repository;
 mod restore;
 
-pub use archive::Archive;
 pub use backup::backup;
+pub use repository::Repository;
 pub use restore::{Target, restore};
 pub use tally_archive::Error as BucketError;
 use tally_types::{Timestamp, UnknownFormat};
@@ -51,8 +55,10 @@ pub struct Summary {
     pub base: Option<Timestamp>,
     /// The versions and records in that backup, or for a restore in all its layers.
     pub items: u64,
-    /// Their size in the archive.
+    /// Their size in the repository.
     pub bytes: u64,
+    /// How many of the items lie in the archive instead.
+    pub archived_items: u64,
 }
 
 /// Hears how far the work has got.
@@ -95,6 +101,8 @@ pub enum Error {
     FromTheFuture(Timestamp),
     #[error("the earlier backups there are of another history; take a full one")]
     OtherHistory,
+    #[error("the archive at {0}, or the earlier backups, lack some of this cluster's history")]
+    OtherArchive(String),
     #[error("the cluster's checksum differs from the backup's, so one of them must not be used")]
     Mismatch,
     #[error(transparent)]

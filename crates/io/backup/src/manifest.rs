@@ -1,10 +1,11 @@
 //! What a backup is made of, and how that is checked.
 
+use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use serde_json::value::RawValue;
 use tally_types::{Item, STORED_FORMATS, Timestamp, wire};
 
-use crate::{Error, Result};
+use crate::{Error, Result, archived::Archived};
 
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Manifest {
@@ -32,6 +33,9 @@ pub struct Part {
     pub items: u64,
     pub bytes: u64,
     sha256: String,
+    /// Set if it lies in the cluster's archive, and not among the backups.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub archived: Option<Archived>,
 }
 
 /// The part of a manifest that no format will change.
@@ -80,13 +84,29 @@ impl Manifest {
 impl Part {
     pub fn encode(name: String, items: &[Item]) -> (Self, Vec<u8>) {
         let bytes = lz4_flex::compress_prepend_size(&wire::encode(&items));
-        let (items, sha256) = (items.len() as u64, sha256(&bytes));
-        (Self { name, items, bytes: bytes.len() as u64, sha256 }, bytes)
+        (Self::of(name, items, &bytes), bytes)
     }
 
-    pub fn decode(&self, bytes: &[u8]) -> Result<Vec<Item>> {
+    /// The part for a file that has these bytes, and in them these items.
+    pub fn of(name: String, items: &[Item], bytes: &[u8]) -> Self {
+        let (items, sha256) = (items.len() as u64, sha256(bytes));
+        Self { name, items, bytes: bytes.len() as u64, sha256, archived: None }
+    }
+
+    /// How many items some parts have, how many of those are archived, and the size of the rest.
+    pub fn totals<'a>(parts: impl Iterator<Item = &'a Self>) -> (u64, u64, u64) {
+        parts.fold((0, 0, 0), |(items, archived, bytes), part| match part.archived {
+            Some(_) => (items + part.items, archived + part.items, bytes),
+            None => (items + part.items, archived, bytes + part.bytes),
+        })
+    }
+
+    pub fn decode(&self, bytes: &Bytes) -> Result<Vec<Item>> {
         if sha256(bytes) != self.sha256 {
             return Err(damaged(&self.name, "fails its checksum"));
+        }
+        if let Some(archived) = &self.archived {
+            return archived.items(&self.name, bytes.clone());
         }
         let plain = lz4_flex::decompress_size_prepended(bytes).ok();
         let items = plain.and_then(|plain| wire::decode(&plain).ok());

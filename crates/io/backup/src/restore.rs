@@ -7,7 +7,7 @@ use tally_client::{Client, refuse_before, with_retries};
 use tally_types::{BLANK_FOR, Contents, Item, Timestamp};
 
 use crate::{
-    Archive, Error, Progress, Result, Summary,
+    Error, Progress, Repository, Result, Summary,
     cluster::{self, PARALLEL},
     manifest::{Manifest, Part, damaged},
     moment::Moment,
@@ -31,17 +31,17 @@ pub struct Target {
 /// that are not complete serve nothing, and the same call finishes the work.
 pub async fn restore(
     client: &Client,
-    archive: &Archive,
+    repository: &Repository,
     target: Target,
     progress: &dyn Progress,
 ) -> Result<Summary> {
-    let manifests = covering(archive, target.at).await?;
+    let manifests = covering(repository, target.at).await?;
     let top = manifests.last().ok_or(Error::NoBackup)?;
     let at = target.at.unwrap_or(top.timestamp);
     refuse_before(top.began, "at", at).map_err(tally_client::Error::from)?;
     let mut layers: Vec<_> = manifests.iter().map(|it| &it.history[..]).collect();
     layers.push(&top.rows);
-    let job = Job { client, archive, progress, at };
+    let job = Job { client, repository, progress, at };
 
     let reached = job.reached().await?;
     let name = with_retries(|| client.cluster_name()).await?;
@@ -77,21 +77,28 @@ pub async fn restore(
     if cluster::checksum(client, at, progress).await? != moment.checksum {
         return Err(Error::Mismatch);
     }
-    let parts = || layers.iter().copied().flatten();
-    let (items, bytes) = (parts().map(|it| it.items).sum(), parts().map(|it| it.bytes).sum());
+    let (items, archived_items, bytes) = Part::totals(layers.iter().copied().flatten());
     let has_keys = moment.unknown_write.is_none();
-    Ok(Summary { timestamp: at, backup: top.timestamp, has_keys, base: top.base, items, bytes })
+    Ok(Summary {
+        timestamp: at,
+        backup: top.timestamp,
+        has_keys,
+        base: top.base,
+        items,
+        bytes,
+        archived_items,
+    })
 }
 
 /// The layers of the oldest complete backup that reaches `at`, or else those of the newest backup.
-async fn covering(archive: &Archive, at: Option<Timestamp>) -> Result<Vec<Manifest>> {
-    let backups = archive.list().await?;
+async fn covering(repository: &Repository, at: Option<Timestamp>) -> Result<Vec<Manifest>> {
+    let backups = repository.list().await?;
     let Some(at) = at else {
-        return archive.layers(*backups.first().ok_or(Error::NoBackup)?).await;
+        return repository.layers(*backups.first().ok_or(Error::NoBackup)?).await;
     };
     let (later, earlier) = backups.split_at(backups.partition_point(|backup| *backup >= at));
     for &backup in later.iter().rev().chain(earlier) {
-        match archive.layers(backup).await {
+        match repository.layers(backup).await {
             Err(Error::Unfinished(_)) => {}
             _ if backup < at => return Err(Error::BeyondBackups(backup)),
             layers => return layers,
@@ -102,7 +109,7 @@ async fn covering(archive: &Archive, at: Option<Timestamp>) -> Result<Vec<Manife
 
 struct Job<'a> {
     client: &'a Client,
-    archive: &'a Archive,
+    repository: &'a Repository,
     progress: &'a dyn Progress,
     at: Timestamp,
 }
@@ -152,7 +159,7 @@ impl Job<'_> {
         self.progress.begin("checking the backup", layers.iter().map(|it| it.len() as u64).sum());
         let mut moment = Moment::new(self.at, top);
         for (parts, number) in layers.iter().zip(1..) {
-            let read = async |part| Result::Ok((part, self.archive.read(part).await?));
+            let read = async |part| Result::Ok((part, self.repository.read(part).await?));
             let mut parts = stream::iter(*parts).map(read).buffer_unordered(PARALLEL);
             while let Some((part, items)) = parts.try_next().await? {
                 if number < layers.len() {
@@ -178,7 +185,7 @@ impl Job<'_> {
             self.progress.begin("loading", parts.len() as u64);
         }
         let load = async |part| {
-            let mut items = self.archive.read(part).await?;
+            let mut items = self.repository.read(part).await?;
             items.retain(|item| moment.needs(item));
             for items in batches(&items) {
                 with_retries(|| self.client.load_backup_items(layer, items)).await?;

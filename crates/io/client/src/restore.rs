@@ -3,7 +3,9 @@
 use std::sync::Arc;
 
 use tally_ledger::Error;
-use tally_types::{Contents, Item, Position, RangeRequest, Request, Response, Restore, Span};
+use tally_types::{
+    Contents, Item, Position, RangeRequest, Request, Response, Restore, Span, Timestamp,
+};
 
 use crate::{Client, Cluster, Via};
 
@@ -24,6 +26,21 @@ impl<C: Cluster> Client<C> {
     /// The same, asked at the start of a backup, so that a node can log it as one.
     pub async fn begin_backup(&self) -> Result<Vec<Contents>, Error> {
         self.walk(RangeRequest::Backup, |_| true).await
+    }
+
+    /// The timestamp through which all history is in the archive.
+    pub async fn archived_through(&self) -> Result<Timestamp, Error> {
+        let (mut lowest, mut position) = (Timestamp::MAX, Span::of_schemas().start);
+        while position < Position::last() {
+            let request = RangeRequest::Archived(position.clone()).into();
+            match self.cluster.call(request, Via::RouteWithRetries).await? {
+                Response::Archived { through, end } if *end > position => {
+                    (lowest, position) = (lowest.min(through), *end);
+                }
+                _ => return Err(Error::Unintelligible),
+            }
+        }
+        Ok(lowest)
     }
 
     /// Takes the ranges on to `next`, in order of key, so that the first decides between rivals.

@@ -88,6 +88,8 @@ pub struct ClusterDescription {
     ca: Option<PathBuf>,
     #[serde(default)]
     tokens: BTreeMap<Role, Token>,
+    /// The URL of the cluster's archive, if it has one outside its own folder.
+    pub archive: Option<String>,
 }
 
 #[derive(Debug, Deserialize)]

@@ -145,6 +145,46 @@ fn archived_history_gives_the_same_answers_or_says_what_is_wrong() {
     cluster.post("/v1/transfers", transfer("last", 2, 300, 1)).ok();
 }
 
+#[test]
+fn a_backup_names_what_the_archive_holds_and_copies_only_the_rest() {
+    let ((cluster, middle), dir) = (Cluster::with_history(), tempfile::tempdir().unwrap());
+    let [archive, moved, backups, elsewhere] = ["archive", "moved", "backups", "elsewhere"]
+        .map(|it| dir.path().join(it).display().to_string());
+    let mut questions = questions(&middle);
+    let before = cluster.answers(&questions);
+    let whole = cluster.run(&format!("backup --to {elsewhere}")).unwrap();
+    cluster.lab.down().unwrap();
+    let archive_after = Some(Duration::from_secs(1));
+    cluster
+        .lab
+        .up(Options { archive: Some(archive.clone()), archive_after, ..Options::default() })
+        .unwrap();
+    cluster.await_archive();
+
+    let full = cluster.run(&format!("backup --to {backups}")).unwrap();
+    assert!(full["archived_items"].as_u64() >= whole["items"].as_u64(), "{full} {whole}");
+    assert!(full["bytes"].as_u64().unwrap() * 20 < whole["bytes"].as_u64().unwrap(), "{full}");
+    let wrong = cluster.run(&format!("backup --to {elsewhere} --archive {moved}")).unwrap_err();
+    assert!(wrong.1.contains("lack some of this cluster's history"), "{wrong:?}");
+    cluster.post("/v1/transfers", transfer("archived", 2, 300, 1)).ok();
+    cluster.await_archive();
+    cluster.post("/v1/transfers", transfer("copied", 2, 300, 2)).ok();
+    let layer = cluster.run(&format!("backup --to {backups} --incremental")).unwrap();
+    assert!((3..20).contains(&layer["archived_items"].as_u64().unwrap()), "{layer}");
+    let statement = [("GET", "/v1/accounts/300/entries".into(), String::new())];
+    let expected = [before, cluster.answers(&statement)].concat();
+    questions.extend(statement);
+
+    cluster.lab.down().unwrap();
+    fs::rename(&archive, &moved).unwrap();
+    let restored = Cluster::empty(1, Options::default());
+    assert!(
+        restored.run(&format!("restore --from {backups}")).unwrap_err().1.contains("is missing")
+    );
+    restored.run(&format!("restore --from {backups} --old-archive {moved}")).unwrap();
+    assert_eq!(restored.answers(&questions), expected);
+}
+
 /// It runs the guide's own SQL, and compares with TallyDB's audit and TallyDB's SQL.
 #[cfg(feature = "sql")]
 #[test]

@@ -10,7 +10,7 @@ use std::{
 };
 
 use serde_json::{Value, json};
-use tally_backup::{Archive, Progress, Target};
+use tally_backup::{Progress, Repository, Target};
 use tally_client::{
     Account, AccountId, Client, Commit, Ending, Entry, Error, Leg, NewAccount, Receipt, Timestamp,
     TransactionBuilder, Transfer, TransferId, When,
@@ -363,7 +363,7 @@ fn an_interrupted_restore_serves_nothing_until_it_is_run_again() {
     // The first stop is before any data, and the second within the second layer.
     for events in [1, 5] {
         let Blocking { client, runtime } = target.connect();
-        let archive = Archive::open(archive.path().to_str().unwrap()).unwrap();
+        let archive = Repository::open(archive.path().to_str().unwrap()).unwrap();
         let fuse = Fuse { loading: false.into(), events: events.into(), blown: Notify::new() };
         runtime.block_on(async {
             tokio::select! {

@@ -63,6 +63,10 @@ impl Replica {
             RangeRequest::Describe(_) => Ok(Response::Ranges(self.status().into_iter().collect())),
             RangeRequest::Clock(_) => Ok(Response::Clock(guard.clock)),
             RangeRequest::Beginning(_) => Ok(Response::Beginning(state.beginning())),
+            RangeRequest::Archived(_) => {
+                let through = self.unarchived_after().unwrap_or(self.safe_time());
+                Ok(Response::Archived { through, end: self.descriptor().span.end.clone().into() })
+            }
             RangeRequest::Backup(_) => {
                 let end = Box::new(state.descriptor.span.end.clone());
                 Ok(Response::Contents { contents: state.contents, end })

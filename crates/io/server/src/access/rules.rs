@@ -120,7 +120,7 @@ pub fn of_request(request: &Request) -> Permission {
         Request::Range(
             RangeRequest::Describe(_) | RangeRequest::Clock(_) | RangeRequest::Beginning(_),
         ) => Observe,
-        Request::Range(RangeRequest::Backup(_)) => Audit,
+        Request::Range(RangeRequest::Backup(_) | RangeRequest::Archived(_)) => Audit,
         Request::Range(RangeRequest::Restore(_)) => Administer,
         Request::Directory(request) => match **request {
             DirectoryRequest::Lookup { .. }

@@ -153,6 +153,7 @@ fn operator_task(request: &tally_types::Request) -> Option<&'static str> {
         // To compare replicas, or a backup with the cluster.
         Data(DataRequest::Scan { kind: ScanKind::Checksum, .. }) => Some("computes checksums"),
         Data(_)
+        | Range(RangeRequest::Archived(_))
         | Range(RangeRequest::Describe(_) | RangeRequest::Clock(_) | RangeRequest::Beginning(_))
         | Directory(_)
         | Ping

@@ -14,17 +14,36 @@ use crate::{
 };
 
 /// A directory, or a prefix in an S3 bucket, with one folder for each backup.
-pub struct Archive(Bucket);
+pub struct Repository {
+    bucket: Bucket,
+    /// The URL of the cluster's archive, if one was given.
+    pub(crate) archive: Option<String>,
+}
 
-impl Archive {
+impl Repository {
     /// Takes a URL, as [`Bucket::open`] does.
     pub fn open(url: &str) -> Result<Self> {
-        Ok(Self(Bucket::open(url)?))
+        Ok(Self { bucket: Bucket::open(url)?, archive: None })
+    }
+
+    /// Backups then name the files of the archive at this URL, and copy only the rest. Parts that
+    /// lie in an archive are looked for there, and not where their backups found them.
+    pub fn with_archive(self, url: &str) -> Result<Self> {
+        let directory = Bucket::open(url)?.directory;
+        Ok(Self {
+            archive: Some(directory.map_or(url.into(), |it| it.display().to_string())),
+            ..self
+        })
+    }
+
+    fn bucket_of(&self, part: &Part) -> Result<Bucket> {
+        let Some(archived) = &part.archived else { return Ok(self.bucket.clone()) };
+        Ok(Bucket::open(self.archive.as_ref().unwrap_or(&archived.url))?)
     }
 
     /// The timestamps of all backups, finished or not, newest first.
     pub(crate) async fn list(&self) -> Result<Vec<Timestamp>> {
-        let folders = self.0.store.list_with_delimiter(None).await?.common_prefixes;
+        let folders = self.bucket.store.list_with_delimiter(None).await?.common_prefixes;
         let numbers = folders.iter().filter_map(|folder| folder.filename()?.parse().ok());
         let mut timestamps: Vec<_> = numbers.map(Timestamp).collect();
         timestamps.sort_by(|a, b| b.cmp(a));
@@ -44,12 +63,13 @@ impl Archive {
     }
 
     pub(crate) async fn read(&self, part: &Part) -> Result<Vec<Item>> {
-        part.decode(&self.get(&part.name).await?.ok_or_else(|| damaged(&part.name, "is missing"))?)
+        let bytes = self.bucket_of(part)?.get(&Path::from(&*part.name)).await?;
+        part.decode(&bytes.ok_or_else(|| damaged(&part.name, "is missing"))?)
     }
 
     /// Fails unless a part is there with the right size, which is all that can be had cheaply.
     pub(crate) async fn glance_at(&self, part: &Part) -> Result<()> {
-        match self.0.store.head(&Path::from(&*part.name)).await {
+        match self.bucket_of(part)?.store.head(&Path::from(&*part.name)).await {
             Ok(found) if found.size == part.bytes => Ok(()),
             Ok(_) => Err(damaged(&part.name, "has the wrong size")),
             Err(object_store::Error::NotFound { .. }) => Err(damaged(&part.name, "is missing")),
@@ -58,18 +78,23 @@ impl Archive {
     }
 
     async fn get(&self, name: &str) -> Result<Option<Bytes>> {
-        Ok(self.0.get(&Path::from(name)).await?)
+        Ok(self.bucket.get(&Path::from(name)).await?)
     }
 
     /// Returns once the file would survive a loss of power.
     pub(crate) async fn write(&self, name: &str, bytes: Vec<u8>) -> Result<()> {
-        Ok(self.0.put(&Path::from(name), bytes.into()).await?)
+        Ok(self.bucket.put(&Path::from(name), bytes.into()).await?)
     }
 
     pub(crate) async fn discard(&self, backup: Timestamp) -> Result<()> {
         let folder = backup.to_string();
-        let files = self.0.store.list(Some(&Path::from(&*folder))).map_ok(|file| file.location);
-        self.0.store.delete_stream(files.boxed()).try_for_each(async |_| Ok(())).await?;
-        Ok(self.0.directory.as_ref().map_or(Ok(()), |it| fs::remove_dir_all(it.join(folder)))?)
+        let files =
+            self.bucket.store.list(Some(&Path::from(&*folder))).map_ok(|file| file.location);
+        self.bucket.store.delete_stream(files.boxed()).try_for_each(async |_| Ok(())).await?;
+        Ok(self
+            .bucket
+            .directory
+            .as_ref()
+            .map_or(Ok(()), |it| fs::remove_dir_all(it.join(folder)))?)
     }
 }
