@@ -97,29 +97,43 @@ type Entry struct {
 	Amount  int64
 	Balance int64
 	Time    time.Time
+	// These three are the transfer's, if Details were asked for.
+	Metadata    string
+	Reference   string
+	EffectiveAt time.Time
 }
 
-// A Statement goes through an account's entries, newest first, and fetches pages as it needs them.
+// A StatementQuery says which of an account's entries to list, and how.
+type StatementQuery struct {
+	Account uint64
+	// Only entries that are later than After, and no later than Through. A zero time leaves that end open.
+	After, Through time.Time
+	// By default, the newest entry comes first.
+	OldestFirst bool
+	// Whether each entry has its transfer's metadata, reference and effective date.
+	Details bool
+}
+
+// A Statement goes through an account's entries, and fetches pages as it needs them.
 //
-//	statement := client.Statement(alice, monthStart, monthEnd)
+//	statement := client.Statement(tallydb.StatementQuery{Account: alice})
 //	for statement.Next(ctx) {
 //		fmt.Println(statement.Entry())
 //	}
 //	return statement.Err()
 type Statement struct {
-	client                 *Client
-	account                uint64
-	after, through, cursor *uint64
-	page                   []*pb.Entry
-	isLastPage             bool
-	entry                  Entry
-	err                    error
+	client     *Client
+	query      StatementQuery
+	cursor     *uint64
+	page       []*pb.Entry
+	isLastPage bool
+	entry      Entry
+	err        error
 }
 
-// Statement lists the entries that are later than after, and no later than through. A zero time
-// leaves that end open.
-func (c *Client) Statement(account uint64, after, through time.Time) *Statement {
-	return &Statement{client: c, account: account, after: toTimestamp(after), through: toTimestamp(through)}
+// Statement lists an account's entries.
+func (c *Client) Statement(query StatementQuery) *Statement {
+	return &Statement{client: c, query: query}
 }
 
 // Next moves to the next entry. It returns false at the end, or on an error. After an error it can be
@@ -129,7 +143,16 @@ func (s *Statement) Next(ctx context.Context) bool {
 		if s.isLastPage {
 			return false
 		}
-		request := &pb.ListEntriesRequest{Account: s.account, After: s.after, Through: s.through, Cursor: s.cursor}
+		request := &pb.ListEntriesRequest{
+			Account: s.query.Account,
+			After:   toTimestamp(s.query.After),
+			Through: toTimestamp(s.query.Through),
+			Details: &s.query.Details,
+			Cursor:  s.cursor,
+		}
+		if s.query.OldestFirst {
+			request.Order = optional("oldest")
+		}
 		var answer *pb.StreamAnswer
 		answer, s.err = s.client.ask(ctx, reads, &pb.StreamRequest{Call: &pb.StreamRequest_ListEntries{ListEntries: request}})
 		if s.err != nil {
@@ -139,7 +162,16 @@ func (s *Statement) Next(ctx context.Context) bool {
 		s.page, s.cursor, s.isLastPage = answer.GetStatement().GetEntries(), &next, next == 0
 	}
 	first := s.page[0]
-	s.entry = Entry{first.Payer, first.Id, first.Amount, first.Balance, fromTimestamp(first.Timestamp)}
+	s.entry = Entry{
+		Payer:       first.Payer,
+		ID:          first.Id,
+		Amount:      first.Amount,
+		Balance:     first.Balance,
+		Time:        fromTimestamp(first.Timestamp),
+		Metadata:    first.GetMetadata(),
+		Reference:   first.GetReference(),
+		EffectiveAt: fromOptionalTimestamp(first.EffectiveAt),
+	}
 	s.page = s.page[1:]
 	return true
 }
@@ -163,7 +195,7 @@ type Audit struct {
 // Audit sums every balance. It needs the role of an auditor or an admin.
 func (c *Client) Audit(ctx context.Context, at time.Time) (Audit, error) {
 	sums := &pb.Audit{}
-	err := c.call(ctx, reads, pb.Ledger_RunAudit_FullMethodName, &pb.AuditRequest{At: toTimestamp(at)}, sums, unbounded)
+	err := c.call(ctx, pb.Ledger_RunAudit_FullMethodName, &pb.AuditRequest{At: toTimestamp(at)}, sums, unbounded)
 	if err != nil {
 		return Audit{}, err
 	}
@@ -189,3 +221,10 @@ func toTimestamp(at time.Time) *uint64 {
 }
 
 func fromTimestamp(timestamp uint64) time.Time { return time.Unix(0, int64(timestamp)).UTC() }
+
+func fromOptionalTimestamp(timestamp *uint64) time.Time {
+	if timestamp == nil {
+		return time.Time{}
+	}
+	return fromTimestamp(*timestamp)
+}

@@ -165,13 +165,15 @@ func (c *Client) ask(ctx context.Context, effect effect, request *pb.StreamReque
 // unbounded is the work of a call that may take all the time that its caller has.
 const unbounded = time.Duration(math.MaxInt64 / 2)
 
-// call makes a unary call, with retries. A healthy node takes no longer over it than work.
-func (c *Client) call(ctx context.Context, effect effect, method string, request, answer proto.Message, work time.Duration) error {
-	return c.retry(ctx, effect, func(ctx context.Context) *Error {
+// call makes a unary call that changes nothing. A healthy node usually takes no longer than work.
+func (c *Client) call(ctx context.Context, method string, request, answer proto.Message, work time.Duration) error {
+	began := time.Now()
+	return c.retry(ctx, reads, func(ctx context.Context) *Error {
 		if c.life.Err() != nil {
 			return ErrClosed
 		}
-		ctx, cancel := context.WithTimeout(c.authorized(ctx), work+c.config.SilenceTimeout)
+		// Each try gets longer than the last, so that a slow answer gets through in the end.
+		ctx, cancel := context.WithTimeout(c.authorized(ctx), work+c.config.SilenceTimeout+time.Since(began))
 		defer cancel()
 		node := c.unaryNode.Load()
 		var trailers metadata.MD

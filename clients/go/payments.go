@@ -16,6 +16,18 @@ type Transfer struct {
 	Legs []Leg
 	// Up to 16 KiB of text that is kept with the transfer.
 	Metadata string
+	// Such as an order's number. It is unique in the whole ledger, and finds the transfer.
+	Reference string
+	// The transfer that this one refunds. All its reversals together can never exceed it.
+	Reverses *TransferKey
+	// The business date. It is only kept, and never changes the receipt's time.
+	EffectiveAt time.Time
+}
+
+// A TransferKey is the identity of a transfer.
+type TransferKey struct {
+	Payer uint64
+	ID    string
 }
 
 // A Leg is one account's part in a transfer.
@@ -59,80 +71,84 @@ const (
 	HoldCaptured      Reason = "hold_captured"
 	HoldVoided        Reason = "hold_voided"
 	HoldExpired       Reason = "hold_expired"
+	ReferenceTaken    Reason = "reference_taken"
+	ExceedsOriginal   Reason = "exceeds_original"
+	BatchDeclined     Reason = "batch_declined"
+	ExceedsHold       Reason = "exceeds_hold"
+	TooManyCaptures   Reason = "too_many_captures"
 )
 
 // Transfer commits or declines a transfer, once however often it is sent.
 func (c *Client) Transfer(ctx context.Context, transfer Transfer) (Receipt, error) {
-	request := &pb.Transfer{Id: transfer.ID, Legs: toLegs(transfer.Legs), Metadata: optional(transfer.Metadata)}
+	request, err := toTransfer(transfer)
+	if err != nil {
+		return Receipt{}, err
+	}
 	answer, err := c.ask(ctx, writes, &pb.StreamRequest{Call: &pb.StreamRequest_CreateTransfer{CreateTransfer: request}})
 	return fromReceipt(answer.GetReceipt(), err)
+}
+
+// TransferAtomically commits all of up to 1,000 transfers or declines all. What one credits, a later
+// one may spend.
+func (c *Client) TransferAtomically(ctx context.Context, transfers ...Transfer) ([]Receipt, error) {
+	request := &pb.CreateTransfersRequest{Mode: optional("atomic")}
+	for _, transfer := range transfers {
+		message, err := toTransfer(transfer)
+		if err != nil {
+			return nil, err
+		}
+		request.Transfers = append(request.Transfers, message)
+	}
+	answer, err := c.ask(ctx, writes, &pb.StreamRequest{Call: &pb.StreamRequest_CreateTransfers{CreateTransfers: request}})
+	if err != nil {
+		return nil, err
+	}
+	receipts := make([]Receipt, len(answer.GetResults().GetResults()))
+	for i, result := range answer.GetResults().GetResults() {
+		if receipts[i], err = fromReceipt(result.GetReceipt(), nil); err != nil {
+			return nil, err
+		}
+	}
+	return receipts, nil
 }
 
 // A RecordedTransfer is a transfer and its outcome.
 type RecordedTransfer struct {
 	Transfer Transfer
 	Receipt  Receipt
+	// If it is a capture, the id of its hold.
+	Hold string
 }
 
 // FindTransfer looks a transfer up. ErrNotFound says that it has no outcome yet, not that it never
 // will.
 func (c *Client) FindTransfer(ctx context.Context, payer uint64, id string) (RecordedTransfer, error) {
 	request := &pb.GetTransferRequest{Payer: payer, Id: id}
-	answer, err := c.ask(ctx, reads, &pb.StreamRequest{Call: &pb.StreamRequest_GetTransfer{GetTransfer: request}})
+	return c.readTransfer(ctx, &pb.StreamRequest{Call: &pb.StreamRequest_GetTransfer{GetTransfer: request}})
+}
+
+// FindTransferByReference finds the transfer that committed with this reference.
+func (c *Client) FindTransferByReference(ctx context.Context, reference string) (RecordedTransfer, error) {
+	request := &pb.FindRequest{Reference: reference}
+	return c.readTransfer(ctx, &pb.StreamRequest{Call: &pb.StreamRequest_FindTransfer{FindTransfer: request}})
+}
+
+func (c *Client) readTransfer(ctx context.Context, request *pb.StreamRequest) (RecordedTransfer, error) {
+	answer, err := c.ask(ctx, reads, request)
 	found := answer.GetTransfer()
 	receipt, err := fromReceipt(found, err)
 	if err != nil {
 		return RecordedTransfer{}, err
 	}
-	return RecordedTransfer{Transfer{ID: id, Legs: fromLegs(found.Legs), Metadata: found.GetMetadata()}, receipt}, nil
-}
-
-// PlaceHold sets a transfer's debits aside until it is captured or voided, or its lifetime is over.
-func (c *Client) PlaceHold(ctx context.Context, hold Transfer, lifetime time.Duration) (Receipt, error) {
-	request := &pb.Hold{
-		Id:          hold.ID,
-		Legs:        toLegs(hold.Legs),
-		Metadata:    optional(hold.Metadata),
-		ExpiresInMs: uint64(lifetime.Milliseconds()),
+	transfer := Transfer{
+		ID:          found.Id,
+		Legs:        fromLegs(found.Legs),
+		Metadata:    found.GetMetadata(),
+		Reference:   found.GetReference(),
+		Reverses:    fromKey(found.Reverses),
+		EffectiveAt: fromOptionalTimestamp(found.EffectiveAt),
 	}
-	answer, err := c.ask(ctx, writes, &pb.StreamRequest{Call: &pb.StreamRequest_PlaceHold{PlaceHold: request}})
-	return fromReceipt(answer.GetHoldReceipt(), err)
-}
-
-// CaptureHold moves what a hold set aside: all of it, or only these legs. The rest is given back.
-func (c *Client) CaptureHold(ctx context.Context, payer uint64, id string, legs ...Leg) (Receipt, error) {
-	request := &pb.CaptureHoldRequest{Payer: payer, Id: id, Legs: toLegs(legs)}
-	answer, err := c.ask(ctx, writes, &pb.StreamRequest{Call: &pb.StreamRequest_CaptureHold{CaptureHold: request}})
-	return fromReceipt(answer.GetReceipt(), err)
-}
-
-// VoidHold gives back what a hold set aside.
-func (c *Client) VoidHold(ctx context.Context, payer uint64, id string) (Receipt, error) {
-	request := &pb.VoidHoldRequest{Payer: payer, Id: id}
-	answer, err := c.ask(ctx, writes, &pb.StreamRequest{Call: &pb.StreamRequest_VoidHold{VoidHold: request}})
-	return fromReceipt(answer.GetReceipt(), err)
-}
-
-// A RecordedHold is a hold, the outcome of placing it, and what has become of it.
-type RecordedHold struct {
-	RecordedTransfer
-	// "held", "captured", "voided", "expired" or "declined".
-	State string
-	// What has moved.
-	Captured []Leg
-}
-
-// FindHold looks a hold up.
-func (c *Client) FindHold(ctx context.Context, payer uint64, id string) (RecordedHold, error) {
-	request := &pb.GetHoldRequest{Payer: payer, Id: id}
-	answer, err := c.ask(ctx, reads, &pb.StreamRequest{Call: &pb.StreamRequest_GetHold{GetHold: request}})
-	found := answer.GetHold()
-	receipt, err := fromReceipt(found, err)
-	if err != nil {
-		return RecordedHold{}, err
-	}
-	hold := Transfer{ID: id, Legs: fromLegs(found.Legs), Metadata: found.GetMetadata()}
-	return RecordedHold{RecordedTransfer{hold, receipt}, found.Status, fromLegs(found.Captured)}, nil
+	return RecordedTransfer{transfer, receipt, found.GetHold()}, nil
 }
 
 // An outcome is any message that has a receipt's fields.
@@ -156,6 +172,30 @@ func fromReceipt(message outcome, err error) (Receipt, error) {
 		receipt.Decline = &Decline{Reason: Reason(reason), Account: message.GetAccount()}
 	}
 	return receipt, nil
+}
+
+func toTransfer(transfer Transfer) (*pb.Transfer, error) {
+	message := &pb.Transfer{
+		Id:          transfer.ID,
+		Legs:        toLegs(transfer.Legs),
+		Metadata:    optional(transfer.Metadata),
+		Reference:   optional(transfer.Reference),
+		EffectiveAt: toTimestamp(transfer.EffectiveAt),
+	}
+	if original := transfer.Reverses; original != nil {
+		message.Reverses = &pb.TransferKey{Payer: original.Payer, Id: original.ID}
+	}
+	if !fromOptionalTimestamp(message.EffectiveAt).Equal(transfer.EffectiveAt) {
+		return nil, &Error{Code: ErrInvalid.Code, Detail: "no timestamp can hold this time", Field: "effective_at"}
+	}
+	return message, nil
+}
+
+func fromKey(message *pb.TransferKey) *TransferKey {
+	if message == nil {
+		return nil
+	}
+	return &TransferKey{Payer: message.Payer, ID: message.Id}
 }
 
 func toLegs(legs []Leg) []*pb.Leg {

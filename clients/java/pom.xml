@@ -39,6 +39,7 @@
           <protocVersion>${protobuf.version}</protocVersion>
           <sourceDirectories>../../proto</sourceDirectories>
           <includes>
+            <include>tallydb/v1/changes.proto</include>
             <include>tallydb/v1/ledger.proto</include>
             <include>tallydb/v1/stream.proto</include>
           </includes>

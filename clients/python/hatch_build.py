@@ -5,7 +5,7 @@ from pathlib import Path
 from grpc_tools import protoc
 from hatchling.builders.hooks.plugin.interface import BuildHookInterface
 
-FILES = ["tallydb/v1/ledger.proto", "tallydb/v1/stream.proto"]
+FILES = ["tallydb/v1/changes.proto", "tallydb/v1/ledger.proto", "tallydb/v1/stream.proto"]
 
 
 class GenerateMessages(BuildHookInterface):

@@ -113,6 +113,9 @@ def normalized(value):
     for key in ("id", "account", "payer"):
         if isinstance(fields.get(key), int):
             fields[key] %= 2**64
+    for key in ("effectiveat", "through"):
+        if isinstance(fields.get(key), str):
+            fields[key] = nanoseconds(fields[key])
     # Go and Java have only a native time, which is exact. The others round it up, and add the timestamp.
     if "time" in fields:
         rounding = nanoseconds(fields["time"]) - fields.setdefault("timestamp", nanoseconds(fields["time"]))

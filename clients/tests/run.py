@@ -14,7 +14,7 @@ from contextlib import AsyncExitStack
 from pathlib import Path
 
 import yaml
-from driver import DRIVERS, CallFailed, Driver, Lab, field_name
+from driver import DRIVERS, CallFailed, Driver, Lab, field_name, nanoseconds
 
 # Ids are above 2^63, to need all 64 bits. They are new even on a lab that has been used before.
 account_ids = itertools.count(2**63 + time.time_ns())
@@ -24,6 +24,7 @@ def expect(got, want, where=""):
     """A mapping in `want` need not have every field, and its null stands for an absent field."""
     if isinstance(want, dict) and isinstance(got, dict):
         for key, value in want.items():
+            value = nanoseconds(value) if key == "effectiveAt" else value
             expect(got.get(field_name(key)), value, f"{where}.{key}")
     elif isinstance(want, list) and isinstance(got, list):
         assert len(got) == len(want), f"{where}: got {len(got)} items, want {len(want)}: {got[:9]}"
@@ -38,12 +39,12 @@ class Play:
 
     def __init__(self, lab, driver):
         self.lab, self.driver = lab, driver
-        self.variables = {"huge": "x" * (2 << 20)}
+        self.variables = {"huge": "x" * (2 << 20), "reference": f"order-{uuid.uuid4()}"}
 
     async def begin(self, accounts):
+        self.variables |= {name: next(account_ids) for name in accounts}
         await self.driver.call("connect", **self.lab.config())
         for name, terms in accounts.items():
-            self.variables[name] = next(account_ids)
             terms = {"currency": "USD", "allowNegative": False} | terms
             await self.driver.call("openAccount", account=self.variables[name], **terms)
 
@@ -102,16 +103,24 @@ class Load:
     def __init__(self, play):
         self.call = play.driver.call
         self.bank, self.shop = play.variables["bank"], play.variables["shop"]
+        self.legs = [{"account": self.bank, "amount": -1}, {"account": self.shop, "amount": 1}]
         self.timestamps = {}
         self.goal = math.inf
 
+    async def follow(self):
+        """The feed is followed all the while, and lists exactly the receipts, in order."""
+        span = {"firstAccount": self.bank, "lastAccount": self.bank}
+        feed = await self.call("changes", **span, untilId="last", timeoutMs=600_000)
+        _opening, *changes, _last = feed["changes"]
+        expect([change["timestamp"] for change in changes], sorted(self.timestamps.values()))
+        assert {change["id"]: change["timestamp"] for change in changes} == self.timestamps
+
     async def work(self):
-        legs = [{"account": self.bank, "amount": -1}, {"account": self.shop, "amount": 1}]
         while len(self.timestamps) < self.goal:
             id = await self.call("newId")
             made_at = (uuid.UUID(id).int >> 80) / 1000
             assert uuid.UUID(id).version == 7 and abs(made_at - time.time()) < 60, f"{id} is not of this time"
-            receipt = await self.call("transfer", transfer={"id": id, "legs": legs})
+            receipt = await self.call("transfer", transfer={"id": id, "legs": self.legs})
             expect(receipt, {"payer": self.bank, "decline": None})
             assert id not in self.timestamps, f"{id} was made twice"
             self.timestamps[id] = receipt["timestamp"]
@@ -119,25 +128,27 @@ class Load:
             account = await self.call("account", account=self.shop)
             assert account["balance"] >= acknowledged, f"a read missed some of {acknowledged} commits"
 
-    async def verify(self):
-        """The statement has many pages, and lists exactly the receipts."""
-        entries = await self.call("statement", account=self.shop)
-        expect([entry["balance"] for entry in entries], list(range(len(self.timestamps), 0, -1)))
-        assert {entry["id"]: entry["timestamp"] for entry in entries} == self.timestamps
+    async def run(self, workers):
+        async with asyncio.TaskGroup() as tasks:
+            tasks.create_task(self.follow())
+            await asyncio.gather(*(self.work() for _ in range(workers)))
+            # The statement has many pages, and lists exactly the receipts.
+            entries = await self.call("statement", account=self.shop)
+            expect([entry["balance"] for entry in entries], list(range(len(self.timestamps), 0, -1)))
+            assert {entry["id"]: entry["timestamp"] for entry in entries} == self.timestamps
+            await self.call("transfer", transfer={"id": "last", "legs": self.legs})
 
 
 async def under_load(lab, plays, fault, workers, before, after):
     loads = [Load(play) for play in plays]
     async with asyncio.TaskGroup() as tasks:
         for play, load in zip(plays, loads, strict=True):
-            for _ in range(workers):
-                tasks.create_task(named(play, load.work()))
+            tasks.create_task(named(play, load.run(workers)))
         while any(len(load.timestamps) < before for load in loads):
             await asyncio.sleep(0.01)
         await lab.run(fault)
         for load in loads:
             load.goal = len(load.timestamps) + after
-    await asyncio.gather(*(named(play, load.verify()) for play, load in zip(plays, loads, strict=True)))
 
 
 async def named(play, work):

@@ -80,6 +80,101 @@
     - account: {account: $alice}
       gives: {balance: 55, available: 55}
 
+- name: an order is found by reference, captured in parcels and refunded
+  accounts: {bank: {allowNegative: true}, shop: {}}
+  steps:
+    - placeHold:
+        transfer: &order {id: order, legs: {$bank: -100, $shop: 100}, reference: $reference, metadata: "7"}
+        lifetimeMs: 3600000
+      save: held
+    - captureHold: &parcel {payer: $bank, hold: order, id: parcel-1, legs: {$bank: -40, $shop: 40}, final: false}
+      save: first
+    - captureHold: *parcel
+      gives: $first
+    - captureHold: {<<: *parcel, id: too-much, legs: {$bank: -61, $shop: 61}}
+      gives: {decline: {reason: exceeds_hold}}
+    - captureHold: {payer: $bank, hold: order, id: parcel-2, legs: {$bank: -40, $shop: 40}}
+    - findHoldByReference: {reference: $reference}
+      gives:
+        transfer: *order
+        receipt: $held
+        state: captured
+        captured: {$bank: -80, $shop: 80}
+        captures: [{id: parcel-1, legs: {$bank: -40, $shop: 40}, timestamp: $first.timestamp}, {id: parcel-2}]
+    - findTransfer: {payer: $bank, id: parcel-1}
+      gives: {hold: order, receipt: $first}
+    - transfer: {transfer: {id: again, legs: {$bank: -1, $shop: 1}, reference: $reference}}
+      gives: {decline: {reason: reference_taken}}
+    - transfer:
+        transfer: &refund {id: refund, legs: {$shop: -30, $bank: 30}, reverses: {payer: $bank, id: parcel-1}}
+      gives: {decline: null}
+    - findTransfer: {payer: $shop, id: refund}
+      gives: {transfer: *refund}
+    - transfer: {transfer: {<<: *refund, id: second-refund}}
+      gives: {decline: {reason: exceeds_original}}
+    - placeHold: {transfer: {<<: *refund, id: held-refund}, lifetimeMs: 1000}
+      fails: {code: invalid}
+    - changes: {after: $held.timestamp-1, firstAccount: $bank, lastAccount: $shop, untilId: refund}
+      gives:
+        changes:
+          - {<<: *order, kind: hold, payer: $bank, timestamp: $held.timestamp}
+          - {kind: transfer, id: parcel-1, hold: order, legs: {$bank: -40, $shop: 40}}
+          - {kind: transfer, id: parcel-2, hold: order}
+          - {<<: *refund, kind: transfer, payer: $shop, hold: null}
+
+- name: statements and the feed have a transfer's details, and the feed resumes
+  accounts: {bank: {allowNegative: true}, shop: {}, other: {allowNegative: true}}
+  steps:
+    - transfer:
+        transfer: &sale
+          {id: sale, legs: {$bank: -5, $shop: 5}, metadata: "[1]", reference: $reference, effectiveAt: &day "2026-12-31T00:00:00Z"}
+      save: sold
+    - findTransferByReference: {reference: $reference}
+      gives: {transfer: *sale, receipt: $sold, hold: null}
+    - findTransferByReference: {reference: nobody's}
+      fails: {code: not_found}
+    - transfer: {transfer: {id: ancient, legs: {$bank: -5, $shop: 5}, effectiveAt: "1969-12-31T00:00:00Z"}}
+      fails: {code: invalid}
+    - changes: {firstAccount: $bank, lastAccount: $shop, untilId: sale}
+      gives:
+        changes:
+          - {kind: account_opened, account: $bank, currency: USD, allowNegative: true}
+          - {kind: account_opened, account: $shop}
+          - {<<: *sale, kind: transfer}
+      save: feed
+    - transfer: {transfer: {id: elsewhere, legs: {$other: -1, $bank: 1}}}
+    - transfer: {transfer: {id: tip, legs: {$bank: -1, $shop: 1}}}
+    - changes: {after: $feed.through, firstAccount: $bank, lastAccount: $shop, untilId: tip}
+      gives: {changes: [{id: tip}]}
+    - statement: {account: $shop, oldestFirst: true, details: true}
+      gives: [{id: sale, metadata: "[1]", reference: $reference, effectiveAt: *day}, {id: tip, metadata: null}]
+    - statement: {account: $shop}
+      gives: [{id: tip}, {id: sale, metadata: null}]
+
+- name: an atomic batch is all or nothing, and other transfers fail alone
+  accounts: {bank: {allowNegative: true}, alice: {}, shop: {}}
+  steps:
+    - transferAtomically: &fund-then-pay
+        transfers: [{id: fund, legs: {$bank: -9, $alice: 9}}, {id: pay, legs: {$alice: -9, $shop: 9}}]
+      gives: [{payer: $bank, decline: null}, {payer: $alice, decline: null}]
+      save: batch
+    - transferAtomically: *fund-then-pay
+      gives: $batch
+    - transferAtomically:
+        transfers: [{id: fund-2, legs: {$bank: -1, $alice: 1}}, {id: pay-2, legs: {$alice: -2, $shop: 2}}]
+      gives: [{decline: {reason: batch_declined}}, {decline: {reason: insufficient_funds, account: $alice}}]
+    - transferAtomically:
+        transfers: [{id: fund-3, legs: {$bank: -1, $alice: 1}}, {id: lopsided, legs: {$alice: -1}}]
+      fails: {code: invalid}
+    - transferMany:
+        transfers:
+          - {id: good, legs: {$bank: -1, $shop: 1}}
+          - {id: lopsided, legs: {$bank: -1}}
+          - {id: broke, legs: {$alice: -1, $shop: 1}}
+      gives: [{payer: $bank, decline: null}, {code: invalid}, {decline: {reason: insufficient_funds}}]
+    - balances: {accounts: [$alice, $shop]}
+      gives: {balances: {$alice: 0, $shop: 10}}
+
 - name: a token has its role, and a node must be trusted
   steps:
     - connect: {role: auditor}
@@ -136,10 +231,11 @@
   steps:
     - connect: {via: 3}
     - lab: partition 3
-    - transfer: {transfer: *cent}
-      gives: {decline: null}
+    - transferMany: {transfers: [*cent, {<<: *cent, id: another}]}
+      gives: [{payer: $bank, decline: null}, {payer: $bank, decline: null}]
     - account: {account: $alice}
-      gives: {balance: 1}
+      gives: {balance: 2}
+    - changes: {firstAccount: $bank, lastAccount: $bank, untilId: cent}
     - lab: heal
 
 - name: every transfer happens once, though its node is killed under load

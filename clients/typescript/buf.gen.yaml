@@ -4,6 +4,7 @@ clean: true
 inputs:
   - directory: ../../proto
     paths:
+      - ../../proto/tallydb/v1/changes.proto
       - ../../proto/tallydb/v1/ledger.proto
       - ../../proto/tallydb/v1/stream.proto
 plugins:

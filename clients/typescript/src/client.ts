@@ -1,13 +1,27 @@
 import { v7 as uuidV7 } from "uuid";
 import { Connection } from "./connection.js";
+import { ChangePage, ListChangesRequest } from "./generated/tallydb/v1/changes.js";
 import * as pb from "./generated/tallydb/v1/ledger.js";
 import { type StreamAnswer, type StreamRequest, StreamRequests } from "./generated/tallydb/v1/stream.js";
-import { encode, fromReceipt, fromTransfer, timestamped, toTimestamp, toTransfer } from "./messages.js";
+import {
+  encode,
+  fromChange,
+  fromEntry,
+  fromReceipt,
+  fromRecordedHold,
+  fromRecordedTransfer,
+  timestamped,
+  toHold,
+  toTimestamp,
+  toTransfer,
+} from "./messages.js";
 import { withRetries } from "./retries.js";
 import type * as types from "./types.js";
 
 /** A request must fit in a stream's message of 1 MiB, even behind a batch that is nearly full. */
 const MAX_REQUEST_BYTES = 768 << 10;
+/** How long a poll of the feed waits for a change. */
+const POLL_MS = 1000;
 
 /** Makes a time-ordered id (UUID version 7). Store it first, to send the write again after a crash. */
 export function newId(): string {
@@ -64,24 +78,42 @@ export class Client {
     return { ...timestamped(snapshot.timestamp), balances };
   }
 
-  /** Goes through an account's entries, newest first, and fetches pages as it needs them. */
+  /** Goes through an account's entries, and fetches pages as it needs them. */
   async *statement(account: bigint, options?: types.StatementOptions): AsyncGenerator<types.Entry, void> {
     const listEntries: pb.ListEntriesRequest = {
       account,
       after: toTimestamp(options?.after),
       through: toTimestamp(options?.through),
+      order: options?.oldestFirst ? "oldest" : "newest",
+      details: options?.details,
     };
     do {
       const page = (await this.#ask("read", { listEntries }, options)).statement!;
-      for (const entry of page.entries) yield { ...entry, ...timestamped(entry.timestamp) };
+      yield* page.entries.map(fromEntry);
       listEntries.cursor = page.next;
     } while (listEntries.cursor !== undefined);
+  }
+
+  /** Follows the change feed for ever. If nothing changes, an empty page comes every second. */
+  async *changes(options?: types.FeedOptions): AsyncGenerator<types.ChangePage, void> {
+    const { firstAccount, lastAccount } = options ?? {};
+    for (let after = toTimestamp(options?.after); ;) {
+      const request = encode(ListChangesRequest, {
+        after,
+        waitMs: BigInt(POLL_MS),
+        firstAccount,
+        lastAccount,
+      });
+      const page = ChangePage.decode(await this.#call("Changes/ListChanges", request, POLL_MS, options));
+      yield { changes: page.changes.map(fromChange), through: page.through };
+      after = page.through;
+    }
   }
 
   /** Sums every balance. It needs the role of an auditor or an admin. */
   async audit(options?: types.ReadOptions): Promise<types.Audit> {
     const request = encode(pb.AuditRequest, { at: toTimestamp(options?.at) });
-    const sums = pb.Audit.decode(await this.#call("read", "Ledger/RunAudit", request, Infinity, options));
+    const sums = pb.Audit.decode(await this.#call("Ledger/RunAudit", request, Infinity, options));
     const totals = new Map(Object.entries(sums.totals).map(([currency, total]) => [currency, BigInt(total)]));
     return { ...sums, ...timestamped(sums.timestamp), totals };
   }
@@ -92,14 +124,33 @@ export class Client {
     return fromReceipt(answer.receipt);
   }
 
+  /** Commits all of up to 1,000 transfers or declines all. What one credits, a later one may spend. */
+  async transferAtomically(
+    transfers: readonly types.Transfer[],
+    options?: types.CallOptions,
+  ): Promise<types.Receipt[]> {
+    const createTransfers = { transfers: transfers.map(toTransfer), mode: "atomic" };
+    const answer = await this.#ask("write", { createTransfers }, options);
+    return answer.results!.results.map((result) => fromReceipt(result.receipt));
+  }
+
   /** Looks a transfer up. `not_found` says that it has no outcome yet, not that it never will. */
   async findTransfer(
     payer: bigint,
     id: string,
     options?: types.CallOptions,
   ): Promise<types.RecordedTransfer> {
-    const found = (await this.#ask("read", { getTransfer: { payer, id } }, options)).transfer!;
-    return { transfer: fromTransfer(id, found), receipt: fromReceipt(found) };
+    return fromRecordedTransfer((await this.#ask("read", { getTransfer: { payer, id } }, options)).transfer!);
+  }
+
+  /** Finds the transfer that committed with this reference. */
+  async findTransferByReference(
+    reference: string,
+    options?: types.CallOptions,
+  ): Promise<types.RecordedTransfer> {
+    return fromRecordedTransfer(
+      (await this.#ask("read", { findTransfer: { reference } }, options)).transfer!,
+    );
   }
 
   /** Sets a transfer's debits aside until it is captured or voided, or its lifetime is over. */
@@ -108,31 +159,31 @@ export class Client {
     lifetimeMs: number,
     options?: types.CallOptions,
   ): Promise<types.Receipt> {
-    const placeHold = { ...toTransfer(hold), expiresInMs: BigInt(Math.ceil(lifetimeMs)) };
-    return fromReceipt((await this.#ask("write", { placeHold }, options)).holdReceipt);
+    return fromReceipt(
+      (await this.#ask("write", { placeHold: toHold(hold, lifetimeMs) }, options)).holdReceipt,
+    );
   }
 
-  /** Moves what a hold set aside: all of it, or only some legs. The rest is given back. */
+  /** Moves some or all of what a hold set aside. */
   async captureHold(payer: bigint, hold: string, options?: types.CaptureOptions): Promise<types.Receipt> {
-    const captureHold = { payer, id: hold, legs: [...(options?.legs ?? [])] };
+    const { id: captureId, legs = [], final } = options ?? {};
+    const captureHold = { payer, id: hold, captureId, legs: [...legs], final };
     return fromReceipt((await this.#ask("write", { captureHold }, options)).receipt);
   }
 
-  /** Gives back what a hold set aside. */
+  /** Gives back what is left of a hold. */
   async voidHold(payer: bigint, hold: string, options?: types.CallOptions): Promise<types.Receipt> {
     return fromReceipt((await this.#ask("write", { voidHold: { payer, id: hold } }, options)).receipt);
   }
 
   /** Looks a hold up. */
   async findHold(payer: bigint, hold: string, options?: types.CallOptions): Promise<types.RecordedHold> {
-    const found = (await this.#ask("read", { getHold: { payer, id: hold } }, options)).hold!;
-    const state = found.status as types.RecordedHold["state"];
-    return {
-      transfer: fromTransfer(hold, found),
-      receipt: fromReceipt(found),
-      state,
-      captured: found.captured,
-    };
+    return fromRecordedHold((await this.#ask("read", { getHold: { payer, id: hold } }, options)).hold!);
+  }
+
+  /** Finds the hold that was placed with this reference. */
+  async findHoldByReference(reference: string, options?: types.CallOptions): Promise<types.RecordedHold> {
+    return fromRecordedHold((await this.#ask("read", { findHold: { reference } }, options)).hold!);
   }
 
   /** Sends a request on the stream. */
@@ -147,16 +198,12 @@ export class Client {
     return withRetries(effect, options?.timeoutMs ?? this.#timeoutMs, tryOnce);
   }
 
-  /** Makes a unary call. `workMs` is how long a healthy node may take over it. */
-  #call(
-    effect: "read" | "write",
-    method: string,
-    encoded: Uint8Array,
-    workMs: number,
-    options?: types.CallOptions,
-  ): Promise<Buffer> {
+  /** Makes a unary call that changes nothing. `workMs` is how long a healthy node usually takes over it. */
+  #call(method: string, encoded: Uint8Array, workMs: number, options?: types.CallOptions): Promise<Buffer> {
+    const timeoutMs = options?.timeoutMs ?? this.#timeoutMs;
+    // Each try gets longer than the last, so that a slow answer gets through in the end.
     const tryOnce = (msLeft: number) =>
-      this.#connection.call(`/tallydb.v1.${method}`, encoded, msLeft, workMs);
-    return withRetries(effect, options?.timeoutMs ?? this.#timeoutMs, tryOnce);
+      this.#connection.call(`/tallydb.v1.${method}`, encoded, msLeft, workMs + timeoutMs - msLeft);
+    return withRetries("read", timeoutMs, tryOnce);
   }
 }

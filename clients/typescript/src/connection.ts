@@ -227,7 +227,7 @@ function closed(): TallyError {
   return new TallyError("closed", "the client has been closed");
 }
 
-export function fromProblem(problem: Problem): TallyError {
+function fromProblem(problem: Problem): TallyError {
   return new TallyError(problem.code as ErrorCode, problem.detail, problem.field);
 }
 

@@ -1,8 +1,19 @@
 // Between the library's types and protobuf's.
 
 import { TallyError } from "./errors.js";
+import type * as feed from "./generated/tallydb/v1/changes.js";
 import type * as pb from "./generated/tallydb/v1/ledger.js";
-import type { Moment, Reason, Receipt, Timestamped, Transfer } from "./types.js";
+import type {
+  Change,
+  Entry,
+  Moment,
+  Reason,
+  Receipt,
+  RecordedHold,
+  RecordedTransfer,
+  Timestamped,
+  Transfer,
+} from "./types.js";
 
 const NANOS_PER_MS = 1_000_000n;
 
@@ -24,7 +35,7 @@ export function toTimestamp(moment: Moment | undefined): bigint | undefined {
   return BigInt(moment.getTime()) * NANOS_PER_MS;
 }
 
-export function toDate(timestamp: bigint): Date {
+function toDate(timestamp: bigint): Date {
   return new Date(Number((timestamp + NANOS_PER_MS - 1n) / NANOS_PER_MS));
 }
 
@@ -32,12 +43,52 @@ export function timestamped(timestamp: bigint): Timestamped {
   return { timestamp, time: toDate(timestamp) };
 }
 
-export function toTransfer({ id, legs, metadata }: Transfer): pb.Transfer {
-  return { id, legs: legs as pb.Leg[], metadata };
+function toOptionalDate(timestamp: bigint | undefined): Date | undefined {
+  return timestamp === undefined ? undefined : toDate(timestamp);
 }
 
-export function fromTransfer(id: string, { legs, metadata }: Omit<pb.Transfer, "id">): Transfer {
-  return { id, legs, metadata };
+export function toTransfer({ id, legs, metadata, reference, reverses, effectiveAt }: Transfer): pb.Transfer {
+  return { id, legs: legs as pb.Leg[], metadata, reference, reverses, effectiveAt: toTimestamp(effectiveAt) };
+}
+
+export function toHold(hold: Transfer, lifetimeMs: number): pb.Hold {
+  if (hold.reverses || hold.effectiveAt)
+    throw new TallyError("invalid", "a hold reverses nothing, and has no effective date");
+  if (!Number.isFinite(lifetimeMs)) throw new TallyError("invalid", "a hold needs a lifetime");
+  return { ...toTransfer(hold), expiresInMs: BigInt(Math.ceil(lifetimeMs)) };
+}
+
+export function fromRecordedTransfer(found: pb.RecordedTransfer): RecordedTransfer {
+  const { id, legs, metadata, reference, reverses, hold } = found;
+  const transfer = {
+    id,
+    legs,
+    metadata,
+    reference,
+    reverses,
+    effectiveAt: toOptionalDate(found.effectiveAt),
+  };
+  return { transfer, receipt: fromReceipt(found), hold };
+}
+
+export function fromRecordedHold(found: pb.RecordedHold): RecordedHold {
+  const { id, legs, metadata, reference, captured } = found;
+  return {
+    transfer: { id, legs, metadata, reference },
+    receipt: fromReceipt(found),
+    state: found.status as RecordedHold["state"],
+    captured,
+    captures: found.captures.map((capture) => ({ ...capture, time: toDate(capture.timestamp) })),
+  };
+}
+
+export function fromEntry(entry: pb.Entry): Entry {
+  return { ...entry, time: toDate(entry.timestamp), effectiveAt: toOptionalDate(entry.effectiveAt) };
+}
+
+export function fromChange(change: feed.Change): Change {
+  const [effectiveAt, expiresAt] = [change.effectiveAt, change.expiresAt].map(toOptionalDate);
+  return { ...change, time: toDate(change.timestamp), effectiveAt, expiresAt };
 }
 
 /** Takes any message that has a receipt's fields. */

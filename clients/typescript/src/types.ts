@@ -35,11 +35,27 @@ export interface StatementOptions extends CallOptions {
   after?: Moment;
   /** Only entries that are no later than this. */
   through?: Moment;
+  /** By default, the newest entry comes first. */
+  oldestFirst?: boolean;
+  /** Whether each entry has its transfer's metadata, reference and effective date. */
+  details?: boolean;
+}
+
+export interface FeedOptions extends CallOptions {
+  /** The `through` of the last page that was handled, or any past moment. By default, the start of the books. */
+  after?: Moment;
+  /** Consumers can share the work by giving spans of accounts that do not overlap. */
+  firstAccount?: bigint;
+  lastAccount?: bigint;
 }
 
 export interface CaptureOptions extends CallOptions {
-  /** What to move. By default, all that the hold set aside. */
+  /** Makes the capture a transfer of the payer's, with this id. */
+  id?: string;
+  /** What to move. By default, all that is left of the hold. */
   legs?: readonly Leg[];
+  /** Whether the rest is given back, as by default. Otherwise it stays held, and the capture needs an id. */
+  final?: boolean;
 }
 
 export interface Timestamped {
@@ -58,14 +74,31 @@ export interface Leg {
   currency?: string;
 }
 
-/** A movement of money. Its id and its payer, the debited account with the lowest number, identify it. */
-export interface Transfer {
+/** What a transfer, its entries and its change in the feed all have. */
+export interface Details {
+  /** Text to keep with the transfer. SQL can look inside it if it is JSON. */
+  metadata?: string;
+  /** Such as an order's number. It is unique in the whole ledger, and finds the transfer. */
+  reference?: string;
+  /** The business date. It is only kept, and never changes the timestamp. */
+  effectiveAt?: Date;
+}
+
+/** The identity of a transfer. */
+export interface TransferKey {
+  /** The debited account with the lowest number. */
+  payer: bigint;
+  id: string;
+}
+
+/** A movement of money. */
+export interface Transfer extends Details {
   /** 1 to 128 bytes. See `newId`. */
   id: string;
   /** On distinct accounts, and summing to zero in each currency. */
   legs: readonly Leg[];
-  /** Text to keep with it. SQL can look inside it if it is JSON. */
-  metadata?: string;
+  /** The transfer that this one refunds. All its reversals together can never exceed it. */
+  reverses?: TransferKey;
 }
 
 /** Why a write was declined. A later release may add more. */
@@ -80,7 +113,12 @@ export type Reason =
   | "unknown_hold"
   | "hold_captured"
   | "hold_voided"
-  | "hold_expired";
+  | "hold_expired"
+  | "reference_taken"
+  | "exceeds_original"
+  | "batch_declined"
+  | "exceeds_hold"
+  | "too_many_captures";
 
 /** The ledger's final "no". To try again, use a new id. */
 export interface Decline {
@@ -99,13 +137,24 @@ export interface Receipt extends Timestamped {
 export interface RecordedTransfer {
   transfer: Transfer;
   receipt: Receipt;
+  /** If it is a capture, the id of its hold. */
+  hold?: string;
 }
 
 /** A hold, the outcome of placing it, and what has become of it. */
-export interface RecordedHold extends RecordedTransfer {
+export interface RecordedHold {
+  transfer: Transfer;
+  receipt: Receipt;
   state: "held" | "captured" | "voided" | "expired" | "declined";
-  /** What has moved. */
+  /** What has moved, all together. */
   captured: Leg[];
+  captures: RecordedCapture[];
+}
+
+export interface RecordedCapture extends Timestamped {
+  /** Its own, or else the hold's. */
+  id: string;
+  legs: Leg[];
 }
 
 /** An account to open, with a balance of zero. */
@@ -133,9 +182,7 @@ export interface Snapshot extends Timestamped {
 }
 
 /** What one transfer did to one account. */
-export interface Entry extends Timestamped {
-  payer: bigint;
-  id: string;
+export interface Entry extends TransferKey, Details, Timestamped {
   amount: bigint;
   /** The balance afterwards. */
   balance: bigint;
@@ -147,4 +194,25 @@ export interface Audit extends Timestamped {
   /** By currency. */
   totals: Map<string, bigint>;
   balanced: boolean;
+}
+
+/** Something that committed. docs/developers/change-feed.md says which fields each kind has. */
+export interface Change extends Partial<TransferKey>, Details, Timestamped {
+  /** Only a "transfer" moves money. Skip any kind that you do not know. */
+  kind: string;
+  account?: bigint;
+  legs: Leg[];
+  reverses?: TransferKey;
+  hold?: string;
+  expiresAt?: Date;
+  currency?: string;
+  allowNegative?: boolean;
+  creditLimit?: bigint;
+}
+
+export interface ChangePage {
+  /** Oldest first. */
+  changes: Change[];
+  /** The cursor. Store it with whatever you make of this page, and resume `after` it. */
+  through: bigint;
 }

@@ -15,6 +15,7 @@ from ._retries import Retries
 from ._types import (
     Account,
     Audit,
+    ChangePage,
     Entry,
     Leg,
     Moment,
@@ -52,9 +53,24 @@ class AsyncClient(BaseClient):
         return await self._run(calls.balances(ids, at))
 
     def statement(
-        self, account: int, *, after: Moment | None = None, through: Moment | None = None
+        self,
+        account: int,
+        *,
+        after: Moment | None = None,
+        through: Moment | None = None,
+        oldest_first: bool = False,
+        details: bool = False,
     ) -> AsyncIterator[Entry]:
-        return self._pages(calls.statement(account, after, through))
+        return self._pages(calls.statement(account, after, through, oldest_first, details))
+
+    def changes(
+        self,
+        *,
+        after: Moment | None = None,
+        first_account: int | None = None,
+        last_account: int | None = None,
+    ) -> AsyncIterator[ChangePage]:
+        return self._pages(calls.changes(after, first_account, last_account))
 
     async def audit(self, *, at: Moment | None = None) -> Audit:
         return await self._run(calls.audit(at))
@@ -62,20 +78,31 @@ class AsyncClient(BaseClient):
     async def transfer(self, transfer: Transfer) -> Receipt:
         return await self._run(calls.transfer(transfer))
 
+    async def transfer_atomically(self, transfers: Iterable[Transfer]) -> list[Receipt]:
+        return await self._run(calls.transfer_atomically(transfers))
+
     async def find_transfer(self, payer: int, id: str) -> RecordedTransfer:
         return await self._run(calls.find_transfer(payer, id))
+
+    async def find_transfer_by_reference(self, reference: str) -> RecordedTransfer:
+        return await self._run(calls.find_transfer_by_reference(reference))
 
     async def place_hold(self, hold: Transfer, lifetime: timedelta) -> Receipt:
         return await self._run(calls.place_hold(hold, lifetime))
 
-    async def capture_hold(self, payer: int, hold: str, *, legs: Sequence[Leg] = ()) -> Receipt:
-        return await self._run(calls.capture_hold(payer, hold, legs))
+    async def capture_hold(
+        self, payer: int, hold: str, *, id: str | None = None, legs: Sequence[Leg] = (), final: bool = True
+    ) -> Receipt:
+        return await self._run(calls.capture_hold(payer, hold, id, legs, final))
 
     async def void_hold(self, payer: int, hold: str) -> Receipt:
         return await self._run(calls.void_hold(payer, hold))
 
     async def find_hold(self, payer: int, hold: str) -> RecordedHold:
         return await self._run(calls.find_hold(payer, hold))
+
+    async def find_hold_by_reference(self, reference: str) -> RecordedHold:
+        return await self._run(calls.find_hold_by_reference(reference))
 
     async def _pages(self, call: calls.Call[calls.Page[T]] | None) -> AsyncIterator[T]:
         while call:

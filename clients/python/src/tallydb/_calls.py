@@ -13,22 +13,29 @@ from ._types import (
     EPOCH,
     Account,
     Audit,
+    Change,
+    ChangePage,
     Decline,
     Entry,
     Leg,
     Moment,
     Reason,
     Receipt,
+    RecordedCapture,
     RecordedHold,
     RecordedTransfer,
     Snapshot,
     Transfer,
+    TransferKey,
+    to_datetime,
 )
-from .v1 import ledger_pb2
+from .v1 import changes_pb2, ledger_pb2
 from .v1.stream_pb2 import StreamRequests
 
 # A request must fit in a stream's message of 1 MiB, even behind a batch that is nearly full.
 MAX_REQUEST_BYTES = 768 << 10
+# How long a poll of the feed waits for a change.
+POLL_SECONDS = 1
 
 T = TypeVar("T")
 P = ParamSpec("P")
@@ -116,17 +123,41 @@ def balances(ids: Iterable[int], at: Moment | None) -> Call[Snapshot]:
 
 
 @_checked
-def statement(account: int, after: Moment | None, through: Moment | None) -> Call[Page[Entry]]:
-    request = dict(account=account, after=_timestamp(after), through=_timestamp(through))
+def statement(
+    account: int, after: Moment | None, through: Moment | None, oldest_first: bool, details: bool
+) -> Call[Page[Entry]]:
+    order = "oldest" if oldest_first else "newest"
+    request = dict(
+        account=account, after=_timestamp(after), through=_timestamp(through), order=order, details=details
+    )
 
     def decode(answer: Any) -> Page[Entry]:
         page = answer.statement
-        entries = [Entry(it.timestamp, it.payer, it.id, it.amount, it.balance) for it in page.entries]
+        entries = [_from_entry(it) for it in page.entries]
         if not page.HasField("next"):
             return Page(entries, None)
         return Page(entries, _read(decode, list_entries=dict(request, cursor=page.next)))
 
     return _read(decode, list_entries=request)
+
+
+@_checked
+def changes(
+    after: Moment | None, first_account: int | None, last_account: int | None
+) -> Call[Page[ChangePage]]:
+    def decode(encoded: bytes) -> Page[ChangePage]:
+        message = changes_pb2.ChangePage.FromString(encoded)
+        page = ChangePage([_from_change(it) for it in message.changes], message.through)
+        return Page([page], changes(page.through, first_account, last_account))
+
+    request = changes_pb2.ListChangesRequest(
+        after=_timestamp(after),
+        wait_ms=POLL_SECONDS * 1000,
+        first_account=first_account,
+        last_account=last_account,
+    )
+    method = "/tallydb.v1.Changes/ListChanges"
+    return Call(next(_tags), request.SerializeToString(), False, decode, method, POLL_SECONDS)
 
 
 @_checked
@@ -146,22 +177,43 @@ def transfer(transfer: Transfer) -> Call[Receipt]:
 
 
 @_checked
-def find_transfer(payer: int, id: str) -> Call[RecordedTransfer]:
-    def decode(answer: Any) -> RecordedTransfer:
-        return RecordedTransfer(_from_transfer(id, answer.transfer), _from_receipt(answer.transfer))
+def transfer_atomically(transfers: Iterable[Transfer]) -> Call[list[Receipt]]:
+    def decode(answer: Any) -> list[Receipt]:
+        return [_decode_receipt(result) for result in answer.results.results]
 
-    return _read(decode, get_transfer=dict(payer=payer, id=id))
+    return _write(
+        decode, create_transfers=dict(transfers=[_to_transfer(it) for it in transfers], mode="atomic")
+    )
+
+
+@_checked
+def find_transfer(payer: int, id: str) -> Call[RecordedTransfer]:
+    return _read(_decode_transfer, get_transfer=dict(payer=payer, id=id))
+
+
+@_checked
+def find_transfer_by_reference(reference: str) -> Call[RecordedTransfer]:
+    return _read(_decode_transfer, find_transfer=dict(reference=reference))
 
 
 @_checked
 def place_hold(hold: Transfer, lifetime: timedelta) -> Call[Receipt]:
-    request = dict(_to_transfer(hold), expires_in_ms=lifetime // timedelta(milliseconds=1))
+    if hold.reverses or hold.effective_at:
+        raise Invalid("a hold reverses nothing, and has no effective date")
+    request = dict(
+        id=hold.id,
+        legs=_to_legs(hold.legs),
+        metadata=hold.metadata,
+        reference=hold.reference,
+        expires_in_ms=lifetime // timedelta(milliseconds=1),
+    )
     return _write(lambda answer: _from_receipt(answer.hold_receipt), place_hold=request)
 
 
 @_checked
-def capture_hold(payer: int, hold: str, legs: Sequence[Leg]) -> Call[Receipt]:
-    return _write(_decode_receipt, capture_hold=dict(payer=payer, id=hold, legs=_to_legs(legs)))
+def capture_hold(payer: int, hold: str, id: str | None, legs: Sequence[Leg], final: bool) -> Call[Receipt]:
+    request = dict(payer=payer, id=hold, capture_id=id, legs=_to_legs(legs), final=final)
+    return _write(_decode_receipt, capture_hold=request)
 
 
 @_checked
@@ -171,11 +223,12 @@ def void_hold(payer: int, hold: str) -> Call[Receipt]:
 
 @_checked
 def find_hold(payer: int, hold: str) -> Call[RecordedHold]:
-    def decode(answer: Any) -> RecordedHold:
-        it = answer.hold
-        return RecordedHold(_from_transfer(hold, it), _from_receipt(it), it.status, _from_legs(it.captured))
+    return _read(_decode_hold, get_hold=dict(payer=payer, id=hold))
 
-    return _read(decode, get_hold=dict(payer=payer, id=hold))
+
+@_checked
+def find_hold_by_reference(reference: str) -> Call[RecordedHold]:
+    return _read(_decode_hold, find_hold=dict(reference=reference))
 
 
 def _timestamp(moment: Moment | None) -> int | None:
@@ -195,12 +248,67 @@ def _from_legs(messages: Any) -> list[Leg]:
     return [Leg(leg.account, leg.amount, leg.currency) for leg in messages]
 
 
+def _optional(message: Any, name: str, convert: Callable[[Any], Any] = lambda value: value) -> Any:
+    return convert(getattr(message, name)) if message.HasField(name) else None
+
+
 def _to_transfer(transfer: Transfer) -> dict[str, Any]:
-    return {"id": transfer.id, "legs": _to_legs(transfer.legs), "metadata": transfer.metadata}
+    original = transfer.reverses
+    return {
+        "id": transfer.id,
+        "legs": _to_legs(transfer.legs),
+        "metadata": transfer.metadata,
+        "reference": transfer.reference,
+        "reverses": original and {"payer": original.payer, "id": original.id},
+        "effective_at": _timestamp(transfer.effective_at),
+    }
 
 
-def _from_transfer(id: str, message: Any) -> Transfer:
-    return Transfer(id, _from_legs(message.legs), metadata=message.metadata or None)
+def _from_key(key: Any) -> TransferKey:
+    return TransferKey(key.payer, key.id)
+
+
+def _details(message: Any) -> dict[str, Any]:
+    """What a transfer, its entries and its change in the feed all have."""
+    return {
+        "metadata": _optional(message, "metadata"),
+        "reference": _optional(message, "reference"),
+        "effective_at": _optional(message, "effective_at", to_datetime),
+    }
+
+
+def _from_entry(it: Any) -> Entry:
+    return Entry(it.timestamp, it.payer, it.id, it.amount, it.balance, **_details(it))
+
+
+def _from_change(it: Any) -> Change:
+    plain = ("payer", "account", "id", "hold", "currency", "allow_negative", "credit_limit")
+    return Change(
+        timestamp=it.timestamp,
+        kind=it.kind,
+        legs=_from_legs(it.legs),
+        reverses=_optional(it, "reverses", _from_key),
+        expires_at=_optional(it, "expires_at", to_datetime),
+        **_details(it),
+        **{name: _optional(it, name) for name in plain},
+    )
+
+
+def _decode_transfer(answer: Any) -> RecordedTransfer:
+    it = answer.transfer
+    transfer = Transfer(
+        it.id, _from_legs(it.legs), reverses=_optional(it, "reverses", _from_key), **_details(it)
+    )
+    return RecordedTransfer(transfer, _from_receipt(it), _optional(it, "hold"))
+
+
+def _decode_hold(answer: Any) -> RecordedHold:
+    it = answer.hold
+    hold = Transfer(
+        it.id, _from_legs(it.legs), metadata=_optional(it, "metadata"), reference=_optional(it, "reference")
+    )
+    captures = [RecordedCapture(each.timestamp, each.id, _from_legs(each.legs)) for each in it.captures]
+    return RecordedHold(hold, _from_receipt(it), it.status, _from_legs(it.captured), captures)
 
 
 def _decode_receipt(answer: Any) -> Receipt:

@@ -103,12 +103,16 @@ class Connection:
             return copy.copy(self._refusal) or Unavailable("no node took the request in time")
 
     def _send_unary(self, call: Call[Any], timeout: float, on_result: OnResult) -> None:
-        node = self._unary_node
+        node, began = self._unary_node, time.monotonic()
 
         def finish(rpc: Any) -> None:
             if rpc.code() == grpc.StatusCode.OK:
                 on_result(rpc.result())
                 return
+            if call.work_seconds is not None:
+                call.work_seconds += (
+                    time.monotonic() - began
+                )  # So that a slow answer gets through in the end.
             error = _from_status(rpc)
             if error.is_transient and self._unary_node == node:
                 self._unary_node = (node + 1) % len(self._channels)

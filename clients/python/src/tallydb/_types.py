@@ -23,6 +23,10 @@ def new_id() -> str:
     return f"{millis[:8]}-{millis[8:]}-7{noise[:3]}-{variant}{noise[3:6]}-{noise[6:18]}"
 
 
+def to_datetime(timestamp: int) -> datetime:
+    return EPOCH + timedelta(microseconds=-(-timestamp // 1000))
+
+
 @dataclass(frozen=True, slots=True)
 class Timestamped:
     timestamp: int
@@ -31,7 +35,7 @@ class Timestamped:
     @property
     def time(self) -> datetime:
         """The timestamp, rounded up to a microsecond so that a read at this time includes it."""
-        return EPOCH + timedelta(microseconds=-(-self.timestamp // 1000))
+        return to_datetime(self.timestamp)
 
 
 @dataclass(frozen=True, slots=True)
@@ -45,6 +49,14 @@ class Leg:
 
 
 @dataclass(frozen=True, slots=True)
+class TransferKey:
+    """The identity of a transfer."""
+
+    payer: int
+    id: str
+
+
+@dataclass(frozen=True, slots=True)
 class Transfer:
     """A movement of money. Its id and its payer, the debited account with the lowest number, identify it."""
 
@@ -54,6 +66,12 @@ class Transfer:
     _: KW_ONLY
     metadata: str | None = None
     """Text to keep with it. SQL can look inside it if it is JSON."""
+    reference: str | None = None
+    """Such as an order's number. It is unique in the whole ledger, and finds the transfer."""
+    reverses: TransferKey | None = None
+    """The transfer that this one refunds. All its reversals together can never exceed it."""
+    effective_at: datetime | None = None
+    """The business date. It is only kept, and never changes the timestamp."""
 
 
 class Reason(StrEnum):
@@ -70,6 +88,11 @@ class Reason(StrEnum):
     HOLD_CAPTURED = "hold_captured"
     HOLD_VOIDED = "hold_voided"
     HOLD_EXPIRED = "hold_expired"
+    REFERENCE_TAKEN = "reference_taken"
+    EXCEEDS_ORIGINAL = "exceeds_original"
+    BATCH_DECLINED = "batch_declined"
+    EXCEEDS_HOLD = "exceeds_hold"
+    TOO_MANY_CAPTURES = "too_many_captures"
     OTHER = "other"
     """A reason that is newer than this library."""
 
@@ -100,6 +123,15 @@ class Receipt(Timestamped):
 class RecordedTransfer:
     transfer: Transfer
     receipt: Receipt
+    hold: str | None
+    """If it is a capture, the id of its hold."""
+
+
+@dataclass(frozen=True, slots=True)
+class RecordedCapture(Timestamped):
+    id: str
+    """Its own, or else the hold's."""
+    legs: Sequence[Leg]
 
 
 @dataclass(frozen=True, slots=True)
@@ -110,7 +142,8 @@ class RecordedHold:
     receipt: Receipt
     state: Literal["held", "captured", "voided", "expired", "declined"]
     captured: Sequence[Leg]
-    """What has moved."""
+    """What has moved, all together."""
+    captures: Sequence[RecordedCapture]
 
 
 @dataclass(frozen=True, slots=True)
@@ -144,6 +177,10 @@ class Entry(Timestamped):
     amount: int
     balance: int
     """The balance afterwards."""
+    metadata: str | None
+    """This and the next two are the transfer's, if details were asked for."""
+    reference: str | None
+    effective_at: datetime | None
 
 
 @dataclass(frozen=True, slots=True)
@@ -154,3 +191,32 @@ class Audit(Timestamped):
     totals: dict[str, int]
     """By currency."""
     balanced: bool
+
+
+@dataclass(frozen=True, slots=True)
+class Change(Timestamped):
+    """Something that committed. docs/developers/change-feed.md says which fields each kind has."""
+
+    kind: str
+    """Only a "transfer" moves money. Skip any kind that you do not know."""
+    payer: int | None
+    account: int | None
+    id: str | None
+    legs: Sequence[Leg]
+    metadata: str | None
+    reference: str | None
+    reverses: TransferKey | None
+    effective_at: datetime | None
+    hold: str | None
+    expires_at: datetime | None
+    currency: str | None
+    allow_negative: bool | None
+    credit_limit: int | None
+
+
+@dataclass(frozen=True, slots=True)
+class ChangePage:
+    changes: Sequence[Change]
+    """Oldest first."""
+    through: int
+    """The cursor. Store it with whatever you make of this page, and resume `after` it."""

@@ -28,18 +28,21 @@ func (m *moment) UnmarshalJSON(text []byte) error {
 }
 
 type request struct {
-	Tag                                     int
-	Call, CA, Token, Currency, ID, Hold     string
-	Addresses                               []string
-	TimeoutMs, SilenceTimeoutMs, LifetimeMs time.Duration
-	Account, Payer                          uint64
-	Accounts                                []uint64
-	TLS, AllowNegative                      bool
-	At, After, Through                      moment
-	Transfer                                tallydb.Transfer
-	Legs                                    []tallydb.Leg
-	Pairs                                   [][2]uint64
-	Seconds                                 time.Duration
+	Tag                                              int
+	Call, CA, Token, Currency, ID, Hold, Reference   string
+	Addresses                                        []string
+	TimeoutMs, SilenceTimeoutMs, LifetimeMs, Seconds time.Duration
+	Account, Payer                                   uint64
+	FirstAccount, LastAccount                        *uint64
+	Accounts                                         []uint64
+	TLS, AllowNegative, OldestFirst, Details         bool
+	Final                                            *bool
+	At, After, Through                               moment
+	Transfer                                         tallydb.Transfer
+	Transfers                                        []tallydb.Transfer
+	Legs                                             []tallydb.Leg
+	Pairs                                            [][2]uint64
+	UntilID                                          string
 }
 
 var current atomic.Pointer[tallydb.Client]
@@ -79,21 +82,34 @@ func run(r request) (any, error) {
 	case "balances":
 		return client.Balances(ctx, r.Accounts, r.At.Time)
 	case "statement":
-		entries, statement := []tallydb.Entry{}, client.Statement(r.Account, r.After.Time, r.Through.Time)
+		query := tallydb.StatementQuery{Account: r.Account, After: r.After.Time, Through: r.Through.Time}
+		query.OldestFirst, query.Details = r.OldestFirst, r.Details
+		entries, statement := []tallydb.Entry{}, client.Statement(query)
 		for statement.Next(ctx) {
 			entries = append(entries, statement.Entry())
 		}
 		return entries, statement.Err()
+	case "changes":
+		return follow(ctx, client, r)
 	case "audit":
 		return client.Audit(ctx, r.At.Time)
 	case "transfer":
 		return client.Transfer(ctx, r.Transfer)
+	case "transferMany":
+		return transferMany(ctx, client, r.Transfers), nil
+	case "transferAtomically":
+		return client.TransferAtomically(ctx, r.Transfers...)
+	case "findTransferByReference":
+		return client.FindTransferByReference(ctx, r.Reference)
+	case "findHoldByReference":
+		return client.FindHoldByReference(ctx, r.Reference)
 	case "findTransfer":
 		return client.FindTransfer(ctx, r.Payer, r.ID)
 	case "placeHold":
 		return client.PlaceHold(ctx, r.Transfer, r.LifetimeMs*time.Millisecond)
 	case "captureHold":
-		return client.CaptureHold(ctx, r.Payer, r.Hold, r.Legs...)
+		notFinal := r.Final != nil && !*r.Final
+		return client.CaptureHold(ctx, tallydb.Capture{Payer: r.Payer, Hold: r.Hold, ID: r.ID, Legs: r.Legs, NotFinal: notFinal})
 	case "voidHold":
 		return client.VoidHold(ctx, r.Payer, r.Hold)
 	case "findHold":
@@ -102,6 +118,34 @@ func run(r request) (any, error) {
 		return keepPaying(ctx, client, r), nil
 	}
 	panic("no such call: " + r.Call)
+}
+
+func follow(ctx context.Context, client *tallydb.Client, r request) (all tallydb.ChangePage, err error) {
+	feed := client.Changes(tallydb.FeedQuery{After: r.After.Time, FirstAccount: r.FirstAccount, LastAccount: r.LastAccount})
+	for isDone := false; !isDone && feed.Next(ctx); {
+		all = tallydb.ChangePage{Changes: append(all.Changes, feed.Page().Changes...), Through: feed.Page().Through}
+		for _, change := range feed.Page().Changes {
+			isDone = isDone || change.ID == r.UntilID
+		}
+	}
+	return all, feed.Err()
+}
+
+func transferMany(ctx context.Context, client *tallydb.Client, transfers []tallydb.Transfer) []any {
+	outcomes := make([]any, len(transfers))
+	var senders sync.WaitGroup
+	senders.Add(len(transfers))
+	for i := range transfers {
+		go func(i int) {
+			defer senders.Done()
+			var err error
+			if outcomes[i], err = client.Transfer(ctx, transfers[i]); err != nil {
+				outcomes[i] = err
+			}
+		}(i)
+	}
+	senders.Wait()
+	return outcomes
 }
 
 func keepPaying(ctx context.Context, client *tallydb.Client, r request) int64 {

@@ -15,7 +15,7 @@ from concurrent.futures import ThreadPoolExecutor
 from datetime import datetime, timedelta
 
 import tallydb
-from tallydb import Leg, Transfer
+from tallydb import Leg, Transfer, TransferKey
 
 IS_ASYNC = sys.argv[1:] == ["async"]
 current = None
@@ -30,7 +30,14 @@ def legs(values):
 
 
 def transfer(value):
-    return Transfer(value["id"], legs(value["legs"]), metadata=value.get("metadata"))
+    return Transfer(
+        value["id"],
+        legs(value["legs"]),
+        metadata=value.get("metadata"),
+        reference=value.get("reference"),
+        reverses=TransferKey(**value["reverses"]) if "reverses" in value else None,
+        effective_at=moment(value.get("effectiveAt")),
+    )
 
 
 def start(r):
@@ -60,25 +67,42 @@ def start(r):
         case "balances":
             return client.balances(r["accounts"], at=at)
         case "statement":
-            return collect(client.statement(r["account"], after=after, through=through))
+            style = {"oldest_first": r.get("oldestFirst", False), "details": r.get("details", False)}
+            return collect(client.statement(r["account"], after=after, through=through, **style))
+        case "changes":
+            span = {"first_account": r.get("firstAccount"), "last_account": r.get("lastAccount")}
+            return follow(client.changes(after=after, **span), r["untilId"])
         case "audit":
             return client.audit(at=at)
         case "transfer":
             return client.transfer(transfer(r["transfer"]))
+        case "transferMany" if IS_ASYNC:
+            return asyncio.gather(
+                *(client.transfer(transfer(it)) for it in r["transfers"]), return_exceptions=True
+            )
+        case "transferMany":
+            return client.transfer_many(map(transfer, r["transfers"]))
+        case "transferAtomically":
+            return client.transfer_atomically(map(transfer, r["transfers"]))
+        case "findTransferByReference":
+            return client.find_transfer_by_reference(r["reference"])
+        case "findHoldByReference":
+            return client.find_hold_by_reference(r["reference"])
         case "findTransfer":
             return client.find_transfer(r["payer"], r["id"])
         case "placeHold":
             return client.place_hold(transfer(r["transfer"]), timedelta(milliseconds=r["lifetimeMs"]))
         case "captureHold":
-            return client.capture_hold(r["payer"], r["hold"], legs=legs(r.get("legs", [])))
+            options = {key: r[key] for key in ("id", "final") if key in r}
+            return client.capture_hold(r["payer"], r["hold"], legs=legs(r.get("legs", [])), **options)
         case "voidHold":
             return client.void_hold(r["payer"], r["hold"])
         case "findHold":
             return client.find_hold(r["payer"], r["hold"])
         case "keepPaying":
-            end = time.monotonic() + r["seconds"]
-            payers = [payments(pair, end) for pair in r["pairs"]]
-            return (pay_on_tasks if IS_ASYNC else pay_on_threads)(client, payers)
+            return (pay_on_tasks if IS_ASYNC else pay_in_rounds)(
+                client, r["pairs"], time.monotonic() + r["seconds"]
+            )
         case other:
             raise NotImplementedError(other)
 
@@ -90,21 +114,41 @@ def collect(items):
     return collect_async() if IS_ASYNC else list(items)
 
 
-def payments(pair, end):
+def follow(pages, until_id):
+    changes = []
+
+    def is_last(page):
+        changes.extend(page.changes)
+        return any(change.id == until_id for change in page.changes)
+
+    async def follow_async():
+        async for page in pages:
+            if is_last(page):
+                return tallydb.ChangePage(changes, page.through)
+
+    return follow_async() if IS_ASYNC else tallydb.ChangePage(changes, next(filter(is_last, pages)).through)
+
+
+def payment(pair):
+    return Transfer(tallydb.new_id(), [Leg(pair[0], -1), Leg(pair[1], 1)])
+
+
+def pay_in_rounds(client, pairs, end):
+    count = 0
     while time.monotonic() < end:
-        yield Transfer(tallydb.new_id(), [Leg(pair[0], -1), Leg(pair[1], 1)])
+        count += len(client.transfer_many(map(payment, pairs)))
+    return count
 
 
-def pay_on_threads(client, payers):
-    with ThreadPoolExecutor(len(payers)) as threads:
-        return sum(threads.map(lambda payer: sum(1 for each in payer if client.transfer(each)), payers))
+async def pay_on_tasks(client, pairs, end):
+    async def pay(pair):
+        count = 0
+        while time.monotonic() < end:
+            await client.transfer(payment(pair))
+            count += 1
+        return count
 
-
-async def pay_on_tasks(client, payers):
-    async def pay(payer):
-        return sum([1 for each in payer if await client.transfer(each)])
-
-    return sum(await asyncio.gather(*map(pay, payers)))
+    return sum(await asyncio.gather(*map(pay, pairs)))
 
 
 def to_json(value):

@@ -2,12 +2,16 @@
 
 import { readFileSync } from "node:fs";
 import { createInterface } from "node:readline";
-import { Client, type Moment, newId, TallyError } from "tallydb";
+import { Client, type Moment, newId, TallyError, type Transfer } from "tallydb";
 
 let client: Client;
 
 function moment(value: bigint | string | undefined): Moment | undefined {
   return typeof value === "string" ? new Date(value) : value;
+}
+
+function transfer(value: any): Transfer {
+  return { ...value, effectiveAt: moment(value.effectiveAt) };
 }
 
 async function run(r: any): Promise<unknown> {
@@ -43,14 +47,31 @@ async function run(r: any): Promise<unknown> {
       const entries = [];
       for await (const entry of client.statement(r.account, options)) entries.push(entry);
       return entries;
+    case "changes":
+      const changes = [];
+      for await (const page of client.changes(options)) {
+        changes.push(...page.changes);
+        if (page.changes.some((change) => change.id === r.untilId)) return { changes, through: page.through };
+      }
+      throw new Error("the feed has ended");
     case "audit":
       return client.audit(options);
     case "transfer":
-      return client.transfer(r.transfer, options);
+      return client.transfer(transfer(r.transfer), options);
+    case "transferMany":
+      return Promise.all(
+        r.transfers.map((it: any) => client.transfer(transfer(it), options).catch((error) => error)),
+      );
+    case "transferAtomically":
+      return client.transferAtomically(r.transfers.map(transfer), options);
+    case "findTransferByReference":
+      return client.findTransferByReference(r.reference, options);
+    case "findHoldByReference":
+      return client.findHoldByReference(r.reference, options);
     case "findTransfer":
       return client.findTransfer(r.payer, r.id, options);
     case "placeHold":
-      return client.placeHold(r.transfer, Number(r.lifetimeMs), options);
+      return client.placeHold(transfer(r.transfer), Number(r.lifetimeMs), options);
     case "captureHold":
       return client.captureHold(r.payer, r.hold, options);
     case "voidHold":

@@ -22,11 +22,14 @@ import tallydb.client.Retries.Effect;
 import tallydb.client.TallyException.Code;
 import tallydb.v1.AuditRequest;
 import tallydb.v1.CaptureHoldRequest;
+import tallydb.v1.CreateTransfersRequest;
+import tallydb.v1.FindRequest;
 import tallydb.v1.GetAccountRequest;
 import tallydb.v1.GetBalancesRequest;
 import tallydb.v1.GetHoldRequest;
 import tallydb.v1.GetTransferRequest;
 import tallydb.v1.Hold;
+import tallydb.v1.ListChangesRequest;
 import tallydb.v1.ListEntriesRequest;
 import tallydb.v1.Statement;
 import tallydb.v1.StreamAnswer;
@@ -47,6 +50,9 @@ import tallydb.v1.VoidHoldRequest;
 public final class Client implements AutoCloseable {
   /** A request must fit in a stream's message of 1 MiB, even behind a batch that is nearly full. */
   private static final int MAX_REQUEST_BYTES = 768 << 10;
+
+  /** How long a poll of the feed waits for a change. */
+  private static final Duration POLL = Duration.ofSeconds(1);
 
   private static final AtomicLong TAGS = new AtomicLong();
 
@@ -135,6 +141,7 @@ public final class Client implements AutoCloseable {
    */
   public Stream<Entry> statement(StatementQuery query) {
     var message = ListEntriesRequest.newBuilder().setAccount(query.account());
+    message.setOrder(query.oldestFirst() ? "oldest" : "newest").setDetails(query.details());
     setTime(message::setAfter, query.after());
     setTime(message::setThrough, query.through());
     return Stream.iterate(
@@ -142,6 +149,14 @@ public final class Client implements AutoCloseable {
             Objects::nonNull,
             page -> page.hasNext() ? entries(message.setCursor(page.getNext())) : null)
         .flatMap(page -> page.getEntriesList().stream().map(Messages::fromEntry));
+  }
+
+  /**
+   * Follows the change feed for ever. If nothing changes, an empty page comes every second. It
+   * blocks and throws as {@link #statement} does.
+   */
+  public Stream<ChangePage> changes(FeedQuery query) {
+    return Stream.iterate(poll(query, query.after()), page -> poll(query, page.through()));
   }
 
   public CompletableFuture<Audit> audit() {
@@ -152,47 +167,90 @@ public final class Client implements AutoCloseable {
   public CompletableFuture<Audit> audit(Instant at) {
     var message = AuditRequest.newBuilder();
     setTime(message::setAt, at);
-    return call(READ, "Ledger/RunAudit", message, tallydb.v1.Audit.parser(), timeout)
+    return call("Ledger/RunAudit", message, tallydb.v1.Audit.parser(), timeout)
         .thenApply(Messages::fromAudit);
   }
 
   /** Commits or declines a transfer, once however often it is sent. */
   public CompletableFuture<Receipt> transfer(Transfer transfer) {
-    return write(request().setCreateTransfer(Messages.toTransfer(transfer)));
+    try {
+      return write(request().setCreateTransfer(Messages.toTransfer(transfer)));
+    } catch (TallyException invalid) {
+      return CompletableFuture.failedFuture(invalid);
+    }
+  }
+
+  /**
+   * Commits all of up to 1,000 transfers or declines all. What one credits, a later one may spend.
+   */
+  public CompletableFuture<List<Receipt>> transferAtomically(List<Transfer> transfers) {
+    var message = CreateTransfersRequest.newBuilder().setMode("atomic");
+    try {
+      transfers.forEach(transfer -> message.addTransfers(Messages.toTransfer(transfer)));
+    } catch (TallyException invalid) {
+      return CompletableFuture.failedFuture(invalid);
+    }
+    return ask(WRITE, request().setCreateTransfers(message))
+        .thenApply(answer -> answer.getResults().getResultsList())
+        .thenApply(
+            results -> results.stream().map(it -> Messages.fromReceipt(it.getReceipt())).toList());
   }
 
   /** Looks a transfer up. If it is not found, it has no outcome yet, but may still get one. */
   public CompletableFuture<RecordedTransfer> findTransfer(long payer, String id) {
-    return ask(
-            READ,
-            request().setGetTransfer(GetTransferRequest.newBuilder().setPayer(payer).setId(id)))
-        .thenApply(answer -> Messages.fromRecordedTransfer(id, answer.getTransfer()));
+    return readTransfer(
+        request().setGetTransfer(GetTransferRequest.newBuilder().setPayer(payer).setId(id)));
+  }
+
+  /** Finds the transfer that committed with this reference. */
+  public CompletableFuture<RecordedTransfer> findTransferByReference(String reference) {
+    return readTransfer(
+        request().setFindTransfer(FindRequest.newBuilder().setReference(reference)));
   }
 
   /** Sets a transfer's debits aside until it is captured or voided, or its lifetime is over. */
   public CompletableFuture<Receipt> placeHold(Transfer hold, Duration lifetime) {
+    if (hold.reverses() != null || hold.effectiveAt() != null) {
+      String detail = "a hold reverses nothing, and has no effective date";
+      return CompletableFuture.failedFuture(new TallyException(Code.INVALID, detail));
+    }
     var message = Hold.newBuilder().setId(hold.id()).addAllLegs(Messages.toLegs(hold.legs()));
     message.setExpiresInMs(lifetime.toMillis());
     set(message::setMetadata, hold.metadata());
+    set(message::setReference, hold.reference());
     return ask(WRITE, request().setPlaceHold(message))
         .thenApply(answer -> Messages.fromHoldReceipt(answer.getHoldReceipt()));
   }
 
-  /** Moves what a hold set aside: all of it, or only these legs. The rest is given back. */
-  public CompletableFuture<Receipt> captureHold(long payer, String hold, Leg... legs) {
-    var message = CaptureHoldRequest.newBuilder().setPayer(payer).setId(hold);
-    return write(request().setCaptureHold(message.addAllLegs(Messages.toLegs(List.of(legs)))));
+  /** Moves some or all of what a hold set aside. */
+  public CompletableFuture<Receipt> captureHold(Capture capture) {
+    var message = CaptureHoldRequest.newBuilder().setPayer(capture.payer()).setId(capture.hold());
+    message.addAllLegs(Messages.toLegs(capture.legs())).setFinal(capture.isFinal());
+    set(message::setCaptureId, capture.id());
+    return write(request().setCaptureHold(message));
   }
 
-  /** Gives back what a hold set aside. */
+  /** Gives back what is left of a hold. */
   public CompletableFuture<Receipt> voidHold(long payer, String hold) {
     return write(request().setVoidHold(VoidHoldRequest.newBuilder().setPayer(payer).setId(hold)));
   }
 
   /** Looks a hold up. */
   public CompletableFuture<RecordedHold> findHold(long payer, String hold) {
-    return ask(READ, request().setGetHold(GetHoldRequest.newBuilder().setPayer(payer).setId(hold)))
-        .thenApply(answer -> Messages.fromRecordedHold(hold, answer.getHold()));
+    return readHold(request().setGetHold(GetHoldRequest.newBuilder().setPayer(payer).setId(hold)));
+  }
+
+  /** Finds the hold that was placed with this reference. */
+  public CompletableFuture<RecordedHold> findHoldByReference(String reference) {
+    return readHold(request().setFindHold(FindRequest.newBuilder().setReference(reference)));
+  }
+
+  private ChangePage poll(FeedQuery query, Instant after) {
+    var message = ListChangesRequest.newBuilder().setWaitMs(POLL.toMillis());
+    message.setFirstAccount(query.firstAccount()).setLastAccount(query.lastAccount());
+    setTime(message::setAfter, after);
+    var page = call("Changes/ListChanges", message, tallydb.v1.ChangePage.parser(), POLL);
+    return Messages.fromChangePage(await(page));
   }
 
   private Statement entries(ListEntriesRequest.Builder message) {
@@ -207,6 +265,15 @@ public final class Client implements AutoCloseable {
     return ask(WRITE, request).thenApply(answer -> Messages.fromReceipt(answer.getReceipt()));
   }
 
+  private CompletableFuture<RecordedTransfer> readTransfer(StreamRequest.Builder request) {
+    return ask(READ, request)
+        .thenApply(answer -> Messages.fromRecordedTransfer(answer.getTransfer()));
+  }
+
+  private CompletableFuture<RecordedHold> readHold(StreamRequest.Builder request) {
+    return ask(READ, request).thenApply(answer -> Messages.fromRecordedHold(answer.getHold()));
+  }
+
   /** Sends a request on the stream. */
   private CompletableFuture<StreamAnswer> ask(Effect effect, StreamRequest.Builder request) {
     long tag = request.getTag();
@@ -218,12 +285,14 @@ public final class Client implements AutoCloseable {
     return new Retries<>(effect, timeout, nanos -> connection.send(tag, encoded, nanos)).run();
   }
 
-  /** Makes a unary call. {@code work} is how long a healthy node may take over it. */
+  /** Makes a unary call that changes nothing. A healthy node usually takes at most {@code work}. */
   private <T> CompletableFuture<T> call(
-      Effect effect, String method, Message.Builder request, Parser<T> parser, Duration work) {
+      String method, Message.Builder request, Parser<T> parser, Duration work) {
     byte[] encoded = request.build().toByteArray();
+    // Each try gets longer than the last, so that a slow answer gets through in the end.
+    long allowance = work.plus(timeout).toNanos();
     return new Retries<>(
-            effect, timeout, nanos -> connection.call(method, encoded, nanos, work.toNanos()))
+            READ, timeout, left -> connection.call(method, encoded, left, allowance - left))
         .run()
         .thenApply(answer -> Messages.parse(parser, answer));
   }

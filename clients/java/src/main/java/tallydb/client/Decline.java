@@ -18,6 +18,11 @@ public record Decline(Reason reason, long account) {
     HOLD_CAPTURED,
     HOLD_VOIDED,
     HOLD_EXPIRED,
+    REFERENCE_TAKEN,
+    EXCEEDS_ORIGINAL,
+    BATCH_DECLINED,
+    EXCEEDS_HOLD,
+    TOO_MANY_CAPTURES,
     /** A reason that is newer than this library. */
     OTHER
   }

@@ -67,6 +67,18 @@ final class Messages {
     var message =
         tallydb.v1.Transfer.newBuilder().setId(transfer.id()).addAllLegs(toLegs(transfer.legs()));
     set(message::setMetadata, transfer.metadata());
+    set(message::setReference, transfer.reference());
+    setTime(message::setEffectiveAt, transfer.effectiveAt());
+    if (message.hasEffectiveAt()
+        && !fromTimestamp(message.getEffectiveAt()).equals(transfer.effectiveAt())) {
+      throw new TallyException(Code.INVALID, "no timestamp can hold this time", "effective_at");
+    }
+    if (transfer.reverses() != null) {
+      message
+          .getReversesBuilder()
+          .setPayer(transfer.reverses().payer())
+          .setId(transfer.reverses().id());
+    }
     return message.build();
   }
 
@@ -78,18 +90,28 @@ final class Messages {
     return receipt(it.getPayer(), it.getTimestamp(), it.getReason(), it.getAccount());
   }
 
-  static RecordedTransfer fromRecordedTransfer(String id, tallydb.v1.RecordedTransfer it) {
-    return new RecordedTransfer(
-        new Transfer(id, fromLegs(it.getLegsList()), orNull(it.getMetadata())),
-        receipt(it.getPayer(), it.getTimestamp(), it.getReason(), it.getAccount()));
+  static RecordedTransfer fromRecordedTransfer(tallydb.v1.RecordedTransfer it) {
+    var transfer =
+        new Transfer(
+            it.getId(),
+            fromLegs(it.getLegsList()),
+            orNull(it.getMetadata()),
+            orNull(it.getReference()),
+            it.hasReverses() ? fromKey(it.getReverses()) : null,
+            it.hasEffectiveAt() ? fromTimestamp(it.getEffectiveAt()) : null);
+    var receipt = receipt(it.getPayer(), it.getTimestamp(), it.getReason(), it.getAccount());
+    return new RecordedTransfer(transfer, receipt, orNull(it.getHold()));
   }
 
-  static RecordedHold fromRecordedHold(String id, tallydb.v1.RecordedHold it) {
+  static RecordedHold fromRecordedHold(tallydb.v1.RecordedHold it) {
+    var legs = fromLegs(it.getLegsList());
     return new RecordedHold(
-        new Transfer(id, fromLegs(it.getLegsList()), orNull(it.getMetadata())),
+        new Transfer(
+            it.getId(), legs, orNull(it.getMetadata()), orNull(it.getReference()), null, null),
         receipt(it.getPayer(), it.getTimestamp(), it.getReason(), it.getAccount()),
         named(it.getStatus(), RecordedHold.State.OTHER),
-        fromLegs(it.getCapturedList()));
+        fromLegs(it.getCapturedList()),
+        it.getCapturesList().stream().map(Messages::fromCapture).toList());
   }
 
   static Account fromAccount(tallydb.v1.Account it) {
@@ -118,7 +140,15 @@ final class Messages {
         it.getId(),
         it.getAmount(),
         it.getBalance(),
-        fromTimestamp(it.getTimestamp()));
+        fromTimestamp(it.getTimestamp()),
+        orNull(it.getMetadata()),
+        orNull(it.getReference()),
+        it.hasEffectiveAt() ? fromTimestamp(it.getEffectiveAt()) : null);
+  }
+
+  static ChangePage fromChangePage(tallydb.v1.ChangePage it) {
+    var changes = it.getChangesList().stream().map(Messages::fromChange).toList();
+    return new ChangePage(changes, fromTimestamp(it.getThrough()));
   }
 
   static Audit fromAudit(tallydb.v1.Audit it) {
@@ -134,6 +164,34 @@ final class Messages {
         Optional.ofNullable(orNull(reason))
             .map(name -> new Decline(named(name, Decline.Reason.OTHER), account));
     return new Receipt(payer, fromTimestamp(timestamp), decline);
+  }
+
+  private static Change fromChange(tallydb.v1.Change it) {
+    return new Change(
+        it.getKind(),
+        fromTimestamp(it.getTimestamp()),
+        it.hasPayer() ? it.getPayer() : null,
+        it.hasAccount() ? it.getAccount() : null,
+        orNull(it.getId()),
+        fromLegs(it.getLegsList()),
+        orNull(it.getMetadata()),
+        orNull(it.getReference()),
+        it.hasReverses() ? fromKey(it.getReverses()) : null,
+        it.hasEffectiveAt() ? fromTimestamp(it.getEffectiveAt()) : null,
+        orNull(it.getHold()),
+        it.hasExpiresAt() ? fromTimestamp(it.getExpiresAt()) : null,
+        orNull(it.getCurrency()),
+        it.hasAllowNegative() ? it.getAllowNegative() : null,
+        it.hasCreditLimit() ? it.getCreditLimit() : null);
+  }
+
+  private static RecordedCapture fromCapture(tallydb.v1.Capture it) {
+    return new RecordedCapture(
+        it.getId(), fromLegs(it.getLegsList()), fromTimestamp(it.getTimestamp()));
+  }
+
+  private static Transfer.Key fromKey(tallydb.v1.TransferKey it) {
+    return new Transfer.Key(it.getPayer(), it.getId());
   }
 
   private static tallydb.v1.Leg toLeg(Leg leg) {

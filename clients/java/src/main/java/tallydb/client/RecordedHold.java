@@ -5,9 +5,14 @@ import java.util.List;
 /**
  * A hold, the outcome of placing it, and what has become of it.
  *
- * @param captured what has moved
+ * @param captured what has moved, all together
  */
-public record RecordedHold(Transfer transfer, Receipt receipt, State state, List<Leg> captured) {
+public record RecordedHold(
+    Transfer transfer,
+    Receipt receipt,
+    State state,
+    List<Leg> captured,
+    List<RecordedCapture> captures) {
   public enum State {
     HELD,
     CAPTURED,

@@ -3,18 +3,28 @@ package tallydb.client;
 import java.time.Instant;
 
 /**
- * Which of an account's entries to list.
+ * Which of an account's entries to list, and how.
  *
  * @param after only those that are later than this, unless it is null
  * @param through only those that are no later than this, unless it is null
+ * @param details whether each entry has its transfer's metadata, reference and effective date
  */
-public record StatementQuery(long account, Instant after, Instant through) {
-  /** All of them, newest first. */
+public record StatementQuery(
+    long account, Instant after, Instant through, boolean oldestFirst, boolean details) {
+  /** All of them, newest first, without details. */
   public static StatementQuery of(long account) {
-    return new StatementQuery(account, null, null);
+    return new StatementQuery(account, null, null, false, false);
   }
 
   public StatementQuery between(Instant after, Instant through) {
-    return new StatementQuery(account, after, through);
+    return new StatementQuery(account, after, through, oldestFirst, details);
+  }
+
+  public StatementQuery withOldestFirst(boolean oldestFirst) {
+    return new StatementQuery(account, after, through, oldestFirst, details);
+  }
+
+  public StatementQuery withDetails(boolean details) {
+    return new StatementQuery(account, after, through, oldestFirst, details);
   }
 }

@@ -1,4 +1,5 @@
 import com.google.gson.*;
+import com.google.gson.annotations.SerializedName;
 import java.io.*;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
@@ -32,7 +33,15 @@ public class Driver {
       String id,
       String hold,
       List<Leg> legs,
+      @SerializedName("final") Boolean isFinal,
       long lifetimeMs,
+      List<Transfer> transfers,
+      String reference,
+      boolean oldestFirst,
+      boolean details,
+      Long firstAccount,
+      Long lastAccount,
+      String untilId,
       List<long[]> pairs,
       long seconds) {}
 
@@ -92,20 +101,49 @@ public class Driver {
           client.openAccount(new NewAccount(r.account, r.currency, r.allowNegative));
       case "account" -> client.account(r.account, r.at);
       case "balances" -> client.balances(r.accounts, r.at);
-      case "statement" ->
-          client.statement(StatementQuery.of(r.account).between(r.after, r.through)).toList();
+      case "statement" -> {
+        var query = StatementQuery.of(r.account).between(r.after, r.through);
+        yield client
+            .statement(query.withOldestFirst(r.oldestFirst).withDetails(r.details))
+            .toList();
+      }
+      case "changes" -> follow(client, r);
       case "audit" -> client.audit(r.at);
       case "transfer" -> client.transfer(r.transfer);
+      case "transferMany" -> {
+        var sent = r.transfers.stream().map(client::transfer).toList();
+        yield sent.stream()
+            .map(it -> it.handle((receipt, e) -> e == null ? receipt : e.getCause()).join())
+            .toList();
+      }
+      case "transferAtomically" -> client.transferAtomically(r.transfers);
+      case "findTransferByReference" -> client.findTransferByReference(r.reference);
+      case "findHoldByReference" -> client.findHoldByReference(r.reference);
       case "findTransfer" -> client.findTransfer(r.payer, r.id);
       case "placeHold" -> client.placeHold(r.transfer, Duration.ofMillis(r.lifetimeMs));
-      case "captureHold" ->
-          client.captureHold(
-              r.payer, r.hold, r.legs == null ? new Leg[0] : r.legs.toArray(Leg[]::new));
+      case "captureHold" -> {
+        var legs = r.legs == null ? new Leg[0] : r.legs.toArray(Leg[]::new);
+        var capture = Capture.of(r.payer, r.hold, legs).withId(r.id);
+        yield client.captureHold(r.isFinal == null ? capture : capture.withFinal(r.isFinal));
+      }
       case "voidHold" -> client.voidHold(r.payer, r.hold);
       case "findHold" -> client.findHold(r.payer, r.hold);
       case "keepPaying" -> keepPaying(client, r);
       default -> throw new IllegalArgumentException(r.call);
     };
+  }
+
+  static ChangePage follow(Client client, Request r) {
+    var query = FeedQuery.after(r.after);
+    if (r.firstAccount != null) query = query.withAccounts(r.firstAccount, r.lastAccount);
+    var changes = new ArrayList<Change>();
+    for (var pages = client.changes(query).iterator(); ; ) {
+      var page = pages.next();
+      changes.addAll(page.changes());
+      if (page.changes().stream().anyMatch(change -> r.untilId.equals(change.id()))) {
+        return new ChangePage(changes, page.through());
+      }
+    }
   }
 
   static long keepPaying(Client client, Request r) {

@@ -1,0 +1,113 @@
+package tallydb
+
+import (
+	"context"
+	"time"
+
+	"tallydb.example/tallydb/internal/pb"
+)
+
+// How long a poll of the feed waits for a change.
+const pollWait = time.Second
+
+// A Change is something that committed. docs/developers/change-feed.md says which fields each kind has.
+type Change struct {
+	// Only a "transfer" moves money. Skip any kind that you do not know.
+	Kind          string
+	Time          time.Time
+	Payer         uint64
+	Account       uint64
+	ID            string
+	Legs          []Leg
+	Metadata      string
+	Reference     string
+	Reverses      *TransferKey
+	EffectiveAt   time.Time
+	Hold          string
+	ExpiresAt     time.Time
+	Currency      string
+	AllowNegative bool
+	CreditLimit   int64
+}
+
+// A ChangePage is one page of the change feed.
+type ChangePage struct {
+	// Oldest first.
+	Changes []Change
+	// The cursor. Store it to the nanosecond with whatever you make of this page, and resume after it.
+	Through time.Time
+}
+
+// A FeedQuery says which changes to follow.
+type FeedQuery struct {
+	// The Through of the last page that was handled, or any past time. Zero is the start of the books.
+	After time.Time
+	// Consumers can share the work by giving spans of accounts that do not overlap. Nil leaves that end open.
+	FirstAccount, LastAccount *uint64
+}
+
+// A Feed follows the change feed for ever. If nothing changes, an empty page comes every second.
+//
+//	feed := client.Changes(tallydb.FeedQuery{After: cursor})
+//	for feed.Next(ctx) {
+//		store(feed.Page().Changes, feed.Page().Through)
+//	}
+//	return feed.Err()
+type Feed struct {
+	client *Client
+	query  FeedQuery
+	page   ChangePage
+	err    error
+}
+
+// Changes follows the change feed.
+func (c *Client) Changes(query FeedQuery) *Feed {
+	return &Feed{client: c, query: query}
+}
+
+// Next waits for the next page. It returns false on an error, and can then be called again.
+func (f *Feed) Next(ctx context.Context) bool {
+	waitMs := uint64(pollWait.Milliseconds())
+	request := &pb.ListChangesRequest{
+		After:        toTimestamp(f.query.After),
+		WaitMs:       &waitMs,
+		FirstAccount: f.query.FirstAccount,
+		LastAccount:  f.query.LastAccount,
+	}
+	page := &pb.ChangePage{}
+	if f.err = f.client.call(ctx, pb.Changes_ListChanges_FullMethodName, request, page, pollWait); f.err != nil {
+		return false
+	}
+	f.page = ChangePage{make([]Change, len(page.Changes)), fromTimestamp(page.Through)}
+	for i, change := range page.Changes {
+		f.page.Changes[i] = fromChange(change)
+	}
+	f.query.After = f.page.Through
+	return true
+}
+
+// Page is the one that Next moved to.
+func (f *Feed) Page() ChangePage { return f.page }
+
+// Err is why Next returned false.
+func (f *Feed) Err() error { return f.err }
+
+func fromChange(change *pb.Change) Change {
+	return Change{
+		Kind:          change.Kind,
+		Time:          fromTimestamp(change.Timestamp),
+		Payer:         change.GetPayer(),
+		Account:       change.GetAccount(),
+		ID:            change.GetId(),
+		Legs:          fromLegs(change.Legs),
+		Metadata:      change.GetMetadata(),
+		Reference:     change.GetReference(),
+		Reverses:      fromKey(change.Reverses),
+		EffectiveAt:   fromOptionalTimestamp(change.EffectiveAt),
+		Hold:          change.GetHold(),
+		ExpiresAt:     fromOptionalTimestamp(change.ExpiresAt),
+		Currency:      change.GetCurrency(),
+		AllowNegative: change.GetAllowNegative(),
+		CreditLimit:   change.GetCreditLimit(),
+	}
+}
