@@ -1,11 +1,14 @@
-//! Types the tutorial's commands into a shell, as its reader would, and compares what comes back.
+//! Types the commands of the tutorial, and of the tour of HTTP, into a shell, as their reader
+//! would, and compares what comes back.
 
 use std::{env, fs, path::Path, process::Command};
 
-use tempfile::TempDir;
+use tempfile::{NamedTempFile, TempDir};
 
 const BINARY: &str = env!("CARGO_BIN_EXE_tallydb");
 const TUTORIAL: &str = include_str!("../../../../docs/developers/tutorial.md");
+const HTTP_TOUR: &str = include_str!("../../../../docs/developers/http.md");
+const ROOT: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../..");
 /// Printed after each command, with its exit status.
 const END: &str = "\n#ended ";
 
@@ -15,11 +18,14 @@ struct Exchange {
     shown: String,
 }
 
+fn blocks<'a>(page: &'a str, opening: &'a str) -> impl Iterator<Item = &'a str> {
+    page.split(opening).skip(1).map(|rest| rest.split("```").next().unwrap())
+}
+
 /// In a `console` block, `$` begins a command, `>` continues it, and the rest is its output.
 fn exchanges(page: &str) -> Vec<Exchange> {
-    let blocks = page.split("```console\n").skip(1).map(|rest| rest.split("```").next().unwrap());
     let mut exchanges = Vec::new();
-    for line in blocks.flat_map(str::lines) {
+    for line in blocks(page, "```console\n").flat_map(str::lines) {
         if line.starts_with("$ ") {
             exchanges.push(Exchange::default());
         }
@@ -55,21 +61,44 @@ impl Drop for Scratch {
 }
 
 #[test]
+fn the_tour_of_http_shows_what_its_commands_print() {
+    let exchanges = exchanges(HTTP_TOUR);
+    assert!(exchanges.iter().any(|each| each.command.starts_with("psql")), "{exchanges:?}");
+    type_and_compare(Command::new("bash").env_clear(), &exchanges);
+}
+
+/// Where the reader starts `python`, doctest types the `pycon` blocks, and prints any difference.
+#[test]
 fn the_tutorial_shows_what_its_commands_print() {
-    let (exchanges, scratch) = (exchanges(TUTORIAL), Scratch(tempfile::tempdir().unwrap()));
+    let session = Vec::from_iter(blocks(TUTORIAL, "```pycon\n")).join("\n");
+    assert!(session.contains(">>> import pandas"), "{session}");
+    let file = NamedTempFile::with_suffix(".txt").unwrap();
+    fs::write(&file, session).unwrap();
+
+    let mut exchanges = exchanges(TUTORIAL);
+    let python = exchanges.iter_mut().find(|each| each.command == "python\n").unwrap();
+    let options = "-o ELLIPSIS -o NORMALIZE_WHITESPACE -o FAIL_FAST";
+    python.command = format!("python -m doctest {options} {}\n", file.path().display());
+
+    // The environment stays, since it may tell pip where its packages are.
+    let mut shell = Command::new("bash");
+    shell.current_dir(ROOT).env("PIP_CONSTRAINT", "crates/tallydb/tests/ports/sql/requirements.txt");
+    type_and_compare(&mut shell, &exchanges);
+}
+
+fn type_and_compare(shell: &mut Command, exchanges: &[Exchange]) {
+    let scratch = Scratch(tempfile::tempdir().unwrap());
     let script = exchanges.iter().map(|each| format!("{}printf '{END}%s:' $?\n", each.command));
     let path =
         format!("{}:{}", Path::new(BINARY).parent().unwrap().display(), env::var("PATH").unwrap());
-    let output = Command::new("bash")
+    let output = shell
         .args(["-c", &format!("exec 2>&1\n{}", script.collect::<String>())])
-        .env_clear()
         .envs([("PATH", Path::new(&path)), ("TMPDIR", scratch.0.path())])
         .output()
         .unwrap();
 
     let mut rest = str::from_utf8(&output.stdout).unwrap();
-    assert!(exchanges.iter().any(|each| each.command.starts_with("psql")), "{exchanges:?}");
-    for Exchange { command, shown } in &exchanges {
+    for Exchange { command, shown } in exchanges {
         let (printed, after) = rest.split_once(END).expect("the shell ran every command");
         let (status, after) = after.split_once(':').unwrap();
         assert!(
