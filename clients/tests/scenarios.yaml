@@ -229,7 +229,8 @@
 - name: the client leaves a node that is cut off from the others
   accounts: *bank-and-alice
   steps:
-    - connect: {via: 3}
+    # Such a node is not silent: it says "not now" to each request, after 5 seconds.
+    - connect: {via: 3, silenceTimeoutMs: 6000}
     - lab: partition 3
     - transferMany: {transfers: [*cent, {<<: *cent, id: another}]}
       gives: [{payer: $bank, decline: null}, {payer: $bank, decline: null}]
