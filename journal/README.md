@@ -45,6 +45,7 @@ that some entries mention was a sketch from before the code, and is not in the r
 - [one-thread.md](one-thread.md): getting more from the node's thread
 - [cadence.md](cadence.md): spending commit wait on larger batches, and profile-guided optimisation
 - [the-way-in.md](the-way-in.md): a streaming call for any language, and cheaper reads over HTTP
+- [client-libraries.md](client-libraries.md): four thin libraries over that call, and one list of scenarios
 - [memory-layout.md](memory-layout.md): slabs, rings and prefetching, since that thread waits for memory
 - [compact-locks.md](compact-locks.md): logging locks in a third of the bytes
 
