@@ -33,3 +33,7 @@ class Test(unittest.TestCase):
     def test_a_token_needs_tls(self):
         with self.assertRaises(ValueError):
             Client(["127.0.0.1:1"], token="secret")
+
+    def test_a_token_that_cannot_be_sent_is_refused_at_once(self):
+        with self.assertRaises(ValueError):
+            Client(["127.0.0.1:1"], tls=True, token="secret\n")

@@ -37,6 +37,8 @@ class BaseClient:
         tls = tls or ca is not None
         if token and not tls:
             raise ValueError("a token is sent only over TLS")
+        if token and not (token.isascii() and token.isprintable()):
+            raise ValueError("the token has a character that no header can hold, such as a newline")
         roots = None if ca is None else Path(ca).read_bytes()
         self._connection = Connection(addresses, roots, tls, token, silence_timeout)
         self._timeout = timeout
