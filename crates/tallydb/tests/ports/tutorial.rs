@@ -82,7 +82,9 @@ fn the_tutorial_shows_what_its_commands_print() {
 
     // The environment stays, since it may tell pip where its packages are.
     let mut shell = Command::new("bash");
-    shell.current_dir(ROOT).env("PIP_CONSTRAINT", "crates/tallydb/tests/ports/sql/requirements.txt");
+    shell
+        .current_dir(ROOT)
+        .env("PIP_CONSTRAINT", "crates/tallydb/tests/ports/sql/requirements.txt");
     type_and_compare(&mut shell, &exchanges);
 }
 
