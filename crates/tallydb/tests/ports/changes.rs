@@ -66,8 +66,20 @@ fn the_feed_tells_of_every_kind_of_commit_and_of_no_decline() {
     expect("/v1/transfers", noted(transfer("a", 2, 300, 5)), noted(paid("transfer", "a", 5)));
     cluster.post("/v1/transfers", transfer("too much", 2, 300, 5000)).expect(422);
     expect("/v1/holds", hold("b"), paid("hold", "b", 50));
-    let captured = with(paid("transfer", "b", 20), "hold", json!("b"));
-    expect("/v1/accounts/2/holds/b/capture", json!({"amount": 20}), captured);
+    for (id, capture, is_final) in [
+        ("b1", json!({"id": "b1", "amount": 20, "final": false}), false),
+        ("b", json!({"amount": 20}), true),
+    ] {
+        let captured = with(paid("transfer", id, 20), "hold", json!("b"));
+        expect("/v1/accounts/2/holds/b/capture", capture, with(captured, "final", is_final.into()));
+    }
+    let refund = |mut refund: Value| {
+        refund["reference"] = "credit note 1".into();
+        refund["reverses"] = json!({"payer": "2", "id": "a"});
+        with(refund, "effective_at", json!("1798761600000000000"))
+    };
+    let refunded = json!({"kind": "transfer", "payer": "300", "id": "r", "legs": legs(300, 2, 5)});
+    expect("/v1/transfers", refund(transfer("r", 300, 2, 5)), refund(refunded));
     expect("/v1/holds", hold("c"), paid("hold", "c", 50));
     expect("/v1/accounts/2/holds/c/void", json!({}), paid("void", "c", 50));
     let opened = json!({"kind": "account_opened", "account": "400", "currency": "EUR", "allow_negative": false});

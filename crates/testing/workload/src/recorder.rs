@@ -87,10 +87,8 @@ pub fn change(event: &Event) -> (u64, check::Change) {
         legs,
     };
     let change = match &event.kind {
-        Kind::Transfer(transfer) => of(transfer, Act::Pay, legs(transfer)),
-        Kind::Capture(transfer) => {
-            let is_unnamed = transfer.hold() == Some(transfer.id());
-            of(transfer, if is_unnamed { Act::Capture } else { Act::Pay }, legs(transfer))
+        Kind::Transfer(transfer) | Kind::Capture { transfer, .. } => {
+            paid(transfer, transfer.hold())
         }
         Kind::Hold(hold) => {
             let lasts = hold.lasts().as_nanos() as u64;
@@ -104,6 +102,13 @@ pub fn change(event: &Event) -> (u64, check::Change) {
         Kind::Amendment(made) => amendment(made.account(), made.id(), made.change()),
     };
     (event.timestamp.0, change)
+}
+
+/// A transfer as the feed tells of it, with the hold that it captures. To the checker, a capture that
+/// has an id of its own is a transfer.
+pub fn paid(transfer: &Transfer, hold: Option<&TransferId>) -> check::Change {
+    let act = if hold == Some(transfer.id()) { Act::Capture } else { Act::Pay };
+    check::Change::Act { id: identity(transfer.payer(), transfer.id()), act, legs: legs(transfer) }
 }
 
 /// A change to an account, as the feed tells of it.

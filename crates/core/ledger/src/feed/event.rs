@@ -25,8 +25,13 @@ pub enum Kind {
     Transfer(Transfer),
     /// Money was set aside.
     Hold(Hold),
-    /// Money that a hold had set aside moved. The transfer [names](Transfer::hold) the hold.
-    Capture(Transfer),
+    /// Money that a hold had set aside moved.
+    Capture {
+        /// What moved. It [names](Transfer::hold) the hold.
+        transfer: Transfer,
+        /// Whether this ended the hold, and gave back what was left of it.
+        is_final: bool,
+    },
     /// What was left of this hold was given back.
     Void(Hold),
     /// An account was opened.
@@ -61,7 +66,7 @@ impl Event {
         match &self.kind {
             Kind::Opening(account) => account.id,
             Kind::Amendment(amendment) => amendment.account(),
-            Kind::Transfer(transfer) | Kind::Capture(transfer) => transfer.payer(),
+            Kind::Transfer(transfer) | Kind::Capture { transfer, .. } => transfer.payer(),
             Kind::Hold(hold) | Kind::Void(hold) => hold.transfer().payer(),
         }
     }
@@ -82,7 +87,7 @@ impl Event {
         };
         NAMES_AND_NUMBERS
             + match &self.kind {
-                Kind::Transfer(transfer) | Kind::Capture(transfer) => of(transfer),
+                Kind::Transfer(transfer) | Kind::Capture { transfer, .. } => of(transfer),
                 Kind::Hold(hold) | Kind::Void(hold) => of(hold.transfer()),
                 Kind::Opening(_) => 0,
                 Kind::Amendment(amendment) => match amendment.change() {
@@ -103,7 +108,10 @@ impl Kind {
             Special::Hold { lasts, transfer } => Self::Hold(Hold::from_memo(id, lasts, &transfer)?),
             Special::Ending(ending) => {
                 let ending = HoldEnding::from_memo(id, ending)?;
-                ending.transfer().map_or_else(|| Self::Void(ending.hold().clone()), Self::Capture)
+                match ending.transfer() {
+                    Some(transfer) => Self::Capture { transfer, is_final: ending.is_final() },
+                    None => Self::Void(ending.hold().clone()),
+                }
             }
             Special::Change { .. } => Self::Amendment(Amendment::from_memo(account, id, memo)?),
         })

@@ -223,7 +223,10 @@ impl From<&Event> for Change {
         let of_account =
             |kind: &str| Self { kind: kind.into(), timestamp, account, ..Self::default() };
         match &event.kind {
-            Kind::Transfer(transfer) | Kind::Capture(transfer) => paid("transfer", transfer),
+            Kind::Transfer(transfer) => paid("transfer", transfer),
+            Kind::Capture { transfer, is_final } => {
+                Self { r#final: Some(*is_final), ..paid("transfer", transfer) }
+            }
             Kind::Hold(hold) => {
                 let expires_at = Some((event.timestamp + hold.lasts()).0);
                 Self { expires_at, ..paid("hold", hold.transfer()) }

@@ -80,12 +80,12 @@ fn translate(change: proto::Change) -> anyhow::Result<(u64, Change)> {
         // A void does not say how long its hold would have lasted.
         let lasts =
             change.expires_at.map_or(Duration::from_secs(1), |at| Timestamp(at) - timestamp);
-        let kind = match (change.kind.as_str(), change.hold) {
-            ("transfer", None) => Kind::Transfer(transfer),
-            ("transfer", Some(_)) => Kind::Capture(transfer),
-            ("hold", None) => Kind::Hold(Hold::new(transfer, lasts)?),
-            ("void", None) => Kind::Void(Hold::new(transfer, lasts)?),
-            (other, _) => bail!("a change with a payer is of the kind {other}"),
+        let hold = change.hold.as_deref().map(TransferId::new).transpose()?;
+        let kind = match change.kind.as_str() {
+            "transfer" => return Ok((timestamp.0, record::paid(&transfer, hold.as_ref()))),
+            "hold" => Kind::Hold(Hold::new(transfer, lasts)?),
+            "void" => Kind::Void(Hold::new(transfer, lasts)?),
+            other => bail!("a change with a payer is of the kind {other}"),
         };
         return Ok(record::change(&Event { timestamp, kind }));
     };
