@@ -74,8 +74,8 @@ pub struct Output {
     pub fetches: Vec<Fetch>,
     /// For the engine.
     pub engine: Vec<EngineBatch>,
-    /// Queries for the engine, by number. One that is answered with [`Answer::NeedsArchive`] must
-    /// be asked again, of [`query_archive`](tally_storage::Engine::query_archive).
+    /// Queries for the engine, by number. If one is answered with [`Answer::NeedsArchive`], pass
+    /// that on, and then what [`query_archive`](tally_storage::Engine::query_archive) answers.
     pub queries: Vec<(u64, Query)>,
     /// The cluster's members, when they have changed.
     pub members: Option<Vec<Member>>,

@@ -13,8 +13,8 @@
 //! A range's log has the checksum of each file's footer, and the footer has the checksum of each
 //! row group. So a read fetches only what it needs, and still checks every byte before decoding it.
 //!
-//! From the bottom: [`columns`] is the schema, [`rows`] fills it, [`file`] adds the checksums, and
-//! [`store`] keeps the files in a [`Bucket`].
+//! From the bottom: `columns` is the schema, `rows` fills it, `file` adds the checksums, and
+//! `store` keeps the files in a [`Bucket`].
 //!
 //! Left out: deciding what to archive, which is `tally-range`'s; encryption; deleting anything.
 //!

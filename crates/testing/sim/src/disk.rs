@@ -8,7 +8,7 @@ use tally_storage::{Answer, Archive, Engine, Log, MemoryEngine, MemoryLog, Query
 use crate::Rng;
 
 const INFALLIBLE: &str = "a store in memory fails only if the node misuses it";
-/// The longest that a query waits for the archive.
+/// The longest that a query waits for an archive in good health.
 const ARCHIVE_LATENCY: Duration = Duration::from_millis(100);
 
 /// What is stored on a machine. The default is an empty disk.
@@ -118,7 +118,7 @@ impl Backlog {
     pub fn begin(
         &mut self,
         disk: &Disk,
-        disk_latency: DiskLatency,
+        (disk_latency, archive_delay): (DiskLatency, Duration),
         rng: &mut Rng,
     ) -> impl Iterator<Item = (Duration, DiskJob)> {
         if let (false, Some(last)) = (self.syncing, self.log.last()) {
@@ -137,7 +137,7 @@ impl Backlog {
                 DiskJob::Sync { .. } => disk_latency.log / 2 + rng.up_to(disk_latency.log / 2),
                 DiskJob::Write => rng.up_to(disk_latency.engine),
                 DiskJob::Flush(_) => rng.up_to(disk_latency.engine * 20),
-                DiskJob::ArchiveQuery(..) => rng.any_scale(ARCHIVE_LATENCY),
+                DiskJob::ArchiveQuery(..) => archive_delay + rng.any_scale(ARCHIVE_LATENCY),
                 DiskJob::Query(..) | DiskJob::Fetch(_) | DiskJob::Report(_) => {
                     rng.any_scale(disk_latency.query)
                 }
@@ -179,10 +179,12 @@ impl Backlog {
                 })
             }
             DiskJob::Query(number, query) => {
-                self.begun.push(match disk.engine.query(&query).expect(INFALLIBLE) {
-                    Answer::NeedsArchive => DiskJob::ArchiveQuery(number, query),
-                    answer => DiskJob::Report(Input::Answers(vec![(number, answer)]).into()),
-                });
+                let answer = disk.engine.query(&query).expect(INFALLIBLE);
+                if answer == Answer::NeedsArchive {
+                    self.begun.push(DiskJob::ArchiveQuery(number, query));
+                    return Some(Input::Answers(vec![(number, answer)]));
+                }
+                self.begun.push(DiskJob::Report(Input::Answers(vec![(number, answer)]).into()));
                 None
             }
             DiskJob::ArchiveQuery(number, query) => {

@@ -30,6 +30,8 @@ pub struct Machine {
     pub clock: Clock,
     /// How fast its disk is.
     pub disk_latency: DiskLatency,
+    /// How much longer than usual the archive takes to answer it.
+    pub archive_delay: Duration,
     /// What its next process starts with.
     pub config: Config,
     pub(crate) disk: Disk,
@@ -67,7 +69,17 @@ enum Pause {
 impl Machine {
     pub(crate) fn new(config: Config, clock: Clock, archive: Arc<dyn Archive>, rng: Rng) -> Self {
         let (disk_latency, disk) = (DiskLatency::HEALTHY, Disk::default());
-        Self { clock, disk_latency, config, disk, archive, incarnation: 0, process: None, rng }
+        Self {
+            clock,
+            disk_latency,
+            archive_delay: Duration::ZERO,
+            config,
+            disk,
+            archive,
+            incarnation: 0,
+            process: None,
+            rng,
+        }
     }
 
     /// Its node's id.
@@ -274,7 +286,11 @@ impl Machine {
     fn begin_disk_jobs(&mut self, queue: &mut EventQueue<Event>) {
         let id = self.id();
         let Some(process) = &mut self.process else { return };
-        for (time, job) in process.backlog.begin(&self.disk, self.disk_latency, &mut self.rng) {
+        for (time, job) in process.backlog.begin(
+            &self.disk,
+            (self.disk_latency, self.archive_delay),
+            &mut self.rng,
+        ) {
             queue.after(time, Event::Job(id, self.incarnation, Job::Disk(job)));
         }
     }

@@ -2,8 +2,13 @@
 
 use std::thread;
 
-use tally_sim::{Fault, Plan};
-use tally_types::testhooks::Bug;
+use futures::future::join_all;
+use tally_client::{AccountId, Leg, Transfer, TransferId};
+use tally_sim::{Fault, Layout, Plan, Scene, ms};
+use tally_types::{
+    NodeId,
+    testhooks::{self, Bug},
+};
 
 #[test]
 fn a_slice_of_seeds_passes_with_an_archive() {
@@ -29,6 +34,38 @@ fn a_slice_of_seeds_passes_with_an_archive() {
     ] {
         assert!(reached.contains(&path), "no run took the path: {path}");
     }
+}
+
+/// More look-ups wait for the archive than may ever wait for the engine.
+#[test]
+fn retries_that_wait_for_a_slow_archive_hold_up_no_new_transfer() {
+    let layout = Layout { archive_after: Some(ms(1000)), ..Layout::plain(3) };
+    let mut scene = Scene::new(&layout, &[(2, 2), (3, 2), (4, 2), (5, 2), (6, 2), (7, 2)]);
+    let transfer = |number: u64| {
+        let (id, from) = (TransferId::new(&format!("old-{number}")).unwrap(), 2 + number % 2 * 2);
+        Transfer::new(id, [Leg::new(AccountId(from), -1), Leg::new(AccountId(from + 1), 1)])
+            .unwrap()
+    };
+    let send_all = |scene: &Scene| {
+        let client = scene.client.with_timeout(ms(10_000));
+        scene.client.runtime().spawn(async move {
+            let transfers = Vec::from_iter((0..3000).map(transfer));
+            join_all(transfers.iter().map(|it| client.transfer(it))).await
+        })
+    };
+    let sent = send_all(&scene);
+    let first = scene.finish(sent);
+    // Traffic makes the engines flush, and so compact.
+    scene.keep_paying(6, 7, 400, ms(100));
+
+    testhooks::take_reached();
+    scene.machine(NodeId(2)).archive_delay = ms(3000);
+    let retries = send_all(&scene);
+    scene.run_for(ms(1000));
+    let paid = scene.pay(6, 7, 1);
+    assert!(paid.result.is_ok() && paid.took < ms(100), "{paid:?}");
+    assert!(scene.finish(retries) == first && first.iter().all(Result::is_ok));
+    assert!(testhooks::take_reached()["record found in the archive"] > 2500);
 }
 
 /// Runs seeds until a check says `finding`. The same run must pass without the bug.

@@ -86,6 +86,9 @@ impl Node {
     }
 
     pub(super) fn answered(&mut self, number: u64, answer: Answer) {
+        if matches!(answer, Answer::NeedsArchive) {
+            return self.queries.waits_for_archive(number);
+        }
         match (self.queries.finish(number), answer) {
             (Job::Load(id, key), answer) => {
                 self.with(id.range, |replica, host| replica.loaded(id, key, answer, host));

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use slab::Slab;
 use tally_range::TenureId;
 use tally_storage::{Handle, Query};
-use tally_types::{Key, NodeId};
+use tally_types::{Key, NodeId, Set};
 
 use crate::{
     replicas::{snapshot::MergeId, table::Shape},
@@ -40,6 +40,8 @@ pub(crate) struct Queries {
     written: u64,
     handles: u64,
     reads: usize,
+    /// The other queries that wait for the archive.
+    at_archive: Set<u64>,
 }
 
 impl Queries {
@@ -62,7 +64,17 @@ impl Queries {
         &self.jobs[number as usize]
     }
 
+    /// Notes that a query has gone on to the archive, so that its delay says nothing of the engine.
+    pub fn waits_for_archive(&mut self, number: u64) {
+        if !matches!(self.job(number), Job::Read(_)) {
+            self.at_archive.insert(number);
+        }
+    }
+
     pub fn finish(&mut self, number: u64) -> Job {
+        if !self.at_archive.is_empty() {
+            self.at_archive.remove(&number);
+        }
         let job = self.jobs.remove(number as usize);
         self.reads -= usize::from(matches!(job, Job::Read(_)));
         job
@@ -73,9 +85,9 @@ impl Queries {
         self.reads
     }
 
-    /// How many queries are unanswered, other than historical reads, which have their own bound.
+    /// How many queries wait for the engine, other than historical reads, which have their own bound.
     pub fn len(&self) -> usize {
-        self.jobs.len() - self.reads
+        self.jobs.len() - self.reads - self.at_archive.len()
     }
 
     pub fn written(&mut self, batch: u64) {

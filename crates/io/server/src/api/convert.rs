@@ -25,7 +25,7 @@ impl TryFrom<NewAccount> for client::NewAccount {
 impl TryFrom<Transfer> for client::Transfer {
     type Error = Invalid;
 
-    /// A reversal needs a look-up, and so [`Transfer::resolve`].
+    /// A reversal needs a look-up, and so `Transfer::resolve`.
     fn try_from(transfer: Transfer) -> Result<Self, Invalid> {
         let Transfer { id, legs, metadata, reference, reverses, effective_at } = transfer;
         assert!(reverses.is_none(), "a reversal would be sent as a plain transfer");

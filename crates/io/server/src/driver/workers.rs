@@ -194,16 +194,20 @@ impl Worker {
     }
 
     fn answer(&self, queries: Queries) {
-        let mut answers = Vec::with_capacity(queries.len());
+        let (mut answers, mut archived) = (Vec::with_capacity(queries.len()), Vec::new());
         for (number, query) in queries {
-            let answer = match self.store.or_stop(self.store.engine().query(&query)) {
-                Answer::NeedsArchive => self.archive.submit(number, query),
-                answer => Some(answer),
-            };
-            answers.extend(answer.map(|answer| (number, answer)));
+            let answer = self.store.or_stop(self.store.engine().query(&query));
+            archived.extend(matches!(answer, Answer::NeedsArchive).then_some((number, query)));
+            answers.push((number, answer));
         }
         if !answers.is_empty() {
             self.inbox.post(Input::Answers(answers));
+        }
+        // Only now, so that the node hears of each query's wait before it hears the answer.
+        for (number, query) in archived {
+            if let Some(failure) = self.archive.submit(number, query) {
+                self.inbox.post(Input::Answers(vec![(number, failure)]));
+            }
         }
     }
 }
