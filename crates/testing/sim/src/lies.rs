@@ -31,17 +31,29 @@ impl Lies {
 
     /// The event as it must be judged; `None` if nothing is promised of it.
     fn excuse(&self, event: &Event, events: &[Event]) -> Option<Event> {
+        if self.spoils_sequence(event, events) {
+            return None;
+        }
         if event.start > self.until.0 {
             return Some(event.clone());
         }
         let rests_on_lease =
             matches!(event.op, Op::Read { .. } | Op::Statement { .. } | Op::Seen { .. });
-        let rests_on_clocks = matches!(event.op, Op::Sequence { .. }) && event.end >= self.since.0;
-        if rests_on_lease && self.met_restart || rests_on_clocks {
+        if rests_on_lease && self.met_restart {
             return None;
         }
         let ended_before_the_lies = event.end < self.since.0 && !self.is_under_way(event, events);
         Some(Event { start: if ended_before_the_lies { event.start } else { 0 }, ..event.clone() })
+    }
+
+    /// Whether `event` lists an ordered batch's timestamps, of which a lying clock may have given some.
+    /// A retry repeats those, however late it comes.
+    fn spoils_sequence(&self, event: &Event, events: &[Event]) -> bool {
+        let Op::Sequence { timestamps } = &event.op else { return false };
+        let is_listed = |write| matches!(write, Write::Act(id, ..) if timestamps.iter().any(|listed| listed.0 == id));
+        let early = events.iter().filter(|other| other.start <= self.until.0);
+        let mut writes = early.flat_map(|other| writes_of(&other.op));
+        event.end >= self.since.0 && writes.any(|(write, _)| is_listed(write))
     }
 
     /// Whether `event` is a write whose client gave up, and whose outcome nobody had learnt by the
