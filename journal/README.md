@@ -14,6 +14,7 @@ that some entries mention was a sketch from before the code, and is not in the r
 - [convoys.md](convoys.md): who waits and who aborts when money is scarce
 - [scarce-money.md](scarce-money.md): gaps between credits, and retries that keep their age
 - [holds.md](holds.md): reservations that expire with nothing running
+- [composed-payments.md](composed-payments.md): references, reversals, several captures, and one outcome for many ids
 - [general-transactions.md](general-transactions.md): checking reads at commit, phantoms, and collecting old versions
 
 **What it stands on**
