@@ -451,3 +451,5 @@ None lost money or changed an outcome.
 - **`restore --at` took some transfers of atomic batches for writes to users' keys,** when a byte of the batch's digest looked like a general transaction's mark.
   It then refused a moment that the backups covered, or with `--allow-no-keys` left every key out. The mark now counts only right after a transfer's
   whole memo: `no_transfer_of_a_batch_seems_to_have_written_users_keys`.
+- **A false alarm:** the simulator held an ordered batch to real-time order if it was sent again after clocks had stopped lying, though it only repeated timestamps
+  that a lying clock had given. That was 2 of 2,962 runs with 60% composed payments. Only the transfers that were under way during the lies are now left out.

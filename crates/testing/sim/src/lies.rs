@@ -31,29 +31,34 @@ impl Lies {
 
     /// The event as it must be judged; `None` if nothing is promised of it.
     fn excuse(&self, event: &Event, events: &[Event]) -> Option<Event> {
-        if self.spoils_sequence(event, events) {
-            return None;
-        }
         if event.start > self.until.0 {
-            return Some(event.clone());
+            let mut event = event.clone();
+            // An ordered batch that is sent again repeats the timestamps that it got the first time.
+            if let Op::Sequence { timestamps } = &mut event.op {
+                timestamps.retain(|(id, _)| !self.may_have_stamped(*id, events));
+            }
+            return Some(event);
         }
         let rests_on_lease =
             matches!(event.op, Op::Read { .. } | Op::Statement { .. } | Op::Seen { .. });
-        if rests_on_lease && self.met_restart {
+        let rests_on_clocks = matches!(event.op, Op::Sequence { .. }) && event.end >= self.since.0;
+        if rests_on_lease && self.met_restart || rests_on_clocks {
             return None;
         }
         let ended_before_the_lies = event.end < self.since.0 && !self.is_under_way(event, events);
         Some(Event { start: if ended_before_the_lies { event.start } else { 0 }, ..event.clone() })
     }
 
-    /// Whether `event` lists an ordered batch's timestamps, of which a lying clock may have given some.
-    /// A retry repeats those, however late it comes.
-    fn spoils_sequence(&self, event: &Event, events: &[Event]) -> bool {
-        let Op::Sequence { timestamps } = &event.op else { return false };
-        let is_listed = |write| matches!(write, Write::Act(id, ..) if timestamps.iter().any(|listed| listed.0 == id));
-        let early = events.iter().filter(|other| other.start <= self.until.0);
-        let mut writes = early.flat_map(|other| writes_of(&other.op));
-        event.end >= self.since.0 && writes.any(|(write, _)| is_listed(write))
+    /// Whether a request that may have given `id` its outcome was under way while clocks lied.
+    fn may_have_stamped(&self, id: TransferId, events: &[Event]) -> bool {
+        let is_it = |(write, answer): &(Write, _)| {
+            matches!(write, Write::Act(sent, ..) if *sent == id) && *answer != Err(Failure::Refused)
+        };
+        events.iter().any(|event| {
+            event.start <= self.until.0
+                && writes_of(&event.op).iter().any(is_it)
+                && (event.end >= self.since.0 || self.is_under_way(event, events))
+        })
     }
 
     /// Whether `event` is a write whose client gave up, and whose outcome nobody had learnt by the
@@ -112,5 +117,27 @@ mod tests {
             lies.excuse_all(&tries)[0].start
         };
         assert_eq!([first_start(99), first_start(101)], [15, 0]);
+    }
+
+    #[test]
+    fn a_later_batch_keeps_its_order_except_for_what_a_lying_clock_may_have_stamped() {
+        let lies = Lies { since: Timestamp(10), until: Timestamp(20), ..Lies::default() };
+        let id = |id| TransferId { payer: 1, id };
+        let failed = |number, start, failure| {
+            let op = Op::Transfer { id: id(number), legs: Legs::new(), answer: Err(failure) };
+            Event { start, end: start + 1, op }
+        };
+        let sequence = |numbers: &[u64]| {
+            let timestamps = numbers.iter().map(|number| (id(*number), 0)).collect();
+            Event { start: 30, end: 31, op: Op::Sequence { timestamps } }
+        };
+        let events = [
+            failed(1, 5, Failure::Unknown),
+            failed(2, 15, Failure::Unknown),
+            failed(3, 15, Failure::Refused),
+            failed(4, 25, Failure::Unknown),
+            sequence(&[1, 2, 3, 4]),
+        ];
+        assert_eq!(lies.excuse_all(&events).pop(), Some(sequence(&[3, 4])));
     }
 }
