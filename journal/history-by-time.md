@@ -97,8 +97,10 @@ makes sorting dearer.
 the ledger, so that a memo still means something without its key, and the log gains too. The other difference between the engine alone and real nodes is probably
 that real commits are pushed above their first timestamp more often, which takes three or four bytes. I did not count that.
 
-**An audit took long because of its largest range.** Ranges are cut by load, so a quiet one can hold much of the books, and its scans ran one after another: at 5,000
-transfers a second, with the machine idle, an audit still took 0.5 s. The client now cuts what a scan leaves into pieces of about that scan's width, and runs them side by side.
+**An audit took long because each node had one thread for it.** My first guess was that one large range held it up, since a range's scans run one after another. So I had the
+client cut what a scan leaves into eight pieces. One run on a busy machine seemed to halve the time. Three alternating runs on a quiet one, at 150,000 a second, gave 0.86 to 1.07 s
+against 0.88 to 0.93 before, and I took it out. A profile by time then showed 0.1 to 0.15 s of waiting for the safe time, and after that exactly five threads at work. A node
+gave audits a quarter of its cores, rounded down, and each of five nodes on 32 cores claims seven. It now gives them half.
 
 I also tried to make the scan itself cheaper, with a reader that passes over ids without copying them, and over a row's older versions by their flags alone. Seven audits
 of the engine alone took 7.8 s of CPU, against 7.4 and 8.1 s before, so I took it out again. My guess had been that copying and comparing were the cost. With those gone, two thirds of the time

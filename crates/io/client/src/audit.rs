@@ -1,11 +1,8 @@
 //! Scans over all accounts.
 
-use std::{collections::VecDeque, ops::RangeInclusive};
+use std::ops::RangeInclusive;
 
-use futures::{
-    Stream, TryStreamExt,
-    stream::{self, FuturesUnordered},
-};
+use futures::{Stream, StreamExt, TryStreamExt, stream};
 use tally_ledger::{Account, AccountId, Audit, Error, Invalid, MAX_PAGE, keys};
 use tally_types::{
     DataRequest, DirectoryRequest, Interval, Position, RangeRequest, Request, Response, ScanKind,
@@ -14,10 +11,8 @@ use tally_types::{
 
 use crate::{Client, Cluster, Via};
 
-/// How many scans one audit has under way at once.
+/// How many ranges one audit has at work at once.
 const PARALLEL_SCANS: usize = 64;
-/// What one scan leaves of its span is cut into at most this many pieces.
-const FAN_OUT: u64 = 8;
 
 impl<C: Cluster> Client<C> {
     /// Reads the clock of a node that holds a lease.
@@ -36,18 +31,12 @@ impl<C: Cluster> Client<C> {
             None => self.clock().await?.latest,
         };
         let mut audit = Audit::new(at);
-        let mut waiting = VecDeque::from(self.pieces(keys::span()).await);
-        let mut scans = FuturesUnordered::new();
-        loop {
-            let room = (PARALLEL_SCANS - scans.len()).min(waiting.len());
-            scans.extend(waiting.drain(..room).map(|piece| self.sum(piece, at)));
-            let scanned = scans.try_next().await;
-            let Some((sums, rest)) = scanned.map_err(|it| it.at_timestamp(chosen.is_some()))?
-            else {
-                break;
-            };
+        let pieces = stream::iter(self.pieces(keys::span()).await);
+        let mut sums = pieces.map(|piece| self.sum(piece, at)).buffer_unordered(PARALLEL_SCANS);
+        while let Some(sums) =
+            sums.try_next().await.map_err(|error| error.at_timestamp(chosen.is_some()))?
+        {
             sums.iter().try_for_each(|sum| audit.add(sum))?;
-            waiting.extend(rest);
         }
         if chosen.is_some() && audit.accounts == 0 {
             self.check_moment("at", at).await?;
@@ -108,7 +97,11 @@ impl<C: Cluster> Client<C> {
             let end = routes.get(MAX_PAGE as usize - 1).map(|last| &last.descriptor.span.end);
             next = end.filter(|end| from < **end && **end < span.end).cloned();
         }
-        cut(span, cuts)
+        cuts.retain(|cut| span.contains(cut));
+        cuts.extend([span.start, span.end]);
+        cuts.sort();
+        cuts.dedup();
+        cuts.windows(2).map(|pair| Span { start: pair[0].clone(), end: pair[1].clone() }).collect()
     }
 
     /// Scans all of `span`, in order, a page at a time.
@@ -125,15 +118,18 @@ impl<C: Cluster> Client<C> {
         })
     }
 
-    /// Sums as much of `span` as one replica will, and returns the rest in pieces.
-    async fn sum(&self, span: Span, at: Timestamp) -> Result<(Vec<Sum>, Vec<Span>), Error> {
-        let start = span.start.clone();
-        let (Scanned::Sums(sums), rest) =
-            self.scan(span, at, ScanKind::Sum, Via::RouteWithRetries).await?
-        else {
-            return Err(Error::Unintelligible);
-        };
-        Ok((sums, rest.map(|rest| divide(&start, rest)).unwrap_or_default()))
+    async fn sum(&self, span: Span, at: Timestamp) -> Result<Vec<Sum>, Error> {
+        let (mut all, mut rest) = (Vec::new(), Some(span));
+        while let Some(span) = rest {
+            let (Scanned::Sums(sums), more) =
+                self.scan(span, at, ScanKind::Sum, Via::RouteWithRetries).await?
+            else {
+                return Err(Error::Unintelligible);
+            };
+            all.extend(sums);
+            rest = more;
+        }
+        Ok(all)
     }
 
     /// Scans as much of `span` as one replica will, and returns what is left.
@@ -156,50 +152,5 @@ impl<C: Cluster> Client<C> {
             }
             _ => Err(Error::Unintelligible),
         }
-    }
-}
-
-/// Cuts `rest`, which a scan from `start` has left, so that several threads can work on one range.
-///
-/// Each piece but the last is a little narrower than what that scan covered, so one scan should do
-/// for it. A wrong guess costs only time, since the pieces always cover `rest` exactly.
-fn divide(start: &Position, rest: Span) -> Vec<Span> {
-    let [start, reached] = [start, &rest.start].map(keys::first_account_from);
-    let Some((AccountId(start), AccountId(reached))) = start.zip(reached) else {
-        return vec![rest];
-    };
-    let width = reached.saturating_sub(start) / 8 * 7;
-    let accounts = (1..FAN_OUT).map_while(|n| reached.checked_add(width.checked_mul(n)?));
-    cut(rest, accounts.map(|account| keys::start_of(AccountId(account))).collect())
-}
-
-/// Cuts `span` at those of the positions that lie within it.
-fn cut(span: Span, mut cuts: Vec<Position>) -> Vec<Span> {
-    cuts.retain(|cut| span.contains(cut));
-    cuts.extend([span.start, span.end]);
-    cuts.sort();
-    cuts.dedup();
-    cuts.windows(2).map(|pair| Span { start: pair[0].clone(), end: pair[1].clone() }).collect()
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    fn divided(start: u64, reached: u64, last: u64) -> Vec<Span> {
-        let rest = keys::span_of(AccountId(reached), AccountId(last));
-        let pieces = divide(&keys::start_of(AccountId(start)), rest.clone());
-        assert_eq!((&pieces[0].start, &pieces[pieces.len() - 1].end), (&rest.start, &rest.end));
-        assert!(pieces.windows(2).all(|pair| pair[0].end == pair[1].start));
-        pieces
-    }
-
-    #[test]
-    fn what_a_scan_leaves_is_cut_into_pieces_of_about_its_width() {
-        let piece = |first, last| keys::span_of(AccountId(first), AccountId(last));
-        assert_eq!(divided(20, 100, 250), [piece(100, 169), piece(170, 239), piece(240, 250)]);
-        assert_eq!(divided(20, 100, u64::MAX).len(), FAN_OUT as usize);
-        assert_eq!(divided(100, 100, 250).len(), 1);
-        assert_eq!(divided(0, u64::MAX - 9, u64::MAX).len(), 1);
     }
 }

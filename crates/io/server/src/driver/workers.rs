@@ -81,7 +81,7 @@ impl Workers {
         }
         // An audit gives every node all its pieces at once. Even at a low priority, these threads
         // take cache and memory bandwidth from the node's thread.
-        for _ in 0..(cores / 4).clamp(1, 8) {
+        for _ in 0..(cores / 2).clamp(1, 8) {
             let audits = audits.clone();
             worker.spawn("audit", move |worker| worker.answer_bulk(&audits));
         }
