@@ -20,6 +20,9 @@ use crate::{Change, Result};
 
 /// The index has a bucket for so many bytes of [`Options::buffer_bytes`].
 const BYTES_PER_BUCKET: usize = 48;
+/// A row's version at some moment is nearly always in one of this many batches, the last that began
+/// before that moment.
+const LAST_BATCHES: usize = 3;
 
 /// Batches are numbered in order, from one buffer to the next.
 pub struct Buffer {
@@ -30,6 +33,8 @@ pub struct Buffer {
 
 struct Contents {
     batches: Vec<Arc<Run>>,
+    /// For each batch, the newest timestamp in it or in any batch before it.
+    newest_so_far: Vec<Timestamp>,
     bytes: u64,
     /// A hash table with chaining. Each bucket has its newest link's place in `links`, plus one.
     buckets: Vec<u32>,
@@ -71,7 +76,8 @@ impl Buffer {
     pub fn new(options: &Options) -> Self {
         let buckets = options.buffer_bytes.div_ceil(BYTES_PER_BUCKET);
         let (buckets, links) = (vec![0; buckets], Vec::with_capacity(buckets));
-        let contents = Contents { batches: Vec::new(), bytes: 0, buckets, links };
+        let (batches, newest_so_far) = Default::default();
+        let contents = Contents { batches, newest_so_far, bytes: 0, buckets, links };
         Self { first: 0, contents: RwLock::new(contents) }
     }
 
@@ -93,6 +99,8 @@ impl Buffer {
             contents.buckets[bucket] = contents.links.len() as u32;
         }
         contents.bytes += batch.table.bytes;
+        let before = contents.newest_so_far.last().copied().unwrap_or_default();
+        contents.newest_so_far.push(before.max(batch.summary.newest));
         contents.batches.push(batch);
         Ok(())
     }
@@ -110,6 +118,29 @@ impl Buffer {
             Some(hash) => contents.batches_with(hash).for_each(offer),
             None => (0..contents.batches.len()).rev().for_each(offer),
         }
+    }
+
+    /// The newest timestamp in any batch.
+    pub fn newest(&self) -> Timestamp {
+        self.contents.read().newest_so_far.last().copied().unwrap_or_default()
+    }
+
+    /// As [`Self::batches`], but only the last few that have anything at or below `at`. Also returns
+    /// a timestamp above which the earlier batches have nothing of the key.
+    pub fn last_batches(
+        &self,
+        numbers: &Range<u64>,
+        hash: u64,
+        at: Timestamp,
+    ) -> (Vec<Arc<Run>>, Timestamp) {
+        let contents = self.contents.read();
+        let mut batches = contents.batches_with(hash).filter(|batch| {
+            numbers.contains(&(self.first + *batch as u64))
+                && contents.batches[*batch].summary.oldest <= at
+        });
+        let last = batches.by_ref().take(LAST_BATCHES).map(|it| Arc::clone(&contents.batches[it]));
+        let last = last.collect();
+        (last, batches.next().map_or(Timestamp::ZERO, |earlier| contents.newest_so_far[earlier]))
     }
 
     /// Clears the place in `lacks` of each key that a batch may have, given the keys' hashes. It does

@@ -122,6 +122,9 @@ impl View {
     pub fn head_at(&self, key: &Key, at: Timestamp) -> Result<Head> {
         let (hash, mut found) = (self.options.hash(key), Vec::new());
         for (partition, part) in self.layout.within(&row_from(key, at)) {
+            if let Some(version) = self.buffered_version(partition, &part, hash)? {
+                return Ok(version.head);
+            }
             // A checkpoint has only the newest version of a row. If the partition starts within
             // the row's history, that version may lie outside it.
             let Position { key: first, at: cut } = &partition.span.start;
@@ -138,6 +141,29 @@ impl View {
             }
         }
         Ok(found.pop().map(|version| version.head).unwrap_or_default())
+    }
+
+    /// The newest version in `part`, which lies within one row, if a few batches can show that it is
+    /// the newest. A busy row is in every batch, and listing them all would cost more than the read.
+    fn buffered_version(
+        &self,
+        partition: &Partition,
+        part: &Span,
+        hash: u64,
+    ) -> Result<Option<Version>> {
+        let (filling, flushing) = self.buffers.split_last().expect("there always is one");
+        let numbers = partition.first_batch..self.next_batch;
+        let (batches, in_earlier_batches) = filling.last_batches(&numbers, hash, part.start.at);
+        if batches.is_empty() {
+            return Ok(None);
+        }
+        let elsewhere = (flushing.iter().map(|buffer| buffer.newest()))
+            .chain(partition.runs.iter().map(|run| run.summary.newest))
+            .chain([partition.catalog.progress.evicted_through])
+            .fold(in_earlier_batches, Timestamp::max);
+        let mut found = Vec::new();
+        versions_in(&batches, part, hash, elsewhere, 1, &mut found)?;
+        Ok(found.pop().filter(|version| version.head.written > elsewhere))
     }
 
     /// Up to `limit` of a row's versions, newest first, from `at` down to but not including
