@@ -41,6 +41,11 @@ func main() {
 		names = append(names, s.Name)
 		runs[s.Name] = func(cluster *lab.Lab) check.Violations { return s.Run(cluster, *seed, *duration) }
 	}
+	for _, s := range scenario.WithComposition {
+		s := s
+		names = append(names, s.Name)
+		runs[s.Name] = func(cluster *lab.Lab) check.Violations { return s.Run(cluster, *seed, *duration) }
+	}
 	for _, s := range scenario.WithStock {
 		s := s
 		names = append(names, s.Name)

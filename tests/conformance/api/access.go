@@ -18,13 +18,16 @@ type access struct {
 	admin string
 	http  *http.Client // never sends a POST twice, so one call is one attempt
 	grpc  sync.Map     // connections, by address
+
+	mu        sync.Mutex
+	exchanges map[[2]string]*exchange // by address and token
 }
 
 var accesses sync.Map // by address
 
 // Introduce says how to reach a cluster's ports: in the clear, or given an authority, over TLS.
 func Introduce(addresses []string, caFile, admin string) error {
-	a := &access{admin: admin}
+	a := &access{admin: admin, exchanges: map[[2]string]*exchange{}}
 	if caFile != "" {
 		pem, err := os.ReadFile(caFile)
 		if err != nil {

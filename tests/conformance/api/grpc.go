@@ -33,7 +33,11 @@ func describe(method string) protoreflect.MethodDescriptor {
 	compileOnce.Do(func() {
 		compiler := protocompile.Compiler{Resolver: &protocompile.SourceResolver{ImportPaths: []string{ProtoDir}}}
 		var err error
-		if protos, err = compiler.Compile(context.Background(), "tallydb/v1/ledger.proto", "tallydb/v1/keys.proto"); err != nil {
+		var files []string
+		for _, name := range []string{"ledger", "keys", "stream", "changes", "actions"} {
+			files = append(files, "tallydb/v1/"+name+".proto")
+		}
+		if protos, err = compiler.Compile(context.Background(), files...); err != nil {
 			panic(err)
 		}
 	})
@@ -76,24 +80,16 @@ const Aborted = http.StatusPreconditionFailed
 // Call makes a gRPC call such as "Keys.Get". It takes JSON, and dresses the answer as HTTP's would be.
 func Call(address, token, name string, body any) Reply {
 	method := describe(name)
-	request, response := dynamicpb.NewMessage(method.Input()), dynamicpb.NewMessage(method.Output())
-	if err := protojson.Unmarshal(encode(body), request); err != nil {
-		panic(err)
-	}
+	request, response := requestOf(method, body), dynamicpb.NewMessage(method.Output())
 	// The node is not told the deadline, so it has to answer in time by itself.
 	ctx, cancel := context.WithCancel(context.Background())
 	defer cancel()
 	defer time.AfterFunc(Deadline, cancel).Stop()
-	if token != "" {
-		ctx = metadata.AppendToOutgoingContext(ctx, "authorization", "Bearer "+token)
-	}
 	var trailer metadata.MD
-	path := fmt.Sprintf("/%s/%s", method.Parent().FullName(), method.Name())
-	err := connect(address).Invoke(ctx, path, request, response, grpc.Trailer(&trailer))
+	err := connect(address).Invoke(bearing(ctx, token), pathOf(method), request, response, grpc.Trailer(&trailer))
 	switch {
 	case err == nil:
-		answer, err := protojson.MarshalOptions{UseProtoNames: true}.Marshal(response)
-		return Reply{Status: http.StatusOK, Body: answer, Err: err}
+		return answerReply(response)
 	case ctx.Err() != nil:
 		return Reply{Err: context.DeadlineExceeded}
 	case len(trailer["tallydb-code"]) == 0:
@@ -109,6 +105,35 @@ func Call(address, token, name string, body any) Reply {
 	if grpcStatusOf[problem.Code] == status.Code(err) {
 		problem.Status = statusOf[problem.Code]
 	}
+	return ProblemReply(problem)
+}
+
+func requestOf(method protoreflect.MethodDescriptor, body any) *dynamicpb.Message {
+	request := dynamicpb.NewMessage(method.Input())
+	if err := protojson.Unmarshal(encode(body), request); err != nil {
+		panic(err)
+	}
+	return request
+}
+
+func pathOf(method protoreflect.MethodDescriptor) string {
+	return fmt.Sprintf("/%s/%s", method.Parent().FullName(), method.Name())
+}
+
+func bearing(ctx context.Context, token string) context.Context {
+	if token == "" {
+		return ctx
+	}
+	return metadata.AppendToOutgoingContext(ctx, "authorization", "Bearer "+token)
+}
+
+func answerReply(response *dynamicpb.Message) Reply {
+	answer, err := protojson.MarshalOptions{UseProtoNames: true}.Marshal(response)
+	return Reply{Status: http.StatusOK, Body: answer, Err: err}
+}
+
+// ProblemReply dresses a problem as an HTTP answer.
+func ProblemReply(problem Problem) Reply {
 	header := http.Header{"Content-Type": {"application/problem+json"}, "Retry-After": {"1"}}
 	return Reply{Status: problem.Status, Header: header, Body: encode(problem)}
 }

@@ -41,6 +41,12 @@ const (
 	Bench        Promise = "bench"
 	Routes       Promise = "routes"
 	Seamless     Promise = "seamless"
+	References   Promise = "references"
+	Reversals    Promise = "reversals"
+	Batches      Promise = "batches"
+	Feed         Promise = "feed"
+	ActionLog    Promise = "action-log"
+	Roles        Promise = "roles"
 	Exercised    Promise = "exercised"
 )
 

@@ -17,6 +17,7 @@ const (
 	Aborted Result = "aborted" // a transaction's conflict
 	TooOld  Result = "too old" // below the retention window
 	Denied  Result = "denied"  // 401 or 403
+	Invalid Result = "invalid" // 400, where a workload expects it
 )
 
 // An Attempt is what every request of the wallets, the keys and the tokens has in common.

@@ -67,18 +67,28 @@ type features struct {
 	firstFault time.Duration
 	backups    []backup
 	complaints history.Log[string] // of bench
+	composed   *composed           // nil unless the scenario is Composed
 }
 
 func (s Featured) Run(cluster *lab.Lab, seed int64, duration time.Duration) check.Violations {
+	return s.playWith(s.prepare(cluster, seed), duration)
+}
+
+func (s Featured) prepare(cluster *lab.Lab, seed int64) *run {
 	r := newRun(cluster, seed, load.New(cluster, seed, remote))
 	f := &features{options: s.options, wallets: wallet.New(cluster, r.load)}
 	f.keys, f.tokens, r.features = keys.New(cluster, r.load, f.wallets), tokens.New(cluster, r.load, f.wallets), f
+	return r
+}
+
+func (s Featured) playWith(r *run, duration time.Duration, flags ...any) check.Violations {
+	f := r.features
 	return s.play(r, duration, func() {
-		flags := []any{"--nodes", s.nodes, "--memory-mib", s.memoryMiB, "--retention", s.retention}
+		flags = append(flags, "--nodes", s.nodes, "--memory-mib", s.memoryMiB, "--retention", s.retention)
 		if s.secure {
 			flags = append(flags, "--secure", "--", "--token-grace", grace)
 		}
-		cluster.Run("up", flags...)
+		r.lab.Run("up", flags...)
 		r.spreadRanges()
 		if s.bench {
 			r.startBench()
@@ -86,6 +96,9 @@ func (s Featured) Run(cluster *lab.Lab, seed int64, duration time.Duration) chec
 		r.load.Start()
 		f.wallets.Start()
 		f.keys.Start()
+		if f.composed != nil {
+			f.composed.start()
+		}
 		if s.secure {
 			f.tokens.Start()
 			time.Sleep(3 * tokens.Soon) // to time revocations in a cluster that is well
@@ -97,6 +110,9 @@ func (s Featured) Run(cluster *lab.Lab, seed int64, duration time.Duration) chec
 func (f *features) burst(node int) {
 	f.wallets.Burst(node)
 	f.keys.Burst(node)
+	if f.composed != nil {
+		f.composed.burst(node)
+	}
 	if f.secure {
 		f.tokens.Burst(node)
 	}
@@ -105,13 +121,20 @@ func (f *features) burst(node int) {
 func (f *features) finish(r *run) {
 	f.keys.Finish(f.retention)
 	f.wallets.Finish()
-	r.restoreBackups()
+	if f.composed != nil {
+		f.composed.finish(r)
+	} else {
+		r.restoreBackups()
+	}
 }
 
 func (f *features) judge(r *run, ops []history.Op) {
 	inWallets, moments := wallet.Check(f.wallets.Accounts(), f.wallets.Log.Ops())
 	inKeys, more := keys.Check(f.keys.Log.Ops(), f.retention)
 	inTokens, longest := tokens.Check(f.tokens.Log.Ops(), grace, f.firstFault)
+	if f.composed != nil {
+		moments = append(moments, f.composed.judge(r, ops)...)
+	}
 	for _, b := range f.backups {
 		moments = append(moments, check.Read(b.Attempt, 0, b.Timestamp, true, b))
 	}
@@ -130,6 +153,11 @@ func (f *features) judge(r *run, ops []history.Op) {
 		fmt.Printf("  a revoked token was let in for %v at most\n", longest)
 		wanted = append(wanted, [2]string{"token: read by HTTP", "answered"}, [2]string{"token: read by HTTP", "denied"})
 	}
+	r.want(counts, wanted)
+}
+
+// want names each kind of operation that never had a certain outcome.
+func (r *run) want(counts tally, wanted [][2]string) {
 	for _, w := range wanted {
 		if counts[w[0]][w[1]] == 0 {
 			r.found.Add(check.Exercised, "no %s ended as %s", w[0], w[1])
@@ -144,6 +172,9 @@ func (f *features) save(dir string) error {
 	}
 	if err == nil {
 		err = history.Save(filepath.Join(dir, "tokens.jsonl"), f.tokens.Log.Ops())
+	}
+	if err == nil && f.composed != nil {
+		err = f.composed.save(dir)
 	}
 	return err
 }
@@ -165,7 +196,7 @@ func count[T interface{ Kind() (string, string) }](counts tally, ops []T) int {
 func (t tally) String() string {
 	var lines []string
 	for kind, outcomes := range t {
-		lines = append(lines, fmt.Sprintf("    %-21s%s\n", kind, strings.Trim(fmt.Sprint(outcomes)[len("map"):], "[]")))
+		lines = append(lines, fmt.Sprintf("    %-26s%s\n", kind, strings.Trim(fmt.Sprint(outcomes)[len("map"):], "[]")))
 	}
 	sort.Strings(lines)
 	return strings.Join(lines, "")

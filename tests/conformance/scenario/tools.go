@@ -123,6 +123,9 @@ func (r *run) restore(b backup, size int) {
 	r.load.ReadRestored(target.lab, b.Timestamp)
 	r.features.wallets.ReadRestored(target.lab, b.Timestamp)
 	r.features.keys.ReadRestored(target.lab, b.Timestamp)
+	if c := r.features.composed; c != nil {
+		c.readRestored(target.lab, b.Timestamp)
+	}
 	if r.lab.Tool(toolTimeout, new(any), "restore", "--from", r.archive()) == nil {
 		r.found.Add(check.Backups, "a restore went into a cluster that was not empty")
 	}
