@@ -47,6 +47,7 @@ const (
 	Feed         Promise = "feed"
 	ActionLog    Promise = "action-log"
 	Roles        Promise = "roles"
+	Archive      Promise = "archive"
 	Exercised    Promise = "exercised"
 )
 

@@ -17,6 +17,7 @@ type Change struct {
 	Legs          []api.Leg     `json:"legs,omitempty"`
 	Metadata      json.Number   `json:"metadata,omitempty"`
 	Hold          string        `json:"hold,omitempty"`
+	Final         bool          `json:"final,omitempty"`
 	ExpiresAt     int64         `json:"expires_at,string,omitempty"`
 	Currency      string        `json:"currency,omitempty"`
 	AllowNegative bool          `json:"allow_negative,omitempty"`

@@ -322,6 +322,7 @@ func Commits(accounts []api.Account, ops []Op) (commits []history.Commit) {
 		c := history.Commit{Shown: f.shown, Place: f.place, Change: history.Change{
 			Kind: "transfer", Timestamp: f.Timestamp, Payer: f.Payer, ID: f.ID, Legs: f.moved, Hold: f.Hold, ExpiresAt: f.ExpiresAt,
 			Metadata: f.details.Metadata, Reference: f.details.Reference, EffectiveAt: f.EffectiveAt, Reverses: f.Reverses,
+			Final: f.Verb == Capture && !f.Partial,
 		}}
 		if f.Verb == Hold {
 			c.Kind = "hold"

@@ -2,6 +2,7 @@ package payments
 
 import (
 	"math"
+	"strings"
 
 	"tallydb/conformance/api"
 	"tallydb/conformance/check"
@@ -33,7 +34,32 @@ func Check(accounts []api.Account, ops []Op) (check.Violations, []check.Moment) 
 			b.found.Add(check.Interface, "%v", op)
 		}
 	}
+	b.judgeNeedOfArchive(ops)
 	return b.found, moments
+}
+
+// NeededArchive says whether the attempt was refused for lack of the archive.
+func (op Op) NeededArchive() bool { return strings.Contains(op.Detail, "archive") }
+
+// judgeNeedOfArchive wants neither a balance of the present to need the archive, nor the first try of a new id.
+func (b *books) judgeNeedOfArchive(ops []Op) {
+	tries := map[key]int{}
+	for _, op := range ops {
+		if op.Read != nil {
+			if op.Read.Subject == OfAccount && op.Read.At == 0 && op.NeededArchive() {
+				b.found.Add(check.Archive, "the present needed it: %v", op)
+			}
+			continue
+		}
+		isNew := true
+		for _, w := range op.Request.Writes {
+			tries[w.key()]++
+			isNew = isNew && tries[w.key()] == 1 && w.Reverses == nil && w.Hold == ""
+		}
+		if isNew && op.NeededArchive() {
+			b.found.Add(check.Archive, "a new id needed it: %v", op)
+		}
+	}
 }
 
 // judgeBatch looks at a batch of which some write has an outcome.

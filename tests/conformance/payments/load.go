@@ -131,8 +131,8 @@ func (p *Payments) readAll(cluster *lab.Lab, restored int64) {
 	})
 }
 
-// Repeat sends every decided request again, and probes what each commit has used up. In a restored cluster,
-// that is those up to the restored moment. So it shows what a restore or the archive has forgotten.
+// Repeat sends every decided request again, and each member of an atomic batch alone.
+// It also probes what each commit has used up. In a restored cluster, it stops at the restored moment.
 func (p *Payments) Repeat(cluster *lab.Lab, restored int64) {
 	var requests []*Request
 	fates := findFates(p.Log.Ops(), nil)
@@ -150,6 +150,9 @@ func (p *Payments) Repeat(cluster *lab.Lab, restored int64) {
 		}
 		if whole {
 			requests = append(requests, f.request)
+		}
+		if f.request.Mode == Atomic {
+			requests = append(requests, single(f.Write))
 		}
 		if f.declined() {
 			continue

@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
-	"strings"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -128,7 +127,7 @@ func (r *run) awaitArchived() {
 func (r *run) checkArchiveWasMissed(ops []payments.Op) {
 	missed := 0
 	for _, op := range ops {
-		if strings.Contains(op.Detail, "archive") {
+		if op.NeededArchive() {
 			missed++
 		}
 	}

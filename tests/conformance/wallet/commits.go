@@ -25,7 +25,7 @@ func Commits(accounts []api.Account, ops []Op) (commits []history.Commit) {
 		case Pay, Hold:
 			c.Payer, c.Legs, c.ExpiresAt = f.Account, api.Canonical(f.Legs), f.ExpiresAt
 		case Capture:
-			c.Payer, c.Legs, c.Hold = f.Account, api.Canonical(f.Legs), f.ID
+			c.Payer, c.Legs, c.Hold, c.Final = f.Account, api.Canonical(f.Legs), f.ID, true
 		case Void:
 			c.Payer = f.Account
 			if hold := b.fates[key{Pay, f.Account, f.ID}]; hold != nil {
