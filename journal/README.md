@@ -32,6 +32,7 @@ that some entries mention was a sketch from before the code, and is not in the r
 - [undoing-merges.md](undoing-merges.md): a merge as a two-phase commit, and answers that rest on the log
 - [stalled-leaders.md](stalled-leaders.md): stepping down when heartbeats get through and entries do not
 - [history-by-time.md](history-by-time.md): pages, epochs and checkpoints
+- [archive.md](archive.md): moving old history to Parquet files, and remembering its ids
 - [storage-engine.md](storage-engine.md): RocksDB, sorted batches and tiers, which they replaced
 - [sizes.md](sizes.md): cutting log entries and messages to size, and weighing requests
 - [server.md](server.md): the threads, connections and interfaces around a node

@@ -453,3 +453,5 @@ None lost money or changed an outcome.
   whole memo: `no_transfer_of_a_batch_seems_to_have_written_users_keys`.
 - **A false alarm:** the simulator held an ordered batch to real-time order if it was sent again after clocks had stopped lying, though it only repeated timestamps
   that a lying clock had given. That was 2 of 2,962 runs with 60% composed payments. Only the transfers that were under way during the lies are now left out.
+- **Retries of archived ids could stop all transfers.** While they waited for a slow store they counted as the engine's queries, so admission control took the
+  engine for behind. The node now hears which queries have gone on to the archive: `retries_that_wait_for_a_slow_archive_hold_up_no_new_transfer`.

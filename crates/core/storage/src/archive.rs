@@ -2,7 +2,7 @@
 //!
 //! This is the engine's side of it. What the files look like is up to the [`Archive`]: to the
 //! engine a file is a list of pages, each an encoded [`Changes`](crate::Changes) in order of
-//! position. `tally_range::ArchiveState` tells how a range agrees on its files.
+//! position. `range/src/archive.rs` tells how a range agrees on its files.
 
 use std::sync::Arc;
 
