@@ -165,3 +165,23 @@ fn a_new_id_that_is_ordered_by_time_needs_no_look_up() {
         assert!(matches!(counted.ask(Query::Record(id(at))).0, Answer::Record(Some(_))));
     }
 }
+
+/// A read looks in a row's last few batches first, and must not stop there.
+#[test]
+fn a_rows_newest_version_is_found_behind_older_ones_that_arrived_later() {
+    for is_flushed in [false, true] {
+        let (counted, row) = (Counted::empty(), key(1, 1, ""));
+        let head = |at| Head { written: Timestamp(at), row: None };
+        for at in [100, 10, 20, 30, 40, 50] {
+            let change = Change::Version(row.clone(), Version::new(head(at), 0, None));
+            counted.engine.write(&[Write::Changes(Changes::encode([change]))]).unwrap();
+            if is_flushed && at == 100 {
+                counted.engine.flush().unwrap();
+            }
+        }
+        for (at, written) in [(200, 100), (99, 50), (15, 10)] {
+            let read = Query::HeadAt { key: row.clone(), at: Timestamp(at) };
+            assert_eq!(counted.ask(read).0, Answer::Head(head(written)));
+        }
+    }
+}
