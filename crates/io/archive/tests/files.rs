@@ -67,11 +67,13 @@ fn change() -> impl Strategy<Value = (Position, Change)> {
     let number = || prop_oneof![-1..2i64, any::<i64>()];
     let value = || select(vec![&b""[..], b"USD\0", &[4, 1, 9, 2], &[0, 9]]).prop_map(Value::new);
     let row = (value(), number(), number(), any::<bool>()).prop_map(|(it, total, least, holds)| {
-        let reserved = holds.then_some(vec![(1u64, 2u64, 3u64)]);
-        Row {
-            reserved: wire::decode(&wire::encode(&reserved)).unwrap(),
-            ..Row::new(it, total, least)
+        let mut row = Row::new(it, total, least);
+        if holds {
+            let reservation = Reservation { since: Timestamp(1), until: Timestamp(2), amount: 3 };
+            row.reserved.add(reservation);
+            row.reserved.take(&reservation, 1);
         }
+        row
     });
     let write = || (number(), option::weighted(0.8, key()));
     let tied = prop_oneof![4 => Just(Vec::new()), 1 => vec(write(), 1..3)];

@@ -343,6 +343,7 @@ async fn one_token_cannot_take_every_stream() {
     }
     assert_eq!(open.len(), 96);
     let mut app = Exchange::open(&node, Some(&app)).await;
+    app.ask(Call::OpenAccount(Default::default())).await.unwrap();
     assert_eq!(gist(&app.ask(stream::read(0)).await.unwrap()), "0");
 }
 
