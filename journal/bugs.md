@@ -455,3 +455,10 @@ None lost money or changed an outcome.
   that a lying clock had given. That was 2 of 2,962 runs with 60% composed payments. Only the transfers that were under way during the lies are now left out.
 - **Retries of archived ids could stop all transfers.** While they waited for a slow store they counted as the engine's queries, so admission control took the
   engine for behind. The node now hears which queries have gone on to the archive: `retries_that_wait_for_a_slow_archive_hold_up_no_new_transfer`.
+
+## Found from outside, in captures
+
+- **A capture of all that is left could be declined for good as `exceeds_hold`,** with most of the hold left. The client worked the rest out from a read, and another capture
+  committed in between. The payer's row now checks that the amount is still the rest, and otherwise answers with a conflict, which leaves no record. Test
+  `a_capture_of_the_rest_takes_what_a_rival_leaves`. I first thought of a condition on the row that counts the captures, but a check does not keep that row's other intents out.
+- **A named capture that was declined was "not found" for good,** though its id was used up. Test `a_named_capture_that_was_declined_is_found_with_its_reason`.

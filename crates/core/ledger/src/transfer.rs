@@ -241,11 +241,17 @@ impl Transfer {
         DataRequest::Find(keys::transfer(payer, id)).into()
     }
 
-    /// Reads the answer to [`Self::find_request`]: `None` also if the id is that of a hold, or of a
-    /// capture that was declined.
+    /// Reads the answer to [`Self::find_request`]: `None` also if the id is that of a hold. A capture's
+    /// decline for [`Reason::HoldExpired`](crate::Reason) must go through [`HoldEnding::explain`].
     pub fn found(id: &TransferId, response: Response) -> Result<Option<(Self, Receipt)>, Error> {
         let Response::Record(record) = response else { return Err(Error::Unintelligible) };
-        record.map_or(Ok(None), |record| Self::under_own_id(id.clone(), &record))
+        let Some(record) = record else { return Ok(None) };
+        if let Some((ending, receipt)) = HoldEnding::from_record(id.clone(), &record)?
+            && let Some(capture) = ending.named()
+        {
+            return Ok(Some((capture, receipt)));
+        }
+        Self::under_own_id(id.clone(), &record)
     }
 
     /// Reads any record of the ledger: `None` unless it is a transfer, or a capture that committed.

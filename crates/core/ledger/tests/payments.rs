@@ -28,8 +28,7 @@ fn requests() -> Vec<Request> {
     let receipt =
         Receipt { payer: AccountId(1), timestamp: Timestamp(9), status: Status::Committed };
     let parcel = Capture::Partial(TransferId::new("parcel").unwrap());
-    let parcel =
-        Placed { hold: hold.clone(), receipt }.capture_as(parcel, &Portion::Amount(7), &[]);
+    let parcel = Placed { hold: hold.clone(), receipt }.capture_as(parcel, &Portion::Amount(7));
     let batch = AtomicBatch::new(vec![named(pay("a", 3, 2, 9)), refund("b"), refund("c")]);
     let single = [sale.request(), refund("r").request(), hold.request()];
     [parcel.unwrap().request(), batch.unwrap().request()].into_iter().chain(single).collect()

@@ -63,9 +63,10 @@ pub(crate) fn judge(op: &Op, at: Timestamp, row: Option<&Row>, escrow: &Escrow) 
         (Action::AddEach(additions), Some(row)) => judge_each(additions, at, row, escrow),
         (Action::Reserve { amount, .. }, Some(row)) => judge_reserving(*amount, at, row, escrow),
         (
-            Action::Release { reservation, taking } | Action::Take { reservation, taking },
+            Action::Release { reservation, taking, is_rest }
+            | Action::Take { reservation, taking, is_rest },
             Some(row),
-        ) => judge_taking(reservation, *taking, at, row, escrow),
+        ) => judge_taking(reservation, *taking, *is_rest, at, row, escrow),
         (Action::Spend { amount, allowance, .. }, row) => {
             let total =
                 row.filter(|_| !planted(Bug::AllowanceForgetsUses)).map_or(0, |row| row.total);
@@ -129,12 +130,14 @@ fn judge_reserving(amount: u64, at: Timestamp, row: &Row, escrow: &Escrow) -> Ju
 fn judge_taking(
     reservation: &Reservation,
     taking: u64,
+    is_rest: bool,
     at: Timestamp,
     row: &Row,
     escrow: &Escrow,
 ) -> Judgement {
     match row.reserved.left_of(reservation, at) {
         Some(_) if escrow.releasing.contains(&reservation.since) => Judgement::Wait,
+        Some(left @ 1..) if is_rest && taking != left => Judgement::Refuse(Refusal::Changed),
         Some(left) if taking <= left => Judgement::Admit,
         Some(_) => Judgement::Refuse(Refusal::BelowMinimum),
         // A reservation that has only just committed may still be among the intents.
@@ -202,11 +205,11 @@ fn change(row: &mut Row, action: Action, at: Timestamp) {
             row.reserved.add(Reservation { since: at, until: at + lasts, amount });
             assert_covered(row);
         }
-        Action::Release { reservation, taking } => {
+        Action::Release { reservation, taking, .. } => {
             row.reserved.take(&reservation, taking);
             row.reserved.remove(&reservation);
         }
-        Action::Take { reservation, taking } => row.reserved.take(&reservation, taking),
+        Action::Take { reservation, taking, .. } => row.reserved.take(&reservation, taking),
         Action::Put { value, minimum } => (row.value, row.minimum) = (value, minimum),
         Action::Relabel { value, .. } => row.value = value,
         Action::AddEach(_) | Action::ClaimId(_) => unreachable!("neither is one change to a row"),
@@ -255,7 +258,7 @@ mod tests {
 
     const RESERVED: Reservation =
         Reservation { since: Timestamp(1), until: Timestamp(10), amount: 60 };
-    const RELEASE: Action = Action::Release { reservation: RESERVED, taking: 50 };
+    const RELEASE: Action = Action::Release { reservation: RESERVED, taking: 50, is_rest: false };
     const RESERVE: Action = Action::Reserve { amount: 1, lasts: Duration::from_secs(1) };
 
     /// Judges `action` on a row of 100 that has `reserved`, and `pending` as its undecided intents.
@@ -289,7 +292,7 @@ mod tests {
 
     #[test]
     fn what_is_taken_from_a_reservation_is_no_longer_reserved_and_cannot_be_taken_again() {
-        let take = |taking| Action::Take { reservation: RESERVED, taking };
+        let take = |taking| Action::Take { reservation: RESERVED, taking, is_rest: false };
         assert_eq!(on(&[RESERVED], &[take(20)], take(1), 9), Judgement::Wait);
         assert_eq!(on(&[RESERVED], &[take(20)], Action::Add(-81), 10), Judgement::Wait);
 
@@ -304,6 +307,10 @@ mod tests {
         assert_eq!(judged(take(40)), Judgement::Admit);
         assert_eq!(judged(take(41)), Judgement::Refuse(Refusal::BelowMinimum));
         assert_eq!(judged(RELEASE), Judgement::Refuse(Refusal::BelowMinimum));
+
+        let rest = |taking| Action::Release { reservation: RESERVED, taking, is_rest: true };
+        assert_eq!(judged(rest(40)), Judgement::Admit);
+        assert_eq!(judged(rest(60)), Judgement::Refuse(Refusal::Changed));
     }
 
     #[test]

@@ -140,7 +140,8 @@ fn two_equal_reservations_of_one_timestamp_are_released_one_at_a_time() {
     let reservation = Reservation { since: BEGAN, until: BEGAN + lasts, amount: 5 };
     for began in [200_000, 300_000].map(Timestamp) {
         let capture = Attempt { began, incarnation: 2 };
-        let vote = participant.prepare_action(capture, Action::Release { reservation, taking: 5 });
+        let vote = participant
+            .prepare_action(capture, Action::Release { reservation, taking: 5, is_rest: false });
         assert_eq!(vote, Vote::Prepared(began));
         participant.commit(capture);
     }

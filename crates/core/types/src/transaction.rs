@@ -23,7 +23,7 @@ pub struct Transaction {
 impl Transaction {
     /// Whether the transaction depends on earlier reads, and so can end in a conflict.
     pub fn has_reads(&self) -> bool {
-        self.snapshot().is_some()
+        self.snapshot().is_some() || self.ops.iter().any(|op| op.action.takes_rest())
     }
 
     /// Whether it gives its outcome to other ids too.
@@ -105,6 +105,8 @@ pub enum Action {
         reservation: Reservation,
         /// At most what is left of it.
         taking: u64,
+        /// Whether that is meant to be all that is left. Any other rest is then a conflict.
+        is_rest: bool,
     },
     /// As `Add`, but only at a timestamp below the deadline.
     AddBefore {
@@ -128,6 +130,8 @@ pub enum Action {
         reservation: Reservation,
         /// At most what is left of it.
         taking: u64,
+        /// Whether that is meant to be all that is left. Any other rest is then a conflict.
+        is_rest: bool,
     },
     /// Uses up part of an *allowance*: a counter that starts at zero, and only falls. Its row need
     /// not exist, and is made by the first use.
@@ -197,6 +201,11 @@ impl Action {
             Self::AddEach(additions) => sum(additions),
             _ => 0,
         }
+    }
+
+    /// Whether it takes what its author believes to be left of a reservation.
+    pub fn takes_rest(&self) -> bool {
+        matches!(self, Self::Release { is_rest: true, .. } | Self::Take { is_rest: true, .. })
     }
 
     /// Whether the operation's key is an id, and not a row.

@@ -1,5 +1,7 @@
 //! Holds, and changes to accounts.
 
+use std::borrow::Cow;
+
 use futures::future::try_join;
 use tally_ledger::{
     AccountId, Amendment, AsOf, Capture, Change, Error, FoundHold, Hold, HoldEnding, MAX_CAPTURES,
@@ -42,17 +44,9 @@ impl<C: Cluster> Client<C> {
         capture: Capture,
         portion: &Portion,
     ) -> Result<Receipt, Error> {
-        let earlier = async {
-            match portion {
-                Portion::Whole => self.named_captures(payer, id, When::Now).await,
-                Portion::Amount(_) | Portion::Legs(_) => Ok(Vec::new()),
-            }
-        };
-        match try_join(self.held(payer, id), earlier).await? {
-            (Ok(placed), earlier) => {
-                self.end_hold(&placed.capture_as(capture, portion, &earlier)?).await
-            }
-            (Err(unknown_hold), _) => Ok(unknown_hold),
+        match self.held(payer, id).await? {
+            Ok(placed) => self.end_hold(&placed.capture_as(capture, portion)?).await,
+            Err(unknown_hold) => Ok(unknown_hold),
         }
     }
 
@@ -82,14 +76,33 @@ impl<C: Cluster> Client<C> {
 
     /// Sends the capture or the void of a hold that is at hand, which saves looking it up.
     pub async fn end_hold(&self, ending: &HoldEnding) -> Result<Receipt, Error> {
-        let mut receipt = ending.receipt(self.call(ending.request()).await?)?;
-        if let Status::Declined { reason: reason @ Reason::HoldExpired, .. } = &mut receipt.status {
-            let held = ending.hold().transfer();
+        let (held, mut ending) = (ending.hold().transfer(), Cow::Borrowed(ending));
+        // Each conflict means that another capture has committed.
+        for _ in 0..=MAX_CAPTURES {
+            let response = self.call(ending.request()).await?;
+            if matches!(response, Response::Conflict) {
+                let earlier = self.named_captures(held.payer(), held.id(), When::Now).await?;
+                ending = Cow::Owned(ending.after(&earlier)?);
+                continue;
+            }
+            let mut receipt = ending.receipt(response)?;
             // The decline is recorded, so no other error would be true.
-            let endings = self.endings(held.payer(), held.id()).await;
-            *reason = HoldEnding::explain(&endings.or(Err(Error::OutcomeUnknown))?);
+            self.explain(held.id(), &mut receipt).await.or(Err(Error::OutcomeUnknown))?;
+            return Ok(receipt);
         }
-        Ok(receipt)
+        Err(Error::Unavailable)
+    }
+
+    /// If a capture or a void was declined because its hold was no longer in force, says why that was.
+    pub(crate) async fn explain(
+        &self,
+        hold: &TransferId,
+        receipt: &mut Receipt,
+    ) -> Result<(), Error> {
+        if let Status::Declined { reason: reason @ Reason::HoldExpired, .. } = &mut receipt.status {
+            *reason = HoldEnding::explain(&self.endings(receipt.payer, hold).await?);
+        }
+        Ok(())
     }
 
     /// Looks up a hold, and what had become of it at one moment. `None` if there was none then.

@@ -82,7 +82,7 @@ impl<C: Cluster> Client<C> {
     }
 
     /// Looks a transfer up. `None` says that it has no outcome yet, not that it never will. A hold
-    /// counts as a transfer once it has a capture with no id, and a capture once it has committed.
+    /// counts as a transfer once it has a committed capture with no id. A capture with an id is one.
     pub async fn find_transfer(
         &self,
         payer: AccountId,
@@ -92,7 +92,13 @@ impl<C: Cluster> Client<C> {
         let taken = matches!(response, Response::Record(Some(_)));
         match Transfer::found(id, response)? {
             None if taken => self.find_capture(payer, id).await,
-            found => Ok(found),
+            None => Ok(None),
+            Some((transfer, mut receipt)) => {
+                if let Some(hold) = transfer.hold() {
+                    self.explain(hold, &mut receipt).await?;
+                }
+                Ok(Some((transfer, receipt)))
+            }
         }
     }
 

@@ -178,6 +178,38 @@ fn a_hold_is_captured_in_parcels_that_are_transfers() {
 }
 
 #[test]
+fn a_capture_of_the_rest_takes_what_a_rival_leaves() {
+    let cluster = Cluster::split();
+    let held = legs(&[(2, -20), (300, 18), (400, 2)]);
+    for round in 0..40 {
+        let hold = json!({"id": format!("h{round}"), "legs": held, "expires_in_ms": 3_600_000});
+        cluster.post("/v1/holds", hold).ok();
+        let capture = format!("/v1/accounts/2/holds/h{round}/capture");
+        let fee = json!({"id": format!("fee{round}"), "legs": legs(&[(2, -1), (400, 1)]), "final": false});
+        std::thread::scope(|scope| {
+            scope.spawn(|| cluster.post(&capture, fee));
+            cluster.post(&capture, json!({})).ok();
+        });
+    }
+    assert_eq!([2, 300, 400].map(|account| cluster.balance(account)), ["200", "720", "80"]);
+}
+
+#[test]
+fn a_named_capture_that_was_declined_is_found_with_its_reason() {
+    let cluster = Cluster::split();
+    let held = legs(&[(2, -100), (300, 100)]);
+    cluster.post("/v1/holds", json!({"id": "h", "legs": held, "expires_in_ms": 3_600_000})).ok();
+    cluster.post("/v1/accounts/2/holds/h/void", json!({})).ok();
+    let late = json!({"id": "late", "amount": 5, "final": false});
+    assert_eq!(cluster.blamed("/v1/accounts/2/holds/h/capture", late)[0], "hold_voided");
+    let found = cluster.get("/v1/accounts/2/transfers/late").ok();
+    assert_eq!(
+        [&found["status"], &found["reason"], &found["hold"]],
+        ["declined", "hold_voided", "h"]
+    );
+}
+
+#[test]
 fn captures_never_exceed_any_credit_of_their_hold() {
     let cluster = Cluster::split();
     let held = legs(&[(2, -100), (300, 90), (400, 10)]);

@@ -10,6 +10,10 @@
 //!
 //! Reservations bound what the captures debit. That bounds the credit too, unless the hold has
 //! several credits, which then have an allowance each.
+//!
+//! A capture of all that is left has to name its amounts too. The payer's row, which every capture
+//! debits, checks that they are still the rest. If they are not, the capture ends in a conflict, which
+//! leaves no record, and is worked out again (optimistic concurrency control).
 
 use std::sync::Arc;
 
@@ -75,18 +79,13 @@ impl Capture {
 impl Placed {
     /// The capture of all of it, or of a part, that has no id and gives the rest back.
     pub fn capture(&self, portion: &Portion) -> Result<HoldEnding, Invalid> {
-        self.capture_as(Capture::Unnamed, portion, &[])
+        self.capture_as(Capture::Unnamed, portion)
     }
 
-    /// Any capture. [`Portion::Whole`] is what the `earlier` captures have left.
-    pub fn capture_as(
-        &self,
-        capture: Capture,
-        portion: &Portion,
-        earlier: &[(HoldEnding, Receipt)],
-    ) -> Result<HoldEnding, Invalid> {
+    /// Any capture. [`Portion::Whole`] supposes that there has been no other: see [`HoldEnding::after`].
+    pub fn capture_as(&self, capture: Capture, portion: &Portion) -> Result<HoldEnding, Invalid> {
         let taken = match (portion, self.hold.transfer.legs()) {
-            (Portion::Whole, _) => self.rest(earlier),
+            (Portion::Whole, legs) => legs.to_vec(),
             (&Portion::Amount(amount), &[debit, credit])
                 if (1..=credit.amount).contains(&amount) =>
             {
@@ -101,22 +100,6 @@ impl Placed {
             (Portion::Legs(legs), _) => legs.clone(),
         };
         HoldEnding { capture, is_rest: *portion == Portion::Whole, ..self.void() }.taking(&taken)
-    }
-
-    /// What is left to capture. If that has no debit of the payer, it can be no capture, and the
-    /// whole hold stands in for it so as to be declined.
-    fn rest(&self, earlier: &[(HoldEnding, Receipt)]) -> Vec<Leg> {
-        let held = self.hold.transfer.legs();
-        let taken: Vec<_> =
-            done_by(Timestamp::MAX, earlier).flat_map(|(it, _)| it.taken()).collect();
-        let left = held.iter().zip(self.hold.total(taken.iter()));
-        let left = left
-            .map(|(all, taken)| Leg { amount: all.amount.saturating_sub(taken.amount), ..taken });
-        let left: Vec<_> = left.collect();
-        match left[0].amount {
-            0 => held.to_vec(),
-            _ => left.into_iter().filter(|leg| leg.amount != 0).collect(),
-        }
     }
 
     /// The void of the hold.
@@ -134,7 +117,7 @@ pub struct HoldEnding {
     amounts: Vec<i64>,
     /// A void counts as unnamed.
     capture: Capture,
-    /// Whether it was asked for as [`Portion::Whole`], whose amounts a retry may work out otherwise.
+    /// Whether it was asked for as [`Portion::Whole`], whose amounts depend on the earlier captures.
     is_rest: bool,
 }
 
@@ -142,6 +125,22 @@ impl HoldEnding {
     fn void(hold: Hold, since: Timestamp) -> Self {
         let amounts = vec![0; hold.transfer.legs().len()];
         Self { hold, since, amounts, capture: Capture::Unnamed, is_rest: false }
+    }
+
+    /// The same capture, but of what the `earlier` ones have left. It is for a capture of
+    /// [`Portion::Whole`] that has met a conflict. If nothing of the payer's is left, the capture
+    /// stays as it is, and will be declined.
+    pub fn after(&self, earlier: &[(Self, Receipt)]) -> Result<Self, Invalid> {
+        let held = self.hold.transfer.legs();
+        let taken: Vec<_> =
+            done_by(Timestamp::MAX, earlier).flat_map(|(it, _)| it.taken()).collect();
+        let left = held.iter().zip(self.hold.total(taken.iter()));
+        let left: Vec<_> =
+            left.map(|(all, taken)| all.amount.saturating_sub(taken.amount)).collect();
+        if left[0] == 0 {
+            return Ok(self.clone());
+        }
+        Self { amounts: vec![0; held.len()], ..self.clone() }.taking(&moved(held, &left))
     }
 
     /// Makes a capture of what moves nothing yet.
@@ -230,6 +229,11 @@ impl HoldEnding {
         Some((self.transfer().filter(|_| receipt.status == Status::Committed)?, receipt))
     }
 
+    /// The transfer that a named capture is, whether it committed or not.
+    pub(crate) fn named(&self) -> Option<Transfer> {
+        self.capture.id().and_then(|_| self.transfer())
+    }
+
     /// What a capture makes. It has the hold's metadata, and its reference too if it has the hold's id.
     pub(crate) fn transfer(&self) -> Option<Transfer> {
         let held = &self.hold.transfer;
@@ -263,14 +267,15 @@ impl HoldEnding {
         for (leg, &amount) in held.legs().iter().zip(&self.amounts) {
             let (most, taking) = (leg.amount.unsigned_abs(), amount.unsigned_abs());
             let reservation = Reservation { since, until, amount: most };
-            let release = Action::Release { reservation, taking };
+            let is_rest = self.is_rest && leg.account == held.payer();
+            let release = Action::Release { reservation, taking, is_rest };
             let blame = Blame { account: leg.account, shortfall: Reason::ExceedsHold };
             let op = match (amount, leg.amount < 0 && self.is_final()) {
                 // Even a frozen account gets its own money back.
                 (0, true) => Op { expect: Expect::Anything, ..leg.doing(release) },
                 (0, false) => continue,
                 (..0, true) => leg.doing(release),
-                (..0, false) => leg.doing(Action::Take { reservation, taking }),
+                (..0, false) => leg.doing(Action::Take { reservation, taking, is_rest }),
                 (delta, _) => leg.doing(Action::AddBefore { delta, deadline: until }),
             };
             ops.push((op, blame));
