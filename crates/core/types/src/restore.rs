@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Key, Position, Record, Row, Timestamp, Version};
+use crate::{Key, Position, Record, Timestamp, Version, wire};
 
 /// A replica says that a blank range is empty only if its safe time is this fresh, since the
 /// replica might have missed a restore. A restore waits this long between shutting the ranges and
@@ -77,17 +77,9 @@ impl Item {
         }
     }
 
-    /// About how much room it takes.
+    /// The size of its encoding, by which a backup's parts and a restore's requests are bounded.
     pub fn bytes(&self) -> usize {
-        const NUMBERS: usize = 24;
-        NUMBERS
-            + match self {
-                Self::Version(key, version) => {
-                    let cause = version.cause.as_ref().map_or(0, |cause| cause.len());
-                    key.len() + cause + version.head.row.as_ref().map_or(0, Row::bytes)
-                }
-                Self::Record(key, record) => key.len() + record.memo.len(),
-            }
+        wire::size(self)
     }
 }
 

@@ -12,8 +12,8 @@ use std::{
 use serde_json::{Value, json};
 use tally_backup::{Progress, Repository, Target};
 use tally_client::{
-    Account, AccountId, Client, Commit, Ending, Entry, Error, Leg, NewAccount, Receipt, Timestamp,
-    TransactionBuilder, Transfer, TransferId, When,
+    Account, AccountId, AtomicBatch, Client, Commit, Ending, Entry, Error, Leg, NewAccount, Reason,
+    Receipt, Reference, Status, Timestamp, TransactionBuilder, Transfer, TransferId, When,
 };
 use tally_lab::Options;
 use tally_security::Role;
@@ -170,6 +170,73 @@ fn a_backup_taken_under_load_and_faults_restores_to_the_same_books() {
         assert!(if first.timestamp <= last { again == first } else { again.timestamp > last });
     }
     assert!(new.ask(async |it| it.audit(None).await).balanced());
+}
+
+/// Each batch leaves one version in each of its accounts, which lists all its transfers. Together those
+/// versions are more than a node takes in one message.
+#[test]
+fn large_atomic_batches_are_restored() {
+    let (source, archive) = (Cluster::start(1), tempfile::tempdir().unwrap());
+    let (old, archive) = (source.connect(), archive.path());
+    let pay = |batch: u32, place: u32| {
+        let legs = [(1, -2), (2, 1), (300, 1)].map(|(id, amount)| Leg::new(AccountId(id), amount));
+        Transfer::new(TransferId::new(&format!("{batch:064}{place:064}")).unwrap(), legs).unwrap()
+    };
+    let batches =
+        (0..60).map(|batch| AtomicBatch::new((0..200).map(|place| pay(batch, place)).collect()));
+    let batches: Vec<_> = batches.map(Result::unwrap).collect();
+    let send = |to: &Blocking, batch| to.ask(async |it| it.transfer_atomically(batch).await);
+    let receipts: Vec<_> = batches.iter().map(|batch| send(&old, batch)).collect();
+    let at = source.back_up(&[], archive);
+
+    let target = Cluster::empty(1, Options::default());
+    target.command(&["restore", "--from"], archive).unwrap();
+    let new = target.connect();
+    assert_eq!(new.books(at), old.books(at));
+    assert_eq!(send(&new, &batches[7]), receipts[7]);
+    assert_eq!(new.pay(batches[8].transfers()), receipts[8]);
+    assert_eq!(target.balance(300), "12000");
+}
+
+/// The batches are as large as batches can be, and their ids and references as long.
+#[test]
+fn references_and_what_is_left_to_reverse_are_restored() {
+    let (source, archive) = (Cluster::start(1), tempfile::tempdir().unwrap());
+    let (old, archive) = (source.connect(), archive.path());
+    let account = |id| NewAccount { allow_negative: true, ..NewAccount::new(AccountId(id)) };
+    let accounts: Vec<_> = (4000..8000).map(account).collect();
+    old.ask(async |it| {
+        it.open_accounts(&accounts).await.into_iter().collect::<Result<Vec<_>, _>>()
+    });
+    let pay = |name: &str, place: u64, amount: i64| {
+        let legs = (4000 + 4 * place..).zip([-amount, -amount, amount, amount]);
+        let legs = legs.map(|(account, amount)| Leg::new(AccountId(account), amount));
+        let id = format!("{name:64}{place:64}");
+        let transfer = Transfer::new(TransferId::new(&id).unwrap(), legs).unwrap();
+        let transfer = transfer.with_metadata("m".repeat(524)).unwrap();
+        transfer.with_reference(Reference::new(&id).unwrap())
+    };
+    let refund = |name, place| pay(name, place, -2).reversing(&pay("sale", place, 3)).unwrap();
+    let reasons = |to: &Blocking, make: &dyn Fn(u64) -> Transfer| {
+        let batch = AtomicBatch::new((0..1000).map(make).collect()).unwrap();
+        let receipts = to.ask(async |it| it.transfer_atomically(&batch).await);
+        Vec::from_iter(receipts.into_iter().filter_map(|it| match it.status {
+            Status::Committed => None,
+            Status::Declined { reason, .. } => Some(reason),
+        }))
+    };
+    assert_eq!(reasons(&old, &|place| pay("sale", place, 3)), []);
+    assert_eq!(reasons(&old, &|place| refund("refund", place)), []);
+    source.back_up(&[], archive);
+
+    let target = Cluster::empty(1, Options::default());
+    target.command(&["restore", "--from"], archive).unwrap();
+    let new = target.connect();
+    assert_eq!(reasons(&new, &|place| refund("again", place)).len(), 1000);
+    let taken = pay("sale", 8, 3).reference().unwrap().clone();
+    let late = new.pay(&[refund("alone", 7), pay("duplicate", 9, 1).with_reference(taken)]);
+    assert!(matches!(late[0].status, Status::Declined { reason: Reason::ExceedsOriginal, .. }));
+    assert!(matches!(late[1].status, Status::Declined { reason: Reason::ReferenceTaken, .. }));
 }
 
 #[test]
