@@ -451,6 +451,11 @@ None lost money or changed an outcome.
 - **`restore --at` took some transfers of atomic batches for writes to users' keys,** when a byte of the batch's digest looked like a general transaction's mark.
   It then refused a moment that the backups covered, or with `--allow-no-keys` left every key out. The mark now counts only right after a transfer's
   whole memo: `no_transfer_of_a_batch_seems_to_have_written_users_keys`.
+- **A backup with many atomic batches could not be restored.** A restore cut its requests by an estimate that left out a version's tied writes, of which a batch
+  makes up to 1,000. The requests outgrew what a node reads, and every retry failed, though the backup had succeeded. Items are now measured by their
+  encoding, which cannot drift: `large_atomic_batches_are_restored`.
+- **An atomic batch could be answered as half committed,** if a restore had kept only the earlier records of its decline and another of its transfers had since been
+  paid alone. Each record must now be the batch's own: `a_batch_whose_decline_was_restored_in_part_is_a_conflict`.
 - **A false alarm:** the simulator held an ordered batch to real-time order if it was sent again after clocks had stopped lying, though it only repeated timestamps
   that a lying clock had given. That was 2 of 2,962 runs with 60% composed payments. Only the transfers that were under way during the lies are now left out.
 - **Retries of archived ids could stop all transfers.** While they waited for a slow store they counted as the engine's queries, so admission control took the

@@ -116,22 +116,40 @@ impl AtomicBatch {
     }
 
     /// Reads the answer to [`Self::request`]. `None` if the batch was declined, in which case each
-    /// transfer's receipt must be looked up. It is a conflict if any transfer has an outcome that is
-    /// not this batch's.
+    /// transfer's [decline](Self::decline) must be looked up. It is a conflict if any transfer has an
+    /// outcome that is not this batch's.
     pub fn receipts(&self, response: Response) -> Result<Option<Vec<Receipt>>, Error> {
         let record = match response {
             Response::Record(Some(record)) => record,
             Response::Conflict => return Err(Error::IdConflict(Difference::Batch)),
             _ => return Err(Error::Unintelligible),
         };
-        let extras = memo::take_extras(&mut &record.memo[..]).or(Err(Error::Unintelligible))?;
-        if extras.and_then(|it| it.batch).is_none_or(|first| first.digest != self.digest) {
-            return Err(Error::IdConflict(Difference::Batch));
-        }
+        self.check_owns(&record)?;
         let (timestamp, status) = (record.timestamp, Status::Committed);
         let receipts =
             self.transfers.iter().map(|it| Receipt { payer: it.payer(), timestamp, status });
         Ok((record.outcome == Outcome::Committed).then(|| receipts.collect()))
+    }
+
+    /// Reads the look-up of one of its transfers, once the batch is known to be declined.
+    ///
+    /// A decline's records can have different timestamps, so a restore may have kept only some. The
+    /// other ids are then no longer this batch's, which is a conflict.
+    pub fn decline(&self, transfer: &Transfer, response: Response) -> Result<Receipt, Error> {
+        match &response {
+            Response::Record(Some(record)) => self.check_owns(record)?,
+            Response::Record(None) => return Err(Error::IdConflict(Difference::Batch)),
+            _ => return Err(Error::Unintelligible),
+        }
+        transfer.receipt(response)
+    }
+
+    fn check_owns(&self, record: &Record) -> Result<(), Error> {
+        let extras = memo::take_extras(&mut &record.memo[..]).or(Err(Error::Unintelligible))?;
+        match extras.and_then(|it| it.batch) {
+            Some(membership) if membership.digest == self.digest => Ok(()),
+            _ => Err(Error::IdConflict(Difference::Batch)),
+        }
     }
 }
 

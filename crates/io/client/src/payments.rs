@@ -47,7 +47,7 @@ impl<C: Cluster> Client<C> {
         let requests = (0..all.len()).map(|i| Transfer::find_request(all[i].payer(), all[i].id()));
         let found = all.iter().zip(self.cluster.call_all(requests).await);
         // The decline is recorded, so no other error would be true.
-        found.map(|(it, found)| it.receipt(found.or(Err(Error::OutcomeUnknown))?)).collect()
+        found.map(|(it, found)| batch.decline(it, found.or(Err(Error::OutcomeUnknown))?)).collect()
     }
 
     /// Makes `transfer` a [reversal](Transfer::reversing) of a transfer that is not at hand. It has
