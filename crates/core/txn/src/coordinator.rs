@@ -13,7 +13,6 @@ mod round;
 use std::{collections::VecDeque, sync::Arc, time::Duration};
 
 use smallvec::SmallVec;
-use tally_storage::Change;
 use tally_types::{
     ArchiveFault, Attempt, Decision, Failure, Key, Outcome, Overload, ProtocolRequest, Record,
     Refusal, Rejection, Response, Set, SlabHandle, SlabLookup, SlabMap, Span, Timestamp,
@@ -345,9 +344,8 @@ impl Coordinator {
             reached("recovery committed");
         }
         let (attempt, memo) = (round.attempt, round.memo().clone());
-        let change = Change::Record(id, Record { timestamp, attempt, outcome, memo });
-        context.out.redo.write(&change);
-        let Change::Record(id, record) = change else { unreachable!() };
+        let (id, record) =
+            context.out.redo.record(id, Record { timestamp, attempt, outcome, memo });
 
         let recorded_in = context.out.redo.index_so_far();
         // A parallel commit is certain as soon as its staging record is durable. Any other outcome

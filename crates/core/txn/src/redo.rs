@@ -7,7 +7,7 @@ use std::mem;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tally_storage::{Change, Changes, Garbage};
-use tally_types::Timestamp;
+use tally_types::{Key, Record, Timestamp};
 
 use crate::locks::{LockLog, LockTable, Locks};
 
@@ -102,6 +102,15 @@ impl RedoBuilder {
 
     pub fn write(&mut self, change: &Change) {
         self.changes.add(change);
+    }
+
+    /// Writes an id's record, and logs its timestamp, which no row of this range need have seen.
+    pub fn record(&mut self, id: Key, record: Record) -> (Key, Record) {
+        self.log_timestamp(record.timestamp);
+        let change = Change::Record(id, record);
+        self.write(&change);
+        let Change::Record(id, record) = change else { unreachable!() };
+        (id, record)
     }
 
     /// Removes a version that no read at or above `horizon` needs.

@@ -4,7 +4,6 @@
 //! it is logged, recovered and kept above reads as any intent is, and it holds the safe time back. It
 //! differs only in how it ends: it leaves a record, and not a version.
 
-use tally_storage::Change;
 use tally_types::{
     Action, Attempt, Decision, Key, Outcome, Record, Refusal, Rejection, Timestamp,
     testhooks::reached,
@@ -86,8 +85,7 @@ impl Rows {
             }
             let Action::ClaimId(memo) = state.intent.action else { unreachable!("it is a claim") };
             let record = Record { timestamp: at.max(prepared), attempt, outcome, memo };
-            out.redo.write(&Change::Record(id.clone(), record.clone()));
-            out.claimed.push((id.clone(), record));
+            out.claimed.push(out.redo.record(id.clone(), record));
 
             // Rival claims must ask again, and will then meet the record.
             for waiter in row.timeline().withdraw(ALWAYS, |_| true) {
