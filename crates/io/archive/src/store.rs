@@ -15,6 +15,7 @@ use quick_cache::{Weighter, sync::Cache};
 use tally_storage::{Archive, ArchiveFile, ArchiveResult, Digest};
 use tally_types::{ArchiveFault, Position, Timestamp};
 use tokio::runtime::Handle;
+use xxhash_rust::xxh3::xxh3_64;
 
 use crate::{
     Bucket, Error, Result,
@@ -54,9 +55,14 @@ impl Weighter<(u64, u32), Bytes> for BySize {
     }
 }
 
+/// A name that has to be made plain gets a hash too, so that no two names share a folder.
 fn folder(cluster: &str) -> Path {
     let is_plain = |it: char| it.is_ascii_alphanumeric() || "-_".contains(it);
-    Path::from(cluster.replace(|it| !is_plain(it), "_"))
+    if cluster.chars().all(is_plain) {
+        return Path::from(cluster);
+    }
+    let plain = cluster.replace(|it| !is_plain(it), "_");
+    Path::from(format!("{plain}.{:016x}", xxh3_64(cluster.as_bytes())))
 }
 
 /// The names of a cluster's published files that may have history after a timestamp.

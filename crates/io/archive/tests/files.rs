@@ -8,7 +8,7 @@ use std::{
 
 use bytes::Bytes;
 use proptest::{collection::vec, option, prelude::*, sample::select};
-use tally_archive::{Bucket, ParquetArchive};
+use tally_archive::{Bucket, ParquetArchive, list_history};
 use tally_ledger::{AccountId, keys};
 use tally_storage::{Archive, ArchiveFile, Change, Changes, Digest, Slice};
 use tally_types::*;
@@ -29,7 +29,7 @@ impl Fixture {
     /// As another node would see it, with nothing in its cache.
     fn archive(&self) -> ParquetArchive {
         let bucket = Bucket::open(self.dir.path().to_str().unwrap()).unwrap();
-        ParquetArchive::new(bucket, "my books", 1 << 20, self.runtime.handle().clone())
+        ParquetArchive::new(bucket, "my_books", 1 << 20, self.runtime.handle().clone())
     }
 
     fn stage(&self, pages: &[Bytes]) -> ArchiveFile {
@@ -161,4 +161,17 @@ fn a_file_is_published_once_and_only_if_it_is_whole() {
     // Others may be reading it, so it must not be taken for lost, and its slice published again.
     flip(&fixture.published(), 9);
     assert_eq!(archive.publish(&file), Err(ArchiveFault::Damaged));
+}
+
+/// Otherwise other programs, and backups, would take one cluster's history for the other's.
+#[test]
+fn clusters_of_like_names_keep_their_files_apart() {
+    let fixture = Fixture::new();
+    let file = fixture.stage(&[a_page()]);
+    assert_eq!(fixture.archive().publish(&file), Ok(true));
+    let bucket = Bucket::open(fixture.dir.path().to_str().unwrap()).unwrap();
+    let count = |cluster| {
+        fixture.runtime.block_on(list_history(&bucket, cluster, Timestamp::ZERO)).unwrap().len()
+    };
+    assert_eq!(["my_books", "my books", "my.books"].map(count), [1, 0, 0]);
 }
