@@ -85,6 +85,9 @@ pub enum Query {
     Upload { id: u64, slice: Box<Slice> },
     /// Publishes a staged file. Answered with `Published`.
     Publish(Arc<ArchiveFile>),
+    /// Looks for the files whose history is still on the disk. An engine evicts only what it has
+    /// found in its own archive since it was opened. Answered with `FilesFound`.
+    FindFiles,
 }
 
 /// How soon a [`Query`] is needed, most urgent first. Less urgent queries must not delay more
@@ -141,6 +144,8 @@ pub enum Answer {
     Uploaded { slice: Box<Slice>, file: Option<Arc<ArchiveFile>> },
     /// Whether the file is published. If not, it is lost, and never will be.
     Published(bool),
+    /// The archive has every file that was looked for.
+    FilesFound,
     /// The query must go to [`Engine::query_archive`].
     NeedsArchive,
     /// The query needs the archive, which has failed.

@@ -48,6 +48,15 @@ impl Frontier {
         other.pieces(span).iter().for_each(|(piece, time)| self.raise(piece, *time));
     }
 
+    /// The lower of the two within `span`, and zero elsewhere.
+    pub fn capped_by(&self, cap: &Self, span: &Span) -> Self {
+        let mut capped = Self::default();
+        for (piece, time) in self.pieces(span) {
+            cap.pieces(&piece).iter().for_each(|(part, cap)| capped.raise(part, time.min(*cap)));
+        }
+        capped
+    }
+
     /// The same within `span`, and zero elsewhere.
     pub fn within(&self, span: &Span) -> Self {
         let mut clipped = Self::default();

@@ -37,9 +37,9 @@
 //! # The archive
 //!
 //! A slice of old history is copied to an object store by an [`upload`]. Once its range has agreed
-//! on the file, each replica lists that in its [`catalog`], and an [`eviction`] later drops the
-//! history from the runs. Each row's last version stays, and each record leaves a fingerprint in an
-//! [`id_index`]. Reads of what has gone are in [`archived`].
+//! on the file, each replica lists that in its [`catalog`] and looks for it in the store. Then an
+//! [`eviction`] drops the history from the runs. Each row's last version stays, and each record
+//! leaves a fingerprint in an [`id_index`]. Reads of what has gone are in [`archived`].
 //!
 //! # The modules
 //!
@@ -97,7 +97,9 @@ pub use self::{
     options::Options,
     table::{Access, BlockStore},
 };
-use crate::{Answer, Archive, Change, Engine, Error, Handle, Query, RecordFilter, Result, Write};
+use crate::{
+    Answer, Archive, Change, Engine, Error, Frontier, Handle, Query, RecordFilter, Result, Write,
+};
 
 type States = BTreeMap<RangeId, Bytes>;
 
@@ -112,6 +114,8 @@ pub struct PagedEngine {
     view: Arc<RwLock<Arc<View>>>,
     pinned: Mutex<BTreeMap<Handle, Arc<View>>>,
     areas: Mutex<BTreeMap<Handle, Arc<Mutex<Area>>>>,
+    /// All history up to here is in files that this engine has found in its own archive.
+    found: Mutex<Frontier>,
     tables: Arc<Tables>,
 }
 
@@ -161,6 +165,7 @@ impl PagedEngine {
             }),
             pinned: Mutex::default(),
             areas: Mutex::default(),
+            found: Mutex::default(),
             tables,
         })
     }
@@ -180,7 +185,8 @@ impl PagedEngine {
     /// nothing. It has no effect until it is given to [`Self::commit`].
     pub fn compact(&self) -> Result<Option<Compaction>> {
         let durable = Arc::clone(&self.durable.lock().0);
-        if let Some(eviction) = Compaction::evict(&durable, &self.tables)? {
+        let found = self.found.lock().clone();
+        if let Some(eviction) = Compaction::evict(&durable, &found, &self.tables)? {
             return Ok(Some(eviction));
         }
         let layout = Arc::clone(&self.view().layout);
@@ -301,6 +307,7 @@ impl PagedEngine {
             }
             Query::Upload { id, slice } => view.upload(*id, slice),
             Query::Publish(file) => view.publish(file),
+            Query::FindFiles => view.find_files(&self.found),
             Query::Stage { area, chunk } => {
                 let Some(chunk) = Chunk::open(chunk) else { return Ok(Answer::Failed) };
                 let area = Arc::clone(self.areas.lock().entry(*area).or_default());

@@ -93,6 +93,17 @@ impl Rig {
         self.ranges[range].frontier.raise(&slice.span, through);
     }
 
+    fn find_files(&self, home: usize) {
+        let archive = self.archive.clone() as Arc<dyn Archive>;
+        self.engines[home].query_archive(&Query::FindFiles, &archive).unwrap();
+    }
+
+    /// Flushes an engine, which then evicts what it can.
+    fn flush(&self, home: usize) {
+        self.find_files(home);
+        self.engines[home].flush().unwrap();
+    }
+
     /// Cuts at a record, or just below a version, even one that has been evicted.
     fn split(&mut self, choice: u64) {
         let Some(item) = self.written.get(choice as usize % self.written.len().max(1)) else {
@@ -155,8 +166,11 @@ impl Rig {
         let home = self.ranges[range].home;
         match kind {
             0..8 => (0..8).for_each(|turn| self.transfer(choice.rotate_left(turn * 8))),
-            8..16 => self.archive(range, choice % 20),
-            16..20 => self.engines[home].flush().unwrap(),
+            8..16 => {
+                self.find_files(home);
+                self.archive(range, choice % 20);
+            }
+            16..20 => self.flush(home),
             20 => self.engines[home].crash(|unflushed| unflushed),
             21 => self.split(choice),
             22 => self.move_to(range, 1 - home, true),
@@ -256,7 +270,7 @@ fn only_rows_and_fingerprints_stay_and_what_has_gone_is_an_error_while_the_archi
             rig.archive(0, 0);
         }
     }
-    (0..9).for_each(|_| rig.engines[0].flush().unwrap());
+    (0..9).for_each(|_| rig.flush(0));
     let range = &rig.ranges[0];
     let Answer::Size(size) = rig.ask(range, &Query::Measure(range.span.clone())) else { panic!() };
     assert!((5 * TRANSFERS..8 * TRANSFERS).contains(&size.bytes), "{size:?}");
@@ -271,4 +285,22 @@ fn only_rows_and_fingerprints_stay_and_what_has_gone_is_an_error_while_the_archi
     for query in [audit(past), Query::HeadAt { key: row, at: past }, old_id] {
         assert_eq!(rig.ask(range, &query), Answer::ArchiveFailed(ArchiveFault::Unreachable));
     }
+}
+
+/// As when each node has a directory of its own, or the leaseholder has the wrong URL.
+#[test]
+fn a_replica_keeps_the_history_whose_file_is_not_in_its_own_archive() {
+    let mut rig = Rig::new();
+    (0..400u64).for_each(|number| rig.transfer(number.wrapping_mul(0x9e37_79b9_7f4a_7c15)));
+    (0..100).for_each(|_| rig.archive(0, 0));
+    let shared = std::mem::take(&mut rig.archive);
+    (0..9).for_each(|_| rig.flush(0));
+    rig.compare_ids();
+    rig.compare(Timestamp(200), 0);
+
+    rig.archive = shared;
+    (0..9).for_each(|_| rig.flush(0));
+    let old_id = Query::Record(rig.written[0].key.clone());
+    assert_eq!(rig.engines[0].query(&old_id).unwrap(), Answer::NeedsArchive);
+    rig.compare_ids();
 }

@@ -108,7 +108,11 @@ impl Engine for DiskEngine {
     }
 
     fn query_archive(&self, query: &Query, archive: &Arc<dyn Archive>) -> Result<Answer> {
-        self.engine.query_archive(query, archive)
+        let answer = self.engine.query_archive(query, archive)?;
+        if matches!(answer, Answer::FilesFound) {
+            self.compactor.waker()();
+        }
+        Ok(answer)
     }
 
     fn record_filter(&self) -> Arc<dyn RecordFilter> {

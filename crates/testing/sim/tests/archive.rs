@@ -3,10 +3,12 @@
 use std::thread;
 
 use futures::future::join_all;
-use tally_client::{AccountId, Leg, Transfer, TransferId};
+use tally_client::{AccountId, Cluster, Leg, Transfer, TransferId, Via};
+use tally_ledger::keys;
 use tally_sim::{Fault, Layout, Plan, Scene, ms};
+use tally_storage::Change;
 use tally_types::{
-    NodeId,
+    NodeId, Position, RangeId, Request, Reshape,
     testhooks::{self, Bug},
 };
 
@@ -31,6 +33,7 @@ fn a_slice_of_seeds_passes_with_an_archive() {
         "ranges merged with unequal frontiers",
         "staged file withdrawn",
         "upload read back wrong",
+        "ids set aside",
     ] {
         assert!(reached.contains(&path), "no run took the path: {path}");
     }
@@ -66,6 +69,25 @@ fn retries_that_wait_for_a_slow_archive_hold_up_no_new_transfer() {
     assert!(paid.result.is_ok() && paid.took < ms(100), "{paid:?}");
     assert!(scene.finish(retries) == first && first.iter().all(Result::is_ok));
     assert!(testhooks::take_reached()["record found in the archive"] > 2500);
+}
+
+/// A busy payer's records split off from its row. A backup takes the range's word for what is archived.
+#[test]
+fn a_range_that_has_only_records_is_archived_when_it_says_so() {
+    let layout = Layout { archive_after: Some(ms(1000)), ..Layout::plain(3) };
+    let mut scene = Scene::new(&layout, &[(2, 2), (3, 3)]);
+    let position = Position::of(keys::account(AccountId(2)));
+    let change = Box::new(Reshape::Split { id: RangeId(1 << 30), pinned: true });
+    let split = Request::Reshape { position, change };
+    let runtime = scene.client.runtime().clone();
+    scene.finish(async move { runtime.call(split, Via::RouteWithRetries).await }).unwrap();
+    scene.run_for(ms(1000));
+    let paid = scene.pay(2, 3, 1).result.unwrap().timestamp;
+    scene.run_for(ms(5000));
+
+    assert!(scene.ask(async |client| client.raw.archived_through().await) >= paid);
+    let is_record = |it: &Change| matches!(it, Change::Record(_, it) if it.timestamp == paid);
+    assert!(scene.archive.history().iter().any(is_record));
 }
 
 /// Runs seeds until a check says `finding`. The same run must pass without the bug.

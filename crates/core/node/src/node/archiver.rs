@@ -14,6 +14,7 @@ use crate::store::queries::Job;
 const MAX_TASKS: usize = 2;
 const LOOK_EVERY: Duration = Duration::from_millis(20);
 const PAUSE_AFTER_FAILURE: Duration = Duration::from_secs(1);
+const FIND_FILES_EVERY: Duration = Duration::from_millis(500);
 const MIN_SLICE: Duration = Duration::from_millis(100);
 const MAX_SLICE: Duration = Duration::from_secs(3600);
 
@@ -22,6 +23,8 @@ pub(super) struct Archiver {
     /// The ranges that have a task under way.
     busy: Vec<RangeId>,
     next_look: Uptime,
+    /// When the engine next looks for the files that it is to evict for. Never, while it is looking.
+    next_search: Uptime,
 }
 
 /// History that is to be archived at this age goes in slices of this length. All ranges cut them
@@ -31,9 +34,24 @@ fn slice_length(age: Duration) -> Duration {
 }
 
 impl Node {
-    /// Starts the task that is about the oldest history, if any is due.
+    /// A node without an archive finds no files, and so evicts nothing.
     pub(super) fn tick_archiver(&mut self) {
-        let (Some(age), Some(clock)) = (self.config.archive_after, self.host.clock) else { return };
+        let Some(age) = self.config.archive_after else { return };
+        if self.host.uptime >= self.archiver.next_search {
+            self.archiver.next_search = Uptime::MAX;
+            self.queries.ask(Query::FindFiles, Job::FindFiles);
+        }
+        self.start_archive_task(age);
+    }
+
+    pub(super) fn search_for_files_ended(&mut self, answer: &Answer) {
+        self.counters.failed_uploads += u64::from(*answer != Answer::FilesFound);
+        self.archiver.next_search = self.host.uptime + FIND_FILES_EVERY;
+    }
+
+    /// Starts the task that is about the oldest history, if any is due.
+    fn start_archive_task(&mut self, age: Duration) {
+        let Some(clock) = self.host.clock else { return };
         if self.host.uptime < self.archiver.next_look || self.archiver.busy.len() >= MAX_TASKS {
             return;
         }

@@ -101,6 +101,7 @@ impl Node {
             }
             (Job::Measure(_), _) => {}
             (Job::Archive(tenure, id), answer) => self.archive_task_ended(tenure, id, answer),
+            (Job::FindFiles, answer) => self.search_for_files_ended(&answer),
             (Job::Stage(from, id), answer) => self.staged(from, id, &answer),
             (Job::Export(id), answer) => {
                 let (snapshots, context) = &mut self.snapshots_and_context();

@@ -29,6 +29,8 @@ pub(crate) enum Job {
     MergeData(MergeId),
     /// Uploading or publishing the file with this id.
     Archive(TenureId, u64),
+    /// Looking in the archive for the files whose history the engine is to evict.
+    FindFiles,
 }
 
 #[derive(Default)]

@@ -25,7 +25,7 @@ use super::{
     run::{Kind, Run, RunWriter},
     table::{TableWriter, Tables},
 };
-use crate::Result;
+use crate::{Frontier, Result};
 
 /// Consecutive runs of one partition, oldest first, which are to be merged.
 pub struct Input {
@@ -64,8 +64,12 @@ pub struct Compaction {
 
 impl Compaction {
     /// Evicts archived history, if that is due.
-    pub(super) fn evict(durable: &Layout, tables: &Arc<Tables>) -> Result<Option<Self>> {
-        let evictions = Eviction::run(durable, tables)?;
+    pub(super) fn evict(
+        durable: &Layout,
+        found: &Frontier,
+        tables: &Arc<Tables>,
+    ) -> Result<Option<Self>> {
+        let evictions = Eviction::run(durable, found, tables)?;
         Ok((!evictions.is_empty()).then_some(Self { replacements: Vec::new(), evictions }))
     }
 

@@ -4,9 +4,13 @@
 //! row's newest version, so that reads of the present need no archive. Each record that it drops
 //! goes into a new [index of ids](super::id_index), which takes effect together with the new run.
 //! So there is no moment at which the engine has neither a record nor its fingerprint.
+//!
+//! The range's log shows only that the leaseholder's store has a file. If that store is not the
+//! one that all nodes share, it may be a single disk. So each engine first looks for itself.
 
 use std::sync::Arc;
 
+use parking_lot::Mutex;
 use tally_types::{
     Span, Timestamp, rank,
     testhooks::{Bug, planted, reached},
@@ -14,14 +18,15 @@ use tally_types::{
 
 use super::{
     cursor::{Merge, Wanted},
-    id_index::{Id, IdIndex, IdIndexWriter, IdMerge, fingerprint, fingerprints_in, is_same_owner},
+    id_index::{IdIndex, IdIndexWriter, IdMerge, IdSorter, fingerprint, fingerprints_in},
     key_codec::name,
     layout::{Layout, Partition},
     page::Entry,
     run::{Kind, Run, RunWriter},
     table::{TableWriter, Tables},
+    view::View,
 };
-use crate::Result;
+use crate::{Answer, Frontier, Result};
 
 /// No index that is this many times as large as the smallest epoch is merged again, since a merge
 /// needs room for its inputs and its output at once.
@@ -29,18 +34,38 @@ const MAX_MERGED_EPOCHS: u64 = 16;
 
 /// One partition's eviction, which has been done in the store and is still to take effect.
 pub struct Eviction {
-    /// The partition as it was, with only the runs that were merged.
+    /// The partition as it was, with only the runs that were merged, and archived only as far as
+    /// its files had been found.
     before: Partition,
     run: Arc<Run>,
     /// The indexes that take the place of all those of `before`.
     indexes: Vec<Arc<IdIndex>>,
 }
 
+impl View {
+    /// Raises `found` to what is archived, in each partition whose new files are all in the store.
+    pub fn find_files(&self, found: &Mutex<Frontier>) -> Result<Answer> {
+        for Partition { span, catalog, .. } in self.layout.partitions() {
+            let mut known = found.lock().within(span);
+            known.raise_to(&catalog.progress.evicted, span);
+            let lowest = known.pieces(span).into_iter().map(|(_, time)| time).min();
+            for file in catalog.files(span).filter(|file| Some(file.slice.through) > lowest) {
+                let part = file.slice.span.within(span).expect("they overlap");
+                if known.pieces(&part).iter().any(|(_, time)| *time < file.slice.through) {
+                    self.archive()?.check_exists(file)?;
+                }
+            }
+            found.lock().raise_to(&catalog.progress.archived, span);
+        }
+        Ok(Answer::FilesFound)
+    }
+}
+
 impl Eviction {
     /// Evicts from every partition in which that is due. The layout must be a durable one, or a
     /// crash could bring back a range that has not heard of the files.
-    pub fn run(layout: &Layout, tables: &Arc<Tables>) -> Result<Vec<Self>> {
-        let due: Vec<_> = layout.partitions().iter().filter_map(due).collect();
+    pub fn run(layout: &Layout, found: &Frontier, tables: &Arc<Tables>) -> Result<Vec<Self>> {
+        let due: Vec<_> = layout.partitions().iter().filter_map(|it| due(it, found)).collect();
         if due.is_empty() {
             return Ok(Vec::new());
         }
@@ -81,9 +106,10 @@ impl Eviction {
 
 /// The partition with only the runs to merge, if merging any is worth it. They reach up to the last
 /// run that has lost half of its use, and a quarter of them all must be of no more use.
-fn due(partition: &Partition) -> Option<Partition> {
+fn due(partition: &Partition, found: &Frontier) -> Option<Partition> {
     let progress = &partition.catalog.progress;
-    let advances = progress.archived.pieces(&partition.span).into_iter().flat_map(|(span, to)| {
+    let evictable = progress.archived.capped_by(found, &partition.span);
+    let advances = evictable.pieces(&partition.span).into_iter().flat_map(|(span, to)| {
         let pieces = progress.evicted.pieces(&span).into_iter();
         pieces.filter(move |(_, from)| *from < to).map(move |(span, from)| (span, from, to))
     });
@@ -99,7 +125,9 @@ fn due(partition: &Partition) -> Option<Partition> {
             count = Some(place + 1);
         }
     }
-    Some(Partition { runs: partition.runs[..count?].to_vec(), ..partition.clone() })
+    let mut due = Partition { runs: partition.runs[..count?].to_vec(), ..partition.clone() };
+    due.catalog.progress.archived = evictable;
+    Some(due)
 }
 
 /// The size of a run within `span`, and the share of that which the advances of the frontier have
@@ -129,13 +157,7 @@ fn evict(
     let Partition { span, catalog, .. } = partition;
     let mut ends: Vec<_> = catalog.files(span).map(|file| file.slice.through).collect();
     ends.sort_unstable();
-    let mut index = IdIndexWriter::new(tables);
-    let mut add_owner = |ids: &mut Vec<Id>| {
-        ids.sort_unstable();
-        ids.dedup();
-        ids.drain(..).try_for_each(|id| index.add(id))
-    };
-    let (mut ids, mut highest_id, mut kept_row) = (Vec::<Id>::new(), 0, None::<Vec<u8>>);
+    let (mut ids, mut highest_id, mut kept_row) = (IdSorter::new(tables), 0, None::<Vec<u8>>);
     let history = partition.runs.iter().rev().filter(|run| !run.is_checkpoint());
     let runs: Vec<_> = history.cloned().collect();
     let mut merge = Merge::open(&runs, span, Wanted::ALL)?;
@@ -146,10 +168,9 @@ fn evict(
             // The first end of any slice lies within the record's own slice too.
             let moment = ends.get(ends.partition_point(|end| *end < timestamp));
             let id = (fingerprint(key), *moment.expect("an archived record is in a file"));
-            if ids.last().is_some_and(|last| !is_same_owner(last.0, id.0)) {
-                add_owner(&mut ids)?;
+            if !planted(Bug::EvictionForgetsIds) {
+                ids.add(id)?;
             }
-            ids.extend((!planted(Bug::EvictionForgetsIds)).then_some(id));
             highest_id = highest_id.max(rank(name(key)));
         } else if kept_row.as_deref() != Some(key) {
             key.clone_into(kept_row.get_or_insert_default());
@@ -157,7 +178,7 @@ fn evict(
         }
         merge.advance()?;
     }
-    add_owner(&mut ids)?;
+    let mut index = ids.finish()?;
     index.cover(catalog.recent.iter().cloned(), highest_id);
     index.finish()
 }
@@ -192,10 +213,7 @@ fn merge_indexes(
         let files = input.files().iter().filter(|file| file.slice.span.overlaps(span));
         merged.cover(files.cloned(), input.highest_id());
     }
-    let mut ids = IdMerge::new(inputs.iter().map(|input| (&**input, fingerprints_in(span))));
-    while let Some(id) = ids.next()? {
-        merged.add(id)?;
-    }
+    merged.add_all(IdMerge::new(inputs.iter().map(|input| (&**input, fingerprints_in(span)))))?;
     indexes.push(merged.finish()?);
     Ok(indexes)
 }

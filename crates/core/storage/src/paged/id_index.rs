@@ -18,7 +18,7 @@ use std::{
 };
 
 use serde::{Deserialize, Serialize};
-use tally_types::{Key, Position, Span, Timestamp, rank, wire};
+use tally_types::{Key, Position, Span, Timestamp, rank, testhooks::reached, wire};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::{
@@ -45,7 +45,7 @@ fn owner(key: &[u8]) -> u128 {
 }
 
 /// Whether two fingerprints are of one owner. If not, their keys sort as they do.
-pub fn is_same_owner(a: u128, b: u128) -> bool {
+fn is_same_owner(a: u128, b: u128) -> bool {
     a >> HASH_BITS == b >> HASH_BITS
 }
 
@@ -335,6 +335,14 @@ impl IdIndexWriter {
         Ok(())
     }
 
+    /// As [`Self::add`], for each id of a merge.
+    pub fn add_all(&mut self, mut ids: IdMerge) -> Result<()> {
+        while let Some(id) = ids.next()? {
+            self.add(id)?;
+        }
+        Ok(())
+    }
+
     fn end_page(&mut self) -> Result<()> {
         let (_, block, bytes) = self.pages.last_mut().expect("one is open");
         *bytes = self.ids.page.len() as u32;
@@ -365,5 +373,60 @@ impl IdIndexWriter {
         self.root.files.dedup();
         let root_block = self.table.add(wire::encode(&self.root).into())?;
         IdIndex::open(self.table.finish()?, root_block)
+    }
+}
+
+/// Sorts ids that come in the order of their keys, and so owner by owner.
+///
+/// One owner can have more than fit in memory. They are then set aside in several indexes, which
+/// are merged at the end, as in an external merge sort.
+pub struct IdSorter<'a> {
+    tables: &'a Arc<Tables>,
+    set_aside: Vec<Arc<IdIndex>>,
+    index: IdIndexWriter,
+    /// All of one owner.
+    unsorted: Vec<Id>,
+}
+
+impl<'a> IdSorter<'a> {
+    pub fn new(tables: &'a Arc<Tables>) -> Self {
+        let (set_aside, unsorted) = Default::default();
+        Self { tables, set_aside, index: IdIndexWriter::new(tables), unsorted }
+    }
+
+    pub fn add(&mut self, id: Id) -> Result<()> {
+        if self.unsorted.last().is_some_and(|last| !is_same_owner(last.0, id.0)) {
+            self.sort()?;
+        } else if self.unsorted.len() >= self.tables.options.sorted_ids {
+            reached("ids set aside");
+            self.set_aside()?;
+        }
+        self.unsorted.push(id);
+        Ok(())
+    }
+
+    fn sort(&mut self) -> Result<()> {
+        self.unsorted.sort_unstable();
+        self.unsorted.dedup();
+        self.unsorted.drain(..).try_for_each(|id| self.index.add(id))
+    }
+
+    fn set_aside(&mut self) -> Result<()> {
+        self.sort()?;
+        let full = mem::replace(&mut self.index, IdIndexWriter::new(self.tables));
+        self.set_aside.push(full.finish()?);
+        Ok(())
+    }
+
+    /// An index in the making, which has all the ids.
+    pub fn finish(mut self) -> Result<IdIndexWriter> {
+        if self.set_aside.is_empty() {
+            self.sort()?;
+        } else {
+            self.set_aside()?;
+            let all = self.set_aside.iter().map(|index| (&**index, 0..u128::MAX));
+            self.index.add_all(IdMerge::new(all))?;
+        }
+        Ok(self.index)
     }
 }

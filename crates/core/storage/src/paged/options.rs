@@ -41,6 +41,8 @@ pub struct Options {
     pub archive_page_bytes: usize,
     /// A file in the archive has about this many pages of history, at most.
     pub archive_file_pages: usize,
+    /// An eviction sorts at most this many ids in memory. Each takes 32 bytes.
+    pub sorted_ids: usize,
 }
 
 impl Options {
@@ -62,6 +64,7 @@ impl Options {
         scan_step: 100,
         archive_page_bytes: 256,
         archive_file_pages: 4,
+        sorted_ids: 16,
     };
 
     /// The settings for a server, which take about three quarters of `memory_bytes`. The rest is
@@ -85,6 +88,7 @@ impl Options {
             scan_step: 1 << 16,
             archive_page_bytes: 64 << 10,
             archive_file_pages: 256,
+            sorted_ids: memory_bytes / 512,
         }
     }
 

@@ -11,14 +11,16 @@ use std::{
 use crossbeam_channel::{Receiver, Sender, bounded};
 use tally_archive::{Bucket, ParquetArchive};
 use tally_node::Input;
-use tally_storage::{Answer, Archive, Engine, Query};
+use tally_storage::{Answer, Archive, Engine, Query, Urgency};
 use tally_types::ArchiveFault;
 
 use super::workers::lower_priority;
 use crate::{Config, inbox::Inbox, process, store::Store};
 
+/// A scan can take minutes, so the look-ups that retries wait for have threads of their own.
+const LOOK_UP_THREADS: usize = 8;
 const READ_THREADS: usize = 8;
-/// Uploads take seconds, so they have threads of their own.
+/// So do uploads, which take seconds.
 const UPLOAD_THREADS: usize = 2;
 const MAX_QUEUED: usize = 16_384;
 /// A read that has waited this long for a thread fails. Its caller is about to give up.
@@ -31,9 +33,9 @@ pub static FAILED_READS: AtomicU64 = AtomicU64::new(0);
 
 type Queued = (u64, Query, Instant);
 
-/// The queues of reads and of uploads, if the node has an archive.
+/// The queues of look-ups, of other reads and of uploads, if the node has an archive.
 #[derive(Clone)]
-pub struct ArchiveQueues(Option<[Sender<Queued>; 2]>);
+pub struct ArchiveQueues(Option<[Sender<Queued>; 3]>);
 
 impl ArchiveQueues {
     pub fn start(config: &Config, store: &Arc<Store>, inbox: &Arc<Inbox>) -> Self {
@@ -43,20 +45,20 @@ impl ArchiveQueues {
         let (cache_bytes, handle) = (config.archive_cache_bytes(), runtime.handle().clone());
         let archive: Arc<dyn Archive> =
             Arc::new(ParquetArchive::new(bucket, &config.cluster, cache_bytes, handle));
-        Self(Some([("archive", READ_THREADS), ("upload", UPLOAD_THREADS)].map(
-            |(name, threads)| {
-                let (sender, queue) = bounded(MAX_QUEUED);
-                for queue in vec![queue; threads] {
-                    let (archive, store, inbox) = (archive.clone(), store.clone(), inbox.clone());
-                    let runtime = runtime.clone();
-                    process::spawn(name, move || {
-                        let _runs_meanwhile = runtime;
-                        work(&queue, &archive, &store, &inbox);
-                    });
-                }
-                sender
-            },
-        )))
+        let pools =
+            [("archive", LOOK_UP_THREADS), ("archive", READ_THREADS), ("upload", UPLOAD_THREADS)];
+        Self(Some(pools.map(|(name, threads)| {
+            let (sender, queue) = bounded(MAX_QUEUED);
+            for queue in vec![queue; threads] {
+                let (archive, store, inbox) = (archive.clone(), store.clone(), inbox.clone());
+                let runtime = runtime.clone();
+                process::spawn(name, move || {
+                    let _runs_meanwhile = runtime;
+                    work(&queue, &archive, &store, &inbox);
+                });
+            }
+            sender
+        })))
     }
 
     /// Takes a query that needs the archive. Returns its answer if that is known at once.
@@ -65,8 +67,12 @@ impl ArchiveQueues {
         READS.fetch_add(is_read.into(), Relaxed);
         let fault = match &self.0 {
             None => ArchiveFault::Unconfigured,
-            Some([reads, uploads]) => {
-                let queue = if is_read { reads } else { uploads };
+            Some([look_ups, reads, uploads]) => {
+                let queue = match query.urgency() {
+                    Urgency::LookUp => look_ups,
+                    _ if is_read => reads,
+                    _ => uploads,
+                };
                 queue.try_send((number, query, Instant::now())).err()?;
                 ArchiveFault::Unreachable
             }
@@ -77,7 +83,7 @@ impl ArchiveQueues {
 }
 
 fn is_read(query: &Query) -> bool {
-    !matches!(query, Query::Upload { .. } | Query::Publish(_))
+    !matches!(query, Query::Upload { .. } | Query::Publish(_) | Query::FindFiles)
 }
 
 fn work(queue: &Receiver<Queued>, archive: &Arc<dyn Archive>, store: &Store, inbox: &Inbox) {
