@@ -143,6 +143,12 @@ impl Leader {
         }
     }
 
+    /// Ends the window in which the range's load is measured, if that is due.
+    pub fn roll_traffic(&mut self, now: Uptime) {
+        let (traffic, phase) = (&mut self.traffic, &self.phase);
+        traffic.roll(now, |key| matches!(phase, Phase::Serving(_, it) if it.is_contended(key)));
+    }
+
     pub fn check_congestion(&mut self, LeaderContext { group, state, .. }: &mut LeaderContext) {
         self.congested = group.last_index() - state.applied.index > MAX_UNCOMMITTED
             || state.locks.bytes() > MAX_LOCK_BYTES;

@@ -110,6 +110,10 @@ impl Rows {
         });
     }
 
+    pub fn is_contended(&self, key: &Key) -> bool {
+        self.contended.contains(key)
+    }
+
     pub fn cached(&self) -> usize {
         self.cache.len()
     }

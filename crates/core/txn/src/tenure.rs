@@ -286,6 +286,11 @@ impl Tenure {
         (self.rows.floor(), self.rows.high())
     }
 
+    /// Whether a write has lately had to wait for the row.
+    pub fn is_contended(&self, key: &Key) -> bool {
+        self.rows.is_contended(key)
+    }
+
     /// How many rows are in memory.
     pub fn cached_rows(&self) -> usize {
         self.rows.cached()

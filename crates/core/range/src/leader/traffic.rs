@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use rand::{RngExt, rngs::SmallRng};
-use tally_types::{DataRequest, Key, Load, Span, Uptime};
+use tally_types::{DataRequest, Key, Load, Span, Transaction, Uptime};
 
 const MIN_WINDOW: Duration = Duration::from_secs(1);
 const MAX_SAMPLES: usize = 256;
@@ -21,13 +21,16 @@ pub(crate) struct Traffic {
     stride: u64,
     next_sample: u64,
     samples: Vec<Key>,
+    /// The sampled payers whose transactions' ids lie right beside them.
+    payers: Vec<Key>,
     /// The load in the last whole window.
     pub load: Option<Load>,
 }
 
 impl Traffic {
     pub fn new(now: Uptime) -> Self {
-        Self { since: now, units: 0, stride: 1, next_sample: 0, samples: Vec::new(), load: None }
+        let (samples, payers) = Default::default();
+        Self { since: now, units: 0, stride: 1, next_sample: 0, samples, payers, load: None }
     }
 
     pub fn note(&mut self, request: &DataRequest, span: &Span, rng: &mut SmallRng) {
@@ -38,12 +41,15 @@ impl Traffic {
             DataRequest::Scan { span, .. } => self.note_write(&span.start.key, rng),
             DataRequest::Write(op) => self.note_write(&op.key, rng),
             DataRequest::Commit(transaction) => {
-                let before = self.units;
+                let (before, next_sample) = (self.units, self.next_sample);
                 let local = transaction.ops.iter().filter(|op| span.contains_key(&op.key));
                 local.for_each(|op| self.note_write(&op.key, rng));
                 // Coordinating is work too, even if all the rows are elsewhere.
                 if self.units == before {
                     self.note_write(&transaction.id, rng);
+                }
+                if self.next_sample != next_sample {
+                    self.note_payer(transaction);
                 }
             }
             DataRequest::Find(_) => {}
@@ -52,6 +58,13 @@ impl Traffic {
 
     pub fn note_write(&mut self, key: &Key, rng: &mut SmallRng) {
         self.count(key, WRITE_COST, rng);
+    }
+
+    fn note_payer(&mut self, Transaction { id, ops, .. }: &Transaction) {
+        let payer = ops.first().map(|op| &op.key).filter(|payer| id.starts_with(stem(payer)));
+        if self.payers.len() < MAX_SAMPLES {
+            self.payers.extend(payer.cloned());
+        }
     }
 
     fn count(&mut self, key: &Key, units: u64, rng: &mut SmallRng) {
@@ -69,11 +82,19 @@ impl Traffic {
     }
 
     /// Ends the window if it is long enough.
-    pub fn roll(&mut self, now: Uptime) {
+    ///
+    /// A contended payer is reported by the prefix that it shares with its ids, so that no split
+    /// comes between them. Its debits would otherwise have a remote coordinator, and each would be
+    /// turned away once before it could wait.
+    pub fn roll(&mut self, now: Uptime, is_contended: impl Fn(&Key) -> bool) {
         if now - self.since < MIN_WINDOW {
             return;
         }
-        let Self { since, units, mut samples, .. } = std::mem::replace(self, Self::new(now));
+        let Self { since, units, mut samples, payers, .. } =
+            std::mem::replace(self, Self::new(now));
+        for key in samples.iter_mut().filter(|key| is_contended(key) && payers.contains(key)) {
+            *key = Key::new(stem(key));
+        }
         samples.sort_unstable();
         let longest_run = samples.chunk_by(Key::eq).max_by_key(|run| run.len());
         self.load = Some(Load {
@@ -85,9 +106,15 @@ impl Traffic {
     }
 }
 
+/// A key without its last byte.
+fn stem(key: &[u8]) -> &[u8] {
+    key.split_last().map_or(key, |(_, stem)| stem)
+}
+
 #[cfg(test)]
 mod tests {
     use rand::SeedableRng;
+    use tally_types::{Action, Expect, Op, Value};
 
     use super::*;
 
@@ -105,8 +132,25 @@ mod tests {
         let requests = numbered().map(|key| if sampled.contains(&key) { key } else { hot.clone() });
 
         let mut traffic = watch(requests, 2);
-        traffic.roll(Uptime::ZERO + MIN_WINDOW);
+        traffic.roll(Uptime::ZERO + MIN_WINDOW, |_| false);
         let (hottest, share) = traffic.load.unwrap().hottest.unwrap();
         assert!(hottest == hot && share > 0.9, "{hottest:?} has {share}");
+    }
+
+    #[test]
+    fn only_a_contended_payer_is_reported_together_with_its_ids() {
+        let hottest = |id: &[u8], is_contended| {
+            let op =
+                Op { key: Key::new(&[1, 7, 1]), expect: Expect::Anything, action: Action::Add(-1) };
+            let (id, memo, ops) = (Key::new(id), Value::default(), vec![op]);
+            let commit = DataRequest::Commit(Transaction { id, memo, ops, scanned: None }.into());
+            let (mut traffic, mut rng) = (Traffic::new(Uptime::ZERO), SmallRng::seed_from_u64(1));
+            traffic.note(&commit, &Span::of_prefix(1), &mut rng);
+            traffic.roll(Uptime::ZERO + MIN_WINDOW, |_| is_contended);
+            traffic.load.unwrap().hottest.unwrap().0
+        };
+        assert_eq!(hottest(&[1, 7, 0, 9], true), Key::new(&[1, 7]));
+        assert_eq!(hottest(&[1, 7, 0, 9], false), Key::new(&[1, 7, 1]));
+        assert_eq!(hottest(&[1, 8, 0, 9], true), Key::new(&[1, 7, 1]));
     }
 }

@@ -21,7 +21,7 @@ impl Replica {
             tenure.sweep(&mut guard)
         });
         if let Some(leader) = &mut self.leader {
-            leader.traffic.roll(host.uptime);
+            leader.roll_traffic(host.uptime);
             if leader.proposed_safe.is_none() {
                 leader.proposed_safe = safe.map(|(index, time)| SafePoint { index, time });
             }
