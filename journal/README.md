@@ -12,7 +12,7 @@ that some entries mention was a sketch from before the code, and is not in the r
 - [commit-wait.md](commit-wait.md): commit wait for all replies in one place, with no locks held
 - [hot-accounts.md](hot-accounts.md): escrow, so that writes to one account run side by side
 - [convoys.md](convoys.md): who waits and who aborts when money is scarce
-- [scarce-money.md](scarce-money.md): gaps between credits, and retries that keep their age
+- [scarce-money.md](scarce-money.md): gaps between credits, retries that keep their age, and commits that a row hears of early
 - [holds.md](holds.md): reservations that expire with nothing running
 - [composed-payments.md](composed-payments.md): references, reversals, several captures, and one outcome for many ids
 - [general-transactions.md](general-transactions.md): checking reads at commit, phantoms, and collecting old versions

@@ -65,10 +65,31 @@ These were reasoned about, and not built.
 - That one queue would end the doubt. It made it no better. The refusals were prompt, but came after the router had given up on their copies.
 - That the last answer to any write tells how long writes take. An operator's move of a replica is a write too, and takes seconds.
 
+## When every disk is slow
+
+The flood over 4,000 accounts with syncs of 200 ms still left up to 11% in doubt. I meant to have each range finish its commits before it closes for a change. The nodes'
+logs showed that the changes themselves were needless. Disks turn slow a moment apart, so the first node to notice called itself unfit, and gave its leases to nodes that were about to do
+the same. Nearly every range changed hands, and placement then split the busy ones, though no node could have taken a half.
+
+A node whose peers' disks are as slow as its own now keeps its leases, and only takes no more. Placement makes no split for load while no node is fit.
+With `benchmarks/flood.py 96 4000 200`, on 8-core machines:
+
+| | Runs | Committed, thousands | `outcome_unknown` |
+|---|---|---|---|
+| Before | 3 | 167, 201, 238 | 0.08%, 11%, 0.03% |
+| After | 9 | 263 to 285 | None |
+
+## Relays and streams
+
+A relayed commit now takes its permit at the leaseholder's bulkhead. It skips the lanes, having been through the relay's. Its router takes `crowded_account` as final, since a second
+copy would go ahead of those that wait.
+
+One token could take all 128 streams. A fixed share would be too small for a cluster with one application, so a token gets another stream while it has fewer than three for each
+that is free (Choudhury and Hahne's dynamic threshold, 1998). That is 96 for the first greedy token, and 24 for the second. A node without tokens cannot tell clients apart.
+
 ## What is left
 
-- **Splits and lease transfers on very slow disks.** With syncs of 200 ms, nodes declare themselves unfit and placement goes on splitting. Each
-  change interrupts the range's commits, and can outlast their deadline. The simulator shows it once syncs take up to 460 ms, though not at 420.
-  Holding late writes back took its doubts from 57,000 to 33,000 over four such runs. A range should finish its commits before it closes for a change.
+- **A split or a lease transfer that does happen on very slow disks,** by an operator's order or for size, still interrupts the range's commits, and can outlast their deadline.
+  A range could finish its commits before it closes.
 - **A lasting overload now waits for longer before it is refused:** a second, where a Rust client's calls used to be refused after 300 ms.
-- **Reads have no bulkhead,** and relayed calls still bypass the queue.
+- **Reads have no bulkhead.**

@@ -52,8 +52,17 @@ No request failed in any, and the nodes named each shape.
 | A bridge | 44 | 39 | 33 | 29 |
 | A chain | **101** | **61** | **126** | **112** |
 
-The target is 50 ms, and the chain missed it every time. A frame there takes up to four hops, each through a node's thread. Passing frames on from the
-threads that read them might close the gap; I did not try it.
+The target is 50 ms, and the chain missed it every time. I blamed the four hops that a frame takes there, each through a node's thread, and thought of passing frames on
+from the threads that read them. But a chain that had stood for a while had a p99 of about 35 ms, with spikes. The ends of the chain can lose their leases at the cut, and placement
+was free to give them back, each time stopping a range for several trips along the chain. Placement now moves nothing for balance to or from a node that reports a broken link.
+
+| On 8-core machines, commit p99 in ms | Two zones | One direction | A bridge | A chain |
+|---|---|---|---|---|
+| Before, 25,000 a second | 22, 20, 19, 18 | 18, 36, 17, 28 | 31, 21, 27, 19 | **101, 71, 84, 76** |
+| After | 15, 18, 18 | 15, 34, 31 | 19, 38, 19 | 18, 35, 19 |
+| After, 35,000 a second | 24, 22, 19 | 23, 46, 18 | **64, 93,** 25 | 23, 22, 20 |
+
+The price is that both ends of a link that stays broken are left out of balancing. I did not find the cause of the two slow bridges.
 
 ## What it took besides
 
