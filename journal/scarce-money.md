@@ -133,7 +133,7 @@ turned `hovering` into `--apart`. A range now reports a contended payer by the p
 Three runs also had one stall of 300 to 400 ms, about as long as an intent waits before it asks for its decision. I take it that a decision was lost as a
 lease moved, but did not trace one. A closed row now asks after 40 ms.
 
-[drills.md](../docs/measurements/drills.md#scarce-money) has the figures on real nodes.
+[drills.md](../docs/measurements/drills.md) has the figures on real nodes.
 
 ## What is left
 
