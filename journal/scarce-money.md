@@ -130,10 +130,10 @@ On five machines `hovering` still had a p99 of 50 to 57 ms, and `ping-pong` of 8
 debits came from another range. Placement cuts just before a hot key, and a payer's records lie just before its row. So within seconds a real cluster
 turned `hovering` into `--apart`. A range now reports a contended payer by the prefix that it shares with its records, and the cut falls before both.
 
-Three runs also had one stall of 300 to 400 ms, about as long as an intent waits before it asks for its decision. I take it that a decision was lost as a
-lease moved, but did not trace one. A closed row now asks after 40 ms.
+Three runs also had one stall of 300 to 400 ms, about as long as an intent waits before it asks for its decision. I guessed that a decision was lost as a
+lease moved, and had a closed row ask after 40 ms. Such stalls went on, so that was not kept, and their cause is unknown.
 
-[drills.md](../docs/measurements/drills.md) has the figures on real nodes.
+[drills.md](../docs/measurements/drills.md#scarce-money) has the figures on real nodes.
 
 ## What is left
 
