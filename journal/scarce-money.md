@@ -129,6 +129,7 @@ On five machines `hovering` still had a p99 of 50 to 57 ms, and `ping-pong` of 8
 4 ms longer did not cure either, and took the hostile mix from 104 to 142 ms. A log of every drain then showed that `hovering` had no gaps at all, since its
 debits came from another range. Placement cuts just before a hot key, and a payer's records lie just before its row. So within seconds a real cluster
 turned `hovering` into `--apart`. A range now reports a contended payer by the prefix that it shares with its records, and the cut falls before both.
+`ping-pong` then had a p99 of 63 and 59 ms. Two runs of `hovering`, on machines that had become slower, showed no gain.
 
 Three runs also had one stall of 300 to 400 ms, about as long as an intent waits before it asks for its decision. I guessed that a decision was lost as a
 lease moved, and had a closed row ask after 40 ms. Such stalls went on, so that was not kept, and their cause is unknown.
