@@ -8,6 +8,8 @@ less in the one pair of runs on a real lab.
 
 **Prior art.** Group prefetching (Chen et al., "Improving Hash Join Performance through Prefetching", 2004).
 
+Later, inputs came to be [run in batches](tenure-threads.md), one for each tenure. That replaced carrying out effects at once, and prefetches the filter of records.
+
 ## The problem
 
 The node's thread needed 25 µs for a transfer and its 4.67 reads, which caps five nodes near 190,000 a second. Its profile was flat.

@@ -2,7 +2,7 @@
 
 **Decision.** Keep one state-machine thread for each node, and make it cheaper: fewer cache misses, ranges that write to the engine in turn, and historical reads on other threads.
 
-**Status.** In use. A second thread has not been tried.
+**Status.** The savings are in use, but one thread was not enough: see [tenure-threads.md](tenure-threads.md).
 
 **Prior art.** Single-threaded execution, as in H-Store (Stonebraker et al., "The End of an Architectural Era", 2007) and TigerBeetle.
 

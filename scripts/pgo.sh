@@ -29,7 +29,10 @@ build() {
 build "-Cprofile-generate=$profiles/unused -Cllvm-args=-runtime-counter-relocation" "$@"
 # A node never returns from main, so its counters must be in the file all along, which is what %c
 # does. That mode cannot profile values, hence -disable-vp.
-LLVM_PROFILE_FILE=$profiles/%c%p.profraw ACCOUNTS=200000 DURATION=10 SEED=1 \
-    benchmarks/run.sh standard:20000 standard:40000 hostile:5000
+train() {
+    LLVM_PROFILE_FILE=$profiles/%c%p.profraw ACCOUNTS=200000 DURATION=8 SEED=1 benchmarks/run.sh "$@"
+}
+train standard:20000 standard:80000 hostile:5000
+VIA=http train standard:5000
 "llvm-profdata-$(llvm_version)" merge --output "$profiles/merged.profdata" "$profiles"/*.profraw
 build "-Cprofile-use=$profiles/merged.profdata" "$@"

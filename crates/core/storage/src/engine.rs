@@ -152,8 +152,8 @@ pub enum Answer {
     ArchiveFailed(ArchiveFault),
 }
 
-/// Spares most commits a [`Query::Record`]. It waits for neither a disk nor a lock, so the node's
-/// own thread can ask.
+/// Spares most commits a [`Query::Record`]. It waits for neither a disk nor a lock, so a tenure
+/// can ask in the middle of its work.
 pub trait RecordFilter: Send + Sync {
     /// True only if the batches written so far have no record at `key`. False says nothing.
     fn is_absent(&self, key: &Key) -> bool;

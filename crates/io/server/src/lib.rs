@@ -22,8 +22,9 @@
 //!
 //! # Threads
 //!
-//! One thread runs the node (`driver`), and after recovery waits only for its `inbox`. Other
-//! threads write the log, with group commit, and read and write the engine (`driver/workers.rs`).
+//! One thread runs the node (`driver`), and after recovery waits only for its `inbox`, and for the
+//! threads that share its tenures' work under load (`driver/tenure_threads.rs`). Other threads write
+//! the log, with group commit, and read and write the engine (`driver/workers.rs`).
 //! Frames are encoded and decoded on one tokio runtime and clients are served on another, so that
 //! no load of calls delays an election or a lease renewal.
 //!

@@ -1,9 +1,9 @@
 //! The way of a call through the node, and of its reply out again.
 //!
 //! [`Node::serve`] admits a call, and `dispatch` finds the replica that answers it. The replica
-//! works on the call within a *tenure*, one unbroken spell of holding the range's lease, and asks
-//! for what it needs as [`Effect`]s. Its reply goes through [`Node::reply`] into commit wait, and
-//! from there to the outbox.
+//! queues the call at its *tenure*, one unbroken spell of holding the range's lease. Later in the
+//! turn [`Node::run_batches`] runs those queues, and each tenure asks for what it needs as
+//! [`Effect`]s. Its reply goes through [`Node::reply`] into commit wait, and from there to the outbox.
 
 use std::{collections::BTreeMap, mem, sync::Arc, time::Duration};
 

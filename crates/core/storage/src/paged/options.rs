@@ -16,7 +16,7 @@ pub struct Options {
     /// Memory for filters and page indexes.
     pub resident_bytes: usize,
     /// The most filters that the [`RecordFilter`](crate::RecordFilter) probes for one id. Each is a
-    /// cache miss on the node's thread.
+    /// cache miss that commits wait for.
     pub quick_filters: usize,
     /// A page ends once it is this large. A point read decodes half a page on average.
     pub page_bytes: usize,
