@@ -55,7 +55,7 @@ const SAMPLES_PER_JUDGEMENT: u32 = 32;
 /// The node's thread is short of time once it works this long between two reviews.
 const LOADED_WORK: Duration = HEARTBEAT_INTERVAL.checked_div(3).unwrap();
 /// The load is heavy from when the node takes this many commits and prepares between two reviews, on
-/// average, until it takes a quarter fewer. That is 64,000 a second.
+/// average, until it takes an eighth fewer. That is 64,000 a second.
 const HEAVY_WRITES: usize = 6400;
 /// The average is over about this many reviews, so that a short burst does not count.
 const REVIEWS_AVERAGED: usize = 8;
@@ -99,6 +99,12 @@ impl Cadence {
         self.writes += 1;
     }
 
+    /// Notes that commits wait at some account's bulkhead. The delay of each commit then limits that
+    /// account's rate, so the node stops trading delay for CPU.
+    pub fn note_crowding(&mut self) {
+        (self.is_heavy, self.average_writes) = (false, 0);
+    }
+
     /// Notes how long a commit took from its arrival until it was durable.
     pub fn note_commit(&mut self, took: Duration) {
         let in_slots = if self.uses_slots() { took } else { took + COST_OF_SLOTS };
@@ -123,7 +129,7 @@ impl Cadence {
         let writes = mem::take(&mut self.writes);
         self.average_writes =
             (self.average_writes * (REVIEWS_AVERAGED - 1) + writes) / REVIEWS_AVERAGED;
-        let enough = if self.is_heavy { HEAVY_WRITES * 3 / 4 } else { HEAVY_WRITES };
+        let enough = if self.is_heavy { HEAVY_WRITES * 7 / 8 } else { HEAVY_WRITES };
         self.is_heavy = self.is_busy && self.average_writes >= enough;
     }
 
@@ -238,8 +244,19 @@ mod tests {
         };
         assert!(!is_in_slots_after(2, 3 * HEAVY_WRITES));
         assert!(is_in_slots_after(30, HEAVY_WRITES * 5 / 4));
-        assert!(is_in_slots_after(30, HEAVY_WRITES * 7 / 8));
+        assert!(is_in_slots_after(30, HEAVY_WRITES * 15 / 16));
         assert!(!is_in_slots_after(30, HEAVY_WRITES / 2));
+    }
+
+    #[test]
+    fn a_crowded_account_ends_the_slots_of_a_heavy_load() {
+        let mut cadence = busy(us(0), 0, us(4000));
+        (0..HEAVY_WRITES * REVIEWS_AVERAGED).for_each(|_| cadence.note_write());
+        cadence.note_entries(BUSY_ENTRIES);
+        cadence.review();
+        assert!(cadence.next_turn() > cadence.now);
+        cadence.note_crowding();
+        assert_eq!(cadence.next_turn(), cadence.now);
     }
 
     #[test]

@@ -169,6 +169,11 @@ impl AdmissionQueue {
         self.bulkheads.waiting() + self.lanes.iter().map(Lane::weight).sum::<usize>()
     }
 
+    /// Whether commits wait at some account's bulkhead.
+    pub fn is_crowded(&self) -> bool {
+        self.bulkheads.waiting() > 0
+    }
+
     fn can_serve(&self, class: Class) -> bool {
         !self.lanes[class as usize].is_empty() && !self.backpressure.holds_back(class)
     }

@@ -141,6 +141,9 @@ impl Node {
         } else {
             self.admission.busy_since = None;
         }
+        if self.admission.queue.is_crowded() {
+            self.cadence.note_crowding();
+        }
         let participants = self.router.under_way(now) > self.config.limits.queued_prepares;
         self.admission.queue.end_turn(Backpressure { engine: busy, participants });
     }
