@@ -1,5 +1,7 @@
 //! The rules that split ranges and merge them.
 
+use std::time::Duration;
+
 use tally_types::{Key, Position, Span};
 
 use super::{
@@ -24,6 +26,8 @@ const MIN_REFINE_FRACTION: f64 = 1.0 / 5.0;
 const MAX_MERGE_FRACTION: f64 = 1.0 / 8.0;
 /// A range with this part of the cluster's load is split without waiting to see if that lasts.
 const URGENT_FRACTION: f64 = 0.1;
+/// The directory hears of the two halves of a split within this time of each other.
+const SPLIT_NEWS_DELAY: Duration = Duration::from_secs(1);
 const MAX_SPLITS: usize = 64;
 const MAX_MERGES: usize = 16;
 
@@ -174,7 +178,10 @@ fn is_sequential(cluster: &Projection, index: RangeIndex) -> bool {
     let left = cluster.ranges[index.saturating_sub(1)].view;
     let rate = view.usage.latest;
     let has_cooled = left.status.load.is_none() || left.usage.latest < rate / 20.0;
-    view.age < cluster.policy.merge_after && left.usage.peak > rate / 8.0 && has_cooled
+    // A neighbour that was not the other half of the range's last split had some other load.
+    let are_halves =
+        view.age < cluster.policy.merge_after && left.age <= view.age + SPLIT_NEWS_DELAY;
+    are_halves && left.usage.peak > rate / 8.0 && has_cooled
 }
 
 fn is_inside(at: &Position, span: &Span) -> bool {

@@ -526,6 +526,24 @@ fn keys_written_in_order_are_not_chased_with_splits() {
 }
 
 #[test]
+fn a_hot_payers_records_split_though_a_bulk_load_has_just_passed_next_door() {
+    let mut toy = Toy::new(Policy::default(), 5, 5);
+    fill(&mut toy, 20, |_| (1..=5).map(NodeId).collect());
+    settle(&mut toy, "empty ranges");
+    toy.traffic.heats = vec![Heat(0..KEYS, 3_000_000.0)];
+    toy.run(seconds(2));
+    toy.traffic.heats.clear();
+    toy.run(seconds(5));
+
+    let records = MERCHANT - 1000..MERCHANT;
+    toy.traffic.heats =
+        vec![Heat(MERCHANT..MERCHANT + 1, 150_000.0), Heat(records.clone(), 100_000.0)];
+    toy.run(seconds(8));
+    let ranges = BTreeSet::from_iter(records.map(|key| toy.ranges.find(&at(key)).descriptor().id));
+    assert!(ranges.len() >= 4, "{ranges:?}");
+}
+
+#[test]
 fn fifty_nodes_lose_a_node_and_then_a_zone() {
     lose_a_node_and_then_a_zone(50);
 }
