@@ -6,6 +6,8 @@
 
 **Prior art.** Helland et al., "Group Commit Timers and High Volume Transaction Systems" (1987). Time slots on a common clock, as in time-division multiplexing.
 
+Later, a heavy load came to use slots even without slack. See [tenure-threads.md](tenure-threads.md).
+
 ## The problem
 
 Five nodes used 6 to 7 cores at 5,000 transfers a second, and 2 cores at 100. Each node's threads were woken about 17,000
@@ -73,7 +75,7 @@ A program that makes one read after another on a busy cluster gets at most one a
 
 ## Profile-guided optimisation
 
-`make build-pgo` is kept. At 70,000 a second, in three alternating pairs built without SQL, CPU for each transfer fell from 115, 114 and 114 µs to 110, 111 and 108. The nodes' own
+`make build-pgo` is kept, and has since been run from end to end, with SQL. At 70,000 a second, in three alternating pairs built without SQL, CPU for each transfer fell from 115, 114 and 114 µs to 110, 111 and 108. The nodes' own
 threads, which bound the rate, fell from 2.41, 2.43 and 2.37 cores to 2.27, 2.21 and 2.22.
 
 ## Two nodes in each zone

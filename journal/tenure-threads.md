@@ -68,7 +68,41 @@ heartbeats, the clock's quarantine, rejoining, splits and merges all take for gr
 Those runs shared any turn with 96 inputs. A node that is no longer full takes shorter turns, and spends what it gained on waking threads. So the threshold is now 192, and a
 node that takes over 64,000 commits and prepares a second works in [time slots](cadence.md) whether or not commit wait hides them.
 
-RESULTS
+## What it gave, and what it cost
+
+One run of 10 s each, in this order, on one machine. "Before" is the commit just before the batches. p50 and p99 are of commits, in ms.
+
+| | Before: p50, p99; reads' p99; CPU | After |
+|---|---|---|
+| Standard, 160,000 | 14, 58; 430; 93 µs | 14, 20; 31; 91 µs |
+| Standard, 200,000 | 15, 62; 863, with 3% refused; 75 | 19, 24; 40; 67 |
+| Transfers alone, 200,000 | 13, 55; 59 | 20, 28; 52 |
+| Standard, 100,000, during a compaction | 12, 20; 28; 139 | **17, 30**; 44; 145 |
+| Hostile, 37,500 | 13, 171; 173; 429 | 13, 88; 59; 396 |
+| Standard, 100 a second | 8.7, 9.3 | 8.7, 9.3 |
+| Standard, 200,000, after the hostile mix | | 20, 29; 44; 78 |
+| Standard, 300,000 | | 26, 41; 67; 57 |
+| A node killed at 75,000: the worst second's p99 | 446 | 428 |
+| One account debited, 150,000 | | **60, 1,021, and only 114,000 a second** |
+
+Nothing was refused after the change, except in the last row. That row had two causes:
+
+- **Slots make a bulkhead narrower.** One account may have 2,048 commits under way at a node, which at 19 ms is 110,000 a second. A node now leaves a heavy load's slots while any commit waits at a bulkhead.
+- **The payer's records were never split,** so one node coordinated everything. Placement took them for keys written in order, because their left neighbour had been busy and had cooled. That neighbour had only been
+  busy with opening the accounts. The rule now applies only to the two halves of one split.
+
+The row at 100,000 may have been a busy host, or nodes staying in slots, so they now leave slots at 56,000 writes a second and not 48,000. With those three changes, on another machine:
+
+| | p50, p99 | CPU |
+|---|---|---|
+| One account debited, 150,000, first load after the set-up | 48, 767; each second's p99 from the 7th on was 23 to 53 | 63 µs |
+| The same, again; at 200,000 | 20, 25; 20, 26 | 51; 61 |
+| One account credited, 150,000 | 13, 19 | 48 |
+| Standard, 100,000; 200,000; 100,000 again | 12, 17; 19, 25; 12, 17 | 114; 69; 100 |
+| Transfers alone, 200,000 | 19, 24 | 46 |
+| One read over HTTP, from `wrk`, at about 320,000 a second | | 50, 52, 49, 46 |
+
+Nothing was refused in those runs. No run here was longer than 45 s, and none had profile-guided optimisation.
 
 ## Why it is safe
 
@@ -89,7 +123,8 @@ It does not interleave two batches' steps, which could change only which free ti
 
 - **That cold caches made the tail of reads.** Nodes that had gained no lease had it too, and it went with the second thread, though caches are as cold as before.
 - **That many small savings would do.** Asking the filters about 16 ids at once took that work from 3.6% of the thread to 3.2%, in profiles on different machines.
-- **That the first seconds of a hot payer were a stall.** HOT
+- **That the first seconds of a hot payer were a stall.** A payer's records begin in one range, so one tenure coordinates all its transfers until placement has split them and moved the parts. That takes
+  some seconds, in which 150,000 a second is more than one tenure can do. More threads do not help one tenure, so that spike remains.
 
 ## Not tried
 
