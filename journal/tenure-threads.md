@@ -25,7 +25,7 @@ The profile was flat, and no line had over 3.4% of the thread. But it split well
 | Waking other threads | 3% |
 
 All figures here are from five nodes and the generator on a 32-core machine that ran nothing else, with 5 million accounts. Each table is from one machine, and a row is one run of
-10 to 45 s. Every answer of every run was checked.
+10 to 45 s. Every answer of the generator's runs was checked. The builds under "The options" kept frame pointers, for the profiler.
 
 ## The options
 
@@ -118,6 +118,11 @@ Nothing was refused in those runs. No run here was longer than 45 s, and none ha
 
 So any run on threads equals some serial order of the same steps. The simulator runs a turn's batches in a random order, and gives them back in another (`sim/src/executor.rs`).
 It does not interleave two batches' steps, which could change only which free timestamp each gets.
+
+1,500 seeds passed, and 70 of them held inputs for a suspended tenure. None queued a call that was then ahead of the clock, so a test of the tenure covers that.
+
+Any change to the order of a turn gives the simulator's fixed scenarios other runs, and two that are near their edge failed once on the way. `a_chain`, in `broken_links.rs`, is over its 50 ms for 2 of 24 seeds
+of the world, with these batches or without them. The planted `SafeTimePassesOpenCommits` was caught by 3 of its 200 seeds with them, and by 5 without. Neither has been put right.
 
 ## Wrong guesses
 
