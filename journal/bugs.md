@@ -456,6 +456,8 @@ None lost money or changed an outcome.
   encoding, which cannot drift: `large_atomic_batches_are_restored`.
 - **An atomic batch could be answered as half committed,** if a restore had kept only the earlier records of its decline and another of its transfers had since been
   paid alone. Each record must now be the batch's own: `a_batch_whose_decline_was_restored_in_part_is_a_conflict`.
+- **A statement could make the engine decode a million writes,** since it read up to 1,001 versions and only the node's own thread cut them to a page. The engine
+  now ends the page: `a_history_of_large_versions_ends_once_it_fills_a_page`. History in the archive is still read by count, and cut afterwards.
 - **A false alarm:** the simulator held an ordered batch to real-time order if it was sent again after clocks had stopped lying, though it only repeated timestamps
   that a lying clock had given. That was 2 of 2,962 runs with 60% composed payments. Only the transfers that were under way during the lies are now left out.
 - **Retries of archived ids could stop all transfers.** While they waited for a slow store they counted as the engine's queries, so admission control took the

@@ -60,7 +60,7 @@ pub enum Query {
     /// A row as of `at`. Answered with `Head`.
     HeadAt { key: Key, at: Timestamp },
     /// Up to `limit` of a row's versions, newest first, from `at` down to but not including
-    /// `above`. Answered with `History`.
+    /// `above`, or fewer if they [fill a page](crate::summary::filling_page). Answered with `History`.
     History { key: Key, at: Timestamp, above: Timestamp, limit: u32 },
     /// Goes over the rows for which `span.contains_at(key, at)`, as they were at `at`. That can
     /// include the row whose history the span starts in. Answered with `Scanned`.

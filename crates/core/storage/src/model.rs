@@ -87,7 +87,9 @@ impl Engine for ModelEngine {
             Query::HeadAt { key, at } => Answer::Head(data.head_at(key, *at)),
             Query::History { key, at, above, limit } => {
                 let versions = data.history(key, *at).take_while(|v| v.head.written > *above);
-                Answer::History(versions.take(*limit as usize).cloned().collect())
+                Answer::History(summary::first_page(
+                    versions.take(*limit as usize).cloned().collect(),
+                ))
             }
             Query::Scan { span, at, kind } => data.scan(span, *at, *kind),
             Query::Garbage { span, horizon, max_bytes } => data.garbage(span, *horizon, *max_bytes),

@@ -9,8 +9,24 @@ use tally_types::{
 };
 use xxhash_rust::xxh3::xxh3_64;
 
-/// A list of rows is full once their values take this much.
-const PAGE_BYTES: usize = 1 << 20;
+/// A list of rows or versions is full once their values take this much.
+pub(crate) const PAGE_BYTES: usize = 1 << 20;
+
+/// How many of the versions fill a page, if they do.
+pub fn filling_page(versions: &[Version]) -> Option<usize> {
+    let mut bytes = 0;
+    let last = versions.iter().position(|version| {
+        bytes += version.bytes();
+        bytes >= PAGE_BYTES
+    });
+    last.map(|last| last + 1)
+}
+
+/// The first page of the versions.
+pub(crate) fn first_page(mut versions: Vec<Version>) -> Vec<Version> {
+    versions.truncate(filling_page(&versions).unwrap_or(usize::MAX));
+    versions
+}
 
 /// Gathers the rows that a scan passes.
 #[derive(Debug)]

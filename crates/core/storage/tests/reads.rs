@@ -185,3 +185,23 @@ fn a_rows_newest_version_is_found_behind_older_ones_that_arrived_later() {
         }
     }
 }
+
+/// A version can list a thousand writes, so a count alone does not bound a read of history.
+#[test]
+fn a_history_of_large_versions_ends_once_it_fills_a_page() {
+    let key = Key::new(&[1, 7]);
+    let version = |at| {
+        let head = Head { written: Timestamp(at), row: Some(Row::new(Value::default(), 0, 0)) };
+        let tied = vec![(1, Some(Key::new(&[b'x'; 138]))); 999];
+        Version { tied, ..Version::new(head, 1, None) }
+    };
+    let changes = (1..=40).map(|at| Change::Version(key.clone(), version(at)));
+    let write = [Write::Changes(Changes::encode(changes))];
+    let query = Query::History { key, at: Timestamp(30), above: Timestamp::ZERO, limit: 1000 };
+    for engine in [&MemoryEngine::default() as &dyn Engine, &ModelEngine::default()] {
+        engine.write(&write).unwrap();
+        let Answer::History(found) = engine.query(&query).unwrap() else { panic!() };
+        assert_eq!(summary::filling_page(&found), Some(found.len()));
+        assert!(found.iter().cloned().eq((1..=30).rev().take(found.len()).map(version)));
+    }
+}

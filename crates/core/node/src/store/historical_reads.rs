@@ -13,10 +13,10 @@
 //! still has the same bounds.
 
 use tally_range::Host;
-use tally_storage::{Answer, Query};
+use tally_storage::{Answer, Query, summary::filling_page};
 use tally_txn::{Caller, HistoricalRead, HistoricalRow, HistoricalScan};
 use tally_types::{
-    COLLECTED_PREFIX, Position, Rejection, Response, ScanKind, Scanned, Span, Timestamp, Version,
+    COLLECTED_PREFIX, Position, Rejection, Response, ScanKind, Scanned, Span, Timestamp,
     is_collected,
     testhooks::{Bug, planted, reached},
 };
@@ -25,8 +25,6 @@ use crate::replicas::table::{Hosted, Shape};
 
 /// The most versions or rows in one reply.
 const MAX_PAGE_ITEMS: u32 = 10_000;
-/// A page of versions ends early, once their rows take this much.
-const MAX_PAGE_BYTES: usize = 1 << 20;
 
 /// A read that the engine is working on.
 #[derive(Debug)]
@@ -120,9 +118,8 @@ impl PlannedRead {
                 let changed = head.changed_by(at);
                 (Response::Row { at, head }, changed)
             }
-            (Answer::History(mut versions), Some(limit)) => {
-                let limit = fitting(&versions).unwrap_or(limit as usize);
-                versions.truncate(limit);
+            (Answer::History(versions), Some(limit)) => {
+                let limit = filling_page(&versions).unwrap_or(limit as usize);
                 let last = versions.get(limit - 1).map(|last| last.head.written.previous());
                 let next = last.or(beyond.map(|end| end.at));
                 let newest = versions.first().map(|first| first.head.written).unwrap_or_default();
@@ -135,14 +132,4 @@ impl PlannedRead {
             _ => return Err(Rejection::Unavailable),
         })
     }
-}
-
-/// How many of the versions fill a page, if they do.
-fn fitting(versions: &[Version]) -> Option<usize> {
-    let mut bytes = 0;
-    let last = versions.iter().position(|version| {
-        bytes += version.bytes();
-        bytes >= MAX_PAGE_BYTES
-    });
-    last.map(|last| last + 1)
 }

@@ -14,7 +14,10 @@ use super::{
     run::Run,
     table::Access,
 };
-use crate::{Archive, Change, Result};
+use crate::{
+    Archive, Change, Result,
+    summary::{PAGE_BYTES, first_page},
+};
 
 /// All data as of the end of some write. Nothing that it can see ever changes.
 #[derive(Clone)]
@@ -175,14 +178,27 @@ impl View {
         above: Timestamp,
         limit: usize,
     ) -> Result<Vec<Version>> {
-        let (hash, mut found) = (self.options.hash(key), Vec::new());
+        let (hash, mut found, mut bytes) = (self.options.hash(key), Vec::new(), 0);
         let span = Span { end: Position { key: key.clone(), at: above }, ..row_from(key, at) };
         for (partition, part) in self.layout.within(&span) {
             let (runs, first) = (self.history_runs(partition, Some(hash)), found.len());
-            versions_in(&runs, &part, hash, above, limit, &mut found)?;
-            self.add_archived_versions((partition, &part), (first, limit), &mut found)?;
+            let (evicted, mut is_full) = (partition.catalog.progress.evicted_through, false);
+            visit_versions(&runs, &part, hash, above, |version| {
+                bytes += version.bytes();
+                // Below the evicted moment, the archive may have versions that come in between.
+                is_full = bytes >= PAGE_BYTES && version.head.written > evicted;
+                found.push(version);
+                !is_full && found.len() < limit
+            })?;
+            if !is_full {
+                self.add_archived_versions((partition, &part), (first, limit), &mut found)?;
+            }
+            if is_full || found.len() >= limit {
+                break;
+            }
         }
-        Ok(found)
+        found.truncate(limit);
+        Ok(first_page(found))
     }
 }
 
@@ -207,7 +223,7 @@ pub fn record_in(run: &Run, key: &Key) -> Result<Option<Record>> {
 }
 
 /// Adds the versions in `span`, which lies within one row and has none below `from`, until there
-/// are `limit`. A run is read only once the search has come down to its span of time.
+/// are `limit`.
 pub fn versions_in(
     runs: &[Arc<Run>],
     span: &Span,
@@ -216,11 +232,29 @@ pub fn versions_in(
     limit: usize,
     found: &mut Vec<Version>,
 ) -> Result<()> {
+    if found.len() >= limit {
+        return Ok(());
+    }
+    visit_versions(runs, span, hash, from, |version| {
+        found.push(version);
+        found.len() < limit
+    })
+}
+
+/// Gives those versions to `visit`, newest first, for as long as it wants more. A run is read only
+/// once the search has come down to its span of time.
+fn visit_versions(
+    runs: &[Arc<Run>],
+    span: &Span,
+    hash: u64,
+    from: Timestamp,
+    mut visit: impl FnMut(Version) -> bool,
+) -> Result<()> {
     let wanted = Wanted { from, access: Access::Point, ..Wanted::versions_through(span.start.at) };
     let mut unread: Vec<_> = runs.iter().enumerate().filter(|it| wanted.may_be_in(it.1)).collect();
     unread.sort_unstable_by_key(|(age, run)| (run.summary.newest, Reverse(*age)));
     let mut merge = Merge::default();
-    while found.len() < limit {
+    loop {
         while let Some((age, run)) = unread
             .pop_if(|(_, run)| merge.peek().is_none_or(|first| first.time() <= run.summary.newest))
         {
@@ -229,12 +263,12 @@ pub fn versions_in(
             }
         }
         let Some((key, entry)) = merge.decode() else { break };
-        if let Change::Version(_, version) = entry.to_change(key) {
-            found.push(version);
+        if let Change::Version(_, version) = entry.to_change(key)
+            && !visit(version)
+        {
+            break;
         }
-        if found.len() < limit {
-            merge.advance()?;
-        }
+        merge.advance()?;
     }
     Ok(())
 }
