@@ -469,3 +469,8 @@ None lost money or changed an outcome.
   committed in between. The payer's row now checks that the amount is still the rest, and otherwise answers with a conflict, which leaves no record. Test
   `a_capture_of_the_rest_takes_what_a_rival_leaves`. I first thought of a condition on the row that counts the captures, but a check does not keep that row's other intents out.
 - **A named capture that was declined was "not found" for good,** though its id was used up. Test `a_named_capture_that_was_declined_is_found_with_its_reason`.
+
+## Found by a sweep, in the change feed
+
+- **A consumer with little memory read ahead until it had a whole page,** far beyond that memory, and so went minutes without an answer when it had a hundred ranges to scan for each
+  small window. A page now ends once the memory is full. Seed 13856 of 21e73ea; test `a_consumer_with_little_memory_gets_a_page_once_that_is_full`.

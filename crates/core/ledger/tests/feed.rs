@@ -119,3 +119,15 @@ fn empty_windows_grow_and_those_that_are_given_up_shrink() {
     let lengths = [length(), length(), length()];
     assert_eq!(lengths, [1, 4, 16].map(|part| lengths[0] / part));
 }
+
+#[test]
+fn a_consumer_with_little_memory_gets_a_page_once_that_is_full() {
+    let stored: Vec<_> = (1..2000).map(|number| commit(number, number as u64, "")).collect();
+    let (mut cursor, max_bytes) = (Cursor::new(Timestamp::ZERO), 40 * stored[0].bytes());
+    for _ in 0..4 {
+        if !cursor.has_page(MAX_CHANGES, max_bytes) {
+            scan(&mut cursor, &stored, Timestamp(2000), max_bytes);
+        }
+    }
+    assert!(cursor.has_page(MAX_CHANGES, max_bytes) && cursor.bytes() < 2 * max_bytes);
+}

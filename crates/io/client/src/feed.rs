@@ -103,8 +103,10 @@ impl<C: Runtime> Feed<C> {
             return Err(Invalid::new("limit", format!("must be 1 to {MAX_CHANGES}")).into());
         }
         self.start().await?;
-        let is_enough =
-            |cursor: &Cursor| cursor.has_page(limit) || (!wait.is_zero() && cursor.has_changes());
+        let max_bytes = self.budget.bytes;
+        let is_enough = |cursor: &Cursor| {
+            cursor.has_page(limit, max_bytes) || (!wait.is_zero() && cursor.has_changes())
+        };
         let (mut called, mut paused) = (None, Duration::ZERO);
         while !is_enough(self.cursor()) {
             let (clock, resolved) = (self.client.clock().await?, self.cursor().resolved());

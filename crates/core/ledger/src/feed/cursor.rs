@@ -11,6 +11,8 @@ use crate::Error;
 pub const MAX_CHANGES: u32 = 10_000;
 /// A page ends once its changes take this much. gRPC libraries accept twice as much by default.
 const MAX_PAGE_BYTES: usize = 2 << 20;
+/// A page that ends early for want of memory still has this many changes.
+const MIN_EARLY_PAGE: usize = 16;
 /// The length of the first window.
 const FIRST_STRIDE: Duration = Duration::from_millis(500);
 /// A window is at most this many times as long as the one before.
@@ -76,9 +78,12 @@ impl Cursor {
         !self.ahead.is_empty()
     }
 
-    /// Whether enough has been read ahead for a page of `limit` changes.
-    pub fn has_page(&self, limit: u32) -> bool {
-        self.ahead.len() >= limit as usize || self.ahead_bytes >= MAX_PAGE_BYTES
+    /// Whether enough has been read ahead for a page of `limit` changes, or as much as a consumer
+    /// with `max_bytes` of memory should read ahead.
+    pub fn has_page(&self, limit: u32, max_bytes: usize) -> bool {
+        let (changes, bytes) = (self.ahead.len(), self.ahead_bytes);
+        let is_out_of_memory = bytes >= max_bytes && changes >= MIN_EARLY_PAGE;
+        changes >= limit as usize || bytes >= MAX_PAGE_BYTES || is_out_of_memory
     }
 
     /// The next window to scan, which may take `max_bytes`. It ends at `until` or before, and is
