@@ -24,6 +24,7 @@ type Change struct {
 	Reverses      *TransferKey
 	EffectiveAt   time.Time
 	Hold          string
+	Final         bool // Whether this capture ended its hold, and gave back what was left of it.
 	ExpiresAt     time.Time
 	Currency      string
 	AllowNegative bool
@@ -105,6 +106,7 @@ func fromChange(change *pb.Change) Change {
 		Reverses:      fromKey(change.Reverses),
 		EffectiveAt:   fromOptionalTimestamp(change.EffectiveAt),
 		Hold:          change.GetHold(),
+		Final:         change.GetFinal(),
 		ExpiresAt:     fromOptionalTimestamp(change.ExpiresAt),
 		Currency:      change.GetCurrency(),
 		AllowNegative: change.GetAllowNegative(),

@@ -118,8 +118,8 @@
       gives:
         changes:
           - {<<: *order, kind: hold, payer: $bank, timestamp: $held.timestamp}
-          - {kind: transfer, id: parcel-1, hold: order, legs: {$bank: -40, $shop: 40}}
-          - {kind: transfer, id: parcel-2, hold: order}
+          - {kind: transfer, id: parcel-1, hold: order, final: false, legs: {$bank: -40, $shop: 40}}
+          - {kind: transfer, id: parcel-2, hold: order, final: true}
           - {<<: *refund, kind: transfer, payer: $shop, hold: null}
 
 - name: statements and the feed have a transfer's details, and the feed resumes

@@ -204,6 +204,8 @@ export interface Change extends Partial<TransferKey>, Details, Timestamped {
   legs: Leg[];
   reverses?: TransferKey;
   hold?: string;
+  /** Whether this capture ended its hold, and gave back what was left of it. */
+  final?: boolean;
   expiresAt?: Date;
   currency?: string;
   allowNegative?: boolean;

@@ -282,7 +282,7 @@ def _from_entry(it: Any) -> Entry:
 
 
 def _from_change(it: Any) -> Change:
-    plain = ("payer", "account", "id", "hold", "currency", "allow_negative", "credit_limit")
+    plain = ("payer", "account", "id", "hold", "final", "currency", "allow_negative", "credit_limit")
     return Change(
         timestamp=it.timestamp,
         kind=it.kind,

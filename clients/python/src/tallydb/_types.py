@@ -208,6 +208,8 @@ class Change(Timestamped):
     reverses: TransferKey | None
     effective_at: datetime | None
     hold: str | None
+    final: bool | None
+    """Whether this capture ended its hold, and gave back what was left of it."""
     expires_at: datetime | None
     currency: str | None
     allow_negative: bool | None

@@ -8,6 +8,7 @@ import java.util.List;
  * others are null.
  *
  * @param kind only a "transfer" moves money. Skip any kind that you do not know.
+ * @param isFinal whether this capture ended its hold, and gave back what was left of it.
  */
 public record Change(
     String kind,
@@ -21,6 +22,7 @@ public record Change(
     Transfer.Key reverses,
     Instant effectiveAt,
     String hold,
+    Boolean isFinal,
     Instant expiresAt,
     String currency,
     Boolean allowNegative,

@@ -179,6 +179,7 @@ final class Messages {
         it.hasReverses() ? fromKey(it.getReverses()) : null,
         it.hasEffectiveAt() ? fromTimestamp(it.getEffectiveAt()) : null,
         orNull(it.getHold()),
+        it.hasFinal() ? it.getFinal() : null,
         it.hasExpiresAt() ? fromTimestamp(it.getExpiresAt()) : null,
         orNull(it.getCurrency()),
         it.hasAllowNegative() ? it.getAllowNegative() : null,

@@ -1,5 +1,4 @@
 import com.google.gson.*;
-import com.google.gson.annotations.SerializedName;
 import java.io.*;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
@@ -33,7 +32,7 @@ public class Driver {
       String id,
       String hold,
       List<Leg> legs,
-      @SerializedName("final") Boolean isFinal,
+      Boolean isFinal,
       long lifetimeMs,
       List<Transfer> transfers,
       String reference,
@@ -47,6 +46,7 @@ public class Driver {
 
   static final Gson GSON =
       new GsonBuilder()
+          .setFieldNamingStrategy(it -> it.getName().equals("isFinal") ? "final" : it.getName())
           .registerTypeAdapter(long.class, reading(json -> json.getAsBigInteger().longValue()))
           .registerTypeAdapter(Long.class, reading(json -> json.getAsBigInteger().longValue()))
           .registerTypeAdapter(
