@@ -45,7 +45,7 @@ that some entries mention was a sketch from before the code, and is not in the r
 - [admission.md](admission.md): one admission control, with a bulkhead for each account
 - [stalls.md](stalls.md): what stopped long runs for seconds
 - [one-thread.md](one-thread.md): getting more from the node's thread
-- [tenure-threads.md](tenure-threads.md): sharing a node's work among threads, against two nodes in each zone
+- [tenure-threads.md](tenure-threads.md): sharing a node's work among threads, rather than running two nodes in each zone
 - [cadence.md](cadence.md): spending commit wait on larger batches, and profile-guided optimisation
 - [the-way-in.md](the-way-in.md): a streaming call for any language, and cheaper reads over HTTP
 - [client-libraries.md](client-libraries.md): four thin libraries over that call, and one list of scenarios
@@ -104,7 +104,7 @@ The code and the documents now use the field's terms. Older entries use these.
 | life, run (of a node) | incarnation |
 | frozen (a range; a process) | subsumed; paused. Only accounts are frozen |
 | copy (of a range); remains | snapshot; merge data |
-| claim; verdict | staging record; decision |
+| claim; verdict | staging record; decision. A *claim* is now [an atomic batch's intent on an id](composed-payments.md) |
 | probe (of an intent) | `QueryIntent` |
 | hold (a row) | add an intent. Only the ledger has holds |
 | line (of a row) | wait queue |
