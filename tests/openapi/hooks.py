@@ -28,6 +28,9 @@ def map_case(context, case):
         if "/holds/" in case.path and dice % 3 == 1:
             path.update(payer=ACCOUNTS[0], id=HOLDS[dice % 7 % 3])
             case.query = {}
+        # test.sh gives a transfer and a hold the last word of their paths as their references.
+        if "reference" in (case.query or {}):
+            case.query["reference"] = case.path.rsplit("/", 1)[-1]
         bend(case.body, dice)
     return case
 

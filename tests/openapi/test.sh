@@ -17,6 +17,8 @@ ask /v1/accounts/batch --json '{"accounts": [{"id": 1, "allow_negative": true}, 
 legs='"legs": [{"account": 1, "amount": -900}, {"account": 2, "amount": 900}]'
 for id in 0 1; do ask /v1/transfers --json "{\"id\": \"id-$id\", $legs}"; done >/dev/null
 for id in 2 3 4; do ask /v1/holds --json "{\"id\": \"id-$id\", $legs, \"expires_in_ms\": 3600000}"; done >/dev/null
+ask /v1/transfers --json "{\"id\": \"sale\", $legs, \"reference\": \"transfers\"}" >/dev/null
+ask /v1/holds --json "{\"id\": \"order\", $legs, \"reference\": \"holds\", \"expires_in_ms\": 3600000}" >/dev/null
 
 # Two checks cannot hold. Many requests that fit the schema are refused, such as legs that do not sum
 # to zero. And some that do not are taken: a number for a decimal string, or a bad item in a batch.
