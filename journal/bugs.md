@@ -469,6 +469,9 @@ None lost money or changed an outcome.
   committed in between. The payer's row now checks that the amount is still the rest, and otherwise answers with a conflict, which leaves no record. Test
   `a_capture_of_the_rest_takes_what_a_rival_leaves`. I first thought of a condition on the row that counts the captures, but a check does not keep that row's other intents out.
 - **A named capture that was declined was "not found" for good,** though its id was used up. Test `a_named_capture_that_was_declined_is_found_with_its_reason`.
+- **A capture of all that is left could be given the wrong reason.** It first asks for the whole hold, so after an earlier capture a credit's allowance refuses it. If that
+  refusal came before the payer's row said that the hold was voided, or the account frozen, `exceeds_hold` was recorded. The payer's refusal now decides. Found by reading. Test
+  `a_capture_of_the_rest_is_declined_for_its_payers_reason_whoever_answers_first`.
 
 ## Found by a sweep, in the change feed
 

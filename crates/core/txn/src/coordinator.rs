@@ -278,7 +278,8 @@ impl Coordinator {
             Ok(Vote::Refused(at, Refusal::Changed)) => self.conflict(vote_id.open, at, context),
             Ok(Vote::Refused(at, why)) => {
                 let outcome = Outcome::Refused { op: vote_id.op, why };
-                if first_commit(waiting).is_some_and(|(_, it)| it.has_reads() || it.has_claims()) {
+                let transaction = first_commit(waiting).map(|(_, transaction)| transaction);
+                if transaction.is_some_and(|it| it.refusal_needs_other_votes(vote_id.op)) {
                     // The refusal may come from stale reads, and must then not use the id up. Keep
                     // it until the other votes show that the reads were good, and the claims too.
                     round.refused.get_or_insert(Box::new((at, outcome)));

@@ -185,6 +185,33 @@ fn a_conflict_waits_for_a_new_entry() {
     assert!(matches!(answer, Some((NEXT_ENTRY, Response::Conflict))), "{answer:?}");
 }
 
+/// The other rows were asked for amounts that nobody has confirmed, so their reasons may be false.
+#[test]
+fn a_capture_of_the_rest_is_declined_for_its_payers_reason_whoever_answers_first() {
+    let reservation = Reservation { since: Timestamp(1), until: BEGAN, amount: 5 };
+    let op = |key, action| Op { key: Key::new(&[key]), expect: Expect::Anything, action };
+    let ops = vec![
+        op(2, Action::Release { reservation, taking: 5, is_rest: true }),
+        op(3, Action::Spend { amount: 5, allowance: 5, deadline: BEGAN }),
+    ];
+    let transaction = Transaction { id: key(), memo: Value::default(), ops, scanned: None };
+    let mut coordinator = Leaseholder::above(Timestamp::ZERO);
+    let (tenure, guard) = (&mut coordinator.tenure, &mut guard(&mut coordinator.timestamps));
+    tenure.serve_data(guard, CALLER, DataRequest::Commit(transaction.into()));
+    tenure.loaded(guard, &key(), Answer::Record(None));
+    let asked = tenure.take_effects().filter_map(|(_, effect)| match effect {
+        Effect::Ask(tag, _) => Some(tag),
+        _ => None,
+    });
+    let asked: Vec<_> = asked.collect();
+    for (tag, why) in asked.into_iter().rev().zip([Refusal::BelowMinimum, Refusal::NotReserved]) {
+        tenure.hear(guard, tag, Ok(Response::Vote(Vote::Refused(Timestamp(9), why))));
+    }
+    let answer = coordinator.response();
+    let Some((_, Response::Record(Some(record)))) = answer else { panic!("{answer:?}") };
+    assert_eq!(record.outcome, Outcome::Refused { op: 0, why: Refusal::NotReserved });
+}
+
 #[test]
 fn a_look_up_that_finds_nothing_waits_for_a_new_entry() {
     let mut coordinator = Leaseholder::above(Timestamp::ZERO);

@@ -26,6 +26,13 @@ impl Transaction {
         self.snapshot().is_some() || self.ops.iter().any(|op| op.action.takes_rest())
     }
 
+    /// Whether a refusal of this operation counts only once the others have shown the reads and the
+    /// claims to be good. An operation that takes a rest checks that read itself.
+    pub fn refusal_needs_other_votes(&self, op: u32) -> bool {
+        let takes_rest = self.ops.get(op as usize).is_some_and(|op| op.action.takes_rest());
+        !takes_rest && (self.has_reads() || self.has_claims())
+    }
+
     /// Whether it gives its outcome to other ids too.
     pub fn has_claims(&self) -> bool {
         self.ops.last().is_some_and(|op| op.action.is_claim())
