@@ -472,6 +472,9 @@ None lost money or changed an outcome.
 - **A capture of all that is left could be given the wrong reason.** It first asks for the whole hold, so after an earlier capture a credit's allowance refuses it. If that
   refusal came before the payer's row said that the hold was voided, or the account frozen, `exceeds_hold` was recorded. The payer's refusal now decides. Found by reading. Test
   `a_capture_of_the_rest_is_declined_for_its_payers_reason_whoever_answers_first`.
+- **Looking up a large hold took memory out of all proportion.** Each capture's record repeats its hold. With 4,096 legs, 16 KB of metadata and 1,000 captures, 16 look-ups at once
+  raised a node's peak by 1,300 MiB. Such a hold may now have 28 captures, and the same look-ups take 28 MiB. Reading in windows would not have bounded the answer, which lists
+  every capture's legs. Test `a_large_hold_has_fewer_captures`.
 
 ## Found by a sweep, in the change feed
 

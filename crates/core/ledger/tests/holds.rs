@@ -63,6 +63,25 @@ fn a_capture_takes_no_more_than_was_held_on_any_leg() {
     assert_eq!(placed().capture(&Portion::Amount(5)).unwrap_err().field, "amount");
 }
 
+/// A look-up of a hold loads every capture's record, and each of those repeats the hold.
+#[test]
+fn a_large_hold_has_fewer_captures() {
+    let most = |payees: usize, metadata: usize| {
+        let credits = (2..).take(payees).map(|account| Leg::new(AccountId(account), 1));
+        let held = credits.chain([Leg::new(AccountId(1), -(payees as i64))]);
+        let transfer = Transfer::new(TransferId::new("h").unwrap(), held).unwrap();
+        let transfer = transfer.with_metadata("m".repeat(metadata)).unwrap();
+        let hold = Hold::new(transfer, Duration::from_secs(1)).unwrap();
+        let parcel = Capture::Partial(TransferId::new("parcel").unwrap());
+        let parcel = Placed { hold, ..placed() }.capture_as(parcel, &Portion::Whole).unwrap();
+        let counting = transaction(parcel.request()).ops.pop().unwrap();
+        let Action::Spend { allowance, .. } = counting.action else { panic!("{counting:?}") };
+        allowance
+    };
+    assert_eq!([most(1, 4000), most(127, 0)], [1000, 1000]);
+    assert_eq!([most(1, MAX_METADATA_BYTES), most(MAX_LEGS - 1, MAX_METADATA_BYTES)], [255, 28]);
+}
+
 #[test]
 fn only_a_capture_that_committed_is_a_transfer() {
     let read = |request, outcome| {

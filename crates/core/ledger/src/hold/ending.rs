@@ -32,6 +32,11 @@ use crate::{
 
 /// The most named captures that one hold can have.
 pub const MAX_CAPTURES: u32 = 1000;
+/// Each capture's record repeats its hold, and a look-up of the hold loads them all. So a large hold
+/// has only as many named captures as fit in this.
+const MAX_CAPTURES_BYTES: usize = 4 << 20;
+/// What each of the hold's legs counts for there.
+const BYTES_PER_LEG: usize = 32;
 
 /// How much of a hold to capture.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -73,6 +78,14 @@ impl Capture {
             Self::Unnamed => None,
             Self::Partial(id) | Self::Final(id) => Some(id),
         }
+    }
+}
+
+impl Hold {
+    /// How many named captures it can have.
+    fn max_captures(&self) -> u64 {
+        let bytes = self.transfer.legs().len() * BYTES_PER_LEG + self.transfer.metadata().len();
+        ((MAX_CAPTURES_BYTES / bytes) as u64).min(MAX_CAPTURES.into())
     }
 }
 
@@ -285,7 +298,7 @@ impl HoldEnding {
         }
         if self.capture.id().is_some() {
             let blame = Blame { account: held.payer(), shortfall: Reason::TooManyCaptures };
-            ops.push((spend(Allowance::Captures, 1, MAX_CAPTURES.into()), blame));
+            ops.push((spend(Allowance::Captures, 1, self.hold.max_captures()), blame));
         }
         ops
     }
