@@ -175,3 +175,16 @@ fn clusters_of_like_names_keep_their_files_apart() {
     };
     assert_eq!(["my_books", "my books", "my.books"].map(count), [1, 0, 0]);
 }
+
+#[test]
+fn a_cluster_whose_name_is_not_plain_finds_its_own_files() {
+    let fixture = Fixture::new();
+    let bucket = || Bucket::open(fixture.dir.path().to_str().unwrap()).unwrap();
+    let archive =
+        ParquetArchive::new(bucket(), "my books", 1 << 20, fixture.runtime.handle().clone());
+    let file = fixture.stage(&[a_page()]);
+    archive.stage(&file, &[a_page()]).unwrap();
+    assert_eq!(archive.publish(&file), Ok(true));
+    let listed = fixture.runtime.block_on(list_history(&bucket(), "my books", Timestamp::ZERO));
+    assert_eq!(listed.unwrap().len(), 1);
+}
