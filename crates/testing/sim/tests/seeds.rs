@@ -142,7 +142,7 @@ fn an_allowance_that_forgets_its_uses_is_caught() {
 
 #[test]
 fn a_look_up_that_does_not_wait_for_a_claim_is_caught() {
-    assert_caught_in_payments(Bug::LookupSkipsClaim, "a node's answer made no sense");
+    assert_caught_in_payments(Bug::LookupSkipsClaim, "was told of a conflict, but no other legs");
 }
 
 /// As [`assert_caught`], with general transactions, whose checks must say `finding`.
