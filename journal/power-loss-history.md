@@ -1,6 +1,6 @@
 # Power loss, commit by commit
 
-**Decision.** [The power loss page](../docs/measurements/power-loss.md) keeps the first full set of runs and the newest run. All of them are kept here.
+**Decision.** [The power loss page](../docs/measurements/power-loss.md) keeps the first full set of runs and the newest runs. All of them are kept here.
 
 **Status.** A record. That page describes the machines and the faults.
 
@@ -19,6 +19,9 @@ Commit `b1f7910`, except where another is named. The summaries, with each second
 | Hostile mix, 5,000 a second, slow disks | 2 | 6 | 577,415 | 2,765,230 | kept | alike in all 172 ranges |
 | Hostile mix, 8,000 a second, the faults of `ffb6799`, no delay between zones, on `86110cd` | 2 | 4 | 900,053 | 5,990,041 | kept | not recorded |
 | Standard mix, no delay between zones, and a disk emptied 4 s before one of the cuts on all five, on `3b8425e` | 2 | 4 | 2,728,357 | 12,076,528 | kept | not recorded |
+| Standard mix, and a disk emptied 5 s before one of the cuts on all five, on `70edbcc` | 3 | 5 | 3,462,741 | 15,180,054 | kept | alike in all 40 ranges |
+| Standard mix, 20,000 a second, and a disk emptied 5 s before one of the cuts on all five, on `5ed27a7` | 4 | 5 | 3,794,250 | 17,245,713 | kept | alike in all 36 ranges |
+| Hostile mix, 5,000 a second, slow disks, on `5ed27a7` | 2 | 3 | 448,503 | 3,168,013 | kept | alike in all 57 ranges |
 | **Control:** standard mix, no syncs | 0 | 1 | 513,180 | 2,298,863 | **broken** | |
 
 ## What it cost

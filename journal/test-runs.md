@@ -39,7 +39,7 @@ What else the run on 3b8425e saw, none of which breaks a promise:
 
 The runs do not cover power loss, `--trust-disk`, or a cluster's name used twice. The directory scenarios do not reproduce the exact schedules
 of `crates/testing/sim/tests/old_directory.rs`, and passed before the fix that those test. Only `bench`'s own checker judges the
-Rust client's routing. [Real power loss](../docs/measurements/power-loss.md) was last tried on 3b8425e.
+Rust client's routing. [Real power loss](../docs/measurements/power-loss.md) was last tried on 5ed27a7.
 
 ### With 53 scenarios, on separate machines
 
@@ -52,6 +52,30 @@ Both runs had the seed 90210, and neither saw money lost, doubled or overdrawn, 
 
 On 867613f, nine more runs combined lying clocks with kills. In one, all nodes restarted 9 s slow: a commit was stamped below an earlier read, and 33 strong reads found no
 account where there was one. The promises allow both while clocks lie. The other eight were clean. Chaos for 300 s passed on both commits, with 45 faults.
+
+### With 63 scenarios, on 5ed27a7
+
+Ten scenarios are new, for composed payments, the change feed, the action log and the archive. At first they failed on
+[two bugs in captures](bugs.md#found-from-outside-in-captures), which 2ffa1c2 fixed. On f532258, three scenarios were tried with seed 5, and `composed-secure`
+failed: a capture of all that was left, of a hold that another capture had just ended, was declined as `exceeds_hold` and not `hold_captured`. That matches the
+bug which 42d4cc9 had just fixed, and which was found by reading.
+
+Then all ran once, two at a time on machines of eight cores. The two scenarios of 30 nodes had a machine each.
+
+| Commit | Seed | Faults | Operations | Given to Porcupine | Failed |
+|---|---|---|---|---|---|
+| 5ed27a7 | 1799136573 | 319 | 20,933,527 | 2,063,060 | **`archive-reshape`** |
+
+In `archive-reshape`, Porcupine gave up on two of twelve groups, after 90 s each and with about 20 GB in use. The suite counts that as a failure, and the scenario was not run again. Every other
+check of that run passed. Afterwards a separate script put each group's operations, 3,724 and 3,686, in the order of their timestamps. That order respects real time and explains
+every answer, so the history is linearizable. Each group had up to 30 to 35 operations under way at once, at moments when the archive could not be reached. That probably
+made the search too large.
+
+Two of the simulator's seeds failed on the same commit:
+
+- **240348 gave a wrong reason for a decline,** while one clock was 844 ms fast. That clock stamped a hold's final capture, and then the decline of another capture. To say why the hold was gone,
+  the client counted its captures as of the present, on a node with an honest clock. That was before both timestamps, so it found none, and answered `hold_expired` where `hold_captured` was true.
+- **203103 is a mistake in the check.** An account's opening, whose client had given up, committed 78 ms after the closing scan and before the feed was read. The check wanted both to have the same openings.
 
 ## The long runs
 
@@ -67,6 +91,9 @@ account where there was one. The promises allow both while clocks lie. The other
 | Simulator, seeds 0 to 49,999 | 867613f | All pass, with 174.8 million requests checked |
 | Simulator, seeds 0 to 328,079 | 668d76c, an unpublished step towards dccec42 | 12 failed, none with wrong money: six in the workload's closing scan, three with a wrong error, and three that recovered slowly or never. [The causes](bugs.md) |
 | Simulator, seeds 0 to 149,999 | b799102 | Four failed: two in that closing scan, one in the check itself, and one that was still catching up along a chain of splits. The last may recur |
+| Simulator, seeds 0 to 40,799, and 9,600 with the archive from 100,000 | 21e73ea | One failed, with no wrong answer: in 13856 a consumer of the feed went two minutes without a page. Fixed in ce411d9 |
+| Simulator, seeds 200,000 to 249,999, and to 257,999 with the archive | 5ed27a7 | **Two failed, one with a wrong reason for a decline;** [see above](#with-63-scenarios-on-5ed27a7). The rest checked 198.3 million requests |
+| Chaos for 90 s, 150,000 transfers a second, 11 faults | f532258 | Passed, with 13.5 million commits and 76 million events checked. No transfer failed, and 51,924 reads were refused |
 | The black-box suite, and chaos for 240 s with 34 faults | 70edbcc | All 53 scenarios passed, with 20 million operations; so did chaos |
 | Chaos for an hour, 600 transfers a second, 511 faults | 9e2fd42 | Passed, with 12 million events checked |
 | Chaos for ten minutes, 2,000 a second, 90 faults | dfa6401 | Passed |
