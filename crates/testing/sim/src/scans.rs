@@ -142,13 +142,14 @@ impl Extract {
                 assert!(is_found, "a scan missed the record of {event:?}");
             }
         }
-        // An opening whose answer was lost has no timestamp for the checker to look for.
+        // An opening whose answer was lost has no timestamp for the checker to look for. It may
+        // even have committed after this scan, and before the feed was read.
         let pages = history.events.iter().filter_map(|event| match &event.op {
             Op::Feed(page) => Some(page),
             _ => None,
         });
         let fed: BTreeSet<_> = (pages.flat_map(|page| &page.changes))
-            .filter(|(_, change)| matches!(change, check::Change::Open { .. }))
+            .filter(|(at, change)| *at <= self.at.0 && matches!(change, check::Change::Open { .. }))
             .map(|(_, opening)| opening.account())
             .collect();
         let stored = self.versions.iter().filter_map(|(key, _)| Some(keys::parse_account(key)?.0));
