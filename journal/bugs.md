@@ -480,3 +480,8 @@ None lost money or changed an outcome.
 
 - **A consumer with little memory read ahead until it had a whole page,** far beyond that memory, and so went minutes without an answer when it had a hundred ranges to scan for each
   small window. A page now ends once the memory is full. Seed 13856 of 21e73ea; test `a_consumer_with_little_memory_gets_a_page_once_that_is_full`.
+
+## Found by a sweep, in captures
+
+- **A late capture was told `hold_expired` where `hold_captured` was true,** while a clock was fast. The client counted the hold's captures as of another node's present, which was
+  before the final one. It now counts them as of the decline at least. Seed 240348 of 5ed27a7; test `a_late_capture_is_told_of_the_final_one_even_by_a_node_that_is_behind`.

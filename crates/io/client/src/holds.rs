@@ -8,7 +8,7 @@ use tally_ledger::{
     Placed, Portion, Reason, Receipt, Reference, Status, Transfer, TransferId, keys,
     metadata_from_response, metadata_request,
 };
-use tally_types::{Response, When};
+use tally_types::{Response, Timestamp, When};
 
 use crate::{Client, Cluster};
 
@@ -100,7 +100,8 @@ impl<C: Cluster> Client<C> {
         receipt: &mut Receipt,
     ) -> Result<(), Error> {
         if let Status::Declined { reason: reason @ Reason::HoldExpired, .. } = &mut receipt.status {
-            *reason = HoldEnding::explain(&self.endings(receipt.payer, hold).await?);
+            *reason =
+                HoldEnding::explain(&self.endings(receipt.payer, hold, receipt.timestamp).await?);
         }
         Ok(())
     }
@@ -138,9 +139,19 @@ impl<C: Cluster> Client<C> {
         Placed::found(id, self.call(Transfer::find_request(payer, id)).await?)
     }
 
-    /// The captures and the void that a hold has had so far.
-    async fn endings(&self, payer: AccountId, id: &TransferId) -> Result<Endings, Error> {
-        let named = self.named_captures(payer, id, When::Now);
+    /// The captures and the void that a hold has had, up to `through` at least.
+    async fn endings(
+        &self,
+        payer: AccountId,
+        id: &TransferId,
+        through: Timestamp,
+    ) -> Result<Endings, Error> {
+        // `through` may be too old to read at. Or a fast clock gave it, and the present is before it.
+        let counted = self.call(HoldEnding::count_captures(payer, id, When::Now)).await;
+        let Response::Row { at, .. } = counted.map_err(Error::at_picked_timestamp)? else {
+            return Err(Error::Unintelligible);
+        };
+        let named = self.named_captures(payer, id, When::At(at.max(through)));
         let (named, unnamed) = try_join(named, self.unnamed_endings(payer, id)).await?;
         Ok([named, unnamed].concat())
     }

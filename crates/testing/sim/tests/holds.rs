@@ -4,10 +4,13 @@ use std::time::Duration;
 
 use futures::future::{RemoteHandle, join_all};
 use tally_client::{
-    Account, AccountId, Change, Error, Hold, Leg, Reason, Receipt, Status, Transfer, TransferId,
+    Account, AccountId, Capture, Change, Client, Cluster, Error, Hold, Leg, Portion, Reason,
+    Receipt, Status, Transfer, TransferId, Via,
 };
-use tally_sim::{Layout, Scene, ms};
-use tally_types::{MAX_RESERVATIONS, NodeId, Timestamp, When};
+use tally_sim::{Layout, Scene, SimClient, ms};
+use tally_types::{
+    DataRequest, Failure, MAX_RESERVATIONS, NodeId, Request, Response, Timestamp, When,
+};
 use tally_workload::recorder::AccountOp;
 
 const ALICE: u64 = 10;
@@ -319,4 +322,30 @@ fn an_account_with_all_the_holds_it_can_have_takes_a_burst_through_a_failover() 
     assert_eq!(scene.balance(ALICE), ALL + 1000);
     scene.start(NodeId(2));
     scene.verify();
+}
+
+/// A cluster whose rows are read on a node that takes this moment for the present.
+struct Behind(SimClient, Timestamp);
+
+impl Cluster for Behind {
+    async fn call(&self, mut request: Request, via: Via) -> Result<Response, Failure> {
+        if let Request::Data(DataRequest::Read { when: when @ When::Now, .. }) = &mut request {
+            *when = When::At(self.1);
+        }
+        self.0.call(request, via).await
+    }
+}
+
+/// The payer's node has a fast clock, so the captures lie in the other nodes' future.
+#[test]
+fn a_late_capture_is_told_of_the_final_one_even_by_a_node_that_is_behind() {
+    let mut scene = scene(ms(1));
+    let placed = send(&mut scene, hold("h", 100, HOUR)).timestamp;
+    let client = Client::over(Behind(scene.client.raw.cluster().clone(), placed));
+    let late = scene.finish(async move {
+        let (payer, hold, five) = (AccountId(ALICE), id("h"), Portion::Amount(5));
+        client.capture_as(payer, &hold, Capture::Final(id("last")), &five).await.unwrap();
+        client.capture_as(payer, &hold, Capture::Partial(id("late")), &five).await.unwrap()
+    });
+    assert_eq!(declined(late), Some(Reason::HoldCaptured));
 }
