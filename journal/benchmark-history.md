@@ -6,6 +6,8 @@
 
 **Prior art.** Open-loop load, with latency counted from when a request was due, avoids what Gil Tene calls coordinated omission.
 
+The newest comparison with the targets is [at the end](#targets-at-21e73ea). The record begins earlier, with 5293004.
+
 **Five nodes on one machine commit 100,000 transfers a second for ten minutes at a p99 of 23 ms,** beside 467,000 reads a second and an audit every ten.
 That is one run, of 5293004. The main target is 75,000. The aim of 150,000 is not shown: it holds for 15 s in a new lab, but missed in two runs of three
 on a store with a minute of load behind it, and ten minutes of it would not fit the disk.
@@ -166,3 +168,102 @@ weights. They stay, since they are what keeps a payroll batch from filling a nod
 
 On 5293004, one run of ten minutes at 100,000 a second had a p99 of 23 ms, on a quiet host with Intel Xeon cores. 150,000 held for 15 s in a new lab, and would not have
 fitted the disk for ten minutes. The runs are in [5293004.txt](../benchmarks/results/5293004.txt).
+
+## Before tenures had threads of their own
+
+These figures are of b799102, unless another commit is named, on a quiet host with AMD EPYC cores. The runs are in [b799102.txt](../benchmarks/results/b799102.txt).
+Each node's one state-machine thread took 25 µs a transfer, and was about 80% busy at 150,000 a second.
+
+### Latency against throughput
+
+The workload is [the standard mix](../docs/measurements/benchmarks.md#how-it-was-measured). The two commits were timed alternately,
+three times each, for 15 s at each rate.
+
+| Offered/s | Commit | CPU for a transfer with its reads, µs | p50, ms | p99, ms | Reads' p99, ms | Refused, worst |
+|---|---|---|---|---|---|---|
+| 5,000 | 71188b4 | 1,172, 1,161, 1,407 | 9.6, 9.6, 9.5 | 12, 14, 12 | 15, 17, 15 | none |
+| | b799102 | 508, 571, 544 | 11.1, 11.2, 11.1 | 14, 14, 14 | 18, 18, 18 | none |
+| 75,000 | 71188b4 | 194, 197, 194 | 11.2, 11.0, 11.0 | 23, 21, 26 | 26, 24, 27 | none |
+| | b799102 | 116, 121, 116 | 11.8, 11.8, 11.8 | 17, 18, 17 | 27, 27, 27 | none |
+| 125,000 | 71188b4 | 148, 144, 143 | 13.4, 12.4, 12.8 | 48, 54, 67 | 47, 51, 65 | 0.3% |
+| | b799102 | 97, 99, 93 | 12.1, 12.1, 12.0 | 21, 19, 17 | 29, 28, 28 | none |
+| 160,000 | 71188b4 | 123, 126, 123 | 19.8, 14.6, 19.9 | 66, 58, 66 | 77, 59, 75 | 1.1% |
+| | b799102 | 88, 88, 87 | 12.6, 12.9, 12.4 | 43, 35, 30 | 327, 374, 69 | none |
+| 200,000 | 71188b4 | 122, 119, 112 | 58, 38, 51 | 119, 88, 91 | 207, 115, 157 | 16% |
+| | b799102 | 82, 80, 83 | 16, 22, 15 | 53, 64, 64 | 1,003, 601, 699 | no transfer; 10% of reads |
+| The hostile mix, 37,500 | 71188b4 | 434, 437, 447 | 15.4, 14.1, 15.2 | 222, 150, 227 | 242, 150, 220 | 172 reads |
+| | b799102 | 335, 332, 347 | 13.1, 13.3, 13.2 | 123, 129, 137 | 112, 110, 113 | none |
+
+At 5,000 a second the five nodes take 2.5 to 2.9 cores, against 5.8 to 7.0. Batching in time slots
+pays for that with 1.5 ms of p50. Near saturation, reads now wait longer than they did. The hostile
+mix has 14% more declines than it had.
+
+### Ten minutes
+
+| Offered/s | p50, p99 | Failed | CPU for a transfer | Longest audit | Memory of a node | Each minute's worst second, p99 in ms |
+|---|---|---|---|---|---|---|
+| 150,000 | 12.3, 27 ms | none | 95 µs | 1.8 s | 2.4 GiB | 34, 94, 27, 37, 43, 46, 52, 161, 38, 47 |
+
+    DURATION=600 WARMUP=20 PATIENCE=830 benchmarks/run.sh standard:150000
+
+The servers took 853 s of CPU in the first whole minute, and 869 s in the last, with 90 million
+transfers stored.
+
+### Storage
+
+Bytes are for one transfer on one replica, and CPU is for all five. Each row is one run at 150,000 a
+second; the short ones are of d87c82d. "Kept" is how the engine's folder grew, so it includes any
+merge that was under way.
+
+| Ids | Run | Kept | Written, with the log | Storage CPU |
+|---|---|---|---|---|
+| 16 hexadecimal digits | 600 s | 72 | 369 | 20.7 µs |
+| The same | 75 s | 71 | 416 | 20.9 µs |
+| Random UUIDs | 75 s | 92 | 481 | 23.2 µs |
+| UUIDs in order of time | 75 s | 84 | 445 | 25.1 µs |
+
+### Reading the past
+
+One run of `history:75000`, which adds statements, reads and audits of the past, and retries of old
+ids. Its past was at most 70 s long. Commits had a p99 of 17 ms beside them.
+
+| p99, ms | A busy account | A quiet one |
+|---|---|---|
+| A balance at a past moment | 7.6 | 8.8 |
+| A page of 20 entries from a past moment | 7.7 | 9.0 |
+| The newest page, which is a strong read | 35 | 13 |
+
+The slowest audit of a past moment took 0.42 s, and the slowest of the present 0.82 s.
+
+### One hot account
+
+One run of 12 s each, at 150,000 transfers a second with no reads. Credited, the account had a p99
+of 35 ms. Debited, it had a p99 of 543 ms.
+
+## Targets at 21e73ea
+
+[The benchmarks page](../docs/measurements/benchmarks.md) has the conditions, and [21e73ea.txt](../benchmarks/results/21e73ea.txt) the runs. Each figure is from one run, unless more are given.
+
+| | Must; aim | Measured | |
+|---|---|---|---|
+| Transfers/s at p99 ≤ 50 ms, for ten minutes | 200,000; 300,000 | 200,000 at 32 ms. For 12 s, 250,000 at 42 ms and 300,000 at 53 | met; aim missed |
+| CPU for a transfer with its reads, at that rate | 80; 48 µs | 78 µs | met |
+| The same without reads | 58; 35 µs | 64 µs | **missed** |
+| Cores at 5,000 a second, with p50 ≤ 12 ms | 3; 1.5 | 3.5, 3.1 and 3.1, with p50 at most 11.4 ms | **missed** |
+| p50 and p99 at half the top rate | 13, 25; 10, 15 ms | p50 at most 12.2 ms; p99 17, 18 and 27 | met in two runs of three |
+| One hot account | 150,000; 250,000/s | credited, p99 22 ms; debited, 146,670/s at p99 1,067 ms | met; **missed** for a new hot payer |
+| The streaming call, against the Rust client's rate | 60; 85% | 150,000/s at p99 29 ms, which is 75% of 200,000 and 60% of 250,000. No more was tried | met |
+| CPU for one HTTP read, and for one in a batch | 45, 7; 30, 4 µs | 96 and 9.7 µs, below saturation | **missed** |
+| Throughput at ε = 250 ms, against 4 ms | 96; 99% | 96.1% of 200,000, below saturation, with none refused | met |
+| The hostile mix at p99 ≤ 50 ms | 37,500; 75,000/s | p99 116, 95 and 99 ms at 37,500 | **missed** |
+| Bytes kept for a transfer | 70; 50 | 67 | met |
+| Bytes written for it | 550; 350 | 316 | aim met |
+| Storage CPU for it | 22; 13 µs | 21.4 µs | met |
+| CPU at 150 million transfers stored, against 10 million | +10; +3% | +2.5% from the first minute to the last, and +4.5% over three of each, at up to 122 million | met as far as it was run |
+| An audit of the past, against one of now | 2; 1.2 times | 0.27 s against 0.52, with a past of 33 s | aim met |
+| An audit of 5 million accounts under load | 1; 0.3 s | at most 2.0 s in the ten minutes, and 0.7 s in short runs at ε = 4 ms | **missed** |
+| p99 of a past balance or a statement's page | 20; 10 ms | at most 16 ms, but 36 for a busy account's newest page | **missed** for that page |
+| Resident memory | 4 GiB | 2.5 GiB | met |
+| From commit to a feed's consumer, p99 | 500; 150 ms | 262 and 261 ms | met |
+| One consumer's rate | 150,000; 500,000/s | 580,000 and 533,000, reading again with no load | aim met |
+| Cost of the archive and one full feed | 15; 5% | 36 and 35% of CPU, with an age of 10 s; p99 19 and 20 ms against 17 | **missed** |

@@ -84,11 +84,14 @@ keep and no reads. One filter for the whole store would be flat, but it would ha
 
 ## On five nodes
 
-The figures are in [the benchmarks](../docs/measurements/benchmarks.md#storage). Over ten minutes at 150,000 a second, a transfer kept 72 bytes and wrote 369, against
-about 180 and 930 before. Storage took 20.7 µs, and the servers' CPU rose 2% on the way to 90 million transfers. The engine alone had kept 69. I have not found the
+The figures are in [the benchmarks](../docs/measurements/benchmarks.md#storage). Over ten minutes at 200,000 a second on 21e73ea, a transfer kept 67 bytes and wrote 316, against
+about 180 and 930 before. Storage took 21.4 µs. On the way to 122 million transfers, the servers' CPU rose 4.5% from the first three minutes to the last three. The longest
+audit took 2.0 s, which misses the target of 1 s; in runs of 12 s at that rate none took more than 0.6 s at ε = 4 ms.
+
+Before the changes of the next section, b799102 had kept 72 bytes and written 369, at 150,000 a second. The engine alone had kept 69. I have not found that
 difference; a merge under way when the folder was measured could explain up to 6 bytes.
 
-Time-ordered UUIDs cost no less CPU than random ones in a short run. They save filters, which matter only in a large store, and their keys share a longer start, which
+Time-ordered UUIDs cost no less CPU than random ones in a short run of d87c82d. They save filters, which matter only in a large store, and their keys share a longer start, which
 makes sorting dearer.
 
 ## The last bytes, audits, and a busy account's newest page
