@@ -77,6 +77,14 @@ Two of the simulator's seeds failed on the same commit:
   the client counted its captures as of the present, on a node with an honest clock. That was before both timestamps, so it found none, and answered `hold_expired` where `hold_captured` was true.
 - **203103 is a mistake in the check.** An account's opening, whose client had given up, committed 78 ms after the closing scan and before the feed was read. The check wanted both to have the same openings.
 
+### Again, on 482815e
+
+Both of those were mended, and everything was run again with new seeds. All of 100,100 seeds passed, and 4,400 with the archive. Of the 63 scenarios, with seed 8830417, two failed:
+
+- **`archive-reshape`,** as before: Porcupine gave up on two groups, of 3,234 and 3,137 operations. The same script found a valid order for all twelve. That is two runs of two, so the
+  scenario needs a check that can finish, such as verifying the order of timestamps as a witness before any search.
+- **`archive-restore`** found nothing wrong, but fails a run in which no request needed the archive while it was down, and none did. I did not look into why.
+
 ## The long runs
 
 | | Commit | Result |
