@@ -20,11 +20,11 @@ pub struct Formats {
     pub newest: u8,
 }
 
-/// This release's formats for messages. Formats 1 to 5 were never released.
-pub const FORMATS: Formats = Formats { writes: 6, oldest: 6, newest: 6 };
+/// This release's formats for messages. Formats 1 to 6 were never released.
+pub const FORMATS: Formats = Formats { writes: 7, oldest: 7, newest: 7 };
 
 /// This release's formats for disks and backups.
-pub const STORED_FORMATS: Formats = Formats { writes: 5, oldest: 5, newest: 5 };
+pub const STORED_FORMATS: Formats = Formats { writes: 6, oldest: 6, newest: 6 };
 
 const _: () = assert!(FORMATS.reads(FORMATS.writes) && STORED_FORMATS.reads(STORED_FORMATS.writes));
 
