@@ -1,7 +1,7 @@
 # scripts/cargo is cargo with a usable toolchain and a RocksDB that is compiled only once.
 CARGO := scripts/cargo
 
-.PHONY: build build-pgo test lint advisories test-go demo setup conformance compare-postgres
+.PHONY: build build-pgo test lint advisories test-go test-faults demo setup faults conformance compare-postgres
 
 # The tests that use other people's tools, each on a lab of its own.
 OUTSIDE := test-monitoring test-console test-openapi test-clients test-s3
@@ -22,6 +22,7 @@ test: lint
 	$(CARGO) test --locked --workspace --features tallydb/sql --no-fail-fast
 	$(MAKE) test-go
 	$(MAKE) --keep-going --output-sync --jobs $$((($$(nproc) + 3) / 4)) --assume-old debug-binary $(OUTSIDE)
+	$(MAKE) test-faults
 
 ## Checks the format, clippy's lints, rustdoc's links, and the dependencies against deny.toml.
 lint: setup
@@ -66,6 +67,10 @@ test-clients:
 test-s3:
 	scripts/with-lab.sh tests/s3/test.sh
 
+## Stages the quick faults on real processes, and the open bugs that are expected to fail there.
+test-faults: debug-binary
+	TALLYDB=target/debug/tallydb tests/faults/run --quick
+
 outside-tools:
 	@scripts/setup.sh outside
 
@@ -77,6 +82,10 @@ debug-binary: setup
 ## Starts a cluster, moves money, fails a node, audits, and cleans up.
 demo: build
 	target/release/tallydb demo
+
+## Stages every fault of tests/faults. Those that cut a disk's power need root.
+faults: build
+	tests/faults/run
 
 ## Runs the black-box suite, which checks the promises under faults.
 ## ARGS='-scenario pause -seed 7' narrows it.
