@@ -28,7 +28,10 @@ pub fn check_or_mark(dir: &Path, format: &str) -> Result<()> {
 /// Whether `dir` has a file with such a name.
 pub fn holds(dir: &Path, wanted: impl Fn(&str) -> bool) -> Result<bool> {
     match fs::read_dir(dir) {
-        Ok(files) => Ok(files.flatten().any(|file| wanted(&file.file_name().to_string_lossy()))),
+        Ok(files) => {
+            let files = files.collect::<io::Result<Vec<_>>>().map_err(io_error)?;
+            Ok(files.iter().any(|file| wanted(&file.file_name().to_string_lossy())))
+        }
         Err(error) if error.kind() == ErrorKind::NotFound => Ok(false),
         Err(error) => Err(io_error(error)),
     }

@@ -7,10 +7,14 @@
 //! Old files are purged on another thread, which first copies forward the entries that idle ranges
 //! still keep in those files.
 
+mod file;
 mod files;
 mod metadata;
+#[cfg(test)]
+mod tests;
 
 use std::{
+    fs::File,
     io::ErrorKind,
     panic::{self, AssertUnwindSafe, PanicHookInfo},
     path::Path,
@@ -27,7 +31,7 @@ use serde::{Deserialize, Serialize};
 use tally_storage::{Entry, Error, Log, LogWrite, Result, StoredLog};
 use tally_types::{Map, RangeId, wire};
 
-use self::{files::Files, metadata::LogMetadata};
+use self::{file::Disk, files::Files, metadata::LogMetadata};
 use crate::{format, io_error, sync_marker::SyncMarker};
 
 const FORMAT: &str = "tallydb log 1";
@@ -112,9 +116,12 @@ impl DiskLog {
 
     /// As [`open`](Self::open), with other settings.
     pub fn open_with(dir: impl AsRef<Path>, options: LogOptions) -> Result<Self> {
-        let dir = dir.as_ref();
+        Self::open_on(Disk::default(), dir.as_ref(), options)
+    }
+
+    fn open_on(disk: Disk, dir: &Path, options: LogOptions) -> Result<Self> {
         format::check_or_mark(dir, FORMAT)?;
-        let store = Store::open(dir, options)?;
+        let store = Store::open(disk, dir, options)?;
         let (sync_marker, synced) = SyncMarker::open(dir)?;
         let trailer = store.engine.get(TRAILER_GROUP, KEY).map(|trailer| wire::decode(&trailer));
         let mut writer = Writer {
@@ -127,6 +134,9 @@ impl DiskLog {
             written_since_purge: 0,
         };
         writer.load(&store.engine, synced)?;
+        files::delete_forgotten(dir).map_err(io_error)?;
+        // The files may be new, or the last process may have failed to sync their names.
+        File::open(dir).and_then(|dir| dir.sync_all()).map_err(io_error)?;
         let log = Self { store: Arc::new(store), writer: Mutex::new(writer) };
         // A killed process leaves unsynced batches behind, which its successor takes as durable.
         log.write(&[], true)?;
@@ -143,7 +153,7 @@ impl DiskLog {
 }
 
 impl Store {
-    fn open(dir: &Path, options: LogOptions) -> Result<Self> {
+    fn open(disk: Disk, dir: &Path, options: LogOptions) -> Result<Self> {
         let name = dir.to_str().ok_or_else(|| Error::Io(format!("{dir:?} is not UTF-8")))?;
         let config = Config {
             dir: name.into(),
@@ -152,14 +162,19 @@ impl Store {
             purge_threshold: ReadableSize(8 * options.file_bytes),
             ..Config::default()
         };
-        let files = Arc::new(Files::new(dir, options.file_bytes));
+        let files = Arc::new(Files::new(dir, options.file_bytes, disk).map_err(io_error)?);
         let open = || Engine::open_with_file_system(config, Arc::clone(&files));
         // raft-engine meets some damage, such as a gap in a range's entries, with a panic.
         RECOVERING.fetch_add(1, SeqCst);
         let opened = panic::catch_unwind(AssertUnwindSafe(open));
         RECOVERING.fetch_sub(1, SeqCst);
+        // Whatever recovery made of a failed call, it is no sign of damage.
+        files.disk.check().map_err(io_error)?;
         let engine = opened
-            .map_err(|_| Error::Corrupt("the log's files contradict each other".into()))?
+            .map_err(|panic| match panic.downcast_ref::<String>() {
+                Some(why) if why.contains("ThreadPoolBuildError") => Error::Io(why.clone()),
+                _ => Error::Corrupt("the log's files contradict each other".into()),
+            })?
             .map_err(|error| match error {
                 // It tries to cut a damaged batch off an old file, which it has opened read-only.
                 raft_engine::Error::Io(error) if error.kind() == ErrorKind::InvalidInput => {

@@ -5,31 +5,45 @@
 //! enough of them. Until then another thread fills each new file with zeros first.
 
 use std::{
+    collections::BTreeSet,
     fs::{self, File},
-    io::{Result, Write},
+    io::{Error, Result, Write},
     path::{Path, PathBuf},
     sync::Arc,
     thread::{self, JoinHandle},
 };
 
 use parking_lot::Mutex;
-use raft_engine::env::{DefaultFileSystem, FileSystem, Permission};
+use raft_engine::env::{FileSystem, Permission};
+
+use super::file::{Disk, LogFile, Place, WRITE_BYTES};
 
 const SPARE: &str = "SPARE";
-/// Larger writes get larger cache pages, which every later sync would have to go over.
-const ZEROS: [u8; 16 << 10] = [0; _];
+const ZEROS: [u8; WRITE_BYTES] = [0; _];
 /// So that the log's own syncs never wait for much of the spare.
 const WRITES_PER_SYNC: u64 = 32;
 
 pub struct Files {
+    pub disk: Arc<Disk>,
+    /// The files that were there at the start, and that recovery has yet to open.
+    unopened: Mutex<BTreeSet<PathBuf>>,
     spare: PathBuf,
     file_bytes: u64,
     filling: Mutex<Option<JoinHandle<Result<()>>>>,
 }
 
 impl Files {
-    pub fn new(dir: &Path, file_bytes: u64) -> Self {
-        Self { spare: dir.join(SPARE), file_bytes, filling: Mutex::default() }
+    pub fn new(dir: &Path, file_bytes: u64, disk: Disk) -> Result<Self> {
+        let found = [numbered(dir, ".raftlog")?, numbered(dir, ".rewrite")?].concat();
+        let unopened = Mutex::new(found.into_iter().map(|(_, path)| path).collect());
+        let (disk, spare) = (Arc::new(disk), dir.join(SPARE));
+        Ok(Self { disk, unopened, spare, file_bytes, filling: Mutex::default() })
+    }
+
+    /// Recovery passes over a file whose `stat` fails, as if the log ended before it.
+    fn check_all_opened(&self) -> Result<()> {
+        let overlooked = |path| Err(Error::other(format!("cannot look at {path:?}")));
+        self.unopened.lock().first().map_or(Ok(()), overlooked)
     }
 
     /// Starts on a spare file, unless there is one.
@@ -46,6 +60,26 @@ impl Files {
         let finished = self.filling.lock().take_if(|filling| filling.is_finished());
         finished.is_some_and(|filling| matches!(filling.join(), Ok(Ok(()))))
     }
+}
+
+/// The files whose names are a number of 16 digits and `suffix`.
+fn numbered(dir: &Path, suffix: &str) -> Result<Vec<(u64, PathBuf)>> {
+    let number = |name: &str| name.strip_suffix(suffix).filter(|it| it.len() == 16)?.parse().ok();
+    let mut found = Vec::new();
+    for file in fs::read_dir(dir)? {
+        let file = file?;
+        found.extend(file.file_name().to_str().and_then(number).map(|it| (it, file.path())));
+    }
+    Ok(found)
+}
+
+/// Deletes the appended files that lie before a gap in their numbers. raft-engine was keeping them
+/// for reuse, and forgets them when it starts.
+pub fn delete_forgotten(dir: &Path) -> Result<()> {
+    let mut files = numbered(dir, ".raftlog")?;
+    files.sort_unstable();
+    let mut forgotten = files.chunk_by(|a, b| a.0 + 1 == b.0).rev().skip(1).flatten();
+    forgotten.try_for_each(|(_, path)| fs::remove_file(path))
 }
 
 fn fill(path: &Path, bytes: u64) -> Result<()> {
@@ -70,35 +104,43 @@ impl Drop for Files {
 }
 
 impl FileSystem for Files {
-    type Handle = <DefaultFileSystem as FileSystem>::Handle;
-    type Reader = <DefaultFileSystem as FileSystem>::Reader;
-    type Writer = <DefaultFileSystem as FileSystem>::Writer;
+    type Handle = LogFile;
+    type Reader = Place;
+    type Writer = Place;
 
     fn create<P: AsRef<Path>>(&self, path: P) -> Result<Self::Handle> {
+        self.check_all_opened()?;
         let is_appended = path.as_ref().extension().is_some_and(|kind| kind == "raftlog");
         if is_appended && self.take_spare() {
             fs::rename(&self.spare, &path)?;
         }
-        DefaultFileSystem.create(path)
+        File::options().write(true).create(true).truncate(false).open(&path)?;
+        self.open(path, Permission::ReadWrite)
     }
 
     fn open<P: AsRef<Path>>(&self, path: P, permission: Permission) -> Result<Self::Handle> {
-        DefaultFileSystem.open(path, permission)
+        let file = LogFile::open(path.as_ref(), permission, &self.disk)?;
+        // Recovery opens only each queue's newest file for writing. Any other was synced before
+        // the next was begun.
+        if self.unopened.lock().remove(path.as_ref()) && permission == Permission::ReadWrite {
+            file.write_again()?;
+        }
+        Ok(file)
     }
 
     fn delete<P: AsRef<Path>>(&self, path: P) -> Result<()> {
-        DefaultFileSystem.delete(path)
+        fs::remove_file(path)
     }
 
     fn rename<P: AsRef<Path>>(&self, from: P, to: P) -> Result<()> {
-        DefaultFileSystem.rename(from, to)
+        fs::rename(from, to)
     }
 
     fn new_reader(&self, handle: Arc<Self::Handle>) -> Result<Self::Reader> {
-        DefaultFileSystem.new_reader(handle)
+        self.check_all_opened().map(|()| Place::start_of(handle))
     }
 
     fn new_writer(&self, handle: Arc<Self::Handle>) -> Result<Self::Writer> {
-        DefaultFileSystem.new_writer(handle)
+        Ok(Place::start_of(handle))
     }
 }
