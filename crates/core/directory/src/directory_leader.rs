@@ -6,14 +6,14 @@ mod changes;
 use std::{collections::BTreeMap, time::Duration};
 
 use tally_types::{
-    DirectoryRequest, Failure, Order, Overload, RangeId, Rejection, Report, ReportResponse,
-    Request, Response, RollCall, Route, Timestamp, Uptime,
+    DirectoryRequest, Duty, Failure, NodeId, Order, Overload, RangeId, Rejection, Report,
+    ReportResponse, Request, Response, RollCall, Route, Timestamp, Uptime,
 };
 
 use crate::{
     Policy,
     ids::Ids,
-    node_table::NodeTable,
+    node_table::{NodeTable, REPORT_TTL},
     orders::Orders,
     placement::ChangeKind,
     range_table::RangeTable,
@@ -22,6 +22,8 @@ use crate::{
 
 /// How long the directory's rows are left alone after a request for them has failed.
 const BACKOFF: Duration = Duration::from_millis(100);
+/// How often a node that does not report is shown where the directory is.
+const GREETING_INTERVAL: Duration = Duration::from_secs(1);
 
 /// Names a request that a [`DirectoryLeader`] has made.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -78,6 +80,8 @@ pub struct DirectoryLeader<C> {
     planned_at: Uptime,
     /// When placement last had something to do, or a node had news of its leases.
     active_at: Uptime,
+    /// When the silent nodes are next greeted.
+    greet_at: Uptime,
 
     requests: Vec<(Task, Request)>,
     replies: Vec<(C, Result<Response, Rejection>)>,
@@ -107,6 +111,7 @@ impl<C: Copy> DirectoryLeader<C> {
             backoffs: BTreeMap::new(),
             planned_at: now,
             active_at: now,
+            greet_at: now + REPORT_TTL,
             requests: Vec::new(),
             replies: Vec::new(),
         };
@@ -183,6 +188,21 @@ impl<C: Copy> DirectoryLeader<C> {
     /// The replies to deliver.
     pub fn take_replies(&mut self) -> Vec<(C, Result<Response, Rejection>)> {
         std::mem::take(&mut self.replies)
+    }
+
+    /// The nodes to send an empty frame to. A node that does not report may be up, and know of no
+    /// node that knows where the directory is: its seeds may all have restarted with it.
+    pub fn take_greetings(&mut self, now: Uptime) -> Vec<NodeId> {
+        if now < self.greet_at {
+            return Vec::new();
+        }
+        self.greet_at = now + GREETING_INTERVAL;
+        let has_replica = |id| {
+            self.range_table.iter().any(|entry| entry.descriptor().members().any(|it| it == id))
+        };
+        let silent = self.node_table.iter().filter(|(_, node)| node.health(now).is_none());
+        let needed = silent.filter(|(id, node)| node.duty == Duty::Serve || has_replica(*id));
+        needed.map(|(id, _)| id).collect()
     }
 
     /// Ends the directory leader, and returns the callers whose reply has not been taken. Their

@@ -388,6 +388,10 @@ impl Node {
         if frame.has_work() {
             self.timers.note_activity(now);
         }
+        if !self.reporter.was_answered() {
+            // The sender may be the only way to the directory, or its leader.
+            self.router.add_seed(from);
+        }
         if self.rounds.hear_incarnation(from, frame.incarnation) {
             self.reporter.change_nonce();
         }

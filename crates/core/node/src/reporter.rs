@@ -77,6 +77,11 @@ impl Reporter {
         (leases, self.edition, None)
     }
 
+    /// Whether the directory answered the last report that ended.
+    pub fn was_answered(&self) -> bool {
+        self.is_listed
+    }
+
     pub fn ended(&mut self, was_answered: bool) {
         (self.is_reporting, self.is_listed) = (false, was_answered);
     }

@@ -243,6 +243,13 @@ impl<T> Router<T> {
         self.seeds = seeds;
     }
 
+    /// Adds one to the nodes that are asked when there is no route.
+    pub fn add_seed(&mut self, node: NodeId) {
+        if !self.seeds.contains(&node) {
+            self.seeds.push(node);
+        }
+    }
+
     /// Replaces the order in which replicas are chosen as relays.
     pub fn set_relays(&mut self, relays: Relays) {
         self.relays = relays;

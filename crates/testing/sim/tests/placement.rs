@@ -2,6 +2,7 @@
 
 use tally_ledger::{AccountId, keys};
 use tally_sim::{Layout, Scale, Scene, Second, ms};
+use tally_types::{NodeId, RangeId};
 
 #[test]
 fn a_hot_account_is_cut_out_and_its_history_splits_off_behind_it() {
@@ -43,4 +44,27 @@ fn cold_clients_and_lost_zones_cause_no_storm() {
     // The nodes fetched their routes as they started, and the clients get theirs from the nodes.
     let cold = seconds.iter().filter(|second| second.label == "cold clients");
     assert!(cold.map(|second| second.meter.directory_routes).sum::<u64>() < 300);
+}
+
+#[test]
+fn seeds_that_restart_find_a_directory_that_has_left_them() {
+    let mut scene = Scene::new(&Layout { spares: 3, ..Layout::plain(3) }, &[(10, 1), (20, 2)]);
+    let seeds = [1, 2, 3].map(NodeId);
+    for from in seeds {
+        let (range, to) = (RangeId::DIRECTORY, NodeId(from.0 + 3));
+        scene.ask(async move |client| client.raw.move_replica(range, from, to).await);
+    }
+    scene.run_for(ms(10_000));
+    let nodes = scene.nodes();
+    for &node in &nodes {
+        scene.kill(node);
+        scene.machine(node).config.seeds = seeds.to_vec();
+    }
+    // The directory's nodes find each other first, and then have nothing to ask the seeds.
+    nodes[3..].iter().for_each(|&node| scene.start(node));
+    scene.run_for(ms(10_000));
+    seeds.into_iter().for_each(|node| scene.start(node));
+    scene.run_for(ms(10_000));
+    assert!(seeds.iter().all(|&node| scene.status(node).unwrap().ready), "the seeds are stranded");
+    scene.verify();
 }

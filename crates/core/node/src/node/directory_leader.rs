@@ -72,8 +72,12 @@ impl Node {
 
     pub(super) fn tick_directory_leader(&mut self) {
         let now = self.host.uptime;
-        if let Some(directory_leader) = self.directory_leader() {
-            directory_leader.tick(now);
+        let Some(directory_leader) = self.directory_leader() else { return };
+        directory_leader.tick(now);
+        for node in directory_leader.take_greetings(now) {
+            if node != self.host.id {
+                self.outbox.to(node);
+            }
         }
     }
 
