@@ -26,7 +26,7 @@ def blob(data): return var(len(data)) + data
 def field(number, value): return var(number << 3) + var(value) if isinstance(value, int) else var(number << 3 | 2) + blob(value)
 
 
-# The routing port's requests, as crates/core/types/src/request.rs defines them (format 6).
+# The routing port's requests, as crates/core/types/src/request.rs defines them.
 def account_key(account): return b"\x01" + account.to_bytes(8, "big") + b"\x01"
 def record_key(payer, id): return b"\x01" + payer.to_bytes(8, "big") + b"\x00" + id.encode()
 def position(key, at=MAX): return blob(key) + var(at)

@@ -1,6 +1,11 @@
 //! A place for files, which is named by a URL. Backups are kept in one too.
 
-use std::{fs, io, path::PathBuf, sync::Arc};
+use std::{
+    fs,
+    io::{self, Write},
+    path::PathBuf,
+    sync::Arc,
+};
 
 use bytes::Bytes;
 use object_store::{
@@ -57,7 +62,14 @@ impl Bucket {
 
     /// Returns once the file would survive a loss of power.
     pub async fn put(&self, name: &Path, bytes: Bytes) -> Result<()> {
-        self.store.put(name, bytes.into()).await?;
+        match &self.directory {
+            None => drop(self.store.put(name, bytes.into()).await?),
+            Some(directory) => {
+                let file = directory.join(name.as_ref());
+                let write = tokio::task::spawn_blocking(move || write_whole(&file, &bytes));
+                write.await.map_err(io::Error::from)??;
+            }
+        }
         self.sync(name).await
     }
 
@@ -77,6 +89,27 @@ impl Bucket {
         };
         Ok(tokio::task::spawn_blocking(sync).await.map_err(io::Error::from)??)
     }
+}
+
+/// Gives a file its name only once its bytes are on disk, so that a loss of power leaves all of it or
+/// none. The library renames first.
+fn write_whole(file: &std::path::Path, bytes: &[u8]) -> io::Result<()> {
+    fs::create_dir_all(file.parent().unwrap_or(file))?;
+    let mut number = 0;
+    let (partial, mut handle) = loop {
+        // The library lists no name that ends like this.
+        number += 1;
+        let mut partial = file.as_os_str().to_owned();
+        partial.push(format!("#{number}"));
+        match fs::File::create_new(&partial) {
+            Err(error) if error.kind() == io::ErrorKind::AlreadyExists => {}
+            created => break (partial, created?),
+        }
+    };
+    let written = handle.write_all(bytes).and_then(|()| handle.sync_all());
+    written.and_then(|()| fs::rename(&partial, file)).inspect_err(|_| {
+        let _ = fs::remove_file(&partial);
+    })
 }
 
 /// Gets rid of `..` in the part of a path that exists, since the library refuses it.
