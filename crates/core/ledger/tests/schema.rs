@@ -193,7 +193,7 @@ fn a_restore_may_not_put_a_version_where_a_record_lies() {
     let load = |written| {
         let (key, head) = (keys::account(AccountId(1)), Head { written, row: None });
         let items = vec![Item::Version(key.clone(), Version::new(head, 0, None))];
-        let layer = Contents::Loading { layer: 1, backup: Timestamp(9) };
+        let layer = Contents::Loading { layer: 1, backup: Timestamp(9), chain: 1 };
         admit(&RangeRequest::Restore(Restore::Load(Position::of(key), layer, items).into()).into())
     };
     assert_eq!(load(Timestamp(5)), Ok(()));

@@ -1,7 +1,8 @@
 //! Restoring a backup: filling a new cluster with another cluster's history.
 //!
 //! A restore is the one thing that writes below a range's safe time. So each range is first *shut*,
-//! in its own log, and serves nothing until the restore has loaded all ranges and opens them again.
+//! in its own log, and serves nothing but checksums until the restore has loaded and checked all
+//! ranges, and opens them again.
 
 use std::time::Duration;
 
@@ -22,8 +23,9 @@ pub enum Contents {
     /// Nothing was ever written to it.
     Blank,
     /// It is shut, to take one layer of a backup as of this timestamp. The layers before are
-    /// complete in every range. Layer zero has no data.
-    Loading { layer: u32, backup: Timestamp },
+    /// complete in every range. Layer zero has no data. A layer's number means something only within
+    /// one `chain` of backups, which is named by a hash of their manifests.
+    Loading { layer: u32, backup: Timestamp, chain: u64 },
     /// It began with this backup, of books that `began` at that timestamp.
     Restored { backup: Timestamp, began: Timestamp },
     /// It began empty.
@@ -42,10 +44,10 @@ impl Contents {
             (Self::Blank, Self::Loading { layer: 0, .. }) => true,
             // Another range turned out not to be blank.
             (Self::Loading { layer: 0, .. }, Self::Written) => true,
-            (Self::Loading { backup, .. }, Self::Loading { backup: same, .. })
-            | (Self::Loading { backup, .. }, Self::Restored { backup: same, .. }) => {
-                backup == same && self < next
+            (Self::Loading { backup, chain, .. }, Self::Loading { layer, .. }) => {
+                next == Self::Loading { layer, backup, chain } && self < next
             }
+            (Self::Loading { backup, .. }, Self::Restored { backup: same, .. }) => backup == same,
             _ => false,
         }
     }

@@ -20,7 +20,7 @@ const PAGE_ROWS: u32 = 10_000;
 const MIN_REACH: Duration = Duration::from_millis(250);
 
 /// Copies all that was acknowledged before now. An incremental backup is a layer on the newest
-/// complete one in the repository.
+/// complete one that rests on the repository's newest full backup.
 pub async fn backup(
     client: &Client,
     repository: &Repository,
@@ -32,18 +32,24 @@ pub async fn backup(
             return Err(Error::Restoring(backup));
         }
     }
-    let base = if incremental { Some(newest(repository).await?) } else { None };
+    let below = if incremental { newest_chain(repository).await? } else { Vec::new() };
+    let base = below.last();
+    let (_, archived_below, _) = Part::totals(below.iter().flat_map(|layer| &layer.history));
+    if let Some(base) = base.filter(|_| archived_below > 0 && repository.archive.is_none()) {
+        return Err(Error::BaseNeedsArchive(base.timestamp));
+    }
+    glance_at_all(repository, below.iter().flat_map(|layer| &layer.history)).await?;
     let began = with_retries(|| client.beginning()).await?;
-    let (uncovered, mut reach) = (base.as_ref().map_or(began, |it| it.timestamp), Duration::MAX);
+    let (uncovered, mut reach) = (base.map_or(began, |it| it.timestamp), Duration::MAX);
     let manifest = loop {
         let at = with_retries(|| client.clock()).await?.latest;
-        if let Some(base) = base.as_ref().filter(|base| base.timestamp >= at) {
+        if let Some(base) = base.filter(|base| base.timestamp >= at) {
             return Err(Error::FromTheFuture(base.timestamp));
         }
         let rows_since = uncovered.max(at - reach).min(at);
         let (parts, checksum) = Default::default();
         let job = Job { client, repository, progress, at, parts, checksum };
-        let error = match job.run(base.as_ref(), began, rows_since).await {
+        let error = match job.run(base, began, rows_since).await {
             Ok(manifest) => break manifest,
             Err(error) => error,
         };
@@ -58,6 +64,7 @@ pub async fn backup(
         }
     };
     let at = manifest.timestamp;
+    glance_at_all(repository, manifest.history.iter().chain(&manifest.rows)).await?;
     repository.write(&Manifest::name(at), manifest.encode()).await?;
     let (items, archived_items, bytes) =
         Part::totals(manifest.history.iter().chain(&manifest.rows));
@@ -72,18 +79,33 @@ pub async fn backup(
     })
 }
 
-/// The newest complete backup. A layer on one that has lost a file would be worth nothing.
-async fn newest(repository: &Repository) -> Result<Manifest> {
+/// The newest full backup, and the newest layers on it. A layer that was taken while that backup was
+/// under way is newer, but rests on older backups, which the operator may now delete.
+async fn newest_chain(repository: &Repository) -> Result<Vec<Manifest>> {
+    let mut newer = Vec::new();
     for timestamp in repository.list().await? {
-        let mut layers = match repository.layers(timestamp).await {
-            Err(Error::Unfinished(_)) => continue,
-            layers => layers?,
-        };
-        let parts = stream::iter(layers.iter().flat_map(|layer| &layer.history)).map(Ok);
-        parts.try_for_each_concurrent(PARALLEL, |part| repository.glance_at(part)).await?;
-        return layers.pop().ok_or(Error::NoBackup);
+        match repository.manifest(timestamp).await? {
+            Some(full) if full.base.is_none() => {
+                let mut on_it = vec![timestamp];
+                for (layer, base) in newer.into_iter().rev() {
+                    if on_it.contains(&base) {
+                        on_it.push(layer);
+                    }
+                }
+                return repository.layers(on_it[on_it.len() - 1]).await;
+            }
+            Some(layer) => newer.extend(layer.base.map(|base| (timestamp, base))),
+            None => {}
+        }
     }
-    Err(Error::NoBackup)
+    // Layers with no full backup below them say what is missing.
+    repository.layers(newer.first().ok_or(Error::NoBackup)?.0).await
+}
+
+/// A backup that has lost a file, or is a layer on one that has, would be worth nothing.
+async fn glance_at_all(repository: &Repository, parts: impl Iterator<Item = &Part>) -> Result<()> {
+    let parts = stream::iter(parts).map(Ok);
+    parts.try_for_each_concurrent(PARALLEL, |part| repository.glance_at(part)).await
 }
 
 struct Job<'a> {

@@ -48,12 +48,34 @@ pub async fn checksum(
     at: Timestamp,
     progress: &dyn Progress,
 ) -> Result<u64, Error> {
-    let pieces = lasting(client).await;
+    sum_pieces(client, lasting(client).await, async || Ok(at), progress).await
+}
+
+/// The checksum of all that shut ranges hold, none of which should be newer than `at`.
+pub async fn checksum_of_shut(
+    client: &Client,
+    at: Timestamp,
+    progress: &dyn Progress,
+) -> Result<u64, Error> {
+    let mut pieces = lasting(client).await;
+    pieces.extend(client.pieces(Span::of_prefix(COLLECTED_PREFIX)).await);
+    // Nothing changes there, but collected rows can only be read at a recent timestamp.
+    let now = async || Ok(with_retries(|| client.clock()).await?.earliest.max(at));
+    sum_pieces(client, pieces, now, progress).await
+}
+
+async fn sum_pieces(
+    client: &Client,
+    pieces: Vec<Span>,
+    at: impl AsyncFn() -> Result<Timestamp, Error>,
+    progress: &dyn Progress,
+) -> Result<u64, Error> {
     progress.begin("comparing with the cluster", pieces.len() as u64);
     let sums = stream::iter(pieces).map(async |piece| {
         let (mut sum, mut rest) = (0u64, Some(piece));
-        while let Some(page) = page(client, &mut rest, at, ScanKind::Checksum).await? {
-            let Scanned::Checksum(part) = page else { return Err(Error::Unintelligible) };
+        while rest.is_some() {
+            let page = page(client, &mut rest, at().await?, ScanKind::Checksum).await?;
+            let Some(Scanned::Checksum(part)) = page else { return Err(Error::Unintelligible) };
             sum = sum.wrapping_add(part);
         }
         progress.advance(1, 0);

@@ -24,7 +24,8 @@
 //! own.
 //!
 //! A restore reads every part before it changes anything. It then shuts all ranges, loads the
-//! layers in turn, and opens the ranges again; [`tally_types::Contents`] has the rules.
+//! layers in turn, compares checksums, and only then opens the ranges again;
+//! [`tally_types::Contents`] has the rules.
 //!
 //! Left out: the directory, and so tokens and manual splits; encryption; deleting old backups.
 
@@ -97,6 +98,16 @@ pub enum Error {
     SameName(String),
     #[error("the cluster is part of the way through a restore to {0}")]
     Restoring(Timestamp),
+    #[error(
+        "the cluster is part of the way through a restore to {0} from other backups than these; \
+         give it those, or begin again with a new cluster"
+    )]
+    OtherChain(Timestamp),
+    #[error(
+        "a layer on backup {0} would need the archive, as that backup does; give --archive, or \
+         take a full backup"
+    )]
+    BaseNeedsArchive(Timestamp),
     #[error("backup {0} is ahead of this cluster's clocks")]
     FromTheFuture(Timestamp),
     #[error("the earlier backups there are of another history; take a full one")]

@@ -60,6 +60,12 @@ impl Manifest {
         format!("{timestamp}/manifest.json")
     }
 
+    /// Tells a chain of layers from any other.
+    pub fn chain_id(layers: &[Self]) -> u64 {
+        let bytes: Vec<_> = layers.iter().flat_map(Self::encode).collect();
+        u64::from_str_radix(&sha256(&bytes)[..16], 16).expect("it is hexadecimal")
+    }
+
     pub fn encode(&self) -> Vec<u8> {
         let backup = serde_json::value::to_raw_value(self).expect("it has no maps");
         let sha256 = sha256(backup.get().as_bytes());

@@ -2,7 +2,6 @@
 
 use std::fs;
 
-use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt};
 use object_store::{ObjectStore, ObjectStoreExt, path::Path};
 use tally_archive::Bucket;
@@ -52,14 +51,32 @@ impl Repository {
 
     /// A backup, and those that it is a layer on, oldest first.
     pub(crate) async fn layers(&self, top: Timestamp) -> Result<Vec<Manifest>> {
-        let bytes = self.get(&Manifest::name(top)).await?.ok_or(Error::Unfinished(top))?;
-        let mut layers = vec![Manifest::decode(top, &bytes)?];
+        let mut layers = vec![self.manifest(top).await?.ok_or(Error::Unfinished(top))?];
         while let Some(base) = layers[0].base {
-            let name = Manifest::name(base);
-            let bytes = self.get(&name).await?.ok_or_else(|| damaged(name, "is missing"))?;
-            layers.insert(0, Manifest::decode(base, &bytes)?);
+            let below = match self.manifest(base).await? {
+                Some(below) => Some(below),
+                None => self.full_between(base, layers[0].timestamp).await?,
+            };
+            layers.insert(0, below.ok_or_else(|| damaged(Manifest::name(base), "is missing"))?);
         }
         Ok(layers)
+    }
+
+    /// A full backup that was under way when a layer chose its base. Once older backups have been
+    /// deleted it stands in for that base, since the two together still have all of the history.
+    async fn full_between(&self, base: Timestamp, layer: Timestamp) -> Result<Option<Manifest>> {
+        for timestamp in self.list().await?.into_iter().filter(|it| base < *it && *it < layer) {
+            if let Some(full) = self.manifest(timestamp).await?.filter(|it| it.base.is_none()) {
+                return Ok(Some(full));
+            }
+        }
+        Ok(None)
+    }
+
+    /// A backup's manifest, unless the backup is unfinished or gone.
+    pub(crate) async fn manifest(&self, backup: Timestamp) -> Result<Option<Manifest>> {
+        let bytes = self.bucket.get(&Path::from(Manifest::name(backup))).await?;
+        bytes.map(|bytes| Manifest::decode(backup, &bytes)).transpose()
     }
 
     pub(crate) async fn read(&self, part: &Part) -> Result<Vec<Item>> {
@@ -75,10 +92,6 @@ impl Repository {
             Err(object_store::Error::NotFound { .. }) => Err(damaged(&part.name, "is missing")),
             Err(error) => Err(error.into()),
         }
-    }
-
-    async fn get(&self, name: &str) -> Result<Option<Bytes>> {
-        Ok(self.bucket.get(&Path::from(name)).await?)
     }
 
     /// Returns once the file would survive a loss of power.

@@ -39,9 +39,8 @@ pub async fn restore(
     let top = manifests.last().ok_or(Error::NoBackup)?;
     let at = target.at.unwrap_or(top.timestamp);
     refuse_before(top.began, "at", at).map_err(tally_client::Error::from)?;
-    let mut layers: Vec<_> = manifests.iter().map(|it| &it.history[..]).collect();
-    layers.push(&top.rows);
-    let job = Job { client, repository, progress, at };
+    let layers = Layer::all_of(&manifests);
+    let job = Job { client, repository, progress, at, chain: Manifest::chain_id(&manifests) };
 
     let reached = job.reached().await?;
     let name = with_retries(|| client.cluster_name()).await?;
@@ -60,30 +59,34 @@ pub async fn restore(
         });
     }
 
+    let checksum = moment.checksum.wrapping_add(job.checksum_of_rows(top, &moment).await?);
+
     // Nothing has changed so far.
     if reached <= job.loading(0) {
         job.advance(job.loading(0)).await?;
     }
     let shut = with_retries(|| client.clock()).await?.latest;
-    for (parts, number) in layers.iter().zip(1..) {
+    for (layer, number) in layers.iter().zip(1..) {
         if reached <= job.loading(number) {
-            job.load(job.loading(number), parts, &moment).await?;
+            job.load(job.loading(number), layer, &moment).await?;
         }
     }
     // After this no replica still says that a range is blank, and no clock is behind the backup.
     cluster::outlast(client, at.max(shut + BLANK_FOR)).await?;
-    job.advance(Contents::Restored { backup: at, began: top.began }).await?;
-
-    if cluster::checksum(client, at, progress).await? != moment.checksum {
+    // If a range is open already, an earlier try has compared them, and clients may have written since.
+    let is_checked = matches!(reached, Contents::Restored { .. });
+    if !is_checked && cluster::checksum_of_shut(client, at, progress).await? != checksum {
         return Err(Error::Mismatch);
     }
-    let (items, archived_items, bytes) = Part::totals(layers.iter().copied().flatten());
+    job.advance(Contents::Restored { backup: at, began: top.began }).await?;
+
+    let (items, archived_items, bytes) = Part::totals(layers.iter().flat_map(|it| it.parts));
     let has_keys = moment.unknown_write.is_none();
     Ok(Summary {
         timestamp: at,
         backup: top.timestamp,
         has_keys,
-        base: top.base,
+        base: manifests.iter().rev().nth(1).map(|it| it.timestamp),
         items,
         bytes,
         archived_items,
@@ -107,23 +110,57 @@ async fn covering(repository: &Repository, at: Option<Timestamp>) -> Result<Vec<
     Err(Error::NoBackup)
 }
 
+/// What is loaded in one step: one backup's history, or at last the collected rows.
+struct Layer<'a> {
+    parts: &'a [Part],
+    /// The layers below have all history up to here. Some of it may be in these parts too.
+    after: Option<Timestamp>,
+}
+
+impl<'a> Layer<'a> {
+    fn all_of(manifests: &'a [Manifest]) -> Vec<Self> {
+        let (mut layers, mut after) = (Vec::new(), None);
+        for manifest in manifests {
+            layers.push(Self { parts: &manifest.history, after });
+            after = Some(manifest.timestamp);
+        }
+        layers.extend(manifests.last().map(|top| Self { parts: &top.rows, after: None }));
+        layers
+    }
+
+    async fn read(&self, part: &Part, repository: &Repository) -> Result<Vec<Item>> {
+        let mut items = repository.read(part).await?;
+        items.retain(|item| Some(item.timestamp()) > self.after);
+        Ok(items)
+    }
+}
+
 struct Job<'a> {
     client: &'a Client,
     repository: &'a Repository,
     progress: &'a dyn Progress,
     at: Timestamp,
+    chain: u64,
 }
 
 impl Job<'_> {
     fn loading(&self, layer: u32) -> Contents {
-        Contents::Loading { layer, backup: self.at }
+        Contents::Loading { layer, backup: self.at, chain: self.chain }
     }
 
     /// How far an earlier try at this restore got. Fails if the cluster holds anything else.
     async fn reached(&self) -> Result<Contents> {
         let ranges = with_retries(|| self.client.range_contents()).await?;
         let unfinished = ranges.iter().any(|range| range.is_shut());
-        match ranges.into_iter().max().unwrap_or(Contents::Blank) {
+        let is_of_other_chain = |range: &Contents| {
+            matches!(*range, Contents::Loading { backup, chain, .. }
+                if backup == self.at && chain != self.chain)
+        };
+        let furthest = ranges.iter().copied().max().unwrap_or(Contents::Blank);
+        if furthest != Contents::Written && ranges.iter().any(is_of_other_chain) {
+            return Err(Error::OtherChain(self.at));
+        }
+        match furthest {
             Contents::Blank => Ok(Contents::Blank),
             ours @ (Contents::Loading { backup, .. } | Contents::Restored { backup, .. })
                 if backup == self.at && unfinished =>
@@ -155,12 +192,13 @@ impl Job<'_> {
     }
 
     /// Reads every part, and checks that the layers of history make up the whole of it.
-    async fn verify(&self, layers: &[&[Part]], top: &Manifest) -> Result<Moment> {
-        self.progress.begin("checking the backup", layers.iter().map(|it| it.len() as u64).sum());
+    async fn verify(&self, layers: &[Layer<'_>], top: &Manifest) -> Result<Moment> {
+        let parts = layers.iter().map(|layer| layer.parts.len() as u64).sum();
+        self.progress.begin("checking the backup", parts);
         let mut moment = Moment::new(self.at, top);
-        for (parts, number) in layers.iter().zip(1..) {
-            let read = async |part| Result::Ok((part, self.repository.read(part).await?));
-            let mut parts = stream::iter(*parts).map(read).buffer_unordered(PARALLEL);
+        for (layer, number) in layers.iter().zip(1..) {
+            let read = async |part| Result::Ok((part, layer.read(part, self.repository).await?));
+            let mut parts = stream::iter(layer.parts).map(read).buffer_unordered(PARALLEL);
             while let Some((part, items)) = parts.try_next().await? {
                 if number < layers.len() {
                     moment.survey_history(items);
@@ -179,16 +217,29 @@ impl Job<'_> {
         Ok(moment)
     }
 
-    async fn load(&self, layer: Contents, parts: &[Part], moment: &Moment) -> Result<()> {
-        self.advance(layer).await?;
+    /// The checksum of the collected rows as they were at the moment.
+    async fn checksum_of_rows(&self, top: &Manifest, moment: &Moment) -> Result<u64> {
+        let sums = stream::iter(&top.rows).map(async |part| {
+            let mut items = self.repository.read(part).await?;
+            items.retain(|item| moment.needs(item));
+            Ok(cluster::checksum_of(&items))
+        });
+        sums.buffer_unordered(PARALLEL)
+            .try_fold(0, async |all, sum| Ok(sum.wrapping_add(all)))
+            .await
+    }
+
+    async fn load(&self, step: Contents, layer: &Layer<'_>, moment: &Moment) -> Result<()> {
+        self.advance(step).await?;
+        let parts = layer.parts;
         if !parts.is_empty() {
             self.progress.begin("loading", parts.len() as u64);
         }
         let load = async |part| {
-            let mut items = self.repository.read(part).await?;
+            let mut items = layer.read(part, self.repository).await?;
             items.retain(|item| moment.needs(item));
             for items in batches(&items) {
-                with_retries(|| self.client.load_backup_items(layer, items)).await?;
+                with_retries(|| self.client.load_backup_items(step, items)).await?;
             }
             self.progress.advance(1, part.bytes);
             Ok(())

@@ -185,6 +185,22 @@ fn a_backup_names_what_the_archive_holds_and_copies_only_the_rest() {
     assert_eq!(restored.answers(&questions), expected);
 }
 
+#[test]
+fn a_self_contained_layer_never_rests_on_a_backup_that_needs_the_archive() {
+    let ((cluster, _), dir) = (Cluster::with_history(), tempfile::tempdir().unwrap());
+    cluster.restart_with_archive();
+    cluster.await_archive();
+    let backup = format!("backup --to {}", dir.path().display());
+    let archive = cluster.dir.path().join("archive");
+    cluster.run(&format!("{backup} --archive {}", archive.display())).unwrap();
+
+    let layer = format!("{backup} --incremental --self-contained");
+    let (code, complaint) = cluster.run(&layer).unwrap_err();
+    assert!(code == 3 && complaint.contains("would need the archive"), "{complaint}");
+    cluster.run(&format!("{backup} --self-contained")).unwrap();
+    cluster.run(&layer).unwrap();
+}
+
 /// It runs the guide's own SQL, and compares with TallyDB's audit and TallyDB's SQL.
 #[cfg(feature = "sql")]
 #[test]

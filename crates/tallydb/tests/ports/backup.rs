@@ -17,7 +17,7 @@ use tally_client::{
 };
 use tally_lab::Options;
 use tally_security::Role;
-use tally_types::NodeId;
+use tally_types::{COLLECTED_PREFIX, Head, Item, Key, NodeId, Row, Version};
 use tokio::{runtime::Runtime, sync::Notify};
 
 use crate::{Cluster, eventually, send_once, transfer};
@@ -453,6 +453,94 @@ fn an_interrupted_restore_serves_nothing_until_it_is_run_again() {
 
     target.command(&["restore", "--from"], archive.path()).unwrap();
     assert_eq!([1, 2, 300].map(|id| target.balance(id)), ["-1000", "999", "1"]);
+}
+
+/// Stops a restore before it loads any data of its first layer.
+fn interrupt_restore(target: &Blocking, archive: &Path, at: Option<Timestamp>) {
+    let archive = Repository::open(archive.to_str().unwrap()).unwrap();
+    let fuse = Fuse { loading: false.into(), events: 1.into(), blown: Notify::new() };
+    let moment = Target { at, ..Target::default() };
+    target.runtime.block_on(async {
+        tokio::select! {
+            biased;
+            () = fuse.blown.notified() => {}
+            ended = tally_backup::restore(&target.client, &archive, moment, &fuse) => panic!("{ended:?}"),
+        }
+    });
+}
+
+#[test]
+fn an_interrupted_restore_goes_on_only_with_the_same_backups() {
+    let [first, second] = [(); 2].map(|()| tempfile::tempdir().unwrap());
+    let source = Cluster::start(1);
+    source.back_up(&[], first.path());
+    source.connect().write("order", &[("order", Some("paid"))]);
+    let at = source.back_up(&["--incremental"], first.path());
+    source.back_up(&[], second.path());
+
+    let target = Cluster::empty(1, Options::default());
+    interrupt_restore(&target.connect(), first.path(), Some(at));
+    let restore = |from| target.command(&["restore", "--at", &at.to_string(), "--from"], from);
+    let (code, complaint) = restore(second.path()).unwrap_err();
+    assert!(code == NO && complaint.contains("from other backups"), "{complaint}");
+    send_once(&target.node(1), "GET", "/v1/accounts/2", "").problem(503, "unavailable");
+
+    restore(first.path()).unwrap();
+    assert_eq!(
+        (target.balance(2), target.connect().get("order")),
+        (json!("1000"), Some("paid".into()))
+    );
+}
+
+#[test]
+fn a_cluster_that_differs_from_the_backup_in_a_key_or_an_account_is_never_opened() {
+    let (source, archive) = (Cluster::start(1), tempfile::tempdir().unwrap());
+    source.connect().write("order", &[("order", Some("paid"))]);
+    let at = source.back_up(&[], archive.path());
+
+    let users_key = Key::new(&[COLLECTED_PREFIX, b'k']);
+    for stray in [users_key, tally_ledger::keys::account(AccountId(9))] {
+        let target = Cluster::empty(1, Options::default());
+        let new = target.connect();
+        interrupt_restore(&new, archive.path(), None);
+        let layer = new.ask(async |it| it.range_contents().await)[0];
+        let row = Some(Row::new(tally_types::Value::new(b"USD\0"), 0, 0));
+        let items = [Item::Version(stray, Version::new(Head { written: at, row }, 0, None))];
+        new.ask(async |it| it.load_backup_items(layer, &items).await);
+
+        let (_, complaint) = target.command(&["restore", "--from"], archive.path()).unwrap_err();
+        assert!(complaint.contains("checksum differs"), "{complaint}");
+        send_once(&target.node(1), "GET", "/v1/accounts/2", "").problem(503, "unavailable");
+    }
+}
+
+#[test]
+fn layers_taken_during_and_after_a_full_backup_outlive_the_backups_before_it() {
+    let [archive, aside] = [(); 2].map(|()| tempfile::tempdir().unwrap());
+    let (source, archive) = (Cluster::start(1), archive.path());
+    let pay = |id, amount| drop(source.post("/v1/transfers", transfer(id, 2, 300, amount)).ok());
+    let older = source.back_up(&[], archive);
+    pay("first", 1);
+    let full = source.back_up(&[], archive).to_string();
+    // With no manifest, the full backup looks as it does while it is under way.
+    let (manifest, hidden) = (archive.join(&full).join("manifest.json"), aside.path().join("it"));
+    fs::rename(&manifest, &hidden).unwrap();
+    pay("second", 10);
+    let during = source.back_up(&["--incremental"], archive);
+    fs::rename(&hidden, &manifest).unwrap();
+    pay("third", 100);
+    let after = source.command(&["backup", "--incremental", "--to"], archive).unwrap();
+    assert_eq!(after["base"], full);
+
+    fs::remove_dir_all(archive.join(older.to_string())).unwrap();
+    for (at, balance) in [(during, "11"), (timestamp(&after), "111")] {
+        let target = Cluster::empty(1, Options::default());
+        let restored = target.command(&["restore", "--at", &at.to_string(), "--from"], archive);
+        assert_eq!(
+            (&restored.unwrap()["base"], target.balance(300)),
+            (&json!(full), json!(balance))
+        );
+    }
 }
 
 #[test]

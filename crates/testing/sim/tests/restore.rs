@@ -63,7 +63,7 @@ impl Target {
 }
 
 fn loading(layer: u32) -> Contents {
-    Contents::Loading { layer, backup: BACKUP }
+    Contents::Loading { layer, backup: BACKUP, chain: 1 }
 }
 
 /// A version whose balance is its timestamp.
@@ -173,7 +173,17 @@ fn of_two_restores_the_first_keeps_the_cluster() {
     let mut target = Target::new();
     assert_eq!(target.advance(loading(0)), None);
     for layer in [0, 1] {
-        let rival = Contents::Loading { layer, backup: BACKUP.next() };
+        let rival = Contents::Loading { layer, backup: BACKUP.next(), chain: 1 };
         assert_eq!(target.advance(rival), Some(loading(0)));
+    }
+}
+
+#[test]
+fn a_range_takes_no_layer_of_another_chain_of_backups() {
+    let mut target = Target::new();
+    assert_eq!([target.advance(loading(0)), target.advance(loading(1))], [None; 2]);
+    for (layer, chain) in [(1, 0), (1, 2), (2, 0), (2, 2)] {
+        let rival = Contents::Loading { layer, backup: BACKUP, chain };
+        assert_eq!(target.advance(rival), Some(loading(1)));
     }
 }

@@ -165,6 +165,7 @@ impl Node {
                 return self.read_historical(range, caller, historical, needs);
             }
             let is_early = request.awaits_safe_time()
+                && !replica.checks_restore(&request)
                 && !replica.awaits_fence(&request, &self.host)
                 && (replica.leads() || !request.prefers_leader());
             match self.delay(moment, is_early, arrived) {

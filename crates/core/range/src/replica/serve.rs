@@ -4,7 +4,7 @@ use tally_storage::Answer;
 use tally_txn::{Caller, LeaseGuard, Referral, RequestTag, Tenure, TenureInput};
 use tally_types::{
     DataRequest, Failure, Key, Overload, Position, ProtocolRequest, RangeRequest, Rejection,
-    Request, Reshape, Response, Restore, Uptime, testhooks::reached,
+    Request, Reshape, Response, Restore, ScanKind, Uptime, testhooks::reached,
 };
 
 use super::Replica;
@@ -27,14 +27,22 @@ pub(super) struct Queued {
 impl Replica {
     /// Takes a client's read or write that needs the lease.
     pub fn serve_data(&mut self, caller: Caller, request: DataRequest, host: &mut Host) {
+        let checks_restore = self.checks_restore(&request);
         let Some((leader, state)) = self.leaseholder(host) else {
             return self.serve_later(caller, Request::Data(request), host);
         };
         leader.traffic.note(&request, &state.descriptor.span, &mut host.rng);
-        if let Some(rejection) = refuse_new_work(leader, state) {
+        if !checks_restore && let Some(rejection) = refuse_new_work(leader, state) {
             return self.reply(caller, Err(rejection), host);
         }
         leader.enqueue(TenureInput::Data(caller, request), host);
+    }
+
+    /// Whether a request is for the checksum of a shut range, which a restore compares before it
+    /// opens the range. The safe time says nothing of what is loaded, so only the leaseholder answers.
+    pub fn checks_restore(&self, request: &DataRequest) -> bool {
+        self.state.contents.is_shut()
+            && matches!(request, DataRequest::Scan { kind: ScanKind::Checksum, .. })
     }
 
     /// Takes a step of the commit protocol. Only a prepare is new work, and so can be refused. The

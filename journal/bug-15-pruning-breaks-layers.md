@@ -1,0 +1,27 @@
+# 15. Pruning as documented made newer incremental backups worthless
+
+## How it showed
+
+An incremental backup ran while a full one was under way. After the folders older than the full backup were deleted,
+neither it nor any later incremental could be restored.
+
+## Cause
+
+That layer rested on the old chain, but was newer than the full backup. Every later layer rested on the newest complete
+backup, and so never on the full one.
+
+## Fix
+
+A new layer rests on the newest full backup, or on the newest layer above it. That alone would still lose the layer that
+overlapped. But layers are intervals of time, so if a layer's base is gone, a full backup from between the two stands in for
+it, and the items that both have are taken once. The checksums show that the result is whole.
+
+A backup also checks that each of its own files is there, with its size, before it writes its manifest.
+
+## Test
+
+`layers_taken_during_and_after_a_full_backup_outlive_the_backups_before_it`.
+
+## Cost
+
+One look at each new file. After pruning, the layer that overlapped needs whatever the full backup needs, such as the archive.
