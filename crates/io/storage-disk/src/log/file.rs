@@ -121,18 +121,19 @@ impl Place {
     }
 }
 
-/// Where a file's header says how its batches are aligned. Ours never are.
-const ALIGNMENT: Range<u64> = 61..69;
+/// Where a file's header gives its version. A file whose header was torn starts again in version 1.
+const VERSION: Range<usize> = 53..61;
+/// Where a header of version 2 says how the file's batches are aligned. Ours never are.
+const ALIGNMENT: Range<usize> = 61..69;
 
 impl Read for Place {
     fn read(&mut self, buffer: &mut [u8]) -> Result<usize> {
         let count = self.file.call(Call::Read, |file| file.read_at(buffer, self.offset))?;
-        let read = self.offset..self.offset + count as u64;
         // The header has no checksum, and recovery would allocate whatever a damaged field said.
-        for offset in ALIGNMENT.start.max(read.start)..ALIGNMENT.end.min(read.end) {
-            buffer[(offset - read.start) as usize] = 0;
+        if self.offset == 0 && count >= ALIGNMENT.end && buffer[VERSION] == 2u64.to_be_bytes() {
+            buffer[ALIGNMENT].fill(0);
         }
-        self.offset = read.end;
+        self.offset += count as u64;
         Ok(count)
     }
 }
