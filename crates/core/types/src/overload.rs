@@ -57,7 +57,7 @@ reasons! {
     EngineReads = "engine_reads",
     /// Too many rows and records wait in replies to another node.
     RelayedReads = "relayed_reads",
-    /// Too many rows and records wait in replies to one session.
+    /// Too many bytes of answers wait for one session, or for one client's connection.
     UnreadReplies = "unread_replies",
     /// A range has too much in its log that is not committed.
     RangeLog = "range_log",

@@ -190,6 +190,12 @@ impl Shared {
 }
 
 impl Grant {
+    /// Checks the token again. A request is checked when it starts to take effect, since its client
+    /// can put that moment off.
+    pub fn confirm(grant: Option<&Self>) -> Result<(), Error> {
+        grant.map_or(Ok(()), |it| it.shared.check(it.hash, it.permission).map(drop))
+    }
+
     /// Waits until the token would no longer pass, and says why. Without a grant, waits for ever.
     pub async fn lapse(grant: Option<&Self>) -> Problem {
         let Some(Self { shared, hash, permission, .. }) = grant else { return pending().await };
@@ -203,7 +209,7 @@ impl Grant {
     }
 }
 
-fn explain(error: Error) -> Problem {
+pub fn explain(error: Error) -> Problem {
     match error {
         Error::Unavailable => Problem::because(error, "the node cannot read the list of tokens"),
         error => error.into(),

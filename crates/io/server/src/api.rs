@@ -14,11 +14,16 @@ mod tokens;
 
 use std::time::{Duration, Instant};
 
-use tally_client::Client;
+use tally_client::{Client, Error};
 use tokio_util::sync::CancellationToken;
 
 pub use self::stream::Window;
-use crate::{access::Authorizer, health::Health, metrics::Metrics, proto::Problem};
+use crate::{
+    access::{Authorizer, Caller},
+    health::Health,
+    metrics::Metrics,
+    proto::Problem,
+};
 
 /// Audits and operators' orders get this many times the usual timeout.
 const LONG_TIMEOUT_FACTOR: u32 = 5;
@@ -33,10 +38,11 @@ pub struct Api {
     gateway: Client,
     feeds: changes::Feeds,
     timeout: Duration,
+    stop: CancellationToken,
 }
 
 impl Api {
-    /// Each request may take `timeout`. Those that wait for changes end at `stop`.
+    /// Each request may take `timeout`. Batches, and those that wait for changes, end at `stop`.
     pub fn new(
         gateway: &Client,
         timeout: Duration,
@@ -45,14 +51,20 @@ impl Api {
         metrics: Metrics,
         stop: CancellationToken,
     ) -> Self {
-        let (gateway, feeds) = (gateway.with_timeout(timeout), changes::Feeds::new(stop));
-        Self { authorizer, health, metrics, gateway, feeds, timeout }
+        let (gateway, feeds) = (gateway.with_timeout(timeout), changes::Feeds::default());
+        Self { authorizer, health, metrics, gateway, feeds, timeout, stop }
     }
 
     /// The gateway, for one request. The deadline is the router's to keep, since only it knows
     /// whether a request that ran out of time can still take effect.
     fn client(&self) -> Client {
         self.gateway.with_deadline(Instant::now() + self.timeout)
+    }
+
+    /// Whether another item of a batch may start. A batch can outlast both its caller's token and
+    /// the time that a node takes to stop.
+    fn may_go_on(&self, caller: &Caller) -> std::result::Result<(), Error> {
+        if self.stop.is_cancelled() { Err(Error::Unavailable) } else { caller.confirm() }
     }
 
     /// The gateway, for an audit or an operator's order.

@@ -17,7 +17,10 @@ use tokio::{
     time::timeout,
 };
 
-use crate::proto::Problem;
+use crate::{
+    access::{Grant, explain},
+    proto::Problem,
+};
 
 /// The largest request body or message.
 pub const MAX_MESSAGE_BYTES: usize = 16 << 20;
@@ -57,8 +60,13 @@ pub struct WholeBody {
 }
 
 impl WholeBody {
-    /// Reads a body of up to `limit` bytes.
-    pub async fn read(body: Body, limit: usize, time_limit: Duration) -> Result<Self, Problem> {
+    /// Reads a body of up to `limit` bytes. The token that came with its head must still be good.
+    pub async fn read(
+        body: Body,
+        limit: usize,
+        time_limit: Duration,
+        grant: Option<&Grant>,
+    ) -> Result<Self, Problem> {
         let mut chunks = body.into_data_stream();
         let mut whole = Ok(Self::default());
         // A refused body is still read to its end, or its sender might never see the answer.
@@ -75,6 +83,7 @@ impl WholeBody {
         };
         let late = || Err(Problem::invalid("body", "took too long to arrive"));
         let ending = timeout(time_limit, read).await.unwrap_or_else(|_| late());
+        Grant::confirm(grant).map_err(explain)?;
         whole.and_then(|whole| ending.map(|()| whole))
     }
 

@@ -264,6 +264,11 @@ impl Config {
         (self.memory_mib << 20) / 16
     }
 
+    /// The share for answers that wait for clients, out of that rest too.
+    pub(crate) fn unsent_bytes(&self) -> usize {
+        ((self.memory_mib << 20) / 8).max(32 << 20)
+    }
+
     /// What the state machine needs to know.
     pub(crate) fn node(&self) -> tally_node::Config {
         const BYTES_PER_CACHED_ROW: usize = 256;

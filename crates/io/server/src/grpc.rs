@@ -100,7 +100,7 @@ service!(Ledger {
     open_account(NewAccount) for Caller -> OpenedAccount = Api::open_account;
     open_accounts(OpenAccountsRequest) for Caller -> OpenAccountsResponse = Api::open_accounts;
     create_transfer(Transfer) -> Receipt = Api::create_transfer;
-    create_transfers(CreateTransfersRequest) -> CreateTransfersResponse = Api::create_transfers;
+    create_transfers(CreateTransfersRequest) for Caller -> CreateTransfersResponse = Api::create_transfers;
     get_transfer(GetTransferRequest) -> RecordedTransfer = Api::get_transfer;
     find_transfer(FindRequest) -> RecordedTransfer = Api::find_transfer;
     get_account(GetAccountRequest) -> Account = Api::get_account;

@@ -31,8 +31,9 @@
 //! # Backpressure and load shedding
 //!
 //! A full inbox makes its senders wait, and a session stops reading from a client that does not read
-//! its replies. Which calls wait for the node, and which are refused, is decided inside the node,
-//! where the simulator runs it too. `overloads` counts every refusal.
+//! its replies. `unsent` bounds the bytes of all answers that wait for clients. Which calls wait for
+//! the node, and which are refused, is decided inside the node, where the simulator runs it too.
+//! `overloads` counts every refusal.
 //!
 //! # Stopping
 //!
@@ -78,6 +79,7 @@ mod sessions;
 mod slots;
 mod sql;
 mod store;
+mod unsent;
 
 pub use cluster_args::{ClusterArgs, ClusterDescription};
 pub use config::{Config, ConfigArgs, Seed};

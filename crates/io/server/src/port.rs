@@ -15,7 +15,8 @@ use axum::{
     Router,
     body::Body,
     extract::{ConnectInfo, Request},
-    response::Response,
+    http::header::CONTENT_TYPE,
+    response::{IntoResponse, Response},
 };
 use futures::FutureExt;
 use hyper_util::{
@@ -28,7 +29,8 @@ use hyper_util::{
 };
 use socket2::SockRef;
 use tally_client::grpc::WINDOW_BYTES;
-use tally_security::Identity;
+use tally_security::{Identity, Permission};
+use tally_types::Overload;
 use tokio::{
     net::{TcpListener, TcpStream},
     sync::Semaphore,
@@ -38,12 +40,18 @@ use tokio_rustls::TlsAcceptor;
 use tokio_util::{either::Either, sync::CancellationToken};
 use tower::{ServiceExt, service_fn};
 
-use crate::Config;
+use crate::{
+    Config,
+    access::{Authorizer, layers::bearer, rules},
+    proto::Problem,
+    unsent::{AnswerBudget, CountedBody, Reader},
+};
 
 /// The most bytes in a request's head.
 const MAX_HEAD_BYTES: u32 = 64 << 10;
-/// A connection may be idle between requests for this many times the client timeout.
-const IDLE_TIMEOUT_FACTOR: u32 = 4;
+/// A connection may be idle between requests, or leave an answer unread, for this many times the
+/// client timeout.
+pub const IDLE_TIMEOUT_FACTOR: u32 = 4;
 /// The pause when the system has no socket to spare.
 const BACKOFF: Duration = Duration::from_millis(50);
 
@@ -59,6 +67,13 @@ impl Site for Router {
         let Ok(response) = self.oneshot(request).await;
         response
     }
+}
+
+/// What the ports for clients have in common.
+#[derive(Clone)]
+pub struct Gate {
+    pub authorizer: Authorizer,
+    pub budget: Arc<AnswerBudget>,
 }
 
 /// Serves HTTP/1.1 and HTTP/2, and so gRPC.
@@ -107,7 +122,7 @@ impl Port {
     }
 
     /// Serves until `stop`, and then finishes the requests under way.
-    pub async fn serve(self, site: impl Site, stop: CancellationToken) {
+    pub async fn serve(self, site: impl Site, gate: Gate, stop: CancellationToken) {
         let connections = GracefulShutdown::new();
         let accept = async {
             loop {
@@ -120,6 +135,7 @@ impl Port {
                     socket,
                     from,
                     site.clone(),
+                    gate.clone(),
                     connections.watcher(),
                 );
                 tokio::spawn(async move {
@@ -142,17 +158,26 @@ impl ConnectionSettings {
         socket: TcpStream,
         from: SocketAddr,
         site: impl Site,
+        gate: Gate,
         watcher: Watcher,
     ) -> io::Result<()> {
         socket.set_nodelay(true)?;
-        // This is what drops a client that does not read its answers.
+        // This is what drops a client whose machine takes nothing more, not even a response's head.
         SockRef::from(&socket).set_tcp_user_timeout(Some(IDLE_TIMEOUT_FACTOR * self.timeout))?;
         let has_asked = Arc::new(AtomicBool::new(false));
+        let reader = gate.budget.reader();
         let service = service_fn({
-            let has_asked = has_asked.clone();
+            let (has_asked, reader) = (has_asked.clone(), reader.clone());
             move |request: Request<_>| {
                 has_asked.store(true, Relaxed);
-                site.clone().answer(request.map(Body::new), from).map(Ok::<_, Infallible>)
+                if !reader.is_known()
+                    && (gate.authorizer)
+                        .is_known_to_permit(bearer(request.headers()), Permission::Observe)
+                {
+                    reader.know();
+                }
+                answer(site.clone(), request.map(Body::new), from, reader.clone())
+                    .map(Ok::<_, Infallible>)
             }
         });
         let serve = async {
@@ -162,7 +187,11 @@ impl ConnectionSettings {
             };
             let service = TowerToHyperService::new(service);
             let connection = self.protocol.serve_connection(TokioIo::new(stream), service);
-            watcher.watch(connection).await.map_err(io::Error::other)
+            tokio::select! {
+                biased;
+                () = reader.evicted() => Err(io::Error::other("it does not read its answers")),
+                ending = watcher.watch(connection) => ending.map_err(io::Error::other),
+            }
         };
         let mut serve = std::pin::pin!(serve);
         match tokio::time::timeout(self.timeout, &mut serve).await {
@@ -171,4 +200,35 @@ impl ConnectionSettings {
             Err(late) => Err(late.into()),
         }
     }
+}
+
+/// Has `site` answer a request, within the connection's share of the [`AnswerBudget`]. The request
+/// has its [`Reader`] among its extensions.
+async fn answer(
+    site: impl Site,
+    mut request: Request,
+    from: SocketAddr,
+    reader: Arc<Reader>,
+) -> Response<CountedBody> {
+    let kind = request.headers().get(CONTENT_TYPE);
+    let is_grpc = kind.is_some_and(|kind| kind.as_bytes().starts_with(b"application/grpc"));
+    let refuse = || {
+        let problem = Problem::overloaded(Overload::UnreadReplies);
+        let response = if is_grpc { problem.into_grpc_response() } else { problem.into_response() };
+        response.map(|body| CountedBody::new(body, reader.clone()))
+    };
+    if !reader.has_room() {
+        if !reader.is_known() {
+            reader.evict();
+        }
+        return refuse();
+    }
+    let may_be_shed = rules::only_reads(&request);
+    request.extensions_mut().insert(reader.clone());
+    let (head, body) = site.answer(request, from).await.into_parts();
+    let body = match may_be_shed {
+        true => CountedBody::unless_shed(body, reader.clone()),
+        false => Some(CountedBody::new(body, reader.clone())),
+    };
+    body.map_or_else(refuse, |body| Response::from_parts(head, body))
 }

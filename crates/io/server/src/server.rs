@@ -31,10 +31,11 @@ use crate::{
     logging,
     metrics::Metrics,
     peer::Peers,
-    port::Port,
+    port::{Gate, IDLE_TIMEOUT_FACTOR, Port},
     process,
     sessions::Sessions,
     store::{DiskHealth, Store},
+    unsent::AnswerBudget,
 };
 
 /// How long a node that is told to stop tries to transfer its leases.
@@ -134,6 +135,10 @@ impl Server {
         let gateway = gateway::start(&config, peers.clone(), sessions.clone());
         let authorizer = Authorizer::new(&config);
         tokio::spawn(authorizer.clone().follow(gateway.clone()));
+        let stall_timeout = IDLE_TIMEOUT_FACTOR * config.client_timeout;
+        let budget = AnswerBudget::new(config.unsent_bytes(), stall_timeout);
+        tokio::spawn(budget.clone().enforce());
+        let gate = Gate { authorizer: authorizer.clone(), budget };
         let health = Health::new(
             &config,
             self.clock.clone(),
@@ -160,7 +165,8 @@ impl Server {
         }
         let lab_routes = lab.map(Controls::routes).unwrap_or_default();
         let other_routes = console::routes(api.clone(), &config).merge(lab_routes);
-        let http = self.http.serve(http::router(api.clone(), &config, other_routes), stop.clone());
+        let site = http::router(api.clone(), &config, other_routes);
+        let http = self.http.serve(site, gate.clone(), stop.clone());
         let routing = grpc::Routing {
             me: NodeId(config.id),
             peers: peers.clone(),
@@ -168,8 +174,8 @@ impl Server {
             validator: grpc::WriteValidator::new(gateway),
             stop: stop.clone(),
         };
-        let grpc =
-            self.grpc.serve(grpc::router(api.clone(), &config, routing).await?, stop.clone());
+        let site = grpc::router(api.clone(), &config, routing).await?;
+        let grpc = self.grpc.serve(site, gate, stop.clone());
         let mut ports = tokio::spawn(futures::future::join(http, grpc));
 
         tokio::spawn(logging::log_status_changes(inbox.clone()));

@@ -6,6 +6,9 @@
 //! 1. Backpressure: the session takes no more calls until the client reads.
 //! 2. Load shedding: a rejection takes the place of each large reply.
 //! 3. The session is closed.
+//!
+//! A routing client meets the first two sooner if its connection is beyond its share of the budget
+//! for [`unsent`](crate::unsent) answers.
 
 use std::{
     pin::{Pin, pin},
@@ -25,8 +28,14 @@ use tally_types::{
     wire,
 };
 use tokio::sync::{Notify, mpsc};
+use tokio_util::sync::CancellationToken;
 
-use crate::{inbox::Inbox, overloads, sent::Sent};
+use crate::{
+    inbox::Inbox,
+    overloads,
+    sent::Sent,
+    unsent::{Charge, Reader},
+};
 
 /// With this many bytes of replies unread, a session's calls wait.
 const BACKPRESSURE_BYTES: usize = 4 << 20;
@@ -46,7 +55,7 @@ pub struct Sessions {
 }
 
 /// A batch of replies, and the bytes that it holds.
-type SizedBatch = (usize, Sent<Vec<Reply>>);
+type SizedBatch = (usize, Option<Charge>, Sent<Vec<Reply>>);
 
 /// The replies that a session's client has yet to read.
 struct ReplyQueue {
@@ -54,8 +63,11 @@ struct ReplyQueue {
     sender: Mutex<Option<mpsc::UnboundedSender<SizedBatch>>>,
     /// The bytes of those replies.
     backlog: AtomicUsize,
-    /// Wakes a caller that is held by backpressure.
+    /// A routing client's connection. A gateway has none.
+    reader: Option<Arc<Reader>>,
+    /// Wakes all who wait for the backlog to shrink.
     relieved: Notify,
+    closed: CancellationToken,
 }
 
 /// The half of a session that takes calls.
@@ -79,12 +91,23 @@ impl Sessions {
         Arc::new(Self { inbox, open: Mutex::default(), next_id: AtomicU64::new(1) })
     }
 
+    /// Opens a gateway's session.
     pub fn open(self: &Arc<Self>) -> (Calls, Replies) {
+        self.open_for(None)
+    }
+
+    /// Opens a session whose replies are charged to `reader`.
+    pub fn open_for(self: &Arc<Self>, reader: Option<Arc<Reader>>) -> (Calls, Replies) {
         let id = ClientId(self.next_id.fetch_add(1, SeqCst));
         let (sender, receiver) = mpsc::unbounded_channel();
         let sender = Mutex::new(Some(sender));
-        let reply_queue =
-            Arc::new(ReplyQueue { sender, backlog: 0.into(), relieved: Notify::new() });
+        let reply_queue = Arc::new(ReplyQueue {
+            sender,
+            backlog: 0.into(),
+            reader,
+            relieved: Notify::new(),
+            closed: CancellationToken::new(),
+        });
         self.open.lock().insert(id, reply_queue.clone());
         let calls = Calls { id, inbox: self.inbox.clone(), reply_queue: reply_queue.clone() };
         (calls, Replies { id, sessions: self.clone(), reply_queue, receiver })
@@ -112,7 +135,9 @@ impl ReplyQueue {
             if bytes > MAX_REPLY_BYTES {
                 batch[0].result = Err(Rejection::Invalid("the answer is too large".into()));
                 bytes = wire::size(&batch);
-            } else if self.backlog.load(SeqCst) > SHED_BYTES {
+            } else if self.backlog.load(SeqCst) > SHED_BYTES
+                || self.reader.as_ref().is_some_and(|reader| !reader.has_room_for(bytes))
+            {
                 for reply in &mut batch {
                     if reply.shed(Overload::UnreadReplies) {
                         overloads::count(Overload::UnreadReplies);
@@ -125,14 +150,22 @@ impl ReplyQueue {
                 return self.close();
             }
             if let Some(sender) = &*self.sender.lock() {
-                let _ = sender.send((held, Sent::now(batch)));
+                let charge = self.reader.as_ref().map(|reader| reader.charge(held));
+                let _ = sender.send((held, charge, Sent::now(batch)));
             }
         }
     }
 
     fn close(&self) {
         *self.sender.lock() = None;
-        self.relieved.notify_one();
+        self.closed.cancel();
+    }
+
+    /// With no backlog there is always room, since nothing would wake a caller that waited.
+    fn has_room(&self) -> bool {
+        let backlog = self.backlog.load(SeqCst);
+        let is_within_share = || self.reader.as_ref().is_none_or(|reader| reader.has_room());
+        backlog == 0 || (backlog <= BACKPRESSURE_BYTES && is_within_share())
     }
 }
 
@@ -143,10 +176,16 @@ impl Calls {
         if !self.wait_for_room().await {
             return false;
         }
+        self.post(calls).await;
+        true
+    }
+
+    /// Gives the node calls that the session [had room](Self::wait_for_room) for. This waits only
+    /// for the node, and never for the client.
+    pub async fn post(&self, calls: Vec<Call>) {
         if !calls.is_empty() {
             self.inbox.post_calls(self.id, calls).await;
         }
-        true
     }
 
     /// Gives the node a gateway's calls, until `batches` or the session ends.
@@ -174,13 +213,21 @@ impl Calls {
         self.reply_queue.close();
     }
 
+    /// Waits until the session has ended.
+    pub async fn closed(&self) {
+        self.reply_queue.closed.cancelled().await;
+    }
+
     /// Waits out backpressure. Returns false if the session has ended.
-    async fn wait_for_room(&self) -> bool {
-        while self.reply_queue.sender.lock().is_some() {
-            if self.reply_queue.backlog.load(SeqCst) <= BACKPRESSURE_BYTES {
+    pub async fn wait_for_room(&self) -> bool {
+        let ReplyQueue { relieved, closed, .. } = &*self.reply_queue;
+        while !closed.is_cancelled() {
+            // Made before the check, so that it hears of whatever comes after.
+            let relieved = relieved.notified();
+            if self.reply_queue.has_room() {
                 return true;
             }
-            self.reply_queue.relieved.notified().await;
+            closed.run_until_cancelled(relieved).await;
         }
         false
     }
@@ -190,10 +237,10 @@ impl Stream for Replies {
     type Item = Sent<Vec<Reply>>;
 
     fn poll_next(mut self: Pin<&mut Self>, context: &mut Context) -> Poll<Option<Self::Item>> {
-        Poll::Ready(ready!(self.receiver.poll_recv(context)).map(|(held, replies)| {
-            if self.reply_queue.backlog.fetch_sub(held, SeqCst) > BACKPRESSURE_BYTES {
-                self.reply_queue.relieved.notify_one();
-            }
+        Poll::Ready(ready!(self.receiver.poll_recv(context)).map(|(held, charge, replies)| {
+            drop(charge);
+            self.reply_queue.backlog.fetch_sub(held, SeqCst);
+            self.reply_queue.relieved.notify_waiters();
             replies
         }))
     }
@@ -236,6 +283,22 @@ mod tests {
         let first = replies.next().now_or_never().flatten().unwrap();
         assert!(wire::size(&first.message) <= MAX_BATCH_BYTES);
         assert_eq!(submit.now_or_never(), Some(true));
+    }
+
+    #[test]
+    fn every_caller_that_waits_for_room_is_woken() {
+        for is_read in [true, false] {
+            let sessions = Sessions::new(Arc::new(Inbox::new()));
+            let (calls, mut replies) = sessions.open();
+            answer(&sessions, &calls, BACKPRESSURE_BYTES / SMALL_REPLY + 1);
+            let mut waiters = [(); 3].map(|()| Box::pin(calls.submit(Vec::new())));
+            waiters.iter_mut().for_each(|waiter| assert_eq!(waiter.now_or_never(), None));
+            match is_read {
+                true => drop(replies.next().now_or_never()),
+                false => drop(replies),
+            }
+            assert_eq!(waiters.map(FutureExt::now_or_never), [Some(is_read); 3]);
+        }
     }
 
     #[test]

@@ -18,6 +18,7 @@ mod overloads;
 mod payments;
 mod process;
 mod security;
+mod slow_clients;
 #[cfg(feature = "sql")]
 mod sql;
 mod stream;

@@ -34,7 +34,7 @@ const TALLYDB: &str = env!("CARGO_BIN_EXE_tallydb");
 const PUBLIC: [&str; 3] = ["/healthz", "/readyz", "/openapi.json"];
 
 /// Stands for a request without the header.
-const NO_TOKEN: &str = "";
+pub const NO_TOKEN: &str = "";
 
 pub struct Secure(pub Cluster);
 
@@ -43,7 +43,7 @@ impl Secure {
         Self::up(&format!("--secure --nodes {nodes}"), "info")
     }
 
-    fn up(flags: &str, log: &str) -> Self {
+    pub fn up(flags: &str, log: &str) -> Self {
         let dir = tempfile::tempdir().unwrap();
         let secure = Self(Cluster { lab: Lab::with_binary(dir.path(), TALLYDB).unwrap(), dir });
         let mut up = secure.command(&format!("lab up --memory-mib 256 {flags}"));
@@ -98,7 +98,7 @@ impl Secure {
         })
     }
 
-    fn revoke(&self, name: &str) {
+    pub fn revoke(&self, name: &str) {
         self.ask(
             1,
             &self.token(Role::Admin),

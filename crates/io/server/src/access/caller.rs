@@ -23,15 +23,22 @@ pub struct Caller {
     pub role: Role,
     name: Option<Arc<str>>,
     address: SocketAddr,
+    grant: Option<Grant>,
 }
 
 impl Caller {
     /// The sender of a request that has passed its port's [layers](super::layers).
     pub fn of(extensions: &Extensions) -> Self {
         let ConnectInfo(address) = *extensions.get().expect("the port adds it");
-        let holder = extensions.get::<Grant>().map(|grant| &grant.holder);
+        let grant = extensions.get::<Grant>().cloned();
+        let holder = grant.as_ref().map(|grant| &grant.holder);
         let role = holder.map_or(Role::Admin, |holder| holder.role);
-        Self { role, name: holder.map(|holder| holder.name.clone()), address }
+        Self { role, name: holder.map(|holder| holder.name.clone()), address, grant }
+    }
+
+    /// See [`Grant::confirm`].
+    pub fn confirm(&self) -> Result<(), Error> {
+        Grant::confirm(self.grant.as_ref())
     }
 
     /// A client that does through `gateway` what this caller asks for.

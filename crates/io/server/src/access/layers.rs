@@ -20,10 +20,24 @@ use tally_types::Map;
 use tracing::Instrument;
 
 use super::{Authorizer, Grant, rules::OPERATIONS};
-use crate::proto::{Problem, method_of};
+use crate::{
+    proto::{Problem, method_of},
+    unsent::Reader,
+};
 
 /// Refusals are logged at most this often, so that a stranger cannot fill the disk.
 const REFUSAL_LOG_INTERVAL: Duration = Duration::from_millis(100);
+
+/// Whether a refusal may be logged now. All ports and sessions share the limit.
+pub fn may_log_refusal() -> bool {
+    static LAST_LOGGED: Mutex<Option<Instant>> = Mutex::new(None);
+    let mut last = LAST_LOGGED.lock();
+    let is_due = last.is_none_or(|last| last.elapsed() >= REFUSAL_LOG_INTERVAL);
+    if is_due {
+        *last = Some(Instant::now());
+    }
+    is_due
+}
 
 /// Guards the routes of the HTTP port.
 pub fn http(router: Router, authorizer: &Authorizer) -> Router {
@@ -57,7 +71,6 @@ struct AuthLayer {
     /// Gives the permission that a request needs.
     need: Box<dyn Fn(&Request) -> Permission + Send + Sync>,
     refuse: fn(Problem) -> Response,
-    last_logged: Mutex<Option<Instant>>,
 }
 
 impl AuthLayer {
@@ -70,12 +83,7 @@ impl AuthLayer {
         if !authorizer.is_secure() {
             return router;
         }
-        let layer = Self {
-            authorizer: authorizer.clone(),
-            need: Box::new(need),
-            refuse,
-            last_logged: None.into(),
-        };
+        let layer = Self { authorizer: authorizer.clone(), need: Box::new(need), refuse };
         router.layer(from_fn_with_state(Arc::new(layer), Self::check))
     }
 
@@ -90,10 +98,11 @@ impl AuthLayer {
             Ok(None) => return next.run(request).await,
             Ok(Some(grant)) => grant,
             Err(problem) => {
-                layer.log_refusal(from, &request, &problem);
+                Self::log_refusal(from, &request, &problem);
                 return (layer.refuse)(problem);
             }
         };
+        request.extensions().get::<Arc<Reader>>().expect("the port adds it").know();
         let span = (need == Permission::Administer).then(|| grant.span(from));
         request.extensions_mut().insert(grant);
         let Some(span) = span else { return next.run(request).await };
@@ -103,10 +112,8 @@ impl AuthLayer {
         next.run(request).instrument(span).await
     }
 
-    fn log_refusal(&self, from: SocketAddr, request: &Request, problem: &Problem) {
-        let mut last = self.last_logged.lock();
-        if last.is_none_or(|last| last.elapsed() >= REFUSAL_LOG_INTERVAL) {
-            *last = Some(Instant::now());
+    fn log_refusal(from: SocketAddr, request: &Request, problem: &Problem) {
+        if may_log_refusal() {
             // The route's pattern, since the path itself is a stranger's text.
             let route = request.extensions().get().map(MatchedPath::as_str);
             tracing::warn!(%from, route, code = problem.code, "refused a request");

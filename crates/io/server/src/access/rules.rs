@@ -3,10 +3,13 @@
 //! A write that lets an account go below zero also needs [`GrantCredit`]. That depends on the write's
 //! contents, and is checked by [`Caller::account_for`](super::Caller::account_for).
 
-use tally_security::Permission::{self, *};
-use tally_types::{DataRequest, DirectoryRequest, RangeRequest, Request, ScanKind, Span};
+use std::sync::LazyLock;
 
-use crate::proto::stream_request::Call;
+use axum::http::Method;
+use tally_security::Permission::{self, *};
+use tally_types::{DataRequest, DirectoryRequest, RangeRequest, Request, ScanKind, Set, Span};
+
+use crate::proto::{self, method_of, stream_request::Call};
 
 /// An operation's HTTP route, its gRPC method, and what both need. Either name may be empty.
 #[rustfmt::skip]
@@ -80,6 +83,21 @@ pub const OPERATIONS: &[(&str, &str, Permission)] = &[
 /// What an HTTP route needs, given as in [`OPERATIONS`].
 pub fn of_route(route: &str) -> Permission {
     OPERATIONS.iter().find(|rule| rule.0 == route).map_or(Administer, |rule| rule.2)
+}
+
+/// Whether a request on either port changes nothing, so that its answer may be thrown away.
+pub fn only_reads(request: &axum::extract::Request) -> bool {
+    static METHODS: LazyLock<Set<String>> = LazyLock::new(|| {
+        let reads = |name: &String| {
+            OPERATIONS.iter().any(|rule| rule.1 == name && !matches!(rule.2, Write | Administer))
+        };
+        proto::methods().filter(|(_, streams)| !streams).map(|it| it.0).filter(reads).collect()
+    });
+    match request.uri().path() {
+        // The gRPC port does not look at the HTTP method.
+        path if path.starts_with("/tallydb.v1.") => METHODS.contains(method_of(request)),
+        path => request.method() == Method::GET || path == "/v1/balances",
+    }
 }
 
 /// What a request in a stream needs, which is what its unary call does.

@@ -20,7 +20,6 @@ use tally_client::{
 };
 use tally_types::Overload;
 use tokio::time::{sleep, timeout};
-use tokio_util::sync::CancellationToken;
 
 use super::{
     Api, LONG_TIMEOUT_FACTOR, Result,
@@ -62,17 +61,13 @@ fn share() -> Budget {
 }
 
 /// What one node keeps for the consumers that it serves.
+#[derive(Default)]
 pub struct Feeds {
     /// Each with when it was parked, oldest first.
     parked: Mutex<VecDeque<(Instant, Feed)>>,
-    stop: CancellationToken,
 }
 
 impl Feeds {
-    pub fn new(stop: CancellationToken) -> Self {
-        Self { parked: Mutex::default(), stop }
-    }
-
     fn unpark(&self, accounts: &RangeInclusive<AccountId>, after: Timestamp) -> Option<Feed> {
         let mut parked = self.parked.lock();
         let found = parked.iter_mut().rposition(|(_, feed)| feed.seek(accounts, after))?;
@@ -165,7 +160,7 @@ impl Api {
     ) -> Result<ChangePage> {
         tokio::select! {
             biased;
-            () = self.feeds.stop.cancelled() => {
+            () = self.stop.cancelled() => {
                 Err(Problem::because(Error::Unavailable, "the node is stopping"))
             }
             problem = Grant::lapse(grant) => Err(problem),

@@ -46,7 +46,11 @@ impl Api {
             limit("accounts", accounts.len(), MAX_BATCH)?;
             let client = &caller.acting_through(self.client());
             let accounts = accounts.map(|account| Ok((account?, 1)));
-            Ok(batch::each(accounts, self.timeout, |account, _| open(client, account)).await)
+            let run = |account, _| async move {
+                self.may_go_on(caller)?;
+                open(client, account).await
+            };
+            Ok(batch::each(accounts, self.timeout, run).await)
         };
         let results = self.metrics.observe("open_accounts", batch).await?.into_iter();
         let results = results.map(|it| Some(it.map_or_else(Problem, Opened)));
@@ -61,22 +65,24 @@ impl Api {
 
     pub async fn create_transfers(
         &self,
+        caller: &Caller,
         batch: CreateTransfersRequest,
     ) -> Result<CreateTransfersResponse> {
-        self.create_each(batch.transfers.into_iter().map(Ok), batch.mode).await
+        self.create_each(caller, batch.transfers.into_iter().map(Ok), batch.mode).await
     }
 
     /// As [`Self::open_each`].
     pub async fn create_each(
         &self,
+        caller: &Caller,
         transfers: impl ExactSizeIterator<Item = Result<Transfer>>,
         mode: Option<String>,
     ) -> Result<CreateTransfersResponse> {
         use transfer_result::Outcome;
         let batch = async {
             match mode.as_deref() {
-                None | Some("independent") => self.create_independently(transfers).await,
-                Some("ordered") => self.create_in_order(transfers).await,
+                None | Some("independent") => self.create_independently(caller, transfers).await,
+                Some("ordered") => self.create_in_order(caller, transfers).await,
                 Some("atomic") => self.create_atomically(transfers).await,
                 Some(_) => Err(Problem::invalid("mode", "must be independent, ordered or atomic")),
             }
@@ -89,6 +95,7 @@ impl Api {
 
     async fn create_independently(
         &self,
+        caller: &Caller,
         transfers: impl ExactSizeIterator<Item = Result<Transfer>>,
     ) -> Result<Vec<Result<Receipt>>> {
         limit("transfers", transfers.len(), MAX_BATCH)?;
@@ -98,6 +105,7 @@ impl Api {
             Ok((transfer, weight))
         });
         let run = |transfer, deadline| async move {
+            self.may_go_on(caller)?;
             Ok(commit(&self.gateway.with_deadline(deadline), transfer).await?)
         };
         Ok(batch::each(weighed, self.timeout, run).await)
@@ -106,11 +114,13 @@ impl Api {
     /// Each transfer has a timeout of its own.
     async fn create_in_order(
         &self,
+        caller: &Caller,
         transfers: impl ExactSizeIterator<Item = Result<Transfer>>,
     ) -> Result<Vec<Result<Receipt>>> {
         limit("transfers", transfers.len(), MAX_ORDERED)?;
         let commits: Vec<_> = transfers
             .map(|transfer| async move {
+                self.may_go_on(caller)?;
                 match transfer {
                     Ok(transfer) => commit(&self.client(), transfer).await.map(Ok),
                     Err(malformed) => Ok(Err(malformed)),

@@ -5,7 +5,7 @@
 //!
 //! A request stays in the stream's *window* from its start until its answer has been taken for
 //! sending. So the window bounds both the work under way and the answers that a client leaves
-//! unread.
+//! unread. The answers of tasks can be large, so they wait encoded, and are charged to the connection.
 
 use std::{
     sync::{
@@ -15,15 +15,16 @@ use std::{
     time::Instant,
 };
 
-use prost::Message;
 use tally_client::{AccountId, When};
-use tally_types::{Denial, limits::transaction_weight};
+use tally_security::Permission;
+use tally_types::{Denial, Overload, limits::transaction_weight};
 use tokio::sync::mpsc;
 
 use super::{Api, DEFAULT_PAGE, Result};
 use crate::{
-    access::{Caller, rules},
+    access::{Caller, explain, rules},
     proto::{stream_answer::Reply, stream_request::Call, *},
+    unsent::{Charge, Reader},
 };
 
 /// The weight of a stream's window. It goes over this by at most one request. This lets one stream
@@ -46,6 +47,7 @@ const ANSWER_BYTES: usize = 1 << 20;
 pub struct Window {
     api: Arc<Api>,
     caller: Caller,
+    reader: Arc<Reader>,
     weight: usize,
     /// The window is what bounds this channel.
     sender: mpsc::UnboundedSender<Finished>,
@@ -62,23 +64,50 @@ struct Ticket {
 struct Finished {
     tag: u64,
     weight: usize,
-    /// The operation and its start, unless the metrics have counted it already.
-    uncounted: Option<(&'static str, Instant)>,
-    result: Result<Reply>,
+    answer: Answer,
+}
+
+#[allow(clippy::large_enum_variant, reason = "the large variant is the usual one")]
+enum Answer {
+    /// A result that is small, with its operation and its start unless the metrics have counted it.
+    Small(Option<(&'static str, Instant)>, Result<Reply>),
+    Encoded(Vec<u8>, Charge),
 }
 
 impl Ticket {
     fn answer(self, uncounted: Option<(&'static str, Instant)>, result: Result<Reply>) {
+        self.finish(Answer::Small(uncounted, result));
+    }
+
+    /// Answers with a result of any size. That of a read is shed, if the connection has no room.
+    fn answer_encoded(self, result: Result<Reply>, is_read: bool, reader: &Arc<Reader>) {
+        let mut encoded = Vec::new();
+        append(self.tag, result, &mut encoded);
+        if is_read && !reader.has_room_for(encoded.len()) {
+            return self.answer(None, Err(Problem::overloaded(Overload::UnreadReplies)));
+        }
+        let charge = reader.charge(encoded.capacity());
+        self.finish(Answer::Encoded(encoded, charge));
+    }
+
+    fn finish(self, answer: Answer) {
         let Self { tag, weight, sender } = self;
         // The client may have gone.
-        let _ = sender.send(Finished { tag, weight, uncounted, result });
+        let _ = sender.send(Finished { tag, weight, answer });
     }
 }
 
+/// Adds one answer to an encoded [`StreamAnswers`].
+fn append(tag: u64, result: Result<Reply>, message: &mut Vec<u8>) {
+    const ANSWERS_FIELD: u32 = 1;
+    let answer = StreamAnswer { tag, reply: Some(result.unwrap_or_else(Reply::Problem)) };
+    prost::encoding::message::encode(ANSWERS_FIELD, &answer, message);
+}
+
 impl Window {
-    pub fn new(api: Arc<Api>, caller: Caller) -> Self {
+    pub fn new(api: Arc<Api>, caller: Caller, reader: Arc<Reader>) -> Self {
         let (sender, finished) = mpsc::unbounded_channel();
-        Self { api, caller, weight: 0, sender, finished }
+        Self { api, caller, reader, weight: 0, sender, finished }
     }
 
     pub fn is_empty(&self) -> bool {
@@ -86,7 +115,13 @@ impl Window {
     }
 
     pub fn has_room(&self) -> bool {
-        self.weight < if TOTAL_WEIGHT.load(Relaxed) < ALL_WINDOWS { WINDOW } else { SMALL_WINDOW }
+        let limit = if TOTAL_WEIGHT.load(Relaxed) < ALL_WINDOWS { WINDOW } else { SMALL_WINDOW };
+        self.is_empty() || (self.weight < limit && self.reader.has_room())
+    }
+
+    /// Whether the caller's token is still good.
+    pub fn confirm(&self) -> Result<()> {
+        self.caller.confirm().map_err(explain)
     }
 
     /// Starts a request. Whatever is wrong with it, it gets an answer.
@@ -111,30 +146,38 @@ impl Window {
             }
             Some(call) => {
                 let (api, caller) = (self.api.clone(), self.caller.clone());
-                tokio::spawn(async move { ticket.answer(None, run(&api, &caller, call).await) });
+                let is_read = rules::of_stream_call(&call) == Permission::Read;
+                let reader = self.reader.clone();
+                tokio::spawn(async move {
+                    ticket.answer_encoded(run(&api, &caller, call).await, is_read, &reader);
+                });
             }
         }
     }
 
-    /// Waits for an answer, and returns it with whichever others are ready. Safe to cancel.
-    pub async fn answers(&mut self) -> StreamAnswers {
+    /// Waits for an answer, and returns it with whichever others are ready, as an encoded
+    /// [`StreamAnswers`]. Safe to cancel.
+    pub async fn answers(&mut self) -> Vec<u8> {
         let mut next = self.finished.recv().await;
-        let (mut answers, mut bytes) = (Vec::with_capacity(self.finished.len() + 1), 0);
+        let mut message = Vec::new();
         let (now, weight_before) = (Instant::now(), self.weight);
-        while let Some(Finished { tag, weight, uncounted, result }) = next.take() {
+        while let Some(Finished { tag, weight, answer }) = next.take() {
             self.weight -= weight;
-            if let Some((operation, start)) = uncounted {
-                self.api.metrics.count(operation, now - start, result.as_ref().err());
+            match answer {
+                Answer::Small(uncounted, result) => {
+                    if let Some((operation, start)) = uncounted {
+                        self.api.metrics.count(operation, now - start, result.as_ref().err());
+                    }
+                    append(tag, result, &mut message);
+                }
+                Answer::Encoded(encoded, _charge) => message.extend_from_slice(&encoded),
             }
-            let answer = StreamAnswer { tag, reply: Some(result.unwrap_or_else(Reply::Problem)) };
-            bytes += answer.encoded_len();
-            answers.push(answer);
-            if bytes < ANSWER_BYTES {
+            if message.len() < ANSWER_BYTES {
                 next = self.finished.try_recv().ok();
             }
         }
         TOTAL_WEIGHT.fetch_sub(weight_before - self.weight, Relaxed);
-        StreamAnswers { answers }
+        message
     }
 
     fn create_transfer(&self, transfer: Transfer, ticket: Ticket, start: Instant) {
@@ -174,7 +217,9 @@ async fn run(api: &Api, caller: &Caller, call: Call) -> Result<Reply> {
         Call::CaptureHold(request) => Reply::Receipt(api.capture_hold(request).await?),
         Call::VoidHold(request) => Reply::Receipt(api.void_hold(request).await?),
         Call::GetHold(request) => Reply::Hold(api.get_hold(request).await?),
-        Call::CreateTransfers(request) => Reply::Results(api.create_transfers(request).await?),
+        Call::CreateTransfers(request) => {
+            Reply::Results(api.create_transfers(caller, request).await?)
+        }
         Call::FindTransfer(request) => Reply::Transfer(api.find_transfer(request).await?),
         Call::FindHold(request) => Reply::Hold(api.find_hold(request).await?),
     })

@@ -42,7 +42,7 @@ async fn limit(State(limits): State<Arc<Limits>>, request: Request, next: Next) 
     };
     let (head, body) = request.into_parts();
     let limit = if is_health_check { SMALL_BODY } else { MAX_MESSAGE_BYTES };
-    match WholeBody::read(body, limit, limits.timeout).await {
+    match WholeBody::read(body, limit, limits.timeout, head.extensions.get()).await {
         Ok(mut body) => {
             next.run(Request::from_parts(head, std::mem::take(&mut body.bytes).into())).await
         }

@@ -1,9 +1,6 @@
 //! The service for clients that route for themselves. Their calls go straight to the node.
 
-use std::{
-    net::SocketAddr,
-    sync::{Arc, Once},
-};
+use std::{net::SocketAddr, sync::Arc};
 
 use axum::extract::ConnectInfo;
 use futures::{StreamExt, stream, stream::BoxStream};
@@ -24,7 +21,7 @@ use tracing::Span;
 
 use super::WriteValidator;
 use crate::{
-    access::{Caller, Grant, rules},
+    access::{Caller, Grant, explain, layers::may_log_refusal, rules},
     peer::Peers,
     sessions::{Calls, Sessions},
 };
@@ -50,7 +47,7 @@ impl routing_server::Routing for Routing {
         request: Request<Streaming<Batch>>,
     ) -> Result<Response<Self::SessionStream>, Status> {
         check_format(request.metadata())?;
-        let (calls, replies) = self.sessions.open();
+        let (calls, replies) = self.sessions.open_for(request.extensions().get().cloned());
         // Calls are received on a task of their own, so that a client that stops reading cannot
         // stall the receiver at the inbox.
         let (stop, validator) = (self.stop.clone(), self.validator.clone());
@@ -60,12 +57,7 @@ impl routing_server::Routing for Routing {
             (extensions.remove::<Grant>(), extensions.remove::<ConnectInfo<SocketAddr>>());
         let span =
             grant.as_ref().zip(from).map_or_else(Span::none, |(grant, from)| grant.span(from.0));
-        let guard = SessionGuard {
-            caller,
-            span,
-            logged_tasks: Mutex::default(),
-            first_refusal: Once::new(),
-        };
+        let guard = SessionGuard { caller, span, logged_tasks: Mutex::default() };
         let receiver = tokio::spawn(async move {
             let session = async {
                 tokio::select! {
@@ -75,10 +67,7 @@ impl routing_server::Routing for Routing {
                 }
             };
             let ending = stop.run_until_cancelled(session).await;
-            // A client that has merely finished calling still wants its replies.
-            if !matches!(ending, Some(Ok(()))) {
-                calls.close();
-            }
+            calls.close();
             ending?.err()
         });
         let replies = replies.map(|sent| Ok(Batch { payload: wire::encode(&sent.message).into() }));
@@ -108,15 +97,15 @@ struct SessionGuard {
     span: Span,
     /// An operator's task takes many calls, so a session logs only the first call of each task.
     logged_tasks: Mutex<Set<&'static str>>,
-    first_refusal: Once,
 }
 
 impl SessionGuard {
     fn permit(&self, request: &tally_types::Request) -> Result<(), Rejection> {
         let need = rules::of_request(request);
         if !self.caller.role.may(need) {
-            self.first_refusal
-                .call_once(|| tracing::warn!(parent: &self.span, ?need, "refused a call"));
+            if may_log_refusal() {
+                tracing::warn!(parent: &self.span, ?need, "refused a call");
+            }
             return Err(Rejection::Denied(Denial::Forbidden));
         }
         tally_ledger::user_keys::admit(request)
@@ -164,6 +153,7 @@ fn operator_task(request: &tally_types::Request) -> Option<&'static str> {
     }
 }
 
+/// Takes a session's calls, and returns when the session has ended.
 async fn receive(
     mut batches: Streaming<Batch>,
     calls: &Calls,
@@ -171,10 +161,16 @@ async fn receive(
     validator: &WriteValidator,
 ) -> Result<(), Status> {
     let malformed = |error: wire::Malformed| Status::invalid_argument(error.to_string());
+    let too_many_unread = || Status::aborted("too many replies were left unread");
     while let Some(batch) = batches.message().await? {
         let mut bytes = &batch.payload[..];
         let mut left: usize = wire::take(&mut bytes).map_err(malformed)?;
         while left > 0 {
+            // The only wait for the client. It comes before a call is checked, or holds anything.
+            if !calls.wait_for_room().await {
+                return Err(too_many_unread());
+            }
+            guard.caller.confirm().map_err(explain)?;
             let count = left.min(CHUNK);
             left -= count;
             let (mut admitted, refused) = admit(&mut bytes, count, guard).map_err(malformed)?;
@@ -182,13 +178,13 @@ async fn receive(
                 calls.refuse(refused);
             }
             validator.divert(&mut admitted, &guard.caller, calls);
-            if !calls.submit(admitted).await {
-                return Err(Status::aborted("too many replies were left unread"));
-            }
+            calls.post(admitted).await;
         }
         wire::decode::<()>(bytes).map_err(malformed)?;
     }
-    Ok(())
+    // A client that has merely finished calling still wants its replies.
+    calls.closed().await;
+    Err(too_many_unread())
 }
 
 /// Decodes `count` calls, and answers those that a client may not make.

@@ -9,7 +9,7 @@
 use std::{future, sync::Arc, time::Instant};
 
 use axum::{body::Body, http};
-use bytes::{Buf, Bytes};
+use bytes::{Buf, BufMut, Bytes};
 use futures::{FutureExt, StreamExt, future::BoxFuture, stream, stream::BoxStream};
 use prost::{
     DecodeError, Message,
@@ -20,15 +20,14 @@ use tally_types::Overload;
 use tokio_util::sync::CancellationToken;
 use tonic::{
     Request, Response, Status, Streaming,
-    codec::{Codec, DecodeBuf, Decoder},
+    codec::{Codec, DecodeBuf, Decoder, EncodeBuf, Encoder},
     server::{Grpc, StreamingService},
 };
-use tonic_prost::ProstEncoder;
 
 use crate::{
     access::{Caller, Grant},
     api::{Api, Window},
-    proto::{Problem, StreamAnswers, StreamRequest, StreamRequests},
+    proto::{Problem, StreamRequest, StreamRequests},
     slots::{Slot, Slots},
 };
 
@@ -40,7 +39,9 @@ const REQUESTS_PER_TURN: usize = 1024;
 /// The streams that the process has open.
 static OPEN_STREAMS: Slots = Slots::new(128);
 
-type Answers = BoxStream<'static, Result<StreamAnswers, Status>>;
+/// An encoded [`StreamAnswers`](crate::proto::StreamAnswers).
+type Encoded = Vec<u8>;
+type Answers = BoxStream<'static, Result<Encoded, Status>>;
 
 /// Takes the place of the generated server, which would decode each message whole.
 #[derive(Clone)]
@@ -51,7 +52,7 @@ pub struct LedgerStream {
 }
 
 impl StreamingService<Unstarted> for LedgerStream {
-    type Response = StreamAnswers;
+    type Response = Encoded;
     type ResponseStream = Answers;
     type Future = future::Ready<Result<Response<Answers>, Status>>;
 
@@ -71,18 +72,18 @@ impl LedgerStream {
         request: Request<Streaming<Unstarted>>,
     ) -> Result<Response<Answers>, Status> {
         let (_, mut extensions, messages) = request.into_parts();
-        let window = Window::new(self.api.clone(), Caller::of(&extensions));
+        let reader = extensions.remove().expect("the port adds it");
+        let window = Window::new(self.api.clone(), Caller::of(&extensions), reader);
         let (grant, stop) = (extensions.remove::<Grant>(), self.stop.clone());
         let slot = OPEN_STREAMS.take(grant.as_ref().map(|grant| grant.holder.name.clone()));
         let slot = slot.ok_or_else(|| Problem::overloaded(Overload::OpenStreams))?;
-        let cut_off = async move {
-            let lapse = stop.run_until_cancelled(Grant::lapse(grant.as_ref())).await;
-            let problem = lapse
-                .unwrap_or_else(|| Problem::because(Error::Unavailable, "the node is stopping"));
-            // Its code would promise that nothing happened, which only a request's own answer can.
-            let status = Status::from(problem);
-            Status::new(status.code(), status.message())
-        };
+        let cut_off =
+            async move {
+                let lapse = stop.run_until_cancelled(Grant::lapse(grant.as_ref())).await;
+                last_status(lapse.unwrap_or_else(|| {
+                    Problem::because(Error::Unavailable, "the node is stopping")
+                }))
+            };
         let exchange = Exchange {
             messages,
             unstarted: Unstarted::default(),
@@ -98,6 +99,12 @@ impl LedgerStream {
     }
 }
 
+/// A problem's code would promise that nothing happened, which only a request's own answer can.
+fn last_status(problem: Problem) -> Status {
+    let status = Status::from(problem);
+    Status::new(status.code(), status.message())
+}
+
 struct Exchange {
     messages: Streaming<Unstarted>,
     unstarted: Unstarted,
@@ -111,7 +118,7 @@ struct Exchange {
 
 impl Exchange {
     /// Starts requests until there are answers to send, or the stream ends.
-    async fn next(&mut self) -> Option<Result<StreamAnswers, Status>> {
+    async fn next(&mut self) -> Option<Result<Encoded, Status>> {
         while self.ending.is_none() {
             let (has_room, has_unstarted) = (self.window.has_room(), !self.unstarted.0.is_empty());
             tokio::select! {
@@ -135,6 +142,9 @@ impl Exchange {
     }
 
     fn start_some(&mut self) {
+        if let Err(problem) = self.window.confirm() {
+            return self.ending = Some(Err(last_status(problem)));
+        }
         let now = Instant::now();
         let mut decoded = StreamRequests::default();
         for _ in 0..REQUESTS_PER_TURN {
@@ -165,21 +175,31 @@ impl Unstarted {
     }
 }
 
-/// Encodes answers as usual, and leaves requests encoded.
+/// Takes answers that are encoded already, and leaves requests encoded.
 struct LazyCodec;
 
 impl Codec for LazyCodec {
-    type Encode = StreamAnswers;
+    type Encode = Encoded;
     type Decode = Unstarted;
-    type Encoder = ProstEncoder<StreamAnswers>;
+    type Encoder = Self;
     type Decoder = Self;
 
-    fn encoder(&mut self) -> Self::Encoder {
-        ProstEncoder::default()
+    fn encoder(&mut self) -> Self {
+        Self
     }
 
     fn decoder(&mut self) -> Self {
         Self
+    }
+}
+
+impl Encoder for LazyCodec {
+    type Item = Encoded;
+    type Error = Status;
+
+    fn encode(&mut self, answers: Encoded, message: &mut EncodeBuf<'_>) -> Result<(), Status> {
+        message.put_slice(&answers);
+        Ok(())
     }
 }
 

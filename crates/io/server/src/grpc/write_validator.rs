@@ -7,7 +7,7 @@
 use std::sync::Arc;
 
 use futures::future::try_join_all;
-use tally_client::{Client, Cluster};
+use tally_client::{Client, Cluster, Error};
 use tally_ledger::{Premise, actions::Operation};
 use tally_types::{Call, Failure, Overload, Rejection, Reply};
 use tokio::sync::Semaphore;
@@ -29,7 +29,8 @@ impl WriteValidator {
     }
 
     /// Takes the calls that have a [`Premise`] or must be logged out of `admitted`. Each goes on to
-    /// the node by itself once that is seen to, so that no other call waits for it.
+    /// the node by itself once that is seen to, so that no other call waits for it. It never waits
+    /// for its client, so its permits soon come back.
     pub fn divert(&self, admitted: &mut Vec<Call>, caller: &Caller, calls: &Calls) {
         admitted.retain(|call| {
             let premises = Premise::of(&call.request);
@@ -44,7 +45,7 @@ impl WriteValidator {
                     Err(_) => Err(Rejection::Overloaded(Overload::PremiseChecks)),
                 };
                 match checked {
-                    Ok(_room) => _ = calls.submit(vec![call]).await,
+                    Ok(_room) => calls.post(vec![call]).await,
                     Err(why) => calls.refuse(vec![Reply { id: call.id, result: Err(why) }]),
                 }
             });
@@ -60,7 +61,11 @@ impl WriteValidator {
     ) -> Result<(), Rejection> {
         try_join_all(premises.iter().map(|premise| self.confirm(premise))).await?;
         let nonce = call.id.serial().into();
-        caller.account_for(&mut call.request, nonce, &self.gateway).await.map_err(rejection)
+        caller.account_for(&mut call.request, nonce, &self.gateway).await.map_err(rejection)?;
+        caller.confirm().map_err(|error| match error {
+            Error::Denied(denial) => Rejection::Denied(denial),
+            _ => Rejection::Unavailable,
+        })
     }
 
     async fn confirm(&self, premise: &Premise) -> Result<(), Rejection> {

@@ -24,7 +24,8 @@ impl<S: Sync> FromRequest<S> for WholeBody {
 
     async fn from_request(request: Request, _: &S) -> Result<Self, Problem> {
         let BodyTimeout(timeout) = *request.extensions().get().expect("the router adds it");
-        Self::read(request.into_body(), MAX_MESSAGE_BYTES, timeout).await
+        let (head, body) = request.into_parts();
+        Self::read(body, MAX_MESSAGE_BYTES, timeout, head.extensions.get()).await
     }
 }
 

@@ -92,6 +92,7 @@ async fn create_transfer(
     responses((status = 200, body = CreateTransfersResponse, description = "Done.")))]
 async fn create_transfers(
     State(api): State<Arc<Api>>,
+    caller: Caller,
     body: WholeBody,
 ) -> Answer<CreateTransfersResponse> {
     #[derive(Deserialize)]
@@ -103,7 +104,7 @@ async fn create_transfers(
     }
 
     let Batch { transfers, mode } = json::parse(&body.bytes)?;
-    api.create_each(items(transfers), mode).await.map(Json)
+    api.create_each(&caller, items(transfers), mode).await.map(Json)
 }
 
 /// Looks a transfer up.

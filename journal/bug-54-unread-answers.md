@@ -1,0 +1,30 @@
+# Bug 54: unread answers took memory without bound
+
+## How it showed
+
+Twelve connections of health checks, with no token and no HTTP/2 window, took 2 GB of a node that was to aim for 512 MiB. So did
+an auditor's unread reads of keys, look-ups in a stream, or routing sessions. None of them was ever dropped.
+
+## Cause
+
+Requests were counted, and the bytes of their answers were not. The only timeout was TCP's, which a client that answers pings never meets.
+
+## Fix
+
+`crates/io/server/src/unsent.rs` charges each answer to its connection wherever it waits, until the transport drops the bytes.
+A connection has a share of one budget, beyond which it is refused and the answers to its reads are shed. Slow readers are
+evicted when the budget runs short, and so is a connection on which any answer stands still. Strangers have a small budget of their own.
+[security.md](../docs/operators/security.md#limits) has the numbers.
+
+## Test
+
+In `crates/tallydb/tests/ports/slow_clients.rs`: `a_stranger_cannot_leave_many_answers_unread`,
+`unread_answers_are_held_to_the_budget_and_others_are_served`, `the_sessions_of_one_connection_share_its_budget` and
+`a_client_that_answers_pings_and_reads_nothing_is_dropped`. The unit tests of `unsent.rs` check the shares and the eviction.
+
+## Cost
+
+Each response takes two more allocations and two locks of its connection, and a stream's answers are copied once more. That was not timed.
+A client that stops reading one HTTP/2 stream for two minutes loses the whole connection. On a small node, a client that asks for many
+large answers at once is `overloaded` sooner. The count begins when an answer is whole: what a read takes while it runs is bounded
+by the gateway's limit in weight.
