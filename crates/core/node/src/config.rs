@@ -93,6 +93,9 @@ pub struct Limits {
     pub merge_data_bytes: usize,
     /// How long a merging range waits to be absorbed, before it asks its neighbour to refuse it.
     pub absorb_timeout: Duration,
+    /// A range takes no new writes while its intents and staging records are larger than this. They
+    /// are saved with its state ten times a second, and every new tenure decodes them.
+    pub lock_bytes: usize,
 }
 
 impl Default for Limits {
@@ -110,6 +113,7 @@ impl Default for Limits {
             // A range's size is an estimate, and it can grow until it is subsumed.
             merge_data_bytes: 2 * MERGE_LIMIT as usize,
             absorb_timeout: Duration::from_secs(5),
+            lock_bytes: 32 << 20,
         }
     }
 }

@@ -162,6 +162,7 @@ impl Node {
             is_alone: config.is_alone,
             retention: config.retention,
             sizes,
+            lock_bytes: config.limits.lock_bytes,
         };
         let stamped = latest + timing::max_stamp_ahead(config.epsilon_limit);
         let mut node = Self {

@@ -113,6 +113,8 @@ pub struct Incarnation {
     pub retention: Duration,
     /// How large log entries may be.
     pub sizes: Sizes,
+    /// A range takes no new writes while its locks are larger than this.
+    pub lock_bytes: usize,
 }
 
 /// Whether a node should lead ranges.

@@ -39,9 +39,6 @@ use crate::{
 /// whose engines have stalled take no entries, but go on renewing the lease. Entries are of bounded
 /// size, so this bounds bytes too.
 const MAX_UNCOMMITTED: u64 = 1024;
-/// Nor while its locks are larger than this. A range's locks are saved with its state ten times a
-/// second, and every new tenure decodes them.
-const MAX_LOCK_BYTES: usize = 32 << 20;
 
 /// The rest of the replica, as its leader uses it.
 pub(crate) struct LeaderContext<'a> {
@@ -150,8 +147,7 @@ impl Leader {
     }
 
     pub fn check_congestion(&mut self, LeaderContext { group, state, .. }: &mut LeaderContext) {
-        self.congested = group.last_index() - state.applied.index > MAX_UNCOMMITTED
-            || state.locks.bytes() > MAX_LOCK_BYTES;
+        self.congested = group.last_index() - state.applied.index > MAX_UNCOMMITTED;
     }
 
     /// Takes the next step towards a serving tenure. The engine has applied the log up to

@@ -16,7 +16,7 @@ use smallvec::SmallVec;
 use tally_types::{
     ArchiveFault, Attempt, Decision, Failure, Key, Outcome, Overload, ProtocolRequest, Record,
     Refusal, Rejection, Response, Set, SlabHandle, SlabLookup, SlabMap, Span, Timestamp,
-    Transaction, Uptime, Vote,
+    Transaction, Uptime, Value, Vote,
     limits::transaction_weight,
     testhooks::{Bug, planted, reached},
 };
@@ -32,7 +32,7 @@ use crate::{
 
 /// A caller that has waited this long for a recovery is told to ask again.
 const RECOVERY_WAIT_TIMEOUT: Duration = Duration::from_millis(1500);
-/// How many callers may wait on one id.
+/// How many callers may wait on one id. A row that asks about its intent is never turned away.
 const MAX_WAITING: usize = 8192;
 /// One commit in this many is timed. The number is prime, so as not to fall in step with batches.
 const TIMED_EVERY: u64 = 17;
@@ -54,6 +54,8 @@ pub(crate) enum Want {
     Find,
     /// Whether one attempt committed or aborted.
     Decision(Attempt),
+    /// Why one attempt was refused.
+    Refusal(Attempt),
     /// That the id get the outcome of another id's transaction. See `claims`.
     ClaimId(Box<IdClaim>),
 }
@@ -79,15 +81,19 @@ struct OpenId {
 }
 
 impl OpenId {
-    /// The weight of all copies of the transaction that wait, or of the staging record that is
-    /// being recovered.
+    /// The weight of all copies of the transaction that wait, or of the attempt that runs for them.
+    /// A recovery or a claim weighs nothing: it lasts as long as another range is down, and is bounded
+    /// by its own range's locks.
     fn weight(&self) -> usize {
         let copies = self.waiting.iter().map(|waiting| match &waiting.want {
             Want::Commit(transaction) => transaction.weight(),
-            Want::Find | Want::Decision(_) | Want::ClaimId(_) => 0,
+            Want::Find | Want::Decision(_) | Want::Refusal(_) | Want::ClaimId(_) => 0,
         });
-        let staged = self.round.as_ref();
-        let staged = staged.map_or(1, |it| transaction_weight(it.rows().len(), it.memo().len()));
+        let staged = match &self.round {
+            Some(round) if round.is_recovery() => 0,
+            Some(round) => transaction_weight(round.rows().len(), round.memo().len()),
+            None => usize::from(!self.is_claimed),
+        };
         staged.max(copies.sum())
     }
 }
@@ -104,8 +110,9 @@ fn first_commit(waiting: &[Waiting]) -> Option<(usize, &Arc<Transaction>)> {
 #[derive(Debug, Default)]
 pub(crate) struct Coordinator {
     open: SlabMap<Key, OpenId>,
-    /// The open ids that may weigh more than a plain transfer, and some that no longer do.
-    heavy: Set<SlabHandle>,
+    /// The open ids that may not weigh what a plain transfer does, and some that do by now. Claimed
+    /// ids need not be among them.
+    uneven: Set<SlabHandle>,
     /// The open ids that are claimed.
     claimed: Set<SlabHandle>,
     /// Records that the engine does not have yet, with the log entry of each, and their order.
@@ -132,7 +139,7 @@ impl Coordinator {
             let handle = coordinator.open.insert(id.clone(), OpenId::default());
             let round = Round::recover(handle, *lock, staging.clone(), context);
             coordinator.open[handle].round = Some(round);
-            coordinator.heavy.insert(handle);
+            coordinator.uneven.insert(handle);
         }
         coordinator.inherit_claims(context);
         coordinator
@@ -152,10 +159,10 @@ impl Coordinator {
         Some(transaction)
     }
 
-    /// The weight of the open ids. Only the few heavy ids have to be visited.
+    /// The weight of the open ids. Only the few that are no plain transfers have to be visited.
     pub fn open_weight(&self) -> usize {
-        let heavy = self.heavy.iter().filter_map(|handle| self.open.get(*handle));
-        self.open.len() + heavy.map(|(_, open)| open.weight() - 1).sum::<usize>()
+        let uneven = self.uneven.union(&self.claimed).filter_map(|handle| self.open.get(*handle));
+        uneven.fold(self.open.len(), |sum, (_, open)| sum + open.weight() - 1)
     }
 
     /// Writes every current staging record to `log`.
@@ -176,17 +183,21 @@ impl Coordinator {
         }
         let handle = self.open.find(id).unwrap_or_else(|| self.open_id(id, &want, context));
         if matches!(&want, Want::Commit(transaction) if transaction.weight() > 1) {
-            self.heavy.insert(handle);
+            self.uneven.insert(handle);
         }
         let (open, CoordinatorContext { guard, out, .. }) = (&mut self.open[handle], &mut *context);
         match (&want, &open.round) {
             // The asker's attempt is not the one under way, so it has aborted. Say so now, because
             // the attempt under way may be waiting for the asker's intent to go.
-            (Want::Decision(asked), Some(round)) if *asked != round.attempt => {
+            (Want::Decision(asked) | Want::Refusal(asked), Some(round))
+                if *asked != round.attempt =>
+            {
                 reply_no_record(answer(caller, &want, None), guard, out);
             }
             (Want::ClaimId(_), Some(_)) => out.at_once(answer(caller, &want, None)),
-            _ if open.waiting.len() >= MAX_WAITING => {
+            (Want::Commit(_) | Want::Find | Want::ClaimId(_), _)
+                if open.waiting.len() >= MAX_WAITING =>
+            {
                 out.reject(caller, Rejection::Overloaded(Overload::RangeWaiters))
             }
             _ => open.waiting.push(Waiting { caller, want, since: guard.uptime }),
@@ -367,7 +378,8 @@ impl Coordinator {
         for Waiting { caller, want, .. } in &waiting {
             // A row always waits for the record. If the row settled sooner, a recovery could find
             // no intent there, and abort.
-            let index = if let Want::Decision(_) = want { None } else { certain_at };
+            let is_row = matches!(want, Want::Decision(_) | Want::Refusal(_));
+            let index = if is_row { None } else { certain_at };
             let reply = answer(*caller, want, Some(&record));
             context.out.effects.push((index.unwrap_or(recorded_in), reply));
         }
@@ -444,8 +456,8 @@ impl Coordinator {
     /// Tells the callers of slow recoveries and claims to ask again. Other attempts time out by themselves.
     pub fn check_timeouts(&mut self, now: Uptime, out: &mut Outbox) {
         self.open.shrink();
-        self.heavy.retain(|handle| self.open.get(*handle).is_some_and(|(_, it)| it.weight() > 1));
-        self.heavy.shrink_to(self.heavy.len() * 4 + 256);
+        self.uneven.retain(|handle| self.open.get(*handle).is_some_and(|(_, it)| it.weight() != 1));
+        self.uneven.shrink_to(self.uneven.len() * 4 + 256);
         self.open.for_each_mut(|_, open| {
             if open.is_claimed || open.round.as_ref().is_some_and(Round::is_recovery) {
                 open.waiting.retain(|waiting| {
@@ -515,6 +527,13 @@ fn reply_no_record(reply: Effect, guard: &LeaseGuard, out: &mut Outbox) {
 fn answer(caller: Caller, want: &Want, record: Option<&Record>) -> Effect {
     let (response, revealed) = match want {
         Want::Decision(attempt) => (Response::Decision(decision(*attempt, record)), None),
+        Want::Refusal(attempt) => {
+            // A reply with a memo could be shed, and the claim has a memo of its own.
+            let own = record.filter(|record| record.attempt == *attempt);
+            let own =
+                own.map(|it| Record { memo: Value::default(), outcome: it.outcome.clone(), ..*it });
+            (Response::Record(own), None)
+        }
         Want::ClaimId(_) => {
             let taken = |record: &Record| Vote::Refused(record.timestamp, Refusal::Changed);
             (Response::Vote(record.map_or(Vote::Unprepared, taken)), None)

@@ -67,8 +67,8 @@ enum LockName {
 }
 
 impl LockTable {
-    fn apply(&mut self, change: LockChange) {
-        let number = LockNumber(self.names.len() as u64);
+    fn apply(&mut self, change: LockChange, bytes: usize) {
+        let number = LockNumber { number: self.names.len() as u64, bytes };
         match change {
             LockChange::AddIntent(attempt, key, intent) => {
                 self.names.push(Some(LockName::Intent(attempt, key.clone())));
@@ -82,7 +82,7 @@ impl LockTable {
             }
             LockChange::Remove { age } => {
                 // A lock that is older than the first segment went with its own segment.
-                let Some(number) = number.0.checked_sub(age) else { return };
+                let Some(number) = number.number.checked_sub(age) else { return };
                 match self.names[number as usize].take().expect("a lock was removed twice") {
                     LockName::Intent(attempt, key) => _ = self.intents.remove(&(attempt, key)),
                     LockName::StagingRecord(id) => _ = self.staging_records.remove(&id),
@@ -132,10 +132,11 @@ impl Locks {
     pub(crate) fn decode(&self) -> LockTable {
         let mut table = LockTable::default();
         for segment in &self.0 {
-            let first = LockNumber(table.names.len() as u64);
+            let first = table.names.len() as u64;
             table.segments.push(SegmentSummary { first, current: 0, bytes: segment.len() });
             for change in Decoder::new(segment) {
-                table.apply(change.expect("a leader encoded it"));
+                let (change, bytes) = change.expect("a leader encoded it");
+                table.apply(change, bytes);
             }
         }
         table

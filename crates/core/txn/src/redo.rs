@@ -29,8 +29,8 @@ pub struct Redo {
     lock_bytes: usize,
     /// How many of the segments before that one are still needed.
     kept_segments: usize,
-    /// Locks and then changes. The body ends the log entry, and is used from there without being
-    /// copied.
+    /// Locks and then changes. The body ends the log entry, and the changes are used from there
+    /// without being copied.
     #[serde(skip)]
     pub body: Bytes,
 }
@@ -38,7 +38,9 @@ pub struct Redo {
 impl Redo {
     /// Brings `locks` up to date, and returns encoded [`Change`]s for the engine.
     pub fn apply_to(mut self, locks: &mut Locks) -> Bytes {
-        locks.extend(self.kept_segments, self.body.split_to(self.lock_bytes.min(self.body.len())));
+        // A copy, or a lock that lasts would keep its whole entry in memory.
+        let segment = self.body.split_to(self.lock_bytes.min(self.body.len()));
+        locks.extend(self.kept_segments, Bytes::copy_from_slice(&segment));
         self.body
     }
 

@@ -17,8 +17,8 @@ use std::{
 };
 
 use tally_types::{
-    Attempt, Head, Key, Overload, Rejection, Response, Row, SlabLookup, SlabMap, Timestamp, Uptime,
-    Vote, is_collected, testhooks::reached,
+    Attempt, Head, Key, Overload, Rejection, Response, Row, Set, SlabLookup, SlabMap, Timestamp,
+    Uptime, Vote, is_collected, testhooks::reached,
 };
 
 use self::{
@@ -46,6 +46,10 @@ const INTENT_WAIT_TIMEOUT: Duration = Duration::from_millis(1500);
 /// apply backpressure.
 const MAX_INTENTS: usize = 200_000;
 const MAX_WAITERS: usize = 200_000;
+/// The intents above this number are kept for rows that are neither crowded nor stuck.
+const MAX_PILED_UP_INTENTS: usize = 180_000;
+/// A row with this many intents counts as crowded there. It may be stuck, and not yet known to be.
+const CROWDED_INTENTS: u32 = 64;
 /// The intents and waiters of one row together, so that a stuck row cannot use up either limit.
 const MAX_ON_ONE_ROW: usize = 180_000;
 
@@ -76,6 +80,8 @@ pub(crate) struct Rows {
     scans_behind_younger: VecDeque<(Uptime, Key, Timestamp)>,
     /// Rows that may have intents to settle, for which the redo had no room.
     deferred: BTreeSet<Key>,
+    /// The rows that were stuck at the last sweep: each had an intent that was long undecided.
+    in_doubt: Set<Key>,
 }
 
 impl Rows {

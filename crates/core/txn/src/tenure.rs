@@ -140,6 +140,9 @@ impl Tenure {
             ProtocolRequest::QueryDecision { id, attempt } => {
                 self.ask(guard, caller, &id, Want::Decision(attempt));
             }
+            ProtocolRequest::QueryRefusal { id, attempt } => {
+                self.ask(guard, caller, &id, Want::Refusal(attempt));
+            }
         }
         self.count_local_votes(guard);
     }
@@ -299,6 +302,11 @@ impl Tenure {
     /// The [weight](tally_types::Request::weight) of the transactions that have no outcome yet.
     pub fn open_commits(&self) -> usize {
         self.coordinator.open_weight()
+    }
+
+    /// The encoded size of the range's intents and staging records.
+    pub fn lock_bytes(&self) -> usize {
+        self.out.redo.locks.current_bytes()
     }
 
     /// Whether the tenure has done work that is not yet in the log.

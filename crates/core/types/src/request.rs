@@ -195,6 +195,9 @@ pub enum ProtocolRequest {
     /// Asks the coordinator how an attempt ended. Answered with `Decision`, once the attempt has
     /// ended.
     QueryDecision { id: Key, attempt: Attempt },
+    /// Asks the coordinator why an attempt was refused, for a claim that must record that. Answered
+    /// with `Record`: the attempt's own, less its memo, or none if the attempt aborted.
+    QueryRefusal { id: Key, attempt: Attempt },
 }
 
 // A request is moved several times on its way.
@@ -322,7 +325,7 @@ impl ProtocolRequest {
         match self {
             Self::Prepare { ranked, .. } => &ranked.op.key,
             Self::QueryIntent { key, .. } | Self::Resolve { key, .. } => key,
-            Self::QueryDecision { id, .. } => id,
+            Self::QueryDecision { id, .. } | Self::QueryRefusal { id, .. } => id,
         }
     }
 }
@@ -381,7 +384,7 @@ pub struct Sum {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[allow(missing_docs, reason = "each variant's comment covers its fields")]
 pub enum Response {
-    /// A transaction's record. Only `Find` can get `None`.
+    /// A transaction's record. Only `Find` and `QueryRefusal` can get `None`.
     Record(Option<Record>),
     /// A lone write was done, or refused, at this timestamp.
     Written { timestamp: Timestamp, refusal: Option<Refusal> },
@@ -545,6 +548,7 @@ mod tests {
             (&[4, 1], protocol(ProtocolRequest::QueryIntent { key: key(), attempt })),
             (&[4, 2], protocol(ProtocolRequest::Resolve { key: key(), attempt, decision })),
             (&[4, 3], protocol(ProtocolRequest::QueryDecision { id: key(), attempt })),
+            (&[4, 4], protocol(ProtocolRequest::QueryRefusal { id: key(), attempt })),
             (&[5], Request::Reshape { position: position(), change: split }),
         ];
         for (numbers, request) in requests {

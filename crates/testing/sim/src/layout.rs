@@ -77,6 +77,7 @@ impl Layout {
             merge_data_bytes: rng.pick(&[3000, usual.merge_data_bytes, usual.merge_data_bytes]),
             // So short that the request to refuse races with the merge data.
             absorb_timeout: rng.pick(&[Duration::ZERO, ms(20), usual.absorb_timeout]),
+            lock_bytes: usual.lock_bytes,
         };
         let usual = Policy::default();
         let split_bytes = rng.pick(&[8000, 30_000, usual.split_bytes]);
@@ -106,6 +107,8 @@ impl Layout {
             archive_after: None,
         };
         layout.limits.sizes = rng.pick(&[Self::TINY, Self::SMALL, Sizes::USUAL, Sizes::USUAL]);
+        // The workload's largest transaction must fit.
+        layout.limits.lock_bytes = rng.pick(&[30_000, layout.limits.lock_bytes]);
         layout
     }
 

@@ -32,7 +32,8 @@ impl Replica {
             return self.serve_later(caller, Request::Data(request), host);
         };
         leader.traffic.note(&request, &state.descriptor.span, &mut host.rng);
-        if !checks_restore && let Some(rejection) = refuse_new_work(leader, state) {
+        let is_write = matches!(request, DataRequest::Commit(_) | DataRequest::Write(_));
+        if !checks_restore && let Some(rejection) = refuse_new_work(leader, state, is_write, host) {
             return self.reply(caller, Err(rejection), host);
         }
         leader.enqueue(TenureInput::Data(caller, request), host);
@@ -53,7 +54,7 @@ impl Replica {
         };
         if let ProtocolRequest::Prepare { ranked, .. } = &request {
             leader.traffic.note_write(&ranked.op.key, &mut host.rng);
-            if let Some(rejection) = refuse_new_work(leader, state) {
+            if let Some(rejection) = refuse_new_work(leader, state, true, host) {
                 return self.reply(caller, Err(rejection), host);
             }
         }
@@ -245,9 +246,17 @@ impl Replica {
 }
 
 /// Why a leaseholder will take no new reads or writes, if it will not.
-fn refuse_new_work(leader: &Leader, state: &RangeState) -> Option<Rejection> {
+fn refuse_new_work(
+    leader: &Leader,
+    state: &RangeState,
+    is_write: bool,
+    host: &Host,
+) -> Option<Rejection> {
     if state.contents.is_shut() {
         return Some(Rejection::Unavailable);
     }
-    leader.congested.then_some(Rejection::Overloaded(Overload::RangeLog))
+    // Only current locks count. What followers keep of the others goes only as more is logged.
+    let has_too_many_locks = is_write
+        && leader.tenure().is_some_and(|(_, it)| it.lock_bytes() > host.incarnation.lock_bytes);
+    (leader.congested || has_too_many_locks).then_some(Rejection::Overloaded(Overload::RangeLog))
 }

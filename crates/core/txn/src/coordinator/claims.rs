@@ -58,7 +58,9 @@ impl Coordinator {
                     let writer = Writer::Remote { caller: *caller, id, attempt, priority };
                     rows.write(guard, writer, &ranked.op, out);
                 }
-                Want::Decision(_) => reply_no_record(answer(*caller, want, None), guard, out),
+                Want::Decision(_) | Want::Refusal(_) => {
+                    reply_no_record(answer(*caller, want, None), guard, out)
+                }
                 Want::Find if planted(Bug::LookupSkipsClaim) => {
                     reply_no_record(answer(*caller, want, None), guard, out);
                 }

@@ -12,14 +12,18 @@ use super::{Intent, LockTable, segment::Encoder};
 const KEPT_BYTES_PER_LOCK: usize = 240;
 
 /// Names a lock within one tenure. Locks are numbered in the order of the log.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
-pub(crate) struct LockNumber(pub(super) u64);
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(crate) struct LockNumber {
+    pub(super) number: u64,
+    /// How much of its segment the lock takes.
+    pub(super) bytes: usize,
+}
 
 /// What the leader remembers of a segment.
 #[derive(Clone, Copy, Debug, Default)]
 pub(super) struct SegmentSummary {
     /// The number of the first lock that it adds, or else that a later segment adds.
-    pub first: LockNumber,
+    pub first: u64,
     /// How many of the locks that it adds are current.
     pub current: usize,
     pub bytes: usize,
@@ -33,15 +37,16 @@ pub(crate) struct LockLog {
     /// The segment being written.
     open: SegmentSummary,
     encoder: Encoder,
-    next: LockNumber,
-    /// How many locks there are.
+    next: u64,
+    /// How many locks there are, and their total size.
     current: usize,
+    current_bytes: usize,
 }
 
 impl LockLog {
     /// Carries on from the segments that `table` was decoded from.
     pub fn new(table: &LockTable) -> Self {
-        let next = LockNumber(table.names.len() as u64);
+        let next = table.names.len() as u64;
         let mut log = Self {
             kept: table.segments.iter().copied().collect(),
             kept_bytes: table.segments.iter().map(|segment| segment.bytes).sum(),
@@ -52,8 +57,14 @@ impl LockLog {
         for number in table.numbers() {
             log.segment_of(number).current += 1;
             log.current += 1;
+            log.current_bytes += number.bytes;
         }
         log
+    }
+
+    /// The size of the current locks. Followers keep more, until a checkpoint is due.
+    pub fn current_bytes(&self) -> usize {
+        self.current_bytes
     }
 
     /// The segment being written.
@@ -62,8 +73,7 @@ impl LockLog {
     }
 
     pub fn add_intent(&mut self, attempt: Attempt, key: &Key, intent: &Intent) -> LockNumber {
-        self.encoder.add_intent(attempt, key, intent);
-        self.added()
+        self.add(|encoder| encoder.add_intent(attempt, key, intent))
     }
 
     /// Adds a [staging record](super::StagingRecord).
@@ -74,29 +84,33 @@ impl LockLog {
         memo: &Value,
         rows: impl ExactSizeIterator<Item = &'a Key>,
     ) -> LockNumber {
-        self.encoder.stage(id, attempt, memo, rows);
-        self.added()
+        self.add(|encoder| encoder.stage(id, attempt, memo, rows))
     }
 
-    fn added(&mut self) -> LockNumber {
+    fn add(&mut self, encode: impl FnOnce(&mut Encoder)) -> LockNumber {
+        let before = self.segment().len();
+        encode(&mut self.encoder);
+        let lock = LockNumber { number: self.next, bytes: self.segment().len() - before };
         self.open.current += 1;
         self.current += 1;
-        self.next.0 += 1;
-        LockNumber(self.next.0 - 1)
+        self.current_bytes += lock.bytes;
+        self.next += 1;
+        lock
     }
 
     pub fn remove(&mut self, lock: LockNumber) {
-        self.encoder.remove(self.next.0 - lock.0);
+        self.encoder.remove(self.next - lock.number);
         let segment = self.segment_of(lock);
         segment.current = segment.current.checked_sub(1).expect("a lock was removed twice");
         self.current -= 1;
+        self.current_bytes -= lock.bytes;
     }
 
     fn segment_of(&mut self, lock: LockNumber) -> &mut SegmentSummary {
-        if lock >= self.open.first {
+        if lock.number >= self.open.first {
             return &mut self.open;
         }
-        let after = self.kept.partition_point(|segment| segment.first <= lock);
+        let after = self.kept.partition_point(|segment| segment.first <= lock.number);
         &mut self.kept[after.checked_sub(1).expect("a current lock's segment is kept")]
     }
 
@@ -188,6 +202,7 @@ mod tests {
             self.follower.extend(kept, Bytes::copy_from_slice(self.log.segment()));
             self.log.open_segment(0);
             assert_same(&self.follower.decode(), &self.table);
+            assert_eq!(LockLog::new(&self.follower.decode()).current_bytes, self.log.current_bytes);
         }
 
         fn take_over(&mut self) {

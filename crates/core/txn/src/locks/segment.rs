@@ -179,9 +179,11 @@ impl<'a> Decoder<'a> {
 }
 
 impl Iterator for Decoder<'_> {
-    type Item = Result<LockChange, Malformed>;
+    /// Each change, and how many bytes it takes.
+    type Item = Result<(LockChange, usize), Malformed>;
 
     fn next(&mut self) -> Option<Self::Item> {
-        (!self.rest.is_empty()).then(|| self.change())
+        let before = self.rest.len();
+        (before > 0).then(|| Ok((self.change()?, before - self.rest.len())))
     }
 }

@@ -5,7 +5,7 @@ use std::{mem, time::Duration};
 
 use tally_storage::Change;
 use tally_types::{
-    Attempt, DataRequest, Decision, Head, Key, ProtocolRequest, Rejection, Set, Uptime, Version,
+    Attempt, Decision, Head, Key, ProtocolRequest, Rejection, Set, Uptime, Version,
     testhooks::reached,
 };
 
@@ -61,7 +61,7 @@ impl IntentState {
     /// Asks for the record of an attempt that was refused, since a decision does not say why.
     pub fn query_refusal(&mut self, key: &Key, attempt: Attempt, out: &mut Outbox) {
         self.status = Status::Queried;
-        let request = DataRequest::Find(self.intent.id.clone());
+        let request = ProtocolRequest::QueryRefusal { id: self.intent.id.clone(), attempt };
         out.ask(Asked::Refusal { key: key.clone(), attempt }, request);
     }
 }
@@ -261,6 +261,7 @@ impl Rows {
                 waiter.work.reject(Rejection::Unavailable, out);
             }
         }
+        self.in_doubt = in_doubt;
         for write in self.queues.take_overdue(now, INTENT_WAIT_TIMEOUT) {
             write.writer.reject(Rejection::Unavailable, out);
             self.serve_closed_queue(guard, &write.op.key, out);

@@ -2,12 +2,13 @@
 
 use tally_storage::Change;
 use tally_types::{
-    Op, Overload, Rejection, Timestamp, Uptime, Vote,
+    Key, Op, Overload, Rejection, Timestamp, Uptime, Vote,
     testhooks::{Bug, planted, reached},
 };
 
 use super::{
-    INTENT_WAIT_TIMEOUT, IntentState, MAX_INTENTS, MAX_WAITERS, Rows,
+    CROWDED_INTENTS, INTENT_WAIT_TIMEOUT, IntentState, MAX_INTENTS, MAX_PILED_UP_INTENTS,
+    MAX_WAITERS, Rows,
     contention::Closing,
     work::{Waiter, Work, Write, Writer},
 };
@@ -30,7 +31,7 @@ struct Try {
 impl Rows {
     /// Prepares an operation, or does a lone write.
     pub fn write(&mut self, guard: &mut LeaseGuard, writer: Writer, op: &Op, out: &mut Outbox) {
-        if self.intents.len() >= MAX_INTENTS {
+        if !self.has_room_for_intent(&op.key) {
             return writer.reject(Rejection::Overloaded(Overload::RangeIntents), out);
         }
         if self.waiters + self.queues.len() >= MAX_WAITERS {
@@ -46,6 +47,16 @@ impl Rows {
             Try { since: guard.uptime, was_passed_over: false, closing: Closing::IfBusy },
             out,
         );
+    }
+
+    /// No intent settles behind one that is in doubt. Such rows must not use up the range's limit.
+    fn has_room_for_intent(&mut self, key: &Key) -> bool {
+        match self.intents.len() {
+            ..MAX_PILED_UP_INTENTS => true,
+            MAX_INTENTS.. => false,
+            _ if self.in_doubt.contains(key) => false,
+            _ => self.cache.get(key).is_none_or(|row| row.escrow().intents < CROWDED_INTENTS),
+        }
     }
 
     /// Tries a write that has waited.

@@ -1,0 +1,128 @@
+//! Work that is stuck behind a range that is down must not use up what healthy work needs.
+
+use std::time::Duration;
+
+use tally_storage::Answer;
+use tally_txn::{Caller, Effect, LeaseGuard, Locks, Origin, Tenure, TimestampAllocator};
+use tally_types::*;
+
+const CALLER: Caller = Caller { origin: Origin::Client(1), id: CallId(1) };
+
+/// A tenure of the keys that begin with 1. No other range ever answers it.
+struct Range {
+    tenure: Tenure,
+    timestamps: TimestampAllocator,
+    uptime: Uptime,
+    locks: Locks,
+    next_entry: u64,
+    attempts: u64,
+}
+
+fn guard(timestamps: &mut TimestampAllocator, uptime: Uptime) -> LeaseGuard<'_> {
+    let clock = Interval { earliest: Timestamp(1), latest: Timestamp(2) };
+    LeaseGuard { uptime, clock, lease_end: Timestamp::MAX, timestamps }
+}
+
+fn op(key: &[u8], action: Action) -> Op {
+    Op { key: Key::new(key), expect: Expect::Anything, action }
+}
+
+impl Range {
+    fn inheriting(locks: Locks) -> Self {
+        let (zero, uptime) = (Timestamp::ZERO, Uptime::ZERO);
+        let mut timestamps = TimestampAllocator::new(NodeId(1), 0, zero);
+        let guard = &mut guard(&mut timestamps, uptime);
+        let tenure = Tenure::new(guard, Span::of_prefix(1), zero, &locks, zero, 1);
+        Self { tenure, timestamps, uptime, locks, next_entry: 1, attempts: 0 }
+    }
+
+    /// Returns the answer, if there is one yet. Every row exists, and no id has a record.
+    fn serve(&mut self, request: Request) -> Option<Result<Response, Rejection>> {
+        let (tenure, guard) = (&mut self.tenure, &mut guard(&mut self.timestamps, self.uptime));
+        match request {
+            Request::Data(request) => tenure.serve_data(guard, CALLER, request),
+            Request::Protocol(request) => tenure.serve_protocol(guard, CALLER, request),
+            other => panic!("{other:?}"),
+        }
+        let (mut effects, mut answer) = (Vec::from_iter(tenure.take_effects()), None);
+        while let Some((_, effect)) = effects.pop() {
+            match effect {
+                Effect::LoadRow(key) => {
+                    let row = Some(Row::new(Value::default(), 0, 0));
+                    tenure.loaded(guard, &key, Answer::Head(Head { written: Timestamp(1), row }));
+                }
+                Effect::LoadRecord(id) => tenure.loaded(guard, &id, Answer::Record(None)),
+                Effect::Reply(_, result, _) => answer = Some(result),
+                _ => {}
+            }
+            effects.extend(tenure.take_effects());
+        }
+        answer
+    }
+
+    /// Whether the operation was prepared, for an attempt that stays undecided.
+    fn prepare(&mut self, op: Op) -> bool {
+        self.attempts += 1;
+        let attempt = Attempt { began: Timestamp(1000 + self.attempts), incarnation: 1 };
+        let prepare = ProtocolRequest::Prepare { id: Key::new(&[2]), attempt, ranked: op.into() };
+        matches!(self.serve(prepare.into()), Some(Ok(Response::Vote(Vote::Prepared(_)))))
+    }
+
+    fn sweep_after(&mut self, delay: Duration) {
+        self.uptime = self.uptime + delay;
+        self.tenure.sweep(&mut guard(&mut self.timestamps, self.uptime));
+        self.tenure.take_effects().for_each(drop);
+    }
+
+    /// Applies the tenure's work so far, and returns the entry's body.
+    fn log(&mut self) -> bytes::Bytes {
+        let redo = self.tenure.take_redo(self.next_entry).expect("it has done some work");
+        self.next_entry += 1;
+        let body = redo.body.clone();
+        redo.apply_to(&mut self.locks);
+        body
+    }
+}
+
+#[test]
+fn recoveries_and_claims_do_not_count_as_open_commits() {
+    let mut first = Range::inheriting(Locks::default());
+    for (id, payees) in [(1, 100), (2, 1)] {
+        let ops = (0..payees).map(|payee| op(&[2, payee], Action::Add(1))).collect();
+        let payroll =
+            Transaction { id: Key::new(&[1, id]), memo: Value::default(), ops, scanned: None };
+        first.serve(DataRequest::Commit(payroll.into()).into());
+    }
+    assert!(first.tenure.open_commits() > 50);
+    assert!(first.prepare(op(&[1, 3], Action::ClaimId(Value::default()))));
+    first.log();
+
+    let mut successor = Range::inheriting(first.locks);
+    assert_eq!(successor.tenure.open_commits(), 0);
+    successor.sweep_after(Duration::from_secs(10));
+    assert_eq!(successor.tenure.open_commits(), 0);
+}
+
+#[test]
+fn credits_behind_intents_in_doubt_leave_room_for_other_rows() {
+    for stuck_rows in [2, 10_000] {
+        let mut range = Range::inheriting(Locks::default());
+        let credit = |row: u16| op(&[&[1][..], &row.to_be_bytes()].concat(), Action::Add(1));
+        (0..stuck_rows).for_each(|row| assert!(range.prepare(credit(row))));
+        range.sweep_after(Duration::from_secs(10));
+        let admitted = (0..stuck_rows).cycle().take_while(|row| range.prepare(credit(*row)));
+        assert!(admitted.count() > 100_000);
+        assert!(range.prepare(credit(stuck_rows)), "behind {stuck_rows} rows");
+    }
+}
+
+#[test]
+fn a_lock_does_not_keep_the_rest_of_its_log_entry_in_memory() {
+    let mut range = Range::inheriting(Locks::default());
+    assert!(range.prepare(op(&[1, 1], Action::Add(1))));
+    let put = Action::Put { value: Value::new(&[7; 10_000]), minimum: 0 };
+    range.serve(DataRequest::Write(op(&[1, 2], put).into()).into());
+    let entry = range.log();
+    assert!(entry.len() > 10_000 && range.locks.count() == 1);
+    assert!(entry.is_unique(), "the locks share the entry's memory");
+}

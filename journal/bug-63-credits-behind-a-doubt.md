@@ -1,0 +1,23 @@
+# Credits behind one in doubt shut their range to all writes
+
+## How it showed
+
+Two busy accounts each had a credit in doubt. After 200,000 more credits, a payment between two other accounts of the range was
+`unavailable`.
+
+## Cause
+
+No intent settles behind one that is undecided. One row could not use up the range's limit on intents, but two could.
+
+## Fix
+
+The last 20,000 intents are kept for rows that have no intent in doubt, and fewer than 64 intents. The second condition covers the
+1.5 s before an intent counts as in doubt.
+
+## Test
+
+`credits_behind_intents_in_doubt_leave_room_for_other_rows`.
+
+## Cost
+
+While a range has 180,000 intents, a healthy account in it can have only 64 under way.

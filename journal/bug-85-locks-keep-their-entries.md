@@ -1,0 +1,22 @@
+# Stuck locks kept whole log entries in memory
+
+## How it showed
+
+Behind 40,000 stuck credits, transfers with large metadata took all five replicas to over 1,100 MiB, with `--memory-mib 512`.
+
+## Cause
+
+A segment of locks was a slice of its log entry, and so kept that entry's records alive. Only the segment's own bytes were
+counted.
+
+## Fix
+
+A replica copies the segment out of the entry.
+
+## Test
+
+`a_lock_does_not_keep_the_rest_of_its_log_entry_in_memory`.
+
+## Cost
+
+One allocation and one small copy for each entry that has locks. It was not measured.
