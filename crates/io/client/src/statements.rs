@@ -1,11 +1,10 @@
 //! Statements.
 
+use std::time::Duration;
+
 use futures::future::try_join_all;
-use tally_ledger::{AccountId, Entry, Error, Invalid, MAX_ENTRIES, Statement, keys};
-use tally_types::{
-    DataRequest, Failure, Position, RangeRequest, Response, Timestamp, Version, When,
-    limits::MAX_READ_AHEAD,
-};
+use tally_ledger::{Account, AccountId, AsOf, Entry, Error, Invalid, MAX_ENTRIES, Statement, keys};
+use tally_types::{DataRequest, Position, RangeRequest, Response, Timestamp, Version, When};
 
 use crate::{Client, Cluster, Via};
 
@@ -13,6 +12,11 @@ use crate::{Client, Cluster, Via};
 const MAX_DETAIL_BYTES: usize = 1 << 20;
 /// How many of a page's transfers are looked up at once.
 const DETAIL_WINDOW: usize = 128;
+/// A `through` that is further ahead than this, such as the end of this month, means the present. A
+/// nearer one may have passed already, by a better clock than the cluster's, and is never replaced.
+const FAR_FUTURE: Duration = Duration::from_secs(600);
+/// A page ends early after this many reads that met versions with no entries, such as those of holds.
+const MAX_SPARSE_READS: usize = 32;
 
 impl<C: Cluster> Client<C> {
     /// Reads up to `limit` of an account's entries, newest first, from now or from the `cursor`
@@ -36,38 +40,58 @@ impl<C: Cluster> Client<C> {
         cursor: Option<Timestamp>,
     ) -> Result<Option<Statement>, Error> {
         let after = self.check_period(after, through).await?;
-        let newest = cursor.into_iter().chain(through).min();
-        let page = match through {
-            Some(through) if cursor.is_none() && self.seems_far_ahead(id, through).await => {
-                Err(Failure::TooFarAhead.into())
-            }
-            _ => self.entries(id, limit, after, newest.map_or(When::Now, When::At)).await,
+        let Some(cursor) = cursor else {
+            check_limit(limit)?;
+            let AsOf { timestamp, value: Some(_) } = self.upper_bound(id, through).await? else {
+                return Ok(None);
+            };
+            let page = self.entries(id, limit, after, timestamp).await;
+            return page.map_err(Error::at_picked_timestamp);
         };
-        match page {
-            // Nodes refuse to wait for a moment that is far ahead, such as the end of this month.
-            Err(refusal) if cursor.is_none() && through.is_some() && is_far_ahead(&refusal) => {
-                // An outage can outlast the gap, so the present may lie beyond it by now.
-                let now = self.balance(id, When::Now).await?.timestamp;
-                let newest = When::At(now.min(through.unwrap_or(now)));
-                self.entries(id, limit, after, newest).await.map_err(Error::at_picked_timestamp)
+        let (field, newest) = match through {
+            Some(through) if through < cursor => ("through", through),
+            _ => ("cursor", cursor),
+        };
+        let page = self.entries(id, limit, after, newest).await.map_err(|it| it.blaming(field))?;
+        if page.is_none() {
+            self.check_moment(field, newest).await?;
+        }
+        Ok(page)
+    }
+
+    /// Settles where a statement ends, by reading the account there. From then on, the account can gain
+    /// no entry at or below that timestamp.
+    async fn upper_bound(
+        &self,
+        id: AccountId,
+        through: Option<Timestamp>,
+    ) -> Result<AsOf<Option<Account>>, Error> {
+        let Some(through) = through else { return self.balance(id, When::Now).await };
+        let read_there = || async {
+            self.balance(id, When::At(through)).await.map_err(|error| error.blaming("through"))
+        };
+        let mut refusal = None;
+        if !self.seems_far_ahead(id, through).await {
+            match read_there().await {
+                Err(error) if is_far_ahead(&error) => refusal = Some(error),
+                read => return read,
             }
-            Ok(None) => {
-                if let Some(newest) = newest {
-                    let field = if cursor == Some(newest) { "cursor" } else { "through" };
-                    self.check_moment(field, newest).await?;
-                }
-                Ok(None)
-            }
-            page => page,
+        }
+        let now = self.balance(id, When::Now).await?;
+        match refusal {
+            _ if through - now.timestamp > FAR_FUTURE => Ok(now),
+            Some(refusal) if through > now.timestamp => Err(refusal),
+            // An outage can outlast the gap, so the present may lie beyond it by now.
+            _ => read_there().await,
         }
     }
 
-    /// Whether the account's leaseholder would refuse to read at `moment`. Its refusal is slow to
-    /// come, since it first has its peers confirm its clock.
+    /// Whether `moment` is in the far future by the leaseholder's clock. Its refusal to read there is
+    /// slow to come, since it first has its peers confirm that clock.
     async fn seems_far_ahead(&self, id: AccountId, moment: Timestamp) -> bool {
         let request = RangeRequest::Clock(Position::of(keys::account(id)));
         let clock = self.cluster.call(request.into(), Via::RouteBriefly).await;
-        matches!(clock, Ok(Response::Clock(now)) if moment - now.latest > MAX_READ_AHEAD)
+        matches!(clock, Ok(Response::Clock(now)) if moment - now.latest > FAR_FUTURE)
     }
 
     /// As [`Self::statement_between`], but oldest first. The last page has the newest entries so far.
@@ -84,15 +108,10 @@ impl<C: Cluster> Client<C> {
     ) -> Result<Option<Statement>, Error> {
         check_limit(limit)?;
         let after = self.check_period(after, through).await?;
-        for (field, moment) in [("cursor", cursor), ("through", through)] {
-            if let Some(moment) = moment {
-                self.check_moment(field, moment).await?;
-            }
+        if let Some(cursor) = cursor {
+            self.check_moment("cursor", cursor).await?;
         }
-        let mut read = self.balance(id, When::Now).await?;
-        if let Some(through) = through.filter(|through| *through < read.timestamp) {
-            read = self.balance(id, When::At(through)).await.map_err(Error::at_picked_timestamp)?;
-        }
+        let read = self.upper_bound(id, through).await?;
         if read.value.is_none() {
             return Ok(None);
         }
@@ -100,11 +119,15 @@ impl<C: Cluster> Client<C> {
         if done == Timestamp::ZERO {
             done = self.beginning().await?.previous();
         }
-        let (mut entries, mut stretch) = (Vec::new(), u64::MAX);
+        let (mut entries, mut stretch, mut sparse_reads) = (Vec::new(), u64::MAX, 0);
         let probe = (2 * limit).clamp(16, MAX_ENTRIES + 1);
         while done < read.timestamp && !Statement::overflows(&entries, limit as usize) {
+            if sparse_reads == MAX_SPARSE_READS {
+                let next = Some(Timestamp(done.0 + 1));
+                return Ok(Some(Statement { entries, next, through: read.timestamp }));
+            }
             let end = read.timestamp.min(Timestamp(done.0.saturating_add(stretch)));
-            let page = self.versions(id, When::At(end), probe).await;
+            let page = self.versions(id, end, probe).await;
             let (versions, next) = page.map_err(Error::at_picked_timestamp)?;
             if let Some(next) = next.filter(|next| *next > done) {
                 // The probe went from `end` to `next`, so half of that is likely to fit in one.
@@ -112,18 +135,20 @@ impl<C: Cluster> Client<C> {
                 continue;
             }
             let inside = versions.partition_point(|version| version.head.written > done);
+            let before = entries.len();
             for version in versions[..inside].iter().rev() {
                 entries.extend(Entry::from_version(version)?.into_iter().rev());
             }
+            sparse_reads += usize::from(entries.len() - before < inside);
             (done, stretch) = (end, stretch.saturating_mul(if inside == 0 { 8 } else { 2 }));
         }
-        Ok(Some(Statement::page(entries, limit as usize)))
+        Ok(Some(Statement::page(entries, limit as usize, read.timestamp)))
     }
 
     /// Gives each entry of a page its [transfer](Entry::transfer). If those are large, the page ends
     /// sooner, and its cursor says where.
     pub async fn with_details(&self, page: Statement) -> Result<Statement, Error> {
-        let Statement { mut entries, next } = page;
+        let Statement { mut entries, next, through } = page;
         let (mut done, mut bytes) = (0, 0);
         while done < entries.len() {
             let end = entries.len().min(done + DETAIL_WINDOW);
@@ -131,7 +156,7 @@ impl<C: Cluster> Client<C> {
             for found in try_join_all(lookups).await? {
                 let is_tied = done > 0 && entries[done].timestamp == entries[done - 1].timestamp;
                 if bytes >= MAX_DETAIL_BYTES && !is_tied {
-                    return Ok(Statement::page(entries, done));
+                    return Ok(Statement::page(entries, done, through));
                 }
                 let (transfer, _) = found.ok_or(Error::Unintelligible)?;
                 bytes += transfer.metadata().len() + size_of_val(transfer.legs());
@@ -139,7 +164,7 @@ impl<C: Cluster> Client<C> {
                 done += 1;
             }
         }
-        Ok(Statement { entries, next })
+        Ok(Statement { entries, next, through })
     }
 
     /// Checks a statement's bounds, and returns the lower one.
@@ -163,9 +188,10 @@ impl<C: Cluster> Client<C> {
     async fn versions(
         &self,
         id: AccountId,
-        when: When,
+        at: Timestamp,
         limit: u32,
     ) -> Result<(Vec<Version>, Option<Timestamp>), Error> {
+        let when = When::At(at);
         match self.call(DataRequest::History { key: keys::account(id), when, limit }).await? {
             Response::History { versions, next, .. } => Ok((versions, next)),
             _ => Err(Error::Unintelligible),
@@ -177,30 +203,34 @@ impl<C: Cluster> Client<C> {
         id: AccountId,
         limit: u32,
         after: Timestamp,
-        newest: When,
+        newest: Timestamp,
     ) -> Result<Option<Statement>, Error> {
         check_limit(limit)?;
         let (mut entries, mut seen, mut from) = (Vec::new(), 0usize, Some(newest));
-        let mut max_versions = MAX_ENTRIES as usize + 1;
+        let (mut max_versions, mut sparse_reads) = (MAX_ENTRIES as usize + 1, 0);
         // One entry more than was asked for tells whether there is another page, and where.
-        while let Some(when) = from.filter(|_| !Statement::overflows(&entries, limit as usize)) {
+        while let Some(at) = from.filter(|_| !Statement::overflows(&entries, limit as usize)) {
+            if sparse_reads == MAX_SPARSE_READS {
+                return Ok(Some(Statement { entries, next: from, through: newest }));
+            }
             // Holds make versions that are no entries. The more there have been, the more to
             // expect.
             let wanted = (limit as usize).saturating_sub(entries.len()) + 1;
             let limit = (wanted + seen.saturating_sub(entries.len())).min(max_versions) as u32;
-            let page = self.versions(id, when, limit).await;
-            let (versions, next) =
-                page.map_err(|error| error.at_timestamp(when == newest).blaming("cursor"))?;
+            let page = self.versions(id, at, limit).await;
+            let (versions, next) = page.map_err(|error| error.at_timestamp(at == newest))?;
             seen += versions.len();
             // A page of large versions is cut short after it is read, so asking for far more is
             // waste.
             max_versions = (2 * versions.len()).clamp(16, MAX_ENTRIES as usize + 1);
+            let before = entries.len();
             for version in versions.iter().filter(|version| version.head.written > after) {
                 entries.extend(Entry::from_version(version)?);
             }
-            from = next.filter(|next| *next > after || seen == 0).map(When::At);
+            sparse_reads += usize::from(entries.len() - before < versions.len());
+            from = next.filter(|next| *next > after || seen == 0);
         }
-        Ok((seen > 0).then(|| Statement::page(entries, limit as usize)))
+        Ok((seen > 0).then(|| Statement::page(entries, limit as usize, newest)))
     }
 }
 

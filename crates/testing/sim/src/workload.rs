@@ -86,6 +86,8 @@ enum Action {
     Find(Transfer),
     Read(Vec<AccountId>, When),
     Statement(AccountId, u32),
+    /// A statement up to this moment, oldest first or not.
+    Period(AccountId, Timestamp, bool),
     Audit(Option<Timestamp>),
     AccountOp(AccountOp),
 }
@@ -107,6 +109,9 @@ async fn perform(generator: Rc<RefCell<Generator>>, mut action: Action) {
             Action::Find(transfer) => client.find(&transfer).await.is_ok(),
             Action::Read(accounts, when) => client.read(&accounts, when).await.is_ok(),
             Action::Statement(account, limit) => client.statement(account, limit, 3).await.is_ok(),
+            Action::Period(account, through, is_oldest_first) => {
+                client.period(account, through, is_oldest_first).await.is_ok()
+            }
             Action::Audit(at) => client.audit(at).await.is_ok(),
             Action::AccountOp(account_op) => {
                 let result = client.run_account_op(&account_op).await;
@@ -172,6 +177,11 @@ impl Generator {
             7..=12 => {
                 let count = self.rng.between(2..=4);
                 Action::Read(self.accounts(count), self.when(time))
+            }
+            13..=14 if self.rng.chance(0.4) => {
+                let soon = time + self.rng.up_to(Duration::from_millis(300));
+                let through = if self.rng.chance(0.5) { soon } else { self.moment(time) };
+                Action::Period(self.account(), through, self.rng.chance(0.5))
             }
             13..=14 => Action::Statement(self.account(), self.rng.pick(&[1, 3, 20])),
             15 => Action::Audit(self.rng.chance(0.4).then(|| self.moment(time))),

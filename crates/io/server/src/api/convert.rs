@@ -225,7 +225,11 @@ impl From<client::Statement> for Statement {
                 effective_at: transfer.and_then(|it| Some(it.effective_at()?.0)),
             }
         });
-        Self { entries: entries.collect(), next: page.next.map(|next| next.0) }
+        Self {
+            entries: entries.collect(),
+            next: page.next.map(|next| next.0),
+            through: page.through.0,
+        }
     }
 }
 

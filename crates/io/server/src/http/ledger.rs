@@ -159,7 +159,7 @@ async fn get_balances(
         ("limit" = Option<u32>, Query, description = "1 to 1,000; 100 by default."),
         ("cursor" = Option<String>, Query, description = "The `next` of the previous page."),
         ("after" = Option<String>, Query, description = "Only entries above this timestamp or RFC 3339 time."),
-        ("through" = Option<String>, Query, description = "Only entries at or below this one."),
+        ("through" = Option<String>, Query, description = "Only entries at or below this one. Over ten minutes ahead, it means the present."),
         ("details" = Option<bool>, Query, description = "Whether entries have their transfers' `metadata`, `reference` and `effective_at`."),
         ("order" = Option<String>, Query, pattern = "^(newest|oldest)$", description = "`newest` first, the default, or `oldest` first.")),
     responses((status = 200, body = Statement, description = "Done.")))]

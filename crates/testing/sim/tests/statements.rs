@@ -1,0 +1,105 @@
+//! The bounds and the pages of statements. All times here are simulated.
+
+use std::time::Duration;
+
+use futures::future::join_all;
+use tally_client::{AccountId, Error, Hold, Leg, Statement, Transfer, TransferId};
+use tally_sim::{Layout, Scene, ms};
+use tally_types::{MAX_RESERVATIONS, Timestamp};
+
+const ALICE: u64 = 10;
+const BOB: u64 = 20;
+
+#[derive(Clone, Copy, Debug)]
+enum Order {
+    Newest,
+    Oldest,
+}
+
+const ORDERS: [Order; 2] = [Order::Newest, Order::Oldest];
+
+fn scene() -> Scene {
+    Scene::new(&Layout::plain(3), &[(ALICE, 2), (BOB, 3)])
+}
+
+fn page(
+    scene: &mut Scene,
+    order: Order,
+    through: Option<Timestamp>,
+    cursor: Option<Timestamp>,
+) -> Result<Statement, Error> {
+    let (client, alice, period) = (scene.client.raw.clone(), AccountId(ALICE), (None, through));
+    let page = scene.finish(async move {
+        match order {
+            Order::Newest => client.statement_between(alice, period, 100, cursor).await,
+            Order::Oldest => client.statement_from_oldest(alice, period, 100, cursor).await,
+        }
+    });
+    page.map(|page| page.expect("the account is open"))
+}
+
+#[test]
+fn a_period_that_ends_in_a_moment_gains_no_entry_once_it_is_answered() {
+    for order in ORDERS {
+        let mut scene = scene();
+        let through = scene.time() + ms(900);
+        let first = page(&mut scene, order, Some(through), None).unwrap();
+        let paid = scene.pay(ALICE, BOB, 1).result.unwrap();
+        assert!(paid.timestamp > through, "{order:?} first, it is in neither period");
+        assert_eq!(page(&mut scene, order, Some(through), None), Ok(first));
+    }
+}
+
+#[test]
+fn on_slow_clocks_a_period_that_has_ended_is_not_cut_short() {
+    for order in ORDERS {
+        let mut scene = scene();
+        scene.nodes().into_iter().for_each(|node| scene.falsify_clock(node, -5_000_000_000));
+        scene.run_for(ms(10_000));
+        scene.pay(ALICE, BOB, 1).result.unwrap();
+        let through = scene.time();
+        let answer = page(&mut scene, order, Some(through), None);
+        let paid = scene.pay(ALICE, BOB, 1).result.unwrap();
+        assert!(answer.is_err() || paid.timestamp > through, "{order:?} first, it gained an entry");
+    }
+}
+
+/// Each version lists the holds in force, so one reply has few versions.
+#[test]
+fn a_page_does_not_read_on_through_any_number_of_holds() {
+    let mut scene = Scene::new(&Layout::plain(1), &[(ALICE, 1), (BOB, 1)]);
+    for (lasts, count) in [(Duration::from_secs(3600), MAX_RESERVATIONS - 100), (ms(1), 3000)] {
+        for first in (0..count).step_by(50) {
+            let holds = (first..count.min(first + 50)).map(|number| {
+                let id = TransferId::new(&format!("{lasts:?}/{number}")).unwrap();
+                let legs = [Leg::new(AccountId(ALICE), -1), Leg::new(AccountId(BOB), 1)];
+                let hold = Hold::new(Transfer::new(id, legs).unwrap(), lasts).unwrap();
+                let client = scene.client.raw.clone();
+                async move { client.hold(&hold).await.unwrap() }
+            });
+            let holds = join_all(holds.collect::<Vec<_>>());
+            scene.finish(holds);
+        }
+    }
+    scene.pay(ALICE, BOB, 7).result.unwrap();
+    for (order, expected) in ORDERS.into_iter().zip([[-7, Scene::FUNDS], [Scene::FUNDS, -7]]) {
+        let mut pages = vec![page(&mut scene, order, None, None).unwrap()];
+        while let Some(next) = pages.last().unwrap().next {
+            pages.push(page(&mut scene, order, None, Some(next)).unwrap());
+        }
+        let entries = pages.iter().flat_map(|page| &page.entries);
+        assert_eq!(entries.map(|entry| entry.amount).collect::<Vec<_>>(), expected);
+        assert!(pages.len() > 1, "{order:?} first, one page read all the history");
+    }
+}
+
+#[test]
+fn a_page_says_where_a_period_that_ends_far_ahead_was_cut() {
+    for order in ORDERS {
+        let mut scene = scene();
+        let tomorrow = scene.time() + Duration::from_secs(86_400);
+        let first = page(&mut scene, order, Some(tomorrow), None).unwrap();
+        assert!(first.through < scene.pay(ALICE, BOB, 1).result.unwrap().timestamp);
+        assert_eq!(page(&mut scene, order, Some(first.through), None), Ok(first));
+    }
+}

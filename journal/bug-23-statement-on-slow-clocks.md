@@ -1,0 +1,26 @@
+# On slow clocks, a finished period's statement gained entries
+
+## How it showed
+
+With all clocks 5 s slow, a statement up to a moment that had truly passed was answered, and had another entry when it was read
+again.
+
+## Cause
+
+A `through` over 1.5 s ahead became the present, and nothing in the answer said so.
+
+## Fix
+
+Up to ten minutes ahead, the bound is read or refused, as a balance is. Further ahead it still means the present, as for the end
+of this month. Every page now has the `through` that it was read with, and the command line says when that is not the one asked
+for.
+
+## Test
+
+`on_slow_clocks_a_period_that_has_ended_is_not_cut_short` and `a_page_says_where_a_period_that_ends_far_ahead_was_cut`.
+
+## Cost
+
+A new field in `Statement`. A `through` between 1.5 s and ten minutes ahead is refused, where it used to mean the present. If all
+clocks are over ten minutes slow, only the page's `through` shows that the period was cut. The libraries for other languages list
+entries and hide the pages, so they do not show it.
