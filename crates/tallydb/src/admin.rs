@@ -149,9 +149,13 @@ async fn verify(client: &Client, output: Output) -> anyhow::Result<()> {
         rows.add_row([comparison.range.to_string(), verdict.into(), detail]);
         ranges.push(json!({ "id": comparison.range, "verdict": verdict, "checksums": checksums }));
     }
-    output.print(rows, json!({ "ranges": ranges }))?;
+    let (nodes, listed) = tokio::try_join!(client.nodes(), client.reported_ranges())?;
+    let hazards = advice::on_hazards(&nodes, &listed);
+    let text = hazards.iter().fold(rows.to_string(), |text, hazard| format!("{text}\n{hazard}"));
+    output.print(text, json!({ "ranges": ranges, "hazards": hazards }))?;
     let agree = comparisons.iter().all(|comparison| comparison.agree());
     ensure!(agree, No("not every replica was shown to agree".into()));
+    ensure!(hazards.is_empty(), No("the replicas agree, but not every range is safe".into()));
     Ok(())
 }
 
@@ -283,7 +287,9 @@ fn summarise(nodes: &[NodeStatus], ranges: &[RangeInfo]) -> Summary {
     let stalled: BTreeSet<_> = reports().filter_map(|health| health.stalled).collect();
     let merging: BTreeSet<_> = reports().filter_map(|health| health.stuck_merge).collect();
     let broken_links = broken_links(nodes);
-    let well = leaderless + degraded + stalled.len() + merging.len() + broken_links.len() == 0;
+    let hazards = advice::on_hazards(nodes, ranges);
+    let well = leaderless + degraded + stalled.len() + merging.len() + broken_links.len() == 0
+        && hazards.is_empty();
     let advice = advice::on_lost_majority(nodes, ranges);
     let (rows, nodes) = describe_nodes(nodes);
     let mut text = format!(
@@ -299,14 +305,14 @@ fn summarise(nodes: &[NodeStatus], ranges: &[RangeInfo]) -> Summary {
     for [a, b] in &broken_links {
         text += &format!("\nThe link between nodes {a} and {b} is broken. Traffic goes round it.");
     }
-    if let Some(advice) = &advice {
+    for advice in hazards.iter().chain(&advice) {
         text += &format!("\n{advice}");
     }
     let counts = json!({
         "total": ranges.len(), "leaderless": leaderless, "degraded": degraded,
         "stalled": stalled, "stuck_merges": merging,
     });
-    let json = json!({ "well": well, "nodes": nodes, "ranges": counts, "broken_links": broken_links, "advice": advice });
+    let json = json!({ "well": well, "nodes": nodes, "ranges": counts, "broken_links": broken_links, "hazards": hazards, "advice": advice });
     Summary { well, text, json }
 }
 
@@ -321,7 +327,7 @@ fn broken_links(nodes: &[NodeStatus]) -> BTreeSet<[NodeId; 2]> {
 
 #[cfg(test)]
 mod tests {
-    use tally_types::{Health, Member};
+    use tally_types::{Descriptor, Health, Member, Position, RangeStatus, Route, Span, Timestamp};
 
     use super::*;
 
@@ -344,6 +350,40 @@ mod tests {
         let merging = status_with(Health { stuck_merge: Some(RangeId(8)), ..Health::default() });
         assert!(!merging.well && merging.text.contains("Range 8 is stuck in a merge"));
         assert_eq!(merging.json["ranges"]["stuck_merges"], json!([8]));
+    }
+
+    /// Node `n` is in the `n`th of `zones`.
+    fn status_of(zones: &[u16], voters: &[u16]) -> Summary {
+        let node = |(id, &zone)| {
+            let [peer, grpc, http] = Default::default();
+            let member = Member { id: NodeId(id), zone, cores: 1, peer, grpc, http };
+            let (duty, health) = (Duty::Serve, Some(Health::default()));
+            NodeStatus { member, duty, health, replicas: 1, leases: 1, bytes: 0, load: 0.0 }
+        };
+        let descriptor = Descriptor {
+            id: RangeId::FIRST_DATA,
+            generation: 1,
+            span: Span { start: Position::first(), end: Position::last() },
+            voters: voters.iter().copied().map(NodeId).collect(),
+            outgoing: Vec::new(),
+            learners: Vec::new(),
+            pinned: true,
+        };
+        let route = Route { descriptor: descriptor.into(), term: 1, leader: None };
+        let status = RangeStatus { route, lease_expires: Timestamp::MAX, size: None, load: None };
+        summarise(&Vec::from_iter((1..).zip(zones).map(node)), &[RangeInfo::new(status, true)])
+    }
+
+    #[test]
+    fn status_fails_if_a_zone_has_more_votes_than_it_must() {
+        let five = [1, 2, 3, 4, 5];
+        assert!(status_of(&[1, 2, 3, 4, 5, 1], &five).well);
+        assert!(status_of(&[1, 2, 3, 1, 2, 3], &five).well);
+        assert!(status_of(&[1, 2, 1, 2, 1, 2], &five).well);
+        let doubled = status_of(&[1, 2, 3, 4, 1, 6], &five);
+        assert!(!doubled.well && doubled.text.contains("2 of its 5 votes in zone 1"));
+        let half = status_of(&[1, 2, 3, 1], &[1, 2, 3, 4]);
+        assert!(!half.well && half.text.contains("2 of its 4 votes in zone 1"));
     }
 
     #[test]

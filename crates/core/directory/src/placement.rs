@@ -30,8 +30,8 @@
 //! cluster's load is rising or falling, reports of different ages disagree, and the tolerance
 //! widens to match.
 //!
-//! Left out: disks are taken to be of one size. More than five zones are folded into five, which
-//! keeps replicas apart but leaves the nodes of a folded zone emptier than the rest.
+//! Left out: disks are taken to be of one size. More than five zones in use are folded into five,
+//! which keeps replicas apart but leaves the nodes of a folded zone emptier than the rest.
 
 mod balance;
 mod bounds;

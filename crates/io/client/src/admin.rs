@@ -44,7 +44,8 @@ pub struct RangeInfo {
 }
 
 impl RangeInfo {
-    fn new(status: RangeStatus, fresh: bool) -> Self {
+    /// From a leaseholder's report, which is `fresh` if the leaseholder has just given it.
+    pub fn new(status: RangeStatus, fresh: bool) -> Self {
         let descriptor = &status.route.descriptor;
         Self {
             id: descriptor.id,

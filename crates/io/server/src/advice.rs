@@ -1,8 +1,10 @@
 //! What to tell an operator whose cluster is not serving. `status`, the console, `/readyz` and the
 //! log all use these words.
 
+use std::collections::BTreeMap;
+
 use tally_client::RangeInfo;
-use tally_types::{NodeId, NodeStatus};
+use tally_types::{Duty, NodeId, NodeStatus};
 
 /// For a node with an empty store that no directory has answered.
 pub(crate) const NO_CLUSTER: &str = "the node has no data, and has found no cluster to join. If the \
@@ -39,6 +41,42 @@ pub fn on_lost_majority(nodes: &[NodeStatus], ranges: &[RangeInfo]) -> Option<St
     (stopped > 0).then(|| {
         format!("{stopped} of {all} ranges cannot serve without {}. {LOST_MAJORITY}", name(&silent))
     })
+}
+
+/// What puts commits at risk, though every replica may be up and agree with the others.
+pub fn on_hazards(nodes: &[NodeStatus], ranges: &[RangeInfo]) -> Vec<String> {
+    let mut crowded = ranges.iter().filter_map(|range| crowding(nodes, range));
+    let first = crowded.next().map(|first| match crowded.count() {
+        0 => first,
+        more => format!("{first} Ranges that are as badly spread: {more} more."),
+    });
+    Vec::from_iter(first)
+}
+
+/// Says so if one zone has more of a range's votes than it must, or is one of three or more and has
+/// half of them.
+fn crowding(nodes: &[NodeStatus], range: &RangeInfo) -> Option<String> {
+    let votes_in = |node: &&NodeStatus| range.replicas.contains(&node.member.id);
+    let mut votes = BTreeMap::<u16, usize>::new();
+    for node in nodes.iter().filter(votes_in) {
+        *votes.entry(node.member.zone).or_default() += 1;
+    }
+    let (zone, &most) = votes.iter().max_by_key(|(_, votes)| **votes).filter(|it| *it.1 > 1)?;
+    let is_spare = |node: &&NodeStatus| {
+        node.duty == Duty::Serve
+            && node.health.is_some()
+            && !votes_in(node)
+            && votes.get(&node.member.zone).unwrap_or(&0) + 2 <= most
+    };
+    let (id, all) = (range.id, range.replicas.len());
+    let remedy = match nodes.iter().find(is_spare) {
+        Some(spare) => {
+            format!("Node {} could take one, as placement will see to.", spare.member.id)
+        }
+        None if votes.len() >= 3 && 2 * most >= all => "Add a node in another zone.".into(),
+        None => return None,
+    };
+    Some(format!("Range {id} has {most} of its {all} votes in zone {zone}. {remedy}"))
 }
 
 fn name(nodes: &[NodeId]) -> String {

@@ -101,7 +101,9 @@ impl Cells {
         range: RangeIndex,
         from: Option<NodeIndex>,
     ) -> Option<NodeIndex> {
-        let is_new = |node: &NodeIndex| !cluster.ranges[range].voters.contains(node);
+        let is_new = |node: &NodeIndex| {
+            !cluster.ranges[range].voters.contains(node) && cluster.has_room(range, from, *node)
+        };
         let voters_by_zone = cluster.voters_by_zone(range, from);
         // A voter that could stay is not moved to a more crowded zone.
         let could_stay = from.map(|from| &cluster.nodes[from]).filter(|from| from.is_staying());
@@ -111,7 +113,7 @@ impl Cells {
         let is_apart = |node: &NodeIndex| voters_by_zone[cluster.nodes[*node].zone] == least;
         let is_open = |node: &NodeIndex| is_new(node) && cluster.can_receive(*node);
 
-        if let Some(member) = self.absent(cluster, range).find(is_apart) {
+        if let Some(member) = self.absent(cluster, range).filter(is_new).find(is_apart) {
             return Some(member).filter(is_open);
         }
         let hosts = self.home(range).map_or(&[][..], |cell| &cell.hosts);

@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use smallvec::SmallVec;
 use tally_types::{Descriptor, NodeId, RangeId};
 
-use super::{ChangeKind, Freedom, NodeState, PlannedChange, RangeView, View};
+use super::{ChangeKind, Freedom, NodeState, PlannedChange, RangeView, View, voters_for};
 use crate::Policy;
 
 /// The most voters that a range has, and so the most zones that matter to it.
@@ -25,8 +25,11 @@ pub type RangeIndex = usize;
 #[derive(Debug)]
 pub struct Node {
     pub id: NodeId,
-    /// Below [`VOTERS`].
+    /// The place of its zone among those with a node that is staying, folded to below [`VOTERS`].
+    /// It means nothing if the zone has no such node.
     pub zone: usize,
+    /// The zone's own number.
+    zone_number: Option<u16>,
     pub cores: f64,
     pub state: NodeState,
     /// The total size of the node's replicas.
@@ -175,6 +178,33 @@ impl<'a> Projection<'a> {
         counts
     }
 
+    /// How many voters each range should have.
+    pub fn voters_wanted(&self) -> usize {
+        voters_for(self.zones.iter().map(Vec::len))
+    }
+
+    /// Whether the zone of `to` may have one more of a range's votes: that of `from`, or a new one.
+    ///
+    /// A leaving node can wait, so its vote goes to no zone that would then have more than its own
+    /// had. A lost node's may. But of three zones or more, none gets half of the votes, since
+    /// commits would then rest on that zone alone.
+    pub fn has_room(&self, range: RangeIndex, from: Option<NodeIndex>, to: NodeIndex) -> bool {
+        let voters = &self.ranges[range].voters;
+        let zones = || voters.iter().map(|&voter| self.nodes[voter].zone_number);
+        let votes = |zone| zones().filter(|other| *other == zone).count();
+        let (from, to) = (from.map(|from| &self.nodes[from]), &self.nodes[to]);
+        let gained = votes(to.zone_number) + 1;
+        if gained == 1 || from.is_some_and(|from| from.zone_number == to.zone_number) {
+            return true;
+        }
+        if from.is_some_and(|it| it.state == NodeState::Leaving && gained > votes(it.zone_number)) {
+            return false;
+        }
+        let serving = self.zones.iter().filter(|zone| !zone.is_empty()).count();
+        let zones = serving.max(BTreeSet::from_iter(zones().flatten()).len());
+        zones < 3 || 2 * gained < voters.len().max(self.voters_wanted())
+    }
+
     pub fn propose(&mut self, range: RangeIndex, kind: ChangeKind) {
         assert!(!self.ranges[range].taken, "a range takes one change at a time");
         self.apply(range, &kind);
@@ -269,10 +299,12 @@ impl<'a> Projection<'a> {
 }
 
 fn nodes(view: &View) -> Vec<Node> {
-    let zones: BTreeSet<u16> = view.nodes.iter().filter_map(|node| node.zone).collect();
+    let staying = view.nodes.iter().filter(|node| node.state <= NodeState::Silent);
+    let zones: BTreeSet<u16> = staying.filter_map(|node| node.zone).collect();
     let nodes = view.nodes.iter().map(|node| Node {
         id: node.id,
         zone: node.zone.map_or(0, |zone| zones.range(..zone).count() % VOTERS),
+        zone_number: node.zone,
         cores: node.cores.max(1).into(),
         state: node.state,
         bytes: 0.0,

@@ -11,7 +11,7 @@ use super::{
 /// Finishes the moves that were left with a learner, by a directory leader that died or a request
 /// that timed out. A learner that cannot be used is left for the leaseholder to drop.
 pub fn finish_moves(cluster: &mut Projection, cells: &Cells) {
-    let wanted = voters_wanted(cluster);
+    let wanted = cluster.voters_wanted();
     for index in 0..cluster.ranges.len() {
         let range = &cluster.ranges[index];
         let learner = range.descriptor().learners.first().and_then(|&id| cluster.index(id));
@@ -29,7 +29,7 @@ pub fn finish_moves(cluster: &mut Projection, cells: &Cells) {
             !from.is_staying()
                 || voters_by_zone[cluster.nodes[to].zone] <= voters_by_zone[from.zone]
         });
-        if keeps_spread {
+        if keeps_spread && cluster.has_room(index, from, to) {
             cluster.propose_move(index, from, Some(to));
         }
     }
@@ -38,29 +38,32 @@ pub fn finish_moves(cluster: &mut Projection, cells: &Cells) {
 /// Replaces the replicas on lost and leaving nodes, and gives every range its number of voters.
 /// With no node to go to, a replica stays: a range never has fewer voters than it had, up to five.
 pub fn repair(cluster: &mut Projection, cells: &mut Cells) {
-    let wanted = voters_wanted(cluster);
+    let wanted = cluster.voters_wanted();
     let mut needs = Vec::new();
     for (index, range) in cluster.ranges.iter().enumerate() {
-        let going =
-            range.voters.iter().copied().filter(|&voter| !cluster.nodes[voter].is_staying());
-        // The anchor goes first, since it decides where the others go.
-        let from = going.max_by_key(|&voter| {
+        let mut going = range.voters.clone();
+        going.retain(|voter| !cluster.nodes[*voter].is_staying());
+        // The last goes first. That is the anchor, since it decides where the others go.
+        going.sort_by_key(|&voter| {
             (cluster.nodes[voter].state, cluster.nodes[voter].zone == cells.anchor_zone)
         });
-        if range.allows(Freedom::Manual) && (from.is_some() || range.voters.len() != wanted) {
+        if range.allows(Freedom::Manual) && (!going.is_empty() || range.voters.len() != wanted) {
             let staying: usize = cluster.voters_by_zone(index, None).iter().sum();
-            needs.push((cluster.is_healthy(index), staying, index, from));
+            needs.push((cluster.is_healthy(index), staying, index, going));
         }
     }
     needs.sort_unstable();
-    for (_, _, index, from) in needs {
+    for (_, _, index, going) in needs {
         let voters = &cluster.ranges[index].voters;
+        // A voter that has nowhere to go does not hold up the others, nor a new one.
+        let mut sources =
+            going.into_iter().rev().map(Some).chain((voters.len() < wanted).then_some(None));
         if voters.len() > VOTERS {
             let from = least_needed(cluster, cells, index, voters[0]);
             cluster.propose_move(index, from, None);
-        } else if (from.is_some() || voters.len() < wanted)
-            && cluster.can_send(index)
-            && let Some(to) = cells.host(cluster, index, from)
+        } else if cluster.can_send(index)
+            && let Some((from, to)) =
+                sources.find_map(|from| Some((from, cells.host(cluster, index, from)?)))
         {
             cluster.propose_move(index, from, Some(to));
             cells.add_host(index, to);
@@ -76,7 +79,9 @@ pub fn follow_anchors(cluster: &mut Projection, cells: &Cells) {
         };
         if can_move(cluster, index) && cells.guests(cluster, index).next().is_some() {
             let from = least_needed(cluster, cells, index, to);
-            cluster.propose_move(index, from, Some(to));
+            if cluster.has_room(index, from, to) {
+                cluster.propose_move(index, from, Some(to));
+            }
         }
     }
 }
@@ -121,10 +126,6 @@ fn least_needed(
         let is_doubled = voters_by_zone[node.zone] > 1;
         (!node.is_staying(), is_doubled, is_guest, voters_by_zone[node.zone], Reverse(voter))
     })
-}
-
-fn voters_wanted(cluster: &Projection) -> usize {
-    voters_for(cluster.zones.iter().map(Vec::len))
 }
 
 /// As many voters as there are nodes for, up to five. But three zones are never given a number

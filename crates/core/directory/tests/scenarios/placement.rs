@@ -248,6 +248,55 @@ fn no_zone_of_three_is_given_half_the_votes() {
 }
 
 #[test]
+fn a_zone_that_was_given_up_for_another_no_longer_counts() {
+    let mut toy = busy(10, 5);
+    (0..2).for_each(|_| toy.join(6));
+    toy.run(seconds(2));
+    for id in [3, 8] {
+        toy.order(Order::Assign(NodeId(id), Duty::Decommission)).unwrap();
+    }
+    settle(&mut toy, "zone 6 in place of zone 3");
+    assert_spread(&toy, &[1; 5]);
+    assert_even(bytes(&toy), 10);
+}
+
+#[test]
+fn a_leaving_node_keeps_its_replicas_rather_than_crowd_another_zone() {
+    let mut toy = busy(5, 5);
+    (0..2).for_each(|_| toy.join(1));
+    toy.run(seconds(2));
+    for id in [2, 3] {
+        toy.order(Order::Assign(NodeId(id), Duty::Decommission)).unwrap();
+    }
+    settle(&mut toy, "two nodes leave, with spares in another zone");
+    assert_spread(&toy, &[1; 5]);
+
+    // The node that cannot leave does not hold up the one that can.
+    for (zone, leaving) in [(2, NodeId(2)), (3, NodeId(3))] {
+        toy.join(zone);
+        settle(&mut toy, "a spare in the right zone");
+        assert!(!bytes(&toy).contains_key(&leaving));
+        assert_spread(&toy, &[1; 5]);
+    }
+}
+
+#[test]
+fn no_repair_gives_a_zone_half_the_votes() {
+    let shapes: [(u16, u16, &[u16]); 3] = [(5, 5, &[2, 3]), (5, 3, &[3]), (3, 3, &[3])];
+    for (nodes, zones, dead) in shapes {
+        let mut toy = busy(nodes, zones);
+        (0..2).for_each(|_| toy.join(1));
+        settle(&mut toy, "spares in zone 1");
+        dead.iter().for_each(|id| toy.node(*id).up = false);
+        settle(&mut toy, "whole zones are dead");
+        for Descriptor { voters, .. } in toy.ranges.iter().map(Range::descriptor) {
+            let crowd = voters.iter().filter(|id| toy.nodes[id].member.zone == 1).count();
+            assert!(2 * crowd < voters.len(), "{voters:?}, with {nodes} founders in {zones} zones");
+        }
+    }
+}
+
+#[test]
 fn a_node_is_given_up_after_a_while_and_only_if_there_is_another() {
     let mut toy = busy(5, 5);
     toy.node(3).up = false;

@@ -1,0 +1,30 @@
+# Bug 21: decommissioning or a repair gave one zone a majority
+
+## How it showed
+
+With two spare nodes in zone 1, the only nodes of zones 2 and 3 were decommissioned. They did not
+wait, as the runbook says that they do, and zone 1 got three of every range's five votes.
+
+## Cause
+
+A repair took the least crowded zone that had a free node, however crowded that was. The rule that
+no zone of three gets half the votes was applied only to the number of voters.
+
+## Fix
+
+Every move that placement makes across zones asks `Projection::has_room`. A leaving node's vote goes
+to no zone that would then have more than its own had. A lost node's may, but of three zones or more
+none gets half. A voter with nowhere to go does not hold up the range's other repairs.
+
+An operator's `range move` is still obeyed, and four founders in three zones still give one zone
+half. `status` and `range verify` fail in both cases.
+
+## Test
+
+`a_leaving_node_keeps_its_replicas_rather_than_crowd_another_zone` and
+`no_repair_gives_a_zone_half_the_votes`, in the directory's scenarios.
+
+## Cost
+
+A range may keep a dead voter beside spare nodes. A zone cannot be decommissioned without another to
+take its place: stop its nodes, and repair does what is safe.
