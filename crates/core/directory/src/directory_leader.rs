@@ -278,8 +278,8 @@ impl<C: Copy> DirectoryLeader<C> {
         if let Some(request) = self.loader.poll() {
             self.send(Purpose::Load, request);
         }
-        if self.loader.is_done() {
-            if let Some(request) = self.ids.poll() {
+        if let Some(read_at) = self.loader.read_at() {
+            if let Some(request) = self.ids.poll(read_at) {
                 self.send(Purpose::Reserve, request);
             }
             while let Some((slot, request)) = self.store.poll() {

@@ -93,11 +93,17 @@ pub struct RangeTable {
     /// The ranges whose descriptor has changed, or that are gone, since `take_changed` was last
     /// called.
     changed: BTreeSet<RangeId>,
+    /// The highest id that any route has had.
+    highest_id: u64,
 }
 
 impl RangeTable {
     pub fn len(&self) -> usize {
         self.entries.len()
+    }
+
+    pub fn highest_id(&self) -> RangeId {
+        RangeId(self.highest_id)
     }
 
     pub fn iter(&self) -> impl Iterator<Item = &RangeEntry> {
@@ -144,6 +150,7 @@ impl RangeTable {
     /// Takes whatever is new in a route.
     pub fn learn(&mut self, now: Uptime, route: &Route) {
         let Descriptor { id, generation, span, .. } = &*route.descriptor;
+        self.highest_id = self.highest_id.max(id.0);
         let is_known = |entry: &RangeEntry| entry.descriptor().generation >= *generation;
         if span.start < span.end && !self.entries.get(&span.start).is_some_and(is_known) {
             let mut overlapping =

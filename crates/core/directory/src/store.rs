@@ -90,6 +90,7 @@ pub fn compare_and_set(slot: Slot, old: Option<Value>, new: Option<Value>) -> Re
 #[derive(Debug)]
 pub struct Loader {
     /// No predecessor wrote later than this. A slow clock alone would miss what they wrote last.
+    /// Once the rows are read, it is the moment as of which they were.
     written: Timestamp,
     /// The moment, once a clock has been read, and where the next page starts.
     cursor: Option<(Timestamp, Position)>,
@@ -104,6 +105,11 @@ impl Loader {
 
     pub fn is_done(&self) -> bool {
         self.done
+    }
+
+    /// The moment as of which the rows were read, once they have been.
+    pub fn read_at(&self) -> Option<Timestamp> {
+        self.done.then_some(self.written)
     }
 
     /// The next request, unless one is under way or there are no more.
@@ -131,6 +137,9 @@ impl Loader {
             }
             (Ok(Response::Scanned { result: Scanned::Rows(rows), next }), Some((at, _))) => {
                 self.done = next.is_none();
+                if self.done {
+                    self.written = at;
+                }
                 self.cursor = next.map(|next| (at, *next));
                 let rows = rows.into_iter().filter(|(key, _)| *key != Slot::Counter.key());
                 rows.filter_map(|(_, head)| head.row).map(|row| store.found(&row.value)).collect()

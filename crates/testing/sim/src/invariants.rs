@@ -44,6 +44,13 @@ pub(crate) struct Invariants {
 }
 
 impl World {
+    /// Lets every range go on from whichever of its replicas are left, as an operator may have it
+    /// do. Its log may then differ from what it was. Leases still may not overlap.
+    pub fn forget_logs(&mut self) {
+        self.invariants.entries.clear();
+        self.invariants.descriptors.clear();
+    }
+
     pub(crate) fn check_invariants(&mut self, id: NodeId, output: &Output) {
         let (time, machine) = (self.time(), &self.machines[index(id)]);
         let (invariants, mut news) = (&mut self.invariants, Vec::new());

@@ -83,10 +83,12 @@ impl<C: Copy> DirectoryLeader<C> {
         let start = entry.descriptor().span.start.clone();
         let (position, change) = match kind.clone() {
             // Each try has its own id, since an earlier one may have used its id after all.
-            ChangeKind::Split { at, pinned } => match self.ids.take() {
-                Some(id) => (at, Reshape::Split { id, pinned }),
-                None => return,
-            },
+            ChangeKind::Split { at, pinned } => {
+                match self.ids.take(self.range_table.highest_id()) {
+                    Some(id) => (at, Reshape::Split { id, pinned }),
+                    None => return,
+                }
+            }
             ChangeKind::Merge => (start, Reshape::Merge { range, ordered: order.is_some() }),
             ChangeKind::Move { from, to } => (start, Reshape::Move { range, from, to }),
             ChangeKind::Lease(to) => (start, Reshape::Lease { range, to }),

@@ -371,6 +371,27 @@ fn a_block_of_ids_that_another_directory_leader_may_have_reserved_is_not_used() 
 }
 
 #[test]
+fn a_directory_that_has_forgotten_its_rows_uses_no_id_twice() {
+    // The toy itself checks that no id comes twice.
+    let mut toy = manual(5);
+    toy.order(Order::Split(at(10))).unwrap();
+
+    // The clock has stood still, but a report names the id.
+    toy.rows.0.clear();
+    toy.replace_directory_leader();
+    toy.run(seconds(3));
+    toy.order(Order::Split(at(20))).unwrap();
+
+    // No report names the id any longer, but time has passed.
+    toy.order(Order::Merge(toy.ranges.find(&at(20)).descriptor().id)).unwrap();
+    toy.rows.0.clear();
+    let policy = Policy { automatic: false, ..Policy::default() };
+    toy.directory_leader = DirectoryLeader::new(policy, 1, Timestamp(toy.now.0), toy.now);
+    toy.run(seconds(3));
+    toy.order(Order::Split(at(30))).unwrap();
+}
+
+#[test]
 fn a_new_directory_leader_writes_no_row_that_is_right_already() {
     let mut toy = manual(15);
     toy.replace_directory_leader();
