@@ -2,7 +2,6 @@
 
 use std::{
     fs,
-    net::TcpListener,
     path::Path,
     process::{Child, Command, Stdio},
     thread,
@@ -141,7 +140,7 @@ fn a_stream_s_load_is_verified_across_the_death_of_its_node() {
 #[test]
 fn several_machines_make_one_run() {
     let lab = Lab::up(3);
-    let address = TcpListener::bind("127.0.0.1:0").unwrap().local_addr().unwrap();
+    let address = tally_lab::Lab::new(lab.dir()).unwrap().manifest().unwrap().spare_address();
     let bench = format!("{BENCH} --seconds 3 --machines 3 --clients 10");
     let guests = [(); 2].map(|()| lab.spawn(&format!("{bench} --join {address}")));
     let run = lab.run(&format!("{bench} --listen {address}"));

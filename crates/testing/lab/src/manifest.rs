@@ -136,6 +136,11 @@ impl Partition {
 }
 
 impl Manifest {
+    /// An address for a program that runs beside the lab. No other lab will take its port.
+    pub fn spare_address(&self) -> SocketAddr {
+        self.ports.spare()
+    }
+
     /// Reads the manifest of the lab in `dir`.
     pub fn read(dir: &Path) -> anyhow::Result<Self> {
         let path = dir.join(FILE);

@@ -6,14 +6,18 @@
 //!
 //! The kernel may give a dead node's port to any outgoing connection, if that port is in the
 //! machine's ephemeral range. So blocks outside that range are taken first.
+//!
+//! A machine has few blocks, and tests start many labs at once. A lab that finds none free waits.
 
 use std::{
-    fs, io,
+    fs,
     net::{Ipv4Addr, SocketAddr, TcpListener, UdpSocket},
     ops::{Range, RangeInclusive},
+    thread,
+    time::{Duration, Instant},
 };
 
-use anyhow::Context;
+use anyhow::{Context, bail};
 use rand::seq::SliceRandom;
 use serde::{Deserialize, Serialize};
 use tally_types::NodeId;
@@ -21,22 +25,52 @@ use tally_types::NodeId;
 pub(crate) const MAX_NODES: u16 = 100;
 /// HTTP, gRPC, peers and SQL.
 const PORTS_PER_NODE: u16 = 4;
-/// Time servers come first. In a secure lab they listen for TCP too.
+/// Time servers come first, five at most. In a secure lab they listen for TCP too.
 const TIME_PORTS: u16 = 8;
 const BLOCK: u16 = TIME_PORTS + MAX_NODES * PORTS_PER_NODE;
 const PORTS: Range<u16> = 10_000..32_400;
+/// How long a lab waits for other labs to give up a block, and how often it looks.
+const CLAIM_TIMEOUT: Duration = Duration::from_secs(300);
+const CLAIM_INTERVAL: Duration = Duration::from_millis(200);
 
 /// A block of ports, named by its first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Block(u16);
 
 impl Block {
-    /// Takes the `preferred` block if it is free, else any. Returns the time servers' sockets.
+    /// Takes the `preferred` block if it is free, else any, and waits if none is. Returns the time
+    /// servers' sockets.
     pub fn claim(preferred: Option<Self>, sockets: u16) -> anyhow::Result<(Self, Vec<UdpSocket>)> {
-        let mut candidates = preferred.into_iter().chain(Self::candidates(ephemeral_ports()?));
-        candidates
-            .find_map(|block| Some((block, block.take(sockets).ok()?)))
-            .with_context(|| format!("no {BLOCK} ports in a row are free in {PORTS:?}"))
+        let blocks = preferred.into_iter().chain(Self::candidates(ephemeral_ports()?));
+        Self::claim_among(&Vec::from_iter(blocks), sockets, CLAIM_TIMEOUT, |why| {
+            eprintln!("waiting for ports: {why}");
+        })
+    }
+
+    /// Takes the first of `blocks` that is free. If it has to wait, it tells `on_wait` why, once.
+    fn claim_among(
+        blocks: &[Self],
+        sockets: u16,
+        timeout: Duration,
+        on_wait: impl FnOnce(&str),
+    ) -> anyhow::Result<(Self, Vec<UdpSocket>)> {
+        let (deadline, mut on_wait) = (Instant::now() + timeout, Some(on_wait));
+        loop {
+            let mut why = format!("no {BLOCK} ports in a row are free in {PORTS:?}");
+            for &block in blocks {
+                match block.take(sockets) {
+                    Ok(held) => return Ok((block, held)),
+                    Err(error) => why += &format!("\n  {error:#}"),
+                }
+            }
+            if Instant::now() >= deadline {
+                bail!("after {timeout:?}, {why}");
+            }
+            if let Some(on_wait) = on_wait.take() {
+                on_wait(&why);
+            }
+            thread::sleep(CLAIM_INTERVAL);
+        }
     }
 
     /// Every block in a random order, but with those that overlap `ephemeral` last.
@@ -49,11 +83,19 @@ impl Block {
         blocks
     }
 
-    fn take(self, sockets: u16) -> io::Result<Vec<UdpSocket>> {
-        let held = (0..sockets).map(|index| UdpSocket::bind(self.address(index)));
-        let held = held.collect::<io::Result<_>>()?;
-        (0..BLOCK).try_for_each(|index| TcpListener::bind(self.address(index)).map(drop))?;
+    fn take(self, sockets: u16) -> anyhow::Result<Vec<UdpSocket>> {
+        let hold = |address| UdpSocket::bind(address).with_context(|| format!("UDP {address}"));
+        let held = (0..sockets).map(|index| hold(self.address(index)));
+        let held = held.collect::<anyhow::Result<_>>()?;
+        for address in (0..BLOCK).map(|index| self.address(index)) {
+            TcpListener::bind(address).with_context(|| format!("TCP {address}"))?;
+        }
         Ok(held)
+    }
+
+    /// An address that the lab owns, and never uses.
+    pub fn spare(self) -> SocketAddr {
+        self.address(TIME_PORTS - 1)
     }
 
     pub fn time_server(self, zone: u16) -> SocketAddr {
@@ -91,6 +133,21 @@ mod tests {
         let (first, _held) = Block::claim(None, 1).unwrap();
         let (second, _) = Block::claim(Some(first), 1).unwrap();
         assert_ne!(first, second);
+    }
+
+    #[test]
+    fn a_claim_waits_until_a_block_is_given_up() {
+        let (block, held) = Block::claim(None, 1).unwrap();
+        let claim = Block::claim_among(&[block], 1, CLAIM_TIMEOUT, |_| drop(held));
+        assert_eq!(claim.unwrap().0, block);
+    }
+
+    #[test]
+    fn a_claim_that_fails_names_the_port_that_was_in_its_way() {
+        let (block, _held) = Block::claim(None, 1).unwrap();
+        let error = Block::claim_among(&[block], 1, Duration::ZERO, |_| {}).unwrap_err();
+        let expected = format!("UDP {}: Address already in use", block.time_server(1));
+        assert!(error.to_string().contains(&expected), "{error}");
     }
 
     #[test]
