@@ -1,6 +1,9 @@
 # scripts/cargo is cargo with a usable toolchain and a RocksDB that is compiled only once.
 CARGO := scripts/cargo
 
+# The property tests get the same inputs in every run, unless the environment says otherwise.
+export PROPTEST_RNG_SEED ?= 1
+
 .PHONY: build build-pgo test lint advisories test-go test-faults demo setup faults conformance compare-postgres
 
 # The tests that use other people's tools, each on a lab of its own.

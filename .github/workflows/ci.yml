@@ -14,7 +14,6 @@ permissions:
 
 jobs:
   test:
-    if: github.event_name != 'schedule'
     runs-on: ubuntu-latest
     # --init reaps the nodes that the tests kill.
     container: { image: "rust:1.95-bookworm", options: --init }
@@ -29,6 +28,10 @@ jobs:
           key: tools-${{ hashFiles('Cargo.lock', 'scripts/*', '**/requirements.txt') }}
           restore-keys: tools-
       - run: make test
+        if: github.event_name != 'schedule'
+      # Each night the property tests get inputs that no earlier run has tried.
+      - run: make test PROPTEST_RNG_SEED=${{ github.run_number }}
+        if: github.event_name == 'schedule'
 
   advisories:
     runs-on: ubuntu-latest
