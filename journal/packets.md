@@ -54,7 +54,7 @@ already names the replica, so there is no overlay to keep.
   second. A killed relay costs a call one more round trip, and a frozen one 300 ms.
 - The relay is in the node's state machine, not the transport, so the simulator covers it: two seeds in five use it.
 - Frames may be repeated, but a client counts on a write that was refused never taking effect. So a leaseholder
-  takes a relay's ids only in rising order.
+  takes each of a relay's ids at most once. At first it took them only in rising order, which cost a call that was overtaken a retry.
 - It adds about 8 ms to a commit, so it starts above 25 nodes (`RELAY_ABOVE`). That is between the two sizes that
   were measured, and no better founded than that. Such clusters also send every 3 ms unless told otherwise. Smaller
   ones keep sending at once, since pacing only pays where packets are dear.

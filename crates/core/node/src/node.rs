@@ -496,7 +496,7 @@ impl Node {
     fn propose(&mut self) -> bool {
         let ranges = self.proposals.take(&self.cadence, self.outbox.pacer.next_round());
         for range in &ranges {
-            self.with(*range, |replica, _| replica.propose());
+            self.with(*range, |replica, host| replica.propose(host));
         }
         !ranges.is_empty()
     }

@@ -288,8 +288,13 @@ impl Replica {
     }
 
     /// Proposes the tenure's redo: what the tenure has done since the last proposal.
-    pub fn propose(&mut self) {
-        if let Some(leader) = &mut self.leader {
+    ///
+    /// The redo waits while the leader expects an election. If the leader can send but not receive,
+    /// a new entry could not commit, and would cost a candidate the votes of all who got it first.
+    pub fn propose(&mut self, host: &Host) {
+        if let Some(leader) = &mut self.leader
+            && !leader.lease.expects_election(host.lease_duration, host.uptime)
+        {
             leader.propose_redo(&mut self.group);
         }
     }
@@ -365,8 +370,12 @@ impl Replica {
 
     fn resign(&mut self, host: &mut Host) {
         let Self { leader, group, state, deferred, events, .. } = self;
-        if let Some(leader) = leader.take() {
-            leader.resign(&mut LeaderContext { group, state, deferred, events, host });
+        let Some(leader) = leader.take() else { return };
+        let is_unanswered = leader.lease.expects_election(host.lease_duration, host.uptime);
+        leader.resign(&mut LeaderContext { group, state, deferred, events, host });
+        if is_unanswered {
+            // A node that can receive but not send hears of its successor, and no more than that.
+            deferred.abandon(&mut host.out);
         }
     }
 }

@@ -22,6 +22,9 @@ pub const MAX_ELECTION_TIMEOUT: Duration = election_timeout(MAX_LEASE_DURATION);
 pub const GRACE_PERIOD: Duration = ms(150);
 /// Voters campaign one after another, this far apart, so that votes seldom split.
 pub const CAMPAIGN_STAGGER: Duration = ms(25);
+/// A leader with no renewal expects an election from this long before its own election timeout. Its
+/// followers' timers began a trip sooner than its own, and its entries take a trip to reach them.
+pub const ELECTION_MARGIN: Duration = ms(50);
 /// The longest that a campaign is given, after several terms have elected nobody.
 pub const MAX_CAMPAIGN_TIMEOUT: Duration = ms(2400);
 /// For this long after a split, the old leader's node campaigns for the new range without waiting

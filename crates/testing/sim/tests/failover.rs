@@ -89,6 +89,47 @@ fn a_leader_that_can_receive_but_not_send_is_soon_replaced() {
     fails_over_within(500, |scene| scene.network.break_links(&[LEADER], &OTHERS));
 }
 
+/// The leader's pause makes sure that it hears of a new term before its own timer has run out.
+#[test]
+fn a_leader_that_cannot_send_gives_its_calls_back_when_it_hears_of_a_successor() {
+    for phase in (100..200).step_by(20) {
+        let mut scene = scene(&Layout::plain(5));
+        let (range, mut is_paused) = (scene.range_of(ALICE), false);
+        let took = slowest(&mut scene, 1000, |scene, elapsed| {
+            let leads = |node: &NodeId| scene.replica(*node, range).unwrap().leads();
+            if is_paused && OTHERS.iter().any(leads) {
+                is_paused = false;
+                scene.resume(LEADER);
+            } else if elapsed == phase {
+                scene.network.break_links(&[LEADER], &OTHERS);
+            } else if elapsed == phase + 150 {
+                is_paused = true;
+                scene.pause(LEADER);
+            }
+        });
+        assert!(took <= ms(500), "{took:?}");
+    }
+}
+
+/// Answers reach the leader late, so its timer runs out well after those of its followers.
+#[test]
+fn a_leader_that_cannot_receive_does_not_spoil_the_election_with_new_entries() {
+    for phase in (200..300).step_by(10) {
+        let mut scene = scene(&Layout::plain(5));
+        let range = scene.range_of(ALICE);
+        let term = scene.replica(LEADER, range).unwrap().route().term;
+        OTHERS.into_iter().for_each(|node| scene.network.delay_one_way(node, LEADER, ms(35)));
+        slowest(&mut scene, 1000, |scene, elapsed| {
+            if elapsed == phase {
+                scene.network.break_links(&OTHERS, &[LEADER]);
+            } else if elapsed == phase + 400 {
+                let route = scene.replica(OTHERS[0], range).unwrap().route();
+                assert!(route.term == term + 1 && route.leader.is_some(), "{route:?}");
+            }
+        });
+    }
+}
+
 #[test]
 fn two_zones_that_lose_power_are_soon_replaced() {
     fails_over_within(500, |scene| {

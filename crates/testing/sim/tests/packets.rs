@@ -3,7 +3,7 @@
 use futures::future::try_join_all;
 use tally_client::Error;
 use tally_ledger::user_keys::MAX_VALUE_BYTES;
-use tally_sim::{Layout, NetworkFaults, Scene, ms};
+use tally_sim::{Layout, Network, NetworkFaults, Scene, ms};
 use tally_types::{NodeId, When, testhooks};
 
 const ALICE: u64 = 10;
@@ -55,22 +55,61 @@ fn a_relay_that_pauses_or_loses_the_leaseholder_delays_calls_less_than_a_failove
     scene.verify();
 }
 
-#[test]
-fn a_leaseholder_takes_a_relayed_call_once_however_often_its_frame_comes() {
+/// Pays 20 times while `repeat` has frames arrive twice, and checks that the leaseholder took each
+/// copy that the client sent just once. Returns how many copies that was.
+#[track_caller]
+fn copies_sent(repeat: impl FnOnce(&mut Network)) -> u64 {
     let mut scene = relayed();
-    scene.network.faults =
-        NetworkFaults { duplicates: 1.0, max_delay: ms(50), ..NetworkFaults::default() };
+    repeat(&mut scene.network);
     let taken = |scene: &Scene| scene.status(NodeId(3)).unwrap().counters.commits;
     let (taken_before, sent_before) = (taken(&scene), scene.commit_calls);
-    // The duplicate may be turned away before the first copy is answered, and the client then
-    // sends its own second copy.
     for _ in 0..20 {
         scene.pay(ALICE, BOB, 1).result.unwrap();
     }
     scene.network.faults = NetworkFaults::default();
     scene.run_for(ms(100));
     let (taken, sent) = (taken(&scene) - taken_before, scene.commit_calls - sent_before);
-    assert!(taken == sent && sent < 40, "the client sent {sent} copies, and {taken} were taken");
+    assert_eq!(taken, sent, "the client sent {sent} copies, and {taken} were taken");
+    scene.verify();
+    sent
+}
+
+#[test]
+fn a_leaseholder_takes_a_relayed_call_once_however_often_its_frame_comes() {
+    assert_eq!(copies_sent(|network| network.duplicate_one_way(RELAY, NodeId(3), ms(50))), 20);
+    // A duplicate that is turned away before the first copy is answered makes the client send its
+    // own second copy.
+    assert_eq!(copies_sent(|network| network.duplicate_one_way(RELAY, NodeId(3), ms(2))), 40);
+    let at_random =
+        NetworkFaults { duplicates: 1.0, max_delay: ms(50), ..NetworkFaults::default() };
+    assert!(copies_sent(|network| network.faults = at_random) <= 40);
+}
+
+#[test]
+fn a_leaseholder_takes_a_relayed_call_that_a_later_one_has_overtaken() {
+    let mut scene = relayed();
+    let (relayed_before, sent_before) =
+        (scene.status(RELAY).unwrap().counters.relayed, scene.commit_calls);
+    scene.network.delay_one_way(RELAY, NodeId(3), ms(10));
+    let first = scene.begin_paying(ALICE, BOB, 1);
+    scene.run_for(ms(3));
+    scene.network.delay_one_way(RELAY, NodeId(3), ms(0));
+    scene.pay(ALICE, BOB, 1).result.unwrap();
+    scene.finish(first).result.unwrap();
+    assert_eq!(scene.status(RELAY).unwrap().counters.relayed, relayed_before + 2);
+    assert_eq!(scene.commit_calls - sent_before, 2, "a call had to be sent again");
+    scene.verify();
+}
+
+#[test]
+fn a_relay_that_cannot_send_to_its_peers_keeps_no_call_for_an_election() {
+    let mut scene = relayed();
+    scene.network.break_links(&[RELAY], &[1, 3, 4, 5].map(NodeId));
+    scene.run_for(ms(700));
+    // A new client has no guess at the leader.
+    scene.client = scene.client(None);
+    pays_within(&mut scene, 350);
+    scene.network.heal();
     scene.verify();
 }
 

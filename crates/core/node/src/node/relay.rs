@@ -11,7 +11,7 @@
 //! A caller whose link to some node is broken uses a relay too, and names that node.
 //!
 //! A client counts on each copy of a write arriving at most once, while frames may be repeated. So
-//! the leaseholder takes each relay's ids only in rising order.
+//! the leaseholder keeps a [`ReplayWindow`] of each relay's ids.
 
 use std::{
     collections::{BTreeMap, VecDeque},
@@ -25,6 +25,7 @@ use tally_types::{
 };
 
 use super::Node;
+use crate::net::replay_window::ReplayWindow;
 
 /// The tag of the node's own router. Calls with any other are ones that it passed on.
 pub(super) const OWN_TAG: u16 = 0;
@@ -65,8 +66,8 @@ pub(super) struct Relay {
     first: CallId,
     passed: VecDeque<Option<Passed>>,
     neighbours: Map<NodeId, Neighbour>,
-    /// The highest id taken from each incarnation of each relay.
-    taken: Map<(NodeId, u64), CallId>,
+    /// The ids taken from each incarnation of each relay.
+    taken: Map<(NodeId, u64), ReplayWindow>,
     /// Calls that wait for their range's next leader, and how many there are.
     kept: BTreeMap<RangeId, Vec<(Caller, Request)>>,
     kept_count: usize,
@@ -128,11 +129,10 @@ impl Node {
         );
         if call.request.is_decision() {
             self.take_call(origin, call);
-        } else if call.id <= *taken || !is_for_us {
-            reached("relayed call out of order");
+        } else if !is_for_us || !taken.take(call.id) {
+            reached("relayed call may be a duplicate");
             self.reject(caller, Rejection::Interrupted(Vec::new()));
         } else {
-            *taken = call.id;
             match self.is_saturated() {
                 true => self.reject(caller, Rejection::Overloaded(Overload::EngineBacklog)),
                 false if call.forward == Forward::No => self.serve_relayed(caller, call.request),
@@ -195,12 +195,19 @@ impl Node {
             Some(leader) => Hop::To(leader),
             // A caller with a guess should try that, in case it is this node that is cut off.
             None if guess.is_none()
-                && replica.leaderless_for(&self.host) < ELECTION_WAIT_TIMEOUT =>
+                && replica.leaderless_for(&self.host) < ELECTION_WAIT_TIMEOUT
+                && self.reaches_majority(&replica.descriptor().voters) =>
             {
                 Hop::Soon
             }
             None => Hop::Nowhere,
         }
+    }
+
+    /// Whether most of `voters` answer this node. If not, it may never hear how their election ended.
+    fn reaches_majority(&self, voters: &[NodeId]) -> bool {
+        let answers = |it: &&NodeId| **it == self.host.id || self.relay.reaches(**it, Uptime::ZERO);
+        voters.iter().filter(answers).count() * 2 > voters.len()
     }
 
     /// The relay for a client's request that the node has no replica for. Only nodes that are in

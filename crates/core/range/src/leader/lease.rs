@@ -9,7 +9,7 @@ use crate::{
     Renewal,
     message::FollowerStatus,
     quorum,
-    timing::{self, GRACE_PERIOD, HEARTBEAT_INTERVAL, MAX_LEASE_DURATION},
+    timing::{self, ELECTION_MARGIN, GRACE_PERIOD, HEARTBEAT_INTERVAL, MAX_LEASE_DURATION},
 };
 
 /// A member's newest promise, and the status that came with it.
@@ -56,6 +56,11 @@ impl Lease {
     /// Raft's check-quorum: whether no quorum has answered a heartbeat for a whole election timeout.
     pub fn has_lost_quorum(&self, lease_duration: Duration, now: Uptime) -> bool {
         now - self.renewed > timing::election_timeout(lease_duration) && now > self.excused_until
+    }
+
+    /// Whether a quorum has been silent for so long that it may be about to elect another leader.
+    pub fn expects_election(&self, lease_duration: Duration, now: Uptime) -> bool {
+        now - self.renewed > timing::election_timeout(lease_duration) - ELECTION_MARGIN
     }
 
     /// Gives a quorum a little longer to answer, unless it had already been silent for too long by
