@@ -89,7 +89,7 @@ pub(crate) async fn keep_following(
     }
 }
 
-/// Reads the whole feed, once all else has ended.
+/// Reads the whole feed, until it has caught up.
 pub(crate) async fn read_all(client: RecordingClient) -> Result<(), Error> {
     let mut consumer = Consumer::new(client, ALL_ACCOUNTS, None);
     while consumer.read(MAX_CHANGES, Duration::ZERO).await? >= MAX_SMALL_PAGE {}

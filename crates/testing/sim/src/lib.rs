@@ -34,8 +34,8 @@
 //!   [`tally_workload::transactions`], and leave no old version behind once the retention window
 //!   has gone by.
 //! - In a quarter of the seeds clocks lie, by up to a month either way, or stop with their
-//!   machines. Real-time order is then not checked until the clocks are healed, but everything else
-//!   is.
+//!   machines. Real-time order is then not checked until the lie has ended and what it stamped has
+//!   passed, but everything else is.
 //!
 //! # What is left out
 //!
