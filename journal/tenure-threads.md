@@ -122,7 +122,7 @@ It does not interleave two batches' steps, which could change only which free ti
 1,500 seeds passed, and 70 of them held inputs for a suspended tenure. None queued a call that was then ahead of the clock, so a test of the tenure covers that.
 
 Any change to the order of a turn gives the simulator's fixed scenarios other runs, and two that are near their edge failed once on the way. `a_chain`, in `broken_links.rs`, is over its 50 ms for 2 of 24 seeds
-of the world, with these batches or without them. The planted `SafeTimePassesOpenCommits` was caught by 3 of its 200 seeds with them, and by 5 without. Neither has been put right.
+of the world, with these batches or without them. The planted `SafeTimePassesOpenCommits` was caught by 3 of its 200 seeds with them, and by 5 without. Both have since been put right: see [lucky-scenarios.md](lucky-scenarios.md).
 
 ## Wrong guesses
 

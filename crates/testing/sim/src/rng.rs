@@ -1,6 +1,6 @@
 //! The only source of chance in a run.
 
-use std::{ops::RangeInclusive, time::Duration};
+use std::{env, ops::RangeInclusive, time::Duration};
 
 use rand::{Rng as _, RngExt, SeedableRng, rngs::Xoshiro256PlusPlus, seq::SliceRandom};
 
@@ -12,6 +12,12 @@ impl Rng {
     /// The generator of one seed.
     pub fn new(seed: u64) -> Self {
         Self(Xoshiro256PlusPlus::seed_from_u64(seed))
+    }
+
+    /// The generator of a scenario's world. Its seed is the environment's `WORLD_SEED`, or else 0.
+    pub fn for_scenario() -> Self {
+        let seed = env::var("WORLD_SEED").map_or(Ok(0), |seed| seed.parse());
+        Self::new(seed.expect("WORLD_SEED is a number"))
     }
 
     /// A separate generator for one part of a run, so that its draws do not shift those of the

@@ -43,7 +43,7 @@ impl Scene {
 
     /// As [`Self::new`], but the spares in `absent` have never been started.
     pub fn without(layout: &Layout, accounts: &[(u64, u16)], absent: &[NodeId]) -> Self {
-        let mut world = World::new(layout, Rng::new(0));
+        let mut world = World::new(layout, Rng::for_scenario());
         let present = layout.nodes().into_iter().filter(|node| !absent.contains(node));
         present.for_each(|node| world.start(node));
         world.settle();

@@ -61,9 +61,12 @@ fn wake_and_heal(scene: &mut Scene) {
 /// The successor commits a transfer. Bob's row misses the decision, and asks the deposed node.
 fn a_deposed_coordinator_is_asked_for_a_decision() {
     let mut scene = six_nodes();
+    // The outsider sends a prepare, and so learns whom to ask about Alice's transfers.
+    scene.pay(BOB, ALICE, 1).result.unwrap();
+    scene.run_for(ms(200));
     depose(&mut scene);
     let (successor, bobs) = (scene.leaseholder(ALICE).unwrap(), scene.range_of(BOB));
-    assert_eq!(scene.balance(ALICE), Scene::FUNDS);
+    assert_eq!(scene.balance(ALICE), Scene::FUNDS + 1);
 
     let (client, payment) =
         (scene.client.clone(), transfer(&[(ALICE, -1), (BOB, -9), (CAROL, 10)]));
@@ -222,7 +225,7 @@ fn assert_the_present_is_valid(world: &mut World, node: NodeId) {
 #[test]
 fn a_node_that_starts_a_day_slow_does_not_call_the_present_the_future() {
     for uptime in (0..300).step_by(20) {
-        let (mut world, slow) = (World::new(&Layout::plain(5), Rng::new(0)), NodeId(2));
+        let (mut world, slow) = (World::new(&Layout::plain(5), Rng::for_scenario()), NodeId(2));
         world.kill(slow);
         world.falsify_clock(slow, -(DAY.as_nanos() as i64));
         world.network.cut(&[slow], &OTHERS);
@@ -234,7 +237,7 @@ fn a_node_that_starts_a_day_slow_does_not_call_the_present_the_future() {
 
 #[test]
 fn a_node_whose_clock_has_just_lost_a_day_does_not_call_the_present_the_future() {
-    let (mut world, slow) = (World::new(&Layout::plain(5), Rng::new(0)), NodeId(2));
+    let (mut world, slow) = (World::new(&Layout::plain(5), Rng::for_scenario()), NodeId(2));
     world.run_for(ms(300));
     world.suspend(slow);
     world.run_for(ms(3000));
@@ -245,7 +248,7 @@ fn a_node_whose_clock_has_just_lost_a_day_does_not_call_the_present_the_future()
 
 #[test]
 fn a_node_that_was_suspended_for_two_hours_does_not_call_the_present_the_future() {
-    let (mut world, slow) = (World::new(&Layout::plain(5), Rng::new(0)), NodeId(2));
+    let (mut world, slow) = (World::new(&Layout::plain(5), Rng::for_scenario()), NodeId(2));
     world.run_for(ms(3000));
     world.suspend(slow);
     // The others are paused only to save simulating two hours of their heartbeats.
@@ -266,7 +269,7 @@ fn a_statement_through_a_future_date_does_not_wait_for_the_clocks_to_be_compared
 /// The first tenure says when the books began, and the change feed starts there.
 #[test]
 fn nothing_is_stamped_before_the_beginning_that_fast_clocks_gave_the_books() {
-    let mut world = World::new(&Layout::plain(3), Rng::new(0));
+    let mut world = World::new(&Layout::plain(3), Rng::for_scenario());
     let nodes = world.nodes();
     nodes.iter().for_each(|node| world.falsify_clock(*node, 20_000_000_000));
     nodes.iter().for_each(|node| world.start(*node));

@@ -393,9 +393,9 @@ fn a_node_that_applies_two_merges_at_once_keeps_the_data_of_both() {
     scene.ask(async |client| client.raw.move_lease(RangeId::DIRECTORY, N2).await);
     testhooks::take_reached();
     scene.network.heal();
-    scene.network.cut(&[N3], &[N2]);
+    scene.pause(N2);
     scene.run_for(ms(500));
-    scene.network.heal();
+    scene.resume(N2);
     scene.verify();
     assert!(testhooks::take_reached().contains_key("two merges replace one replica"));
 }

@@ -18,7 +18,7 @@ struct Target {
 
 impl Target {
     fn new() -> Self {
-        let mut world = World::new(&Layout::plain(5), Rng::new(0));
+        let mut world = World::new(&Layout::plain(5), Rng::for_scenario());
         world.nodes().into_iter().for_each(|node| world.start(node));
         world.settle();
         let mut target = Self { client: world.client(None), world };

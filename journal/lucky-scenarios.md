@@ -1,0 +1,17 @@
+# Scenarios that passed by the luck of their seed
+
+**Decision.** A scenario must stage its race on every world seed, and `WORLD_SEED` runs it on any.
+
+**Status.** In use.
+
+Every scenario ran on world seed 0 alone. Any change to the protocol gives that seed another run, so these could have failed at any time.
+
+| Test | Failed on | Why | Now |
+|---|---|---|---|
+| `an_abort_that_rests_on_the_lease_is_caught` | 10 of 16 | Bob's node had never called Alice's, and so looked for her leader instead of asking the deposed one | Bob pays Alice first |
+| `a_node_that_applies_two_merges_at_once_keeps_the_data_of_both` | 4 of 32 | The node reached the directory by a detour, and dropped its replica before the merges came | The directory's node is paused |
+| `a_leaseholder_takes_a_relayed_call_once_however_often_its_frame_comes` | 1 of 48 | It needed one of 20 random duplicates to come late | All come late, then all early, each with an exact count. The random case stays |
+| `a_safe_time_that_passes_open_commits_is_caught_by_the_feed` | None, but only 3 of its 200 random runs caught the bug | An intent in the coordinator's range holds the safe time back anyway | A scenario, which splits a payer's records from her row |
+| `a_leader_that_can_receive_but_not_send_is_soon_replaced` | 4 of 16 | [Bug 95](bug-95-mute-leader.md) | The test is unchanged |
+| `a_leader_that_can_send_but_not_receive_is_soon_replaced` | 3 of 16 | [Bug 97](bug-97-deaf-leader-spoils-election.md) | The test is unchanged |
+| `a_chain` | 4 of 48 | [Bug 98](bug-98-overtaken-relayed-call.md) | The test is unchanged |
