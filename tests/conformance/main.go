@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"os/signal"
+	"path/filepath"
 	"strings"
 	"syscall"
 	"time"
@@ -50,6 +51,11 @@ func main() {
 		s := s
 		names = append(names, s.Name)
 		runs[s.Name] = func(cluster *lab.Lab) check.Violations { return s.Run(cluster, *seed, *duration) }
+	}
+	for _, s := range scenario.WithStage {
+		s := s
+		names = append(names, s.Name)
+		runs[s.Name] = func(cluster *lab.Lab) check.Violations { return s.Run(cluster, *seed) }
 	}
 	flag.StringVar(&api.ProtoDir, "proto", "../../proto", "where the .proto files are")
 	chosen := flag.String("scenario", strings.Join(names, ","), "which to run")
@@ -97,10 +103,15 @@ func inFreshLab(binary string, run func(*lab.Lab) check.Violations) bool {
 		return true
 	}
 	counts := map[check.Promise]int{}
+	var all strings.Builder
 	for _, violation := range found {
+		fmt.Fprintf(&all, "%s: %.1500s\n", violation.Promise, violation.Detail)
 		if counts[violation.Promise]++; counts[violation.Promise] <= shownPerPromise {
 			fmt.Printf("  VIOLATION of %s: %.1500s\n", violation.Promise, violation.Detail)
 		}
+	}
+	if err := os.WriteFile(filepath.Join(dir, "violations.txt"), []byte(all.String()), 0o644); err != nil {
+		fmt.Println("  the violations were not saved:", err)
 	}
 	fmt.Printf("  FAILED %v; the evidence is in %s\n", counts, dir)
 	return false

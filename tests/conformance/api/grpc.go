@@ -34,7 +34,7 @@ func describe(method string) protoreflect.MethodDescriptor {
 		compiler := protocompile.Compiler{Resolver: &protocompile.SourceResolver{ImportPaths: []string{ProtoDir}}}
 		var err error
 		var files []string
-		for _, name := range []string{"ledger", "keys", "stream", "changes", "actions"} {
+		for _, name := range []string{"ledger", "keys", "stream", "changes", "actions", "routing"} {
 			files = append(files, "tallydb/v1/"+name+".proto")
 		}
 		if protos, err = compiler.Compile(context.Background(), files...); err != nil {
@@ -53,18 +53,28 @@ func connect(address string) *grpc.ClientConn {
 	if conn, ok := a.grpc.Load(address); ok {
 		return conn.(*grpc.ClientConn)
 	}
-	transport := insecure.NewCredentials()
+	first, _ := a.grpc.LoadOrStore(address, dial(address))
+	return first.(*grpc.ClientConn)
+}
+
+// DialSlowly makes a connection of its own, on which a stream that is not read takes only 64 KiB.
+func DialSlowly(address string) *grpc.ClientConn {
+	return dial(address, grpc.WithInitialWindowSize(1<<16), grpc.WithDefaultCallOptions(grpc.MaxCallRecvMsgSize(1<<26)))
+}
+
+func dial(address string, options ...grpc.DialOption) *grpc.ClientConn {
+	a, transport := accessTo(address), insecure.NewCredentials()
 	if a.tls != nil {
 		transport = credentials.NewTLS(a.tls)
 	}
 	const redial = 200 * time.Millisecond
-	conn, err := grpc.NewClient("passthrough:///"+address, grpc.WithTransportCredentials(transport), grpc.WithNoProxy(),
+	options = append(options, grpc.WithTransportCredentials(transport), grpc.WithNoProxy(),
 		grpc.WithConnectParams(grpc.ConnectParams{Backoff: backoff.Config{BaseDelay: redial, Multiplier: 1, MaxDelay: redial}, MinConnectTimeout: Deadline}))
+	conn, err := grpc.NewClient("passthrough:///"+address, options...)
 	if err != nil {
 		panic(err)
 	}
-	first, _ := a.grpc.LoadOrStore(address, conn)
-	return first.(*grpc.ClientConn)
+	return conn
 }
 
 var grpcStatusOf = map[string]codes.Code{

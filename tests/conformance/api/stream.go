@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/metadata"
 	"google.golang.org/protobuf/types/dynamicpb"
 )
 
@@ -20,11 +21,16 @@ type Stream struct {
 
 // OpenStream starts a call such as "Changes.Follow".
 func OpenStream(address, token, name string) (Stream, error) {
+	return OpenStreamOn(connect(address), token, name)
+}
+
+// OpenStreamOn takes a connection, and the names and values of more headers.
+func OpenStreamOn(conn *grpc.ClientConn, token, name string, headers ...string) (Stream, error) {
 	method := describe(name)
-	ctx, cancel := context.WithCancel(context.Background())
+	ctx, cancel := context.WithCancel(metadata.AppendToOutgoingContext(context.Background(), headers...))
 	defer time.AfterFunc(Deadline, cancel).Stop()
 	kind := &grpc.StreamDesc{ServerStreams: true, ClientStreams: method.IsStreamingClient()}
-	stream, err := connect(address).NewStream(bearing(ctx, token), kind, pathOf(method))
+	stream, err := conn.NewStream(bearing(ctx, token), kind, pathOf(method))
 	if err != nil {
 		cancel()
 	}
@@ -32,6 +38,9 @@ func OpenStream(address, token, name string) (Stream, error) {
 }
 
 func (s Stream) Send(body any) error { return s.stream.SendMsg(requestOf(describe(s.name), body)) }
+
+// Finish says that nothing more will be sent. It cannot fail.
+func (s Stream) Finish() { _ = s.stream.CloseSend() }
 
 func (s Stream) Receive() Reply {
 	response := dynamicpb.NewMessage(describe(s.name).Output())

@@ -1,8 +1,8 @@
 // Package check judges a history in two ways that share only the list of transfers' fates.
 //
 // Replay trusts the timestamps: it rebuilds the books from them, compares every answer with the
-// books, and checks that they agree with real time. Linearize ignores the timestamps, and has
-// Porcupine search for any order that explains the answers.
+// books, and checks that they agree with real time. Linearize does not trust them: it wants any
+// order that explains the answers, and has Porcupine search for one if theirs does not.
 //
 // Both need a history that ends with a look-up of every transfer that was ever sent.
 package check
@@ -48,6 +48,8 @@ const (
 	ActionLog    Promise = "action-log"
 	Roles        Promise = "roles"
 	Archive      Promise = "archive"
+	Zones        Promise = "zones"
+	Bounded      Promise = "bounded"
 	Exercised    Promise = "exercised"
 )
 

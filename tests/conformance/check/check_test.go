@@ -161,6 +161,26 @@ func TestASearchThatGivesUpIsNotAPass(t *testing.T) {
 	}
 }
 
+func TestTheOrderOfTimestampsSparesALongSearch(t *testing.T) {
+	s := sound()
+	for i := 0; i < 60; i++ {
+		id := string(rune('A' + i))
+		s.put(id, 200, transfer(id, 1, 4, 1<<(i*7%60), int64(2000+i), ""))
+	}
+	s.put("first", 200, read(2001, -10-129, 3, 7, 129))
+	if found, _ := Linearize(s.ops(), []Group{group}, time.Nanosecond); len(found) > 0 {
+		t.Fatal(found)
+	}
+}
+
+func TestAnotherOrderThanThatOfTimestampsIsFound(t *testing.T) {
+	s := sound()
+	s["fund"].Receipt.Timestamp = 400
+	if found := linearize(s); len(found) > 0 {
+		t.Fatal(found)
+	}
+}
+
 func TestAHistoryThatLacksAKindOfAnswerIsNotAPass(t *testing.T) {
 	s := sound()
 	s["conflict"] = as(Transfer, Conflict, transfer("fund", 1, 2, 11, 0, ""))

@@ -1,6 +1,7 @@
 package check
 
 import (
+	"sort"
 	"time"
 
 	"github.com/anishathalye/porcupine"
@@ -23,13 +24,17 @@ var model = porcupine.Model{
 }
 
 // Linearize looks for an order of each group's transfers and strong reads that respects real time
-// and explains every answer. A search that runs out of time counts as a violation. It also returns
-// the number of operations that it ordered.
+// and explains every answer. It verifies the order of the timestamps first, and has Porcupine search only if
+// that fails. A search that runs out of time counts as a violation. It also returns the number of operations.
 func Linearize(ops []history.Op, groups []Group, timeout time.Duration) (found Violations, count int) {
 	fates := findFates(ops, new(Violations))
 	for _, group := range groups {
-		operations := group.operations(ops, fates)
+		transfers, reads := group.operations(ops, fates)
+		operations := append(append([]porcupine.Operation(nil), transfers...), reads...)
 		count += len(operations)
+		if order := witness(transfers, reads); len(order) == len(operations) && isLinear(order) {
+			continue
+		}
 		if verdict := porcupine.CheckOperationsTimeout(model, operations, timeout); verdict != porcupine.Ok {
 			found.Add(Linearizable, "accounts %v, %d operations: %v", group, len(operations), verdict)
 		}
@@ -38,22 +43,32 @@ func Linearize(ops []history.Op, groups []Group, timeout time.Duration) (found V
 }
 
 // All of a transfer's attempts are one operation, so a second effect fits no order. One that never
-// had an outcome is left out, so any effect of it fits none either.
-func (g Group) operations(ops []history.Op, fates fates) (all []porcupine.Operation) {
-	add := func(call, done time.Duration, s step) {
-		all = append(all, porcupine.Operation{Input: s, Call: int64(call), Return: int64(done)})
+// had an outcome is left out, so any effect of it fits none either. The transfers are in order of timestamp.
+func (g Group) operations(ops []history.Op, fates fates) (transfers, reads []porcupine.Operation) {
+	operation := func(call, done time.Duration, s step) porcupine.Operation {
+		return porcupine.Operation{Input: s, Call: int64(call), Return: int64(done)}
 	}
+	var own []*fate
 	for _, f := range fates {
 		if g.index(f.Payer) >= 0 {
-			add(f.began, f.shown, g.transfer(f))
+			own = append(own, f)
 		}
+	}
+	sort.Slice(own, func(i, j int) bool {
+		if own[i].Timestamp != own[j].Timestamp {
+			return own[i].Timestamp < own[j].Timestamp
+		}
+		return own[i].Committed() && !own[j].Committed()
+	})
+	for _, f := range own {
+		transfers = append(transfers, operation(f.began, f.shown, g.transfer(f)))
 	}
 	for _, op := range ops {
 		if seen := strongView(op); len(seen) > 0 && g.index(seen[0].Account) >= 0 {
-			add(op.Call, op.Return, g.read(seen))
+			reads = append(reads, operation(op.Call, op.Return, g.read(seen)))
 		}
 	}
-	return all
+	return transfers, reads
 }
 
 // strongView is the balances that an answer claims to be current.

@@ -40,9 +40,9 @@ func (n Node) AwaitReady() {
 	})
 }
 
-// Leases is how many a node says that it holds.
-func (n Node) Leases(token string) (count int, told bool) {
-	_, rest, _ := strings.Cut(string(n.HTTP.GetAs(token, "/metrics").Body), "\ntallydb_leases ")
+// Metric is a figure that a node gives, such as "leases".
+func (n Node) Metric(token, name string) (count int, told bool) {
+	_, rest, _ := strings.Cut(string(n.HTTP.GetAs(token, "/metrics").Body), "\ntallydb_"+name+" ")
 	_, err := fmt.Sscan(rest, &count)
 	return count, err == nil
 }

@@ -18,8 +18,11 @@ type client struct {
 }
 
 func (c client) send(op *history.Op, path string, body any) (reply api.Reply) {
-	address := c.lab.Node(c.node).HTTP
 	op.Node, op.Call = c.node, c.History.Now()
+	if other, diverted := c.diverted.Load(c.node); diverted {
+		op.Node = other.(int)
+	}
+	address := c.lab.Node(op.Node).HTTP
 	if body == nil {
 		reply = address.Get(path)
 	} else {
@@ -100,7 +103,7 @@ func (c client) batch(transfers []api.Transfer) {
 	}
 	for i, transfer := range transfers {
 		op := attemptAt(transfer)
-		op.Node, op.Call, op.Return, op.Result, op.Detail = c.node, whole.Call, whole.Return, whole.Result, whole.Detail
+		op.Node, op.Call, op.Return, op.Result, op.Detail = whole.Node, whole.Call, whole.Return, whole.Result, whole.Detail
 		if whole.Result == history.Answered && json.Unmarshal(answer.Results[i], op.Receipt) != nil {
 			var problem api.Problem
 			op.Result, op.Detail = history.Malformed, string(answer.Results[i])

@@ -51,6 +51,7 @@ type Load struct {
 	running sync.WaitGroup
 
 	lyingUntil sync.Map // from a node's id to the moment at which its clock last stopped lying
+	diverted   sync.Map // from a node's id to that of the one which its clients use instead
 }
 
 func New(cluster *lab.Lab, seed int64, base uint64) *Load {
@@ -85,7 +86,7 @@ func (l *Load) accounts() []api.Account {
 
 // Start opens the accounts, and sets the clients going.
 func (l *Load) Start() {
-	l.Open(l.accounts())
+	l.OpenAccounts()
 	for _, node := range l.Gateways() {
 		for _, group := range l.Groups {
 			group := group
@@ -159,10 +160,7 @@ func (l *Load) acrossBands() api.Transfer {
 }
 
 // AwaitProgress commits, through a node, a transfer that touches every band.
-func (l *Load) AwaitProgress(node int) {
-	c, transfer := client{l, node}, l.acrossBands()
-	c.insist(func() history.Op { return c.transfer(transfer) })
-}
+func (l *Load) AwaitProgress(node int) { l.Witness(node) }
 
 // Stop waits for the requests under way.
 func (l *Load) Stop() {

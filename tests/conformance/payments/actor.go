@@ -130,7 +130,7 @@ func (a actor) holdOf(w Write) Write {
 }
 
 func (a actor) spend() {
-	acts := []func(){a.pay, a.pay, a.raceForReference, a.refund, a.refund, a.ship, a.chain, a.chain, a.retry, a.forge}
+	acts := []func(){a.pay, a.pay, a.raceForReference, a.refund, a.refund, a.ship, a.chain, a.chain, a.retry, a.forge, a.splitBill, a.overreach}
 	acts[a.Intn(len(acts))]()
 }
 
@@ -207,6 +207,50 @@ func (a actor) ship() {
 		}
 	}
 	a.race(last...)
+}
+
+// splitBill holds the shares of two accounts, captures one share or both, and then all that is left.
+func (a actor) splitBill() {
+	order, first, second := a.Perm(circleSize), int64(1+a.Intn(20)), int64(1+a.Intn(20))
+	payee := a.members[order[2]]
+	hold := a.transfer(append(legs(a.members[order[0]], payee, first), api.Leg{Account: a.members[order[1]], Amount: -second}))
+	hold.Legs[2].Amount += second
+	hold.Verb, hold.LifeMs = Hold, 3000
+	if placed := a.deliver(single(hold)); placed.Result != history.Answered || placed.Outcomes[0].declined() {
+		return
+	}
+	capture := func(legs []api.Leg, partial bool) {
+		a.deliver(single(Write{Verb: Capture, Identity: api.Identity{Payer: hold.Payer, ID: a.newID()}, Hold: hold.ID, Legs: legs, Partial: partial}))
+	}
+	capture(legs(hold.Payer, payee, -hold.Legs[0].Amount), true)
+	if a.Intn(3) == 0 {
+		capture(nil, true)
+	}
+	capture(nil, false)
+}
+
+// overreach sends an atomic batch in which one payer pays a cent, and more than it can have, in either order.
+func (a actor) overreach() {
+	payer := a.members[1+a.Intn(circleSize-1)]
+	writes := []Write{a.transfer(legs(payer, a.members[0], 1)), a.transfer(legs(payer, a.members[0], 1e9))}
+	if a.Intn(2) == 0 {
+		writes[1].Reference = a.someReference()
+	}
+	a.Shuffle(len(writes), func(i, j int) { writes[i], writes[j] = writes[j], writes[i] })
+	a.deliver(&Request{Mode: Atomic, Writes: writes})
+}
+
+// closePeriod reads a statement up to "now" by some node's clock, which may be ahead of the account's leaseholder.
+func (a actor) closePeriod() {
+	now := a.load.Clock(a.elsewhere().node.ID)
+	if len(a.moments.Ops()) == 0 || now.Latest == 0 || time.Duration(now.Latest-now.Earliest) > time.Second {
+		return
+	}
+	period := Read{Subject: OfStatement, Account: a.members[a.Intn(circleSize)], At: now.Latest, Limit: 100, Oldest: a.Intn(4) > 0}
+	if after := now.Earliest - int64(time.Second); after > a.moments.Ops()[0] {
+		period.After = after
+	}
+	a.read(period)
 }
 
 // batch leaves no reference twice among its transfers, which would make an atomic one invalid.

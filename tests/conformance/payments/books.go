@@ -81,11 +81,14 @@ func (a *account) balance(t int64) int64 {
 	return 0
 }
 
-func (a *account) available(t int64) int64 {
-	available := a.balance(t)
+func (a *account) available(t int64) int64 { return a.availableAfter(t, t) }
+
+// availableAfter is what is available at t, if nothing was written after an earlier timestamp, as in a restored cluster.
+func (a *account) availableAfter(last, t int64) int64 {
+	available := a.balance(last)
 	for _, hold := range a.holds {
-		if status, _ := hold.statusAt(t); status == "held" {
-			available += remainder(hold.Legs, hold.captures, t, -1)[a.ID]
+		if status, _ := hold.statusAt(last); status == "held" && hold.ExpiresAt > t {
+			available += remainder(hold.Legs, hold.captures, last, -1)[a.ID]
 		}
 	}
 	return available
@@ -202,9 +205,6 @@ func (b *books) obstacles(f *fate, earlier []Write) map[obstacle]bool {
 			reasons[obstacle{reason: "hold_" + status}] = true
 		}
 		left := remainder(hold.Legs, hold.captures, t, -1)
-		if f.Verb == Capture && left[f.Payer] == 0 {
-			reasons[obstacle{reason: "exceeds_hold"}] = true
-		}
 		for _, leg := range f.Legs {
 			if abs(leg.Amount) > abs(left[leg.Account]) {
 				reasons[obstacle{reason: "exceeds_hold"}] = true
@@ -256,10 +256,20 @@ func (b *books) decline(f *fate) {
 		}
 		earlier = f.request.Writes[:f.place]
 	}
+	for i, w := range earlier {
+		if b.obstacles(&fate{Write: w, Receipt: f.Receipt}, earlier[:i])[obstacle{f.Reason, f.Blamed}] {
+			b.found.Add(check.Batches, "%v is blamed for what was true of %s before it", f, history.JSON(w))
+		}
+	}
+	if f.Reason == "exceeds_hold" && f.Partial && f.Legs == nil { // It would neither move money nor end the hold.
+		if hold := b.fates[key{Identity: f.hold()}]; legsOf(remainder(hold.Legs, hold.captures, f.Timestamp, -1)) == nil {
+			return
+		}
+	}
 	if reasons := b.obstacles(f, earlier); !reasons[obstacle{f.Reason, f.Blamed}] && !reasons[obstacle{reason: f.Reason}] {
 		b.blame(f.Reason, "%v is not true, where %v would be", f, reasons)
 	}
-	if owner := b.owners[f.Reference]; owner != nil && owner.shown < f.began && f.Reason == "insufficient_funds" && f.request.Mode != Atomic {
+	if owner := b.owners[f.Reference]; owner != nil && owner.shown < f.began && f.Reason == "insufficient_funds" {
 		b.found.Add(check.References, "%v should name the reference, which %v had taken", f, owner)
 	}
 }
@@ -282,7 +292,11 @@ func (b *books) commit(f *fate) {
 	}
 	switch f.moved = f.Legs; f.Verb {
 	case Hold:
-		b.accounts[f.Payer].holds = append(b.accounts[f.Payer].holds, f)
+		for _, leg := range f.Legs {
+			if leg.Amount < 0 {
+				b.accounts[leg.Account].holds = append(b.accounts[leg.Account].holds, f)
+			}
+		}
 		if f.ExpiresAt != f.Timestamp+f.LifeMs*1e6 {
 			b.found.Add(check.Holds, "%v has the wrong expiry", f)
 		}

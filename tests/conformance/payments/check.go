@@ -76,26 +76,27 @@ func (b *books) judgeBatch(r *Request) {
 		case f == nil || first == nil || f.declined() != first.declined() || !f.declined() && f.Timestamp != first.Timestamp:
 			b.found.Add(check.Batches, "an atomic batch came apart: %v, but %v", first, f)
 			return
+		case f.Timestamp != first.Timestamp:
+			b.found.Add(check.Batches, "an atomic batch was declined at several timestamps: %v, but %v", first, f)
+			return
 		case f.Reason != "batch_declined":
 			culprits++
 		}
 	}
-	if r.Mode == Atomic && culprits == 0 && !b.fallible(r) {
+	if r.Mode == Atomic && culprits == 0 {
 		b.found.Add(check.Batches, "an atomic batch was declined for no reason: %v", first)
 	}
 }
 
-// fallible says whether an atomic batch could have been declined at some moment. Only then may it be with no culprit.
-func (b *books) fallible(r *Request) bool {
-	gained := map[uint64]int64{}
-	for _, w := range r.Writes {
-		if w.Reverses != nil || b.owners[w.Reference] != nil {
-			return true
-		}
-		for _, leg := range w.Legs {
-			if gained[leg.Account] += leg.Amount; gained[leg.Account] < 0 && !b.accounts[leg.Account].AllowNegative {
-				return true
-			}
+// lacksFunds says whether the account that a decline names could not pay its leg.
+func (b *books) lacksFunds(op Op, w Write, decline Receipt) bool {
+	last := decline.Timestamp
+	if op.Restored != 0 {
+		last = op.Restored
+	}
+	for _, leg := range w.Legs {
+		if a := b.accounts[leg.Account]; a.ID == decline.Blamed && leg.Amount < 0 && !a.AllowNegative {
+			return a.availableAfter(last, decline.Timestamp)+leg.Amount < 0
 		}
 	}
 	return false
@@ -119,7 +120,7 @@ func (b *books) judgeAttempt(op Op) {
 				b.found.Add(check.Once, "no conflict with the transfer that has this id: %v", op)
 			}
 		case doom != "":
-			if outcome.Reason != doom && (outcome.Reason != "insufficient_funds" || b.accounts[w.Payer].AllowNegative) {
+			if outcome.Reason != doom && (outcome.Reason != "insufficient_funds" || !b.lacksFunds(op, w, outcome.Receipt)) {
 				b.blame(doom, "it should have been declined as %s: %v", doom, op)
 			}
 		case outcome.Result == history.Invalid && w.Reverses != nil:

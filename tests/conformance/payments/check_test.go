@@ -84,6 +84,18 @@ func soundStory() story {
 	probe := pay("probe", 1, 2, 1)
 	probe.Reference = "r"
 	s.write(160, probe, "reference_taken").Request.Doom = "reference_taken"
+	short := pay("short", 1, 2, 2) // Its payer can pay anything, but its second debit cannot.
+	short.Legs, short.Reverses = []api.Leg{{Account: 1, Amount: -1}, {Account: 2, Amount: -600}, {Account: 3, Amount: 601}}, &order.Identity
+	s.write(170, short, "insufficient_funds").Request.Doom = "exceeds_original"
+	s.put("dear", 180, Op{Request: &Request{Mode: Atomic, Writes: []Write{pay("e", 2, 3, 9000), pay("f", 2, 3, 1)}},
+		Outcomes: []Outcome{outcome(180, "insufficient_funds"), outcome(180, "batch_declined")}})
+	bill, share, rest := pay("bill", 1, 3, 1), pay("share", 1, 3, 10), pay("rest", 1, 3, 1)
+	bill.Verb, bill.LifeMs, bill.Legs = Hold, 1, []api.Leg{{Account: 1, Amount: -10}, {Account: 2, Amount: -90}, {Account: 3, Amount: 100}}
+	share.Verb, share.Hold, share.Partial = Capture, "bill", true
+	rest.Verb, rest.Hold, rest.Legs = Capture, "bill", nil
+	s.write(190, bill, "held")
+	s.write(193, share, "captured")
+	s.write(196, rest, "captured")
 	return s
 }
 
@@ -129,6 +141,13 @@ func TestEachAnomalyIsFound(t *testing.T) {
 		"two timestamps":                  {check.Batches, func(s story) { s["atomic"].Outcomes[1].Timestamp++ }},
 		"a batch declined for nothing":    {check.Batches, func(s story) { s.ends("atomic", 0, "batch_declined"); s.ends("atomic", 1, "batch_declined") }},
 		"overdrawn on the way":            {check.Decisions, func(s story) { w := s["atomic"].Request.Writes; w[0], w[1] = w[1], w[0] }},
+		"a debit that had the money":      {check.Reversals, func(s story) { s["short"].Request.Writes[0].Legs[1].Amount = -500 }},
+		"a payer that needs no money":     {check.Reversals, func(s story) { s["short"].Outcomes[0].Blamed = 1 }},
+		"the wrong culprit":               {check.Batches, func(s story) { s.ends("dear", 0, "batch_declined"); s.ends("dear", 1, "insufficient_funds") }},
+		"no culprit":                      {check.Batches, func(s story) { s.ends("dear", 0, "batch_declined") }},
+		"declined at two timestamps":      {check.Batches, func(s story) { s["dear"].Outcomes[1].Timestamp++ }},
+		"a taken reference hidden":        {check.References, func(s story) { s["dear"].Request.Writes[0].Reference = "r" }},
+		"the rest of a hold refused":      {check.Holds, func(s story) { s.ends("rest", 0, "exceeds_hold") }},
 		"out of order":                    {check.Batches, func(s story) { s["ordered"].Outcomes[0].Timestamp = 112 }},
 		"going on past a refusal":         {check.Batches, func(s story) { s["ordered"].Outcomes[0].Result = history.Refused }},
 		"details left out":                {check.Statements, func(s story) { s["statement"].View.Entries[0].Metadata = "" }},

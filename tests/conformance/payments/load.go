@@ -64,6 +64,7 @@ func (p *Payments) Start() {
 		for _, c := range p.circles {
 			node, c := node, c
 			p.load.Repeat(60*time.Millisecond, func(r *rand.Rand) { p.actor(r, node, c).spend() })
+			p.load.Repeat(300*time.Millisecond, func(r *rand.Rand) { p.actor(r, node, c).closePeriod() })
 			p.load.Repeat(40*time.Millisecond, func(r *rand.Rand) { p.actor(r, node, c).look() })
 		}
 	}

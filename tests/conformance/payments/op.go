@@ -176,6 +176,8 @@ func (op Op) Kind() (kind, outcome string) {
 		kind = op.Request.Mode + " batch"
 	case w.Reverses != nil:
 		kind = "reversal"
+	case w.Verb == Capture && w.Legs == nil:
+		kind = "capture of the rest"
 	case w.Partial:
 		kind = "partial capture"
 	default:

@@ -1,6 +1,7 @@
 package scenario
 
 import (
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -13,7 +14,10 @@ import (
 	"tallydb/conformance/payments"
 )
 
-const archiveAge = 4 * time.Second
+const (
+	archiveAge    = 4 * time.Second
+	flushInterval = 11 * time.Second // with room to spare
+)
 
 func (r *run) objectStore() string { return filepath.Join(r.lab.Dir, "objects") }
 
@@ -34,10 +38,14 @@ type spoiler func(r *run) (mend func())
 // unreachable puts a plain file in the directory's place, in one step, so that nothing can be read or written.
 func unreachable(r *run) func() {
 	r.archiveFiles()
-	other := r.objectStore() + ".away"
+	return hide(r.objectStore())
+}
+
+func hide(dir string) (undo func()) {
+	other := dir + ".away"
 	lab.Must(os.WriteFile(other, nil, 0o644))
 	swap := func() {
-		lab.Must(unix.Renameat2(unix.AT_FDCWD, other, unix.AT_FDCWD, r.objectStore(), unix.RENAME_EXCHANGE))
+		lab.Must(unix.Renameat2(unix.AT_FDCWD, other, unix.AT_FDCWD, dir, unix.RENAME_EXCHANGE))
 	}
 	swap()
 	return swap
@@ -84,6 +92,7 @@ var (
 // during wants transfers to go on, and nodes to get over a fault, while the archive is useless.
 func (spoil spoiler) during(inner fault) fault {
 	return func(r *run) {
+		r.awaitEviction()
 		r.note("spoil the archive")
 		defer r.note("mended the archive")
 		defer spoil(r)()
@@ -98,9 +107,32 @@ func (spoil spoiler) during(inner fault) fault {
 // aged lets history reach the archive, and leave the disks, before a fault.
 func aged(inner fault) fault {
 	return func(r *run) {
-		r.archiveFiles()
+		r.awaitEviction()
 		time.Sleep(archiveAge)
 		inner(r)
+	}
+}
+
+// awaitEviction waits until the clients' reads go to the archive, which proves that history has left some
+// disks. The first time, it also waits for the other replicas, which drop it after their next flush.
+func (r *run) awaitEviction() {
+	reads := func() (total int) {
+		for _, node := range r.lab.Nodes() {
+			count, _ := node.Metric(r.lab.Root(), "archive_reads_total")
+			total += count
+		}
+		return total
+	}
+	before := reads()
+	lab.Await("history to leave the disks", func() error {
+		if reads() <= before {
+			return errors.New("no read needs the archive")
+		}
+		return nil
+	})
+	if !r.evicted {
+		r.evicted = true
+		time.Sleep(flushInterval)
 	}
 }
 

@@ -40,6 +40,7 @@ func (s Composed) archiving() Composed {
 }
 
 var WithComposition = []Composed{
+	composing("composed-clock", 5, skew(250*time.Millisecond), skew(40*time.Millisecond), skewed(handOver)),
 	composing("composed-crash", 5, killLeader, killKeeper, killMajority, killAll, pauseLeader, pauseKeeper, pauseSlowLeader, isolateLeader, shatter),
 	composing("composed-disk", 5, oldDisk(frozenCopy), allRestartOneOld, wipeInTurn, loneWitness(noCopy, false), inPlace(turncoat)),
 	composing("composed-reshape", 7, skewed(split), skewed(handOver), skewed(move), moveKeys, mergeBack, mergeWhileKilling,
@@ -135,7 +136,7 @@ func (c *composed) judge(r *run, ops []history.Op) []check.Moment {
 	wanted := [][2]string{{"pay by stream", "committed"}, {"pay by HTTP", "reference_taken"}, {"reversal", "committed"},
 		{"reversal", "exceeds_original"}, {"partial capture", "captured"}, {"partial capture", "exceeds_hold"},
 		{"atomic batch", "committed"}, {"atomic batch", "insufficient_funds"}, {"ordered batch", "committed"},
-		{"get transfer by reference", "answered"}, {"get statement", "answered"}, {"probe", "conflict"},
+		{"capture of the rest", "captured"}, {"get transfer by reference", "answered"}, {"get statement", "answered"}, {"probe", "conflict"},
 		{"feed by HTTP", "answered"}, {"feed by gRPC", "answered"}, {"feed by stream", "answered"}}
 	if r.features.secure {
 		wanted = append(wanted, [2]string{"role: app", "denied"}, [2]string{"role: treasurer", "answered"})

@@ -80,7 +80,7 @@ func (r *run) tempt(old, heirs []int) {
 		r.sleep(1500, 1500)
 	}
 	for _, node := range old {
-		if leases, told := r.lab.Node(node).Leases(r.lab.Root()); leases > 0 {
+		if leases, told := r.lab.Node(node).Metric(r.lab.Root(), "leases"); leases > 0 {
 			r.found.Add(check.Routes, "node %d has %d leases, though every range has left it", node, leases)
 		} else if !told {
 			r.found.Add(check.Exercised, "node %d did not say how many leases it has", node)

@@ -81,7 +81,7 @@ var All = []Scenario{
 
 // Controls go beyond what is promised, and should fail. They show that the checks bite.
 var Controls = []Scenario{
-	{"not-restored", 5, []fault{twoForget(setAside, setAside)}},
+	{"trusted-old-disks", 5, []fault{trusted(forget(copiedBack, copiedBack))}},
 }
 
 // LyingClock is a control whose verdict is exact: it passes only if the right checks fail, and no others.
@@ -100,6 +100,8 @@ type run struct {
 	watching bool                 // whether the lists of ranges are being recorded
 	inPlace  bool                 // how old disks are brought back
 	swamped  bool                 // whether some transfers should have been refused as overloaded
+	kept     string               // a disk from before the load
+	evicted  bool                 // whether all replicas have had time to drop some history
 	features *features            // nil if there is only the load
 }
 
@@ -131,16 +133,23 @@ func (s Scenario) play(r *run, duration time.Duration, begin func()) check.Viola
 		}
 	})
 	if err != nil {
-		r.found.Add(check.Recovers, "%v", err)
+		faults++
 	}
 	fmt.Printf("  %d faults\n", faults)
-	r.judge(err == nil)
+	r.judge(err)
 	return r.found
 }
 
-func (r *run) judge(healthy bool) {
+// judge takes the error that ended the faults early, if one did.
+func (r *run) judge(failure error) {
+	if failure != nil && failure != errLost {
+		r.found.Add(check.Recovers, "%v", failure)
+	}
 	err := lab.Catch(func() {
-		if !healthy { // The history is still worth finishing, if a restart allows.
+		if failure == errLost {
+			lab.Must(failure)
+		}
+		if failure != nil { // The history is still worth finishing, if a restart allows.
 			r.lab.Run("down")
 			r.lab.Run("up")
 		}
@@ -164,7 +173,7 @@ func (r *run) judge(healthy bool) {
 	} else {
 		r.found = append(r.found, check.Losses(ops)...)
 	}
-	if err != nil {
+	if err != nil && (err != errLost || len(r.found) == 0) {
 		r.found.Add(check.Recovers, "after the faults: %v", err)
 	}
 	if len(r.found) > 0 {

@@ -19,6 +19,7 @@ func snapshots(s *session) {
 	s.get("/v1/accounts/71?at=1").rejects("at")
 	s.get("/v1/accounts/71?at=0").rejects("at")
 	s.get("/v1/accounts/71?as_of=%d", at).rejects("as_of")
+	s.get("/v1/accounts/71?at=%d&at=%[1]d", at).rejects("at")
 	s.get("/v1/accounts/71?at=%s", time.Unix(0, at).UTC().Format(time.RFC3339Nano)).gives(200, `{"timestamp":"%d"}`, at)
 	s.post("/v1/balances", `{"accounts":[71,"70",72,71]}`).gives(200, `{"timestamp":"#","balances":[{"account":"71","balance":"3"},
 		{"account":"70","balance":"-3"},{"account":"72","balance":null},{"account":"71","balance":"3"}]}`)

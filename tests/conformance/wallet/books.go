@@ -162,36 +162,45 @@ func (b *books) holdAt(account uint64, id string, t int64) (hold *fate, status s
 	return hold, hold.Status, hold.Timestamp
 }
 
+// An obstacle is a reason for declining, with the account that it is true of.
+type obstacle struct {
+	reason  string
+	account uint64
+}
+
 // obstacles gives every reason for which a write could be declined at its timestamp.
-func (b *books) obstacles(f *fate) map[string]bool {
-	reasons, own := map[string]bool{}, b.accounts[f.Account].at(f.Timestamp)
+func (b *books) obstacles(f *fate) map[obstacle]bool {
+	reasons, own := map[obstacle]bool{}, b.accounts[f.Account].at(f.Timestamp)
 	for _, leg := range f.Legs {
 		a := b.accounts[leg.Account]
 		s := a.at(f.Timestamp)
 		if s.state != "open" {
-			reasons["account_"+s.state] = true
+			reasons[obstacle{"account_" + s.state, a.ID}] = true
 		}
 		if f.Verb != Capture && leg.Amount < 0 && !a.AllowNegative && s.balance-s.held+leg.Amount < -s.limit {
-			reasons["insufficient_funds"] = true
+			reasons[obstacle{"insufficient_funds", a.ID}] = true
 		}
 	}
 	switch f.Verb {
 	case Capture, Void:
-		if _, status, _ := b.holdAt(f.Account, f.ID, f.Timestamp); status == "" || status == "declined" {
-			reasons["unknown_hold"] = true
+		if hold, status, _ := b.holdAt(f.Account, f.ID, f.Timestamp); status == "" || status == "declined" {
+			reasons[obstacle{"unknown_hold", f.Account}] = true
 		} else if status != "held" {
-			reasons["hold_"+status] = true
+			reasons[obstacle{"hold_" + status, f.Account}] = true
+			for _, leg := range hold.Legs { // It is as true of any account of the hold.
+				reasons[obstacle{"hold_" + status, leg.Account}] = true
+			}
 		}
 	case Close:
 		if own.state == "frozen" {
-			reasons["account_frozen"] = true
+			reasons[obstacle{"account_frozen", f.Account}] = true
 		}
 		if own.balance != 0 || own.held != 0 {
-			reasons["account_not_empty"] = true
+			reasons[obstacle{"account_not_empty", f.Account}] = true
 		}
 	case Freeze, Unfreeze, Limit, Label:
 		if own.state == "closed" {
-			reasons["account_closed"] = true
+			reasons[obstacle{"account_closed", f.Account}] = true
 		}
 	}
 	return reasons
@@ -207,7 +216,7 @@ func (b *books) blame(f *fate, format string, args ...any) {
 }
 
 func (b *books) decline(f *fate) {
-	if reasons := b.obstacles(f); !reasons[f.Reason] {
+	if reasons := b.obstacles(f); !reasons[obstacle{f.Reason, f.Blamed}] {
 		b.blame(f, "is not true, where %v would be", reasons)
 	}
 }

@@ -33,7 +33,7 @@ func (s story) write(name string, at int64, w Write, outcome string) {
 		receipt.ExpiresAt = (at + w.Value) * ms
 	case "committed", "captured", "voided":
 	default:
-		receipt.Status, receipt.Reason = "declined", outcome
+		receipt.Status, receipt.Reason, receipt.Blamed = "declined", outcome, w.Account
 	}
 	s.put(name, at, Op{Write: &w, Receipt: receipt})
 }
@@ -69,6 +69,7 @@ func sound() story {
 	s.read("look-up", 56, Read{Subject: OfHold, Account: 2, ID: "car"}, car)
 	s.change(Freeze, 60, 3, 0, "committed")
 	s.pay("cold", 65, 2, 3, 1, "account_frozen")
+	s["cold"].Receipt.Blamed = 3
 	s.change(Unfreeze, 70, 3, 0, "committed")
 	s.change(Close, 75, 3, 0, "account_not_empty")
 	s.change(Limit, 80, 2, 10, "committed")
@@ -118,6 +119,7 @@ var anomalies = []struct {
 	{"a hold that outlives its expiry", check.Holds, func(s story) { s["look-up"].View.Status = "held" }},
 	{"a hold that is not found", check.RealTime, func(s story) { s["look-up"].Result = history.Missing }},
 	{"a refused hold that is found", check.NoEffect, func(s story) { s["car"].Result = history.Refused }},
+	{"the wrong account named", check.Decisions, func(s story) { s["cold"].Receipt.Blamed = 2 }},
 	{"held money spent", check.Decisions, func(s story) { s.pay("spa", 25, 2, 3, 20, "committed") }},
 	{"lapsed money kept back", check.Decisions, func(s story) { s.pay("extra", 52, 2, 3, 50, "insufficient_funds") }},
 	{"a hold left out of available", check.Snapshots, func(s story) { s["while held"].View.Available = 40 }},
