@@ -43,6 +43,8 @@ const (
 	// Retries pause for a random time up to a bound, which doubles from the first to the last.
 	firstPause = 10 * time.Millisecond
 	lastPause  = time.Second
+	// So that no sum of timeouts overflows.
+	maxSilenceTimeout = 24 * 24 * time.Hour
 	// An HTTP/2 window that no load fills.
 	windowBytes = 16 << 20
 )
@@ -88,6 +90,9 @@ func Connect(config Config) (*Client, error) {
 	}
 	if config.SilenceTimeout == 0 {
 		config.SilenceTimeout = 3 * time.Second
+	}
+	if config.SilenceTimeout > maxSilenceTimeout {
+		config.SilenceTimeout = maxSilenceTimeout
 	}
 	security := insecure.NewCredentials()
 	if config.TLS != nil {
@@ -155,8 +160,14 @@ func (c *Client) ask(ctx context.Context, effect effect, request *pb.StreamReque
 		return nil, &Error{Code: ErrTooLarge.Code, Detail: fmt.Sprintf("a request has at most %d bytes", maxRequestBytes)}
 	}
 	var answer *pb.StreamAnswer
+	inDoubt := false
 	err = c.retry(ctx, effect, func(ctx context.Context) (problem *Error) {
 		answer, problem = c.try(ctx, &attempt{request: request, size: len(encoded), done: make(chan result, 1)})
+		// The ledger does not remember this decline, so an earlier try may yet find the hold.
+		if problem == nil && inDoubt && answer.GetReceipt().GetReason() == "unknown_hold" {
+			answer, problem = nil, &Error{Code: ErrOutcomeUnknown.Code, Detail: "there is no such hold yet, but an earlier try is in doubt"}
+		}
+		inDoubt = inDoubt || problem != nil && problem.Is(ErrOutcomeUnknown)
 		return problem
 	})
 	return answer, err

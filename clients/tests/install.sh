@@ -21,7 +21,8 @@ install_python() {
 
 install_typescript() {
     local library=$clients/typescript
-    (cd "$library" && npm ci && npx prettier --check src/*.ts && npm pack --pack-destination "$OLDPWD")
+    (cd "$library" && npm ci && npx prettier --check src/*.ts test.js && npm pack --pack-destination "$OLDPWD")
+    node --test "$library/test.js"
     echo '{}' >package.json
     npm install ./tallydb-*.tgz
     "$library/node_modules/.bin/tsc" --strict --target es2022 --module node16 --skipLibCheck \

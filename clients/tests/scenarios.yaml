@@ -213,6 +213,17 @@
     - account: {account: $alice}
       gives: {balance: 1}
 
+- name: a capture is not declined for want of its hold while an earlier try is in doubt
+  accounts: *bank-and-alice
+  steps:
+    - connect: {via: 2}
+    - captureHold: &early {payer: $bank, hold: not-yet-placed}
+      gives: {decline: {reason: unknown_hold}}
+    - lab: pause 2
+    - captureHold: {<<: *early, timeoutMs: 6000}
+      fails: {code: outcome_unknown}
+    - lab: resume 2
+
 - name: the client leaves a node that is silent
   accounts: *bank-and-alice
   steps:

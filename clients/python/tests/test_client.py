@@ -1,10 +1,12 @@
 """What only Python can get wrong, and needs no cluster. The shared scenarios are in clients/tests."""
 
+import math
+import threading
 import unittest
 from datetime import datetime
 from decimal import Decimal
 
-from tallydb import Client, Invalid, Leg, Reason, Transfer
+from tallydb import Client, Closed, Invalid, Leg, Reason, Transfer, TransferKey
 
 
 class Test(unittest.TestCase):
@@ -22,6 +24,29 @@ class Test(unittest.TestCase):
         ):
             with self.subTest(leg), self.assertRaises(Invalid):
                 self.client.transfer(Transfer("id", [leg]))
+
+    def test_none_is_neither_account_0_nor_a_flag(self):
+        client, legs = self.client, [Leg(1, -5), Leg(2, 5)]
+        calls = [
+            lambda: client.open_account(None),
+            lambda: client.account(None),
+            lambda: next(client.statement(None)),
+            lambda: next(client.statement(1, oldest_first="false")),
+            lambda: client.find_transfer(None, "id"),
+            lambda: client.find_hold(None, "id"),
+            lambda: client.void_hold(None, "id"),
+            lambda: client.capture_hold(None, "id"),
+            lambda: client.capture_hold(1, "id", final=None),
+            lambda: client.transfer(Transfer("id", legs, reverses=TransferKey(None, "sale"))),
+        ]
+        for number, call in enumerate(calls):
+            with self.subTest(number), self.assertRaises(Invalid):
+                call()
+
+    def test_a_call_with_an_endless_timeout_waits_until_the_client_is_closed(self):
+        threading.Timer(0.2, self.client.close).start()
+        with self.assertRaises(Closed):
+            self.client.with_timeout(math.inf).transfer(Transfer("id", [Leg(1, -5), Leg(2, 5)]))
 
     def test_a_time_needs_a_zone(self):
         with self.assertRaises(Invalid):

@@ -1,4 +1,5 @@
 import { v7 as uuidV7 } from "uuid";
+import { flag, list, object, optional, text, timeout } from "./checks.js";
 import { Connection } from "./connection.js";
 import { ChangePage, ListChangesRequest } from "./generated/tallydb/v1/changes.js";
 import * as pb from "./generated/tallydb/v1/ledger.js";
@@ -12,6 +13,7 @@ import {
   fromRecordedTransfer,
   timestamped,
   toHold,
+  toLegs,
   toTimestamp,
   toTransfer,
 } from "./messages.js";
@@ -41,8 +43,8 @@ export class Client {
 
   /** Returns at once, and connects in the background. It keeps the process alive until `close`. */
   constructor(config: types.Config) {
+    this.#timeoutMs = optional(timeout, config.timeoutMs, "timeoutMs") ?? 30_000;
     this.#connection = new Connection(config);
-    this.#timeoutMs = config.timeoutMs ?? 30_000;
   }
 
   /** That of the node that the client is using. */
@@ -57,7 +59,13 @@ export class Client {
 
   /** Opens an account. To find it open already, on the same terms, is no error. */
   async openAccount(account: types.NewAccount, options?: types.CallOptions): Promise<void> {
-    await this.#ask("write", { openAccount: account }, options);
+    const { id, currency, allowNegative } = object(account, "account");
+    const openAccount = {
+      id,
+      currency: optional(text, currency, "currency"),
+      allowNegative: optional(flag, allowNegative, "allowNegative"),
+    };
+    await this.#ask("write", { openAccount }, options);
   }
 
   /** Reads an account, or fails with `not_found` if it did not exist at that moment. */
@@ -84,8 +92,8 @@ export class Client {
       account,
       after: toTimestamp(options?.after),
       through: toTimestamp(options?.through),
-      order: options?.oldestFirst ? "oldest" : "newest",
-      details: options?.details,
+      order: optional(flag, options?.oldestFirst, "oldestFirst") ? "oldest" : "newest",
+      details: optional(flag, options?.details, "details"),
     };
     do {
       const page = (await this.#ask("read", { listEntries }, options)).statement!;
@@ -101,8 +109,8 @@ export class Client {
       const request = encode(ListChangesRequest, {
         after,
         waitMs: BigInt(POLL_MS),
-        firstAccount,
-        lastAccount,
+        firstAccount: firstAccount ?? undefined,
+        lastAccount: lastAccount ?? undefined,
       });
       const page = ChangePage.decode(await this.#call("Changes/ListChanges", request, POLL_MS, options));
       yield { changes: page.changes.map(fromChange), through: page.through };
@@ -129,7 +137,10 @@ export class Client {
     transfers: readonly types.Transfer[],
     options?: types.CallOptions,
   ): Promise<types.Receipt[]> {
-    const createTransfers = { transfers: transfers.map(toTransfer), mode: "atomic" };
+    const createTransfers = {
+      transfers: Array.from(list(transfers, "transfers"), toTransfer),
+      mode: "atomic",
+    };
     const answer = await this.#ask("write", { createTransfers }, options);
     return answer.results!.results.map((result) => fromReceipt(result.receipt));
   }
@@ -140,7 +151,9 @@ export class Client {
     id: string,
     options?: types.CallOptions,
   ): Promise<types.RecordedTransfer> {
-    return fromRecordedTransfer((await this.#ask("read", { getTransfer: { payer, id } }, options)).transfer!);
+    return fromRecordedTransfer(
+      (await this.#ask("read", { getTransfer: { payer, id: text(id, "id") } }, options)).transfer!,
+    );
   }
 
   /** Finds the transfer that committed with this reference. */
@@ -149,7 +162,8 @@ export class Client {
     options?: types.CallOptions,
   ): Promise<types.RecordedTransfer> {
     return fromRecordedTransfer(
-      (await this.#ask("read", { findTransfer: { reference } }, options)).transfer!,
+      (await this.#ask("read", { findTransfer: { reference: text(reference, "reference") } }, options))
+        .transfer!,
     );
   }
 
@@ -166,24 +180,40 @@ export class Client {
 
   /** Moves some or all of what a hold set aside. */
   async captureHold(payer: bigint, hold: string, options?: types.CaptureOptions): Promise<types.Receipt> {
-    const { id: captureId, legs = [], final } = options ?? {};
-    const captureHold = { payer, id: hold, captureId, legs: [...legs], final };
+    const captureHold = {
+      payer,
+      id: text(hold, "id"),
+      captureId: optional(text, options?.id, "options.id"),
+      legs: toLegs(options?.legs ?? []),
+      final: optional(flag, options?.final, "final"),
+    };
     return fromReceipt((await this.#ask("write", { captureHold }, options)).receipt);
   }
 
   /** Gives back what is left of a hold. */
   async voidHold(payer: bigint, hold: string, options?: types.CallOptions): Promise<types.Receipt> {
-    return fromReceipt((await this.#ask("write", { voidHold: { payer, id: hold } }, options)).receipt);
+    return fromReceipt(
+      (await this.#ask("write", { voidHold: { payer, id: text(hold, "id") } }, options)).receipt,
+    );
   }
 
   /** Looks a hold up. */
   async findHold(payer: bigint, hold: string, options?: types.CallOptions): Promise<types.RecordedHold> {
-    return fromRecordedHold((await this.#ask("read", { getHold: { payer, id: hold } }, options)).hold!);
+    return fromRecordedHold(
+      (await this.#ask("read", { getHold: { payer, id: text(hold, "id") } }, options)).hold!,
+    );
   }
 
   /** Finds the hold that was placed with this reference. */
   async findHoldByReference(reference: string, options?: types.CallOptions): Promise<types.RecordedHold> {
-    return fromRecordedHold((await this.#ask("read", { findHold: { reference } }, options)).hold!);
+    return fromRecordedHold(
+      (await this.#ask("read", { findHold: { reference: text(reference, "reference") } }, options)).hold!,
+    );
+  }
+
+  /** Every call comes here before it sends anything, so this also refuses options that are no object. */
+  #timeoutOf(options?: types.CallOptions): number {
+    return optional(timeout, optional(object, options, "options")?.timeoutMs, "timeoutMs") ?? this.#timeoutMs;
   }
 
   /** Sends a request on the stream. */
@@ -195,12 +225,13 @@ export class Client {
     const tag = ++this.#lastTag;
     const encoded = encode(StreamRequests, { requests: [{ tag, ...call }] }, MAX_REQUEST_BYTES);
     const tryOnce = (msLeft: number) => this.#connection.send(tag, encoded, msLeft);
-    return withRetries(effect, options?.timeoutMs ?? this.#timeoutMs, tryOnce);
+    const isUnrecorded = (answer: StreamAnswer) => answer.receipt?.reason === "unknown_hold";
+    return withRetries(effect, this.#timeoutOf(options), tryOnce, isUnrecorded);
   }
 
   /** Makes a unary call that changes nothing. `workMs` is how long a healthy node usually takes over it. */
   #call(method: string, encoded: Uint8Array, workMs: number, options?: types.CallOptions): Promise<Buffer> {
-    const timeoutMs = options?.timeoutMs ?? this.#timeoutMs;
+    const timeoutMs = this.#timeoutOf(options);
     // Each try gets longer than the last, so that a slow answer gets through in the end.
     const tryOnce = (msLeft: number) =>
       this.#connection.call(`/tallydb.v1.${method}`, encoded, msLeft, workMs + timeoutMs - msLeft);

@@ -2,6 +2,7 @@
 // docs/developers/streaming.md describes. The few calls that a stream cannot carry are unary.
 
 import * as grpc from "@grpc/grpc-js";
+import { optional, timeout } from "./checks.js";
 import { type ErrorCode, TallyError } from "./errors.js";
 import type { Problem } from "./generated/tallydb/v1/ledger.js";
 import { type StreamAnswer, StreamAnswers } from "./generated/tallydb/v1/stream.js";
@@ -50,6 +51,7 @@ export class Connection {
   private isClosed = false;
 
   constructor(private readonly config: Config) {
+    this.silenceTimeoutMs = optional(timeout, config.silenceTimeoutMs, "silenceTimeoutMs") ?? 3000;
     const usesTls = config.tls || config.ca !== undefined;
     if (config.addresses.length === 0) throw new TypeError("no address is given");
     if (config.token && !usesTls) throw new TypeError("a token is sent only over TLS");
@@ -58,7 +60,6 @@ export class Connection {
       : grpc.credentials.createInsecure();
     this.nodes = config.addresses.map((address) => new grpc.Client(address, credentials, CHANNEL_OPTIONS));
     if (config.token) this.headers.set("authorization", `Bearer ${config.token}`);
-    this.silenceTimeoutMs = config.silenceTimeoutMs ?? 3000;
     // The start is random, so that many processes spread over the nodes.
     this.streamNode = this.unaryNode = Math.floor(Math.random() * this.nodes.length);
     this.openStream();

@@ -1,11 +1,13 @@
 // Between the library's types and protobuf's.
 
+import { list, object, optional, text } from "./checks.js";
 import { TallyError } from "./errors.js";
 import type * as feed from "./generated/tallydb/v1/changes.js";
 import type * as pb from "./generated/tallydb/v1/ledger.js";
 import type {
   Change,
   Entry,
+  Leg,
   Moment,
   Reason,
   Receipt,
@@ -13,6 +15,7 @@ import type {
   RecordedTransfer,
   Timestamped,
   Transfer,
+  TransferKey,
 } from "./types.js";
 
 const NANOS_PER_MS = 1_000_000n;
@@ -30,7 +33,7 @@ export function encode<T>(type: pb.MessageFns<T>, message: T, maxBytes = Infinit
 }
 
 export function toTimestamp(moment: Moment | undefined): bigint | undefined {
-  if (!(moment instanceof Date)) return moment;
+  if (!(moment instanceof Date)) return moment ?? undefined;
   if (Number.isNaN(moment.getTime())) throw new TallyError("invalid", "the date is invalid");
   return BigInt(moment.getTime()) * NANOS_PER_MS;
 }
@@ -47,15 +50,36 @@ function toOptionalDate(timestamp: bigint | undefined): Date | undefined {
   return timestamp === undefined ? undefined : toDate(timestamp);
 }
 
-export function toTransfer({ id, legs, metadata, reference, reverses, effectiveAt }: Transfer): pb.Transfer {
-  return { id, legs: legs as pb.Leg[], metadata, reference, reverses, effectiveAt: toTimestamp(effectiveAt) };
+export function toLegs(legs: readonly Leg[]): pb.Leg[] {
+  return Array.from(list(legs, "legs"), (leg) => {
+    const { account, amount, currency } = object(leg, "legs");
+    return { account, amount, currency: optional(text, currency, "currency") };
+  });
+}
+
+function toKey(key: TransferKey, field: string): TransferKey {
+  const { payer, id } = object(key, field);
+  return { payer, id: text(id, `${field}.id`) };
+}
+
+export function toTransfer(transfer: Transfer): pb.Transfer {
+  const { id, legs, metadata, reference, reverses, effectiveAt } = object(transfer, "transfer");
+  return {
+    id: text(id, "id"),
+    legs: toLegs(legs),
+    metadata: optional(text, metadata, "metadata"),
+    reference: optional(text, reference, "reference"),
+    reverses: optional(toKey, reverses, "reverses"),
+    effectiveAt: toTimestamp(effectiveAt),
+  };
 }
 
 export function toHold(hold: Transfer, lifetimeMs: number): pb.Hold {
+  const transfer = toTransfer(hold);
   if (hold.reverses || hold.effectiveAt)
     throw new TallyError("invalid", "a hold reverses nothing, and has no effective date");
   if (!Number.isFinite(lifetimeMs)) throw new TallyError("invalid", "a hold needs a lifetime");
-  return { ...toTransfer(hold), expiresInMs: BigInt(Math.ceil(lifetimeMs)) };
+  return { ...transfer, expiresInMs: BigInt(Math.ceil(lifetimeMs)) };
 }
 
 export function fromRecordedTransfer(found: pb.RecordedTransfer): RecordedTransfer {

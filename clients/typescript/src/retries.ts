@@ -13,12 +13,17 @@ export async function withRetries<T>(
   effect: "read" | "write",
   timeoutMs: number,
   tryOnce: (msLeft: number) => Promise<T | TallyError>,
+  isUnrecorded: (answer: T) => boolean = () => false,
 ): Promise<T> {
   const deadline = performance.now() + timeoutMs;
   let inDoubt = false;
   for (let bound = FIRST_PAUSE_MS, msLeft = timeoutMs; ; bound = Math.min(2 * bound, LAST_PAUSE_MS)) {
-    const result = await tryOnce(msLeft);
-    if (!(result instanceof TallyError)) return result;
+    let result: T | TallyError = await tryOnce(msLeft);
+    if (!(result instanceof TallyError)) {
+      if (!(inDoubt && isUnrecorded(result))) return result;
+      // The ledger does not remember `unknown_hold`, so an earlier try may yet find the hold.
+      result = new TallyError("outcome_unknown", "there is no such hold yet, but an earlier try is in doubt");
+    }
     inDoubt ||= result.code === "outcome_unknown";
 
     const pause = Math.random() * bound;

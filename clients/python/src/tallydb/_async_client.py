@@ -113,7 +113,7 @@ class AsyncClient(BaseClient):
 
     async def _run(self, call: calls.Call[T]) -> T:
         retries = Retries(call.is_write, self._timeout)
-        while isinstance(result := await self._try(call, retries.seconds_left()), Error):
+        while isinstance(result := retries.judge(await self._try(call, retries.seconds_left())), Error):
             await asyncio.sleep(retries.pause_after(result))
         return call.decode(result)
 

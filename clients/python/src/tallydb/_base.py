@@ -1,12 +1,22 @@
 """What the blocking client and the asyncio client share."""
 
 import copy
+import math
 import os
 from collections.abc import Sequence
 from pathlib import Path
 from typing import Self
 
 from ._connection import Connection
+
+# Timers fail on an endless wait. This is as long as the other libraries' can be.
+MAX_TIMEOUT = 24 * 86_400
+
+
+def _capped(seconds: float) -> float:
+    if math.isnan(seconds):
+        raise ValueError("a timeout must be a number")
+    return float(min(seconds, MAX_TIMEOUT))
 
 
 class BaseClient:
@@ -40,13 +50,13 @@ class BaseClient:
         if token and not (token.isascii() and token.isprintable()):
             raise ValueError("the token has a character that no header can hold, such as a newline")
         roots = None if ca is None else Path(ca).read_bytes()
-        self._connection = Connection(addresses, roots, tls, token, silence_timeout)
-        self._timeout = timeout
+        self._timeout = _capped(timeout)
+        self._connection = Connection(addresses, roots, tls, token, _capped(silence_timeout))
 
     def with_timeout(self, seconds: float) -> Self:
         """Gives a view of this client, on the same connection, whose calls have another timeout."""
         view = copy.copy(self)
-        view._timeout = seconds
+        view._timeout = _capped(seconds)
         return view
 
     @property

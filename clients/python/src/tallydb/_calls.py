@@ -61,13 +61,16 @@ class Page(Generic[T]):
 
 
 def _checked(build: Callable[P, T]) -> Callable[P, T]:
-    """Makes `Invalid` of what protobuf cannot hold exactly, such as a float or an integer of 65 bits."""
+    """Makes `Invalid` of what protobuf cannot hold exactly, such as a float or an integer of 65 bits.
+
+    Protobuf would take an account of None for account 0, so each account goes through `index` first.
+    """
 
     @functools.wraps(build)
     def checked(*args: P.args, **kwargs: P.kwargs) -> T:
         try:
             return build(*args, **kwargs)
-        except (TypeError, ValueError) as error:
+        except (AttributeError, TypeError, ValueError) as error:
             raise Invalid(str(error)) from error
 
     return checked
@@ -92,7 +95,8 @@ def _write(decode: Callable[[Any], T], **request: Any) -> Call[T]:
 
 @_checked
 def open_account(id: int, currency: str, allow_negative: bool) -> Call[None]:
-    return _write(lambda _: None, open_account=dict(id=id, currency=currency, allow_negative=allow_negative))
+    request = dict(id=index(id), currency=currency, allow_negative=_flag(allow_negative))
+    return _write(lambda _: None, open_account=request)
 
 
 @_checked
@@ -110,7 +114,7 @@ def account(id: int, at: Moment | None) -> Call[Account]:
             it.state,
         )
 
-    return _read(decode, get_account=dict(id=id, at=_timestamp(at)))
+    return _read(decode, get_account=dict(id=index(id), at=_timestamp(at)))
 
 
 @_checked
@@ -126,9 +130,13 @@ def balances(ids: Iterable[int], at: Moment | None) -> Call[Snapshot]:
 def statement(
     account: int, after: Moment | None, through: Moment | None, oldest_first: bool, details: bool
 ) -> Call[Page[Entry]]:
-    order = "oldest" if oldest_first else "newest"
+    order = "oldest" if _flag(oldest_first) else "newest"
     request = dict(
-        account=account, after=_timestamp(after), through=_timestamp(through), order=order, details=details
+        account=index(account),
+        after=_timestamp(after),
+        through=_timestamp(through),
+        order=order,
+        details=details,
     )
 
     def decode(answer: Any) -> Page[Entry]:
@@ -188,7 +196,7 @@ def transfer_atomically(transfers: Iterable[Transfer]) -> Call[list[Receipt]]:
 
 @_checked
 def find_transfer(payer: int, id: str) -> Call[RecordedTransfer]:
-    return _read(_decode_transfer, get_transfer=dict(payer=payer, id=id))
+    return _read(_decode_transfer, get_transfer=dict(payer=index(payer), id=id))
 
 
 @_checked
@@ -212,18 +220,18 @@ def place_hold(hold: Transfer, lifetime: timedelta) -> Call[Receipt]:
 
 @_checked
 def capture_hold(payer: int, hold: str, id: str | None, legs: Sequence[Leg], final: bool) -> Call[Receipt]:
-    request = dict(payer=payer, id=hold, capture_id=id, legs=_to_legs(legs), final=final)
+    request = dict(payer=index(payer), id=hold, capture_id=id, legs=_to_legs(legs), final=_flag(final))
     return _write(_decode_receipt, capture_hold=request)
 
 
 @_checked
 def void_hold(payer: int, hold: str) -> Call[Receipt]:
-    return _write(_decode_receipt, void_hold=dict(payer=payer, id=hold))
+    return _write(_decode_receipt, void_hold=dict(payer=index(payer), id=hold))
 
 
 @_checked
 def find_hold(payer: int, hold: str) -> Call[RecordedHold]:
-    return _read(_decode_hold, get_hold=dict(payer=payer, id=hold))
+    return _read(_decode_hold, get_hold=dict(payer=index(payer), id=hold))
 
 
 @_checked
@@ -239,8 +247,13 @@ def _timestamp(moment: Moment | None) -> int | None:
     return (moment - EPOCH) // timedelta(microseconds=1) * 1000
 
 
+def _flag(value: bool) -> bool:
+    if not isinstance(value, bool):
+        raise TypeError(f"{value!r} is neither True nor False")
+    return value
+
+
 def _to_legs(legs: Sequence[Leg]) -> list[dict[str, Any]]:
-    # Protobuf would take an account of None for account 0.
     return [{"account": index(leg.account), "amount": leg.amount, "currency": leg.currency} for leg in legs]
 
 
@@ -259,7 +272,7 @@ def _to_transfer(transfer: Transfer) -> dict[str, Any]:
         "legs": _to_legs(transfer.legs),
         "metadata": transfer.metadata,
         "reference": transfer.reference,
-        "reverses": original and {"payer": original.payer, "id": original.id},
+        "reverses": None if original is None else {"payer": index(original.payer), "id": original.id},
         "effective_at": _timestamp(transfer.effective_at),
     }
 

@@ -172,6 +172,6 @@ class Client(BaseClient):
 
     def _finish(self, call: calls.Call[T], retries: Retries, results: queue.SimpleQueue[Any]) -> Any:
         try:
-            return results.get(timeout=retries.seconds_left())
+            return retries.judge(results.get(timeout=retries.seconds_left()))
         except queue.Empty:
             return self._connection.withdraw(call)

@@ -2,8 +2,10 @@
 
 import random
 import time
+from typing import Any
 
 from ._errors import Error, IdConflict, OutcomeUnknown, Unavailable
+from .v1.stream_pb2 import StreamAnswer
 
 # A pause is random up to a bound, which doubles from the first to the last ("full jitter").
 FIRST_PAUSE = 0.01
@@ -23,6 +25,13 @@ class Retries:
 
     def seconds_left(self) -> float:
         return max(0.0, self._deadline - time.monotonic())
+
+    def judge(self, result: Any) -> Any:
+        """Passes a try's result on, unless it says nothing of the tries before it."""
+        # The ledger does not remember `unknown_hold`, so an earlier try may yet find the hold.
+        if self._in_doubt and isinstance(result, StreamAnswer) and result.receipt.reason == "unknown_hold":
+            return OutcomeUnknown("there is no such hold yet, but an earlier try is in doubt")
+        return result
 
     def pause_after(self, error: Error) -> float:
         """Says how long to wait before the next try, or raises the error that ends the call."""

@@ -61,7 +61,7 @@ public final class Client implements AutoCloseable {
 
   private Client(Connection connection, Duration timeout) {
     this.connection = connection;
-    this.timeout = timeout;
+    this.timeout = Config.capped(timeout);
   }
 
   /**
@@ -277,7 +277,12 @@ public final class Client implements AutoCloseable {
   /** Sends a request on the stream. */
   private CompletableFuture<StreamAnswer> ask(Effect effect, StreamRequest.Builder request) {
     long tag = request.getTag();
-    byte[] encoded = StreamRequests.newBuilder().addRequests(request).build().toByteArray();
+    var message = StreamRequests.newBuilder().addRequests(request).build();
+    byte[] encoded = message.toByteArray();
+    if (Messages.hasLostText(message, encoded)) {
+      String detail = "a string has half of a surrogate pair";
+      return CompletableFuture.failedFuture(new TallyException(Code.INVALID, detail));
+    }
     if (encoded.length > MAX_REQUEST_BYTES) {
       String detail = "a request has at most " + MAX_REQUEST_BYTES + " bytes";
       return CompletableFuture.failedFuture(new TallyException(Code.TOO_LARGE, detail));

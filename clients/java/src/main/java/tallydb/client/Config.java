@@ -22,8 +22,16 @@ public record Config(
     String token,
     Duration timeout,
     Duration silenceTimeout) {
+  private static final Duration MAX_TIMEOUT = Duration.ofDays(24);
+
   public Config {
     addresses = List.copyOf(addresses);
+    silenceTimeout = capped(silenceTimeout);
+  }
+
+  /** So that no sum of timeouts overflows. */
+  static Duration capped(Duration timeout) {
+    return timeout.compareTo(MAX_TIMEOUT) > 0 ? MAX_TIMEOUT : timeout;
   }
 
   /** Without TLS, with a timeout of 30 seconds and a silence timeout of 3. */

@@ -1,6 +1,7 @@
 package tallydb.client;
 
 import com.google.protobuf.InvalidProtocolBufferException;
+import com.google.protobuf.Message;
 import com.google.protobuf.Parser;
 import java.io.UncheckedIOException;
 import java.math.BigInteger;
@@ -26,6 +27,14 @@ final class Messages {
     } catch (InvalidProtocolBufferException error) {
       throw new UncheckedIOException(error);
     }
+  }
+
+  /** Protobuf writes half of a surrogate pair as "?", so that different ids become the same. */
+  static boolean hasLostText(Message message, byte[] encoded) {
+    for (byte each : encoded) {
+      if (each == '?') return !parse(message.getParserForType(), encoded).equals(message);
+    }
+    return false;
   }
 
   /** The constant that has this name in capitals, or else {@code other}. */

@@ -9,6 +9,7 @@ import java.util.concurrent.ForkJoinPool;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.LongFunction;
 import tallydb.client.TallyException.Code;
+import tallydb.v1.StreamAnswer;
 
 /**
  * Tries until there is an answer that another try would not change, or the time is up. This is the
@@ -49,6 +50,13 @@ final class Retries<T> {
   }
 
   private void onResult(T answer, Throwable failure) {
+    // The ledger does not remember this decline, so an earlier try may yet find the hold.
+    if (inDoubt
+        && answer instanceof StreamAnswer it
+        && it.getReceipt().getReason().equals("unknown_hold")) {
+      String detail = "there is no such hold yet, but an earlier try is in doubt";
+      failure = new TallyException(Code.OUTCOME_UNKNOWN, detail);
+    }
     if (failure == null) {
       outcome.complete(answer);
       return;

@@ -1,0 +1,48 @@
+// Checks of what a caller gave. JavaScript has no compiler to make them, and the encoder would turn any
+// value into a string or a boolean. It checks bigints itself.
+
+import { TallyError } from "./errors.js";
+
+/** The longest that a timer can wait, which is over 24 days. */
+const MAX_TIMEOUT_MS = 2 ** 31 - 1;
+
+function invalid(field: string, problem: string): TallyError {
+  return new TallyError("invalid", `${field}: ${problem}`, field);
+}
+
+export function text(value: string, field: string): string {
+  if (typeof value !== "string") throw invalid(field, "must be a string");
+  // UTF-8 has no such thing, so different strings would become the same.
+  if (/\p{Surrogate}/u.test(value)) throw invalid(field, "has half of a surrogate pair");
+  return value;
+}
+
+export function flag(value: boolean, field: string): boolean {
+  if (typeof value !== "boolean") throw invalid(field, "must be true or false");
+  return value;
+}
+
+export function list<T>(value: readonly T[], field: string): readonly T[] {
+  if (!Array.isArray(value)) throw invalid(field, "must be an array");
+  return value;
+}
+
+export function object<T extends object>(value: T, field: string): T {
+  const isObject = typeof value === "object" && value !== null;
+  if (!isObject || Array.isArray(value) || value instanceof Date) throw invalid(field, "must be an object");
+  return value;
+}
+
+/** Takes `null` for absent too, as JSON and databases give it. */
+export function optional<T>(
+  check: (value: T, field: string) => T,
+  value: T | null | undefined,
+  field: string,
+): T | undefined {
+  return value === undefined || value === null ? undefined : check(value, field);
+}
+
+export function timeout(ms: number, field: string): number {
+  if (typeof ms !== "number" || Number.isNaN(ms)) throw invalid(field, "must be a number");
+  return Math.min(ms, MAX_TIMEOUT_MS);
+}

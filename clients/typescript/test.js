@@ -1,0 +1,62 @@
+// What only JavaScript can get wrong, and needs no cluster. The shared scenarios are in ../tests.
+
+const assert = require("node:assert");
+const { test } = require("node:test");
+const { Client } = require("./dist");
+
+function connectToNobody(t, config) {
+  const client = new Client({ addresses: ["127.0.0.1:1"], timeoutMs: 50, ...config });
+  t.after(() => client.close());
+  return client;
+}
+
+const legs = [
+  { account: 1n, amount: -5n },
+  { account: 2n, amount: 5n },
+];
+
+test("a value of the wrong type is invalid before anything is sent", async (t) => {
+  const client = connectToNobody(t);
+  for (const call of [
+    () => client.transfer({ id: undefined, legs }),
+    () => client.transfer({ id: 7, legs }),
+    () => client.transfer({ id: "half \ud83d", legs }),
+    () => client.transfer({ id: "a", legs, metadata: { order: 7 } }),
+    () => client.transfer({ id: "a", legs, reference: 7 }),
+    () => client.transfer({ id: "a", legs, reverses: { payer: 1n } }),
+    () => client.transfer({ id: "a", legs: [{ ...legs[0], currency: 840 }] }),
+    () => client.transfer({ id: "a", legs }, { timeoutMs: NaN }),
+    () => client.transferAtomically([{ legs }]),
+    () => client.placeHold({ legs }, 1000),
+    () => client.openAccount({ id: 9n, allowNegative: "false" }),
+    () => client.captureHold(1n, undefined),
+    () => client.captureHold(1n, "a", "its own id"),
+    () => client.captureHold(1n, "a", legs),
+    () => client.captureHold(1n, "a", { legs: "" }),
+    () => client.captureHold(1n, "a", { id: "b", final: "false" }),
+    () => client.voidHold(1n, null),
+    () => client.findTransfer(1n),
+    () => client.findHold(1n),
+    () => client.findTransferByReference(),
+    () => client.findHoldByReference(),
+    () => client.statement(1n, { oldestFirst: "false" }).next(),
+  ]) {
+    await assert.rejects(call, { code: "invalid" }, String(call));
+  }
+});
+
+test("null is taken for absent", () => {
+  const { toTransfer } = require("./dist/messages");
+  const nulls = { metadata: null, reference: null, reverses: null, effectiveAt: null };
+  assert.deepStrictEqual(toTransfer({ id: "a", legs, ...nulls }), toTransfer({ id: "a", legs }));
+});
+
+test("a call with an endless timeout waits until the client is closed", async (t) => {
+  const client = connectToNobody(t, { timeoutMs: Infinity, silenceTimeoutMs: Infinity });
+  const warnings = [];
+  process.on("warning", (warning) => warnings.push(warning.name));
+  const calls = [client.account(1n), client.audit(), client.changes().next()];
+  setTimeout(() => client.close(), 200);
+  await Promise.all(calls.map((call) => assert.rejects(call, { code: "closed" })));
+  assert.deepStrictEqual(warnings, []);
+});

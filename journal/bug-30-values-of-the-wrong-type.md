@@ -1,0 +1,24 @@
+# 30. TypeScript gave a receipt for a payment with no id
+
+## How it showed
+
+Two payments with `id: undefined` both got receipts, and only one was paid. `reference: null` took the reference `"null"`,
+and `allowNegative: "false"` opened an account that may go below zero.
+
+## Cause
+
+The library left all checks to protobuf's encoder, which makes a string or a boolean of any value.
+
+## Fix
+
+TypeScript checks every string, flag, list and object before it encodes them, and takes `null` for absent. The other libraries
+had siblings. Python took `None` for account 0, as the payer of a capture too, and any value for a flag. TypeScript and Java
+wrote half of a surrogate pair as another character, so two ids could become one. All of these are now `invalid`.
+
+## Test
+
+`clients/typescript/test.js`, and `test_none_is_neither_account_0_nor_a_flag` in Python. Java's check has no test.
+
+## Cost
+
+Java decodes a request once more if it has a `?` byte in it.

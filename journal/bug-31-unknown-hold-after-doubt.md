@@ -1,0 +1,27 @@
+# 31. A capture was reported as declined, and its earlier try then moved the money
+
+## How it showed
+
+A capture's first try was delayed on its way. The retry, at another node, was declined as `unknown_hold`. The hold was then
+placed, and the first try captured it.
+
+## Cause
+
+The ledger does not record `unknown_hold`, but all four libraries took any receipt as final.
+
+## Fix
+
+After a try in doubt, `unknown_hold` counts as one more unknown outcome. The library goes on trying, since the hold may come,
+and at its timeout says `outcome_unknown`. The same holds for a void.
+
+## Test
+
+The shared scenario "a capture is not declined for want of its hold while an earlier try is in doubt".
+
+## Cost
+
+A capture of a hold that never comes, if it meets a failover, takes its whole timeout.
+
+## Tried and failed
+
+Ending the call at once. Callers, and the Go driver's check, rely on a call being in doubt only when its time is up.
