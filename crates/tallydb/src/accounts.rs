@@ -10,6 +10,7 @@ use tally_client::{
 use tally_server::proto;
 
 use crate::{
+    exit,
     exit::No,
     output::{Output, table, time},
     remote::{Verb, parse_time},
@@ -128,7 +129,7 @@ async fn open(client: &Client, accounts: &[NewAccount], output: Output) -> anyho
         results.push(json!({ "id": account.id.to_string(), "result": result }));
     }
     output.print(rows, json!({ "results": results }))?;
-    Ok(outcomes.into_iter().try_for_each(|outcome| outcome.map(drop))?)
+    exit::all_of(outcomes).map(drop)
 }
 
 async fn change(

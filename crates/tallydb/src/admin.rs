@@ -5,7 +5,7 @@ use std::{collections::BTreeSet, time::Duration};
 use anyhow::{Context, ensure};
 use comfy_table::Table;
 use serde_json::{Value, json};
-use tally_client::{AccountId, Client, NodeId, RangeId, RangeInfo};
+use tally_client::{AccountId, Client, Error, NodeId, RangeId, RangeInfo};
 use tally_server::{
     advice,
     proto::{DrainRequest, cluster_client::ClusterClient},
@@ -66,6 +66,7 @@ impl Verb for Ranges {
     }
 
     async fn run(self, client: &Client, output: Output) -> anyhow::Result<()> {
+        let is_order = !self.is_diagnostic();
         let (only, account) = match self.command.unwrap_or(RangeCommand::List { account: None }) {
             RangeCommand::List { account } => (None, account),
             RangeCommand::Split { account } => {
@@ -86,14 +87,24 @@ impl Verb for Ranges {
             }
             RangeCommand::Verify => return verify(client, output).await,
         };
-        let mut ranges = match account {
-            Some(account) => vec![client.range_of(AccountId(account)).await?],
-            None => client.ranges().await?,
+        let listed = match account {
+            Some(account) => client.range_of(AccountId(account)).await.map(|range| vec![range]),
+            None => client.ranges().await,
+        };
+        let mut ranges = match listed {
+            Err(error) if is_order => return done_but_unlisted("ranges", &error, output),
+            listed => listed?,
         };
         ranges.retain(|range| only.is_none_or(|id| id == range.id));
         let json: Vec<_> = ranges.iter().map(range_json).collect();
         output.print(range_table(&ranges), json!({ "ranges": json }))
     }
+}
+
+/// An order has been carried out, so the command succeeds even if what it changed cannot be shown.
+fn done_but_unlisted(what: &str, error: &Error, output: Output) -> anyhow::Result<()> {
+    eprintln!("tallydb: the {what} cannot be listed: {error}");
+    output.print("Done.", json!({ what: null }))
 }
 
 pub fn range_table(ranges: &[RangeInfo]) -> Table {
@@ -183,13 +194,17 @@ impl Verb for Nodes {
     }
 
     async fn run(self, client: &Client, output: Output) -> anyhow::Result<()> {
+        let is_order = !self.is_diagnostic();
         match self.command.unwrap_or(NodeCommand::List) {
             NodeCommand::List => {}
             NodeCommand::Drain { node } => drain(client, NodeId(node)).await?,
             NodeCommand::Decommission { node } => client.decommission(NodeId(node)).await?,
             NodeCommand::Recommission { node } => client.recommission(NodeId(node)).await?,
         }
-        let (text, json) = describe_nodes(&client.nodes().await?);
+        let (text, json) = match client.nodes().await {
+            Err(error) if is_order => return done_but_unlisted("nodes", &error, output),
+            listed => describe_nodes(&listed?),
+        };
         output.print(text, json!({ "nodes": json }))
     }
 }
@@ -199,7 +214,10 @@ async fn drain(client: &Client, id: NodeId) -> anyhow::Result<()> {
     let node = client.nodes().await?.into_iter().find(|node| node.member.id == id);
     let node = node.ok_or_else(|| No(format!("there is no node {id}")))?;
     let mut service = ClusterClient::new(channel(client, &node.member).await?);
-    let answer = answer(timeout(DRAIN_TIMEOUT, service.drain(DrainRequest {})).await?);
+    let request = DrainRequest { node: Some(id.0.into()) };
+    let answer = answer(
+        timeout(DRAIN_TIMEOUT, service.drain(request)).await.or(Err(Error::OutcomeUnknown))?,
+    );
     answer.map(drop).with_context(|| format!("node {id} has not given up its leases"))
 }
 
@@ -280,7 +298,9 @@ struct Summary {
 }
 
 fn summarise(nodes: &[NodeStatus], ranges: &[RangeInfo]) -> Summary {
-    let is_silent = |id: &NodeId| nodes.iter().any(|it| it.member.id == *id && it.health.is_none());
+    // A founder that has never started is a voter, but the directory does not list it.
+    let is_silent =
+        |id: &NodeId| !nodes.iter().any(|it| it.member.id == *id && it.health.is_some());
     let leaderless = ranges.iter().filter(|range| !range.fresh).count();
     let degraded = ranges.iter().filter(|range| range.replicas.iter().any(is_silent)).count();
     let reports = || nodes.iter().filter_map(|node| node.health.as_ref());

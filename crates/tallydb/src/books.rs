@@ -80,7 +80,7 @@ impl Verb for Statement {
             format!("\n\nThe period has not ended. This is as of {}.", time(page.through))
         });
         let notes = [cut, more].into_iter().flatten().collect::<String>();
-        let json = json!(proto::Statement::from(page));
+        let json = proto::Statement::from(page);
         output.print(format_args!("{rows}{notes}"), json)
     }
 }

@@ -11,7 +11,7 @@ Exit codes:
   2  the command or its input is wrong
   3  the answer is no: declined, not found, unbalanced or unwell
   4  the cluster could not serve it; nothing changed, so try again
-  5  the outcome is unknown; run the same command again, with the same --id
+  5  the outcome is unknown, or only part is done; run the same command again, with the same --id
   6  the token is missing, wrong or revoked, or its role does not allow this
 
 TALLYDB_LOG sets what is logged to standard error, such as `debug` or `tally_server=trace`.";
@@ -20,6 +20,24 @@ TALLYDB_LOG sets what is logged to standard error, such as `debug` or `tally_ser
 #[derive(Debug, thiserror::Error)]
 #[error("{0}")]
 pub struct No(pub String);
+
+/// The cluster stopped serving a command after some of it had taken effect.
+#[derive(Debug, thiserror::Error)]
+#[error("only part is done, so run the same command again: {0}")]
+pub struct Unfinished(pub Error);
+
+/// The outcomes of several writes, or else the error whose exit code is true of them all.
+pub fn all_of<T>(results: Vec<Result<T, Error>>) -> anyhow::Result<Vec<T>> {
+    let errors = || results.iter().filter_map(|result| result.as_ref().err());
+    let in_doubt = errors().find(|it| matches!(it, Error::OutcomeUnknown | Error::Unintelligible));
+    match (in_doubt, errors().find(|error| error.is_passing())) {
+        (Some(error), _) => Err(error.clone().into()),
+        (_, Some(error)) if results.iter().any(Result::is_ok) => {
+            Err(Unfinished(error.clone()).into())
+        }
+        _ => Ok(results.into_iter().collect::<Result<_, _>>()?),
+    }
+}
 
 pub fn code(error: &anyhow::Error) -> ExitCode {
     ExitCode::from(match error.downcast_ref() {
@@ -31,10 +49,23 @@ pub fn code(error: &anyhow::Error) -> ExitCode {
         Some(Error::Denied(_)) => 6,
         None if error.is::<Invalid>() => 2,
         None if error.is::<No>() => 3,
+        None if error.is::<Unfinished>() => 5,
         None => match error.downcast_ref().map(ConnectError::denial) {
             Some(Some(_)) => 6,
             Some(None) => 4,
             None => 1,
         },
     })
+}
+
+#[test]
+fn several_writes_exit_with_4_only_if_none_of_them_can_have_taken_effect() {
+    let exit = |results: &[Result<(), Error>]| code(&all_of(results.to_vec()).unwrap_err());
+    let (down, invalid) = (Err(Error::Unavailable), Err(Invalid::new("id", "is wrong").into()));
+    assert_eq!(exit(&[down.clone(), down.clone()]), 4.into());
+    assert_eq!(exit(&[Ok(()), down.clone()]), 5.into());
+    assert_eq!(exit(&[down.clone(), Ok(())]), 5.into());
+    assert_eq!(exit(&[down, Err(Error::OutcomeUnknown)]), 5.into());
+    assert_eq!(exit(&[invalid.clone(), Err(Error::OutcomeUnknown)]), 5.into());
+    assert_eq!(exit(&[Ok(()), invalid]), 2.into());
 }

@@ -7,6 +7,7 @@ use std::{
 };
 
 use comfy_table::{Table, TableComponent, presets};
+use serde::Serialize;
 use tally_types::Timestamp;
 
 #[derive(Clone, Copy, Debug, Default, clap::Args)]
@@ -18,8 +19,12 @@ pub struct Output {
 
 impl Output {
     /// Prints whichever was asked for. A reader that has stopped reading is no error.
-    pub fn print(self, text: impl Display, json: serde_json::Value) -> anyhow::Result<()> {
-        let shown: &dyn Display = if self.json { &json } else { &text };
+    pub fn print(self, text: impl Display, json: impl Serialize) -> anyhow::Result<()> {
+        let shown = match self.json {
+            // Metadata is kept as it was sent, which may be with line breaks between its values.
+            true => serde_json::to_string(&json)?.replace(['\n', '\r'], " "),
+            false => text.to_string(),
+        };
         match writeln!(io::stdout(), "{shown}") {
             Err(error) if error.kind() != io::ErrorKind::BrokenPipe => Err(error.into()),
             _ => Ok(()),

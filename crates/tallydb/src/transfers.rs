@@ -10,7 +10,7 @@ use tally_client::{
 use tally_server::proto::{self, Receipt, RecordedTransfer};
 
 use crate::{
-    exit::No,
+    exit::{self, No},
     output::{Output, table, time},
     remote::Verb,
 };
@@ -141,7 +141,7 @@ async fn send_batch(
         answers.push(with_id(answer, transfer.id()));
     }
     output.print(lines.join("\n"), json!({ "results": answers }))?;
-    let receipts = results.into_iter().collect::<Result<Vec<_>, _>>()?;
+    let receipts = exit::all_of(results)?;
     let is_done = receipts.iter().all(|it| it.status == tally_client::Status::Committed);
     ensure!(is_done, No("not all of them committed".into()));
     Ok(())

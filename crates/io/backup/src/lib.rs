@@ -116,6 +116,8 @@ pub enum Error {
     OtherArchive(String),
     #[error("the cluster's checksum differs from the backup's, so one of them must not be used")]
     Mismatch,
+    #[error("the restore was cut short: {0}")]
+    CutShort(tally_client::Error),
     #[error(transparent)]
     Cluster(#[from] tally_client::Error),
     #[error(transparent)]

@@ -62,23 +62,12 @@ pub async fn restore(
     let checksum = moment.checksum.wrapping_add(job.checksum_of_rows(top, &moment).await?);
 
     // Nothing has changed so far.
-    if reached <= job.loading(0) {
-        job.advance(job.loading(0)).await?;
-    }
-    let shut = with_retries(|| client.clock()).await?.latest;
-    for (layer, number) in layers.iter().zip(1..) {
-        if reached <= job.loading(number) {
-            job.load(job.loading(number), layer, &moment).await?;
-        }
-    }
-    // After this no replica still says that a range is blank, and no clock is behind the backup.
-    cluster::outlast(client, at.max(shut + BLANK_FOR)).await?;
-    // If a range is open already, an earlier try has compared them, and clients may have written since.
-    let is_checked = matches!(reached, Contents::Restored { .. });
-    if !is_checked && cluster::checksum_of_shut(client, at, progress).await? != checksum {
-        return Err(Error::Mismatch);
-    }
-    job.advance(Contents::Restored { backup: at, began: top.began }).await?;
+    job.fill(reached, &layers, &moment, checksum, top.began).await.map_err(
+        |error| match error {
+            Error::Cluster(error) if error.is_passing() => Error::CutShort(error),
+            other => other,
+        },
+    )?;
 
     let (items, archived_items, bytes) = Part::totals(layers.iter().flat_map(|it| it.parts));
     let has_keys = moment.unknown_write.is_none();
@@ -146,6 +135,35 @@ struct Job<'a> {
 impl Job<'_> {
     fn loading(&self, layer: u32) -> Contents {
         Contents::Loading { layer, backup: self.at, chain: self.chain }
+    }
+
+    /// Shuts, loads, checks and opens the ranges, going on from where an earlier try has `reached`.
+    async fn fill(
+        &self,
+        reached: Contents,
+        layers: &[Layer<'_>],
+        moment: &Moment,
+        checksum: u64,
+        began: Timestamp,
+    ) -> Result<()> {
+        let Self { client, progress, at, .. } = *self;
+        if reached <= self.loading(0) {
+            self.advance(self.loading(0)).await?;
+        }
+        let shut = with_retries(|| client.clock()).await?.latest;
+        for (layer, number) in layers.iter().zip(1..) {
+            if reached <= self.loading(number) {
+                self.load(self.loading(number), layer, moment).await?;
+            }
+        }
+        // After this no replica still says that a range is blank, and no clock is behind the backup.
+        cluster::outlast(client, at.max(shut + BLANK_FOR)).await?;
+        // If a range is open already, an earlier try has compared them, and clients may have written since.
+        let is_checked = matches!(reached, Contents::Restored { .. });
+        if !is_checked && cluster::checksum_of_shut(client, at, progress).await? != checksum {
+            return Err(Error::Mismatch);
+        }
+        self.advance(Contents::Restored { backup: at, began }).await
     }
 
     /// How far an earlier try at this restore got. Fails if the cluster holds anything else.

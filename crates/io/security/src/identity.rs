@@ -42,8 +42,7 @@ impl Identity {
         let servers = WebPkiServerVerifier::builder_with_provider(roots.clone(), provider.clone());
         let servers = servers.build()?;
         servers.verify_server_cert(&chain[0], &chain[1..], &me.name(), &[], UnixTime::now())?;
-        let expires = x509_parser::parse_x509_certificate(&chain[0])?.1.validity().not_after;
-        let expires = expires.to_datetime().into();
+        let expires = first_expiry(&chain, &certificates(dir, CA_FILE)?)?;
         let diallers = WebPkiClientVerifier::builder_with_provider(roots, provider.clone());
 
         let server = ServerConfig::builder_with_provider(provider.clone());
@@ -67,7 +66,7 @@ impl Identity {
         })
     }
 
-    /// When others will stop taking its certificate.
+    /// When others will stop taking its certificate, which may be when its authority expires.
     pub fn expires(&self) -> SystemTime {
         self.expires
     }
@@ -114,6 +113,18 @@ pub fn provider() -> CryptoProvider {
     let cheapest = ring::cipher_suite::TLS13_AES_128_GCM_SHA256;
     provider.cipher_suites.sort_by_key(|suite| *suite != cheapest);
     provider
+}
+
+/// When the first of a chain's certificates expires, or the authority that it leads to.
+fn first_expiry(chain: &[CertificateDer], roots: &[CertificateDer]) -> anyhow::Result<SystemTime> {
+    let parse = |der| x509_parser::parse_x509_certificate(der).map(|(_, parsed)| parsed);
+    let chain = chain.iter().map(|der| parse(der)).collect::<Result<Vec<_>, _>>()?;
+    let roots = roots.iter().map(|der| parse(der)).collect::<Result<Vec<_>, _>>()?;
+    // While an authority is being replaced there are several roots, and only the chain's own counts.
+    let own = roots.iter().filter(|root| chain.iter().any(|it| it.issuer() == root.subject()));
+    let authority = own.map(|root| root.validity().not_after).max();
+    let first = chain.iter().map(|it| it.validity().not_after).chain(authority).min();
+    Ok(first.context("no certificate")?.to_datetime().into())
 }
 
 fn certificates(dir: &Path, file: &'static str) -> anyhow::Result<Vec<CertificateDer<'static>>> {

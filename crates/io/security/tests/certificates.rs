@@ -1,6 +1,12 @@
 //! What an authority issues, and what is taken for an identity.
 
-use std::{fs, os::unix::fs::PermissionsExt, path::Path, thread, time::Duration};
+use std::{
+    fs,
+    os::unix::fs::PermissionsExt,
+    path::Path,
+    thread,
+    time::{Duration, SystemTime},
+};
 
 use tally_security::{Authority, CA_FILE, Identity, Subject, Token};
 use tally_types::NodeId;
@@ -61,4 +67,16 @@ fn secrets_are_private_and_never_overwritten() {
     assert!(Authority::create(dir.path(), HOUR).is_err());
     assert!(authority.issue(NODE, &[], HOUR, &dir.path().join("node")).is_err());
     assert_eq!(format!("{:?}", Token::generate()), "Token(..)");
+}
+
+#[test]
+fn an_identity_expires_with_its_own_authority_if_that_comes_first() {
+    let dir = tempfile::tempdir().unwrap();
+    let [old, ours, node] = ["old", "ours", "node"].map(|name| dir.path().join(name));
+    Authority::create(&old, HOUR).unwrap();
+    Authority::create(&ours, 10 * HOUR).unwrap().issue(NODE, &[], 100 * HOUR, &node).unwrap();
+    let both = [old, ours].map(|dir| fs::read_to_string(dir.join(CA_FILE)).unwrap());
+    fs::write(node.join(CA_FILE), both.concat()).unwrap();
+    let left = Identity::load(&node, NODE).unwrap().expires().duration_since(SystemTime::now());
+    assert!((9 * HOUR..=10 * HOUR).contains(left.as_ref().unwrap()), "{left:?}");
 }

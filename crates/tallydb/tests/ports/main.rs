@@ -4,6 +4,7 @@ mod actions;
 mod archive;
 mod backup;
 mod changes;
+mod commands;
 mod deploy;
 mod dev;
 mod forgery;

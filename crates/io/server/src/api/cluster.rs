@@ -3,7 +3,7 @@
 use std::time::{Duration, Instant};
 
 use futures::future::join_all;
-use tally_client::{AccountId, Cluster, Error, NodeId, RangeId, RangeInfo, Via};
+use tally_client::{AccountId, Cluster, Error, Invalid, NodeId, RangeId, RangeInfo, Via};
 use tally_ledger::actions::Operation;
 use tally_types::{Duty, NodeStatus, Request, Timestamp};
 
@@ -103,7 +103,11 @@ impl Api {
     }
 
     pub async fn drain(&self, caller: &Caller, request: DrainRequest) -> Result<Done> {
-        let drain = Operation::Drain(self.health.node);
+        let me = self.health.node;
+        if request.node.is_some_and(|node| node != u32::from(me.0)) {
+            return Err(Invalid::new("node", format!("this address is that of node {me}")).into());
+        }
+        let drain = Operation::Drain(me);
         caller.announce(drain, &self.client()).await?;
         let drained = self.health.transfer_leases(LONG_TIMEOUT_FACTOR * self.timeout).await;
         logged(request, drained.then_some(()).ok_or(Error::OutcomeUnknown))

@@ -1,0 +1,39 @@
+//! What the command line prints and promises, where it differs from HTTP.
+
+use std::process::Command;
+
+use serde_json::json;
+
+use crate::{Cluster, send_once, transfer};
+
+#[test]
+fn a_statement_shows_any_metadata_as_it_was_sent_on_one_line() {
+    let cluster = Cluster::start(1);
+    let deep = "[".repeat(200) + &"]".repeat(200);
+    let notes = [r#""half \ud83d""#, "1e999", "12345678901234567890123", &deep, "[1,\n2]"];
+    for (number, note) in notes.iter().enumerate() {
+        let plain = transfer(&number.to_string(), 1, 300, 1).to_string();
+        let body = format!(r#"{{"metadata":{note},{}"#, &plain[1..]);
+        cluster.send("POST", "/v1/transfers", &body).ok();
+    }
+    let statement = |flags: &[&str]| {
+        let mut command = Command::new(env!("CARGO_BIN_EXE_tallydb"));
+        command.args(["statement", "300", "--details", "--dir"]).arg(cluster.dir.path());
+        let output = command.args(flags).output().unwrap();
+        assert!(output.status.success(), "{output:?}");
+        String::from_utf8(output.stdout).unwrap()
+    };
+    statement(&[]);
+    let json = statement(&["--json"]);
+    assert_eq!(json.lines().count(), 1);
+    for note in notes {
+        assert!(json.contains(&format!(r#""metadata":{}"#, note.replace('\n', " "))), "{json}");
+    }
+}
+
+#[test]
+fn a_node_is_not_drained_in_place_of_another() {
+    let cluster = Cluster::start(1);
+    assert_eq!(cluster.post("/v1/admin/drain", json!({"node": 2})).problem(400, "invalid"), "node");
+    assert!(!send_once(&cluster.node(1), "GET", "/readyz", "").text.contains("draining"));
+}

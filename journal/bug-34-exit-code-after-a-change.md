@@ -1,0 +1,23 @@
+# 34. Exit code 4, "nothing changed", followed a change
+
+## How it showed
+
+`transfer batch` exited with 4 after its first transfer had committed. `node drain` did so after it had drained the node.
+
+## Cause
+
+A command exited with its first error, or with the error of the listing that follows an order.
+
+## Fix
+
+Several writes exit with 5 if any is in doubt, or if some took effect and others can be tried again. That covers `account open`
+too, and so does a restore that the cluster cuts short. An order that was carried out exits with 0 even if its listing fails.
+
+## Test
+
+`several_writes_exit_with_4_only_if_none_of_them_can_have_taken_effect`, and `tests/faults/exit_codes.py`. The listing after an
+order and the restore have no test of their own.
+
+## Cost
+
+With `--json`, `ranges` or `nodes` can be `null` after an order.
