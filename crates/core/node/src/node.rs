@@ -103,6 +103,8 @@ pub struct Node {
 
     // Whether the clock and the disk can be trusted.
     monitor: HealthMonitor,
+    /// The start time comes from a reading whose ε was over the limit.
+    has_uncertain_start: bool,
     recovery: Recovery,
 
     // Frames and calls coming in.
@@ -147,7 +149,8 @@ impl Node {
         now: Now,
     ) -> tally_storage::Result<Self> {
         let id = config.member.id;
-        let latest = now.interval.expect("a node starts once its clock has a reading").latest;
+        let clock = now.interval.expect("a node starts once its clock has a reading");
+        let latest = clock.latest;
         let mut rng = SmallRng::seed_from_u64(config.seed ^ latest.0);
         let (store, states) = store_id::open(engine, config.restored, &mut rng)?;
         // An empty disk has forgotten its votes, whatever the operator believes.
@@ -167,6 +170,7 @@ impl Node {
         let stamped = latest + timing::max_stamp_ahead(config.epsilon_limit);
         let mut node = Self {
             monitor: HealthMonitor::new(config.epsilon_limit, stamped),
+            has_uncertain_start: clock.epsilon() > config.epsilon_limit,
             recovery: Recovery::new(store.was_ready, now.uptime),
             replicas: ReplicaTable::default(),
             stopped: StoppedReplicas::new(log.recover()?),
@@ -310,17 +314,21 @@ impl Node {
         self.host.fitness = self.monitor.fitness(now);
     }
 
-    /// Begins or ends the clock's quarantine.
+    /// Begins or ends the clock's quarantine, and corrects the start time if that came from a reading
+    /// which was wrong or too uncertain.
     fn review_clock(&mut self) {
         let now = Now { uptime: self.host.uptime, interval: self.monitor.reading() };
         let release = self.monitor.review_clock(now.uptime);
-        if let (Some(Release::FirstAgreement), Some(clock)) = (release, now.interval)
+        let has_narrowed = self.has_uncertain_start && self.monitor.usable(now.interval).is_some();
+        if (has_narrowed || matches!(release, Some(Release::FirstAgreement)))
+            && let Some(clock) = now.interval
             && self.host.timestamps.is_unused()
         {
             // Otherwise a node that started an hour fast would wait out promises for an hour, and
             // one that started slow would not wait long enough.
             reached("start time corrected");
             let limit = self.config.epsilon_limit;
+            self.has_uncertain_start = clock.epsilon() > limit;
             self.monitor.quiet_until = clock.latest + timing::max_stamp_ahead(limit);
             self.host.correct_start(clock.latest, limit);
             self.with_each(|replica, host| replica.correct_start(host));

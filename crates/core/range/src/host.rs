@@ -78,9 +78,9 @@ impl Host {
         }
     }
 
-    /// Acts as if the node had started at `started`, because it really started on a wrong clock.
-    /// The node must have given out no timestamp, and have promised nothing for as long as a
-    /// promise can last.
+    /// Acts as if the node had started at `started`, because it really started on a clock that was
+    /// wrong or very uncertain. The node must have given out no timestamp. As after a restart, it
+    /// assumes that it has promised the longest lease that an honest leader could have asked for.
     pub fn correct_start(&mut self, started: Timestamp, epsilon_limit: Duration) {
         assert!(self.timestamps.is_unused(), "a new allocator could repeat a timestamp");
         let stamped = started + timing::max_stamp_ahead(epsilon_limit);

@@ -266,6 +266,23 @@ fn a_statement_through_a_future_date_does_not_wait_for_the_clocks_to_be_compared
     assert!(scene.time() - start < ms(100));
 }
 
+/// These clocks are honest. But a node assumes that it made promises up to its first `latest`.
+#[test]
+fn nodes_that_start_on_very_uncertain_clocks_serve_as_soon_as_those_recover() {
+    let mut scene = Scene::new(&Layout::plain(5), &[(ALICE, 2), (BOB, 3)]);
+    let set_epsilon = |scene: &mut Scene, epsilon| {
+        scene.nodes().into_iter().for_each(|it| scene.machine(it).clock.epsilon = Some(epsilon));
+    };
+    scene.nodes().into_iter().for_each(|node| scene.kill(node));
+    set_epsilon(&mut scene, Duration::from_secs(600));
+    scene.nodes().into_iter().for_each(|node| scene.start(node));
+    scene.run_for(ms(2000));
+    set_epsilon(&mut scene, ms(4));
+    let paid = scene.pay(ALICE, BOB, 1);
+    assert!(paid.result.is_ok() && paid.took < ms(3000), "{paid:?}");
+    scene.verify();
+}
+
 /// The first tenure says when the books began, and the change feed starts there.
 #[test]
 fn nothing_is_stamped_before_the_beginning_that_fast_clocks_gave_the_books() {
