@@ -29,7 +29,10 @@ pub fn admit(request: &Request) -> Result<(), Invalid> {
         Request::Range(request) => admit_range(request),
         Request::Directory(request) => admit_directory(request),
         Request::Ping | Request::Name => Ok(()),
-        Request::Protocol(_) | Request::Reshape { .. } | Request::Report(_) => Err(nodes_only()),
+        Request::Protocol(_)
+        | Request::Reshape { .. }
+        | Request::Report(_)
+        | Request::VerifyFile(_) => Err(nodes_only()),
     }
 }
 

@@ -164,8 +164,10 @@ pub struct Counters {
     pub snapshot_bytes: u64,
     /// Bytes of files that it has uploaded to the archive, and verified.
     pub uploaded_bytes: u64,
-    /// Times that it failed to upload, publish or find a file.
+    /// Times that it failed to upload, publish or verify a file.
     pub failed_uploads: u64,
+    /// Missing or damaged files of the archive that it has uploaded again.
+    pub repaired_files: u64,
     /// Times that it was told of a step of its time sources.
     pub clock_steps: u64,
 }

@@ -4,17 +4,21 @@
 //!
 //! 1. It writes a *staged* file, where no reader looks, reads that back, and logs `Stage`. The log
 //!    takes only one file for each slice, whoever else has uploaded it meanwhile.
-//! 2. It *publishes* that file, reads it back again, and logs `Publish`. Only now does the frontier
-//!    move, and may replicas evict the slice.
+//! 2. It *publishes* that file, and has every voter read it whole from its own store. Once a
+//!    majority has, it logs `Publish`. Only now does the frontier move, and may replicas evict the
+//!    slice. So a file that lies on one node's own disk is never the reason that history goes.
 //!
 //! So all that is published was named by the log, and nothing is there twice. Whichever leaseholder
 //! finds a staged file finishes the job, and after a split both halves do.
 
-use std::{mem, sync::Arc, time::Duration};
+use std::{collections::BTreeMap, mem, sync::Arc, time::Duration};
 
 use serde::{Deserialize, Serialize};
 use tally_storage::{ArchiveFile, Frontier, Slice, Write};
-use tally_types::{Span, Timestamp, testhooks::reached};
+use tally_types::{
+    Descriptor, NodeId, Span, Timestamp,
+    testhooks::{Bug, planted, reached},
+};
 
 /// No slice spans two days, since the archive has a folder for each.
 const DAY: Duration = Duration::from_secs(86_400);
@@ -35,7 +39,7 @@ pub enum ArchiveStep {
     Skip(Box<Slice>),
     /// This file has the next slice of its span.
     Stage(Arc<ArchiveFile>),
-    /// The staged file with this id is published.
+    /// The staged file with this id is published, and a majority has verified it.
     Publish(u64),
     /// The staged file with this id is lost, so its slice must be uploaded again.
     Withdraw(u64),
@@ -57,6 +61,76 @@ impl ArchiveTask {
             Self::Upload(slice) => slice.after,
             Self::Publish(file) => file.slice.after,
         }
+    }
+}
+
+/// What a range's voters have found in their own stores, of a file that was to be published.
+#[derive(Debug)]
+pub struct FilePoll {
+    /// The range, as it was when they were asked.
+    pub descriptor: Arc<Descriptor>,
+    file: u64,
+    /// Whether the leaseholder found the file whole.
+    found: bool,
+    /// Whether each voter did. `None` if it could not tell.
+    answers: BTreeMap<NodeId, Option<bool>>,
+}
+
+/// How a [`FilePoll`] stands.
+#[derive(Debug)]
+pub enum PollResult {
+    /// More answers are needed.
+    Pending,
+    /// A majority has found what the leaseholder found, so it logs this.
+    Agreed(ArchiveStep),
+    /// No majority will, so the file stays staged.
+    Failed,
+}
+
+impl FilePoll {
+    /// Begins with what the leaseholder has found.
+    pub fn new(descriptor: Arc<Descriptor>, file: u64, leaseholder: NodeId, found: bool) -> Self {
+        Self { descriptor, file, found, answers: BTreeMap::from([(leaseholder, Some(found))]) }
+    }
+
+    /// The voters that are still to answer.
+    pub fn awaited(&self) -> Vec<NodeId> {
+        let Descriptor { voters, outgoing, .. } = &*self.descriptor;
+        let is_voter = |node: &NodeId| voters.contains(node) || outgoing.contains(node);
+        let voters = self.descriptor.members().filter(is_voter);
+        voters.filter(|node| !self.answers.contains_key(node)).collect()
+    }
+
+    /// Takes a voter's answer.
+    pub fn note(&mut self, voter: NodeId, found: Option<bool>) {
+        self.answers.insert(voter, found);
+    }
+
+    /// A withdrawal needs a majority too. Otherwise a leaseholder that looks in the wrong place
+    /// would have a slice published twice.
+    pub fn result(&self) -> PollResult {
+        let agrees = |node: &NodeId| self.answers.get(node) == Some(&Some(self.found));
+        if self.is_majority(agrees) || planted(Bug::PublishWithoutQuorum) {
+            let step = if self.found { ArchiveStep::Publish } else { ArchiveStep::Withdraw };
+            return PollResult::Agreed(step(self.file));
+        }
+        if self.is_majority(|node| agrees(node) || !self.answers.contains_key(node)) {
+            return PollResult::Pending;
+        }
+        reached("voters disagreed about a file");
+        tracing::warn!(
+            range = %self.descriptor.id,
+            file = format_args!("{:016x}", self.file),
+            found = ?self.answers,
+            "no majority finds in the archive what this node does; is it the same for all nodes?"
+        );
+        PollResult::Failed
+    }
+
+    fn is_majority(&self, counts: impl Fn(&NodeId) -> bool) -> bool {
+        let sets = [&self.descriptor.voters, &self.descriptor.outgoing];
+        let mut sets = sets.into_iter().filter(|set| !set.is_empty());
+        sets.all(|set| 2 * set.iter().filter(|node| counts(node)).count() > set.len())
     }
 }
 

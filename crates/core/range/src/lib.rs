@@ -121,7 +121,7 @@ mod store_table;
 pub mod timing;
 mod writes;
 
-pub use archive::{ArchiveState, ArchiveStep, ArchiveTask, end_of_period};
+pub use archive::{ArchiveState, ArchiveStep, ArchiveTask, FilePoll, PollResult, end_of_period};
 pub use group::{Fetch, ReplicaTrust};
 pub use host::{
     Actions, Event, Fitness, Host, Incarnation, LogBatch, LogPressure, RangeEffect, Stores,

@@ -70,6 +70,13 @@ pub trait Archive: Send + Sync {
     /// Fails unless the store has something by a published file's name. It asks no cache.
     fn check_exists(&self, file: &ArchiveFile) -> ArchiveResult<()>;
 
+    /// Reads all of a published file from the store, and from no cache, and checks its digest.
+    fn verify(&self, file: &ArchiveFile) -> ArchiveResult<()>;
+
+    /// Uploads a published file again, over whatever has its name. Unless the pages make the very
+    /// file that the digest describes, it fails and changes nothing.
+    fn replace(&self, file: &ArchiveFile, pages: &[Bytes]) -> ArchiveResult<()>;
+
     /// The position at which each page of a published file begins.
     fn page_starts(&self, file: &ArchiveFile) -> ArchiveResult<Arc<[Position]>>;
 

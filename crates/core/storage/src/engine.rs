@@ -83,11 +83,12 @@ pub enum Query {
     /// Copies a slice that can no longer change, or the start of its span, to a staged file with
     /// this id, and reads that back. Answered with `Uploaded`.
     Upload { id: u64, slice: Box<Slice> },
-    /// Publishes a staged file. Answered with `Published`.
+    /// Publishes a staged file. Answered with `Published`, or with `Repaired`.
     Publish(Arc<ArchiveFile>),
-    /// Looks for the files whose history is still on the disk. An engine evicts only what it has
-    /// found in its own archive since it was opened. Answered with `FilesFound`.
-    FindFiles,
+    /// Verifies the files whose history is due to be evicted, which lets the next compaction do
+    /// that. A `scrub` verifies every file whose history is still on the disk. A bad file is
+    /// uploaded again, if the engine can make it. Answered with `FilesVerified`.
+    VerifyFiles { scrub: bool },
 }
 
 /// How soon a [`Query`] is needed, most urgent first. Less urgent queries must not delay more
@@ -144,8 +145,10 @@ pub enum Answer {
     Uploaded { slice: Box<Slice>, file: Option<Arc<ArchiveFile>> },
     /// Whether the file is published. If not, it is lost, and never will be.
     Published(bool),
-    /// The archive has every file that was looked for.
-    FilesFound,
+    /// The file was published and damaged. It has been uploaded again, and is now whole.
+    Repaired,
+    /// How many files were uploaded again, and what was wrong if any is still not known to be whole.
+    FilesVerified { repaired: u64, fault: Option<ArchiveFault> },
     /// The query must go to [`Engine::query_archive`].
     NeedsArchive,
     /// The query needs the archive, which has failed.

@@ -48,12 +48,10 @@ impl Frontier {
         other.pieces(span).iter().for_each(|(piece, time)| self.raise(piece, *time));
     }
 
-    /// The lower of the two within `span`, and zero elsewhere.
-    pub fn capped_by(&self, cap: &Self, span: &Span) -> Self {
+    /// No higher than `cap` within `span`, and zero elsewhere.
+    pub fn capped_at(&self, cap: Timestamp, span: &Span) -> Self {
         let mut capped = Self::default();
-        for (piece, time) in self.pieces(span) {
-            cap.pieces(&piece).iter().for_each(|(part, cap)| capped.raise(part, time.min(*cap)));
-        }
+        self.pieces(span).iter().for_each(|(piece, time)| capped.raise(piece, cap.min(*time)));
         capped
     }
 

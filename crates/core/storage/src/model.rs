@@ -103,7 +103,7 @@ impl Engine for ModelEngine {
                 areas.entry(*area).or_default().push(chunk.clone());
                 Answer::Staged
             }
-            Query::Upload { .. } | Query::Publish(_) | Query::FindFiles => Answer::Failed,
+            Query::Upload { .. } | Query::Publish(_) | Query::VerifyFiles { .. } => Answer::Failed,
         })
     }
 

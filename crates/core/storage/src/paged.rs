@@ -37,9 +37,10 @@
 //! # The archive
 //!
 //! A slice of old history is copied to an object store by an [`upload`]. Once its range has agreed
-//! on the file, each replica lists that in its [`catalog`] and looks for it in the store. Then an
-//! [`eviction`] drops the history from the runs. Each row's last version stays, and each record
-//! leaves a fingerprint in an [`id_index`]. Reads of what has gone are in [`archived`].
+//! on the file, each replica lists that in its [`catalog`]. Later an [`eviction`] drops the history
+//! from the runs, just after a [`scrub`] has found the file whole. Each row's last version stays,
+//! and each record leaves a fingerprint in an [`id_index`]. Reads of what has gone are in
+//! [`archived`].
 //!
 //! # The modules
 //!
@@ -69,6 +70,7 @@ mod options;
 pub(crate) mod page;
 mod run;
 mod scan;
+mod scrub;
 mod snapshot;
 mod table;
 mod upload;
@@ -88,6 +90,7 @@ use self::{
     layout::{Layout, Manifest},
     page::PageReader,
     run::{Kind, Run},
+    scrub::Verified,
     snapshot::{Area, Chunk, Written},
     table::Tables,
     view::View,
@@ -97,9 +100,7 @@ pub use self::{
     options::Options,
     table::{Access, BlockStore},
 };
-use crate::{
-    Answer, Archive, Change, Engine, Error, Frontier, Handle, Query, RecordFilter, Result, Write,
-};
+use crate::{Answer, Archive, Change, Engine, Error, Handle, Query, RecordFilter, Result, Write};
 
 type States = BTreeMap<RangeId, Bytes>;
 
@@ -114,8 +115,8 @@ pub struct PagedEngine {
     view: Arc<RwLock<Arc<View>>>,
     pinned: Mutex<BTreeMap<Handle, Arc<View>>>,
     areas: Mutex<BTreeMap<Handle, Arc<Mutex<Area>>>>,
-    /// All history up to here is in files that this engine has found in its own archive.
-    found: Mutex<Frontier>,
+    /// Each compaction uses these up, so no eviction rests on an old verification.
+    verified: Mutex<Verified>,
     tables: Arc<Tables>,
 }
 
@@ -165,7 +166,7 @@ impl PagedEngine {
             }),
             pinned: Mutex::default(),
             areas: Mutex::default(),
-            found: Mutex::default(),
+            verified: Mutex::default(),
             tables,
         })
     }
@@ -185,8 +186,8 @@ impl PagedEngine {
     /// nothing. It has no effect until it is given to [`Self::commit`].
     pub fn compact(&self) -> Result<Option<Compaction>> {
         let durable = Arc::clone(&self.durable.lock().0);
-        let found = self.found.lock().clone();
-        if let Some(eviction) = Compaction::evict(&durable, &found, &self.tables)? {
+        let verified = mem::take(&mut *self.verified.lock());
+        if let Some(eviction) = Compaction::evict(&durable, &verified, &self.tables)? {
             return Ok(Some(eviction));
         }
         let layout = Arc::clone(&self.view().layout);
@@ -307,7 +308,11 @@ impl PagedEngine {
             }
             Query::Upload { id, slice } => view.upload(*id, slice),
             Query::Publish(file) => view.publish(file),
-            Query::FindFiles => view.find_files(&self.found),
+            Query::VerifyFiles { scrub } => {
+                view.archive()?;
+                let durable = Arc::clone(&self.durable.lock().0);
+                view.verify_files(&durable, *scrub, &self.verified)
+            }
             Query::Stage { area, chunk } => {
                 let Some(chunk) = Chunk::open(chunk) else { return Ok(Answer::Failed) };
                 let area = Arc::clone(self.areas.lock().entry(*area).or_default());

@@ -93,14 +93,14 @@ impl Rig {
         self.ranges[range].frontier.raise(&slice.span, through);
     }
 
-    fn find_files(&self, home: usize) {
+    fn verify_files(&self, home: usize) {
         let archive = self.archive.clone() as Arc<dyn Archive>;
-        self.engines[home].query_archive(&Query::FindFiles, &archive).unwrap();
+        self.engines[home].query_archive(&Query::VerifyFiles { scrub: false }, &archive).unwrap();
     }
 
     /// Flushes an engine, which then evicts what it can.
     fn flush(&self, home: usize) {
-        self.find_files(home);
+        self.verify_files(home);
         self.engines[home].flush().unwrap();
     }
 
@@ -167,7 +167,7 @@ impl Rig {
         match kind {
             0..8 => (0..8).for_each(|turn| self.transfer(choice.rotate_left(turn * 8))),
             8..16 => {
-                self.find_files(home);
+                self.verify_files(home);
                 self.archive(range, choice % 20);
             }
             16..20 => self.flush(home),
@@ -303,4 +303,49 @@ fn a_replica_keeps_the_history_whose_file_is_not_in_its_own_archive() {
     let old_id = Query::Record(rig.written[0].key.clone());
     assert_eq!(rig.engines[0].query(&old_id).unwrap(), Answer::NeedsArchive);
     rig.compare_ids();
+}
+
+/// A rig whose history is all in published files, and none of it evicted.
+fn all_published() -> Rig {
+    let mut rig = Rig::new();
+    (0..400u64).for_each(|number| rig.transfer(number.wrapping_mul(0x9e37_79b9_7f4a_7c15)));
+    (0..100).for_each(|_| rig.archive(0, 0));
+    rig
+}
+
+#[test]
+fn a_file_that_is_damaged_or_deleted_before_the_eviction_is_uploaded_again() {
+    let rig = all_published();
+    let (files, history) = (rig.archive.files(), rig.archive.history());
+    rig.archive.delete(&files[1]);
+    files[2..].iter().for_each(|file| rig.archive.damage(file));
+    (0..9).for_each(|_| rig.flush(0));
+
+    let old_id = Query::Record(rig.written[0].key.clone());
+    assert_eq!(rig.engines[0].query(&old_id).unwrap(), Answer::NeedsArchive);
+    assert!(rig.archive.history() == history, "the archive lacks history that has been evicted");
+    rig.compare_ids();
+    rig.compare(Timestamp(200), 0);
+}
+
+/// The engine has only half of each file's span, since the other half has moved away.
+#[test]
+fn history_stays_while_its_file_is_damaged_and_cannot_be_made_again() {
+    let mut rig = Rig::new();
+    (0..20u64).for_each(|number| rig.transfer(number.wrapping_mul(0x9e37_79b9_7f4a_7c15)));
+    rig.archive(0, 0);
+    let file = rig.archive.files().remove(0);
+    let mut inside = Vec::from_iter(rig.written.iter().filter(|it| file.slice.span.contains(it)));
+    inside.sort();
+    let middle = rig.written.iter().position(|it| it == inside[inside.len() / 2]).unwrap();
+    rig.split(middle as u64);
+    rig.move_to(1, 1, true);
+    (0..100).for_each(|turn| rig.archive(turn % 2, 0));
+    rig.archive.damage(&file);
+    (0..18).for_each(|turn| rig.flush(turn % 2));
+
+    assert!(!rig.archive.undo_damage().is_empty());
+    rig.archive.damage(&file);
+    rig.compare_ids();
+    rig.compare(Timestamp(10), 0);
 }

@@ -139,6 +139,9 @@ pub enum Request {
 
     /// From anyone. Answered at once, with `Name`, by whichever node gets it.
     Name,
+    /// From a leaseholder to each voter: an encoded description of a file of the archive, which
+    /// the voter is to read whole from its own store. Answered with `Published`.
+    VerifyFile(Arc<[u8]>),
 }
 
 /// A read or a write of rows and records.
@@ -209,7 +212,11 @@ impl Request {
         let position = match self {
             Self::Data(request) => return request.target(),
             Self::Protocol(request) => return (request.key(), Timestamp::MAX),
-            Self::Directory(_) | Self::Report(_) | Self::Ping | Self::Name => {
+            Self::Directory(_)
+            | Self::Report(_)
+            | Self::Ping
+            | Self::Name
+            | Self::VerifyFile(_) => {
                 return (&[], Timestamp::MAX);
             }
             Self::Range(request) => request.position(),
@@ -226,7 +233,7 @@ impl Request {
             Self::Directory(it) => matches!(**it, DirectoryRequest::Order(_)),
             Self::Protocol(it) => matches!(it, ProtocolRequest::Prepare { .. }),
             Self::Reshape { .. } => true,
-            Self::Ping | Self::Name | Self::Report(_) => false,
+            Self::Ping | Self::Name | Self::Report(_) | Self::VerifyFile(_) => false,
         }
     }
 
@@ -425,6 +432,8 @@ pub enum Response {
     MergeRefused,
     /// All of a range's history through this timestamp is published, and where the range ends.
     Archived { through: Timestamp, end: Box<Position> },
+    /// Whether the node's store has the file, whole. If not, the file is not staged there either.
+    Published(bool),
 }
 
 /// Why one node did not answer one call. Except for `Interrupted`, the call changed nothing.

@@ -53,11 +53,15 @@ pub enum Bug {
     UnverifiedUpload,
     /// An eviction drops records and keeps no fingerprints of them.
     EvictionForgetsIds,
+    /// An engine evicts history whose file it has found damaged.
+    UnverifiedEviction,
+    /// A file is logged as published on the leaseholder's word.
+    PublishWithoutQuorum,
 }
 
 impl Bug {
     /// Every bug.
-    pub const ALL: [Self; 23] = [
+    pub const ALL: [Self; 25] = [
         Self::NoCommitWait,
         Self::ReadSkipsCommitWait,
         Self::ServePastLease,
@@ -81,6 +85,8 @@ impl Bug {
         Self::FeedSkipsOverflow,
         Self::UnverifiedUpload,
         Self::EvictionForgetsIds,
+        Self::UnverifiedEviction,
+        Self::PublishWithoutQuorum,
     ];
 }
 

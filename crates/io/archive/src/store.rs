@@ -213,6 +213,26 @@ impl Archive for ParquetArchive {
         self.judged(&name, || self.wait(WRITE_TIMEOUT, head))
     }
 
+    fn verify(&self, file: &ArchiveFile) -> ArchiveResult<()> {
+        let name = self.published(file);
+        let verify =
+            || self.get(&name, &file.digest)?.map(drop).ok_or(Error::Damaged("it has gone"));
+        self.judged(&name, verify)
+    }
+
+    fn replace(&self, file: &ArchiveFile, pages: &[Bytes]) -> ArchiveResult<()> {
+        let name = self.published(file);
+        self.judged(&name, || {
+            let (bytes, digest) = file::encode(file, pages)?;
+            if digest != file.digest {
+                return Err(Error::Damaged("this node cannot make it again"));
+            }
+            self.wait(WRITE_TIMEOUT, self.bucket.put(&name, bytes))?;
+            tracing::warn!(file = %name, "uploaded a missing or damaged file again");
+            Ok(())
+        })
+    }
+
     fn page_starts(&self, file: &ArchiveFile) -> ArchiveResult<Arc<[Position]>> {
         self.judged(&self.published(file), || Ok(Arc::clone(&self.footer(file)?.starts)))
     }

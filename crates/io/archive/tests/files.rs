@@ -163,6 +163,23 @@ fn a_file_is_published_once_and_only_if_it_is_whole() {
     assert_eq!(archive.publish(&file), Err(ArchiveFault::Damaged));
 }
 
+#[test]
+fn a_bad_file_is_found_and_replaced_only_by_the_same_bytes() {
+    let fixture = Fixture::new();
+    let (file, archive, path) =
+        (fixture.stage(&[a_page()]), fixture.archive(), fixture.published());
+    assert_eq!(archive.publish(&file), Ok(true));
+    let whole = fs::read(&path).unwrap();
+    for bad in [Some(Vec::new()), Some(vec![0; whole.len()]), None] {
+        bad.map_or_else(|| fs::remove_file(&path), |bad| fs::write(&path, bad)).unwrap();
+        assert_eq!(archive.verify(&file), Err(ArchiveFault::Damaged));
+        assert_eq!(archive.replace(&file, &[a_page()]), Ok(()));
+        assert_eq!(archive.verify(&file), Ok(()));
+    }
+    assert_eq!(archive.replace(&file, &[a_page(), a_page()]), Err(ArchiveFault::Damaged));
+    assert_eq!(fs::read(&path).unwrap(), whole);
+}
+
 /// Otherwise other programs, and backups, would take one cluster's history for the other's.
 #[test]
 fn clusters_of_like_names_keep_their_files_apart() {

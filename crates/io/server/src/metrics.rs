@@ -198,7 +198,8 @@ fn archive(page: &mut Page, Status { archive_lag, counters, .. }: &Status) {
     page.gauge("archive_lag_seconds", "How long history that it leads has been due to go.", lag);
     for (name, help, count) in [
         ("archive_uploaded_bytes", "Files uploaded and verified.", counters.uploaded_bytes),
-        ("archive_failed_uploads", "Failures to store or find one.", counters.failed_uploads),
+        ("archive_failed_uploads", "Failures to store or verify one.", counters.failed_uploads),
+        ("archive_repaired_files", "Bad files that it uploaded again.", counters.repaired_files),
         ("archive_reads", "Reads that needed the archive.", READS.load(Relaxed)),
         ("archive_failed_reads", "Those that it failed.", FAILED_READS.load(Relaxed)),
     ] {

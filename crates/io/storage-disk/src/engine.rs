@@ -109,7 +109,7 @@ impl Engine for DiskEngine {
 
     fn query_archive(&self, query: &Query, archive: &Arc<dyn Archive>) -> Result<Answer> {
         let answer = self.engine.query_archive(query, archive)?;
-        if matches!(answer, Answer::FilesFound) {
+        if matches!(answer, Answer::FilesVerified { .. }) {
             self.compactor.waker()();
         }
         Ok(answer)

@@ -54,11 +54,12 @@ impl Cluster {
 
     /// The sum of a metric over all nodes.
     fn metric(&self, name: &str) -> f64 {
-        let value = |id| {
-            let page = send_once(&self.node(id), "GET", "/metrics", "").text;
-            page.lines().find_map(|line| line.strip_prefix(name)?.trim().parse::<f64>().ok())
-        };
-        eventually(|| (1..=3).map(value).sum())
+        eventually(|| (1..=3).map(|node| self.metric_of(node, name)).sum())
+    }
+
+    fn metric_of(&self, node: u16, name: &str) -> Option<f64> {
+        let page = send_once(&self.node(node), "GET", "/metrics", "").text;
+        page.lines().find_map(|line| line.strip_prefix(name)?.trim().parse().ok())
     }
 
     fn await_archive(&self) {
@@ -113,8 +114,15 @@ fn archived_history_gives_the_same_answers_or_says_what_is_wrong() {
     cluster.restart_with_archive();
     cluster.await_archive();
 
-    // That these fail shows that the history has left the nodes.
-    let outage = ArchiveOutage::begin(&cluster.lab.manifest().unwrap()).unwrap();
+    // That these fail shows that the history has left the nodes, which it does only between outages.
+    let outage = eventually(|| {
+        std::thread::sleep(Duration::from_secs(2));
+        let outage = ArchiveOutage::begin(&cluster.lab.manifest().unwrap()).unwrap();
+        let fails = |(method, path, body): &Question| {
+            send_once(&cluster.node(1), method, path, body).text.contains("the archive")
+        };
+        questions.iter().all(fails).then_some(outage)
+    });
     cluster.await_failures(&questions, "the archive, which cannot be reached");
     let reads = cluster.metric("tallydb_archive_reads_total");
     for number in 0..50 {
@@ -134,6 +142,13 @@ fn archived_history_gives_the_same_answers_or_says_what_is_wrong() {
     restored.run(&format!("restore --from {}", backups.path().display())).unwrap();
     assert_eq!(restored.answers(&questions), before);
 
+    // A node that still had the history would repair the files.
+    let reads = || [1, 2, 3].map(|node| cluster.metric_of(node, "tallydb_archive_reads_total"));
+    eventually(|| {
+        let before = reads();
+        cluster.run("range verify").ok()?;
+        before.iter().zip(reads()).all(|(before, now)| now > *before).then_some(())
+    });
     for file in cluster.archived_files() {
         let mut bytes = fs::read(&file).unwrap();
         let end = bytes.len() - 20;

@@ -10,7 +10,8 @@ use futures::{
 use tally_checker::{Counts, When};
 use tally_client::{AccountId, Comparison, Error};
 use tally_range::Replica;
-use tally_types::{Descriptor, NodeId, Position, RangeId};
+use tally_storage::{Answer, Change, Engine, Query};
+use tally_types::{Descriptor, Key, NodeId, Position, RangeId};
 
 use crate::{RecordingClient, World, feed, invariants::describe, ms, scans::Extract};
 
@@ -90,6 +91,21 @@ impl World {
         self.verify_archive(&all);
         self.compare_replicas(&client);
         report.counts
+    }
+
+    /// Whether a node's engine has dropped the record with this key, and needs the archive for it.
+    pub fn has_evicted(&self, node: NodeId, record: &Key) -> bool {
+        let engine = &self.machines[crate::world::index(node)].disk.engine;
+        matches!(engine.query(&Query::Record(record.clone())), Ok(Answer::NeedsArchive))
+    }
+
+    /// Puts back the files that are still damaged. No node may have dropped their history.
+    pub fn restore_damaged_files(&self) {
+        for change in self.archive.undo_damage() {
+            let Change::Record(key, _) = change else { continue };
+            let dropped = self.nodes().into_iter().find(|node| self.has_evicted(*node, &key));
+            assert_eq!(dropped, None, "a node evicted history whose file was damaged");
+        }
     }
 
     /// The archive must catch up, and its files alone must then have all history, once.

@@ -75,6 +75,8 @@ impl Plan {
     pub fn with_archive(mut self) -> Self {
         self.layout.archive_after = Some(ms(self.rng.pick(&[0, 300, 1000, 3000])));
         self.faults.extend([Fault::FailingArchive].repeat(self.faults.len().div_ceil(4)));
+        let more = [Fault::DamagedArchive, Fault::PrivateArchive];
+        self.faults.extend(more.repeat(self.faults.len().div_ceil(10)));
         self
     }
 

@@ -1,14 +1,14 @@
 //! Random runs in which history moves to an archive that fails, and proof that they can fail.
 
-use std::thread;
+use std::{sync::Arc, thread};
 
 use futures::future::join_all;
 use tally_client::{AccountId, Cluster, Leg, Transfer, TransferId, Via};
 use tally_ledger::keys;
 use tally_sim::{Fault, Layout, Plan, Scene, ms};
-use tally_storage::Change;
+use tally_storage::{Change, MemoryArchive};
 use tally_types::{
-    NodeId, Position, RangeId, Request, Reshape,
+    Key, NodeId, Position, RangeId, Request, Reshape,
     testhooks::{self, Bug},
 };
 
@@ -34,9 +34,115 @@ fn a_slice_of_seeds_passes_with_an_archive() {
         "staged file withdrawn",
         "upload read back wrong",
         "ids set aside",
+        "archived file repaired",
+        "voters disagreed about a file",
     ] {
         assert!(reached.contains(&path), "no run took the path: {path}");
     }
+}
+
+/// The key of the record of a payer's transfer.
+fn record(payer: u64, id: &str) -> Key {
+    keys::join_record(AccountId(payer), id.as_bytes(), None)
+}
+
+/// Gives the engines many chances to evict, until `is_done`. Returns whether that came about.
+fn compact_until(scene: &mut Scene, is_done: impl Fn(&Scene) -> bool) -> bool {
+    (0..60).any(|_| {
+        scene.run_for(ms(600));
+        scene.flush_engines();
+        is_done(scene)
+    })
+}
+
+/// Sends 200 transfers from account 3 to 4, one by one, and returns their records' keys.
+fn make_history(scene: &mut Scene) -> Vec<Key> {
+    let pay = |number| {
+        let id = format!("old-{number}");
+        let legs = [Leg::new(AccountId(3), -1), Leg::new(AccountId(4), 1)];
+        let transfer = Transfer::new(TransferId::new(&id).unwrap(), legs).unwrap();
+        scene.ask(async move |client| client.transfer(&transfer).await);
+        record(3, &id)
+    };
+    (0..200).map(pay).collect()
+}
+
+fn has_evicted_any(scene: &Scene, node: u16, records: &[Key]) -> bool {
+    records.iter().any(|record| scene.has_evicted(NodeId(node), record))
+}
+
+fn repaired_files(scene: &Scene) -> u64 {
+    let statuses = scene.nodes().into_iter().filter_map(|node| scene.status(node));
+    statuses.map(|status| status.counters.repaired_files).sum()
+}
+
+/// Node 1 leads every range, and writes the first files to a place of its own.
+fn history_in_a_private_archive(spares: u16) -> (Scene, Vec<Key>) {
+    let layout = Layout { archive_after: Some(ms(30_000)), spares, ..Layout::plain(3) };
+    let (mut scene, own) =
+        (Scene::new(&layout, &[(2, 1), (3, 1), (4, 1)]), MemoryArchive::default());
+    let own = Arc::new(own);
+    scene.machine(NodeId(1)).archive = own.clone();
+    let records = make_history(&mut scene);
+    scene.run_for(ms(50_000));
+    compact_until(&mut scene, |scene| has_evicted_any(scene, 1, &records));
+    assert!(!own.files().is_empty() && scene.archive.files().is_empty());
+    (scene, records)
+}
+
+/// The others must still have all history, and archive it once node 1's own place has gone.
+fn lose_the_private_archive(mut scene: Scene, records: &[Key]) {
+    for node in scene.nodes().into_iter().skip(1) {
+        assert!(!has_evicted_any(&scene, node.0, records), "node {node} relies on node 1's file");
+    }
+    assert!(scene.status(NodeId(1)).unwrap().counters.failed_uploads > 0);
+    scene.machine(NodeId(1)).archive = scene.archive.clone();
+    scene.verify();
+}
+
+#[test]
+fn a_merge_takes_no_history_whose_only_file_is_in_a_private_archive() {
+    let (mut scene, records) = history_in_a_private_archive(0);
+    let range = scene.range_of(3);
+    scene.ask(async move |client| client.raw.merge(range).await);
+    scene.settle();
+    assert_eq!(scene.range_of(2), scene.range_of(3));
+    lose_the_private_archive(scene, &records);
+}
+
+#[test]
+fn a_snapshot_lacks_no_history_whose_only_file_is_in_a_private_archive() {
+    let (mut scene, records) = history_in_a_private_archive(1);
+    let range = scene.range_of(3);
+    scene.ask(async move |client| client.raw.move_replica(range, NodeId(2), NodeId(4)).await);
+    scene.settle();
+    assert!(scene.replica(NodeId(4), range).is_some());
+    lose_the_private_archive(scene, &records);
+}
+
+#[test]
+fn files_that_are_damaged_before_the_eviction_are_uploaded_again() {
+    let layout = Layout { archive_after: Some(ms(30_000)), ..Layout::plain(3) };
+    let mut scene = Scene::new(&layout, &[(3, 1), (4, 2)]);
+    let records = make_history(&mut scene);
+    // Each file is damaged after the log has named it, and before any engine has been flushed.
+    let (written, mut damaged) = (scene.time(), Vec::new());
+    while scene.ask(async |client| client.raw.archived_through().await) < written {
+        scene.run_for(ms(1));
+    }
+    for file in scene.archive.files() {
+        if !scene.archive.was_verified(&file) {
+            scene.archive.damage(&file);
+            damaged.push(file);
+        }
+    }
+    assert!(!damaged.is_empty());
+
+    let all_evict = |scene: &Scene| (1..=3).all(|node| has_evicted_any(scene, node, &records));
+    assert!(compact_until(&mut scene, all_evict));
+    scene.restore_damaged_files();
+    assert!(repaired_files(&scene) > 0);
+    scene.verify();
 }
 
 /// More look-ups wait for the archive than may ever wait for the engine.
@@ -58,8 +164,16 @@ fn retries_that_wait_for_a_slow_archive_hold_up_no_new_transfer() {
     };
     let sent = send_all(&scene);
     let first = scene.finish(sent);
-    // Traffic makes the engines flush, and so compact.
-    scene.keep_paying(6, 7, 400, ms(100));
+    let is_evicted = |scene: &Scene, number: u64| {
+        scene.has_evicted(NodeId(2), &record(2 + number % 2 * 2, &format!("old-{number}")))
+    };
+    let is_staged = |scene: &Scene| (0..3000).all(|number| is_evicted(scene, number));
+    // An engine evicts from a run only once half of it is archived, which later traffic ensures.
+    assert!((0..20).any(|_| {
+        scene.keep_paying(6, 7, 400, ms(100));
+        compact_until(&mut scene, is_staged)
+    }));
+    assert_eq!([2, 4, 6].map(|account| scene.leaseholder(account)), [Some(NodeId(2)); 3]);
 
     testhooks::take_reached();
     scene.machine(NodeId(2)).archive_delay = ms(3000);
@@ -93,8 +207,13 @@ fn a_range_that_has_only_records_is_archived_when_it_says_so() {
 /// Runs seeds until a check says `finding`. The same run must pass without the bug.
 #[track_caller]
 fn assert_caught(bug: Bug, finding: &str) {
+    assert_caught_under(Fault::FailingArchive, bug, finding);
+}
+
+#[track_caller]
+fn assert_caught_under(fault: Fault, bug: Bug, finding: &str) {
     for mut plan in (0..50).map(|seed| Plan::new(seed).with_archive()) {
-        (plan.faults, plan.bug) = (vec![Fault::FailingArchive, Fault::LeaseTransfer], Some(bug));
+        (plan.faults, plan.bug) = (vec![fault, Fault::LeaseTransfer], Some(bug));
         if plan.run().verdict.is_err_and(|problem| problem.contains(finding)) {
             plan.bug = None;
             plan.run().verdict.unwrap();
@@ -112,4 +231,16 @@ fn an_eviction_that_forgets_ids_is_caught() {
 #[test]
 fn dropping_history_whose_copy_was_not_read_back_is_caught() {
     assert_caught(Bug::UnverifiedUpload, "the history is wrong");
+}
+
+#[test]
+fn evicting_for_a_damaged_file_is_caught() {
+    assert_caught_under(Fault::DamagedArchive, Bug::UnverifiedEviction, "file was damaged");
+}
+
+#[test]
+#[should_panic(expected = "relies on node 1's file")]
+fn publishing_on_the_leaseholders_word_is_caught() {
+    testhooks::plant(Some(Bug::PublishWithoutQuorum));
+    a_merge_takes_no_history_whose_only_file_is_in_a_private_archive();
 }

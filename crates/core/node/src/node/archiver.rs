@@ -1,20 +1,36 @@
-//! Deciding when this node's leaseholders move history to the archive, and which goes first.
+//! Deciding when this node's leaseholders move history to the archive, and which goes first. The
+//! node also verifies files: for leaseholders elsewhere, and before its own engine evicts.
 
-use std::time::Duration;
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use rand::RngExt;
-use tally_range::{ArchiveStep, ArchiveTask, Replica, TenureId, end_of_period};
-use tally_storage::{Answer, Query};
-use tally_types::{Interval, RangeId, Timestamp, Uptime};
+use tally_range::{
+    ArchiveStep, ArchiveTask, FilePoll, PollResult, Replica, TenureId, end_of_period,
+};
+use tally_storage::{Answer, ArchiveFile, Query};
+use tally_txn::{Caller, Reveals};
+use tally_types::{
+    ArchiveFault, Failure, Interval, NodeId, RangeId, Rejection, Request, Response, Timestamp,
+    Uptime, wire,
+};
 
-use super::Node;
+use super::{Node, calls::RequestPurpose};
 use crate::store::queries::Job;
 
 /// How many uploads a node has under way, at most.
 const MAX_TASKS: usize = 2;
 const LOOK_EVERY: Duration = Duration::from_millis(20);
 const PAUSE_AFTER_FAILURE: Duration = Duration::from_secs(1);
-const FIND_FILES_EVERY: Duration = Duration::from_millis(500);
+/// How long a voter has to read a file.
+const POLL_TIMEOUT: Duration = Duration::from_secs(120);
+/// How many files a node verifies for others at once, at most.
+const MAX_ASKED: usize = 64;
+/// How often the engine is asked whether an eviction is due, whose files it then verifies.
+const VERIFY_EVERY: Duration = Duration::from_millis(500);
+/// The same while a file is bad and cannot be repaired, since each try reads good ones too.
+const MAX_PAUSE_AFTER_DAMAGE: Duration = Duration::from_secs(60);
+const MIN_SCRUB_EVERY: Duration = Duration::from_secs(4);
+const MAX_SCRUB_EVERY: Duration = Duration::from_secs(86_400);
 const MIN_SLICE: Duration = Duration::from_millis(100);
 const MAX_SLICE: Duration = Duration::from_secs(3600);
 
@@ -23,8 +39,19 @@ pub(super) struct Archiver {
     /// The ranges that have a task under way.
     busy: Vec<RangeId>,
     next_look: Uptime,
-    /// When the engine next looks for the files that it is to evict for. Never, while it is looking.
-    next_search: Uptime,
+    /// The tasks that wait for voters' answers, by number.
+    polls: BTreeMap<u64, (TenureId, FilePoll)>,
+    last_poll: u64,
+    /// Who waits to hear of each file that is being verified.
+    asked: BTreeMap<u64, Vec<Caller>>,
+    /// When the engine next verifies files. Never, while it is doing so.
+    next_verification: Uptime,
+    next_scrub: Uptime,
+}
+
+/// How often all files are verified whose history is still on the disk.
+fn scrub_interval(age: Duration) -> Duration {
+    age.saturating_mul(4).clamp(MIN_SCRUB_EVERY, MAX_SCRUB_EVERY)
 }
 
 /// History that is to be archived at this age goes in slices of this length. All ranges cut them
@@ -34,19 +61,38 @@ fn slice_length(age: Duration) -> Duration {
 }
 
 impl Node {
-    /// A node without an archive finds no files, and so evicts nothing.
+    /// A node without an archive verifies no files, and so evicts nothing.
     pub(super) fn tick_archiver(&mut self) {
         let Some(age) = self.config.archive_after else { return };
-        if self.host.uptime >= self.archiver.next_search {
-            self.archiver.next_search = Uptime::MAX;
-            self.queries.ask(Query::FindFiles, Job::FindFiles);
+        let (now, archiver) = (self.host.uptime, &mut self.archiver);
+        if now >= archiver.next_verification {
+            let scrub = now >= archiver.next_scrub;
+            if scrub {
+                archiver.next_scrub = now + scrub_interval(age);
+            }
+            archiver.next_verification = Uptime::MAX;
+            self.queries.ask(Query::VerifyFiles { scrub }, Job::VerifyFiles);
+        }
+        for number in Vec::from_iter(archiver.polls.keys().copied()) {
+            self.review_poll(number);
         }
         self.start_archive_task(age);
     }
 
-    pub(super) fn search_for_files_ended(&mut self, answer: &Answer) {
-        self.counters.failed_uploads += u64::from(*answer != Answer::FilesFound);
-        self.archiver.next_search = self.host.uptime + FIND_FILES_EVERY;
+    pub(super) fn files_verified(&mut self, answer: &Answer) {
+        let (repaired, fault) = match *answer {
+            Answer::FilesVerified { repaired, fault } => (repaired, fault),
+            _ => (0, Some(ArchiveFault::Unreachable)),
+        };
+        self.counters.repaired_files += repaired;
+        self.counters.failed_uploads += repaired + u64::from(fault.is_some());
+        let pause = match (fault, self.config.archive_after) {
+            (Some(ArchiveFault::Damaged), Some(age)) => {
+                age.clamp(VERIFY_EVERY, MAX_PAUSE_AFTER_DAMAGE)
+            }
+            _ => VERIFY_EVERY,
+        };
+        self.archiver.next_verification = self.host.uptime + pause;
     }
 
     /// Starts the task that is about the oldest history, if any is due.
@@ -63,35 +109,138 @@ impl Node {
         let tasks = idle.filter_map(|replica| replica.archive_task(cutoff));
         let oldest = tasks.min_by_key(|(tenure, task, _)| (task.after(), tenure.range));
         let Some((tenure, task, needs)) = oldest else { return };
-        let (id, query) = match task {
-            ArchiveTask::Publish(file) => (file.id, Query::Publish(file)),
+        let (query, job) = match task {
+            ArchiveTask::Publish(file) => {
+                (Query::Publish(Arc::clone(&file)), Job::Publish(tenure, file))
+            }
             ArchiveTask::Upload(slice) => {
-                let id = self.host.rng.random();
-                (id, Query::Upload { id, slice })
+                (Query::Upload { id: self.host.rng.random(), slice }, Job::Upload(tenure))
             }
         };
         self.archiver.busy.push(tenure.range);
-        self.ask_once_written(tenure.range, needs, query, Job::Archive(tenure, id));
+        self.ask_once_written(tenure.range, needs, query, job);
     }
 
-    /// Takes the answer to a task about the file with this id.
-    pub(super) fn archive_task_ended(&mut self, tenure: TenureId, id: u64, answer: Answer) {
-        self.archiver.busy.retain(|range| *range != tenure.range);
+    pub(super) fn uploaded(&mut self, tenure: TenureId, answer: Answer) {
         let step = match answer {
-            Answer::Uploaded { slice, file: None } => ArchiveStep::Skip(slice),
+            Answer::Uploaded { slice, file: None } => Some(ArchiveStep::Skip(slice)),
             Answer::Uploaded { file: Some(file), .. } => {
                 self.counters.uploaded_bytes += file.digest.bytes;
-                ArchiveStep::Stage(file)
+                Some(ArchiveStep::Stage(file))
             }
-            Answer::Published(true) => ArchiveStep::Publish(id),
-            Answer::Published(false) => ArchiveStep::Withdraw(id),
-            _ => {
-                self.counters.failed_uploads += 1;
-                self.archiver.next_look = self.host.uptime + PAUSE_AFTER_FAILURE;
-                return;
+            failure => {
+                self.note_failure(&failure);
+                None
             }
         };
+        self.end_archive_task(tenure, step);
+    }
+
+    /// Takes what the leaseholder has found of a file, and asks the other voters.
+    pub(super) fn published(&mut self, tenure: TenureId, file: &ArchiveFile, answer: &Answer) {
+        let found = self.is_whole(answer).ok();
+        let (Some(found), Some(replica)) = (found, self.replica(tenure.range)) else {
+            return self.end_archive_task(tenure, None);
+        };
+        let poll = FilePoll::new(Arc::clone(replica.descriptor()), file.id, self.host.id, found);
+        self.archiver.last_poll += 1;
+        let (number, now) = (self.archiver.last_poll, self.host.uptime);
+        let request = Request::VerifyFile(wire::encode(file).into());
+        for voter in poll.awaited() {
+            let purpose = RequestPurpose::FilePoll(number, voter);
+            self.router.submit_to(now, voter, request.clone(), now + POLL_TIMEOUT, purpose);
+        }
+        self.take_router_calls();
+        self.archiver.polls.insert(number, (tenure, poll));
+        self.review_poll(number);
+    }
+
+    pub(super) fn hear_of_file(
+        &mut self,
+        number: u64,
+        voter: NodeId,
+        result: &Result<Response, Failure>,
+    ) {
+        let Some((_, poll)) = self.archiver.polls.get_mut(&number) else { return };
+        poll.note(voter, if let Ok(Response::Published(it)) = result { Some(*it) } else { None });
+        self.review_poll(number);
+    }
+
+    /// Ends a poll that has its result, or whose range now has another tenure or other voters.
+    fn review_poll(&mut self, number: u64) {
+        let &(tenure, ref poll) = &self.archiver.polls[&number];
+        let is_current = self.replica(tenure.range).is_some_and(|replica| {
+            replica.tenure().is_some_and(|(running, _)| running == tenure)
+                && *replica.descriptor() == poll.descriptor
+        });
+        match is_current.then(|| poll.result()) {
+            Some(PollResult::Pending) => return,
+            Some(PollResult::Agreed(step)) => self.end_archive_task(tenure, Some(step)),
+            Some(PollResult::Failed) => {
+                self.counters.failed_uploads += 1;
+                self.end_archive_task(tenure, None);
+            }
+            None => self.archiver.busy.retain(|range| *range != tenure.range),
+        }
+        self.archiver.polls.remove(&number);
+    }
+
+    /// Logs the task's step, or pauses if it has failed.
+    fn end_archive_task(&mut self, tenure: TenureId, step: Option<ArchiveStep>) {
+        self.archiver.busy.retain(|range| *range != tenure.range);
+        let Some(step) = step else {
+            self.archiver.next_look = self.host.uptime + PAUSE_AFTER_FAILURE;
+            return;
+        };
         self.with(tenure.range, |replica, host| replica.log_archive_step(tenure, step, host));
+    }
+
+    /// Takes a leaseholder's question about a file. Copies of the question share one reading.
+    pub(super) fn verify_file(&mut self, caller: Caller, file: &[u8]) {
+        let Ok(file) = wire::decode::<ArchiveFile>(file) else {
+            return self.reject(caller, Rejection::Invalid("file: is malformed".into()));
+        };
+        if let Some(callers) = self.archiver.asked.get_mut(&file.id) {
+            return callers.push(caller);
+        }
+        if self.archiver.asked.len() >= MAX_ASKED {
+            return self.reject(caller, Rejection::Archive(ArchiveFault::Unreachable));
+        }
+        self.archiver.asked.insert(file.id, vec![caller]);
+        let job = Job::VerifyFile(file.id);
+        self.queries.ask(Query::Publish(Arc::new(file)), job);
+    }
+
+    pub(super) fn file_verified(&mut self, id: u64, answer: &Answer) {
+        let result = self.is_whole(answer).map(Response::Published).map_err(Rejection::Archive);
+        self.counters.failed_uploads += u64::from(*answer == Answer::Published(false));
+        for caller in self.archiver.asked.remove(&id).unwrap_or_default() {
+            self.reply(caller, result.clone(), Reveals::NOTHING);
+        }
+    }
+
+    /// Reads the answer to a [`Query::Publish`], and counts what went wrong.
+    fn is_whole(&mut self, answer: &Answer) -> Result<bool, ArchiveFault> {
+        match answer {
+            Answer::Published(found) => Ok(*found),
+            Answer::Repaired => {
+                self.counters.failed_uploads += 1;
+                self.counters.repaired_files += 1;
+                Ok(true)
+            }
+            failure => Err(self.note_failure(failure)),
+        }
+    }
+
+    /// An earlier file that is missing stops all uploads, so a scrub soon looks for it.
+    fn note_failure(&mut self, answer: &Answer) -> ArchiveFault {
+        self.counters.failed_uploads += 1;
+        let Answer::ArchiveFailed(fault) = *answer else { return ArchiveFault::Unreachable };
+        if fault == ArchiveFault::Damaged {
+            let soon = self.host.uptime + MIN_SCRUB_EVERY;
+            self.archiver.next_scrub = self.archiver.next_scrub.min(soon);
+        }
+        fault
     }
 
     /// See [`Status::archive_lag`](crate::Status::archive_lag).

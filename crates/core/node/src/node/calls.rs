@@ -47,6 +47,8 @@ pub(super) enum RequestPurpose {
     RoutePrefetch,
     /// A ping behind the entries that are catching this peer up.
     CatchUp(NodeId),
+    /// The poll with this number asks this voter about a file of the archive.
+    FilePoll(u64, NodeId),
 }
 
 /// A read whose timestamp is ahead of the clock, or of the safe time that it needs.
@@ -127,6 +129,7 @@ impl Node {
                 Ok(Response::Name(self.config.cluster.clone())),
                 Reveals::NOTHING,
             ),
+            (Request::VerifyFile(file), _) => self.verify_file(caller, &file),
             (request, None) => self.answer_without_replica(caller, request),
             (Request::Directory(request), _) => self.ask_directory_leader(caller, request),
             (Request::Report(report), _) => self.tell_directory_leader(caller, report),
@@ -396,7 +399,7 @@ impl Node {
         self.take_router_calls();
     }
 
-    fn take_router_calls(&mut self) {
+    pub(super) fn take_router_calls(&mut self) {
         for (node, call) in self.router.take_calls() {
             if node == self.host.id {
                 self.calls.own.push(call);
@@ -444,6 +447,7 @@ impl Node {
                 self.outbox.to(peer).raft.extend(self.catch_up.drained(peer, self.host.uptime));
             }
             RequestPurpose::CatchUp(peer) => self.catch_up.give_up_on(peer),
+            RequestPurpose::FilePoll(poll, voter) => self.hear_of_file(poll, voter, &result),
             RequestPurpose::RoutePrefetch => self.fetched_routes(),
             RequestPurpose::RouteLookup(caller, position) => {
                 self.finish_route_lookup(caller, &position)

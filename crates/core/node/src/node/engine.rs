@@ -100,8 +100,10 @@ impl Node {
                 self.with(shape.range, |replica, _| replica.measured(size));
             }
             (Job::Measure(_), _) => {}
-            (Job::Archive(tenure, id), answer) => self.archive_task_ended(tenure, id, answer),
-            (Job::FindFiles, answer) => self.search_for_files_ended(&answer),
+            (Job::Upload(tenure), answer) => self.uploaded(tenure, answer),
+            (Job::Publish(tenure, file), answer) => self.published(tenure, &file, &answer),
+            (Job::VerifyFile(id), answer) => self.file_verified(id, &answer),
+            (Job::VerifyFiles, answer) => self.files_verified(&answer),
             (Job::Stage(from, id), answer) => self.staged(from, id, &answer),
             (Job::Export(id), answer) => {
                 let (snapshots, context) = &mut self.snapshots_and_context();

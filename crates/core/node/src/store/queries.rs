@@ -1,10 +1,10 @@
 //! Queries that the node has put to its engine, and what each was for.
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, sync::Arc};
 
 use slab::Slab;
 use tally_range::TenureId;
-use tally_storage::{Handle, Query};
+use tally_storage::{ArchiveFile, Handle, Query};
 use tally_types::{Key, NodeId, Set};
 
 use crate::{
@@ -27,10 +27,14 @@ pub(crate) enum Job {
     Stage(NodeId, u64),
     /// Reading the next chunk of a subsumed range.
     MergeData(MergeId),
-    /// Uploading or publishing the file with this id.
-    Archive(TenureId, u64),
-    /// Looking in the archive for the files whose history the engine is to evict.
-    FindFiles,
+    /// Uploading a slice to the archive.
+    Upload(TenureId),
+    /// Publishing a file.
+    Publish(TenureId, Arc<ArchiveFile>),
+    /// Verifying the file with this id, for a leaseholder elsewhere.
+    VerifyFile(u64),
+    /// Verifying the files whose history the engine still has.
+    VerifyFiles,
 }
 
 #[derive(Default)]

@@ -1,10 +1,14 @@
 //! An archive in memory, which can be made to fail.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
 
 use bytes::Bytes;
 use parking_lot::Mutex;
 use tally_types::{ArchiveFault, Position};
+use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::{Archive, ArchiveFile, ArchiveResult, Change, Changes, Digest, paged::page::Entry};
 
@@ -35,9 +39,18 @@ struct State {
     health: ArchiveHealth,
     staged: Files,
     published: Files,
+    /// The published files that cannot be read, until they are replaced.
+    damaged: BTreeSet<u64>,
+    /// The files that an engine has found whole, and so may have evicted for.
+    verified: BTreeSet<u64>,
 }
 
 impl State {
+    fn whole(&self, file: &ArchiveFile) -> Option<&Vec<Bytes>> {
+        let found = self.published.get(&file.id).filter(|_| !self.damaged.contains(&file.id));
+        found.map(|(_, pages)| pages)
+    }
+
     /// Fails as a call does whose writes, if it has any, are done.
     fn answer<T>(&self, answer: Option<T>) -> ArchiveResult<T> {
         match self.health {
@@ -53,10 +66,44 @@ impl MemoryArchive {
         self.0.lock().health = health;
     }
 
+    /// The published files, in order of time.
+    pub fn files(&self) -> Vec<ArchiveFile> {
+        let mut files = Vec::from_iter(self.0.lock().published.values().map(|it| it.0.clone()));
+        files.sort_by_key(|file| file.slice.through);
+        files
+    }
+
+    /// Whether an engine has ever found this file whole, in [`Archive::verify`].
+    pub fn was_verified(&self, file: &ArchiveFile) -> bool {
+        self.0.lock().verified.contains(&file.id)
+    }
+
+    /// Leaves a published file its name, and none of its contents.
+    pub fn damage(&self, file: &ArchiveFile) {
+        self.0.lock().damaged.insert(file.id);
+    }
+
+    /// Deletes a published file.
+    pub fn delete(&self, file: &ArchiveFile) {
+        self.0.lock().published.remove(&file.id);
+    }
+
+    /// Puts the damaged files back, as from the store's own versions, and returns their history.
+    pub fn undo_damage(&self) -> Vec<Change> {
+        let lost = self.history_in(true);
+        self.0.lock().damaged.clear();
+        lost
+    }
+
     /// The history in all published files, as someone sees it who reads them without an engine.
     pub fn history(&self) -> Vec<Change> {
+        self.history_in(false)
+    }
+
+    fn history_in(&self, damaged: bool) -> Vec<Change> {
         let state = self.0.lock();
         let files = state.published.values();
+        let files = files.filter(|(file, _)| state.damaged.contains(&file.id) == damaged);
         let pages = files.flat_map(|(file, pages)| &pages[..file.history_pages as usize]);
         pages.flat_map(decode).collect()
     }
@@ -66,19 +113,25 @@ fn decode(page: &Bytes) -> Vec<Change> {
     Change::decode_all(page.clone()).expect("an engine encoded it")
 }
 
+fn digest(pages: &[Bytes]) -> Digest {
+    let bytes = pages.iter().map(|page| page.len() as u64).sum();
+    let checksum = pages.iter().fold(0, |sum, page| xxh3_64_with_seed(page, sum));
+    Digest { bytes, checksum, ..Digest::default() }
+}
+
 impl Archive for MemoryArchive {
     fn stage(&self, file: &ArchiveFile, pages: &[Bytes]) -> ArchiveResult<Digest> {
         let (mut state, mut pages) = (self.0.lock(), pages.to_vec());
-        let bytes = pages.iter().map(|page| page.len() as u64).sum();
+        let digest = digest(&pages);
         if state.health == ArchiveHealth::Corrupting {
             let mut changes = decode(&pages[0]);
             changes.truncate(changes.len().max(2) - 1);
             pages[0] = Changes::encode(changes);
         }
         if state.health != ArchiveHealth::Down {
-            state.staged.insert(file.id, (file.clone(), pages));
+            state.staged.insert(file.id, (ArchiveFile { digest, ..file.clone() }, pages));
         }
-        state.answer(Some(Digest { bytes, ..Digest::default() }))
+        state.answer(Some(digest))
     }
 
     fn read_staged(&self, file: &ArchiveFile) -> ArchiveResult<Vec<Bytes>> {
@@ -94,7 +147,8 @@ impl Archive for MemoryArchive {
         {
             state.published.insert(file.id, staged);
         }
-        state.answer(Some(state.published.contains_key(&file.id)))
+        let is_whole = !state.damaged.contains(&file.id);
+        state.answer(is_whole.then(|| state.published.contains_key(&file.id)))
     }
 
     fn check_exists(&self, file: &ArchiveFile) -> ArchiveResult<()> {
@@ -104,6 +158,22 @@ impl Archive for MemoryArchive {
         if state.health == ArchiveHealth::Mute { Ok(()) } else { state.answer(found) }
     }
 
+    fn verify(&self, file: &ArchiveFile) -> ArchiveResult<()> {
+        let mut state = self.0.lock();
+        state.answer(state.whole(file))?;
+        state.verified.insert(file.id);
+        Ok(())
+    }
+
+    fn replace(&self, file: &ArchiveFile, pages: &[Bytes]) -> ArchiveResult<()> {
+        let (mut state, is_same) = (self.0.lock(), digest(pages) == file.digest);
+        if is_same && state.health != ArchiveHealth::Down {
+            state.published.insert(file.id, (file.clone(), pages.to_vec()));
+            state.damaged.remove(&file.id);
+        }
+        state.answer(is_same.then_some(()))
+    }
+
     fn page_starts(&self, file: &ArchiveFile) -> ArchiveResult<Arc<[Position]>> {
         let start = |page: &Bytes| {
             let changes = decode(page);
@@ -111,11 +181,11 @@ impl Archive for MemoryArchive {
             Some(Position { key: key.clone(), at: entry.at() })
         };
         let state = self.0.lock();
-        state.answer(state.published.get(&file.id).and_then(|it| it.1.iter().map(start).collect()))
+        state.answer(state.whole(file).and_then(|pages| pages.iter().map(start).collect()))
     }
 
     fn page(&self, file: &ArchiveFile, page: u32) -> ArchiveResult<Bytes> {
         let state = self.0.lock();
-        state.answer(state.published.get(&file.id).map(|(_, pages)| pages[page as usize].clone()))
+        state.answer(state.whole(file).map(|pages| pages[page as usize].clone()))
     }
 }

@@ -19,6 +19,9 @@ pub struct Progress {
     pub archived: Frontier,
     /// What `archived` was at the last eviction. Only planning uses it.
     pub evicted: Frontier,
+    /// The runs have nothing up to here, except each row's last version. It can lie below
+    /// `evicted`, since an eviction leaves the newest runs alone.
+    pub gone: Frontier,
     /// The runs lack nothing that happened after this, and have each row as it then stood. So a
     /// read of this moment, or of a later one, needs no archive.
     pub evicted_through: Timestamp,
@@ -29,6 +32,7 @@ impl Progress {
     pub fn raise_to(&mut self, other: &Self, span: &Span) {
         self.archived.raise_to(&other.archived, span);
         self.evicted.raise_to(&other.evicted, span);
+        self.gone.raise_to(&other.gone, span);
         // This is not clipped. The version that stands in for a row's evicted ones may lie outside
         // the span, and readers count on its being no newer than this.
         self.evicted_through = self.evicted_through.max(other.evicted_through);
@@ -50,6 +54,15 @@ impl Catalog {
     pub fn files<'a>(&'a self, span: &'a Span) -> impl Iterator<Item = &'a Arc<ArchiveFile>> {
         let indexed = self.indexes.iter().flat_map(|index| index.files());
         indexed.chain(&self.recent).filter(|file| file.slice.span.overlaps(span))
+    }
+
+    /// Those of which the runs may still have some history.
+    pub fn held_files<'a>(&'a self, span: &'a Span) -> impl Iterator<Item = &'a Arc<ArchiveFile>> {
+        let pieces = self.progress.gone.pieces(span);
+        self.files(span).filter(move |file| {
+            let Slice { span, through, .. } = &file.slice;
+            pieces.iter().any(|(piece, gone)| gone < through && piece.overlaps(span))
+        })
     }
 }
 

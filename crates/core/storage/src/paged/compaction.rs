@@ -23,9 +23,10 @@ use super::{
     layout::{Layout, Partition},
     page::Entry,
     run::{Kind, Run, RunWriter},
+    scrub::Verified,
     table::{TableWriter, Tables},
 };
-use crate::{Frontier, Result};
+use crate::Result;
 
 /// Consecutive runs of one partition, oldest first, which are to be merged.
 pub struct Input {
@@ -66,10 +67,10 @@ impl Compaction {
     /// Evicts archived history, if that is due.
     pub(super) fn evict(
         durable: &Layout,
-        found: &Frontier,
+        verified: &Verified,
         tables: &Arc<Tables>,
     ) -> Result<Option<Self>> {
-        let evictions = Eviction::run(durable, found, tables)?;
+        let evictions = Eviction::run(durable, verified, tables)?;
         Ok((!evictions.is_empty()).then_some(Self { replacements: Vec::new(), evictions }))
     }
 

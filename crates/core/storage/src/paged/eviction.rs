@@ -5,12 +5,11 @@
 //! goes into a new [index of ids](super::id_index), which takes effect together with the new run.
 //! So there is no moment at which the engine has neither a record nor its fingerprint.
 //!
-//! The range's log shows only that the leaseholder's store has a file. If that store is not the
-//! one that all nodes share, it may be a single disk. So each engine first looks for itself.
+//! The range's log shows that a majority found a file whole when it was published, which may be
+//! days ago. So an eviction goes only as far as the files have just been [verified](super::scrub).
 
 use std::sync::Arc;
 
-use parking_lot::Mutex;
 use tally_types::{
     Span, Timestamp, rank,
     testhooks::{Bug, planted, reached},
@@ -23,10 +22,10 @@ use super::{
     layout::{Layout, Partition},
     page::Entry,
     run::{Kind, Run, RunWriter},
+    scrub::Verified,
     table::{TableWriter, Tables},
-    view::View,
 };
-use crate::{Answer, Frontier, Result};
+use crate::{Frontier, Result};
 
 /// No index that is this many times as large as the smallest epoch is merged again, since a merge
 /// needs room for its inputs and its output at once.
@@ -35,51 +34,37 @@ const MAX_MERGED_EPOCHS: u64 = 16;
 /// One partition's eviction, which has been done in the store and is still to take effect.
 pub struct Eviction {
     /// The partition as it was, with only the runs that were merged, and archived only as far as
-    /// its files had been found.
+    /// its files had been verified.
     before: Partition,
     run: Arc<Run>,
     /// The indexes that take the place of all those of `before`.
     indexes: Vec<Arc<IdIndex>>,
-}
-
-impl View {
-    /// Raises `found` to what is archived, in each partition whose new files are all in the store.
-    pub fn find_files(&self, found: &Mutex<Frontier>) -> Result<Answer> {
-        for Partition { span, catalog, .. } in self.layout.partitions() {
-            let mut known = found.lock().within(span);
-            known.raise_to(&catalog.progress.evicted, span);
-            let lowest = known.pieces(span).into_iter().map(|(_, time)| time).min();
-            for file in catalog.files(span).filter(|file| Some(file.slice.through) > lowest) {
-                let part = file.slice.span.within(span).expect("they overlap");
-                if known.pieces(&part).iter().any(|(_, time)| *time < file.slice.through) {
-                    self.archive()?.check_exists(file)?;
-                }
-            }
-            found.lock().raise_to(&catalog.progress.archived, span);
-        }
-        Ok(Answer::FilesFound)
-    }
+    /// How far the runs that were not merged have no history either.
+    gone: Frontier,
 }
 
 impl Eviction {
     /// Evicts from every partition in which that is due. The layout must be a durable one, or a
     /// crash could bring back a range that has not heard of the files.
-    pub fn run(layout: &Layout, found: &Frontier, tables: &Arc<Tables>) -> Result<Vec<Self>> {
-        let due: Vec<_> = layout.partitions().iter().filter_map(|it| due(it, found)).collect();
+    pub fn run(layout: &Layout, verified: &Verified, tables: &Arc<Tables>) -> Result<Vec<Self>> {
+        let plan = |whole| Some((due(whole, verified.limit(whole))?, whole));
+        let due: Vec<_> = layout.partitions().iter().filter_map(plan).collect();
         if due.is_empty() {
             return Ok(Vec::new());
         }
         reached("history evicted");
         let (mut table, mut run) = (tables.create(), RunWriter::new(Kind::History, tables.options));
-        let mut indexes = Vec::new();
-        for partition in &due {
+        let mut results = Vec::new();
+        for (partition, whole) in &due {
             let index = evict(partition, &mut run, &mut table, tables)?;
-            indexes.push(merge_indexes(partition, index, tables)?);
+            let gone = gone(partition, &whole.runs[partition.runs.len()..])?;
+            results.push((merge_indexes(partition, index, tables)?, gone));
         }
         let root = run.finish(&mut table)?;
         let run = Run::open(table.finish()?, root)?;
-        let eviction = |(before, indexes)| Self { before, run: Arc::clone(&run), indexes };
-        Ok(due.into_iter().zip(indexes).map(eviction).collect())
+        let eviction =
+            |((before, _), (indexes, gone))| Self { before, run: Arc::clone(&run), indexes, gone };
+        Ok(due.into_iter().zip(results).map(eviction).collect())
     }
 
     /// Takes effect wherever its runs have not been cleared meanwhile. There the catalog can only
@@ -99,16 +84,18 @@ impl Eviction {
             catalog.indexes.clone_from(&self.indexes);
             let (progress, archived) = (&mut catalog.progress, &before.progress.archived);
             progress.evicted.raise_to(archived, part);
+            progress.gone.raise_to(&self.gone, part);
             progress.evicted_through = progress.evicted_through.max(archived.highest());
         }
     }
 }
 
 /// The partition with only the runs to merge, if merging any is worth it. They reach up to the last
-/// run that has lost half of its use, and a quarter of them all must be of no more use.
-fn due(partition: &Partition, found: &Frontier) -> Option<Partition> {
+/// run that has lost half of its use, and a quarter of them all must be of no more use. Nothing
+/// after `limit` is to be dropped.
+pub fn due(partition: &Partition, limit: Timestamp) -> Option<Partition> {
     let progress = &partition.catalog.progress;
-    let evictable = progress.archived.capped_by(found, &partition.span);
+    let evictable = progress.archived.capped_at(limit, &partition.span);
     let advances = evictable.pieces(&partition.span).into_iter().flat_map(|(span, to)| {
         let pieces = progress.evicted.pieces(&span).into_iter();
         pieces.filter(move |(_, from)| *from < to).map(move |(span, from)| (span, from, to))
@@ -128,6 +115,21 @@ fn due(partition: &Partition, found: &Frontier) -> Option<Partition> {
     let mut due = Partition { runs: partition.runs[..count?].to_vec(), ..partition.clone() };
     due.catalog.progress.archived = evictable;
     Some(due)
+}
+
+/// How far a partition has no history left, once `evicted` has been, given the rest of its runs.
+fn gone(evicted: &Partition, rest: &[Arc<Run>]) -> Result<Frontier> {
+    let (span, progress) = (&evicted.span, &evicted.catalog.progress);
+    let runs: Vec<_> = rest.iter().rev().filter(|run| !run.is_checkpoint()).cloned().collect();
+    let mut limit = progress.archived.highest();
+    let mut merge = Merge::open(&runs, span, Wanted { through: limit, ..Wanted::ALL })?;
+    while let Some(entry) = merge.peek() {
+        if entry.time() > progress.gone.at(entry.key(), entry.at()) {
+            limit = limit.min(entry.time().previous());
+        }
+        merge.advance()?;
+    }
+    Ok(progress.archived.capped_at(limit, span))
 }
 
 /// The size of a run within `span`, and the share of that which the advances of the frontier have

@@ -24,6 +24,10 @@ struct Pages {
 }
 
 impl Pages {
+    fn new(page_bytes: usize) -> Self {
+        Self { full: Vec::new(), open: PageWriter::default(), page_bytes }
+    }
+
     fn add(&mut self, key: &[u8], entry: Entry) {
         self.open.add(key, entry);
         if self.open.bytes() >= self.page_bytes {
@@ -43,8 +47,7 @@ impl Pages {
 impl View {
     /// Stages as much of a slice as fills one file, and checks the copy by reading it back.
     pub fn upload(&self, id: u64, slice: &Slice) -> Result<Answer> {
-        let (archive, page_bytes) = (self.archive()?, self.options.archive_page_bytes);
-        let mut pages = Pages { full: Vec::new(), open: PageWriter::default(), page_bytes };
+        let (archive, mut pages) = (self.archive()?, Pages::new(self.options.archive_page_bytes));
         let end = self.add_history(slice, &mut pages)?;
         let slice = Slice { span: Span { start: slice.span.start.clone(), end }, ..*slice };
         let history_pages = pages.end_page();
@@ -65,10 +68,25 @@ impl View {
         Ok(Answer::Uploaded { slice: file.slice.clone().into(), file: Some(Arc::new(file)) })
     }
 
+    /// The pages that a file was made of, if the runs still have all of its slice.
+    pub fn pages_of(&self, file: &ArchiveFile) -> Result<Vec<Bytes>> {
+        let mut pages = Pages::new(self.options.archive_page_bytes);
+        self.add_history(&file.slice, &mut pages)?;
+        pages.end_page();
+        if file.checkpoint_pages > 0 {
+            self.add_checkpoint(&file.slice, &mut pages)?;
+            pages.end_page();
+        }
+        Ok(pages.full)
+    }
+
     /// Publishes a staged file, or finds that it is lost.
     pub fn publish(&self, file: &ArchiveFile) -> Result<Answer> {
         self.check_archive()?;
-        Ok(Answer::Published(self.archive()?.publish(file)?))
+        match self.archive()?.publish(file) {
+            Err(ArchiveFault::Damaged) => self.repair(file).map(|()| Answer::Repaired),
+            published => Ok(Answer::Published(published?)),
+        }
     }
 
     /// Fails unless the store has the newest file that this engine knows of. That stops a node

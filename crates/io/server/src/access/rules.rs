@@ -148,7 +148,10 @@ pub fn of_request(request: &Request) -> Permission {
         },
         Request::Ping | Request::Name => Observe,
         // These are for nodes, and an admin is told so.
-        Request::Protocol(_) | Request::Reshape { .. } | Request::Report(_) => Administer,
+        Request::Protocol(_)
+        | Request::Reshape { .. }
+        | Request::Report(_)
+        | Request::VerifyFile(_) => Administer,
     }
 }
 

@@ -20,8 +20,8 @@ use crate::{Config, inbox::Inbox, process, store::Store};
 /// A scan can take minutes, so the look-ups that retries wait for have threads of their own.
 const LOOK_UP_THREADS: usize = 8;
 const READ_THREADS: usize = 8;
-/// So do uploads, which take seconds.
-const UPLOAD_THREADS: usize = 2;
+/// So does work on whole files, which takes seconds: two uploads, a scrub, and peers' files.
+const UPLOAD_THREADS: usize = 4;
 const MAX_QUEUED: usize = 16_384;
 /// A read that has waited this long for a thread fails. Its caller is about to give up.
 const QUEUE_TIMEOUT: Duration = Duration::from_secs(2);
@@ -83,7 +83,7 @@ impl ArchiveQueues {
 }
 
 fn is_read(query: &Query) -> bool {
-    !matches!(query, Query::Upload { .. } | Query::Publish(_) | Query::FindFiles)
+    !matches!(query, Query::Upload { .. } | Query::Publish(_) | Query::VerifyFiles { .. })
 }
 
 fn work(queue: &Receiver<Queued>, archive: &Arc<dyn Archive>, store: &Store, inbox: &Inbox) {

@@ -149,6 +149,7 @@ fn operator_task(request: &tally_types::Request) -> Option<&'static str> {
         | Name
         | Protocol(_)
         | Reshape { .. }
+        | VerifyFile(_)
         | Report(_) => None,
     }
 }
