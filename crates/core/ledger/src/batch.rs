@@ -9,8 +9,7 @@ use std::{collections::BTreeMap, sync::Arc};
 
 use serde::{Deserialize, Serialize};
 use tally_types::{
-    Action, DataRequest, Expect, Key, Op, Outcome, Record, Refusal, Request, Response, Swing,
-    Transaction, wire,
+    Action, DataRequest, Expect, Key, Op, Outcome, Record, Request, Response, Transaction, wire,
 };
 use xxhash_rust::xxh3::xxh3_128;
 
@@ -29,9 +28,8 @@ pub(crate) struct Membership {
     /// Of the identities of all its transfers, in order. This tells a retry from another batch.
     digest: [u8; 16],
     pub place: u32,
-    /// The batch's operations whose refusal is laid to this transfer, each with the transfer's own
-    /// operation that it stands for.
-    answers_for: Vec<(u32, u32)>,
+    /// Where each of the transfer's own operations went: into which of the batch's, and as which step.
+    steps: Vec<(u32, u32)>,
 }
 
 impl Membership {
@@ -41,11 +39,9 @@ impl Membership {
         let Outcome::Refused { op, why } = &record.outcome else {
             return Ok(Receipt { payer, timestamp, status: Status::Committed });
         };
-        let own = self.answers_for.iter().find(|(shared, _)| shared == op);
-        let status = match own.filter(|_| *why != Refusal::Earlier) {
-            Some((_, own)) => {
-                transfer.blames().nth(*own as usize).ok_or(Error::Unintelligible)?.decline(why)?
-            }
+        let (step, why) = why.step();
+        let status = match self.steps.iter().position(|own| *own == (*op, step)) {
+            Some(own) => transfer.blames().nth(own).ok_or(Error::Unintelligible)?.decline(why)?,
             None => Status::Declined { account: payer, reason: Reason::BatchDeclined },
         };
         Ok(Receipt { payer, timestamp, status })
@@ -73,15 +69,16 @@ impl AtomicBatch {
         check(&transfers)?;
         let ids: Vec<_> = transfers.iter().map(|it| keys::transfer(it.payer(), it.id())).collect();
         let digest = digest(&transfers);
-        let mut answers_for = vec![Vec::new(); transfers.len()];
+        let mut steps = vec![BTreeMap::new(); transfers.len()];
         let mut ops = Vec::new();
         for (parts, number) in by_row(&transfers).iter().zip(0..) {
-            let (op, Part { place: (culprit, own), .. }) = join(parts, &ids)?;
-            answers_for[*culprit].push((number, *own));
-            ops.push(op);
+            ops.push(join(parts, &ids)?);
+            for (Part { place: (transfer, own), .. }, step) in parts.iter().zip(0..) {
+                steps[*transfer].insert(*own, (number, step));
+            }
         }
-        let memos = transfers.iter().zip(answers_for).zip(0..).map(|((it, answers_for), place)| {
-            it.memo_in(Some(Membership { digest, place, answers_for }))
+        let memos = transfers.iter().zip(steps).zip(0..).map(|((it, steps), place)| {
+            it.memo_in(Some(Membership { digest, place, steps: steps.into_values().collect() }))
         });
         let mut records = ids.iter().cloned().zip(memos);
         let (id, memo) = records.next().expect("it was checked");
@@ -132,9 +129,6 @@ impl AtomicBatch {
     }
 
     /// Reads the look-up of one of its transfers, once the batch is known to be declined.
-    ///
-    /// A decline's records can have different timestamps, so a restore may have kept only some. The
-    /// other ids are then no longer this batch's, which is a conflict.
     pub fn decline(&self, transfer: &Transfer, response: Response) -> Result<Receipt, Error> {
         match &response {
             Response::Record(Some(record)) => self.check_owns(record)?,
@@ -202,14 +196,13 @@ fn by_row(transfers: &[Transfer]) -> Vec<Vec<Part>> {
     rows
 }
 
-/// Makes one operation of all those on a row. Also returns the part to blame if the row refuses it: the
-/// debit that goes lowest, or else the last.
-fn join<'a>(parts: &'a [Part], ids: &[Key]) -> Result<(Op, &'a Part), Invalid> {
+/// Makes one operation of all those on a row, in which each is a step.
+fn join(parts: &[Part], ids: &[Key]) -> Result<Op, Invalid> {
     let last = parts.last().expect("a row comes up through a part");
     let invalid =
         |field, problem| Invalid::new(format!("transfers[{}].{field}", last.place.0), problem);
     let deltas = parts.iter().map(|part| i128::from(part.op.action.delta()));
-    let (action, culprit) = match last.op.action {
+    let action = match last.op.action {
         Action::Add(_) if parts.iter().any(|part| part.op.expect != last.op.expect) => {
             return Err(invalid("legs", "have an account that the batch gives two currencies"));
         }
@@ -221,16 +214,14 @@ fn join<'a>(parts: &'a [Part], ids: &[Key]) -> Result<(Op, &'a Part), Invalid> {
         }
         Action::Add(_) => {
             let additions = parts.iter().map(|it| (it.op.action.delta(), ids[it.place.0].clone()));
-            let additions: Box<[_]> = additions.collect();
-            let culprit = Swing::of(&additions).lowest.map_or(last, |(_, place)| &parts[place]);
-            (Action::AddEach(additions), culprit)
+            Action::AddEach(additions.collect())
         }
-        Action::Spend { allowance, deadline, .. } => {
-            let amount = u64::try_from(-deltas.sum::<i128>()).unwrap_or(u64::MAX);
-            (Action::Spend { amount, allowance, deadline }, last)
+        Action::Spend { allowance, .. } => {
+            let amounts = parts.iter().map(|part| part.op.action.delta().unsigned_abs()).collect();
+            Action::SpendEach { amounts, allowance }
         }
         _ if parts.len() > 1 => return Err(invalid("reference", "is in the batch twice")),
-        ref action => (action.clone(), last),
+        ref action => action.clone(),
     };
-    Ok((Op { action, ..last.op.clone() }, culprit))
+    Ok(Op { action, ..last.op.clone() })
 }

@@ -120,7 +120,7 @@ impl Reason {
             Refusal::Overflow => Self::Overflow,
             Refusal::TooLate | Refusal::NotReserved => Self::HoldExpired,
             Refusal::TooManyReservations => Self::TooManyHolds,
-            Refusal::Changed | Refusal::Earlier => return Err(Error::Unintelligible),
+            Refusal::Changed | Refusal::AtStep(..) => return Err(Error::Unintelligible),
             Refusal::NotEmpty => Self::AccountNotEmpty,
             Refusal::Mismatch { value, .. } => match parse_row_value(value)?.1 {
                 State::Open => Self::CurrencyMismatch,

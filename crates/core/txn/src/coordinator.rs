@@ -8,6 +8,7 @@
 mod claims;
 mod contention;
 mod recheck;
+mod refusals;
 mod round;
 
 use std::{collections::VecDeque, sync::Arc, time::Duration};
@@ -22,7 +23,7 @@ use tally_types::{
 };
 
 pub(crate) use self::{claims::IdClaim, recheck::Recheck};
-use self::{contention::Contention, round::Round};
+use self::{contention::Contention, refusals::Refused, round::Round};
 use crate::{
     LeaseGuard, Referral, Reveals,
     locks::{LockLog, LockTable},
@@ -276,11 +277,11 @@ impl Coordinator {
             return self.late_vote(vote_id, vote, context);
         };
         match vote {
-            Ok(Vote::Prepared(at)) => {
-                if let Some((at, outcome)) = round.count(at, context) {
-                    self.record(vote_id.open, at, outcome, context);
-                }
+            Ok(Vote::Prepared(_)) if round.is_confirming() => {
+                reached("refusal no longer true");
+                self.abort_and_retry(&vote_id, context);
             }
+            Ok(Vote::Prepared(at)) => self.count(&vote_id, at, context),
             Ok(Vote::Contended(at)) => {
                 round.contended.push(vote_id.op);
                 self.vote(vote_id, Ok(Vote::Prepared(at)), context);
@@ -288,15 +289,15 @@ impl Coordinator {
             Ok(Vote::Admitted) => round.go_on_unvoted(context),
             Ok(Vote::Refused(at, Refusal::Changed)) => self.conflict(vote_id.open, at, context),
             Ok(Vote::Refused(at, why)) => {
-                let outcome = Outcome::Refused { op: vote_id.op, why };
+                let op = vote_id.op;
                 let transaction = first_commit(waiting).map(|(_, transaction)| transaction);
-                if transaction.is_some_and(|it| it.refusal_needs_other_votes(vote_id.op)) {
+                if transaction.is_some_and(|it| it.refusal_needs_other_votes(op)) {
                     // The refusal may come from stale reads, and must then not use the id up. Keep
                     // it until the other votes show that the reads were good, and the claims too.
-                    round.refused.get_or_insert(Box::new((at, outcome)));
-                    self.vote(vote_id, Ok(Vote::Prepared(at)), context);
+                    round.refusals.push(Refused { op, at, why });
+                    self.count(&vote_id, at, context);
                 } else {
-                    self.record(vote_id.open, at, outcome, context);
+                    self.record(vote_id.open, at, Outcome::Refused { op, why }, context);
                 }
             }
             Ok(Vote::Barred(bar)) => self.retry_above(vote_id.open, bar, context),
@@ -313,6 +314,14 @@ impl Coordinator {
                 self.abort(vote_id.open, Some(Rejection::Archive(fault)), context)
             }
             Err(_) => self.abort(vote_id.open, Some(Rejection::Unavailable), context),
+        }
+    }
+
+    /// Counts a vote that leaves the attempt under way, and records the outcome if it was the last.
+    fn count(&mut self, vote_id: &VoteId, at: Timestamp, context: &mut CoordinatorContext) {
+        let round = self.open[vote_id.open].round.as_mut().expect("a voted id has a round");
+        if let Some((at, outcome)) = round.count(vote_id.op, at, context) {
+            self.record(vote_id.open, at, outcome, context);
         }
     }
 

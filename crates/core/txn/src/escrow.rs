@@ -90,7 +90,7 @@ fn bounds(action: &Action, committed: bool) -> (i128, i128) {
         // Another intent may commit first, and must leave room for every one of these.
         Action::AddEach(additions) => {
             let Swing { lowest, highest } = Swing::of(additions);
-            (lowest.map_or(0, |(lowest, _)| lowest.min(0)), highest)
+            (lowest, highest)
         }
         _ => (delta.min(0), delta.max(0)),
     }

@@ -2,8 +2,8 @@
 //! ahead, and the version that it leaves.
 
 use tally_types::{
-    Action, Expect, Head, Key, MAX_RESERVATIONS, Op, Refusal, Reservation, Row, Swing, Timestamp,
-    Value, Version,
+    Action, Expect, Head, Key, MAX_RESERVATIONS, Op, Refusal, Reservation, Row, Timestamp, Value,
+    Version,
     testhooks::{Bug, planted},
 };
 
@@ -68,10 +68,14 @@ pub(crate) fn judge(op: &Op, at: Timestamp, row: Option<&Row>, escrow: &Escrow) 
             Some(row),
         ) => judge_taking(reservation, *taking, *is_rest, at, row, escrow),
         (Action::Spend { amount, allowance, .. }, row) => {
-            let total =
-                row.filter(|_| !planted(Bug::AllowanceForgetsUses)).map_or(0, |row| row.total);
-            let left = i128::from(*allowance) + i128::from(total) - i128::from(*amount);
-            Judgement::of(left + escrow.worst >= 0, left + escrow.best >= 0, Refusal::BelowMinimum)
+            judge_spending((*amount).into(), *allowance, row, escrow)
+        }
+        (Action::SpendEach { amounts, allowance }, row) => {
+            let mut sum = 0;
+            judge_steps(amounts.iter().map(|amount| {
+                sum += i128::from(*amount);
+                judge_spending(sum, *allowance, row, escrow)
+            }))
         }
         (action, _) if action.is_exclusive() && escrow.intents > 0 => Judgement::Wait,
         (Action::Relabel { if_empty: true, .. }, Some(row))
@@ -108,12 +112,32 @@ fn judge_rise(delta: i128, row: &Row, escrow: &Escrow) -> Judgement {
 }
 
 fn judge_each(additions: &[(i64, Key)], at: Timestamp, row: &Row, escrow: &Escrow) -> Judgement {
-    let Swing { lowest, highest } = Swing::of(additions);
-    let fall = lowest.map_or(Judgement::Admit, |(lowest, _)| judge_fall(lowest, at, row, escrow));
-    match fall {
-        Judgement::Admit if highest > 0 => judge_rise(highest, row, escrow),
-        fall => fall,
+    let mut sum = 0;
+    judge_steps(additions.iter().map(|(delta, _)| {
+        sum += i128::from(*delta);
+        match (*delta, sum) {
+            (..0, _) => judge_fall(sum, at, row, escrow),
+            (_, 1..) => judge_rise(sum, row, escrow),
+            _ => Judgement::Admit,
+        }
+    }))
+}
+
+/// The first step that is not admitted decides, so a refusal names the first that cannot be done.
+fn judge_steps(steps: impl Iterator<Item = Judgement>) -> Judgement {
+    match steps.zip(0..).find(|(judgement, _)| *judgement != Judgement::Admit) {
+        Some((Judgement::Refuse(why), step)) => {
+            Judgement::Refuse(Refusal::AtStep(step, why.into()))
+        }
+        Some((judgement, _)) => judgement,
+        None => Judgement::Admit,
     }
+}
+
+fn judge_spending(amount: i128, allowance: u64, row: Option<&Row>, escrow: &Escrow) -> Judgement {
+    let total = row.filter(|_| !planted(Bug::AllowanceForgetsUses)).map_or(0, |row| row.total);
+    let left = i128::from(allowance) + i128::from(total) - amount;
+    Judgement::of(left + escrow.worst >= 0, left + escrow.best >= 0, Refusal::BelowMinimum)
 }
 
 fn judge_reserving(amount: u64, at: Timestamp, row: &Row, escrow: &Escrow) -> Judgement {
@@ -182,7 +206,9 @@ pub(crate) fn perform(
         }
         (Action::Delete, row) => *row = None,
         (Action::Put { value, minimum }, row @ None) => *row = Some(Row::new(value, 0, minimum)),
-        (Action::Spend { .. }, row @ None) => *row = Some(Row::new(Value::default(), delta, 0)),
+        (Action::Spend { .. } | Action::SpendEach { .. }, row @ None) => {
+            *row = Some(Row::new(Value::default(), delta, 0))
+        }
         (action, row) => change(row.as_mut().expect("an intent keeps its row"), action, at),
     }
     assert!(at >= head.written, "versions must settle in timestamp order");
@@ -217,6 +243,7 @@ fn change(row: &mut Row, action: Action, at: Timestamp) {
         Action::Add(_)
         | Action::AddBefore { .. }
         | Action::Spend { .. }
+        | Action::SpendEach { .. }
         | Action::Check
         | Action::Delete => {}
     }
@@ -334,8 +361,11 @@ mod tests {
             Action::AddEach(deltas.iter().map(|delta| (*delta, Key::default())).collect())
         };
         assert_eq!(on(&[], &[], each(&[50, -150]), 9), Judgement::Admit);
-        assert_eq!(on(&[], &[], each(&[-101, 500]), 9), Judgement::Refuse(Refusal::BelowMinimum));
-        assert_eq!(on(&[], &[], each(&[i64::MAX, -200]), 9), Judgement::Refuse(Refusal::Overflow));
+        let refused = |step, why| Judgement::Refuse(Refusal::AtStep(step, Box::new(why)));
+        assert_eq!(on(&[], &[], each(&[-101, 500]), 9), refused(0, Refusal::BelowMinimum));
+        assert_eq!(on(&[], &[], each(&[i64::MAX, -200]), 9), refused(0, Refusal::Overflow));
+        assert_eq!(on(&[], &[], each(&[-1, -100, -1]), 9), refused(1, Refusal::BelowMinimum));
+        assert_eq!(on(&[], &[Action::Add(-1)], each(&[-100, -1]), 9), Judgement::Wait);
         assert_eq!(on(&[], &[each(&[-100, 100])], Action::Add(-1), 9), Judgement::Wait);
     }
 

@@ -141,6 +141,12 @@ impl Rows {
         self.cache.fetch(key, out);
     }
 
+    /// Has the row judge its next writes above `floor`.
+    pub fn raise_floor(&mut self, key: &Key, floor: Timestamp, out: &mut Outbox) {
+        let row = self.cache.fetch(key, out);
+        row.floor = row.floor.max(floor);
+    }
+
     /// Whether the row has a newer version than `written`, which was the engine's newest when the
     /// engine was asked. No row may have been evicted since.
     pub fn written_since(&mut self, key: &Key, written: Timestamp) -> bool {

@@ -129,6 +129,9 @@ impl Tenure {
             }
             ProtocolRequest::Prepare { id, attempt, ranked } => {
                 let writer = Writer::Remote { caller, id, attempt, priority: ranked.priority };
+                if ranked.above > Timestamp::ZERO {
+                    self.rows.raise_floor(&ranked.op.key, ranked.above, &mut self.out);
+                }
                 self.rows.write(guard, writer, &ranked.op, &mut self.out);
             }
             ProtocolRequest::QueryIntent { key, attempt } => {

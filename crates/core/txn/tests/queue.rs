@@ -61,7 +61,8 @@ impl Participant {
     }
 
     fn prepare(&mut self, number: u64, delta: i64, priority: Priority) -> Vec<Told> {
-        let ranked = RankedOp { op: op(Action::Add(delta)), priority }.into();
+        let ranked =
+            RankedOp { op: op(Action::Add(delta)), priority, above: Timestamp::ZERO }.into();
         self.step(number, ProtocolRequest::Prepare { id: key(), attempt: attempt(number), ranked })
     }
 

@@ -157,13 +157,20 @@ pub enum Action {
     /// gets this transaction's outcome, in a record with this memo. Claims come last among the
     /// operations.
     ClaimId(Value),
+    /// Several uses of one allowance, one after another, with no deadline. See `Spend`.
+    SpendEach {
+        /// How much each takes.
+        amounts: Box<[u64]>,
+        /// The most that all uses together may take. No more than 64 bits can subtract.
+        allowance: u64,
+    },
 }
 
 /// How far a series of additions takes a counter on the way.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Swing {
-    /// The lowest sum after a subtraction, and which addition leaves it.
-    pub lowest: Option<(i128, usize)>,
+    /// The lowest sum, or zero.
+    pub lowest: i128,
     /// The highest sum, or zero.
     pub highest: i128,
 }
@@ -172,12 +179,10 @@ impl Swing {
     /// That of an [`Action::AddEach`].
     pub fn of(additions: &[(i64, Key)]) -> Self {
         let (mut swing, mut sum) = (Self::default(), 0);
-        for (place, (delta, _)) in additions.iter().enumerate() {
+        for (delta, _) in additions {
             sum += i128::from(*delta);
             swing.highest = swing.highest.max(sum);
-            if *delta < 0 && swing.lowest.is_none_or(|(lowest, _)| sum < lowest) {
-                swing.lowest = Some((sum, place));
-            }
+            swing.lowest = swing.lowest.min(sum);
         }
         swing
     }
@@ -206,6 +211,9 @@ impl Action {
             | Self::Take { taking, .. }
             | Self::Spend { amount: taking, .. } => 0i64.saturating_sub_unsigned(*taking),
             Self::AddEach(additions) => sum(additions),
+            Self::SpendEach { amounts, .. } => {
+                amounts.iter().fold(0, |sum, amount| sum.saturating_sub_unsigned(*amount))
+            }
             _ => 0,
         }
     }
@@ -270,9 +278,19 @@ pub enum Refusal {
     /// The row has changed since it was read, or may have, or a claimed id has a record. This refusal
     /// is a conflict, and is never recorded.
     Changed,
-    /// In the record of a [claimed](Action::ClaimId) id: the transaction was refused, but at an earlier
-    /// timestamp than this record could have.
-    Earlier,
+    /// The steps of an [`Action::AddEach`] or an [`Action::SpendEach`] could be done up to this one,
+    /// which could not, for this reason.
+    AtStep(u32, Box<Refusal>),
+}
+
+impl Refusal {
+    /// The step that was refused, and why. What is wrong with the row itself stops the first.
+    pub fn step(&self) -> (u32, &Self) {
+        match self {
+            Self::AtStep(step, why) => (*step, why),
+            why => (0, why),
+        }
+    }
 }
 
 /// How a transaction ended.
@@ -325,11 +343,13 @@ pub struct RankedOp {
     pub op: Op,
     /// How it ranks against others that want the row.
     pub priority: Priority,
+    /// The row must judge it above this timestamp. Zero, unless a refusal is being confirmed.
+    pub above: Timestamp,
 }
 
 impl From<Op> for Arc<RankedOp> {
     fn from(op: Op) -> Self {
-        Self::new(RankedOp { op, priority: Priority::default() })
+        Self::new(RankedOp { op, priority: Priority::default(), above: Timestamp::ZERO })
     }
 }
 

@@ -161,13 +161,14 @@ impl Survey {
     }
 }
 
-/// Whether an atomic batch neither committed whole, at one timestamp, nor was declined whole, with at
-/// most one reason.
+/// Whether an atomic batch neither committed whole nor was declined whole, with one reason. Either way
+/// it has one timestamp.
 fn is_torn(outcomes: &[Outcome]) -> bool {
     let reasons = outcomes.iter().map(|outcome| outcome.declined);
     match outcomes[0].declined {
         None => outcomes.iter().any(|outcome| *outcome != outcomes[0]),
+        Some(_) if outcomes.iter().any(|it| it.timestamp != outcomes[0].timestamp) => true,
         Some(_) if reasons.clone().any(|reason| reason.is_none()) => true,
-        Some(_) => reasons.filter(|it| *it != Some(Reason::BatchDeclined)).count() > 1,
+        Some(_) => reasons.filter(|it| *it != Some(Reason::BatchDeclined)).count() != 1,
     }
 }

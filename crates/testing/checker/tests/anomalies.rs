@@ -504,6 +504,7 @@ fn an_atomic_batch_has_one_outcome_and_keeps_its_order() {
     finds!(WrongCommit { account: 2, .. }, [both(&back, &there, [None, None])]);
     finds!(WrongDecline { .. }, [both(&there, &back, [batch, short])]);
     finds!(TornBatch { .. }, [both(&there, &back, [None, batch])]);
+    finds!(TornBatch { .. }, [both(&back, &there, [batch, batch])]);
     finds!(WrongDecline { .. }, [send_all(30, &[(there.clone(), batch)])]);
     finds!(
         TwoOutcomes { .. },

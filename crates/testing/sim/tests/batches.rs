@@ -3,7 +3,9 @@
 use std::time::Duration;
 
 use futures::future::RemoteHandle;
-use tally_client::{AccountId, Error, Leg, Reason, Status, Transfer, TransferId};
+use tally_client::{
+    AccountId, AtomicBatch, Error, Leg, NewAccount, Reason, Reference, Status, Transfer, TransferId,
+};
 use tally_sim::{Layout, Scene, ms};
 use tally_types::{NodeId, testhooks};
 use tally_workload::recorder::{AccountOp, PaymentOp};
@@ -101,9 +103,9 @@ fn of_two_batches_that_claim_each_others_ids_one_commits() {
     }
 }
 
-/// The claim comes after a look-up has found nothing, and so is stamped above the refusal.
+/// The claim comes after a look-up has found nothing, and so is stamped above the first refusal.
 #[test]
-fn a_decline_that_a_claim_is_too_late_for_gives_no_reason_that_may_have_passed() {
+fn a_decline_that_a_claim_is_too_late_for_has_one_timestamp_and_a_true_reason() {
     let mut scene = scene(ms(10));
     let (first, second) = (pay("first", BOB, CAROL, 1), pay("second", ALICE, BOB, 1));
     let dear = pay("dear", CAROL, ALICE, ALL + 2);
@@ -112,7 +114,88 @@ fn a_decline_that_a_claim_is_too_late_for_gives_no_reason_that_may_have_passed()
         (0..20).map(|n| begin(&scene, ms(n), PaymentOp::Find(dear.key()))).collect();
     assert!(scene.finish(sent));
     lookups.into_iter().for_each(|lookup| assert!(scene.finish(lookup)));
-    let declined = Status::Declined { account: AccountId(CAROL), reason: Reason::BatchDeclined };
-    assert_eq!(status(&mut scene, &dear), Some(declined));
+    assert_eq!(at_fault(&mut scene, vec![first, second, dear]), (2, Reason::InsufficientFunds));
+    assert!(testhooks::was_reached("refusal confirmed"));
     scene.verify();
+}
+
+/// As above, but the money may arrive between the refusal and the claim.
+#[test]
+fn a_batch_whose_reason_has_passed_is_tried_again() {
+    for delay in (0..40).step_by(4) {
+        let mut scene = scene(ms(10));
+        // The lender is in Alice's range, so its payment needs no round trip.
+        let lender = NewAccount { allow_negative: true, ..NewAccount::new(AccountId(ALICE + 1)) };
+        scene.ask(async move |client| client.open(lender).await);
+        let (dear, other) = (pay("dear", ALICE, BOB, ALL + 1), pay("other", CAROL, BOB, 1));
+        let sent = begin(&scene, ms(0), atomic(&[&dear, &other]));
+        let fund =
+            begin(&scene, ms(delay), PaymentOp::Send(pay("fund", ALICE + 1, ALICE, 1).into()));
+        let lookups: Vec<_> =
+            (0..20).map(|n| begin(&scene, ms(n), PaymentOp::Find(other.key()))).collect();
+        lookups.into_iter().chain([sent, fund]).for_each(|it| assert!(scene.finish(it)));
+        scene.verify();
+    }
+    assert!(testhooks::was_reached("refusal no longer true"));
+}
+
+/// Sends a batch that must be declined, at one timestamp. Returns the place of the one transfer that
+/// has a reason, and that reason.
+fn at_fault(scene: &mut Scene, transfers: Vec<Transfer>) -> (usize, Reason) {
+    let batch = AtomicBatch::new(transfers).unwrap();
+    let receipts = scene.ask(async move |client| client.raw.transfer_atomically(&batch).await);
+    assert!(receipts.iter().all(|it| it.timestamp == receipts[0].timestamp), "{receipts:?}");
+    let reasons = receipts.iter().enumerate().filter_map(|(place, receipt)| match receipt.status {
+        Status::Committed => panic!("{receipts:?}"),
+        Status::Declined { reason: Reason::BatchDeclined, .. } => None,
+        Status::Declined { reason, .. } => Some((place, reason)),
+    });
+    let [culprit] = reasons.collect::<Vec<_>>()[..] else { panic!("{receipts:?}") };
+    culprit
+}
+
+fn commit(scene: &mut Scene, transfer: Transfer) {
+    let receipt = scene.ask(async move |client| client.raw.transfer(&transfer).await);
+    assert_eq!(receipt.status, Status::Committed);
+}
+
+#[test]
+fn the_first_transfer_that_lacks_the_money_is_at_fault() {
+    let mut scene = scene(ms(1));
+    let payroll = vec![pay("a", ALICE, BOB, 1), pay("b", ALICE, BOB, ALL), pay("c", ALICE, BOB, 1)];
+    assert_eq!(at_fault(&mut scene, payroll), (1, Reason::InsufficientFunds));
+    // Alice's row refuses first, but for a later transfer than Carol's.
+    let two_payers =
+        vec![pay("d", ALICE, BOB, 1), pay("e", CAROL, BOB, ALL + 1), pay("f", ALICE, BOB, ALL)];
+    assert_eq!(at_fault(&mut scene, two_payers), (1, Reason::InsufficientFunds));
+}
+
+#[test]
+fn the_first_refund_that_exceeds_its_original_is_at_fault() {
+    let (mut scene, sale) = (scene(ms(1)), pay("sale", ALICE, BOB, 100));
+    commit(&mut scene, sale.clone());
+    let refund = |id, amount| pay(id, BOB, ALICE, amount).reversing(&sale).unwrap();
+    let refunds = vec![refund("a", 60), refund("b", 60), refund("c", 1)];
+    assert_eq!(at_fault(&mut scene, refunds), (1, Reason::ExceedsOriginal));
+}
+
+#[test]
+fn the_credit_that_overflows_is_at_fault() {
+    let mut scene = scene(ms(1));
+    let fill = |id, from, amount| pay(id, from, ALICE, amount);
+    commit(&mut scene, fill("most", 1, i64::MAX - 3 * ALL));
+    commit(&mut scene, fill("more", BOB, ALL));
+    commit(&mut scene, fill("rest", CAROL, ALL - 1));
+    let batch =
+        vec![pay("in", CAROL, ALICE, 1), pay("over", 1, ALICE, 1), pay("out", ALICE, BOB, 1)];
+    assert_eq!(at_fault(&mut scene, batch), (1, Reason::Overflow));
+}
+
+#[test]
+fn a_taken_reference_is_the_reason_wherever_it_is_in_the_batch() {
+    let (mut scene, order) = (scene(ms(1)), Reference::new("order").unwrap());
+    commit(&mut scene, pay("paid", ALICE, BOB, ALL - 1).with_reference(order.clone()));
+    let again = pay("again", ALICE, BOB, ALL - 1).with_reference(order);
+    let batch = vec![pay("fee", ALICE, CAROL, 1), again];
+    assert_eq!(at_fault(&mut scene, batch), (1, Reason::ReferenceTaken));
 }

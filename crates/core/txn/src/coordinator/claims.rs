@@ -12,7 +12,7 @@
 //!
 //! A claimed id stays open, and its commits and look-ups wait as they would for an attempt of its own.
 //! So an id that is not claimed costs nothing extra. A refusal of the transaction is recorded only once
-//! all its claims are prepared, because it too must become the outcome of every id.
+//! all its claims are prepared, because it too must become the outcome of every id. See `refusals`.
 
 use std::sync::Arc;
 

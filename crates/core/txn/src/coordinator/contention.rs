@@ -123,8 +123,9 @@ impl Contention {
 /// A transaction's first operation goes first wherever its row is, if it takes a unique key or uses an
 /// allowance. That costs a round trip. But such a refusal is for good, and so tells the client more
 /// than a lack of money does, which is what a duplicate of a payment is likely to meet as well.
-fn is_precondition(op: &Op) -> bool {
-    op.expect == Expect::Absent || matches!(op.action, Action::Spend { .. })
+pub(super) fn is_precondition(op: &Op) -> bool {
+    op.expect == Expect::Absent
+        || matches!(op.action, Action::Spend { .. } | Action::SpendEach { .. })
 }
 
 fn never_waits_with_intents(ops: &[Op]) -> bool {

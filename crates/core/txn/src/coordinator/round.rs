@@ -5,11 +5,12 @@
 //! ```text
 //! First ─▶ Local ─┬─▶ (record)                  every row is in this range
 //!                 ├─▶ Remote ─▶ (record)        parallel commit
+//!                 ├─▶ Remote ─▶ Confirming ─▶ (record)       a claim lies above the refusal
 //!                 └─▶ Unstaged ─▶ Rechecking ─▶ (record)     the transaction scanned
 //! Recovery ─▶ (record)
 //! ```
 
-use std::sync::Arc;
+use std::{mem, sync::Arc};
 
 use tally_types::{
     Attempt, Decision, Key, Op, Outcome, ProtocolRequest, RankedOp, SlabHandle, Span, Timestamp,
@@ -19,6 +20,7 @@ use tally_types::{
 use super::{
     CoordinatorContext, Recheck,
     contention::{Contention, Plan},
+    refusals::{self, Refused},
 };
 use crate::{
     locks::{LockLog, LockNumber, StagingRecord},
@@ -41,6 +43,8 @@ enum Phase {
     Unstaged,
     /// Every row has voted, and the scanned spans are being read again.
     Rechecking,
+    /// Every row has voted, and one that refused is being asked again, above the claims.
+    Confirming,
     /// An earlier tenure logged the staging record, and may have told the client that the attempt
     /// committed.
     Recovery,
@@ -73,8 +77,10 @@ pub(super) struct Round {
     missing: usize,
     /// The highest prepare timestamp so far.
     highest: Timestamp,
-    /// A refusal that counts only if the other votes show that the transaction's reads were good.
-    pub refused: Option<Box<(Timestamp, Outcome)>>,
+    /// The highest prepare timestamp of a claim.
+    claimed: Timestamp,
+    /// Refusals that count only if the other votes show that the reads and the claims were good.
+    pub refusals: Vec<Refused>,
     began: Uptime,
     /// When this range's rows were prepared, once they are.
     locked: Uptime,
@@ -107,7 +113,8 @@ impl Round {
             contended: Vec::new(),
             missing: usize::from(plan.first_op.is_some()),
             highest: began,
-            refused: None,
+            claimed: Timestamp::ZERO,
+            refusals: Vec::new(),
             began: guard.uptime,
             locked: Uptime::MAX,
         };
@@ -142,7 +149,8 @@ impl Round {
             contended: Vec::new(),
             missing,
             highest,
-            refused: None,
+            claimed: Timestamp::ZERO,
+            refusals: Vec::new(),
             began: now,
             locked: now,
         }
@@ -176,22 +184,42 @@ impl Round {
         self.phase == Phase::First
     }
 
-    /// Counts a vote, and returns the outcome if it was the last.
+    /// Whether the one vote that is still to come is from a row that has refused before.
+    pub fn is_confirming(&self) -> bool {
+        self.phase == Phase::Confirming
+    }
+
+    /// Counts the vote on the operation `number`, and returns the outcome if it was the last.
     pub fn count(
         &mut self,
+        number: u32,
         prepared: Timestamp,
         context: &mut CoordinatorContext,
     ) -> Option<(Timestamp, Outcome)> {
         self.highest = self.highest.max(prepared);
+        if let Subject::Transaction(transaction) = &self.subject
+            && transaction.ops[number as usize].action.is_claim()
+        {
+            self.claimed = self.claimed.max(prepared);
+        }
         self.missing -= 1;
         self.advance(context);
         if self.missing > 0 {
             return None;
         }
-        match self.refused.take() {
-            Some(refused) => Some(*refused),
-            None => Some((self.highest, Outcome::Committed)),
+        if self.refusals.is_empty() {
+            return Some((self.highest, Outcome::Committed));
         }
+        let all = mem::take(&mut self.refusals);
+        let Refused { op, at, why } =
+            refusals::choose(all, &self.transaction().ops).expect("there is one");
+        if at >= self.claimed {
+            return Some((at, Outcome::Refused { op, why }));
+        }
+        reached("refusal confirmed");
+        (self.phase, self.missing) = (Phase::Confirming, 1);
+        self.ask(op, false, context);
+        None
     }
 
     /// The first row, in another range, has admitted its operation. The attempt goes on without
@@ -268,10 +296,14 @@ impl Round {
         let op = &ops[number as usize];
         let vote_id = VoteId { open: self.open, attempt, op: number, row: op.key.clone() };
         let priority = self.plan.priority(ops, number, is_alone);
+        let above = if self.is_confirming() { self.claimed } else { Timestamp::ZERO };
         if is_local(op, span) {
+            if above > Timestamp::ZERO {
+                rows.raise_floor(&op.key, above, out);
+            }
             rows.write(guard, Writer::Local { vote_id, id: id.clone(), priority }, op, out);
         } else {
-            let (id, ranked) = (id.clone(), Arc::new(RankedOp { op: op.clone(), priority }));
+            let (id, ranked) = (id.clone(), Arc::new(RankedOp { op: op.clone(), priority, above }));
             out.ask(Asked::Vote(vote_id), ProtocolRequest::Prepare { id, attempt, ranked });
         }
     }
@@ -293,7 +325,11 @@ impl Round {
     /// has committed and every row is prepared, the transaction is committed.
     pub fn staged_in(&self) -> Option<u64> {
         match self.phase {
-            Phase::First | Phase::Local | Phase::Unstaged | Phase::Rechecking => None,
+            Phase::First
+            | Phase::Local
+            | Phase::Unstaged
+            | Phase::Rechecking
+            | Phase::Confirming => None,
             Phase::Remote(index) => Some(index),
             Phase::Recovery => Some(0),
         }

@@ -4,10 +4,7 @@
 //! it is logged, recovered and kept above reads as any intent is, and it holds the safe time back. It
 //! differs only in how it ends: it leaves a record, and not a version.
 
-use tally_types::{
-    Action, Attempt, Decision, Key, Outcome, Record, Refusal, Rejection, Timestamp,
-    testhooks::reached,
-};
+use tally_types::{Action, Attempt, Decision, Key, Outcome, Record, Rejection, Timestamp};
 
 use super::Rows;
 use crate::{LeaseGuard, outbox::Outbox, timeline::ALWAYS};
@@ -72,19 +69,10 @@ impl Rows {
         row.timeline().abort(prepared, handle, &state.intent.action);
         out.redo.locks.remove(state.lock);
 
-        // A claim above its own commit is a copy whose vote was not counted, as in `Self::resolve`.
-        let ending =
-            ending.filter(|(at, outcome)| *at >= prepared || *outcome != Outcome::Committed);
-        if let Some((at, mut outcome)) = ending {
-            // Nothing may appear below the intent, and a refusal can be that early.
-            if let Outcome::Refused { why, .. } = &mut outcome
-                && at < prepared
-            {
-                reached("claim stamped above its refusal");
-                *why = Refusal::Earlier;
-            }
+        // A claim above its own outcome is a copy whose vote was not counted, as in `Self::resolve`.
+        if let Some((at, outcome)) = ending.filter(|(at, _)| *at >= prepared) {
             let Action::ClaimId(memo) = state.intent.action else { unreachable!("it is a claim") };
-            let record = Record { timestamp: at.max(prepared), attempt, outcome, memo };
+            let record = Record { timestamp: at, attempt, outcome, memo };
             out.claimed.push(out.redo.record(id.clone(), record));
 
             // Rival claims must ask again, and will then meet the record.

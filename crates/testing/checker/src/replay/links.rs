@@ -87,13 +87,6 @@ impl Replay {
                 })
             }),
             (_, Some((hold, _))) => self.may_decline(hold, Act::Capture, suspects, reason),
-            // An account is judged once for a whole batch, and then any of its legs may have overflowed.
-            (Reason::Overflow, _) if !batch.is_empty() => (0..batch.len()).any(|place| {
-                let mut legs = batch[place].legs.iter().filter(|leg| decline.blames(leg));
-                legs.any(|leg| {
-                    self.may_object(sum(batch[..place].iter(), leg.account), leg, reason)
-                })
-            }),
             _ if !batch.is_empty() => suspects
                 .iter()
                 .any(|leg| self.may_object(sum(earlier.iter(), leg.account), leg, reason)),
