@@ -2123,7 +2123,7 @@ type CaptureHoldRequest struct {
 	Id    string `protobuf:"bytes,2,opt,name=id,proto3" json:"id,omitempty"`
 	// This much, of a hold with two legs.
 	Amount *int64 `protobuf:"zigzag64,3,opt,name=amount,proto3,oneof" json:"amount,omitempty"`
-	// Or these legs, in any order: the payer's among them, and none larger than the hold's on the
+	// Or these legs, in any order, and none larger than the hold's on the
 	// same account.
 	Legs []*Leg `protobuf:"bytes,4,rep,name=legs,proto3" json:"legs,omitempty"`
 	// Makes the capture a transfer of the payer's, with this id. A hold can have 1,000 such captures,

@@ -14,7 +14,7 @@ use tally_types::{
 };
 
 use crate::{
-    AccountId, AsOf, Error, Invalid, MAX_ID_BYTES, Reason, Transfer, TransferId,
+    AccountId, AsOf, Error, Invalid, Leg, MAX_ID_BYTES, Reason, Transfer, TransferId,
     batch::Membership,
     keys::{self, Allowance},
     receipt::Blame,
@@ -85,9 +85,10 @@ pub(crate) struct Extras {
     pub effective_at: Option<Timestamp>,
     /// Only a transfer that was read from a record or a batch's transaction has this.
     pub batch: Option<Membership>,
-    /// The hold that the transfer was captured from. That is in the capture's own memo.
+    /// The hold that the transfer was captured from, and what it took from that hold's payer. Both are in
+    /// the capture's own memo.
     #[serde(skip)]
-    pub hold: Option<TransferId>,
+    pub hold: Option<(TransferId, Leg)>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -160,7 +161,7 @@ impl Transfer {
 
     /// The id of the hold that it was captured from, if it is a capture. The payer is the same.
     pub fn hold(&self) -> Option<&TransferId> {
-        self.extras.as_ref()?.hold.as_ref()
+        Some(&self.extras.as_ref()?.hold.as_ref()?.0)
     }
 
     /// Its place in the atomic batch that gave it its outcome, if one did. The first is zero.

@@ -149,12 +149,25 @@ impl Transfer {
         &self.id
     }
 
-    /// The debited account with the lowest number.
+    /// The debited account with the lowest number. A capture has its hold's payer.
     pub fn payer(&self) -> AccountId {
-        self.legs[0].account
+        self.payers_leg().account
     }
 
-    /// Its legs, in canonical order. The payer's is the first.
+    /// The payer's debit. Only a capture's can be zero, and it is then not among the legs.
+    pub fn payers_leg(&self) -> &Leg {
+        match self.extras.as_ref().and_then(|extras| extras.hold.as_ref()) {
+            Some((_, leg)) => leg,
+            None => &self.legs[0],
+        }
+    }
+
+    /// What a capture makes of a held transfer. The `legs` are valid and in order, or there are none.
+    pub(crate) fn part(&self, id: TransferId, legs: Vec<Leg>, extras: Extras) -> Self {
+        Self { id, legs: legs.into(), metadata: self.metadata.clone(), extras: Some(extras.into()) }
+    }
+
+    /// Its legs, in canonical order. A capture of a hold that had nothing left has none.
     pub fn legs(&self) -> &[Leg] {
         &self.legs
     }

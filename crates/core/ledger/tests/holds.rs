@@ -54,7 +54,7 @@ fn a_capture_takes_no_more_than_was_held_on_any_leg() {
         (&[(1, -6), (4, 6)], "legs[1].amount"),
         (&[(1, -5), (2, 5)], "legs[1].amount"),
         (&[(1, -5), (5, 5)], "legs[1]"),
-        (&[(2, -5), (3, 5)], "legs"),
+        (&[], "legs"),
         (&[(1, -5), (3, 4)], "legs"),
     ];
     for (taken, field) in cases {

@@ -49,10 +49,14 @@ pub(crate) fn judge(op: &Op, at: Timestamp, row: Option<&Row>, escrow: &Escrow) 
         Expect::Value(value) => row.is_some_and(|row| row.value == *value),
         Expect::OtherThan(value) => row.is_some_and(|row| row.value != *value),
     };
+    if op.action.deadline().is_some_and(|deadline| deadline <= at) {
+        return Judgement::Refuse(Refusal::TooLate);
+    }
+    match row.map_or(Judgement::Admit, |row| judge_rest(&op.action, at, row, escrow)) {
+        Judgement::Admit => {}
+        not_the_rest => return not_the_rest,
+    }
     match (&op.action, row) {
-        (action, _) if action.deadline().is_some_and(|deadline| deadline <= at) => {
-            Judgement::Refuse(Refusal::TooLate)
-        }
         (_, Some(row)) if !is_expected => {
             Judgement::Refuse(Refusal::Mismatch { value: row.value.clone(), minimum: row.minimum })
         }
@@ -63,10 +67,9 @@ pub(crate) fn judge(op: &Op, at: Timestamp, row: Option<&Row>, escrow: &Escrow) 
         (Action::AddEach(additions), Some(row)) => judge_each(additions, at, row, escrow),
         (Action::Reserve { amount, .. }, Some(row)) => judge_reserving(*amount, at, row, escrow),
         (
-            Action::Release { reservation, taking, is_rest }
-            | Action::Take { reservation, taking, is_rest },
+            Action::Release { reservation, taking, .. } | Action::Take { reservation, taking, .. },
             Some(row),
-        ) => judge_taking(reservation, *taking, *is_rest, at, row, escrow),
+        ) => judge_taking(reservation, *taking, at, row, escrow),
         (Action::Spend { amount, allowance, .. }, row) => {
             judge_spending((*amount).into(), *allowance, row, escrow)
         }
@@ -151,17 +154,31 @@ fn judge_reserving(amount: u64, at: Timestamp, row: &Row, escrow: &Escrow) -> Ju
     }
 }
 
+/// Checks the read behind an action that [takes a rest](Action::takes_rest). This comes before its other
+/// conditions, which may not apply to the true rest.
+fn judge_rest(action: &Action, at: Timestamp, row: &Row, escrow: &Escrow) -> Judgement {
+    let (Action::Release { reservation, taking, is_rest: true }
+    | Action::Take { reservation, taking, is_rest: true }) = action
+    else {
+        return Judgement::Admit;
+    };
+    match judge_taking(reservation, 0, at, row, escrow) {
+        Judgement::Admit if row.reserved.left_of(reservation, at) != Some(*taking) => {
+            Judgement::Refuse(Refusal::Changed)
+        }
+        judgement => judgement,
+    }
+}
+
 fn judge_taking(
     reservation: &Reservation,
     taking: u64,
-    is_rest: bool,
     at: Timestamp,
     row: &Row,
     escrow: &Escrow,
 ) -> Judgement {
     match row.reserved.left_of(reservation, at) {
         Some(_) if escrow.releasing.contains(&reservation.since) => Judgement::Wait,
-        Some(left @ 1..) if is_rest && taking != left => Judgement::Refuse(Refusal::Changed),
         Some(left) if taking <= left => Judgement::Admit,
         Some(_) => Judgement::Refuse(Refusal::BelowMinimum),
         // A reservation that has only just committed may still be among the intents.

@@ -81,7 +81,8 @@ impl<C: Cluster> Client<C> {
         for _ in 0..=MAX_CAPTURES {
             let response = self.call(ending.request()).await?;
             if matches!(response, Response::Conflict) {
-                let earlier = self.named_captures(held.payer(), held.id(), When::Now).await?;
+                let earlier =
+                    self.named_captures(held.payer(), held.id(), When::Now, MAX_CAPTURES).await?;
                 ending = Cow::Owned(ending.after(&earlier)?);
                 continue;
             }
@@ -100,8 +101,9 @@ impl<C: Cluster> Client<C> {
         receipt: &mut Receipt,
     ) -> Result<(), Error> {
         if let Status::Declined { reason: reason @ Reason::HoldExpired, .. } = &mut receipt.status {
-            *reason =
-                HoldEnding::explain(&self.endings(receipt.payer, hold, receipt.timestamp).await?);
+            *reason = HoldEnding::explain(
+                &self.last_endings(receipt.payer, hold, receipt.timestamp).await?,
+            );
         }
         Ok(())
     }
@@ -119,7 +121,7 @@ impl<C: Cluster> Client<C> {
         let Some(placed) = self.placed(payer, id).await? else {
             return Ok(AsOf { timestamp, value: None });
         };
-        let named = self.named_captures(payer, id, When::At(timestamp));
+        let named = self.named_captures(payer, id, When::At(timestamp), MAX_CAPTURES);
         let (mut endings, unnamed) = try_join(named, self.unnamed_endings(payer, id)).await?;
         endings.extend(unnamed);
         Ok(AsOf { timestamp, value: placed.as_of(timestamp, &endings) })
@@ -139,8 +141,8 @@ impl<C: Cluster> Client<C> {
         Placed::found(id, self.call(Transfer::find_request(payer, id)).await?)
     }
 
-    /// The captures and the void that a hold has had, up to `through` at least.
-    async fn endings(
+    /// Whatever may have ended a hold, up to `through` at least. Of its named captures, only the last can.
+    async fn last_endings(
         &self,
         payer: AccountId,
         id: &TransferId,
@@ -151,7 +153,7 @@ impl<C: Cluster> Client<C> {
         let Response::Row { at, .. } = counted.map_err(Error::at_picked_timestamp)? else {
             return Err(Error::Unintelligible);
         };
-        let named = self.named_captures(payer, id, When::At(at.max(through)));
+        let named = self.named_captures(payer, id, When::At(at.max(through)), 1);
         let (named, unnamed) = try_join(named, self.unnamed_endings(payer, id)).await?;
         Ok([named, unnamed].concat())
     }
@@ -165,19 +167,20 @@ impl<C: Cluster> Client<C> {
         Ok(endings)
     }
 
-    /// The named captures of a hold that had committed by then, oldest first.
+    /// The last `most` of a hold's named captures that had committed by then, oldest first.
     async fn named_captures(
         &self,
         payer: AccountId,
         id: &TransferId,
         when: When,
+        most: u32,
     ) -> Result<Endings, Error> {
         let counted = self.call(HoldEnding::count_captures(payer, id, when)).await;
         let Response::Row { head, .. } = counted.map_err(Error::at_picked_timestamp)? else {
             return Err(Error::Unintelligible);
         };
         // With the count, a search for versions that are not there need not go through all history.
-        let count = head.row.map_or(0, |row| row.total.unsigned_abs().min(MAX_CAPTURES.into()));
+        let count = head.row.map_or(0, |row| row.total.unsigned_abs().min(most.into()));
         let (mut ids, mut from) = (Vec::new(), Some(head.written));
         while let Some(at) = from.filter(|_| ids.len() < count as usize) {
             let limit = count as u32 - ids.len() as u32;

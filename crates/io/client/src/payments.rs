@@ -53,7 +53,7 @@ impl<C: Cluster> Client<C> {
     /// Makes `transfer` a [reversal](Transfer::reversing) of a transfer that is not at hand. It has
     /// yet to be sent.
     pub async fn reversal(&self, transfer: Transfer, of: &TransferKey) -> Result<Transfer, Error> {
-        match self.find_transfer(of.payer, &of.id).await? {
+        match self.find_unexplained(of.payer, &of.id).await? {
             Some((original, receipt)) if receipt.status == Status::Committed => {
                 Ok(transfer.reversing(&original)?)
             }
@@ -88,17 +88,26 @@ impl<C: Cluster> Client<C> {
         payer: AccountId,
         id: &TransferId,
     ) -> Result<Option<(Transfer, Receipt)>, Error> {
+        let Some((transfer, mut receipt)) = self.find_unexplained(payer, id).await? else {
+            return Ok(None);
+        };
+        if let Some(hold) = transfer.hold() {
+            self.explain(hold, &mut receipt).await?;
+        }
+        Ok(Some((transfer, receipt)))
+    }
+
+    /// As [`Self::find_transfer`], but a capture that came too late is not told how its hold ended.
+    async fn find_unexplained(
+        &self,
+        payer: AccountId,
+        id: &TransferId,
+    ) -> Result<Option<(Transfer, Receipt)>, Error> {
         let response = self.call(Transfer::find_request(payer, id)).await?;
         let taken = matches!(response, Response::Record(Some(_)));
         match Transfer::found(id, response)? {
             None if taken => self.find_capture(payer, id).await,
-            None => Ok(None),
-            Some((transfer, mut receipt)) => {
-                if let Some(hold) = transfer.hold() {
-                    self.explain(hold, &mut receipt).await?;
-                }
-                Ok(Some((transfer, receipt)))
-            }
+            found => Ok(found),
         }
     }
 

@@ -90,8 +90,8 @@ const TRANSFERS: Table<(Transfer, Receipt)> = Table {
         ("id", Text(|(it, _)| it.id().as_str())),
         ("status", Text(|(_, it)| reason(it).map_or("committed", |_| "declined"))),
         ("reason", MaybeText(|(_, it)| reason(it))),
-        ("currency", Text(|(it, _)| it.legs()[0].currency.as_str())),
-        ("amount", Id(|(it, _)| it.legs()[0].amount.unsigned_abs())),
+        ("currency", Text(|(it, _)| it.payers_leg().currency.as_str())),
+        ("amount", Id(|(it, _)| it.payers_leg().amount.unsigned_abs())),
         ("legs", Number(|(it, _)| it.legs().len() as u64)),
         ("metadata", MaybeText(|(it, _)| metadata(it))),
         ("timestamp", Number(|(_, it)| it.timestamp.0)),
@@ -195,7 +195,10 @@ const ENDINGS: Table<(HoldEnding, Receipt)> = Table {
                 it.is_final().then_some(if it.is_void() { "voided" } else { "captured" })
             }),
         ),
-        ("captured", MaybeId(|(it, _)| Some(it.taken().first()?.amount.unsigned_abs()))),
+        (
+            "captured",
+            MaybeId(|(it, _)| (!it.is_void()).then(|| it.payers_leg().amount.unsigned_abs())),
+        ),
         ("ended", MaybeTime(|(it, receipt)| it.is_final().then_some(receipt.timestamp))),
     ],
     source: Source::Scan {

@@ -87,6 +87,8 @@ pub struct Links {
     pub reverses: Option<TransferId>,
     /// The hold that it captures from, and whether it gives the rest back.
     pub captures: Option<(TransferId, bool)>,
+    /// Whether that capture is of all that is left. Its request then has the hold's legs.
+    pub is_rest: bool,
 }
 
 /// What the change feed said took effect above one timestamp, and up to another.

@@ -167,11 +167,13 @@ impl Replay {
         if wrote {
             self.known_by(step.end, step.account(), (at, self.latest_start));
         }
-        self.compare_with_feed(step);
+        let rest = self.rest_taken_by(&step.assertion);
+        self.compare_with_feed(step, rest.as_ref());
         match &step.assertion {
             Assertion::Created { account, terms } => self.create(*account, *terms, at),
             Assertion::Existed { account, terms } => self.existed(*account, *terms, at),
             Assertion::Transfer { id, act, legs, declined: None, context, .. } => {
+                let legs = rest.as_ref().unwrap_or(legs);
                 let links = context.as_ref().map(|context| context.links).unwrap_or_default();
                 self.link(*id, *act, legs, links, at);
                 match links.captures {
@@ -181,7 +183,7 @@ impl Replay {
             }
             Assertion::Transfer { id, act, legs, declined: Some(reason), blamed, context } => {
                 let decline = Decline { id: *id, act: *act, reason: *reason, blamed: *blamed };
-                self.decline(decline, legs, context.as_deref(), at);
+                self.decline(decline, rest.as_ref().unwrap_or(legs), context.as_deref(), at);
             }
             Assertion::Fact(fact) => self.fact(step, **fact),
             Assertion::Balances { balances, closing } => {
@@ -193,6 +195,13 @@ impl Replay {
             Assertion::Audit { accounts } => self.audit(*accounts, at),
             Assertion::Feed(_) | Assertion::FedOpening { .. } | Assertion::FedThrough => {}
         }
+    }
+
+    /// The legs of a capture of all that is left, which its request does not name.
+    fn rest_taken_by(&self, assertion: &Assertion) -> Option<Legs> {
+        let Assertion::Transfer { context: Some(context), .. } = assertion else { return None };
+        let (hold, _) = context.links.captures.filter(|_| context.links.is_rest)?;
+        Some(self.lifecycles.rest(hold))
     }
 
     /// A client knew of a write at `known`, so nothing at or below it may have started later.

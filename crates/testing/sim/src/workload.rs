@@ -194,7 +194,7 @@ impl Generator {
     fn lend(&mut self) -> Transfer {
         self.lent += 1;
         let id = TransferId::new(&format!("c{:015x}", self.lent)).expect("a valid id");
-        let count = self.rng.pick(&[2, 2, 2, 3]);
+        let count = self.rng.pick(&[2, 2, 2, 3, 3, 4]);
         let accounts = self.accounts(count);
         Transfer::new(id, self.legs(&accounts)).expect("a valid transfer")
     }

@@ -11,9 +11,12 @@
 //! Reservations bound what the captures debit. That bounds the credit too, unless the hold has
 //! several credits, which then have an allowance each.
 //!
-//! A capture of all that is left has to name its amounts too. The payer's row, which every capture
-//! debits, checks that they are still the rest. If they are not, the capture ends in a conflict, which
-//! leaves no record, and is worked out again (optimistic concurrency control).
+//! Every ending belongs to the hold's payer and writes the payer's row, even if it takes nothing from
+//! there. So a hold's endings come one after another.
+//!
+//! A capture of all that is left is a read and then a write (optimistic concurrency control). It names
+//! its amounts, which may all be zero, and each debited row checks that its own amount is still the
+//! rest. If one is not, the capture ends in a conflict, which leaves no record, and is worked out again.
 
 use std::sync::Arc;
 
@@ -25,6 +28,7 @@ use tally_types::{
 use super::{Hold, Placed, done_by, record};
 use crate::{
     AccountId, Difference, Error, Invalid, Leg, Reason, Receipt, Status, Transfer, TransferId,
+    extras::Extras,
     keys::{self, Allowance, Step},
     memo::{self, EndingMemo, Special},
     receipt::Blame,
@@ -41,12 +45,11 @@ const BYTES_PER_LEG: usize = 32;
 /// How much of a hold to capture.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Portion {
-    /// All that is left of it.
+    /// All that is left of it, even if that is nothing.
     Whole,
     /// This much of a hold that has two legs.
     Amount(i64),
-    /// These legs, in any order: the payer's among them, and none larger than the hold's leg on the
-    /// same account.
+    /// These legs, in any order, and none larger than the hold's leg on the same account.
     Legs(Vec<Leg>),
 }
 
@@ -141,8 +144,7 @@ impl HoldEnding {
     }
 
     /// The same capture, but of what the `earlier` ones have left. It is for a capture of
-    /// [`Portion::Whole`] that has met a conflict. If nothing of the payer's is left, the capture
-    /// stays as it is, and will be declined.
+    /// [`Portion::Whole`] that has met a conflict.
     pub fn after(&self, earlier: &[(Self, Receipt)]) -> Result<Self, Invalid> {
         let held = self.hold.transfer.legs();
         let taken: Vec<_> =
@@ -150,9 +152,6 @@ impl HoldEnding {
         let left = held.iter().zip(self.hold.total(taken.iter()));
         let left: Vec<_> =
             left.map(|(all, taken)| all.amount.saturating_sub(taken.amount)).collect();
-        if left[0] == 0 {
-            return Ok(self.clone());
-        }
         Self { amounts: vec![0; held.len()], ..self.clone() }.taking(&moved(held, &left))
     }
 
@@ -162,7 +161,9 @@ impl HoldEnding {
         if self.capture.id() == Some(id) {
             return Err(Invalid::new("id", "must not be the hold's own"));
         }
-        Transfer::new(id.clone(), taken.to_vec())?;
+        if !(self.is_rest && taken.is_empty()) {
+            Transfer::new(id.clone(), taken.to_vec())?;
+        }
         let places: Map<_, _> = held
             .iter()
             .enumerate()
@@ -179,10 +180,6 @@ impl HoldEnding {
             }
             self.amounts[place] = leg.amount;
         }
-        if self.amounts[0] == 0 {
-            let problem = format!("must debit the hold's payer, account {}", held[0].account);
-            return Err(Invalid::new("legs", problem));
-        }
         Ok(self)
     }
 
@@ -192,7 +189,7 @@ impl HoldEnding {
         let capture = Capture::new(hold.is_some().then(|| id.clone()), is_final)?;
         let void = Self::void(Hold::from_memo(hold.unwrap_or(id), lasts, &transfer)?, since);
         let taken = moved(void.hold.transfer.legs(), &amounts);
-        if taken.is_empty() && capture == Capture::Unnamed {
+        if taken.is_empty() && capture == Capture::Unnamed && !is_rest {
             return Ok(void);
         }
         Self { capture, is_rest, ..void }.taking(&taken)
@@ -226,9 +223,14 @@ impl HoldEnding {
         !matches!(self.capture, Capture::Partial(_))
     }
 
-    /// Whether it moves nothing.
+    /// Whether it is no capture. A capture moves nothing only if nothing was left.
     pub fn is_void(&self) -> bool {
-        self.amounts[0] == 0
+        !self.is_rest && self.amounts.iter().all(|amount| *amount == 0)
+    }
+
+    /// What it moves on the leg of the hold's payer, which may be nothing.
+    pub fn payers_leg(&self) -> Leg {
+        Leg { amount: self.amounts[0], ..*self.hold.transfer.payers_leg() }
     }
 
     /// The legs that it moves, in the hold's order. A void has none.
@@ -250,12 +252,12 @@ impl HoldEnding {
     /// What a capture makes. It has the hold's metadata, and its reference too if it has the hold's id.
     pub(crate) fn transfer(&self) -> Option<Transfer> {
         let held = &self.hold.transfer;
-        let made = Transfer::new(self.id().clone(), self.taken()).ok()?;
-        let mut made = made.with_metadata(held.metadata()).ok()?;
-        let extras = made.extras.get_or_insert_default();
-        extras.hold = Some(held.id().clone());
-        extras.reference = held.reference().filter(|_| self.capture == Capture::Unnamed).cloned();
-        Some(made)
+        let extras = Extras {
+            hold: Some((held.id().clone(), self.payers_leg())),
+            reference: held.reference().filter(|_| self.capture == Capture::Unnamed).cloned(),
+            ..Extras::default()
+        };
+        (!self.is_void()).then(|| held.part(self.id().clone(), self.taken(), extras))
     }
 
     fn key(&self) -> Key {
@@ -280,16 +282,20 @@ impl HoldEnding {
         for (leg, &amount) in held.legs().iter().zip(&self.amounts) {
             let (most, taking) = (leg.amount.unsigned_abs(), amount.unsigned_abs());
             let reservation = Reservation { since, until, amount: most };
-            let is_rest = self.is_rest && leg.account == held.payer();
-            let release = Action::Release { reservation, taking, is_rest };
+            let (is_rest, is_debit) = (self.is_rest, leg.amount < 0);
+            let action = match (is_debit, self.is_final()) {
+                (true, true) => Action::Release { reservation, taking, is_rest },
+                (true, false) if taking > 0 || leg.account == held.payer() => {
+                    Action::Take { reservation, taking, is_rest }
+                }
+                (false, _) if taking > 0 => Action::AddBefore { delta: amount, deadline: until },
+                _ => continue,
+            };
             let blame = Blame { account: leg.account, shortfall: Reason::ExceedsHold };
-            let op = match (amount, leg.amount < 0 && self.is_final()) {
+            let op = match taking {
                 // Even a frozen account gets its own money back.
-                (0, true) => Op { expect: Expect::Anything, ..leg.doing(release) },
-                (0, false) => continue,
-                (..0, true) => leg.doing(release),
-                (..0, false) => leg.doing(Action::Take { reservation, taking, is_rest }),
-                (delta, _) => leg.doing(Action::AddBefore { delta, deadline: until }),
+                0 => Op { expect: Expect::Anything, ..leg.doing(action) },
+                _ => leg.doing(action),
             };
             ops.push((op, blame));
             if amount > 0 && has_several_credits {
@@ -328,7 +334,7 @@ impl HoldEnding {
         if is_retry { Ok(receipt) } else { Err(Error::IdConflict(Difference::Capture)) }
     }
 
-    /// Why a hold was no longer in force, given all its captures and its void.
+    /// Why a hold was no longer in force, given its void and its captures, or at least the last of those.
     pub fn explain(endings: &[(Self, Receipt)]) -> Reason {
         match done_by(Timestamp::MAX, endings).find(|(ending, _)| ending.is_final()) {
             None => Reason::HoldExpired,

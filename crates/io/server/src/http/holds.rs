@@ -42,7 +42,7 @@ struct NewCapture {
     #[serde(with = "decimal")]
     #[schema(value_type = Option<String>)]
     amount: Option<i64>,
-    /// Or these legs, in any order: the payer's among them, and none larger than was held.
+    /// Or these legs, in any order, and none larger than was held.
     #[serde(deserialize_with = "some_legs")]
     #[schema(min_items = 2)]
     legs: Vec<Leg>,

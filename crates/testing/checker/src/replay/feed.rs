@@ -6,7 +6,7 @@ use foldhash::fast::FixedState;
 
 use super::Replay;
 use crate::{
-    Act, Change, Report, State, Terms, Violation,
+    Act, Change, Legs, Report, State, Terms, Violation,
     step::{Assertion, Step},
 };
 
@@ -62,8 +62,8 @@ impl Feeds {
 }
 
 impl Replay {
-    /// Takes a step before the model does.
-    pub(super) fn compare_with_feed(&mut self, step: &Step) {
+    /// Takes a step before the model does. `rest` has its legs, if it captures all that is left.
+    pub(super) fn compare_with_feed(&mut self, step: &Step, rest: Option<&Legs>) {
         let at = step.timestamp;
         self.feeds.pass(at, &mut self.report);
         let change = match step.assertion {
@@ -87,7 +87,7 @@ impl Replay {
             Assertion::Transfer { id, act, ref legs, declined: None, .. }
                 if !self.feeds.pages.is_empty() && !self.changes_nothing(id.payer, act) =>
             {
-                Change::Act { id, act, legs: (**legs).clone() }
+                Change::Act { id, act, legs: rest.unwrap_or(legs).clone() }
             }
             _ => return,
         };

@@ -69,6 +69,13 @@ impl Lifecycles {
         self.holds.get(&id).map(|hold| hold.stage)
     }
 
+    /// What is left of each of a hold's legs, less those of which nothing is.
+    pub fn rest(&self, id: TransferId) -> Legs {
+        let legs = self.holds.get(&id).into_iter().flat_map(|hold| &hold.legs);
+        let left = legs.map(|(leg, taken)| Leg { amount: leg.amount.wrapping_sub(*taken), ..*leg });
+        left.filter(|leg| leg.amount != 0).collect()
+    }
+
     /// Ends a hold that is in force, and returns the accounts that it debits.
     fn end(&mut self, id: TransferId, stage: Stage) -> Vec<u64> {
         let hold = self.holds.get_mut(&id).expect("it is in force");

@@ -7,7 +7,7 @@ use rand::{Rng, RngExt, seq::IndexedRandom};
 use tally_checker::{self as check, Act, Fact, Failure, Links, Op, Request};
 use tally_client::{
     AccountId, AtomicBatch, Capture, Client, Cluster, Error, Hold, Leg, Portion, Reason, Receipt,
-    Reference, Status, Transfer, TransferKey, When, in_order,
+    Reference, Status, Transfer, TransferId, TransferKey, When, in_order,
 };
 
 use super::{
@@ -43,6 +43,8 @@ pub enum PaymentOp {
     Hold(Hold),
     /// Captures this transfer from this hold, and perhaps gives the rest back.
     Capture(Transfer, TransferKey, bool),
+    /// Captures all that is left of this hold, under this id, and perhaps ends the hold.
+    CaptureRest(Transfer, TransferId, bool),
     /// Looks up a transfer that is no capture.
     Find(TransferKey),
     /// Looks up a hold's captures.
@@ -84,7 +86,7 @@ fn key(key: &TransferKey) -> check::TransferId {
 
 fn request(transfer: &Transfer, act: Act) -> Request {
     let reference = transfer.reference().map(|reference| digest(reference.as_str()));
-    let links = Links { reference, reverses: transfer.reverses().map(key), captures: None };
+    let links = Links { reference, reverses: transfer.reverses().map(key), ..Links::default() };
     Request { id: key(&transfer.key()), act, legs: legs(transfer), links }
 }
 
@@ -108,11 +110,20 @@ impl PaymentOp {
             }
             Self::Capture(part, hold, is_final) => {
                 let mut request = request(part, Act::Pay);
+                request.id = identity(hold.payer, part.id());
                 request.links.captures = Some((key(hold), *is_final));
                 let capture =
                     Capture::new(Some(part.id().clone()), *is_final).expect("it has an id");
                 let portion = Portion::Legs(part.legs().to_vec());
                 (request, client.capture_as(hold.payer, &hold.id, capture, &portion).await)
+            }
+            Self::CaptureRest(held, id, is_final) => {
+                let (payer, captures) = (held.payer(), Some((key(&held.key()), *is_final)));
+                let links = Links { captures, is_rest: true, ..Links::default() };
+                let request =
+                    Request { id: identity(payer, id), act: Act::Pay, legs: legs(held), links };
+                let capture = Capture::new(Some(id.clone()), *is_final).expect("it has an id");
+                (request, client.capture_as(payer, held.id(), capture, &Portion::Whole).await)
             }
             _ => {
                 let seen = self.look(client).await;
@@ -148,10 +159,8 @@ impl PaymentOp {
             Self::Captures(hold) => {
                 let read = client.find_hold(hold.payer, &hold.id, When::Now).await?;
                 let (count, taken) = read.value.map_or((0, 0), |found| {
-                    (
-                        found.captures.len() as u32,
-                        found.captured().first().map_or(0, |it| -it.amount),
-                    )
+                    let payers = found.captured().into_iter().find(|leg| leg.account == hold.payer);
+                    (found.captures.len() as u32, payers.map_or(0, |leg| -leg.amount))
                 });
                 seen(read.timestamp.0, Fact::Captures { id: key(hold), count, taken })
             }
@@ -266,7 +275,13 @@ impl PaymentOpGenerator {
     pub fn next(&mut self, rng: &mut impl Rng, fresh: [Transfer; Self::FRESH]) -> AccountOp {
         let (first, hold) = (fresh[0].clone(), recall(&self.holds, rng));
         let write = match (rng.random_range(0..100), hold, recall(&self.shared, rng)) {
-            (0..16, Some(hold), _) => {
+            (0..3, Some(hold), _) => {
+                PaymentOp::CaptureRest(hold, first.id().clone(), rng.random_bool(0.4))
+            }
+            (3..6, Some(hold), _) => {
+                PaymentOp::Capture(share_of(&hold, &first, rng), hold.key(), false)
+            }
+            (6..16, Some(hold), _) => {
                 let part = part_of(&hold, &first, 1, rng);
                 remember(&mut self.originals, &part);
                 PaymentOp::Capture(part, hold.key(), rng.random_bool(0.15))
@@ -363,6 +378,18 @@ fn part_of(whole: &Transfer, named: &Transfer, sign: i64, rng: &mut impl Rng) ->
         whole.legs().iter().filter(|leg| leg.amount > 0 && leg.currency == debit.currency);
     let credit = **credits.collect::<Vec<_>>().choose(rng).expect("the legs sum to zero");
     let amount = sign * (credit.amount.min(-debit.amount) / rng.random_range(1..=4)).max(1);
+    let legs = [Leg { amount: -amount, ..debit }, Leg { amount, ..credit }];
+    Transfer::new(named.id().clone(), legs).expect("a valid transfer")
+}
+
+/// A transfer with the id of `named`, which takes as much as it can of any one of the `held` debits.
+fn share_of(held: &Transfer, named: &Transfer, rng: &mut impl Rng) -> Transfer {
+    let (debits, credits): (Vec<Leg>, Vec<Leg>) =
+        held.legs().iter().partition(|leg| leg.amount < 0);
+    let debit = *debits.choose(rng).expect("a transfer has a debit");
+    let credit = credits.into_iter().find(|leg| leg.currency == debit.currency);
+    let credit = credit.expect("the legs sum to zero");
+    let amount = credit.amount.min(-debit.amount);
     let legs = [Leg { amount: -amount, ..debit }, Leg { amount, ..credit }];
     Transfer::new(named.id().clone(), legs).expect("a valid transfer")
 }

@@ -1,0 +1,26 @@
+# The rest of a hold was declined for good, with money left
+
+## How it showed
+
+A hold debited 10 from one account and 90 from another. After a capture of the 10, a capture of the rest was `exceeds_hold`, and
+one of the 90 by its legs was `invalid`. A hold with nothing left could not be ended by a capture.
+
+## Cause
+
+A capture had to debit the hold's payer. That leg named the transfer, told a capture from a void, and was the one row that checked
+the rest. With nothing left there, the client sent the whole hold again, to have it declined.
+
+## Fix
+
+The payer's leg has none of those jobs. A capture belongs to its hold's payer and passes through that row, whatever it takes. Each
+debited row checks its own rest, before anything else, and any other rest is a conflict. So a capture of the rest is never
+`exceeds_hold`, and one of nothing is a transfer with no legs. The simulator now sends captures of the rest and of single debits,
+and the checker works the rest out for itself.
+
+## Test
+
+`crates/testing/sim/tests/captures.rs`, from `the_rest_can_be_captured_once_the_payers_leg_is_used_up` on.
+
+## Cost
+
+A reader of the feed, or of a look-up, can meet a capture that has no legs, or whose payer is not among them.
