@@ -9,6 +9,7 @@ mod ending;
 use std::{sync::Arc, time::Duration};
 
 use tally_types::{Action, DataRequest, Map, Record, Request, Response, Timestamp, Transaction};
+use xxhash_rust::xxh3::xxh3_64;
 
 pub use self::ending::{Capture, HoldEnding, MAX_CAPTURES, Portion};
 use crate::{
@@ -53,10 +54,20 @@ impl Hold {
         self.lasts
     }
 
+    /// What its reservations are marked with.
+    fn owner(&self) -> u64 {
+        xxh3_64(&keys::transfer(self.transfer.payer(), self.transfer.id()))
+    }
+
     pub(crate) fn transaction(&self) -> Transaction {
         let Self { transfer, lasts } = self;
+        let owner = self.owner();
         let ops = transfer.ops(|leg| match leg.amount {
-            ..0 => leg.doing(Action::Reserve { amount: leg.amount.unsigned_abs(), lasts: *lasts }),
+            ..0 => leg.doing(Action::Reserve {
+                owner,
+                amount: leg.amount.unsigned_abs(),
+                lasts: *lasts,
+            }),
             _ => leg.doing(Action::Check),
         });
         let memo = Special::Hold { lasts: *lasts, transfer: transfer.memo() }.encode();

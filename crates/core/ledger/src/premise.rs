@@ -1,6 +1,6 @@
 //! What a write takes for granted about the books, and its rows cannot check.
 //!
-//! A capture quotes its hold, but a reservation names neither the hold's id nor its payees. A
+//! A capture quotes its hold, but a reservation does not name the hold's payees. A
 //! change to an account quotes the account's currency, and must suit the account's terms. A reversal
 //! quotes the amounts of its original. None of these ever changes, so a server can look them up ahead
 //! of the write, with nothing locked in between.

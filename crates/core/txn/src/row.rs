@@ -9,7 +9,7 @@ use tally_types::{
 
 use crate::escrow::Escrow;
 
-/// How many reservations, at about 20 bytes each, the versions of a row's intents may list in all.
+/// How many reservations, at about 30 bytes each, the versions of a row's intents may list in all.
 const MAX_LISTED: usize = 128 * MAX_RESERVATIONS;
 
 /// Whether an operation stamped above the row's floor may go ahead.
@@ -244,8 +244,8 @@ fn change(row: &mut Row, action: Action, at: Timestamp) {
     }
     match action {
         Action::Add(..0) | Action::AddBefore { delta: ..0, .. } => assert_covered(row),
-        Action::Reserve { amount, lasts } => {
-            row.reserved.add(Reservation { since: at, until: at + lasts, amount });
+        Action::Reserve { owner, amount, lasts } => {
+            row.reserved.add(Reservation { owner, since: at, until: at + lasts, amount });
             assert_covered(row);
         }
         Action::Release { reservation, taking, .. } => {
@@ -301,9 +301,9 @@ mod tests {
     }
 
     const RESERVED: Reservation =
-        Reservation { since: Timestamp(1), until: Timestamp(10), amount: 60 };
+        Reservation { owner: 1, since: Timestamp(1), until: Timestamp(10), amount: 60 };
     const RELEASE: Action = Action::Release { reservation: RESERVED, taking: 50, is_rest: false };
-    const RESERVE: Action = Action::Reserve { amount: 1, lasts: Duration::from_secs(1) };
+    const RESERVE: Action = Action::Reserve { owner: 1, amount: 1, lasts: Duration::from_secs(1) };
 
     /// Judges `action` on a row of 100 that has `reserved`, and `pending` as its undecided intents.
     fn on(reserved: &[Reservation], pending: &[Action], action: Action, at: u64) -> Judgement {

@@ -13,7 +13,7 @@ fn full_row() -> Answer {
     let mut row = Row::new(Value::default(), 1 << 20, 0);
     for number in 0..MAX_RESERVATIONS as u64 {
         let since = Timestamp(NOW.0 - 1 - number);
-        row.reserved.add(Reservation { since, until: Timestamp::MAX, amount: 100 });
+        row.reserved.add(Reservation { owner: 1, since, until: Timestamp::MAX, amount: 100 });
     }
     Answer::Head(Head { written: NOW.previous(), row: Some(row) })
 }

@@ -133,11 +133,11 @@ fn two_equal_reservations_of_one_timestamp_are_released_one_at_a_time() {
     let (mut participant, lasts) = (Leaseholder::above(Timestamp::ZERO), Duration::from_secs(60));
     let tied = [1, 2].map(|incarnation| Attempt { began: BEGAN, incarnation });
     for attempt in tied {
-        participant.prepare_action(attempt, Action::Reserve { amount: 5, lasts });
+        participant.prepare_action(attempt, Action::Reserve { owner: 1, amount: 5, lasts });
     }
     tied.into_iter().for_each(|attempt| participant.commit(attempt));
 
-    let reservation = Reservation { since: BEGAN, until: BEGAN + lasts, amount: 5 };
+    let reservation = Reservation { owner: 1, since: BEGAN, until: BEGAN + lasts, amount: 5 };
     for began in [200_000, 300_000].map(Timestamp) {
         let capture = Attempt { began, incarnation: 2 };
         let vote = participant
@@ -188,7 +188,7 @@ fn a_conflict_waits_for_a_new_entry() {
 /// The other rows were asked for amounts that nobody has confirmed, so their reasons may be false.
 #[test]
 fn a_capture_of_the_rest_is_declined_for_its_payers_reason_whoever_answers_first() {
-    let reservation = Reservation { since: Timestamp(1), until: BEGAN, amount: 5 };
+    let reservation = Reservation { owner: 1, since: Timestamp(1), until: BEGAN, amount: 5 };
     let op = |key, action| Op { key: Key::new(&[key]), expect: Expect::Anything, action };
     let ops = vec![
         op(2, Action::Release { reservation, taking: 5, is_rest: true }),

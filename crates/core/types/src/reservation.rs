@@ -15,7 +15,10 @@ pub const MAX_RESERVATIONS: usize = 1024;
 /// An amount that no subtraction may use, unless it releases the reservation.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Reservation {
-    /// When the reservation committed. This is unique within the row, unless a clock has lied.
+    /// Tells it from any other that committed at the same timestamp, as one can if a clock has lied.
+    #[serde(with = "postcard::fixint::le")]
+    pub owner: u64,
+    /// When the reservation committed.
     pub since: Timestamp,
     /// The first timestamp at which it has lapsed.
     pub until: Timestamp,

@@ -167,7 +167,12 @@ mod tests {
             let mut row = Row::new(Value::new(b"v"), 7, minimum);
             assert_eq!(wire::encode(&row), wire::encode(&(&row.value, row.total, minimum)));
             assert_eq!(wire::decode::<Row>(&wire::encode(&row)).unwrap(), row);
-            row.reserved.add(Reservation { since: Timestamp(1), until: Timestamp(2), amount: 3 });
+            row.reserved.add(Reservation {
+                owner: 1,
+                since: Timestamp(1),
+                until: Timestamp(2),
+                amount: 3,
+            });
             assert_eq!(wire::decode::<Row>(&wire::encode(&row)).unwrap(), row);
         }
     }

@@ -101,6 +101,8 @@ pub enum Action {
     Delete,
     /// Sets part of the counter aside, if that much could be subtracted.
     Reserve {
+        /// See [`Reservation::owner`].
+        owner: u64,
         /// How much.
         amount: u64,
         /// For how long, from the commit timestamp.

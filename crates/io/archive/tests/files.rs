@@ -69,7 +69,8 @@ fn change() -> impl Strategy<Value = (Position, Change)> {
     let row = (value(), number(), number(), any::<bool>()).prop_map(|(it, total, least, holds)| {
         let mut row = Row::new(it, total, least);
         if holds {
-            let reservation = Reservation { since: Timestamp(1), until: Timestamp(2), amount: 3 };
+            let reservation =
+                Reservation { owner: 1, since: Timestamp(1), until: Timestamp(2), amount: 3 };
             row.reserved.add(reservation);
             row.reserved.take(&reservation, 1);
         }

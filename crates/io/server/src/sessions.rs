@@ -306,7 +306,7 @@ mod tests {
         let sessions = Sessions::new(Arc::new(Inbox::new()));
         let (calls, mut replies) = sessions.open();
         let (mut row, at) = (Row::new(Value::default(), 0, 0), Timestamp::MAX);
-        let reservation = Reservation { since: at, until: at, amount: 1 };
+        let reservation = Reservation { owner: 1, since: at, until: at, amount: 1 };
         (0..MAX_RESERVATIONS).for_each(|_| row.reserved.add(reservation));
         let result = Ok(Response::Row { at, head: Head { written: at, row: Some(row) } });
         sessions.deliver(vec![(calls.id, vec![Reply { id: CallId(0), result }; 2000])]);

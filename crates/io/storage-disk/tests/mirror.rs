@@ -37,6 +37,7 @@ fn change() -> impl Strategy<Value = Change> {
             let mut row = Row::new(value, total, minimum);
             for amount in 0..n {
                 row.reserved.add(Reservation {
+                    owner: 1,
                     since: Timestamp(n),
                     until: Timestamp::MAX,
                     amount,

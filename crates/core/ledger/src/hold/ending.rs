@@ -278,10 +278,10 @@ impl HoldEnding {
             action: Action::Spend { amount, allowance, deadline: until },
         };
         let has_several_credits = held.legs().iter().filter(|leg| leg.amount > 0).count() > 1;
-        let mut ops = Vec::new();
+        let (owner, mut ops) = (self.hold.owner(), Vec::new());
         for (leg, &amount) in held.legs().iter().zip(&self.amounts) {
             let (most, taking) = (leg.amount.unsigned_abs(), amount.unsigned_abs());
-            let reservation = Reservation { since, until, amount: most };
+            let reservation = Reservation { owner, since, until, amount: most };
             let (is_rest, is_debit) = (self.is_rest, leg.amount < 0);
             let action = match (is_debit, self.is_final()) {
                 (true, true) => Action::Release { reservation, taking, is_rest },
