@@ -12,8 +12,8 @@ A `through` over 1.5 s ahead became the present, and nothing in the answer said 
 ## Fix
 
 Up to ten minutes ahead, the bound is read or refused, as a balance is. Further ahead it still means the present, as for the end
-of this month. Every page now has the `through` that it was read with, and the command line says when that is not the one asked
-for.
+of this month. The page then has the `through` that it was read with,
+and the command line says so.
 
 ## Test
 
@@ -24,3 +24,7 @@ for.
 A new field in `Statement`. A `through` between 1.5 s and ten minutes ahead is refused, where it used to mean the present. If all
 clocks are over ten minutes slow, only the page's `through` shows that the period was cut. The libraries for other languages list
 entries and hide the pages, so they do not show it.
+
+## Tried and failed
+
+Every page first had a `through`. Two reads of an unchanged statement with no bound then differed, which two tests noticed.

@@ -74,11 +74,9 @@ impl Verb for Statement {
         }
         let rest = if self.oldest_first { "newer" } else { "older" };
         let more = page.next.map(|next| format!("\n\nFor {rest} entries, add --cursor {next}."));
-        let is_cut = self.cursor.is_none() || self.oldest_first;
-        let is_cut = is_cut && self.through.is_some_and(|through| page.through < through);
-        let cut = is_cut.then(|| {
-            format!("\n\nThe period has not ended. This is as of {}.", time(page.through))
-        });
+        let cut = page
+            .through
+            .map(|at| format!("\n\nThe period has not ended. This is as of {}.", time(at)));
         let notes = [cut, more].into_iter().flatten().collect::<String>();
         let json = proto::Statement::from(page);
         output.print(format_args!("{rows}{notes}"), json)

@@ -15,8 +15,9 @@ pub struct Statement {
     /// The cursor of the next page, if there is one. It is a timestamp, so later transfers do not
     /// shift it. A page can have one even if it is short, or empty.
     pub next: Option<Timestamp>,
-    /// The upper bound that the page was read with. The account gains no entry at or below it.
-    pub through: Timestamp,
+    /// Where the period was cut short, if it was to end in the far future. The account gains no entry
+    /// at or below this.
+    pub through: Option<Timestamp>,
 }
 
 /// What one committed transfer, or capture of a hold, did to one account.
@@ -59,11 +60,11 @@ impl Statement {
     /// The page that starts with `entries`, which are in order of time, either way, and must end with
     /// a whole version. It has `limit` of them, or more if that keeps entries with one timestamp together,
     /// since a cursor cannot point between those.
-    pub fn page(mut entries: Vec<Entry>, limit: usize, through: Timestamp) -> Self {
+    pub fn page(mut entries: Vec<Entry>, limit: usize) -> Self {
         let length = Self::length(&entries, limit);
         let next = entries.get(length).map(|entry| entry.timestamp);
         entries.truncate(length);
-        Self { entries, next, through }
+        Self { entries, next, through: None }
     }
 
     /// Whether `entries` reach beyond their first [page](Self::page).
@@ -97,7 +98,7 @@ mod tests {
         let entries: Vec<_> =
             versions.iter().flat_map(|version| Entry::from_version(version).unwrap()).collect();
         assert!(!Statement::overflows(&entries[..2], 1) && Statement::overflows(&entries, 1));
-        let page = Statement::page(entries, 1, Timestamp(20));
+        let page = Statement::page(entries, 1);
         let listed: Vec<_> = page.entries.iter().map(|it| (it.id.as_str(), it.balance)).collect();
         assert_eq!((listed, page.next), (vec![("c", 17), ("b", 13)], Some(Timestamp(10))));
     }

@@ -46,7 +46,10 @@ impl<C: Cluster> Client<C> {
                 return Ok(None);
             };
             let page = self.entries(id, limit, after, timestamp).await;
-            return page.map_err(Error::at_picked_timestamp);
+            let through = cut_short(through, timestamp);
+            return Ok(page
+                .map_err(Error::at_picked_timestamp)?
+                .map(|page| Statement { through, ..page }));
         };
         let (field, newest) = match through {
             Some(through) if through < cursor => ("through", through),
@@ -115,6 +118,7 @@ impl<C: Cluster> Client<C> {
         if read.value.is_none() {
             return Ok(None);
         }
+        let through = cut_short(through, read.timestamp);
         let mut done = after.max(cursor.unwrap_or_default().previous());
         if done == Timestamp::ZERO {
             done = self.beginning().await?.previous();
@@ -124,7 +128,7 @@ impl<C: Cluster> Client<C> {
         while done < read.timestamp && !Statement::overflows(&entries, limit as usize) {
             if sparse_reads == MAX_SPARSE_READS {
                 let next = Some(Timestamp(done.0 + 1));
-                return Ok(Some(Statement { entries, next, through: read.timestamp }));
+                return Ok(Some(Statement { entries, next, through }));
             }
             let end = read.timestamp.min(Timestamp(done.0.saturating_add(stretch)));
             let page = self.versions(id, end, probe).await;
@@ -142,7 +146,7 @@ impl<C: Cluster> Client<C> {
             sparse_reads += usize::from(entries.len() - before < inside);
             (done, stretch) = (end, stretch.saturating_mul(if inside == 0 { 8 } else { 2 }));
         }
-        Ok(Some(Statement::page(entries, limit as usize, read.timestamp)))
+        Ok(Some(Statement { through, ..Statement::page(entries, limit as usize) }))
     }
 
     /// Gives each entry of a page its [transfer](Entry::transfer). If those are large, the page ends
@@ -156,7 +160,7 @@ impl<C: Cluster> Client<C> {
             for found in try_join_all(lookups).await? {
                 let is_tied = done > 0 && entries[done].timestamp == entries[done - 1].timestamp;
                 if bytes >= MAX_DETAIL_BYTES && !is_tied {
-                    return Ok(Statement::page(entries, done, through));
+                    return Ok(Statement { through, ..Statement::page(entries, done) });
                 }
                 let (transfer, _) = found.ok_or(Error::Unintelligible)?;
                 bytes += transfer.metadata().len() + size_of_val(transfer.legs());
@@ -211,7 +215,7 @@ impl<C: Cluster> Client<C> {
         // One entry more than was asked for tells whether there is another page, and where.
         while let Some(at) = from.filter(|_| !Statement::overflows(&entries, limit as usize)) {
             if sparse_reads == MAX_SPARSE_READS {
-                return Ok(Some(Statement { entries, next: from, through: newest }));
+                return Ok(Some(Statement { entries, next: from, through: None }));
             }
             // Holds make versions that are no entries. The more there have been, the more to
             // expect.
@@ -230,8 +234,13 @@ impl<C: Cluster> Client<C> {
             sparse_reads += usize::from(entries.len() - before < versions.len());
             from = next.filter(|next| *next > after || seen == 0);
         }
-        Ok((seen > 0).then(|| Statement::page(entries, limit as usize, newest)))
+        Ok((seen > 0).then(|| Statement::page(entries, limit as usize)))
     }
+}
+
+/// The bound that was `used`, if another was `asked` for.
+fn cut_short(asked: Option<Timestamp>, used: Timestamp) -> Option<Timestamp> {
+    asked.is_some_and(|asked| asked != used).then_some(used)
 }
 
 fn check_limit(limit: u32) -> Result<(), Invalid> {

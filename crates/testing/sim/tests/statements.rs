@@ -99,7 +99,11 @@ fn a_page_says_where_a_period_that_ends_far_ahead_was_cut() {
         let mut scene = scene();
         let tomorrow = scene.time() + Duration::from_secs(86_400);
         let first = page(&mut scene, order, Some(tomorrow), None).unwrap();
-        assert!(first.through < scene.pay(ALICE, BOB, 1).result.unwrap().timestamp);
-        assert_eq!(page(&mut scene, order, Some(first.through), None), Ok(first));
+        let cut = first.through.expect("it says where");
+        assert!(cut < scene.pay(ALICE, BOB, 1).result.unwrap().timestamp);
+        assert_eq!(
+            page(&mut scene, order, Some(cut), None),
+            Ok(Statement { through: None, ..first })
+        );
     }
 }

@@ -228,7 +228,7 @@ impl From<client::Statement> for Statement {
         Self {
             entries: entries.collect(),
             next: page.next.map(|next| next.0),
-            through: page.through.0,
+            through: page.through.map(|through| through.0),
         }
     }
 }
