@@ -362,6 +362,12 @@ mod tests {
     }
 
     #[test]
+    fn status_fails_and_names_a_damaged_replica() {
+        let damaged = status_with(Health { damaged: Some(RangeId(7)), ..Health::default() });
+        assert!(!damaged.well && damaged.text.contains("Node 1's replica of range 7 is damaged"));
+    }
+
+    #[test]
     fn status_fails_and_names_a_range_that_is_stalled_or_stuck_in_a_merge() {
         assert!(status_with(Health::default()).well);
         let stalled = status_with(Health { stalled: Some(RangeId(7)), ..Health::default() });

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 pub use tally_range::{Fetch, LogBatch};
 use tally_storage::{Answer, Entry, Query, Write};
-use tally_types::{Call, Member, NodeId, OverloadCounts, Reply, Uptime};
+use tally_types::{Call, Member, NodeId, OverloadCounts, Position, Reply, Uptime};
 
 use crate::{Frame, Timings};
 
@@ -46,6 +46,9 @@ pub enum Input {
     Drain,
     /// The time sources stepped. It must come no later than the first reading from after the step.
     ClockStepped,
+    /// What [`Engine::damage`](tally_storage::Engine::damage) returns. Unless that is nothing, give
+    /// it after each write to the engine, and before each [`Answer::Damaged`].
+    Damaged(Vec<Position>),
 }
 
 /// Changes to the engine. Write batches in order, each in a call of its own.
@@ -109,6 +112,8 @@ pub struct Status {
     pub stalled: usize,
     /// Replicas that have a leader, and have long been subsumed for a merge.
     pub stuck_merges: usize,
+    /// Replicas that cannot read all of their data, and wait for a snapshot.
+    pub damaged: usize,
     /// The nodes that are up, but that it reaches or hears only through other nodes.
     pub broken_links: Vec<NodeId>,
     /// How far ahead it asks for its leases to reach.

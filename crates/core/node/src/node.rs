@@ -5,6 +5,7 @@
 mod admission;
 mod archiver;
 mod calls;
+mod damage;
 mod directory;
 mod directory_leader;
 mod engine;
@@ -229,7 +230,9 @@ impl Node {
                 for range in self.log.done(batch, now.uptime, &mut self.stopwatch.timings.log) {
                     self.with(range, |replica, host| replica.synced(batch, host));
                 }
+                self.open_installed();
             }
+            Input::Damaged(positions) => self.found_damage(positions),
             Input::Written(batch) => self.written(batch),
             Input::Flushed(batch) => self.flushed(batch),
             Input::Answers(mut answers) => {

@@ -261,6 +261,6 @@ pub enum Event {
     /// The replica cannot apply a merge, because this node has newer data for the merged keys. A
     /// snapshot must replace the replica.
     Overtaken,
-    /// This member cannot be caught up from the log.
+    /// This member cannot be caught up from the log, or is damaged.
     NeedsSnapshot(NodeId),
 }

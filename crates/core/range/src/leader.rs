@@ -75,6 +75,8 @@ pub(crate) struct Leader {
     pub undone_merge: Option<UndoneMerge>,
     /// The index of the last `Archive` that this leader logged.
     pub last_archive_step: u64,
+    /// Since when the tenure has waited for a load that met damage.
+    pub load_failed: Option<Uptime>,
     phase: Phase,
     admin_requests: Vec<AdminRequest>,
     /// When an admin request last needed a learner.
@@ -95,6 +97,7 @@ impl Leader {
             congested: false,
             undone_merge: None,
             last_archive_step: 0,
+            load_failed: None,
             phase: Phase::Closed,
             admin_requests: Vec::new(),
             learners_wanted: now,
@@ -211,6 +214,7 @@ impl Leader {
 
     /// Ends the tenure, if there is one, and returns the highest timestamp that it served.
     fn end_tenure(&mut self, ctx: &mut LeaderContext) -> Option<Timestamp> {
+        self.load_failed = None;
         match mem::replace(&mut self.phase, Phase::Closed) {
             Phase::Serving(id, mut tenure) => {
                 ctx.host.out.retries.extend(tenure.withdraw_calls());

@@ -102,6 +102,8 @@ pub struct FollowerStatus {
     pub(crate) applied: u64,
     /// The descriptor generation that the follower would come back with after a crash.
     pub(crate) flushed_generation: u64,
+    /// The follower cannot read all of its data, and asks for a snapshot.
+    pub(crate) is_damaged: bool,
 }
 
 /// A Raft message in our own encoding, which can say only what we use.

@@ -2,6 +2,7 @@
 
 mod apply;
 mod archive;
+mod damage;
 mod follower_reads;
 mod heartbeats;
 mod merge;
@@ -56,6 +57,8 @@ pub struct Replica {
     stall: StallDetector,
     /// When the replica last applied a `Subsume`, or else when it opened.
     subsumed_at: Uptime,
+    /// The engine cannot read all of the range's data.
+    is_damaged: bool,
 }
 
 impl Replica {
@@ -98,6 +101,7 @@ impl Replica {
             truncatable: 0,
             stall: StallDetector::default(),
             subsumed_at: host.uptime,
+            is_damaged: false,
         }
     }
 
@@ -268,7 +272,8 @@ impl Replica {
         if let Some((tenure, mut guard)) = self.act(host) {
             tenure.tick(&mut guard);
         }
-        self.lead(host, Leader::housekeep);
+        let is_damaged = self.is_damaged;
+        self.lead(host, |leader, ctx| leader.housekeep(is_damaged, ctx));
         self.lead(host, Leader::check_congestion);
         if self.is_cut_off || self.leaderless_for(host) > LEASE_WAIT_TIMEOUT {
             self.deferred.abandon(&mut host.out);

@@ -116,6 +116,22 @@ impl Query {
             _ => Urgency::Bulk,
         }
     }
+
+    /// Where it begins to read, if it reads any range's data.
+    pub fn start(&self) -> Option<Position> {
+        Some(match self {
+            Self::Head(key) | Self::Record(key) => Position::of(key.clone()),
+            Self::HeadAt { key, at } | Self::History { key, at, .. } => {
+                Position { key: key.clone(), at: *at }
+            }
+            Self::Scan { span, .. }
+            | Self::Measure(span)
+            | Self::Export { span, .. }
+            | Self::Garbage { span, .. } => span.start.clone(),
+            Self::Upload { slice, .. } => slice.span.start.clone(),
+            _ => return None,
+        })
+    }
 }
 
 /// The answer to a [`Query`].
@@ -153,6 +169,8 @@ pub enum Answer {
     NeedsArchive,
     /// The query needs the archive, which has failed.
     ArchiveFailed(ArchiveFault),
+    /// Stands for the error of a query that met [damage](crate::Error::is_damage).
+    Damaged,
 }
 
 /// Spares most commits a [`Query::Record`]. It waits for neither a disk nor a lock, so a tenure
@@ -187,4 +205,8 @@ pub trait Engine: Send + Sync {
 
     /// Every range's saved state.
     fn recover(&self) -> Result<Vec<(RangeId, Bytes)>>;
+
+    /// Where queries and compactions have met [damage](crate::Error::is_damage), in spans that have
+    /// not been cleared since. The engine goes on with all that it can still read.
+    fn damage(&self) -> Vec<Position>;
 }

@@ -62,7 +62,8 @@ pub use memory::{ArchiveHealth, MemoryArchive, MemoryEngine, MemoryLog};
 pub use model::ModelEngine;
 pub use paged::{Access, BlockStore, Compaction, Options, PagedEngine};
 
-/// A fault of the local disk. A node stops at the first one; its peers carry on.
+/// A fault of the local disk. A node stops at the first one, and its peers carry on, unless it is
+/// [damage](Error::is_damage) that a query met.
 #[derive(Debug, thiserror::Error)]
 pub enum Error {
     /// Stored bytes are not what was written.
@@ -80,6 +81,16 @@ pub enum Error {
     /// No fault of the disk. It ends a query, whose answer is then [`Answer::ArchiveFailed`].
     #[error(transparent)]
     Archive(#[from] tally_types::ArchiveFault),
+    /// The disk failed to read one block, and again when it was asked again.
+    #[error("a block is unreadable: {0}")]
+    Unreadable(String),
+}
+
+impl Error {
+    /// Whether it says that some stored bytes are lost, rather than that the whole disk has failed.
+    pub fn is_damage(&self) -> bool {
+        matches!(self, Self::Corrupt(_) | Self::Unreadable(_))
+    }
 }
 
 /// The result of touching the disk.

@@ -44,6 +44,10 @@ impl ModelEngine {
 }
 
 impl Engine for ModelEngine {
+    fn damage(&self) -> Vec<Position> {
+        Vec::new()
+    }
+
     fn write(&self, batch: &[Write]) -> Result<()> {
         let State { visible: data, views, areas, .. } = &mut *self.0.lock();
         for write in batch {

@@ -46,7 +46,8 @@
 //!
 //! From the bottom: [`page`] is the codec, [`run`] indexes pages, and [`table`] stores them.
 //! [`buffer`] and [`layout`] say which runs there are. [`view`] and [`scan`] answer queries through
-//! [`cursor`]s, while [`compaction`] and [`snapshot`] write new runs.
+//! [`cursor`]s, while [`compaction`] and [`snapshot`] write new runs. [`damage`] lists the places
+//! that cannot be read.
 //!
 //! # Left out
 //!
@@ -61,6 +62,7 @@ mod buffer;
 mod catalog;
 mod compaction;
 mod cursor;
+mod damage;
 mod eviction;
 mod filter;
 mod id_index;
@@ -81,7 +83,7 @@ use std::{collections::BTreeMap, mem, sync::Arc};
 
 use bytes::Bytes;
 use parking_lot::{Mutex, RwLock};
-use tally_types::{Key, RangeId, Span, Timestamp, wire};
+use tally_types::{Key, Position, RangeId, Span, Timestamp, wire};
 
 use self::{
     buffer::Buffer,
@@ -185,13 +187,25 @@ impl PagedEngine {
     /// Does the most pressing compaction, if any is due. That can take many seconds, and holds up
     /// nothing. It has no effect until it is given to [`Self::commit`].
     pub fn compact(&self) -> Result<Option<Compaction>> {
+        let noted = self.tables.damage.noted();
+        match self.compact_sound_partitions() {
+            // The next call leaves that partition out.
+            Err(error) if error.is_damage() && self.tables.damage.noted() > noted => Ok(None),
+            result => result,
+        }
+    }
+
+    fn compact_sound_partitions(&self) -> Result<Option<Compaction>> {
+        let damage = &self.tables.damage;
         let durable = Arc::clone(&self.durable.lock().0);
         let verified = mem::take(&mut *self.verified.lock());
-        if let Some(eviction) = Compaction::evict(&durable, &verified, &self.tables)? {
+        if let Some(eviction) =
+            Compaction::evict(&damage.leave_out(&durable), &verified, &self.tables)?
+        {
             return Ok(Some(eviction));
         }
         let layout = Arc::clone(&self.view().layout);
-        Compaction::run(&layout, &self.tables)
+        Compaction::run(&damage.leave_out(&layout), &self.tables)
     }
 
     /// Lets a compaction take effect, and frees the space of what it replaced.
@@ -291,6 +305,12 @@ impl PagedEngine {
     }
 
     fn answer(&self, view: &View, query: &Query) -> Result<Answer> {
+        self.try_to_answer(view, query).inspect_err(|error| {
+            query.start().inspect(|start| self.tables.damage.note(error, start));
+        })
+    }
+
+    fn try_to_answer(&self, view: &View, query: &Query) -> Result<Answer> {
         match query {
             Query::Head(key) => view.head_at(key, Timestamp::MAX).map(Answer::Head),
             Query::Record(key) => view.record(key).map(Answer::Record),
@@ -413,6 +433,9 @@ impl Engine for PagedEngine {
                     self.pinned.lock().remove(handle);
                     self.areas.lock().remove(handle);
                 }
+                Write::Clear(clear) | Write::Install { clear, .. } => {
+                    self.tables.damage.forget(clear)
+                }
                 _ => {}
             }
         }
@@ -466,5 +489,9 @@ impl Engine for PagedEngine {
 
     fn recover(&self) -> Result<Vec<(RangeId, Bytes)>> {
         Ok(self.writer.lock().states.clone().into_iter().collect())
+    }
+
+    fn damage(&self) -> Vec<Position> {
+        self.tables.damage.positions()
     }
 }

@@ -64,6 +64,8 @@ pub struct Health {
     pub broken_links: Vec<NodeId>,
     /// What it has done, for the console.
     pub activity: Activity,
+    /// The first of its ranges whose data it cannot all read.
+    pub damaged: Option<RangeId>,
 }
 
 /// What each node tells the directory every second, and at once when a range of its changes.

@@ -50,7 +50,13 @@ pub fn on_hazards(nodes: &[NodeStatus], ranges: &[RangeInfo]) -> Vec<String> {
         0 => first,
         more => format!("{first} Ranges that are as badly spread: {more} more."),
     });
-    Vec::from_iter(first)
+    first.into_iter().chain(nodes.iter().filter_map(disk_trouble)).collect()
+}
+
+fn disk_trouble(node: &NodeStatus) -> Option<String> {
+    let (id, health) = (node.member.id, node.health.as_ref()?);
+    let range = health.damaged?;
+    Some(format!("Node {id}'s replica of range {range} is damaged, and awaits a peer's copy."))
 }
 
 /// Says so if one zone has more of a range's votes than it must, or is one of three or more and has

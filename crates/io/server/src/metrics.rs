@@ -154,6 +154,7 @@ fn ranges(page: &mut Page, status: &Status) {
         ("unconfirmed_replicas", "Those yet to catch up.", status.unconfirmed),
         ("leaderless_replicas", "Those that hear from no leader.", status.leaderless),
         ("stalled_replicas", "Those that have a leader, and commit nothing.", status.stalled),
+        ("damaged_replicas", "Those that cannot read all of their data.", status.damaged),
         (
             "stuck_merge_replicas",
             "Those that have long been closed for a merge.",

@@ -10,12 +10,12 @@ use std::{
 };
 
 use parking_lot::{Condvar, Mutex};
-use tally_node::Fetch;
-use tally_storage::{Engine, Entry, Error, Log, LogWrite, Result, StoredLog};
+use tally_node::{Fetch, Input};
+use tally_storage::{Answer, Engine, Entry, Error, Log, LogWrite, Result, StoredLog};
 use tally_storage_disk::{DiskEngine, DiskLog, EngineOptions};
 use tally_types::RangeId;
 
-use crate::{Config, DiskFaults, data_dir::DataDir, process};
+use crate::{Config, DiskFaults, data_dir::DataDir, inbox::Inbox, process};
 
 pub struct Store {
     log: DiskLog,
@@ -54,6 +54,26 @@ impl Store {
     /// From now on a failed read of the log ends the process, rather than going back to the node.
     pub fn enter_service(&self) {
         self.in_service.store(true, Ordering::Relaxed);
+    }
+
+    /// Takes the result of a query. Damage fails only that query, and the node repairs it.
+    pub fn answer_or_stop(&self, result: Result<Answer>, inbox: &Inbox) -> Answer {
+        match result {
+            Err(error) if error.is_damage() => {
+                tracing::warn!(%error, "a query has met damage");
+                self.report_damage(inbox);
+                Answer::Damaged
+            }
+            result => self.or_stop(result),
+        }
+    }
+
+    /// Tells the node where its engine is damaged, if anywhere.
+    pub fn report_damage(&self, inbox: &Inbox) {
+        let positions = self.engine.damage();
+        if !positions.is_empty() {
+            inbox.post(Input::Damaged(positions));
+        }
     }
 
     /// Ends the process if the disk failed. Only corruption condemns the store: a disk that is

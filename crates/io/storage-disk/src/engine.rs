@@ -19,7 +19,7 @@ use parking_lot::Mutex;
 use tally_storage::{
     Answer, Archive, Engine, Error, Options, PagedEngine, Query, RecordFilter, Result, Write,
 };
-use tally_types::RangeId;
+use tally_types::{Position, RangeId};
 
 use self::{rocks::RocksStore, shredder::Shredder};
 use crate::{format, io_error};
@@ -121,6 +121,10 @@ impl Engine for DiskEngine {
 
     fn recover(&self) -> Result<Vec<(RangeId, Bytes)>> {
         self.engine.recover()
+    }
+
+    fn damage(&self) -> Vec<Position> {
+        self.engine.damage()
     }
 }
 

@@ -13,8 +13,8 @@
 //! [`Corrupt`](tally_storage::Error::Corrupt). `sync_marker` tells a torn write, which is harmless,
 //! from the loss of synced data.
 //!
-//! Left out: repair, and scrubbing. Damage is found only when the data is
-//! read. The node then stops, and its peers refill it.
+//! Left out: repair, which the node does with its peers' help, and scrubbing. Damage is found only
+//! when the data is read.
 
 mod engine;
 mod format;

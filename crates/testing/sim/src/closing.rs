@@ -193,6 +193,8 @@ impl World {
             require(ranges.get(&range) == Some(&descriptor), node, range, "has an outdated")?;
             require(!descriptor.is_joint(), node, range, "is still moving")?;
             require(state.locks.count() == 0, node, range, "has locks left in")?;
+            let has_peers = descriptor.voters.len() > 1;
+            require(!(replica.is_damaged() && has_peers), node, range, "has damage in")?;
         }
         for machine in &self.machines {
             let (node, handles) = (machine.id(), machine.disk.engine.open_handles());

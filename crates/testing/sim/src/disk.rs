@@ -3,7 +3,7 @@
 use std::{collections::VecDeque, mem, sync::Arc, time::Duration};
 
 use tally_node::{EngineBatch, Fetch, Input, LogBatch};
-use tally_storage::{Answer, Archive, Engine, Log, MemoryEngine, MemoryLog, Query};
+use tally_storage::{Answer, Archive, Engine, Error, Log, MemoryEngine, MemoryLog, Query};
 
 use crate::Rng;
 
@@ -17,6 +17,8 @@ pub struct Disk {
     /// Whether the next start will notice that this disk is a copy, as a server does by its copy
     /// guard.
     pub is_known_copy: bool,
+    /// Whether any block was ever damaged on purpose. If not, an error is the engine's own fault.
+    pub(crate) was_damaged: bool,
     pub(crate) log: Arc<MemoryLog>,
     pub(crate) engine: MemoryEngine,
 }
@@ -45,7 +47,8 @@ impl Disk {
     /// An image of the volume, which holds just what a loss of power could leave.
     pub(crate) fn image(&self, rng: &mut Rng) -> Self {
         let (log, engine) = (Arc::new((*self.log).clone()), self.engine.clone());
-        let image = Self { is_known_copy: self.is_known_copy, log, engine };
+        engine.mend_blocks();
+        let image = Self { is_known_copy: self.is_known_copy, was_damaged: false, log, engine };
         image.lose_power(rng);
         image
     }
@@ -146,6 +149,12 @@ impl Backlog {
         })
     }
 
+    /// Takes the result of a query, as a server does.
+    fn answer(result: tally_storage::Result<Answer>, disk: &Disk) -> Answer {
+        let is_damage = result.as_ref().is_err_and(Error::is_damage);
+        if is_damage && disk.was_damaged { Answer::Damaged } else { result.expect(INFALLIBLE) }
+    }
+
     /// Ends a job, and returns what the node is to be told.
     pub fn finish(
         &mut self,
@@ -179,7 +188,7 @@ impl Backlog {
                 })
             }
             DiskJob::Query(number, query) => {
-                let answer = disk.engine.query(&query).expect(INFALLIBLE);
+                let answer = Self::answer(disk.engine.query(&query), disk);
                 if answer == Answer::NeedsArchive {
                     self.begun.push(DiskJob::ArchiveQuery(number, query));
                     return Some(Input::Answers(vec![(number, answer)]));
@@ -188,7 +197,7 @@ impl Backlog {
                 None
             }
             DiskJob::ArchiveQuery(number, query) => {
-                let answer = disk.engine.query_archive(&query, archive).expect(INFALLIBLE);
+                let answer = Self::answer(disk.engine.query_archive(&query, archive), disk);
                 self.begun.push(DiskJob::Report(Input::Answers(vec![(number, answer)]).into()));
                 None
             }

@@ -40,6 +40,7 @@ impl Node {
                 stuck_merge: self.stuck_merges().min(),
                 broken_links: self.broken_links(),
                 activity: self.activity(),
+                damaged: self.damaged_ranges().min(),
             },
             leases,
             edition,

@@ -76,6 +76,9 @@ impl Node {
             reached("replica changed under a read");
             return self.refer(caller, Referral::Redirect, read.shape.range);
         };
+        if matches!(answer, Answer::Damaged) {
+            return self.refer(caller, Referral::Redirect, read.shape.range);
+        }
         match read.respond(answer, replica.state().horizon, &self.host) {
             Ok((response, _)) if planted(Bug::ReadSkipsCommitWait) => {
                 self.reply(caller, Ok(response), Reveals::NOTHING)
@@ -131,7 +134,12 @@ impl Node {
     pub(super) fn flushed(&mut self, batch: u64) {
         self.written(batch);
         self.host.stores.flushed = self.host.stores.flushed.max(batch);
-        for replica in self.stopped.flushed(&mut self.host) {
+        self.open_installed();
+    }
+
+    /// Does what waited for the engine's last flush, or for the log.
+    pub(super) fn open_installed(&mut self) {
+        for replica in self.stopped.flushed(self.log.last_done, &mut self.host) {
             self.counters.snapshots += 1;
             self.replicas.insert(replica);
             self.replicas.lay_out();

@@ -69,7 +69,9 @@ impl Node {
             return;
         };
         // The node may have changed while the chunks came.
-        if self.can_install(&state.descriptor, state.applied) {
+        let old = self.replica(state.descriptor.id);
+        let is_admission_lost = old.is_some_and(|old| old.would_lose_admission(&state, &self.host));
+        if self.can_install(&state.descriptor, state.applied) && !is_admission_lost {
             self.install(state, area);
         } else {
             self.host.out.engine.push(Write::Release(area));
@@ -79,7 +81,7 @@ impl Node {
     /// Whether the node needs the snapshot, and the snapshot would replace only obsolete replicas.
     fn can_install(&self, new: &Descriptor, applied: LogPoint) -> bool {
         let needed = match self.replica(new.id) {
-            Some(replica) => !replica.holds(applied),
+            Some(replica) => !replica.holds(applied) || replica.is_repaired_by(new, applied),
             None => self.stopped.is_covered_by(new.id, applied, self.log.last_done),
         };
         // An older range that starts inside the new range was absorbed. A range that starts before
@@ -110,10 +112,16 @@ impl Node {
         self.engine.cut_applied(|_| true, &mut self.replicas, &mut self.host);
         let old = self.replicas.remove(range);
         let trust = old.as_ref().map(|old| old.trust());
+        let mut logged = 0;
+        if old.as_ref().is_some_and(|old| old.holds(state.applied)) {
+            reached("snapshot repaired a replica");
+            // The new replica takes all entries of the log for synced, and reads them from disk.
+            (logged, self.host.out.log.sync) = (self.host.out.log.number, true);
+        }
         old.into_iter().for_each(|old| self.stopped.put(old, &mut self.host));
         self.replicas.lay_out();
         let install = Write::Install { range, state: state.encode(), clear, staged };
-        self.stopped.install(Installing { state, batch: self.engine.filling(), trust });
+        self.stopped.install(Installing { state, batch: self.engine.filling(), logged, trust });
         self.engine.cut(vec![install], true, self.host.uptime);
     }
 }

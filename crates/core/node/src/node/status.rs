@@ -31,6 +31,7 @@ impl Node {
             leaderless,
             stalled: self.stalled_ranges().count(),
             stuck_merges: self.stuck_merges().count(),
+            damaged: self.damaged_ranges().count(),
             broken_links: self.broken_links(),
             lease_duration: self.host.lease_duration,
             leases: led().count(),
@@ -75,6 +76,11 @@ impl Node {
             .led_replicas()
             .filter(|it| it.subsumed_for(&self.host) > timing::STUCK_MERGE_WARNING);
         subsumed.map(|replica| replica.descriptor().id)
+    }
+
+    /// The ranges whose replicas here cannot read all of their data.
+    pub(super) fn damaged_ranges(&self) -> impl Iterator<Item = RangeId> {
+        self.replicas.iter().filter(|it| it.is_damaged()).map(|replica| replica.descriptor().id)
     }
 
     /// The replicas that lead, or hear from a leader. Any other may only be out of date.

@@ -30,6 +30,8 @@ pub(crate) struct StoppedReplicas {
 pub(crate) struct Installing {
     pub state: RangeState,
     pub batch: u64,
+    /// The log batch that must be done too, if the replica is to keep the entries of the old log.
+    pub logged: u64,
     /// The trust of the replica that the snapshot replaces, since the node has forgotten nothing.
     pub trust: Option<ReplicaTrust>,
 }
@@ -117,9 +119,11 @@ impl StoppedReplicas {
     }
 
     /// Does what waited for the engine to be flushed, and returns the replicas that it opened.
-    pub fn flushed(&mut self, host: &mut Host) -> Vec<Replica> {
+    /// The log is written up to the batch `logged`.
+    pub fn flushed(&mut self, logged: u64, host: &mut Host) -> Vec<Replica> {
         let flushed = host.stores.flushed;
-        let due: Vec<_> = self.installing.extract_if(.., |next| next.batch <= flushed).collect();
+        let is_due = |next: &mut Installing| next.batch <= flushed && next.logged <= logged;
+        let due: Vec<_> = self.installing.extract_if(.., is_due).collect();
         let opened = due.into_iter().map(|installing| self.open(installing, host)).collect();
         for (_, range) in self.pending_resets.extract_if(.., |(batch, _)| *batch <= flushed) {
             if let Some(log) = self.logs.get_mut(&range) {

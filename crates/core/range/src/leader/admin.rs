@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use tally_storage::LogPoint;
 use tally_txn::Referral;
-use tally_types::{Overload, Rejection, Reshape};
+use tally_types::{Overload, Rejection, Reshape, testhooks::reached};
 
 use super::{
     AdminGoal, AdminRequest, Leader, LeaderContext, Phase,
@@ -21,6 +21,11 @@ use crate::{
 /// and no progress is lost.
 const ADMIN_REQUEST_TIMEOUT: Duration = Duration::from_millis(1500);
 const MAX_ADMIN_REQUESTS: usize = 1024;
+/// While no sound replica can lead, the damaged ones take turns of this length. Another may be able
+/// to read what this one cannot, or even a whole snapshot.
+const DAMAGED_TURN: Duration = Duration::from_secs(10);
+/// A turn ends this soon once the tenure waits for something that it cannot read.
+const FAILED_LOAD_TIMEOUT: Duration = Duration::from_secs(1);
 
 impl Leader {
     pub fn take_admin_request(&mut self, request: AdminRequest, ctx: &mut LeaderContext) {
@@ -93,17 +98,27 @@ impl Leader {
         index
     }
 
-    /// Sheds the lease of an unfit node, admits new stores, leaves joint consensus, and drops
-    /// abandoned learners.
-    pub fn housekeep(&mut self, ctx: &mut LeaderContext) {
+    /// Sheds the lease of an unfit node or a damaged replica, admits new stores, leaves joint
+    /// consensus, and drops abandoned learners.
+    pub fn housekeep(&mut self, is_damaged: bool, ctx: &mut LeaderContext) {
         let descriptor = &ctx.state.descriptor;
         let must_leave = matches!(ctx.host.fitness, Fitness::Unable | Fitness::Unfit)
+            || is_damaged
             || !descriptor.voters.contains(&ctx.host.id);
         let abandoned = ctx.host.uptime - self.learners_wanted > IDLE_LEARNER_TIMEOUT;
+        let now = ctx.host.uptime;
+        let is_stuck = self.load_failed.is_some_and(|since| now - since > FAILED_LOAD_TIMEOUT);
+        let is_turn_over = is_stuck || (is_damaged && now - self.elected > DAMAGED_TURN);
         let change = if matches!(self.phase, Phase::TransferringLease(_)) {
             return;
         } else if must_leave && let Some(successor) = self.planner(ctx).successor() {
             RangeChange::LeaseTransfer(successor)
+        } else if is_turn_over && let Some(successor) = self.planner(ctx).next_in_turn() {
+            reached("lease passed between damaged replicas");
+            RangeChange::LeaseTransfer(successor)
+        } else if is_stuck {
+            // The next tenure tries the load again.
+            return self.close(ctx);
         } else if !self.is_steady(ctx) {
             return;
         } else if ctx.state.applied.index >= self.last_admission

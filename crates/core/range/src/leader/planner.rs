@@ -275,6 +275,14 @@ impl Planner<'_> {
         descriptor.id.0.checked_rem(able.len() as u64).map(|choice| *able[choice as usize])
     }
 
+    /// The next voter after this one that could take the lease now, even if it is damaged.
+    pub fn next_in_turn(&self) -> Option<NodeId> {
+        let others = self.state.descriptor.voters.iter().copied().filter(|it| *it != self.host.id);
+        let is_willing = |node| self.follower(node).is_some_and(|follower| follower.could_lead);
+        let able = others.filter(|voter| self.has_log(*voter) && is_willing(*voter));
+        able.min_by_key(|voter| (*voter < self.host.id, *voter))
+    }
+
     fn could_lead(&self, node: NodeId) -> bool {
         self.is_caught_up(node) && self.follower(node).is_some_and(|follower| follower.could_lead)
     }
@@ -287,6 +295,10 @@ impl Planner<'_> {
     }
 
     fn is_caught_up(&self, node: NodeId) -> bool {
+        self.has_log(node) && self.follower(node).is_some_and(|follower| !follower.is_damaged)
+    }
+
+    fn has_log(&self, node: NodeId) -> bool {
         // A member only a few entries behind still needs a snapshot if the log has dropped them.
         self.group.matched(node) >= self.group.log().base()
             && self.follower(node).is_some_and(|follower| {

@@ -46,6 +46,10 @@ impl Replica {
             // The log has stopped growing, and this may be the only copy of its end.
             return 0;
         }
+        if self.is_damaged && self.leader.is_none() && !is_full {
+            // The log must still reach back to the snapshot that repairs the replica.
+            return 0;
+        }
         if self.leader.is_none() {
             return if is_full { u64::MAX } else { self.truncatable };
         }
@@ -137,6 +141,7 @@ impl Replica {
             last_index: self.group.last_index(),
             applied: self.state.applied.index,
             flushed_generation: self.saves.as_of(host.stores.flushed).generation,
+            is_damaged: self.is_damaged,
         }
     }
 
@@ -158,6 +163,9 @@ impl Replica {
         match response.reply {
             FollowerReply::Follows(follower) => {
                 leader.lease.record_promise(from, renewal, follower, descriptor, host.uptime);
+                if follower.is_damaged {
+                    self.events.push(Event::NeedsSnapshot(from));
+                }
                 if self.group.is_behind_log_base(from) {
                     let base = self.group.log().base();
                     if follower.applied < base {

@@ -206,7 +206,13 @@ impl Replica {
 
     /// Delivers the result of a tenure's query of the engine, if that tenure still runs.
     pub fn loaded(&mut self, id: TenureId, key: Key, answer: Answer, host: &mut Host) {
-        self.deliver(id, TenureInput::Loaded(key, answer), host);
+        if !matches!(answer, Answer::Damaged) {
+            self.deliver(id, TenureInput::Loaded(key, answer), host);
+        } else if self.tenure().is_some_and(|(running, _)| running == id) {
+            // The tenure is told nothing. What waits for the load goes elsewhere when it ends.
+            self.mark_damaged(host);
+            self.lead(host, |leader, ctx| _ = leader.load_failed.get_or_insert(ctx.host.uptime));
+        }
     }
 
     fn deliver(&mut self, id: TenureId, input: TenureInput, host: &mut Host) {

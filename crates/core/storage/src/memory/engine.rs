@@ -1,10 +1,14 @@
 //! The real engine, on a store in memory that can lose power.
 
-use std::{collections::BTreeMap, fmt, sync::Arc};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    fmt,
+    sync::Arc,
+};
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use tally_types::{Key, RangeId};
+use tally_types::{Key, Position, RangeId};
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::{
@@ -34,7 +38,7 @@ struct State {
 impl State {
     /// Starts from a flushed store, and applies `batches`.
     fn open(flushed: Stored, batches: &[Vec<Write>]) -> Self {
-        let store = Arc::new(MemoryStore(Mutex::new(flushed.clone())));
+        let store = Arc::new(MemoryStore(Mutex::new(flushed.clone()), Mutex::default()));
         let engine = PagedEngine::open(store.clone(), Options::TINY).expect("it was flushed whole");
         let (unflushed, staged) = (batches.to_vec(), BTreeMap::new());
         batches.iter().for_each(|batch| engine.write(batch).expect(INFALLIBLE));
@@ -66,6 +70,33 @@ impl MemoryEngine {
         let mut survivor = State::open(state.flushed.clone(), &state.unflushed[..kept]);
         survivor.flush().expect(INFALLIBLE);
         *state = State::open(survivor.flushed, &[]);
+    }
+
+    /// Damages one of the stored blocks that `query` reads, or returns false if it reads none.
+    /// `choose` is told how many there are, and says which. The engine has yet to notice.
+    pub fn damage_block(&self, query: &Query, choose: impl FnOnce(usize) -> usize) -> bool {
+        let mut state = self.0.lock();
+        // The first time, it also reads blocks that it then keeps in memory.
+        drop(state.engine.query(query));
+        *state.store.1.lock() = Some(Vec::new());
+        drop(state.engine.query(query));
+        let read = state.store.1.lock().take().unwrap_or_default();
+        if read.is_empty() {
+            return false;
+        }
+        let block = read[choose(read.len())];
+        state.store.0.lock().damaged.insert(block);
+        if state.flushed.tables.contains_key(&block.0) {
+            state.flushed.damaged.insert(block);
+        }
+        true
+    }
+
+    /// Makes every damaged block readable again.
+    pub fn mend_blocks(&self) {
+        let mut state = self.0.lock();
+        state.store.0.lock().damaged.clear();
+        state.flushed.damaged.clear();
     }
 
     /// How many pinned views and staging areas there are, so that tests can find leaks.
@@ -140,6 +171,10 @@ impl Engine for MemoryEngine {
     fn recover(&self) -> Result<Vec<(RangeId, Bytes)>> {
         self.0.lock().engine.recover()
     }
+
+    fn damage(&self) -> Vec<Position> {
+        self.0.lock().engine.damage()
+    }
 }
 
 /// Says nothing of half of all keys, so that simulations go on having look-ups under way.
@@ -155,9 +190,14 @@ impl RecordFilter for HalfFilter {
 struct Stored {
     tables: BTreeMap<u64, Arc<Vec<Bytes>>>,
     manifest: Option<Bytes>,
+    damaged: BTreeSet<Block>,
 }
 
-struct MemoryStore(Mutex<Stored>);
+/// A table's id, and a block's number.
+type Block = (u64, u32);
+
+/// What is stored, and the blocks that have been read, while somebody wants to know.
+struct MemoryStore(Mutex<Stored>, Mutex<Option<Vec<Block>>>);
 
 impl BlockStore for MemoryStore {
     fn append(&self, table: u64, first: u32, blocks: Vec<Bytes>) -> Result<()> {
@@ -169,13 +209,19 @@ impl BlockStore for MemoryStore {
     }
 
     fn read(&self, table: u64, block: u32, _: Access) -> Result<Bytes> {
+        self.1.lock().iter_mut().for_each(|read| read.push((table, block)));
         let stored = self.0.lock();
+        if stored.damaged.contains(&(table, block)) {
+            return Err(Error::Corrupt(format!("block {block} of table {table} is damaged")));
+        }
         let found = stored.tables.get(&table).and_then(|blocks| blocks.get(block as usize));
         found.cloned().ok_or_else(|| Error::Corrupt(format!("table {table} lacks block {block}")))
     }
 
     fn remove(&self, table: u64) -> Result<()> {
-        self.0.lock().tables.remove(&table);
+        let mut stored = self.0.lock();
+        stored.tables.remove(&table);
+        stored.damaged.retain(|block| block.0 != table);
         Ok(())
     }
 

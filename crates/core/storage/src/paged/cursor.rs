@@ -14,7 +14,7 @@ use super::{
     run::{Index, Page, Run},
     table::Access,
 };
-use crate::Result;
+use crate::{Error, Result};
 
 /// How much of a key its rank holds.
 pub const RANK_BYTES: usize = size_of::<u128>();
@@ -69,6 +69,7 @@ pub struct Cursor<'a> {
     pages: Cow<'a, Index<Page>>,
     /// The page of that section to read once `entry`'s is used up.
     next_page: usize,
+    start: &'a Position,
     end: &'a Position,
     end_rank: u128,
     wanted: Wanted,
@@ -81,11 +82,12 @@ impl<'a> Cursor<'a> {
             return Ok(None);
         }
         let section = run.sections.find(&span.start);
-        let pages = run.pages(section, wanted.access)?;
+        let pages = run.pages(section, wanted.access);
+        let pages = pages.inspect_err(|error| run.table.note_damage(error, &span.start))?;
         let (entry, next_page) = (PageReader::default(), pages.find(&span.start));
-        let (end, end_rank) = (&span.end, span.end.key.rank());
+        let (start, end, end_rank) = (&span.start, &span.end, span.end.key.rank());
         let mut cursor =
-            Box::new(Self { entry, run, section, pages, next_page, end, end_rank, wanted });
+            Box::new(Self { entry, run, section, pages, next_page, start, end, end_rank, wanted });
         Ok(cursor.advance_to(&span.start)?.then_some(cursor))
     }
 
@@ -163,16 +165,26 @@ impl<'a> Cursor<'a> {
             }
             self.next_page += 1;
             if self.wanted.may_be_on(page) {
-                self.entry.open(self.run.table.read(page.block, self.wanted.access)?);
+                let block = self.run.table.read(page.block, self.wanted.access);
+                let block = block.inspect_err(|error| self.note_damage(error, &page.first))?;
+                self.entry.open(block);
                 return Ok(true);
             }
         }
     }
 
     fn enter(&mut self, section: usize) -> Result<()> {
-        self.pages = self.run.pages(section, self.wanted.access)?;
+        let (run, first) = (self.run, &self.run.sections.items[section].first);
+        let pages = run.pages(section, self.wanted.access);
+        self.pages = pages.inspect_err(|error| self.note_damage(error, first))?;
         (self.section, self.next_page) = (section, 0);
         Ok(())
+    }
+
+    /// Takes the error of a block that begins at `first`, and notes a position within the span.
+    fn note_damage(&self, error: &Error, first: &Position) {
+        let is_inside = self.start <= first && first < self.end;
+        self.run.table.note_damage(error, if is_inside { first } else { self.start });
     }
 }
 

@@ -58,7 +58,9 @@ impl Eviction {
         for (partition, whole) in &due {
             let index = evict(partition, &mut run, &mut table, tables)?;
             let gone = gone(partition, &whole.runs[partition.runs.len()..])?;
-            results.push((merge_indexes(partition, index, tables)?, gone));
+            let merged = merge_indexes(partition, index, tables);
+            let start = &partition.span.start;
+            results.push((merged.inspect_err(|error| tables.damage.note(error, start))?, gone));
         }
         let root = run.finish(&mut table)?;
         let run = Run::open(table.finish()?, root)?;

@@ -190,7 +190,7 @@ impl Manifest {
         let (tables, (mut runs, mut indexes)) = (BTreeMap::from_iter(tables), Default::default());
         let partitions = self.partitions.into_iter().map(|saved| {
             let SavedPartition { span, progress, recent, .. } = saved;
-            let runs = open_each(&saved.runs, &tables, &mut runs, Run::open)?;
+            let runs = open_each(&saved.runs, &tables, &mut runs, Run::recover)?;
             let indexes = open_each(&saved.indexes, &tables, &mut indexes, IdIndex::open)?;
             Ok(Partition {
                 span,

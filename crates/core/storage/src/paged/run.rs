@@ -28,7 +28,7 @@ use super::{
     page::{Entry, PageWriter},
     table::{Access, Table, TableWriter},
 };
-use crate::Result;
+use crate::{Error, Result};
 
 /// What a run is for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -153,6 +153,20 @@ impl Run {
         Ok(Arc::new(Self { summary, sections: Index::new(sections), table, root_block }))
     }
 
+    /// As [`Self::open`], but a run whose root is corrupt is opened too. It may then have anything,
+    /// and every read of it fails.
+    pub fn recover(table: Arc<Table>, root_block: u32) -> Result<Arc<Self>> {
+        match Self::open(Arc::clone(&table), root_block) {
+            Err(Error::Corrupt(_)) => {
+                let (first, times) = (Position::first(), Timestamp::ZERO..=Timestamp::MAX);
+                let missing_block = u32::MAX;
+                let run = Self::unindexed(table, Kind::History, first, times, missing_block);
+                Ok(Arc::new(Self { root_block, ..run }))
+            }
+            opened => opened,
+        }
+    }
+
     /// A run in the archive, with nothing before `first`. It has one section, and no filter.
     pub fn archived(
         table: Arc<Table>,
@@ -160,12 +174,22 @@ impl Run {
         first: Position,
         times: RangeInclusive<Timestamp>,
     ) -> Arc<Self> {
+        Arc::new(Self::unindexed(table, kind, first, times, ArchivedBlocks::INDEX))
+    }
+
+    fn unindexed(
+        table: Arc<Table>,
+        kind: Kind,
+        first: Position,
+        times: RangeInclusive<Timestamp>,
+        index_block: u32,
+    ) -> Self {
         let ((oldest, newest), highest_id) = (times.into_inner(), u128::MAX);
         let summary = Summary { kind, oldest, newest, highest_id, forgotten_bytes: 0 };
-        let (index_block, (index, filter)) = (ArchivedBlocks::INDEX, Default::default());
+        let (index, filter) = Default::default();
         let section =
             Section { first, bytes: 0, highest_id, index_block, filter_block: None, index, filter };
-        Arc::new(Self { summary, sections: Index::new(vec![section]), table, root_block: 0 })
+        Self { summary, sections: Index::new(vec![section]), table, root_block: 0 }
     }
 
     pub fn is_checkpoint(&self) -> bool {

@@ -11,9 +11,10 @@ use std::{
 
 use bytes::Bytes;
 use parking_lot::Mutex;
+use tally_types::Position;
 
-use super::{Options, archived::ArchivedBlocks};
-use crate::Result;
+use super::{Options, archived::ArchivedBlocks, damage::Damage};
+use crate::{Error, Result};
 
 /// What a [`PagedEngine`](super::PagedEngine) needs of a disk: files, checksums, a cache, and one
 /// value that changes atomically. Every call that returns has survived a crash.
@@ -21,7 +22,8 @@ pub trait BlockStore: Send + Sync {
     /// Adds blocks to a table, numbered from `first` on.
     fn append(&self, table: u64, first: u32, blocks: Vec<Bytes>) -> Result<()>;
 
-    /// Reads a block. One that is missing or damaged is [`Corrupt`](crate::Error::Corrupt).
+    /// Reads a block. One that is missing or damaged is [`Error::Corrupt`], and one that the disk
+    /// keeps failing to read is [`Error::Unreadable`].
     fn read(&self, table: u64, block: u32, access: Access) -> Result<Bytes>;
 
     /// Frees a table's space. The table need not exist.
@@ -50,6 +52,7 @@ pub enum Access {
 pub struct Tables {
     pub store: Arc<dyn BlockStore>,
     pub options: Options,
+    pub damage: Damage,
     next_id: AtomicU64,
     /// Tables that nothing refers to any more.
     unused: Mutex<Vec<u64>>,
@@ -59,8 +62,8 @@ pub struct Tables {
 
 impl Tables {
     pub fn new(store: Arc<dyn BlockStore>, options: Options, next_id: u64) -> Arc<Self> {
-        let (unused, resident_bytes) = Default::default();
-        Arc::new(Self { store, options, next_id: next_id.into(), unused, resident_bytes })
+        let (damage, unused, resident_bytes) = Default::default();
+        Arc::new(Self { store, options, damage, next_id: next_id.into(), unused, resident_bytes })
     }
 
     /// Starts a table in the store.
@@ -131,6 +134,14 @@ impl Table {
             Blocks::Memory(blocks) => Ok(blocks[block as usize].clone()),
             Blocks::Stored(stored) => stored.tables.store.read(stored.id, block, access),
             Blocks::Archived(blocks) => blocks.read(block),
+        }
+    }
+
+    /// Takes the error of a read that was at `position`.
+    #[cold]
+    pub fn note_damage(&self, error: &Error, position: &Position) {
+        if let Blocks::Stored(stored) = &self.blocks {
+            stored.tables.damage.note(error, position);
         }
     }
 

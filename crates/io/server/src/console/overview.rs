@@ -107,7 +107,9 @@ fn node(node: &NodeStatus) -> Node {
     }
 }
 
-fn report(Health { epsilon, fit, stalled, stuck_merge, broken_links, activity }: Health) -> Report {
+fn report(
+    Health { epsilon, fit, stalled, stuck_merge, broken_links, activity, .. }: Health,
+) -> Report {
     Report {
         at: millis(activity.at - Timestamp::ZERO),
         fit,

@@ -92,7 +92,7 @@ fn work(queue: &Receiver<Queued>, archive: &Arc<dyn Archive>, store: &Store, inb
         let answer = if is_read(&query) && since.elapsed() > QUEUE_TIMEOUT {
             Answer::ArchiveFailed(ArchiveFault::Unreachable)
         } else {
-            store.or_stop(store.engine().query_archive(&query, archive))
+            store.answer_or_stop(store.engine().query_archive(&query, archive), inbox)
         };
         if is_read(&query) && matches!(answer, Answer::ArchiveFailed(_)) {
             FAILED_READS.fetch_add(1, Relaxed);

@@ -154,6 +154,7 @@ impl Worker {
     fn write_engine(&self, queue: &Receiver<Vec<EngineBatch>>, flush: &Sender<u64>) {
         for batch in queue.iter().flatten() {
             self.store.or_stop(self.store.engine().write(&batch.writes));
+            self.store.report_damage(&self.inbox);
             self.inbox.post(Input::Written(batch.number));
             if batch.flush {
                 send(flush, batch.number);
@@ -196,7 +197,7 @@ impl Worker {
     fn answer(&self, queries: Queries) {
         let (mut answers, mut archived) = (Vec::with_capacity(queries.len()), Vec::new());
         for (number, query) in queries {
-            let answer = self.store.or_stop(self.store.engine().query(&query));
+            let answer = self.store.answer_or_stop(self.store.engine().query(&query), &self.inbox);
             archived.extend(matches!(answer, Answer::NeedsArchive).then_some((number, query)));
             answers.push((number, answer));
         }

@@ -99,9 +99,14 @@ impl BlockStore for RocksStore {
         let mut options = ReadOptions::default();
         options.set_verify_checksums(true);
         options.fill_cache(access == Access::Point);
-        let found = self.db.get_pinned_cf_opt(self.blocks(), key(table, block), &options);
+        let get = || self.db.get_pinned_cf_opt(self.blocks(), key(table, block), &options);
+        let found = get().or_else(|_| get()).map_err(|error| match engine_error(error) {
+            // A bad sector, or bit rot under a file system that has checksums of its own.
+            Error::Io(message) => Error::Unreadable(message),
+            error => error,
+        });
         let missing = || Error::Corrupt(format!("engine: table {table} lacks block {block}"));
-        Ok(Bytes::copy_from_slice(&found.map_err(engine_error)?.ok_or_else(missing)?))
+        Ok(Bytes::copy_from_slice(&found?.ok_or_else(missing)?))
     }
 
     fn remove(&self, table: u64) -> Result<()> {

@@ -17,10 +17,13 @@ use super::{file::Call, *};
 
 const OPTIONS: LogOptions = LogOptions { file_bytes: 64 << 10 };
 
-fn append(log: &DiskLog, range: u64, index: u64) {
+fn entry(index: u64) -> Entry {
     let data = (0..1000).map(|_| rand::random()).collect::<Vec<u8>>().into();
-    let entry = Entry { index, term: 1, data, ..Entry::default() };
-    log.write(&[(RangeId(range), LogWrite::Append(vec![entry]))], true).unwrap();
+    Entry { index, term: 1, data, ..Entry::default() }
+}
+
+fn append(log: &DiskLog, range: u64, index: u64) {
+    log.write(&[(RangeId(range), LogWrite::Append(vec![entry(index)]))], true).unwrap();
 }
 
 /// How many entries range 1 has. See [`DiskLog`] for why this needs a thread of its own.
@@ -138,11 +141,18 @@ fn a_purge_never_has_two_batches_unsynced() {
         }
         Ok(())
     });
-    let log = DiskLog::open_on(disk, dir.path(), OPTIONS).unwrap();
-    // Idle ranges, which purges copy forward.
-    (1..=30).for_each(|range| (1..=30).for_each(|index| append(&log, range, index)));
-    log.store.purge().unwrap();
-    assert!(dir.path().join(format!("{:016}.rewrite", 1)).metadata().unwrap().len() > 1000);
+    let log = DiskLog::open_on(disk, dir.path(), LogOptions { file_bytes: 512 << 10 }).unwrap();
+    // Idle ranges, which a purge copies forward in several batches.
+    let entries = || (1..=30).map(entry).collect();
+    let writes = (1..=20).map(|range| (RangeId(range), LogWrite::Append(entries())));
+    log.write(&Vec::from_iter(writes), true).unwrap();
+    for first in (1..5000).step_by(100) {
+        let entries = (first..first + 100).map(entry).collect();
+        log.write(&[(RangeId(21), LogWrite::Append(entries))], true).unwrap();
+    }
+    let store = Arc::clone(&log.store);
+    thread::spawn(move || store.purge()).join().unwrap().unwrap();
+    assert!(dir.path().join(format!("{:016}.rewrite", 1)).metadata().unwrap().len() > 256 << 10);
     assert_eq!(most.load(SeqCst), 1);
 }
 

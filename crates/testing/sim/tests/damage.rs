@@ -1,0 +1,151 @@
+//! Blocks of the engine that cannot be read.
+
+use std::thread;
+
+use tally_client::AccountId;
+use tally_ledger::keys;
+use tally_sim::{BANK, Fault, Layout, Plan, Scene, ms};
+use tally_storage::Query;
+use tally_types::{NodeId, ScanKind, Span, Timestamp, testhooks};
+
+const ALICE: u64 = 10;
+const N1: NodeId = NodeId(1);
+const N2: NodeId = NodeId(2);
+const N3: NodeId = NodeId(3);
+
+fn row(account: u64) -> Query {
+    Query::Head(keys::account(AccountId(account)))
+}
+
+fn history(account: u64) -> Query {
+    let span = keys::span_of(AccountId(account), AccountId(account));
+    Query::Scan { span, at: Timestamp::MAX, kind: ScanKind::Checksum }
+}
+
+/// Nodes that keep no row in memory, so that every use of a row reads the engine.
+fn scene(voters: u16, accounts: &[(u64, u16)]) -> Scene {
+    let mut layout = Layout::plain(voters);
+    layout.limits.cached_rows = 0;
+    let mut scene = Scene::new(&layout, accounts);
+    for (account, _) in accounts {
+        scene.keep_paying(*account, BANK.0, 20, ms(1));
+    }
+    scene.run_for(ms(3000));
+    scene
+}
+
+fn damaged_replicas(scene: &Scene) -> usize {
+    scene.nodes().into_iter().filter_map(|node| scene.status(node)).map(|it| it.damaged).sum()
+}
+
+/// Has every replica read all that it holds.
+fn read_everything(scene: &mut Scene) {
+    scene.ask(async |client| client.raw.compare_replicas().await);
+}
+
+#[test]
+fn a_bad_block_on_every_node_costs_each_a_replica_and_nobody_a_payment() {
+    let accounts = [(10, 2), (20, 3), (30, 4), (40, 5), (50, 1)];
+    let mut scene = scene(5, &accounts);
+    for (node, (account, _)) in scene.nodes().into_iter().zip(accounts) {
+        assert!(scene.damage_block(node, &history(account)));
+    }
+    read_everything(&mut scene);
+    for (account, _) in accounts {
+        let paid = scene.keep_paying(account, BANK.0, 50, ms(20));
+        assert!(paid.iter().all(|paid| paid.result.is_ok()));
+    }
+    assert!(testhooks::was_reached("snapshot repaired a replica"));
+    scene.verify();
+}
+
+#[test]
+fn a_leaseholder_that_cannot_read_a_row_hands_over_and_is_repaired() {
+    let mut scene = scene(3, &[(ALICE, 2)]);
+    assert!(scene.damage_block(N2, &row(ALICE)));
+    let paid = scene.pay(ALICE, BANK.0, 5);
+    assert!(paid.result.is_ok() && paid.took < ms(500), "{paid:?}");
+    assert_ne!(scene.leaseholder(ALICE), Some(N2));
+    scene.verify();
+    assert!(scene.can_answer(N2, &history(ALICE)));
+}
+
+#[test]
+fn one_sound_replica_repairs_the_other_four_while_the_range_commits() {
+    let mut scene = scene(5, &[(ALICE, 2)]);
+    for node in &scene.nodes()[..4] {
+        assert!(scene.damage_block(*node, &history(ALICE)));
+        assert!(!scene.can_answer(*node, &history(ALICE)));
+    }
+    let paid = scene.keep_paying(ALICE, BANK.0, 300, ms(10));
+    assert!(paid.iter().all(|paid| paid.result.is_ok()));
+    scene.verify();
+}
+
+#[test]
+fn a_damaged_replica_goes_on_voting_and_keeps_what_only_it_has_acknowledged() {
+    let mut scene = scene(3, &[(ALICE, 2)]);
+    scene.pause(N1);
+    scene.pay(ALICE, BANK.0, 5).result.unwrap();
+    scene.run_for(ms(500));
+    scene.cut_power(N2);
+    assert!(scene.damage_block(N3, &history(ALICE)));
+    assert!(!scene.can_answer(N3, &history(ALICE)));
+    scene.resume(N1);
+    scene.run_for(ms(10_000));
+    assert_eq!(scene.balance(ALICE), Scene::FUNDS - 25);
+    assert!(scene.can_answer(N3, &history(ALICE)));
+    scene.start(N2);
+    scene.verify();
+}
+
+#[test]
+fn a_repaired_replica_waits_for_its_log_to_be_written() {
+    let mut scene = scene(3, &[(ALICE, 2)]);
+    scene.machine(N3).disk_latency.log = ms(300);
+    assert!(scene.damage_block(N3, &history(ALICE)));
+    assert!(!scene.can_answer(N3, &history(ALICE)));
+    scene.keep_paying(ALICE, BANK.0, 1000, ms(2));
+    assert!(testhooks::was_reached("snapshot repaired a replica"));
+    scene.machine(N3).disk_latency.log = ms(1);
+    scene.verify();
+}
+
+#[test]
+fn a_range_whose_replicas_are_all_damaged_keeps_them_and_says_so() {
+    let mut scene = scene(3, &[(ALICE, 2)]);
+    let range = scene.range_of(ALICE);
+    let span: Span = scene.serving(ALICE).unwrap().1.descriptor().span.clone();
+    let records =
+        Query::Scan { span, at: Timestamp::MAX, kind: ScanKind::Records(Timestamp::ZERO) };
+    for node in scene.nodes() {
+        assert!(scene.damage_block(node, &records));
+    }
+    read_everything(&mut scene);
+    scene.run_for(ms(10_000));
+    for node in scene.nodes() {
+        assert!(scene.replica(node, range).unwrap().is_damaged());
+    }
+    // One disk reads its block after all, and that is enough.
+    let follower = if scene.leaseholder(ALICE) == Some(N2) { N3 } else { N2 };
+    scene.mend_blocks(follower);
+    scene.run_for(ms(30_000));
+    scene.verify();
+    assert_eq!(damaged_replicas(&scene), 0);
+}
+
+#[test]
+fn seeds_with_bad_blocks_pass() {
+    let run = |seed| {
+        let mut plan = Plan::new(seed);
+        plan.faults.extend([Fault::BadBlock].repeat(plan.faults.len().div_ceil(3)));
+        let outcome = plan.run();
+        outcome.verdict.unwrap_or_else(|problem| panic!("seed {seed}: {problem}"));
+        outcome.reached.contains_key("snapshot repaired a replica")
+    };
+    let repaired: usize = thread::scope(|scope| {
+        let share = |first| scope.spawn(move || (first..first + 8).filter(|it| run(*it)).count());
+        [0, 8, 16, 24].map(share).into_iter().map(|thread| thread.join().unwrap()).sum()
+    });
+    assert!(repaired > 0);
+}

@@ -1,0 +1,39 @@
+# Bug 11: one bad bit on each of three nodes made them all set their stores aside
+
+## How it showed
+
+Each of three nodes had one flipped bit, each in another range. `tallydb range verify` read them all at once. The three stopped,
+and came back empty, which is a lost majority in every range. With five nodes, no replica was left.
+
+## Cause
+
+Any checksum that failed in any query or compaction condemned the whole store, with its log, its votes and its sound ranges.
+
+## Fix
+
+A bad block now fails only the reads that need it. The engine notes where (`crates/core/storage/src/paged/damage.rs`), and leaves that partition out of
+its compactions. The node marks the replica there as damaged (`crates/core/node/src/node/damage.rs`). That replica transfers its lease, and asks its
+leader for a snapshot. It goes on voting and taking entries, and gives up its data only when the whole snapshot has arrived. It
+keeps its log, and applies that again from the snapshot's index. So nothing needs to decide which node may go first.
+
+A damaged replica does not count when a range asks whether it can spare a voter. `tallydb status` fails while there is one.
+
+The simulator has the fault `BadBlock`, and a cluster has not settled while a replica that has peers is damaged.
+
+Still as before: damage to the log, to a manifest, to a table file's own index or to the root of an index of ids sets the store aside.
+Those bytes are kept in `damaged-N`, and ranges that lose a majority that way stop. A range whose replicas are *all* damaged
+is not pieced together from their sound parts.
+
+## Test
+
+`crates/testing/sim/tests/damage.rs`, `a_compaction_that_meets_a_bad_page_says_where_and_the_engine_goes_on`, and
+`tests/faults/bad_pages.py` on real nodes.
+
+## Cost
+
+One more flag in each heartbeat response, and one more field in a node's report. A whole replica is copied for one page.
+
+## Tried and failed
+
+At first a damaged leader with no sound successor simply stayed. When all replicas were marked and only a follower could in fact
+read everything, nobody was ever repaired. Now such replicas take turns to lead.
