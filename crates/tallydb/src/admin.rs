@@ -413,6 +413,13 @@ mod tests {
     }
 
     #[test]
+    fn status_fails_and_says_why_a_range_that_went_back_is_closed() {
+        let held =
+            status_with(Health { hazard: Some("Range 7 waits.".into()), ..Health::default() });
+        assert!(!held.well && held.text.contains("Range 7 waits."));
+    }
+
+    #[test]
     fn status_fails_and_names_a_broken_link() {
         let cut = status_with(Health { broken_links: vec![NodeId(3)], ..Health::default() });
         assert!(!cut.well && cut.text.contains("The link between nodes 1 and 3 is broken"));

@@ -17,6 +17,7 @@ use crate::{
     orders::Orders,
     placement::ChangeKind,
     range_table::RangeTable,
+    revivals::Revivals,
     store::{Fact, Loader, Slot, Store},
 };
 
@@ -63,6 +64,7 @@ pub struct DirectoryLeader<C> {
     node_table: NodeTable,
     /// The last roll call that was begun. Number zero asks nothing.
     roll_call: RollCall,
+    revivals: Revivals,
     /// The ranges that an operator has placed, and until when placement leaves each alone.
     manual_until: BTreeMap<RangeId, Uptime>,
 
@@ -100,6 +102,7 @@ impl<C: Copy> DirectoryLeader<C> {
             range_table: RangeTable::default(),
             node_table: NodeTable::default(),
             roll_call: RollCall { directory_leader: tenure, number: 0 },
+            revivals: Revivals::default(),
             manual_until: BTreeMap::new(),
             loader: Loader::new(written),
             store: Store::default(),
@@ -252,6 +255,7 @@ impl<C: Copy> DirectoryLeader<C> {
             self.store.remove(Slot::ManualPlacement(range));
         }
         self.backoffs.retain(|_, until| now < *until);
+        self.revivals.expire(now);
     }
 
     /// Reads the rows if that is still to do, and otherwise writes those that have changed.

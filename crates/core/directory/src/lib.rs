@@ -60,6 +60,12 @@
 //! number in later reports. The recovering node is told its ranges once every range has answered.
 //! No clock is involved. A node that the directory has never heard of needs no roll call.
 //!
+//! # Revivals
+//!
+//! A range that an operator has made go on without its majority may have gone back in time. It
+//! serves only once every node has said, after a roll call, that it has nothing newer in the
+//! range's way. See `revivals.rs`.
+//!
 //! # Left out
 //!
 //! A decommissioned node stays on the list of members. The directory's range never splits: it holds
@@ -76,6 +82,7 @@ mod orders;
 pub mod placement;
 mod policy;
 mod range_table;
+mod revivals;
 mod store;
 
 pub use directory_leader::{DirectoryLeader, Task};

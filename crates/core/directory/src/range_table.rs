@@ -10,7 +10,9 @@ use std::{
     time::Duration,
 };
 
-use tally_types::{Descriptor, Key, Map, Position, RangeId, RangeStatus, Route, Timestamp, Uptime};
+use tally_types::{
+    Descriptor, Key, Map, Position, RangeId, RangeStatus, Route, Span, Timestamp, Uptime,
+};
 
 use crate::placement::Usage;
 
@@ -25,7 +27,7 @@ pub struct RangeEntry {
     pub heard: Option<Uptime>,
     /// The descriptor was the range's newest at some time after the roll call with this number
     /// began.
-    roll_call: u64,
+    pub roll_call: u64,
     pub usage: Usage,
     /// A key with most of the load, and its share. It outlasts the report that named it, so that
     /// the second split around the key need not wait for a measurement after the first.
@@ -46,6 +48,9 @@ impl RangeEntry {
     fn set_descriptor(&mut self, now: Uptime, new: Arc<Descriptor>) {
         let old = std::mem::replace(&mut self.status.route.descriptor, new.clone());
         (self.reported, self.roll_call) = (None, 0);
+        if new.revivals() != old.revivals() {
+            (self.status.route.term, self.status.route.leader) = (0, None);
+        }
         if new.voters != old.voters {
             self.moved_at = Some(now);
         }
@@ -75,7 +80,9 @@ impl RangeEntry {
 
     fn set_leader(&mut self, now: Uptime, new: &Route) {
         let old = &mut self.status.route;
-        if (new.term, new.leader.is_some()) > (old.term, old.leader.is_some()) {
+        if (new.term, new.leader.is_some()) > (old.term, old.leader.is_some())
+            && new.descriptor.revivals() == old.descriptor.revivals()
+        {
             if old.leader.is_some() && old.leader != new.leader {
                 self.lease_moved_at = Some(now);
             }
@@ -118,6 +125,12 @@ impl RangeTable {
     pub fn find(&self, position: &Position) -> Option<&RangeEntry> {
         let (_, entry) = self.entries.range(..=position).next_back()?;
         entry.descriptor().span.contains(position).then_some(entry)
+    }
+
+    /// The ranges that hold any of `span`, as far as is known, in key order.
+    pub fn overlapping(&self, span: &Span) -> impl Iterator<Item = &RangeEntry> {
+        let first = self.find(&span.start).map_or(&span.start, |it| &it.descriptor().span.start);
+        self.entries.range(first..&span.end).map(|(_, entry)| entry)
     }
 
     /// Up to `limit` routes, from the one that holds `position` on.

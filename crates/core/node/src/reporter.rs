@@ -26,6 +26,8 @@ pub(crate) struct Reporter {
     pub members_digest: u64,
     /// A new list, until the driver is given it.
     pub members: Option<Vec<Member>>,
+    /// See [`ReportResponse::wants_replicas`](tally_types::ReportResponse::wants_replicas).
+    pub wants_replicas: bool,
 }
 
 impl Reporter {

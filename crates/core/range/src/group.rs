@@ -105,6 +105,12 @@ impl Group {
         self.node.raft.state == StateRole::Leader
     }
 
+    /// Whether this leader was elected only because an operator trusted a disk that the range has
+    /// not admitted. It may then lack committed entries.
+    pub fn was_elected_by_override(&self) -> bool {
+        self.election.was_overridden
+    }
+
     pub fn last_index(&self) -> u64 {
         self.node.raft.raft_log.last_index()
     }
@@ -320,6 +326,9 @@ impl Group {
         } else if self.election.is_due(descriptor, host) {
             let settled = self.unsynced.is_empty() && !self.node.has_ready();
             if settled && self.node.raft.promotable() {
+                // A lone voter wins at once, with no votes to count.
+                self.election.was_overridden =
+                    self.trust.vote_trust(self.disk) == VoteTrust::Overridden;
                 self.node.campaign().expect("a voter can campaign");
                 self.changed_role(host);
             }

@@ -20,7 +20,7 @@ use std::mem;
 use tally_storage::LogPoint;
 use tally_txn::{Effect, LeaseGuard, Referral, Tenure};
 use tally_types::{
-    NodeId, Size, Timestamp, Uptime,
+    NodeId, RangeId, Resumption, Size, Timestamp, Uptime,
     testhooks::{Bug, planted, reached},
 };
 
@@ -157,13 +157,15 @@ impl Leader {
     /// `written`.
     pub fn open(&mut self, written: u64, ctx: &mut LeaderContext) {
         let applied = ctx.state.applied.index;
+        let is_held = ctx.state.subsumed
+            || (ctx.state.revived && ctx.state.descriptor.id != RangeId::DIRECTORY);
         match self.phase {
             Phase::TransferringLease(since) if ctx.host.uptime - since > LEASE_TRANSFER_TIMEOUT => {
                 reached("lease transfer timed out");
                 ctx.group.cancel_lease_transfer();
                 self.phase = Phase::Closed;
             }
-            Phase::Closed if applied == ctx.group.last_index() && !ctx.state.subsumed => {
+            Phase::Closed if applied == ctx.group.last_index() && !is_held => {
                 if let (Some(floor), Some(clock)) = (self.initial_floor(ctx), ctx.host.clock) {
                     let open = Command::Open(clock.earliest);
                     self.phase = Phase::Opening(ctx.group.propose(&open), floor);
@@ -225,6 +227,19 @@ impl Leader {
             Phase::Opening(_, floor) => Some(floor),
             Phase::Closed | Phase::TransferringLease(_) => None,
             Phase::Lent => panic!("a tenure must be given back before it can end"),
+        }
+    }
+
+    pub fn log_resumption(&mut self, resumption: Resumption, ctx: &mut LeaderContext) {
+        let is_busy = match self.phase {
+            Phase::Serving(..) => false,
+            // An entry that is yet to be applied may be this one, and be followed by anything.
+            Phase::Closed => ctx.state.applied.index < ctx.group.last_index(),
+            _ => true,
+        };
+        if !is_busy {
+            self.close(ctx);
+            ctx.group.propose(&Command::Resume(resumption));
         }
     }
 

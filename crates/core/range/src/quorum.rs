@@ -27,6 +27,8 @@ pub(crate) enum VoteTrust {
     Trusted,
     /// The member has restarted on this kind of disk, and may have forgotten something.
     Doubted(Disk),
+    /// An operator has it count as trusted, though the range has not admitted its store.
+    Overridden,
 }
 
 /// Whether some members are enough to elect a leader or grant a lease. `vote_trust` gives `None`
@@ -49,8 +51,8 @@ pub(crate) fn is_safe_quorum(
                 voters.iter().filter_map(|voter| vote_trust(*voter)).filter(counts).count()
             };
             let present = count(|_| true);
-            let trusted = count(|vote_trust| *vote_trust == Trusted);
-            let own = count(|vote_trust| matches!(vote_trust, Trusted | Doubted(Own)));
+            let trusted = count(|vote_trust| matches!(vote_trust, Trusted | Overridden));
+            let own = count(|vote_trust| matches!(vote_trust, Trusted | Overridden | Doubted(Own)));
             let not_blank = count(|vote_trust| *vote_trust != Doubted(Blank));
             trusted >= majority
                 || (present > majority && own >= majority)

@@ -6,6 +6,7 @@ mod damage;
 mod follower_reads;
 mod heartbeats;
 mod merge;
+mod revival;
 mod serve;
 
 use std::{collections::VecDeque, sync::Arc, time::Duration};
@@ -370,6 +371,7 @@ impl Replica {
             tracing::debug!(node = %host.id, range = %self.state.descriptor.id, term, "elected");
             self.leader = Some(Box::new(Leader::new(term, host.uptime)));
             self.events.push(Event::Elected);
+            self.revive_if_overridden(host);
         }
     }
 

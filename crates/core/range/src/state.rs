@@ -8,7 +8,8 @@ use serde::{Deserialize, Serialize};
 use tally_storage::LogPoint;
 use tally_txn::{Locks, Redo};
 use tally_types::{
-    Contents, DIRECTORY_PREFIX, Descriptor, NodeId, Position, RangeId, Span, Timestamp, wire,
+    Contents, DIRECTORY_PREFIX, Descriptor, NodeId, Position, RangeId, Resumption, Span, Timestamp,
+    wire,
 };
 
 use crate::{Admission, ArchiveState, ArchiveStep, message::node_id, store_table::StoreTable};
@@ -62,6 +63,10 @@ pub enum Command {
     Admit(Admission),
     /// Some history is on its way to the archive.
     Archive(ArchiveStep),
+    /// This leader may lack committed entries. See `replica/revival.rs`.
+    Revive,
+    /// The directory has found nothing newer in the revived range's way.
+    Resume(Resumption),
 }
 
 impl Command {
@@ -144,6 +149,8 @@ pub struct RangeState {
     pub(crate) refused: u64,
     /// The highest id of any range that once held these keys and was absorbed.
     pub(crate) retired: RangeId,
+    /// The range may have gone back in time, and waits for the directory's leave to serve.
+    pub(crate) revived: bool,
 }
 
 impl RangeState {
@@ -188,6 +195,7 @@ impl RangeState {
             end_since: 1,
             refused: 0,
             retired: RangeId::FIRST_DATA,
+            revived: false,
         }
     }
 
@@ -242,6 +250,27 @@ impl RangeState {
         let stores = self.stores.clone();
         let archive = self.archive.split(&self.descriptor.span, &descriptor.span);
         Self { descriptor, stores, applied: FIRST, locks, archive, end_since, refused, ..*self }
+    }
+
+    /// Whether the range could take a [`Resumption`]. A subsumed one must first end its merge.
+    pub(crate) fn awaits_resumption(&self) -> bool {
+        self.revived && !self.subsumed
+    }
+
+    /// Returns the span that the range has given up, if any.
+    pub(crate) fn resume(&mut self, resumption: &Resumption) -> Option<Span> {
+        self.revived = false;
+        let descriptor = Arc::make_mut(&mut self.descriptor);
+        descriptor.generation = resumption.generation;
+        let neighbour = resumption.neighbour.as_ref()?;
+        let start = neighbour.span.start.clone();
+        assert!(descriptor.span.start < start && start < descriptor.span.end);
+        let end = std::mem::replace(&mut descriptor.span.end, start.clone());
+        let given_up = Span { start, end };
+        self.locks.split_off(&given_up);
+        self.archive.split(&descriptor.span, &given_up);
+        (self.end_since, self.refused) = (neighbour.generation, 0);
+        Some(given_up)
     }
 
     /// Whether `right` is the range that now starts where this one ends.

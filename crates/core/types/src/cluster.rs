@@ -4,7 +4,9 @@ use std::{fmt, sync::Arc, time::Duration};
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Activity, Descriptor, LogPoint, Position, RangeId, RangeStatus, Route, Timestamp};
+use crate::{
+    Activity, Descriptor, LogPoint, Position, RangeId, RangeStatus, Resumption, Route, Timestamp,
+};
 
 /// Names a node, from 1 to [`NodeId::LIMIT`] - 1. A node keeps its id when its disk is replaced.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -66,6 +68,9 @@ pub struct Health {
     pub activity: Activity,
     /// The first of its ranges whose data it cannot all read.
     pub damaged: Option<RangeId>,
+    /// What is wrong with one of the ranges that it leads, after a lost majority. The directory
+    /// fills this in.
+    pub hazard: Option<String>,
 }
 
 /// What each node tells the directory every second, and at once when a range of its changes.
@@ -97,6 +102,10 @@ pub struct Report {
     pub recovering: Option<u64>,
     /// The digest from the last [`ReportResponse`], or zero.
     pub members_digest: u64,
+    /// The ranges that it leads, and that wait for a [`Resumption`].
+    pub revived: Vec<Route>,
+    /// All its replicas, if the last [`ReportResponse`] asked for them.
+    pub replicas: Option<Vec<Arc<Descriptor>>>,
 }
 
 /// The directory's answer to a [`Report`].
@@ -121,6 +130,10 @@ pub struct ReportResponse {
     pub outside_at: Option<LogPoint>,
     /// The newest known route for the start of each stray.
     pub routes: Vec<Route>,
+    /// Whether the next report should list all of the node's replicas.
+    pub wants_replicas: bool,
+    /// For those of the node's revived ranges that may serve.
+    pub resumptions: Vec<Resumption>,
 }
 
 /// The directory leader's question to every leaseholder: which ranges do you still lead, now that

@@ -29,7 +29,7 @@ pub struct Descriptor {
     /// The range.
     pub id: RangeId,
     /// Rises with every change. Of two descriptors that overlap, the higher is the newer, even
-    /// when they describe different ranges.
+    /// when they describe different ranges. Its high bits count [revivals](Self::revivals).
     pub generation: u64,
     /// The positions that the range holds.
     pub span: Span,
@@ -45,6 +45,20 @@ pub struct Descriptor {
 }
 
 impl Descriptor {
+    /// A revival raises the generation to a multiple of this, and so above any that was lost.
+    const GENERATIONS_PER_REVIVAL: u64 = 1 << 32;
+
+    /// Rises when these keys go on from the survivors of a lost majority. The range may then have
+    /// forgotten generations and terms, so terms from before and after cannot be compared.
+    pub fn revivals(&self) -> u64 {
+        self.generation / Self::GENERATIONS_PER_REVIVAL
+    }
+
+    /// The generation that a revival would give the range.
+    pub fn generation_after_revival(&self) -> u64 {
+        (self.revivals() + 1) * Self::GENERATIONS_PER_REVIVAL
+    }
+
     /// Whether the range is in joint consensus, between two sets of voters.
     pub fn is_joint(&self) -> bool {
         !self.outgoing.is_empty()
@@ -149,6 +163,19 @@ pub enum Reshape {
         /// The new leaseholder.
         to: NodeId,
     },
+}
+
+/// The directory's leave for a *revived* range to serve: one that elected a leader only because an
+/// operator trusted a disk that it had not admitted, and that may have gone back in time.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Resumption {
+    /// The range, as the directory judged it.
+    pub range: Arc<Descriptor>,
+    /// Its generation from now on.
+    pub generation: u64,
+    /// A newer range, which starts inside this one because of a split that this one has forgotten.
+    /// This one gives up its keys from there on.
+    pub neighbour: Option<Arc<Descriptor>>,
 }
 
 /// The largest range, in bytes, that agrees to merge into its neighbour.

@@ -50,7 +50,8 @@ pub fn on_hazards(nodes: &[NodeStatus], ranges: &[RangeInfo]) -> Vec<String> {
         0 => first,
         more => format!("{first} Ranges that are as badly spread: {more} more."),
     });
-    first.into_iter().chain(nodes.iter().filter_map(disk_trouble)).collect()
+    let reported = nodes.iter().filter_map(|node| node.health.as_ref()?.hazard.clone());
+    reported.chain(first).chain(nodes.iter().filter_map(disk_trouble)).collect()
 }
 
 fn disk_trouble(node: &NodeStatus) -> Option<String> {

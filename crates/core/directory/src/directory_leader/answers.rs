@@ -4,11 +4,11 @@ use std::{collections::BTreeMap, time::Duration};
 
 use tally_types::{
     DirectoryRequest, Duty, NodeId, NodeStatus, Overload, RangeStatus, Rejection, Report,
-    ReportResponse, Response, Uptime,
+    ReportResponse, Response, Resumption, Route, Uptime,
 };
 
 use super::DirectoryLeader;
-use crate::{node_table::REPORT_TTL, placement::ChangeKind, range_table::RangeEntry};
+use crate::{node_table::REPORT_TTL, placement::ChangeKind, range_table::RangeEntry, revivals};
 
 /// How long a query waits for a report that would complete its answer.
 const QUERY_TIMEOUT: Duration = Duration::from_millis(1500);
@@ -31,6 +31,8 @@ impl<C: Copy> DirectoryLeader<C> {
             roll_call,
             recovering,
             members_digest,
+            revived,
+            replicas,
             nonce: _,
         } = report;
         let node = member.id;
@@ -63,6 +65,9 @@ impl<C: Copy> DirectoryLeader<C> {
                 RangeStatus { lease_expires, ..status.clone() },
             );
         }
+        let hazard = leases.iter().find_map(|it| revivals::clash(&it.route, &self.range_table));
+        self.node_table.get_or_insert(node).replicas = replicas.map(|all| (answered, all));
+        let resumptions = self.judge_revived(now, node, &revived, hazard);
 
         let awaited = recovering.map(|incarnation| self.roll_call_for(node, incarnation));
 
@@ -85,8 +90,32 @@ impl<C: Copy> DirectoryLeader<C> {
             members_digest: digest,
             members: (digest != members_digest).then(|| self.node_table.members()),
             routes: routes.map(|entry| entry.status.route.clone()).collect(),
+            wants_replicas: self.revivals.are_waiting(),
+            resumptions,
             ..report_response
         })
+    }
+
+    /// Lets a node's revived ranges serve where that is safe, and notes in its health why not.
+    fn judge_revived(
+        &mut self,
+        now: Uptime,
+        node: NodeId,
+        revived: &[Route],
+        mut hazard: Option<String>,
+    ) -> Vec<Resumption> {
+        let mut resumptions = Vec::new();
+        for route in revived.iter().filter(|_| self.loader.is_done()) {
+            let revival = self.revivals.hear(now, route, &mut self.roll_call);
+            match revival.judge(now, &route.descriptor, &self.node_table, &self.range_table) {
+                Ok(resumption) => resumptions.push(resumption),
+                Err(reason) => hazard = hazard.or(Some(reason)),
+            }
+        }
+        if let Some((_, health)) = &mut self.node_table.get_or_insert(node).heard {
+            health.hazard = hazard;
+        }
+        resumptions
     }
 
     /// The number of a roll call that began after this incarnation of a node did. Begins a roll

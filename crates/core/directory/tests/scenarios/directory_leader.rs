@@ -1,6 +1,6 @@
 //! Look-ups, reports and orders, and what one directory leader leaves to the next.
 
-use std::time::Duration;
+use std::{sync::Arc, time::Duration};
 
 use tally_directory::{DirectoryLeader, Policy};
 use tally_types::{
@@ -53,6 +53,8 @@ fn try_report(toy: &mut Toy, edit: impl FnOnce(&mut Report)) -> Result<Response,
         roll_call: None,
         recovering: None,
         members_digest: 0,
+        revived: Vec::new(),
+        replicas: None,
     };
     edit(&mut report);
     toy.tell(report)
@@ -389,6 +391,44 @@ fn a_directory_that_has_forgotten_its_rows_uses_no_id_twice() {
     toy.directory_leader = DirectoryLeader::new(policy, 1, Timestamp(toy.now.0), toy.now);
     toy.run(seconds(3));
     toy.order(Order::Split(at(30))).unwrap();
+}
+
+fn hazard_of_node_2(toy: &mut Toy) -> String {
+    nodes(toy)[1].health.clone().unwrap().hazard.unwrap()
+}
+
+#[test]
+fn a_revived_range_that_missed_a_merge_stays_closed() {
+    let mut toy = manual(5);
+    toy.order(Order::Split(at(10))).unwrap();
+    let old = toy.range(DATA).route.clone();
+    toy.order(Order::Merge(toy.ranges.find(&at(10)).descriptor().id)).unwrap();
+    (1..=5).for_each(|id| toy.node(id).up = false);
+    let mut response = ReportResponse::default();
+    for _ in 0..6 {
+        toy.run(seconds(1));
+        response = report(&mut toy, |report| {
+            (report.revived, report.roll_call) = (vec![old.clone()], Some(response.roll_call));
+            report.replicas = Some(vec![old.descriptor.clone()]);
+        });
+        assert_eq!(response.resumptions, []);
+    }
+    assert!(hazard_of_node_2(&mut toy).contains("has missed a merge"));
+}
+
+#[test]
+fn a_lease_on_keys_that_a_revived_range_took_back_is_a_hazard() {
+    let mut toy = manual(5);
+    let mut revived = toy.range(DATA).route.clone();
+    Arc::make_mut(&mut revived.descriptor).generation =
+        revived.descriptor.generation_after_revival();
+    toy.order(Order::Split(at(10))).unwrap();
+    toy.node(2).up = false;
+    for route in [revived, toy.ranges.find(&at(10)).route.clone()] {
+        let status = RangeStatus { route, lease_expires: Timestamp::MAX, size: None, load: None };
+        report(&mut toy, |report| report.leases.push(status));
+    }
+    assert!(hazard_of_node_2(&mut toy).contains("money can be spent twice"));
 }
 
 #[test]

@@ -246,6 +246,8 @@ impl Toy {
                 roll_call: None,
                 recovering: None,
                 members_digest: 0,
+                revived: Vec::new(),
+                replicas: None,
             };
             self.directory_leader.take_report(self.now, NOBODY, report, ReportResponse::default());
         }

@@ -31,6 +31,8 @@ impl Node {
             let mut serving = self.replicas.iter().filter(|replica| replica.tenure().is_some());
             serving.all(|replica| replica.has_led_since(*round))
         });
+        let revived = self.replicas.iter().filter(|replica| replica.awaits_resumption());
+        let replicas = self.replicas.iter().map(|replica| replica.descriptor().clone());
         let report = Report {
             member: self.config.member.clone(),
             health: Health {
@@ -41,6 +43,7 @@ impl Node {
                 broken_links: self.broken_links(),
                 activity: self.activity(),
                 damaged: self.damaged_ranges().min(),
+                hazard: None,
             },
             leases,
             edition,
@@ -50,6 +53,8 @@ impl Node {
             roll_call: roll_call.map(|(roll_call, _)| roll_call),
             recovering: self.recovery.lacks_ranges().then(|| self.outbox.incarnation()),
             members_digest: self.reporter.members_digest,
+            revived: revived.map(Replica::route).collect(),
+            replicas: self.reporter.wants_replicas.then(|| replicas.collect()),
         };
         let purpose = RequestPurpose::Report(report.strays.iter().map(|stray| stray.id).collect());
         self.send(Request::Report(Box::new(report)), REPORT_EVERY, purpose);
@@ -79,6 +84,13 @@ impl Node {
             self.outbox.pacer.set_large(members.len() > *relay_above);
             self.start_route_prefetch(&members);
             self.reporter.members = Some(members);
+        }
+        if response.wants_replicas && !self.reporter.wants_replicas {
+            self.reporter.report_soon();
+        }
+        self.reporter.wants_replicas = response.wants_replicas;
+        for resumption in response.resumptions {
+            self.with(resumption.range.id, |replica, host| replica.resume(resumption, host));
         }
         for route in response.routes {
             self.drop_strays(&route);

@@ -114,7 +114,10 @@ impl Node {
         let has_directory = is_caught_up(RangeId::DIRECTORY);
         self.recovery.directory_membership.review(has_directory, self.log.last_done);
         let now = Now { uptime: self.host.uptime, interval: self.monitor.reading() };
-        if self.recovery.has_been_ready || !self.readiness(now).caught_up {
+        if self.recovery.has_been_ready
+            || !self.readiness(now).caught_up
+            || self.replicas.iter().any(Replica::is_revived)
+        {
             return;
         }
         self.recovery.has_been_ready = true;

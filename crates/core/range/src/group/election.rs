@@ -25,7 +25,7 @@ use rand::RngExt;
 use tally_types::{Descriptor, NodeId, Uptime};
 
 use crate::{
-    Fitness, Host,
+    Disk, Fitness, Host,
     message::node_id,
     quorum::{self, VoteTrust},
     timing::{
@@ -54,6 +54,8 @@ pub(crate) struct Election {
     /// Votes that Raft has not been shown yet, because it would count doubted votes in full. They
     /// are in order of arrival, and vote check number `n` covers the first `n`.
     grants: Vec<Grant>,
+    /// The last election was won only thanks to [`VoteTrust::Overridden`].
+    pub was_overridden: bool,
 }
 
 #[derive(Debug)]
@@ -81,6 +83,7 @@ impl Election {
             abstain_until: Uptime::ZERO,
             asked: Uptime::ZERO,
             grants: Vec::new(),
+            was_overridden: false,
         }
     }
 
@@ -210,6 +213,14 @@ impl Election {
         if !is_safe_quorum(asked.iter().filter(|grant| stood(grant)), own, descriptor) {
             return Vec::new();
         }
+        let vote = |voter| match asked.iter().find(|it| it.voter() == voter && stood(it)) {
+            Some(grant) => Some(grant.vote_trust),
+            None => (voter == own.0).then_some(own.1),
+        };
+        self.was_overridden = !quorum::is_safe_quorum(descriptor, |voter| match vote(voter)? {
+            VoteTrust::Overridden => Some(VoteTrust::Doubted(Disk::Blank)),
+            other => Some(other),
+        });
         self.grants.drain(..).take(number).filter(stood).map(|grant| grant.message).collect()
     }
 }

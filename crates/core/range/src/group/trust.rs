@@ -52,7 +52,11 @@ impl ReplicaTrust {
 
     /// What the replica's vote is worth, which rests on its remembering its log.
     pub(crate) fn vote_trust(self, disk: Disk) -> VoteTrust {
-        if self.is_confirmed() { VoteTrust::Trusted } else { VoteTrust::Doubted(disk) }
+        match (self, disk) {
+            (Self::Confirmed, Disk::Own) => VoteTrust::Trusted,
+            (Self::Confirmed, _) => VoteTrust::Overridden,
+            _ => VoteTrust::Doubted(disk),
+        }
     }
 
     /// What the replica's promise of a lease is worth, which rests only on its knowing the term.

@@ -68,7 +68,8 @@ impl UndoneMerge {
 
 impl Leader {
     pub fn offer_merge_data(&mut self, ctx: &mut LeaderContext) {
-        if self.is_subsumed_and_idle(ctx) && !ctx.state.offered {
+        // A revived range may have forgotten that it undid this merge. It will time out again.
+        if self.is_subsumed_and_idle(ctx) && !ctx.state.offered && !ctx.state.revived {
             ctx.group.propose(&Command::Offer);
         }
     }

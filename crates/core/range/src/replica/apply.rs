@@ -72,7 +72,8 @@ impl Replica {
         may_absorb: impl Fn(&Descriptor) -> bool,
     ) -> ControlFlow<Event> {
         let state = &mut self.state;
-        let is_for_subsumed = matches!(command, Command::Offer | Command::AbortMerge);
+        let is_for_subsumed =
+            matches!(command, Command::Offer | Command::AbortMerge | Command::Revive);
         assert!(!state.subsumed || is_for_subsumed, "a subsumed range logged {command:?}");
         match command {
             Command::Redo { opened, redo } => {
@@ -103,6 +104,8 @@ impl Replica {
             }
             Command::Advance(_) => reached("restore overtaken by a write"),
             Command::Barrier => {}
+            Command::Revive => state.revived = true,
+            Command::Resume(resumption) => self.apply_resumption(&resumption, host),
             Command::Archive(step) => {
                 let writes = state.archive.apply(step, &state.descriptor.span);
                 writes.into_iter().for_each(|write| host.out.engine.push(write));
@@ -166,7 +169,7 @@ impl Replica {
         self.forget_size();
     }
 
-    fn forget_size(&mut self) {
+    pub(super) fn forget_size(&mut self) {
         if let Some(leader) = &mut self.leader {
             leader.size = None;
         }

@@ -1,0 +1,59 @@
+//! Going on from the survivors of a lost majority: what other systems call unsafe recovery.
+//!
+//! A leader that was elected only because an operator trusted a new disk may lack committed entries.
+//! The operator has accepted the loss of their data. But one of them may have been a split, whose
+//! right half has moved to other nodes and still serves. So such a leader first logs `Revive`, and
+//! the range then opens no tenure, under any leader, until it has applied `Resume`. The directory
+//! allows that once every node has said which replicas it has (`tally_directory`'s `revivals.rs`).
+//!
+//! The directory's own range serves meanwhile, or nobody could ask.
+
+use tally_storage::Write;
+use tally_types::{Resumption, testhooks::reached};
+
+use super::Replica;
+use crate::{Command, Host};
+
+impl Replica {
+    /// Whether the range may have gone back in time, and has yet to be resumed.
+    pub fn is_revived(&self) -> bool {
+        self.state.revived
+    }
+
+    /// Whether the replica leads, and waits for a [`Resumption`].
+    pub fn awaits_resumption(&self) -> bool {
+        self.leads() && self.state.awaits_resumption()
+    }
+
+    /// Logs the directory's leave to serve, if it is for the range as it is now.
+    pub fn resume(&mut self, resumption: Resumption, host: &mut Host) {
+        if self.fits(&resumption) {
+            self.lead(host, |leader, ctx| leader.log_resumption(resumption, ctx));
+        }
+    }
+
+    /// Call this when the replica has just been elected.
+    pub(super) fn revive_if_overridden(&mut self, host: &Host) {
+        if self.group.was_elected_by_override() {
+            reached("range revived");
+            let (node, range) = (host.id, self.descriptor().id);
+            tracing::warn!(%node, %range, "elected thanks to --trust-disk; commits may be lost");
+            self.group.propose(&Command::Revive);
+        }
+    }
+
+    pub(super) fn apply_resumption(&mut self, resumption: &Resumption, host: &mut Host) {
+        if !self.fits(resumption) {
+            return;
+        }
+        if let Some(given_up) = self.state.resume(resumption) {
+            reached("revived range gave up keys");
+            host.out.engine.push(Write::Clear(given_up));
+            self.forget_size();
+        }
+    }
+
+    fn fits(&self, resumption: &Resumption) -> bool {
+        self.state.awaits_resumption() && resumption.range == *self.descriptor()
+    }
+}

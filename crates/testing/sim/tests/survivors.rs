@@ -1,0 +1,220 @@
+//! The runbook's "Go on from the survivors", in a cluster of two cells. Nodes 4 and 5 fall behind,
+//! and then nodes 1, 2 and 3 lose their disks.
+
+use std::ops::RangeInclusive;
+
+use tally_client::{AccountId, NewAccount};
+use tally_sim::{BANK, Disk, Layout, Scene, ms};
+use tally_types::{NodeId, RangeId};
+
+const ALICE: u64 = 100;
+const BOB: u64 = 200;
+const CAROL: u64 = 300;
+
+fn nodes(ids: RangeInclusive<u16>) -> impl Iterator<Item = NodeId> {
+    ids.map(NodeId)
+}
+
+/// All three accounts are in one range, on the first cell. Bob has 5.
+fn cluster() -> Scene {
+    cluster_without(&[])
+}
+
+fn cluster_without(absent: &[NodeId]) -> Scene {
+    let layout = Layout { spares: 5, ..Layout::plain(5) };
+    let mut scene = Scene::without(&layout, &[(ALICE, 1)], absent);
+    for account in [BOB, CAROL] {
+        scene.ask(async move |client| client.open(NewAccount::new(AccountId(account))).await);
+    }
+    scene.pay(BANK.0, BOB, 5).result.unwrap();
+    scene
+}
+
+/// Moves a range's replicas from these nodes to their neighbours in the second cell.
+fn move_over(scene: &mut Scene, range: RangeId, from: impl IntoIterator<Item = u16>) {
+    for from in from {
+        let (from, to) = (NodeId(from), NodeId(from + 5));
+        scene.ask(async move |client| client.raw.move_replica(range, from, to).await);
+    }
+}
+
+fn split(scene: &mut Scene, account: u64) -> RangeId {
+    scene.ask(async move |client| client.raw.split(AccountId(account)).await);
+    scene.range_of(account)
+}
+
+fn fall_behind(scene: &mut Scene) {
+    scene.run_for(ms(3000));
+    nodes(4..=5).for_each(|node| scene.kill(node));
+}
+
+/// The `lost` nodes are emptied, and the last of them is restarted with `--trust-disk`.
+fn go_on_without(scene: &mut Scene, lost: [u16; 3]) {
+    scene.run_for(ms(3000));
+    let lost = lost.map(NodeId);
+    lost.into_iter().for_each(|node| scene.swap_disk(node, Disk::default()));
+    scene.run_for(ms(5000));
+    scene.forget_logs();
+    nodes(4..=5).chain(lost).for_each(|node| scene.start(node));
+    scene.run_for(ms(10_000));
+    scene.kill(lost[2]);
+    scene.machine(lost[2]).config.trust_disk = true;
+    scene.start(lost[2]);
+    scene.machine(lost[2]).config.trust_disk = false;
+    scene.run_for(ms(15_000));
+}
+
+/// What `status` would print about ranges that wait.
+fn reasons(scene: &mut Scene) -> String {
+    let nodes = scene.ask(async |client| client.raw.nodes().await);
+    format!("{:?}", Vec::from_iter(nodes.into_iter().filter_map(|node| node.health)))
+}
+
+/// Bob's and Carol's part of the range splits off and leaves the cell, unknown to the survivors.
+fn lose_track_of_the_right_half(scene: &mut Scene) -> RangeId {
+    fall_behind(scene);
+    let right = split(scene, BOB);
+    move_over(scene, right, [4, 5, 1, 2, 3]);
+    scene.pay(BOB, CAROL, 5).result.unwrap();
+    right
+}
+
+#[test]
+fn a_range_that_went_back_gives_up_the_keys_that_a_newer_range_serves() {
+    for is_directory_lost in [false, true] {
+        let mut scene = cluster();
+        if !is_directory_lost {
+            move_over(&mut scene, RangeId::DIRECTORY, 1..=5);
+        }
+        let right = lose_track_of_the_right_half(&mut scene);
+        go_on_without(&mut scene, [1, 2, 3]);
+        assert_eq!(scene.range_of(BOB), right);
+        assert_eq!([ALICE, BOB, CAROL].map(|it| scene.balance(it)), [Scene::FUNDS, 0, 5]);
+
+        // The two ranges are neighbours like any others.
+        scene.ask(async move |client| client.raw.merge(right).await);
+        assert_ne!(split(&mut scene, CAROL), right);
+        scene.verify();
+    }
+}
+
+#[test]
+fn a_range_that_went_back_waits_for_every_node_that_could_have_a_newer_one() {
+    let mut scene = cluster();
+    lose_track_of_the_right_half(&mut scene);
+    nodes(6..=10).for_each(|node| scene.kill(node));
+    go_on_without(&mut scene, [1, 2, 3]);
+    assert_eq!(scene.leaseholder(ALICE), None);
+    assert!(reasons(&mut scene).contains("node 6 has not said which replicas it has"));
+
+    // It stays closed under the next leader.
+    scene.machine(NodeId(3)).config.trust_disk = true;
+    nodes(1..=5).for_each(|node| scene.kill(node));
+    nodes(1..=5).for_each(|node| scene.start(node));
+    scene.run_for(ms(15_000));
+    assert_eq!(scene.leaseholder(ALICE), None);
+
+    nodes(6..=10).for_each(|node| scene.start(node));
+    scene.verify();
+}
+
+#[test]
+fn a_range_that_went_back_stays_closed_while_a_newer_replica_cannot_serve() {
+    let mut scene = cluster();
+    move_over(&mut scene, RangeId::DIRECTORY, 1..=5);
+    let right = lose_track_of_the_right_half(&mut scene);
+    scene.ask(async move |client| client.raw.move_replica(right, NodeId(6), NodeId(1)).await);
+    scene.ask(async move |client| client.raw.move_replica(right, NodeId(7), NodeId(2)).await);
+    scene.ask(async move |client| client.raw.move_replica(right, NodeId(8), NodeId(3)).await);
+    // Nodes 9 and 10 cannot hand their newer range to the empty nodes before those have the older.
+    scene.network.cut(&[NodeId(9), NodeId(10)], &Vec::from_iter(nodes(1..=3)));
+    go_on_without(&mut scene, [1, 2, 3]);
+    scene.network.heal();
+    scene.run_for(ms(15_000));
+    assert_eq!(scene.leaseholder(BOB), None);
+    assert!(reasons(&mut scene).contains("node 9 has a newer replica"));
+}
+
+#[test]
+fn a_range_that_missed_a_split_is_routed_to_again() {
+    let mut scene = cluster();
+    move_over(&mut scene, RangeId::DIRECTORY, 1..=5);
+    fall_behind(&mut scene);
+    let left = scene.range_of(ALICE);
+    split(&mut scene, BOB);
+    assert_eq!(scene.balance(BOB), 5);
+    go_on_without(&mut scene, [1, 2, 3]);
+    assert_eq!((scene.range_of(BOB), scene.balance(BOB)), (left, 5));
+    split(&mut scene, CAROL);
+    scene.verify();
+}
+
+#[test]
+fn a_range_that_missed_a_move_and_some_terms_is_routed_to_again() {
+    let mut scene = cluster();
+    move_over(&mut scene, RangeId::DIRECTORY, 1..=5);
+    fall_behind(&mut scene);
+    let range = scene.range_of(ALICE);
+    move_over(&mut scene, range, [3]);
+    for to in [2, 8, 1, 2, 8].map(NodeId) {
+        scene.ask(async move |client| client.raw.move_lease(range, to).await);
+    }
+    go_on_without(&mut scene, [8, 1, 2]);
+    split(&mut scene, CAROL);
+    scene.verify();
+}
+
+#[test]
+fn a_directory_that_went_back_uses_no_range_id_twice() {
+    let mut scene = cluster();
+    let range = scene.range_of(ALICE);
+    move_over(&mut scene, range, 1..=5);
+    fall_behind(&mut scene);
+    scene.ask(async |client| client.raw.move_lease(RangeId::DIRECTORY, NodeId(2)).await);
+    let first = split(&mut scene, BOB);
+    // No report will tell of it.
+    scene.ask(async move |client| client.raw.merge(first).await);
+    go_on_without(&mut scene, [1, 2, 3]);
+    assert!(split(&mut scene, CAROL) > first);
+    scene.verify();
+}
+
+#[test]
+fn a_directory_that_missed_a_move_takes_the_place_of_its_newer_replica() {
+    let mut scene = cluster();
+    fall_behind(&mut scene);
+    move_over(&mut scene, RangeId::DIRECTORY, [4]);
+    scene.run_for(ms(3000));
+    scene.kill(NodeId(9));
+    go_on_without(&mut scene, [1, 2, 3]);
+    scene.start(NodeId(9));
+    scene.verify();
+}
+
+#[test]
+fn a_range_that_went_back_does_not_wait_for_a_node_that_is_decommissioned() {
+    let mut scene = cluster();
+    fall_behind(&mut scene);
+    scene.kill(NodeId(10));
+    go_on_without(&mut scene, [1, 2, 3]);
+    assert_eq!(scene.leaseholder(ALICE), None);
+    scene.ask(async |client| client.raw.decommission(NodeId(10)).await);
+    assert_eq!(scene.balance(BOB), 5);
+}
+
+/// The second cell joined while the survivors were down, and is down while they go on. So no running
+/// node knows that it exists.
+#[test]
+#[should_panic(expected = "leases overlap")]
+fn known_issue_17_a_range_that_went_back_never_serves_beside_one_on_forgotten_nodes() {
+    let second_cell = Vec::from_iter(nodes(6..=10));
+    let mut scene = cluster_without(&second_cell);
+    fall_behind(&mut scene);
+    second_cell.iter().for_each(|&node| scene.start(node));
+    scene.run_for(ms(3000));
+    lose_track_of_the_right_half(&mut scene);
+    second_cell.iter().for_each(|&node| scene.kill(node));
+    go_on_without(&mut scene, [1, 2, 3]);
+    second_cell.iter().for_each(|&node| scene.start(node));
+    scene.run_for(ms(15_000));
+}

@@ -1,0 +1,38 @@
+# Bug 17: after going on from the survivors, two ranges served one account
+
+## How it showed
+
+Two survivors had missed a split, and its right half had moved to another cell. With `--trust-disk`
+they brought the range back with its old bounds. An account's money was paid once in each range, and
+`status`, `range verify` and `audit` passed.
+
+## Cause
+
+A range's own log was the only authority on its bounds, and the operator had made that log go back.
+
+## Fix
+
+A leader that was elected only thanks to `--trust-disk` on a store that the range has not admitted logs
+`Revive`. The range then opens no tenure until it has applied `Resume`. The directory allows that after
+a roll call in which every node lists its replicas, so its own memory does not matter. If newer ranges
+serve the end of the span, the range gives those keys up. If anything else that is newer overlaps it,
+it stays closed, and `status` and `range verify` fail with the reason.
+
+## Still open
+
+If the directory went back too, it may have forgotten nodes that joined meanwhile. If all of those are
+down during the recovery, no running node knows that they exist, and nobody waits for them. When they
+return, `status` fails, but both ranges serve. To prevent it, either every range would have to ask the
+directory after every restart, or no node could join while a replica of the directory is down. The
+directory's own range also serves before the roll call, since it runs it.
+
+## Test
+
+`crates/testing/sim/tests/survivors.rs`, above all
+`a_range_that_went_back_gives_up_the_keys_that_a_newer_range_serves`. What is still open is
+`known_issue_17_a_range_that_went_back_never_serves_beside_one_on_forgotten_nodes`.
+
+## Cost
+
+Going on from the survivors takes a few seconds longer, and needs every node outside the range to be
+up or decommissioned. Two log commands, a flag in a range's state, and fields in reports are new.
