@@ -113,10 +113,10 @@ enum Command {
     Check(tally_checker::Args),
 }
 
-/// `init` cannot tell a founder from a replacement, since the other founders may be serving already.
-const INIT_NOTICE: &str = "This node will found a new cluster. If it is meant to replace a node that \
-    has ever served, do not start it like this, since it would pass for that node with its past \
-    forgotten. Empty its `data_dir`, and start it without `init`.";
+/// `init` cannot tell a founder from a replacement, since it talks to no other node.
+const INIT_NOTICE: &str = "This node will found a new cluster, unless it first hears from a cluster \
+    of this name, which it then joins. If it is meant to replace a node that has ever served, empty \
+    its `data_dir`, and start it without `init`.";
 
 fn release() -> &'static str {
     format!("{} ({})", env!("CARGO_PKG_VERSION"), tally_types::describe_formats()).leak()

@@ -19,8 +19,14 @@ pub struct Config {
     /// The node refuses to serve while its clock's uncertainty ε is above this limit, which must be
     /// the same on every node.
     pub epsilon_limit: Duration,
-    /// The store may be an old copy, so it gets a new id, which each range must admit.
+    /// The store is an old copy, so it gets a new id, which each range must admit.
     pub restored: bool,
+    /// The store may be an old copy, for all that the operator knows. Until a range has admitted it
+    /// again, it helps to make a majority only when every voter is present, and never alone.
+    pub may_be_restored: bool,
+    /// A [`Node::synced_count`](crate::Node::synced_count) that was kept outside the log and the
+    /// engine, or zero. A log that has not got so far is an old one.
+    pub sealed: u64,
     /// Counts this node's votes in full, though no leader has confirmed its disk. It brings a
     /// range back with a bare majority, and can lose commits if the disk is an old copy.
     pub trust_disk: bool,
@@ -53,6 +59,8 @@ impl Config {
             seeds,
             epsilon_limit,
             restored: false,
+            may_be_restored: false,
+            sealed: 0,
             trust_disk: false,
             is_alone: false,
             retention: Duration::from_secs(3600),

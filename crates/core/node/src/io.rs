@@ -64,7 +64,7 @@ pub struct EngineBatch {
 
 /// What the driver must do. All of it may start at once and in any order: the node itself holds
 /// back whatever must wait for the disk, and stops taking work when the disk falls behind.
-#[derive(Debug)]
+#[derive(Debug, Default)]
 pub struct Output {
     /// Frames for other nodes, to be sent through a [`Splitter`](crate::Splitter). Drop them if the
     /// node cannot be reached or its queue is full.
@@ -91,6 +91,21 @@ pub struct Output {
     pub gather_until: Uptime,
 }
 
+/// Why a node has stopped for good, and what its driver must do. In every case the next start must
+/// have [`Config::restored`](crate::Config::restored) set.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Halt {
+    /// The store was initialised for a cluster that has been founded without it. Start again.
+    Late,
+    /// A peer has heard from the node since the moment that its store is from. Start again.
+    Forgotten,
+    /// The same, but the store is a range's only voter, and so may have gone on by itself with a
+    /// history that is not the cluster's. Start again on an empty store.
+    Forked,
+    /// Another process has taken the node's place while this one ran. Do not start again.
+    Replaced,
+}
+
 /// How a node is doing.
 #[derive(Clone, Debug, Default)]
 pub struct Status {
@@ -106,6 +121,8 @@ pub struct Status {
     pub replicas: usize,
     /// Replicas that no leader has confirmed since the node started.
     pub unconfirmed: usize,
+    /// Replicas that hear from no leader, on a store that their range has yet to admit.
+    pub unadmitted: usize,
     /// Replicas that hear from no leader.
     pub leaderless: usize,
     /// Replicas that have a leader, and entries that have long waited with none committing.

@@ -105,3 +105,4 @@ pub use metrics::Timings;
 pub use net::frame::Frame;
 pub use net::splitter::Splitter;
 pub use node::{Node, found, found_with};
+pub use rejoin::identity::{ClusterId, STORE_RECORD};

@@ -10,6 +10,7 @@ mod directory;
 mod directory_leader;
 mod engine;
 mod heartbeat;
+mod identity;
 mod install;
 mod lifecycle;
 mod prefetch;
@@ -22,12 +23,12 @@ use std::{mem, sync::Arc};
 use rand::{RngExt, SeedableRng, rngs::SmallRng};
 use tally_directory::DirectoryLeader;
 use tally_range::{
-    Host, Incarnation, RaftMessage, RangeState, Replica, ReplicaTrust, StoreId, TenureId, timing,
+    Host, Incarnation, RaftMessage, RangeState, Replica, ReplicaTrust, Sender, TenureId, timing,
 };
 use tally_routing::Router;
 use tally_storage::{Engine, Log, Write};
 use tally_txn::Caller;
-use tally_types::{NodeId, Now, RangeId, Uptime, testhooks::reached, wire};
+use tally_types::{NodeId, Now, RangeId, Uptime, testhooks::reached};
 
 use self::{
     admission::Admission,
@@ -38,7 +39,7 @@ use self::{
     route_lookup::RoutePrefetch,
 };
 use crate::{
-    Config, Counters, Executor, Frame, Input, Output, Serial,
+    ClusterId, Config, Counters, Executor, Frame, Halt, Input, Output, Serial,
     admission::limits::BACKLOG_STOPS_ENTRIES,
     cadence::Cadence,
     health::{HealthMonitor, quarantine::Release},
@@ -50,9 +51,9 @@ use crate::{
         splitter::Reassembly,
     },
     rejoin::{
+        identity::{Contents, EngineRecord, Identity},
         recovery::Recovery,
         rounds::HeartbeatRounds,
-        store_id::{self, StoreRecord},
     },
     renewals::Renewals,
     replicas::{
@@ -73,18 +74,26 @@ use crate::{
 /// `voters`.
 pub fn found(me: NodeId, voters: &[NodeId], engine: &dyn Engine) -> tally_storage::Result<()> {
     assert!(voters.contains(&me), "only a voter founds a cluster");
-    found_with(RangeState::founding(voters), engine)
+    write_founding_states(RangeState::founding(voters), None, engine)
 }
 
-/// Like [`found`], for a cluster that begins with any ranges. `states` are those that the node
-/// votes in.
+/// Like [`found`], for a cluster that begins with any ranges, and is given its id. `states` are
+/// those that the node votes in.
 pub fn found_with(
     states: impl IntoIterator<Item = RangeState>,
+    cluster: ClusterId,
+    engine: &dyn Engine,
+) -> tally_storage::Result<()> {
+    write_founding_states(states, Some(cluster), engine)
+}
+
+fn write_founding_states(
+    states: impl IntoIterator<Item = RangeState>,
+    cluster: Option<ClusterId>,
     engine: &dyn Engine,
 ) -> tally_storage::Result<()> {
     let save = |state: RangeState| Write::State(state.descriptor.id, Some(state.encode()));
-    let store = StoreRecord { id: StoreId::FOUNDING, was_ready: true };
-    let writes = states.into_iter().map(save).chain([store.save()]);
+    let writes = states.into_iter().map(save).chain([EngineRecord::founding(cluster).save()]);
     engine.write(&writes.collect::<Vec<_>>())?;
     engine.flush()
 }
@@ -107,6 +116,10 @@ pub struct Node {
     /// The start time comes from a reading whose ε was over the limit.
     has_uncertain_start: bool,
     recovery: Recovery,
+    identity: Identity,
+    /// When [`Self::review_mark`] last made a mark.
+    marked_at: Uptime,
+    halt: Option<Halt>,
 
     // Frames and calls coming in.
     reassembly: Reassembly,
@@ -153,15 +166,18 @@ impl Node {
         let clock = now.interval.expect("a node starts once its clock has a reading");
         let latest = clock.latest;
         let mut rng = SmallRng::seed_from_u64(config.seed ^ latest.0);
-        let (store, states) = store_id::open(engine, config.restored, &mut rng)?;
+        let run = rng.clone().random();
+        let (identity, Contents { states, logs }) =
+            Identity::open(&*log, engine, &config, (run, latest), &mut rng)?;
         // An empty disk has forgotten its votes, whatever the operator believes.
         let trust_disk = config.trust_disk && !states.is_empty();
         let sizes = config.limits.sizes;
         assert!(sizes.is_consistent(), "{sizes:?} do not fit together");
         let incarnation = Incarnation {
             started: latest,
-            store: store.id,
-            was_ready: store.was_ready,
+            store: identity.mark().store,
+            was_ready: identity.was_ready,
+            is_founded: identity.cluster().is_some(),
             trust_disk,
             is_alone: config.is_alone,
             retention: config.retention,
@@ -172,9 +188,12 @@ impl Node {
         let mut node = Self {
             monitor: HealthMonitor::new(config.epsilon_limit, stamped),
             has_uncertain_start: clock.epsilon() > config.epsilon_limit,
-            recovery: Recovery::new(store.was_ready, now.uptime),
+            recovery: Recovery::new(identity.was_ready, now.uptime),
+            identity,
+            marked_at: now.uptime,
+            halt: None,
             replicas: ReplicaTable::default(),
-            stopped: StoppedReplicas::new(log.recover()?),
+            stopped: StoppedReplicas::new(logs),
             outbox: Outbox::new(id, rng.random(), config.send_every, sizes.frame_bytes),
             heartbeat_codec: HeartbeatCodec::new(rng.random()),
             rounds: HeartbeatRounds::default(),
@@ -205,9 +224,10 @@ impl Node {
             config,
         };
         node.set_time(now);
-        for (range, state) in states {
+        for state in states {
+            let range = state.descriptor.id;
             let (log, trust) = (node.stopped.take(range), ReplicaTrust::on_opening(&node.host));
-            let replica = Replica::open(wire::decode(&state)?, log, trust, &mut node.host);
+            let replica = Replica::open(state, log, trust, &mut node.host);
             node.replicas.insert(replica);
         }
         node.replicas.lay_out();
@@ -222,11 +242,15 @@ impl Node {
     /// Takes an input. `now` must have been read after the input arrived: that is what lets a
     /// lease, checked against it, vouch for the answer.
     pub fn handle(&mut self, now: Now, input: Input) {
+        if self.halt.is_some() {
+            return;
+        }
         self.set_time(now);
         match input {
             Input::Frame(frame) => self.receive(frame),
             Input::Calls(arrival) => self.take_arrival(arrival),
             Input::Logged(batch) => {
+                self.identity.logged(batch);
                 for range in self.log.done(batch, now.uptime, &mut self.stopwatch.timings.log) {
                     self.with(range, |replica, host| replica.synced(batch, host));
                 }
@@ -265,6 +289,9 @@ impl Node {
 
     /// Does what the inputs and the time call for, and returns what the driver must do.
     pub fn poll(&mut self, now: Now) -> Output {
+        if self.halt.is_some() {
+            return Output::default();
+        }
         self.set_time(now);
         self.cadence.begin_turn(now.uptime, self.host.clock);
         let is_tick = self.run_timers();
@@ -290,7 +317,9 @@ impl Node {
         }
         self.review_load();
         let Outgoing { mut frames, replies } = self.outbox.take(now.uptime, self.cadence.horizon());
+        self.add_credentials(&mut frames);
         self.links.route(&mut frames);
+        self.engine.ready.iter_mut().for_each(|batch| self.identity.stamp(batch));
         Output {
             frames,
             replies,
@@ -361,20 +390,22 @@ impl Node {
         self.renewals.heard(self.host.uptime);
         let Some(frame) = self.links.receive(frame) else { return };
         let Some(mut frame) = self.reassembly.receive(frame, self.host.uptime) else { return };
+        if frame.is_busy {
+            return self.excuse_silence(frame.from, self.host.uptime);
+        }
+        let Some(credentials) = self.check_credentials(&frame) else { return };
         if frame.has_answers() {
             self.router.heard(self.host.uptime, frame.from);
             self.relay.heard(self.host.uptime, frame.from);
         }
-        if frame.is_busy {
-            return self.excuse_silence(frame.from, self.host.uptime);
-        }
         let (from, is_for_us) = (frame.from, self.outbox.is_for_this_incarnation(&frame));
         self.note_sender(&frame);
-        if self.outbox.is_for_earlier_incarnation(&frame) {
-            // An empty frame is enough to tell the sender of the new incarnation.
+        if self.outbox.is_for_earlier_incarnation(&frame) || credentials.cluster != self.cluster() {
+            // An empty frame is enough to tell the sender of the new incarnation, or of the cluster.
             self.outbox.to(from);
         } else {
-            self.take_raft(from, frame.raft);
+            let sender = credentials.sender(from);
+            self.take_raft(sender, frame.raft);
             frame
                 .heartbeats
                 .into_iter()
@@ -382,7 +413,7 @@ impl Node {
             frame
                 .heartbeat_responses
                 .into_iter()
-                .for_each(|coalesced| self.receive_heartbeat_response(from, coalesced));
+                .for_each(|coalesced| self.receive_heartbeat_response(sender, coalesced));
             frame.snapshots.into_iter().for_each(|(id, step)| self.snapshot_step(from, id, step));
         }
         self.take_in_groups(&mut frame.calls, Self::prefetch_calls, |node, call| {
@@ -412,7 +443,7 @@ impl Node {
         }
     }
 
-    fn take_raft(&mut self, from: NodeId, messages: Vec<RaftMessage>) {
+    fn take_raft(&mut self, from: Sender, messages: Vec<RaftMessage>) {
         let backed_up = self.engine.backlog() > BACKLOG_STOPS_ENTRIES;
         for message in messages.into_iter().filter(|it| !(backed_up && it.has_entries())) {
             if self.replicas.get(message.range).is_none() {
@@ -420,7 +451,7 @@ impl Node {
                 self.advance_replicas();
             }
             match self.stopped.get(message.range) {
-                Some(log) => self.outbox.to(from).raft.extend(message.farewell(log)),
+                Some(log) => self.outbox.to(from.node).raft.extend(message.farewell(log)),
                 None => _ = self.with(message.range, |r, host| r.receive(from, message, host)),
             }
         }
@@ -531,6 +562,7 @@ impl Node {
                 self.replicas.touch(range);
             }
             self.handle_events(range, events);
+            self.review_founding();
             self.drain_effects();
         }
     }

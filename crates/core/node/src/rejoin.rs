@@ -5,7 +5,8 @@
 //! count for less, until a leader has *confirmed* that it holds all that it may have acknowledged.
 //! Those rules are in `tally_range`. This module has the parts that concern the whole node:
 //!
-//! - [`store_id`] gives a disk that is known to have forgotten a new identity.
+//! - [`identity`] gives a disk that is known to have forgotten a new identity.
+//! - [`witness`] lets peers show a disk that it has forgotten, and keeps clusters apart.
 //! - [`recovery`] decides when the node has got back all the replicas that it should have.
 //! - [`directory_membership`] covers the one range that the directory cannot vouch for: its own.
 //! - [`rounds`] proves that a leader's word is newer than a restart, without trusting any clock.
@@ -14,6 +15,7 @@
 //! a random number, which is how peers notice a restart.
 
 pub(crate) mod directory_membership;
+pub(crate) mod identity;
 pub(crate) mod recovery;
 pub(crate) mod rounds;
-pub(crate) mod store_id;
+pub(crate) mod witness;

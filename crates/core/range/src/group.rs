@@ -321,7 +321,7 @@ impl Group {
         self.step_early_appends(host);
         if self.is_leader() {
             self.election.heard = host.uptime;
-        } else if host.fitness == Fitness::Unable {
+        } else if host.fitness == Fitness::Unable || !self.may_campaign(descriptor, host) {
             self.election.hold_timer(host.uptime);
         } else if self.election.is_due(descriptor, host) {
             let settled = self.unsynced.is_empty() && !self.node.has_ready();
@@ -333,6 +333,14 @@ impl Group {
                 self.changed_role(host);
             }
         }
+    }
+
+    fn may_campaign(&self, descriptor: &Descriptor, host: &Host) -> bool {
+        // raft-rs elects a lone voter without a vote being counted. On an old disk, the voter may
+        // not know that others have joined it since.
+        let is_lone = descriptor.voters == [host.id] && !descriptor.is_joint();
+        (host.incarnation.is_founded || self.range == RangeId::DIRECTORY)
+            && (!is_lone || self.disk == Disk::Own || self.trust.is_confirmed())
     }
 
     /// Stops leading. `term` is a newer term that the replica has heard of, or zero if there is

@@ -105,6 +105,8 @@ pub struct Incarnation {
     pub store: StoreId,
     /// Whether the node has ever been ready on that store.
     pub was_ready: bool,
+    /// Whether the store knows its cluster's id. Until then only the directory elects a leader.
+    pub is_founded: bool,
     /// An operator vouches for the disk.
     pub trust_disk: bool,
     /// The cluster will never have another node, so there is no leader to wait for.
@@ -263,4 +265,6 @@ pub enum Event {
     Overtaken,
     /// This member cannot be caught up from the log, or is damaged.
     NeedsSnapshot(NodeId),
+    /// The range has admitted another store in place of this one, which may be this node's own.
+    Replaced(NodeId, StoreId),
 }

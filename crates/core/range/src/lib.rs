@@ -132,5 +132,5 @@ pub use message::{FollowerReply, Heartbeat, HeartbeatResponse, RaftMessage, Rene
 pub use quorum::Disk;
 pub use replica::Replica;
 pub use state::{Child, Command, MergeData, RangeState};
-pub use store_table::{Admission, StoreId};
+pub use store_table::{Admission, Sender, StoreId};
 pub use writes::Writes;

@@ -275,6 +275,10 @@ impl RaftMessage {
         self.kind == Kind::Append
     }
 
+    pub(crate) fn is_acknowledgement(&self) -> bool {
+        self.kind == Kind::AppendResponse
+    }
+
     /// Whether it has entries, all of which are committed already.
     pub fn catches_up(&self) -> bool {
         self.has_entries() && self.index + self.entries.len() as u64 <= self.commit

@@ -14,9 +14,10 @@ use tally_types::{Descriptor, NodeId};
 pub enum Disk {
     /// The range has admitted this store. A rolled-back snapshot of the whole volume passes for it.
     Own,
-    /// The store is a copy of the one that the range admitted.
+    /// The store is probably the one that the range admitted, but nothing would show if it were an
+    /// old copy.
     Restored,
-    /// The store began empty, and the range has yet to admit it.
+    /// The store began empty or is known to have forgotten something, and the range has yet to admit it.
     Blank,
 }
 
@@ -29,6 +30,13 @@ pub(crate) enum VoteTrust {
     Doubted(Disk),
     /// An operator has it count as trusted, though the range has not admitted its store.
     Overridden,
+}
+
+impl VoteTrust {
+    /// The lower of this and what a doubted replica on such a `disk` is worth.
+    pub(crate) fn at_most(self, disk: Disk) -> Self {
+        if self == Self::Doubted(Disk::Blank) { self } else { Self::Doubted(disk) }
+    }
 }
 
 /// Whether some members are enough to elect a leader or grant a lease. `vote_trust` gives `None`

@@ -18,12 +18,13 @@ use tally_types::{
 
 use self::serve::Queued;
 use crate::{
-    Child, Disk, Event, Fetch, Host, RaftMessage, RangeState, TenureId,
+    Child, Disk, Event, Fetch, Host, RaftMessage, RangeState, Sender, TenureId,
     deferred::Deferred,
     fragment::Fragments,
     group::{Group, ReplicaTrust},
     leader::{Leader, LeaderContext},
     promises::Promises,
+    quorum::VoteTrust,
     safe_time::SafeTime,
     saves::Saves,
     stall::StallDetector,
@@ -241,9 +242,16 @@ impl Replica {
         }
     }
 
-    /// Takes a message from another member.
-    pub fn receive(&mut self, from: NodeId, message: RaftMessage, host: &mut Host) {
-        self.group.receive(from, message, &self.state.descriptor, host);
+    /// Takes a message from another member, whose store is judged by this replica's store table.
+    pub fn receive(&mut self, from: Sender, mut message: RaftMessage, host: &mut Host) {
+        if let Some(disk) = self.state.stores.objection_to(from) {
+            // A newcomer knows that it is one. This process has been replaced as it ran.
+            if message.is_acknowledgement() && message.vote_trust == VoteTrust::Trusted {
+                return reached("acknowledgement of a replaced store dropped");
+            }
+            message.vote_trust = message.vote_trust.at_most(disk);
+        }
+        self.group.receive(from.node, message, &self.state.descriptor, host);
         self.follow_role(host);
     }
 

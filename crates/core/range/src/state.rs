@@ -132,7 +132,7 @@ pub struct RangeState {
     /// Whether the range is blank, written to, or at some stage of a restore.
     pub contents: Contents,
     /// When the first tenure opened, of the founding range that this one descends from.
-    pub(crate) founded: Option<Timestamp>,
+    pub founded: Option<Timestamp>,
     /// The index of the `Open` of a tenure that has not been closed.
     pub(crate) opened: Option<u64>,
     /// The highest timestamp that any tenure has logged.

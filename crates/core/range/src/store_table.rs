@@ -13,6 +13,10 @@
 //! Entry 9 names a random id, so it is younger than all that store `a` acknowledged. A replica that
 //! has applied entry 9 has those entries too. So a replica can tell from its own state whether it
 //! has made good what its node forgot, with no clock and no word from any other range.
+//!
+//! The converse does not hold. Store `a` may still exist, and its own table, which ends before
+//! entry 9, says that all is well. So every message names its [`Sender`]'s store, and the receiver
+//! goes by the less favourable of the two tables.
 
 use rand::{Rng, RngExt};
 use serde::{Deserialize, Serialize};
@@ -20,30 +24,46 @@ use tally_types::{Descriptor, NodeId};
 
 use crate::{Disk, Host};
 
-/// Names one store of a node: its log and engine, from when they were empty or were put back from a
-/// copy.
+/// Names one store of a node: its log and engine, from when they were empty or were found to have
+/// forgotten something.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct StoreId {
-    /// Shared by a store and all copies of it.
+    /// Stays the same until the store is known to have forgotten something.
     lineage: u64,
-    /// Tells those copies apart.
+    /// Changes whenever it may have.
     copy: u64,
 }
 
 impl StoreId {
     /// The store of every founder. Each founder is initialised alone, and all must write the same
-    /// first state.
+    /// first state. A node lets only a true founder into its cluster under this id.
     pub const FOUNDING: Self = Self { lineage: 0, copy: 0 };
 
-    /// The id of a store that is empty.
+    /// The id of a store that is empty, or has forgotten something.
     pub fn random(rng: &mut impl Rng) -> Self {
         Self { lineage: rng.random(), copy: rng.random() }
     }
 
-    /// The id of a copy of this store, which may lack what this store has done since.
+    /// The id of a store that may be this one, or an old copy of it.
     pub fn copied(self, rng: &mut impl Rng) -> Self {
         Self { copy: rng.random(), ..self }
     }
+
+    /// Whether one id was [copied](Self::copied) from the other, or both from a third.
+    pub fn is_of_lineage(self, other: Self) -> bool {
+        self.lineage == other.lineage
+    }
+}
+
+/// Where a message comes from.
+#[derive(Clone, Copy, Debug)]
+pub struct Sender {
+    /// The node.
+    pub node: NodeId,
+    /// The store that it runs on.
+    pub store: StoreId,
+    /// An operator has ordered that this store count in full, whatever the ranges have admitted.
+    pub is_trusted_by_operator: bool,
 }
 
 /// A change to the store table. It is a compare-and-swap, so that a late request from a store that is
@@ -70,12 +90,21 @@ impl StoreTable {
 
     /// What this node's store is to the range.
     pub fn disk(&self, host: &Host) -> Disk {
-        let own = host.incarnation.store;
-        match self.store_of(host.id) {
-            Some(admitted) if admitted == own => Disk::Own,
-            Some(admitted) if admitted.lineage == own.lineage => Disk::Restored,
+        self.disk_of(host.id, host.incarnation.store).unwrap_or(Disk::Blank)
+    }
+
+    fn disk_of(&self, node: NodeId, store: StoreId) -> Option<Disk> {
+        self.store_of(node).map(|admitted| match admitted {
+            _ if admitted == store => Disk::Own,
+            _ if admitted.is_of_lineage(store) => Disk::Restored,
             _ => Disk::Blank,
-        }
+        })
+    }
+
+    /// What a sender's store is to the range, if the table names another in its place.
+    pub fn objection_to(&self, sender: Sender) -> Option<Disk> {
+        let disk = self.disk_of(sender.node, sender.store)?;
+        (disk != Disk::Own && !sender.is_trusted_by_operator).then_some(disk)
     }
 
     /// The change that would admit this node's store, unless it is admitted already.

@@ -4,6 +4,7 @@
 use std::collections::BTreeMap;
 
 use tally_client::RangeInfo;
+use tally_node::Halt;
 use tally_types::{Duty, NodeId, NodeStatus};
 
 /// For a node with an empty store that no directory has answered.
@@ -11,6 +12,32 @@ pub(crate) const NO_CLUSTER: &str = "the node has no data, and has found no clus
     cluster is new, its seeds need `tallydb init`: stop each, empty its `data_dir`, run `init`, and \
     start it again. If the cluster has ever served, never run `init`, but check `seeds` and bring \
     the other nodes up";
+
+/// For a node whose store is new or has forgotten something, while its ranges have no leader.
+pub(crate) const UNADMITTED: &str = "the node's store is new, restored or incomplete, so it \
+    cannot make a majority until a leader has caught it up. Start the other nodes on their own \
+    disks, or mend the network. If no better disks exist, see \"A lost majority\" in the runbook: \
+    restore a backup, or accept the loss with `--trust-disk`";
+
+/// For a node that has halted.
+pub(crate) fn on_halt(halt: Halt) -> &'static str {
+    match halt {
+        Halt::Late => {
+            "the cluster was founded without this store, so the node joins it with an empty one"
+        }
+        Halt::Forgotten => {
+            "a peer has heard from this node since the moment that its store is from, so the disk \
+             was rolled back or moved back"
+        }
+        Halt::Forked => {
+            "the store is from when this node was the only voter, and the cluster has gone on since"
+        }
+        Halt::Replaced => {
+            "another process has replaced this one under its node id. Leave this machine off, or \
+             give it a new id and an empty `data_dir`"
+        }
+    }
+}
 
 const LOST_MAJORITY: &str = "Start them again on their own disks, or mend the network. A range \
     serves again once four of its five replicas are up, or all of three, and has lost nothing. Do \

@@ -130,8 +130,9 @@ pub struct Config {
     #[arg(long, env = "TALLYDB_TRUST_DISK")]
     pub trust_disk: bool,
 
-    /// This disk may be a snapshot of a volume. A copy of the files shows by itself, but that does
-    /// not, and two of them at once could otherwise lose commits. It is safe to leave on.
+    /// This disk may be a snapshot of a volume. A copy of the files shows by itself, but that shows
+    /// only to peers that have heard from the node since. It is safe to leave on, though a cluster
+    /// of one node then refuses to serve.
     #[arg(long, env = "TALLYDB_RESTORED", conflicts_with = "trust_disk")]
     pub restored: bool,
 
@@ -278,7 +279,7 @@ impl Config {
         node.retention = self.retention;
         node.archive_after = self.archive.is_some().then_some(self.archive_after);
         node.trust_disk = self.trust_disk;
-        node.restored = self.restored;
+        node.may_be_restored = self.restored;
         node.is_alone = self.is_alone;
         node.send_every = self.send_every;
         node.policy = self.policy.clone();

@@ -17,7 +17,8 @@
 //! the file has another inode, and so does not match. Old contents written over the current file
 //! name another file, and do not match either. A store whose copy guard does not match gets a new id.
 //!
-//! The rollback of a whole volume keeps inodes, so the copy guard cannot detect it.
+//! The copy guard also says how far the log had got, which shows up an old log in a current store.
+//! The rollback of a whole volume keeps inodes, so only the node's peers can detect that.
 
 use std::{
     fmt,
@@ -30,6 +31,7 @@ use std::{
 };
 
 use anyhow::{Context, bail, ensure};
+use parking_lot::Mutex;
 use tally_types::{Formats, STORED_FORMATS};
 
 /// The copy guard lies inside the store, so that a store that is restored alone is detected too.
@@ -42,6 +44,16 @@ const LOCK_TIMEOUT: Duration = Duration::from_secs(3);
 pub struct DataDir {
     path: PathBuf,
     _lock: File,
+    is_guard_cleared: Mutex<bool>,
+}
+
+/// What the copy guard says of the store.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Seal {
+    /// How far the log had got. See [`tally_node::Config::sealed`].
+    pub synced: u64,
+    /// A start was given `--restored`, and has yet to give the store its new id.
+    pub may_be_restored: bool,
 }
 
 impl DataDir {
@@ -50,7 +62,8 @@ impl DataDir {
         let open = || {
             fs::create_dir_all(path)?;
             File::open(path.join(".."))?.sync_all()?;
-            let dir = Self { path: path.to_owned(), _lock: lock(&path.join("lock"))? };
+            let (_lock, is_guard_cleared) = (lock(&path.join("lock"))?, Mutex::new(false));
+            let dir = Self { path: path.to_owned(), _lock, is_guard_cleared };
             dir.check_identity(&format!("cluster {cluster:?}, node {node}"), STORED_FORMATS)?;
             dir.set_aside_if_corrupt()?;
             anyhow::Ok(dir)
@@ -69,8 +82,15 @@ impl DataDir {
     }
 
     /// Records that the store, as it is now, has forgotten nothing since it got its id.
-    pub fn renew_copy_guard(&self) -> io::Result<()> {
-        self.write_with(COPY_GUARD, fingerprint)
+    pub fn renew_copy_guard(&self, seal: Seal) -> io::Result<()> {
+        let is_cleared = self.is_guard_cleared.lock();
+        if *is_cleared {
+            return Ok(());
+        }
+        let Seal { synced, may_be_restored } = seal;
+        self.write_with(COPY_GUARD, |file| {
+            Ok(format!("{}{synced} {may_be_restored}\n", fingerprint(file)?))
+        })
     }
 
     /// Has the store taken for a copy, until the next [`Self::renew_copy_guard`].
@@ -78,12 +98,28 @@ impl DataDir {
         if self.copy_guard_matches() { self.write(COPY_GUARD, "") } else { Ok(()) }
     }
 
+    /// Has the next process take the store for a copy, whatever this one does from now on.
+    pub fn clear_copy_guard_for_good(&self) -> io::Result<()> {
+        *self.is_guard_cleared.lock() = true;
+        self.clear_copy_guard()
+    }
+
     /// False if files were restored from a copy, or the store was lost, since the last
     /// [`Self::renew_copy_guard`].
     pub fn copy_guard_matches(&self) -> bool {
         let path = self.path.join(COPY_GUARD);
         let actual = File::open(&path).and_then(|file| fingerprint(&file));
-        matches!((read(&path), actual), (Ok(Some(named)), Ok(actual)) if named == actual)
+        matches!((read(&path), actual), (Ok(Some(named)), Ok(actual)) if named.starts_with(&actual))
+    }
+
+    /// What the copy guard says of the store, whether or not it matches.
+    pub fn seal(&self) -> io::Result<Seal> {
+        let text = read(&self.path.join(COPY_GUARD))?.unwrap_or_default();
+        let parse = || {
+            let (synced, flag) = text.lines().nth(1)?.split_once(' ')?;
+            Some(Seal { synced: synced.parse().ok()?, may_be_restored: flag.parse().ok()? })
+        };
+        Ok(parse().unwrap_or_default())
     }
 
     /// Has the next start set the store aside.
@@ -237,9 +273,9 @@ mod tests {
         let dir = DataDir::open(home.path(), "test", 1).unwrap();
         fs::create_dir(dir.store()).unwrap();
         assert!(!dir.copy_guard_matches());
-        dir.renew_copy_guard().unwrap();
+        dir.renew_copy_guard(Seal::default()).unwrap();
         let old = fs::read(home.path().join(COPY_GUARD)).unwrap();
-        dir.renew_copy_guard().unwrap();
+        dir.renew_copy_guard(Seal::default()).unwrap();
         assert!(dir.copy_guard_matches());
         fs::write(home.path().join(COPY_GUARD), old).unwrap();
         assert!(!dir.copy_guard_matches());
@@ -249,13 +285,13 @@ mod tests {
     fn a_store_put_back_alone_does_not_pass() {
         let root = used();
         let dir = start(root.path(), "east", 1).unwrap();
-        dir.renew_copy_guard().unwrap();
+        dir.renew_copy_guard(Seal::default()).unwrap();
         let copy = root.path().join("copy");
         fs::create_dir(&copy).unwrap();
         for file in fs::read_dir(dir.store()).unwrap().map(Result::unwrap) {
             fs::copy(file.path(), copy.join(file.file_name())).unwrap();
         }
-        dir.renew_copy_guard().unwrap();
+        dir.renew_copy_guard(Seal::default()).unwrap();
         fs::remove_dir_all(dir.store()).unwrap();
         fs::rename(copy, dir.store()).unwrap();
         assert!(!dir.copy_guard_matches());

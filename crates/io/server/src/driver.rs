@@ -10,18 +10,18 @@ mod copy_guard;
 mod tenure_threads;
 mod workers;
 
-use std::{mem, sync::Arc, thread, time::Duration};
+use std::{io, mem, sync::Arc, thread, time::Duration};
 
 use tally_clock::Clock;
-use tally_node::{Arrival, ClientId, Input, Node, Output};
+use tally_node::{Arrival, ClientId, Halt, Input, Node, Output};
 use tally_storage::{Engine, Error};
 use tally_types::{Now, Rejection, Reply, Uptime};
 use tokio::sync::mpsc;
 
 use self::{tenure_threads::TenureThreads, workers::Workers};
 use crate::{
-    Config,
-    data_dir::DataDir,
+    Config, advice,
+    data_dir::{DataDir, Seal},
     inbox::{Batch, Inbox},
     peer::Peers,
     process,
@@ -73,17 +73,25 @@ impl Driver {
 
     fn recover(&self) -> tally_storage::Result<(Node, Arc<Store>)> {
         let mut config = self.config.node();
+        let io_error = |error: io::Error| Error::Io(error.to_string());
+        let mut seal = self.dir.seal().map_err(io_error)?;
+        // A cluster that never has a second node is wherever its user has copied it.
+        let is_copy = !self.dir.copy_guard_matches() && !config.is_alone;
         // The operator's word must outlast a start that fails before the store has its new id.
-        if config.restored {
-            self.dir.clear_copy_guard().map_err(|error| Error::Io(error.to_string()))?;
+        if config.may_be_restored && !is_copy {
+            seal.may_be_restored = true;
+            self.dir.renew_copy_guard(seal).map_err(io_error)?;
         }
-        config.restored = !self.dir.copy_guard_matches();
-        if config.restored {
+        (config.may_be_restored, config.sealed) = (seal.may_be_restored, seal.synced);
+        config.restored = is_copy;
+        if is_copy {
             tracing::warn!("the data directory is new or a copy; peers will bring it up to date");
         }
         let store = Arc::new(Store::open(self.dir.clone(), &self.config, self.disk.clone())?);
         let node = Node::start(config, store.clone(), store.engine(), self.await_clock())?;
-        copy_guard::keep_renewing(&self.dir);
+        if let Some(loss) = node.loss().filter(|_| !is_copy) {
+            tracing::warn!("{loss}; peers will bring the store up to date");
+        }
         store.enter_service();
         Ok((node, store))
     }
@@ -121,7 +129,28 @@ impl Driver {
         now
     }
 
+    /// Does what a node that has halted asks for.
+    fn halt(&self, halt: Halt) -> ! {
+        let reason = advice::on_halt(halt);
+        let noted = match halt {
+            Halt::Forked => self.dir.mark_corrupt(reason),
+            _ => self.dir.clear_copy_guard_for_good(),
+        };
+        match (noted, halt) {
+            (Err(error), _) => tracing::error!(%error, "stopping: {reason}"),
+            (Ok(()), Halt::Replaced) => tracing::error!("stopping: {reason}"),
+            (Ok(()), _) => {
+                tracing::warn!("restarting: {reason}");
+                process::restart()
+            }
+        }
+        process::exit(1)
+    }
+
     fn run(self, mut node: Node, store: Arc<Store>) {
+        let seal = Seal { synced: node.synced_count(), may_be_restored: false };
+        let seal = copy_guard::keep_renewing(&self.dir, seal);
+        self.peers.join(node.cluster());
         tracing::info!("recovered");
         let (cores, records) = (self.config.member().cores.into(), store.engine().record_filter());
         node.set_executor(Arc::new(TenureThreads::start(cores, records)));
@@ -153,6 +182,11 @@ impl Driver {
                 wake_at,
                 gather_until,
             } = timed("poll", || node.poll(now));
+            if let Some(halt) = node.halt() {
+                self.halt(halt);
+            }
+            seal.lock().synced = node.synced_count();
+            self.peers.join(node.cluster());
             crate::overloads::add(overloads);
             let was_quarantined = mem::replace(&mut quarantined, node.is_clock_quarantined());
             match (was_quarantined, quarantined) {

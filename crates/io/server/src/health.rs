@@ -99,6 +99,7 @@ impl Health {
             Some(Status { ready: true, .. }) if self.authorizer.is_ready() => return Ok(()),
             Some(Status { ready: true, .. }) => "the node cannot read the list of tokens",
             Some(Status { seeks_cluster: true, .. }) => advice::NO_CLUSTER,
+            Some(Status { unadmitted: 1.., .. }) => advice::UNADMITTED,
             Some(Status { unconfirmed: 1.., .. }) => "the node is catching up",
             Some(_) => "the node is not in touch with every range",
             None => "the node is starting, or stuck",

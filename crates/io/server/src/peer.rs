@@ -26,13 +26,13 @@ mod tests;
 use std::{
     io,
     pin::pin,
-    sync::Arc,
+    sync::{Arc, OnceLock},
     time::{Duration, Instant},
 };
 
 use futures::{FutureExt, Stream, StreamExt, stream};
 use parking_lot::{Mutex, RwLock};
-use tally_node::{Frame, Input};
+use tally_node::{ClusterId, Frame, Input};
 use tally_security::Identity;
 use tally_types::{Map, Member, NodeId, limits::Sizes};
 use tokio::{runtime::Handle, sync::mpsc, time::sleep_until};
@@ -58,6 +58,7 @@ pub const REDIAL_PAUSE: Duration = Duration::from_millis(50);
 
 pub struct Peers {
     cluster: String,
+    cluster_id: Arc<OnceLock<ClusterId>>,
     me: Member,
     /// Names this process in its hellos.
     process: u64,
@@ -93,6 +94,7 @@ impl Peers {
     ) -> Arc<Self> {
         Arc::new(Self {
             cluster: config.cluster.clone(),
+            cluster_id: Arc::default(),
             me: config.member(),
             process: rand::random(),
             refusals: Refusals::new(Instant::now()),
@@ -118,6 +120,13 @@ impl Peers {
     /// Waits until peers have shown that another live process has this node's id.
     pub async fn prove_duplicate(&self) {
         self.refusals.prove_duplicate().await;
+    }
+
+    /// Takes the id of the node's cluster, if it has one. Other clusters' nodes are then refused.
+    pub fn join(&self, cluster: Option<ClusterId>) {
+        if let Some(cluster) = cluster {
+            self.cluster_id.get_or_init(|| cluster);
+        }
     }
 
     /// Takes the directory's list of members.

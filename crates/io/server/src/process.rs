@@ -4,7 +4,7 @@
 //! to them. Nothing is unwound or destroyed, and no thread outlives a fault to act on half-changed
 //! state.
 
-use std::{io, panic, thread};
+use std::{env, io, os::unix::process::CommandExt, panic, process::Command, thread};
 
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tally_storage_disk::DiskLog;
@@ -14,6 +14,18 @@ use tokio::runtime::{Builder, Runtime};
 /// threads that still use it.
 pub fn exit(code: i32) -> ! {
     signal_hook::low_level::exit(code)
+}
+
+/// Runs the program afresh in this process, which is a crash and a start that needs no supervisor.
+pub fn restart() -> ! {
+    let mut arguments = env::args_os();
+    let name = arguments.next().unwrap_or_default();
+    // The link is the node's own program even after an upgrade has replaced the file.
+    let program = env::current_exe().ok().filter(|path| path.exists());
+    let program = program.unwrap_or_else(|| "/proc/self/exe".into());
+    let error = Command::new(program).arg0(name).args(arguments).exec();
+    tracing::error!(%error, "cannot restart");
+    exit(1)
 }
 
 /// Makes a panic on any thread end the process, and allows as many sockets as the system does.

@@ -21,7 +21,7 @@ use crate::{
     access::Authorizer,
     api::Api,
     console,
-    data_dir::DataDir,
+    data_dir::{DataDir, Seal},
     driver::Driver,
     gateway, grpc,
     health::Health,
@@ -59,7 +59,7 @@ pub fn init(config: Config) -> anyhow::Result<()> {
     );
     let store = Store::open(dir.clone(), &config, DiskHealth::new(config.faults.disk))?;
     tally_node::found(me, &founders, store.engine())?;
-    Ok(dir.renew_copy_guard()?)
+    Ok(dir.renew_copy_guard(Seal::default())?)
 }
 
 /// Runs a node. On an empty data dir the node joins the seeds' cluster.

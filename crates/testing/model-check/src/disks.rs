@@ -33,6 +33,10 @@ pub enum Flaw {
     NoExtraVoter,
     /// A doubted replica takes entries.
     NoVouching,
+    /// A candidate takes a voter's word for what its store is worth.
+    SenderJudgesItself,
+    /// Stores that know that they have forgotten make a majority if every voter is present.
+    ForgetfulMajority,
 }
 
 /// The model, and its size.
@@ -45,6 +49,8 @@ pub struct Disks {
     /// How many disks may be lost in all. At any one time, either a minority are lost and know it,
     /// or one is rolled back unnoticed.
     pub losses: u8,
+    /// Whether any number of disks may be emptied at once, and replaced processes may come back.
+    pub is_harsh: bool,
     /// The rule to leave out, if any.
     pub flaw: Option<Flaw>,
 }
@@ -77,6 +83,8 @@ struct Replica {
     trust: Trust,
     /// How the disk was lost, until the replica is confirmed.
     loss: Option<Loss>,
+    /// The store that was admitted in place of this one, which this one does not know.
+    successor: Option<Store>,
     /// How much of the log the leader of each term has been told that the node holds.
     acknowledged: [usize; MAX_TERMS + 1],
 }
@@ -94,9 +102,13 @@ enum Trust {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 #[allow(missing_docs, reason = "the module's documentation names them")]
 pub enum Loss {
+    /// Or known to be an old copy, which a snapshot makes of it.
     Emptied,
+    /// Rolled back on a node that takes every start for a possible rollback.
     Restored,
     Unnoticed,
+    /// The node's first process comes back, after the others have applied its store's replacement.
+    Replaced,
 }
 
 /// What a replica's word is worth in a quorum, from least to most.
@@ -140,6 +152,14 @@ impl Replica {
 
     fn is_admitted(&self) -> bool {
         self.is_admitted_within(&self.log[..self.applied])
+    }
+
+    fn knows_successor_of(&self, other: &Self) -> bool {
+        other.successor.is_some_and(|store| self.has_applied_admission_of(store))
+    }
+
+    fn has_applied_admission_of(&self, store: Store) -> bool {
+        self.log[..self.applied].iter().any(|entry| entry.admits == Some(store))
     }
 
     fn acknowledge(&mut self) {
@@ -217,18 +237,26 @@ impl Disks {
         }
     }
 
+    fn worth_to(&self, receiver: &Replica, sender: &Replica, is_trusted: bool) -> Worth {
+        if receiver.knows_successor_of(sender) && !self.has(Flaw::SenderJudgesItself) {
+            return Worth::Blank;
+        }
+        self.worth(sender, is_trusted)
+    }
+
     fn is_safe_quorum(&self, present: &[Worth]) -> bool {
         let majority = self.voters / 2 + 1;
         let has_majority = |least| present.iter().filter(|it| **it >= least).count() >= majority;
         let has_extra = present.len() > majority || self.has(Flaw::NoExtraVoter);
         has_majority(Worth::Trusted)
             || (has_majority(Worth::Own) && has_extra)
-            || (has_majority(Worth::Restored) && present.len() == self.voters)
+            || (present.len() == self.voters
+                && (has_majority(Worth::Restored) || self.has(Flaw::ForgetfulMajority)))
     }
 
     fn elect(&self, state: &mut State, index: usize, voters: u8) -> Option<()> {
         let (term, last) = (state.replicas[index].term + 1, state.replicas[index].last());
-        let mut votes = Vec::new();
+        let (mut votes, candidate) = (Vec::new(), state.replicas[index].clone());
         for (place, voter) in state.replicas.iter_mut().enumerate() {
             if voters & (1 << place) == 0 {
                 continue;
@@ -238,7 +266,7 @@ impl Disks {
                 return None;
             }
             voter.has_voted = true;
-            votes.push(self.worth(voter, voter.trust == Trust::Confirmed));
+            votes.push(self.worth_to(&candidate, voter, voter.trust == Trust::Confirmed));
         }
         if term > self.terms || !self.is_safe_quorum(&votes) {
             return None;
@@ -258,7 +286,7 @@ impl Disks {
         let leader = state.lead(index, follower)?;
         let following = state.replicas.iter().filter(|replica| replica.term <= leader.term);
         let promises: Vec<_> =
-            following.map(|it| self.worth(it, it.trust != Trust::Doubted)).collect();
+            following.map(|it| self.worth_to(&leader, it, it.trust != Trust::Doubted)).collect();
         let follower = &mut state.replicas[follower];
         if follower.trust != Trust::Doubted || !self.is_safe_quorum(&promises) {
             return None;
@@ -281,6 +309,11 @@ impl Disks {
 
     fn lose(&self, state: &mut State, index: usize, loss: Loss) -> Option<()> {
         state.losses += 1;
+        let store = state.replicas[index].store;
+        let is_known = state.replicas.iter().all(|it| it.has_applied_admission_of(store));
+        if loss == Loss::Replaced && !is_known {
+            return None;
+        }
         let replica = &mut state.replicas[index];
         // A copy of a store that began empty is worth no more than that store.
         let loss = match replica.loss {
@@ -295,10 +328,15 @@ impl Disks {
             acknowledged: replica.acknowledged,
             ..Replica::default()
         };
+        if loss == Loss::Replaced {
+            (replica.store, replica.successor, replica.trust) = (0, Some(store), Trust::Confirmed);
+            (replica.term, replica.has_voted) = (1, true);
+        }
 
         let lost: Vec<_> = state.replicas.iter().filter_map(|replica| replica.loss).collect();
         let is_tolerated = lost.len() == 1 || !lost.contains(&Loss::Unnoticed);
-        (is_tolerated && lost.len() * 2 < self.voters).then_some(())
+        let all_know = self.is_harsh && lost.iter().all(|loss| *loss == Loss::Emptied);
+        (all_know || (is_tolerated && lost.len() * 2 < self.voters)).then_some(())
     }
 }
 
@@ -340,6 +378,7 @@ impl Model for Disks {
             if state.losses < self.losses {
                 let losses = [Loss::Emptied, Loss::Restored, Loss::Unnoticed];
                 steps.extend(losses.map(|loss| Step::Lose(index, loss)));
+                steps.extend(self.is_harsh.then_some(Step::Lose(index, Loss::Replaced)));
             }
         }
     }
@@ -367,7 +406,8 @@ impl Model for Disks {
             Step::Lose(index, loss) => self.lose(&mut state, index, loss)?,
         }
         state.settle();
-        Some(state)
+        // A process that applies its own replacement halts, which is a loss like any other.
+        state.replicas.iter().all(|it| !it.knows_successor_of(it)).then_some(state)
     }
 
     fn properties(&self) -> Vec<Property<Self>> {

@@ -12,7 +12,8 @@ use tally_model_check::{
 };
 
 const LEASES: Leases = Leases { terms: 2, restarts: 1, flaw: None };
-const THREE_DISKS: Disks = Disks { voters: 3, terms: 3, losses: 2, flaw: None };
+const THREE_DISKS: Disks = Disks { voters: 3, terms: 3, losses: 2, is_harsh: false, flaw: None };
+const HARSH: Disks = Disks { is_harsh: true, ..THREE_DISKS };
 const FIVE_DISKS: Disks = Disks { voters: 5, terms: 2, ..THREE_DISKS };
 const COMMIT: Commit = Commit {
     clocks: Clocks::Honest,
@@ -387,4 +388,21 @@ fn a_rolled_back_disk_in_a_bare_majority_loses_a_commit_or_votes_twice() {
 #[test]
 fn a_doubted_replica_that_takes_entries_helps_a_deposed_leader_commit() {
     Disks { flaw: Some(disks::Flaw::NoVouching), ..THREE_DISKS }.breaks(disks::DURABLE);
+}
+
+#[test]
+fn replaced_processes_and_any_number_of_known_losses_lose_no_commit() {
+    HARSH.holds();
+}
+
+#[test]
+fn a_replaced_process_that_is_taken_at_its_word_loses_a_commit() {
+    Disks { flaw: Some(disks::Flaw::SenderJudgesItself), ..HARSH }.breaks(disks::DURABLE);
+}
+
+#[test]
+fn stores_that_have_forgotten_lose_a_commit_if_they_make_a_majority_even_alone() {
+    let flawed = Disks { flaw: Some(disks::Flaw::ForgetfulMajority), ..HARSH };
+    flawed.breaks(disks::DURABLE);
+    Disks { voters: 1, ..flawed }.breaks(disks::DURABLE);
 }

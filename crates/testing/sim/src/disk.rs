@@ -34,6 +34,11 @@ impl Disk {
         states.chain(logs).map(Vec::from).collect()
     }
 
+    /// This disk's engine, with the log of `other`.
+    pub fn with_log_of(self, other: Self) -> Self {
+        Self { log: other.log, ..self }
+    }
+
     /// Loses some, all or none of what was not synced, in the log and the engine independently.
     pub(crate) fn lose_power(&self, rng: &mut Rng) {
         let mut keep = |pending| {

@@ -137,6 +137,13 @@ impl Invariants {
         let end = replica.lease_end();
         let place = *self.running.entry((holder.0, id.range)).or_insert_with(|| {
             let (opened, descriptor) = (id.opened, replica.descriptor().clone());
+            // A process that was replaced can come back with the tenure that it had.
+            let is_same = |old: &Lease| {
+                (old.holder, old.opened, old.descriptor.id) == (holder, opened, id.range)
+            };
+            if let Some(place) = self.leases.iter().rposition(is_same) {
+                return place;
+            }
             news.push(format!("node {} serves range {} from entry {opened}", holder.0, id.range));
             let new = Lease { holder, opened, descriptor, floor, high, end, belated: end <= time };
             self.leases.iter().for_each(|old| assert_disjoint(old, &new, time));

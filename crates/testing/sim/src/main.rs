@@ -42,6 +42,9 @@ struct Args {
     /// Moves history to an archive, which fails now and then.
     #[arg(long)]
     archive: bool,
+    /// Also loses parts of stores, moves old ones back, and brings replaced processes back.
+    #[arg(long)]
+    stores: bool,
     /// How many seeds run at once. The default is one per core.
     #[arg(long)]
     jobs: Option<usize>,
@@ -73,6 +76,9 @@ fn parse_bug(text: &str) -> Result<Bug, String> {
 impl Args {
     fn plan(&self, seed: u64) -> Plan {
         let mut plan = Plan::new(seed);
+        if self.stores {
+            plan = plan.with_store_faults();
+        }
         if self.archive {
             plan = plan.with_archive();
         }

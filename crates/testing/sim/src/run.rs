@@ -80,6 +80,13 @@ impl Plan {
         self
     }
 
+    /// The same plan, but stores are also lost in part, moved back, and initialised again, and
+    /// processes come back after they have been replaced.
+    pub fn with_store_faults(mut self) -> Self {
+        self.faults.extend(Fault::OF_STORES.repeat(self.faults.len().div_ceil(8)));
+        self
+    }
+
     /// Runs it on the calling thread.
     pub fn run(&self) -> Outcome {
         testhooks::plant(self.bug);

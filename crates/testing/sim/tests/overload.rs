@@ -56,7 +56,8 @@ fn prepares_that_wait_for_a_row_do_not_hold_other_payments_up() {
     let mut scene = narrow();
     scene.begin_paying(CAROL, BOB, 500).forget();
     scene.run_for(ms(3));
-    scene.pause(NodeId(5));
+    // A node that was only paused could lose its lease, and so the gift be decided, before the end.
+    scene.stall(NodeId(5));
     let needs_the_gift = [(ALICE, -1), (BOB, -Scene::FUNDS - 500), (BANK.0, Scene::FUNDS + 501)];
     let legs = needs_the_gift.map(|(account, amount)| Leg::new(AccountId(account), amount));
     let (mut stuck, mut others) = (Vec::new(), Vec::new());

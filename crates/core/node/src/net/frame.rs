@@ -10,10 +10,13 @@ use tally_types::{
     Call, Descriptor, Interval, NodeId, Overload, OverloadCounts, Reply, Request, Timestamp,
 };
 
-use crate::net::{
-    delta_list::{DeltaExchange, DeltaList},
-    links::{BrokenLink, Detour},
-    splitter::Fragment,
+use crate::{
+    net::{
+        delta_list::{DeltaExchange, DeltaList},
+        links::{BrokenLink, Detour},
+        splitter::Fragment,
+    },
+    rejoin::witness::Credentials,
 };
 
 /// Everything that one node has to say to another at one moment. It may be of any size, until it
@@ -38,6 +41,8 @@ pub struct Frame {
     pub(crate) replies: Vec<Reply>,
     /// A piece of a larger frame. A frame that has one has nothing else.
     pub(crate) fragment: Option<Box<Fragment>>,
+    /// Set as the frame leaves its node. A [busy](Frame::busy) frame has none.
+    pub(crate) credentials: Option<Box<Credentials>>,
     #[serde(skip)]
     pub(crate) bytes_read: usize,
 }
@@ -59,6 +64,7 @@ impl Frame {
             calls,
             replies,
             fragment: None,
+            credentials: None,
             bytes_read,
         }
     }
@@ -98,7 +104,8 @@ impl Frame {
 
     /// An empty frame between the same two incarnations, and by the same path.
     pub(crate) fn empty(&self) -> Self {
-        Self { detour: self.detour, ..Self::new(self.from, self.incarnation, self.to_incarnation) }
+        let (detour, credentials) = (self.detour, self.credentials.clone());
+        Self { detour, credentials, ..Self::new(self.from, self.incarnation, self.to_incarnation) }
     }
 
     /// Whether it has nothing to say, except that its sender is up.
@@ -153,6 +160,11 @@ impl Frame {
     /// Whether it answers something, and so shows that the sender also hears the receiver.
     pub(crate) fn has_answers(&self) -> bool {
         !self.heartbeat_responses.is_empty() || self.replies.iter().any(Reply::is_sign_of_life)
+    }
+
+    /// Whether it shows that the two nodes share a range.
+    pub(crate) fn concerns_ranges(&self) -> bool {
+        !(self.raft.is_empty() && self.heartbeats.is_empty() && self.heartbeat_responses.is_empty())
     }
 
     /// Whether it has more than idle nodes send.

@@ -60,6 +60,7 @@ impl Splitter {
             to_incarnation: _,
             detour: _,
             is_busy: _,
+            credentials: _,
             bytes_read: _,
             raft,
             heartbeats,

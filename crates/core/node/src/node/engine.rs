@@ -133,6 +133,7 @@ impl Node {
 
     pub(super) fn flushed(&mut self, batch: u64) {
         self.written(batch);
+        self.identity.flushed(batch, &mut self.host.out.log);
         self.host.stores.flushed = self.host.stores.flushed.max(batch);
         self.open_installed();
     }

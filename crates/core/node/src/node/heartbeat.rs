@@ -10,7 +10,7 @@
 
 use std::{collections::BTreeMap, iter::repeat_n, time::Duration};
 
-use tally_range::{Fitness, Heartbeat, HeartbeatResponse, LogPressure, Renewal, timing};
+use tally_range::{Fitness, Heartbeat, HeartbeatResponse, LogPressure, Renewal, Sender, timing};
 use tally_storage::Query;
 use tally_types::{Map, NodeId, RangeId, Uptime, testhooks::reached};
 
@@ -86,6 +86,7 @@ impl Node {
         self.log.decay_sync_time();
         self.cadence.review();
         self.review_recovery();
+        self.review_mark();
         // A node that refuses its calls reports little load, and would be given ever more leases.
         if self.engine.backlog() > BACKLOG_STOPS_LEASES
             || self.is_saturated()
@@ -215,9 +216,10 @@ impl Node {
 
     pub(super) fn receive_heartbeat_response(
         &mut self,
-        from: NodeId,
+        sender: Sender,
         CoalescedHeartbeatResponse { renewal, responses, sample }: CoalescedHeartbeatResponse,
     ) {
+        let from = sender.node;
         self.monitor.hear(from, renewal, sample, self.host.uptime);
         self.renewals.answered(from, renewal, self.host.uptime);
         let responses = self.heartbeat_codec.leading(from).receive(responses);
@@ -227,7 +229,7 @@ impl Node {
         for response in responses {
             let holds_entries = self.catch_up.holds(from, response.range);
             self.with(response.range, |replica, host| {
-                replica.heartbeat_answered(from, renewal, response, holds_entries, host)
+                replica.heartbeat_answered(sender, renewal, response, holds_entries, host)
             });
         }
     }

@@ -109,6 +109,8 @@ impl Node {
                 self.destroy(old.id);
             }
         }
+        // The snapshot's own batch can have no record of the store, so the one before it does.
+        self.host.out.engine.push(self.identity.save_in_engine());
         self.engine.cut_applied(|_| true, &mut self.replicas, &mut self.host);
         let old = self.replicas.remove(range);
         let trust = old.as_ref().map(|old| old.trust());

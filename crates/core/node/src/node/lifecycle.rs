@@ -7,7 +7,10 @@ use tally_storage::Write;
 use tally_types::{Descriptor, Failure, RangeId, Response, Span, testhooks::reached};
 
 use super::{Node, calls::RequestPurpose};
-use crate::replicas::snapshot::{MergeId, MergePurpose, MergeRequest};
+use crate::{
+    Halt,
+    replicas::snapshot::{MergeId, MergePurpose, MergeRequest},
+};
 
 impl Node {
     /// Brings the node into line with what has happened to a replica. The layout is rebuilt only at
@@ -25,6 +28,8 @@ impl Node {
                 Event::NeedsSnapshot(member) => self.offer_snapshot_as_leader(range, member),
                 Event::Reshaped => reshaped = true,
                 Event::Admitted => self.engine.flush_wanted = true,
+                Event::Replaced(node, _) if node == self.host.id => self.stop(Halt::Replaced),
+                Event::Replaced(peer, store) => self.identity.dismiss(peer, store),
                 Event::Split(child) => {
                     self.counters.splits += 1;
                     let id = child.state.descriptor.id;

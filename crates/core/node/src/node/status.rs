@@ -2,11 +2,11 @@
 
 use std::{collections::BTreeSet, time::Duration};
 
-use tally_range::{Fitness, Replica, timing};
+use tally_range::{Disk, Fitness, Replica, timing};
 use tally_types::{Activity, Descriptor, Interval, NodeId, Now, RangeId, Stage, Timestamp};
 
 use super::Node;
-use crate::{Counters, Status, rejoin::store_id::StoreRecord};
+use crate::{Counters, Status};
 
 struct Readiness {
     caught_up: bool,
@@ -21,6 +21,10 @@ impl Node {
         let led = || self.replicas.iter().filter(|it| it.leads()).map(Replica::descriptor);
         let moves = |range: &Descriptor| !range.learners.is_empty() || range.is_joint();
         let oldest_safe = self.replicas.iter().map(|replica| replica.safe_time()).min();
+        let is_unadmitted = |replica: &&Replica| {
+            replica.disk() != Disk::Own
+                && replica.leaderless_for(&self.host) >= timing::MAX_ELECTION_TIMEOUT
+        };
         Status {
             ready: caught_up && self.recovery.has_been_ready,
             seeks_cluster: self.replicas.len() == 0 && self.reporter.members_digest == 0,
@@ -28,6 +32,7 @@ impl Node {
             clock_quarantined: self.is_clock_quarantined(),
             replicas: self.replicas.len(),
             unconfirmed,
+            unadmitted: self.replicas.iter().filter(is_unadmitted).count(),
             leaderless,
             stalled: self.stalled_ranges().count(),
             stuck_merges: self.stuck_merges().count(),
@@ -125,8 +130,8 @@ impl Node {
         self.snapshots.receiver.drop_all();
         if !self.host.incarnation.was_ready {
             self.host.incarnation.was_ready = true;
-            let store = StoreRecord { id: self.host.incarnation.store, was_ready: true };
-            self.host.out.engine.push(store.save());
+            self.identity.was_ready = true;
+            self.host.out.engine.push(self.identity.save_in_engine());
             self.engine.flush_wanted = true;
         }
     }

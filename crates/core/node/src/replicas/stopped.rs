@@ -84,6 +84,11 @@ impl StoppedReplicas {
         self.installing.push(installing);
     }
 
+    /// Whether any replica is about to open.
+    pub fn is_installing(&self) -> bool {
+        !self.installing.is_empty()
+    }
+
     /// Whether a replica that is about to open would give `node` a vote.
     pub fn is_installing_voter(&self, node: NodeId) -> bool {
         self.installing.iter().any(|it| !it.state.descriptor.learners.contains(&node))

@@ -117,6 +117,8 @@ impl Replica {
                     reached("store admitted");
                     host.out.engine.hurry(state.descriptor.id);
                     self.events.push(Event::Admitted);
+                } else if was == Disk::Own && self.group.disk != Disk::Own {
+                    self.events.push(Event::Replaced(host.id, host.incarnation.store));
                 }
             }
             Command::Subsume => {

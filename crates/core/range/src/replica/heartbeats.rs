@@ -5,7 +5,7 @@ use tally_types::{NodeId, Timestamp, Uptime};
 
 use super::Replica;
 use crate::{
-    Event, FollowerReply, Heartbeat, HeartbeatResponse, Host, LogPressure, Renewal,
+    Event, FollowerReply, Heartbeat, HeartbeatResponse, Host, LogPressure, Renewal, Sender,
     leader::MAX_CAUGHT_UP_LAG, message::FollowerStatus, quorum::VoteTrust, safe_time::SafePoint,
 };
 
@@ -149,19 +149,31 @@ impl Replica {
     /// some of this range's entries for that member.
     pub fn heartbeat_answered(
         &mut self,
-        from: NodeId,
+        sender: Sender,
         renewal: Renewal,
         response: HeartbeatResponse,
         holds_entries: bool,
         host: &mut Host,
     ) {
-        let descriptor = &self.state.descriptor;
+        let (from, descriptor) = (sender.node, &self.state.descriptor);
         let Some(leader) = &mut self.leader else { return };
         if leader.term != response.term || !descriptor.members().any(|member| member == from) {
             return;
         }
         match response.reply {
-            FollowerReply::Follows(follower) => {
+            FollowerReply::Follows(mut follower) => {
+                if let Some(disk) = self.state.stores.objection_to(sender)
+                    && follower.admission.is_none()
+                {
+                    // Of two store tables, the one that has applied more is right.
+                    let claims_own = follower.vote_trust == VoteTrust::Trusted;
+                    if claims_own && follower.applied <= self.state.applied.index {
+                        return self.events.push(Event::Replaced(from, sender.store));
+                    }
+                    if !claims_own {
+                        follower.vote_trust = follower.vote_trust.at_most(disk);
+                    }
+                }
                 leader.lease.record_promise(from, renewal, follower, descriptor, host.uptime);
                 if follower.is_damaged {
                     self.events.push(Event::NeedsSnapshot(from));

@@ -2,25 +2,34 @@
 
 use std::{sync::Arc, thread, time::Duration};
 
-use crate::{data_dir::DataDir, process};
+use parking_lot::Mutex;
+
+use crate::{
+    data_dir::{DataDir, Seal},
+    process,
+};
 
 /// A restored copy of the data dir is detected if it is at least this much out of date.
 const RENEWAL_INTERVAL: Duration = Duration::from_millis(500);
 
 /// Writes the copy guard, and from then on renews it on a thread of its own. Call this only once a
 /// restored store has its new id. A failed write only makes the next start trust the disk less.
-pub fn keep_renewing(dir: &Arc<DataDir>) {
+/// Each renewal writes what the returned seal then says.
+pub fn keep_renewing(dir: &Arc<DataDir>, first: Seal) -> Arc<Mutex<Seal>> {
     // The first copy guard must exist before anyone hears that the node is ready.
-    let _ = dir.renew_copy_guard();
-    let dir = Arc::downgrade(dir);
+    let _ = dir.renew_copy_guard(first);
+    let seal = Arc::new(Mutex::new(first));
+    let (dir, newest) = (Arc::downgrade(dir), seal.clone());
     process::spawn("seal", move || {
         loop {
             thread::sleep(RENEWAL_INTERVAL);
             let Some(dir) = dir.upgrade() else { return };
+            let newest = *newest.lock();
             // On a full disk the last copy guard stands.
-            let _ = dir.renew_copy_guard();
+            let _ = dir.renew_copy_guard(newest);
         }
     });
+    seal
 }
 
 #[cfg(test)]
@@ -35,7 +44,7 @@ mod tests {
         let dir = Arc::new(DataDir::open(home.path(), "test", 1).unwrap());
         fs::create_dir(dir.store()).unwrap();
         assert!(!dir.copy_guard_matches());
-        keep_renewing(&dir);
+        keep_renewing(&dir, Seal::default());
         assert!(dir.copy_guard_matches());
 
         fs::remove_file(dir.store().join("seal")).unwrap();

@@ -61,6 +61,11 @@ impl AddressBook {
         self.claims.get(&node)?.upgrade()
     }
 
+    /// Whether any other node has a connection with this one.
+    pub fn hears_anyone(&self) -> bool {
+        self.claims.values().any(|claim| claim.strong_count() > 0)
+    }
+
     /// The likeliest first.
     pub fn addresses(&self, node: NodeId) -> Vec<String> {
         let known = [&self.heard, &self.listed].map(|map| map.get(&node).map(|it| &it.peer));

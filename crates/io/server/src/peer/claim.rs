@@ -23,7 +23,8 @@ const SILENCE_TIMEOUT: Duration = Duration::from_secs(3);
 const RESTART_SILENCE_TIMEOUT: Duration = Duration::from_millis(250);
 /// A process that is refused for longer than any dead claim can last is a duplicate.
 const REFUSAL_TIMEOUT: Duration = SILENCE_TIMEOUT.saturating_add(Duration::from_secs(1));
-/// Only a process this young gives up, so that a duplicate cannot make the original stop.
+/// An older process gives up only if no node accepts it, so that a duplicate cannot make the
+/// original stop.
 const PROBATION: Duration = Duration::from_secs(60);
 
 /// Another process's claim to a node id. Its connections share it.
@@ -45,6 +46,11 @@ impl Claim {
         let heard = heard.as_mut().ok_or_else(|| invalid("another process has taken its id"))?;
         *heard = now;
         Ok(())
+    }
+
+    /// Fails if the claim has been taken over.
+    pub fn check(&self) -> io::Result<()> {
+        self.heard.lock().map(drop).ok_or_else(|| invalid("another process has taken its id"))
     }
 
     /// Ends the claim in favour of `rival`, if it has lapsed. Returns whether it had.
@@ -70,12 +76,13 @@ impl Refusals {
         Self { started: now, run: Mutex::new(None), is_duplicate: Notify::new() }
     }
 
-    pub fn note(&self, now: Instant) {
+    /// `is_accepted` says that some other node does have a connection with this process.
+    pub fn note(&self, now: Instant, is_accepted: bool) {
         let mut run = self.run.lock();
         let unbroken = run.filter(|(_, last)| now - *last < SILENCE_TIMEOUT);
         let first = unbroken.map_or(now, |(first, _)| first);
         *run = Some((first, now));
-        if now - first > REFUSAL_TIMEOUT && now - self.started < PROBATION {
+        if now - first > REFUSAL_TIMEOUT && (now - self.started < PROBATION || !is_accepted) {
             self.is_duplicate.notify_one();
         }
     }
@@ -109,11 +116,20 @@ mod tests {
         let gives_up = |from: Duration, seconds| {
             let started = Instant::now();
             let refusals = Refusals::new(started);
-            (0..=seconds).for_each(|it| refusals.note(started + from + Duration::from_secs(it)));
+            (0..=seconds)
+                .for_each(|it| refusals.note(started + from + Duration::from_secs(it), true));
             refusals.prove_duplicate().now_or_never().is_some()
         };
         assert!(gives_up(Duration::ZERO, 5));
         assert!(!gives_up(Duration::ZERO, 3));
         assert!(!gives_up(PROBATION, 60));
+    }
+
+    #[test]
+    fn a_process_of_any_age_gives_up_once_every_node_refuses_it() {
+        let started = Instant::now();
+        let refusals = Refusals::new(started);
+        (0..=5).for_each(|it| refusals.note(started + PROBATION + Duration::from_secs(it), false));
+        assert!(refusals.prove_duplicate().now_or_never().is_some());
     }
 }

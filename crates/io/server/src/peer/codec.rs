@@ -8,6 +8,7 @@ use std::io::{self, ErrorKind};
 
 use bytes::{Buf, BytesMut};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
+use tally_node::ClusterId;
 use tally_types::{FORMATS, Member, limits::MAX_MESSAGE_BYTES, wire};
 use tokio::io::{AsyncRead, AsyncReadExt};
 
@@ -28,6 +29,8 @@ pub struct Hello {
     pub process: u64,
     /// In an answer, refuses the dialler: its node id belongs to the process at this address.
     pub id_taken_by: Option<String>,
+    /// Tells the cluster from others of its name, if the node knows it yet.
+    pub cluster_id: Option<ClusterId>,
 }
 
 /// What a connection carries. Calls have their own, so that backpressure on calls delays no frame.

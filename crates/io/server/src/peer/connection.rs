@@ -2,7 +2,7 @@
 
 use std::{
     io,
-    sync::Arc,
+    sync::{Arc, OnceLock},
     time::{Duration, Instant},
 };
 
@@ -11,6 +11,7 @@ use parking_lot::RwLock;
 use serde::{Serialize, de::DeserializeOwned};
 use socket2::{SockRef, Socket, TcpKeepalive};
 use tally_clock::Timer;
+use tally_node::ClusterId;
 use tally_types::Member;
 use tokio::{
     io::{AsyncWriteExt, ReadHalf, WriteHalf},
@@ -49,6 +50,8 @@ pub struct Path {
     pub claim: Arc<Claim>,
     pub crosses_zones: bool,
     pub faults: Arc<RwLock<NetworkFaults>>,
+    /// If this node did not know its cluster's id at the handshake: that id, and the other node's.
+    pub unchecked: Option<(Arc<OnceLock<ClusterId>>, Option<ClusterId>)>,
 }
 
 impl Path {
@@ -58,6 +61,16 @@ impl Path {
         let (read, write) = tokio::io::split(socket);
         let incoming = Incoming { reader: codec::Reader::new(read), options, path: self.clone() };
         Ok((incoming, Outgoing { socket: write, path: self }))
+    }
+
+    /// Fails if the handshake would have to be made again to know who is at the other end.
+    fn check(&self) -> io::Result<()> {
+        if let Some((own, theirs)) = &self.unchecked
+            && own.get().is_some_and(|own| Some(*own) != *theirs)
+        {
+            return Err(codec::invalid("the connection is from before this node knew its cluster"));
+        }
+        self.claim.check()
     }
 
     /// How long a message takes to get there; `None` if it never does.
@@ -80,6 +93,7 @@ impl Incoming {
     pub async fn next<T: DeserializeOwned>(&mut self) -> io::Result<T> {
         loop {
             let message = self.reader.next().await?;
+            self.path.check()?;
             self.path.claim.renew(Instant::now())?;
             // With no data going the other way, Linux would send a packet to acknowledge each
             // message. It forgets this option whenever the connection has been quiet.
@@ -109,6 +123,8 @@ impl Outgoing {
         loop {
             let first = if held.is_some() { held.take() } else { queue.next().await };
             let Some(Sent { at, message }) = first else { return self.socket.shutdown().await };
+            // A frozen process's kernel goes on taking data, so no read or write would fail.
+            self.path.check()?;
             let Some(delay) = self.path.delay() else { continue };
             codec::append(&message, &mut bytes)?;
             drop(message);

@@ -11,6 +11,7 @@ use std::{
 };
 
 use futures::stream;
+use tally_node::ClusterId;
 use tally_types::NodeId;
 use tokio::{
     io::AsyncWriteExt,
@@ -74,16 +75,18 @@ impl Peers {
         connection::tune(&socket)?;
         let mut socket =
             timeout(HANDSHAKE_TIMEOUT, link::connect(socket, self.identity.as_ref(), to)).await??;
-        self.greet(&mut socket, self.hello(purpose)).await?;
+        let own = self.hello(purpose);
+        let cluster_id = own.cluster_id;
+        self.greet(&mut socket, own).await?;
         let hello = timeout(HANDSHAKE_TIMEOUT, Hello::read(&mut socket)).await??;
         if hello.member.id != to {
             return Err(invalid(format!("{address} is node {}", hello.member.id)));
         }
         if let Some(owner) = hello.id_taken_by {
-            self.refusals.note(Instant::now());
+            self.refusals.note(Instant::now(), self.book.read().hears_anyone());
             return Err(io::Error::other(IdTaken { node: self.me.id, owner }));
         }
-        self.meet(hello)?.attach(socket)
+        self.meet(hello, cluster_id)?.attach(socket)
     }
 
     async fn greet(&self, socket: &mut Link, hello: Hello) -> io::Result<()> {
@@ -93,13 +96,22 @@ impl Peers {
 
     pub(super) fn hello(&self, purpose: Purpose) -> Hello {
         let (cluster, member) = (self.cluster.clone(), self.me.clone());
-        Hello { cluster, member, purpose, process: self.process, id_taken_by: None }
+        let cluster_id = self.cluster_id.get().copied();
+        Hello { cluster, member, purpose, process: self.process, id_taken_by: None, cluster_id }
     }
 
     /// Checks who is at the other end, and remembers where it lives.
-    fn meet(&self, Hello { cluster, member, process, .. }: Hello) -> io::Result<Path> {
+    /// `own` is the cluster's id in this node's hello.
+    fn meet(&self, hello: Hello, own: Option<ClusterId>) -> io::Result<Path> {
+        let Hello { cluster, member, process, cluster_id, .. } = hello;
         if cluster != self.cluster {
             return Err(invalid(format!("it belongs to the cluster {cluster:?}")));
+        }
+        if own.zip(cluster_id).is_some_and(|(own, theirs)| own != theirs) {
+            return Err(invalid(format!(
+                "it belongs to another cluster that is also named {cluster:?}. Stop the nodes of \
+                 the one that is not wanted, and empty their data directories"
+            )));
         }
         if member.id == self.me.id || !(1..NodeId::LIMIT).contains(&member.id.0) {
             return Err(invalid(format!("it claims to be node {}", member.id)));
@@ -107,7 +119,8 @@ impl Peers {
         let claim = self.book.write().hear(process, member.clone());
         let claim = claim.map_err(|owner| io::Error::other(IdTaken { node: member.id, owner }))?;
         let crosses_zones = member.zone != self.me.zone;
-        Ok(Path { remote: member, claim, crosses_zones, faults: self.faults.clone() })
+        let unchecked = own.is_none().then(|| (self.cluster_id.clone(), cluster_id));
+        Ok(Path { remote: member, claim, crosses_zones, faults: self.faults.clone(), unchecked })
     }
 
     /// Answers other nodes, for ever.
@@ -146,11 +159,12 @@ impl Peers {
         link::verify(&socket, hello.member.id)?;
         drop(permit);
         let purpose = hello.purpose;
-        let path = self.meet(hello);
+        let own = self.hello(purpose);
+        let path = self.meet(hello, own.cluster_id);
         // Even a node that is refused gets a hello, so that it can tell its operator.
         let taken = path.as_ref().err().and_then(|error| error.get_ref()?.downcast_ref());
         let id_taken_by = taken.map(|taken: &IdTaken| taken.owner.clone());
-        self.greet(&mut socket, Hello { id_taken_by, ..self.hello(purpose) }).await?;
+        self.greet(&mut socket, Hello { id_taken_by, ..own }).await?;
         let path = path?;
         match purpose {
             Purpose::Frames if path.remote.id < self.me.id => {

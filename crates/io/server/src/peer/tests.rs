@@ -131,6 +131,34 @@ async fn a_second_process_with_a_live_id_is_refused_until_the_first_is_gone() {
 }
 
 #[tokio::test]
+async fn a_connection_to_a_silent_process_ends_once_another_has_its_id() {
+    let frozen = TestNode::start("east", 2, &[]).await;
+    let seed = TestNode::start("east", 1, &[&frozen.seed]).await;
+    let (_unread, outgoing) = seed.peers.dial(NodeId(2), Purpose::Calls).await.unwrap();
+    let replacement = TestNode::start("east", 2, &[&seed.seed]).await;
+    while replacement.call(&seed, &[1]).await.is_err() {
+        tokio::time::sleep(REDIAL_PAUSE).await;
+    }
+    let ping = Sent::now(vec![Call::new(CallId(2), Request::Ping)]);
+    let error = outgoing.send_all(stream::iter([ping])).await.unwrap_err();
+    assert_eq!(error.to_string(), "another process has taken its id");
+}
+
+#[tokio::test]
+async fn clusters_of_one_name_refuse_each_other_even_on_a_connection_from_before_they_knew() {
+    let old = TestNode::start("east", 1, &[]).await;
+    let new = TestNode::start("east", 2, &[&old.seed]).await;
+    old.peers.join(Some(ClusterId(tally_types::Timestamp(1))));
+    let (_incoming, outgoing) = new.peers.dial(NodeId(1), Purpose::Calls).await.unwrap();
+    new.peers.join(Some(ClusterId(tally_types::Timestamp(2))));
+    let ping = Sent::now(vec![Call::new(CallId(1), Request::Ping)]);
+    outgoing.send_all(stream::iter([ping])).await.unwrap_err();
+    let refusal = new.call(&old, &[2]).await.unwrap_err().to_string();
+    assert!(refusal.starts_with("it belongs to another cluster"), "{refusal}");
+    assert!(old.received().is_empty());
+}
+
+#[tokio::test]
 async fn a_lab_delays_messages_in_order_and_drops_them_at_either_end() {
     let far = TestNode::start("east", 1, &[]).await;
     let near = TestNode::start("east", 2, &[&far.seed]).await;

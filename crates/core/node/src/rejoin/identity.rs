@@ -1,0 +1,324 @@
+//! Which store this is, which cluster it belongs to, and whether it has forgotten its own past.
+//!
+//! A store keeps a count in its log, and raises it several times a second. A [`Mark`] is one value
+//! of that count, with a random number for the run of the process that wrote it. Marks are shown to
+//! witnesses only once they are synced, so a store that lacks a mark which a witness holds has been
+//! rolled back. The random number keeps that so after the store has counted past the mark again.
+//!
+//! ```text
+//! the store's marks     run 7f: 1 2 3 4 5 6 7
+//!                                     ╰─ a snapshot, put back ─▶ run c2: 5 6 7 8 9
+//! a peer has (7f, 6)    the store's 6 is from run c2, so the store has forgotten
+//! ```
+//!
+//! | Witness | Holds a mark of | And so shows |
+//! |---|---|---|
+//! | The engine, and the driver's copy guard | The log | A log that is missing or behind |
+//! | The log | The engine's last flush | An engine that is behind |
+//! | Each peer (`witness.rs`) | The log | A volume that was rolled back, or a store that was replaced |
+//!
+//! A store that has forgotten gets a new [`StoreId`], which each range must admit.
+
+use std::collections::VecDeque;
+
+use bytes::Bytes;
+use rand::Rng;
+use serde::{Deserialize, Serialize};
+use tally_range::{RangeState, StoreId};
+use tally_storage::{Engine, Entry, Error, Log, LogPoint, LogWrite, Result, StoredLog, Write};
+use tally_types::{Map, NodeId, RangeId, Timestamp, testhooks::reached, wire};
+
+use crate::Config;
+
+/// The log and the engine each keep their record under a number that no range has.
+pub const STORE_RECORD: RangeId = RangeId(0);
+/// A mark from before this many restarts proves nothing.
+const MAX_RUNS: usize = 32;
+
+/// Tells a cluster from any other of the same name. It is the timestamp at which the directory's
+/// first tenure opened, which the directory's log has agreed on, to the nanosecond.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ClusterId(pub Timestamp);
+
+impl ClusterId {
+    /// The id that a range's state shows, if that is the directory and has served.
+    pub(crate) fn of(state: &RangeState) -> Option<Self> {
+        state.founded.filter(|_| state.descriptor.id == RangeId::DIRECTORY).map(Self)
+    }
+}
+
+/// A moment in the life of a store.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Mark {
+    pub store: StoreId,
+    /// Orders a node's stores. It is the second in which the store got its lineage, or, since
+    /// clocks can lie, more than that of every earlier store that it has been told of.
+    pub generation: u32,
+    pub run: u32,
+    /// Zero for a founder's store that has never run.
+    pub count: u64,
+}
+
+/// What the engine records about the store.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct EngineRecord {
+    /// The log had synced this before the engine was given the record.
+    mark: Mark,
+    cluster: Option<ClusterId>,
+    /// The node has been ready on this store, so it has got back all that earlier stores held.
+    was_ready: bool,
+}
+
+impl EngineRecord {
+    pub fn founding(cluster: Option<ClusterId>) -> Self {
+        let mark = Mark { store: StoreId::FOUNDING, generation: 0, run: 0, count: 0 };
+        Self { mark, cluster, was_ready: true }
+    }
+
+    pub fn save(self) -> Write {
+        Write::State(STORE_RECORD, Some(wire::encode(&self).into()))
+    }
+}
+
+/// What the log records about the store. It is the log's one entry, at the index `mark.count`.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(super) struct LogRecord {
+    pub mark: Mark,
+    pub cluster: Option<ClusterId>,
+    /// The last few runs, each with its first count.
+    runs: Vec<(u32, u64)>,
+    /// The count in the last record that the engine has flushed.
+    flushed: u64,
+    /// The last mark heard from each node that has shared a range with this one.
+    pub peers: Vec<(NodeId, Mark)>,
+}
+
+impl LogRecord {
+    fn read(log: &dyn Log, stored: &StoredLog) -> Result<Option<Self>> {
+        let last = stored.last_index;
+        if last == stored.base.index {
+            return Ok(None);
+        }
+        let entries = log.read(STORE_RECORD, last, last + 1, usize::MAX)?;
+        Ok(Some(wire::decode(&entries[0].data)?))
+    }
+
+    fn save(&self) -> [(RangeId, LogWrite); 2] {
+        let (index, data) = (self.mark.count, wire::encode(self).into());
+        let append = LogWrite::Append(vec![Entry { index, term: 1, data, ..Entry::default() }]);
+        let truncate = LogWrite::Truncate(LogPoint { index: index - 1, term: 1 });
+        [append, truncate].map(|write| (STORE_RECORD, write))
+    }
+
+    /// Whether this log made `mark`. `None` if that was too many runs ago to say.
+    pub fn has_made(&self, mark: Mark) -> Option<bool> {
+        if !mark.store.is_of_lineage(self.mark.store) || mark.count > self.mark.count {
+            return Some(false);
+        }
+        let (run, _) = self.runs.iter().rfind(|(_, first)| *first <= mark.count)?;
+        Some(*run == mark.run)
+    }
+}
+
+/// What a store held when it was opened.
+pub(crate) struct Contents {
+    pub states: Vec<RangeState>,
+    pub logs: Vec<(RangeId, StoredLog)>,
+}
+
+/// The store's records, as they are kept up to date.
+#[derive(Debug)]
+pub(crate) struct Identity {
+    /// As it will next be written.
+    pub(super) record: LogRecord,
+    /// The newest mark that the log has synced. No other may be shown.
+    synced: Mark,
+    /// Marks on their way to the disk, by log batch.
+    unsynced: VecDeque<(u64, Mark)>,
+    /// The counts in the records that the engine has yet to flush, by engine batch.
+    unflushed: VecDeque<(u64, u64)>,
+    /// The last log batch that had a record.
+    pub last_batch: u64,
+    /// See [`EngineRecord::was_ready`].
+    pub was_ready: bool,
+    /// What showed, at the start, that the store had forgotten something.
+    pub loss: Option<&'static str>,
+    /// Peers' stores that a range has replaced, though their processes are running.
+    pub(super) dismissed: Map<NodeId, StoreId>,
+}
+
+impl Identity {
+    /// Begins the run numbered `run`. A store that has forgotten first gets a new id.
+    pub fn open(
+        log: &dyn Log,
+        engine: &dyn Engine,
+        config: &Config,
+        (run, now): (u32, Timestamp),
+        rng: &mut impl Rng,
+    ) -> Result<(Self, Contents)> {
+        let (in_engine, states) = take_record::<Bytes>(engine.recover()?);
+        let in_engine: Option<EngineRecord> = in_engine.map(|it| wire::decode(&it)).transpose()?;
+        let (in_log, logs) = take_record(log.recover()?);
+        let in_log = LogRecord::read(log, &in_log.unwrap_or_default())?;
+        let states = states.iter().map(|(_, state)| Ok(wire::decode(state)?));
+        let mut contents = Contents { states: states.collect::<Result<_>>()?, logs };
+        let cluster = cluster_of(in_log.as_ref(), in_engine, &contents)?;
+
+        let has_run = in_log.is_some();
+        let loss = find_loss(in_log.as_ref(), in_engine, config);
+        let (store, was_ready) = match (in_engine, loss) {
+            // A store with no range may still be a voter, in the right half of a split that it
+            // missed. So it keeps its lineage, and does not count there as a lost disk.
+            (Some(old), None)
+                if contents.states.is_empty() || (config.may_be_restored && has_run) =>
+            {
+                (old.mark.store.copied(rng), false)
+            }
+            (Some(old), None) => (old.mark.store, old.was_ready),
+            (_, loss) => {
+                loss.inspect(|_| reached("store restored"));
+                if cluster.is_none() {
+                    contents.discard(log, engine)?;
+                }
+                (StoreId::random(rng), false)
+            }
+        };
+
+        let mark = Mark { store, generation: 0, run, count: 0 };
+        let (runs, peers) = Default::default();
+        let mut record = in_log.unwrap_or(LogRecord { mark, cluster, runs, flushed: 0, peers });
+        if in_engine.is_none() || loss.is_some() {
+            let second = u32::try_from(now.0 / 1_000_000_000).unwrap_or(u32::MAX);
+            record.mark.generation = record.mark.generation.max(second);
+        }
+        record.mark = Mark { store, run, count: record.mark.count + 1, ..record.mark };
+        record.cluster = cluster;
+        record.runs.drain(..record.runs.len().saturating_sub(MAX_RUNS - 1));
+        record.runs.push((run, record.mark.count));
+        log.write(&record.save(), true)?;
+        let (synced, (unsynced, unflushed, dismissed)) = (record.mark, Default::default());
+        let identity =
+            Self { record, synced, unsynced, unflushed, last_batch: 0, was_ready, loss, dismissed };
+        if !has_run || in_engine.is_none_or(|old| old.mark.store != store) {
+            engine.write(&[identity.save_in_engine()])?;
+            engine.flush()?;
+        }
+        Ok((identity, contents))
+    }
+
+    /// The newest mark that would survive a crash.
+    pub fn mark(&self) -> Mark {
+        self.synced
+    }
+
+    /// `None` until the store has heard that its cluster is founded.
+    pub fn cluster(&self) -> Option<ClusterId> {
+        self.record.cluster
+    }
+
+    /// Makes the next mark, in the log batch being filled.
+    pub fn save_in_log(&mut self, batch: &mut tally_range::LogBatch) {
+        self.record.mark.count += 1;
+        batch.writes.extend(self.record.save());
+        batch.sync = true;
+        self.last_batch = batch.number;
+        self.unsynced.push_back((batch.number, self.record.mark));
+    }
+
+    /// Whether a mark is on its way to the disk.
+    pub fn is_saving(&self) -> bool {
+        !self.unsynced.is_empty()
+    }
+
+    pub fn logged(&mut self, batch: u64) {
+        while let Some((_, mark)) = self.unsynced.pop_front_if(|next| next.0 <= batch) {
+            self.synced = mark;
+        }
+    }
+
+    pub fn save_in_engine(&self) -> Write {
+        let (mark, cluster, was_ready) = (self.synced, self.cluster(), self.was_ready);
+        EngineRecord { mark, cluster, was_ready }.save()
+    }
+
+    /// Adds the engine's record to a batch, if there has been a mark since the last.
+    pub fn stamp(&mut self, batch: &mut crate::EngineBatch) {
+        let last = self.unflushed.back().map_or(self.record.flushed, |(_, count)| *count);
+        let must_be_alone = matches!(batch.writes[..], [Write::Install { .. }]);
+        if last != self.synced.count && !must_be_alone {
+            batch.writes.push(self.save_in_engine());
+            self.unflushed.push_back((batch.number, self.synced.count));
+        }
+    }
+
+    /// Records a flush of the engine. Call it before the log drops what that flush made needless.
+    pub fn flushed(&mut self, batch: u64, log: &mut tally_range::LogBatch) {
+        let done = self.unflushed.partition_point(|(number, _)| *number <= batch);
+        let newest = self.unflushed.drain(..done).next_back();
+        if let Some((_, count)) = newest {
+            self.record.flushed = count;
+            self.save_in_log(log);
+        }
+    }
+}
+
+impl Contents {
+    /// Empties a store that never belonged to a cluster. It has served no client, and the ranges
+    /// that it was founded with may not be those of the cluster that it joins.
+    fn discard(&mut self, log: &dyn Log, engine: &dyn Engine) -> Result<()> {
+        let resets = self.logs.iter_mut().map(|(range, stored)| {
+            *stored = StoredLog { hard_state: stored.hard_state.clone(), ..StoredLog::default() };
+            (*range, LogWrite::Reset(stored.base))
+        });
+        let ranges = self.states.drain(..).map(|state| state.descriptor);
+        let removals =
+            ranges.flat_map(|it| [Write::Clear(it.span.clone()), Write::State(it.id, None)]);
+        engine.write(&removals.collect::<Vec<_>>())?;
+        engine.flush()?;
+        log.write(&resets.collect::<Vec<_>>(), true)
+    }
+}
+
+fn take_record<T>(mut all: Vec<(RangeId, T)>) -> (Option<T>, Vec<(RangeId, T)>) {
+    let place = all.iter().position(|(range, _)| *range == STORE_RECORD);
+    (place.map(|place| all.remove(place).1), all)
+}
+
+fn cluster_of(
+    in_log: Option<&LogRecord>,
+    in_engine: Option<EngineRecord>,
+    contents: &Contents,
+) -> Result<Option<ClusterId>> {
+    let in_engine = in_engine.and_then(|record| record.cluster);
+    let in_engine = in_engine.or_else(|| contents.states.iter().find_map(ClusterId::of));
+    match (in_log.and_then(|record| record.cluster), in_engine) {
+        (Some(log), Some(engine)) if log != engine => {
+            Err(Error::Corrupt("the log and the engine are from different clusters".into()))
+        }
+        (log, engine) => Ok(log.or(engine)),
+    }
+}
+
+/// What shows that the store has forgotten something, if anything does.
+fn find_loss(
+    log: Option<&LogRecord>,
+    engine: Option<EngineRecord>,
+    config: &Config,
+) -> Option<&'static str> {
+    let Some(EngineRecord { mark, .. }) = engine else {
+        return log.map(|_| "the engine is missing");
+    };
+    let Some(log) = log else {
+        // A founder that has never run has nothing to forget, even if it is a copy.
+        return (mark.count > 0 || config.sealed > 0).then_some("the log is missing");
+    };
+    if config.restored {
+        Some("the store is an old copy")
+    } else if log.has_made(mark) == Some(false) || log.mark.count < config.sealed {
+        Some("the log is older than the rest of the store")
+    } else if mark.count < log.flushed {
+        Some("the engine is older than the log")
+    } else {
+        None
+    }
+}

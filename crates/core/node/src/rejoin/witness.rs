@@ -1,0 +1,111 @@
+//! What nodes tell each other of their stores, at the head of every frame.
+//!
+//! Each node keeps, in its log, the last [`Mark`] of every peer, and sends it back in its frames. A
+//! node reads that before the rest of a frame. So it neither answers a candidate or a leader, nor
+//! counts a vote or a promise, from a peer that can prove it wrong about its own past. It halts.
+//!
+//! # Founding
+//!
+//! Founders are initialised alone, so their stores all have one id, and no [`ClusterId`]. Such
+//! stores can elect only the directory's leader, and only among themselves. The directory's first
+//! tenure gives the cluster its id, and from then on its nodes take no Raft message without that id.
+//!
+//! A store that hears an id takes it if it is empty, or if the sender holds one of its marks, and so
+//! knew this very store before the founding. Any other is late, or was initialised a second time,
+//! and starts again empty.
+
+use serde::{Deserialize, Serialize};
+use tally_range::{Sender, StoreId};
+use tally_types::NodeId;
+
+use super::identity::{ClusterId, Identity, Mark};
+use crate::Halt;
+
+/// The head of a frame.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct Credentials {
+    pub cluster: Option<ClusterId>,
+    mark: Mark,
+    /// See [`Sender::is_trusted_by_operator`].
+    is_trusted_by_operator: bool,
+    /// The mark that the sender holds of the receiver.
+    yours: Option<Mark>,
+    /// A range has admitted another store in place of the one that made `yours`.
+    is_dismissed: bool,
+}
+
+impl Credentials {
+    pub fn sender(&self, node: NodeId) -> Sender {
+        Sender { node, store: self.mark.store, is_trusted_by_operator: self.is_trusted_by_operator }
+    }
+}
+
+impl Identity {
+    fn mark_of(&self, peer: NodeId) -> Option<Mark> {
+        self.record.peers.iter().find(|(node, _)| *node == peer).map(|(_, mark)| *mark)
+    }
+
+    pub fn credentials(&self, to: NodeId, is_trusted_by_operator: bool) -> Credentials {
+        let yours = self.mark_of(to);
+        let is_dismissed = yours.is_some_and(|it| self.dismissed.get(&to) == Some(&it.store));
+        let (cluster, mark) = (self.cluster(), self.mark());
+        Credentials { cluster, mark, is_trusted_by_operator, yours, is_dismissed }
+    }
+
+    /// Has later frames tell a peer that a range has replaced its store.
+    pub fn dismiss(&mut self, peer: NodeId, store: StoreId) {
+        self.dismissed.insert(peer, store);
+    }
+
+    /// Whether the sender knew this very store before it knew its cluster's id.
+    pub fn is_known_to(&self, sender: &Credentials) -> bool {
+        sender.yours.is_some_and(|mark| self.record.has_made(mark) == Some(true))
+    }
+
+    /// Joins a cluster for good. A store that took no part in the founding must not speak for the
+    /// founders that it has met.
+    pub fn join(&mut self, cluster: ClusterId, is_founder: bool) {
+        self.record.cluster = Some(cluster);
+        if !is_founder {
+            self.record.peers.clear();
+        }
+    }
+
+    /// Compares this store with what a node of its cluster holds of it. Returns whether the log's
+    /// record has changed.
+    pub fn check(&mut self, sender: &Credentials) -> Result<bool, Halt> {
+        let Some(theirs) = sender.yours else { return Ok(false) };
+        let own = self.record.mark;
+        if sender.is_dismissed && theirs.store == own.store {
+            return Err(Halt::Replaced);
+        }
+        if theirs.store.is_of_lineage(own.store) {
+            let is_lacking = self.record.has_made(theirs) == Some(false);
+            return if is_lacking { Err(Halt::Forgotten) } else { Ok(false) };
+        }
+        if self.was_ready {
+            let has_successor = theirs.generation > own.generation;
+            return if has_successor { Err(Halt::Replaced) } else { Ok(false) };
+        }
+        // A store that has never been ready takes any other for its predecessor.
+        self.record.mark.generation = own.generation.max(theirs.generation.saturating_add(1));
+        Ok(self.record.mark != own)
+    }
+
+    /// Keeps a peer's mark. `has_heard_us` says that the peer has checked itself against the mark
+    /// that this one replaces. Returns whether the log should record it at once.
+    pub fn witness(&mut self, peer: NodeId, sender: &Credentials, has_heard_us: bool) -> bool {
+        let (new, is_founded) = (sender.mark, self.cluster().is_some());
+        let Some((_, old)) = self.record.peers.iter_mut().find(|(node, _)| *node == peer) else {
+            self.record.peers.push((peer, new));
+            return true;
+        };
+        let is_same_run = (old.store, old.run) == (new.store, new.run);
+        let is_late = new.generation < old.generation || (is_same_run && new.count < old.count);
+        if is_late || (is_founded && !has_heard_us) {
+            return false;
+        }
+        *old = new;
+        !is_same_run
+    }
+}

@@ -1,0 +1,297 @@
+//! Stores that are not the ones that their ranges count on: old, torn, replaced, or another
+//! cluster's. See `docs/contributors/lost-disks.md`.
+
+use tally_client::NewAccount;
+use tally_node::Halt;
+use tally_sim::{BANK, Disk, Layout, Rng, Scene, World, ms};
+use tally_types::{NodeId, RangeId};
+
+const ALICE: u64 = 10;
+const BOB: u64 = 20;
+
+const N1: NodeId = NodeId(1);
+const N2: NodeId = NodeId(2);
+const N3: NodeId = NodeId(3);
+const N4: NodeId = NodeId(4);
+const N5: NodeId = NodeId(5);
+
+fn five_nodes() -> Scene {
+    Scene::new(&Layout::plain(5), &[(ALICE, 3), (BOB, 3)])
+}
+
+fn known_copy(scene: &mut Scene, node: NodeId) -> Disk {
+    let mut copy = scene.copy_disk(node);
+    copy.is_known_copy = true;
+    copy
+}
+
+fn pay_without_4_and_5(scene: &mut Scene) {
+    scene.network.cut(&[N1, N2, N3], &[N4, N5]);
+    scene.pay(ALICE, BOB, 5).result.unwrap();
+}
+
+#[track_caller]
+fn assert_nobody_serves(scene: &mut Scene) {
+    let serves = |world: &mut World| {
+        let leads = |node| world.status(node).is_some_and(|status| status.leases > 0);
+        world.nodes().into_iter().any(leads)
+    };
+    scene.run_for(ms(1000));
+    assert!(!scene.run_until(ms(10), ms(15_000), serves), "a range has a leader");
+}
+
+/// Nodes 1, 2 and 3 commit. Then every node stops, and all but node 3 come back, 1 and 2 on the disks
+/// that `spoil` gives them. They must wait for node 3.
+fn assert_waits_for_node_3(scene: &mut Scene, mut spoil: impl FnMut(&mut Scene, NodeId) -> Disk) {
+    pay_without_4_and_5(scene);
+    scene.nodes().into_iter().for_each(|node| scene.cut_power(node));
+    for node in [N1, N2] {
+        let disk = spoil(scene, node);
+        scene.swap_disk(node, disk);
+    }
+    scene.network.heal();
+    [N1, N2, N4, N5].into_iter().for_each(|node| scene.start(node));
+    assert_nobody_serves(scene);
+    scene.start(N3);
+    scene.verify();
+    assert_eq!(scene.balance(BOB), Scene::FUNDS + 5);
+}
+
+/// Images of the volumes of nodes 1 and 2, to be popped in that order.
+fn snapshots(scene: &mut Scene) -> Vec<Disk> {
+    Vec::from([N2, N1].map(|node| scene.copy_disk(node)))
+}
+
+/// A cluster that has grown from one node to three, and an image of that node from when it was alone.
+fn grown() -> (Scene, Disk) {
+    let mut layout = Layout { spares: 2, ..Layout::plain(1) };
+    layout.policy.automatic = true;
+    let mut scene = Scene::without(&layout, &[(ALICE, 1), (BOB, 1)], &[N2, N3]);
+    let image = scene.copy_disk(N1);
+    scene.run_for(ms(1000));
+    [N2, N3].into_iter().for_each(|node| scene.start(node));
+    let ranges =
+        [RangeId::DIRECTORY, RangeId::FIRST_DATA, scene.range_of(ALICE), scene.range_of(BOB)];
+    let has_grown = |world: &mut World| {
+        let voters = |range| world.replica(N2, range).map(|it| it.descriptor().voters.len());
+        ranges.into_iter().all(|range| voters(range) == Some(3))
+    };
+    assert!(scene.run_until(ms(100), ms(120_000), has_grown));
+    scene.settle();
+    scene.pay(ALICE, BOB, 5).result.unwrap();
+    (scene, image)
+}
+
+#[test]
+fn an_old_copy_of_a_lone_founder_leads_nothing_while_it_is_cut_off() {
+    for shows in [true, false] {
+        let (mut scene, mut copy) = grown();
+        copy.is_known_copy = shows;
+        scene.swap_disk(N1, copy);
+        scene.machine(N1).config.may_be_restored = !shows;
+        scene.network.cut(&[N1], &[N2, N3]);
+        scene.start(N1);
+        scene.run_for(ms(10_000));
+        let status = scene.status(N1).unwrap();
+        assert!(status.leases == 0 && !status.ready, "{status:?}");
+        scene.network.heal();
+        scene.verify();
+    }
+}
+
+#[test]
+fn a_lone_founders_volume_that_is_rolled_back_or_moved_back_is_told_so() {
+    for was_replaced in [false, true] {
+        let (mut scene, image) = grown();
+        if was_replaced {
+            scene.swap_disk(N1, Disk::default());
+            scene.start(N1);
+            scene.settle();
+        }
+        scene.swap_disk(N1, image);
+        scene.start(N1);
+        scene.verify();
+        assert_eq!(scene.halts, [(N1, Halt::Forked)]);
+    }
+}
+
+#[test]
+fn a_replaced_process_that_comes_back_elects_nobody_and_halts() {
+    let mut scene = five_nodes();
+    scene.replace_machine(N1);
+    scene.settle();
+    pay_without_4_and_5(&mut scene);
+    scene.network.heal();
+    [N2, N3].into_iter().for_each(|node| scene.cut_power(node));
+    scene.bring_back_machine(N1);
+    assert_nobody_serves(&mut scene);
+    assert_eq!(scene.halts, [(N1, Halt::Replaced)]);
+    [N2, N3].into_iter().for_each(|node| scene.start(node));
+    scene.verify();
+}
+
+#[test]
+fn two_disks_that_are_moved_back_make_no_majority() {
+    let mut scene = five_nodes();
+    let mut old = snapshots(&mut scene);
+    for node in [N1, N2] {
+        scene.swap_disk(node, Disk::default());
+        scene.start(node);
+        scene.settle();
+    }
+    assert_waits_for_node_3(&mut scene, |_, _| old.pop().unwrap());
+}
+
+#[test]
+fn two_stores_that_have_lost_their_logs_make_no_majority() {
+    assert_waits_for_node_3(&mut five_nodes(), |scene, node| {
+        scene.copy_disk(node).with_log_of(Disk::default())
+    });
+}
+
+#[test]
+fn a_lone_node_whose_log_or_engine_is_missing_or_old_refuses() {
+    let tears: [fn(Disk, Disk) -> Disk; 3] = [
+        |_, new| new.with_log_of(Disk::default()),
+        |old, new| new.with_log_of(old),
+        |old, new| old.with_log_of(new),
+    ];
+    for tear in tears {
+        let mut scene = Scene::new(&Layout::plain(1), &[(ALICE, 1), (BOB, 1)]);
+        let old = scene.copy_disk(N1);
+        scene.pay(ALICE, BOB, 5).result.unwrap();
+        scene.run_for(ms(70_000));
+        let new = scene.copy_disk(N1);
+        scene.swap_disk(N1, tear(old, new));
+        scene.start(N1);
+        assert_nobody_serves(&mut scene);
+        assert!(scene.status(N1).unwrap().unadmitted > 0);
+    }
+}
+
+#[test]
+fn a_log_that_is_behind_the_copy_guard_is_an_old_one() {
+    let mut scene = Scene::new(&Layout::plain(1), &[(ALICE, 1), (BOB, 1)]);
+    scene.run_for(ms(3000));
+    let old = scene.copy_disk(N1);
+    scene.pay(ALICE, BOB, 5).result.unwrap();
+    scene.run_for(ms(1000));
+    let machine = scene.machine(N1);
+    machine.config.sealed = machine.node().unwrap().synced_count();
+    scene.swap_disk(N1, old);
+    scene.start(N1);
+    assert_nobody_serves(&mut scene);
+}
+
+#[test]
+fn three_copies_make_no_majority_though_every_voter_is_present() {
+    let mut scene = five_nodes();
+    let copies = [N1, N2, N3].map(|node| (node, known_copy(&mut scene, node)));
+    pay_without_4_and_5(&mut scene);
+    copies.into_iter().for_each(|(node, copy)| scene.swap_disk(node, copy));
+    scene.network.heal();
+    [N1, N2, N3].into_iter().for_each(|node| scene.start(node));
+    assert_nobody_serves(&mut scene);
+}
+
+#[test]
+fn a_cluster_whose_every_disk_is_a_copy_serves_once_a_majority_of_them_is_trusted() {
+    for voters in [1, 5] {
+        let mut scene = Scene::new(&Layout::plain(voters), &[(ALICE, 1), (BOB, 1)]);
+        scene.pay(ALICE, BOB, 5).result.unwrap();
+        for node in scene.nodes() {
+            scene.kill(node);
+            let copy = known_copy(&mut scene, node);
+            scene.swap_disk(node, copy);
+        }
+        scene.nodes().into_iter().for_each(|node| scene.start(node));
+        assert_nobody_serves(&mut scene);
+        for node in scene.nodes().into_iter().take(usize::from(voters) / 2 + 1) {
+            scene.kill(node);
+            scene.machine(node).config.trust_disk = true;
+            scene.start(node);
+            scene.machine(node).config.trust_disk = false;
+        }
+        scene.settle();
+        scene.nodes().into_iter().for_each(|node| scene.cut_power(node));
+        scene.nodes().into_iter().for_each(|node| scene.start(node));
+        scene.verify();
+    }
+}
+
+#[test]
+fn a_node_of_an_earlier_cluster_with_the_same_name_does_no_harm() {
+    let mut earlier = five_nodes();
+    for node in [earlier.nodes(), earlier.nodes()].concat() {
+        earlier.ask(async move |client| client.raw.move_lease(RangeId::FIRST_DATA, node).await);
+    }
+    let old = earlier.copy_disk(N5);
+
+    let mut world = World::new(&Layout::plain(5), Rng::new(1));
+    world.swap_disk(N5, old);
+    let client = world.client(None);
+    world.run_for(ms(5000));
+    let bank = NewAccount { allow_negative: true, ..NewAccount::new(BANK) };
+    world.finish(async move { client.open(bank).await }).unwrap();
+    world.nodes().into_iter().for_each(|node| world.cut_power(node));
+    world.nodes().into_iter().rev().for_each(|node| world.start(node));
+    world.run_for(ms(10_000));
+    let status = world.status(N5).unwrap();
+    assert!(status.leaderless == status.replicas && !status.ready, "{status:?}");
+    assert!([N1, N2, N3, N4].iter().all(|node| world.status(*node).unwrap().ready));
+
+    world.swap_disk(N5, Disk::default());
+    world.start(N5);
+    world.verify();
+}
+
+#[test]
+fn two_disks_that_are_initialised_again_make_no_majority() {
+    assert_waits_for_node_3(&mut five_nodes(), |scene, node| scene.founders_disk(node));
+}
+
+#[test]
+fn a_lone_founder_that_is_initialised_again_joins_its_cluster() {
+    let (mut scene, _) = grown();
+    let disk = scene.founders_disk(N1);
+    scene.swap_disk(N1, disk);
+    scene.start(N1);
+    scene.verify();
+    assert_eq!(scene.halts, [(N1, Halt::Late)]);
+}
+
+#[test]
+fn four_founders_of_five_are_enough_and_the_fifth_joins_them() {
+    let mut world = World::new(&Layout::plain(5), Rng::new(0));
+    world.cut_power(N5);
+    assert!(world.run_until(ms(100), ms(5000), |world| world.status(N1).unwrap().ready));
+    world.start(N5);
+    world.verify();
+    assert_eq!(world.halts, [(N5, Halt::Late)]);
+}
+
+#[test]
+fn two_volumes_that_are_rolled_back_make_no_majority_if_their_peers_have_heard_from_them_since() {
+    let mut scene = five_nodes();
+    scene.run_for(ms(3000));
+    let mut old = snapshots(&mut scene);
+    scene.run_for(ms(1500));
+    assert_waits_for_node_3(&mut scene, |_, _| old.pop().unwrap());
+}
+
+#[test]
+fn a_rolled_back_volume_is_found_out_though_it_has_since_run_and_restarted_alone() {
+    let mut scene = five_nodes();
+    let old = scene.copy_disk(N1);
+    scene.run_for(ms(1500));
+    scene.swap_disk(N1, old);
+    scene.network.cut(&[N1], &[N2, N3, N4, N5]);
+    for _ in 0..3 {
+        scene.kill(N1);
+        scene.start(N1);
+        scene.run_for(ms(3000));
+    }
+    scene.network.heal();
+    scene.verify();
+    assert_eq!(scene.halts, [(N1, Halt::Forgotten)]);
+}

@@ -1,0 +1,23 @@
+# Bug 3: two data dirs that were moved back lost commits
+
+## How it showed
+
+Two nodes ran for a while on other data dirs, and later on their old ones, while a third was down. They elected a leader
+with two nodes that lagged.
+
+## Cause
+
+A store compared itself with the store table on that same old disk.
+
+## Fix
+
+As for [bug 2](bug-02-replaced-process.md). A store that learns of its successor before it has been ready restarts with
+a new id, and is caught up.
+
+## Test
+
+`two_disks_that_are_moved_back_make_no_majority`, and the simulator's fault `MovedBack`.
+
+## Cost
+
+One more restart, which the node makes by itself.

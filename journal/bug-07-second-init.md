@@ -1,0 +1,31 @@
+# Bug 7: `init` on two replaced disks lost a commit
+
+## How it showed
+
+Two of five disks were replaced, and `tallydb init` was run on them. They passed for the founders' own stores, and
+elected a leader with two nodes that lagged.
+
+## Cause
+
+Every founder has the same store id, and nothing told a second `init` from the first.
+
+## Fix
+
+A store from `init` has no [cluster id](bug-06-name-used-twice.md), so no founded node takes its Raft messages. It may
+take the id, and keep its founder's place, only from a node that holds one of its random marks from before the founding.
+Otherwise it empties itself, and joins as any new disk does.
+
+## Test
+
+`two_disks_that_are_initialised_again_make_no_majority`, `a_lone_founder_that_is_initialised_again_joins_its_cluster`,
+`four_founders_of_five_are_enough_and_the_fifth_joins_them`, and the simulator's fault `SecondInit`.
+
+## Cost
+
+A founder that starts after the others have served restarts itself once. A lone founder that is initialised again, and
+hears from nobody in its first second, founds a second, empty cluster, which the first refuses.
+
+## Tried and failed
+
+On paper, random ids for founders in the first store tables. No founder can know the others' without every founder being
+present, and four of five must be enough.
