@@ -136,9 +136,11 @@ mod tests {
     }
 
     #[test]
-    fn a_claim_waits_until_a_block_is_given_up() {
-        let (block, held) = Block::claim(None, 1).unwrap();
-        let claim = Block::claim_among(&[block], 1, CLAIM_TIMEOUT, |_| drop(held));
+    fn a_claim_waits_until_a_block_is_free() {
+        // The time server's socket stays bound, so that no other lab can take the block.
+        let (block, _held) = Block::claim(None, 1).unwrap();
+        let program = TcpListener::bind(block.spare()).unwrap();
+        let claim = Block::claim_among(&[block], 0, CLAIM_TIMEOUT, |_| drop(program));
         assert_eq!(claim.unwrap().0, block);
     }
 
