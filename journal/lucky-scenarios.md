@@ -12,6 +12,10 @@ Every scenario ran on world seed 0 alone. Any change to the protocol gives that 
 | `a_node_that_applies_two_merges_at_once_keeps_the_data_of_both` | 4 of 32 | The node reached the directory by a detour, and dropped its replica before the merges came | The directory's node is paused |
 | `a_leaseholder_takes_a_relayed_call_once_however_often_its_frame_comes` | 1 of 48 | It needed one of 20 random duplicates to come late | All come late, then all early, each with an exact count. The random case stays |
 | `a_safe_time_that_passes_open_commits_is_caught_by_the_feed` | None, but only 3 of its 200 random runs caught the bug | An intent in the coordinator's range holds the safe time back anyway | A scenario, which splits a payer's records from her row |
+| `serving_past_the_lease_is_caught` | None, but only 3 of its 200 random runs caught the bug | The woken leader must get a read before any news of its successor | A scenario |
+| `acknowledging_before_the_sync_is_caught` | None, but only 5 of 105 random runs caught the bug | Most voters must lose the same write | A scenario |
 | `a_leader_that_can_receive_but_not_send_is_soon_replaced` | 4 of 16 | [Bug 95](bug-95-mute-leader.md) | The test is unchanged |
 | `a_leader_that_can_send_but_not_receive_is_soon_replaced` | 3 of 16 | [Bug 97](bug-97-deaf-leader-spoils-election.md) | The test is unchanged |
 | `a_chain` | 4 of 48 | [Bug 98](bug-98-overtaken-relayed-call.md) | The test is unchanged |
+
+The other planted bugs are still looked for in random runs. Each is caught by about one run in six or more, and gets 50 or 200 runs.

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use tally_client::{AccountId, Cluster, Error, NewAccount, Via};
 use tally_ledger::Account;
-use tally_sim::{Disk, Layout, Paid, Scene, ms};
+use tally_sim::{Disk, DiskLatency, Layout, Paid, RecordingClient, Scene, ms};
 use tally_types::{
     NodeId, RangeId, Response, Stage, When,
     testhooks::{self, Bug},
@@ -345,6 +345,72 @@ fn a_successor_waits_for_the_last_lease_to_end() {
 fn a_successor_that_does_not_wait_is_caught() {
     testhooks::plant(Some(Bug::EarlyTakeover));
     pause_a_leaseholder();
+}
+
+/// A paused leader is replaced, and its successor commits. The leader wakes to a read from a client
+/// that knows of no other, and before any peer can tell it.
+fn read_from_a_leader_that_slept_through_its_lease(mut scene: Scene) {
+    let reader = scene.client(None);
+    let read = |it: RecordingClient| async move { it.read(&[AccountId(ALICE)], When::Now).await };
+    scene.finish(read(reader.clone())).unwrap();
+    scene.network.cut(&[N2], &[N1, N3, N4, N5]);
+    scene.pause(N2);
+    scene.pay(ALICE, BOB, 5).result.unwrap();
+    let reading = scene.client.runtime().spawn(read(reader));
+    scene.run_for(ms(5));
+    scene.resume(N2);
+    scene.finish(reading).unwrap();
+    scene.network.heal();
+    scene.verify();
+}
+
+#[test]
+fn a_leader_that_slept_through_its_lease_answers_no_read() {
+    read_from_a_leader_that_slept_through_its_lease(five_nodes());
+}
+
+#[test]
+#[should_panic(expected = "the history is wrong")]
+fn serving_past_the_lease_is_caught() {
+    let mut scene = five_nodes();
+    scene.plant(Bug::ServePastLease);
+    read_from_a_leader_that_slept_through_its_lease(scene);
+}
+
+/// No disk finishes a sync while Alice pays within her own range. Then every node loses power.
+fn lose_power_before_any_sync(mut scene: Scene) {
+    let (nodes, neighbour) = (scene.nodes(), ALICE + 1);
+    scene.ask(async move |client| client.open(NewAccount::new(AccountId(neighbour))).await);
+    scene.pay(ALICE, neighbour, 1).result.unwrap();
+    scene.run_for(ms(500));
+    let slow = DiskLatency { log: ms(1000), engine: ms(1000), ..DiskLatency::HEALTHY };
+    nodes.iter().for_each(|node| scene.machine(*node).disk_latency = slow);
+    // The first write may survive by chance. The later ones wait for its sync, and cannot.
+    let payments = [1, 2, 3, 4].map(|amount| {
+        let payment = scene.begin_paying(ALICE, neighbour, amount);
+        scene.run_for(ms(50));
+        payment
+    });
+    for node in nodes {
+        scene.cut_power(node);
+        scene.machine(node).disk_latency = DiskLatency::HEALTHY;
+        scene.start(node);
+    }
+    payments.into_iter().for_each(|payment| _ = scene.finish(payment));
+    scene.verify();
+}
+
+#[test]
+fn a_payment_is_not_acknowledged_before_it_is_synced() {
+    lose_power_before_any_sync(five_nodes());
+}
+
+#[test]
+#[should_panic(expected = "the history is wrong")]
+fn acknowledging_before_the_sync_is_caught() {
+    let mut scene = five_nodes();
+    scene.plant(Bug::AckBeforeSync);
+    lose_power_before_any_sync(scene);
 }
 
 /// Nodes 2, 3 and 4 commit. Then node 4 forgets, and can reach only the two that never knew.
