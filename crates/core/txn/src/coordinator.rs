@@ -465,7 +465,9 @@ impl Coordinator {
     /// Tells the callers of slow recoveries and claims to ask again. Other attempts time out by themselves.
     pub fn check_timeouts(&mut self, now: Uptime, out: &mut Outbox) {
         self.open.shrink();
-        self.uneven.retain(|handle| self.open.get(*handle).is_some_and(|(_, it)| it.weight() != 1));
+        let is_uneven =
+            |it: &OpenId| it.weight() != 1 || it.round.as_ref().is_some_and(Round::is_recovery);
+        self.uneven.retain(|handle| self.open.get(*handle).is_some_and(|(_, it)| is_uneven(it)));
         self.uneven.shrink_to(self.uneven.len() * 4 + 256);
         self.open.for_each_mut(|_, open| {
             if open.is_claimed || open.round.as_ref().is_some_and(Round::is_recovery) {

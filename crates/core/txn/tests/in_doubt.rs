@@ -87,18 +87,23 @@ impl Range {
 #[test]
 fn recoveries_and_claims_do_not_count_as_open_commits() {
     let mut first = Range::inheriting(Locks::default());
-    for (id, payees) in [(1, 100), (2, 1)] {
+    let payroll = |id, payees| {
         let ops = (0..payees).map(|payee| op(&[2, payee], Action::Add(1))).collect();
         let payroll =
             Transaction { id: Key::new(&[1, id]), memo: Value::default(), ops, scanned: None };
-        first.serve(DataRequest::Commit(payroll.into()).into());
-    }
+        Request::from(DataRequest::Commit(payroll.into()))
+    };
+    first.serve(payroll(1, 100));
+    first.serve(payroll(2, 1));
     assert!(first.tenure.open_commits() > 50);
     assert!(first.prepare(op(&[1, 3], Action::ClaimId(Value::default()))));
     first.log();
 
     let mut successor = Range::inheriting(first.locks);
     assert_eq!(successor.tenure.open_commits(), 0);
+    // A retry counts, until it is told to ask again.
+    successor.serve(payroll(2, 1));
+    assert_eq!(successor.tenure.open_commits(), 1);
     successor.sweep_after(Duration::from_secs(10));
     assert_eq!(successor.tenure.open_commits(), 0);
 }
