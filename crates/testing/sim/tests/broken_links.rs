@@ -177,3 +177,16 @@ fn no_node_finds_a_detour_to_a_dead_node_through_itself() {
         assert_eq!(scene.status(NodeId(node)).unwrap().broken_links, [], "at node {node}");
     }
 }
+
+/// Node 2 last said that it does not hear node 1, and the others pass that on.
+#[test]
+fn a_dead_nodes_news_of_broken_links_expires() {
+    let mut scene = one_cell(false);
+    for node in [1, 2] {
+        scene.kill(NodeId(node));
+        scene.run_for(ms(3000));
+    }
+    for node in [3, 4, 5] {
+        assert_eq!(scene.status(NodeId(node)).unwrap().broken_links, [], "at node {node}");
+    }
+}

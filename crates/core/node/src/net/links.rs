@@ -46,7 +46,7 @@ const MAX_HOPS: u8 = 6;
 pub(crate) struct BrokenLink {
     from: NodeId,
     to: NodeId,
-    /// The rounds since `to` last said so.
+    /// The rounds since `to` last said so, and the nodes that have passed it on.
     age: u8,
 }
 
@@ -125,6 +125,8 @@ impl Links {
         for &BrokenLink { from, to, age } in news {
             // Second-hand news is older than a node's own word, and could break a healed link again.
             let is_best_source = |it: &Neighbour| to == peer || it.since_heartbeat >= SILENT_ROUNDS;
+            // News also ages at each hop, or two nodes could keep each other's copy young for ever.
+            let age = age.saturating_add(u8::from(to != peer));
             if age < MAX_AGE
                 && self.neighbours.get(&to).is_some_and(is_best_source)
                 && (from == self.me || self.neighbours.contains_key(&from))
