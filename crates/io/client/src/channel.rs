@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use tally_types::FORMATS;
+use tally_types::{FORMATS, NodeId};
 use tonic::{
     Request, Status,
     metadata::{AsciiMetadataValue, MetadataMap},
@@ -47,6 +47,19 @@ pub fn check_format(headers: &MetadataMap) -> Result<(), Status> {
     FORMATS
         .check(format.unwrap_or(1))
         .map_err(|error| Status::failed_precondition(error.to_string()))
+}
+
+/// Names the node that answers a routing session.
+const NODE_HEADER: &str = "tallydb-node";
+
+/// Says which node is at this end of a routing session.
+pub fn state_node(headers: &mut MetadataMap, node: NodeId) {
+    headers.insert(NODE_HEADER, node.0.into());
+}
+
+/// The node at the other end of a routing session.
+pub(crate) fn stated_node(headers: &MetadataMap) -> Option<NodeId> {
+    headers.get(NODE_HEADER)?.to_str().ok()?.parse().ok().map(NodeId)
 }
 
 /// Connects to the node at `address`: over TLS, and only so, if there are `credentials`.

@@ -5,7 +5,7 @@ use std::{collections::BTreeMap, error::Error as _, sync::Arc, time::Duration};
 use futures::{StreamExt, future::select_ok, stream};
 use parking_lot::Mutex;
 use tally_types::{
-    Call, Denial, Map, NodeId, Rejection, Reply,
+    Call, Denial, Map, NodeId, Rejection, Reply, Set,
     limits::{MAX_BATCH_BYTES, MAX_MESSAGE_BYTES},
     wire,
 };
@@ -14,13 +14,13 @@ use tokio::{
     task::JoinSet,
     time::{Instant, sleep, timeout},
 };
-use tonic::{Code, Status};
+use tonic::{Code, Status, Streaming};
 
 use self::proto::{Batch, MembersRequest, routing_client::RoutingClient};
-pub use crate::channel::{Bearer, Channel, channel, check_format, state_format};
+pub use crate::channel::{Bearer, Channel, channel, check_format, state_format, state_node};
 use crate::{
     Client, Credentials, Inbox, Settings, Transport,
-    channel::{CONNECT_TIMEOUT, Trouble},
+    channel::{CONNECT_TIMEOUT, Trouble, stated_node},
 };
 
 /// The messages, client and server trait generated from `routing.proto`.
@@ -117,6 +117,8 @@ struct Book {
     credentials: Option<Credentials>,
     addresses: Mutex<BTreeMap<NodeId, String>>,
     zones: Mutex<BTreeMap<NodeId, u16>>,
+    /// Addresses that have led to more than one node, as a load balancer's does.
+    shared: Mutex<Set<String>>,
     /// A node was not in the book, or not at its address.
     doubted: Notify,
 }
@@ -172,9 +174,11 @@ impl Book {
             }
             answer => answer?.into_inner(),
         };
+        let is_its_own = !self.shared.lock().contains(&address);
         let members = answer.members.into_iter().map(|member| {
             // The address that has just worked beats the one that its node advertises.
-            let grpc = if member.id == answer.node { address.clone() } else { member.grpc };
+            let has_worked = member.id == answer.node && is_its_own;
+            let grpc = if has_worked { address.clone() } else { member.grpc };
             Ok((NodeId(member.id.try_into()?), member.zone.try_into()?, grpc))
         });
         members.collect::<Result<_, Trouble>>().map(Ok)
@@ -205,6 +209,9 @@ impl Transport for Streams {
         let _ = queue.try_send(calls);
     }
 }
+
+/// Where calls go, and where their replies come from.
+type Session = (mpsc::Sender<Batch>, Streaming<Batch>);
 
 /// The way to one node.
 struct Link {
@@ -251,22 +258,40 @@ impl Link {
         self.inbox.replies(self.node, replies.collect());
     }
 
+    /// Opens a session, or gives the node's refusal. `None` if another node answered, in which case
+    /// the address is forgotten.
+    async fn open(&self) -> Result<Option<Result<Session, Status>>, Trouble> {
+        let address = self.address().await?;
+        let mut client = self.book.dial(&address).await?;
+        let (sender, mut batches) = mpsc::channel(1);
+        // Nothing is sent until the node has taken the token, so a refusal leaves no call in doubt.
+        let session = client.session(stream::poll_fn(move |context| batches.poll_recv(context)));
+        let replies = match session.await {
+            Ok(replies) => replies,
+            Err(status) => return Ok(Some(Err(status))),
+        };
+        check_format(replies.metadata())
+            .inspect_err(|error| tracing::error!(node = %self.node, %error))?;
+        if stated_node(replies.metadata()) == Some(self.node) {
+            return Ok(Some(Ok((sender, replies.into_inner()))));
+        }
+        self.book.shared.lock().insert(address);
+        self.book.addresses.lock().remove(&self.node);
+        Ok(None)
+    }
+
     /// Carries calls until the connection is lost, or else returns once they have been denied.
     async fn converse(
         &self,
         mut calls: Vec<Call>,
         queue: &mut mpsc::Receiver<Vec<Call>>,
     ) -> Result<(), Trouble> {
-        let mut client = self.book.dial(&self.address().await?).await?;
-        let (sender, mut batches) = mpsc::channel(1);
-        // Nothing is sent until the node has taken the token, so a refusal leaves no call in doubt.
-        let session = client.session(stream::poll_fn(move |context| batches.poll_recv(context)));
-        let mut replies = match session.await {
-            Ok(replies) => {
-                check_format(replies.metadata())
-                    .inspect_err(|error| tracing::error!(node = %self.node, %error))?;
-                replies.into_inner()
-            }
+        let opened = match self.open().await? {
+            Some(opened) => opened,
+            None => self.open().await?.ok_or("another node is at its address")?,
+        };
+        let (sender, mut replies) = match opened {
+            Ok(session) => session,
             Err(status) => {
                 self.deny(calls, queue, denial(&status).ok_or(status)?);
                 return Ok(());

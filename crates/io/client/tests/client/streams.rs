@@ -8,7 +8,11 @@ use tally_client::{
     *,
 };
 use tally_types::{DataRequest, Key, wire};
-use tokio::runtime::{Builder, Runtime};
+use tokio::{
+    io::copy_bidirectional,
+    net::{TcpListener, TcpStream},
+    runtime::{Builder, Runtime},
+};
 use tonic::{Request, Response, Streaming, transport::server::TcpIncoming};
 
 use crate::{nodes::Nodes, pool::server_of};
@@ -32,6 +36,7 @@ impl Routing for Service {
                 Ok(Batch { payload: wire::encode(&replies).into() })
             })));
         tally_client::grpc::state_format(response.metadata_mut());
+        tally_client::grpc::state_node(response.metadata_mut(), node);
         Ok(response)
     }
 
@@ -69,6 +74,28 @@ fn one_address_leads_to_a_node_even_after_it_restarts_elsewhere() {
 
     drop(first_life);
     let _second_life = serve(1, &nodes, &leader);
+    assert_eq!(runtime.block_on(server_of(&client, 7)), Ok(1));
+}
+
+/// One address that leads to `first`, and from then on to `rest`.
+fn balance(runtime: &Runtime, first: String, rest: String) -> String {
+    let listener = runtime.block_on(TcpListener::bind("127.0.0.1:0")).unwrap();
+    let address = listener.local_addr().unwrap().to_string();
+    runtime.spawn(async move {
+        for backend in std::iter::once(first).chain(std::iter::repeat(rest)) {
+            let (mut near, _) = listener.accept().await.unwrap();
+            let mut far = TcpStream::connect(backend).await.unwrap();
+            tokio::spawn(async move { copy_bidirectional(&mut near, &mut far).await });
+        }
+    });
+    address
+}
+
+#[test]
+fn a_load_balancers_address_is_not_taken_for_the_node_that_first_answered_there() {
+    let (runtime, nodes, leader) = (Runtime::new().unwrap(), Nodes::new(), Leader::default());
+    let ((_one, first), (_two, rest)) = (serve(1, &nodes, &leader), serve(2, &nodes, &leader));
+    let client = connect(&runtime, &balance(&runtime, first, rest));
     assert_eq!(runtime.block_on(server_of(&client, 7)), Ok(1));
 }
 

@@ -8,7 +8,7 @@ use parking_lot::Mutex;
 use tally_client::grpc::proto::{
     Batch, MemberAddress, MembersRequest, MembersResponse, routing_server,
 };
-use tally_client::grpc::{check_format, state_format};
+use tally_client::grpc::{check_format, state_format, state_node};
 use tally_security::Permission;
 use tally_types::{
     Call, Contents, DataRequest, Denial, NodeId, RangeRequest, Rejection, Reply,
@@ -74,6 +74,7 @@ impl routing_server::Routing for Routing {
         let error = stream::once(receiver).filter_map(async |ending| ending.ok()?.map(Err));
         let mut response = Response::new(replies.chain(error).boxed());
         state_format(response.metadata_mut());
+        state_node(response.metadata_mut(), self.me);
         Ok(response)
     }
 
