@@ -132,6 +132,20 @@ fn an_offered_range_waits_for_its_left_neighbour_and_is_reported() {
 }
 
 #[test]
+#[should_panic(expected = "a range with all its replicas up does not serve")]
+fn known_issue_75_an_ordered_merge_does_not_close_a_range_that_has_all_its_replicas() {
+    let mut scene = neighbours(Layout::plain(3));
+    let (range, client) = (scene.range_of(BOB), scene.client.raw.clone());
+    scene.client.runtime().detach(async move { client.merge(range).await });
+    scene.run_until(ms(1) / 10, ms(5000), |world| {
+        world.replica(N2, range).is_some_and(|replica| replica.state().offered)
+    });
+    [N5, N6].into_iter().for_each(|node| scene.cut_power(node));
+    scene.run_for(ms(30_000));
+    assert!(scene.leaseholder(BOB).is_some(), "a range with all its replicas up does not serve");
+}
+
+#[test]
 fn the_data_of_an_aborted_merge_is_never_absorbed() {
     let mut scene = neighbours(Layout::plain(3));
     let range = scene.range_of(BOB);

@@ -7,7 +7,7 @@ use tally_types::{Key, Position, Span};
 use super::{
     ChangeKind, Freedom, NodeState,
     cells::Cells,
-    projection::{Projection, Range, RangeIndex},
+    projection::{NodeIndex, Projection, Range, RangeIndex},
 };
 use crate::Policy;
 
@@ -102,6 +102,9 @@ pub fn refine(cluster: &mut Projection, cells: &Cells, ranges: &[RangeIndex]) ->
 }
 
 /// Merges a small range into its left neighbour if the two together are far from splitting.
+///
+/// A range that is offered for a merge is closed until its neighbour decides. So it first moves to
+/// the neighbour's nodes, where one cannot lose its majority without the other.
 pub fn merge(cluster: &mut Projection, cells: &Cells) {
     let limits = Limits::new(cluster, cells);
     let is_pending = |range: &&Range| range.view.pending == Some(&ChangeKind::Merge);
@@ -127,10 +130,35 @@ pub fn merge(cluster: &mut Projection, cells: &Cells) {
             && is_still(cluster, index - 1)
             && is_still(cluster, index)
         {
-            cluster.propose(index, ChangeKind::Merge);
-            merges += 1;
+            if left.voters == right.voters {
+                cluster.propose(index, ChangeKind::Merge);
+                merges += 1;
+            } else if let Some((from, to)) = step_towards(cluster, cells, index, index - 1) {
+                cluster.propose_move(index, Some(from), Some(to));
+                // The neighbour stays where it is, or each could move to where the next was.
+                cluster.ranges[index - 1].taken = true;
+            }
         }
     }
+}
+
+/// The next move, within one zone, that brings `range` to the nodes of `other`.
+fn step_towards(
+    cluster: &Projection,
+    cells: &Cells,
+    range: RangeIndex,
+    other: RangeIndex,
+) -> Option<(NodeIndex, NodeIndex)> {
+    let [own, others] = [range, other].map(|index| &cluster.ranges[index].voters);
+    let zone = |node: NodeIndex| cluster.nodes[node].zone;
+    let steps = others.iter().filter(|to| !own.contains(to)).filter_map(|&to| {
+        let from = own.iter().find(|&&from| !others.contains(&from) && zone(from) == zone(to))?;
+        Some((*from, to))
+    });
+    // The anchor goes first, and the other replicas follow it.
+    let (from, to) = steps.min_by_key(|(_, to)| zone(*to) != cells.anchor_zone)?;
+    let is_free = cluster.can_send(range) && cluster.can_receive(to);
+    (is_free && cluster.has_room(range, Some(from), to)).then_some((from, to))
 }
 
 fn split_by_size(range: &Range, limits: Limits) -> Option<Position> {

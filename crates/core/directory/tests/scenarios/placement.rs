@@ -563,6 +563,25 @@ fn the_ranges_that_a_hot_spot_leaves_behind_merge_unless_pinned() {
 }
 
 #[test]
+fn ranges_on_different_cells_come_together_before_they_merge() {
+    let mut toy = Toy::new(Policy::default(), 10, 5);
+    fill(&mut toy, 40, |index| (1..=5).map(|n| NodeId(n + 5 * (index as u16 % 2))).collect());
+    let (mut seen, end) = (0, toy.now + seconds(600));
+    while toy.now < end {
+        toy.step();
+        for change in &toy.asked[seen..] {
+            let Reshape::Merge { range, .. } = change else { continue };
+            let right = toy.range(*range).descriptor();
+            let left = toy.ranges.iter().find(|it| it.descriptor().span.end == right.span.start);
+            assert_eq!(left.unwrap().descriptor().voters, right.voters);
+        }
+        seen = toy.asked.len();
+    }
+    settle(&mut toy, "cold ranges on two cells");
+    assert!(toy.ranges.iter().count() <= 4, "{} ranges", toy.ranges.iter().count());
+}
+
+#[test]
 fn keys_written_in_order_are_not_chased_with_splits() {
     let mut toy = Toy::new(Policy::default(), 5, 5);
     for tenth in 0..1200 {
