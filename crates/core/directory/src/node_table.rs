@@ -15,6 +15,8 @@ pub struct Node {
     pub duty: Duty,
     /// When the node last reported to this directory leader, and its health then.
     pub heard: Option<(Uptime, Health)>,
+    /// When it last reported a disk that works.
+    pub worked_at: Option<Uptime>,
     /// The last list of leases that the node sent in full, after that list's edition number.
     pub leases: Option<(u64, Vec<RangeStatus>)>,
     /// The node's last incarnation that said it was recovering, and the number of the roll call
@@ -29,6 +31,11 @@ impl Node {
     /// The node's health, unless it has stopped reporting.
     pub fn health(&self, now: Uptime) -> Option<&Health> {
         self.heard.as_ref().filter(|(at, _)| now - *at <= REPORT_TTL).map(|(_, health)| health)
+    }
+
+    /// The same, unless its disk hangs. To placement, that is as good as silence.
+    pub fn health_if_working(&self, now: Uptime) -> Option<&Health> {
+        self.health(now).filter(|health| !health.disk_hangs)
     }
 }
 

@@ -71,6 +71,8 @@ pub struct Health {
     /// What is wrong with one of the ranges that it leads, after a lost majority. The directory
     /// fills this in.
     pub hazard: Option<String>,
+    /// Whether its disk hangs, so that its replicas are of no use.
+    pub disk_hangs: bool,
 }
 
 /// What each node tells the directory every second, and at once when a range of its changes.

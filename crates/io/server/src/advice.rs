@@ -83,6 +83,9 @@ pub fn on_hazards(nodes: &[NodeStatus], ranges: &[RangeInfo]) -> Vec<String> {
 
 fn disk_trouble(node: &NodeStatus) -> Option<String> {
     let (id, health) = (node.member.id, node.health.as_ref()?);
+    if health.disk_hangs && node.replicas > 0 {
+        return Some(format!("The disk of node {id} hangs."));
+    }
     let range = health.damaged?;
     Some(format!("Node {id}'s replica of range {range} is damaged, and awaits a peer's copy."))
 }

@@ -68,3 +68,24 @@ fn seeds_that_restart_find_a_directory_that_has_left_them() {
     assert!(seeds.iter().all(|&node| scene.status(node).unwrap().ready), "the seeds are stranded");
     scene.verify();
 }
+
+/// Nodes 1, 4 and 7 are in one zone. Whichever spare is chosen first, one run has its disk hang.
+#[test]
+fn a_repair_does_not_wait_for_a_disk_that_hangs() {
+    for (hung, sound) in [(4, 7), (7, 4)].map(|(a, b)| (NodeId(a), NodeId(b))) {
+        let mut layout = Layout { spares: 4, ..Layout::plain(3) };
+        (layout.policy.automatic, layout.policy.repair_after) = (true, ms(5000));
+        let mut scene = Scene::without(&layout, &[(10, 2), (20, 3)], &[4, 5, 6, 7].map(NodeId));
+        [hung, sound].into_iter().for_each(|node| scene.start(node));
+        scene.settle();
+        scene.hang_disk(hung);
+        scene.kill(NodeId(1));
+        scene.run_for(ms(28_000));
+        for range in scene.ask(async |client| client.raw.ranges().await) {
+            assert_eq!(range.replicas, [NodeId(2), NodeId(3), sound], "node {hung} hangs");
+        }
+        scene.free_disk(hung);
+        scene.start(NodeId(1));
+        scene.verify();
+    }
+}

@@ -43,6 +43,9 @@ impl<C: Copy> DirectoryLeader<C> {
         if self.loader.is_done() && self.node_table.get(node).is_none() {
             self.node_table.get_or_insert(node).recovery = recovering.map(|it| (it, 0));
         }
+        if !health.disk_hangs {
+            self.node_table.get_or_insert(node).worked_at = Some(now);
+        }
         self.node_table.get_or_insert(member.id).heard = Some((now, health));
         self.node_table.describe(&member);
         let known = &mut self.node_table.get_or_insert(node).leases;

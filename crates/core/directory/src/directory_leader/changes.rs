@@ -135,16 +135,15 @@ impl<C: Copy> DirectoryLeader<C> {
     fn is_sending_snapshot(&self, now: Uptime, range: RangeId, kind: &ChangeKind) -> bool {
         let ChangeKind::Move { to: Some(to), .. } = kind else { return false };
         self.range_table.get(range).is_some_and(|entry| entry.descriptor().learners.contains(to))
-            && self
-                .node_table
-                .get(*to)
-                .is_some_and(|node| node.health(now).is_some() && node.duty == Duty::Serve)
+            && self.node_table.get(*to).is_some_and(|node| {
+                node.health_if_working(now).is_some() && node.duty == Duty::Serve
+            })
     }
 
     fn view(&self, now: Uptime) -> View<'_> {
         let nodes = self.node_table.iter().map(|(id, node)| {
-            let silence = now - node.heard.as_ref().map_or(self.began, |(at, _)| *at);
-            let state = match node.health(now) {
+            let silence = now - node.worked_at.unwrap_or(self.began);
+            let state = match node.health_if_working(now) {
                 None if silence >= self.policy.repair_after => NodeState::Lost,
                 _ if node.duty == Duty::Decommission => NodeState::Leaving,
                 None => NodeState::Silent,

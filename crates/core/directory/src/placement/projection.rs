@@ -81,8 +81,11 @@ impl<'a> Range<'a> {
 
     /// Whether the range can take a change that needs this much freedom.
     pub fn allows(&self, freedom: Freedom) -> bool {
-        let Descriptor { outgoing, learners, .. } = self.descriptor();
-        !self.taken && self.view.freedom >= freedom && outgoing.is_empty() && learners.is_empty()
+        self.allows_beside_learners(freedom) && self.descriptor().learners.is_empty()
+    }
+
+    pub fn allows_beside_learners(&self, freedom: Freedom) -> bool {
+        !self.taken && self.view.freedom >= freedom && !self.descriptor().is_joint()
     }
 }
 
@@ -154,6 +157,12 @@ impl<'a> Projection<'a> {
     pub fn is_healthy(&self, range: RangeIndex) -> bool {
         let is_down = |node: &Node| matches!(node.state, NodeState::Silent | NodeState::Lost);
         !self.ranges[range].voters.iter().any(|&voter| is_down(&self.nodes[voter]))
+    }
+
+    /// A learner of the range that could become a voter.
+    pub fn useful_learner(&self, range: RangeIndex) -> Option<NodeIndex> {
+        let learners = self.ranges[range].descriptor().learners.iter();
+        learners.filter_map(|&id| self.index(id)).find(|&node| self.nodes[node].is_serving())
     }
 
     /// Whether a range's leaseholder has room to send one more replica.

@@ -14,8 +14,7 @@ pub fn finish_moves(cluster: &mut Projection, cells: &Cells) {
     let wanted = cluster.voters_wanted();
     for index in 0..cluster.ranges.len() {
         let range = &cluster.ranges[index];
-        let learner = range.descriptor().learners.first().and_then(|&id| cluster.index(id));
-        let Some(to) = learner.filter(|&to| cluster.nodes[to].is_serving()) else { continue };
+        let Some(to) = cluster.useful_learner(index) else { continue };
         if range.taken || range.view.freedom <= Freedom::Manual {
             continue;
         }
@@ -47,7 +46,10 @@ pub fn repair(cluster: &mut Projection, cells: &mut Cells) {
         going.sort_by_key(|&voter| {
             (cluster.nodes[voter].state, cluster.nodes[voter].zone == cells.anchor_zone)
         });
-        if range.allows(Freedom::Manual) && (!going.is_empty() || range.voters.len() != wanted) {
+        // A learner that cannot be used does not hold up a repair.
+        let is_free = range.allows_beside_learners(Freedom::Manual)
+            && cluster.useful_learner(index).is_none();
+        if is_free && (!going.is_empty() || range.voters.len() != wanted) {
             let staying: usize = cluster.voters_by_zone(index, None).iter().sum();
             needs.push((cluster.is_healthy(index), staying, index, going));
         }

@@ -36,7 +36,7 @@ pub enum NodeState {
     /// The node says that it should take no leases, or it has a broken link, or its report is late.
     /// It is given replicas when they need a place, but not for balance.
     Unfit,
-    /// The node has stopped reporting, but may well be back.
+    /// The node has stopped reporting, or its disk hangs, but it may well be back.
     Silent,
     /// The node is being decommissioned.
     Leaving,

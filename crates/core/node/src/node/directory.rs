@@ -44,6 +44,7 @@ impl Node {
                 activity: self.activity(),
                 damaged: self.damaged_ranges().min(),
                 hazard: None,
+                disk_hangs: !self.monitor.disk_works(),
             },
             leases,
             edition,

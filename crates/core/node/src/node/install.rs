@@ -35,6 +35,8 @@ impl Node {
             }
             _ => false,
         };
+        // A node with no replicas syncs nothing, and would not find out that its disk hangs.
+        self.host.out.log.sync |= is_wanted;
         let is_rescue = matches!(step, SnapshotStep::Rescue(..));
         let (snapshots, context) = &mut self.snapshots_and_context();
         match step {
