@@ -33,6 +33,11 @@ pub(crate) enum VoteTrust {
 }
 
 impl VoteTrust {
+    /// The same, from a store that an operator trusts and the receiver's store table does not name.
+    pub(crate) fn overridden(self) -> Self {
+        if self == Self::Trusted { Self::Overridden } else { self }
+    }
+
     /// The lower of this and what a doubted replica on such a `disk` is worth.
     pub(crate) fn at_most(self, disk: Disk) -> Self {
         if self == Self::Doubted(Disk::Blank) { self } else { Self::Doubted(disk) }

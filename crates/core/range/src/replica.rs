@@ -250,6 +250,8 @@ impl Replica {
                 return reached("acknowledgement of a replaced store dropped");
             }
             message.vote_trust = message.vote_trust.at_most(disk);
+        } else if self.state.stores.is_overridden_by(from) {
+            message.vote_trust = message.vote_trust.overridden();
         }
         self.group.receive(from.node, message, &self.state.descriptor, host);
         self.follow_role(host);

@@ -107,6 +107,12 @@ impl StoreTable {
         (disk != Disk::Own && !sender.is_trusted_by_operator).then_some(disk)
     }
 
+    /// Whether only an operator's word stands between a sender and an objection.
+    pub fn is_overridden_by(&self, sender: Sender) -> bool {
+        let untrusted = Sender { is_trusted_by_operator: false, ..sender };
+        sender.is_trusted_by_operator && self.objection_to(untrusted).is_some()
+    }
+
     /// The change that would admit this node's store, unless it is admitted already.
     pub fn request(&self, host: &Host) -> Option<Admission> {
         let (old, new) = (self.store_of(host.id), host.incarnation.store);
