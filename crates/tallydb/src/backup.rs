@@ -128,6 +128,10 @@ impl Lines {
 }
 
 impl Progress for Lines {
+    fn found_stray(&self, name: &str) {
+        eprintln!("warning: {name} is no file of this cluster's, but other programs will read it");
+    }
+
     fn begin(&self, phase: &'static str, steps: u64) {
         self.phase.set((phase, steps));
         self.done.set((0, 0));

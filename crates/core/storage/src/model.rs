@@ -205,6 +205,9 @@ impl Data {
             ScanKind::Rows(limit) => Gathered::Rows(Vec::new(), limit, 0),
             ScanKind::LastChange(_) => Gathered::LastChange(Timestamp::ZERO),
             ScanKind::Checksum => return self.checksum(span, at),
+            ScanKind::Files(_) => {
+                return Answer::Scanned { result: Scanned::Files(Vec::new()), next: None };
+            }
             ScanKind::Versions(after) => {
                 return self.page(span, Scanned::Versions, |item| match item {
                     Item::Version(it) if after < it.head.written && it.head.written <= at => {

@@ -30,7 +30,7 @@ use std::io;
 
 pub use bucket::Bucket;
 pub use file::read_history;
-pub use store::{ParquetArchive, list_history};
+pub use store::{ParquetArchive, list_history, parse_name};
 
 /// Why a bucket, or a file in it, could not be used.
 #[derive(Debug, thiserror::Error)]

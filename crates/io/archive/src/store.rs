@@ -70,10 +70,16 @@ pub async fn list_history(bucket: &Bucket, cluster: &str, after: Timestamp) -> R
     let history = Path::from(format!("{}/history", folder(cluster)));
     let names = bucket.store.list(Some(&history)).map_ok(|file| file.location);
     let mut names: Vec<_> = names.try_collect().await?;
-    let through = |name: &Path| name.filename()?.split_once('-')?.0.parse().ok().map(Timestamp);
-    names.retain(|name| name.extension() == Some("parquet") && through(name) > Some(after));
+    let through = |name: &Path| Some(parse_name(name)?.0);
+    names.retain(|name| through(name) > Some(after));
     names.sort();
     Ok(names)
+}
+
+/// The end of a published file's slice, and the file's id.
+pub fn parse_name(name: &Path) -> Option<(Timestamp, u64)> {
+    let (through, id) = name.filename()?.strip_suffix(".parquet")?.split_once('-')?;
+    Some((Timestamp(through.parse().ok()?), u64::from_str_radix(id, 16).ok()?))
 }
 
 impl ParquetArchive {

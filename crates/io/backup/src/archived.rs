@@ -1,8 +1,10 @@
 //! History that a backup names in the cluster's archive, rather than copy it again.
 
+use std::collections::BTreeSet;
+
 use futures::{StreamExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
-use tally_archive::{Bucket, list_history, read_history};
+use tally_archive::{Bucket, list_history, parse_name, read_history};
 use tally_storage::Change;
 use tally_types::{Item, Timestamp};
 
@@ -25,10 +27,24 @@ pub struct Archived {
 
 impl Archived {
     /// The parts that hold this interval, and the checksum of their items. Reading each file once
-    /// is what shows that it is whole.
-    pub async fn parts(&self, cluster: &str, progress: &dyn Progress) -> Result<(Vec<Part>, u64)> {
+    /// is what shows that it is whole. Only the files count that the cluster has `named`, since the
+    /// folder may have others: from before a rollback, or from another cluster of the same name.
+    pub async fn parts(
+        &self,
+        cluster: &str,
+        named: &BTreeSet<u64>,
+        progress: &dyn Progress,
+    ) -> Result<(Vec<Part>, u64)> {
         let bucket = Bucket::open(&self.url)?;
-        let names = list_history(&bucket, cluster, self.after).await?;
+        let mut names = list_history(&bucket, cluster, self.after).await?;
+        names.retain(|name| {
+            let Some((through, id)) = parse_name(name) else { return false };
+            // A later file may be about to be named.
+            if !named.contains(&id) && through <= self.through {
+                progress.found_stray(name.as_ref());
+            }
+            named.contains(&id)
+        });
         progress.begin("checking the archive", names.len() as u64);
         let check = async |name: object_store::path::Path| {
             let bytes = bucket.get(&name).await?.ok_or_else(|| damaged(&name, "is missing"))?;

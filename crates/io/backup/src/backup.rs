@@ -171,8 +171,9 @@ impl Job<'_> {
     ) -> Result<(Vec<Part>, Timestamp)> {
         let Some(url) = self.repository.archive.clone() else { return Ok((Vec::new(), after)) };
         let through = with_retries(|| self.client.archived_through()).await?.clamp(after, self.at);
+        let named = cluster::archived_files(self.client, after).await?;
         let (parts, checksum) =
-            Archived { url, after, through }.parts(cluster, self.progress).await?;
+            Archived { url, after, through }.parts(cluster, &named, self.progress).await?;
         self.checksum.update(|sum| sum.wrapping_add(checksum));
         Ok((parts, through))
     }

@@ -1,6 +1,6 @@
 //! What both directions need of the cluster.
 
-use std::time::Duration;
+use std::{collections::BTreeSet, time::Duration};
 
 use futures::{StreamExt, TryFutureExt, TryStreamExt, stream};
 use tally_client::{Client, Error, Via, with_retries};
@@ -82,6 +82,20 @@ async fn sum_pieces(
         Ok(sum)
     });
     sums.buffer_unordered(PARALLEL).try_fold(0, async |all, sum| Ok(sum.wrapping_add(all))).await
+}
+
+/// The ids of the archive's files that end after a timestamp, of all that the ranges have named so far.
+pub async fn archived_files(client: &Client, after: Timestamp) -> Result<BTreeSet<u64>, Error> {
+    let now = with_retries(|| client.clock()).await?.latest;
+    let lists = stream::iter(lasting(client).await).map(async |piece| {
+        let (mut ids, mut rest) = (Vec::new(), Some(piece));
+        while let Some(page) = page(client, &mut rest, now, ScanKind::Files(after)).await? {
+            let Scanned::Files(more) = page else { return Err(Error::Unintelligible) };
+            ids.extend(more);
+        }
+        Ok(ids)
+    });
+    Ok(lists.buffer_unordered(PARALLEL).try_concat().await?.into_iter().collect())
 }
 
 /// What some items add to that checksum.

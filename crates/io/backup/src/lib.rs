@@ -68,6 +68,8 @@ pub trait Progress {
     fn begin(&self, phase: &'static str, steps: u64);
     /// Some of them are done, and some bytes have been moved.
     fn advance(&self, steps: u64, bytes: u64);
+    /// The archive has a file by this name that no range's log has named.
+    fn found_stray(&self, _name: &str) {}
 }
 
 /// Why a backup or a restore failed.

@@ -216,6 +216,26 @@ fn a_self_contained_layer_never_rests_on_a_backup_that_needs_the_archive() {
     cluster.run(&layer).unwrap();
 }
 
+/// As when the whole cluster has gone back to older disks, and has archived a slice again.
+#[test]
+fn a_backup_passes_over_files_that_no_log_has_named() {
+    let (cluster, backups) = (Cluster::start(3), tempfile::tempdir().unwrap());
+    cluster.post("/v1/transfers", transfer("rent", 2, 300, 1)).ok();
+    cluster.restart_with_archive();
+    cluster.await_archive();
+    for (id, file) in cluster.archived_files().iter().enumerate() {
+        let (through, _) = file.file_name().unwrap().to_str().unwrap().split_once('-').unwrap();
+        fs::copy(file, file.with_file_name(format!("{through}-{id:016x}.parquet"))).unwrap();
+    }
+    let (to, archive) = (backups.path().display(), cluster.dir.path().join("archive"));
+    let taken = cluster.run(&format!("backup --to {to} --archive {}", archive.display()));
+    assert!(taken.unwrap()["archived_items"].as_u64() > Some(0));
+    let restored = Cluster::empty(1, Options::default());
+    restored.run(&format!("restore --from {to}")).unwrap();
+    let statement = [("GET", "/v1/accounts/300/entries".into(), String::new())];
+    assert_eq!(restored.answers(&statement), cluster.answers(&statement));
+}
+
 /// It runs the guide's own SQL, and compares with TallyDB's audit and TallyDB's SQL.
 #[cfg(feature = "sql")]
 #[test]

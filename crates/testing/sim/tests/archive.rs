@@ -204,6 +204,31 @@ fn a_range_that_has_only_records_is_archived_when_it_says_so() {
     assert!(scene.archive.history().iter().any(is_record));
 }
 
+#[test]
+#[should_panic(expected = "other programs count a transfer twice")]
+fn known_issue_37_a_slice_is_in_the_archive_once_after_a_rollback() {
+    let (layout, node) =
+        (Layout { archive_after: Some(ms(30_000)), ..Layout::plain(1) }, NodeId(1));
+    let mut scene = Scene::new(&layout, &[(2, 1), (3, 1)]);
+    let paid = scene.pay(2, 3, 1).result.unwrap().timestamp;
+    let copies = |scene: &Scene| {
+        let is_record = |it: &&Change| matches!(it, Change::Record(_, it) if it.timestamp == paid);
+        scene.archive.history().iter().filter(is_record).count()
+    };
+    scene.run_for(ms(1000));
+    let disk = scene.copy_disk(node);
+    scene.run_for(ms(60_000));
+    assert_eq!(copies(&scene), 1);
+
+    scene.machine(node).config.trust_disk = true;
+    scene.swap_disk(node, disk);
+    scene.forget_logs();
+    scene.start(node);
+    scene.run_for(ms(60_000));
+    assert!(scene.ask(async |client| client.raw.archived_through().await) >= paid);
+    assert!(copies(&scene) == 1, "other programs count a transfer twice");
+}
+
 /// Runs seeds until a check says `finding`. The same run must pass without the bug.
 #[track_caller]
 fn assert_caught(bug: Bug, finding: &str) {

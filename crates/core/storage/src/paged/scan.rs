@@ -82,6 +82,7 @@ impl View {
                 return self.list(span, Wanted { versions: false, ..since(it) });
             }
             ScanKind::Commits(it) => return self.list(span, since(it)),
+            ScanKind::Files(after) => return Ok(self.list_files(span, after)),
         };
         let next = self.gather(span, at, &mut gathered)?;
         Ok(Answer::Scanned { result: gathered.finish(), next })
@@ -171,6 +172,15 @@ impl View {
         };
         let next = next.or((step.end < span.end).then_some(step.end));
         Ok(Answer::Scanned { result, next })
+    }
+
+    fn list_files(&self, span: &Span, after: Timestamp) -> Answer {
+        let mut ids = Vec::new();
+        for (partition, part) in self.layout.within(span) {
+            let files = partition.catalog.files(&part).filter(|file| file.slice.through > after);
+            ids.extend(files.map(|file| file.id));
+        }
+        Answer::Scanned { result: Scanned::Files(ids), next: None }
     }
 
     /// How far into `span` one query for a list may go. A run is sorted by position, so a narrow
