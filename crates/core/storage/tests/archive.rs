@@ -349,3 +349,44 @@ fn history_stays_while_its_file_is_damaged_and_cannot_be_made_again() {
     rig.compare_ids();
     rig.compare(Timestamp(10), 0);
 }
+
+/// The size of what a merge gathers of a range with these bounds.
+fn exported_bytes(engine: &MemoryEngine, start: Position, end: Position) -> usize {
+    let (view, span, mut bytes, mut next) = (Handle(1), Span { start, end }, 0, Some(None));
+    engine.write(&[Write::Pin(view)]).unwrap();
+    while let Some(resume) = next {
+        let export = Query::Export { view, span: span.clone(), resume, max_bytes: 1 << 20 };
+        let Answer::Chunk { chunk, resume } = engine.query(&export).unwrap() else { panic!() };
+        (bytes, next) = (bytes + chunk.len(), resume.map(Some));
+    }
+    bytes
+}
+
+/// A rig in which owner 3 has paid for all transfers, whose records have been evicted.
+fn with_a_large_payer() -> Rig {
+    let mut rig = Rig::new();
+    (0..2000).for_each(|_| rig.transfer(3 * 64 + 1));
+    (0..1000).for_each(|_| rig.archive(0, 0));
+    (0..9).for_each(|_| rig.flush(0));
+    let old_id = Query::Record(rig.written[0].key.clone());
+    assert_eq!(rig.engines[0].query(&old_id).unwrap(), Answer::NeedsArchive);
+    rig
+}
+
+#[test]
+fn a_range_that_ends_where_a_payer_begins_carries_none_of_its_ids() {
+    let rig = with_a_large_payer();
+    let start_of = |owner| Position::of(Key::new(&key(owner, 0, "")[..9]));
+    let bytes = exported_bytes(&rig.engines[0], start_of(2), start_of(3));
+    assert!(bytes < 1000, "an empty range takes {bytes} bytes");
+}
+
+/// A merge takes only so many bytes, so such a range cannot be merged once its payer is large.
+#[test]
+#[should_panic(expected = "carries all of its payer's ids")]
+fn known_issue_90_a_range_carries_only_the_ids_of_its_own_records() {
+    let rig = with_a_large_payer();
+    let [start, end] = ["x", "y"].map(|id| Position::of(key(3, 0, id)));
+    let bytes = exported_bytes(&rig.engines[0], start, end);
+    assert!(bytes < 1000, "an empty range carries all of its payer's ids, in {bytes} bytes");
+}

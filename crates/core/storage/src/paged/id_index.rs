@@ -41,7 +41,9 @@ pub fn fingerprint(key: &[u8]) -> u128 {
 
 #[inline]
 fn owner(key: &[u8]) -> u128 {
-    rank(key) >> (8 * (size_of::<u128>() - OWNER_BYTES))
+    let padded = rank(key) >> (8 * (size_of::<u128>() - OWNER_BYTES));
+    // A short key sorts before all the keys of the owner that it would be padded to.
+    padded.saturating_sub((key.len() < OWNER_BYTES).into())
 }
 
 /// Whether two fingerprints are of one owner. If not, their keys sort as they do.
@@ -51,7 +53,9 @@ fn is_same_owner(a: u128, b: u128) -> bool {
 
 /// The fingerprints that keys in `span` can have.
 pub fn fingerprints_in(span: &Span) -> Range<u128> {
-    owner(&span.start.key) << HASH_BITS..(owner(&span.end.key) + 1) << HASH_BITS
+    let (first, last) = (owner(&span.start.key), owner(&span.end.key));
+    let has_last = last == 0 || span.end != owners_start(last << HASH_BITS);
+    first << HASH_BITS..(last + u128::from(has_last)) << HASH_BITS
 }
 
 /// Where the keys of a fingerprint's owner begin.
