@@ -390,3 +390,28 @@ fn known_issue_90_a_range_carries_only_the_ids_of_its_own_records() {
     let bytes = exported_bytes(&rig.engines[0], start, end);
     assert!(bytes < 1000, "an empty range carries all of its payer's ids, in {bytes} bytes");
 }
+
+/// An upload has its whole file in memory, several times over.
+#[test]
+fn a_file_is_bounded_however_many_rows_its_range_has() {
+    let mut rig = Rig::new();
+    let write = |rig: &mut Rig, rows: &mut dyn Iterator<Item = u64>| {
+        rig.now += 1;
+        let head =
+            Head { written: Timestamp(rig.now), row: Some(Row::new(Value::default(), 1, 0)) };
+        let version = |row| Change::Version(key(row, 1, ""), Version::new(head.clone(), 1, None));
+        let write = [Write::Changes(Changes::encode(rows.map(version)))];
+        rig.engines[0].write(&write).unwrap();
+        rig.model.write(&write).unwrap();
+        (0..100).for_each(|_| rig.archive(0, 0));
+    };
+    write(&mut rig, &mut (0..2000));
+    (0..60).for_each(|turn| write(&mut rig, &mut (turn..2000).step_by(20)));
+    let files = rig.archive.files();
+    let largest = files.iter().map(|file| file.checkpoint_pages as usize).max().unwrap();
+    assert!(largest <= Options::TINY.archive_file_pages, "a checkpoint has {largest} pages");
+    assert!(files.iter().any(|file| file.checkpoint_pages > 0 && file.slice.through.0 > 1));
+
+    (0..9).for_each(|_| rig.flush(0));
+    [1, 20, 45].into_iter().for_each(|at| rig.compare(Timestamp(at), 0));
+}

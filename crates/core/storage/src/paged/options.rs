@@ -39,7 +39,7 @@ pub struct Options {
     pub scan_step: usize,
     /// A page in the archive ends once it is this large. A point read there fetches a whole page.
     pub archive_page_bytes: usize,
-    /// A file in the archive has about this many pages of history, at most.
+    /// A file in the archive has about this many pages of history at most, and as many of rows.
     pub archive_file_pages: usize,
     /// An eviction sorts at most this many ids in memory. Each takes 32 bytes.
     pub sorted_ids: usize,

@@ -1,6 +1,6 @@
 //! Copying a slice of history to the archive.
 
-use std::{cmp::Reverse, sync::Arc};
+use std::sync::Arc;
 
 use bytes::Bytes;
 use tally_types::{
@@ -47,17 +47,26 @@ impl Pages {
 impl View {
     /// Stages as much of a slice as fills one file, and checks the copy by reading it back.
     pub fn upload(&self, id: u64, slice: &Slice) -> Result<Answer> {
-        let (archive, mut pages) = (self.archive()?, Pages::new(self.options.archive_page_bytes));
-        let end = self.add_history(slice, &mut pages)?;
-        let slice = Slice { span: Span { start: slice.span.start.clone(), end }, ..*slice };
+        let (archive, mut slice) = (self.archive()?, slice.clone());
+        let new_pages = || Pages::new(self.options.archive_page_bytes);
+        let (mut pages, mut checkpoint) = (new_pages(), new_pages());
+        slice.span.end = self.add_history(&slice, &mut pages)?;
+        if pages.end_page() > 0 {
+            self.check_archive()?;
+            if self.is_checkpoint_due(&slice.span)
+                && let Some(end) = self.add_checkpoint(&slice, &mut checkpoint)?
+            {
+                reached("slice cut by its checkpoint");
+                (slice.span.end, pages) = (end, new_pages());
+                self.add_history(&slice, &mut pages)?;
+            }
+        }
         let history_pages = pages.end_page();
         if history_pages == 0 {
             return Ok(Answer::Uploaded { slice: slice.into(), file: None });
         }
-        self.check_archive()?;
-        if self.is_checkpoint_due(&slice.span) {
-            self.add_checkpoint(&slice, &mut pages)?;
-        }
+        checkpoint.end_page();
+        pages.full.append(&mut checkpoint.full);
         let (checkpoint_pages, digest) = (pages.end_page() - history_pages, Digest::default());
         let mut file = ArchiveFile { id, slice, history_pages, checkpoint_pages, digest };
         file.digest = archive.stage(&file, &pages.full)?;
@@ -74,8 +83,10 @@ impl View {
         self.add_history(&file.slice, &mut pages)?;
         pages.end_page();
         if file.checkpoint_pages > 0 {
-            self.add_checkpoint(&file.slice, &mut pages)?;
-            pages.end_page();
+            let mut checkpoint = Pages::new(self.options.archive_page_bytes);
+            self.add_checkpoint(&file.slice, &mut checkpoint)?;
+            checkpoint.end_page();
+            pages.full.append(&mut checkpoint.full);
         }
         Ok(pages.full)
     }
@@ -127,22 +138,26 @@ impl View {
     /// large. That bounds both what checkpoints cost, and what a read of the past goes through.
     fn is_checkpoint_due(&self, span: &Span) -> bool {
         let Some(start) = whole_rows(span).map(|rows| rows.start) else { return false };
-        let mut files: Vec<_> = (self.layout.find(&start.key, start.at).catalog.files(span))
-            .filter(|file| file.slice.span.contains(&start))
-            .collect();
-        files.sort_by_key(|file| Reverse(file.slice.through));
-        let mut since = 1;
+        let files: Vec<_> = self.layout.find(&start.key, start.at).catalog.files(span).collect();
+        let has_start =
+            |it: &ArchiveFile| it.checkpoint_pages > 0 && it.slice.span.contains(&start);
+        let last = files.iter().filter(|it| has_start(it)).map(|it| it.slice.through).max();
+        let Some(last) = last else { return true };
+        // A large checkpoint lies in several files.
+        let (mut since, mut size) = (1, 0);
         for file in files {
-            if file.checkpoint_pages > 0 {
-                return since >= self.options.epoch_ratio * u64::from(file.checkpoint_pages);
+            if file.slice.through > last {
+                since += u64::from(file.history_pages);
+            } else if file.slice.through == last {
+                size += u64::from(file.checkpoint_pages);
             }
-            since += u64::from(file.history_pages);
         }
-        true
+        since >= self.options.epoch_ratio * size
     }
 
-    fn add_checkpoint(&self, slice: &Slice, pages: &mut Pages) -> Result<()> {
-        let Some(rows) = whole_rows(&slice.span) else { return Ok(()) };
+    /// Adds the rows as they stood at the slice's end. If those fill a file, returns where it stopped.
+    fn add_checkpoint(&self, slice: &Slice, pages: &mut Pages) -> Result<Option<Position>> {
+        let Some(rows) = whole_rows(&slice.span) else { return Ok(None) };
         let mut last_row = None::<Vec<u8>>;
         for (partition, part) in self.layout.within(&rows).filter(|it| !it.0.is_collected()) {
             let runs = self.runs_as_of(partition, None, slice.through);
@@ -150,13 +165,16 @@ impl View {
             while let Some(newest) = merge.peek() {
                 // A row that lies in several partitions has its newest version in the first.
                 if last_row.as_deref() != Some(newest.key()) {
+                    if pages.full.len() >= self.options.archive_file_pages {
+                        return Ok(Some(Position::of(Key::new(newest.key()))));
+                    }
                     newest.key().clone_into(last_row.get_or_insert_default());
                     pages.add(newest.key(), Entry::head(newest.time(), newest.row()));
                 }
                 merge.skip_row()?;
             }
         }
-        Ok(())
+        Ok(None)
     }
 }
 
