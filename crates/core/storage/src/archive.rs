@@ -4,7 +4,7 @@
 //! engine a file is a list of pages, each an encoded [`Changes`](crate::Changes) in order of
 //! position. `range/src/archive.rs` tells how a range agrees on its files.
 
-use std::sync::Arc;
+use std::{ops::Range, sync::Arc};
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -82,4 +82,10 @@ pub trait Archive: Send + Sync {
 
     /// One page of a published file.
     fn page(&self, file: &ArchiveFile, page: u32) -> ArchiveResult<Bytes>;
+
+    /// Says that the first of these pages is wanted now, and the rest probably next. An archive
+    /// with a cache can then fetch them all at once.
+    fn read_ahead(&self, _file: &ArchiveFile, _pages: Range<u32>) -> ArchiveResult<()> {
+        Ok(())
+    }
 }

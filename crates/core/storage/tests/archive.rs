@@ -415,3 +415,36 @@ fn a_file_is_bounded_however_many_rows_its_range_has() {
     (0..9).for_each(|_| rig.flush(0));
     [1, 20, 45].into_iter().for_each(|at| rig.compare(Timestamp(at), 0));
 }
+
+/// The most pages of the archive that one step of a scan reads.
+fn most_pages_in_a_step(rig: &Rig, at: Timestamp, kind: ScanKind) -> u64 {
+    let (range, most) = (&rig.ranges[0], std::cell::Cell::new(0));
+    rig.archive.take_pages_read();
+    Rig::scan(&range.span, at, kind, |query| {
+        let answer = rig.ask(range, query);
+        most.set(rig.archive.take_pages_read().max(most.get()));
+        answer
+    });
+    most.get()
+}
+
+/// A step that outlasts its caller's patience is begun again and again.
+#[test]
+fn a_scan_of_a_moment_in_a_large_slice_reads_few_pages_in_each_step() {
+    let rig = with_a_large_payer();
+    let most = most_pages_in_a_step(&rig, Timestamp(1001), ScanKind::Records(Timestamp(1000)));
+    assert!((1..=16).contains(&most), "a step read {most} pages");
+}
+
+#[test]
+#[should_panic(expected = "a step read a page of every file")]
+fn known_issue_65_a_scan_of_many_slices_reads_few_pages_in_each_step() {
+    let mut rig = Rig::new();
+    for number in 0..200u64 {
+        rig.transfer(number.wrapping_mul(0x9e37_79b9_7f4a_7c15));
+        rig.archive(0, 0);
+    }
+    (0..9).for_each(|_| rig.flush(0));
+    let most = most_pages_in_a_step(&rig, Timestamp(rig.now), ScanKind::Checksum);
+    assert!(most <= 50, "a step read a page of every file: {most}");
+}

@@ -243,6 +243,29 @@ impl Archive for ParquetArchive {
         self.judged(&self.published(file), || Ok(Arc::clone(&self.footer(file)?.starts)))
     }
 
+    fn read_ahead(&self, file: &ArchiveFile, pages: Range<u32>) -> ArchiveResult<()> {
+        if pages.len() < 2 || self.pages.contains_key(&(file.id, pages.start)) {
+            return Ok(());
+        }
+        self.judged(&self.published(file), || {
+            let footer = self.footer(file)?;
+            let bytes_of = |number: u32| footer.group_bytes(number as usize);
+            let start = bytes_of(pages.start).start;
+            let bytes = self.get_range(file, start..bytes_of(pages.end - 1).end)?;
+            for number in pages {
+                let Range { start: from, end: to } = bytes_of(number);
+                // A page that is cut short or damaged fails when it is wanted, if it ever is.
+                let group = bytes.get((from - start) as usize..(to - start) as usize);
+                let page =
+                    group.map(|it| footer.decode_group(number as usize, bytes.slice_ref(it)));
+                if let Some(Ok(page)) = page {
+                    self.pages.insert((file.id, number), page);
+                }
+            }
+            Ok(())
+        })
+    }
+
     fn page(&self, file: &ArchiveFile, number: u32) -> ArchiveResult<Bytes> {
         if let Some(page) = self.pages.get(&(file.id, number)) {
             return Ok(page);

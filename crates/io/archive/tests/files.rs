@@ -181,6 +181,17 @@ fn a_bad_file_is_found_and_replaced_only_by_the_same_bytes() {
     assert_eq!(fs::read(&path).unwrap(), whole);
 }
 
+#[test]
+fn pages_that_were_read_ahead_need_no_trip_to_the_store() {
+    let fixture = Fixture::new();
+    let (file, archive) = (fixture.stage(&[a_page(), a_page(), a_page()]), fixture.archive());
+    assert_eq!(archive.publish(&file), Ok(true));
+    assert_eq!(archive.read_ahead(&file, 1..3), Ok(()));
+    fs::remove_file(fixture.published()).unwrap();
+    assert_eq!([1, 2].map(|page| archive.page(&file, page)), [Ok(a_page()), Ok(a_page())]);
+    assert_eq!(archive.page(&file, 0), Err(ArchiveFault::Damaged));
+}
+
 /// Otherwise other programs, and backups, would take one cluster's history for the other's.
 #[test]
 fn clusters_of_like_names_keep_their_files_apart() {

@@ -14,12 +14,16 @@
 //!
 //! [`tally_ledger::feed`] says how it works, and has the logic. This module runs the scans.
 
-use std::{ops::RangeInclusive, time::Duration};
+use std::{collections::BTreeMap, ops::RangeInclusive, time::Duration};
 
-use futures::{StreamExt, stream::FuturesUnordered};
+use futures::{FutureExt, StreamExt, stream::FuturesUnordered};
 pub use tally_ledger::feed::{Event, Kind, MAX_CHANGES, Page};
-use tally_ledger::{AccountId, Error, Invalid, feed::Cursor, keys};
-use tally_types::{Scanned, Span, Timestamp};
+use tally_ledger::{
+    AccountId, Error, Invalid,
+    feed::{Cursor, Window},
+    keys,
+};
+use tally_types::{Position, Scanned, Span, Timestamp};
 
 use crate::{Client, Runtime, Session, Via};
 
@@ -66,6 +70,17 @@ pub struct Feed<C = Session> {
     pieces: Vec<Span>,
     windows: u32,
     was_idle: bool,
+    /// The window whose scans were under way when a call was dropped.
+    unfinished: Option<Box<Scanning>>,
+}
+
+/// A window, and how far its scans have got.
+#[derive(Debug)]
+struct Scanning {
+    window: Window,
+    /// What is left to scan, by where it begins.
+    unscanned: BTreeMap<Position, Span>,
+    has_commits: bool,
 }
 
 impl<C: Runtime> Client<C> {
@@ -88,6 +103,7 @@ impl<C: Runtime> Client<C> {
             pieces: Vec::new(),
             windows: 0,
             was_idle: false,
+            unfinished: None,
         })
     }
 }
@@ -97,7 +113,8 @@ impl<C: Runtime> Feed<C> {
     /// after about `wait`. If `wait` is zero, a page that is not full has everything that was
     /// acknowledged before the call. So has any page that is empty.
     ///
-    /// After an error, or if the future is dropped, the next call goes on from the last page.
+    /// After an error, or if the future is dropped, the next call goes on from the last page. A
+    /// dropped call keeps its finished scans, so that a slow window is read in the end.
     pub async fn next(&mut self, limit: u32, wait: Duration) -> Result<Page, Error> {
         if !(1..=MAX_CHANGES).contains(&limit) {
             return Err(Invalid::new("limit", format!("must be 1 to {MAX_CHANGES}")).into());
@@ -134,13 +151,14 @@ impl<C: Runtime> Feed<C> {
     /// given out nothing beyond it.
     #[must_use]
     pub fn seek(&mut self, accounts: &RangeInclusive<AccountId>, after: Timestamp) -> bool {
-        let is_alike = self.accounts == *accounts && self.unproven.is_none();
+        let is_alike = self.accounts == *accounts && self.unproven.is_none_or(|it| it == after);
         is_alike && self.cursor.as_mut().is_some_and(|cursor| cursor.seek(after))
     }
 
     /// About how much memory it holds.
     pub fn bytes(&self) -> usize {
-        self.cursor.as_ref().map_or(0, Cursor::bytes)
+        let window = self.unfinished.as_ref().map_or(0, |it| it.window.bytes());
+        window + self.cursor.as_ref().map_or(0, Cursor::bytes)
     }
 
     async fn start(&mut self) -> Result<(), Error> {
@@ -161,37 +179,52 @@ impl<C: Runtime> Feed<C> {
         self.cursor.as_mut().expect("the feed has started")
     }
 
-    /// Scans every range for the next window, which ends by `until`.
+    /// Scans every range for the next window, which ends by `until`, or finishes the last one.
     async fn scan_window(&mut self, until: Timestamp) -> Result<(), Error> {
-        if self.windows.is_multiple_of(WINDOWS_PER_LOOKUP) {
-            let span = keys::span_of(*self.accounts.start(), *self.accounts.end());
-            self.pieces = self.client.pieces(span).await;
-        }
-        let Budget { bytes, scans: max_scans } = self.budget;
-        let mut window = self.cursor().window(until, bytes);
-        let is_chosen = self.unproven == Some(window.scan().0);
-        let (mut unscanned, mut scans) = (self.pieces.clone(), FuturesUnordered::new());
-        let mut has_commits = false;
-        loop {
-            while scans.len() < max_scans.max(1)
-                && let Some(span) = unscanned.pop()
-            {
-                let (at, kind) = window.scan();
-                scans.push(self.client.scan(span, at, kind, Via::RouteWithRetries));
+        let resolved = self.cursor().resolved();
+        if self.unfinished.as_ref().is_none_or(|it| it.window.after() != resolved) {
+            if self.windows.is_multiple_of(WINDOWS_PER_LOOKUP) {
+                let span = keys::span_of(*self.accounts.start(), *self.accounts.end());
+                self.pieces = self.client.pieces(span).await;
             }
-            let Some(scanned) = scans.next().await else { break };
-            let blame = |error: Error| error.at_timestamp(is_chosen).blaming("after");
-            let (Scanned::Commits(commits), rest) = scanned.map_err(blame)? else {
-                return Err(Error::Unintelligible);
-            };
-            has_commits |= !commits.is_empty();
-            window.add(commits);
-            unscanned.extend(rest);
+            let bytes = self.budget.bytes;
+            let window = self.cursor().window(until, bytes);
+            let unscanned = self.pieces.iter().map(|it| (it.start.clone(), it.clone())).collect();
+            self.unfinished = Some(Box::new(Scanning { window, unscanned, has_commits: false }));
         }
-        drop(scans);
+        let scanned = self.finish_scans().await;
+        let Scanning { window, has_commits, .. } = *self.unfinished.take().expect("it was begun");
+        scanned?;
         self.cursor().resolve(window);
         (self.unproven, self.was_idle) = (None, !has_commits);
         self.windows = self.windows.wrapping_add(1);
         Ok(())
+    }
+
+    async fn finish_scans(&mut self) -> Result<(), Error> {
+        let Scanning { window, unscanned, has_commits } =
+            self.unfinished.as_deref_mut().expect("it was begun");
+        let (client, is_chosen) = (&self.client, self.unproven == Some(window.scan().0));
+        let (mut unasked, mut scans) =
+            (Vec::from_iter(unscanned.values().cloned()), FuturesUnordered::new());
+        loop {
+            while scans.len() < self.budget.scans.max(1)
+                && let Some(span) = unasked.pop()
+            {
+                let (start, (at, kind)) = (span.start.clone(), window.scan());
+                scans
+                    .push(client.scan(span, at, kind, Via::RouteWithRetries).map(|it| (start, it)));
+            }
+            let Some((start, scanned)) = scans.next().await else { return Ok(()) };
+            let blame = |error: Error| error.at_timestamp(is_chosen).blaming("after");
+            let (Scanned::Commits(commits), rest) = scanned.map_err(blame)? else {
+                return Err(Error::Unintelligible);
+            };
+            *has_commits |= !commits.is_empty();
+            window.add(commits);
+            unscanned.remove(&start);
+            unscanned.extend(rest.iter().map(|it| (it.start.clone(), it.clone())));
+            unasked.extend(rest);
+        }
     }
 }

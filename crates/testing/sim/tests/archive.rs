@@ -2,8 +2,8 @@
 
 use std::{sync::Arc, thread};
 
-use futures::future::join_all;
-use tally_client::{AccountId, Cluster, Leg, Transfer, TransferId, Via};
+use futures::future::{Either, join_all, select};
+use tally_client::{AccountId, Cluster, Leg, Transfer, TransferId, Via, feed::ALL_ACCOUNTS};
 use tally_ledger::keys;
 use tally_sim::{Fault, Layout, Plan, Scene, ms};
 use tally_storage::{Change, MemoryArchive};
@@ -183,6 +183,32 @@ fn retries_that_wait_for_a_slow_archive_hold_up_no_new_transfer() {
     assert!(paid.result.is_ok() && paid.took < ms(100), "{paid:?}");
     assert!(scene.finish(retries) == first && first.iter().all(Result::is_ok));
     assert!(testhooks::take_reached()["record found in the archive"] > 2500);
+}
+
+/// A gateway drops a poll that takes too long, and the consumer's next poll finds the same feed.
+#[test]
+fn a_feed_gets_through_a_slow_archive_although_each_poll_is_given_up() {
+    let layout = Layout { archive_after: Some(ms(30_000)), ..Layout::plain(3) };
+    let mut scene = Scene::new(&layout, &[(3, 1), (4, 1)]);
+    let (start, records) = (scene.time(), make_history(&mut scene));
+    scene.run_for(ms(50_000));
+    assert!(compact_until(&mut scene, |it| (1..=3).all(|node| has_evicted_any(it, node, &records))));
+    (1..=3).for_each(|node| scene.machine(NodeId(node)).archive_delay = ms(1000));
+
+    let client = scene.client.clone();
+    let given_up = scene.finish(async move {
+        let mut feed = client.raw.feed(ALL_ACCOUNTS, Some(start)).unwrap();
+        for given_up in 0..100 {
+            let (page, timeout) = (feed.next(1, ms(0)), client.runtime().sleep(ms(2000)));
+            if let Either::Left((page, _)) = select(Box::pin(page), Box::pin(timeout)).await {
+                assert_eq!(page.unwrap().events.len(), 1);
+                return Some(given_up);
+            }
+            assert!(feed.seek(&ALL_ACCOUNTS, start), "the next poll would not find the feed");
+        }
+        None
+    });
+    assert!(given_up > Some(0), "{given_up:?}");
 }
 
 /// A busy payer's records split off from its row. A backup takes the range's word for what is archived.

@@ -20,6 +20,16 @@ pub struct Window {
 }
 
 impl Window {
+    /// The timestamp above which it begins.
+    pub fn after(&self) -> Timestamp {
+        self.after
+    }
+
+    /// About how much memory it holds.
+    pub fn bytes(&self) -> usize {
+        self.bytes
+    }
+
     /// The timestamp and the kind of the next scan.
     pub fn scan(&self) -> (Timestamp, ScanKind) {
         (self.through, ScanKind::Commits(self.after))

@@ -43,6 +43,7 @@ struct State {
     damaged: BTreeSet<u64>,
     /// The files that an engine has found whole, and so may have evicted for.
     verified: BTreeSet<u64>,
+    pages_read: u64,
 }
 
 impl State {
@@ -76,6 +77,11 @@ impl MemoryArchive {
     /// Whether an engine has ever found this file whole, in [`Archive::verify`].
     pub fn was_verified(&self, file: &ArchiveFile) -> bool {
         self.0.lock().verified.contains(&file.id)
+    }
+
+    /// How many pages have been asked for, since this was last called.
+    pub fn take_pages_read(&self) -> u64 {
+        std::mem::take(&mut self.0.lock().pages_read)
     }
 
     /// Leaves a published file its name, and none of its contents.
@@ -185,7 +191,8 @@ impl Archive for MemoryArchive {
     }
 
     fn page(&self, file: &ArchiveFile, page: u32) -> ArchiveResult<Bytes> {
-        let state = self.0.lock();
+        let mut state = self.0.lock();
+        state.pages_read += 1;
         state.answer(state.whole(file).map(|pages| pages[page as usize].clone()))
     }
 }

@@ -4,7 +4,7 @@
 //! and merges serve. Whatever is both on the disk and in a file lies at one position, and a merge
 //! sees it once.
 
-use std::{cmp::Reverse, sync::Arc};
+use std::{cmp::Reverse, collections::BTreeSet, sync::Arc};
 
 use bytes::Bytes;
 use tally_types::{Key, Position, Record, Span, Timestamp, Version, testhooks::reached, wire};
@@ -19,11 +19,18 @@ use super::{
 };
 use crate::{Archive, ArchiveFile, Error, Result};
 
+/// How many pages a scan fetches at once, from all its files together.
+const READ_AHEAD_PAGES: usize = 16;
+/// Fetching a page takes as long as going over many more entries than this on the disk.
+const ENTRIES_PER_PAGE: usize = 512;
+
 /// The blocks of a file's history or of its checkpoint: the file's pages, and an index of them.
 pub struct ArchivedBlocks {
     archive: Arc<dyn Archive>,
     file: Arc<ArchiveFile>,
     pages: std::ops::Range<u32>,
+    /// How many pages are fetched at once.
+    ahead: u32,
 }
 
 impl ArchivedBlocks {
@@ -31,6 +38,7 @@ impl ArchivedBlocks {
 
     pub fn read(&self, block: u32) -> Result<Bytes> {
         if block != Self::INDEX {
+            self.archive.read_ahead(&self.file, block..self.pages.end.min(block + self.ahead))?;
             return Ok(self.archive.page(&self.file, block)?);
         }
         let starts = self.archive.page_starts(&self.file)?;
@@ -50,13 +58,22 @@ impl View {
 
     /// A file's history or its checkpoint. Nothing is read yet.
     fn run_of(&self, file: &Arc<ArchiveFile>, kind: Kind) -> Result<Arc<Run>> {
+        self.run_reading_ahead(file, kind, 1)
+    }
+
+    fn run_reading_ahead(
+        &self,
+        file: &Arc<ArchiveFile>,
+        kind: Kind,
+        ahead: u32,
+    ) -> Result<Arc<Run>> {
         let ArchiveFile { slice, history_pages, checkpoint_pages, .. } = &**file;
         let (pages, oldest) = match kind {
             Kind::Checkpoint => (*history_pages..history_pages + checkpoint_pages, Timestamp::ZERO),
             _ => (0..*history_pages, slice.after.next()),
         };
         let (archive, file) = (Arc::clone(self.archive()?), Arc::clone(file));
-        let table = Table::archived(ArchivedBlocks { archive, file, pages });
+        let table = Table::archived(ArchivedBlocks { archive, file, pages, ahead });
         Ok(Run::archived(table, kind, slice.span.start.clone(), oldest..=slice.through))
     }
 
@@ -166,6 +183,34 @@ impl View {
         Ok(found)
     }
 
+    /// How far into `span` one query may go over the wanted entries that have been evicted. The
+    /// bound is on pages, since each is a trip to the store, however few of its entries are wanted.
+    pub fn end_of_archived_step(&self, span: &Span, wanted: Wanted) -> Result<Position> {
+        let mut files = Vec::new();
+        for (partition, part) in self.layout.within(span) {
+            let through = wanted.through.min(partition.catalog.progress.evicted_through);
+            let is_read = |it: &&Arc<ArchiveFile>| {
+                it.slice.after < through && wanted.from <= through.min(it.slice.through)
+            };
+            files.extend(partition.catalog.files(&part).filter(is_read).cloned());
+        }
+        files.sort_by(|a, b| a.slice.span.start.cmp(&b.slice.span.start));
+        let max_pages = (self.options.scan_step / ENTRIES_PER_PAGE).max(8);
+        let (mut starts, mut end) = (BTreeSet::new(), span.end.clone());
+        for file in files {
+            if file.slice.span.start >= end {
+                break;
+            }
+            let all = self.archive()?.page_starts(&file)?;
+            let inside = |start: &&Position| span.start < **start && **start < end;
+            starts.extend(all.iter().take(file.history_pages as usize).filter(inside).cloned());
+            while starts.len() >= max_pages {
+                end = starts.pop_last().expect("there are some");
+            }
+        }
+        Ok(end)
+    }
+
     /// Adds the runs that have what the partition has evicted of the wanted entries, at the start
     /// of `part`. Returns the position up to which they have.
     pub fn add_archived_history(
@@ -208,6 +253,7 @@ impl View {
             .filter(|it| it.slice.after < through && wanted.from <= it.slice.through)
             .collect();
         files.sort_by_key(|file| Reverse(file.slice.through));
+        let mut chosen = Vec::new();
         for file in files {
             let slice = &file.slice;
             if slice.span.start > part.start {
@@ -217,11 +263,15 @@ impl View {
             end = end.min(&slice.span.end);
             if ends_at_checkpoint && file.checkpoint_pages > 0 && slice.through <= wanted.through {
                 reached("scan from an archived checkpoint");
-                runs.push(self.run_of(file, Kind::Checkpoint)?);
+                chosen.push((file, Kind::Checkpoint));
                 break;
             }
             reached("scan of archived history");
-            runs.push(self.run_of(file, Kind::History)?);
+            chosen.push((file, Kind::History));
+        }
+        let ahead = (READ_AHEAD_PAGES / chosen.len().max(1)) as u32;
+        for (file, kind) in chosen {
+            runs.push(self.run_reading_ahead(file, kind, ahead)?);
         }
         Ok(end.clone())
     }

@@ -48,14 +48,17 @@ impl View {
         Ok(None)
     }
 
-    /// As [`Self::walk`], but with what has been evicted too.
+    /// As [`Self::walk`], but with what has been evicted too. It may stop by itself, to keep the
+    /// query short.
     fn walk_all(
         &self,
         span: &Span,
         wanted: Wanted,
         mut visit: impl FnMut(&[u8], Entry, u64) -> Flow,
     ) -> Result<Option<Position>> {
-        for (partition, mut rest) in self.layout.within(span) {
+        let step =
+            Span { start: span.start.clone(), end: self.end_of_archived_step(span, wanted)? };
+        for (partition, mut rest) in self.layout.within(&step) {
             while rest.start < rest.end {
                 let mut runs = self.history_runs(partition, None);
                 let end = self.add_archived_history((partition, &rest), wanted, &mut runs)?;
@@ -65,7 +68,7 @@ impl View {
                 }
             }
         }
-        Ok(None)
+        Ok((step.end < span.end).then_some(step.end))
     }
 
     pub fn scan(&self, span: &Span, at: Timestamp, kind: ScanKind) -> Result<Answer> {
