@@ -55,7 +55,7 @@ fn admit_data(request: &DataRequest) -> Result<(), Invalid> {
         }
         DataRequest::Read { key, .. } if keys::parse_metadata(key).is_some() => Ok(()),
         DataRequest::Read { key, .. } => admit_row(key),
-        DataRequest::History { key, limit, .. } => {
+        DataRequest::History { key, limit, .. } | DataRequest::HistoryAfter { key, limit, .. } => {
             // A statement looks one entry ahead, to learn whether there is another page.
             admit_limit(*limit, MAX_ENTRIES + 1)?;
             admit_row(key)
@@ -155,6 +155,7 @@ fn admit_scan(span: &Span, kind: ScanKind) -> Result<(), Invalid> {
         // A checksum shows nothing, so the directory's replicas can be compared too.
         ScanKind::Checksum => return Ok(()),
         ScanKind::LastChange(_) => return Err(nodes_only()),
+        ScanKind::Rows(limit) if is_among_actions(span) => return admit_limit(limit, MAX_PAGE),
         ScanKind::Rows(limit) => admit_limit(limit, MAX_PAGE)?,
         ScanKind::Versions(_) if actions::cluster_span().within(span).as_ref() == Some(span) => {
             return Ok(());
@@ -169,6 +170,10 @@ fn admit_scan(span: &Span, kind: ScanKind) -> Result<(), Invalid> {
     }
     let ledger = keys::span();
     require(ledger.start <= span.start && span.end <= ledger.end, "span", "is outside the ledger")
+}
+
+fn is_among_actions(span: &Span) -> bool {
+    actions::spans(None).iter().any(|actions| actions.within(span).as_ref() == Some(span))
 }
 
 fn admit_directory(request: &DirectoryRequest) -> Result<(), Invalid> {

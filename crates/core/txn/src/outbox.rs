@@ -107,6 +107,8 @@ pub struct HistoricalRow {
     pub at: Timestamp,
     /// How many versions to list; `None` for just the row.
     pub limit: Option<u32>,
+    /// A list leaves out the versions at and below this.
+    pub after: Timestamp,
     /// The log index up to which the engine must have the range.
     pub needs: u64,
 }

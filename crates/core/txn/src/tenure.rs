@@ -96,10 +96,23 @@ impl Tenure {
                 self.rows.write(guard, Writer::Alone(caller), &op, &mut self.out);
             }
             DataRequest::Read { key, when } => {
-                self.read(guard, &key, when, Reader { caller, limit: None });
+                self.read(
+                    guard,
+                    &key,
+                    when,
+                    Reader { caller, limit: None, after: Timestamp::ZERO },
+                );
             }
             DataRequest::History { key, when, limit } => {
-                self.read(guard, &key, when, Reader { caller, limit: Some(limit) });
+                self.read(
+                    guard,
+                    &key,
+                    when,
+                    Reader { caller, limit: Some(limit), after: Timestamp::ZERO },
+                );
+            }
+            DataRequest::HistoryAfter { key, at, after, limit } => {
+                self.read(guard, &key, When::At(at), Reader { caller, limit: Some(limit), after });
             }
             DataRequest::Scan { span, at, kind } => {
                 assert!(at <= guard.clock.latest, "a scan must wait for its timestamp");

@@ -99,7 +99,9 @@ impl Request {
         let bytes = match self {
             Self::Data(DataRequest::Commit(transaction)) => return transaction.weight(),
             Self::Data(DataRequest::Write(op)) => value_bytes(op),
-            Self::Data(DataRequest::History { limit, .. }) => page(*limit),
+            Self::Data(
+                DataRequest::History { limit, .. } | DataRequest::HistoryAfter { limit, .. },
+            ) => page(*limit),
             Self::Data(DataRequest::Scan { kind: ScanKind::Rows(limit), .. }) => page(*limit),
             Self::Data(DataRequest::Scan {
                 kind: ScanKind::Versions(_) | ScanKind::Records(_) | ScanKind::Commits(_),

@@ -165,6 +165,8 @@ pub enum DataRequest {
     /// Goes over as much of `span` as one range holds. Any replica answers, with `Scanned`, once
     /// its safe time has reached `at`, which takes a few tenths of a second from the present.
     Scan { span: Box<Span>, at: Timestamp, kind: ScanKind },
+    /// As `History` at `at`, but only the versions above `after`. Older ones may be in the archive.
+    HistoryAfter { key: Key, at: Timestamp, after: Timestamp, limit: u32 },
 }
 
 /// A request to the leaseholder of the range at a position.
@@ -276,6 +278,7 @@ impl DataRequest {
             Self::Read { key, when } | Self::History { key, when, .. } => {
                 (key, if let When::At(at) = when { *at } else { Timestamp::MAX })
             }
+            Self::HistoryAfter { key, at, .. } => (key, *at),
             Self::Scan { span, .. } => (&span.start.key, span.start.at),
         }
     }
@@ -286,7 +289,7 @@ impl DataRequest {
         match *self {
             Self::Commit(_) | Self::Find(_) | Self::Write(_) => When::Now,
             Self::Read { when, .. } | Self::History { when, .. } => when,
-            Self::Scan { at, .. } => When::At(at),
+            Self::Scan { at, .. } | Self::HistoryAfter { at, .. } => When::At(at),
         }
     }
 

@@ -42,16 +42,31 @@ impl<C: Cluster> Client<C> {
         // Rows come in order of key. Once the page is full, scans ask only for what would displace
         // its last action.
         for span in actions::spans(account) {
-            let mut rest = Some(span);
-            while let Some(span) = rest {
-                let scan = self.scan(span, page.through, ScanKind::Versions(after), Via::Route);
-                let (Scanned::Versions(versions), more) =
-                    scan.await.map_err(Error::at_picked_timestamp)?
-                else {
-                    return Err(Error::Unintelligible);
+            let (mut rest, mut has_archive_failed) = (Some(span), false);
+            while let Some(span) = rest.clone() {
+                // An action is a row with one version, which stays on the nodes. A scan of rows needs
+                // no archive, but cannot skip the old ones.
+                let (at, kind) = match has_archive_failed {
+                    false => (page.through, ScanKind::Versions(after)),
+                    true => (now, ScanKind::Rows(MAX_ENTRIES)),
                 };
-                for (_, version) in &versions {
-                    page.actions.push(LoggedAction::from_version(version)?);
+                let (scanned, more) = match self.scan(span, at, kind, Via::Route).await {
+                    Err(Error::Archive(_)) if !has_archive_failed => {
+                        has_archive_failed = true;
+                        continue;
+                    }
+                    scanned => scanned.map_err(Error::at_picked_timestamp)?,
+                };
+                let heads: Vec<_> = match scanned {
+                    Scanned::Versions(all) => all.into_iter().map(|(_, it)| it.head).collect(),
+                    Scanned::Rows(all) => all.into_iter().map(|(_, head)| head).collect(),
+                    _ => return Err(Error::Unintelligible),
+                };
+                for head in
+                    heads.iter().filter(|it| after < it.written && it.written <= page.through)
+                {
+                    let row = head.row.as_ref().ok_or(Error::Unintelligible)?;
+                    page.actions.push(LoggedAction::from_row(head.written, &row.value)?);
                 }
                 page.keep_oldest(limit as usize);
                 rest = more;

@@ -131,7 +131,7 @@ impl<C: Cluster> Client<C> {
                 return Ok(Some(Statement { entries, next, through }));
             }
             let end = read.timestamp.min(Timestamp(done.0.saturating_add(stretch)));
-            let page = self.versions(id, end, probe).await;
+            let page = self.versions(id, (done, end), probe).await;
             let (versions, next) = page.map_err(Error::at_picked_timestamp)?;
             if let Some(next) = next.filter(|next| *next > done) {
                 // The probe went from `end` to `next`, so half of that is likely to fit in one.
@@ -188,15 +188,19 @@ impl<C: Cluster> Client<C> {
         Ok(after)
     }
 
-    /// Some of an account's versions, newest first, and where to go on if there may be older ones.
+    /// Some of an account's versions above `after`, newest first, and where to go on if there may be older ones.
     async fn versions(
         &self,
         id: AccountId,
-        at: Timestamp,
+        (after, at): (Timestamp, Timestamp),
         limit: u32,
     ) -> Result<(Vec<Version>, Option<Timestamp>), Error> {
-        let when = When::At(at);
-        match self.call(DataRequest::History { key: keys::account(id), when, limit }).await? {
+        let key = keys::account(id);
+        let request = match after {
+            Timestamp::ZERO => DataRequest::History { key, when: When::At(at), limit },
+            after => DataRequest::HistoryAfter { key, at, after, limit },
+        };
+        match self.call(request).await? {
             Response::History { versions, next, .. } => Ok((versions, next)),
             _ => Err(Error::Unintelligible),
         }
@@ -221,7 +225,7 @@ impl<C: Cluster> Client<C> {
             // expect.
             let wanted = (limit as usize).saturating_sub(entries.len()) + 1;
             let limit = (wanted + seen.saturating_sub(entries.len())).min(max_versions) as u32;
-            let page = self.versions(id, at, limit).await;
+            let page = self.versions(id, (after, at), limit).await;
             let (versions, next) = page.map_err(|error| error.at_timestamp(at == newest))?;
             seen += versions.len();
             // A page of large versions is cut short after it is read, so asking for far more is
@@ -232,9 +236,12 @@ impl<C: Cluster> Client<C> {
                 entries.extend(Entry::from_version(version)?);
             }
             sparse_reads += usize::from(entries.len() - before < versions.len());
-            from = next.filter(|next| *next > after || seen == 0);
+            from = next.filter(|next| *next > after);
         }
-        Ok((seen > 0).then(|| Statement::page(entries, limit as usize)))
+        let exists = seen > 0
+            || (after > Timestamp::ZERO
+                && self.balance(id, When::At(newest)).await?.value.is_some());
+        Ok(exists.then(|| Statement::page(entries, limit as usize)))
     }
 }
 

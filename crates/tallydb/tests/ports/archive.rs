@@ -111,6 +111,7 @@ fn archived_history_gives_the_same_answers_or_says_what_is_wrong() {
     let before = cluster.answers(&questions);
     let statuses: Vec<_> = before.iter().map(|(status, _)| *status).collect();
     assert_eq!(statuses, [200, 422, 409, 200, 200, 200, 200, 200, 200, 200, 200], "{before:?}");
+    let actions = cluster.send("GET", "/v1/actions", "").ok()["actions"].take();
     cluster.restart_with_archive();
     cluster.await_archive();
 
@@ -132,6 +133,7 @@ fn archived_history_gives_the_same_answers_or_says_what_is_wrong() {
     assert_eq!(cluster.metric("tallydb_archive_reads_total"), reads);
     eventually(|| (cluster.metric("tallydb_archive_failed_uploads_total") > 0.0).then_some(()));
     eventually(|| (cluster.metric("tallydb_archive_lag_seconds") > 2.0).then_some(()));
+    assert_eq!(cluster.send("GET", "/v1/actions", "").ok()["actions"], actions);
     drop(outage);
     assert_eq!(cluster.answers(&questions), before);
     cluster.await_archive();

@@ -6,7 +6,7 @@ use futures::future::{Either, join_all, select};
 use tally_client::{AccountId, Cluster, Leg, Transfer, TransferId, Via, feed::ALL_ACCOUNTS};
 use tally_ledger::keys;
 use tally_sim::{Fault, Layout, Plan, Scene, ms};
-use tally_storage::{Change, MemoryArchive};
+use tally_storage::{ArchiveHealth, Change, MemoryArchive};
 use tally_types::{
     Key, NodeId, Position, RangeId, Request, Reshape,
     testhooks::{self, Bug},
@@ -209,6 +209,28 @@ fn a_feed_gets_through_a_slow_archive_although_each_poll_is_given_up() {
         None
     });
     assert!(given_up > Some(0), "{given_up:?}");
+}
+
+#[test]
+fn a_recent_statement_and_the_action_log_need_no_archive() {
+    let layout = Layout { archive_after: Some(ms(30_000)), ..Layout::plain(3) };
+    let mut scene = Scene::new(&layout, &[(3, 1), (4, 1)]);
+    let records = make_history(&mut scene);
+    let after = scene.pay(3, 4, 1).result.unwrap().timestamp;
+    scene.run_for(ms(50_000));
+    assert!(compact_until(&mut scene, |it| (1..=3).all(|node| has_evicted_any(it, node, &records))));
+    scene.archive.set_health(ArchiveHealth::Down);
+
+    for expected in 0..3 {
+        let (id, period) = (AccountId(4), (Some(after), None));
+        let pages = scene.ask(async move |client| {
+            let newest_first = client.raw.statement_between(id, period, 100, None).await?;
+            Ok([newest_first, client.raw.statement_from_oldest(id, period, 100, None).await?])
+        });
+        assert_eq!(pages.map(|page| page.unwrap().entries.len()), [expected; 2]);
+        scene.pay(3, 4, 1).result.unwrap();
+    }
+    scene.ask(async |client| client.raw.actions(None, None, 100).await);
 }
 
 /// A busy payer's records split off from its row. A backup takes the range's word for what is archived.

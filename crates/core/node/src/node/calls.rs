@@ -104,7 +104,12 @@ impl Node {
             return self.reject(caller, Rejection::Overloaded(reason));
         }
         if let Request::Data(data) = &request {
-            let is_read = matches!(data, DataRequest::Read { .. } | DataRequest::History { .. });
+            let is_read = matches!(
+                data,
+                DataRequest::Read { .. }
+                    | DataRequest::History { .. }
+                    | DataRequest::HistoryAfter { .. }
+            );
             self.counters.reads += u64::from(is_read);
             self.counters.commits += u64::from(matches!(data, DataRequest::Commit(_)));
         }

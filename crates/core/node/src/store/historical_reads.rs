@@ -50,9 +50,10 @@ impl PlannedRead {
     }
 
     fn of_row(hosted: &Hosted, caller: Caller, row: HistoricalRow) -> (Self, Query) {
-        let (HistoricalRow { key, at, limit, .. }, span) = (row, &hosted.replica.descriptor().span);
+        let (HistoricalRow { key, at, limit, after, .. }, span) =
+            (row, &hosted.replica.descriptor().span);
         let beyond = (span.end.key == key).then(|| span.end.clone());
-        let above = beyond.as_ref().map_or(Timestamp::ZERO, |end| end.at);
+        let above = beyond.as_ref().map_or(Timestamp::ZERO, |end| end.at).max(after.min(at));
         let limit = limit.map(|limit| limit.clamp(1, MAX_PAGE_ITEMS));
         let collected_from = is_collected(&key).then_some(at);
         let query = match limit {

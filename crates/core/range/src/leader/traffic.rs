@@ -35,9 +35,9 @@ impl Traffic {
 
     pub fn note(&mut self, request: &DataRequest, span: &Span, rng: &mut SmallRng) {
         match request {
-            DataRequest::Read { key, .. } | DataRequest::History { key, .. } => {
-                self.count(key, 1, rng)
-            }
+            DataRequest::Read { key, .. }
+            | DataRequest::History { key, .. }
+            | DataRequest::HistoryAfter { key, .. } => self.count(key, 1, rng),
             DataRequest::Scan { span, .. } => self.note_write(&span.start.key, rng),
             DataRequest::Write(op) => self.note_write(&op.key, rng),
             DataRequest::Commit(transaction) => {

@@ -48,9 +48,14 @@ impl Replica {
         if contents.is_shut() || (contents == Contents::Blank && !is_within(BLANK_FOR)) {
             return None;
         }
-        let (key, when, limit) = match *request {
-            DataRequest::Read { ref key, when } => (key, when, None),
-            DataRequest::History { ref key, when, limit } => (key, when, Some(limit)),
+        let (key, when, limit, after) = match *request {
+            DataRequest::Read { ref key, when } => (key, when, None, Timestamp::ZERO),
+            DataRequest::History { ref key, when, limit } => {
+                (key, when, Some(limit), Timestamp::ZERO)
+            }
+            DataRequest::HistoryAfter { ref key, at, after, limit } => {
+                (key, When::At(at), Some(limit), after)
+            }
             DataRequest::Scan { span: ref wanted, at, kind } if at <= safe => {
                 let scan =
                     HistoricalScan { span: (**wanted).clone(), until: span.end.clone(), at, kind };
@@ -69,7 +74,7 @@ impl Replica {
         }
         reached("read below the safe time");
         Some((
-            HistoricalRead::Row(HistoricalRow { key: key.clone(), at, limit, needs: index }),
+            HistoricalRead::Row(HistoricalRow { key: key.clone(), at, limit, after, needs: index }),
             index,
         ))
     }

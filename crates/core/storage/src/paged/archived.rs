@@ -118,7 +118,7 @@ impl View {
         if partition.span.start <= Position::of(from.key.clone()) {
             // Whatever has been evicted is older than this version.
             let Some(kept) = self.kept_version(partition, &from.key)? else { return Ok(()) };
-            if kept <= from.at && certain + 1 >= limit {
+            if kept <= above || (kept <= from.at && certain + 1 >= limit) {
                 return Ok(());
             }
             from.at = from.at.min(kept);

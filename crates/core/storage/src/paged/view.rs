@@ -178,6 +178,9 @@ impl View {
         above: Timestamp,
         limit: usize,
     ) -> Result<Vec<Version>> {
+        if above >= at {
+            return Ok(Vec::new());
+        }
         let (hash, mut found, mut bytes) = (self.options.hash(key), Vec::new(), 0);
         let span = Span { end: Position { key: key.clone(), at: above }, ..row_from(key, at) };
         for (partition, part) in self.layout.within(&span) {

@@ -67,6 +67,8 @@ pub(crate) struct Reader {
     pub caller: Caller,
     /// How many versions to list; `None` for just the row.
     pub limit: Option<u32>,
+    /// A list leaves out the versions at and below this.
+    pub after: Timestamp,
 }
 
 impl Reader {
@@ -80,7 +82,8 @@ impl Reader {
         horizon: Timestamp,
     ) -> (u64, Effect) {
         if self.limit.is_some() || head.written.max(horizon) > at {
-            let row = HistoricalRow { key: key.clone(), at, limit: self.limit, needs: changed_in };
+            let Self { limit, after, .. } = self;
+            let row = HistoricalRow { key: key.clone(), at, limit, after, needs: changed_in };
             return (changed_in, Effect::ReadHistorical(self.caller, HistoricalRead::Row(row)));
         }
         let revealed =

@@ -89,10 +89,21 @@ impl Cluster for Shifting {
                 let Answer::Head(head) = query(Query::HeadAt { key, at }) else { panic!() };
                 Response::Row { at, head }
             }
-            Request::Data(DataRequest::History { key, when, limit }) => {
+            Request::Data(
+                request @ (DataRequest::History { .. } | DataRequest::HistoryAfter { .. }),
+            ) => {
+                let (when, (key, after, limit)) = (
+                    request.when(),
+                    match request {
+                        DataRequest::History { key, limit, .. } => (key, Timestamp::ZERO, limit),
+                        DataRequest::HistoryAfter { key, after, limit, .. } => (key, after, limit),
+                        _ => unreachable!(),
+                    },
+                );
                 let above = if end.key == key { end.at } else { Timestamp::ZERO };
                 let at = self.pick(when);
-                let Answer::History(versions) = query(Query::History { key, at, above, limit })
+                let Answer::History(versions) =
+                    query(Query::History { key, at, above: above.max(after.min(at)), limit })
                 else {
                     panic!()
                 };

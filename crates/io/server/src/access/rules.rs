@@ -125,7 +125,10 @@ pub fn of_request(request: &Request) -> Permission {
     match request {
         Request::Data(request) => match request {
             DataRequest::Commit(_) | DataRequest::Write(_) => Write,
-            DataRequest::Read { .. } | DataRequest::History { .. } | DataRequest::Find(_) => Read,
+            DataRequest::Read { .. }
+            | DataRequest::History { .. }
+            | DataRequest::HistoryAfter { .. }
+            | DataRequest::Find(_) => Read,
             // A backup is checked against checksums, but has nothing of the directory's.
             DataRequest::Scan { span, kind: ScanKind::Checksum, .. } => {
                 if Span::of_schemas().contains(&span.start) { Audit } else { Administer }
