@@ -233,6 +233,28 @@ fn a_recent_statement_and_the_action_log_need_no_archive() {
     scene.ask(async |client| client.raw.actions(None, None, 100).await);
 }
 
+/// Most voters of two ranges have the wrong archive. Those ranges always have the oldest history.
+#[test]
+fn ranges_that_cannot_be_archived_hold_up_no_others() {
+    let layout = Layout { archive_after: Some(ms(30_000)), spares: 2, ..Layout::plain(3) };
+    let mut scene = Scene::new(&layout, &[(2, 1), (3, 1), (4, 1), (5, 1)]);
+    for (from, to) in [(2, 4), (3, 5)].map(|(from, to)| (NodeId(from), NodeId(to))) {
+        scene.machine(to).archive = Arc::new(MemoryArchive::default());
+        for range in [2, 3].map(|account| scene.range_of(account)) {
+            scene.ask(async move |client| client.raw.move_replica(range, from, to).await);
+        }
+    }
+    // Both of a node's tasks are then under way before either fails.
+    scene.machine(NodeId(1)).archive_delay = ms(200);
+    scene.run_for(ms(60_000));
+    let paid = scene.pay(4, 5, 1).result.unwrap().timestamp;
+    scene.run_for(ms(120_000));
+
+    assert!(scene.ask(async |client| client.raw.archived_through().await) < paid);
+    let is_record = |it: &Change| matches!(it, Change::Record(_, it) if it.timestamp == paid);
+    assert!(scene.archive.history().iter().any(is_record));
+}
+
 /// A busy payer's records split off from its row. A backup takes the range's word for what is archived.
 #[test]
 fn a_range_that_has_only_records_is_archived_when_it_says_so() {

@@ -39,6 +39,8 @@ pub(super) struct Archiver {
     /// The ranges that have a task under way.
     busy: Vec<RangeId>,
     next_look: Uptime,
+    /// When each range's last task failed, if it did. Those ranges go last, and take turns.
+    failed: BTreeMap<RangeId, Uptime>,
     /// The tasks that wait for voters' answers, by number.
     polls: BTreeMap<u64, (TenureId, FilePoll)>,
     last_poll: u64,
@@ -107,7 +109,9 @@ impl Node {
         let idle =
             self.replicas.iter().filter(|it| !self.archiver.busy.contains(&it.descriptor().id));
         let tasks = idle.filter_map(|replica| replica.archive_task(cutoff));
-        let oldest = tasks.min_by_key(|(tenure, task, _)| (task.after(), tenure.range));
+        let oldest = tasks.min_by_key(|(tenure, task, _)| {
+            (self.archiver.failed.get(&tenure.range), task.after(), tenure.range)
+        });
         let Some((tenure, task, needs)) = oldest else { return };
         let (query, job) = match task {
             ArchiveTask::Publish(file) => {
@@ -188,7 +192,10 @@ impl Node {
     /// Logs the task's step, or pauses if it has failed.
     fn end_archive_task(&mut self, tenure: TenureId, step: Option<ArchiveStep>) {
         self.archiver.busy.retain(|range| *range != tenure.range);
+        let is_other = |range| range != tenure.range && self.replicas.get(range).is_some();
+        self.archiver.failed.retain(|range, _| is_other(*range));
         let Some(step) = step else {
+            self.archiver.failed.insert(tenure.range, self.host.uptime);
             self.archiver.next_look = self.host.uptime + PAUSE_AFTER_FAILURE;
             return;
         };

@@ -1,0 +1,21 @@
+# Bug 100: ranges whose archiving always failed stopped their node's other uploads
+
+## How it showed
+
+In the simulator, two ranges could not be archived. No other range of the same leaseholder was archived either, so the disks would have filled.
+
+## Cause
+
+A node takes the tasks about the oldest history first, and pauses for a second after a failure. A task that always fails is always the oldest.
+
+## Fix
+
+Ranges whose last task failed go after all others, and take turns.
+
+## Test
+
+`ranges_that_cannot_be_archived_hold_up_no_others`.
+
+## Cost
+
+None.
