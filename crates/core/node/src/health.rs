@@ -5,6 +5,7 @@
 //! certain, is *unfit*, and transfers its leases away. If all disks are slow, leases stay where they
 //! are. A node whose disk hangs, or whose clock is unusable or in [`quarantine`], is *unable*, and does not serve.
 
+pub(crate) mod engine_watch;
 pub(crate) mod quarantine;
 
 use std::{collections::BTreeMap, time::Duration};
@@ -52,6 +53,7 @@ pub(crate) struct HealthMonitor {
     /// The furthest that this node's clock or a peer's has ever been, while it could stamp.
     furthest_in_service: Timestamp,
     hung: bool,
+    pub engine: engine_watch::EngineWatch,
     worse_since: Option<Uptime>,
     unfit_until: Uptime,
     slow_until: Uptime,
@@ -72,6 +74,7 @@ impl HealthMonitor {
             furthest_in_service: Timestamp::ZERO,
             quarantine: Quarantine::new(epsilon_limit),
             hung,
+            engine: Default::default(),
             worse_since,
             unfit_until,
             slow_until,
@@ -211,7 +214,7 @@ impl HealthMonitor {
     pub fn fitness(&self, now: Now) -> Fitness {
         if self.hung || self.usable(now.interval).is_none_or(|it| it.latest <= self.quiet_until) {
             Fitness::Unable
-        } else if self.draining || now.uptime < self.unfit_until {
+        } else if self.draining || self.engine.is_stuck || now.uptime < self.unfit_until {
             Fitness::Unfit
         } else if now.uptime < self.slow_until {
             Fitness::Slow

@@ -117,6 +117,8 @@ pub struct Status {
     pub fit: bool,
     /// Its clock stepped or its peers contradicted it, and they have not yet vouched for it again.
     pub clock_quarantined: bool,
+    /// Its engine has left a read or a write unfinished for seconds.
+    pub engine_stuck: bool,
     /// How many replicas it holds.
     pub replicas: usize,
     /// Replicas that no leader has confirmed since the node started.

@@ -73,6 +73,8 @@ pub struct Health {
     pub hazard: Option<String>,
     /// Whether its disk hangs, so that its replicas are of no use.
     pub disk_hangs: bool,
+    /// Its engine has left a read or a write unfinished for seconds.
+    pub engine_stuck: bool,
 }
 
 /// What each node tells the directory every second, and at once when a range of its changes.

@@ -86,6 +86,11 @@ fn disk_trouble(node: &NodeStatus) -> Option<String> {
     if health.disk_hangs && node.replicas > 0 {
         return Some(format!("The disk of node {id} hangs."));
     }
+    if health.engine_stuck {
+        return Some(format!(
+            "Node {id}'s disk has left a read or a write unfinished for seconds."
+        ));
+    }
     let range = health.damaged?;
     Some(format!("Node {id}'s replica of range {range} is damaged, and awaits a peer's copy."))
 }

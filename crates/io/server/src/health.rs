@@ -98,6 +98,7 @@ impl Health {
             _ if self.draining.load(Ordering::Relaxed) => "the node is draining",
             Some(Status { ready: true, .. }) if self.authorizer.is_ready() => return Ok(()),
             Some(Status { ready: true, .. }) => "the node cannot read the list of tokens",
+            Some(Status { engine_stuck: true, .. }) => "the node's disk is not answering",
             Some(Status { seeks_cluster: true, .. }) => advice::NO_CLUSTER,
             Some(Status { unadmitted: 1.., .. }) => advice::UNADMITTED,
             Some(Status { unconfirmed: 1.., .. }) => "the node is catching up",

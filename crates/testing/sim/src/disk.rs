@@ -96,6 +96,28 @@ pub(crate) enum DiskJob {
     Report(Box<Input>),
 }
 
+/// Which of a disk's work hangs.
+#[derive(Clone, Copy, Debug, Default)]
+pub enum DiskPart {
+    /// All of it.
+    #[default]
+    Whole,
+    /// The engine's queries, among them the reading and staging of snapshots.
+    Queries,
+    /// The engine's writes.
+    Writes,
+}
+
+impl DiskPart {
+    pub(crate) fn has(self, job: &DiskJob) -> bool {
+        match self {
+            Self::Whole => true,
+            Self::Queries => matches!(job, DiskJob::Query(..)),
+            Self::Writes => matches!(job, DiskJob::Write),
+        }
+    }
+}
+
 /// The work that one incarnation of a node has given its disk. It dies with the process.
 #[derive(Debug, Default)]
 pub(crate) struct Backlog {

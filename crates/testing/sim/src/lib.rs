@@ -70,7 +70,7 @@ mod world;
 use std::time::Duration;
 
 pub use clock::Clock;
-pub use disk::{Disk, DiskLatency};
+pub use disk::{Disk, DiskLatency, DiskPart};
 pub use layout::Layout;
 pub use machine::Machine;
 pub use nemesis::Fault;

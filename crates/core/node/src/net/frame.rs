@@ -220,4 +220,6 @@ pub(crate) enum SnapshotStep {
     Next(u64),
     /// The receiver wants no more, whether or not it has it all.
     End,
+    /// The next step will come, but waits for this side's disk or throttle.
+    Busy,
 }

@@ -45,6 +45,7 @@ impl Node {
                 damaged: self.damaged_ranges().min(),
                 hazard: None,
                 disk_hangs: !self.monitor.disk_works(),
+                engine_stuck: self.monitor.engine.is_stuck,
             },
             leases,
             edition,

@@ -96,6 +96,7 @@ impl Node {
         }
         self.review_clock();
         self.monitor.review(self.health_sample(), self.log.stalled(now), now);
+        self.monitor.engine.review(&self.engine, &mut self.queries, now);
         let slowest = self.log.take_slowest();
         self.host.out.log.sync |= self.monitor.review_disk(slowest, now);
         let sync_time = &mut self.host.stores.sync_time;

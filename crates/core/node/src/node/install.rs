@@ -48,6 +48,10 @@ impl Node {
             }
             SnapshotStep::Accept(new_id) => self.begin_membership_check(id, new_id),
             SnapshotStep::Next(number) => snapshots.sender.wanted(id, number, context),
+            SnapshotStep::Busy => {
+                snapshots.sender.receiver_is_busy(id, context.host.uptime);
+                snapshots.receiver.sender_is_busy((peer, id), context.host.uptime);
+            }
             SnapshotStep::End => snapshots.sender.stop(id, context),
         }
     }

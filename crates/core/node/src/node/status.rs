@@ -26,7 +26,8 @@ impl Node {
                 && replica.leaderless_for(&self.host) >= timing::MAX_ELECTION_TIMEOUT
         };
         Status {
-            ready: caught_up && self.recovery.has_been_ready,
+            ready: caught_up && self.recovery.has_been_ready && !self.monitor.engine.is_stuck,
+            engine_stuck: self.monitor.engine.is_stuck,
             seeks_cluster: self.replicas.len() == 0 && self.reporter.members_digest == 0,
             fit: self.host.fitness == Fitness::Fit,
             clock_quarantined: self.is_clock_quarantined(),

@@ -39,7 +39,7 @@ use std::time::Duration;
 
 use tally_range::Host;
 use tally_storage::{Handle, Write};
-use tally_types::NodeId;
+use tally_types::{NodeId, Uptime};
 
 pub(crate) use self::merge::{MergeId, MergePurpose, MergeRequest};
 pub(crate) use self::send::MembershipCheck;
@@ -53,8 +53,34 @@ use crate::{
 
 /// How many snapshots a node receives at once. It offers no more while it sends as many.
 const MAX_CONCURRENT_SNAPSHOTS: usize = 4;
-/// A snapshot is dropped if one step takes this long.
+/// A snapshot is dropped if the side whose turn it is has been silent for this long.
 const STEP_TIMEOUT: Duration = Duration::from_secs(3);
+/// That side says this often that it is still busy. One chunk can take a large write to stage.
+const BUSY_EVERY: Duration = Duration::from_secs(1);
+/// It gives up saying so in the end, so that a hung disk does not hold up the other side for good.
+const BUSY_TIMEOUT: Duration = Duration::from_secs(120);
+
+/// A step that the other side is waiting for.
+#[derive(Clone, Copy, Debug, Default)]
+struct KeepAlive {
+    since: Uptime,
+    sent: Uptime,
+}
+
+impl KeepAlive {
+    fn new(now: Uptime) -> Self {
+        Self { since: now, sent: now }
+    }
+
+    /// Whether to send [`SnapshotStep::Busy`] now.
+    fn take_due(&mut self, now: Uptime) -> bool {
+        let is_due = now - self.sent >= BUSY_EVERY && now - self.since < BUSY_TIMEOUT;
+        if is_due {
+            self.sent = now;
+        }
+        is_due
+    }
+}
 
 #[derive(Debug)]
 pub(crate) struct Snapshots {

@@ -171,6 +171,11 @@ impl EngineQueue {
         self.unwritten.iter().map(|(_, bytes)| bytes).sum()
     }
 
+    /// The first batch that is not yet written.
+    pub fn first_unwritten(&self) -> Option<u64> {
+        self.unwritten.front().map(|(number, _)| *number)
+    }
+
     /// When to cut the next batch.
     pub fn due_at(&self, hurry: bool) -> Uptime {
         let every = if hurry && self.unwritten.is_empty() { HURRIED_EVERY } else { WRITE_SLOT };

@@ -4,10 +4,11 @@ use std::{collections::BTreeMap, sync::Arc};
 
 use slab::Slab;
 use tally_range::TenureId;
-use tally_storage::{ArchiveFile, Handle, Query};
+use tally_storage::{ArchiveFile, Handle, Query, Urgency};
 use tally_types::{Key, NodeId, Set};
 
 use crate::{
+    health::engine_watch::STUCK_ROUNDS,
     replicas::{snapshot::MergeId, table::Shape},
     store::historical_reads::PlannedRead,
 };
@@ -39,7 +40,10 @@ pub(crate) enum Job {
 
 #[derive(Default)]
 pub(crate) struct Queries {
-    jobs: Slab<Job>,
+    /// A job that should be quick has the number of the round by which it is overdue.
+    jobs: Slab<(Job, Option<u64>)>,
+    /// Counts the calls of [`Self::end_round`].
+    round: u64,
     ready: Vec<(u64, Query)>,
     /// Queries that must wait until an engine batch is written, by that batch's number.
     early: BTreeMap<u64, Vec<(u64, Query)>>,
@@ -58,7 +62,13 @@ impl Queries {
     /// Runs `query` once that engine batch is written.
     pub fn ask_after(&mut self, batch: u64, query: Query, job: Job) {
         self.reads += usize::from(matches!(job, Job::Read(_)));
-        let numbered = (self.jobs.insert(job) as u64, query);
+        let overdue = match query.urgency() {
+            Urgency::LookUp => Some(self.round + STUCK_ROUNDS),
+            // A flood of these can keep a sound disk busy for a long time.
+            Urgency::Past => Some(self.round + 8 * STUCK_ROUNDS),
+            Urgency::Bulk | Urgency::Audit => None,
+        };
+        let numbered = (self.jobs.insert((job, overdue)) as u64, query);
         if batch <= self.written {
             self.ready.push(numbered);
         } else {
@@ -67,11 +77,12 @@ impl Queries {
     }
 
     pub fn job(&self, number: u64) -> &Job {
-        &self.jobs[number as usize]
+        &self.jobs[number as usize].0
     }
 
     /// Notes that a query has gone on to the archive, so that its delay says nothing of the engine.
     pub fn waits_for_archive(&mut self, number: u64) {
+        self.jobs[number as usize].1 = None;
         if !matches!(self.job(number), Job::Read(_)) {
             self.at_archive.insert(number);
         }
@@ -81,9 +92,15 @@ impl Queries {
         if !self.at_archive.is_empty() {
             self.at_archive.remove(&number);
         }
-        let job = self.jobs.remove(number as usize);
+        let (job, _) = self.jobs.remove(number as usize);
         self.reads -= usize::from(matches!(job, Job::Read(_)));
         job
+    }
+
+    /// Returns whether any query is overdue.
+    pub fn end_round(&mut self) -> bool {
+        self.round += 1;
+        self.jobs.iter().any(|(_, (_, overdue))| overdue.is_some_and(|round| round < self.round))
     }
 
     /// How many historical reads are unanswered.

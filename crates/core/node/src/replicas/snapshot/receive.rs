@@ -8,7 +8,7 @@ use tally_range::RangeState;
 use tally_storage::{Answer, Handle, Query};
 use tally_types::{NodeId, RangeId, Uptime, testhooks::reached, wire};
 
-use super::{MAX_CONCURRENT_SNAPSHOTS, STEP_TIMEOUT, SnapshotContext};
+use super::{KeepAlive, MAX_CONCURRENT_SNAPSHOTS, STEP_TIMEOUT, SnapshotContext};
 use crate::{net::frame::SnapshotStep, store::queries::Job};
 
 /// Snapshots by their sender, and the id that this node drew for them.
@@ -28,6 +28,7 @@ struct IncomingSnapshot {
     number: u64,
     /// When that chunk was asked for. `None` while the engine stages the chunk before it.
     asked: Option<Uptime>,
+    staging: KeepAlive,
     state: Option<Bytes>,
 }
 
@@ -57,6 +58,7 @@ impl Receiver {
             area: context.queries.new_handle(),
             number: 0,
             asked: Some(context.host.uptime),
+            staging: KeepAlive::default(),
             state: None,
         };
         let id = context.host.rng.random();
@@ -76,6 +78,7 @@ impl Receiver {
             |next: &&mut IncomingSnapshot| next.number == number && next.asked.is_some();
         let Some(incoming) = self.0.get_mut(&(from, id)).filter(is_awaited) else { return };
         (incoming.number, incoming.asked, incoming.state) = (number + 1, None, state);
+        incoming.staging = KeepAlive::new(context.host.uptime);
         context.queries.ask(Query::Stage { area: incoming.area, chunk }, Job::Stage(from, id));
     }
 
@@ -106,6 +109,13 @@ impl Receiver {
         Some((state?, incoming.area))
     }
 
+    /// The sender is still working on the chunk that was asked for.
+    pub fn sender_is_busy(&mut self, key: (NodeId, u64), now: Uptime) {
+        if let Some(IncomingSnapshot { asked: Some(asked), .. }) = self.0.get_mut(&key) {
+            *asked = now;
+        }
+    }
+
     pub fn is_being_rescued(&self) -> bool {
         self.0.values().any(|incoming| incoming.is_rescue)
     }
@@ -120,6 +130,11 @@ impl Receiver {
 
     pub fn tick(&mut self, context: &mut SnapshotContext) {
         let now = context.host.uptime;
+        for ((from, id), incoming) in &mut self.0 {
+            if incoming.asked.is_none() && incoming.staging.take_due(now) {
+                context.tell(*from, *id, SnapshotStep::Busy);
+            }
+        }
         let is_over = |_: &_, it: &mut IncomingSnapshot| {
             it.asked.is_some_and(|at| it.is_dropped || now - at > STEP_TIMEOUT)
         };

@@ -7,7 +7,7 @@ use rand::RngExt;
 use tally_storage::{Answer, Handle, Query};
 use tally_types::{NodeId, RangeId, Span, Uptime, testhooks::reached};
 
-use super::{MAX_CONCURRENT_SNAPSHOTS, STEP_TIMEOUT, SnapshotContext};
+use super::{KeepAlive, MAX_CONCURRENT_SNAPSHOTS, STEP_TIMEOUT, SnapshotContext};
 use crate::{Limits, net::frame::SnapshotStep, store::queries::Job};
 
 #[derive(Debug)]
@@ -49,6 +49,8 @@ struct Source {
     span: Span,
     state: Bytes,
     resume: Option<Bytes>,
+    /// For while the next chunk is throttled or being read.
+    reading: KeepAlive,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -61,7 +63,7 @@ enum Step {
         at: Uptime,
         check: MembershipCheck,
     },
-    /// A chunk was sent then, and the receiver has yet to ask for the next.
+    /// The receiver has yet to ask for the next chunk. It was sent one, or said that it was busy, then.
     Sent(Uptime),
     Throttled,
     Reading,
@@ -148,7 +150,8 @@ impl Sender {
         let Some(replica) = context.replicas.replica(out.range) else { return };
         let (span, state) = (replica.descriptor().span.clone(), replica.state().encode());
         let (view, pinned_in) = (context.pin(), context.engine.last_cut());
-        out.source = Some(Source { view, pinned_in, span, state, resume: None });
+        let reading = KeepAlive::new(context.host.uptime);
+        out.source = Some(Source { view, pinned_in, span, state, resume: None, reading });
         out.step = Step::Throttled;
         self.outgoing.insert(id, out);
     }
@@ -158,14 +161,27 @@ impl Sender {
         let Some(out) = self.outgoing.get_mut(&id) else { return };
         if number == out.number && matches!(out.step, Step::Sent(_)) {
             out.step = Step::Throttled;
+            out.source.iter_mut().for_each(|it| it.reading = KeepAlive::new(context.host.uptime));
         }
         self.tick(context);
+    }
+
+    /// The receiver is still staging the last chunk.
+    pub fn receiver_is_busy(&mut self, id: u64, now: Uptime) {
+        if let Some(OutgoingSnapshot { step: Step::Sent(heard), .. }) = self.outgoing.get_mut(&id) {
+            *heard = now;
+        }
     }
 
     pub fn tick(&mut self, context: &mut SnapshotContext) {
         let (now, max_bytes) = (context.host.uptime, self.chunk_bytes);
         let (mut checked, mut stalled) = (Vec::new(), Vec::new());
         for (id, out) in &mut self.outgoing {
+            if let (Step::Throttled | Step::Reading, Some(source)) = (out.step, &mut out.source)
+                && source.reading.take_due(now)
+            {
+                context.tell(out.to, *id, SnapshotStep::Busy);
+            }
             match (out.step, &out.source) {
                 (Step::Offered { at, .. } | Step::Accepted { at, .. } | Step::Sent(at), _)
                     if now - at > STEP_TIMEOUT =>
