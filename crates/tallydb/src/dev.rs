@@ -55,7 +55,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
 
     let config = args.config(data_dir, start_time_server()?)?;
     if is_new {
-        tally_server::init(config.clone())?;
+        found(&dir, &config)?;
     }
     let announced = config.clone();
     thread::spawn(move || {
@@ -64,6 +64,21 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         }
     });
     tally_server::run(config)
+}
+
+/// Founds the cluster under another name, so that a data dir which exists is a whole one.
+fn found(dir: &Path, config: &Config) -> anyhow::Result<()> {
+    let lock = fs::File::open(dir)?;
+    lock.lock()?;
+    if config.data_dir.exists() {
+        return Ok(());
+    }
+    let draft = config.data_dir.with_extension("new");
+    if draft.exists() {
+        fs::remove_dir_all(&draft)?;
+    }
+    tally_server::init(Config { data_dir: draft.clone(), ..config.clone() })?;
+    Ok(fs::rename(draft, &config.data_dir)?)
 }
 
 impl Args {

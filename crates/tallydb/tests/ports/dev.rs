@@ -74,3 +74,19 @@ fn it_resumes_from_its_dir_where_other_commands_find_it() {
     let read: Value = serde_json::from_slice(&output.stdout).unwrap();
     assert_eq!(read["balances"][0]["balance"], "5");
 }
+
+#[test]
+fn a_first_start_that_is_cut_short_leaves_a_dir_that_serves() {
+    let dir = tempfile::tempdir().unwrap();
+    let flags = ["--dir", dir.path().to_str().unwrap()];
+    let mut first = Command::new(TALLYDB);
+    first.args(["dev", "--http", "127.0.0.1:0"]).args(flags).stdout(Stdio::null());
+    let mut first = Dev { process: first.spawn().unwrap(), http: String::new() };
+    while fs::read_dir(dir.path()).unwrap().next().is_none() {
+        assert_eq!(first.process.try_wait().unwrap(), None);
+    }
+    drop(first);
+    let data_dir = dir.path().join("dev-node");
+    assert!(!data_dir.exists() || data_dir.join("store/seal").exists(), "it is half founded");
+    Dev::start(dir.path(), &flags).pay();
+}
