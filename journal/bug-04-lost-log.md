@@ -18,7 +18,8 @@ a wholly new id.
 ## Test
 
 `two_stores_that_have_lost_their_logs_make_no_majority`, `a_lone_node_whose_log_or_engine_is_missing_or_old_refuses`,
-`a_log_that_is_behind_the_copy_guard_is_an_old_one`, and the simulator's fault `LostPart`.
+`a_log_that_is_behind_the_copy_guard_is_an_old_one`,
+`a_lone_node_whose_log_and_engine_are_moved_back_refuses_and_says_why` on a real node, and the simulator's fault `LostPart`.
 
 ## Cost
 

@@ -26,3 +26,9 @@ halts on the only disk that it ever had.
 Two small syncs of the log a second on an idle node, and up to ten on a busy one, where they are mostly shared. A whole
 cluster that is put back from snapshots of different moments now needs `--trust-disk`. A rollback that no reachable peer
 has seen past cannot be told from a restart, and is still tolerated on one node only.
+
+## Tried and failed
+
+At first a store gave up its id whenever it was shown a lost mark. In one random run the witness came back seconds after
+the store had caught up, and after two other disks had been lost, so the range stopped for good. A store now ignores
+proof of a rollback that it has made good: `a_rolled_back_volume_that_has_caught_up_keeps_its_id_when_a_witness_comes_back`.

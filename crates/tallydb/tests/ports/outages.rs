@@ -96,6 +96,38 @@ fn nodes_that_were_started_without_init_say_so() {
 }
 
 #[test]
+fn a_founder_that_is_initialised_again_restarts_itself_and_is_caught_up() {
+    let cluster = Cluster::start(3);
+    cluster.lab.kill(NodeId(1)).unwrap();
+    std::fs::remove_dir_all(cluster.node(1).data_dir).unwrap();
+    let config = cluster.dir.path().join("config/node1.toml");
+    assert_eq!(tallydb(&format!("init --config {}", config.display())).0, 0);
+    cluster.lab.start(NodeId(1)).unwrap();
+    eventually(|| cluster.node(1).is_ready().then_some(()));
+    assert!(cluster.logs().contains("the cluster was founded without this store"));
+    assert_eq!(cluster.balance(2), "1000");
+}
+
+#[test]
+fn a_lone_node_whose_log_and_engine_are_moved_back_refuses_and_says_why() {
+    let cluster = Cluster::start(1);
+    let (store, old) = (cluster.node(1).data_dir.join("store"), cluster.dir.path().join("old"));
+    cluster.lab.kill(NodeId(1)).unwrap();
+    assert!(Command::new("cp").arg("-a").args([&store, &old]).status().unwrap().success());
+    cluster.lab.start(NodeId(1)).unwrap();
+    cluster.post("/v1/transfers", transfer("forgotten", 1, 2, 5)).ok();
+    cluster.lab.kill(NodeId(1)).unwrap();
+    for part in ["log", "engine"] {
+        std::fs::remove_dir_all(store.join(part)).unwrap();
+        std::fs::rename(old.join(part), store.join(part)).unwrap();
+    }
+    cluster.lab.start(NodeId(1)).unwrap();
+    let readiness = || send_once(&cluster.node(1), "GET", "/readyz", "").text;
+    eventually(|| readiness().contains("cannot make a majority").then_some(()));
+    assert!(cluster.logs().contains("the log is older than the rest of the store"));
+}
+
+#[test]
 fn a_node_that_cannot_leave_says_why() {
     let cluster = Cluster::empty(3, Options::default());
     let said = eventually(|| Some(cluster.tallydb("node decommission 3")).filter(|it| it.0 == 0)).1;

@@ -295,3 +295,23 @@ fn a_rolled_back_volume_is_found_out_though_it_has_since_run_and_restarted_alone
     scene.verify();
     assert_eq!(scene.halts, [(N1, Halt::Forgotten)]);
 }
+
+/// With two other disks lost by then, a third new store would stop the range for good.
+#[test]
+fn a_rolled_back_volume_that_has_caught_up_keeps_its_id_when_a_witness_comes_back() {
+    let mut scene = five_nodes();
+    scene.network.cut(&[N1, N2], &[N3, N4, N5]);
+    scene.run_for(ms(1000));
+    let old = scene.copy_disk(N1);
+    scene.run_for(ms(1500));
+    scene.cut_power(N2);
+    scene.swap_disk(N1, old);
+    scene.network.heal();
+    scene.start(N1);
+    assert!(scene.run_until(ms(100), ms(10_000), |world| world.status(N1).unwrap().ready));
+
+    [N4, N5].into_iter().for_each(|node| scene.swap_disk(node, Disk::default()));
+    [N2, N4, N5].into_iter().for_each(|node| scene.start(node));
+    scene.verify();
+    assert_eq!(scene.halts, []);
+}

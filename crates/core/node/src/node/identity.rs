@@ -72,7 +72,7 @@ impl Node {
         reached("store found out");
         let votes_alone = |replica: &Replica| replica.descriptor().voters == [self.host.id];
         self.halt = Some(match halt {
-            _ if self.replicas.iter().any(votes_alone) => Halt::Forked,
+            _ if self.replicas.iter().any(votes_alone) && !self.config.trust_disk => Halt::Forked,
             // It was replaced before this process started, so the operator has chosen this disk.
             Halt::Replaced if !self.recovery.has_been_ready => Halt::Forgotten,
             halt => halt,
@@ -100,6 +100,11 @@ impl Node {
 
     /// Makes a mark, if one is due. Call it at each heartbeat.
     pub(super) fn review_mark(&mut self) {
+        // With fewer voters, no quorum has one to spare, and so none shows a rollback up.
+        let is_sound = |it: &Replica| it.is_caught_up() && it.descriptor().voters.len() >= 3;
+        if self.replicas.len() > 0 && self.replicas.iter().all(is_sound) {
+            self.identity.confirm();
+        }
         let has_written = self.log.last_done > self.identity.last_batch;
         let is_due = has_written || self.host.uptime - self.marked_at >= IDLE_MARK_EVERY;
         if is_due && !self.identity.is_saving() {

@@ -89,6 +89,8 @@ pub(super) struct LogRecord {
     runs: Vec<(u32, u64)>,
     /// The count in the last record that the engine has flushed.
     flushed: u64,
+    /// The count when leaders had last confirmed every replica of the store.
+    pub confirmed: u64,
     /// The last mark heard from each node that has shared a range with this one.
     pub peers: Vec<(NodeId, Mark)>,
 }
@@ -117,6 +119,13 @@ impl LogRecord {
         }
         let (run, _) = self.runs.iter().rfind(|(_, first)| *first <= mark.count)?;
         Some(*run == mark.run)
+    }
+
+    /// Whether leaders have confirmed every replica since the rollback that lost `mark`. The run
+    /// that has that mark's count, or else the last run, began after the rollback.
+    pub fn has_made_good(&self, mark: Mark) -> bool {
+        let run = self.runs.iter().rfind(|(_, first)| *first <= mark.count);
+        run.is_some_and(|(_, first)| *first <= self.confirmed)
     }
 }
 
@@ -186,7 +195,8 @@ impl Identity {
 
         let mark = Mark { store, generation: 0, run, count: 0 };
         let (runs, peers) = Default::default();
-        let mut record = in_log.unwrap_or(LogRecord { mark, cluster, runs, flushed: 0, peers });
+        let mut record =
+            in_log.unwrap_or(LogRecord { mark, cluster, runs, flushed: 0, confirmed: 0, peers });
         if in_engine.is_none() || loss.is_some() {
             let second = u32::try_from(now.0 / 1_000_000_000).unwrap_or(u32::MAX);
             record.mark.generation = record.mark.generation.max(second);

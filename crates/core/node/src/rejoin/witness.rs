@@ -71,6 +71,11 @@ impl Identity {
         }
     }
 
+    /// Notes that leaders have confirmed every replica.
+    pub fn confirm(&mut self) {
+        self.record.confirmed = self.record.mark.count;
+    }
+
     /// Compares this store with what a node of its cluster holds of it. Returns whether the log's
     /// record has changed.
     pub fn check(&mut self, sender: &Credentials) -> Result<bool, Halt> {
@@ -80,7 +85,10 @@ impl Identity {
             return Err(Halt::Replaced);
         }
         if theirs.store.is_of_lineage(own.store) {
-            let is_lacking = self.record.has_made(theirs) == Some(false);
+            // A store that has caught up is counted on again. It would be one more lost disk, at a
+            // moment that nobody chose.
+            let is_lacking =
+                self.record.has_made(theirs) == Some(false) && !self.record.has_made_good(theirs);
             return if is_lacking { Err(Halt::Forgotten) } else { Ok(false) };
         }
         if self.was_ready {
