@@ -18,7 +18,7 @@ really was rolled back, its peers [show that](bug-08-rolled-back-volumes.md).
 
 ## Test
 
-`three_copies_make_no_majority_though_every_voter_is_present`,
+`three_copies_make_no_majority_until_one_node_has_its_latest_disk_back`,
 `a_cluster_whose_every_disk_is_a_copy_serves_once_a_majority_of_them_is_trusted`, and the model's
 `replaced_processes_and_any_number_of_known_losses_lose_no_commit`. An older test wanted a cluster of known copies to
 serve, which is this bug. It now makes the same demands of stores that may be copies.

@@ -32,3 +32,7 @@ has seen past cannot be told from a restart, and is still tolerated on one node 
 At first a store gave up its id whenever it was shown a lost mark. In one random run the witness came back seconds after
 the store had caught up, and after two other disks had been lost, so the range stopped for good. A store now ignores
 proof of a rollback that it has made good: `a_rolled_back_volume_that_has_caught_up_keeps_its_id_when_a_witness_comes_back`.
+
+Peers also kept the marks of every run. So a node that had been tried on an old copy, in a range that then refused, was
+taken for replaced when its latest disk came back, and the range never recovered. The black-box scenario `three-old-disks`
+found that. Peers now keep a run's marks only once a leader has vouched for it.

@@ -554,6 +554,7 @@ impl Node {
             if replica.tenure().is_some_and(|(_, tenure)| tenure.has_redo()) {
                 self.proposals.add(range);
             }
+            self.identity.is_vouched |= replica.trust() != ReplicaTrust::Doubted;
             if replica.awaits(self.host.out.log.number) {
                 self.log.wait(range, replica.leads());
             }

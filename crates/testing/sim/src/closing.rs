@@ -64,13 +64,14 @@ impl World {
             for (node, replica) in self.replicas() {
                 let (state, route) = (replica.state(), replica.route());
                 story += &format!(
-                    "\n  node {node}: {} applied {} term {} leader {:?} confirmed {} frozen {}",
+                    "\n  node {node}: {} applied {} term {} leader {:?} confirmed {} frozen {} {:?}",
                     describe(&state.descriptor),
                     state.applied.index,
                     route.term,
                     route.leader.map(|leader| leader.0),
                     replica.is_confirmed(),
                     state.subsumed,
+                    replica.disk(),
                 );
             }
             panic!("the cluster never settled: {story}");

@@ -121,9 +121,13 @@ fn a_replaced_process_that_comes_back_elects_nobody_and_halts() {
     scene.replace_machine(N1);
     scene.settle();
     pay_without_4_and_5(&mut scene);
+    scene.run_for(ms(2000));
     scene.network.heal();
     [N2, N3].into_iter().for_each(|node| scene.cut_power(node));
     scene.bring_back_machine(N1);
+    let is_elected =
+        |world: &mut World| [N4, N5].iter().any(|it| world.status(*it).unwrap().leases > 0);
+    assert!(!scene.run_until(ms(1) / 10, ms(2000), is_elected));
     assert_nobody_serves(&mut scene);
     assert_eq!(scene.halts, [(N1, Halt::Replaced)]);
     [N2, N3].into_iter().for_each(|node| scene.start(node));
@@ -184,14 +188,18 @@ fn a_log_that_is_behind_the_copy_guard_is_an_old_one() {
 }
 
 #[test]
-fn three_copies_make_no_majority_though_every_voter_is_present() {
+fn three_copies_make_no_majority_until_one_node_has_its_latest_disk_back() {
     let mut scene = five_nodes();
     let copies = [N1, N2, N3].map(|node| (node, known_copy(&mut scene, node)));
     pay_without_4_and_5(&mut scene);
+    let latest = scene.copy_disk(N3);
     copies.into_iter().for_each(|(node, copy)| scene.swap_disk(node, copy));
     scene.network.heal();
     [N1, N2, N3].into_iter().for_each(|node| scene.start(node));
     assert_nobody_serves(&mut scene);
+    scene.swap_disk(N3, latest);
+    scene.start(N3);
+    scene.verify();
 }
 
 #[test]

@@ -55,6 +55,9 @@ impl Node {
         }
         let mut has_changed = false;
         if sender.cluster.is_some() {
+            if self.identity.is_disproved_by(&sender) {
+                self.review_confirmation();
+            }
             has_changed = self.identity.check(&sender).map_err(|halt| self.stop(halt)).ok()?;
         }
         if frame.concerns_ranges() {
@@ -98,13 +101,19 @@ impl Node {
         self.engine.flush_wanted = true;
     }
 
-    /// Makes a mark, if one is due. Call it at each heartbeat.
-    pub(super) fn review_mark(&mut self) {
+    fn review_confirmation(&mut self) {
+        let votes = |it: &&Replica| !it.descriptor().learners.contains(&self.host.id);
+        let mut voters = self.replicas.iter().filter(votes).peekable();
         // With fewer voters, no quorum has one to spare, and so none shows a rollback up.
         let is_sound = |it: &Replica| it.is_caught_up() && it.descriptor().voters.len() >= 3;
-        if self.replicas.len() > 0 && self.replicas.iter().all(is_sound) {
+        if voters.peek().is_some() && voters.all(is_sound) {
             self.identity.confirm();
         }
+    }
+
+    /// Makes a mark, if one is due. Call it at each heartbeat.
+    pub(super) fn review_mark(&mut self) {
+        self.review_confirmation();
         let has_written = self.log.last_done > self.identity.last_batch;
         let is_due = has_written || self.host.uptime - self.marked_at >= IDLE_MARK_EVERY;
         if is_due && !self.identity.is_saving() {

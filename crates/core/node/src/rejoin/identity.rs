@@ -150,6 +150,8 @@ pub(crate) struct Identity {
     pub last_batch: u64,
     /// See [`EngineRecord::was_ready`].
     pub was_ready: bool,
+    /// A leader has vouched for some replica in this run.
+    pub is_vouched: bool,
     /// What showed, at the start, that the store had forgotten something.
     pub loss: Option<&'static str>,
     /// Peers' stores that a range has replaced, though their processes are running.
@@ -207,8 +209,17 @@ impl Identity {
         record.runs.push((run, record.mark.count));
         log.write(&record.save(), true)?;
         let (synced, (unsynced, unflushed, dismissed)) = (record.mark, Default::default());
-        let identity =
-            Self { record, synced, unsynced, unflushed, last_batch: 0, was_ready, loss, dismissed };
+        let identity = Self {
+            record,
+            synced,
+            unsynced,
+            unflushed,
+            last_batch: 0,
+            was_ready,
+            is_vouched: false,
+            loss,
+            dismissed,
+        };
         if !has_run || in_engine.is_none_or(|old| old.mark.store != store) {
             engine.write(&[identity.save_in_engine()])?;
             engine.flush()?;

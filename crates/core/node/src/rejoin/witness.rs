@@ -26,6 +26,8 @@ use crate::Halt;
 pub(crate) struct Credentials {
     pub cluster: Option<ClusterId>,
     mark: Mark,
+    /// A leader has vouched for some replica of the sender's since it started.
+    is_vouched: bool,
     /// See [`Sender::is_trusted_by_operator`].
     is_trusted_by_operator: bool,
     /// The mark that the sender holds of the receiver.
@@ -48,8 +50,8 @@ impl Identity {
     pub fn credentials(&self, to: NodeId, is_trusted_by_operator: bool) -> Credentials {
         let yours = self.mark_of(to);
         let is_dismissed = yours.is_some_and(|it| self.dismissed.get(&to) == Some(&it.store));
-        let (cluster, mark) = (self.cluster(), self.mark());
-        Credentials { cluster, mark, is_trusted_by_operator, yours, is_dismissed }
+        let (cluster, mark, is_vouched) = (self.cluster(), self.mark(), self.is_vouched);
+        Credentials { cluster, mark, is_vouched, is_trusted_by_operator, yours, is_dismissed }
     }
 
     /// Has later frames tell a peer that a range has replaced its store.
@@ -71,6 +73,11 @@ impl Identity {
         }
     }
 
+    /// Whether the sender holds a mark of this node's that this store did not make.
+    pub fn is_disproved_by(&self, sender: &Credentials) -> bool {
+        sender.yours.is_some_and(|mark| self.record.has_made(mark) == Some(false))
+    }
+
     /// Notes that leaders have confirmed every replica.
     pub fn confirm(&mut self) {
         self.record.confirmed = self.record.mark.count;
@@ -87,8 +94,7 @@ impl Identity {
         if theirs.store.is_of_lineage(own.store) {
             // A store that has caught up is counted on again. It would be one more lost disk, at a
             // moment that nobody chose.
-            let is_lacking =
-                self.record.has_made(theirs) == Some(false) && !self.record.has_made_good(theirs);
+            let is_lacking = self.is_disproved_by(sender) && !self.record.has_made_good(theirs);
             return if is_lacking { Err(Halt::Forgotten) } else { Ok(false) };
         }
         if self.was_ready {
@@ -104,6 +110,10 @@ impl Identity {
     /// that this one replaces. Returns whether the log should record it at once.
     pub fn witness(&mut self, peer: NodeId, sender: &Credentials, has_heard_us: bool) -> bool {
         let (new, is_founded) = (sender.mark, self.cluster().is_some());
+        // Such a run has acknowledged nothing, so the node's last good disk may still come back.
+        if is_founded && !sender.is_vouched {
+            return false;
+        }
         let Some((_, old)) = self.record.peers.iter_mut().find(|(node, _)| *node == peer) else {
             self.record.peers.push((peer, new));
             return true;
