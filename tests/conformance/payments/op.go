@@ -114,7 +114,7 @@ type Entry struct {
 type Parcel struct {
 	ID        string    `json:"id"`
 	Timestamp int64     `json:"timestamp,string"`
-	Legs      []api.Leg `json:"legs"`
+	Legs      []api.Leg `json:"legs,omitempty"` // none, if nothing was left
 }
 
 // A Record is a transfer or a hold as it is looked up.
