@@ -5,7 +5,8 @@ use std::{fmt, sync::Arc, time::Duration};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Activity, Descriptor, LogPoint, Position, RangeId, RangeStatus, Resumption, Route, Timestamp,
+    Activity, Descriptor, LogPoint, Position, RangeId, RangeStatus, Resumption, Route, Span,
+    Timestamp,
 };
 
 /// Names a node, from 1 to [`NodeId::LIMIT`] - 1. A node keeps its id when its disk is replaced.
@@ -122,7 +123,7 @@ pub struct ReportResponse {
     /// For a node that is recovering, the ranges that it is a member of. `None` until every range
     /// has answered a roll call that began after the node's start, since any range could have moved
     /// to the node.
-    pub expected: Option<Vec<RangeId>>,
+    pub expected: Option<Vec<(RangeId, Span)>>,
     /// The directory leader's latest roll call.
     pub roll_call: RollCall,
     /// The report's nonce, if a quorum of the directory's range has followed the directory leader

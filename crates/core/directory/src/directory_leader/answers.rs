@@ -88,7 +88,7 @@ impl<C: Copy> DirectoryLeader<C> {
         Ok(ReportResponse {
             expected: awaited
                 .is_some_and(|roll_call| self.can_vouch(roll_call))
-                .then(|| expected.map(|range| range.id).collect()),
+                .then(|| expected.map(|range| (range.id, range.span.clone())).collect()),
             roll_call: self.roll_call,
             members_digest: digest,
             members: (digest != members_digest).then(|| self.node_table.members()),

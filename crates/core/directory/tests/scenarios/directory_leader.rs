@@ -155,7 +155,8 @@ fn a_directory_leader_with_a_slow_clock_reads_all_that_its_predecessors_wrote() 
 fn an_emptied_node_is_told_its_ranges_only_once_the_routes_are_stored() {
     let expected = |toy: &mut Toy| {
         let roll_call = response_after(toy, 1, None).roll_call;
-        response_after(toy, 1, Some(roll_call)).expected
+        let expected = response_after(toy, 1, Some(roll_call)).expected;
+        expected.map(|ranges| Vec::from_iter(ranges.into_iter().map(|(range, _)| range)))
     };
     let mut toy = manual(6);
     assert!(expected(&mut toy).unwrap().contains(&DATA));

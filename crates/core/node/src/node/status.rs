@@ -116,7 +116,10 @@ impl Node {
 
     pub(super) fn review_recovery(&mut self) {
         let is_caught_up = |range| self.replicas.replica(range).is_some_and(Replica::is_caught_up);
-        self.recovery.review(is_caught_up);
+        self.recovery.review(|range| {
+            let replica = self.replicas.replica(range).filter(|it| it.is_caught_up());
+            replica.map(|it| &it.descriptor().span)
+        });
         let has_directory = is_caught_up(RangeId::DIRECTORY);
         self.recovery.directory_membership.review(has_directory, self.log.last_done);
         let now = Now { uptime: self.host.uptime, interval: self.monitor.reading() };

@@ -6,9 +6,9 @@
 //! that count on it. The directory lists them after a [roll call](tally_types::RollCall) of the
 //! leaseholders, or at once for a node that it has never heard of.
 
-use std::{collections::BTreeSet, time::Duration};
+use std::time::Duration;
 
-use tally_types::{RangeId, Uptime};
+use tally_types::{RangeId, Span, Uptime};
 
 use crate::rejoin::directory_membership::DirectoryMembership;
 
@@ -20,7 +20,7 @@ const NONE_MISSING_AFTER: Duration = Duration::from_millis(500);
 pub(crate) struct Recovery {
     /// The ranges that count on the node, and that it has yet to catch up in. `None` until the
     /// directory has listed them.
-    lacking: Option<BTreeSet<RangeId>>,
+    lacking: Option<Vec<(RangeId, Span)>>,
     /// When a heartbeat last came for a voting replica that the node does not have.
     missed: Uptime,
     pub directory_membership: DirectoryMembership,
@@ -31,7 +31,7 @@ pub(crate) struct Recovery {
 impl Recovery {
     pub fn new(was_ready: bool, now: Uptime) -> Self {
         Self {
-            lacking: was_ready.then(BTreeSet::new),
+            lacking: was_ready.then(Vec::new),
             missed: now,
             directory_membership: DirectoryMembership::Unknown,
             has_been_ready: false,
@@ -44,18 +44,21 @@ impl Recovery {
         self.lacking.as_ref().is_none_or(|lacking| !lacking.is_empty())
     }
 
-    /// Takes the directory's list of the node's ranges. A range that an earlier list left out is
-    /// new to the node, and is not waited for, or a stream of moves could keep the node from being
-    /// ready.
-    pub fn expect(&mut self, mut ranges: Vec<RangeId>) {
-        ranges.retain(|range| self.lacking.as_ref().is_none_or(|all| all.contains(range)));
-        self.lacking = Some(BTreeSet::from_iter(ranges));
+    /// Takes the directory's list of the node's ranges. Keys that an earlier list left out are new to
+    /// the node, and are not waited for, or a stream of moves could keep the node from being ready.
+    /// A range that has split off is waited for, since it may have left before the store's admission.
+    pub fn expect(&mut self, mut ranges: Vec<(RangeId, Span)>) {
+        if let Some(lacking) = &self.lacking {
+            ranges.retain(|(_, span)| lacking.iter().any(|(_, earlier)| earlier.overlaps(span)));
+        }
+        self.lacking = Some(ranges);
     }
 
-    /// Stops waiting for the ranges that the node has caught up in.
-    pub fn review(&mut self, is_caught_up: impl Fn(RangeId) -> bool) {
+    /// Stops waiting for the ranges that the node has caught up in, unless they have lost keys since
+    /// they were listed. `caught_up` gives the span of such a range.
+    pub fn review<'a>(&mut self, caught_up: impl Fn(RangeId) -> Option<&'a Span>) {
         if let Some(lacking) = &mut self.lacking {
-            lacking.retain(|range| !is_caught_up(*range));
+            lacking.retain(|(range, span)| caught_up(*range).is_none_or(|now| now.end < span.end));
         }
     }
 
@@ -75,18 +78,43 @@ impl Recovery {
 
 #[cfg(test)]
 mod tests {
+    use tally_types::{Key, Position};
+
     use super::*;
+
+    fn listed(range: u8, end: u8) -> (RangeId, Span) {
+        let [start, end] = [range, end].map(|byte| Position::of(Key::new(&[byte])));
+        (RangeId(range.into()), Span { start, end })
+    }
+
+    fn catch_up(recovery: &mut Recovery, (range, span): &(RangeId, Span)) {
+        recovery.review(|asked| (asked == *range).then_some(span));
+    }
 
     #[test]
     fn a_lost_disk_waits_for_the_ranges_that_are_on_every_list() {
-        let [kept, confirmed, left, new] = [1, 2, 3, 4].map(RangeId);
+        let [kept, confirmed, left, new] = [1, 2, 3, 4].map(|range| listed(range, range + 1));
         let mut recovery = Recovery::new(false, Uptime::ZERO);
         assert!(recovery.lacks_ranges());
-        recovery.expect(vec![kept, confirmed, left]);
-        recovery.review(|range| range == confirmed);
-        recovery.expect(vec![kept, confirmed, new]);
+        recovery.expect(vec![kept.clone(), confirmed.clone(), left]);
+        catch_up(&mut recovery, &confirmed);
+        recovery.expect(vec![kept.clone(), confirmed, new]);
         assert!(recovery.lacks_ranges());
-        recovery.review(|range| range == kept);
+        catch_up(&mut recovery, &kept);
+        assert!(!recovery.lacks_ranges());
+    }
+
+    #[test]
+    fn a_lost_disk_waits_for_both_halves_of_a_range_that_splits_meanwhile() {
+        let (whole, left, right) = (listed(1, 3), listed(1, 2), listed(2, 3));
+        let mut recovery = Recovery::new(false, Uptime::ZERO);
+        recovery.expect(vec![whole]);
+        catch_up(&mut recovery, &left);
+        assert!(recovery.lacks_ranges());
+        recovery.expect(vec![left.clone(), right.clone()]);
+        catch_up(&mut recovery, &left);
+        assert!(recovery.lacks_ranges());
+        catch_up(&mut recovery, &right);
         assert!(!recovery.lacks_ranges());
     }
 }
