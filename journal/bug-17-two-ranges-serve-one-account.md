@@ -35,4 +35,5 @@ directory's own range also serves before the roll call, since it runs it.
 ## Cost
 
 Going on from the survivors takes a few seconds longer, and needs every node outside the range to be
-up or decommissioned. Two log commands, a flag in a range's state, and fields in reports are new.
+up or decommissioned. In two cells whose ranges were moving when the disks were lost, it often ends in a
+refusal, or with a range that has no replica left, and a backup must be restored. Two log commands, a flag in a range's state, and fields in reports are new.
