@@ -16,18 +16,22 @@ its compactions. The node marks the replica there as damaged (`crates/core/node/
 leader for a snapshot. It goes on voting and taking entries, and gives up its data only when the whole snapshot has arrived. It
 keeps its log, and applies that again from the snapshot's index. So nothing needs to decide which node may go first.
 
+A damaged log entry is treated alike. A replica that cannot apply it stops applying and never leads, but still knows each entry's term,
+and so votes and appends until a snapshot takes it past the entry. A leader that cannot send it truncates its log past it at the next
+flush, and the follower gets a snapshot.
+
 A damaged replica does not count when a range asks whether it can spare a voter. `tallydb status` fails while there is one.
 
-The simulator has the fault `BadBlock`, and a cluster has not settled while a replica that has peers is damaged.
+The simulator has the faults `BadBlock` and `BadEntry`, and a cluster has not settled while a replica that has peers is damaged.
 
-Still as before: damage to the log, to a manifest, to a table file's own index or to the root of an index of ids sets the store aside.
-Those bytes are kept in `damaged-N`, and ranges that lose a majority that way stop. A range whose replicas are *all* damaged
-is not pieced together from their sound parts.
+Damage to what a store needs in order to open still costs the store: see [bug 102](bug-102-damaged-framing-costs-a-store.md). A range whose replicas are *all* damaged
+is not pieced together from their sound parts. If the only copy of an uncommitted entry is damaged, and its replica's vote is needed,
+the range waits until an operator empties that node.
 
 ## Test
 
 `crates/testing/sim/tests/damage.rs`, `a_compaction_that_meets_a_bad_page_says_where_and_the_engine_goes_on`, and
-`tests/faults/bad_pages.py` on real nodes.
+`tests/faults/bad_pages.py` and `tests/faults/bad_log.py` on real nodes.
 
 ## Cost
 
@@ -37,3 +41,6 @@ One more flag in each heartbeat response, and one more field in a node's report.
 
 At first a damaged leader with no sound successor simply stayed. When all replicas were marked and only a follower could in fact
 read everything, nobody was ever repaired. Now such replicas take turns to lead.
+
+A replica with a damaged entry at first took snapshots only from a leader. A seed found that it could have the longest log after a
+restart of all nodes, and then no leader was ever elected. Now it takes a rescue from any peer.

@@ -173,7 +173,8 @@ impl Group {
                     self.step_early_appends(host);
                 }
             }
-            MessageType::MsgTimeoutNow if host.fitness == Fitness::Unable => {}
+            MessageType::MsgTimeoutNow
+                if host.fitness == Fitness::Unable || self.log().is_unreadable() => {}
             MessageType::MsgRequestPreVote
                 if self.is_leader() || self.election.is_sticky(host.uptime) => {}
             // Raft would repeat its vote. But a candidate that asks twice may have won this term
@@ -339,7 +340,8 @@ impl Group {
         // raft-rs elects a lone voter without a vote being counted. On an old disk, the voter may
         // not know that others have joined it since.
         let is_lone = descriptor.voters == [host.id] && !descriptor.is_joint();
-        (host.incarnation.is_founded || self.range == RangeId::DIRECTORY)
+        !self.log().is_unreadable()
+            && (host.incarnation.is_founded || self.range == RangeId::DIRECTORY)
             && (!is_lone || self.disk == Disk::Own || self.trust.is_confirmed())
     }
 
@@ -349,6 +351,13 @@ impl Group {
         reached("leader stepped down");
         self.node.raft.become_follower(term.max(self.term()), raft::INVALID_ID);
         self.changed_role(host);
+    }
+
+    /// Stops leading or campaigning, if the replica does either.
+    pub fn withdraw(&mut self, host: &mut Host) {
+        if self.node.raft.state != StateRole::Follower {
+            self.step_down(0, host);
+        }
     }
 
     /// Starts no campaign before `until`, which leaves the election to the other voters.
@@ -418,7 +427,7 @@ impl Group {
         let committed = ready.take_committed_entries();
         self.node.advance_append_async(ready);
         self.synced(0, host);
-        committed
+        if self.log().is_unreadable() { Vec::new() } else { committed }
     }
 
     /// Whether the replica waits for the log batch being filled.

@@ -322,6 +322,9 @@ impl Replica {
         self.lead(host, Leader::drain_effects);
         if self.group.has_work() {
             let entries = self.group.advance(host);
+            if self.group.log().is_unreadable() {
+                self.follow_role(host);
+            }
             if let Some(end) = self.apply(entries, host, may_absorb).break_value() {
                 self.events.push(end);
                 return false;
@@ -371,6 +374,10 @@ impl Replica {
 
     /// Makes `leader` agree with the Raft role. Call it after every step that can change the role.
     fn follow_role(&mut self, host: &mut Host) {
+        if self.group.log().is_unreadable() {
+            self.mark_damaged(host);
+            self.group.withdraw(host);
+        }
         self.is_cut_off &= self.group.leader().is_none();
         let term = self.group.is_leader().then(|| self.group.term());
         if self.leader.as_ref().map(|leader| leader.term) == term {

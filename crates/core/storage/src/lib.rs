@@ -81,7 +81,7 @@ pub enum Error {
     /// No fault of the disk. It ends a query, whose answer is then [`Answer::ArchiveFailed`].
     #[error(transparent)]
     Archive(#[from] tally_types::ArchiveFault),
-    /// The disk failed to read one block, and again when it was asked again.
+    /// One block cannot be read, even at a second try, though the rest of the store can.
     #[error("a block is unreadable: {0}")]
     Unreadable(String),
 }

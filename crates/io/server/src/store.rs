@@ -51,7 +51,7 @@ impl Store {
         self.engine.flush()
     }
 
-    /// From now on a failed read of the log ends the process, rather than going back to the node.
+    /// From now on a failed read of the log ends the process, unless it only met a damaged entry.
     pub fn enter_service(&self) {
         self.in_service.store(true, Ordering::Relaxed);
     }
@@ -99,7 +99,12 @@ impl Log for Store {
 
     fn read(&self, range: RangeId, from: u64, to: u64, max_bytes: usize) -> Result<Vec<Entry>> {
         let entries = self.log.read(range, from, to, max_bytes);
-        if self.in_service.load(Ordering::Relaxed) { Ok(self.or_stop(entries)) } else { entries }
+        match entries {
+            _ if !self.in_service.load(Ordering::Relaxed) => entries,
+            // The log knows which entries it has, so only their replica needs repair.
+            Err(Error::Corrupt(reason)) => Err(Error::Unreadable(reason)),
+            _ => Ok(self.or_stop(entries)),
+        }
     }
 
     fn recover(&self) -> Result<Vec<(RangeId, StoredLog)>> {

@@ -53,6 +53,7 @@ impl Disk {
     pub(crate) fn image(&self, rng: &mut Rng) -> Self {
         let (log, engine) = (Arc::new((*self.log).clone()), self.engine.clone());
         engine.mend_blocks();
+        log.mend_entries();
         let image = Self { is_known_copy: self.is_known_copy, was_damaged: false, log, engine };
         image.lose_power(rng);
         image

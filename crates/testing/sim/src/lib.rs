@@ -40,7 +40,7 @@
 //! # What is left out
 //!
 //! The server's threads and sockets, the real stores, and the time service. A store in memory
-//! never fills up, and only its engine's blocks are ever damaged. In random runs at most one disk at a time is old or empty:
+//! never fills up, and only blocks and entries are ever damaged. In random runs at most one disk at a time is old or empty:
 //! only scenarios lose several.
 
 mod clock;

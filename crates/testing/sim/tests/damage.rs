@@ -1,10 +1,10 @@
-//! Blocks of the engine that cannot be read.
+//! Blocks of the engine, and entries of the log, that cannot be read.
 
 use std::thread;
 
 use tally_client::AccountId;
 use tally_ledger::keys;
-use tally_sim::{BANK, Fault, Layout, Plan, Scene, ms};
+use tally_sim::{BANK, DiskPart, Fault, Layout, Plan, Scene, ms};
 use tally_storage::Query;
 use tally_types::{NodeId, ScanKind, Span, Timestamp, testhooks};
 
@@ -135,10 +135,70 @@ fn a_range_whose_replicas_are_all_damaged_keeps_them_and_says_so() {
 }
 
 #[test]
+fn three_of_five_replicas_that_cannot_apply_an_entry_still_vote_and_are_repaired() {
+    let mut scene = scene(5, &[(ALICE, 2)]);
+    let range = scene.range_of(ALICE);
+    for node in [N1, N2, N3] {
+        scene.hang_part_of_disk(node, DiskPart::Writes);
+    }
+    for node in [N1, N2, N3] {
+        scene.pay(ALICE, BANK.0, 1).result.unwrap();
+        let index = scene.serving(ALICE).unwrap().1.state().applied.index;
+        scene.damage_entry(node, range, index);
+    }
+    scene.run_for(ms(200));
+    for node in [N1, N2, N3] {
+        scene.cut_power(node);
+        scene.start(node);
+    }
+    scene.verify();
+    assert!(testhooks::was_reached("entries could not be applied"));
+    assert_eq!(scene.balance(ALICE), Scene::FUNDS - 23);
+}
+
+/// After a restart of all three, an election needs every vote, and node 2 gives its own to no
+/// shorter log. So it must be repaired while the range has no leader.
+#[test]
+fn the_longest_log_is_repaired_without_a_leader_if_it_has_a_damaged_entry() {
+    let mut scene = scene(3, &[(ALICE, 2)]);
+    let range = scene.range_of(ALICE);
+    scene.hang_part_of_disk(N2, DiskPart::Writes);
+    scene.pay(ALICE, BANK.0, 1).result.unwrap();
+    let index = scene.serving(ALICE).unwrap().1.state().applied.index;
+    scene.damage_entry(N2, range, index);
+    scene.run_for(ms(200));
+    scene.cut_power(N1);
+    scene.cut_power(N3);
+    let _uncommitted = scene.begin_paying(ALICE, BANK.0, 1);
+    scene.run_for(ms(50));
+    scene.cut_power(N2);
+    scene.nodes().into_iter().for_each(|node| scene.start(node));
+    scene.verify();
+    assert!(testhooks::was_reached("entries could not be applied"));
+}
+
+#[test]
+fn a_leader_that_cannot_read_an_entry_for_a_follower_sends_a_snapshot() {
+    let mut scene = scene(3, &[(ALICE, 2)]);
+    let range = scene.range_of(ALICE);
+    scene.kill(N3);
+    scene.pay(ALICE, BANK.0, 1).result.unwrap();
+    let index = scene.serving(ALICE).unwrap().1.state().applied.index;
+    scene.keep_paying(ALICE, BANK.0, 400, ms(10));
+    scene.damage_entry(N2, range, index);
+    scene.start(N3);
+    // The leader drops those entries once its engine is next flushed.
+    scene.run_for(ms(65_000));
+    assert!(testhooks::was_reached("entries could not be sent"));
+    scene.verify();
+}
+
+#[test]
 fn seeds_with_bad_blocks_pass() {
     let run = |seed| {
         let mut plan = Plan::new(seed);
         plan.faults.extend([Fault::BadBlock].repeat(plan.faults.len().div_ceil(3)));
+        plan.faults.push(Fault::BadEntry);
         let outcome = plan.run();
         outcome.verdict.unwrap_or_else(|problem| panic!("seed {seed}: {problem}"));
         outcome.reached.contains_key("snapshot repaired a replica")

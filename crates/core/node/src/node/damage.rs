@@ -10,6 +10,8 @@
 //! 4. Once all of the snapshot is on its disk, that takes the place of its data. It then applies
 //!    its log again from there.
 //!
+//! A replica that cannot read an entry which it has yet to apply is repaired in the same way.
+//!
 //! Nothing is given up before its replacement has arrived, so any number of nodes can do this at
 //! once. If every replica of a range is damaged, they all stay, and take turns to lead.
 

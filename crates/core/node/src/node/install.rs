@@ -33,6 +33,10 @@ impl Node {
                 reached("rescue offered to a node with no replica");
                 self.can_install(new, *applied)
             }
+            SnapshotStep::Rescue(new, applied) => {
+                self.replica(new.id).is_some_and(|replica| replica.is_stuck_before(*applied))
+                    && self.can_install(new, *applied)
+            }
             _ => false,
         };
         // A node with no replicas syncs nothing, and would not find out that its disk hangs.

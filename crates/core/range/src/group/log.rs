@@ -1,13 +1,13 @@
 //! One range's part of the node's shared Raft log, as raft-rs's `Storage`: the log's bounds and
 //! terms, and a cache of its newest entries.
 
-use std::{collections::VecDeque, sync::Arc};
+use std::{cell::Cell, collections::VecDeque, sync::Arc};
 
 use raft::{
     GetEntriesContext, RaftState, StorageError,
     eraftpb::{ConfState, Snapshot},
 };
-use tally_storage::{Entry, HardState, Log, LogPoint, LogWrite, StoredLog};
+use tally_storage::{Entry, Error, HardState, Log, LogPoint, LogWrite, StoredLog};
 use tally_types::{RangeId, testhooks::reached};
 
 use super::fetch::{Fetch, Fetches};
@@ -26,6 +26,10 @@ pub(crate) struct RangeLog {
     disk: Arc<dyn Log>,
     pub(super) fetches: Fetches,
     bytes: u64,
+    /// Entries that are still to be applied cannot be read. Raft has been given blanks for them.
+    is_unreadable: Cell<bool>,
+    /// Some entry up to this index could not be read for a follower.
+    unsendable: Cell<u64>,
 }
 
 impl RangeLog {
@@ -56,6 +60,8 @@ impl RangeLog {
             disk,
             fetches: Fetches::default(),
             bytes,
+            is_unreadable: Cell::default(),
+            unsendable: Cell::default(),
         }
     }
 
@@ -66,6 +72,17 @@ impl RangeLog {
     /// About how much disk space the log takes.
     pub fn bytes(&self) -> u64 {
         self.bytes
+    }
+
+    /// Whether entries that are still to be applied are damaged. The replica can then apply nothing
+    /// more, and must not lead. It still knows each entry's term, and so can vote.
+    pub fn is_unreadable(&self) -> bool {
+        self.is_unreadable.get()
+    }
+
+    /// The index up to which the log is of no use to followers, because some entry is damaged.
+    pub fn unsendable(&self) -> u64 {
+        self.unsendable.get()
     }
 
     pub fn set_hard_state(&mut self, hard_state: HardState, host: &mut Host) {
@@ -94,10 +111,14 @@ impl RangeLog {
     }
 
     /// Reads entries that have left memory. Returns `None` if Raft can wait for a background fetch,
-    /// and that fetch has not finished.
+    /// and that fetch has not finished or has met damage.
     fn read(&self, fetch: Fetch, context: GetEntriesContext) -> Option<Vec<Entry>> {
         let Fetch { range, from, to, max_bytes } = fetch;
-        let fetched = if context.can_async() { self.fetches.get(fetch, context)? } else { &[] };
+        let is_for_follower = context.can_async();
+        if self.is_unreadable() {
+            return (!is_for_follower).then(|| self.blanks(from, to));
+        }
+        let fetched = if is_for_follower { self.fetches.get(fetch, context)? } else { &[] };
         reached("entries read from disk");
         // The log may have been rewritten since the fetch began. An entry with the same index and
         // term is the same entry.
@@ -109,8 +130,28 @@ impl RangeLog {
             return Some(entries);
         }
         // These entries should be there, so now a failure does mean damage.
-        let read = self.disk.read(range, from, to, max_bytes);
-        Some(read.unwrap_or_else(|error| panic!("range {range}: {error}")))
+        match self.disk.read(range, from, to, max_bytes) {
+            Ok(entries) => Some(entries),
+            Err(Error::Unreadable(_)) if is_for_follower => {
+                reached("entries could not be sent");
+                self.unsendable.set(self.unsendable().max(to - 1));
+                None
+            }
+            Err(Error::Unreadable(_)) => {
+                reached("entries could not be applied");
+                self.is_unreadable.set(true);
+                Some(self.blanks(from, to))
+            }
+            Err(error) => panic!("range {range}: {error}"),
+        }
+    }
+
+    /// Raft panics unless it gets the entries that it is to hand over for applying. These stand in
+    /// for some, and are never applied or sent.
+    fn blanks(&self, from: u64, to: u64) -> Vec<Entry> {
+        let term = |index| self.stored.term_at(index).expect("the log has it");
+        let blank = |index| Entry { index, term: term(index), ..Entry::default() };
+        (from..to).take(4096).map(blank).collect()
     }
 
     /// Drops applied entries up to `index` from memory.

@@ -1,11 +1,11 @@
-//! A replica whose data the engine cannot all read. It stays a full member of its group, until a
+//! A replica whose data or log entries cannot all be read. It stays a full member of its group, until a
 //! snapshot replaces that data.
 
 use tally_storage::LogPoint;
 use tally_types::{Descriptor, testhooks::reached};
 
 use super::Replica;
-use crate::{Host, RangeState};
+use crate::{Disk, Host, RangeState};
 
 impl Replica {
     /// Notes that the engine cannot read all of the range's data.
@@ -28,13 +28,25 @@ impl Replica {
     pub fn is_repaired_by(&self, range: &Descriptor, point: LogPoint) -> bool {
         self.is_damaged
             && !self.leads()
-            && range.generation == self.state.descriptor.generation
+            && (self.is_stuck_before(point) || range.generation == self.state.descriptor.generation)
             && self.group.log().stored().term_at(point.index) == Some(point.term)
+    }
+
+    /// Whether a damaged entry keeps the replica from applying its log up to `point`. It may have
+    /// the longest log, and so keep every other from being elected. So it takes a snapshot at that
+    /// point from any peer.
+    pub fn is_stuck_before(&self, point: LogPoint) -> bool {
+        let log = self.group.log();
+        log.is_unreadable()
+            && point.index > self.state.applied.index
+            && log.stored().term_at(point.index) == Some(point.term)
     }
 
     /// Whether a repair would take the replica back to before its store was admitted. Others have
     /// acted on that too.
     pub fn would_lose_admission(&self, snapshot: &RangeState, host: &Host) -> bool {
-        self.holds(snapshot.applied) && self.disk() != snapshot.stores.disk(host)
+        self.holds(snapshot.applied)
+            && self.disk() == Disk::Own
+            && snapshot.stores.disk(host) != Disk::Own
     }
 }

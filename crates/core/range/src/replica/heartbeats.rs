@@ -34,7 +34,7 @@ impl Replica {
         self.publish_safe_time();
 
         let flushed = self.saves.as_of(host.stores.flushed).applied;
-        let dispensable = flushed.min(self.dispensable(host));
+        let dispensable = flushed.min(self.dispensable(host).max(self.group.log().unsendable()));
         self.group.log_mut().truncate(dispensable, host);
     }
 

@@ -17,6 +17,8 @@ struct State {
     synced: BTreeMap<RangeId, RangeLog>,
     /// What leads from `synced` to `visible`.
     unsynced: Vec<(RangeId, LogWrite)>,
+    /// The entries that cannot be read.
+    damaged: Vec<(RangeId, u64)>,
 }
 
 impl MemoryLog {
@@ -27,6 +29,16 @@ impl MemoryLog {
         state.unsynced.truncate(kept);
         state.sync();
         state.visible = state.synced.clone();
+    }
+
+    /// Makes one entry unreadable.
+    pub fn damage_entry(&self, range: RangeId, index: u64) {
+        self.0.lock().damaged.push((range, index));
+    }
+
+    /// Makes every entry readable again.
+    pub fn mend_entries(&self) {
+        self.0.lock().damaged.clear();
     }
 }
 
@@ -67,6 +79,9 @@ impl Log for MemoryLog {
         let log = state.visible.get(&range).filter(held).ok_or_else(missing)?;
         let (mut entries, mut bytes) = (Vec::new(), 0);
         for entry in log.entries.range(log.offset(from)..log.offset(to)) {
+            if state.damaged.contains(&(range, entry.index)) {
+                return Err(Error::Unreadable(format!("entry {} of range {range}", entry.index)));
+            }
             entries.push(entry.clone());
             bytes += entry.data.len();
             if bytes >= max_bytes {

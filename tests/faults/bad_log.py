@@ -1,0 +1,39 @@
+"""Three of five nodes are killed, and each then has one bad bit in its log.
+
+The bit is in an entry. With `framing`, it is in the header of the newest file's first batch.
+"""
+import glob, os, sys
+
+from lab import *
+
+HURT = [1, 2, 3]
+
+with Lab("--memory-mib", "512") as lab:
+    lab.open([1, 2], allow_negative=True)
+    for n in range(20):
+        lab.ok("/v1/transfers", transfer(f"t{n:02}", 1, 2, 1, metadata=f"the entry for node {n % 10}."))
+    for node in HURT:
+        lab.cli("lab kill", node)
+    for node in HURT:
+        with open(max(glob.glob(f"{lab.dir}/data/node{node}/store/log/*.raftlog")), "r+b") as file:
+            contents = file.read()
+            place = 69 if "framing" in sys.argv else contents.find(f"the entry for node {node}.".encode())
+            if place < 0:
+                undecided("the entry is not in the log")
+            file.seek(place)
+            file.write(bytes([contents[place] ^ 1]))
+
+    set_aside = lambda: [node for node in HURT if os.path.exists(f"{lab.dir}/data/node{node}/damaged-1")]
+
+    def is_sound():
+        for node in HURT:  # As the systemd unit does.
+            if not lab.alive(node):
+                lab.cli("lab start", node)
+        return len(set_aside()) == 3 or lab.cli("status", timeout=60).returncode == 0 and lab.cli("range verify").returncode == 0
+
+    is_back = until(is_sound, 90)
+    if len(set_aside()) == 3:
+        broken("three of five nodes have set their stores aside, with their votes")
+    if not is_back or int(lab.ok("/v1/accounts/2")["balance"]) != 20:
+        broken("the cluster did not come back whole")
+    holds(f"{len(list(lab.log_lines('a replica is damaged')))} replicas were repaired; stores set aside: {set_aside()}")
