@@ -25,4 +25,5 @@ serve, which is this bug. It now makes the same demands of stores that may be co
 
 ## Cost
 
-A cluster whose files were all copied, even exactly, needs `--trust-disk` on a majority once.
+A cluster whose files were all copied, even exactly, needs `--trust-disk` on a majority once. So does each blackout on a file system
+whose inode numbers change from one mount to the next.

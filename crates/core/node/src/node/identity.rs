@@ -105,8 +105,8 @@ impl Node {
         let votes = |it: &&Replica| !it.descriptor().learners.contains(&self.host.id);
         let mut voters = self.replicas.iter().filter(votes).peekable();
         // With fewer voters, no quorum has one to spare, and so none shows a rollback up.
-        let is_sound = |it: &Replica| it.is_caught_up() && it.descriptor().voters.len() >= 3;
-        if voters.peek().is_some() && voters.all(is_sound) {
+        let is_confirmed = |it: &Replica| it.is_caught_up() && it.descriptor().voters.len() >= 3;
+        if voters.peek().is_some() && voters.all(is_confirmed) {
             self.identity.confirm();
         }
     }
