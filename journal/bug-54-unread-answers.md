@@ -20,7 +20,8 @@ evicted when the budget runs short, and so is a connection on which any answer s
 
 In `crates/tallydb/tests/ports/slow_clients.rs`: `a_stranger_cannot_leave_many_answers_unread`,
 `unread_answers_are_held_to_the_budget_and_others_are_served`, `the_sessions_of_one_connection_share_its_budget` and
-`a_client_that_answers_pings_and_reads_nothing_is_dropped`. The unit tests of `unsent.rs` check the shares and the eviction.
+`a_client_that_answers_pings_and_reads_nothing_is_dropped`. The unit tests of `unsent.rs` check the shares and the eviction,
+and `tests/faults/unread_answers.py` the memory of a real node.
 
 ## Cost
 

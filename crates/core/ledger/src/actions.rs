@@ -17,7 +17,7 @@
 use serde::{Deserialize, Serialize};
 use tally_types::{
     Action, Contents, DIRECTORY_PREFIX, DataRequest, DirectoryRequest, Duty, Expect, Key, NodeId,
-    Op, Order, Position, RangeRequest, Request, Restore, Span, Timestamp, Value, Version, wire,
+    Op, Order, Position, RangeRequest, Request, Span, Timestamp, Value, Version, wire,
 };
 
 use crate::{AccountId, Amendment, Change, Error, keys};
@@ -60,8 +60,8 @@ pub enum Operation {
 }
 
 impl Operation {
-    /// The operation that `request` begins, if the log records it. A backup or a restore asks every
-    /// range in turn, and begins with the first.
+    /// The operation that `request` belongs to, if the log records it. A backup asks every range in
+    /// turn, and begins with the first. Any step of a restore can change a range, so each one counts.
     #[inline]
     pub fn of(request: &Request) -> Option<Self> {
         match request {
@@ -84,16 +84,19 @@ impl Operation {
     }
 
     fn of_range(request: &RangeRequest) -> Option<Self> {
-        let operation = match request {
-            RangeRequest::Backup(_) => Self::Backup,
-            RangeRequest::Restore(step) => match **step {
-                Restore::Advance(_, Contents::Loading { backup, .. }) => Self::Restore(backup),
-                Restore::Advance(_, Contents::Written) => Self::CallOffRestore,
-                _ => return None,
+        match request {
+            RangeRequest::Backup(position) => {
+                (*position == Span::of_schemas().start).then_some(Self::Backup)
+            }
+            RangeRequest::Restore(step) => match step.contents() {
+                Contents::Blank => None,
+                Contents::Loading { backup, .. } | Contents::Restored { backup, .. } => {
+                    Some(Self::Restore(backup))
+                }
+                Contents::Written => Some(Self::CallOffRestore),
             },
-            _ => return None,
-        };
-        (*request.position() == Span::of_schemas().start).then_some(operation)
+            _ => None,
+        }
     }
 
     /// Whether it lets an account go below zero, which is how money is created.
@@ -144,7 +147,7 @@ impl Operation {
         }
     }
 
-    /// The key of its row. A repeat of a request must give the same `nonce`.
+    /// The key of its row. Only those about the cluster use the `nonce`.
     fn key(&self, actor: &Actor, nonce: u64) -> Key {
         let on_account = |account: &AccountId, kind: u8, rest: &str| {
             Key::concat(&[&[PREFIX], &account.0.to_be_bytes(), &[kind], rest.as_bytes()])
@@ -215,7 +218,7 @@ pub fn spans(account: Option<AccountId>) -> Vec<Span> {
 }
 
 /// The actions that lie in the directory's range.
-pub(crate) fn cluster_span() -> Span {
+pub fn cluster_span() -> Span {
     let [prefix, kind] = CLUSTER_PREFIX;
     let [start, end] = [kind, kind + 1].map(|kind| Position::of(Key::new(&[prefix, kind])));
     Span { start, end }

@@ -1,7 +1,7 @@
 //! Validation of the requests that a routing client builds for itself.
 
 use tally_types::{
-    Action, COLLECTED_PREFIX, DataRequest, DirectoryRequest, Item, NodeId, Op, Order, Position,
+    Action, COLLECTED_PREFIX, Contents, DataRequest, DirectoryRequest, NodeId, Op, Order, Position,
     RangeRequest, Request, Restore, ScanKind, Span, Timestamp, Transaction,
 };
 
@@ -74,13 +74,21 @@ fn admit_range(request: &RangeRequest) -> Result<(), Invalid> {
             let inside = Span::of_schemas().contains(request.position());
             require(inside, "position", "is outside the key space")?;
             let RangeRequest::Restore(step) = request else { return Ok(()) };
-            let Restore::Load(.., items) = &**step else { return Ok(()) };
-            // The last timestamp is where a key's record lies.
-            let is_dated = |item: &Item| match item {
-                Item::Version(_, version) => version.head.written < Timestamp::MAX,
-                Item::Record(..) => true,
-            };
-            require(items.iter().all(is_dated), "items", "have a version at the end of time")
+            match (&**step, step.contents()) {
+                (Restore::Load(.., items), Contents::Loading { backup, .. }) => {
+                    let is_dated = items.iter().all(|item| item.timestamp() <= backup);
+                    require(
+                        is_dated && backup < Timestamp::MAX,
+                        "items",
+                        "are later than their backup",
+                    )
+                }
+                (Restore::Load(..), _) => Err(Invalid::new("restore", "loads only into a layer")),
+                (_, Contents::Restored { backup, began }) => {
+                    require(began <= backup, "restore", "the books began after their backup")
+                }
+                _ => Ok(()),
+            }
         }
     }
 }

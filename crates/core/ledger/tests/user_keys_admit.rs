@@ -125,3 +125,33 @@ fn a_record_shows_whether_its_transaction_may_have_written_users_keys() {
         assert!(!wrote(plain.request(), Outcome::Committed));
     }
 }
+
+/// A router that has no route for a request asks for the range at the request's own position.
+#[test]
+fn the_range_of_every_read_that_is_admitted_can_be_asked_for() {
+    let moments = [When::Now, When::At(Timestamp(7)), When::At(Timestamp::MAX)];
+    for (length, when) in (1..=MAX_KEY_BYTES).flat_map(|it| moments.map(|when| (it, when))) {
+        let read = DataRequest::Read { key: keys::row(&vec![b'k'; length]).unwrap(), when }.into();
+        assert_eq!(admit(&read), Ok(()));
+        let (key, at) = read.target();
+        let from = Position { key: Key::new(key), at };
+        let describe = RangeRequest::Describe(from.clone()).into();
+        let look_up = Request::Directory(DirectoryRequest::Lookup { from, limit: 1 }.into());
+        assert_eq!([admit(&describe), admit(&look_up)], [Ok(()), Ok(())], "{length} {when:?}");
+    }
+}
+
+#[test]
+fn a_restore_loads_nothing_later_than_its_backup() {
+    let backup = Timestamp(1000);
+    let load = |written| {
+        let version = Version::new(Head { written, row: None }, 0, None);
+        let item = Item::Version(tally_ledger::keys::account(AccountId(3)), version);
+        let layer = Contents::Loading { layer: 1, backup, chain: 1 };
+        admit(
+            &RangeRequest::Restore(Restore::Load(item.position(), layer, vec![item]).into()).into(),
+        )
+    };
+    assert_eq!(load(backup), Ok(()));
+    assert!(load(backup.next()).is_err() && load(Timestamp::MAX.previous()).is_err());
+}

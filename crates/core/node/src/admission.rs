@@ -16,6 +16,7 @@
 //! - A [`lane`] absorbs a burst or a stall, and refuses what has waited too long.
 //! - The [`bulkheads`] keep one crowded or stuck account from filling the node.
 //! - A [`quota`] limits the rate of large writes.
+//! - Once the node has taken them, clients' [`scans`] take turns at the storage engine.
 //!
 //! Every number is in [`limits`]. `node/admission.rs` connects these parts to the node.
 
@@ -24,3 +25,4 @@ mod lane;
 pub(crate) mod limits;
 pub(crate) mod queue;
 pub(crate) mod quota;
+pub(crate) mod scans;

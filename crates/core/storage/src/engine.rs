@@ -4,8 +4,8 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use tally_types::{
-    ArchiveFault, Head, Key, Position, RangeId, Record, ScanKind, Scanned, Size, Span, Timestamp,
-    Version,
+    ArchiveFault, DIRECTORY_PREFIX, Head, Key, Position, RangeId, Record, ScanKind, Scanned, Size,
+    Span, Timestamp, Version,
 };
 
 use crate::{Archive, ArchiveFile, Garbage, Result, Slice};
@@ -99,8 +99,11 @@ pub enum Urgency {
     LookUp,
     /// A historical read of one row, which may have to search many files.
     Past,
-    /// A query that goes over a span.
+    /// A query that goes over a span, for the cluster's own work: a snapshot, the directory, or a
+    /// transaction's check of what it scanned.
     Bulk,
+    /// A scan that a client asked for.
+    Scan,
     /// A query that sums a span. An audit asks for every range at once, so these have a queue of
     /// their own.
     Audit,
@@ -113,6 +116,13 @@ impl Query {
             Self::Head(_) | Self::Record(_) => Urgency::LookUp,
             Self::HeadAt { .. } | Self::History { .. } => Urgency::Past,
             Self::Scan { kind: ScanKind::Sum, .. } => Urgency::Audit,
+            Self::Scan { kind: ScanKind::LastChange(_), .. } => Urgency::Bulk,
+            Self::Scan { kind: ScanKind::Rows(_), span, .. }
+                if span.start.key.first() == Some(&DIRECTORY_PREFIX) =>
+            {
+                Urgency::Bulk
+            }
+            Self::Scan { .. } => Urgency::Scan,
             _ => Urgency::Bulk,
         }
     }

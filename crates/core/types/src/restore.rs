@@ -14,6 +14,8 @@ use crate::{Key, Position, Record, Timestamp, Version, wire};
 /// replica might have missed a restore. A restore waits this long between shutting the ranges and
 /// opening any.
 pub const BLANK_FOR: Duration = Duration::from_secs(2);
+/// A backup that is further ahead of the cluster's clocks than this is not restored.
+pub const MAX_BACKUP_LEAD: Duration = Duration::from_secs(10);
 
 /// Where a range's data comes from. A range only ever moves down this list, and a merged range
 /// takes whichever of the two is further down.
@@ -101,5 +103,11 @@ impl Restore {
     pub fn position(&self) -> &Position {
         let (Self::Advance(position, _) | Self::Load(position, ..)) = self;
         position
+    }
+
+    /// The contents that it takes the range to, or needs the range to have.
+    pub fn contents(&self) -> Contents {
+        let (Self::Advance(_, contents) | Self::Load(_, contents, _)) = self;
+        *contents
     }
 }

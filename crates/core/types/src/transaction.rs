@@ -15,6 +15,7 @@ pub struct Transaction {
     /// Kept in the record, so that a schema can tell a retry from a reused id.
     pub memo: Value,
     /// At least one operation, on distinct keys.
+    #[serde(deserialize_with = "crate::wire::bounded_list")]
     pub ops: Vec<Op>,
     /// The spans that its author scanned, if any.
     pub scanned: Option<Box<ScannedSpans>>,
@@ -54,6 +55,7 @@ pub struct ScannedSpans {
     /// When the spans were read.
     pub at: Timestamp,
     /// At least one.
+    #[serde(deserialize_with = "crate::wire::bounded_list")]
     pub spans: Vec<Span>,
 }
 

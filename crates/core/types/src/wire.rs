@@ -3,8 +3,13 @@
 //! It is [postcard], which is positional: names are not encoded, so renaming a field or a variant
 //! is harmless, but reordering them makes a new [format](crate::Formats).
 
+use std::{fmt, marker::PhantomData};
+
 use postcard::ser_flavors::{Flavor, Size};
-use serde::{Serialize, de::DeserializeOwned};
+use serde::{
+    Deserialize, Deserializer, Serialize,
+    de::{self, DeserializeOwned},
+};
 
 /// Bytes that are not the encoding of the expected type.
 #[derive(Debug, thiserror::Error)]
@@ -98,6 +103,35 @@ pub fn take<T: DeserializeOwned>(bytes: &mut &[u8]) -> Result<T, Malformed> {
     let (value, rest) = postcard::take_from_bytes(bytes)?;
     *bytes = rest;
     Ok(value)
+}
+
+/// Decodes a list that an untrusted client sends, and whose items take far more memory than bytes.
+/// The limit is several times what any valid transaction has.
+pub(crate) fn bounded_list<'de, D: Deserializer<'de>, T: Deserialize<'de>>(
+    deserializer: D,
+) -> Result<Vec<T>, D::Error> {
+    const MAX_ITEMS: usize = 1 << 16;
+    struct List<T>(PhantomData<T>);
+
+    impl<'de, T: Deserialize<'de>> de::Visitor<'de> for List<T> {
+        type Value = Vec<T>;
+
+        fn expecting(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+            write!(formatter, "at most {MAX_ITEMS} items")
+        }
+
+        fn visit_seq<A: de::SeqAccess<'de>>(self, mut items: A) -> Result<Vec<T>, A::Error> {
+            let mut list = Vec::with_capacity(items.size_hint().unwrap_or(0).min(MAX_ITEMS));
+            while let Some(item) = items.next_element()? {
+                if list.len() == MAX_ITEMS {
+                    return Err(de::Error::invalid_length(MAX_ITEMS + 1, &self));
+                }
+                list.push(item);
+            }
+            Ok(list)
+        }
+    }
+    deserializer.deserialize_seq(List(PhantomData))
 }
 
 /// Takes `count` plain bytes from the front of `bytes`.

@@ -1,10 +1,8 @@
 //! Restoring a backup.
 
-use std::time::Duration;
-
 use futures::{StreamExt, TryStreamExt, stream};
 use tally_client::{Client, refuse_before, with_retries};
-use tally_types::{BLANK_FOR, Contents, Item, Timestamp};
+use tally_types::{BLANK_FOR, Contents, Item, MAX_BACKUP_LEAD, Timestamp};
 
 use crate::{
     Error, Progress, Repository, Result, Summary,
@@ -15,8 +13,6 @@ use crate::{
 
 /// About how much goes into one log entry.
 const LOAD_BYTES: usize = 512 << 10;
-/// A backup that is further ahead of the cluster's clocks than this is not waited for.
-const MAX_CLOCK_LEAD: Duration = Duration::from_secs(10);
 
 /// What to restore.
 #[derive(Clone, Copy, Debug, Default)]
@@ -47,7 +43,7 @@ pub async fn restore(
     if manifests.iter().any(|manifest| manifest.cluster.as_ref() == Some(&name)) {
         return Err(Error::SameName(name));
     }
-    if at > with_retries(|| client.clock()).await?.latest + MAX_CLOCK_LEAD {
+    if at > with_retries(|| client.clock()).await?.latest + MAX_BACKUP_LEAD {
         return Err(Error::FromTheFuture(at));
     }
     let moment = job.verify(&layers, top).await?;

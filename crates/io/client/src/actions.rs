@@ -1,5 +1,7 @@
 //! Reading the action log.
 
+use std::time::Duration;
+
 use tally_ledger::{
     AccountId, Error, Invalid, MAX_ENTRIES,
     actions::{self, LoggedAction},
@@ -73,6 +75,25 @@ impl<C: Cluster> Client<C> {
             }
         }
         Ok(page)
+    }
+
+    /// The newest action about the cluster or its tokens, if it is less than `age` old.
+    pub async fn latest_cluster_action(
+        &self,
+        age: Duration,
+    ) -> Result<Option<LoggedAction>, Error> {
+        let (span, now) = (actions::cluster_span(), self.clock().await?.latest);
+        let (mut rest, mut recent) = (Some(span), Vec::new());
+        while let Some(span) = rest {
+            let scan = self.scan(span, now, ScanKind::Versions(now - age), Via::Route);
+            let (Scanned::Versions(versions), more) = scan.await? else {
+                return Err(Error::Unintelligible);
+            };
+            recent.extend(versions.into_iter().map(|(_, version)| version));
+            rest = more;
+        }
+        let latest = recent.iter().max_by_key(|version| version.head.written);
+        latest.map(LoggedAction::from_version).transpose()
     }
 }
 

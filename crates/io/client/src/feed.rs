@@ -14,9 +14,9 @@
 //!
 //! [`tally_ledger::feed`] says how it works, and has the logic. This module runs the scans.
 
-use std::{collections::BTreeMap, ops::RangeInclusive, time::Duration};
+use std::{collections::BTreeMap, ops::RangeInclusive, pin::pin, sync::Arc, time::Duration};
 
-use futures::{FutureExt, StreamExt, stream::FuturesUnordered};
+use futures::{StreamExt, future::select, stream::FuturesUnordered};
 pub use tally_ledger::feed::{Event, Kind, MAX_CHANGES, Page};
 use tally_ledger::{
     AccountId, Error, Invalid,
@@ -24,6 +24,7 @@ use tally_ledger::{
     keys,
 };
 use tally_types::{Position, Scanned, Span, Timestamp};
+use tokio::sync::Semaphore;
 
 use crate::{Client, Runtime, Session, Via};
 
@@ -61,6 +62,8 @@ impl Default for Budget {
 pub struct Feed<C = Session> {
     /// It may be changed between pages.
     pub budget: Budget,
+    /// Permits that several feeds share. With them, every scan but one at a time needs a permit.
+    pub shared_scans: Option<Arc<Semaphore>>,
     client: Client<C>,
     accounts: RangeInclusive<AccountId>,
     /// The moment that the consumer named, until a scan has shown that it is not in the future.
@@ -96,6 +99,7 @@ impl<C: Runtime> Client<C> {
         }
         Ok(Feed {
             budget: Budget::default(),
+            shared_scans: None,
             client: self.clone(),
             accounts,
             unproven: after,
@@ -205,6 +209,7 @@ impl<C: Runtime> Feed<C> {
         let Scanning { window, unscanned, has_commits } =
             self.unfinished.as_deref_mut().expect("it was begun");
         let (client, is_chosen) = (&self.client, self.unproven == Some(window.scan().0));
+        let (own_scan, shared_scans) = (&Semaphore::new(1), self.shared_scans.as_deref());
         let (mut unasked, mut scans) =
             (Vec::from_iter(unscanned.values().cloned()), FuturesUnordered::new());
         loop {
@@ -212,8 +217,16 @@ impl<C: Runtime> Feed<C> {
                 && let Some(span) = unasked.pop()
             {
                 let (start, (at, kind)) = (span.start.clone(), window.scan());
-                scans
-                    .push(client.scan(span, at, kind, Via::RouteWithRetries).map(|it| (start, it)));
+                scans.push(async move {
+                    let _permit = match shared_scans {
+                        None => None,
+                        Some(shared) => {
+                            let (own, shared) = (pin!(own_scan.acquire()), pin!(shared.acquire()));
+                            select(own, shared).await.factor_first().0.ok()
+                        }
+                    };
+                    (start, client.scan(span, at, kind, Via::RouteWithRetries).await)
+                });
             }
             let Some((start, scanned)) = scans.next().await else { return Ok(()) };
             let blame = |error: Error| error.at_timestamp(is_chosen).blaming("after");

@@ -17,8 +17,9 @@ use std::time::{Duration, Instant};
 use tally_client::{Client, Error};
 use tokio_util::sync::CancellationToken;
 
-pub use self::stream::Window;
+pub use self::{ledger::MAX_BATCH, stream::Window};
 use crate::{
+    Config,
     access::{Authorizer, Caller},
     health::Health,
     metrics::Metrics,
@@ -42,16 +43,18 @@ pub struct Api {
 }
 
 impl Api {
-    /// Each request may take `timeout`. Batches, and those that wait for changes, end at `stop`.
+    /// Batches, and those that wait for changes, end at `stop`.
     pub fn new(
         gateway: &Client,
-        timeout: Duration,
+        config: &Config,
         authorizer: Authorizer,
         health: Health,
         metrics: Metrics,
         stop: CancellationToken,
     ) -> Self {
-        let (gateway, feeds) = (gateway.with_timeout(timeout), changes::Feeds::default());
+        let timeout = config.request_timeout;
+        let gateway = gateway.with_timeout(timeout);
+        let feeds = changes::Feeds::new(config.feed_bytes());
         Self { authorizer, health, metrics, gateway, feeds, timeout, stop }
     }
 

@@ -28,6 +28,8 @@ pub const MAX_MESSAGE_BYTES: usize = 16 << 20;
 pub const SMALL_BODY: usize = 16 << 10;
 /// Permits for the bytes of larger bodies that the process holds at once.
 static LARGE_BODIES: Semaphore = Semaphore::const_new(8 * MAX_MESSAGE_BYTES);
+/// About what one item of a body's lists takes once it is decoded.
+const ITEM_BYTES: usize = 48;
 /// This much of a body that no handler read is read all the same, within this time.
 const LEFTOVER_BYTES: usize = 64 << 10;
 const LEFTOVER_TIMEOUT: Duration = Duration::from_secs(1);
@@ -93,14 +95,24 @@ impl WholeBody {
             return Err(Problem::too_large(format!("a body has at most {limit} bytes")));
         }
         if size > SMALL_BODY {
-            let share = LARGE_BODIES.try_acquire_many(chunk.len() as u32);
-            let share = share.map_err(|_| Problem::overloaded(Overload::RequestBodies))?;
-            match &mut self.share {
-                Some(held) => held.merge(share),
-                None => self.share = Some(share),
-            }
+            self.take(chunk.len())?;
         }
         self.bytes.extend_from_slice(chunk);
+        Ok(())
+    }
+
+    /// Counts what decoding this many items will take, as far as one body may.
+    pub fn make_room_for(&mut self, items: usize) -> Result<(), Problem> {
+        self.take((items * ITEM_BYTES).min(5 * MAX_MESSAGE_BYTES))
+    }
+
+    fn take(&mut self, bytes: usize) -> Result<(), Problem> {
+        let share = LARGE_BODIES.try_acquire_many(bytes as u32);
+        let share = share.map_err(|_| Problem::overloaded(Overload::RequestBodies))?;
+        match &mut self.share {
+            Some(held) => held.merge(share),
+            None => self.share = Some(share),
+        }
         Ok(())
     }
 }

@@ -270,6 +270,12 @@ impl Config {
         ((self.memory_mib << 20) / 8).max(32 << 20)
     }
 
+    /// The share for what the feed's consumers read ahead while they scan, and again for what they
+    /// keep between pages.
+    pub(crate) fn feed_bytes(&self) -> usize {
+        ((self.memory_mib << 20) / 16).clamp(16 << 20, 128 << 20)
+    }
+
     /// What the state machine needs to know.
     pub(crate) fn node(&self) -> tally_node::Config {
         const BYTES_PER_CACHED_ROW: usize = 256;

@@ -1,5 +1,6 @@
 //! The gRPC port: the gateway's services, the routing service, health and reflection.
 
+mod census;
 mod changes;
 mod limits;
 mod routing;

@@ -149,14 +149,7 @@ impl Server {
         );
         let metrics = Metrics::new(&config, self.identity.as_ref());
         let stop = CancellationToken::new();
-        let api = Arc::new(Api::new(
-            &gateway,
-            config.request_timeout,
-            authorizer,
-            health,
-            metrics,
-            stop.clone(),
-        ));
+        let api = Arc::new(Api::new(&gateway, &config, authorizer, health, metrics, stop.clone()));
         let disk = DiskHealth::new(config.faults.disk);
 
         let lab = config.lab.then(|| Controls { peers: peers.clone(), disk: disk.clone() });

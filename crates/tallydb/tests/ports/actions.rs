@@ -4,24 +4,30 @@ use std::{collections::BTreeSet, time::Instant};
 
 use serde_json::{Value, json};
 use tally_client::{
-    AccountId, Change, Cluster as _, Denial, Error, NewAccount, NodeId, TransferId, Via, When, grpc,
+    AccountId, Change, Client, Cluster as _, Denial, Error, NewAccount, NodeId, TransferId, Via,
+    When, grpc,
 };
 use tally_lab::Options;
 use tally_ledger::{
     Amendment,
     actions::{Actor, Operation},
+    keys,
 };
 use tally_security::Role;
 use tally_server::proto::{
     self, ChangeStateRequest, ListActionsRequest, actions_client::ActionsClient,
     ledger_client::LedgerClient, stream_request::Call,
 };
-use tally_types::{DataRequest, Failure, Request};
+use tally_types::{
+    CallId, Contents, DataRequest, DirectoryRequest, Duty, Failure, Order, RangeRequest, Request,
+    Restore, Timestamp,
+};
 
 use crate::{
     Cluster, eventually,
     security::Secure,
     send_once,
+    slow_clients::Connection,
     stream::{Exchange, gist},
 };
 
@@ -251,4 +257,53 @@ async fn asking_for_backups_does_not_fill_the_log() {
     let minutes_touched = began.elapsed().as_secs() as usize / 60 + 2;
     let logged = client.actions(None, None, 100).await.unwrap().actions.len();
     assert!((1..=minutes_touched).contains(&logged), "{logged}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_order_cannot_hide_behind_an_old_entry_by_the_id_of_its_call() {
+    let secure = Secure::start(1);
+    let admin = secure.token(Role::Admin);
+    let connection = Connection::open(&secure, &admin).await;
+    let order =
+        Request::Directory(DirectoryRequest::Order(Order::Assign(NodeId(1), Duty::Serve)).into());
+    let orders = || {
+        let page = secure.ask(1, &admin, "GET /v1/actions", json!({})).ok();
+        lines(&page).iter().filter(|line| line.contains("recommission")).count()
+    };
+    for (copy, is_after_another_action) in [(1, false), (1, false), (2, true)] {
+        if is_after_another_action {
+            secure.ask(1, &admin, "POST /v1/admin/split", json!({"account": 7})).ok();
+        }
+        let (before, call) =
+            (orders(), tally_types::Call::new(CallId(1 << 8 | copy), order.clone()));
+        connection.session(vec![call]).await.unwrap().message().await.unwrap();
+        assert_eq!(orders(), before + 1, "copy {copy}");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_blank_range_of_a_live_cluster_takes_no_backup_and_the_attempt_is_logged() {
+    let cluster = Cluster::start(1);
+    for account in [1000, 2000] {
+        cluster.post("/v1/admin/split", json!({"account": account})).ok();
+    }
+    let client = Client::connect([cluster.node(1).grpc.to_string()]).await.unwrap();
+    let advance = async |next| {
+        let step = Restore::Advance(keys::start_of(AccountId(1000)), next);
+        let request = RangeRequest::Restore(step.into()).into();
+        client.cluster().call(request, Via::RouteWithRetries).await
+    };
+    let is_refused = async |next| matches!(advance(next).await, Err(Failure::Invalid(_)));
+    let backup = client.clock().await.unwrap().earliest;
+    let loading = |layer, backup| Contents::Loading { layer, backup, chain: 1 };
+
+    assert!(is_refused(loading(0, Timestamp::MAX.previous())).await, "it is from the future");
+    advance(loading(0, backup)).await.unwrap();
+    let logged = lines(&cluster.get("/v1/actions").ok());
+    assert!(logged.contains(&format!("restore | backup {backup} | requested")), "{logged:?}");
+    assert!(is_refused(loading(1, backup)).await);
+    assert!(is_refused(Contents::Restored { backup, began: backup }).await);
+    advance(Contents::Written).await.unwrap();
+    let logged = lines(&cluster.get("/v1/actions").ok());
+    assert_eq!(logged.last().unwrap(), "call_off_restore | requested");
 }

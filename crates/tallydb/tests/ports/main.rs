@@ -5,6 +5,7 @@ mod archive;
 mod backup;
 mod changes;
 mod commands;
+mod costly_calls;
 mod deploy;
 mod dev;
 mod forgery;

@@ -106,10 +106,14 @@ fn metric(secure: &Secure, name: &str) -> f64 {
     line.rsplit(' ').next().unwrap().parse().unwrap()
 }
 
+pub fn numbered(requests: impl IntoIterator<Item = Request>) -> Vec<Call> {
+    (0..).zip(requests).map(|(serial, it)| Call::new(CallId(serial << 8 | 1), it)).collect()
+}
+
 /// Reads whose replies take 16 KB each.
-fn large_reads(count: u64) -> Vec<Call> {
+fn large_reads(count: usize) -> Vec<Call> {
     let read = DataRequest::Read { key: keys::metadata(AccountId(1)), when: When::Now };
-    (0..count).map(|serial| Call::new(CallId(serial << 8 | 1), read.clone().into())).collect()
+    numbered(vec![read.into(); count])
 }
 
 fn payment(id: &str, from: u64, to: u64) -> tally_ledger::Transfer {
@@ -153,9 +157,8 @@ async fn a_write_that_was_taken_does_not_wait_for_its_client_to_read() {
     let read = Request::from(DataRequest::Read { key, when: When::Now });
     let refund = payment("refund", 2, 1).reversing(&payment("sale", 1, 2)).unwrap();
     let requests = std::iter::repeat_n(read, 200).chain([refund.request()]);
-    let calls = (0..).zip(requests).map(|(serial, it)| Call::new(CallId(serial << 8 | 1), it));
     let connection = Connection::open(&secure, &secure.token(Role::App)).await;
-    let _unread = connection.session(calls.collect()).await.unwrap();
+    let _unread = connection.session(numbered(requests)).await.unwrap();
     eventually(|| (balance(&secure, 2) == "10000").then_some(()));
 }
 

@@ -66,14 +66,14 @@ type Page = (Vec<(u64, Change)>, Timestamp);
 
 enum Source {
     Grpc(Box<grpc::Follower>),
-    Rust(Feed),
+    Rust(Box<Feed>),
 }
 
 impl Source {
     async fn open(via: FeedVia, client: &Client, after: Timestamp) -> anyhow::Result<Self> {
         Ok(match via {
             FeedVia::Grpc => Self::Grpc(Box::new(grpc::Follower::new(client, after).await?)),
-            FeedVia::Rust => Self::Rust(client.feed(ALL_ACCOUNTS, Some(after))?),
+            FeedVia::Rust => Self::Rust(Box::new(client.feed(ALL_ACCOUNTS, Some(after))?)),
         })
     }
 

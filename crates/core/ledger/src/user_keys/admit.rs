@@ -44,10 +44,10 @@ pub fn admit(request: &Request) -> Result<(), Invalid> {
             let sound = span.start < span.end && is_short(&span.start) && is_short(&span.end);
             require(sound, "span", "must end after it starts, within the key space")
         }
-        Request::Range(Describe(position) | Clock(position)) if is_among_users(position) => Ok(()),
+        Request::Range(Describe(position) | Clock(position)) if is_users_key(position) => Ok(()),
         Request::Directory(asked) => match &**asked {
             DirectoryRequest::Order(Order::Split(position)) if is_among_users(position) => Ok(()),
-            DirectoryRequest::Lookup { from, limit } if is_among_users(from) => {
+            DirectoryRequest::Lookup { from, limit } if is_users_key(from) => {
                 require((1..=MAX_PAGE).contains(limit), "limit", "is out of bounds")
             }
             _ => crate::admit(request),
@@ -60,8 +60,12 @@ pub fn admit(request: &Request) -> Result<(), Invalid> {
 const MAX_POSITION_BYTES: usize = MAX_KEY_BYTES + 2;
 
 fn is_among_users(position: &Position) -> bool {
-    let Position { key, at } = position;
-    is_collected(key) && key.len() <= MAX_POSITION_BYTES && *at == Timestamp::MAX
+    is_users_key(position) && position.at == Timestamp::MAX
+}
+
+/// A router probes with the position of a request that waits, which may be of any moment.
+fn is_users_key(Position { key, .. }: &Position) -> bool {
+    is_collected(key) && key.len() <= MAX_POSITION_BYTES
 }
 
 fn require(holds: bool, field: &str, problem: &str) -> Result<(), Invalid> {

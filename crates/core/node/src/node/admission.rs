@@ -13,7 +13,7 @@ use tally_types::{
     Call, DataRequest, Overload, ProtocolRequest, RangeRequest, Rejection, Request, Stage, Uptime,
 };
 
-use super::{Node, prefetch::prefetch_requests};
+use super::{Node, engine::WaitingScan, prefetch::prefetch_requests};
 use crate::{
     Arrival, Limits,
     admission::{
@@ -23,12 +23,15 @@ use crate::{
         },
         queue::{AdmissionQueue, Applicant, Backpressure},
         quota::Quota,
+        scans::ScanQueue,
     },
 };
 
 #[derive(Debug)]
 pub(super) struct Admission {
     pub queue: AdmissionQueue,
+    /// For most scans, and for sums, which the engine runs on other threads.
+    pub scans: [ScanQueue<WaitingScan>; 2],
     /// The weight of the commits under way: counted at each tick, and raised for each commit
     /// admitted since.
     open_commits: usize,
@@ -41,6 +44,7 @@ impl Admission {
     pub fn new(limits: &Limits) -> Self {
         Self {
             queue: AdmissionQueue::new(limits.commits_per_account),
+            scans: [ScanQueue::new(), ScanQueue::new()],
             open_commits: 0,
             commit_quota: Quota::new(MAX_VALUE_RATE),
             // Refusing a prepare wastes more work than refusing a commit does.

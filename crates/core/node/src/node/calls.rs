@@ -20,8 +20,8 @@ use tally_types::{
 
 use super::Node;
 use crate::{
-    commit_wait::CommitWait, health, net::catch_up, replicas::snapshot::MergePurpose,
-    store::queries::Job,
+    admission::limits::MAX_WEIGHT_PER_TURN, commit_wait::CommitWait, health, net::catch_up,
+    replicas::snapshot::MergePurpose, store::queries::Job,
 };
 
 /// How long a tenure's request to another range may take. It outlasts a failover there.
@@ -250,10 +250,17 @@ impl Node {
     /// Lets go of the calls and replies whose time has come.
     pub(super) fn release_calls(&mut self) {
         let now = self.host.uptime;
-        while let Some(due) = self.calls.postponed.first_entry().filter(|next| next.key().0 <= now)
+        // Any number of calls may wait for one moment, so a turn takes only its usual weight of them.
+        let mut weight = 0;
+        while weight < MAX_WEIGHT_PER_TURN
+            && let Some(due) = self.calls.postponed.first_entry().filter(|next| next.key().0 <= now)
         {
             let Postponed { caller, request, arrived } = due.remove();
-            self.dispatch(caller, Request::Data(request), arrived);
+            // Scans have a queue of their own ahead of them.
+            let (is_scan, request) =
+                (matches!(request, DataRequest::Scan { .. }), Request::Data(request));
+            weight += if is_scan { 1 } else { request.weight() };
+            self.dispatch(caller, request, arrived);
         }
         while let Some((origin, reply)) = self.calls.commit_wait.release(self.monitor.believed()) {
             self.deliver(origin, reply);

@@ -1,6 +1,6 @@
 //! Starting historical reads, and taking the storage engine's answers and completions.
 
-use tally_storage::{Answer, Query};
+use tally_storage::{Answer, Query, Urgency};
 use tally_txn::{Caller, HistoricalRead, Referral, Reveals};
 use tally_types::{
     Overload, RangeId, Rejection,
@@ -8,10 +8,22 @@ use tally_types::{
 };
 
 use super::Node;
-use crate::store::{historical_reads::PlannedRead, queries::Job};
+use crate::{
+    admission::scans::Verdict,
+    store::{historical_reads::PlannedRead, queries::Job},
+};
 
 /// The most reads that wait for the engine.
 const MAX_READS: usize = 1 << 16;
+
+/// A client's scan that waits for its turn at the engine.
+#[derive(Debug)]
+pub(super) struct WaitingScan {
+    read: Box<PlannedRead>,
+    query: Query,
+    /// The index up to which the engine must have applied the range's log.
+    needs: u64,
+}
 
 impl Node {
     /// Reads for a tenure of `range`, which has made sure that the answer is final and applied. The
@@ -53,7 +65,37 @@ impl Node {
         }
         let hosted = self.replicas.get(range).expect("it was just found");
         let (read, query) = PlannedRead::plan(hosted, caller, historical);
-        self.ask_once_written(range, needs, query, Job::Read(Box::new(read)));
+        let queue = match query.urgency() {
+            Urgency::Scan => 0,
+            Urgency::Audit => 1,
+            _ => return self.ask_once_written(range, needs, query, Job::Read(Box::new(read))),
+        };
+        let scan = WaitingScan { read: Box::new(read), query, needs };
+        match self.admission.scans[queue].push(self.host.uptime, caller.origin, scan) {
+            Ok(()) => self.start_scans(queue),
+            Err(_) => self.reject(caller, Rejection::Overloaded(Overload::EngineReads)),
+        }
+    }
+
+    /// Gives the engine the scans whose turn has come.
+    fn start_scans(&mut self, queue: usize) {
+        while let Some(verdict) = self.admission.scans[queue].pop(self.host.uptime) {
+            match verdict {
+                Verdict::Refuse(WaitingScan { read, .. }) => {
+                    self.reject(read.caller, Rejection::Overloaded(Overload::EngineReads));
+                }
+                Verdict::Run(WaitingScan { read, .. })
+                    if self.replicas.unchanged(read.shape).is_none() =>
+                {
+                    self.admission.scans[queue].finish(read.caller.origin);
+                    self.refer(read.caller, Referral::Redirect, read.shape.range);
+                }
+                Verdict::Run(WaitingScan { mut read, query, needs }) => {
+                    read.scan_queue = Some(queue);
+                    self.ask_once_written(read.shape.range, needs, query, Job::Read(read));
+                }
+            }
+        }
     }
 
     /// Asks the engine, once it has applied the log of `range` up to the index `needs`.
@@ -89,6 +131,13 @@ impl Node {
     }
 
     pub(super) fn answered(&mut self, number: u64, answer: Answer) {
+        // A scan that goes on to the archive leaves its place too, since the archive may be down.
+        if let Job::Read(read) = self.queries.job_mut(number)
+            && let Some(queue) = read.scan_queue.take()
+        {
+            self.admission.scans[queue].finish(read.caller.origin);
+            self.start_scans(queue);
+        }
         if matches!(answer, Answer::NeedsArchive) {
             return self.queries.waits_for_archive(number);
         }

@@ -31,6 +31,8 @@ const MAX_PAGE_ITEMS: u32 = 10_000;
 pub(crate) struct PlannedRead {
     pub caller: Caller,
     pub shape: Shape,
+    /// The queue of clients' scans in which it counts as running, if any.
+    pub scan_queue: Option<usize>,
     at: Timestamp,
     /// How many versions were asked for, if it lists them.
     limit: Option<u32>,
@@ -60,7 +62,18 @@ impl PlannedRead {
             Some(limit) => Query::History { key, at, above, limit },
             None => Query::HeadAt { key, at },
         };
-        (Self { caller, shape: hosted.shape(), at, limit, beyond, collected_from }, query)
+        (
+            Self {
+                caller,
+                shape: hosted.shape(),
+                scan_queue: None,
+                at,
+                limit,
+                beyond,
+                collected_from,
+            },
+            query,
+        )
     }
 
     fn of_scan(hosted: &Hosted, caller: Caller, scan: HistoricalScan) -> (Self, Query) {
@@ -74,7 +87,15 @@ impl PlannedRead {
         let span = Span { start: wanted.start, end };
         let from = if let ScanKind::Versions(after) = kind { after.min(at) } else { at };
         let collected_from = span.overlaps(&Span::of_prefix(COLLECTED_PREFIX)).then_some(from);
-        let read = Self { caller, shape: hosted.shape(), at, limit: None, beyond, collected_from };
+        let read = Self {
+            caller,
+            shape: hosted.shape(),
+            scan_queue: None,
+            at,
+            limit: None,
+            beyond,
+            collected_from,
+        };
         (read, Query::Scan { span, at, kind })
     }
 

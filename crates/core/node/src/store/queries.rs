@@ -66,7 +66,7 @@ impl Queries {
             Urgency::LookUp => Some(self.round + STUCK_ROUNDS),
             // A flood of these can keep a sound disk busy for a long time.
             Urgency::Past => Some(self.round + 8 * STUCK_ROUNDS),
-            Urgency::Bulk | Urgency::Audit => None,
+            Urgency::Bulk | Urgency::Scan | Urgency::Audit => None,
         };
         let numbered = (self.jobs.insert((job, overdue)) as u64, query);
         if batch <= self.written {
@@ -78,6 +78,10 @@ impl Queries {
 
     pub fn job(&self, number: u64) -> &Job {
         &self.jobs[number as usize].0
+    }
+
+    pub fn job_mut(&mut self, number: u64) -> &mut Job {
+        &mut self.jobs[number as usize].0
     }
 
     /// Notes that a query has gone on to the archive, so that its delay says nothing of the engine.

@@ -3,7 +3,12 @@
 //! A routing client's calls and the gateway's both pass through [`Caller::account_for`], so an
 //! operation is logged, and its right to grant credit checked, in the same way whichever way it comes.
 
-use std::{convert::Infallible, net::SocketAddr, sync::Arc, time::UNIX_EPOCH};
+use std::{
+    convert::Infallible,
+    net::SocketAddr,
+    sync::Arc,
+    time::{Duration, Instant, UNIX_EPOCH},
+};
 
 use axum::{
     extract::{ConnectInfo, FromRequestParts},
@@ -13,8 +18,16 @@ use tally_client::{Client, Cluster, Error, Via};
 use tally_ledger::actions::{Actor, LoggedAction, Operation};
 use tally_security::{Permission, Role};
 use tally_types::{DataRequest, Denial, Failure, Refusal, Request, Response};
+use tokio::sync::Mutex;
 
 use super::Grant;
+
+/// A copy of an order may share an entry this old. A client sends copies for about that long.
+const ORDER_AGE: Duration = Duration::from_secs(30);
+/// A step of a restore may share an entry this old.
+const RESTORE_AGE: Duration = Duration::from_secs(3600);
+/// A session's steps look at the log this often.
+const STEP_INTERVAL: Duration = Duration::from_secs(1);
 
 /// The sender of a request. Cheap to clone.
 #[derive(Clone)]
@@ -24,6 +37,8 @@ pub struct Caller {
     name: Option<Arc<str>>,
     address: SocketAddr,
     grant: Option<Grant>,
+    /// The restore that was last seen to be in the log, and when.
+    logged_step: Arc<Mutex<Option<(Operation, Instant)>>>,
 }
 
 impl Caller {
@@ -33,7 +48,13 @@ impl Caller {
         let grant = extensions.get::<Grant>().cloned();
         let holder = grant.as_ref().map(|grant| &grant.holder);
         let role = holder.map_or(Role::Admin, |holder| holder.role);
-        Self { role, name: holder.map(|holder| holder.name.clone()), address, grant }
+        Self {
+            role,
+            name: holder.map(|holder| holder.name.clone()),
+            address,
+            grant,
+            logged_step: Arc::default(),
+        }
     }
 
     /// See [`Grant::confirm`].
@@ -47,11 +68,11 @@ impl Caller {
     }
 
     /// Sees to it that `request` takes no effect without being logged, if it is of a kind that the
-    /// log records. Every copy of one request must come with the same `nonce`.
+    /// log records. `is_repeat` is its client's word that it has sent the request before.
     pub async fn account_for(
         &self,
         request: &mut Request,
-        nonce: u64,
+        is_repeat: bool,
         gateway: &Client,
     ) -> Result<(), Failure> {
         let Some(operation) = Operation::of(request) else { return Ok(()) };
@@ -60,7 +81,7 @@ impl Caller {
         }
         match (&operation, request) {
             (_, Request::Data(DataRequest::Commit(transaction))) => {
-                Arc::make_mut(transaction).ops.push(operation.logging(&self.actor(), nonce));
+                Arc::make_mut(transaction).ops.push(operation.logging(&self.actor(), 0));
                 Ok(())
             }
             (Operation::Backup, _) => {
@@ -73,10 +94,36 @@ impl Caller {
                 }
                 Ok(())
             }
-            // Each layer of a restore is a request of its own.
-            (Operation::Restore(backup), _) => self.write(&operation, backup.0, gateway).await,
-            _ => self.write(&operation, nonce, gateway).await,
+            (Operation::Restore(_) | Operation::CallOffRestore, _) => {
+                self.log_step(operation, gateway).await
+            }
+            _ if is_repeat && self.is_latest(&operation, ORDER_AGE, gateway).await => Ok(()),
+            _ => self.write(&operation, rand::random(), gateway).await,
         }
+    }
+
+    /// Logs one of a restore's many steps, which share an entry until another action comes between.
+    async fn log_step(&self, operation: Operation, gateway: &Client) -> Result<(), Failure> {
+        let mut logged = self.logged_step.lock().await;
+        if logged.as_ref().is_some_and(|(it, at)| *it == operation && at.elapsed() < STEP_INTERVAL)
+        {
+            return Ok(());
+        }
+        if !self.is_latest(&operation, RESTORE_AGE, gateway).await {
+            self.write(&operation, rand::random(), gateway).await?;
+        }
+        *logged = Some((operation, Instant::now()));
+        Ok(())
+    }
+
+    /// Whether the newest entry about the cluster is younger than `age`, and says that this caller asked for
+    /// `operation`. Only the client says that a call is a copy of an earlier one, so that is the only
+    /// entry which a copy may share.
+    async fn is_latest(&self, operation: &Operation, age: Duration, gateway: &Client) -> bool {
+        let latest = gateway.latest_cluster_action(age).await;
+        latest.ok().flatten().is_some_and(|latest| {
+            latest.operation == *operation && latest.actor.name.as_deref() == self.name.as_deref()
+        })
     }
 
     /// Logs an operation that is about to be done, and that is no request to the cluster.
@@ -91,7 +138,7 @@ impl Caller {
         gateway: &Client,
     ) -> Result<(), Failure> {
         let actor = self.actor();
-        // A routing client chooses its nonces, and must not be able to hide behind an old row.
+        // The key may be another operation's.
         for nonce in [nonce, rand::random()] {
             let write = DataRequest::Write(Box::new(operation.logging(&actor, nonce)));
             match gateway.cluster().call(write.into(), Via::Route).await {
@@ -136,7 +183,7 @@ pub struct OnBehalf {
 
 impl Cluster for OnBehalf {
     async fn call(&self, mut request: Request, via: Via) -> Result<Response, Failure> {
-        self.caller.account_for(&mut request, rand::random(), &self.gateway).await?;
+        self.caller.account_for(&mut request, false, &self.gateway).await?;
         self.gateway.cluster().call(request, via).await
     }
 }

@@ -1,9 +1,9 @@
 //! The `Changes` service: the change feed, by long polling and as a stream.
 //!
 //! Each consumer has a [`Feed`], which scans only when the consumer asks for a page. So a slow
-//! consumer costs only the memory of what was read ahead for it. Between two polls a feed is
-//! *parked*, and the next poll finds it by its cursor. That is only a cache: a poll that finds no
-//! feed starts one.
+//! consumer costs only the memory of what was read ahead for it. Between two pages, of a poll or
+//! of a stream, a feed is *parked*, and the next page finds it by its cursor. That is only a cache,
+//! bounded in bytes: a consumer that finds no feed starts one.
 
 use std::{
     collections::VecDeque,
@@ -16,10 +16,13 @@ use futures::{Stream, stream};
 use parking_lot::Mutex;
 use tally_client::{
     self as client, AccountId, Error, Timestamp,
-    feed::{Budget, Event, Feed, Kind, MAX_CHANGES, Page},
+    feed::{Event, Feed, Kind, MAX_CHANGES, Page},
 };
 use tally_types::Overload;
-use tokio::time::{sleep, timeout};
+use tokio::{
+    sync::Semaphore,
+    time::{sleep, timeout},
+};
 
 use super::{
     Api, LONG_TIMEOUT_FACTOR, Result,
@@ -39,10 +42,9 @@ const HEARTBEAT_INTERVAL: Duration = Duration::from_secs(1);
 const RETRY_PAUSE: Duration = Duration::from_millis(100);
 /// The most polls and streams under way, and also the most parked feeds.
 const MAX_CONSUMERS: usize = 128;
-/// The polls and streams under way share this, and so leave most of the gateway to other requests.
-const SHARED_BUDGET: Budget = Budget { bytes: 128 << 20, scans: MAX_CONSUMERS };
-/// The parked feeds may hold this much more.
-const MAX_PARKED_BYTES: usize = 128 << 20;
+/// The scans that the consumers share, beyond one for each. This leaves most of the gateway to other
+/// requests.
+const SHARED_SCANS: usize = 96;
 /// A feed that has been parked for this long is dropped at the next poll.
 const PARKING_TIMEOUT: Duration = Duration::from_secs(60);
 
@@ -54,20 +56,20 @@ fn admit(grant: Option<&Grant>) -> Result<Slot<'static>> {
     slot.ok_or_else(|| Problem::overloaded(Overload::FeedConsumers))
 }
 
-/// One consumer's share of the budget.
-fn share() -> Budget {
-    let sharers = CONSUMERS.taken().max(2);
-    Budget { bytes: SHARED_BUDGET.bytes / sharers, scans: SHARED_BUDGET.scans / sharers }
-}
-
 /// What one node keeps for the consumers that it serves.
-#[derive(Default)]
 pub struct Feeds {
     /// Each with when it was parked, oldest first.
     parked: Mutex<VecDeque<(Instant, Feed)>>,
+    /// What the feeds that are scanning share. The parked feeds may hold as much again.
+    max_bytes: usize,
+    scans: Arc<Semaphore>,
 }
 
 impl Feeds {
+    pub fn new(max_bytes: usize) -> Self {
+        Self { parked: Mutex::default(), max_bytes, scans: Arc::new(Semaphore::new(SHARED_SCANS)) }
+    }
+
     fn unpark(&self, accounts: &RangeInclusive<AccountId>, after: Timestamp) -> Option<Feed> {
         let mut parked = self.parked.lock();
         let found = parked.iter_mut().rposition(|(_, feed)| feed.seek(accounts, after))?;
@@ -80,7 +82,7 @@ impl Feeds {
         let mut bytes: usize = parked.iter().map(|(_, feed)| feed.bytes()).sum();
         while let Some((since, oldest)) = parked.front()
             && (parked.len() > MAX_CONSUMERS
-                || bytes > MAX_PARKED_BYTES
+                || bytes > self.max_bytes
                 || since.elapsed() > PARKING_TIMEOUT)
         {
             bytes -= oldest.bytes();
@@ -122,11 +124,10 @@ impl Api {
         request: FollowRequest,
         grant: Option<Grant>,
     ) -> Result<impl Stream<Item = Result<ChangePage>>> {
-        let FollowRequest { after, limit, first_account, last_account } = request;
         let slot = admit(grant.as_ref())?;
-        let feed = self.open_feed(first_account, last_account, after)?;
-        let limit = limit.unwrap_or(MAX_CHANGES);
-        let follower = Follower { api: self, feed, limit, grant, _slot: slot };
+        // This refuses a span that is empty before the stream begins.
+        self.open_feed(request.first_account, request.last_account, None)?;
+        let follower = Follower { api: self, request, grant, _slot: slot };
         Ok(stream::try_unfold(follower, async |mut follower| {
             Ok(Some((follower.next().await?, follower)))
         }))
@@ -147,7 +148,8 @@ impl Api {
         limit: u32,
         wait: Duration,
     ) -> std::result::Result<Page, Error> {
-        feed.budget = share();
+        feed.budget.bytes = self.feeds.max_bytes / CONSUMERS.taken().max(2);
+        feed.shared_scans = Some(self.feeds.scans.clone());
         let page = timeout(wait + LONG_TIMEOUT_FACTOR * self.timeout, feed.next(limit, wait));
         page.await.unwrap_or(Err(Error::Unavailable))
     }
@@ -172,24 +174,29 @@ impl Api {
 /// The consumer of a stream.
 struct Follower {
     api: Arc<Api>,
-    feed: Feed,
-    limit: u32,
+    /// Its `after` moves on with each page.
+    request: FollowRequest,
     grant: Option<Grant>,
     _slot: Slot<'static>,
 }
 
 impl Follower {
     async fn next(&mut self) -> Result<ChangePage> {
-        let Self { api, feed, limit, grant, .. } = self;
+        let Self { api, request, grant, .. } = self;
+        let mut feed = api.open_feed(request.first_account, request.last_account, request.after)?;
+        let limit = request.limit.unwrap_or(MAX_CHANGES);
         let page = async {
             loop {
-                match api.next_page(feed, *limit, HEARTBEAT_INTERVAL).await {
+                match api.next_page(&mut feed, limit, HEARTBEAT_INTERVAL).await {
                     Err(error) if error.is_passing() => sleep(RETRY_PAUSE).await,
                     result => return result,
                 }
             }
         };
-        api.unless_cut_off(grant.as_ref(), page).await
+        let page = api.unless_cut_off(grant.as_ref(), page).await?;
+        request.after = Some(page.through);
+        api.feeds.park(feed);
+        Ok(page)
     }
 }
 

@@ -13,7 +13,7 @@ use crate::{
 };
 
 /// The most items in one request.
-const MAX_BATCH: usize = 1 << 16;
+pub const MAX_BATCH: usize = 1 << 16;
 /// The most in an ordered batch, each of which waits for the commit before it.
 const MAX_ORDERED: usize = 1000;
 

@@ -126,10 +126,7 @@ impl Window {
 
     /// Starts a request. Whatever is wrong with it, it gets an answer.
     pub fn start(&mut self, StreamRequest { tag, call }: StreamRequest, now: Instant) {
-        let weight = call.as_ref().map_or(1, weight);
-        self.weight += weight;
-        TOTAL_WEIGHT.fetch_add(weight, Relaxed);
-        let ticket = Ticket { tag, weight, sender: self.sender.clone() };
+        let ticket = self.ticket(tag, call.as_ref().map_or(1, weight));
         match call {
             None => {
                 let problem = Problem::invalid("call", "is missing, or newer than this node");
@@ -153,6 +150,17 @@ impl Window {
                 });
             }
         }
+    }
+
+    /// Answers a request that was not decoded.
+    pub fn refuse(&mut self, tag: u64, problem: Problem) {
+        self.ticket(tag, 1).answer(None, Err(problem));
+    }
+
+    fn ticket(&mut self, tag: u64, weight: usize) -> Ticket {
+        self.weight += weight;
+        TOTAL_WEIGHT.fetch_add(weight, Relaxed);
+        Ticket { tag, weight, sender: self.sender.clone() }
     }
 
     /// Waits for an answer, and returns it with whichever others are ready, as an encoded

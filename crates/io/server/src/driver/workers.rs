@@ -7,7 +7,7 @@
 //! | `engine`, `flush` | Write applied changes to the engine, and make them durable |
 //! | `query` | Look-ups that commits wait for |
 //! | `past` | Historical reads |
-//! | `bulk`, `audit` | Large queries, at a low priority |
+//! | `bulk`, `scan`, `audit` | Large queries, at a low priority: the cluster's own, clients' scans, and sums |
 //! | `archive`, `upload` | Whichever queries turn out to need the [archive](super::archive) |
 //!
 //! Their queues have no bound of their own, because the node must never block on a queue. The
@@ -41,6 +41,7 @@ pub struct Workers {
 struct BackgroundQueues {
     historical: Sender<Queries>,
     bulk: Sender<Queries>,
+    scans: Sender<Queries>,
     audits: Sender<Queries>,
 }
 
@@ -59,11 +60,12 @@ impl Workers {
         let (fetches, fetch_queue) = unbounded();
         let (engine, engine_queue) = unbounded();
         let (flush, flush_queue) = unbounded();
-        let [look_ups, historical, bulk, audits] = [64, 8, 1, 1].map(Pool::new);
+        let [look_ups, historical, bulk, scans, audits] = [64, 8, 1, 1, 1].map(Pool::new);
 
         let background = BackgroundQueues {
             historical: historical.sender.clone(),
             bulk: bulk.sender.clone(),
+            scans: scans.sender.clone(),
             audits: audits.sender.clone(),
         };
 
@@ -86,10 +88,11 @@ impl Workers {
             worker.spawn("audit", move |worker| worker.answer_bulk(&audits));
         }
         for _ in 0..(cores / 2).clamp(2, 8) {
-            let (historical, bulk) = (historical.clone(), bulk.clone());
+            let (historical, bulk, scans) = (historical.clone(), bulk.clone(), scans.clone());
             worker
                 .spawn("past", move |worker| historical.batches().for_each(|it| worker.answer(it)));
             worker.spawn("bulk", move |worker| worker.answer_bulk(&bulk));
+            worker.spawn("scan", move |worker| worker.answer_bulk(&scans));
         }
         Self { log, fetches, engine, queries: look_ups.sender }
     }
@@ -179,6 +182,7 @@ impl Worker {
                     Urgency::LookUp => unreachable!("those were left"),
                     Urgency::Past => historical.push((number, query)),
                     Urgency::Bulk => send(&background.bulk, vec![(number, query)]),
+                    Urgency::Scan => send(&background.scans, vec![(number, query)]),
                     Urgency::Audit => send(&background.audits, vec![(number, query)]),
                 }
             }

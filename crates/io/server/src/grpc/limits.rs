@@ -8,9 +8,11 @@ use axum::{
     middleware::{Next, from_fn_with_state},
     response::Response,
 };
+use bytes::Bytes;
 use tally_types::{Overload, Set};
 use tokio::sync::Semaphore;
 
+use super::census;
 use crate::{
     body::{MAX_MESSAGE_BYTES, SMALL_BODY, WholeBody},
     proto::{self, Problem, method_of},
@@ -42,10 +44,30 @@ async fn limit(State(limits): State<Arc<Limits>>, request: Request, next: Next) 
     };
     let (head, body) = request.into_parts();
     let limit = if is_health_check { SMALL_BODY } else { MAX_MESSAGE_BYTES };
-    match WholeBody::read(body, limit, limits.timeout, head.extensions.get()).await {
-        Ok(mut body) => {
-            next.run(Request::from_parts(head, std::mem::take(&mut body.bytes).into())).await
+    let mut body = match WholeBody::read(body, limit, limits.timeout, head.extensions.get()).await {
+        Ok(body) => body,
+        Err(problem) => return problem.into_grpc_response(),
+    };
+    let bytes = Bytes::from(std::mem::take(&mut body.bytes));
+    let request = Request::from_parts(head, bytes.clone().into());
+    if bytes.len() > SMALL_BODY {
+        let items = count_items(method_of(&request), &bytes);
+        if let Err(problem) = items.and_then(|items| body.make_room_for(items)) {
+            return problem.into_grpc_response();
         }
-        Err(problem) => problem.into_grpc_response(),
     }
+    drop(bytes);
+    next.run(request).await
+}
+
+/// The items of all the messages in a body. A method that takes one message still decodes any others.
+fn count_items(method: &str, mut body: &[u8]) -> Result<usize, Problem> {
+    let mut items = 0;
+    while let Some([_compression, length @ ..]) =
+        body.split_off(..5).and_then(<[u8]>::first_chunk::<5>)
+        && let Some(message) = body.split_off(..u32::from_be_bytes(*length) as usize)
+    {
+        items += census::count_input(method, message)?;
+    }
+    Ok(items)
 }

@@ -11,7 +11,7 @@ use tally_client::grpc::proto::{
 use tally_client::grpc::{check_format, state_format, state_node};
 use tally_security::Permission;
 use tally_types::{
-    Call, Contents, DataRequest, Denial, NodeId, RangeRequest, Rejection, Reply,
+    Call, CallId, Contents, DataRequest, Denial, NodeId, RangeRequest, Rejection, Reply,
     Request::Directory, Restore, ScanKind, Set, wire,
 };
 use tokio_util::sync::CancellationToken;
@@ -28,6 +28,8 @@ use crate::{
 
 /// Calls are decoded this many at a time, since each takes far more room than its encoding.
 const CHUNK: usize = 256;
+/// The largest call of any kind but a commit, and an admin's step of a restore.
+const MAX_SMALL_CALL_BYTES: usize = 128 << 10;
 
 pub struct Routing {
     pub me: NodeId,
@@ -197,11 +199,27 @@ fn admit(
 ) -> Result<(Vec<Call>, Vec<Reply>), wire::Malformed> {
     let (mut admitted, mut refused) = (Vec::with_capacity(count), Vec::new());
     for _ in 0..count {
-        let call: Call = wire::take(bytes)?;
+        let call = take_call(bytes, &guard.caller)?;
         match guard.permit(&call.request) {
             Ok(()) => admitted.push(call),
             Err(rejection) => refused.push(Reply { id: call.id, result: Err(rejection) }),
         }
     }
     Ok((admitted, refused))
+}
+
+/// Decodes one call. A large one is decoded only if it is of a kind whose lists are bounded, or which
+/// only an admin has sent.
+fn take_call(bytes: &mut &[u8], caller: &Caller) -> Result<Call, wire::Malformed> {
+    /// The numbers of the variants on the wire, which a test of `Request` pins.
+    const COMMIT: [u8; 2] = [0, 0];
+    const RESTORE: [u8; 2] = [1, 2];
+    let may_be_large = wire::take::<(CallId, [u8; 2])>(&mut &**bytes).is_ok_and(|(_, kind)| {
+        kind == COMMIT || (kind == RESTORE && caller.role.may(Permission::Administer))
+    });
+    let limit = if may_be_large { bytes.len() } else { bytes.len().min(MAX_SMALL_CALL_BYTES) };
+    let mut front = &bytes[..limit];
+    let call = wire::take(&mut front)?;
+    *bytes = &bytes[limit - front.len()..];
+    Ok(call)
 }

@@ -24,9 +24,11 @@ use tonic::{
     server::{Grpc, StreamingService},
 };
 
+use super::census;
 use crate::{
     access::{Caller, Grant},
     api::{Api, Window},
+    body::SMALL_BODY,
     proto::{Problem, StreamRequest, StreamRequests},
     slots::{Slot, Slots},
 };
@@ -34,6 +36,7 @@ use crate::{
 pub const PATH: &str = "/tallydb.v1.LedgerStream/Exchange";
 /// The largest message of requests.
 const MAX_REQUESTS_BYTES: usize = 1 << 20;
+const REQUESTS_FIELD: u32 = 1;
 /// Other tasks get a turn after this many of a message's requests have been started.
 const REQUESTS_PER_TURN: usize = 1024;
 /// The streams that the process has open.
@@ -149,7 +152,8 @@ impl Exchange {
         let mut decoded = StreamRequests::default();
         for _ in 0..REQUESTS_PER_TURN {
             match self.unstarted.next(&mut decoded) {
-                Ok(Some(request)) => self.window.start(request, now),
+                Ok(Some(Ok(request))) => self.window.start(request, now),
+                Ok(Some(Err((tag, problem)))) => self.window.refuse(tag, problem),
                 Ok(None) => return,
                 Err(error) => return self.ending = Some(Err(Status::internal(error.to_string()))),
             }
@@ -164,14 +168,33 @@ impl Exchange {
 #[derive(Default)]
 pub struct Unstarted(Bytes);
 
+/// A request, or else the tag of one that is too large to decode, with its answer.
+type Decoded = Result<StreamRequest, (u64, Problem)>;
+
+/// A [`StreamRequest`] without its call.
+#[derive(Message)]
+struct Tag {
+    #[prost(uint64, tag = "1")]
+    tag: u64,
+}
+
 impl Unstarted {
     /// Decodes one more request, by way of the empty `scratch`.
-    fn next(&mut self, scratch: &mut StreamRequests) -> Result<Option<StreamRequest>, DecodeError> {
+    fn next(&mut self, scratch: &mut StreamRequests) -> Result<Option<Decoded>, DecodeError> {
         while scratch.requests.is_empty() && !self.0.is_empty() {
+            let mut rest = &self.0[..];
+            if let Some((REQUESTS_FIELD, Some(request))) = census::next_field(&mut rest)
+                && request.len() > SMALL_BODY
+                && let Err(problem) = census::count(".tallydb.v1.StreamRequest", request)
+            {
+                let tag = Tag::decode(request)?.tag;
+                self.0.advance(self.0.len() - rest.len());
+                return Ok(Some(Err((tag, problem))));
+            }
             let (field, wire_type) = decode_key(&mut self.0)?;
             scratch.merge_field(field, wire_type, &mut self.0, DecodeContext::default())?;
         }
-        Ok(scratch.requests.pop())
+        Ok(scratch.requests.pop().map(Ok))
     }
 }
 

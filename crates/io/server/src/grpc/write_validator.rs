@@ -9,8 +9,11 @@ use std::sync::Arc;
 use futures::future::try_join_all;
 use tally_client::{Client, Cluster, Error};
 use tally_ledger::{Premise, actions::Operation};
-use tally_types::{Call, Failure, Overload, Rejection, Reply};
-use tokio::sync::Semaphore;
+use tally_types::{
+    Call, Contents, Failure, MAX_BACKUP_LEAD, Overload, RangeRequest, Rejection, Reply, Request,
+    Timestamp,
+};
+use tokio::sync::{Mutex, Semaphore};
 
 use crate::{access::Caller, sessions::Calls};
 
@@ -21,11 +24,13 @@ const MAX_LOOKUPS: usize = 16_384;
 pub struct WriteValidator {
     gateway: Client,
     room: Arc<Semaphore>,
+    /// The backup for which every range has been seen shut. No range is ever blank again after that.
+    shut_for: Arc<Mutex<Option<Timestamp>>>,
 }
 
 impl WriteValidator {
     pub fn new(gateway: Client) -> Self {
-        Self { gateway, room: Arc::new(Semaphore::new(MAX_LOOKUPS)) }
+        Self { gateway, room: Arc::new(Semaphore::new(MAX_LOOKUPS)), shut_for: Arc::default() }
     }
 
     /// Takes the calls that have a [`Premise`] or must be logged out of `admitted`. Each goes on to
@@ -60,12 +65,42 @@ impl WriteValidator {
         caller: &Caller,
     ) -> Result<(), Rejection> {
         try_join_all(premises.iter().map(|premise| self.confirm(premise))).await?;
-        let nonce = call.id.serial().into();
-        caller.account_for(&mut call.request, nonce, &self.gateway).await.map_err(rejection)?;
+        let is_repeat = call.id.is_repeat();
+        caller.account_for(&mut call.request, is_repeat, &self.gateway).await.map_err(rejection)?;
+        if let Request::Range(RangeRequest::Restore(step)) = &call.request {
+            self.check_step(step.contents()).await?;
+        }
         caller.confirm().map_err(|error| match error {
             Error::Denied(denial) => Rejection::Denied(denial),
             _ => Rejection::Unavailable,
         })
+    }
+
+    /// Holds a restore to the order of its steps. A range can tell only that it is blank itself, and a
+    /// live cluster has blank ranges too.
+    async fn check_step(&self, contents: Contents) -> Result<(), Rejection> {
+        let backup_of = |contents: Contents| match contents {
+            Contents::Loading { backup, .. } | Contents::Restored { backup, .. } => Some(backup),
+            Contents::Blank | Contents::Written => None,
+        };
+        let Some(backup) = backup_of(contents) else { return Ok(()) };
+        let refuse = |why: &str| Err(Rejection::Invalid(format!("restore: {why}")));
+        let mut shut_for = self.shut_for.lock().await;
+        if *shut_for == Some(backup) {
+            return Ok(());
+        }
+        if let Contents::Loading { layer: 0, .. } = contents {
+            let clock = self.gateway.clock().await.or(Err(Rejection::Unavailable))?;
+            // The client has asked another clock, which may be a little ahead of this one.
+            let is_early = backup > clock.latest + 2 * MAX_BACKUP_LEAD;
+            return if is_early { refuse("the backup is from the future") } else { Ok(()) };
+        }
+        let ranges = self.gateway.range_contents().await.or(Err(Rejection::Unavailable))?;
+        if ranges.into_iter().any(|range| backup_of(range) != Some(backup)) {
+            return refuse("not every range has been shut for this backup");
+        }
+        *shut_for = Some(backup);
+        Ok(())
     }
 
     async fn confirm(&self, premise: &Premise) -> Result<(), Rejection> {

@@ -11,7 +11,7 @@ use tally_client::{MOMENT_FORMATS, parse_moment};
 
 use super::json::{self, decimal};
 use crate::{
-    body::{MAX_MESSAGE_BYTES, WholeBody},
+    body::{MAX_MESSAGE_BYTES, SMALL_BODY, WholeBody},
     proto::Problem,
 };
 
@@ -25,7 +25,13 @@ impl<S: Sync> FromRequest<S> for WholeBody {
     async fn from_request(request: Request, _: &S) -> Result<Self, Problem> {
         let BodyTimeout(timeout) = *request.extensions().get().expect("the router adds it");
         let (head, body) = request.into_parts();
-        Self::read(body, MAX_MESSAGE_BYTES, timeout, head.extensions.get()).await
+        let mut body = Self::read(body, MAX_MESSAGE_BYTES, timeout, head.extensions.get()).await?;
+        if body.bytes.len() > SMALL_BODY {
+            // A real item is no larger decoded than as JSON. Those of `[0,0,0]` are far larger.
+            let commas = body.bytes.iter().filter(|byte| **byte == b',').count();
+            body.make_room_for(commas.saturating_sub(body.bytes.len() / 16))?;
+        }
+        Ok(body)
     }
 }
 

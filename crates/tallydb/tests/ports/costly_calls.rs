@@ -1,0 +1,75 @@
+//! Messages that cost their sender little, and could cost a node much.
+
+use std::sync::Arc;
+
+use tally_client::{Cluster as _, Via};
+use tally_ledger::keys;
+use tally_security::Role;
+use tally_server::proto::{
+    CreateTransfersRequest, Transfer, ledger_client::LedgerClient, stream_request,
+};
+use tally_types::*;
+use tonic::Code;
+
+use crate::{
+    Cluster,
+    security::Secure,
+    slow_clients::{Connection, numbered},
+    stream::{Exchange, gist},
+};
+
+fn peak_mib(cluster: &Cluster) -> u64 {
+    let pid = cluster.node(1).process.pid.unwrap();
+    let status = procfs::process::Process::new(pid as i32).unwrap().status().unwrap();
+    status.vmhwm.unwrap() >> 10
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_session_cannot_queue_any_number_of_scans() {
+    const SCANS: usize = 20_000;
+    let secure = Secure::start(1);
+    let client = secure.connect(&secure.token(Role::Auditor)).await.unwrap();
+    let (span, at) = (Box::new(keys::span()), client.clock().await.unwrap().latest);
+    let scan = Request::from(DataRequest::Scan { span, at, kind: ScanKind::Checksum });
+    client.cluster().call(scan.clone(), Via::RouteWithRetries).await.unwrap();
+
+    let connection = Connection::open(&secure, &secure.token(Role::Auditor)).await;
+    let mut batches = connection.session(numbered(vec![scan; SCANS])).await.unwrap();
+    let mut results = Vec::new();
+    while results.len() < SCANS {
+        let batch = batches.message().await.unwrap().unwrap();
+        let replies: Vec<Reply> = wire::decode(&batch.payload).unwrap();
+        results.extend(replies.into_iter().map(|reply| reply.result));
+    }
+    assert!(results.iter().any(Result::is_ok));
+    assert!(results.contains(&Err(Rejection::Overloaded(Overload::EngineReads))));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_batch_with_too_many_items_is_refused_before_it_is_decoded() {
+    let cluster = Cluster::start(1);
+    let before = peak_mib(&cluster);
+    let batch =
+        |items| CreateTransfersRequest { transfers: vec![Transfer::default(); items], mode: None };
+    let channel = tally_client::grpc::channel(&cluster.node(1).grpc.to_string(), None).await;
+    // Decoded, this is over 400 MiB.
+    let refusal = LedgerClient::new(channel.unwrap()).create_transfers(batch(3 << 20)).await;
+    assert_eq!(refusal.unwrap_err().code(), Code::OutOfRange);
+    let mut stream = Exchange::open(&cluster.node(1), None).await;
+    let refusal = stream.ask(stream_request::Call::CreateTransfers(batch(500_000))).await;
+    assert_eq!(gist(&refusal.unwrap()), "too_large");
+    let growth = peak_mib(&cluster) - before;
+    assert!(growth < 200, "the node grew by {growth} MiB");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_commit_with_too_many_operations_is_not_decoded() {
+    let secure = Secure::start(1);
+    let op = Op { key: Key::default(), expect: Expect::Anything, action: Action::Check };
+    let (id, memo) = Default::default();
+    let transaction = Transaction { id, memo, ops: vec![op; 100_000], scanned: None };
+    let commit = DataRequest::Commit(Arc::new(transaction)).into();
+    let connection = Connection::open(&secure, &secure.token(Role::Auditor)).await;
+    let mut batches = connection.session(numbered([commit])).await.unwrap();
+    assert_eq!(batches.message().await.err().map(|it| it.code()), Some(Code::InvalidArgument));
+}

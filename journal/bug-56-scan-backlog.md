@@ -1,0 +1,25 @@
+# Bug 56: one message of scans stopped the feed, repairs and the directory
+
+## How it showed
+
+A read-only token sent each node 60,000 checksums and hung up. For minutes, and after its revocation, the feed, the action log and
+transactions with scans failed, no replica could move, and a new leader of the directory could not load it.
+
+## Cause
+
+All large queries shared one first-in, first-out queue. A client's scan had no deadline, and 65,536 of them could wait.
+
+## Fix
+
+The cluster's own large queries have threads of their own. Clients' scans wait in the node, in a queue for each session, and go to the
+engine in turn, a few at a time (`crates/core/node/src/admission/scans.rs`). One that has waited 10 s is refused, since no sender waits
+longer for one copy. The scans of a session that has gone still take its turns for that long.
+
+## Test
+
+`a_session_cannot_queue_any_number_of_scans` in `crates/tallydb/tests/ports/costly_calls.rs`, and the unit tests of `scans.rs`.
+
+## Cost
+
+Two to eight more threads. One session has at most eight scans at the engine, so a feed over thousands of ranges makes more trips
+through the node's loop. That was not timed.

@@ -1,0 +1,27 @@
+# Bug 57: an admin could restore into a live cluster, unlogged
+
+## How it showed
+
+An admin sent the steps of a restore to one blank range of a live cluster. The books no longer balanced, and the action log had no
+entry. A version at the last timestamp but one then made each leader of that range panic.
+
+## Cause
+
+Only a step at the very first position was logged. A range knows only that it is blank itself, and the order of a restore's steps was
+left to the client. Items were checked only for the last timestamp.
+
+## Fix
+
+Every step that can change a range is logged, and the steps share an entry while no other action comes between. The server takes no step
+beyond the shutting until it has seen every range shut for that backup. It refuses a backup from the future, and an item that is
+later than its backup. An admin can still restore a forged backup into an empty cluster, and that is logged.
+
+## Test
+
+`a_blank_range_of_a_live_cluster_takes_no_backup_and_the_attempt_is_logged` in `crates/tallydb/tests/ports/actions.rs`, and
+`a_restore_loads_nothing_later_than_its_backup` in `crates/core/ledger/tests/user_keys_admit.rs`.
+
+## Cost
+
+Each node that takes a restore's steps asks every range once. Each of its sessions reads the action log once a second, so every step now needs
+the directory's range.

@@ -1,0 +1,24 @@
+# Bug 71: a consumer of the feed never got a page beside 64 idle ones
+
+## How it showed
+
+With 2,000 ranges, a poll of the whole feed took 0.9 s alone, and ended as `unavailable` after 25 s, every time, beside 64 idle consumers.
+
+## Cause
+
+A node divided its scans evenly between its consumers, however little they needed. And a window that was not finished in time was thrown away.
+
+## Fix
+
+Each consumer has one scan of its own, and takes more from a shared semaphore, so an idle one takes none. A `Feed` keeps its unfinished window
+(as for [bug 65](bug-65-slow-archive.md)),
+and the next call goes on with it. A poll with no `after` cannot find that feed again, and still starts afresh.
+
+## Test
+
+`a_feed_goes_on_with_the_window_that_a_dropped_call_began` in `crates/testing/sim/tests/slow_feed.rs`, and
+`tests/faults/crowded_feed.py`.
+
+## Cost
+
+The consumers together can have 224 scans under way, where they had 128.

@@ -1,0 +1,21 @@
+# Bug 76: the Rust client could not find the range of a long key
+
+## How it showed
+
+With a key of 200 bytes, a new client's read at a timestamp took 2.1 s, and one across a failover was `unavailable` after 5 s.
+
+## Cause
+
+A router probes with the position of the read that waits. The port took a position as long as a user's key only at the last timestamp.
+
+## Fix
+
+A probe may name a user's key at any timestamp.
+
+## Test
+
+`the_range_of_every_read_that_is_admitted_can_be_asked_for` in `crates/core/ledger/tests/user_keys_admit.rs`.
+
+## Cost
+
+None.

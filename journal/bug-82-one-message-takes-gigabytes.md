@@ -1,0 +1,26 @@
+# Bug 82: one legal message took gigabytes
+
+## How it showed
+
+On a node that was to aim for 512 MiB, a batch of eight million empty transfers took 2.5 GB, twelve commits of empty operations took 3.1 GB,
+and 120,000 reads of one future moment took 2.1 GB.
+
+## Cause
+
+Messages were decoded whole before their items were counted. Reads that waited for one moment were all answered in one turn.
+
+## Fix
+
+A gRPC message's lists are counted from its bytes first (`crates/io/server/src/grpc/census.rs`), in a stream too. What the items of a large body
+will take counts against the limit on bodies, for JSON as well. A transaction's lists stop decoding at 65,536 items, and any other call of
+a routing client at 128 KiB, but for an admin's step of a restore. A turn releases only its usual weight of the calls that waited.
+
+## Test
+
+`a_batch_with_too_many_items_is_refused_before_it_is_decoded` and `a_commit_with_too_many_operations_is_not_decoded` in
+`crates/tallydb/tests/ports/costly_calls.rs`. `tests/faults/memory_spikes.py` has all three cases.
+
+## Cost
+
+A large message is gone over twice. Fewer of the very largest batches run at once, and the rest are `overloaded`. A call that is too large to
+decode ends its session.
