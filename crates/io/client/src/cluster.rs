@@ -5,6 +5,7 @@ use std::{sync::atomic::AtomicU64, time::Duration};
 use futures::future::join_all;
 use tally_ledger::Error;
 use tally_types::{Failure, NodeId, Request, Response};
+use tokio::sync::Semaphore;
 
 use crate::Session;
 
@@ -51,6 +52,11 @@ pub trait Cluster {
 
     /// Where to remember [`Client::beginning`], if anywhere. It starts at the last timestamp.
     fn cached_beginning(&self) -> Option<&AtomicU64> {
+        None
+    }
+
+    /// Permits for reads that turn out to be large once they have begun, if those are limited.
+    fn large_reads(&self) -> Option<&Semaphore> {
         None
     }
 }

@@ -15,6 +15,9 @@ use crate::{Client, Cluster};
 /// Captures and voids, with their outcomes.
 type Endings = Vec<(HoldEnding, Receipt)>;
 
+/// Reading more of a hold's captures than this is a [large read](Cluster::large_reads).
+const FEW_CAPTURES: u64 = 4;
+
 impl<C: Cluster> Client<C> {
     /// Places or declines a hold. Idempotent: a retry returns the first outcome, whatever has
     /// become of the hold since.
@@ -181,6 +184,11 @@ impl<C: Cluster> Client<C> {
         };
         // With the count, a search for versions that are not there need not go through all history.
         let count = head.row.map_or(0, |row| row.total.unsigned_abs().min(most.into()));
+        // A hold's captures can take megabytes. Their range has just answered, so a permit is soon back.
+        let _permit = match self.cluster.large_reads().filter(|_| count > FEW_CAPTURES) {
+            Some(permits) => permits.acquire().await.ok(),
+            None => None,
+        };
         let (mut ids, mut from) = (Vec::new(), Some(head.written));
         while let Some(at) = from.filter(|_| ids.len() < count as usize) {
             let limit = count as u32 - ids.len() as u32;

@@ -10,7 +10,7 @@ use parking_lot::Mutex;
 use tally_ledger::{Account, AccountId, AsOf, Error, NewAccount, Opened, Receipt, Transfer};
 use tally_routing::Counters;
 use tally_types::{Failure, NodeId, Request, Response, When};
-use tokio::time::Instant;
+use tokio::{sync::Semaphore, time::Instant};
 
 use crate::{
     Client, Cluster, Credentials, Inbox, Transport, Via,
@@ -112,6 +112,11 @@ impl Cluster for Session {
 
     fn cached_beginning(&self) -> Option<&AtomicU64> {
         Some(self.lane.cached_beginning())
+    }
+
+    fn large_reads(&self) -> Option<&Semaphore> {
+        static FOR_THE_PROCESS: Semaphore = Semaphore::const_new(16);
+        Some(&FOR_THE_PROCESS)
     }
 }
 

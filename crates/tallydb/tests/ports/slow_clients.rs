@@ -27,7 +27,7 @@ use crate::{
     transfer,
 };
 
-const PATIENCE: Duration = Duration::from_secs(120);
+const TIMEOUT: Duration = Duration::from_secs(120);
 /// An HTTP/2 window so small that a stream which is not polled leaves its answers with the node.
 const WINDOW_BYTES: u32 = 1 << 10;
 
@@ -127,7 +127,7 @@ async fn ending<T>(mut stream: Streaming<T>) -> Code {
         while stream.message().await?.is_some() {}
         Ok::<_, Status>(())
     };
-    let ending = timeout(PATIENCE, read).await.expect("the stream never ended");
+    let ending = timeout(TIMEOUT, read).await.expect("the stream never ended");
     ending.map_or_else(|status| status.code(), |()| Code::Ok)
 }
 
@@ -281,7 +281,7 @@ async fn unread_answers_are_held_to_the_budget_and_others_are_served() {
             }
         }
     };
-    assert_eq!(timeout(PATIENCE, served).await, Ok(128));
+    assert_eq!(timeout(TIMEOUT, served).await, Ok(128));
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -32,9 +32,9 @@ struct Flow<T> {
 
 /// What to do with a scan that has left the queue.
 #[derive(Debug, PartialEq, Eq)]
-pub(crate) enum Verdict<T> {
+pub(crate) enum Dequeued<T> {
     /// Give it to the engine, and call [`ScanQueue::finish`] when the engine is done with it.
-    Run(T),
+    Start(T),
     Refuse(T),
 }
 
@@ -64,7 +64,7 @@ impl<T> ScanQueue<T> {
     }
 
     /// The next scan whose turn has come.
-    pub fn pop(&mut self, now: Uptime) -> Option<Verdict<T>> {
+    pub fn pop(&mut self, now: Uptime) -> Option<Dequeued<T>> {
         if self.running >= MAX_RUNNING_SCANS {
             return None;
         }
@@ -80,7 +80,7 @@ impl<T> ScanQueue<T> {
         } else if flow.running == 0 {
             self.flows.remove(&origin);
         }
-        Some(if is_wanted { Verdict::Run(scan) } else { Verdict::Refuse(scan) })
+        Some(if is_wanted { Dequeued::Start(scan) } else { Dequeued::Refuse(scan) })
     }
 
     /// Notes that the engine is done with a scan of `origin`.
@@ -120,7 +120,7 @@ mod tests {
         assert_eq!(flood(&mut queue, 1), MAX_QUEUED_SCANS_PER_ORIGIN);
         assert_eq!(iter::from_fn(|| queue.pop(NOW)).count(), MAX_RUNNING_SCANS_PER_ORIGIN);
         queue.push(NOW, Origin::Client(2), 2).unwrap();
-        assert_eq!(queue.pop(NOW), Some(Verdict::Run(2)));
+        assert_eq!(queue.pop(NOW), Some(Dequeued::Start(2)));
     }
 
     #[test]
@@ -131,7 +131,7 @@ mod tests {
         assert!(queued <= MAX_QUEUED_SCANS + FLOODS as usize * MAX_RUNNING_SCANS_PER_ORIGIN);
         queue.push(NOW, Origin::Client(FLOODS), FLOODS).unwrap();
         for client in 0..=FLOODS {
-            assert_eq!(queue.pop(NOW), Some(Verdict::Run(client)));
+            assert_eq!(queue.pop(NOW), Some(Dequeued::Start(client)));
             queue.finish(Origin::Client(client));
         }
         assert_eq!(iter::from_fn(|| queue.pop(NOW)).count(), MAX_RUNNING_SCANS);
@@ -141,8 +141,8 @@ mod tests {
     fn a_scan_that_nobody_waits_for_any_more_never_runs() {
         let mut queue = ScanQueue::new();
         let queued = flood(&mut queue, 1);
-        let verdicts = Vec::from_iter(iter::from_fn(|| queue.pop(NOW + SCAN_QUEUE_TIMEOUT)));
-        assert_eq!(verdicts.len(), queued);
-        assert!(verdicts.iter().all(|it| *it == Verdict::Refuse(1)) && queue.flows.is_empty());
+        let dequeued = Vec::from_iter(iter::from_fn(|| queue.pop(NOW + SCAN_QUEUE_TIMEOUT)));
+        assert_eq!(dequeued.len(), queued);
+        assert!(dequeued.iter().all(|it| *it == Dequeued::Refuse(1)) && queue.flows.is_empty());
     }
 }

@@ -9,7 +9,7 @@ use tally_types::{
 
 use super::Node;
 use crate::{
-    admission::scans::Verdict,
+    admission::scans::Dequeued,
     store::{historical_reads::PlannedRead, queries::Job},
 };
 
@@ -79,18 +79,18 @@ impl Node {
 
     /// Gives the engine the scans whose turn has come.
     fn start_scans(&mut self, queue: usize) {
-        while let Some(verdict) = self.admission.scans[queue].pop(self.host.uptime) {
-            match verdict {
-                Verdict::Refuse(WaitingScan { read, .. }) => {
+        while let Some(dequeued) = self.admission.scans[queue].pop(self.host.uptime) {
+            match dequeued {
+                Dequeued::Refuse(WaitingScan { read, .. }) => {
                     self.reject(read.caller, Rejection::Overloaded(Overload::EngineReads));
                 }
-                Verdict::Run(WaitingScan { read, .. })
+                Dequeued::Start(WaitingScan { read, .. })
                     if self.replicas.unchanged(read.shape).is_none() =>
                 {
                     self.admission.scans[queue].finish(read.caller.origin);
                     self.refer(read.caller, Referral::Redirect, read.shape.range);
                 }
-                Verdict::Run(WaitingScan { mut read, query, needs }) => {
+                Dequeued::Start(WaitingScan { mut read, query, needs }) => {
                     read.scan_queue = Some(queue);
                     self.ask_once_written(read.shape.range, needs, query, Job::Read(read));
                 }
