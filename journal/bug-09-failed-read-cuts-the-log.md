@@ -15,11 +15,12 @@ so after a power cut it is too old to show what went.
 The log's files (`crates/io/storage-disk/src/log/file.rs`) remember the first call that fails. From then on recovery can truncate
 nothing, and the start fails with a disk error, whatever raft-engine made of it. The next start reads the whole log.
 
-The same mistake was in four more places:
+The same mistake was in five more places:
 
 - raft-engine passes over a file whose `stat` fails. We list the files first, and let it read none until it has opened them all.
 - A sync that failed during recovery was a panic, which counted as damage.
 - So was a failure to start recovery's threads.
+- A copy guard that could not be read made the store pass for a copy.
 - An error while listing a folder was dropped, so an engine could pass for new.
 
 RocksDB reports a failed read of its manifest or of a table as an I/O error, and needed no change.

@@ -95,7 +95,7 @@ impl DataDir {
 
     /// Has the store taken for a copy, until the next [`Self::renew_copy_guard`].
     pub fn clear_copy_guard(&self) -> io::Result<()> {
-        if self.copy_guard_matches() { self.write(COPY_GUARD, "") } else { Ok(()) }
+        if self.copy_guard_matches()? { self.write(COPY_GUARD, "") } else { Ok(()) }
     }
 
     /// Has the next process take the store for a copy, whatever this one does from now on.
@@ -106,10 +106,10 @@ impl DataDir {
 
     /// False if files were restored from a copy, or the store was lost, since the last
     /// [`Self::renew_copy_guard`].
-    pub fn copy_guard_matches(&self) -> bool {
+    pub fn copy_guard_matches(&self) -> io::Result<bool> {
         let path = self.path.join(COPY_GUARD);
-        let actual = File::open(&path).and_then(|file| fingerprint(&file));
-        matches!((read(&path), actual), (Ok(Some(named)), Ok(actual)) if named.starts_with(&actual))
+        let Some(named) = read(&path)? else { return Ok(false) };
+        Ok(named.starts_with(&fingerprint(&File::open(&path)?)?))
     }
 
     /// What the copy guard says of the store, whether or not it matches.
@@ -272,13 +272,21 @@ mod tests {
         let home = tempfile::tempdir().unwrap();
         let dir = DataDir::open(home.path(), "test", 1).unwrap();
         fs::create_dir(dir.store()).unwrap();
-        assert!(!dir.copy_guard_matches());
+        assert!(!dir.copy_guard_matches().unwrap());
         dir.renew_copy_guard(Seal::default()).unwrap();
         let old = fs::read(home.path().join(COPY_GUARD)).unwrap();
         dir.renew_copy_guard(Seal::default()).unwrap();
-        assert!(dir.copy_guard_matches());
+        assert!(dir.copy_guard_matches().unwrap());
         fs::write(home.path().join(COPY_GUARD), old).unwrap();
-        assert!(!dir.copy_guard_matches());
+        assert!(!dir.copy_guard_matches().unwrap());
+    }
+
+    #[test]
+    fn a_copy_guard_that_cannot_be_read_is_an_error_and_no_sign_of_a_copy() {
+        let root = used();
+        let dir = start(root.path(), "east", 1).unwrap();
+        fs::create_dir(root.path().join(COPY_GUARD)).unwrap();
+        assert!(dir.copy_guard_matches().is_err());
     }
 
     #[test]
@@ -294,7 +302,7 @@ mod tests {
         dir.renew_copy_guard(Seal::default()).unwrap();
         fs::remove_dir_all(dir.store()).unwrap();
         fs::rename(copy, dir.store()).unwrap();
-        assert!(!dir.copy_guard_matches());
+        assert!(!dir.copy_guard_matches().unwrap());
     }
 
     fn used() -> tempfile::TempDir {

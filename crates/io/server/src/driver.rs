@@ -76,7 +76,7 @@ impl Driver {
         let io_error = |error: io::Error| Error::Io(error.to_string());
         let mut seal = self.dir.seal().map_err(io_error)?;
         // A cluster that never has a second node is wherever its user has copied it.
-        let is_copy = !self.dir.copy_guard_matches() && !config.is_alone;
+        let is_copy = !self.dir.copy_guard_matches().map_err(io_error)? && !config.is_alone;
         // The operator's word must outlast a start that fails before the store has its new id.
         if config.may_be_restored && !is_copy {
             seal.may_be_restored = true;

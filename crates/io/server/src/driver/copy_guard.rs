@@ -43,13 +43,13 @@ mod tests {
         let home = tempfile::tempdir().unwrap();
         let dir = Arc::new(DataDir::open(home.path(), "test", 1).unwrap());
         fs::create_dir(dir.store()).unwrap();
-        assert!(!dir.copy_guard_matches());
+        assert!(!dir.copy_guard_matches().unwrap());
         keep_renewing(&dir, Seal::default());
-        assert!(dir.copy_guard_matches());
+        assert!(dir.copy_guard_matches().unwrap());
 
         fs::remove_file(dir.store().join("seal")).unwrap();
         let deadline = Instant::now() + Duration::from_secs(30);
-        while !dir.copy_guard_matches() {
+        while !dir.copy_guard_matches().unwrap() {
             assert!(Instant::now() < deadline, "the copy guard was never renewed");
             thread::sleep(Duration::from_millis(5));
         }
