@@ -4,7 +4,7 @@ use std::{collections::BTreeMap, sync::Arc};
 
 use slab::Slab;
 use tally_range::TenureId;
-use tally_storage::{ArchiveFile, Handle, Query, Urgency};
+use tally_storage::{ArchiveFile, Handle, Query};
 use tally_types::{Key, NodeId, Set};
 
 use crate::{
@@ -62,11 +62,11 @@ impl Queries {
     /// Runs `query` once that engine batch is written.
     pub fn ask_after(&mut self, batch: u64, query: Query, job: Job) {
         self.reads += usize::from(matches!(job, Job::Read(_)));
-        let overdue = match query.urgency() {
-            Urgency::LookUp => Some(self.round + STUCK_ROUNDS),
+        let overdue = match query {
+            Query::Head(_) | Query::Record(_) => Some(self.round + STUCK_ROUNDS),
             // A flood of these can keep a sound disk busy for a long time.
-            Urgency::Past => Some(self.round + 8 * STUCK_ROUNDS),
-            Urgency::Bulk | Urgency::Scan | Urgency::Audit => None,
+            Query::HeadAt { .. } | Query::History { .. } => Some(self.round + 8 * STUCK_ROUNDS),
+            _ => None,
         };
         let numbered = (self.jobs.insert((job, overdue)) as u64, query);
         if batch <= self.written {
