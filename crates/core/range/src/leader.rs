@@ -61,6 +61,15 @@ enum Phase {
     TransferringLease(Uptime),
 }
 
+/// A member that will need the log from its snapshot on.
+pub(crate) struct SnapshotReceiver {
+    pub member: NodeId,
+    /// The last entry that the snapshot includes.
+    pub index: u64,
+    /// When the snapshot was last seen to be under way.
+    pub sending: Uptime,
+}
+
 pub(crate) struct Leader {
     pub term: u64,
     pub elected: Uptime,
@@ -77,6 +86,8 @@ pub(crate) struct Leader {
     pub last_archive_step: u64,
     /// Since when the tenure has waited for a load that met damage.
     pub load_failed: Option<Uptime>,
+    /// The members that have yet to catch up from a snapshot.
+    pub snapshot_receivers: Vec<SnapshotReceiver>,
     phase: Phase,
     admin_requests: Vec<AdminRequest>,
     /// When an admin request last needed a learner.
@@ -98,6 +109,7 @@ impl Leader {
             undone_merge: None,
             last_archive_step: 0,
             load_failed: None,
+            snapshot_receivers: Vec::new(),
             phase: Phase::Closed,
             admin_requests: Vec::new(),
             learners_wanted: now,

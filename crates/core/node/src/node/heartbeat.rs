@@ -114,6 +114,9 @@ impl Node {
         let cached: usize = self.replicas.iter().map(cached_in).sum();
         let excess = cached.saturating_sub(self.config.limits.cached_rows);
         let excess = excess.min(EVICTIONS_PER_HEARTBEAT.max(excess / 8));
+        for (range, member, index) in self.snapshots.sender.under_way() {
+            self.with(range, |replica, host| replica.keep_log_for(member, index, host));
+        }
         self.with_each(|replica, host| {
             replica.sweep((excess * cached_in(replica)).div_ceil(cached.max(1)), host);
         });

@@ -20,8 +20,8 @@ use std::{
 
 use tally_txn::{Caller, Origin};
 use tally_types::{
-    Call, CallId, Forward, Map, NodeId, Overload, RangeId, Rejection, Reply, Request, Uptime,
-    testhooks::reached,
+    Call, CallId, DataRequest, Forward, Map, NodeId, Overload, RangeId, Rejection, Reply, Request,
+    Uptime, testhooks::reached,
 };
 
 use super::Node;
@@ -35,6 +35,8 @@ const PEER_TIMEOUT: Duration = Duration::from_millis(250);
 const LATE_FRAME_WINDOW: Duration = Duration::from_millis(20);
 /// By then the caller has sent the call again.
 const RELAYED_CALL_TIMEOUT: Duration = Duration::from_millis(2500);
+/// A scan's caller takes a late answer, and the next copy may be no quicker.
+const RELAYED_SCAN_TIMEOUT: Duration = Duration::from_secs(30);
 /// Calls that one leaseholder may leave unanswered. Beyond that, callers go to the leaseholder's
 /// own admission queue, which can refuse them.
 const MAX_OWED: u32 = 1 << 14;
@@ -49,6 +51,7 @@ struct Passed {
     caller: Caller,
     to: NodeId,
     at: Uptime,
+    is_scan: bool,
 }
 
 #[derive(Debug, Default)]
@@ -65,6 +68,8 @@ pub(super) struct Relay {
     /// The id of the first of `passed`. The rest follow in order, and are `None` once answered.
     first: CallId,
     passed: VecDeque<Option<Passed>>,
+    /// The scans that are too old for `passed`.
+    slow_scans: Vec<(CallId, Passed)>,
     neighbours: Map<NodeId, Neighbour>,
     /// The ids taken from each incarnation of each relay.
     taken: Map<(NodeId, u64), ReplayWindow>,
@@ -77,8 +82,9 @@ impl Relay {
     /// Ids start at a number drawn from `seed`, so that a reply to an earlier incarnation never
     /// matches.
     pub fn new(seed: u64) -> Self {
-        let (passed, neighbours, taken, kept, kept_count) = Default::default();
-        Self { first: CallId::first_relayed(seed), passed, neighbours, taken, kept, kept_count }
+        let (passed, slow_scans, neighbours, taken, kept, kept_count) = Default::default();
+        let first = CallId::first_relayed(seed);
+        Self { first, passed, slow_scans, neighbours, taken, kept, kept_count }
     }
 
     pub fn heard(&mut self, now: Uptime, peer: NodeId) {
@@ -95,6 +101,15 @@ impl Relay {
         let Passed { caller, to, .. } = self.passed.get_mut(index)?.take()?;
         self.neighbours.entry(to).or_default().owed -= 1;
         Some(caller)
+    }
+
+    fn settle_slow_scans(&mut self, is_over: impl Fn(CallId, &Passed) -> bool) -> Vec<Caller> {
+        let over = self.slow_scans.extract_if(.., |(id, passed)| is_over(*id, passed));
+        over.map(|(_, Passed { caller, to, .. })| {
+            self.neighbours.entry(to).or_default().owed -= 1;
+            caller
+        })
+        .collect()
     }
 }
 
@@ -146,8 +161,9 @@ impl Node {
         if id.tag() == OWN_TAG {
             return self.router.receive(self.host.uptime, from, Reply { id, result });
         }
-        let index = id.since(self.relay.first);
-        if let Some(Caller { origin, id }) = index.and_then(|index| self.relay.settle(index)) {
+        let caller = (id.since(self.relay.first).and_then(|index| self.relay.settle(index)))
+            .or_else(|| self.relay.settle_slow_scans(|scan, _| scan == id).pop());
+        if let Some(Caller { origin, id }) = caller {
             if let Err(Rejection::Redirect(routes)) = &result {
                 routes.iter().for_each(|route| self.router.learn(route.clone()));
             }
@@ -228,7 +244,8 @@ impl Node {
         if !request.is_decision() {
             neighbours.entry(to).or_default().owed += 1;
             id = first.plus(passed.len());
-            passed.push_back(Some(Passed { caller, to, at: self.host.uptime }));
+            let is_scan = matches!(request, Request::Data(DataRequest::Scan { .. }));
+            passed.push_back(Some(Passed { caller, to, at: self.host.uptime, is_scan }));
         }
         reached("call relayed");
         self.counters.relayed += 1;
@@ -278,6 +295,9 @@ impl Node {
                 self.reject(caller, Rejection::Interrupted(Vec::new()));
             }
         }
+        for caller in self.relay.settle_slow_scans(|_, scan| scan.to == peer) {
+            self.reject(caller, Rejection::Interrupted(Vec::new()));
+        }
     }
 
     pub(super) fn tick_relay(&mut self) {
@@ -286,10 +306,13 @@ impl Node {
         let is_done =
             |it: &Option<Passed>| it.as_ref().is_none_or(|it| now - it.at > RELAYED_CALL_TIMEOUT);
         while relay.passed.front().is_some_and(is_done) {
+            let scan = relay.passed[0].take_if(|it| it.is_scan);
+            relay.slow_scans.extend(scan.map(|scan| (relay.first, scan)));
             relay.settle(0);
             relay.passed.pop_front();
             relay.first = relay.first.plus(1);
         }
+        relay.settle_slow_scans(|_, scan| now - scan.at > RELAYED_SCAN_TIMEOUT);
         let is_silent = |it: &Neighbour| it.heard.is_some_and(|heard| now - heard > PEER_TIMEOUT);
         let silent = relay.neighbours.iter().filter(|(_, neighbour)| is_silent(neighbour));
         for peer in silent.map(|(peer, _)| *peer).collect::<Vec<_>>() {

@@ -1,13 +1,21 @@
 //! Heartbeats, from both sides. They renew the leader lease, and also carry the safe time and the
 //! index up to which the log may be truncated.
 
+use std::time::Duration;
+
 use tally_types::{NodeId, Timestamp, Uptime};
 
 use super::Replica;
 use crate::{
     Event, FollowerReply, Heartbeat, HeartbeatResponse, Host, LogPressure, Renewal, Sender,
-    leader::MAX_CAUGHT_UP_LAG, message::FollowerStatus, quorum::VoteTrust, safe_time::SafePoint,
+    leader::{MAX_CAUGHT_UP_LAG, SnapshotReceiver},
+    message::FollowerStatus,
+    quorum::VoteTrust,
+    safe_time::SafePoint,
 };
+
+/// How long after a snapshot's end its receiver may take to answer from the new replica.
+const INSTALL_TIMEOUT: Duration = Duration::from_secs(10);
 
 impl Replica {
     /// Periodic upkeep: evicts up to `evict` idle rows, collects garbage, advances the safe time
@@ -34,8 +42,44 @@ impl Replica {
         self.publish_safe_time();
 
         let flushed = self.saves.as_of(host.stores.flushed).applied;
-        let dispensable = flushed.min(self.dispensable(host).max(self.group.log().unsendable()));
+        let dispensable = flushed.min(
+            self.dispensable(host)
+                .min(self.needed_after_snapshots(host))
+                .max(self.group.log().unsendable()),
+        );
         self.group.log_mut().truncate(dispensable, host);
+    }
+
+    /// Notes that a snapshot which includes the log up to `index` is on its way to `member`. Call it
+    /// before each [`Self::sweep`], for as long as that is so.
+    pub fn keep_log_for(&mut self, member: NodeId, index: u64, host: &Host) {
+        if let Some(leader) = &mut self.leader {
+            leader.snapshot_receivers.retain(|it| it.member != member);
+            leader.snapshot_receivers.push(SnapshotReceiver {
+                member,
+                index,
+                sending: host.uptime,
+            });
+        }
+    }
+
+    /// The index above which the receivers of snapshots need the log. It is kept for them even when
+    /// space is short, or each snapshot would only lead to the next. That ends once the log is
+    /// longer than a new snapshot would be, with room to spare.
+    fn needed_after_snapshots(&mut self, host: &Host) -> u64 {
+        let Self { leader: Some(leader), group, .. } = self else { return u64::MAX };
+        if leader.snapshot_receivers.is_empty() {
+            return u64::MAX;
+        }
+        let (held, lease) = (group.held_by_majority(), &leader.lease);
+        let is_short = leader.size.as_ref().is_none_or(|it| group.log().bytes() <= 2 * it.bytes);
+        leader.snapshot_receivers.retain(|it| {
+            let answers = lease.follower(it.member, host.uptime).is_some();
+            let is_awaited = answers || host.uptime - it.sending < INSTALL_TIMEOUT;
+            is_short && is_awaited && group.matched(it.member) < held
+        });
+        let needed = |it: &SnapshotReceiver| it.index.max(group.matched(it.member));
+        leader.snapshot_receivers.iter().map(needed).min().unwrap_or(u64::MAX)
     }
 
     /// How much of the log can go, as far as the other members are concerned. When space is short,

@@ -48,6 +48,7 @@ struct Source {
     pinned_in: u64,
     span: Span,
     state: Bytes,
+    applied: u64,
     resume: Option<Bytes>,
     /// For while the next chunk is throttled or being read.
     reading: KeepAlive,
@@ -149,11 +150,18 @@ impl Sender {
         let Some(mut out) = self.outgoing.remove(&id) else { return };
         let Some(replica) = context.replicas.replica(out.range) else { return };
         let (span, state) = (replica.descriptor().span.clone(), replica.state().encode());
+        let applied = replica.state().applied.index;
         let (view, pinned_in) = (context.pin(), context.engine.last_cut());
         let reading = KeepAlive::new(context.host.uptime);
-        out.source = Some(Source { view, pinned_in, span, state, resume: None, reading });
+        out.source = Some(Source { view, pinned_in, span, state, applied, resume: None, reading });
         out.step = Step::Throttled;
         self.outgoing.insert(id, out);
+    }
+
+    /// Each snapshot under way: its range, its receiver, and the last entry that it includes.
+    pub fn under_way(&self) -> Vec<(RangeId, NodeId, u64)> {
+        let all = self.outgoing.values();
+        all.filter_map(|out| Some((out.range, out.to, out.source.as_ref()?.applied))).collect()
     }
 
     /// The receiver wants this chunk.
