@@ -205,6 +205,12 @@ pub(crate) fn is_stale(op: &Op, head: &Head, horizon: Timestamp) -> bool {
     matches!(op.expect, Expect::Unchanged(read) if read < head.written.max(horizon))
 }
 
+/// Whether `op` can be judged and performed without the row's value.
+pub(crate) fn is_blind(op: &Op) -> bool {
+    matches!(op.expect, Expect::Anything | Expect::Unchanged(_))
+        && matches!(op.action, Action::Check | Action::Put { .. } | Action::Delete)
+}
+
 /// Applies an admitted action to `head`, and returns the version that it makes, if any.
 pub(crate) fn perform(
     head: &mut Head,

@@ -176,7 +176,7 @@ impl Rows {
         }
         match &row.head {
             Some(head) if !row.timeline.as_ref().is_some_and(|timeline| timeline.blocks(at)) => {
-                let head = self.recent.find(head, row.before, at).unwrap_or(head);
+                let head = self.recent.find(head, row.before, at);
                 out.effects.push(reader.answer(key, at, head, row.changed_in, self.horizon));
             }
             _ if row.is_full() => {

@@ -4,7 +4,8 @@ use std::hash::BuildHasher;
 
 use hashbrown::HashTable;
 use tally_types::{
-    FixedState, Head, Key, Op, Refusal, Timestamp, is_collected, prefetch, testhooks::reached,
+    FixedState, Head, Key, Op, Refusal, Row, Set, Timestamp, is_collected, prefetch,
+    testhooks::reached,
 };
 
 use super::{Waiter, recent::Link};
@@ -42,6 +43,11 @@ impl Cached {
         spare: &mut Vec<Box<Timeline<Waiter>>>,
     ) -> &mut Timeline<Waiter> {
         self.timeline.get_or_insert_with(|| spare.pop().unwrap_or_default())
+    }
+
+    /// The size of the row's value and reservations.
+    pub fn bytes(&self) -> usize {
+        self.head.as_ref().and_then(|head| head.row.as_ref()).map_or(0, Row::bytes)
     }
 
     /// Whether so much has piled up on the row that it must leave room for the range's others.
@@ -93,6 +99,9 @@ impl<'a> RowLookup<'a> {
     }
 }
 
+/// A row with more than this is bulky.
+const MAX_SMALL_ROW_BYTES: usize = 128;
+
 /// A map that doubles in one go would stall the node, and fresh memory is slow to touch.
 const SHARDS: usize = 64;
 
@@ -102,8 +111,9 @@ pub(super) struct Cache {
     shards: [HashTable<Entry>; SHARDS],
     /// The shard that was last searched for rows to evict.
     hand: usize,
-    /// The rows whose values may be large. They are evicted as soon as they are idle.
-    bulky: Vec<Key>,
+    /// Users' keys, and the other rows that are or have been large. They are evicted as soon as they
+    /// are idle, since the limit on the rest goes by their number.
+    bulky: Set<Key>,
 }
 
 fn hash(key: &Key) -> u64 {
@@ -117,7 +127,7 @@ fn shard(hash: u64) -> usize {
 
 impl Default for Cache {
     fn default() -> Self {
-        Self { shards: std::array::from_fn(|_| HashTable::new()), hand: 0, bulky: Vec::new() }
+        Self { shards: std::array::from_fn(|_| HashTable::new()), hand: 0, bulky: Set::default() }
     }
 }
 
@@ -144,13 +154,20 @@ impl Cache {
             Err(absent) => {
                 out.at_once(Effect::LoadRow(key.clone()));
                 if is_collected(key) {
-                    self.bulky.push(key.clone());
+                    self.bulky.insert(key.clone());
                 }
                 let new = Entry { key: key.clone(), row: Cached::default() };
                 absent.into_table().insert_unique(hashed, new, |it| hash(&it.key))
             }
         };
         &mut entry.into_mut().row
+    }
+
+    /// Notes the size of a row that has been loaded or written.
+    pub fn weigh(&mut self, key: &Key, bytes: usize) {
+        if bytes > MAX_SMALL_ROW_BYTES && !self.bulky.contains(key) {
+            self.bulky.insert(key.clone());
+        }
     }
 
     /// Evicts the idle bulky rows, and up to `count` other idle rows. A row is idle if the engine

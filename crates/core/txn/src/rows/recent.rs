@@ -11,8 +11,13 @@ use tally_types::{Head, Timestamp};
 const KEPT_FOR: Duration = Duration::from_millis(200);
 
 /// Points to a row's previous head, for as long as that head is kept.
-#[derive(Clone, Copy, Debug, Default)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub(super) struct Link(Option<NonZeroU64>);
+
+impl Link {
+    /// Says that the present head's value has been dropped, so that only the engine can answer a read.
+    pub const LACKS_VALUE: Self = Self(Some(NonZeroU64::MAX));
+}
 
 #[derive(Debug)]
 struct Replaced {
@@ -31,6 +36,9 @@ pub(super) struct Recent {
 impl Recent {
     /// Keeps a row's `head`, which was replaced at `until`, and moves the row's link on to it.
     pub fn keep(&mut self, head: Head, until: Timestamp, link: &mut Link) {
+        if *link == Link::LACKS_VALUE {
+            return *link = Link::default();
+        }
         self.heads.push_back(Replaced { head, until, before: *link });
         *link = Link(NonZeroU64::new(self.forgotten + self.heads.len() as u64));
     }
@@ -42,6 +50,9 @@ impl Recent {
         mut link: Link,
         at: Timestamp,
     ) -> Option<&'a Head> {
+        if link == Link::LACKS_VALUE {
+            return None;
+        }
         while head.written > at {
             let replaced = &self.heads[(link.0?.get() - 1).checked_sub(self.forgotten)? as usize];
             assert_eq!(replaced.until, head.written, "a row's history has a gap");

@@ -5,13 +5,15 @@ use std::{mem, time::Duration};
 
 use tally_storage::Change;
 use tally_types::{
-    Attempt, Decision, Head, Key, ProtocolRequest, Rejection, Set, Uptime, Version,
-    testhooks::reached,
+    Attempt, Decision, Head, Key, ProtocolRequest, Rejection, Set, Uptime, Value, Version,
+    is_collected, testhooks::reached,
 };
 
 use super::{
     INTENT_WAIT_TIMEOUT, Rows,
+    cache::Cached,
     contention::Closing,
+    recent::Link,
     work::{Waiter, Work},
 };
 use crate::{
@@ -26,6 +28,8 @@ use crate::{
 /// An intent that has had no decision for this long asks its coordinator.
 const QUERY_DECISION_AFTER: Duration = Duration::from_millis(250);
 const SPARE_TIMELINES: usize = 256;
+/// A larger value of a user's key is dropped, once the reads that waited for its load are answered.
+const MAX_KEPT_VALUE_BYTES: usize = 1024;
 
 /// An intent, and what is known of its decision.
 #[derive(Debug)]
@@ -139,8 +143,19 @@ impl Rows {
 
     pub fn loaded(&mut self, guard: &mut LeaseGuard, key: &Key, head: Head, out: &mut Outbox) {
         let row = self.cache.get(key).expect("a loading row stays cached");
+        let written = head.written;
         assert!(row.head.replace(head).is_none(), "a row was loaded twice");
+        let bytes = row.bytes();
+        self.cache.weigh(key, bytes);
         self.advance(guard, key, out);
+        // A transaction's limits do not count the old values of its keys, and it has no use for them.
+        if is_collected(key)
+            && bytes > MAX_KEPT_VALUE_BYTES
+            && let Some(Cached { head: Some(head), before, .. }) = self.cache.get(key)
+            && let Some(row) = head.row.as_mut().filter(|_| head.written == written)
+        {
+            (row.value, *before) = (Value::default(), Link::LACKS_VALUE);
+        }
     }
 
     /// Settles the intents that an earlier redo had no room for.
@@ -210,6 +225,7 @@ impl Rows {
             self.waiters -= 1;
             match waiter.work {
                 Work::Read(reader) => {
+                    let head = Some(&*head).filter(|_| row.before != Link::LACKS_VALUE);
                     out.effects.push(reader.answer(key, at, head, row.changed_in, self.horizon))
                 }
                 Work::Queued(age) => {
@@ -235,6 +251,8 @@ impl Rows {
             done.youngest = Attempt::OLDEST;
             self.spare.push(done);
         }
+        let bytes = row.bytes();
+        self.cache.weigh(key, bytes);
         woken
     }
 

@@ -72,20 +72,22 @@ pub(crate) struct Reader {
 }
 
 impl Reader {
-    /// Answers for `at`, given that every intent at or below it has settled into `head`.
+    /// Answers for `at`, given that every intent at or below it has settled into `head`. With no
+    /// head, the engine answers.
     pub(super) fn answer(
         self,
         key: &Key,
         at: Timestamp,
-        head: &Head,
+        head: Option<&Head>,
         changed_in: u64,
         horizon: Timestamp,
     ) -> (u64, Effect) {
-        if self.limit.is_some() || head.written.max(horizon) > at {
+        let Some(head) = head.filter(|it| self.limit.is_none() && it.written.max(horizon) <= at)
+        else {
             let Self { limit, after, .. } = self;
             let row = HistoricalRow { key: key.clone(), at, limit, after, needs: changed_in };
             return (changed_in, Effect::ReadHistorical(self.caller, HistoricalRead::Row(row)));
-        }
+        };
         let revealed =
             if planted(Bug::ReadSkipsCommitWait) { Timestamp::ZERO } else { head.changed_by(at) };
         let row = Response::Row { at, head: head.clone() };

@@ -10,13 +10,14 @@ use super::{
     CROWDED_INTENTS, INTENT_WAIT_TIMEOUT, IntentState, MAX_INTENTS, MAX_PILED_UP_INTENTS,
     MAX_WAITERS, Rows,
     contention::Closing,
+    recent::Link,
     work::{Waiter, Work, Write, Writer},
 };
 use crate::{
     LeaseGuard,
     locks::Intent,
     outbox::Outbox,
-    row::{Judgement, perform},
+    row::{Judgement, is_blind, perform},
 };
 
 /// One try at a write.
@@ -107,6 +108,10 @@ impl Rows {
         if row.is_full() {
             return writer.reject(Rejection::Overloaded(Overload::CrowdedAccount), out);
         }
+        if row.before == Link::LACKS_VALUE && !is_blind(op) {
+            let problem = "ops: a user's key can only be checked, put or deleted";
+            return writer.reject(Rejection::Invalid(problem.into()), out);
+        }
         let Some(written) = row.head.as_ref().map(|head| head.written) else {
             let work = Work::Load(Box::new(waiting(writer)));
             self.waiters += 1;
@@ -149,6 +154,8 @@ impl Rows {
                 let version = version.expect("a lone write is a put or a delete");
                 out.redo.write(&Change::Version(op.key.clone(), version));
                 row.changed_in = out.redo.index_so_far();
+                let bytes = row.bytes();
+                self.cache.weigh(&op.key, bytes);
                 writer.answer(at, None, out);
             }
             (Judgement::Refuse(why), _) => {
