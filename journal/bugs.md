@@ -2,7 +2,7 @@
 
 **Decision.** Every bug that a test found is listed here, with the test that guards against it.
 
-**Status.** A running list. The tests and files are named as they were when each bug was found.
+**Status.** A list up to commit 4ba760e. Each later bug has an entry of its own, `bug-NN-*.md`. The tests and files are named as they were when each bug was found.
 
 **Prior art.** Deterministic simulation, as in FoundationDB and TigerBeetle; fault injection on real processes, as in Jepsen.
 

@@ -37,8 +37,9 @@ A frame of over 2 MiB is split between its items, by their encoded size. An item
 in a snapshot and any future message can be sent, and the simulator can shrink frames to 600 bytes. Fragmenting whole frames would have been less code, but one lost
 fragment would lose all, and the node would get everything in one turn.
 
-The driver runs the splitter, since measuring a frame is a pass over it and the node's thread is the first to run out. Fragments are named by a counter. A hash of the
-contents would let a repeat fill the gaps of an earlier copy, but clients choose the contents.
+The driver runs the splitter, since measuring a frame is a pass over it and the node's thread is the first to run out. Fragments were first named by a counter, since clients choose much of a
+frame's contents. They are now named by a hash of the frame, since [several splitters](broken-links.md) may cut one frame. Two frames could be mixed only if their hashes
+collided while the first was unfinished at the receiver.
 
 Being sendable is not enough. Heartbeats take a queue with priority, though they still wait for what the socket has taken. And a look-up of 20 bytes can bring
 16 KB, which cannot be known on admission. So large replies are shed once too many wait for a peer (2 MiB in a frame, 8 MiB in its queue) or for a session (32 MiB).
