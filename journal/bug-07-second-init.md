@@ -22,10 +22,14 @@ Otherwise it empties itself, and joins as any new disk does.
 
 ## Cost
 
-A founder that starts after the others have served restarts itself once. A lone founder that is initialised again, and
+A founder that starts after the others have served restarts itself once, and until it has caught up
+counts as a lost disk. A lone founder that is initialised again, and
 hears from nobody in its first second, founds a second, empty cluster, which the first refuses.
 
 ## Tried and failed
 
 On paper, random ids for founders in the first store tables. No founder can know the others' without every founder being
 present, and four of five must be enough.
+
+At first any founded node could send a founder away. In one random run a node that had just been emptied did so, to a founder
+that the others knew, which made three lost disks: `a_founder_that_missed_the_founding_is_not_emptied_on_the_word_of_an_empty_node`.

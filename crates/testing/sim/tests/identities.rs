@@ -323,3 +323,20 @@ fn a_rolled_back_volume_that_has_caught_up_keeps_its_id_when_a_witness_comes_bac
     scene.verify();
     assert_eq!(scene.halts, []);
 }
+
+#[test]
+fn a_founder_that_missed_the_founding_is_not_emptied_on_the_word_of_an_empty_node() {
+    let mut world = World::new(&Layout::plain(5), Rng::new(0));
+    world.run_for(ms(500));
+    world.cut_power(N1);
+    assert!(world.run_until(ms(100), ms(5000), |world| world.status(N2).unwrap().ready));
+    [N3, N5].into_iter().for_each(|node| world.swap_disk(node, Disk::default()));
+    [N3, N5].into_iter().for_each(|node| world.start(node));
+    world.run_for(ms(5000));
+    world.network.cut(&[N1], &[N2, N4]);
+    world.start(N1);
+    world.run_for(ms(200));
+    world.network.heal();
+    world.verify();
+    assert_eq!(world.halts, []);
+}

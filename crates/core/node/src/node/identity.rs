@@ -44,8 +44,11 @@ impl Node {
             (None, Some(cluster)) => {
                 let is_founder = self.identity.is_known_to(&sender);
                 if !is_founder && (self.replicas.len() > 0 || self.stopped.is_installing()) {
-                    reached("founder came too late");
-                    self.halt = Some(Halt::Late);
+                    // With disks lost already, the ranges may need this one. Others may know it.
+                    if !sender.is_newcomer() {
+                        reached("founder came too late");
+                        self.halt = Some(Halt::Late);
+                    }
                     return None;
                 }
                 self.snapshots.receiver.drop_all();

@@ -37,6 +37,11 @@ pub(crate) struct Credentials {
 }
 
 impl Credentials {
+    /// Whether the sender is on a new store, and knows nothing yet of the receiver or of any leader.
+    pub fn is_newcomer(&self) -> bool {
+        self.yours.is_none() && !self.is_vouched && self.mark.store != StoreId::FOUNDING
+    }
+
     pub fn sender(&self, node: NodeId) -> Sender {
         Sender { node, store: self.mark.store, is_trusted_by_operator: self.is_trusted_by_operator }
     }
