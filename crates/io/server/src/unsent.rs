@@ -291,7 +291,11 @@ impl HttpBody for CountedBody {
     }
 
     fn is_end_stream(&self) -> bool {
-        self.rest.is_none() && self.peeked.is_none() && self.body.is_end_stream()
+        let has_ended = match &self.peeked {
+            Some(frame) => frame.is_none(),
+            None => self.body.is_end_stream(),
+        };
+        has_ended && self.rest.is_none()
     }
 
     fn size_hint(&self) -> SizeHint {
@@ -365,6 +369,14 @@ mod tests {
         assert_eq!(reader.held.load(Relaxed), STREAM_BYTES + PIECE_BYTES + 1);
         drop(pieces);
         assert_eq!(reader.held.load(Relaxed), 0);
+    }
+
+    /// A gRPC error is a head alone, which must end its stream. Go's gRPC takes no other ending.
+    #[tokio::test(start_paused = true)]
+    async fn an_empty_body_is_known_to_have_ended_before_it_is_polled() {
+        let reader = known(&AnswerBudget::new(60 * MIB, STALL_TIMEOUT));
+        assert!(CountedBody::new(Body::empty(), reader.clone()).is_end_stream());
+        assert!(CountedBody::unless_shed(Body::empty(), reader).unwrap().is_end_stream());
     }
 
     #[tokio::test(start_paused = true)]
