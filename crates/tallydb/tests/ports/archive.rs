@@ -4,6 +4,7 @@ use std::{fs, path::PathBuf, time::Duration};
 
 use serde_json::{Value, json};
 use tally_lab::{ArchiveOutage, Options};
+use tally_types::NodeId;
 
 use crate::{Cluster, eventually, send_once, transfer};
 
@@ -125,6 +126,10 @@ fn archived_history_gives_the_same_answers_or_says_what_is_wrong() {
         questions.iter().all(fails).then_some(outage)
     });
     cluster.await_failures(&questions, "the archive, which cannot be reached");
+    // An audit or a poll fails with the first of its scans that does. The others may still be
+    // waiting for a thread, and only the end of their nodes ends them for certain.
+    (1..=3).for_each(|node| cluster.lab.kill(NodeId(node)).unwrap());
+    (1..=3).for_each(|node| cluster.lab.start(NodeId(node)).unwrap());
     let reads = cluster.metric("tallydb_archive_reads_total");
     for number in 0..50 {
         cluster.post("/v1/transfers", transfer(&format!("new-{number}"), 2, 300, 1)).ok();
