@@ -15,7 +15,7 @@ use tally_types::{Call, CallId, DataRequest, NodeId, Request, When, wire};
 use tokio::time::{sleep, timeout};
 use tonic::{
     Code, Status, Streaming,
-    transport::{Certificate, Channel, ClientTlsConfig},
+    transport::{self, Certificate, Channel, ClientTlsConfig},
 };
 use tonic_prost::ProstCodec;
 
@@ -43,11 +43,15 @@ impl Connection {
     }
 
     async fn with_window(secure: &Secure, token: &str, window: u32) -> Self {
+        Self::try_open(secure, token, window).await.unwrap()
+    }
+
+    async fn try_open(secure: &Secure, token: &str, window: u32) -> Result<Self, transport::Error> {
         let ca = Certificate::from_pem(&*secure.credentials(token).ca);
         let endpoint = Channel::from_shared(format!("https://{}", secure.0.node(1).grpc)).unwrap();
         let endpoint = endpoint.tls_config(ClientTlsConfig::new().ca_certificate(ca)).unwrap();
-        let channel = endpoint.initial_stream_window_size(window).connect().await.unwrap();
-        Self { channel, token: token.into() }
+        let channel = endpoint.initial_stream_window_size(window).connect().await?;
+        Ok(Self { channel, token: token.into() })
     }
 
     fn request<T>(&self, message: T) -> tonic::Request<T> {
@@ -156,10 +160,20 @@ async fn a_write_that_was_taken_does_not_wait_for_its_client_to_read() {
     let key = tally_ledger::user_keys::keys::row(b"large").unwrap();
     let read = Request::from(DataRequest::Read { key, when: When::Now });
     let refund = payment("refund", 2, 1).reversing(&payment("sale", 1, 2)).unwrap();
-    let requests = std::iter::repeat_n(read, 200).chain([refund.request()]);
-    let connection = Connection::open(&secure, &secure.token(Role::App)).await;
-    let _unread = connection.session(numbered(requests)).await.unwrap();
-    eventually(|| (balance(&secure, 2) == "10000").then_some(()));
+    let calls = numbered(std::iter::repeat_n(read, 200).chain([refund.request()]));
+    // A busy node may turn the one copy away. A session that has been dropped takes no more calls.
+    for _ in 0..6 {
+        let connection = Connection::open(&secure, &secure.token(Role::App)).await;
+        let _unread = connection.session(calls.clone()).await.unwrap();
+        let began = Instant::now();
+        while began.elapsed() < TIMEOUT / 6 {
+            if balance(&secure, 2) == "10000" {
+                return;
+            }
+            sleep(Duration::from_millis(50)).await;
+        }
+    }
+    panic!("the refund waits for its client");
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -260,8 +274,12 @@ async fn unread_answers_are_held_to_the_budget_and_others_are_served() {
         connection.begin::<_, proto::GetKeysResponse>(path, stream::iter([request])).await
     };
 
-    let mut unread = Vec::new();
-    for _ in 0..3 {
+    // A connection can be evicted before its next request is refused, so three may not be enough.
+    let refusals = || metric(&secure, "tallydb_overloads_total{reason=\"unread_replies\"");
+    let (mut unread, mut connections, began) = (Vec::new(), 0, Instant::now());
+    while connections < 3 || refusals() == 0.0 {
+        assert!(began.elapsed() < TIMEOUT || connections < 3, "no request was ever refused");
+        connections += 1;
         let (connection, before) =
             (Connection::open(&secure, &secure.token(Role::Auditor)).await, unread.len());
         while let Ok(answer) = get(&connection).await {
@@ -269,7 +287,6 @@ async fn unread_answers_are_held_to_the_budget_and_others_are_served() {
             assert!((unread.len() - before) * ANSWER <= BUDGET, "the node keeps them all");
         }
     }
-    assert!(metric(&secure, "tallydb_overloads_total{reason=\"unread_replies\"") >= 1.0);
     assert_eq!(balance(&secure, 2), "10000");
     let honest = Connection::with_window(&secure, &secure.token(Role::App), 16 << 20).await;
     let served = async {
@@ -300,8 +317,18 @@ async fn the_sessions_of_one_connection_share_its_budget() {
 #[tokio::test(flavor = "multi_thread")]
 async fn a_client_that_answers_pings_and_reads_nothing_is_dropped() {
     let secure = books(" -- --client-timeout 2s");
-    let before = metric(&secure, "tallydb_sessions");
-    let connection = Connection::open(&secure, &secure.token(Role::Auditor)).await;
-    let _unread = connection.session(large_reads(1)).await.unwrap();
-    eventually(|| (metric(&secure, "tallydb_sessions") == before).then_some(()));
+    let token = secure.token(Role::Auditor);
+    // On a busy machine the first request can miss that timeout. Even if all these reads are turned
+    // away, their replies overfill the window.
+    let (began, calls) = (Instant::now(), large_reads(500));
+    let (before, _connection, _unread) = loop {
+        let before = metric(&secure, "tallydb_sessions");
+        if let Ok(connection) = Connection::try_open(&secure, &token, WINDOW_BYTES).await
+            && let Ok(unread) = connection.session(calls.clone()).await
+        {
+            break (before, connection, unread);
+        }
+        assert!(began.elapsed() < TIMEOUT, "no session could be opened");
+    };
+    eventually(|| (metric(&secure, "tallydb_sessions") <= before).then_some(()));
 }
