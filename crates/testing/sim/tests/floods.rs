@@ -173,3 +173,24 @@ fn no_lease_moves_in_a_flood_when_all_disks_turn_slow() {
     set_sync_time(&mut scene, ms(1));
     scene.verify();
 }
+
+/// With these disks alone, every answer is certain. But the nodes have taken more than they can finish
+/// in what a failover leaves of the deadline.
+#[test]
+#[should_panic(expected = "the flood left transfers in doubt")]
+fn known_issue_94_a_flood_gets_certain_answers_though_a_leaseholder_dies() {
+    let mut scene = scene();
+    set_sync_time(&mut scene, ms(500));
+    let accounts = [ALICE, BOB, CAROL];
+    let sent = flood(&mut scene, 30_000, |number| {
+        let [payer, payee] = [0, 1].map(|it| accounts[(number as usize + it) % 3]);
+        vec![(payer, -1), (payee + 1 + number % NEIGHBOURS, 1)]
+    });
+    scene.kill(NodeId(3));
+    let results = scene.finish(join_all(sent));
+    set_sync_time(&mut scene, ms(1));
+    scene.start(NodeId(3));
+    scene.verify();
+    let in_doubt = results.iter().filter(|it| matches!(it, Err(Error::OutcomeUnknown))).count();
+    assert_eq!(in_doubt, 0, "the flood left transfers in doubt");
+}
