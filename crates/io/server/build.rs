@@ -61,6 +61,10 @@ fn describe(mut builder: Builder, message: &DescriptorProto) -> Builder {
         let attributes = format!("#[serde(flatten)] #[schema(value_type = {shape})]");
         return builder.field_attribute(format!("{name}.{oneof}"), attributes);
     }
+    if message.name() == SPARSE_MESSAGE {
+        // `http::json` implements the traits, by way of the functions that this derives.
+        builder = builder.message_attribute(&name, r#"#[serde(remote = "Self")]"#);
+    }
     for field in &message.field {
         let attributes = attributes(field, message.name() == SPARSE_MESSAGE);
         builder = builder.field_attribute(format!("{name}.{}", field.name()), attributes);

@@ -40,6 +40,22 @@ fn legs(from: u64, to: u64, amount: i64) -> Value {
 }
 
 #[test]
+fn a_capture_of_nothing_has_an_empty_list_of_legs() {
+    let cluster = Cluster::start(1);
+    cluster.sell();
+    let capture = |body| cluster.post("/v1/accounts/2/holds/order/capture", body).ok();
+    let last = capture(json!({"id": "last", "final": false}));
+    let mut nothing = capture(json!({"id": "nothing"}));
+    let wanted = json!({
+        "kind": "transfer", "timestamp": nothing["timestamp"].take(), "payer": "2", "id": "nothing",
+        "legs": [], "metadata": {"n": 9}, "hold": "order", "final": true,
+    });
+    let after = last["timestamp"].as_str().unwrap();
+    assert_eq!(cluster.changes(&format!("after={after}")).0, [wanted]);
+    assert_eq!(cluster.get("/v1/accounts/2/transfers/nothing").ok()["legs"], json!([]));
+}
+
+#[test]
 fn the_feed_tells_of_every_kind_of_commit_and_of_no_decline() {
     let cluster = Cluster::start(1);
     cluster.post("/v1/admin/split", json!({"account": "200"})).ok();

@@ -8,6 +8,8 @@ use serde::{
 };
 use tally_ledger::Invalid;
 
+use crate::proto::Change;
+
 /// Reads a JSON object, or names the field that is wrong.
 pub fn parse<'a, T: Deserialize<'a>>(text: &'a [u8]) -> Result<T, Invalid> {
     // Keeping track of the path is slow, so it is done only on a second pass.
@@ -71,6 +73,28 @@ pub fn optional_object<'de, D: Deserializer<'de>, T: Deserialize<'de>>(
     from: D,
 ) -> Result<Option<T>, D::Error> {
     Ok(Option::<Object<T>>::deserialize(from)?.map(|object| object.0))
+}
+
+/// A change leaves out the fields that its kind does not have. But a capture of nothing does have `legs`.
+impl Serialize for Change {
+    fn serialize<S: Serializer>(&self, to: S) -> Result<S::Ok, S::Error> {
+        #[derive(Serialize)]
+        struct WithEmptyLegs<'a> {
+            #[serde(flatten, serialize_with = "Change::serialize")]
+            change: &'a Change,
+            legs: [(); 0],
+        }
+        if self.hold.is_some() && self.legs.is_empty() {
+            return WithEmptyLegs { change: self, legs: [] }.serialize(to);
+        }
+        Change::serialize(self, to)
+    }
+}
+
+impl<'de> Deserialize<'de> for Change {
+    fn deserialize<D: Deserializer<'de>>(from: D) -> Result<Self, D::Error> {
+        Change::deserialize(from)
+    }
 }
 
 /// Integers, written as decimal strings and read from strings or numbers.
