@@ -25,13 +25,14 @@ impl GeneralTransactions {
         let (runtime, retention) = (clients[0].runtime().clone(), plan.layout.retention);
         clients[0].history.borrow_mut().has_general = true;
         let clock = runtime.clone();
-        let workload = Rc::new(Workload::new(Environment {
+        let workload = Workload::new(Environment {
             root: String::new(),
             accounts: plan.workload.accounts,
             nodes: plan.layout.voters + plan.layout.spares,
             retention,
             now: Box::new(move || clock.time().0),
-        }));
+        });
+        let workload = Rc::new(workload.with_padding(plan.padding));
         let transactors = (0..plan.transactors).map(|_| {
             let (workload, clients, runtime) =
                 (workload.clone(), clients.to_vec(), runtime.clone());

@@ -45,6 +45,9 @@ struct Args {
     /// Also loses parts of stores, moves old ones back, and brings replaced processes back.
     #[arg(long)]
     stores: bool,
+    /// Gives most of users' keys values that are too large for a leaseholder to keep in memory
+    #[arg(long)]
+    large_values: bool,
     /// How many seeds run at once. The default is one per core.
     #[arg(long)]
     jobs: Option<usize>,
@@ -81,6 +84,9 @@ impl Args {
         }
         if self.archive {
             plan = plan.with_archive();
+        }
+        if self.large_values {
+            plan = plan.with_large_values();
         }
         plan.bug = self.plant;
         plan.trace = [Trace::Off, Trace::Story, Trace::Messages][usize::from(self.trace.min(2))];

@@ -23,6 +23,8 @@ pub struct Plan {
     pub workload: Workload,
     /// How many clients run general transactions beside it.
     pub transactors: usize,
+    /// How many bytes are added to most of their values.
+    pub padding: usize,
     /// The kinds of trouble. One that is listed twice is twice as likely.
     pub faults: Vec<Fault>,
     /// About how far apart faults come.
@@ -63,6 +65,7 @@ impl Plan {
             gap: ms(rng.pick(&[400, 1000, 1000, 2500])),
             length: Duration::from_secs(rng.pick(&[10, 15, 25])),
             transactors: Rng::new(!seed).pick(&[0, 0, 2, 6]),
+            padding: 0,
             bug: None,
             trace: Trace::Off,
             rng,
@@ -84,6 +87,12 @@ impl Plan {
     /// processes come back after they have been replaced.
     pub fn with_store_faults(mut self) -> Self {
         self.faults.extend(Fault::OF_STORES.repeat(self.faults.len().div_ceil(8)));
+        self
+    }
+
+    /// The same plan, but with general transactions whose values are too large for a leaseholder to keep.
+    pub fn with_large_values(mut self) -> Self {
+        (self.transactors, self.padding) = (self.transactors.max(2), 1100);
         self
     }
 

@@ -154,6 +154,7 @@ impl Rows {
             && let Some(Cached { head: Some(head), before, .. }) = self.cache.get(key)
             && let Some(row) = head.row.as_mut().filter(|_| head.written == written)
         {
+            reached("large value dropped");
             (row.value, *before) = (Value::default(), Link::LACKS_VALUE);
         }
     }

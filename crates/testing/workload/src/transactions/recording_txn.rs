@@ -12,10 +12,12 @@ pub type OpenRun = Rc<RefCell<(Run, Option<Transfer>)>>;
 pub struct RecordingTxn<C> {
     pub transaction: Transaction<C>,
     pub open_run: OpenRun,
+    /// How many zero bytes most values end with. The history leaves them out.
+    pub padding: usize,
 }
 
 pub fn text(bytes: Vec<u8>) -> String {
-    String::from_utf8_lossy(&bytes).into()
+    String::from_utf8_lossy(&bytes).trim_end_matches('\0').into()
 }
 
 pub fn texts(items: Vec<(Vec<u8>, Vec<u8>)>) -> Vec<(String, String)> {
@@ -53,7 +55,9 @@ impl<C: Cluster> RecordingTxn<C> {
     pub fn write(&self, key: &str, value: Option<&str>) -> Result<(), Error> {
         self.note(Step::Write(key.into(), value.map(Into::into)));
         match value {
-            Some(value) => self.transaction.put(key, value),
+            // Some values stay small, so that a key has both kinds in turn.
+            Some(value) if value.ends_with(['0', '5']) => self.transaction.put(key, value),
+            Some(value) => self.transaction.put(key, value.to_owned() + &"\0".repeat(self.padding)),
             None => self.transaction.delete(key),
         }
     }

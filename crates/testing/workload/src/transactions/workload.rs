@@ -42,6 +42,7 @@ pub struct Environment {
 /// Random transactions for any number of clients on one thread, and their history.
 pub struct Workload {
     environment: Environment,
+    padding: usize,
     /// How many unique numbers have been given out.
     numbers: Cell<u64>,
     /// The number of the order that is being paid.
@@ -73,7 +74,12 @@ impl Workload {
     /// A workload with an empty history.
     pub fn new(environment: Environment) -> Self {
         let (numbers, orders, runs, payments, in_doubt) = Default::default();
-        Self { environment, numbers, orders, runs, payments, in_doubt }
+        Self { environment, padding: 0, numbers, orders, runs, payments, in_doubt }
+    }
+
+    /// The same workload, but most of its values are longer by this many bytes.
+    pub fn with_padding(self, padding: usize) -> Self {
+        Self { padding, ..self }
     }
 
     /// Runs a random transaction or a historical read, or resends a commit whose outcome is
@@ -140,7 +146,7 @@ impl Workload {
     ) -> Result<(), Error> {
         let mut last: Option<OpenRun> = None;
         let result = client.transact(|transaction| {
-            let txn = RecordingTxn { transaction, open_run: self.begin() };
+            let txn = RecordingTxn { transaction, open_run: self.begin(), padding: self.padding };
             if let Some(earlier) = last.replace(txn.open_run.clone()) {
                 self.end(&earlier, Ok(Ending::Conflict));
             }
