@@ -158,6 +158,10 @@ func (s *Statement) Next(ctx context.Context) bool {
 		if s.err != nil {
 			return false
 		}
+		if page := answer.GetStatement(); page != nil && page.Through != nil && !s.query.Through.After(time.Now()) {
+			s.err = &Error{Code: ErrClockUncertain.Code, Detail: "the period has ended by this machine's clock, but not by the cluster's"}
+			return false
+		}
 		next := answer.GetStatement().GetNext()
 		s.page, s.cursor, s.isLastPage = answer.GetStatement().GetEntries(), &next, next == 0
 	}

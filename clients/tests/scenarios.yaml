@@ -80,6 +80,26 @@
     - account: {account: $alice}
       gives: {balance: 55, available: 55}
 
+- name: the rest of a hold is captured without its payer, and then nothing is
+  accounts: {ann: {allowNegative: true}, ben: {allowNegative: true}, shop: {}}
+  steps:
+    - placeHold: {transfer: {id: bill, legs: {$ann: -10, $ben: -90, $shop: 100}}, lifetimeMs: 3600000}
+    - captureHold: {payer: $ann, hold: bill, id: share, legs: {$ann: -10, $shop: 10}, final: false}
+      save: share
+    - captureHold: {payer: $ann, hold: bill, id: rest, final: false}
+      gives: {payer: $ann, decline: null}
+    - captureHold: {payer: $ann, hold: bill, id: nothing}
+      gives: {payer: $ann, decline: null}
+    - findTransfer: {payer: $ann, id: nothing}
+      gives: {transfer: {legs: {}}, hold: bill}
+    - findHold: {payer: $ann, hold: bill}
+      gives: {state: captured, captures: [{id: share}, {id: rest, legs: {$ben: -90, $shop: 90}}, {id: nothing, legs: {}}]}
+    - changes: {after: $share.timestamp, firstAccount: $ann, lastAccount: $ann, untilId: nothing}
+      gives: {changes: [{payer: $ann, id: rest, legs: {$ben: -90, $shop: 90}}, {id: nothing, legs: {}, final: true}]}
+    # A period that ends in the year 2200.
+    - statement: {account: $shop, through: 7258118400000000000, details: true}
+      gives: [{payer: $ann, id: rest, amount: 90}, {id: share}]
+
 - name: an order is found by reference, captured in parcels and refunded
   accounts: {bank: {allowNegative: true}, shop: {}}
   steps:

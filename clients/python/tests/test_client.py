@@ -2,11 +2,13 @@
 
 import math
 import threading
+import time
 import unittest
 from datetime import datetime
 from decimal import Decimal
 
-from tallydb import Client, Closed, Invalid, Leg, Reason, Transfer, TransferKey
+from tallydb import Client, ClockUncertain, Closed, Invalid, Leg, Reason, Transfer, TransferKey, _calls
+from tallydb.v1.stream_pb2 import StreamAnswer
 
 
 class Test(unittest.TestCase):
@@ -47,6 +49,13 @@ class Test(unittest.TestCase):
         threading.Timer(0.2, self.client.close).start()
         with self.assertRaises(Closed):
             self.client.with_timeout(math.inf).transfer(Transfer("id", [Leg(1, -5), Leg(2, 5)]))
+
+    def test_a_period_that_has_ended_is_not_cut_short_by_slow_clocks(self):
+        now, hour = time.time_ns(), 3600 * 10**9
+        answer = StreamAnswer(statement={"through": now - hour})
+        _calls.statement(1, None, now + hour, False, False).decode(answer)
+        with self.assertRaises(ClockUncertain):
+            _calls.statement(1, None, now, False, False).decode(answer)
 
     def test_a_time_needs_a_zone(self):
         with self.assertRaises(Invalid):

@@ -1,6 +1,7 @@
 import { v7 as uuidV7 } from "uuid";
 import { flag, list, object, optional, text, timeout } from "./checks.js";
 import { Connection } from "./connection.js";
+import { TallyError } from "./errors.js";
 import { ChangePage, ListChangesRequest } from "./generated/tallydb/v1/changes.js";
 import * as pb from "./generated/tallydb/v1/ledger.js";
 import { type StreamAnswer, type StreamRequest, StreamRequests } from "./generated/tallydb/v1/stream.js";
@@ -97,6 +98,10 @@ export class Client {
     };
     do {
       const page = (await this.#ask("read", { listEntries }, options)).statement!;
+      if (page.through !== undefined && listEntries.through! <= toTimestamp(new Date())!) {
+        const detail = "the period has ended by this machine's clock, but not by the cluster's";
+        throw new TallyError("clock_uncertain", detail);
+      }
       yield* page.entries.map(fromEntry);
       listEntries.cursor = page.next;
     } while (listEntries.cursor !== undefined);

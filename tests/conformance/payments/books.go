@@ -261,11 +261,6 @@ func (b *books) decline(f *fate) {
 			b.found.Add(check.Batches, "%v is blamed for what was true of %s before it", f, history.JSON(w))
 		}
 	}
-	if f.Reason == "exceeds_hold" && f.Partial && f.Legs == nil { // It would neither move money nor end the hold.
-		if hold := b.fates[key{Identity: f.hold()}]; legsOf(remainder(hold.Legs, hold.captures, f.Timestamp, -1)) == nil {
-			return
-		}
-	}
 	if reasons := b.obstacles(f, earlier); !reasons[obstacle{f.Reason, f.Blamed}] && !reasons[obstacle{reason: f.Reason}] {
 		b.blame(f.Reason, "%v is not true, where %v would be", f, reasons)
 	}

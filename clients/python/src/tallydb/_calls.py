@@ -2,13 +2,14 @@
 
 import functools
 import itertools
+import time
 from collections.abc import Callable, Iterable, Sequence
 from dataclasses import dataclass
 from datetime import datetime, timedelta
 from operator import index
 from typing import Any, Generic, ParamSpec, TypeVar
 
-from ._errors import Invalid, OutcomeUnknown, TooLarge
+from ._errors import ClockUncertain, Invalid, OutcomeUnknown, TooLarge
 from ._types import (
     EPOCH,
     Account,
@@ -130,17 +131,20 @@ def balances(ids: Iterable[int], at: Moment | None) -> Call[Snapshot]:
 def statement(
     account: int, after: Moment | None, through: Moment | None, oldest_first: bool, details: bool
 ) -> Call[Page[Entry]]:
+    end = _timestamp(through)
     order = "oldest" if _flag(oldest_first) else "newest"
     request = dict(
         account=index(account),
         after=_timestamp(after),
-        through=_timestamp(through),
+        through=end,
         order=order,
         details=details,
     )
 
     def decode(answer: Any) -> Page[Entry]:
         page = answer.statement
+        if page.HasField("through") and end is not None and end <= time.time_ns():
+            raise ClockUncertain("the period has ended by this machine's clock, but not by the cluster's")
         entries = [_from_entry(it) for it in page.entries]
         if not page.HasField("next"):
             return Page(entries, None)

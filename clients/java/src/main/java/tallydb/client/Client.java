@@ -254,7 +254,13 @@ public final class Client implements AutoCloseable {
   }
 
   private Statement entries(ListEntriesRequest.Builder message) {
-    return await(ask(READ, request().setListEntries(message))).getStatement();
+    var page = await(ask(READ, request().setListEntries(message))).getStatement();
+    if (page.hasThrough() && !Messages.fromTimestamp(message.getThrough()).isAfter(Instant.now())) {
+      throw new TallyException(
+          TallyException.Code.CLOCK_UNCERTAIN,
+          "the period has ended by this machine's clock, but not by the cluster's");
+    }
+    return page;
   }
 
   private static StreamRequest.Builder request() {
