@@ -41,6 +41,14 @@ func (op Op) brief() string {
 	return fmt.Sprintf("the page %+v through %d (%d changes, by %s, %+v, restored to %d)", op.Query, op.Through, len(op.Changes), op.Via, op.Attempt, op.Restored)
 }
 
+// same takes an empty list of legs for none, since gRPC cannot tell them apart.
+func same(a, b history.Change) bool {
+	if len(a.Legs) == 0 && len(b.Legs) == 0 {
+		a.Legs, b.Legs = nil, nil
+	}
+	return reflect.DeepEqual(a, b)
+}
+
 type name struct {
 	kind, id string
 	owner    uint64
@@ -70,7 +78,7 @@ func compare(all []history.Change, commits []history.Commit, openings map[uint64
 		case !known:
 			c.Shown = math.MaxInt64
 			found.Add(check.Feed, "it has %v twice, or that never committed", change)
-		case !reflect.DeepEqual(change, c.Change):
+		case !same(change, c.Change):
 			found.Add(check.Feed, "it has %v for %v", change, c.Change)
 		}
 		if change.Timestamp < last.Timestamp || change.Timestamp == last.Timestamp && c.Place < last.Place {
@@ -103,7 +111,7 @@ func judgePage(op Op, all []history.Change, shown []time.Duration, found *check.
 	got, end := op.Changes, count(op.Through)
 	for i := count(op.After); i < end; i++ {
 		if want := all[i]; op.covers(want) {
-			if len(got) == 0 || !reflect.DeepEqual(got[0], want) {
+			if len(got) == 0 || !same(got[0], want) {
 				found.Add(check.Feed, "%s should have %v, where it has %.300v", op.brief(), want, fmt.Sprint(got))
 				return
 			}
