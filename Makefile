@@ -4,7 +4,7 @@ CARGO := scripts/cargo
 # The property tests get the same inputs in every run, unless the environment says otherwise.
 export PROPTEST_RNG_SEED ?= 1
 
-.PHONY: build build-pgo test lint advisories test-go test-faults demo setup faults conformance compare-postgres
+.PHONY: build build-pgo test lint advisories test-go test-faults demo setup faults conformance compare-postgres compare-queries
 
 # The tests that use other people's tools, each on a lab of its own.
 OUTSIDE := test-monitoring test-console test-openapi test-clients test-s3
@@ -94,6 +94,11 @@ faults: build
 ## ARGS='-scenario pause -seed 7' narrows it.
 conformance: build test-go
 	cd tests/conformance && go run . $(ARGS)
+
+## Compares random SQL queries with PostgreSQL's answers. SEEDS='1 500' chooses the first seed and how many.
+compare-queries:
+	@scripts/setup.sh sql
+	SQL_SEEDS='$(or $(SEEDS),1000000 100000)' $(CARGO) test --locked --workspace --features tallydb/sql --test ports whole_queries -- --nocapture
 
 ## Offers the standard mix to PostgreSQL and to TallyDB. RATES='1000 50000' chooses the rates.
 compare-postgres: build

@@ -43,5 +43,5 @@ The first guess was that only functions differ, and that the relational part cou
 | `SELECT * ... LEFT JOIN ... USING (x)` | Columns in another order | Refused |
 | A NULL interval, in binary (`arrow-pg`) | Zero | Encoded by us |
 
-An allow-list bounds the functions, but not their combinations in DataFusion's optimizer. Those are checked only as far as the
-corpus goes. Random queries, as SQLancer makes them, would go further.
+An allow-list bounds the functions, but not their combinations in DataFusion's optimizer. Random queries showed that those
+were often wrong, so [the optimizer has an allow-list too](bug-38-false-unique-key.md).

@@ -5,7 +5,8 @@
 use std::ops::RangeInclusive;
 
 use datafusion::{
-    common::ScalarValue,
+    arrow::datatypes::DataType,
+    common::{Column, ScalarValue},
     logical_expr::{BinaryExpr, Expr, Operator},
 };
 
@@ -32,8 +33,18 @@ fn all() -> Bounds {
     vec![0..=u64::MAX]
 }
 
+/// The column that this is, even if it has been widened to be compared with a `numeric`.
+pub fn column(side: &Expr) -> Option<&Column> {
+    match side {
+        Expr::Cast(cast) if matches!(cast.field.data_type(), DataType::Decimal128(20.., _)) => {
+            cast.expr.try_as_col()
+        }
+        _ => side.try_as_col(),
+    }
+}
+
 fn allowed(column: &str, filter: &Expr) -> Bounds {
-    let is_column = |side: &Expr| matches!(side, Expr::Column(it) if it.name == column);
+    let is_column = |side: &Expr| self::column(side).is_some_and(|it| it.name == column);
     let narrowed = match filter {
         Expr::BinaryExpr(BinaryExpr { left, op, right }) => match op {
             Operator::And => Some(intersect(&allowed(column, left), &allowed(column, right))),
@@ -42,6 +53,11 @@ fn allowed(column: &str, filter: &Expr) -> Bounds {
             _ if is_column(right) => op.swap().and_then(|op| compare(op, left)),
             _ => None,
         },
+        Expr::Between(it) if !it.negated && is_column(&it.expr) => {
+            let ends = [(Operator::GtEq, &it.low), (Operator::LtEq, &it.high)];
+            let [low, high] = ends.map(|(op, end)| compare(op, end).unwrap_or_else(all));
+            Some(intersect(&low, &high))
+        }
         Expr::InList(list) if !list.negated && is_column(&list.expr) => {
             let points = list.list.iter().map(|item| compare(Operator::Eq, item));
             points.collect::<Option<Vec<_>>>().map(|points| unite(points.concat()))
@@ -53,7 +69,10 @@ fn allowed(column: &str, filter: &Expr) -> Bounds {
 
 fn compare(operator: Operator, with: &Expr) -> Option<Bounds> {
     let value = match with.as_literal()? {
-        ScalarValue::Decimal128(value, _, 0) => (*value)?,
+        ScalarValue::Decimal128(value, _, scale) => {
+            let one = 10i128.checked_pow(u32::try_from(*scale).ok()?)?;
+            value.filter(|it| it % one == 0)? / one
+        }
         ScalarValue::Int64(value) | ScalarValue::TimestampMicrosecond(value, _) => (*value)?.into(),
         _ => return None,
     };

@@ -10,6 +10,7 @@ use pgwire::{
     api::{ClientInfo, PgWireConnectionState, portal::Format},
     messages::{
         PgWireBackendMessage as Answer, PgWireFrontendMessage as Message,
+        extendedquery::Bind,
         response::{EmptyQueryResponse, ReadyForQuery, TransactionStatus},
         startup::ParameterStatus,
     },
@@ -25,6 +26,7 @@ use tokio_util::codec::Framed;
 use crate::{
     error::{Error, Result},
     login::{SessionSlot, login},
+    planning::block_on,
     portal::{Portal, Portals, Work},
     query::Prepared,
     server::Server,
@@ -119,7 +121,7 @@ impl Connection {
 
     async fn answer(&mut self, message: Message) -> Result<()> {
         match message {
-            Message::Query(query) => self.simple(&query.query).await,
+            Message::Query(query) => self.simple(query.query).await,
             Message::Parse(parse) => self.parse(parse).await,
             Message::Bind(bind) => self.bind(bind).await,
             Message::Describe(describe) => self.describe(describe).await,
@@ -130,14 +132,14 @@ impl Connection {
         }
     }
 
-    async fn simple(&mut self, text: &str) -> Result<()> {
-        let statements = statement::parse(&self.slot.server.engine, text)?;
+    async fn simple(&mut self, text: String) -> Result<()> {
+        let statements = self.plan(move |engine| statement::parse(engine, &text)).await?;
         if statements.is_empty() {
             self.send(Answer::EmptyQueryResponse(EmptyQueryResponse::new())).await?;
         }
         for statement in statements {
-            let prepared = self.prepare(statement, &[]).await?;
-            let work = prepared.bind(&self.slot.server.engine, None, self.session.zone()).await?;
+            let prepared = self.prepare(statement, Vec::new()).await?;
+            let work = self.give_parameters(prepared.into(), None).await?;
             let mut portal = Portal::new(work, &Format::UnifiedText, &self.portals)?;
             if !portal.fields.is_empty() {
                 self.send_description(&portal.fields).await?;
@@ -147,11 +149,16 @@ impl Connection {
         Ok(())
     }
 
-    pub async fn prepare(&self, statement: Statement, declared: &[u32]) -> Result<Prepared> {
+    pub async fn prepare(&self, statement: Statement, declared: Vec<u32>) -> Result<Prepared> {
         if !matches!(&statement, Statement::Command(it) if it.ends_failure()) {
             self.refuse_if_failed()?;
         }
-        Prepared::new(&self.slot.server.engine, statement, declared).await
+        self.plan(move |engine| block_on(Prepared::new(engine, statement, &declared))).await
+    }
+
+    pub async fn give_parameters(&self, to: Arc<Prepared>, bind: Option<Bind>) -> Result<Work> {
+        let zone = self.session.zone().cloned();
+        self.plan(move |engine| block_on(to.bind(engine, bind.as_ref(), zone.as_ref()))).await
     }
 
     pub fn refuse_if_failed(&self) -> Result<()> {

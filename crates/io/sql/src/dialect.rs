@@ -16,6 +16,7 @@ pub mod array;
 mod bind;
 mod cast;
 pub mod catalog;
+mod clauses;
 mod function;
 mod interval;
 mod json;
@@ -32,15 +33,15 @@ use datafusion::common::DataFusionError;
 
 pub use self::{
     bind::bind,
-    function::{localize, register},
+    function::{localize, register, time_parameter},
     json::JSONB_VERSION,
     number::numeric_parameter,
     output::{describe, encode_columns, numeric_modifier},
-    rewrite::{folded, rewrite, wire_type},
+    rewrite::{folded, restore_names, rewrite, wire_type},
     zone::Zone,
 };
 
-fn unsupported(what: impl std::fmt::Display) -> DataFusionError {
+pub fn unsupported(what: impl std::fmt::Display) -> DataFusionError {
     DataFusionError::NotImplemented(format!("{what} is not supported"))
 }
 

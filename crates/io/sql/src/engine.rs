@@ -22,6 +22,7 @@ use datafusion_pg_catalog::sql::PostgresCompatibilityParser;
 use crate::{
     catalog,
     dialect::{self, Zone},
+    optimizer,
     session::Snapshot,
     spill, statement, tables,
 };
@@ -44,19 +45,21 @@ impl Plan {
 }
 
 pub struct Engine {
-    context: SessionContext,
+    /// For queries of the catalog, which are answered loosely, with all of DataFusion's rules.
+    catalog: SessionContext,
+    books: SessionContext,
     /// Bends the catalog queries of known tools into ones that DataFusion can plan.
     pub lenient: PostgresCompatibilityParser,
 }
 
 impl Engine {
-    pub async fn new(runtime: RuntimeEnvBuilder, threads: usize) -> Result<Self> {
+    pub async fn new(runtime: RuntimeEnvBuilder) -> Result<Self> {
         let runtime = runtime.build_arc()?;
         runtime.deregister_object_store(ObjectStoreUrl::local_filesystem().as_ref())?;
         let config = SessionConfig::new()
             .with_default_catalog_and_schema(DATABASE, "public")
             .with_information_schema(true)
-            .with_target_partitions(threads)
+            .with_target_partitions(1)
             .with_batch_size(spill::BATCH_ROWS)
             // The pool keeps room for merging. This would be taken by every sort, on every thread.
             .with_sort_spill_reservation_bytes(0)
@@ -68,18 +71,25 @@ impl Engine {
         tables::register(&context).await?;
         catalog::register(&context).await?;
         dialect::register(&context);
-        Ok(Self { context, lenient: PostgresCompatibilityParser::new() })
+        let books = SessionContext::new_with_state(optimizer::restrict(context.state()));
+        Ok(Self { catalog: context, books, lenient: PostgresCompatibilityParser::new() })
+    }
+
+    fn state(&self, is_of_catalog: bool) -> SessionState {
+        if is_of_catalog { self.catalog.state() } else { self.books.state() }
     }
 
     pub async fn plan(&self, mut query: ast::Statement) -> Result<Plan> {
         let is_of_catalog = statement::is_of_catalog(&query);
+        let mut state = self.state(is_of_catalog);
         if is_of_catalog {
             dialect::catalog::rewrite(&mut query)?;
         } else {
+            state.register_relation_planner(Arc::new(optimizer::WithoutKeys::default()))?;
             dialect::rewrite(&mut query)?;
         }
         let query = parser::Statement::Statement(Box::new(query));
-        let plan = self.context.state().statement_to_plan(query).await?;
+        let plan = state.statement_to_plan(query).await?;
         // The parser has refused writes already. This holds even if it missed one.
         let reads = SQLOptions::new().with_allow_ddl(false).with_allow_dml(false);
         reads.with_allow_statements(false).verify_plan(&plan)?;
@@ -88,14 +98,15 @@ impl Engine {
 
     /// Settles a plan's types and pushes its filters down.
     pub fn optimize(&self, plan: &Plan, zone: Option<&Zone>) -> Result<Plan> {
-        let mut logical = plan.logical.clone();
+        let (state, mut logical) = (self.state(plan.is_of_catalog), plan.logical.clone());
         if !plan.is_of_catalog {
             (logical, _) = dialect::bind(logical)?;
             if let Some(zone) = zone {
                 logical = dialect::localize(logical, zone)?;
             }
+            logical = optimizer::share(logical, &state)?;
         }
-        Ok(Plan { logical: self.context.state().optimize(&logical)?, ..*plan })
+        Ok(Plan { logical: state.optimize(&logical)?, ..*plan })
     }
 
     /// Starts an optimized plan. Dropping the stream stops it.
@@ -104,10 +115,10 @@ impl Engine {
         plan: &Plan,
         snapshot: Arc<Snapshot>,
     ) -> Result<SendableRecordBatchStream> {
-        let mut state: SessionState = self.context.state();
+        let mut state = self.state(plan.is_of_catalog);
         state.config_mut().set_extension(snapshot);
-        let plan = state.query_planner().create_physical_plan(&plan.logical, &state).await?;
-        execute_stream(interruptible(plan)?, state.task_ctx())
+        let steps = state.query_planner().create_physical_plan(&plan.logical, &state).await?;
+        execute_stream(interruptible(steps)?, state.task_ctx())
     }
 }
 

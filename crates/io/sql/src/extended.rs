@@ -31,10 +31,11 @@ impl Connection {
         if self.statements.len() >= MAX_STATEMENTS {
             return Err(Error::Limit("too many prepared statements"));
         }
-        let mut statements = statement::parse(&self.slot.server.engine, &parse.query)?;
+        let mut statements =
+            self.plan(move |engine| statement::parse(engine, &parse.query)).await?;
         let prepared = match (statements.pop(), statements.is_empty()) {
             (None, _) => Prepared::default(),
-            (Some(statement), true) => self.prepare(statement, &parse.type_oids).await?,
+            (Some(statement), true) => self.prepare(statement, parse.type_oids).await?,
             _ => return Err(Error::Protocol("a prepared statement holds only one command")),
         };
         self.statements.insert(name, Arc::new(prepared));
@@ -50,8 +51,7 @@ impl Connection {
             [code] => Format::from(*code),
             codes => Format::Individual(codes.to_vec()),
         };
-        let work =
-            prepared.bind(&self.slot.server.engine, Some(&bind), self.session.zone()).await?;
+        let work = self.give_parameters(prepared, Some(bind)).await?;
         self.keep(name, Portal::new(work, &format, &self.portals)?)?;
         self.send(Answer::BindComplete(BindComplete::new())).await
     }
@@ -59,8 +59,9 @@ impl Connection {
     pub async fn describe(&mut self, describe: Describe) -> Result<()> {
         let fields = if describe.target_type == TARGET_TYPE_BYTE_STATEMENT {
             let prepared = self.statement(describe.name)?;
-            let fields = prepared.fields(&self.slot.server.engine, &self.portals)?.into();
             let types = prepared.parameters.iter().map(|kind| kind.oid()).collect();
+            let work = self.plan(move |engine| Ok(prepared.unbound(engine))).await?;
+            let fields = Portal::new(work, &Format::UnifiedText, &self.portals)?.fields;
             self.send(Answer::ParameterDescription(ParameterDescription::new(types))).await?;
             fields
         } else {

@@ -15,6 +15,7 @@
 //! timestamp, cut down to the accounts that the filters allow, and read a page at a time.
 //!
 //! DataFusion moves the rows, but `dialect` computes the values, so that they are PostgreSQL's.
+//! `optimizer` lets it rearrange a query only in a few ways.
 //!
 //! Left out: writes, and cursors that go back or outlive their block.
 
@@ -27,6 +28,8 @@ mod engine;
 mod error;
 mod extended;
 mod login;
+mod optimizer;
+mod planning;
 mod portal;
 mod process;
 mod query;

@@ -8,12 +8,18 @@ use pgwire::{
     api::{ClientInfo, PgWireConnectionState, auth::protocol_negotiation},
     messages::{
         PgWireBackendMessage as Answer, PgWireFrontendMessage as Message,
-        startup::{Authentication, BackendKeyData, ParameterStatus, SecretKey},
+        startup::{
+            Authentication, BackendKeyData, MESSAGE_TYPE_BYTE_PASSWORD_MESSAGE_FAMILY,
+            ParameterStatus, SecretKey,
+        },
     },
 };
 use tally_client::{AccountId, Client, Timestamp};
 use tally_security::{CA_FILE, Credentials};
-use tokio::sync::{Notify, OwnedSemaphorePermit};
+use tokio::{
+    io::AsyncReadExt,
+    sync::{Notify, OwnedSemaphorePermit},
+};
 
 use crate::{
     connection::Socket,
@@ -87,6 +93,15 @@ async fn authenticate(node: &str, certs: &Path, socket: &mut Socket) -> Result<C
         return Err(Error::Plaintext);
     }
     socket.send(Answer::Authentication(Authentication::CleartextPassword)).await?;
+    // pgwire would gather a message of any kind first, and a query may be 1 GB long. A password
+    // may be 10 kB, as may the messages before it.
+    if socket.read_buffer().is_empty() {
+        let kind = socket.get_mut().read_u8().await?;
+        socket.read_buffer_mut().extend([kind]);
+    }
+    if socket.read_buffer()[0] != MESSAGE_TYPE_BYTE_PASSWORD_MESSAGE_FAMILY {
+        return Err(Error::Protocol("expected a password"));
+    }
     let Some(Message::PasswordMessageFamily(answer)) = socket.next().await.transpose()? else {
         return Err(Error::Protocol("expected a password"));
     };

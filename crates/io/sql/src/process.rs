@@ -6,7 +6,7 @@ use anyhow::ensure;
 use rustix::process::{self, Pid, Resource, Rlimit, Signal};
 use tokio::runtime::{Builder, Runtime};
 
-use crate::Args;
+use crate::{Args, planning};
 
 const LOWEST_PRIORITY: i32 = 19;
 /// Planning recurses as deep as the query nests.
@@ -21,7 +21,7 @@ pub fn confine(args: &Args) -> anyhow::Result<Runtime> {
     close_inherited_files()?;
     process::nice(LOWEST_PRIORITY)?;
 
-    let mib = args.memory_mib * 2 + args.threads * STACK_MIB + HEADROOM_MIB;
+    let mib = args.memory_mib * 2 + (args.threads + planning::THREADS) * STACK_MIB + HEADROOM_MIB;
     for (resource, limit) in [(Resource::Data, (mib as u64) << 20), (Resource::Core, 0)] {
         let limit = Some(limit.min(process::getrlimit(resource).maximum.unwrap_or(u64::MAX)));
         process::setrlimit(resource, Rlimit { current: limit, maximum: limit })?;

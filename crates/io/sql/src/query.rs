@@ -17,12 +17,7 @@ use datafusion::{
     },
 };
 use pgwire::{
-    api::{
-        Type,
-        portal::{self, Format},
-        results::FieldInfo,
-        stmt::StoredStatement,
-    },
+    api::{Type, portal, stmt::StoredStatement},
     messages::extendedquery::Bind,
 };
 
@@ -30,7 +25,7 @@ use crate::{
     dialect::{self, Zone, array},
     engine::{Engine, Plan},
     error::{Error, Result},
-    portal::{Portals, Work},
+    portal::Work,
     statement::{self, Statement},
 };
 
@@ -100,15 +95,15 @@ impl Prepared {
         Ok(Self { work, parameters, unplanned })
     }
 
-    /// The result's columns, as far as they can be known without the parameters.
-    pub fn fields(&self, engine: &Engine, portals: &Portals) -> Result<Vec<FieldInfo>> {
+    /// Its work, with the result's columns as far as they can be known without the parameters.
+    pub fn unbound(&self, engine: &Engine) -> Work {
         let mut work = self.work.clone();
         if let Work::Query(plan, _) = &mut work
             && let Ok(optimized) = engine.optimize(plan, None)
         {
             **plan = optimized;
         }
-        Ok(dialect::describe(&work.columns(portals)?, &Format::UnifiedText)?)
+        work
     }
 
     pub async fn bind(
@@ -127,7 +122,8 @@ impl Prepared {
             **plan = engine.plan(*query).await?;
         }
         if !parameters.is_empty() {
-            let values = parameters.into_iter().map(decode).collect::<Result<Vec<_>>>()?;
+            let values =
+                parameters.into_iter().map(|it| decode(it, zone)).collect::<Result<Vec<_>>>()?;
             plan.logical = plan.logical.clone().with_param_values(values)?;
         }
         **plan = engine.optimize(plan, zone)?;
@@ -308,11 +304,15 @@ fn binary_elements(mut bytes: Bytes, kind: &Type) -> Option<Vec<Option<Bytes>>> 
 }
 
 /// Each value keeps its own type. Fitted to a column's, 0.5 would be rounded.
-fn decode(parameter: Parameter) -> Result<ScalarValue> {
+fn decode(parameter: Parameter, zone: Option<&Zone>) -> Result<ScalarValue> {
     let Parameter { mut kind, is_binary, mut bytes } = parameter;
     // `arrow-pg` would round a long `numeric`, and the numbers in JSON.
     match (&kind, &mut bytes) {
         (&Type::NUMERIC, Some(bytes)) => return Ok(dialect::numeric_parameter(bytes, is_binary)?),
+        // It would also read a time that has no offset in UTC.
+        (&Type::TIMESTAMPTZ, Some(bytes)) if !is_binary => {
+            return Ok(dialect::time_parameter(bytes, zone)?);
+        }
         (&Type::JSONB, Some(bytes)) if is_binary => {
             if bytes.try_get_u8() != Ok(dialect::JSONB_VERSION) {
                 return Err(Error::Protocol("unknown version of jsonb"));

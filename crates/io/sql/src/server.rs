@@ -26,7 +26,7 @@ use tokio::{
     time::sleep,
 };
 
-use crate::{Args, connection::Connection, engine::Engine, spill};
+use crate::{Args, connection::Connection, engine::Engine, planning, spill};
 
 /// How long the process stays with nobody connected.
 const LINGER: Duration = Duration::from_secs(60);
@@ -38,6 +38,8 @@ pub struct Server {
     /// Present on a secure node.
     pub tls: Option<TlsAcceptor>,
     pub permits: Arc<Semaphore>,
+    /// One for each thread that may parse and plan.
+    pub planners: Arc<Semaphore>,
     /// How to interrupt each session, by the number and the secret that it was given.
     pub cancels: Mutex<HashMap<(i32, Bytes), Arc<Notify>>>,
 }
@@ -49,8 +51,9 @@ pub async fn serve(node: unix::net::UnixStream, args: Args) -> anyhow::Result<()
     let identity = args.certs.as_deref().map(|dir| Identity::load(dir, me)).transpose()?;
     let server = Arc::new(Server {
         tls: identity.map(|identity| identity.for_clients(&["postgresql"]).into()),
-        engine: Engine::new(spill::runtime(&args)?, args.threads).await?,
+        engine: Engine::new(spill::runtime(&args)?).await?,
         permits: Arc::new(Semaphore::new(MAX_SESSIONS)),
+        planners: Arc::new(Semaphore::new(planning::THREADS)),
         cancels: Mutex::default(),
         args,
     });

@@ -140,7 +140,8 @@ fn records<T>(
 async fn holds(context: &SessionContext) -> Result<Arc<dyn TableProvider>> {
     const VIEW: &str = "
         SELECT p.payer, p.id, CASE WHEN e.status IS NULL THEN p.status ELSE e.status END AS status,
-            reason, currency, amount, captured, legs, metadata, timestamp, time, expires, ended,
+            reason, currency, amount, captured, legs, metadata, timestamp, time, expires,
+            CASE WHEN e.status IS NULL AND p.status = 'expired' THEN expires ELSE ended END AS ended,
             reference
         FROM placed p LEFT JOIN (
             SELECT payer, id, max(status) AS status, max(ended) AS ended,

@@ -1,7 +1,7 @@
 //! The SQL port, through the real psql, psycopg and JDBC, and auditors' other tools.
 
 use std::{
-    fs,
+    env, fs,
     process::Command,
     sync::atomic::{AtomicBool, AtomicU64, Ordering},
     thread,
@@ -115,6 +115,11 @@ fn psql_lists_the_tables_and_reads_them_exactly() {
     let listed = "id IN (2, 10) OR id = 18446744073709551615";
     let plan = cluster.sql(&format!("EXPLAIN ANALYZE SELECT * FROM accounts WHERE {listed}"));
     assert!(plan.contains("(3/3)"), "{plan}");
+    let joined = "accounts a LEFT JOIN (SELECT account, count(*) FROM entries GROUP BY 1) e";
+    let plan = cluster.sql(&format!(
+        "EXPLAIN ANALYZE SELECT * FROM {joined} ON account = a.id WHERE a.id IN (2, 10)"
+    ));
+    assert_eq!(plan.matches("selectivity=100% (2/2)").count(), 2, "{plan}");
 }
 
 #[test]
@@ -180,6 +185,7 @@ fn a_hold_is_listed_as_it_stood_and_its_capture_is_a_transfer() {
     assert_eq!(before, format!("held|10|\nheld|20|\n{unended}\n1000|890"));
     assert_eq!(cluster.sql("SELECT id, amount FROM transfers WHERE payer = 2"), "a|7");
     assert_eq!(cluster.sql(RECONCILE), "0\n0\n0\n2");
+    assert_eq!(cluster.sql("SELECT id FROM holds WHERE ended = expires"), "c");
 }
 
 #[test]
@@ -261,6 +267,74 @@ fn every_expression_agrees_with_postgres_or_is_an_error() {
     let corpus = concat!(env!("CARGO_MANIFEST_DIR"), "/../io/sql/tests/corpus.sql");
     let arguments = [format!("{HERE}/compare.py"), dsn(&cluster.node(1)), corpus.into()];
     run(Command::new("/usr/bin/python3").args(arguments)).unwrap_or_else(|error| panic!("{error}"));
+}
+
+/// `make compare-queries` sets `SQL_SEEDS` to another first seed, and a larger number of them.
+#[test]
+fn whole_queries_agree_with_postgres_or_are_errors() {
+    let cluster = Cluster::empty(1, Options::default());
+    let (node, seeds) = (cluster.node(1), env::var("SQL_SEEDS").unwrap_or("0 1000".into()));
+    let arguments = [format!("{HERE}/random_queries.py"), dsn(&node), node.http.to_string()];
+    let mut python = Command::new("/usr/bin/python3");
+    let counts = run(python.arg("-B").args(arguments).args(seeds.split(' ')));
+    println!("{}", counts.unwrap_or_else(|error| panic!("{error}")));
+}
+
+#[test]
+fn a_query_that_would_take_years_to_plan_holds_up_nobody() {
+    let cluster = Cluster::start(1);
+    let nested = |depth| (0..depth).fold("'a'".into(), |it: String, _| format!("upper({it})"));
+    assert_eq!(cluster.sql(&format!("SELECT {}", nested(12))), "A");
+    cluster.refuses(&format!("SELECT {}", nested(40)), "54000");
+
+    // Each name doubles the plan, and no bound on nesting sees that.
+    let double = |n| format!(", w{} AS (SELECT * FROM w{n} UNION ALL SELECT * FROM w{n})", n + 1);
+    let doubled: String = (0..40).map(double).collect();
+    let endless = format!("WITH w0 AS (SELECT 1){doubled} SELECT * FROM w40");
+    cluster.refuses(&format!("SET statement_timeout = '1s'; {endless}"), "57014");
+    let stuck = cluster.children();
+    eventually(|| (cluster.children() != stuck).then_some(()));
+    assert_eq!(eventually(|| psql(&dsn(&cluster.node(1)), "SELECT 1").ok()), "1");
+}
+
+#[test]
+fn a_stranger_cannot_have_a_long_message_read() {
+    const STRANGER: &str = r#"
+import socket, ssl, struct, sys
+for kind in b"Q", b"P", b"B", b"d", b"p":
+    link = socket.create_connection(("127.0.0.1", int(sys.argv[1])), 120)
+    link.sendall(struct.pack(">II", 8, 80877103)), link.recv(1)
+    link = ssl._create_unverified_context().wrap_socket(link)
+    link.sendall(struct.pack(">II", 16, 196608) + b"user\0x\0\0"), link.recv(9)
+    link.sendall(kind + struct.pack(">I", 1000 << 20))
+    assert link.recv(1) == b"E", "the port waited for the rest of the message"
+"#;
+    let cluster = Cluster::empty(1, Options { secure: true, ..Options::default() });
+    let port = cluster.node(1).pg.port().to_string();
+    run(Command::new("/usr/bin/python3").args(["-c", STRANGER, &port]))
+        .unwrap_or_else(|error| panic!("{error}"));
+}
+
+#[test]
+fn a_capture_shows_although_it_takes_nothing_from_the_payer_or_nothing_at_all() {
+    let cluster = Cluster::start(1);
+    let legs = |all: &[(u64, i64)]| -> Vec<_> {
+        all.iter().map(|(account, amount)| json!({"account": account, "amount": amount})).collect()
+    };
+    let bill = legs(&[(1, -10), (2, -90), (300, 100)]);
+    cluster.post("/v1/holds", json!({"id": "bill", "legs": bill, "expires_in_ms": 600_000})).ok();
+    for capture in [
+        json!({"id": "a", "final": false, "legs": legs(&[(2, -40), (300, 40)])}),
+        json!({"id": "b", "final": false}),
+        json!({"id": "c"}),
+    ] {
+        cluster.post("/v1/accounts/1/holds/bill/capture", capture).ok();
+    }
+    let captures = "SELECT payer, id, currency, amount, legs,
+            (SELECT count(*) FROM entries e WHERE e.payer = t.payer AND e.id = t.id)
+        FROM transfers t WHERE payer = 1 AND hold = 'bill' ORDER BY id";
+    assert_eq!(cluster.sql(captures), "1|a|USD|0|2|2\n1|b|USD|10|3|3\n1|c|USD|0|0|0");
+    assert_eq!(cluster.sql("SELECT status, amount, captured FROM holds"), "captured|10|10");
 }
 
 #[test]

@@ -10,7 +10,7 @@ use datafusion::{
     },
     logical_expr::{
         Distinct, Expr, ExprSchemable, LogicalPlan, Operator, Projection, Union, WindowFrameBound,
-        WindowFrameUnits, expr::Sort, expr_rewriter::NamePreserver, utils::merge_schema,
+        WindowFrameUnits, expr::Sort, expr_rewriter::NamePreserver, lit, utils::merge_schema, when,
     },
 };
 
@@ -89,18 +89,37 @@ const EXPRESSIONS: &[&str] = &[
 /// Returns the plan, and the overloads, functions and expressions that it uses.
 pub fn bind(plan: LogicalPlan) -> Result<(LogicalPlan, BTreeSet<String>)> {
     let mut used = BTreeSet::new();
-    let bound = plan.transform_up_with_subqueries(|step| {
-        let mut binder = Binder { schema: merge_schema(&step.inputs()), used: &mut used };
-        let names = NamePreserver::new(&step);
-        let step = step.map_expressions(|expression| {
-            let name = names.save(&expression);
-            let bound =
-                expression.transform_up(|it| binder.expression(it).map(Transformed::yes))?;
-            Ok(bound.update_data(|it| name.restore(it)))
-        })?;
-        binder.step(step.data.recompute_schema()?).map(Transformed::yes)
+    Ok((bind_step(plan, &mut used)?.data, used))
+}
+
+/// Inputs come first, since their types are those of the outer columns in the step's subqueries.
+fn bind_step(step: LogicalPlan, used: &mut BTreeSet<String>) -> Result<Transformed<LogicalPlan>> {
+    let step = step.map_children(|input| bind_step(input, used))?.data;
+    let schema = merge_schema(&step.inputs());
+    let step = step.map_subqueries(|it| bind_step(retype_outer_columns(it, &schema)?, used))?.data;
+    let mut binder = Binder { schema, used };
+    let names = NamePreserver::new(&step);
+    let step = step.map_expressions(|expression| {
+        let name = names.save(&expression);
+        let bound = expression.transform_up(|it| binder.expression(it).map(Transformed::yes))?;
+        Ok(bound.update_data(|it| name.restore(it)))
     })?;
-    Ok((bound.data, used))
+    binder.step(step.data.recompute_schema()?).map(Transformed::yes)
+}
+
+/// A subquery has its outer columns' types as they were before binding, perhaps with fewer digits.
+fn retype_outer_columns(subquery: LogicalPlan, outer: &DFSchema) -> Result<LogicalPlan> {
+    let retype = |mut part: Expr| {
+        if let Expr::OuterReferenceColumn(field, column) = &mut part
+            && let Some(index) = outer.maybe_index_of_column(column)
+        {
+            *field = outer.fields()[index].clone();
+        }
+        Ok(Transformed::yes(part))
+    };
+    let retyped = subquery
+        .transform_up_with_subqueries(|step| step.map_expressions(|it| it.transform_up(retype)));
+    Ok(retyped?.data)
 }
 
 struct Binder<'a> {
@@ -272,6 +291,8 @@ impl Binder<'_> {
                 let listed = it.subquery.subquery.schema().field(0).data_type();
                 check_comparable(&it.expr.get_type(&self.schema)?, listed)?;
             }
+            // It is NULL if it finds no row, which DataFusion's type for it does not allow.
+            Expr::ScalarSubquery(_) => return when(lit(true), expression).end(),
             Expr::Like(it) => self.check_text(&[(*it.expr).clone(), (*it.pattern).clone()])?,
             Expr::Case(it) => {
                 let (tests, results): (Vec<_>, Vec<_>) = it
@@ -307,6 +328,13 @@ impl Binder<'_> {
                     && (is_offset(&frame.start_bound) || is_offset(&frame.end_bound))
                 {
                     return Err(unsupported("RANGE with an offset"));
+                }
+                // It would subtract the values that leave the frame, and keep their rounding errors.
+                if it.fun.name() == "sum"
+                    && !frame.start_bound.is_unbounded()
+                    && self.arguments(&it.params.args)?.iter().any(|it| it.stored.is_floating())
+                {
+                    return Err(unsupported("a moving sum or average of doubles (use numeric)"));
                 }
                 if it.params.args.iter().skip(1).any(Expr::any_column_refs) {
                     return Err(unsupported(format!(
@@ -446,7 +474,7 @@ fn unite(union: &Union) -> Result<LogicalPlan> {
 async fn everything_that_is_allowed_is_compared_with_postgres() {
     use crate::{engine::Engine, statement};
 
-    let engine = Engine::new(Default::default(), 1).await.unwrap();
+    let engine = Engine::new(Default::default()).await.unwrap();
     let names = FUNCTIONS.iter().chain(EXPRESSIONS).map(|it| it.to_string());
     let mut missing: BTreeSet<_> = names.chain(OVERLOADS.iter().map(|it| it.signature())).collect();
     // Lines that begin otherwise are comments, are not queries, or expect an error.

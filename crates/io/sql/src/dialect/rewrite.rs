@@ -5,19 +5,21 @@ use std::{collections::HashSet, mem, ops::ControlFlow};
 
 use datafusion::{
     common::{DataFusionError, Result},
+    logical_expr::{self, LogicalPlan, Projection},
     sql::sqlparser::ast::{
         self, BinaryOperator, CaseWhen, CastKind, CeilFloorKind, DataType, DateTimeField, Distinct,
         ExactNumberInfo, Expr, FunctionArg, FunctionArgExpr, FunctionArgumentList,
-        FunctionArguments, GroupByExpr, Ident, NamedWindowExpr, OrderByExpr, OrderByKind, Query,
-        Select, SelectItem, SetExpr, SetOperator, SetQuantifier, TableFactor, TimezoneInfo,
-        TrimWhereField, UnaryOperator, Value, VisitMut, VisitorMut, WindowFrameBound, WindowSpec,
-        WindowType, helpers::attached_token::AttachedToken,
+        FunctionArguments, GroupByExpr, Ident, OrderByExpr, OrderByKind, Query, Select, SelectItem,
+        SetExpr, SetOperator, SetQuantifier, TableFactor, TimezoneInfo, TrimWhereField,
+        UnaryOperator, Value, VisitMut, VisitorMut, WindowFrameBound, WindowSpec, WindowType,
+        helpers::attached_token::AttachedToken,
     },
     sql::sqlparser::{dialect::PostgreSqlDialect, parser::Parser},
 };
 
 use super::{
     array, bind, cast,
+    clauses::{self, Windows},
     function::{self, PREFIX},
     unsupported,
     value::Type,
@@ -31,10 +33,14 @@ pub fn column_title(name: &str) -> &str {
 }
 
 pub fn rewrite(statement: &mut ast::Statement) -> Result<()> {
-    statement.visit(&mut Rewriter).break_value().map_or(Ok(()), Err)
+    statement.visit(&mut Rewriter::default()).break_value().map_or(Ok(()), Err)
 }
 
-struct Rewriter;
+#[derive(Default)]
+struct Rewriter {
+    /// The named windows of each query and `SELECT` that is being visited, the innermost last.
+    windows: Vec<Windows>,
+}
 
 pub fn flow(result: Result<()>) -> ControlFlow<DataFusionError> {
     result.map_or_else(ControlFlow::Break, ControlFlow::Continue)
@@ -44,15 +50,30 @@ impl VisitorMut for Rewriter {
     type Break = DataFusionError;
 
     fn pre_visit_query(&mut self, query: &mut Query) -> ControlFlow<Self::Break> {
+        self.windows.push(match &*query.body {
+            SetExpr::Select(select) => Windows(select.named_window.clone()),
+            _ => Windows(Vec::new()),
+        });
+        sort_keys(&mut query.order_by).iter_mut().for_each(|key| unwrap(&mut key.expr));
+        flow(clauses::check_query(query))?;
         flow(check_set_operations(&query.body).and_then(|()| order_by_alias(query)))
     }
 
     fn post_visit_query(&mut self, query: &mut Query) -> ControlFlow<Self::Break> {
+        self.windows.pop();
         sort_keys(&mut query.order_by).iter_mut().for_each(|key| uncast(&mut key.expr));
         ControlFlow::Continue(())
     }
 
     fn pre_visit_select(&mut self, select: &mut Select) -> ControlFlow<Self::Break> {
+        self.windows.push(Windows(mem::take(&mut select.named_window)));
+        if let GroupByExpr::Expressions(keys, _) = &mut select.group_by {
+            keys.iter_mut().for_each(unwrap);
+        }
+        if let Some(Distinct::On(keys)) = &mut select.distinct {
+            keys.iter_mut().for_each(unwrap);
+        }
+        flow(clauses::check_select(select))?;
         name_columns(&mut select.projection);
         let has_star = select
             .projection
@@ -65,11 +86,7 @@ impl VisitorMut for Rewriter {
         if let GroupByExpr::Expressions(keys, _) = &mut select.group_by {
             keys.iter_mut().for_each(uncast);
         }
-        for window in &mut select.named_window {
-            if let NamedWindowExpr::WindowSpec(window) = &mut window.1 {
-                uncast_frame(window);
-            }
-        }
+        self.windows.pop();
         if let Some(Distinct::On(keys)) = &select.distinct
             && keys.iter().any(|key| matches!(key, Expr::Cast { .. }))
         {
@@ -88,6 +105,11 @@ impl VisitorMut for Rewriter {
             && let Some(digits) = digits(expr)
         {
             *expression = number(format!("-{digits}"));
+        }
+        if let Expr::Function(ast::Function { over: Some(window), .. }) = expression
+            && let Some(windows) = self.windows.last()
+        {
+            flow(windows.expand(window))?;
         }
         flow(array::expand(expression).and_then(|()| split_path(expression)))
     }
@@ -187,8 +209,10 @@ fn translate_table(table: &mut TableFactor) -> Result<()> {
             }
             Ok(())
         }
-        TableFactor::Table { args: None, sample: None, .. }
-        | TableFactor::Derived { lateral: false, sample: None, .. }
+        TableFactor::Table {
+            args: None, sample: None, with_hints, with_ordinality: false, ..
+        } if with_hints.is_empty() => Ok(()),
+        TableFactor::Derived { lateral: false, sample: None, .. }
         | TableFactor::NestedJoin { .. } => Ok(()),
         _ => Err(unsupported("LATERAL, UNNEST or TABLESAMPLE in FROM")),
     }
@@ -252,6 +276,18 @@ fn hide_shadowing_aliases(items: &mut [SelectItem], keys: &mut [OrderByExpr]) {
             same_name.into_iter().for_each(|key| key.expr = Expr::Identifier(alias.clone()));
         }
     }
+}
+
+/// Undoes that for a subquery in `FROM`, lest the name be taken for an outer query's column.
+pub fn restore_names(plan: LogicalPlan) -> Result<LogicalPlan> {
+    if !plan.schema().fields().iter().any(|it| it.name().ends_with(HIDDEN)) {
+        return Ok(plan);
+    }
+    let columns = plan.schema().columns().into_iter().map(|column| {
+        let (table, name) = (column.relation.clone(), column.name.trim_end_matches(HIDDEN));
+        logical_expr::Expr::Column(column.clone()).alias_qualified(table, name)
+    });
+    Projection::try_new(columns.collect(), plan.into()).map(LogicalPlan::Projection)
 }
 
 /// A name as PostgreSQL keeps it: in lower case, unless it was quoted.
@@ -329,6 +365,13 @@ fn digits(expression: &Expr) -> Option<&str> {
 fn uncast(expression: &mut Expr) {
     if let Expr::Cast { expr, .. } = expression {
         *expression = (**expr).clone();
+    }
+}
+
+/// Takes off parentheses, which do not keep a key from being a position or an output column.
+pub fn unwrap(key: &mut Expr) {
+    while let Expr::Nested(inner) = key {
+        *key = (**inner).clone();
     }
 }
 
@@ -593,6 +636,7 @@ fn translate_call(mut function: ast::Function) -> Result<Expr> {
         name => name,
     };
     function.name = vec![Ident::new(name)].into();
+    clauses::check_call(name, &function)?;
     if let Some(WindowType::WindowSpec(window)) = &mut function.over {
         uncast_frame(window);
     }

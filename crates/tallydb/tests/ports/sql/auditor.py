@@ -147,6 +147,8 @@ with db.transaction(force_rollback=True):
     db.execute("SET timezone = 'Asia/Tokyo'")
     assert one("SELECT %s", noon, binary=True).hour == 21
     assert one("SELECT %s::timestamp", noon, prepare=True).hour == 21
+    assert one("SELECT %s::timestamptz", "2027-01-01 09:00").hour == 9
+    assert one("SELECT count(*) FROM (SELECT timestamptz '2027-01-01' AS t) day WHERE t = %s", "2027-01-01") == 1
 assert one("SELECT %s::timestamp", noon, prepare=True).hour == one("SELECT %s", noon, binary=True).hour == 12
 
 # Rows come while the query is still running, and it can be cancelled then, or before any come.

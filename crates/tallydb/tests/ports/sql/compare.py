@@ -42,8 +42,8 @@ def postgres():
             run("pg_ctl", "stop", "-m", "immediate")
 
 
-def copy_books(ours, theirs):
-    for table in ["accounts", "entries", "transfers"]:
+def copy_books(ours, theirs, tables=("accounts", "entries", "transfers")):
+    for table in tables:
         rows = ours.execute(f"SELECT * FROM {table}")
         columns = [f'"{it.name}" {ours.adapters.types[it.type_code].name}' for it in rows.description]
         theirs.execute(f"CREATE TABLE {table} ({', '.join(columns)})")
@@ -126,4 +126,5 @@ def main(dsn, corpus):
         sys.exit("\n".join(problems) + f"\n{len(problems)} of {len(lines)} queries are wrong")
 
 
-main(*sys.argv[1:])
+if __name__ == "__main__":
+    main(*sys.argv[1:])

@@ -1,0 +1,123 @@
+//! The clauses that the parser accepts, and that DataFusion would ignore or misread.
+
+use datafusion::{
+    common::{Result, plan_err},
+    sql::sqlparser::ast::{
+        Expr, Function, FunctionArgumentClause, FunctionArguments, GroupByExpr, Ident, LimitClause,
+        NamedWindowDefinition, NamedWindowExpr, Query, Select, SelectItem, WindowSpec, WindowType,
+    },
+};
+
+use super::{
+    rewrite::{folded, unwrap},
+    unsupported,
+};
+
+/// The functions that take `OVER`, `FILTER`, `DISTINCT` or `ORDER BY`.
+const OF_MANY_ROWS: &str = "avg bool_and bool_or count cume_dist dense_rank first_value lag \
+    last_value lead max min nth_value ntile percent_rank rank row_number string_agg sum";
+
+/// What a `WINDOW` clause defines. DataFusion ignores the name in `OVER (w ORDER BY x)`.
+pub struct Windows(pub Vec<NamedWindowDefinition>);
+
+impl Windows {
+    /// Spells a window out, so that it names no other.
+    pub fn expand(&self, window: &mut WindowType) -> Result<()> {
+        *window = WindowType::WindowSpec(match &*window {
+            WindowType::NamedWindow(name) => named(&self.0, name)?,
+            WindowType::WindowSpec(own) => inherit(&self.0, own.clone())?,
+        });
+        Ok(())
+    }
+}
+
+fn named(defined: &[NamedWindowDefinition], name: &Ident) -> Result<WindowSpec> {
+    let Some(index) = defined.iter().position(|it| folded(&it.0) == folded(name)) else {
+        return plan_err!("window {name} does not exist");
+    };
+    match &defined[index].1 {
+        NamedWindowExpr::NamedWindow(other) => named(&defined[..index], other),
+        NamedWindowExpr::WindowSpec(own) => inherit(&defined[..index], own.clone()),
+    }
+}
+
+fn inherit(defined: &[NamedWindowDefinition], mut own: WindowSpec) -> Result<WindowSpec> {
+    let Some(name) = own.window_name.take() else { return Ok(own) };
+    let mut base = named(defined, &name)?;
+    let is_ordered_twice = !own.order_by.is_empty() && !base.order_by.is_empty();
+    if is_ordered_twice || !own.partition_by.is_empty() || base.window_frame.is_some() {
+        return plan_err!("cannot override the partition, the order or the frame of window {name}");
+    }
+    base.order_by.append(&mut own.order_by);
+    Ok(WindowSpec { window_frame: own.window_frame, ..base })
+}
+
+fn refuse_any<const N: usize>(clauses: [(bool, &str); N]) -> Result<()> {
+    clauses.iter().find(|it| it.0).map_or(Ok(()), |it| Err(unsupported(it.1)))
+}
+
+pub fn check_query(query: &Query) -> Result<()> {
+    let has_limit_by = matches!(&query.limit_clause,
+        Some(LimitClause::LimitOffset { limit_by, .. }) if !limit_by.is_empty());
+    refuse_any([
+        (query.for_clause.is_some(), "FOR XML, JSON or BROWSE"),
+        (query.settings.is_some() || query.format_clause.is_some(), "SETTINGS or FORMAT"),
+        (has_limit_by, "LIMIT BY"),
+    ])
+}
+
+pub fn check_select(select: &Select) -> Result<()> {
+    // The parser takes each of these for a column's new name.
+    let has_alias = |is_it: fn(&Ident) -> bool| {
+        let mut items = select.projection.iter();
+        items.any(|it| matches!(it, SelectItem::ExprWithAlias { alias, .. } if is_it(alias)))
+    };
+    let is_position = |key: &Expr| {
+        let mut key = key.clone();
+        unwrap(&mut key);
+        matches!(key, Expr::Value(_))
+    };
+    let has_position = |key: &Expr| match key {
+        Expr::Rollup(sets) | Expr::Cube(sets) | Expr::GroupingSets(sets) => {
+            sets.iter().flatten().any(is_position)
+        }
+        _ => false,
+    };
+    let keys = match &select.group_by {
+        GroupByExpr::Expressions(keys, modifiers) if modifiers.is_empty() => keys,
+        other => return Err(unsupported(other)),
+    };
+    refuse_any([
+        (
+            has_alias(|it| it.quote_style.is_none() && folded(it) == "isnull"),
+            "ISNULL (use IS NULL)",
+        ),
+        (has_alias(|it| it.quote_style == Some('\'')), "a string that follows a value (use ||)"),
+        (keys.iter().any(has_position), "a position in ROLLUP, CUBE or GROUPING SETS"),
+        (select.top.is_some(), "TOP"),
+        (select.qualify.is_some(), "QUALIFY"),
+        (select.prewhere.is_some(), "PREWHERE"),
+        (!select.connect_by.is_empty(), "CONNECT BY"),
+        (!select.distribute_by.is_empty(), "DISTRIBUTE BY"),
+    ])
+}
+
+pub fn check_call(name: &str, call: &Function) -> Result<()> {
+    let (is_distinct, clauses) = match &call.args {
+        FunctionArguments::List(list) => (list.duplicate_treatment.is_some(), &list.clauses[..]),
+        _ => (false, &[][..]),
+    };
+    let is_order = |it: &FunctionArgumentClause| matches!(it, FunctionArgumentClause::OrderBy(_));
+    let has_clause =
+        is_distinct || !clauses.is_empty() || call.filter.is_some() || call.over.is_some();
+    refuse_any([
+        (!call.within_group.is_empty(), &format!("{name} with WITHIN GROUP")),
+        (call.null_treatment.is_some(), "IGNORE NULLS or RESPECT NULLS"),
+        (!clauses.iter().all(is_order), "a clause other than ORDER BY among arguments"),
+        (!clauses.is_empty() && call.over.is_some(), "ORDER BY among a window's arguments"),
+        (
+            has_clause && !OF_MANY_ROWS.split(' ').any(|it| it == name),
+            &format!("the function {name} with OVER, FILTER, DISTINCT or ORDER BY"),
+        ),
+    ])
+}

@@ -1,0 +1,81 @@
+-- Whole queries that once had wrong answers, one to a line. `random_queries.py` runs each here and on
+-- PostgreSQL, and wants the same rows in the same order. After `!words => `, it wants an error with
+-- those words.
+
+-- A key that a join has repeated
+WITH p AS (SELECT payer FROM transfers GROUP BY payer), b AS (SELECT p.payer, t.amount, count(*) AS n FROM p JOIN transfers t ON t.payer = p.payer GROUP BY 1, 2) SELECT count(*), sum(a.balance) FROM accounts a JOIN b ON b.payer = a.id
+WITH p AS (SELECT payer FROM transfers GROUP BY payer), b AS (SELECT p.payer, t.amount, count(*) AS n FROM p JOIN transfers t ON t.payer = p.payer GROUP BY 1, 2) SELECT DISTINCT payer FROM b ORDER BY payer
+WITH p AS (SELECT payer FROM transfers GROUP BY payer), b AS (SELECT p.payer, t.amount, count(*) AS n FROM p JOIN transfers t ON t.payer = p.payer GROUP BY 1, 2) SELECT max(total) FROM (SELECT sum(n) AS total FROM b GROUP BY payer, amount) x
+WITH p AS (SELECT payer FROM transfers GROUP BY payer), b AS (SELECT p.payer, t.amount, count(*) AS n FROM p JOIN transfers t ON t.payer = p.payer GROUP BY 1, 2) SELECT payer, sum(n) FROM b GROUP BY payer ORDER BY 1
+WITH p AS (SELECT payer FROM transfers GROUP BY payer), b AS (SELECT p.payer, t.amount, count(*) AS n FROM p JOIN transfers t ON t.payer = p.payer GROUP BY 1, 2) SELECT payer, sum(n) OVER (ORDER BY payer) FROM b ORDER BY 1, 2
+
+-- A constant that an outer join or CUBE makes NULL
+SELECT a.id, t.status FROM accounts a LEFT JOIN transfers t ON t.payer = a.id AND t.status = 'declined' ORDER BY t.status, a.id LIMIT 3
+SELECT c, id FROM (SELECT 'USD' AS c, id FROM accounts WHERE id < 4) a GROUP BY CUBE (c, id) ORDER BY c NULLS FIRST, id
+
+-- Columns of one name on both sides of a join
+SELECT t.id FROM entries e RIGHT JOIN transfers t ON e.payer = t.payer AND e.id = t.id WHERE e.id IS NULL AND t.amount > 0 ORDER BY 1
+SELECT count(t.id) FROM entries e FULL JOIN transfers t ON e.payer = t.payer AND e.id = t.id WHERE e.id IS NULL AND t.currency = 'USD' AND t.id LIKE 't%'
+
+-- A condition above a total
+WITH t AS (SELECT 'accounts' AS what, count(*) AS n FROM accounts UNION ALL SELECT 'entries', count(*) FROM entries) SELECT * FROM t WHERE what = 'entries' ORDER BY what
+SELECT count(*) FROM accounts HAVING (SELECT count(*) FROM entries) = 0
+SELECT n FROM accounts LEFT JOIN (SELECT count(*) AS n FROM entries) e ON false WHERE id = 1
+
+-- A limit above a window
+SELECT account, count(*) OVER () FROM (SELECT DISTINCT account FROM entries) a ORDER BY account LIMIT 2
+SELECT max(amount) AS m, count(*) OVER () FROM entries GROUP BY account ORDER BY m DESC LIMIT 1
+
+-- Joins in which NULLs match
+SELECT count(*) FROM holds a JOIN holds b ON (a.reason IS NOT DISTINCT FROM b.reason) JOIN accounts c ON c.id = a.payer
+SELECT count(*) FROM holds a JOIN holds b ON (a.reason IS NOT DISTINCT FROM b.reason) WHERE a.reference = b.reference
+
+-- OFFSET without LIMIT
+SELECT sum(amount) FROM (SELECT * FROM transfers ORDER BY amount DESC OFFSET 600) smallest
+SELECT id FROM accounts WHERE id IN (SELECT id FROM accounts ORDER BY balance, id OFFSET 27) ORDER BY id
+
+-- Subqueries
+!OFFSET => SELECT id FROM accounts a WHERE EXISTS (SELECT 1 FROM holds h WHERE h.payer = a.id OFFSET 2) ORDER BY id
+!no GROUP BY => SELECT id FROM accounts a WHERE EXISTS (SELECT 1 FROM entries e WHERE e.account = a.id HAVING count(*) = 0) ORDER BY id
+!no GROUP BY => SELECT id FROM accounts a WHERE 0 IN (SELECT count(*) FROM entries e WHERE e.account = a.id) ORDER BY id
+!inside FROM => SELECT id FROM accounts a WHERE EXISTS (SELECT 1 FROM (SELECT amount, row_number() OVER (ORDER BY id) AS n FROM entries e WHERE e.account = a.id) x WHERE n = 1 AND amount > 0) ORDER BY id
+!of a constant => SELECT count(*) FROM accounts WHERE 5 NOT IN (SELECT declined_account FROM transfers)
+SELECT count(*) FROM accounts WHERE nullif(id, 30) NOT IN (SELECT payer FROM transfers)
+SELECT id FROM accounts a WHERE NOT EXISTS (SELECT * FROM entries e WHERE e.account = a.id LIMIT 1) ORDER BY id
+SELECT id FROM accounts a WHERE EXISTS (SELECT 1 FROM transfers t WHERE t.payer = a.id GROUP BY amount HAVING count(*) > 2) ORDER BY id
+SELECT id, (SELECT count(*) FROM entries e WHERE e.account = a.id) FROM accounts a WHERE balance = (SELECT coalesce(sum(amount), 0) FROM entries WHERE account = a.id) ORDER BY id
+SELECT count(*) FROM (SELECT coalesce(nullif(id, 2), 2.4) AS c FROM accounts) a WHERE EXISTS (SELECT 1 FROM accounts b WHERE b.id + 0 = a.c)
+SELECT count(*) FROM accounts WHERE EXISTS (SELECT 1 FROM (SELECT e.account AS id FROM entries e ORDER BY e.id LIMIT 5) x WHERE id = 30)
+SELECT (SELECT id FROM accounts WHERE id = 999)
+SELECT id, (SELECT coalesce(max(time), now()) IS NULL FROM holds h WHERE h.payer = a.id) FROM accounts a ORDER BY id
+
+-- Tables in an order in which the first three have no condition between them
+SELECT count(*) FROM entries a, transfers t, entries b, entries e WHERE e.payer = t.payer AND e.id = t.id AND a.id = e.id AND b.id = e.id
+
+-- A constant on the left
+SELECT count(*) FROM entries e JOIN accounts a ON a.id = e.account WHERE 2 = a.id AND e.account = 2
+SELECT count(*) FROM entries WHERE amount BETWEEN 20 AND 30 AND 20 < amount
+
+-- Named windows
+SELECT account, sum(amount) OVER (w ORDER BY timestamp, payer, id) FROM entries WHERE account IN (2, 3) WINDOW w AS (PARTITION BY account) ORDER BY account, timestamp, payer, id
+SELECT id, sum(id) OVER (v ROWS 1 PRECEDING), rank() OVER v FROM accounts WINDOW w AS (PARTITION BY allow_negative), v AS (w ORDER BY id DESC) ORDER BY row_number() OVER (w ORDER BY id), id
+
+-- A WITH that is named twice
+WITH x AS (SELECT g, row_number() OVER () AS n FROM (SELECT g FROM generate_series(1, 100000) g GROUP BY g) s) SELECT count(*) FROM x a JOIN x b ON a.n = b.n AND a.g = b.g
+WITH x AS (SELECT account, id, row_number() OVER () AS n FROM entries) SELECT count(*) = (SELECT count(*) FROM x) FROM x a JOIN x b ON a.n = b.n AND a.account = b.account AND a.id = b.id
+
+-- Windows
+!moving sum => SELECT sum(x::float8) OVER (ORDER BY k ROWS 1 PRECEDING) FROM (VALUES (1, 1e18), (2, 1), (3, 2), (4, 3)) v(k, x) ORDER BY k
+SELECT max(declined_account) OVER (ORDER BY payer, id) AS m FROM transfers ORDER BY m LIMIT 2
+!NULL as its number => SELECT lag(id, NULL) OVER (ORDER BY id) FROM accounts WHERE id < 3
+
+-- Syntax that was misread
+!ISNULL => SELECT id isnull FROM accounts WHERE id = 1
+SELECT id FROM accounts WHERE id < 4 ORDER BY (1) DESC
+SELECT state, count(*) FROM accounts GROUP BY (1)
+!position in ROLLUP => SELECT state, count(*) FROM accounts GROUP BY state, ROLLUP (1) ORDER BY 1
+
+-- DISTINCT ON
+SELECT DISTINCT ON (a) payer a, payer b FROM holds ORDER BY a, b DESC
+SELECT DISTINCT ON (payer) payer, amount AS id FROM transfers ORDER BY payer, id DESC
+SELECT DISTINCT ON (payer) payer, amount, count(*) FROM transfers GROUP BY payer, amount ORDER BY payer, count(*) DESC, amount

@@ -1,0 +1,22 @@
+# A window that built on a named one lost its partition
+
+## How it showed
+
+`sum(amount) OVER (w ORDER BY timestamp)` ran over all accounts.
+
+## Cause
+
+DataFusion never reads the name in a window's specification.
+
+## Fix
+
+`dialect/clauses.rs` spells every window out. It also refuses other clauses that the parser accepts and nothing reads, such as
+`WITHIN GROUP`, `SETTINGS`, table hints, and `OVER` or `FILTER` on a plain function.
+
+## Test
+
+`crates/io/sql/tests/queries.sql`, under "Named windows", which `whole_queries_agree_with_postgres_or_are_errors` runs.
+
+## Cost
+
+None.

@@ -1,0 +1,21 @@
+# A time parameter ignored the session's zone
+
+## How it showed
+
+In New York, the parameter `2026-12-04 00:00:00` became 19:00 of the day before.
+
+## Cause
+
+`arrow-pg` read the text, in UTC.
+
+## Fix
+
+A `timestamptz` in text goes through the same cast as a literal.
+
+## Test
+
+`psycopg_works`, in the part of `auditor.py` that sets a zone.
+
+## Cost
+
+A parameter must have one of the forms that a literal may have.

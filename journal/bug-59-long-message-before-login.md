@@ -1,0 +1,21 @@
+# A client with no token could end everybody's SQL
+
+## How it showed
+
+Three strangers each began a query of 1 GB in place of a password, and the SQL process ran out of memory.
+
+## Cause
+
+The port gathered a whole message of any kind before it saw that this was no password.
+
+## Fix
+
+The first byte must be a password's, and such a message may have 10 kB.
+
+## Test
+
+`a_stranger_cannot_have_a_long_message_read`.
+
+## Cost
+
+None.

@@ -1,0 +1,23 @@
+# One short query could stop SQL on a node for good
+
+## How it showed
+
+After two queries of 40 nested calls, nobody could log in, although their clients had left.
+
+## Cause
+
+Parsing and planning can take exponential time, and ran on the threads that serve sessions, where nothing interrupts them.
+
+## Fix
+
+They run on eight other threads (`planning.rs`), and a session stops waiting on a cancel, a timeout or a closed connection, or
+after a minute. If the thread goes on for 30 s more, the process ends and the next connection starts another. Calls and `CASE`
+nested over 12 deep are refused before they are parsed.
+
+## Test
+
+`a_query_that_would_take_years_to_plan_holds_up_nobody`.
+
+## Cost
+
+A query that gets round the bound on nesting still drops the node's SQL sessions, once.
