@@ -28,7 +28,8 @@
 //! Each balancing move must lower a sum of squared imbalances, by a margin, and no move is
 //! considered until something is further from even than the tolerance (hysteresis). While the
 //! cluster's load is rising or falling, reports of different ages disagree, and the tolerance
-//! widens to match.
+//! widens to match. Two ranges that are brought together for a merge take no part in balancing, which
+//! would otherwise move them apart again.
 //!
 //! Left out: disks are taken to be of one size. More than five zones in use are folded into five,
 //! which keeps replicas apart but leaves the nodes of a folded zone emptier than the rest.
@@ -58,6 +59,7 @@ pub fn plan(policy: &Policy, view: &View) -> Vec<PlannedChange> {
     replicas::finish_moves(&mut cluster, &cells);
     replicas::repair(&mut cluster, &mut cells);
     bounds::split(&mut cluster, &cells);
+    bounds::gather(&mut cluster, &cells);
     replicas::follow_anchors(&mut cluster, &cells);
     replicas::spread(&mut cluster, &mut cells);
     balance::seek_larger_nodes(&mut cluster, &cells);

@@ -83,6 +83,7 @@ pub fn cells(cluster: &mut Projection, cells: &Cells) {
 pub fn guests(cluster: &mut Projection, cells: &mut Cells) {
     let is_on_its_way = |index: RangeIndex| {
         cluster.ranges[index].view.freedom > Freedom::Manual
+            && !cluster.ranges[index].is_gathered
             && cluster.is_healthy(index)
             && cells.absent(cluster, index).next().is_some()
     };
@@ -238,6 +239,7 @@ fn can_move(cluster: &Projection, cells: &Cells, index: RangeIndex) -> bool {
     let range = &cluster.ranges[index];
     range.allows(Freedom::LeaseJustMoved)
         && !range.is_directory()
+        && !range.is_gathered
         && cluster.can_send(index)
         && cluster.is_healthy(index)
         && cells.absent(cluster, index).next().is_none()

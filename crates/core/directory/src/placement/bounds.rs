@@ -101,64 +101,93 @@ pub fn refine(cluster: &mut Projection, cells: &Cells, ranges: &[RangeIndex]) ->
     true
 }
 
-/// Merges a small range into its left neighbour if the two together are far from splitting.
+/// Moves a range that should merge to the nodes of its left neighbour, and keeps both there.
 ///
-/// A range that is offered for a merge is closed until its neighbour decides. So it first moves to
-/// the neighbour's nodes, where one cannot lose its majority without the other.
-pub fn merge(cluster: &mut Projection, cells: &Cells) {
+/// A range that is offered for a merge is closed until its neighbour decides. On the same nodes, one
+/// cannot lose its majority without the other.
+pub fn gather(cluster: &mut Projection, cells: &Cells) {
     let limits = Limits::new(cluster, cells);
-    let is_pending = |range: &&Range| range.view.pending == Some(&ChangeKind::Merge);
-    let mut merges = cluster.ranges.iter().filter(is_pending).count();
-    let is_still = |cluster: &Projection, index: RangeIndex| {
-        let range = &cluster.ranges[index];
-        let is_measured = range.view.status.size.is_some() && range.view.status.load.is_some();
-        range.view.age >= cluster.policy.merge_after
-            && range.allows(Freedom::Free)
-            && is_measured
-            && !range.is_directory()
-            && cluster.is_healthy(index)
-    };
     for index in 1..cluster.ranges.len() {
-        let [left, right] = [index - 1, index].map(|index| &cluster.ranges[index]);
-        let [a, b] = [left, right].map(|range| range.view.usage);
-        if merges < MAX_MERGES
-            && b.bytes <= cluster.policy.merge_bytes
-            && a.bytes + b.bytes <= limits.bytes / 2
-            && a.peak + b.peak <= limits.rate * MAX_MERGE_FRACTION
-            && !right.descriptor().pinned
-            && left.descriptor().span.end == right.descriptor().span.start
-            && is_still(cluster, index - 1)
-            && is_still(cluster, index)
+        // A range is in one pair at most, or each could move to where the next was.
+        if cluster.ranges[index - 1].is_gathered || !should_merge(cluster, index, limits) {
+            continue;
+        }
+        let step = step_towards(cluster, index, index - 1);
+        if step.is_none() && !is_beside_its_neighbour(cluster, index) {
+            continue;
+        }
+        let pair = &mut cluster.ranges[index - 1..=index];
+        pair.iter_mut().for_each(|range| range.is_gathered = true);
+        if let Some((from, to)) = step
+            && pair.iter().all(|range| range.allows(Freedom::JustMoved))
+            && cluster.can_send(index)
+            && cluster.can_receive(to)
         {
-            if left.voters == right.voters {
-                cluster.propose(index, ChangeKind::Merge);
-                merges += 1;
-            } else if let Some((from, to)) = step_towards(cluster, cells, index, index - 1) {
-                cluster.propose_move(index, Some(from), Some(to));
-                // The neighbour stays where it is, or each could move to where the next was.
-                cluster.ranges[index - 1].taken = true;
-            }
+            cluster.propose_move(index, Some(from), Some(to));
         }
     }
 }
 
-/// The next move, within one zone, that brings `range` to the nodes of `other`.
+/// Merges a small range into its left neighbour, once they are on the same nodes.
+pub fn merge(cluster: &mut Projection, cells: &Cells) {
+    let limits = Limits::new(cluster, cells);
+    let is_pending = |range: &&Range| range.view.pending == Some(&ChangeKind::Merge);
+    let mut merges = cluster.ranges.iter().filter(is_pending).count();
+    let is_still = |range: &Range| {
+        let is_measured = range.view.status.size.is_some() && range.view.status.load.is_some();
+        range.allows(Freedom::Free) && is_measured
+    };
+    for index in 1..cluster.ranges.len() {
+        if merges < MAX_MERGES
+            && should_merge(cluster, index, limits)
+            && cluster.ranges[index - 1..=index].iter().all(is_still)
+            && is_beside_its_neighbour(cluster, index)
+        {
+            cluster.propose(index, ChangeKind::Merge);
+            merges += 1;
+        }
+    }
+}
+
+/// Whether a range is small, and it and its left neighbour together are far from splitting.
+fn should_merge(cluster: &Projection, index: RangeIndex, limits: Limits) -> bool {
+    let [left, right] = [index - 1, index].map(|index| &cluster.ranges[index]);
+    let [a, b] = [left, right].map(|range| range.view.usage);
+    let is_settled = |index: RangeIndex| {
+        let range = &cluster.ranges[index];
+        range.view.age >= cluster.policy.merge_after
+            && range.view.freedom != Freedom::Manual
+            && !range.is_directory()
+            && cluster.is_healthy(index)
+    };
+    b.bytes <= cluster.policy.merge_bytes
+        && a.bytes + b.bytes <= limits.bytes / 2
+        && a.peak + b.peak <= limits.rate * MAX_MERGE_FRACTION
+        && !right.descriptor().pinned
+        && left.descriptor().span.end == right.descriptor().span.start
+        && is_settled(index - 1)
+        && is_settled(index)
+}
+
+fn is_beside_its_neighbour(cluster: &Projection, index: RangeIndex) -> bool {
+    let [left, right] = [index - 1, index].map(|index| &cluster.ranges[index].voters);
+    left.len() == right.len() && left.iter().all(|voter| right.contains(voter))
+}
+
+/// The next move that brings `range` to the nodes of `other`. Those within a zone come first.
 fn step_towards(
     cluster: &Projection,
-    cells: &Cells,
     range: RangeIndex,
     other: RangeIndex,
 ) -> Option<(NodeIndex, NodeIndex)> {
     let [own, others] = [range, other].map(|index| &cluster.ranges[index].voters);
-    let zone = |node: NodeIndex| cluster.nodes[node].zone;
-    let steps = others.iter().filter(|to| !own.contains(to)).filter_map(|&to| {
-        let from = own.iter().find(|&&from| !others.contains(&from) && zone(from) == zone(to))?;
-        Some((*from, to))
+    let targets = others.iter().filter(|&&to| !own.contains(&to) && cluster.nodes[to].is_serving());
+    let steps = targets.flat_map(|&to| {
+        own.iter().filter(|from| !others.contains(from)).map(move |&from| (from, to))
     });
-    // The anchor goes first, and the other replicas follow it.
-    let (from, to) = steps.min_by_key(|(_, to)| zone(*to) != cells.anchor_zone)?;
-    let is_free = cluster.can_send(range) && cluster.can_receive(to);
-    (is_free && cluster.has_room(range, Some(from), to)).then_some((from, to))
+    let zone = |node: NodeIndex| cluster.nodes[node].zone;
+    let steps = steps.filter(|&(from, to)| cluster.has_room(range, Some(from), to));
+    steps.min_by_key(|&(from, to)| zone(from) != zone(to))
 }
 
 fn split_by_size(range: &Range, limits: Limits) -> Option<Position> {

@@ -68,6 +68,8 @@ pub struct Range<'a> {
     pub load: f64,
     /// Whether the range already has a change to make.
     pub taken: bool,
+    /// It is about to merge, so its replicas are not moved for balance, nor to its cell.
+    pub is_gathered: bool,
 }
 
 impl<'a> Range<'a> {
@@ -243,6 +245,7 @@ impl<'a> Projection<'a> {
             view,
             // A range with a voter that is not in the view would look short of one.
             taken: voters.len() < route.descriptor.voters.len(),
+            is_gathered: false,
             voters,
             leader: route.leader.and_then(|id| self.index(id)),
             bytes: (view.usage.bytes + self.policy.split_bytes / 16_384 + 1) as f64,

@@ -79,7 +79,10 @@ pub fn follow_anchors(cluster: &mut Projection, cells: &Cells) {
         let Some(to) = cells.absent(cluster, index).find(|&to| cluster.can_receive(to)) else {
             continue;
         };
-        if can_move(cluster, index) && cells.guests(cluster, index).next().is_some() {
+        if can_move(cluster, index)
+            && !cluster.ranges[index].is_gathered
+            && cells.guests(cluster, index).next().is_some()
+        {
             let from = least_needed(cluster, cells, index, to);
             if cluster.has_room(index, from, to) {
                 cluster.propose_move(index, from, Some(to));

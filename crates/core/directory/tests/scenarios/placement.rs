@@ -582,6 +582,19 @@ fn ranges_on_different_cells_come_together_before_they_merge() {
 }
 
 #[test]
+fn a_cluster_that_cools_merges_all_its_ranges_and_comes_to_rest_whatever_its_zones() {
+    for (nodes, zones) in [(7, 1), (6, 2), (6, 3), (9, 3), (8, 4), (12, 6)] {
+        let mut toy = Toy::new(Policy::default(), nodes, zones);
+        toy.traffic.heats = vec![Heat(0..KEYS, 20_000.0 * f64::from(nodes))];
+        toy.run(seconds(60));
+        toy.traffic.heats.clear();
+        toy.run(seconds(900));
+        settle(&mut toy, "the load has gone");
+        assert_eq!(toy.ranges.iter().count(), 2, "{nodes} nodes in {zones} zones");
+    }
+}
+
+#[test]
 fn keys_written_in_order_are_not_chased_with_splits() {
     let mut toy = Toy::new(Policy::default(), 5, 5);
     for tenth in 0..1200 {
