@@ -12,20 +12,24 @@ wherever they were.
 
 ## Fix
 
-Placement merges only ranges with the same voters. It first moves the right-hand range, which is small
-and cold, to its neighbour's nodes.
-
-## Still open
-
-`range merge` merges the ranges where they are. It could refuse, or move the range first, but then an
-order would wait for any node of either range that is down. Move the range with `range move` first.
+Only ranges with the same voters merge. Placement, or an operator's order, first moves the right-hand range,
+which is small, to its neighbour's nodes. Balancing leaves such a pair where it is.
 
 ## Test
 
-`ranges_on_different_cells_come_together_before_they_merge`, in the directory's scenarios. What is still
-open is `known_issue_75_an_ordered_merge_does_not_close_a_range_that_has_all_its_replicas`, in
-`crates/testing/sim/tests/merges.rs`.
+`ranges_on_different_cells_come_together_before_they_merge` and
+`a_cluster_that_cools_merges_all_its_ranges_and_comes_to_rest_whatever_its_zones`, in the directory's scenarios.
+`an_ordered_merge_does_not_close_a_range_that_has_all_its_replicas`, in `crates/testing/sim/tests/merges.rs`.
 
 ## Cost
 
-A merge across cells first copies up to 2 MiB to each of five nodes, and comes some seconds later.
+A merge across cells first copies up to 4 MiB to each of five nodes, and comes some seconds later. An ordered one
+waits while a node that the range must move to is down or leaving.
+
+## Attempts to break it
+
+The directory's toy cluster was run in 25 arrangements of one to seven zones, under a load that then stopped. The first
+fix failed in 14 of them. In 12, balancing undid each move towards a merge, and replicas moved for ever. In two,
+ranges never merged, because their voters differed in zone and the moves stayed within one. All 25 now end with one data range.
+
+The first fix also left `range merge` as it was.

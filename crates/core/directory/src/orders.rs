@@ -6,8 +6,8 @@
 use std::{collections::BTreeMap, time::Duration};
 
 use tally_types::{
-    DIRECTORY_PREFIX, Duty, Failure, NodeId, Order, Position, RangeId, Rejection, Response, Route,
-    Span, Uptime,
+    DIRECTORY_PREFIX, Duty, Failure, MERGE_LIMIT, NodeId, Order, Position, RangeId, Rejection,
+    Response, Route, Span, Uptime,
 };
 
 use crate::{
@@ -94,7 +94,7 @@ impl<C> Orders<C> {
     ) -> Vec<(Order, PlannedChange)> {
         let mut queues = BTreeMap::<RangeId, Vec<(&Order, ChangeKind)>>::new();
         for open in self.open.iter_mut().filter(|open| open.is_due(now)) {
-            match check(&open.order, range_table, node_table) {
+            match check(now, &open.order, range_table, node_table) {
                 Ok(Some(PlannedChange { range, kind })) => {
                     queues.entry(range).or_default().push((&open.order, kind));
                 }
@@ -139,6 +139,13 @@ impl<C> Orders<C> {
     pub fn started(&mut self, order: &Order) {
         if let Some(open) = self.open.iter_mut().find(|open| open.order == *order) {
             (open.stage, open.attempted) = (Stage::Running, true);
+        }
+    }
+
+    /// Takes the end of a change that only prepares for the order, which is then due again.
+    pub fn stepped(&mut self, now: Uptime, order: &Order) {
+        if let Some(open) = self.open.iter_mut().find(|open| open.order == *order) {
+            open.stage = Stage::Waiting { until: now };
         }
     }
 
@@ -234,6 +241,7 @@ fn is_pinned_at(entry: &RangeEntry, at: &Position) -> bool {
 
 /// The change that an order asks of a range, if there is one to make yet, or why it is invalid.
 fn check(
+    now: Uptime,
     order: &Order,
     range_table: &RangeTable,
     node_table: &NodeTable,
@@ -276,15 +284,43 @@ fn check(
             }
             _ => Err(format!("to: node {to} is not a voter of range {range}")),
         },
-        Order::Merge(range) => {
-            match range_table.get(range).map(|entry| &entry.descriptor().span.start) {
-                Some(start) if *start > Span::of_prefix(DIRECTORY_PREFIX).end => {
-                    Ok(Some(PlannedChange { range, kind: ChangeKind::Merge }))
-                }
-                Some(_) => Err(format!("range: no range of data comes before range {range}")),
-                None => Err(format!("range: there is no range {range}")),
+        Order::Merge(range) => match range_table.get(range) {
+            Some(entry)
+                if entry.descriptor().span.start > Span::of_prefix(DIRECTORY_PREFIX).end =>
+            {
+                let kind = step_to_merge(now, entry, range_table, node_table)?;
+                Ok(kind.map(|kind| PlannedChange { range, kind }))
             }
-        }
+            Some(_) => Err(format!("range: no range of data comes before range {range}")),
+            None => Err(format!("range: there is no range {range}")),
+        },
         Order::Assign(node, _) => duty("node", node).map(|_| None),
     }
+}
+
+/// The next change for a range that is to merge. Like placement's merges, it first moves to the nodes
+/// of its left neighbour, and so waits while one of those cannot take it.
+fn step_to_merge(
+    now: Uptime,
+    right: &RangeEntry,
+    range_table: &RangeTable,
+    node_table: &NodeTable,
+) -> Result<Option<ChangeKind>, String> {
+    let Some(left) = range_table.ending_at(&right.descriptor().span.start) else { return Ok(None) };
+    let [own, others] = [right, left].map(|entry| &entry.descriptor().voters);
+    let zone = |node: NodeId| Some(node_table.get(node)?.member.as_ref()?.zone);
+    let sources = own.iter().copied().filter(|node| !others.contains(node));
+    let source_for = |to| sources.clone().min_by_key(|&from| zone(from) != zone(to));
+    let targets = others.iter().copied().filter(|node| !own.contains(node));
+    let Some(to) = targets.min_by_key(|&to| source_for(to).map(zone) != Some(zone(to))) else {
+        return Ok(Some(ChangeKind::Merge));
+    };
+    let Some(size) = &right.status.size else { return Ok(None) };
+    if size.bytes > MERGE_LIMIT {
+        return Err("the range is too large to merge".into());
+    }
+    let is_open = node_table
+        .get(to)
+        .is_some_and(|node| node.duty == Duty::Serve && node.health_if_working(now).is_some());
+    Ok(is_open.then(|| ChangeKind::Move { from: source_for(to), to: Some(to) }))
 }

@@ -127,6 +127,12 @@ impl RangeTable {
         entry.descriptor().span.contains(position).then_some(entry)
     }
 
+    /// The range that ends at `position`, as far as is known.
+    pub fn ending_at(&self, position: &Position) -> Option<&RangeEntry> {
+        let (_, entry) = self.entries.range(..position).next_back()?;
+        (entry.descriptor().span.end == *position).then_some(entry)
+    }
+
     /// The ranges that hold any of `span`, as far as is known, in key order.
     pub fn overlapping(&self, span: &Span) -> impl Iterator<Item = &RangeEntry> {
         let first = self.find(&span.start).map_or(&span.start, |it| &it.descriptor().span.start);

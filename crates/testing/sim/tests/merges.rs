@@ -132,17 +132,35 @@ fn an_offered_range_waits_for_its_left_neighbour_and_is_reported() {
 }
 
 #[test]
-#[should_panic(expected = "a range with all its replicas up does not serve")]
-fn known_issue_75_an_ordered_merge_does_not_close_a_range_that_has_all_its_replicas() {
+fn an_ordered_merge_does_not_close_a_range_that_has_all_its_replicas() {
     let mut scene = neighbours(Layout::plain(3));
     let (range, client) = (scene.range_of(BOB), scene.client.raw.clone());
-    scene.client.runtime().detach(async move { client.merge(range).await });
-    scene.run_until(ms(1) / 10, ms(5000), |world| {
-        world.replica(N2, range).is_some_and(|replica| replica.state().offered)
-    });
-    [N5, N6].into_iter().for_each(|node| scene.cut_power(node));
-    scene.run_for(ms(30_000));
-    assert!(scene.leaseholder(BOB).is_some(), "a range with all its replicas up does not serve");
+    let merging = scene.client.runtime().spawn(async move { client.merge(range).await });
+    let offered_by = |world: &mut World| {
+        let mut states = (1..=6).filter_map(|id| Some(world.replica(NodeId(id), range)?.state()));
+        states.find(|state| state.offered).map(|state| state.descriptor.voters.clone())
+    };
+    assert!(scene.run_until(ms(1) / 10, ms(10_000), |world| offered_by(world).is_some()));
+    // So the neighbour cannot lose its majority unless this range does.
+    assert_eq!(offered_by(&mut scene), Some(vec![N4, N5, N6]));
+    scene.finish(merging).unwrap();
+    scene.verify();
+}
+
+#[test]
+fn an_ordered_merge_waits_for_a_node_of_the_neighbour_and_the_range_serves_meanwhile() {
+    let mut scene = neighbours(Layout::plain(3));
+    scene.cut_power(N5);
+    scene.run_for(ms(5000));
+    let (range, client) = (scene.range_of(BOB), scene.client.raw.clone());
+    let _merging = scene.client.runtime().spawn(async move { client.merge(range).await });
+    scene.run_for(ms(5000));
+    assert!(scene.pay(BOB, BANK.0, 1).took < ms(100));
+    assert_eq!(scene.range_of(BOB), range);
+
+    scene.start(N5);
+    scene.ask(async move |client| client.raw.merge(range).await);
+    scene.verify();
 }
 
 #[test]

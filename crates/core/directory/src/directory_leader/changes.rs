@@ -97,7 +97,7 @@ impl<C: Copy> DirectoryLeader<C> {
         self.send(Purpose::Reshape(range), Request::Reshape { position, change: Box::new(change) });
         if let Some(order) = &order {
             self.orders.started(order);
-            if matches!(order, Order::Move { .. } | Order::Lease { .. }) {
+            if matches!(kind, ChangeKind::Move { .. } | ChangeKind::Lease(_)) {
                 self.mark_manual(now, range);
             }
         }
@@ -126,8 +126,12 @@ impl<C: Copy> DirectoryLeader<C> {
                 self.backoffs.insert(id, now + pause);
             }
         }
-        if let Some(order) = job.order {
-            self.orders.finished(now, &order, result.err());
+        match job.order {
+            Some(order @ Order::Merge(_)) if job.kind != ChangeKind::Merge && result.is_ok() => {
+                self.orders.stepped(now, &order);
+            }
+            Some(order) => self.orders.finished(now, &order, result.err()),
+            None => {}
         }
     }
 
