@@ -18,18 +18,25 @@ a roll call in which every node lists its replicas, so its own memory does not m
 serve the end of the span, the range gives those keys up. If anything else that is newer overlaps it,
 it stays closed, and `status` and `range verify` fail with the reason.
 
+A directory that went back too may have forgotten nodes that joined meanwhile, and cannot wait for them. So
+every node lists its replicas when it starts, and is told of any revived range that has taken their keys back. A range
+that is superseded like that logs `Revive` in place of opening a tenure, and stays closed, with its data.
+
 ## Still open
 
-If the directory went back too, it may have forgotten nodes that joined meanwhile. If all of those are
-down during the recovery, no running node knows that they exist, and nobody waits for them. When they
-return, `status` fails, but both ranges serve. To prevent it, either every range would have to ask the
-directory after every restart, or no node could join while a replica of the directory is down. The
-directory's own range also serves before the roll call, since it runs it.
+The revived range serves without the commits that only the forgotten nodes hold. And if those nodes return but cannot
+reach the revived directory, because they are cut off or have a directory of their own, both ranges serve.
+
+The survivors cannot prevent that. Their disks are the same whether or not other nodes joined after they
+stopped. It would take a rule that no range serves without the directory, or that no node joins while a replica of the directory is
+down. The first breaks a promise, and the second forbids repair. The directory's own range also serves before the roll
+call, since it runs it.
 
 ## Test
 
 `crates/testing/sim/tests/survivors.rs`, above all
-`a_range_that_went_back_gives_up_the_keys_that_a_newer_range_serves`. What is still open is
+`a_range_that_went_back_gives_up_the_keys_that_a_newer_range_serves` and
+`a_range_on_forgotten_nodes_stays_closed_when_they_return`. What is still open is
 `known_issue_17_a_range_that_went_back_never_serves_beside_one_on_forgotten_nodes`.
 
 ## Cost

@@ -13,8 +13,9 @@
 //!
 //! A range that serves again takes a generation above all that were lost, so every cache believes it.
 //!
-//! Left out: nodes that the directory has forgotten, and that are down, cannot be asked. [`clash`]
-//! notices when they return.
+//! Nodes that the directory has forgotten, and that are down, cannot be asked. So every node lists its
+//! replicas when it starts, and a range that [is superseded](superseding) closes. Left out: it serves
+//! for as long as its nodes cannot reach this directory.
 
 use std::{collections::BTreeMap, sync::Arc};
 
@@ -157,15 +158,22 @@ fn heir<'a>(range: &Descriptor, serving: &[&'a RangeEntry]) -> Option<&'a Arc<De
     (first.span.start > range.span.start && *end >= range.span.end).then_some(first)
 }
 
+/// The revived ranges that have taken back some keys of `range`. The directory's own is never closed.
+pub fn superseding<'a>(
+    range: &'a Descriptor,
+    ranges: &'a RangeTable,
+) -> impl Iterator<Item = &'a Arc<Descriptor>> {
+    let others = ranges.overlapping(&range.span).map(RangeEntry::descriptor);
+    others.filter(|other| other.id != RangeId::DIRECTORY && other.supersedes(range))
+}
+
 /// What to tell the operator if a leaseholder serves keys that a revived range has taken back.
 pub fn clash(lease: &Route, ranges: &RangeTable) -> Option<String> {
     let range = &lease.descriptor;
-    let other = ranges.find(&range.span.start)?.descriptor();
-    (other.revivals() > range.revivals() && other.id != RangeId::DIRECTORY).then(|| {
-        format!(
-            "Range {} serves keys that range {} has taken back, so money can be spent twice. Keep \
-             applications away. {WAY_OUT}",
-            range.id, other.id
-        )
-    })
+    let other = superseding(range, ranges).next()?;
+    Some(format!(
+        "Range {} serves keys that range {} has taken back, so money can be spent twice. Keep \
+         applications away. {WAY_OUT}",
+        range.id, other.id
+    ))
 }

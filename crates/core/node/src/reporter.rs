@@ -34,7 +34,7 @@ impl Reporter {
     /// Editions and nonces count up from `incarnation`, so that those from before a restart do not
     /// match.
     pub fn new(incarnation: u64) -> Self {
-        Self { edition: incarnation, nonce: incarnation, ..Self::default() }
+        Self { edition: incarnation, nonce: incarnation, wants_replicas: true, ..Self::default() }
     }
 
     pub fn nonce(&self) -> u64 {

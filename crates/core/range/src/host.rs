@@ -1,6 +1,6 @@
 //! What a node shares with its replicas, and what they ask the node to do.
 
-use std::{sync::Arc, time::Duration};
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use rand::{RngExt, rngs::SmallRng};
 use tally_storage::{Log, LogWrite};
@@ -39,6 +39,8 @@ pub struct Host {
     pub timestamps: TimestampAllocator,
     /// For jitter.
     pub rng: SmallRng,
+    /// Revived ranges that, the directory says, hold keys of one of the node's replicas.
+    pub revived: BTreeMap<RangeId, Arc<Descriptor>>,
 
     /// What replicas want done.
     pub out: Actions,
@@ -74,6 +76,7 @@ impl Host {
             promised: incarnation.started + timing::max_lease_ahead(epsilon_limit),
             timestamps: TimestampAllocator::new(id, rng.random(), stamped),
             rng,
+            revived: BTreeMap::new(),
             out: Actions::default(),
         }
     }

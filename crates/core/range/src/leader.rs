@@ -20,7 +20,7 @@ use std::mem;
 use tally_storage::LogPoint;
 use tally_txn::{Effect, LeaseGuard, Referral, Tenure};
 use tally_types::{
-    NodeId, RangeId, Resumption, Size, Timestamp, Uptime,
+    NodeId, RangeId, Size, Timestamp, Uptime,
     testhooks::{Bug, planted, reached},
 };
 
@@ -242,17 +242,19 @@ impl Leader {
         }
     }
 
-    pub fn log_resumption(&mut self, resumption: Resumption, ctx: &mut LeaderContext) {
+    /// Ends the tenure, if there is one, and logs `command`. Returns false if it is too busy to.
+    pub fn close_to_log(&mut self, command: &Command, ctx: &mut LeaderContext) -> bool {
         let is_busy = match self.phase {
-            Phase::Serving(..) => false,
+            Phase::Opening(..) | Phase::Serving(..) => false,
             // An entry that is yet to be applied may be this one, and be followed by anything.
             Phase::Closed => ctx.state.applied.index < ctx.group.last_index(),
             _ => true,
         };
         if !is_busy {
             self.close(ctx);
-            ctx.group.propose(&Command::Resume(resumption));
+            ctx.group.propose(command);
         }
+        !is_busy
     }
 
     fn transfer_lease(&mut self, successor: NodeId, ctx: &mut LeaderContext) {

@@ -18,7 +18,7 @@ use tally_types::{
 
 use self::serve::Queued;
 use crate::{
-    Child, Disk, Event, Fetch, Host, RaftMessage, RangeState, Sender, TenureId,
+    Child, Command, Disk, Event, Fetch, Host, RaftMessage, RangeState, Sender, TenureId,
     deferred::Deferred,
     fragment::Fragments,
     group::{Group, ReplicaTrust},
@@ -332,8 +332,11 @@ impl Replica {
         }
         let opening = self.leads() && self.tenure().is_none();
         let written = opening.then(|| self.written(host));
+        let is_superseded = self.is_superseded(host);
         self.lead(host, |leader, ctx| {
-            if let Some(written) = written {
+            if is_superseded && leader.close_to_log(&Command::Revive, ctx) {
+                reached("superseded range closed");
+            } else if let Some(written) = written {
                 leader.open(written, ctx);
             }
             leader.run_admin_requests(ctx);

@@ -109,7 +109,7 @@ pub struct Report {
     pub members_digest: u64,
     /// The ranges that it leads, and that wait for a [`Resumption`].
     pub revived: Vec<Route>,
-    /// All its replicas, if the last [`ReportResponse`] asked for them.
+    /// All its replicas, if the last [`ReportResponse`] asked for them, or there has been none.
     pub replicas: Option<Vec<Arc<Descriptor>>>,
 }
 
@@ -139,6 +139,8 @@ pub struct ReportResponse {
     pub wants_replicas: bool,
     /// For those of the node's revived ranges that may serve.
     pub resumptions: Vec<Resumption>,
+    /// The revived ranges that [supersede](Descriptor::supersedes) one of the node's replicas.
+    pub superseding: Vec<Arc<Descriptor>>,
 }
 
 /// The directory leader's question to every leaseholder: which ranges do you still lead, now that

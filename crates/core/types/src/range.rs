@@ -54,6 +54,11 @@ impl Descriptor {
         self.generation / Self::GENERATIONS_PER_REVIVAL
     }
 
+    /// Whether this range holds some keys of `other`, and has been revived since `other` was.
+    pub fn supersedes(&self, other: &Self) -> bool {
+        self.revivals() > other.revivals() && self.span.overlaps(&other.span)
+    }
+
     /// The generation that a revival would give the range.
     pub fn generation_after_revival(&self) -> u64 {
         (self.revivals() + 1) * Self::GENERATIONS_PER_REVIVAL

@@ -203,18 +203,42 @@ fn a_range_that_went_back_does_not_wait_for_a_node_that_is_decommissioned() {
 }
 
 /// The second cell joined while the survivors were down, and is down while they go on. So no running
-/// node knows that it exists.
+/// node knows that it exists. It has the range's right half, or all of the range.
+fn forget_the_second_cell(has_split: bool) -> Scene {
+    let mut scene = cluster_without(&Vec::from_iter(nodes(6..=10)));
+    fall_behind(&mut scene);
+    nodes(6..=10).for_each(|node| scene.start(node));
+    scene.run_for(ms(3000));
+    let range = if has_split { split(&mut scene, BOB) } else { scene.range_of(BOB) };
+    move_over(&mut scene, range, [4, 5, 1, 2, 3]);
+    scene.pay(BOB, CAROL, 5).result.unwrap();
+    nodes(6..=10).for_each(|node| scene.kill(node));
+    go_on_without(&mut scene, [1, 2, 3]);
+    scene
+}
+
+/// The simulator itself checks that no two leases overlap.
+#[test]
+fn a_range_on_forgotten_nodes_stays_closed_when_they_return() {
+    for has_split in [true, false] {
+        let mut scene = forget_the_second_cell(has_split);
+        nodes(6..=10).for_each(|node| scene.start(node));
+        scene.run_for(ms(15_000));
+        assert!(reasons(&mut scene).contains("has a newer replica"));
+
+        // From then on it does so even where it cannot ask.
+        nodes(6..=10).for_each(|node| scene.kill(node));
+        scene.network.cut(&Vec::from_iter(nodes(1..=5)), &Vec::from_iter(nodes(6..=10)));
+        nodes(6..=10).for_each(|node| scene.start(node));
+        scene.run_for(ms(15_000));
+    }
+}
+
 #[test]
 #[should_panic(expected = "leases overlap")]
 fn known_issue_17_a_range_that_went_back_never_serves_beside_one_on_forgotten_nodes() {
-    let second_cell = Vec::from_iter(nodes(6..=10));
-    let mut scene = cluster_without(&second_cell);
-    fall_behind(&mut scene);
-    second_cell.iter().for_each(|&node| scene.start(node));
-    scene.run_for(ms(3000));
-    lose_track_of_the_right_half(&mut scene);
-    second_cell.iter().for_each(|&node| scene.kill(node));
-    go_on_without(&mut scene, [1, 2, 3]);
-    second_cell.iter().for_each(|&node| scene.start(node));
+    let mut scene = forget_the_second_cell(true);
+    scene.network.cut(&Vec::from_iter(nodes(1..=5)), &Vec::from_iter(nodes(6..=10)));
+    nodes(6..=10).for_each(|node| scene.start(node));
     scene.run_for(ms(15_000));
 }

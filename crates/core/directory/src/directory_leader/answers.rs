@@ -69,6 +69,10 @@ impl<C: Copy> DirectoryLeader<C> {
             );
         }
         let hazard = leases.iter().find_map(|it| revivals::clash(&it.route, &self.range_table));
+        let leased = leases.iter().map(|lease| &lease.route.descriptor);
+        let held = leased.chain(replicas.iter().flatten());
+        let superseding = held.flat_map(|range| revivals::superseding(range, &self.range_table));
+        let superseding = superseding.cloned().collect();
         self.node_table.get_or_insert(node).replicas = replicas.map(|all| (answered, all));
         let resumptions = self.judge_revived(now, node, &revived, hazard);
 
@@ -93,8 +97,9 @@ impl<C: Copy> DirectoryLeader<C> {
             members_digest: digest,
             members: (digest != members_digest).then(|| self.node_table.members()),
             routes: routes.map(|entry| entry.status.route.clone()).collect(),
-            wants_replicas: self.revivals.are_waiting(),
+            wants_replicas: self.revivals.are_waiting() || !self.loader.is_done(),
             resumptions,
+            superseding,
             ..report_response
         })
     }

@@ -94,6 +94,7 @@ impl Node {
         for resumption in response.resumptions {
             self.with(resumption.range.id, |replica, host| replica.resume(resumption, host));
         }
+        self.host.revived.extend(response.superseding.into_iter().map(|range| (range.id, range)));
         for route in response.routes {
             self.drop_strays(&route);
             self.router.learn(route);

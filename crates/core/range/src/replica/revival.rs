@@ -7,6 +7,9 @@
 //! allows that once every node has said which replicas it has (`tally_directory`'s `revivals.rs`).
 //!
 //! The directory's own range serves meanwhile, or nobody could ask.
+//!
+//! A directory that went back itself cannot ask the nodes that it has forgotten. If those return with
+//! a range whose keys have been taken back, that range is *superseded*, and logs `Revive` too.
 
 use tally_storage::Write;
 use tally_types::{Resumption, testhooks::reached};
@@ -28,8 +31,16 @@ impl Replica {
     /// Logs the directory's leave to serve, if it is for the range as it is now.
     pub fn resume(&mut self, resumption: Resumption, host: &mut Host) {
         if self.fits(&resumption) {
-            self.lead(host, |leader, ctx| leader.log_resumption(resumption, ctx));
+            self.lead(host, |leader, ctx| {
+                _ = leader.close_to_log(&Command::Resume(resumption), ctx)
+            });
         }
+    }
+
+    /// Whether the range must log `Revive`, and so wait for the directory, before it serves again.
+    /// That means nothing for a replica that lags, which may have yet to apply a `Resume`.
+    pub(super) fn is_superseded(&self, host: &Host) -> bool {
+        !self.state.revived && host.revived.values().any(|it| it.supersedes(self.descriptor()))
     }
 
     /// Call this when the replica has just been elected.
