@@ -15,6 +15,9 @@ wherever they were.
 Only ranges with the same voters merge. Placement, or an operator's order, first moves the right-hand range,
 which is small, to its neighbour's nodes. Balancing leaves such a pair where it is.
 
+An order does without a minority of the neighbour's nodes, if they are down or leaving. The neighbour still cannot lose
+its majority unless the range loses a replica too.
+
 ## Test
 
 `ranges_on_different_cells_come_together_before_they_merge` and
@@ -23,8 +26,7 @@ which is small, to its neighbour's nodes. Balancing leaves such a pair where it 
 
 ## Cost
 
-A merge across cells first copies up to 4 MiB to each of five nodes, and comes some seconds later. An ordered one
-waits while a node that the range must move to is down or leaving.
+A merge across cells first copies up to 4 MiB to each of five nodes, and comes some seconds later.
 
 ## Attempts to break it
 

@@ -299,7 +299,7 @@ fn check(
 }
 
 /// The next change for a range that is to merge. Like placement's merges, it first moves to the nodes
-/// of its left neighbour, and so waits while one of those cannot take it.
+/// of its left neighbour. It does without those that cannot take it, if they are a minority.
 fn step_to_merge(
     now: Uptime,
     right: &RangeEntry,
@@ -311,16 +311,18 @@ fn step_to_merge(
     let zone = |node: NodeId| Some(node_table.get(node)?.member.as_ref()?.zone);
     let sources = own.iter().copied().filter(|node| !others.contains(node));
     let source_for = |to| sources.clone().min_by_key(|&from| zone(from) != zone(to));
-    let targets = others.iter().copied().filter(|node| !own.contains(node));
-    let Some(to) = targets.min_by_key(|&to| source_for(to).map(zone) != Some(zone(to))) else {
-        return Ok(Some(ChangeKind::Merge));
+    let is_open = |to: &NodeId| {
+        let node = node_table.get(*to);
+        node.is_some_and(|it| it.duty == Duty::Serve && it.health_if_working(now).is_some())
     };
-    let Some(size) = &right.status.size else { return Ok(None) };
-    if size.bytes > MERGE_LIMIT {
-        return Err("the range is too large to merge".into());
+    let missing = others.iter().copied().filter(|node| !own.contains(node));
+    let targets = missing.clone().filter(is_open);
+    let Some(to) = targets.min_by_key(|&to| source_for(to).map(zone) != Some(zone(to))) else {
+        return Ok((2 * missing.count() < others.len()).then_some(ChangeKind::Merge));
+    };
+    match &right.status.size {
+        Some(size) if size.bytes > MERGE_LIMIT => Err("the range is too large to merge".into()),
+        Some(_) => Ok(Some(ChangeKind::Move { from: source_for(to), to: Some(to) })),
+        None => Ok(None),
     }
-    let is_open = node_table
-        .get(to)
-        .is_some_and(|node| node.duty == Duty::Serve && node.health_if_working(now).is_some());
-    Ok(is_open.then(|| ChangeKind::Move { from: source_for(to), to: Some(to) }))
 }

@@ -131,9 +131,8 @@ fn an_offered_range_waits_for_its_left_neighbour_and_is_reported() {
     assert_eq!(scene.status(N2).unwrap().stuck_merges, 0);
 }
 
-#[test]
-fn an_ordered_merge_does_not_close_a_range_that_has_all_its_replicas() {
-    let mut scene = neighbours(Layout::plain(3));
+/// Orders Bob's range to merge, and returns the voters that it had when it was offered.
+fn voters_at_an_ordered_merge(scene: &mut Scene) -> Vec<NodeId> {
     let (range, client) = (scene.range_of(BOB), scene.client.raw.clone());
     let merging = scene.client.runtime().spawn(async move { client.merge(range).await });
     let offered_by = |world: &mut World| {
@@ -141,25 +140,26 @@ fn an_ordered_merge_does_not_close_a_range_that_has_all_its_replicas() {
         states.find(|state| state.offered).map(|state| state.descriptor.voters.clone())
     };
     assert!(scene.run_until(ms(1) / 10, ms(10_000), |world| offered_by(world).is_some()));
-    // So the neighbour cannot lose its majority unless this range does.
-    assert_eq!(offered_by(&mut scene), Some(vec![N4, N5, N6]));
+    let voters = offered_by(scene).unwrap();
     scene.finish(merging).unwrap();
+    voters
+}
+
+/// The neighbour then cannot lose its majority unless this range loses replicas too.
+#[test]
+fn an_ordered_merge_does_not_close_a_range_that_has_all_its_replicas() {
+    let mut scene = neighbours(Layout::plain(3));
+    assert_eq!(voters_at_an_ordered_merge(&mut scene), [N4, N5, N6]);
     scene.verify();
 }
 
 #[test]
-fn an_ordered_merge_waits_for_a_node_of_the_neighbour_and_the_range_serves_meanwhile() {
+fn an_ordered_merge_does_without_a_node_of_the_neighbour_that_is_down() {
     let mut scene = neighbours(Layout::plain(3));
     scene.cut_power(N5);
     scene.run_for(ms(5000));
-    let (range, client) = (scene.range_of(BOB), scene.client.raw.clone());
-    let _merging = scene.client.runtime().spawn(async move { client.merge(range).await });
-    scene.run_for(ms(5000));
-    assert!(scene.pay(BOB, BANK.0, 1).took < ms(100));
-    assert_eq!(scene.range_of(BOB), range);
-
+    assert_eq!(voters_at_an_ordered_merge(&mut scene), [N2, N4, N6]);
     scene.start(N5);
-    scene.ask(async move |client| client.raw.merge(range).await);
     scene.verify();
 }
 
