@@ -33,6 +33,8 @@ pub struct Orders<C> {
 struct Open<C> {
     order: Order,
     callers: Vec<C>,
+    /// When the order was first given.
+    given: Uptime,
     deadline: Uptime,
     stage: Stage,
     /// Whether the order was ever started, and so may have had an effect.
@@ -76,6 +78,7 @@ impl<C> Orders<C> {
             self.open.push(Open {
                 order,
                 callers: vec![caller],
+                given: now,
                 deadline,
                 stage,
                 attempted: false,
@@ -94,7 +97,7 @@ impl<C> Orders<C> {
     ) -> Vec<(Order, PlannedChange)> {
         let mut queues = BTreeMap::<RangeId, Vec<(&Order, ChangeKind)>>::new();
         for open in self.open.iter_mut().filter(|open| open.is_due(now)) {
-            match check(now, &open.order, range_table, node_table) {
+            match check(now, open, range_table, node_table) {
                 Ok(Some(PlannedChange { range, kind })) => {
                     queues.entry(range).or_default().push((&open.order, kind));
                 }
@@ -240,9 +243,9 @@ fn is_pinned_at(entry: &RangeEntry, at: &Position) -> bool {
 }
 
 /// The change that an order asks of a range, if there is one to make yet, or why it is invalid.
-fn check(
+fn check<C>(
     now: Uptime,
-    order: &Order,
+    Open { order, given, .. }: &Open<C>,
     range_table: &RangeTable,
     node_table: &NodeTable,
 ) -> Result<Option<PlannedChange>, String> {
@@ -288,7 +291,7 @@ fn check(
             Some(entry)
                 if entry.descriptor().span.start > Span::of_prefix(DIRECTORY_PREFIX).end =>
             {
-                let kind = step_to_merge(now, entry, range_table, node_table)?;
+                let kind = step_to_merge(now, *given, entry, range_table, node_table)?;
                 Ok(kind.map(|kind| PlannedChange { range, kind }))
             }
             Some(_) => Err(format!("range: no range of data comes before range {range}")),
@@ -302,6 +305,7 @@ fn check(
 /// of its left neighbour. It does without those that cannot take it, if they are a minority.
 fn step_to_merge(
     now: Uptime,
+    given: Uptime,
     right: &RangeEntry,
     range_table: &RangeTable,
     node_table: &NodeTable,
@@ -320,9 +324,13 @@ fn step_to_merge(
     let Some(to) = targets.min_by_key(|&to| source_for(to).map(zone) != Some(zone(to))) else {
         return Ok((2 * missing.count() < others.len()).then_some(ChangeKind::Merge));
     };
+    // A node that has just died looks well until its report expires.
+    let has_reported = node_table.get(to).is_some_and(|it| it.worked_at > Some(given));
     match &right.status.size {
         Some(size) if size.bytes > MERGE_LIMIT => Err("the range is too large to merge".into()),
-        Some(_) => Ok(Some(ChangeKind::Move { from: source_for(to), to: Some(to) })),
-        None => Ok(None),
+        Some(_) if has_reported => {
+            Ok(Some(ChangeKind::Move { from: source_for(to), to: Some(to) }))
+        }
+        _ => Ok(None),
     }
 }

@@ -157,7 +157,6 @@ fn an_ordered_merge_does_not_close_a_range_that_has_all_its_replicas() {
 fn an_ordered_merge_does_without_a_node_of_the_neighbour_that_is_down() {
     let mut scene = neighbours(Layout::plain(3));
     scene.cut_power(N5);
-    scene.run_for(ms(5000));
     assert_eq!(voters_at_an_ordered_merge(&mut scene), [N2, N4, N6]);
     scene.start(N5);
     scene.verify();
