@@ -13,6 +13,7 @@ mod batch;
 mod lease;
 mod merge;
 mod planner;
+mod read_index;
 mod traffic;
 
 use std::mem;
@@ -25,8 +26,9 @@ use tally_types::{
 };
 
 pub(crate) use self::planner::{AdminGoal, AdminRequest, MAX_CAUGHT_UP_LAG};
+pub(crate) use self::read_index::HeldRead;
 pub use self::{batch::Batch, merge::MergeFailure};
-use self::{lease::Lease, merge::UndoneMerge, traffic::Traffic};
+use self::{lease::Lease, merge::UndoneMerge, read_index::ReadIndex, traffic::Traffic};
 use crate::{
     Command, Event, Host, RangeEffect, RangeState, TenureId,
     deferred::Deferred,
@@ -74,6 +76,7 @@ pub(crate) struct Leader {
     pub term: u64,
     pub elected: Uptime,
     pub lease: Lease,
+    pub read_index: ReadIndex,
     pub traffic: Traffic,
     /// An estimate of the range's size, raised by what has been logged since it was measured.
     pub size: Option<Size>,
@@ -102,6 +105,7 @@ impl Leader {
             term,
             elected: now,
             lease: Lease::new(now),
+            read_index: ReadIndex::default(),
             traffic: Traffic::new(now),
             size: None,
             proposed_safe: None,
@@ -229,6 +233,7 @@ impl Leader {
     /// Ends the tenure, if there is one, and returns the highest timestamp that it served.
     fn end_tenure(&mut self, ctx: &mut LeaderContext) -> Option<Timestamp> {
         self.load_failed = None;
+        ctx.host.out.retries.extend(self.read_index.withdraw());
         match mem::replace(&mut self.phase, Phase::Closed) {
             Phase::Serving(id, mut tenure) => {
                 ctx.host.out.retries.extend(tenure.withdraw_calls());

@@ -8,6 +8,7 @@ mod heartbeats;
 mod merge;
 mod revival;
 mod serve;
+mod strong_reads;
 
 use std::{collections::VecDeque, sync::Arc, time::Duration};
 
@@ -253,6 +254,9 @@ impl Replica {
         } else if self.state.stores.is_overridden_by(from) {
             message.vote_trust = message.vote_trust.overridden();
         }
+        if let Some(check) = message.leader_check() {
+            return self.take_leader_check((from.node, message.vote_trust), check, host);
+        }
         self.group.receive(from.node, message, &self.state.descriptor, host);
         self.follow_role(host);
     }
@@ -342,6 +346,7 @@ impl Replica {
             leader.run_admin_requests(ctx);
             leader.drain_effects(ctx);
         });
+        self.advance_strong_reads(host);
         self.retry_queue(false, host);
         self.group.start_fetches(host);
         self.group.has_work()

@@ -89,28 +89,24 @@ fn assert_a_deposed_leader_does_not_answer(request: Request) {
 }
 
 #[test]
-#[should_panic(expected = "a deposed leader answered")]
-fn known_issue_29_a_suspended_leader_gives_no_balance() {
+fn a_suspended_leader_gives_no_balance() {
     assert_a_deposed_leader_does_not_answer(Account::request(AccountId(ALICE), When::Now));
 }
 
 #[test]
-#[should_panic(expected = "a deposed leader answered")]
-fn known_issue_29_a_suspended_leader_denies_no_account() {
+fn a_suspended_leader_denies_no_account() {
     assert_a_deposed_leader_does_not_answer(Account::request(AccountId(CAROL), When::Now));
 }
 
 #[test]
-#[should_panic(expected = "a deposed leader answered")]
-fn known_issue_29_a_suspended_leader_gives_no_statement() {
+fn a_suspended_leader_gives_no_statement() {
     let key = keys::account(AccountId(ALICE));
     let history = DataRequest::History { key, when: When::Now, limit: 10 };
     assert_a_deposed_leader_does_not_answer(history.into());
 }
 
 #[test]
-#[should_panic(expected = "a deposed leader answered")]
-fn known_issue_29_a_suspended_leader_does_not_tell_the_time() {
+fn a_suspended_leader_does_not_tell_the_time() {
     let position = Position::of(keys::account(AccountId(ALICE)));
     assert_a_deposed_leader_does_not_answer(RangeRequest::Clock(position).into());
 }

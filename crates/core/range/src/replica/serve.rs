@@ -14,8 +14,8 @@ use crate::{
     timing::{LEADER_SUSPICION_TIMEOUT, LEASE_WAIT_TIMEOUT, PROBE_WAIT_TIMEOUT},
 };
 
-/// How many calls may wait at one replica for a leaseholder.
-const MAX_QUEUED: usize = 50_000;
+/// How many calls may wait at one replica for a leaseholder, and how many reads for a quorum.
+pub(super) const MAX_QUEUED: usize = 50_000;
 
 #[derive(Debug)]
 pub(super) struct Queued {
@@ -35,6 +35,10 @@ impl Replica {
         let is_write = matches!(request, DataRequest::Commit(_) | DataRequest::Write(_));
         if !checks_restore && let Some(rejection) = refuse_new_work(leader, state, is_write, host) {
             return self.reply(caller, Err(rejection), host);
+        }
+        let is_read = matches!(request, DataRequest::Read { .. } | DataRequest::History { .. });
+        if is_read && request.moment().is_none() {
+            return self.hold_strong_read(caller, request.into(), host);
         }
         leader.enqueue(TenureInput::Data(caller, request), host);
     }
@@ -67,10 +71,10 @@ impl Replica {
             return self.serve_later(caller, Request::Range(request), host);
         };
         let is_congested = leader.congested;
-        let (tenure, guard) = leader.act(host).expect("the lease was just checked");
+        let (tenure, _) = leader.act(host).expect("the lease was just checked");
         let result = match request {
             RangeRequest::Describe(_) => Ok(Response::Ranges(self.status().into_iter().collect())),
-            RangeRequest::Clock(_) => Ok(Response::Clock(guard.clock)),
+            RangeRequest::Clock(_) => return self.hold_strong_read(caller, request.into(), host),
             RangeRequest::Beginning(_) => Ok(Response::Beginning(state.beginning())),
             RangeRequest::Archived(_) => {
                 let through = self.unarchived_after().unwrap_or(self.safe_time());
@@ -130,7 +134,12 @@ impl Replica {
         self.lead(host, |leader, ctx| leader.take_admin_request(request, ctx));
     }
 
-    fn reply(&self, caller: Caller, result: Result<Response, Rejection>, host: &mut Host) {
+    pub(super) fn reply(
+        &self,
+        caller: Caller,
+        result: Result<Response, Rejection>,
+        host: &mut Host,
+    ) {
         host.out.reply(self.state.descriptor.id, caller, result);
     }
 
