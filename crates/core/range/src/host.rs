@@ -20,6 +20,9 @@ pub struct Host {
     /// What holds for as long as the process runs.
     pub incarnation: Incarnation,
 
+    /// The cluster's limit on ε.
+    epsilon_limit: Duration,
+
     /// For timers.
     pub uptime: Uptime,
     /// The clock, as read after the present input arrived; `None` if it is not to be acted on.
@@ -59,6 +62,7 @@ impl Host {
         Self {
             id,
             incarnation,
+            epsilon_limit,
             uptime: Uptime::ZERO,
             clock: None,
             fitness: Fitness::Unable,
@@ -90,6 +94,11 @@ impl Host {
         self.incarnation.started = started;
         self.promised = started + timing::max_lease_ahead(epsilon_limit);
         self.timestamps = TimestampAllocator::new(self.id, self.rng.random(), stamped);
+    }
+
+    /// Whether `logged` is further ahead of `clock` than it could be if all clocks were honest.
+    pub(crate) fn is_far_ahead(&self, logged: Timestamp, clock: Interval) -> bool {
+        logged - clock.latest > timing::max_lease_ahead(self.epsilon_limit)
     }
 
     /// Whether the node wants more leases. A node that is catching up on some ranges would be slow

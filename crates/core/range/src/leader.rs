@@ -10,6 +10,7 @@
 
 mod admin;
 mod batch;
+mod ceiling;
 mod lease;
 mod merge;
 mod planner;
@@ -28,7 +29,9 @@ use tally_types::{
 pub(crate) use self::planner::{AdminGoal, AdminRequest, MAX_CAUGHT_UP_LAG};
 pub(crate) use self::read_index::HeldRead;
 pub use self::{batch::Batch, merge::MergeFailure};
-use self::{lease::Lease, merge::UndoneMerge, read_index::ReadIndex, traffic::Traffic};
+use self::{
+    ceiling::Ceiling, lease::Lease, merge::UndoneMerge, read_index::ReadIndex, traffic::Traffic,
+};
 use crate::{
     Command, Event, Host, RangeEffect, RangeState, TenureId,
     deferred::Deferred,
@@ -92,6 +95,7 @@ pub(crate) struct Leader {
     /// The members that have yet to catch up from a snapshot.
     pub snapshot_receivers: Vec<SnapshotReceiver>,
     phase: Phase,
+    ceiling: Ceiling,
     admin_requests: Vec<AdminRequest>,
     /// When an admin request last needed a learner.
     learners_wanted: Uptime,
@@ -115,6 +119,7 @@ impl Leader {
             load_failed: None,
             snapshot_receivers: Vec::new(),
             phase: Phase::Closed,
+            ceiling: Ceiling::default(),
             admin_requests: Vec::new(),
             learners_wanted: now,
             last_admission: 0,
@@ -198,6 +203,7 @@ impl Leader {
                 self.phase =
                     Phase::Serving(TenureId { range: descriptor.id, opened }, Box::new(tenure));
                 self.traffic = Traffic::new(ctx.host.uptime);
+                self.ceiling = Ceiling::default();
                 ctx.events.push(Event::Opened);
             }
             _ => {}
@@ -219,7 +225,13 @@ impl Leader {
         if clock.earliest <= end && !planted(Bug::EarlyTakeover) {
             return None;
         }
-        Some(end.max(state.high))
+        // Commits above the ceiling would be in the future, so it is waited out like a lease. One
+        // that is further ahead than any honest clock put it could take for ever.
+        let read = self.lease.predecessors_reads(&state.descriptor, state.ceiling)?;
+        if end < read && clock.earliest <= read && !host.is_far_ahead(read, clock) {
+            return None;
+        }
+        Some(end.max(read).max(state.high))
     }
 
     /// Ends the tenure, if there is one, and logs `Close`.
@@ -238,7 +250,7 @@ impl Leader {
             Phase::Serving(id, mut tenure) => {
                 ctx.host.out.retries.extend(tenure.withdraw_calls());
                 let (effects, high) = tenure.end();
-                release_or_defer(self.term, id, effects.into_iter(), ctx);
+                release_or_defer(self.term, self.ceiling, id, effects.into_iter(), ctx);
                 Some(high)
             }
             Phase::Opening(_, floor) => Some(floor),
@@ -283,7 +295,7 @@ impl Leader {
     /// Passes the tenure's effects on, or sets them aside until their entries commit.
     pub fn drain_effects(&mut self, ctx: &mut LeaderContext) {
         if let Phase::Serving(id, tenure) = &mut self.phase {
-            release_or_defer(self.term, *id, tenure.take_effects(), ctx);
+            release_or_defer(self.term, self.ceiling, *id, tenure.take_effects(), ctx);
         }
     }
 
@@ -301,11 +313,13 @@ impl Leader {
 
 fn release_or_defer(
     term: u64,
+    ceiling: Ceiling,
     id: TenureId,
     effects: impl Iterator<Item = (u64, Effect)>,
     ctx: &mut LeaderContext,
 ) {
     for (index, effect) in effects {
+        let index = index.max(ceiling.awaited_by(&effect, ctx.state.covered()));
         let effect = RangeEffect::Tenure(id, effect);
         if index <= ctx.state.applied.index {
             ctx.host.out.effects.push(effect);

@@ -104,6 +104,8 @@ pub struct FollowerStatus {
     pub(crate) flushed_generation: u64,
     /// The follower cannot read all of its data, and asks for a snapshot.
     pub(crate) is_damaged: bool,
+    /// A bound on the reads that rest on promises which the follower has forgotten, if it knows one.
+    pub(crate) forgotten: Option<Timestamp>,
 }
 
 /// A Raft message in our own encoding, which can say only what we use.

@@ -8,12 +8,15 @@ pub(crate) struct Promises {
     term: u64,
     in_term: Timestamp,
     before_term: Timestamp,
+    /// A bound on the reads that were served before the replica opened, which rests on no clock. It
+    /// is the range's ceiling at the time when the replica had caught up. See `leader/ceiling.rs`.
+    pub forgotten: Option<Timestamp>,
 }
 
 impl Promises {
     /// For a replica that may have promised any leader anything up to `bound`.
     pub fn assuming(bound: Timestamp) -> Self {
-        Self { term: 0, in_term: bound, before_term: bound }
+        Self { term: 0, in_term: bound, before_term: bound, forgotten: None }
     }
 
     /// Promises the leader of `term` a lease until `until`. Returns the furthest lease end that was

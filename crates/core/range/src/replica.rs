@@ -80,6 +80,8 @@ impl Replica {
             if child.confirmed { ReplicaTrust::Confirmed } else { ReplicaTrust::on_opening(host) };
         let group = Group::open(&child.state, log, trust, child.leader == Some(host.id), host);
         let mut replica = Self::new(child.state, group, child.safe_time, host);
+        // The range was closed to split, so its log has every timestamp that was read.
+        replica.promises.forgotten = child.confirmed.then_some(Timestamp::ZERO);
         replica.tick(host);
         replica
     }

@@ -67,6 +67,8 @@ pub enum Command {
     Revive,
     /// The directory has found nothing newer in the revived range's way.
     Resume(Resumption),
+    /// The tenure may serve reads up to this timestamp. See `leader/ceiling.rs`.
+    Ceiling(Timestamp),
 }
 
 impl Command {
@@ -151,6 +153,8 @@ pub struct RangeState {
     pub(crate) retired: RangeId,
     /// The range may have gone back in time, and waits for the directory's leave to serve.
     pub(crate) revived: bool,
+    /// No row has been read above both this and `high`.
+    pub(crate) ceiling: Timestamp,
 }
 
 impl RangeState {
@@ -196,6 +200,7 @@ impl RangeState {
             refused: 0,
             retired: RangeId::FIRST_DATA,
             revived: false,
+            ceiling: Timestamp::ZERO,
         }
     }
 
@@ -221,6 +226,12 @@ impl RangeState {
     pub(crate) fn close(&mut self, high: Timestamp) {
         assert!(self.opened.take().is_some(), "a tenure closed twice");
         self.high = self.high.max(high);
+        self.ceiling = Timestamp::ZERO;
+    }
+
+    /// The timestamp up to which the log lets rows be read.
+    pub(crate) fn covered(&self) -> Timestamp {
+        self.high.max(self.ceiling)
     }
 
     pub(crate) fn pin(&mut self) {

@@ -16,6 +16,9 @@ pub const MIN_LEASE_DURATION: Duration = ms(400);
 /// The longest lease that a leader asks for, however late its heartbeats are answered. It is also
 /// the longest silence that is excused because a node was busy.
 pub const MAX_LEASE_DURATION: Duration = ms(1200);
+/// How far beyond its clock's `earliest` a leaseholder logs the ceiling on reads. A restarted node
+/// assumes promises that reach at least as far, so with honest clocks it never waits for a ceiling.
+pub const CEILING_AHEAD: Duration = MAX_LEASE_DURATION;
 /// The election timeout of the longest lease, and of a replica that has yet to hear from a leader.
 pub const MAX_ELECTION_TIMEOUT: Duration = election_timeout(MAX_LEASE_DURATION);
 /// When a silence is excused, the silent node has this long to be heard after all.

@@ -66,6 +66,8 @@ pub(crate) struct Rows {
     floor: Timestamp,
     /// The highest floor of any row.
     high: Timestamp,
+    /// See [`Tenure::take_highest_read`](crate::Tenure::take_highest_read).
+    pub highest_read: Timestamp,
     /// No attempt that began at or below this gets a new intent. See [`Self::query_intent`].
     barred: Timestamp,
     /// Below this, collected rows may have lost versions, and even their heads.
@@ -170,6 +172,7 @@ impl Rows {
         let at = at.unwrap_or(guard.clock.latest.max(written.min(guard.lease_end)));
         row.floor = row.floor.max(at);
         self.high = self.high.max(at);
+        self.highest_read = self.highest_read.max(at);
         if is_collected(key) {
             // A transaction may commit on the strength of this read.
             row.changed_in = row.changed_in.max(out.redo.fence(at));

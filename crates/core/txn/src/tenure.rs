@@ -305,6 +305,12 @@ impl Tenure {
         (self.rows.floor(), self.rows.high())
     }
 
+    /// The highest timestamp at which a read of a row has begun since the last call, or zero. The
+    /// range's log must cover it before the read's answer is seen.
+    pub fn take_highest_read(&mut self) -> Timestamp {
+        std::mem::take(&mut self.rows.highest_read)
+    }
+
     /// Whether a write has lately had to wait for the row.
     pub fn is_contended(&self, key: &Key) -> bool {
         self.rows.is_contended(key)

@@ -11,7 +11,7 @@ pub enum Bug {
     NoCommitWait,
     /// Reads are answered before the timestamps of the versions that they saw have passed.
     ReadSkipsCommitWait,
-    /// A leader serves after its lease has ended.
+    /// A leader serves after its lease has ended, and waits for no quorum before it answers a read.
     ServePastLease,
     /// A replica counts entries as durable before the log has synced them.
     AckBeforeSync,

@@ -2,7 +2,7 @@
 
 use tally_client::{AccountId, Cluster, NewAccount, Via};
 use tally_ledger::{Account, keys};
-use tally_sim::{Layout, Scene, ms};
+use tally_sim::{Disk, Layout, Scene, ms};
 use tally_types::{DataRequest, NodeId, Position, RangeRequest, Request, Response, When};
 
 const ALICE: u64 = 10;
@@ -45,25 +45,63 @@ fn assert_a_read_outlives(when: When, restart: impl FnOnce(&mut Scene)) {
 }
 
 #[test]
-#[should_panic(expected = "the past changed")]
-fn known_issue_27_nothing_is_ever_stamped_below_a_strong_read() {
+fn nothing_is_ever_stamped_below_a_strong_read() {
     assert_a_read_outlives(When::Now, restart_all_a_minute_slow);
 }
 
 #[test]
-#[should_panic(expected = "the past changed")]
-fn known_issue_27_nothing_is_ever_stamped_below_a_follower_read() {
+fn nothing_is_ever_stamped_below_a_follower_read() {
     assert_a_read_outlives(When::Within(ms(1000)), restart_all_a_minute_slow);
 }
 
 #[test]
-#[should_panic(expected = "denied a funded account")]
-fn known_issue_27_a_leaseholder_whose_clock_is_behind_its_own_log_does_not_deny_an_account() {
+fn a_leaseholder_whose_clock_is_behind_its_own_log_does_not_deny_an_account() {
     let mut scene = idle_books();
     restart_all_a_minute_slow(&mut scene);
     let client = scene.client.raw.clone();
     let read = scene.finish(async move { client.balance(AccountId(ALICE), When::Now).await });
     assert!(!read.is_ok_and(|read| read.value.is_none()), "it denied a funded account");
+}
+
+#[test]
+fn nothing_is_stamped_below_a_read_when_its_leader_has_lost_its_disk_too() {
+    assert_a_read_outlives(When::Now, |scene| {
+        scene.kill(LEADER);
+        scene.swap_disk(LEADER, Disk::default());
+        restart_all_a_minute_slow(scene);
+    });
+}
+
+/// The voters catch up in the past, and are then the ones that a successor asks.
+#[test]
+fn nothing_is_stamped_below_a_read_when_the_voters_restart_twice() {
+    assert_a_read_outlives(When::Now, |scene| {
+        restart_all_a_minute_slow(scene);
+        restart_all_a_minute_slow(scene);
+    });
+}
+
+#[test]
+fn a_failover_among_voters_that_remember_does_not_wait_for_the_ceiling() {
+    let mut scene = idle_books();
+    scene.balance(ALICE);
+    scene.kill(LEADER);
+    let paid = scene.pay(ALICE, BOB, 5);
+    assert!(paid.result.is_ok() && paid.took < ms(500), "{paid:?}");
+    scene.verify();
+}
+
+/// The leader's clock has lost too little for anyone to have campaigned meanwhile.
+#[test]
+fn a_leader_that_was_suspended_briefly_does_not_read_below_what_others_have_stamped() {
+    let mut scene = idle_books();
+    scene.suspend(LEADER);
+    scene.run_for(ms(100));
+    scene.resume(LEADER);
+    let (runtime, sent) = (scene.client.runtime().clone(), scene.time());
+    let request = Account::request(AccountId(ALICE), When::Now);
+    let answer = scene.finish(async move { runtime.call(request, Via::Node(LEADER)).await });
+    assert!(!matches!(answer, Ok(Response::Row { at, .. }) if at < sent), "{answer:?}");
 }
 
 /// Suspends the leader, clock and all, while its successor takes a payment and opens an account.

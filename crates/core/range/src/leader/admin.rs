@@ -84,7 +84,7 @@ impl Leader {
     }
 
     /// Has `propose` log one entry between two of the tenure's own, and returns its index.
-    fn log_within_tenure(
+    pub(super) fn log_within_tenure(
         &mut self,
         ctx: &mut LeaderContext,
         propose: impl FnOnce(&mut Group),

@@ -76,7 +76,9 @@ impl Leader {
     pub fn finish_batch(&mut self, Batch { id, mut tenure, .. }: Batch, ctx: &mut LeaderContext) {
         assert!(matches!(self.phase, Phase::Lent) && id.range == ctx.state.descriptor.id);
         ctx.host.out.retries.extend(tenure.withdraw_calls());
+        let read = tenure.take_highest_read();
         self.phase = Phase::Serving(id, tenure);
+        self.raise_ceiling(read, ctx);
         self.drain_effects(ctx);
     }
 }

@@ -109,8 +109,19 @@ impl Lease {
     /// A timestamp beyond which no earlier leader's lease reaches. Quorums intersect, so some
     /// member of any quorum promised each earlier lease.
     pub fn predecessors_end(&self, descriptor: &Descriptor) -> Option<Timestamp> {
+        self.predecessors_reads(descriptor, Timestamp::ZERO)
+    }
+
+    /// A timestamp above which no earlier leader served a read, whatever any clock said. The log's
+    /// `ceiling` stands in for the promises that members have forgotten.
+    pub fn predecessors_reads(
+        &self,
+        descriptor: &Descriptor,
+        ceiling: Timestamp,
+    ) -> Option<Timestamp> {
         let promised = |Promise { follower, .. }: &Promise| {
-            (Reverse(follower.promised_before), follower.vote_trust)
+            let forgotten = follower.forgotten.map_or(ceiling, |bound| bound.min(ceiling));
+            (Reverse(follower.promised_before.max(forgotten)), follower.vote_trust)
         };
         quorum::quorum_reached(descriptor, |node| self.promises.get(&node).map(promised))
             .map(|lowest| lowest.0)

@@ -15,7 +15,10 @@ use std::{
 };
 
 use tally_txn::Caller;
-use tally_types::{Descriptor, NodeId, Request, Uptime};
+use tally_types::{
+    Descriptor, NodeId, Request, Uptime,
+    testhooks::{Bug, planted},
+};
 
 use crate::quorum::{self, VoteTrust};
 
@@ -75,7 +78,7 @@ impl ReadIndex {
 
     /// Takes the oldest read, if a quorum has answered its round.
     pub fn pop_confirmed(&mut self) -> Option<HeldRead> {
-        self.held.pop_front_if(|read| read.round <= self.confirmed)
+        self.held.pop_front_if(|read| read.round <= self.confirmed || planted(Bug::ServePastLease))
     }
 
     /// Takes the oldest read, if it has waited for longer than `timeout`.

@@ -95,6 +95,7 @@ impl Replica {
                 self.safe.opened(state.applied.index, state.high);
             }
             Command::Close(high) => state.close(high),
+            Command::Ceiling(time) => state.ceiling = state.ceiling.max(time),
             Command::Pin => state.pin(),
             Command::Advance(contents) if state.contents.leads_to(contents) => {
                 state.advance(contents);

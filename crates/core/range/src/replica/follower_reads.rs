@@ -30,10 +30,14 @@ impl Replica {
 
     /// The safe time rests on leases, and so on clocks. Audits, backups and the reads of
     /// transactions must not, so they also wait until the log has recorded their timestamp: every
-    /// later tenure starts above that. A range that is being written to gets there by itself.
+    /// later tenure starts above that. A range that is being written to gets there by itself. For
+    /// the ledger's rows, the log's ceiling will do.
     fn is_fenced(&self, read: &HistoricalRead) -> bool {
         match read {
-            HistoricalRead::Row(row) => !is_collected(&row.key) || row.at <= self.state.high,
+            HistoricalRead::Row(row) if is_collected(&row.key) => row.at <= self.state.high,
+            HistoricalRead::Row(row) => {
+                row.at <= self.state.covered() || !self.descriptor().span.contains_key(&row.key)
+            }
             // Each replica answers for itself, and nothing is built on the answer.
             HistoricalRead::Scan(scan) if scan.kind == ScanKind::Checksum => true,
             HistoricalRead::Scan(scan) => scan.at <= self.state.high || planted(Bug::UnfencedScan),
@@ -43,7 +47,9 @@ impl Replica {
     fn below_safe_time(&self, request: &DataRequest, host: &Host) -> Option<(HistoricalRead, u64)> {
         let (SafePoint { time: safe, index }, span) =
             (self.safe.reached(), &self.state.descriptor.span);
-        let is_within = |age| host.clock.is_some_and(|clock| clock.latest - safe <= age);
+        let is_recent = |at, age| host.clock.is_some_and(|clock| clock.latest - at <= age);
+        let is_within = |age| is_recent(safe, age);
+        let covered = safe.min(self.state.covered());
         let contents = self.state.contents;
         if contents.is_shut() || (contents == Contents::Blank && !is_within(BLANK_FOR)) {
             return None;
@@ -66,6 +72,7 @@ impl Replica {
         let at = match when {
             // History that has split off behind its row is final, whatever the safe time.
             When::At(at) if at <= safe || !span.contains_key(key) => at,
+            When::Within(age) if is_recent(covered, age) && !is_collected(key) => covered,
             When::Within(age) if is_within(age) => safe,
             _ => return None,
         };

@@ -176,7 +176,12 @@ impl Replica {
         host.promised = host.promised.max(until);
         self.review_trust(host);
         let trust = self.group.trust;
+        // A disk that an operator trusts counts as confirmed before it has caught up.
+        if trust.is_confirmed() && !host.incarnation.trust_disk {
+            self.promises.forgotten.get_or_insert(self.state.ceiling);
+        }
         FollowerStatus {
+            forgotten: self.promises.forgotten,
             promised_before: self.promises.give(self.group.term(), until),
             vote_trust: trust.lease_trust(self.group.disk),
             confirmed: trust.is_confirmed() && self.is_admitted_for_good(host),

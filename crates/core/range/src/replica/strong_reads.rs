@@ -26,14 +26,24 @@ impl Replica {
             return;
         }
         self.check_leadership(host);
-        let Some((_, guard)) = self.act(host) else {
+        let Some((tenure, guard)) = self.act(host) else {
             // They wait at the replica, like any other calls that find no leaseholder.
             let leader = self.leader.as_mut().expect("it has reads");
             return host.out.retries.extend(leader.read_index.withdraw());
         };
-        let clock = guard.clock;
+        let (clock, (floor, _)) = (guard.clock, tenure.served());
         let (leader, range) = (self.leader.as_mut().expect("it acts"), self.state.descriptor.id);
-        while let Some(HeldRead { caller, request, .. }) = leader.read_index.pop_confirmed() {
+        if host.is_far_ahead(self.state.high.max(floor), clock) {
+            // The present, by this clock, may lie before commits that were acknowledged long ago.
+            reached("clock behind the log");
+            for (caller, _) in leader.read_index.withdraw() {
+                host.out.reply(range, caller, Err(Rejection::ClockUncertain));
+            }
+        }
+        // What earlier tenures acknowledged is at or below the floor.
+        while floor <= clock.latest
+            && let Some(HeldRead { caller, request, .. }) = leader.read_index.pop_confirmed()
+        {
             match request {
                 Request::Data(read) => leader.enqueue(TenureInput::Data(caller, read), host),
                 _ => host.out.reply(range, caller, Ok(Response::Clock(clock))),

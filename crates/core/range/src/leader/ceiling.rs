@@ -1,0 +1,60 @@
+//! The *ceiling*: a bound in the range's log on the timestamps at which rows have been read. It is
+//! to reads what a timestamp oracle's high-water mark is to the timestamps that it gives out.
+//!
+//! A read is not logged, so only the voters' promises keep a successor from stamping a commit below
+//! it. A voter that restarts has forgotten those, and its clock, from which it assumes them, may be
+//! wrong. So no read is answered until the log has a ceiling above it. The ceiling is logged well
+//! ahead, and raised before reads reach it. A range that nobody reads logs none.
+//!
+//! A successor needs the ceiling only in place of promises that were forgotten. So a failover among
+//! voters that remember waits for the lease alone. And since the ceiling reaches no further than a
+//! restarted voter assumes anyway, a blackout takes no longer for it.
+
+use tally_txn::{Effect, HistoricalRead};
+use tally_types::{
+    Response, Timestamp,
+    testhooks::{Bug, planted},
+};
+
+use super::{Leader, LeaderContext};
+use crate::{Command, timing::CEILING_AHEAD};
+
+/// The last ceiling that the running tenure has proposed.
+#[derive(Clone, Copy, Debug, Default)]
+pub(super) struct Ceiling {
+    time: Timestamp,
+    index: u64,
+}
+
+impl Ceiling {
+    /// The index that must commit before `effect` may be seen, as far as the ceiling is concerned.
+    /// The applied log covers reads up to `covered`.
+    pub fn awaited_by(self, effect: &Effect, covered: Timestamp) -> u64 {
+        let at = match effect {
+            Effect::Reply(_, Ok(Response::Row { at, .. }), _) => *at,
+            Effect::ReadHistorical(_, HistoricalRead::Row(row)) => row.at,
+            _ => return 0,
+        };
+        if at <= covered || planted(Bug::ServePastLease) {
+            return 0;
+        }
+        assert!(at <= self.time, "a read was served above the ceiling");
+        self.index
+    }
+}
+
+impl Leader {
+    /// Proposes a higher ceiling if a read at `at` needs one, or if reads soon will. A tenure must
+    /// be running.
+    pub(super) fn raise_ceiling(&mut self, at: Timestamp, ctx: &mut LeaderContext) {
+        if at <= ctx.state.high {
+            return;
+        }
+        let time = ctx.host.clock.map_or(at, |clock| at.max(clock.earliest + CEILING_AHEAD));
+        if at > self.ceiling.time || time - self.ceiling.time > CEILING_AHEAD / 2 {
+            let command = Command::Ceiling(time);
+            let index = self.log_within_tenure(ctx, |group| _ = group.propose(&command));
+            self.ceiling = Ceiling { time, index };
+        }
+    }
+}
