@@ -48,6 +48,10 @@
 //! Promises are not written to disk. A follower refuses to promise too far ahead, so after a
 //! restart it can assume the furthest promise possible. That holds even if its disk is an old copy.
 //!
+//! Two things keep reads right when a clock is not. A strong read waits for a quorum to confirm the
+//! leader (`leader/read_index.rs`), and no read is served above a ceiling in the log
+//! (`leader/ceiling.rs`).
+//!
 //! A tenure starts with `Open` in the log. If it ends gracefully, it logs `Close` with the highest
 //! timestamp that it served, and the next tenure need not wait for the old lease to end. Splits,
 //! merges and lease transfers all happen while the range is closed, so no work is in flight for

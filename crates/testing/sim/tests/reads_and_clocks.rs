@@ -88,6 +88,7 @@ fn a_failover_among_voters_that_remember_does_not_wait_for_the_ceiling() {
     scene.kill(LEADER);
     let paid = scene.pay(ALICE, BOB, 5);
     assert!(paid.result.is_ok() && paid.took < ms(500), "{paid:?}");
+    scene.start(LEADER);
     scene.verify();
 }
 

@@ -8,7 +8,7 @@ use tally_types::{
 };
 
 use super::Replica;
-use crate::{Host, safe_time::SafePoint};
+use crate::{Host, safe_time::SafePoint, timing::LEADER_SUSPICION_TIMEOUT};
 
 impl Replica {
     /// The timestamp at and below which nothing in the range will change.
@@ -50,6 +50,7 @@ impl Replica {
         let is_recent = |at, age| host.clock.is_some_and(|clock| clock.latest - at <= age);
         let is_within = |age| is_recent(safe, age);
         let covered = safe.min(self.state.covered());
+        let is_leaderless = self.leaderless_for(host) > LEADER_SUSPICION_TIMEOUT;
         let contents = self.state.contents;
         if contents.is_shut() || (contents == Contents::Blank && !is_within(BLANK_FOR)) {
             return None;
@@ -72,7 +73,8 @@ impl Replica {
         let at = match when {
             // History that has split off behind its row is final, whatever the safe time.
             When::At(at) if at <= safe || !span.contains_key(key) => at,
-            When::Within(age) if is_recent(covered, age) && !is_collected(key) => covered,
+            // With no leader to raise the ceiling, an older moment must do.
+            When::Within(age) if is_leaderless && is_recent(covered, age) => covered,
             When::Within(age) if is_within(age) => safe,
             _ => return None,
         };

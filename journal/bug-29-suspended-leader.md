@@ -1,0 +1,32 @@
+# Bug 29: a leader whose machine was suspended served stale reads
+
+## How it showed
+
+A leaseholder was frozen together with its clocks, as when a hypervisor pauses a guest. Its successor acknowledged a transfer.
+On waking, the old leaseholder answered strong reads that had been sent after that, with the old balance.
+
+## Cause
+
+A strong read rested on the lease alone, and no lease is safe against a clock that stops.
+
+## Fix
+
+Raft's ReadIndex (`range/src/leader/read_index.rs`). A read of the present, whether of a row, of its history or of the clock, waits
+until a quorum has answered a round of leader checks that began after the read arrived. A round is sent in the same turn, serves all
+of that turn's reads, and shares one frame for each peer among all ranges. There is no setting to turn it off.
+
+An answer also carries the voter's clock, and does not count if that proves the leader's clock slow. That covers a suspension
+which was too short for an election. Reads at a given timestamp need no round, and a look-up that finds nothing already waited for a log entry.
+
+The checks are messages of their own. Heartbeats would also have renewed every lease, and moved every election timer, at each read.
+
+## Test
+
+`a_suspended_leader_gives_no_balance` and its neighbours in `crates/testing/sim/tests/reads_and_clocks.rs`.
+The planted bug `ServePastLease` now skips the check and the ceiling too, since it does no harm to a read otherwise.
+
+## Cost
+
+Each strong read takes one more round trip, to the nearest majority. Each turn with reads costs a range a small message to and
+from each voter. The effect on throughput has not been measured, and the published figures for reads are from before this fix.
+A leaseholder that is cut off stops answering strong reads at once, and not when its lease ends.
