@@ -14,9 +14,12 @@ They run on eight other threads (`planning.rs`), and a session stops waiting on 
 after a minute. If the thread goes on for 30 s more, the process ends and the next connection starts another. Calls and `CASE`
 nested over 12 deep are refused before they are parsed.
 
+A chain of `BETWEEN` doubles its work after planning, on the threads that serve sessions, and is refused beyond 8 levels. For any
+other such shape, a watchdog ends the process once no thread has been free for two minutes (`process.rs`).
+
 ## Test
 
-`a_query_that_would_take_years_to_plan_holds_up_nobody`.
+`a_query_that_would_take_years_to_plan_holds_up_nobody`, and `the_watchdog_notices_when_no_thread_is_free`.
 
 ## Cost
 

@@ -1,10 +1,10 @@
 //! Keeps this process from harming the node that started it.
 
-use std::fs;
+use std::{fs, sync::mpsc, thread, time::Duration};
 
 use anyhow::ensure;
 use rustix::process::{self, Pid, Resource, Rlimit, Signal};
-use tokio::runtime::{Builder, Runtime};
+use tokio::runtime::{Builder, Handle, Runtime};
 
 use crate::{Args, planning};
 
@@ -13,6 +13,8 @@ const LOWEST_PRIORITY: i32 = 19;
 const STACK_MIB: usize = 32;
 /// For what DataFusion does not count: pages on their way, plans, and the allocator's reserve.
 const HEADROOM_MIB: usize = 1536;
+/// For how many seconds every thread may be stuck in a computation that nothing can interrupt.
+const MAX_STUCK_SECONDS: usize = 120;
 
 /// Sets the process's limits, and returns a runtime whose threads are under them.
 pub fn confine(args: &Args) -> anyhow::Result<Runtime> {
@@ -32,12 +34,31 @@ pub fn confine(args: &Args) -> anyhow::Result<Runtime> {
             tracing::warn!(%error, "cannot set {setting}");
         }
     }
-    Ok(Builder::new_multi_thread()
+    let runtime = Builder::new_multi_thread()
         .worker_threads(args.threads)
         .thread_name("tally-query")
         .thread_stack_size(STACK_MIB << 20)
         .enable_all()
-        .build()?)
+        .build()?;
+    let watched = runtime.handle().clone();
+    thread::Builder::new().name("tally-watchdog".into()).spawn(move || {
+        wait_until_stuck(&watched, Duration::from_secs(1));
+        tracing::error!("every thread is stuck in a query");
+        std::process::exit(1);
+    })?;
+    Ok(runtime)
+}
+
+/// A watchdog. It counts its own ticks, so a process that was paused is not taken for stuck.
+fn wait_until_stuck(runtime: &Handle, tick: Duration) {
+    let (answer, answers) = mpsc::channel();
+    let mut missed = 0;
+    while missed < MAX_STUCK_SECONDS {
+        let answer = answer.clone();
+        runtime.spawn(async move { answer.send(()) });
+        thread::sleep(tick);
+        missed = if answers.try_iter().count() == 0 { missed + 1 } else { 0 };
+    }
 }
 
 /// The log's files are open across `exec`, and would keep their space after the node deleted them.
@@ -54,4 +75,12 @@ fn close_inherited_files() -> anyhow::Result<()> {
         }
     }
     Ok(())
+}
+
+#[test]
+fn the_watchdog_notices_when_no_thread_is_free() {
+    let runtime = Builder::new_multi_thread().worker_threads(1).build().unwrap();
+    let (_release, released) = mpsc::channel::<()>();
+    runtime.spawn(async move { released.recv() });
+    wait_until_stuck(runtime.handle(), Duration::from_millis(1));
 }

@@ -286,6 +286,8 @@ fn a_query_that_would_take_years_to_plan_holds_up_nobody() {
     let nested = |depth| (0..depth).fold("'a'".into(), |it: String, _| format!("upper({it})"));
     assert_eq!(cluster.sql(&format!("SELECT {}", nested(12))), "A");
     cluster.refuses(&format!("SELECT {}", nested(40)), "54000");
+    let chained = " BETWEEN false AND true".repeat(45);
+    cluster.refuses(&format!("SELECT allow_negative{chained} FROM accounts"), "BETWEEN nested");
 
     // Each name doubles the plan, and no bound on nesting sees that.
     let double = |n| format!(", w{} AS (SELECT * FROM w{n} UNION ALL SELECT * FROM w{n})", n + 1);

@@ -6,7 +6,7 @@ use datafusion::{
     arrow::datatypes::DataType,
     common::{
         DFSchema, Result,
-        tree_node::{Transformed, TreeNode},
+        tree_node::{Transformed, TreeNode, TreeNodeRecursion},
     },
     logical_expr::{
         Distinct, Expr, ExprSchemable, LogicalPlan, Operator, Projection, Union, WindowFrameBound,
@@ -190,6 +190,15 @@ fn is_list_test(expression: &Expr) -> bool {
     }
 }
 
+fn nested_betweens(expression: &Expr) -> Result<usize> {
+    let mut deepest = 0;
+    expression.apply_children(|part| {
+        deepest = deepest.max(nested_betweens(part)?);
+        Ok(TreeNodeRecursion::Continue)
+    })?;
+    Ok(deepest + usize::from(matches!(expression, Expr::Between(_))))
+}
+
 /// DataFusion's `IN (SELECT ...)` is false where it should be NULL. That does no harm in a
 /// condition that only keeps the rows for which it is true. `NOT IN` is right only if every row
 /// must pass it, and the subquery is not correlated.
@@ -283,7 +292,13 @@ impl Binder<'_> {
             Expr::BinaryExpr(it) if !matches!(it.op, Operator::And | Operator::Or) => {
                 self.compare(vec![&mut it.left, &mut it.right])?;
             }
-            Expr::Between(it) => self.compare(vec![&mut it.expr, &mut it.low, &mut it.high])?,
+            Expr::Between(it) => {
+                // Its subject is computed twice, so each level doubles the work.
+                if nested_betweens(&it.expr)? >= 8 {
+                    return Err(unsupported("BETWEEN nested more than 8 deep"));
+                }
+                self.compare(vec![&mut it.expr, &mut it.low, &mut it.high])?;
+            }
             Expr::InList(it) => {
                 self.compare(it.list.iter_mut().chain([&mut *it.expr]).collect())?
             }

@@ -22,6 +22,7 @@ use crate::dialect;
 
 /// Has the planner of one query see no key in anything in `FROM`. It would add the columns that a
 /// key determines to `GROUP BY`, and give a window that is ordered by a key another frame.
+/// This is also the one place at which a subquery's columns can be given back their names.
 #[derive(Debug, Default)]
 pub struct WithoutKeys {
     /// Set while handing a relation back to the planner, which first offers it here again.
