@@ -43,4 +43,5 @@ With no reordering at all, `FROM accounts, transfers, entries WHERE ...` ran out
 are put in a connected order.
 
 PostgreSQL 15 is itself wrong for `ROLLUP` of two columns of a subquery that have one source. The comparison keeps it from merging
-subqueries, with `OFFSET 0`.
+subqueries, with `OFFSET 0`. It also skips `DISTINCT` and `ORDER BY` wrongly after `WHERE id = 2 GROUP BY ROLLUP (id)`, so the generator puts such a
+condition in a subquery.

@@ -226,7 +226,10 @@ class Generator:
         if is_grouped:
             keys = list(dict.fromkeys(self.some(columns, 3))) if self.chance(80) else []
             listed = ", ".join(name for name, _ in keys)
-            rest += f" GROUP BY {self.pick([listed] * 6 + [f'ROLLUP ({listed})', f'CUBE ({listed})'])}" if keys else ""
+            # PostgreSQL 15 takes a key that a condition fixes for a constant, though ROLLUP makes NULLs of it.
+            if not tests and not rows.sql.endswith(")") and self.chance(70):
+                listed = f"{self.pick(['ROLLUP', 'CUBE'])} ({listed})"
+            rest += f" GROUP BY {listed}" if keys else ""
             columns = keys + [(self.aggregate(columns, kind), kind) for kind in (NUMBER, self.kind(columns))]
             rest += f" HAVING {self.test(columns)}" if self.chance(25) else ""
             size = size if keys else 1
