@@ -32,4 +32,4 @@ RocksDB reports a failed read of its manifest or of a table as an I/O error, and
 
 ## Cost
 
-A node whose log has a sector that can never be read does not start, until an operator empties it.
+A node whose log has a sector that can never be read may not start, until an operator empties it ([bug 108](bug-108-bad-sector-at-a-start.md)).

@@ -24,9 +24,8 @@ A damaged replica does not count when a range asks whether it can spare a voter.
 
 The simulator has the faults `BadBlock` and `BadEntry`, and a cluster has not settled while a replica that has peers is damaged.
 
-Damage to what a store needs in order to open still costs the store: see [bug 102](bug-102-damaged-framing-costs-a-store.md). A range whose replicas are *all* damaged
-is not pieced together from their sound parts. If the only copy of an uncommitted entry is damaged, and its replica's vote is needed,
-the range waits until an operator empties that node.
+Damage to what a store needs in order to open is [bug 102](bug-102-damaged-framing-costs-a-store.md). Two limits are left: a range whose replicas are
+*all* damaged ([bug 106](bug-106-all-replicas-damaged.md)), and damage to the only copy of an uncommitted entry ([bug 107](bug-107-damaged-sole-entry.md)).
 
 ## Test
 

@@ -13,8 +13,7 @@ One place in one table file gave `EIO`. The compactor read it, and the node stop
 A block whose read fails twice is damage, and is repaired as in [bug 11](bug-11-one-bad-bit-costs-a-store.md). If the failure was
 only passing, a replica is copied needlessly, and nothing is given up. It never condemns the store.
 
-A sector that a *start* must read, in the log or in an index, still keeps the node down. Nothing there tells it from a volume that
-is away for a while, and that could be so on every node at once ([bug 9](bug-09-failed-read-cuts-the-log.md)). The runbook says to replace the disk.
+A sector that a *start* must read is [bug 108](bug-108-bad-sector-at-a-start.md).
 
 ## Test
 

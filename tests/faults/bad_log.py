@@ -1,8 +1,9 @@
 """Three of five nodes are killed, and each then has one bad bit in its log.
 
 The bit is in an entry. With `framing`, it is in the header of the newest file's first batch.
+The log's mirror has gone too, unless `mirrored` is given.
 """
-import glob, os, sys
+import glob, os, shutil, sys
 
 from lab import *
 
@@ -15,6 +16,8 @@ with Lab("--memory-mib", "512") as lab:
     for node in HURT:
         lab.cli("lab kill", node)
     for node in HURT:
+        if "mirrored" not in sys.argv:
+            shutil.rmtree(f"{lab.dir}/data/node{node}/store/log/mirror")
         with open(max(glob.glob(f"{lab.dir}/data/node{node}/store/log/*.raftlog")), "r+b") as file:
             contents = file.read()
             place = 69 if "framing" in sys.argv else contents.find(f"the entry for node {node}.".encode())

@@ -2,7 +2,7 @@
 
 The page has a flipped bit. With `sector`, its reads fail with EIO instead, which needs `cc`.
 """
-import glob, os, subprocess, sys
+import glob, os, shutil, subprocess, sys
 
 from lab import *
 
@@ -50,6 +50,7 @@ with Lab("--memory-mib", "512") as lab:
     for node in NODES:
         lab.cli("lab kill", node)
     for node in NODES:
+        shutil.rmtree(f"{lab.dir}/data/node{node}/store/engine/spare")  # Only a peer has another copy.
         environment = dict(os.environ)
         for path, place in sorted(places(node), reverse=True):
             if "sector" in sys.argv:

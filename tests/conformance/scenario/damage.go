@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"path/filepath"
 	"time"
 
 	"tallydb/conformance/check"
@@ -19,6 +20,8 @@ var (
 	logs        = part{"store/log/*.raftlog"}
 	manifest    = part{"store/engine/MANIFEST-*"}
 	bookkeeping = part{"store/engine/CURRENT", "store/*/SYNCED", "store/seal"}
+	// A start repairs the other files from these.
+	secondCopies = part{"store/log/mirror/*", "store/engine/spare/*"}
 )
 
 // A harm spoils a file at an offset.
@@ -34,9 +37,15 @@ func cutShort(file *os.File, at int64, _ byte) error { return file.Truncate(at) 
 // behead leaves too little of a manifest to name all that the engine keeps.
 func behead(file *os.File, _ int64, _ byte) error { return file.Truncate(170) }
 
-// damage spoils one byte of the part, or with `every`, one in each of its files.
+// damage spoils one byte of the part, or with `every`, one in each of its files. The node's second
+// copies go too, so that only its peers can repair it.
 func (r *run) damage(node int, spoil harm, files part, every bool) {
 	r.spoiled = append(r.spoiled, node)
+	for _, pattern := range secondCopies {
+		for _, path := range r.lab.Node(node).Files(pattern) {
+			os.Remove(path) // A running node may have deleted it.
+		}
+	}
 	var paths []string
 	for _, pattern := range files {
 		paths = append(paths, r.lab.Node(node).Files(pattern)...)
@@ -121,17 +130,25 @@ func damageDead(spoil harm, files part) fault {
 	}
 }
 
-// damageLiving spoils every table under a leader, which must stop rather than answer from them. It is
-// then restarted, so that it cannot go on from its cache, and has to notice.
+// timesMarked counts the replicas that a node has found damaged, and left to its peers to repair.
+func (r *run) timesMarked(node int) int {
+	log, err := os.ReadFile(filepath.Join(r.lab.Dir, "logs", fmt.Sprintf("node%d.log", node)))
+	lab.Must(err)
+	return bytes.Count(log, []byte("a replica is damaged"))
+}
+
+// damageLiving spoils every table under a leader, which must not answer from them. It is then restarted,
+// so that it cannot go on from its cache, and has to notice: it sets its store aside, or has replicas replaced.
 func damageLiving(r *run) {
 	node := r.shuffled()[0]
 	r.awaitFiles(node, tables)
+	marked := r.timesMarked(node)
 	r.damage(node, flip, tables, true)
 	r.damage(node, cutShort, tables, false)
 	r.burst(node)
 	r.sleep(3000, 3000)
 	r.lab.Try("kill", node) // which fails if it has stopped by itself
-	if r.repair(node) == 0 {
+	if r.repair(node) == 0 && r.timesMarked(node) == marked {
 		r.found.Add(check.Exercised, "node %d did not notice that all its tables were damaged", node)
 	}
 }

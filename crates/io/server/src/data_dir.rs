@@ -4,6 +4,7 @@
 //! |---|---|
 //! | `lock` | Locked for as long as a process uses the data dir. |
 //! | `identity` | The [`FormatMark`], the cluster and the node, under a checksum. |
+//! | `identity.copy` | The same, in case that is damaged. |
 //! | `store/` | The log and the engine. |
 //! | `store/seal` | The copy guard. |
 //! | `corrupt` | Says why the store cannot be trusted. The next start sets the store aside. |
@@ -159,7 +160,12 @@ impl DataDir {
             |text: &str| format!("{text}\n{:08x}\n", crc32fast::hash(text.as_bytes()));
         let found = read(&self.path.join("identity"))?.unwrap_or_default();
         let mut mark = FormatMark { holds: formats.writes, ready_for: formats.newest };
-        if let Some(line) = found.lines().next().filter(|line| with_checksum(line) == found) {
+        let copy = read(&self.path.join("identity.copy"))?.unwrap_or_default();
+        let sound = |text: &str| {
+            text.lines().next().filter(|line| with_checksum(line) == text).map(str::to_owned)
+        };
+        let is_mine = |line: &String| FormatMark::parse(line).is_some_and(|(_, owner)| owner == me);
+        if let Some(line) = &sound(&found).or_else(|| sound(&copy).filter(is_mine)) {
             let (old, owner) =
                 FormatMark::parse(line).with_context(|| format!("it is marked `{line}`"))?;
             old.admit(formats)?;
@@ -169,6 +175,9 @@ impl DataDir {
             self.set_aside("the identity file was missing or damaged")?;
         }
         let identity = with_checksum(&format!("{mark}, {me}"));
+        if identity != copy {
+            self.write("identity.copy", &identity)?;
+        }
         if identity != found {
             self.write("identity", &identity)?;
         }
@@ -359,6 +368,15 @@ mod tests {
         assert!(!store.exists() && root.path().join("damaged-1/books").exists());
         fs::create_dir(&store).unwrap();
         assert!(start(root.path(), "east", 1).unwrap().store().exists());
+    }
+
+    #[test]
+    fn a_damaged_identity_is_repaired_from_its_copy() {
+        let root = used();
+        for name in ["identity", "identity.copy", "identity"] {
+            fs::write(root.path().join(name), "damaged").unwrap();
+            assert!(start(root.path(), "east", 1).unwrap().store().join("books").exists());
+        }
     }
 
     #[test]

@@ -87,6 +87,7 @@ mod tests {
         // One of the older files keeps only its header, of 69 bytes.
         let file = File::options().write(true).open(dir.path().join(format!("{:016}.raftlog", 3)));
         file.unwrap().set_len(69).unwrap();
+        std::fs::remove_dir_all(dir.path().join("mirror")).unwrap();
 
         let mut again = Command::new(env::current_exe().unwrap());
         again.args([thread::current().name().unwrap(), "--nocapture"]).env(DAMAGED, dir.path());

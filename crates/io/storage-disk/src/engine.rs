@@ -1,9 +1,10 @@
 //! The engine on disk: a [`PagedEngine`] with its blocks in RocksDB ([`rocks`]), a thread that
 //! compacts it, and another that flushes it when its write buffer is full. [`shredder`] frees the
-//! space of deleted files.
+//! space of deleted files, and [`spares`] keeps second copies of what a start must read.
 
 mod rocks;
 mod shredder;
+mod spares;
 
 use std::{
     path::Path,

@@ -12,6 +12,8 @@ use crate::io_error;
 
 const MARKER: &str = "FORMAT";
 const DRAFT: &str = "FORMAT.new";
+/// A directory with only these is empty. Deleting its files leaves the folders of second copies.
+const LEFTOVERS: [&str; 3] = [DRAFT, "mirror", "spare"];
 
 /// Checks that `dir` is in `format`, and marks it so if it is missing or empty.
 pub fn check_or_mark(dir: &Path, format: &str) -> Result<()> {
@@ -19,7 +21,9 @@ pub fn check_or_mark(dir: &Path, format: &str) -> Result<()> {
         Ok(marker) if marker.trim_ascii_end() == format.as_bytes() => return Ok(()),
         Ok(marker) => format!("is marked \"{}\"", marker.trim_ascii_end().escape_ascii()),
         Err(error) if error.kind() != ErrorKind::NotFound => return Err(io_error(error)),
-        Err(_) if holds(dir, |name| name != DRAFT)? => "holds files but no marker".into(),
+        Err(_) if holds(dir, |name| !LEFTOVERS.contains(&name))? => {
+            "holds files but no marker".into()
+        }
         Err(_) => return mark(dir, format).map_err(io_error),
     };
     Err(Error::UnknownFormat(format!("{} {found}; expected \"{format}\"", dir.display())))

@@ -13,8 +13,11 @@
 //! [`Corrupt`](tally_storage::Error::Corrupt). `sync_marker` tells a torn write, which is harmless,
 //! from the loss of synced data.
 //!
-//! Left out: repair, which the node does with its peers' help, and scrubbing. Damage is found only
-//! when the data is read.
+//! What a start must read is kept twice, and a start repairs it: the whole log, the manifests, and
+//! the end of each table file.
+//!
+//! Left out: the repair of anything else, which the node does with its peers' help, and scrubbing.
+//! Damage is found only when the data is read.
 
 mod engine;
 mod format;

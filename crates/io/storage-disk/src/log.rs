@@ -2,7 +2,8 @@
 //!
 //! Each call to `write` is one raft-engine batch: the entries, the [`LogMetadata`] of each range
 //! that changed, and a [`BatchTrailer`] that covers all ranges. raft-engine recovers whatever it
-//! can read. The trailer and the [`SyncMarker`] then show whether that was everything.
+//! can read. The trailer and the [`SyncMarker`] then show whether that was everything. Before
+//! that, each file is repaired from its [`mirror`].
 //!
 //! Old files are purged on another thread, which first copies forward the entries that idle ranges
 //! still keep in those files.
@@ -10,6 +11,7 @@
 mod file;
 mod files;
 mod metadata;
+mod mirror;
 #[cfg(test)]
 mod tests;
 
@@ -135,6 +137,7 @@ impl DiskLog {
         };
         writer.load(&store.engine, synced)?;
         files::delete_forgotten(dir).map_err(io_error)?;
+        files::reset_mirrors(dir).map_err(io_error)?;
         // The files may be new, or the last process may have failed to sync their names.
         File::open(dir).and_then(|dir| dir.sync_all()).map_err(io_error)?;
         let log = Self { store: Arc::new(store), writer: Mutex::new(writer) };
@@ -258,7 +261,11 @@ impl Log for DiskLog {
             _ => false,
         });
         if let Some(purge) = writer.purge.take_if(|purge| replaces || purge.is_finished()) {
-            purge.join().unwrap_or_else(|panic| panic::resume_unwind(panic))?;
+            match purge.join().unwrap_or_else(|panic| panic::resume_unwind(panic)) {
+                // That does not condemn the log, because the next start may repair it.
+                Err(Error::Corrupt(why)) => return Err(Error::Unreadable(why)),
+                purged => purged?,
+            }
         }
         // A purge removes whatever later batches have made needless, so they must all be durable.
         let purge_due = writer.purge.is_none() && writer.written_since_purge >= writer.purge_every;

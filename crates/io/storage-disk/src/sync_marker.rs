@@ -23,8 +23,9 @@ impl SyncMarker {
         let mut file = options.open(dir.join("SYNCED")).map_err(io_error)?;
         let mut bytes = Vec::new();
         file.read_to_end(&mut bytes).map_err(io_error)?;
-        let synced = match chunk::verify_checksum(&bytes).and_then(|number| number.try_into().ok())
-        {
+        let (first, second) = bytes.split_at(bytes.len() / 2);
+        let count = |copy| chunk::verify_checksum(copy)?.try_into().ok();
+        let synced = match count(first).or_else(|| count(second)) {
             Some(number) => u64::from_le_bytes(number),
             // The first count can be lost after the file has grown to hold it.
             None if bytes.iter().all(|byte| *byte == 0) => 0,
@@ -33,8 +34,10 @@ impl SyncMarker {
         Ok((Self(file), synced))
     }
 
-    /// Writes the count of a sync that has completed.
+    /// Writes the count of a sync that has completed. It is written twice, so that one bad bit
+    /// does not cost the store.
     pub fn record(&self, synced: u64) -> Result<()> {
-        self.0.write_all_at(&chunk::with_checksum(synced.to_le_bytes().into()), 0).map_err(io_error)
+        let copy = chunk::with_checksum(synced.to_le_bytes().into());
+        self.0.write_all_at(&copy.repeat(2), 0).map_err(io_error)
     }
 }

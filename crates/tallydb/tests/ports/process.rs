@@ -100,6 +100,8 @@ fn a_corrupt_store_is_set_aside_and_repaired_from_peers() {
 }
 
 fn damage_tables(dir: &Path) {
+    // A start would repair them from their second copies.
+    fs::remove_dir_all(dir.join("spare")).unwrap();
     let files = fs::read_dir(dir).unwrap().map(|entry| entry.unwrap().path());
     let tables = files.filter(|it| it.extension().is_some_and(|it| it == "sst"));
     // A kill during a flush leaves one that is empty, and no part of the store.

@@ -2,7 +2,7 @@
 
 use std::thread;
 
-use tally_client::AccountId;
+use tally_client::{AccountId, TransferId};
 use tally_ledger::keys;
 use tally_sim::{BANK, DiskPart, Fault, Layout, Plan, Scene, ms};
 use tally_storage::Query;
@@ -191,6 +191,68 @@ fn a_leader_that_cannot_read_an_entry_for_a_follower_sends_a_snapshot() {
     scene.run_for(ms(65_000));
     assert!(testhooks::was_reached("entries could not be sent"));
     scene.verify();
+}
+
+#[test]
+fn a_power_cut_at_any_moment_of_a_repair_loses_nothing() {
+    for moment in (0..600).step_by(25) {
+        let mut scene = scene(3, &[(ALICE, 2)]);
+        scene.machine(N3).disk_latency.log = ms(20);
+        assert!(scene.damage_block(N3, &history(ALICE)));
+        assert!(!scene.can_answer(N3, &history(ALICE)));
+        // The next payment rests on the damaged replica's log.
+        scene.kill(N1);
+        scene.pay(ALICE, BANK.0, 1).result.unwrap();
+        scene.run_for(ms(moment));
+        scene.cut_power(N3);
+        scene.start(N3);
+        scene.start(N1);
+        scene.pay(ALICE, BANK.0, 1).result.unwrap();
+        read_everything(&mut scene);
+        scene.verify();
+        assert_eq!(scene.balance(ALICE), Scene::FUNDS - 22);
+    }
+}
+
+#[test]
+#[should_panic(expected = "the replicas are still damaged")]
+fn known_issue_106_replicas_that_are_damaged_in_different_pages_repair_each_other() {
+    let mut scene = scene(3, &[(ALICE, 2)]);
+    scene.keep_paying(ALICE, BANK.0, 200, ms(1));
+    scene.run_for(ms(1000));
+    let record = |number: usize| {
+        let id = TransferId::new(&number.to_string()).unwrap();
+        Query::Record(keys::transfer(AccountId(ALICE), &id))
+    };
+    let pages = [(N1, record(100)), (N2, record(150)), (N3, record(99))];
+    for (node, query) in &pages {
+        assert!(scene.damage_block(*node, query));
+        assert!(!scene.can_answer(*node, query));
+    }
+    for (_, query) in &pages {
+        assert!(scene.nodes().into_iter().any(|node| scene.can_answer(node, query)));
+    }
+    scene.run_for(ms(60_000));
+    assert!(damaged_replicas(&scene) == 0, "the replicas are still damaged");
+}
+
+/// Node 2 gives its vote to no shorter log, and cannot send the end of its own.
+#[test]
+#[should_panic(expected = "the range has stalled")]
+fn known_issue_107_a_range_outlives_damage_to_the_only_copy_of_an_uncommitted_entry() {
+    let mut scene = scene(3, &[(ALICE, 2)]);
+    let range = scene.range_of(ALICE);
+    let applied = scene.serving(ALICE).unwrap().1.state().applied.index;
+    scene.cut_power(N1);
+    scene.cut_power(N3);
+    let _uncommitted = scene.begin_paying(ALICE, BANK.0, 1);
+    scene.run_for(ms(50));
+    scene.cut_power(N2);
+    scene.damage_entry(N2, range, applied + 1);
+    scene.start(N1);
+    scene.start(N2);
+    scene.run_for(ms(120_000));
+    assert!(scene.pay(ALICE, BANK.0, 1).result.is_ok(), "the range has stalled");
 }
 
 #[test]

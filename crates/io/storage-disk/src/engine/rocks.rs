@@ -15,11 +15,14 @@ use rocksdb::{
 };
 use tally_storage::{Access, BlockStore, Error, Result};
 
-use crate::{format, sync_marker::SyncMarker};
+use super::spares::Spares;
+use crate::{format, io_error, sync_marker::SyncMarker};
 
 const BLOCKS: &str = "blocks";
 /// The default family's one key. Its value is a count of the manifests so far, and then the last.
 const MANIFEST: &[u8] = b"manifest";
+/// Each manifest makes a file, and this many are merged into one.
+const MANIFESTS_PER_COMPACTION: u64 = 4;
 
 /// Files are written at no more than this many bytes a second.
 /// Left to go as fast as they can, they starve the log for seconds.
@@ -37,11 +40,13 @@ pub struct RocksStore {
     /// The count of manifests, which the marker has too. RocksDB takes damage to its own manifest
     /// for a torn write, and silently goes back to an earlier state.
     saved: Mutex<(u64, SyncMarker)>,
+    spares: Mutex<Spares>,
 }
 
 impl RocksStore {
     /// No append may be larger than about `append_bytes`.
     pub fn open(dir: &Path, cache_bytes: usize, append_bytes: usize) -> Result<Self> {
+        let mut spares = Spares::repair(dir).map_err(io_error)?;
         // RocksDB would start afresh if it had lost the file that names its manifest.
         let fresh = !format::holds(dir, |name| name.ends_with(".sst"))?;
         let mut options = database_options()?;
@@ -57,7 +62,9 @@ impl RocksStore {
         if saved < marked {
             return Err(Error::Corrupt("the engine has lost batches that it had flushed".into()));
         }
-        Ok(Self { db, is_open: Mutex::new(true), saved: Mutex::new((saved, marker)) })
+        spares.update(&db);
+        let (saved, spares) = (Mutex::new((saved, marker)), Mutex::new(spares));
+        Ok(Self { db, is_open: Mutex::new(true), saved, spares })
     }
 
     /// Makes appends fail, so that a compaction under way ends soon.
@@ -92,6 +99,7 @@ impl BlockStore for RocksStore {
         }
         self.db.flush_cf(family).map_err(engine_error)?;
         self.move_down(key(table, first), key(table, end - 1));
+        self.spares.lock().update(&self.db);
         Ok(())
     }
 
@@ -114,7 +122,9 @@ impl BlockStore for RocksStore {
         let _no_append = self.is_open.lock();
         // A crash can have left a file in level 0.
         self.move_down(first, last);
-        self.db.delete_file_in_range_cf(self.blocks(), first, last).map_err(engine_error)
+        self.db.delete_file_in_range_cf(self.blocks(), first, last).map_err(engine_error)?;
+        self.spares.lock().update(&self.db);
+        Ok(())
     }
 
     fn tables(&self) -> Result<Vec<u64>> {
@@ -133,7 +143,13 @@ impl BlockStore for RocksStore {
         let value = [&count.to_le_bytes(), manifest].concat();
         self.db.put_opt(MANIFEST, value, &unlogged()).map_err(engine_error)?;
         self.db.flush().map_err(engine_error)?;
-        marker.record(*count)
+        marker.record(*count)?;
+        // In the background, RocksDB would move the manifest to a file that has no spare.
+        if count.is_multiple_of(MANIFESTS_PER_COMPACTION) {
+            self.db.compact_range(Some(MANIFEST), Some(MANIFEST));
+        }
+        self.spares.lock().update(&self.db);
+        Ok(())
     }
 
     fn manifest(&self) -> Result<Option<Bytes>> {
@@ -170,6 +186,8 @@ fn database_options() -> Result<Options> {
     // Scans read a file's blocks in order, so the kernel should read ahead of them.
     options.set_advise_random_on_open(false);
     options.set_log_level(LogLevel::Warn);
+    // Its spare is written whole at each change.
+    options.set_max_manifest_file_size(1 << 20);
     options.set_max_log_file_size(8 << 20);
     options.set_keep_log_file_num(4);
     options.set_writable_file_max_buffer_size(WRITE_BYTES);
@@ -181,6 +199,7 @@ fn family_options() -> Options {
     let mut options = Options::default();
     options.set_compression_type(DBCompressionType::None);
     options.set_num_levels(2);
+    options.set_disable_auto_compactions(true);
     options.set_level_compaction_dynamic_level_bytes(false);
     options
 }
@@ -197,7 +216,6 @@ fn block_options(cache_bytes: usize, append_bytes: usize) -> Options {
     let mut options = family_options();
     options.set_block_based_table_factory(&tables);
     options.set_write_buffer_size(2 * append_bytes + (64 << 20));
-    options.set_disable_auto_compactions(true);
     options
 }
 

@@ -16,6 +16,8 @@ use std::{
 use raft_engine::env::{Handle, Permission, WriteExt};
 use rustix::fs::{FallocateFlags, fallocate};
 
+use super::mirror::Mirror;
+
 /// Larger writes get larger cache pages, which every later sync would have to go over.
 pub const WRITE_BYTES: usize = 16 << 10;
 
@@ -54,12 +56,14 @@ pub struct LogFile {
     file: File,
     path: PathBuf,
     disk: Arc<Disk>,
+    /// Only a file that batches may be added to has one open.
+    pub mirror: Option<Mirror>,
 }
 
 impl LogFile {
     pub fn open(path: &Path, permission: Permission, disk: &Arc<Disk>) -> Result<Self> {
         let file = File::options().read(true).write(permission == Permission::ReadWrite).open(path);
-        Ok(Self { file: file?, path: path.into(), disk: Arc::clone(disk) })
+        Ok(Self { file: file?, path: path.into(), disk: Arc::clone(disk), mirror: None })
     }
 
     fn call<T>(&self, call: Call, make: impl FnOnce(&File) -> Result<T>) -> Result<T> {
@@ -141,6 +145,9 @@ impl Read for Place {
 impl Write for Place {
     fn write(&mut self, bytes: &[u8]) -> Result<usize> {
         self.file.write_at(bytes, self.offset)?;
+        if let Some(mirror) = &self.file.mirror {
+            mirror.write_at(bytes, self.offset);
+        }
         self.offset += bytes.len() as u64;
         // Recovery checks the entries of the last batch only, and a purge would write many before
         // it synced. A torn copy could then take the place of sound entries.

@@ -16,7 +16,10 @@ use std::{
 use parking_lot::Mutex;
 use raft_engine::env::{FileSystem, Permission};
 
-use super::file::{Disk, LogFile, Place, WRITE_BYTES};
+use super::{
+    file::{Disk, LogFile, Place, WRITE_BYTES},
+    mirror::{self, Mirror},
+};
 
 const SPARE: &str = "SPARE";
 const ZEROS: [u8; WRITE_BYTES] = [0; _];
@@ -64,13 +67,23 @@ impl Files {
 
 /// The files whose names are a number of 16 digits and `suffix`.
 fn numbered(dir: &Path, suffix: &str) -> Result<Vec<(u64, PathBuf)>> {
-    let number = |name: &str| name.strip_suffix(suffix).filter(|it| it.len() == 16)?.parse().ok();
     let mut found = Vec::new();
     for file in fs::read_dir(dir)? {
-        let file = file?;
-        found.extend(file.file_name().to_str().and_then(number).map(|it| (it, file.path())));
+        let path = file?.path();
+        found.extend(number(&path, suffix).map(|number| (number, path)));
     }
     Ok(found)
+}
+
+fn number(path: &Path, suffix: &str) -> Option<u64> {
+    path.file_name()?.to_str()?.strip_suffix(suffix).filter(|it| it.len() == 16)?.parse().ok()
+}
+
+/// See [`mirror::reset`].
+pub fn reset_mirrors(dir: &Path) -> Result<()> {
+    let queues = [numbered(dir, ".raftlog")?, numbered(dir, ".rewrite")?];
+    let newest = queues.into_iter().filter_map(|files| files.into_iter().max());
+    mirror::reset(dir, newest.map(|(_, path)| path))
 }
 
 /// Deletes the appended files that lie before a gap in their numbers. raft-engine was keeping them
@@ -119,20 +132,31 @@ impl FileSystem for Files {
     }
 
     fn open<P: AsRef<Path>>(&self, path: P, permission: Permission) -> Result<Self::Handle> {
-        let file = LogFile::open(path.as_ref(), permission, &self.disk)?;
+        let path = path.as_ref();
+        let number = number(path, ".raftlog").or_else(|| number(path, ".rewrite"));
+        let is_recovered = self.unopened.lock().remove(path);
+        if let Some(number) = number.filter(|_| is_recovered) {
+            mirror::repair(path, number)?;
+        }
+        let mut file = LogFile::open(path, permission, &self.disk)?;
         // Recovery opens only each queue's newest file for writing. Any other was synced before
         // the next was begun.
-        if self.unopened.lock().remove(path.as_ref()) && permission == Permission::ReadWrite {
-            file.write_again()?;
+        if number.is_some() && permission == Permission::ReadWrite {
+            if is_recovered {
+                file.write_again()?;
+            }
+            file.mirror = Some(Mirror::open(path)?);
         }
         Ok(file)
     }
 
     fn delete<P: AsRef<Path>>(&self, path: P) -> Result<()> {
+        mirror::delete(path.as_ref())?;
         fs::remove_file(path)
     }
 
     fn rename<P: AsRef<Path>>(&self, from: P, to: P) -> Result<()> {
+        mirror::delete(from.as_ref())?;
         fs::rename(from, to)
     }
 

@@ -1,0 +1,189 @@
+//! Damage to what a start must read is repaired from a second copy, and costs nothing.
+
+mod common;
+
+use std::{
+    fs,
+    path::{Path, PathBuf},
+    thread,
+};
+
+use common::*;
+use tally_storage::*;
+use tally_storage_disk::{DiskEngine, DiskLog, LogOptions};
+use tally_types::*;
+use tempfile::TempDir;
+
+const OPTIONS: LogOptions = LogOptions { file_bytes: 1 << 10 };
+
+/// Every file under `dir`, by its path from there.
+fn files(dir: &Path) -> Vec<PathBuf> {
+    let mut found = Vec::new();
+    for entry in dir.read_dir().unwrap().map(|entry| entry.unwrap()) {
+        let name = PathBuf::from(entry.file_name());
+        if entry.path().is_dir() {
+            found.extend(files(&entry.path()).iter().map(|file| name.join(file)));
+        } else {
+            found.push(name);
+        }
+    }
+    found
+}
+
+/// What `read` makes of a copy of `dir` in which `file` has been spoiled.
+fn read_spoiled<T: Send>(
+    dir: &Path,
+    file: &Path,
+    spoil: impl Fn(&mut Vec<u8>),
+    read: fn(&Path) -> Result<T>,
+) -> Result<T> {
+    let copy = TempDir::new_in("/dev/shm").or_else(|_| TempDir::new()).unwrap();
+    for name in files(dir) {
+        let (mut bytes, path) = (fs::read(dir.join(&name)).unwrap(), copy.path().join(&name));
+        if name == file {
+            spoil(&mut bytes);
+        }
+        fs::create_dir_all(path.parent().unwrap()).unwrap();
+        fs::write(path, bytes).unwrap();
+    }
+    // See `DiskLog` for why each needs a thread of its own.
+    thread::scope(|scope| scope.spawn(|| read(copy.path())).join().unwrap())
+}
+
+/// Flips a bit, zeroes a stretch, and cuts the file short, at each of the `places` in each file.
+fn assert_repaired<T: PartialEq + Send>(
+    dir: &Path,
+    places: impl Fn(&Path, usize) -> Vec<usize>,
+    read: fn(&Path) -> Result<T>,
+) {
+    let expected = read_spoiled(dir, Path::new(""), |_| {}, read).unwrap();
+    for file in files(dir).iter().filter(|file| !file.ends_with("FORMAT")) {
+        let length = dir.join(file).metadata().unwrap().len() as usize;
+        for at in places(file, length) {
+            let check = |what: &str, spoil: &dyn Fn(&mut Vec<u8>)| {
+                let found = read_spoiled(dir, file, spoil, read);
+                let found = found.unwrap_or_else(|error| panic!("{what} {at} {file:?}: {error}"));
+                assert!(found == expected, "{what} at {at} of {file:?} was served");
+            };
+            check("a flip", &|bytes| bytes[at] ^= 1);
+            if !file.ends_with("SYNCED") {
+                check("zeros", &|bytes| bytes[at..length.min(at + 512)].fill(0));
+                check("a cut", &|bytes| bytes.truncate(at));
+            }
+        }
+    }
+}
+
+fn spread(length: usize, count: usize) -> Vec<usize> {
+    (0..length).step_by(length / count + 1).collect()
+}
+
+fn whole_log(dir: &Path) -> Result<Vec<(StoredLog, Vec<Entry>)>> {
+    let log = DiskLog::open_with(dir, OPTIONS)?;
+    let read = |(range, stored): (RangeId, StoredLog)| {
+        let entries = log.read(range, stored.base.index + 1, stored.last_index + 1, usize::MAX)?;
+        Ok((stored, entries))
+    };
+    log.recover()?.into_iter().map(read).collect()
+}
+
+fn append(log: &DiskLog, range: u64, entry: Entry) {
+    log.write(&[(RangeId(range), LogWrite::Append(vec![entry]))], true).unwrap();
+}
+
+#[test]
+fn damage_to_any_one_file_of_a_log_is_repaired() {
+    let dir = TempDir::new().unwrap();
+    let log = DiskLog::open_with(&dir, OPTIONS).unwrap();
+    // An idle range, which purges copy forward, and a busy one.
+    (1..=3).for_each(|index| append(&log, 1, entry(index, 1, 200)));
+    for index in 1..=100u64 {
+        append(&log, 2, entry(index, 1, 200));
+        let base = LogPoint { index: index.saturating_sub(10), term: 1 };
+        log.write(&[(RangeId(2), LogWrite::Truncate(base))], true).unwrap();
+    }
+    drop(log);
+    assert_repaired(dir.path(), |_, length| spread(length, 6), whole_log);
+}
+
+/// No checksum covers these, and one bit says whether the batch is compressed.
+#[test]
+fn damage_to_the_header_of_a_file_or_of_a_batch_is_repaired() {
+    for bytes in [200, 20_000] {
+        let dir = TempDir::new().unwrap();
+        let log = DiskLog::open(&dir).unwrap();
+        let file = dir.path().join(format!("mirror/{:016}.raftlog.copy", 1));
+        let start = file.metadata().unwrap().len() as usize;
+        append(&log, 1, Entry { data: vec![7; bytes].into(), ..entry(1, 1, 0) });
+        append(&log, 1, entry(2, 1, 200));
+        drop(log);
+        let places = |file: &Path, _| match file.extension() {
+            Some(kind) if kind == "raftlog" => (52..70).chain(start..start + 16).collect(),
+            _ => Vec::new(),
+        };
+        assert_repaired(dir.path(), places, whole_log);
+    }
+}
+
+#[test]
+fn a_batch_that_a_start_has_dropped_never_comes_back_from_the_mirror() {
+    let dir = TempDir::new().unwrap();
+    let file = dir.path().join(format!("{:016}.raftlog", 1));
+    let mirror = dir.path().join(format!("mirror/{:016}.raftlog.copy", 1));
+    let log = DiskLog::open(&dir).unwrap();
+    append(&log, 1, entry(1, 1, 200));
+    let kept = fs::read(&mirror).unwrap();
+    log.write(&[], false).unwrap();
+    let torn = kept.len()..mirror.metadata().unwrap().len() as usize;
+    let vote = HardState { term: 9, ..HardState::default() };
+    log.write(&[(RangeId(1), LogWrite::HardState(vote))], false).unwrap();
+    drop(log);
+    // A power cut takes both batches from the file, and only the first from the mirror.
+    let mut bytes = fs::read(&mirror).unwrap();
+    bytes[torn].fill(0);
+    fs::write(&mirror, bytes).unwrap();
+    fs::write(&file, kept).unwrap();
+    // Each start adds a batch, and the first of those just fills the hole.
+    for _ in 0..2 {
+        assert_eq!(DiskLog::open(&dir).unwrap().recover().unwrap()[0].1.hard_state.term, 0);
+    }
+}
+
+#[test]
+fn damage_to_a_manifest_or_to_the_end_of_a_table_file_is_repaired() {
+    let dir = TempDir::new().unwrap();
+    let engine = DiskEngine::open(&dir, SMALL).unwrap();
+    for at in 1..=5 {
+        let all = (0..300).flat_map(|row| [version(row, at), record(row, at)]);
+        engine.write(&[changes(all), Write::State(RangeId(at), Some("state".into()))]).unwrap();
+        engine.flush().unwrap();
+    }
+    drop(engine);
+    // A compaction may have been cut short.
+    drop(DiskEngine::open(&dir, SMALL).unwrap());
+    let places = |file: &Path, length: usize| match file.to_string_lossy() {
+        name if name.ends_with(".sst") => {
+            [1, 40, 600, 1500].iter().filter_map(|back| length.checked_sub(*back)).collect()
+        }
+        name if name.starts_with("MANIFEST") => spread(length, 12),
+        name if name == "CURRENT" || name == "SYNCED" => spread(length, 3),
+        name if name.starts_with("spare") => spread(length, 1),
+        _ => Vec::new(),
+    };
+    assert_repaired(dir.path(), places, |dir| {
+        let engine = DiskEngine::open(dir, SMALL)?;
+        Ok((contents(&engine)?, engine.recover()?))
+    });
+}
+
+#[test]
+fn a_log_whose_files_were_deleted_starts_empty_whatever_its_mirror_has() {
+    let dir = TempDir::new().unwrap();
+    append(&DiskLog::open(&dir).unwrap(), 1, entry(1, 1, 200));
+    for file in files(dir.path()).iter().filter(|file| !file.starts_with("mirror")) {
+        fs::remove_file(dir.path().join(file)).unwrap();
+    }
+    for _ in 0..2 {
+        assert_eq!(DiskLog::open(&dir).unwrap().recover().unwrap(), []);
+    }
+}
