@@ -31,3 +31,8 @@ parts with users' keys are read once more. A restore whose backups were deleted 
 
 Letting the request through at the leaseholder was not enough: scans wait for the safe time, which a shut range never
 vouches for. Letting every replica answer would have made `range verify` report replicas that are still loading as diverged.
+
+## Attempts to break it
+
+On real nodes, three restores with `--at` and users' keys went into clusters of 40 ranges with a retention of 1 s, which kept splitting, merging and moving their leases. Each was killed
+once its first range had opened, and run again after a write there. Keys and statements came out right. So did a restore of three layers, from the archive, between two secure clusters.

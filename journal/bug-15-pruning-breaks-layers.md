@@ -25,3 +25,8 @@ A backup also checks that each of its own files is there, with its size, before 
 ## Cost
 
 One look at each new file. After pruning, the layer that overlapped needs whatever the full backup needs, such as the archive.
+
+## Attempts to break it
+
+A layer whose base was deleted while it was being taken still reported success, and could not be restored. A backup now looks for the layers below it again just before it writes its
+manifest: `a_layer_whose_base_is_deleted_while_it_is_taken_fails`. Overlapping full backups were only reasoned through, and showed nothing.

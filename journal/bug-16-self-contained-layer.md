@@ -21,3 +21,7 @@ A backup that is not given the archive is refused as a layer on a chain that has
 ## Cost
 
 A script that gave `--archive` only to its full backups must now give it to the incremental ones too.
+
+## Attempts to break it
+
+The fix was read again, and nothing was found. No new case was run.

@@ -20,3 +20,7 @@ a write error that a file system shows only when the file is synced or closed. T
 ## Cost
 
 One more sync for each file.
+
+## Attempts to break it
+
+The fix was read again, and nothing was found. No new case was run.

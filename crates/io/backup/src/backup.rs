@@ -65,6 +65,11 @@ pub async fn backup(
     };
     let at = manifest.timestamp;
     glance_at_all(repository, manifest.history.iter().chain(&manifest.rows)).await?;
+    // Older backups may have been deleted meanwhile.
+    if let Err(error) = check_layers_below(repository, &manifest).await {
+        let _ = repository.discard(at).await;
+        return Err(error);
+    }
     repository.write(&Manifest::name(at), manifest.encode()).await?;
     let (items, archived_items, bytes) =
         Part::totals(manifest.history.iter().chain(&manifest.rows));
@@ -100,6 +105,11 @@ async fn newest_chain(repository: &Repository) -> Result<Vec<Manifest>> {
     }
     // Layers with no full backup below them say what is missing.
     repository.layers(newer.first().ok_or(Error::NoBackup)?.0).await
+}
+
+async fn check_layers_below(repository: &Repository, layer: &Manifest) -> Result<()> {
+    let below = repository.layers_below(layer).await?;
+    glance_at_all(repository, below.iter().flat_map(|layer| &layer.history)).await
 }
 
 /// A backup that has lost a file, or is a layer on one that has, would be worth nothing.

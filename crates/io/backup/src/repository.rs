@@ -51,11 +51,19 @@ impl Repository {
 
     /// A backup, and those that it is a layer on, oldest first.
     pub(crate) async fn layers(&self, top: Timestamp) -> Result<Vec<Manifest>> {
-        let mut layers = vec![self.manifest(top).await?.ok_or(Error::Unfinished(top))?];
-        while let Some(base) = layers[0].base {
+        let top = self.manifest(top).await?.ok_or(Error::Unfinished(top))?;
+        let mut layers = self.layers_below(&top).await?;
+        layers.push(top);
+        Ok(layers)
+    }
+
+    /// The backups that one is a layer on, oldest first.
+    pub(crate) async fn layers_below(&self, top: &Manifest) -> Result<Vec<Manifest>> {
+        let mut layers = Vec::new();
+        while let &Manifest { base: Some(base), timestamp, .. } = layers.first().unwrap_or(top) {
             let below = match self.manifest(base).await? {
                 Some(below) => Some(below),
-                None => self.full_between(base, layers[0].timestamp).await?,
+                None => self.full_between(base, timestamp).await?,
             };
             layers.insert(0, below.ok_or_else(|| damaged(Manifest::name(base), "is missing"))?);
         }
