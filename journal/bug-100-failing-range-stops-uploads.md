@@ -19,3 +19,7 @@ Ranges whose last task failed go after all others, and take turns.
 ## Cost
 
 None.
+
+## Attempts to break it
+
+The fix was read again, and nothing was found. No new case was run.

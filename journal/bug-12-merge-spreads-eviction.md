@@ -26,5 +26,17 @@ a slice published twice.
 Each file is read once more by every other voter. Nothing is archived while a majority of a range's voters cannot read the archive, as when it has been turned on
 in only a few. Nodes have a new request.
 
-After the first replica has verified a file and evicted, the file is the copy that counts. A snapshot or a merge does not verify it again, since they would then
-stop whenever the archive is down.
+A node reads a range's files once more when it gives up their history, and frees that space only then, so not while the archive is down. If some of that history is
+still in the write buffer, the engine's writer stores it first. The manifest has a new field.
+
+## Attempts to break it
+
+The first fix left a hole. One replica verified a file and evicted, and then the file was damaged. A merge, a move, a snapshot for a node that had been down, and the
+repair of a damaged replica each still destroyed the only good copies. Verifying before a snapshot or a merge would stop both whenever the archive is down, so now
+the engine *retains* the runs that it clears, until it has verified their files or uploaded them again (`crates/core/storage/src/paged/retained.rs`).
+
+The four `..._destroys_no_history_whose_file_was_damaged...` scenarios and `history_that_has_moved_away_leaves_the_disk_only_once_its_files_are_verified` fail without that.
+On real nodes, a file that was emptied before a merge was made again after the merge and a `kill -9`.
+
+A replica that is removed, rather than replaced, before it has heard of a file still drops that history: it cannot know which file to wait for. Nor can retained runs make a file
+again if they have only a part of its span, or a bad block in it.

@@ -26,3 +26,8 @@ An eviction leaves the newest runs alone, and a later one drops the archived his
 
 Every replica reads each file at least once more, and daily until it has evicted. The manifest and snapshots have a new field. A bad file that no node can make again
 stops the evictions of its partition until it is put back: an empty file in its place no longer lets the nodes drop the history.
+
+## Attempts to break it
+
+The code was read for a verification that grows old before its eviction. A server compacts as soon as one ends, so none does. Snapshots, merges and moves did drop history
+unverified: see [bug 12](bug-12-merge-spreads-eviction.md).

@@ -25,3 +25,7 @@ what the rollback lost, or belong to a running cluster of the same name.
 ## Cost
 
 A backup makes one more scan of each range, which reads no data.
+
+## Attempts to break it
+
+The fix was read again, and nothing was found. No new case was run.

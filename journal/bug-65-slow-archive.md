@@ -26,3 +26,7 @@ and SQL; that was not tried. A first poll without `after`, or polls that go to a
 ## Cost
 
 A short scan can fetch a megabyte that it does not need.
+
+## Attempts to break it
+
+The fix was read again, and nothing was found. No new case was run.

@@ -19,3 +19,7 @@ A file ends where its checkpoint has as many pages as its history may. The rest 
 ## Cost
 
 A slice with a checkpoint takes a file for every 16 MiB of rows. An upload still holds its file several times, which does not shrink with the node's memory.
+
+## Attempts to break it
+
+The fix was read again, and nothing was found. No new case was run.

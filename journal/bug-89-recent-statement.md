@@ -19,3 +19,7 @@ A new request, `HistoryAfter`, takes the bound to the engine, which also stops i
 ## Cost
 
 A statement with `after` and no entries makes one more read, to learn whether the account exists.
+
+## Attempts to break it
+
+The fix was read again, and nothing was found. No new case was run.

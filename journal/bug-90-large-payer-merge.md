@@ -24,3 +24,7 @@ not go through the log, or fingerprints that keep the keys' order. Neither was t
 ## Cost
 
 The fingerprints of keys under nine bytes have changed.
+
+## Attempts to break it
+
+The fix was read again, and nothing was found. No new case was run.

@@ -40,7 +40,7 @@
 //! on the file, each replica lists that in its [`catalog`]. Later an [`eviction`] drops the history
 //! from the runs, just after a [`scrub`] has found the file whole. Each row's last version stays,
 //! and each record leaves a fingerprint in an [`id_index`]. Reads of what has gone are in
-//! [`archived`].
+//! [`archived`]. History that is cleared is [`retained`] until the scrub has found its file whole too.
 //!
 //! # The modules
 //!
@@ -70,6 +70,7 @@ mod key_codec;
 mod layout;
 mod options;
 pub(crate) mod page;
+mod retained;
 mod run;
 mod scan;
 mod scrub;
@@ -91,6 +92,7 @@ use self::{
     compaction::Input,
     layout::{Layout, Manifest},
     page::PageReader,
+    retained::Cleared,
     run::{Kind, Run},
     scrub::Verified,
     snapshot::{Area, Chunk, Written},
@@ -131,6 +133,8 @@ struct Writer {
     reader: PageReader,
     /// No history after this is archived, in any partition.
     archived_through: Timestamp,
+    /// What has been cleared, for as long as its replacement may be about to come.
+    cleared: Vec<Cleared>,
 }
 
 impl PagedEngine {
@@ -165,6 +169,7 @@ impl PagedEngine {
                 changes: Vec::new(),
                 reader: PageReader::default(),
                 archived_through: layout.archived_through(),
+                cleared: Vec::new(),
             }),
             pinned: Mutex::default(),
             areas: Mutex::default(),
@@ -173,9 +178,10 @@ impl PagedEngine {
         })
     }
 
-    /// Whether the write buffer is full. The owner should then flush, before a write has to.
+    /// Whether the write buffer is full, or retained runs can go. The owner should then flush,
+    /// before a write has to.
     pub fn wants_flush(&self) -> bool {
-        self.is_buffer_over(1)
+        self.is_buffer_over(1) || self.view().layout.retained.iter().any(|it| !it.is_needed())
     }
 
     fn is_buffer_over(&self, times: usize) -> bool {
@@ -368,7 +374,18 @@ impl Writer {
 
     fn clear(&mut self, span: &Span, runs: impl Fn(bool) -> Vec<Arc<Run>>) -> Result<()> {
         self.end_batch()?;
+        self.cleared.extend(Cleared::all_in(&self.view, span));
         Arc::make_mut(&mut self.view.layout).clear(span, self.view.next_batch, runs);
+        Ok(())
+    }
+
+    /// Retains what the archive may need of all that has been cleared, from the `first` on.
+    fn retain_cleared(&mut self, first: usize, tables: &Arc<Tables>) -> Result<()> {
+        for cleared in &self.cleared[first..] {
+            if let Some(retained) = cleared.retain(&self.view.layout, tables)? {
+                Arc::make_mut(&mut self.view.layout).retained.push(Arc::new(retained));
+            }
+        }
         Ok(())
     }
 
@@ -423,8 +440,10 @@ impl Engine for PagedEngine {
             self.flush()?;
         }
         let mut writer = self.writer.lock();
+        let (installs, earlier) = (matches!(batch, [Write::Install { .. }]), writer.cleared.len());
         batch.iter().try_for_each(|write| self.apply(write, &mut writer))?;
         writer.end_batch()?;
+        writer.retain_cleared(if installs { 0 } else { earlier }, &self.tables)?;
         let view = self.publish(&writer);
         for write in batch {
             match write {
@@ -439,6 +458,10 @@ impl Engine for PagedEngine {
                 _ => {}
             }
         }
+        // The replicas that a staged snapshot absorbs are cleared before it is installed.
+        if !writer.cleared.is_empty() && (installs || self.areas.lock().is_empty()) {
+            writer.cleared.clear();
+        }
         Ok(())
     }
 
@@ -447,6 +470,9 @@ impl Engine for PagedEngine {
         let mut buffer = Buffer::new(&self.tables.options);
         let (frozen, states) = {
             let mut writer = self.writer.lock();
+            if !writer.view.layout.retained.is_empty() {
+                Arc::make_mut(&mut writer.view.layout).retained.retain(|it| it.is_needed());
+            }
             let frozen = writer.view.clone();
             buffer.first = frozen.next_batch;
             writer.view.buffers.push(Arc::new(buffer));

@@ -340,6 +340,8 @@ fn history_stays_while_its_file_is_damaged_and_cannot_be_made_again() {
     let middle = rig.written.iter().position(|it| it == inside[inside.len() / 2]).unwrap();
     rig.split(middle as u64);
     rig.move_to(1, 1, true);
+    // Until then it retains the other half.
+    rig.verify_files(0);
     (0..100).for_each(|turn| rig.archive(turn % 2, 0));
     rig.archive.damage(&file);
     (0..18).for_each(|turn| rig.flush(turn % 2));
@@ -348,6 +350,23 @@ fn history_stays_while_its_file_is_damaged_and_cannot_be_made_again() {
     rig.archive.damage(&file);
     rig.compare_ids();
     rig.compare(Timestamp(10), 0);
+}
+
+#[test]
+fn history_that_has_moved_away_leaves_the_disk_only_once_its_files_are_verified() {
+    let mut rig = all_published();
+    rig.engines[0].flush().unwrap();
+    let (full, history) = (rig.engines[0].stored_bytes(), rig.archive.history());
+    rig.move_to(0, 1, true);
+    rig.archive.set_health(ArchiveHealth::Down);
+    (0..9).for_each(|_| rig.flush(0));
+    rig.engines[0].crash(|_| 0);
+
+    rig.archive.set_health(ArchiveHealth::Healthy);
+    rig.archive.files().iter().for_each(|file| rig.archive.damage(file));
+    (0..3).for_each(|_| rig.flush(0));
+    assert!(rig.archive.history() == history, "the files were not made again");
+    assert!(rig.engines[0].stored_bytes() < full / 10);
 }
 
 /// The size of what a merge gathers of a range with these bounds.

@@ -111,6 +111,7 @@ impl Engine for DiskEngine {
     fn query_archive(&self, query: &Query, archive: &Arc<dyn Archive>) -> Result<Answer> {
         let answer = self.engine.query_archive(query, archive)?;
         if matches!(answer, Answer::FilesVerified { .. }) {
+            self.flusher.waker()();
             self.compactor.waker()();
         }
         Ok(answer)

@@ -1,12 +1,12 @@
 //! Random runs in which history moves to an archive that fails, and proof that they can fail.
 
-use std::{sync::Arc, thread};
+use std::{sync::Arc, thread, time::Duration};
 
 use futures::future::{Either, join_all, select};
 use tally_client::{AccountId, Cluster, Leg, Transfer, TransferId, Via, feed::ALL_ACCOUNTS};
 use tally_ledger::keys;
 use tally_sim::{Fault, Layout, Plan, Scene, ms};
-use tally_storage::{ArchiveHealth, Change, MemoryArchive};
+use tally_storage::{ArchiveHealth, Change, MemoryArchive, Query};
 use tally_types::{
     Key, NodeId, Position, RangeId, Request, Reshape,
     testhooks::{self, Bug},
@@ -126,10 +126,8 @@ fn files_that_are_damaged_before_the_eviction_are_uploaded_again() {
     let mut scene = Scene::new(&layout, &[(3, 1), (4, 2)]);
     let records = make_history(&mut scene);
     // Each file is damaged after the log has named it, and before any engine has been flushed.
-    let (written, mut damaged) = (scene.time(), Vec::new());
-    while scene.ask(async |client| client.raw.archived_through().await) < written {
-        scene.run_for(ms(1));
-    }
+    await_archive(&mut scene);
+    let mut damaged = Vec::new();
     for file in scene.archive.files() {
         if !scene.archive.was_verified(&file) {
             scene.archive.damage(&file);
@@ -143,6 +141,133 @@ fn files_that_are_damaged_before_the_eviction_are_uploaded_again() {
     scene.restore_damaged_files();
     assert!(repaired_files(&scene) > 0);
     scene.verify();
+}
+
+fn await_archive(scene: &mut Scene) {
+    let written = scene.time();
+    while scene.ask(async |client| client.raw.archived_through().await) < written {
+        assert!(scene.time() < written + ms(100_000), "the archive never caught up");
+        scene.run_for(ms(1));
+    }
+}
+
+fn unreachable_archive() -> Arc<MemoryArchive> {
+    let archive = MemoryArchive::default();
+    archive.set_health(ArchiveHealth::Down);
+    Arc::new(archive)
+}
+
+/// Node 1, which leads, evicts while the others cannot reach the archive. Then all files are damaged.
+fn damage_files_that_node_1_relies_on(scene: &mut Scene, records: &[Key]) {
+    await_archive(scene);
+    for node in scene.nodes().into_iter().skip(1) {
+        scene.machine(node).archive = unreachable_archive();
+    }
+    assert!(compact_until(scene, |scene| has_evicted_any(scene, 1, records)));
+    assert!(!has_evicted_any(scene, 2, records) && !has_evicted_any(scene, 3, records));
+    scene.archive.files().iter().for_each(|file| scene.archive.damage(file));
+}
+
+/// Once they reach the archive, the nodes that have lost the history must still repair the files.
+fn repair_files(mut scene: Scene, records: &[Key]) {
+    scene.flush_engines();
+    for node in scene.nodes().into_iter().skip(1) {
+        scene.kill(node);
+        scene.machine(node).archive = scene.archive.clone();
+        scene.start(node);
+    }
+    scene.run_for(ms(5000));
+    let is_paid = |it: &Change| matches!(it, Change::Record(key, _) if records.contains(key));
+    let archived = scene.archive.history().into_iter().filter(is_paid).count();
+    assert_eq!(archived, records.len(), "the only good copies have gone");
+    scene.archive.undo_damage();
+    scene.verify();
+}
+
+fn with_history(spares: u16) -> (Scene, Vec<Key>) {
+    let mut layout = Layout { archive_after: Some(ms(30_000)), spares, ..Layout::plain(3) };
+    layout.limits.log_bytes = 10_000;
+    let mut scene = Scene::new(&layout, &[(2, 1), (3, 1), (4, 1)]);
+    let records = make_history(&mut scene);
+    (scene, records)
+}
+
+#[test]
+fn a_merge_destroys_no_history_whose_file_was_damaged_after_one_replica_evicted_it() {
+    let (mut scene, records) = with_history(0);
+    damage_files_that_node_1_relies_on(&mut scene, &records);
+    let range = scene.range_of(3);
+    scene.ask(async move |client| client.raw.merge(range).await);
+    scene.settle();
+    assert!((1..=3).all(|node| has_evicted_any(&scene, node, &records)));
+    repair_files(scene, &records);
+}
+
+#[test]
+fn a_move_destroys_no_history_whose_file_was_damaged_after_one_replica_evicted_it() {
+    let (mut scene, records) = with_history(2);
+    damage_files_that_node_1_relies_on(&mut scene, &records);
+    let range = scene.range_of(3);
+    for (from, to) in [(2, 4), (3, 5)].map(|(from, to)| (NodeId(from), NodeId(to))) {
+        scene.ask(async move |client| client.raw.move_replica(range, from, to).await);
+        scene.settle();
+        assert!(has_evicted_any(&scene, to.0, &records));
+    }
+    repair_files(scene, &records);
+}
+
+/// Node 3 is down from before the files are written, so it hears of them only from its snapshot.
+#[test]
+fn a_snapshot_destroys_no_history_whose_file_was_damaged_while_its_receiver_was_down() {
+    for is_merged_meanwhile in [false, true] {
+        let (mut scene, records) = with_history(0);
+        scene.run_for(ms(2000));
+        scene.flush_engines();
+        if is_merged_meanwhile {
+            let (client, range) = (scene.client.clone(), scene.range_of(3));
+            let _merging =
+                scene.client.runtime().spawn(async move { client.raw.merge(range).await });
+            assert!((0..10_000).any(|_| {
+                scene.run_for(Duration::from_micros(100));
+                scene.replica(NodeId(1), range).unwrap().state().subsumed
+            }));
+        }
+        scene.kill(NodeId(3));
+        await_archive(&mut scene);
+        let both_evict = |it: &Scene| (1..=2).all(|node| has_evicted_any(it, node, &records));
+        assert!(compact_until(&mut scene, both_evict));
+        scene.keep_paying(3, 4, 300, ms(10));
+        scene.run_for(ms(60_000));
+        for file in scene.archive.files().iter().filter(|it| scene.archive.was_verified(it)) {
+            scene.archive.damage(file);
+        }
+
+        testhooks::take_reached();
+        scene.machine(NodeId(3)).archive = unreachable_archive();
+        scene.start(NodeId(3));
+        scene.settle();
+        assert!(has_evicted_any(&scene, 3, &records), "no snapshot has replaced the history");
+        let absorbed = testhooks::was_reached("snapshot replaced an absorbed range");
+        assert_eq!(absorbed, is_merged_meanwhile);
+        repair_files(scene, &records);
+    }
+}
+
+#[test]
+fn the_repair_of_a_replica_destroys_no_history_whose_file_was_damaged() {
+    let (mut scene, records) = with_history(0);
+    damage_files_that_node_1_relies_on(&mut scene, &records);
+    scene.pay(3, 4, 1).result.unwrap();
+    scene.run_for(ms(500));
+    scene.flush_engines();
+    let row = Query::Head(keys::account(AccountId(3)));
+    for node in [2, 3].map(NodeId) {
+        assert!(scene.damage_block(node, &row) && !scene.can_answer(node, &row));
+    }
+    scene.run_for(ms(1000));
+    scene.settle();
+    assert!((1..=3).all(|node| has_evicted_any(&scene, node, &records)));
+    repair_files(scene, &records);
 }
 
 /// More look-ups wait for the archive than may ever wait for the engine.

@@ -99,6 +99,12 @@ impl MemoryEngine {
         state.flushed.damaged.clear();
     }
 
+    /// The size of all blocks in the store.
+    pub fn stored_bytes(&self) -> usize {
+        let tables = self.0.lock().store.0.lock().tables.clone();
+        tables.values().flat_map(|blocks| blocks.iter()).map(Bytes::len).sum()
+    }
+
     /// How many pinned views and staging areas there are, so that tests can find leaks.
     pub fn open_handles(&self) -> usize {
         self.0.lock().engine.open_handles()

@@ -14,6 +14,7 @@ use tally_types::{COLLECTED_PREFIX, Position, RangeId, Span, Timestamp, is_colle
 use super::{
     catalog::{Catalog, Progress},
     id_index::IdIndex,
+    retained::Retained,
     run::{Begins, Index, Run},
     table::{Table, Tables},
 };
@@ -58,9 +59,13 @@ impl Partition {
     }
 }
 
-/// All partitions, in order. They cover the key space.
+/// All the runs that are stored.
 #[derive(Clone)]
-pub struct Layout(Index<Partition>);
+pub struct Layout {
+    /// In order. They cover the key space.
+    partitions: Index<Partition>,
+    pub retained: Vec<Arc<Retained>>,
+}
 
 impl Default for Layout {
     fn default() -> Self {
@@ -73,22 +78,22 @@ impl Default for Layout {
 
 impl Layout {
     fn of(partitions: Vec<Partition>) -> Self {
-        Self(Index::new(partitions))
+        Self { partitions: Index::new(partitions), retained: Vec::new() }
     }
 
     pub fn partitions(&self) -> &[Partition] {
-        &self.0.items
+        &self.partitions.items
     }
 
     /// The partitions, whose runs may be changed.
     pub fn partitions_mut(&mut self) -> &mut [Partition] {
-        &mut self.0.items
+        &mut self.partitions.items
     }
 
     /// The partitions that overlap `span`, whose runs and catalogs may be changed.
     pub fn overlapping_mut(&mut self, span: &Span) -> &mut [Partition] {
-        let overlapping = self.0.overlapping(span);
-        &mut self.0.items[overlapping]
+        let overlapping = self.partitions.overlapping(span);
+        &mut self.partitions.items[overlapping]
     }
 
     /// The catalogs for `span`, each with its part of `span`. Collected rows are never archived.
@@ -100,12 +105,12 @@ impl Layout {
     /// The partition that holds `key` at the moment `at`.
     #[inline]
     pub fn find(&self, key: &[u8], at: Timestamp) -> &Partition {
-        &self.0.items[self.0.count_through(key, at) - 1]
+        &self.partitions.items[self.partitions.count_through(key, at) - 1]
     }
 
     /// The partitions that overlap `span`, each with its part of `span`.
     pub fn within<'a>(&'a self, span: &'a Span) -> impl Iterator<Item = (&'a Partition, Span)> {
-        let partitions = self.0.items[self.0.overlapping(span)].iter();
+        let partitions = self.partitions.items[self.partitions.overlapping(span)].iter();
         partitions.filter_map(|partition| Some((partition, partition.span.within(span)?)))
     }
 
@@ -128,7 +133,7 @@ impl Layout {
         partitions.extend(cleared);
         let end = (&span.end).max(&span.start).clone();
         partitions.extend(outside(Span { start: end, end: Position::last() }));
-        *self = Self::of(partitions);
+        self.partitions = Index::new(partitions);
     }
 
     /// Puts `new` in the place of the consecutive runs `old`, wherever in `span` those still are.
@@ -152,6 +157,14 @@ pub struct Manifest {
     /// The size of each table's pages, by the table's id.
     pub tables: BTreeMap<u64, u64>,
     partitions: Vec<SavedPartition>,
+    retained: Vec<SavedRetained>,
+}
+
+#[derive(Serialize, Deserialize)]
+struct SavedRetained {
+    span: Span,
+    runs: Vec<(u64, u32)>,
+    files: Vec<Arc<ArchiveFile>>,
 }
 
 /// A partition, with its runs and indexes named by their tables and root blocks.
@@ -167,6 +180,7 @@ struct SavedPartition {
 impl Manifest {
     pub fn new(hash_seed: u64, layout: &Layout, states: &BTreeMap<RangeId, Bytes>) -> Self {
         let runs = layout.partitions().iter().flat_map(|partition| &partition.runs);
+        let runs = runs.chain(layout.retained.iter().flat_map(|retained| &retained.runs));
         let indexes = layout.partitions().iter().flat_map(|partition| &partition.catalog.indexes);
         let tables = runs.map(|run| &run.table).chain(indexes.map(|index| &index.table));
         let list = |Partition { span, runs, catalog, .. }: &Partition| SavedPartition {
@@ -176,11 +190,17 @@ impl Manifest {
             recent: catalog.recent.clone(),
             indexes: catalog.indexes.iter().map(|it| (it.table.id(), it.root_block)).collect(),
         };
+        let list_retained = |retained: &Arc<Retained>| SavedRetained {
+            span: retained.span.clone(),
+            runs: retained.runs.iter().map(|run| run.id()).collect(),
+            files: retained.files(),
+        };
         Self {
             hash_seed,
             states: states.iter().map(|(range, state)| (*range, state.to_vec())).collect(),
             tables: tables.map(|table| (table.id(), table.bytes)).collect(),
             partitions: layout.partitions().iter().map(list).collect(),
+            retained: layout.retained.iter().map(list_retained).collect(),
         }
     }
 
@@ -199,7 +219,11 @@ impl Manifest {
                 catalog: Catalog { progress, recent, indexes },
             })
         });
-        let layout = Layout::of(partitions.collect::<Result<_>>()?);
+        let mut layout = Layout::of(partitions.collect::<Result<_>>()?);
+        for saved in self.retained {
+            let runs = open_each(&saved.runs, &tables, &mut runs, Run::recover)?;
+            layout.retained.push(Arc::new(Retained::new(saved.span, runs, saved.files, store)));
+        }
         Ok((layout, self.states.into_iter().map(|(range, it)| (range, it.into())).collect()))
     }
 }

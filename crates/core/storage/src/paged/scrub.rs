@@ -71,6 +71,23 @@ impl View {
             }
         }
         verified.lock().0.append(&mut whole);
+        for retained in &self.layout.retained {
+            for file in retained.files() {
+                if !retained.has_history_of(&file)? {
+                    continue;
+                } else if fault.is_some_and(|fault| fault != ArchiveFault::Damaged) {
+                    break;
+                }
+                match self.verify_or_repair(&file) {
+                    Ok(was_repaired) => {
+                        repaired += u64::from(was_repaired);
+                        retained.release(&file);
+                    }
+                    Err(Error::Archive(problem)) => fault = Some(problem),
+                    Err(error) => return Err(error),
+                }
+            }
+        }
         Ok(Answer::FilesVerified { repaired, fault })
     }
 
@@ -90,9 +107,10 @@ impl View {
     /// name of the oldest or the newest other file. If it does not, it may be a directory that is
     /// not mounted, and a copy there would be no reason to evict.
     fn belongs_in_archive(&self, file: &ArchiveFile) -> bool {
+        let retained: Vec<_> = self.layout.retained.iter().flat_map(|it| it.files()).collect();
         let others = || {
             let all = self.layout.partitions().iter().flat_map(|it| it.catalog.files(&it.span));
-            all.map(|other| &**other).filter(|other| other.id != file.id)
+            all.chain(&retained).map(|other| &**other).filter(|other| other.id != file.id)
         };
         let age = |other: &&ArchiveFile| other.slice.through;
         let witnesses = [Some(file), others().min_by_key(age), others().max_by_key(age)];
@@ -103,7 +121,7 @@ impl View {
     /// Makes a file again from the runs, puts it in the place of the bad one, and reads it back.
     pub fn repair(&self, file: &ArchiveFile) -> Result<()> {
         let archive = self.archive()?;
-        archive.replace(file, &self.pages_of(file)?)?;
+        archive.replace(file, &self.with_retained(file)?.pages_of(file)?)?;
         archive.verify(file)?;
         reached("archived file repaired");
         Ok(())
