@@ -30,3 +30,16 @@ Each response takes two more allocations and two locks of its connection, and a 
 A client that stops reading one HTTP/2 stream for two minutes loses the whole connection. On a small node, a client that asks for many
 large answers at once is `overloaded` sooner. The count begins when an answer is whole: what a read takes while it runs is bounded
 by the gateway's limit in weight.
+
+## Attempts to break it
+
+**Sessions' own messages were not counted.** An auditor sent 250 sessions one message of 4 MB each, and a node that was to aim for 256 MiB took 1.2 GB,
+for as long as the sessions lasted. That was so whether the messages were finished or not, since tonic keeps its buffer, and for streams of reflection too.
+A session's messages are now read by `crates/io/server/src/grpc/session_body.rs`, which charges each to the same budget and keeps no buffer.
+Reflection takes 16 KiB. `tests/faults/session_messages.py` has the three cases. It costs two or more locks for each message over 4 KiB, which was not timed.
+The number of sessions is still not limited, and an idle one is not charged.
+
+The fix also broke gRPC's errors: see [bug 99](bug-99-grpc-errors-lost-their-trailers.md).
+
+Honest clients were not cut off, on nodes of 256 MiB that drop a stalled client after 12 s. For 30 s, 40 streams of the feed took 128 KiB a second each, and
+a session and a stream stood idle. Before that, routing clients sent 60,000 transfers and 280,000 reads a second, and none was refused.

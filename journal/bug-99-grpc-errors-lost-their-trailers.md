@@ -24,3 +24,7 @@ put reads that fail through Go's gRPC.
 ## Cost
 
 None.
+
+## Attempts to break it
+
+The Go library's scenarios stop at their first failing read without the fix. With it they pass, as do those in Python and TypeScript.

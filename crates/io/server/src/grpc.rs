@@ -4,6 +4,7 @@ mod census;
 mod changes;
 mod limits;
 mod routing;
+mod session_body;
 mod stream;
 mod write_validator;
 
@@ -11,7 +12,6 @@ use std::{sync::Arc, time::Duration};
 
 use axum::{Router, routing::post};
 use tally_client::grpc::proto::routing_server::RoutingServer;
-use tally_types::limits::MAX_CALLS_BYTES;
 use tonic::{Request, Response, Status, service::Routes};
 use tonic_health::{ServingStatus, server::HealthReporter};
 
@@ -20,7 +20,7 @@ use crate::{
     Config,
     access::{self, Caller},
     api::Api,
-    body::MAX_MESSAGE_BYTES,
+    body::{MAX_MESSAGE_BYTES, SMALL_BODY},
     proto::{
         actions_server::*, cluster_server::*, keys_server::*, ledger_server::*, tokens_server::*, *,
     },
@@ -45,10 +45,10 @@ pub async fn router(api: Arc<Api>, config: &Config, routing: Routing) -> anyhow:
         .add_service(ClusterServer::from_arc(api.clone()))
         .add_service(ActionsServer::from_arc(api.clone()))
         .add_service(TokensServer::from_arc(api.clone()))
-        .add_service(RoutingServer::new(routing).max_decoding_message_size(MAX_CALLS_BYTES))
+        .add_service(RoutingServer::new(routing))
         .add_service(health)
-        .add_service(reflection().build_v1()?)
-        .add_service(reflection().build_v1alpha()?);
+        .add_service(reflection().build_v1()?.max_decoding_message_size(SMALL_BODY))
+        .add_service(reflection().build_v1alpha()?.max_decoding_message_size(SMALL_BODY));
     let exchange = post(move |request| streams.serve(request));
     let router = routes.into_axum_router().route(stream::PATH, exchange);
     let router = limits::layer(router, config.client_timeout);

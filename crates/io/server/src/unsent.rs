@@ -11,6 +11,7 @@
 //! 3. **A connection that makes no progress is closed,** however little it holds. One HTTP/2 stream
 //!    that stands still is enough, since a transport cannot be made to give its bytes back.
 //!
+//! A session's message of calls counts too, from when it is announced until the node has taken it.
 //! Connections that have shown no token have a small budget of their own.
 
 use std::{
@@ -176,6 +177,16 @@ impl Reader {
         Charge { reader: self.clone(), pool, bytes }
     }
 
+    /// Counts a message that waits for the client, and notes since when.
+    pub fn stay(self: &Arc<Self>, bytes: usize) -> Stay {
+        let (charge, now) = (self.charge(bytes), Instant::now());
+        let mut in_transport = self.in_transport.lock();
+        let number = in_transport.next;
+        in_transport.next += 1;
+        in_transport.messages.insert(number, Progress { began: now, moved: now });
+        Stay { charge, number }
+    }
+
     /// Has the connection closed.
     pub fn evict(&self) {
         self.evicted.cancel();
@@ -216,8 +227,8 @@ pub struct CountedBody {
     rest: Option<Piece>,
 }
 
-/// One message's stay in the transport. It ends when the last of its pieces is dropped.
-struct Stay {
+/// One message's stay in the transport. An answer's ends when the last of its pieces is dropped.
+pub struct Stay {
     charge: Charge,
     number: u64,
 }
@@ -250,13 +261,8 @@ impl CountedBody {
     }
 
     fn begin(&mut self, bytes: Bytes) {
-        let (charge, now) = (self.reader.charge(STREAM_BYTES + bytes.len()), Instant::now());
-        let mut in_transport = self.reader.in_transport.lock();
-        let number = in_transport.next;
-        in_transport.next += 1;
-        in_transport.messages.insert(number, Progress { began: now, moved: now });
-        drop(in_transport);
-        self.rest = Some(Piece { bytes, stay: Arc::new(Stay { charge, number }) });
+        let stay = Arc::new(self.reader.stay(STREAM_BYTES + bytes.len()));
+        self.rest = Some(Piece { bytes, stay });
     }
 }
 
@@ -315,10 +321,16 @@ impl Drop for Piece {
     fn drop(&mut self) {
         // The last piece ends the stay, and need not note its progress.
         if Arc::strong_count(&self.stay) > 1 {
-            let Stay { charge, number } = &*self.stay;
-            let mut in_transport = charge.reader.in_transport.lock();
-            in_transport.messages.get_mut(number).expect("it stays").moved = Instant::now();
+            self.stay.note_progress();
         }
+    }
+}
+
+impl Stay {
+    /// Notes that a part of the message has moved on.
+    pub fn note_progress(&self) {
+        let mut in_transport = self.charge.reader.in_transport.lock();
+        in_transport.messages.get_mut(&self.number).expect("it stays").moved = Instant::now();
     }
 }
 

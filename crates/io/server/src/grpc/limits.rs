@@ -12,7 +12,10 @@ use bytes::Bytes;
 use tally_types::{Overload, Set};
 use tokio::sync::Semaphore;
 
-use super::census;
+use super::{
+    census,
+    session_body::{self, SessionBody},
+};
 use crate::{
     body::{MAX_MESSAGE_BYTES, SMALL_BODY, WholeBody},
     proto::{self, Problem, method_of},
@@ -33,7 +36,10 @@ pub fn layer(router: Router, timeout: Duration) -> Router {
     router.layer(from_fn_with_state(Arc::new(Limits { streams, timeout }), limit))
 }
 
-async fn limit(State(limits): State<Arc<Limits>>, request: Request, next: Next) -> Response {
+async fn limit(State(limits): State<Arc<Limits>>, mut request: Request, next: Next) -> Response {
+    if method_of(&request) == session_body::METHOD {
+        SessionBody::set_aside(&mut request);
+    }
     if limits.streams.contains(method_of(&request)) {
         return next.run(request).await;
     }

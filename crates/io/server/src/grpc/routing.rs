@@ -19,11 +19,12 @@ use tonic::{Request, Response, Status, Streaming};
 
 use tracing::Span;
 
-use super::WriteValidator;
+use super::{WriteValidator, session_body::SessionBody};
 use crate::{
     access::{Caller, Grant, explain, layers::may_log_refusal, rules},
     peer::Peers,
     sessions::{Calls, Sessions},
+    unsent::Stay,
 };
 
 /// Calls are decoded this many at a time, since each takes far more room than its encoding.
@@ -53,7 +54,8 @@ impl routing_server::Routing for Routing {
         // Calls are received on a task of their own, so that a client that stops reading cannot
         // stall the receiver at the inbox.
         let (stop, validator) = (self.stop.clone(), self.validator.clone());
-        let (_, mut extensions, batches) = request.into_parts();
+        let (_, mut extensions, _) = request.into_parts();
+        let batches = SessionBody::of(&extensions);
         let caller = Caller::of(&extensions);
         let (grant, from) =
             (extensions.remove::<Grant>(), extensions.remove::<ConnectInfo<SocketAddr>>());
@@ -159,14 +161,14 @@ fn operator_task(request: &tally_types::Request) -> Option<&'static str> {
 
 /// Takes a session's calls, and returns when the session has ended.
 async fn receive(
-    mut batches: Streaming<Batch>,
+    mut batches: SessionBody,
     calls: &Calls,
     guard: &SessionGuard,
     validator: &WriteValidator,
 ) -> Result<(), Status> {
     let malformed = |error: wire::Malformed| Status::invalid_argument(error.to_string());
     let too_many_unread = || Status::aborted("too many replies were left unread");
-    while let Some(batch) = batches.message().await? {
+    while let Some((batch, stay)) = batches.next().await? {
         let mut bytes = &batch.payload[..];
         let mut left: usize = wire::take(&mut bytes).map_err(malformed)?;
         while left > 0 {
@@ -174,6 +176,7 @@ async fn receive(
             if !calls.wait_for_room().await {
                 return Err(too_many_unread());
             }
+            stay.iter().for_each(Stay::note_progress);
             guard.caller.confirm().map_err(explain)?;
             let count = left.min(CHUNK);
             left -= count;
