@@ -16,7 +16,7 @@ and a poll with the same `after` finds that feed again.
 ## Still open
 
 Each step still opens every file of its span of time, so thousands of files in a range take too long and too much memory. Scans come in order of key, and going slice by slice needs another order for backups
-and SQL; that was not tried. A first poll without `after`, or polls that go to a different node each time, still start afresh.
+and SQL; that was not tried. Polls that go to a different node each time still start afresh.
 
 ## Test
 

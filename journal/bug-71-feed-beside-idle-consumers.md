@@ -12,7 +12,7 @@ A node divided its scans evenly between its consumers, however little they neede
 
 Each consumer has one scan of its own, and takes more from a shared semaphore, so an idle one takes none. A `Feed` keeps its unfinished window
 (as for [bug 65](bug-65-slow-archive.md)),
-and the next call goes on with it. A poll with no `after` cannot find that feed again, and still starts afresh.
+and the next call goes on with it.
 
 ## Test
 
@@ -22,3 +22,9 @@ and the next call goes on with it. A poll with no `after` cannot find that feed 
 ## Cost
 
 The consumers together can have 224 scans under way, where they had 128.
+
+## Attempts to break it
+
+A window was kept only if the node's own timeout ended the poll, and found again only by `after`. So with 1,500 ranges, a consumer that hung up
+after 0.28 s got no page in 79 polls, with a cursor or without. A feed is now parked however its poll ends, and a poll with no `after` looks for one
+that stands at the beginning, which costs it one more call. The two consumers got their pages at the 28th and the 19th poll: `tests/faults/abandoned_polls.py`.

@@ -56,6 +56,10 @@ fn admit(grant: Option<&Grant>) -> Result<Slot<'static>> {
     slot.ok_or_else(|| Problem::overloaded(Overload::FeedConsumers))
 }
 
+fn accounts(first: Option<u64>, last: Option<u64>) -> RangeInclusive<AccountId> {
+    AccountId(first.unwrap_or(0))..=AccountId(last.unwrap_or(u64::MAX))
+}
+
 /// What one node keeps for the consumers that it serves.
 pub struct Feeds {
     /// Each with when it was parked, oldest first.
@@ -91,6 +95,18 @@ impl Feeds {
     }
 }
 
+/// A poll's feed, which is parked however the poll ends, even if its client hangs up.
+struct Polled<'a> {
+    feeds: &'a Feeds,
+    feed: Option<Feed>,
+}
+
+impl Drop for Polled<'_> {
+    fn drop(&mut self) {
+        self.feeds.park(self.feed.take().expect("only this takes it"));
+    }
+}
+
 impl Api {
     pub async fn list_changes(
         &self,
@@ -105,11 +121,19 @@ impl Api {
                 return Err(Problem::invalid("wait_ms", problem));
             }
             let _slot = admit(grant.as_ref())?;
-            let mut feed = self.open_feed(first_account, last_account, after)?;
-            let page = self.next_page(&mut feed, limit.unwrap_or(DEFAULT_LIMIT), wait);
-            let page = self.unless_cut_off(grant.as_ref(), page).await;
-            self.feeds.park(feed);
-            page
+            let page = async {
+                let mut feed = self.open_feed(first_account, last_account, after)?;
+                if after.is_none() {
+                    // An earlier poll from the beginning may have left its first window unfinished.
+                    let before_all = self.gateway.beginning().await?.previous();
+                    let accounts = accounts(first_account, last_account);
+                    feed = self.feeds.unpark(&accounts, before_all).unwrap_or(feed);
+                }
+                let mut polled = Polled { feeds: &self.feeds, feed: Some(feed) };
+                let feed = polled.feed.as_mut().expect("it was just opened");
+                self.next_page(feed, limit.unwrap_or(DEFAULT_LIMIT), wait).await
+            };
+            self.unless_cut_off(grant.as_ref(), page).await
         };
         // The wait is the consumer's choice, and says nothing of the node's latency.
         let result = poll.await;
@@ -133,8 +157,13 @@ impl Api {
         }))
     }
 
-    fn open_feed(&self, first: Option<u64>, last: Option<u64>, after: Option<u64>) -> Result<Feed> {
-        let accounts = AccountId(first.unwrap_or(0))..=AccountId(last.unwrap_or(u64::MAX));
+    fn open_feed(
+        &self,
+        first: Option<u64>,
+        last: Option<u64>,
+        after: Option<u64>,
+    ) -> std::result::Result<Feed, Error> {
+        let accounts = accounts(first, last);
         let after = after.map(Timestamp);
         match after.and_then(|after| self.feeds.unpark(&accounts, after)) {
             Some(feed) => Ok(feed),
