@@ -77,6 +77,26 @@ fn an_order_shows_with_its_captures_and_its_refund() {
 }
 
 #[test]
+fn a_capture_that_takes_nothing_from_its_payer_is_still_the_payers() {
+    let cluster = Cluster::start(1);
+    let legs = [(1, -10), (2, -90), (300, 100)];
+    let legs = legs.map(|(account, amount)| json!({"account": account, "amount": amount}));
+    cluster.post("/v1/holds", json!({"id": "bill", "legs": legs, "expires_in_ms": 600_000})).ok();
+    let mut share = transfer("share", 1, 300, 10);
+    share["final"] = false.into();
+    for capture in [share, json!({"id": "rest", "final": false}), json!({})] {
+        cluster.post("/v1/accounts/1/holds/bill/capture", capture).ok();
+    }
+    let captures = "SELECT payer, id, currency, amount, legs FROM transfers
+        WHERE payer = 1 AND hold = 'bill' ORDER BY timestamp";
+    assert_eq!(cluster.sql(captures), "1|share|USD|10|2\n1|rest|USD|0|2\n1|bill|USD|0|0");
+    assert_eq!(cluster.sql("SELECT status, amount, captured FROM holds"), "captured|10|10");
+    let entries =
+        "SELECT account, payer, amount FROM entries WHERE id IN ('rest', 'bill') ORDER BY 1";
+    assert_eq!(cluster.sql(entries), "2|1|-90\n300|1|90");
+}
+
+#[test]
 fn psql_lists_the_tables_and_reads_them_exactly() {
     let cluster = Cluster::start(1).with_extremes();
     let tables = cluster.sql(r"\dt");
