@@ -20,4 +20,12 @@ The last 20,000 intents are kept for rows that have no intent in doubt, and fewe
 
 ## Cost
 
-While a range has 180,000 intents, a healthy account in it can have only 64 under way.
+While a range has 180,000 intents, or 28 MiB of locks, a healthy account in it can have only 64 under way.
+
+## Attempts to break it
+
+Atomic batches broke it. A batch's 1,000 credits to one account are one intent, which lists their ids. On real nodes, 238 such batches behind a credit
+in doubt filled the range's 32 MiB of locks, far below 180,000 intents. A payment between two other accounts was then `overloaded`.
+
+The last 4 MiB are now kept for the same rows as the last 20,000 intents. The test is
+`batches_of_credits_behind_an_intent_in_doubt_stay_below_the_limit_on_locks`.

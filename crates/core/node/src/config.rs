@@ -3,7 +3,10 @@
 use std::time::Duration;
 
 use tally_directory::Policy;
-use tally_types::{MERGE_LIMIT, Member, NodeId, limits::Sizes};
+use tally_types::{
+    MERGE_LIMIT, Member, NodeId,
+    limits::{MAX_LOCK_BYTES, Sizes},
+};
 
 use crate::admission::limits::{MAX_COMMITS_PER_ACCOUNT, MAX_OPEN_COMMITS, MAX_QUEUED_PREPARES};
 
@@ -121,7 +124,7 @@ impl Default for Limits {
             // A range's size is an estimate, and it can grow until it is subsumed.
             merge_data_bytes: 2 * MERGE_LIMIT as usize,
             absorb_timeout: Duration::from_secs(5),
-            lock_bytes: 32 << 20,
+            lock_bytes: MAX_LOCK_BYTES,
         }
     }
 }

@@ -18,7 +18,7 @@ use std::{
 
 use tally_types::{
     Attempt, Head, Key, Overload, Rejection, Response, Row, Set, SlabLookup, SlabMap, Timestamp,
-    Uptime, Vote, is_collected, testhooks::reached,
+    Uptime, Vote, is_collected, limits::MAX_LOCK_BYTES, testhooks::reached,
 };
 
 use self::{
@@ -48,6 +48,8 @@ const MAX_INTENTS: usize = 200_000;
 const MAX_WAITERS: usize = 200_000;
 /// The intents above this number are kept for rows that are neither crowded nor stuck.
 const MAX_PILED_UP_INTENTS: usize = 180_000;
+/// So are the bytes of locks above this, since one intent can carry a whole batch of credits.
+const MAX_PILED_UP_BYTES: usize = MAX_LOCK_BYTES / 8 * 7;
 /// A row with this many intents counts as crowded there. It may be stuck, and not yet known to be.
 const CROWDED_INTENTS: u32 = 64;
 /// The intents and waiters of one row together, so that a stuck row cannot use up either limit.

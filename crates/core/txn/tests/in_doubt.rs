@@ -122,6 +122,20 @@ fn credits_behind_intents_in_doubt_leave_room_for_other_rows() {
 }
 
 #[test]
+fn batches_of_credits_behind_an_intent_in_doubt_stay_below_the_limit_on_locks() {
+    let mut range = Range::inheriting(Locks::default());
+    assert!(range.prepare(op(&[1, 1], Action::Add(1))));
+    range.sweep_after(Duration::from_secs(10));
+    let batch = op(&[1, 1], Action::AddEach(vec![(1, Key::new(&[7; 128])); 1000].into()));
+    while range.prepare(batch.clone()) {
+        range.log();
+        assert!(range.tenure.lock_bytes() <= limits::MAX_LOCK_BYTES, "the range takes no writes");
+    }
+    assert!(range.tenure.lock_bytes() > limits::MAX_LOCK_BYTES / 2);
+    assert!(range.prepare(op(&[1, 2], Action::Add(1))));
+}
+
+#[test]
 fn a_lock_does_not_keep_the_rest_of_its_log_entry_in_memory() {
     let mut range = Range::inheriting(Locks::default());
     assert!(range.prepare(op(&[1, 1], Action::Add(1))));

@@ -28,6 +28,8 @@ pub const MAX_BATCH_BYTES: usize = 1 << 20;
 pub const MAX_REPLY_BYTES: usize = 16 << 20;
 /// The most that a frame takes beyond its one item, or a Raft message beyond its entries' data.
 pub const MAX_HEADER_BYTES: usize = 192;
+/// A range takes no new writes while its intents and staging records are larger than this.
+pub const MAX_LOCK_BYTES: usize = 32 << 20;
 /// A read of a timestamp further ahead of the clock than this is refused. Any other waits for it.
 pub const MAX_READ_AHEAD: Duration = Duration::from_millis(1500);
 

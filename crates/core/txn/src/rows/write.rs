@@ -7,8 +7,8 @@ use tally_types::{
 };
 
 use super::{
-    CROWDED_INTENTS, INTENT_WAIT_TIMEOUT, IntentState, MAX_INTENTS, MAX_PILED_UP_INTENTS,
-    MAX_WAITERS, Rows,
+    CROWDED_INTENTS, INTENT_WAIT_TIMEOUT, IntentState, MAX_INTENTS, MAX_PILED_UP_BYTES,
+    MAX_PILED_UP_INTENTS, MAX_WAITERS, Rows,
     contention::Closing,
     recent::Link,
     work::{Waiter, Work, Write, Writer},
@@ -32,7 +32,7 @@ struct Try {
 impl Rows {
     /// Prepares an operation, or does a lone write.
     pub fn write(&mut self, guard: &mut LeaseGuard, writer: Writer, op: &Op, out: &mut Outbox) {
-        if !self.has_room_for_intent(&op.key) {
+        if !self.has_room_for_intent(&op.key, out.redo.locks.current_bytes()) {
             return writer.reject(Rejection::Overloaded(Overload::RangeIntents), out);
         }
         if self.waiters + self.queues.len() >= MAX_WAITERS {
@@ -50,10 +50,10 @@ impl Rows {
         );
     }
 
-    /// No intent settles behind one that is in doubt. Such rows must not use up the range's limit.
-    fn has_room_for_intent(&mut self, key: &Key) -> bool {
+    /// No intent settles behind one that is in doubt. Such rows must not use up the range's limits.
+    fn has_room_for_intent(&mut self, key: &Key, lock_bytes: usize) -> bool {
         match self.intents.len() {
-            ..MAX_PILED_UP_INTENTS => true,
+            ..MAX_PILED_UP_INTENTS if lock_bytes < MAX_PILED_UP_BYTES => true,
             MAX_INTENTS.. => false,
             _ if self.in_doubt.contains(key) => false,
             _ => self.cache.get(key).is_none_or(|row| row.escrow().intents < CROWDED_INTENTS),
