@@ -22,9 +22,18 @@ and the command line says so.
 ## Cost
 
 A new field in `Statement`. A `through` between 1.5 s and ten minutes ahead is refused, where it used to mean the present. If all
-clocks are over ten minutes slow, only the page's `through` shows that the period was cut. The libraries for other languages list
-entries and hide the pages, so they do not show it.
+clocks are over ten minutes slow, only the page's `through` shows that the period was cut. The libraries hide the pages, and
+report that as `clock_uncertain`.
 
 ## Tried and failed
 
 Every page first had a `through`. Two reads of an unchanged statement with no bound then differed, which two tests noticed.
+
+## Attempts to break it
+
+On real nodes, in both orders, a `through` that was 1 s ahead was waited for. One that was 3, 60 or 590 s ahead was refused. One that was
+700 s or a day ahead gave the present, and said so.
+
+On a node whose machine was 20 minutes slow, all four libraries cut short, in silence, a period that had ended. Each now fails with
+`clock_uncertain` if a page was cut and its own clock has passed `through`. That was checked for each on the same node. Only Python has a
+test of it that stays: `test_a_period_that_has_ended_is_not_cut_short_by_slow_clocks`.

@@ -24,3 +24,12 @@ and the checker works the rest out for itself.
 ## Cost
 
 A reader of the feed, or of a look-up, can meet a capture that has no legs, or whose payer is not among them.
+
+## Attempts to break it
+
+On three real nodes, each killed in turn, 546 holds had up to three debits and two credits. Captures of single shares raced captures of the rest.
+No capture of the rest was `exceeds_hold`, and every hold was captured exactly. For a third of them, the look-ups, the retries and the feed
+were compared: live, from the archive, and on a restored cluster.
+
+One thing broke. The feed's JSON left `legs` out of a capture of nothing, though every `transfer` is promised to have it. It is now
+`[]`, which `a_capture_of_nothing_has_an_empty_list_of_legs` shows. The libraries' scenarios and SQL's tests now have such captures too.

@@ -23,3 +23,8 @@ either. The limit on one id's waiting callers no longer applies to rows that ask
 ## Cost
 
 One more kind of message. It is smaller than the one that it replaces.
+
+## Attempts to break it
+
+Every place that refuses work as `overloaded` was read, in search of another limit that refuses its own relief. None was found. The queries
+that end a lock pass the limits on locks, intents, waiters and open commits. The search did find [a hole in another fix](bug-63-credits-behind-a-doubt.md).
