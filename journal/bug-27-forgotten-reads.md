@@ -30,7 +30,8 @@ Shared timestamps stay. They come from a node that gives a timestamp out twice, 
 
 ## Cost
 
-- A range that is being read logs an entry every 0.6 s. The first read after 1.2 s without one waits for that entry to commit.
+- A range that is being read logs an entry every 0.6 s. The first read after 1.2 s without one waits for that entry to commit:
+  7.1 ms in place of 4.3 ms in the simulator, with 1 ms between machines.
 - A follower read above a range's last write and its ceiling goes to the leaseholder, and is refused if the range has no majority.
 - A failover that needs a voter which has only just caught up, or one with `--trust-disk`, can take up to 1.2 s.
 - After a fast clock has stamped something far ahead, the range refuses strong reads until that time is near.

@@ -27,6 +27,7 @@ The planted bug `ServePastLease` now skips the check and the ceiling too, since 
 
 ## Cost
 
-Each strong read takes one more round trip, to the nearest majority. Each turn with reads costs a range a small message to and
+Each strong read takes one more round trip, to the nearest majority. In the simulator, with 1 ms between machines, a balance took
+2.1 ms and now takes 4.3 ms. Each turn with reads costs a range a small message to and
 from each voter. The effect on throughput has not been measured, and the published figures for reads are from before this fix.
 A leaseholder that is cut off stops answering strong reads at once, and not when its lease ends.
