@@ -21,3 +21,7 @@ participant that restarts can give two attempts of one coordinator the same time
 ## Cost
 
 Each hold in force adds 8 more bytes to each version of its accounts.
+
+## Attempts to break it
+
+The fix was read, and no hole was found. No attack was run on it.

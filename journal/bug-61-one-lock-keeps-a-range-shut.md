@@ -23,3 +23,7 @@ read adds no lock.
 
 Followers may keep about twice the limit before a checkpoint is due. Each lock takes 8 more bytes in its leaseholder's memory. A
 range that really has 32 MiB of locks in doubt still takes no writes.
+
+## Attempts to break it
+
+The fix was read, and no hole was found. No attack was run on it.

@@ -21,3 +21,7 @@ ask again.
 ## Cost
 
 None.
+
+## Attempts to break it
+
+The fix was read, and no hole was found. No attack was run on it.

@@ -19,3 +19,8 @@ In both orders, a page ends with a cursor after 32 reads that met such versions,
 ## Cost
 
 A page that is short need not be the last. Only `next` says so, as was already the case with `details`.
+
+## Attempts to break it
+
+On a real node, 6,900 holds between two entries gave four empty pages newest first, and eight oldest first. All four libraries went on
+through them in both orders, with details, and listed both entries.

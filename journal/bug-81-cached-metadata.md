@@ -20,3 +20,7 @@ That is still more than the setting and a fifth, and the process never gives fre
 ## Cost
 
 An idle account with several holds, or large metadata, is loaded again at its next use. It was not measured.
+
+## Attempts to break it
+
+The fix was read, and no hole was found. No attack was run on it.

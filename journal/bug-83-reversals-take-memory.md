@@ -21,3 +21,7 @@ loaded, since no other can have ended it.
 ## Cost
 
 None.
+
+## Attempts to break it
+
+The fix was read, and no hole was found. No attack was run on it.

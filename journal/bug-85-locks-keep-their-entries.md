@@ -20,3 +20,7 @@ A replica copies the segment out of the entry.
 ## Cost
 
 One allocation and one small copy for each entry that has locks. It was not measured.
+
+## Attempts to break it
+
+The fix was read, and no hole was found. No attack was run on it.
