@@ -33,3 +33,8 @@ RocksDB reports a failed read of its manifest or of a table as an I/O error, and
 ## Cost
 
 A node whose log has a sector that can never be read may not start, until an operator empties it ([bug 108](bug-108-bad-sector-at-a-start.md)).
+
+## Attempts to break it
+
+Five nodes on loop-mounted file systems took seven power cuts under load, with unsynced pages torn at random, and kept every balance.
+The first reproductions still hold now that a start reads the log's mirror too.

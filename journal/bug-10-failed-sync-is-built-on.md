@@ -27,3 +27,8 @@ of the last batch only. RocksDB writes a new manifest at each start, and names n
 ## Cost
 
 A start reads, writes and syncs up to two files of 64 MiB. A purge syncs once for each 128 KiB that it copies.
+
+## Attempts to break it
+
+Under load, a sync of the log was made to fail on three of five nodes. They were restarted, and later all five lost power. Every balance was right.
+The first reproduction caught a mistake in the fix of [bug 102](bug-102-damaged-framing-costs-a-store.md), and holds again.

@@ -29,7 +29,7 @@ The store is still set aside if the second copy cannot help. On a majority at on
 
 - both copies are damaged in the same batch or file, or both counts of a marker are, which share a sector;
 - a file has gone altogether;
-- the damage is in what was written just before a power cut, since second copies are not synced;
+- the damage is in what was written just before a power cut, since second copies are not synced, or in a table file that was finished just as the process died;
 - the root of an index of ids is damaged, and lies further from the end of its file than the spare reaches.
 
 A store that is set aside is kept, and its node joins as a new store that no range trusts. But if the mirror is missing, raft-engine has by then
@@ -45,7 +45,8 @@ The older tests of repair by peers now delete the second copies first, so that t
 ## Cost
 
 The log is written twice, though synced once, and takes twice the space: about 512 MiB more on a busy node. A start reads all of the log,
-and writes the newest files once more. Each table file has a spare of up to 20 KiB. The effect on throughput has not been measured.
+and writes the newest files once more. Each table file has a spare of up to 20 KiB. In one run of 1.5 million transfers, a node's mirror took 204 MiB, of the 840 MiB or so that it wrote.
+The effect on throughput and latency has not been measured.
 
 ## Tried and failed
 
@@ -56,3 +57,11 @@ file. One set its store aside, for a table file that RocksDB knew of and the eng
 
 At first, a start failed if its sync of the mirror did. The reproduction of [bug 10](bug-10-failed-sync-is-built-on.md) showed that this sync reports
 the last process's failed write.
+
+## Attempts to break it
+
+Five nodes were stopped under load 14 times, by turns with a kill and with a power cut. After each kill, three had a bit flipped in every log file, marker and manifest,
+and in the end of every table file that had a spare. No store was set aside, and all balances were right. An earlier run also flipped a table file that had been written
+just before the kill, and had no spare yet. That cost two nodes their stores, and is listed above.
+
+A bit was flipped at 134 places in the last 200 KB of a table file of 22 MB, which holds its indexes. The engine opened each time.

@@ -16,7 +16,7 @@ could have been in the sector. It writes the engine's spares back over what it c
 ## Still open
 
 The mirror is not synced, so it cannot prove that the sector in which the log ends had no more batches. That sector still keeps the node
-down, and so does one in a small file such as `FORMAT` or `SYNCED`. Nothing is lost, and the runbook says to replace the disk.
+down, and so does one in a small file such as `FORMAT` or `SYNCED`, or in a run's root that the spare does not reach. Nothing is lost, and the runbook says to replace the disk.
 
 ## Test
 

@@ -43,3 +43,11 @@ read everything, nobody was ever repaired. Now such replicas take turns to lead.
 
 A replica with a damaged entry at first took snapshots only from a leader. A seed found that it could have the longest log after a
 restart of all nodes, and then no leader was ever elected. Now it takes a rescue from any peer.
+
+## Attempts to break it
+
+400 seeds with only bad blocks, bad entries, splits, merges, moves, lease transfers, crashes and blackouts all passed. In 314 a snapshot repaired a replica.
+`a_power_cut_at_any_moment_of_a_repair_loses_nothing` cuts the damaged node's power at 24 moments, and passed with no change to the system.
+
+The black-box suite's `damageLiving` demanded that the damaged store be set aside, which a quick repair makes needless. It now demands either that, or a
+replica that the node marked as damaged after the harm was done.

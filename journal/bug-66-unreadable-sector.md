@@ -22,3 +22,8 @@ A sector that a *start* must read is [bug 108](bug-108-bad-sector-at-a-start.md)
 ## Cost
 
 None.
+
+## Attempts to break it
+
+Five nodes were killed, and each restarted with an unreadable place in its newest log file: in the header, amid the batches, or beyond their end.
+All five repaired the file and served the right balance. What is left is [bug 108](bug-108-bad-sector-at-a-start.md).

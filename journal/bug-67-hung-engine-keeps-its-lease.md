@@ -22,3 +22,8 @@ works, and it keeps its own if no other node is fit. So a fault that hits every 
 ## Cost
 
 One more field in a node's report. A node that is so overloaded that a look-up or a write waits for five seconds is not ready meanwhile.
+
+## Attempts to break it
+
+Five unoptimised nodes with 256 MiB each took 59,000 transfers and 275,000 reads a second for 25 s, on a machine with more than twice as much work as cores.
+No node became unfit or unready, and `tallydb status` succeeded 63 times of 63. A slow disk under such a load was not tried.

@@ -20,3 +20,8 @@ harmless, and costs neither the store nor a start.
 ## Cost
 
 None.
+
+## Attempts to break it
+
+A bit was flipped in each byte of the version and the alignment, and of a batch's header. Each is now repaired or harmless
+(`damage_to_the_header_of_a_file_or_of_a_batch_is_repaired`).
