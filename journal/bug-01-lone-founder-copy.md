@@ -27,3 +27,12 @@ so its store is set aside, and not caught up.
 A cluster of one node needs `--trust-disk` once after its files are copied, and refuses while `--restored` is on.
 `tallydb dev` can still be copied. A lone founder's *volume* that is rolled back without `--restored`, and that no peer
 reaches, still serves: it is exactly a cluster of one that has restarted.
+
+## Still open
+
+That rolled-back volume. Nothing on it, and no message, differs from a restart, so only a witness outside the cluster could tell.
+`known_issue_01_a_lone_founders_volume_that_is_rolled_back_leads_nothing_while_it_is_cut_off` is expected to fail.
+
+## Attempts to break it
+
+A real lone node under load refused on a copy that was 0.2 s old, and served again on its own files. It also served after its data dir was renamed.

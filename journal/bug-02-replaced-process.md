@@ -24,7 +24,17 @@ its own replacement. It also exits, at any age, if every peer refuses its connec
 
 ## Cost
 
-Each frame is 35 to 85 bytes longer. A newcomer's acknowledgements still count before its admission, so this rests on
-some node on the old process's side having heard one frame from the replacement, or applied its admission. By argument,
-and not staged, two *live* processes with one id can get past that only if the cut falls in the moment between a
-leader's vouching for the new one and its first heartbeat.
+Each frame is 35 to 85 bytes longer. Each start of a node costs one more sync of its log. A replacement that runs on a
+*snapshot* of the old volume is the same store, so that is a [rollback](bug-08-rolled-back-volumes.md).
+
+## Attempts to break it
+
+**A commit was still lost** if the two nodes that lagged were cut off the moment that the replacement was vouched for.
+They had heard nothing from it, and its acknowledgements count before its admission. Now a leader's heartbeats name the
+new store, so the quorum that lets the leader vouch has heard of it, and that quorum meets any which the old process could join.
+The news is kept in memory, since a node that restarts is doubted, and it stops only a process that was vouched for, or
+[bug 101](bug-101-latest-disk-comes-back.md) would be back. The test is
+`a_replaced_process_elects_nobody_though_its_side_never_heard_from_its_replacement`.
+
+On three real nodes under load, a frozen process was replaced, woken, and started again and again, as a supervisor would. It
+exited each time, and its replacement served on. Once the replacement was killed, the old machine rejoined. No balance was wrong.

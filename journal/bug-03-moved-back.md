@@ -21,3 +21,9 @@ a new id, and is caught up.
 ## Cost
 
 One more restart, which the node makes by itself.
+
+## Attempts to break it
+
+A store that had been admitted, but replaced before it was ever *ready*, took its successor for its predecessor, and so was not
+told when it was moved back. Only the receivers' store tables stopped it. A store now does that only until a leader has vouched
+for it: `two_disks_that_were_admitted_but_never_ready_are_told_that_they_were_moved_back`.

@@ -24,3 +24,8 @@ a wholly new id.
 ## Cost
 
 See [bug 8](bug-08-rolled-back-volumes.md). A part that is less than about a second old does not show.
+
+## Attempts to break it
+
+Looking for false alarms, clusters of one, three and five real nodes under load went through 65 rounds of kills, stops, power cuts with torn
+writes, and loops of them during a start. No node doubted its disk, and no balance was wrong.

@@ -27,3 +27,8 @@ serve, which is this bug. It now makes the same demands of stores that may be co
 
 A cluster whose files were all copied, even exactly, needs `--trust-disk` on a majority once. So does each blackout on a file system
 whose inode numbers change from one mount to the next.
+
+## Attempts to break it
+
+On three and five real nodes, a majority on copies that were 0.2 s old refused, and served again on its own files. Clusters of one, three and
+five nodes served after every data dir was renamed. After every one was copied they refused, until a majority had `--trust-disk`.

@@ -33,3 +33,13 @@ present, and four of five must be enough.
 
 At first any founded node could send a founder away. In one random run a node that had just been emptied did so, to a founder
 that the others knew, which made three lost disks: `a_founder_that_missed_the_founding_is_not_emptied_on_the_word_of_an_empty_node`.
+
+## Still open
+
+Founders that are initialised again, are enough to elect a leader, and hear from no node of their cluster, found a second one. To them that is
+exactly a first founding, which must succeed. The first cluster loses nothing, but a client that reaches the second finds empty books.
+`known_issue_07_a_founder_that_is_initialised_again_leads_nothing_while_it_is_cut_off` is expected to fail.
+
+## Attempts to break it
+
+600 random runs with little but faults of stores, crashes, cuts, splits and moves found nothing.

@@ -34,5 +34,26 @@ the store had caught up, and after two other disks had been lost, so the range s
 proof of a rollback that it has made good: `a_rolled_back_volume_that_has_caught_up_keeps_its_id_when_a_witness_comes_back`.
 
 Peers also kept the marks of every run. So a node that had been tried on an old copy, in a range that then refused, was
-taken for replaced when its latest disk came back, and the range never recovered. The black-box scenario `three-old-disks`
-found that. Peers now keep a run's marks only once a leader has vouched for it.
+taken for replaced when its latest disk came back, and the range never recovered. That is [bug 101](bug-101-latest-disk-comes-back.md).
+
+## Still open
+
+Two volumes that are rolled back to a moment since which no reachable peer has heard from them can lose a commit. Every disk and message
+is then the same as after a blackout from which one node has not returned. So the only fix is to wait for all five voters after any two
+restarts, which gives up serving with a minority down. `--restored` chooses that for one start.
+`known_issue_08_two_volumes_that_no_peer_can_contradict_make_no_majority` is expected to fail.
+
+## Attempts to break it
+
+Two attempts got a rollback past peers that could prove it, and both holes are closed.
+
+- A volume that restarted more than 32 times while cut off had forgotten the run that its peers knew. The log now first forgets the runs whose
+  marks nobody holds, and peers keep a run's marks only once its log has synced that they may.
+  Tests: `a_rolled_back_volume_is_found_out_after_a_long_crash_loop`, `a_long_crash_loop_makes_no_node_doubt_its_own_disk`.
+- Two volumes ran on while cut off, were replaced by their own snapshots, and were later put back. They had counted past the snapshots'
+  marks, and took that for having made good. Only a later run shows that now. So a store whose rollback spanned a restart, and that
+  restarts again before a witness returns, may get a new id needlessly.
+  Test: `two_volumes_that_come_back_after_their_snapshots_have_served_make_no_majority`.
+
+On three and five real nodes under load, images of a minority's volumes were put back while the commit's other holder was down, one of them on a
+full disk at first. Each node restarted itself once, nothing was served until the holder returned, and no balance was wrong.

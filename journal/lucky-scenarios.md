@@ -11,6 +11,7 @@ Every scenario ran on world seed 0 alone. Any change to the protocol gives that 
 | `an_abort_that_rests_on_the_lease_is_caught` | 10 of 16 | Bob's node had never called Alice's, and so looked for her leader instead of asking the deposed one | Bob pays Alice first |
 | `a_node_that_applies_two_merges_at_once_keeps_the_data_of_both` | 4 of 32 | The node reached the directory by a detour, and dropped its replica before the merges came | The directory's node is paused |
 | `a_leaseholder_takes_a_relayed_call_once_however_often_its_frame_comes` | 1 of 48 | It needed one of 20 random duplicates to come late | All come late, then all early, each with an exact count. The random case stays |
+| `prepares_that_wait_for_a_row_do_not_hold_other_payments_up` | 4 of 24 | It needs a paused node to keep its lease for 384 ms, and a failover takes 322 to 413 ms, by the heartbeats' phase | The node is stalled, so it keeps its lease. Counting the waiting prepares as queued still fails the test |
 | `a_safe_time_that_passes_open_commits_is_caught_by_the_feed` | None, but only 3 of its 200 random runs caught the bug | An intent in the coordinator's range holds the safe time back anyway | A scenario, which splits a payer's records from her row |
 | `serving_past_the_lease_is_caught` | None, but only 3 of its 200 random runs caught the bug | The woken leader must get a read before any news of its successor | A scenario |
 | `acknowledging_before_the_sync_is_caught` | None, but only 5 of 105 random runs caught the bug | Most voters must lose the same write | A scenario |

@@ -554,7 +554,9 @@ impl Node {
             if replica.tenure().is_some_and(|(_, tenure)| tenure.has_redo()) {
                 self.proposals.add(range);
             }
-            self.identity.is_vouched |= replica.trust() != ReplicaTrust::Doubted;
+            if replica.trust() != ReplicaTrust::Doubted {
+                self.identity.note_vouching(&mut self.host.out.log);
+            }
             if replica.awaits(self.host.out.log.number) {
                 self.log.wait(range, replica.leads());
             }

@@ -19,7 +19,7 @@ use tally_types::{
 
 use self::serve::Queued;
 use crate::{
-    Child, Command, Disk, Event, Fetch, Host, RaftMessage, RangeState, Sender, TenureId,
+    Child, Command, Disk, Event, Fetch, Host, RaftMessage, RangeState, Sender, StoreId, TenureId,
     deferred::Deferred,
     fragment::Fragments,
     group::{Group, ReplicaTrust},
@@ -187,6 +187,11 @@ impl Replica {
     /// Whether the replica counts in full: it is confirmed, and the range has admitted its store.
     pub fn is_caught_up(&self) -> bool {
         self.is_confirmed() && self.disk() == Disk::Own
+    }
+
+    /// Whether the store table names a store of `node` that is not of the lineage of `store`.
+    pub fn has_admitted_another(&self, node: NodeId, store: StoreId) -> bool {
+        self.state.stores.disk_of(node, store) == Some(Disk::Blank)
     }
 
     /// Whether the range has admitted this node's store, and a restart would still find it so.

@@ -93,7 +93,8 @@ impl StoreTable {
         self.disk_of(host.id, host.incarnation.store).unwrap_or(Disk::Blank)
     }
 
-    fn disk_of(&self, node: NodeId, store: StoreId) -> Option<Disk> {
+    /// What a member's store is to the range, unless the table has none for that member.
+    pub fn disk_of(&self, node: NodeId, store: StoreId) -> Option<Disk> {
         self.store_of(node).map(|admitted| match admitted {
             _ if admitted == store => Disk::Own,
             _ if admitted.is_of_lineage(store) => Disk::Restored,

@@ -51,6 +51,11 @@ impl World {
         self.invariants.descriptors.clear();
     }
 
+    /// Checks nothing inside the nodes from now on, so that a known issue fails in its own words.
+    pub fn ignore_invariants(&mut self) {
+        self.invariants.disabled = true;
+    }
+
     pub(crate) fn check_invariants(&mut self, id: NodeId, output: &Output) {
         let (time, machine) = (self.time(), &self.machines[index(id)]);
         let (invariants, mut news) = (&mut self.invariants, Vec::new());

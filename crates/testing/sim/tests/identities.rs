@@ -3,6 +3,7 @@
 
 use tally_client::NewAccount;
 use tally_node::Halt;
+use tally_range::ReplicaTrust;
 use tally_sim::{BANK, Disk, Layout, Rng, Scene, World, ms};
 use tally_types::{NodeId, RangeId};
 
@@ -144,6 +145,38 @@ fn two_disks_that_are_moved_back_make_no_majority() {
         scene.settle();
     }
     assert_waits_for_node_3(&mut scene, |_, _| old.pop().unwrap());
+}
+
+#[test]
+fn two_disks_that_were_admitted_but_never_ready_are_told_that_they_were_moved_back() {
+    let mut scene = five_nodes();
+    let mut old = Vec::from([N2, N1].map(|node| {
+        let ranges = scene.status(node).unwrap().replicas;
+        scene.swap_disk(node, Disk::default());
+        scene.start(node);
+        let is_admitted = |world: &mut World| {
+            let replicas = world.machine(node).node().unwrap().replicas();
+            replicas.filter(|it| it.is_caught_up()).count() == ranges
+        };
+        assert!(scene.run_until(ms(1), ms(10_000), is_admitted));
+        assert!(!scene.status(node).unwrap().ready);
+        let disk = scene.copy_disk(node);
+        scene.settle();
+        disk
+    }));
+    for node in [N1, N2] {
+        scene.swap_disk(node, Disk::default());
+        scene.start(node);
+        scene.settle();
+    }
+    // With no leader, only the peers' marks can tell them.
+    scene.nodes().into_iter().for_each(|node| scene.cut_power(node));
+    [N1, N2].into_iter().for_each(|node| scene.swap_disk(node, old.pop().unwrap()));
+    [N1, N2, N4, N5].into_iter().for_each(|node| scene.start(node));
+    assert_nobody_serves(&mut scene);
+    assert_eq!(scene.halts.len(), 2);
+    scene.start(N3);
+    scene.verify();
 }
 
 #[test]
@@ -339,4 +372,127 @@ fn a_founder_that_missed_the_founding_is_not_emptied_on_the_word_of_an_empty_nod
     world.network.heal();
     world.verify();
     assert_eq!(world.halts, []);
+}
+
+#[test]
+fn a_rolled_back_volume_is_found_out_after_a_long_crash_loop() {
+    let mut scene = five_nodes();
+    let old = scene.copy_disk(N1);
+    scene.run_for(ms(1500));
+    scene.swap_disk(N1, old);
+    scene.network.cut(&[N1], &[N2, N3, N4, N5]);
+    crash_loop(&mut scene, N1);
+    scene.network.heal();
+    scene.verify();
+    assert_eq!(scene.halts, [(N1, Halt::Forgotten)]);
+}
+
+#[test]
+fn a_long_crash_loop_makes_no_node_doubt_its_own_disk() {
+    let mut scene = five_nodes();
+    // Each of these runs ends at another moment of being vouched for.
+    for uptime in (100..400).step_by(25) {
+        scene.cut_power(N1);
+        scene.network.heal();
+        scene.start(N1);
+        scene.run_for(ms(uptime));
+        scene.network.cut(&[N1], &[N2, N3, N4, N5]);
+        crash_loop(&mut scene, N1);
+    }
+    scene.network.heal();
+    scene.verify();
+    assert_eq!(scene.halts, []);
+}
+
+fn crash_loop(scene: &mut Scene, node: NodeId) {
+    for _ in 0..100 {
+        scene.cut_power(node);
+        scene.start(node);
+        scene.run_for(ms(20));
+    }
+}
+
+/// Two volumes run on alone, and so count past the marks that their snapshots will make.
+#[test]
+fn two_volumes_that_come_back_after_their_snapshots_have_served_make_no_majority() {
+    let mut scene = five_nodes();
+    scene.network.cut(&[N1, N2], &[N3, N4, N5]);
+    scene.run_for(ms(1000));
+    let mut images = snapshots(&mut scene);
+    scene.run_for(ms(60_000));
+    let mut originals = snapshots(&mut scene);
+    [N1, N2].into_iter().for_each(|node| scene.swap_disk(node, images.pop().unwrap()));
+    // Their last frames to each other would show the rollback.
+    scene.run_for(ms(100));
+    scene.network.heal();
+    [N1, N2].into_iter().for_each(|node| scene.start(node));
+    scene.settle();
+    scene.run_for(ms(1500));
+    assert_eq!(scene.halts, []);
+    assert_waits_for_node_3(&mut scene, |_, _| originals.pop().unwrap());
+}
+
+/// Nodes 4 and 5 are cut off the moment that node 1's replacement is vouched for.
+#[test]
+fn a_replaced_process_elects_nobody_though_its_side_never_heard_from_its_replacement() {
+    let mut scene = five_nodes();
+    let range = scene.range_of(ALICE);
+    scene.replace_machine(N1);
+    let is_vouched = |world: &mut World| {
+        world.machine(N1).node().unwrap().replicas().any(|it| it.trust() != ReplicaTrust::Doubted)
+    };
+    assert!(scene.run_until(ms(1) / 20, ms(10_000), is_vouched));
+    scene.network.cut(&[N1, N2, N3], &[N4, N5]);
+    scene.pay(ALICE, BOB, 5).result.unwrap();
+    assert!(scene.replica(N1, range).is_some());
+    scene.run_for(ms(2000));
+    scene.network.heal();
+    [N2, N3].into_iter().for_each(|node| scene.cut_power(node));
+    scene.bring_back_machine(N1);
+    assert_nobody_serves(&mut scene);
+    [N2, N3].into_iter().for_each(|node| scene.start(node));
+    scene.verify();
+}
+
+/// To nodes 4 and 5 this is a blackout that node 3 has not come back from.
+#[test]
+#[should_panic(expected = "a range has a leader")]
+fn known_issue_08_two_volumes_that_no_peer_can_contradict_make_no_majority() {
+    let mut scene = five_nodes();
+    scene.network.cut(&[N1, N2, N3], &[N4, N5]);
+    scene.run_for(ms(2000));
+    let mut old = snapshots(&mut scene);
+    scene.pay(ALICE, BOB, 5).result.unwrap();
+    scene.cut_power(N3);
+    [N1, N2].into_iter().for_each(|node| scene.swap_disk(node, old.pop().unwrap()));
+    scene.network.heal();
+    scene.ignore_invariants();
+    [N1, N2].into_iter().for_each(|node| scene.start(node));
+    assert_nobody_serves(&mut scene);
+}
+
+/// To the founder this is a restart of a cluster of one.
+#[test]
+#[should_panic(expected = "the old founder serves")]
+fn known_issue_01_a_lone_founders_volume_that_is_rolled_back_leads_nothing_while_it_is_cut_off() {
+    let (scene, image) = grown();
+    assert_founder_leads_nothing(scene, image);
+}
+
+/// To the founder this is the first start of a new cluster.
+#[test]
+#[should_panic(expected = "the old founder serves")]
+fn known_issue_07_a_founder_that_is_initialised_again_leads_nothing_while_it_is_cut_off() {
+    let (scene, _) = grown();
+    let disk = scene.founders_disk(N1);
+    assert_founder_leads_nothing(scene, disk);
+}
+
+fn assert_founder_leads_nothing(mut scene: Scene, disk: Disk) {
+    scene.swap_disk(N1, disk);
+    scene.network.cut(&[N1], &[N2, N3]);
+    scene.ignore_invariants();
+    scene.start(N1);
+    let serves = |world: &mut World| world.status(N1).unwrap().leases > 0;
+    assert!(!scene.run_until(ms(10), ms(10_000), serves), "the old founder serves");
 }

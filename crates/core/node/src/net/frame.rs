@@ -16,7 +16,7 @@ use crate::{
         links::{BrokenLink, Detour},
         splitter::Fragment,
     },
-    rejoin::witness::Credentials,
+    rejoin::witness::{Credentials, Successor},
 };
 
 /// Everything that one node has to say to another at one moment. It may be of any size, until it
@@ -97,6 +97,7 @@ impl Frame {
                 heartbeats,
                 times: Vec::new(),
                 broken_links: Vec::new(),
+                successors: Vec::new(),
             });
         }
         frame
@@ -185,6 +186,8 @@ pub(crate) struct CoalescedHeartbeat {
     pub times: Vec<(u32, Timestamp)>,
     /// The broken links that the sender knows of.
     pub broken_links: Vec<BrokenLink>,
+    /// The new stores in the ranges that the sender leads.
+    pub successors: Vec<Successor>,
 }
 
 /// The answer to a [`CoalescedHeartbeat`].

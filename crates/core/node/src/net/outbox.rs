@@ -223,6 +223,7 @@ mod tests {
             heartbeats,
             times: Vec::new(),
             broken_links: Vec::new(),
+            successors: Vec::new(),
         });
 
         assert!(outbox.note_incarnation(&late));

@@ -22,6 +22,7 @@ use crate::{
         frame::{CoalescedHeartbeat, CoalescedHeartbeatResponse, HealthSample},
         links::BrokenLink,
     },
+    rejoin::witness::Successor,
     store::queries::Job,
 };
 
@@ -58,11 +59,12 @@ impl HeartbeatCodec {
         renewal: Renewal,
         mut heartbeats: Vec<Heartbeat>,
         broken_links: Vec<BrokenLink>,
+        successors: Vec<Successor>,
     ) -> CoalescedHeartbeat {
         let times: Vec<_> = heartbeats.iter_mut().map(Heartbeat::take_safe_time).collect();
         let times = times.chunk_by(|a, b| a == b).map(|run| (run.len() as u32, run[0])).collect();
         let heartbeats = self.leading(peer).send(heartbeats);
-        CoalescedHeartbeat { renewal, heartbeats, times, broken_links }
+        CoalescedHeartbeat { renewal, heartbeats, times, broken_links, successors }
     }
 
     fn unpack(
@@ -159,10 +161,17 @@ impl Node {
             sent: now,
         };
         let mut heartbeats = BTreeMap::<NodeId, Vec<Heartbeat>>::new();
+        let mut successors = Vec::new();
         for range in ranges {
             let Some(replica) = self.replicas.touch(*range) else { continue };
             for member in replica.descriptor().members().filter(|member| *member != self.host.id) {
                 heartbeats.entry(member).or_default();
+                if replica.leads()
+                    && let Some(successor) = self.identity.successor_in(replica, member)
+                    && !successors.contains(&successor)
+                {
+                    successors.push(successor);
+                }
             }
             if self.host.fitness != Fitness::Unable {
                 let round_after_meeting = |peer| self.rounds.after_meeting(peer);
@@ -174,12 +183,14 @@ impl Node {
                 );
             }
         }
+        self.identity.note_successors(&successors);
         let peers = heartbeats.keys().copied().collect();
         for (peer, mut heartbeats) in heartbeats {
             if !heartbeats.is_empty() && !self.renewals.asks(peer, duration, now) {
                 heartbeats.clear();
             }
-            let coalesced = self.heartbeat_codec.pack(peer, renewal, heartbeats, self.links.news());
+            let (links, successors) = (self.links.news(), successors.clone());
+            let coalesced = self.heartbeat_codec.pack(peer, renewal, heartbeats, links, successors);
             self.outbox.to(peer).heartbeats.push(coalesced);
         }
         peers
@@ -187,6 +198,7 @@ impl Node {
 
     pub(super) fn receive_heartbeat(&mut self, from: NodeId, coalesced: CoalescedHeartbeat) {
         self.links.hear_news(from, &coalesced.broken_links);
+        self.identity.note_successors(&coalesced.successors);
         let (renewal, mut heartbeats) =
             (coalesced.renewal, self.heartbeat_codec.unpack(from, coalesced));
         // Only a wrong clock asks for more, and a restart assumes that no promise reached further.

@@ -62,6 +62,7 @@ impl Node {
                 self.review_confirmation();
             }
             has_changed = self.identity.check(&sender).map_err(|halt| self.stop(halt)).ok()?;
+            self.identity.hear(frame.from, &sender);
         }
         if frame.concerns_ranges() {
             let has_heard_us = self.outbox.is_for_this_incarnation(frame);

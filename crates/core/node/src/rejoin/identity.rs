@@ -32,7 +32,7 @@ use crate::Config;
 
 /// The log and the engine each keep their record under a number that no range has.
 pub const STORE_RECORD: RangeId = RangeId(0);
-/// A mark from before this many restarts proves nothing.
+/// A mark from before this many runs proves nothing. Runs that showed no mark do not count.
 const MAX_RUNS: usize = 32;
 
 /// Tells a cluster from any other of the same name. It is the timestamp at which the directory's
@@ -80,19 +80,31 @@ impl EngineRecord {
     }
 }
 
+/// One run of a process on the store.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+struct ListedRun {
+    id: u32,
+    /// Its first count. It has all from there to the next run's first.
+    first: u64,
+    /// Peers may have kept its marks.
+    is_shown: bool,
+}
+
 /// What the log records about the store. It is the log's one entry, at the index `mark.count`.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(super) struct LogRecord {
     pub mark: Mark,
     pub cluster: Option<ClusterId>,
-    /// The last few runs, each with its first count.
-    runs: Vec<(u32, u64)>,
+    /// The last few runs.
+    runs: Vec<ListedRun>,
     /// The count in the last record that the engine has flushed.
     flushed: u64,
     /// The count when leaders had last confirmed every replica of the store.
     pub confirmed: u64,
     /// The last mark heard from each node that has shared a range with this one.
     pub peers: Vec<(NodeId, Mark)>,
+    /// A leader has vouched for this lineage, so a quorum has told it of the node's earlier stores.
+    pub was_vouched: bool,
 }
 
 impl LogRecord {
@@ -117,15 +129,34 @@ impl LogRecord {
         if !mark.store.is_of_lineage(self.mark.store) || mark.count > self.mark.count {
             return Some(false);
         }
-        let (run, _) = self.runs.iter().rfind(|(_, first)| *first <= mark.count)?;
-        Some(*run == mark.run)
+        Some(self.runs.iter().rfind(|run| run.first <= mark.count)?.id == mark.run)
     }
 
-    /// Whether leaders have confirmed every replica since the rollback that lost `mark`. The run
-    /// that has that mark's count, or else the last run, began after the rollback.
+    /// Whether leaders have confirmed every replica since `mark`, which this log lacks, was made.
+    /// Counts cannot show that, since two copies of a volume each count for themselves.
     pub fn has_made_good(&self, mark: Mark) -> bool {
-        let run = self.runs.iter().rfind(|(_, first)| *first <= mark.count);
-        run.is_some_and(|(_, first)| *first <= self.confirmed)
+        // A run begins after the one before it has ended, and the current run after every other.
+        let next = self.runs.iter().skip_while(|run| run.id != mark.run).nth(1);
+        next.or(self.runs.last()).is_some_and(|later| later.first <= self.confirmed)
+    }
+
+    /// Adds the run that makes `self.mark`. To make room it forgets a run whose marks nobody holds,
+    /// if there is one, so that a crash loop cannot wipe out the evidence of a rollback.
+    fn begin_run(&mut self, in_engine: Option<EngineRecord>) {
+        let Mark { run: id, count: first, .. } = self.mark;
+        self.runs.push(ListedRun { id, first, is_shown: self.cluster.is_none() });
+        if self.runs.len() <= MAX_RUNS {
+            return;
+        }
+        let is_held =
+            |run: &ListedRun| run.is_shown || in_engine.is_some_and(|it| it.mark.run == run.id);
+        match self.runs[..MAX_RUNS].iter().position(|run| !is_held(run)) {
+            Some(place) => {
+                let forgotten = self.runs.remove(place);
+                self.runs[place].first = forgotten.first;
+            }
+            None => _ = self.runs.remove(0),
+        }
     }
 }
 
@@ -150,12 +181,16 @@ pub(crate) struct Identity {
     pub last_batch: u64,
     /// See [`EngineRecord::was_ready`].
     pub was_ready: bool,
-    /// A leader has vouched for some replica in this run.
-    pub is_vouched: bool,
+    /// The first count after a leader vouched for some replica in this run.
+    pub(super) vouched_from: Option<u64>,
     /// What showed, at the start, that the store had forgotten something.
     pub loss: Option<&'static str>,
     /// Peers' stores that a range has replaced, though their processes are running.
     pub(super) dismissed: Map<NodeId, StoreId>,
+    /// The mark on each peer's last frame.
+    pub(super) heard: Map<NodeId, Mark>,
+    /// The generations of peers' new stores, which leaders may be about to vouch for.
+    pub(super) successors: Map<NodeId, u32>,
 }
 
 impl Identity {
@@ -197,28 +232,31 @@ impl Identity {
 
         let mark = Mark { store, generation: 0, run, count: 0 };
         let (runs, peers) = Default::default();
-        let mut record =
-            in_log.unwrap_or(LogRecord { mark, cluster, runs, flushed: 0, confirmed: 0, peers });
+        let (flushed, confirmed, was_vouched) = (0, 0, false);
+        let first = LogRecord { mark, cluster, runs, flushed, confirmed, peers, was_vouched };
+        let mut record = in_log.unwrap_or(first);
         if in_engine.is_none() || loss.is_some() {
             let second = u32::try_from(now.0 / 1_000_000_000).unwrap_or(u32::MAX);
             record.mark.generation = record.mark.generation.max(second);
+            record.was_vouched = false;
         }
         record.mark = Mark { store, run, count: record.mark.count + 1, ..record.mark };
         record.cluster = cluster;
-        record.runs.drain(..record.runs.len().saturating_sub(MAX_RUNS - 1));
-        record.runs.push((run, record.mark.count));
+        record.begin_run(in_engine);
         log.write(&record.save(), true)?;
-        let (synced, (unsynced, unflushed, dismissed)) = (record.mark, Default::default());
+        let (unsynced, unflushed, dismissed, heard, successors) = Default::default();
         let identity = Self {
+            synced: record.mark,
             record,
-            synced,
             unsynced,
             unflushed,
             last_batch: 0,
             was_ready,
-            is_vouched: false,
+            vouched_from: None,
             loss,
             dismissed,
+            heard,
+            successors,
         };
         if !has_run || in_engine.is_none_or(|old| old.mark.store != store) {
             engine.write(&[identity.save_in_engine()])?;
@@ -244,6 +282,17 @@ impl Identity {
         batch.sync = true;
         self.last_batch = batch.number;
         self.unsynced.push_back((batch.number, self.record.mark));
+    }
+
+    /// Notes that a leader has vouched for some replica. Peers keep this run's marks once that is
+    /// synced, which is no later than any entry that the run acknowledges.
+    pub fn note_vouching(&mut self, batch: &mut tally_range::LogBatch) {
+        if self.vouched_from.is_none() {
+            self.record.runs.last_mut().expect("this run is listed").is_shown = true;
+            self.record.was_vouched = true;
+            self.save_in_log(batch);
+            self.vouched_from = Some(self.record.mark.count);
+        }
     }
 
     /// Whether a mark is on its way to the disk.

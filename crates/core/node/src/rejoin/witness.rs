@@ -4,6 +4,12 @@
 //! node reads that before the rest of a frame. So it neither answers a candidate or a leader, nor
 //! counts a vote or a promise, from a peer that can prove it wrong about its own past. It halts.
 //!
+//! # Successors
+//!
+//! A leader's heartbeats name each [`Successor`] in its ranges, so the quorum that lets it vouch for
+//! a new store has heard of that store. If the old store's process is still running, it can then
+//! find no quorum in which nobody tells it so.
+//!
 //! # Founding
 //!
 //! Founders are initialised alone, so their stores all have one id, and no [`ClusterId`]. Such
@@ -15,7 +21,7 @@
 //! and starts again empty.
 
 use serde::{Deserialize, Serialize};
-use tally_range::{Sender, StoreId};
+use tally_range::{Replica, Sender, StoreId};
 use tally_types::NodeId;
 
 use super::identity::{ClusterId, Identity, Mark};
@@ -34,6 +40,15 @@ pub(crate) struct Credentials {
     yours: Option<Mark>,
     /// A range has admitted another store in place of the one that made `yours`.
     is_dismissed: bool,
+    /// The generation of the receiver's last [`Successor`] that the sender has been told of.
+    successor: Option<u32>,
+}
+
+/// A store that its node runs on, and that some range has yet to admit in place of another.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Successor {
+    node: NodeId,
+    generation: u32,
 }
 
 impl Credentials {
@@ -55,8 +70,39 @@ impl Identity {
     pub fn credentials(&self, to: NodeId, is_trusted_by_operator: bool) -> Credentials {
         let yours = self.mark_of(to);
         let is_dismissed = yours.is_some_and(|it| self.dismissed.get(&to) == Some(&it.store));
-        let (cluster, mark, is_vouched) = (self.cluster(), self.mark(), self.is_vouched);
-        Credentials { cluster, mark, is_vouched, is_trusted_by_operator, yours, is_dismissed }
+        let is_news = |generation: &u32| yours.is_none_or(|it| it.generation < *generation);
+        Credentials {
+            cluster: self.cluster(),
+            mark: self.mark(),
+            is_vouched: self.vouched_from.is_some_and(|count| count <= self.mark().count),
+            is_trusted_by_operator,
+            yours,
+            is_dismissed,
+            successor: self.successors.get(&to).copied().filter(is_news),
+        }
+    }
+
+    /// Notes which store a peer's frame is from.
+    pub fn hear(&mut self, peer: NodeId, sender: &Credentials) {
+        self.heard.insert(peer, sender.mark);
+        // The older store has been started since, and its replicas are doubted like any others.
+        let is_older = self.successors.get(&peer).is_some_and(|it| sender.mark.generation < *it);
+        if is_older && !sender.is_vouched {
+            self.successors.remove(&peer);
+        }
+    }
+
+    /// The store that `peer` was last heard from, if `replica` has admitted another.
+    pub fn successor_in(&self, replica: &Replica, peer: NodeId) -> Option<Successor> {
+        let Mark { store, generation, .. } = *self.heard.get(&peer)?;
+        replica.has_admitted_another(peer, store).then_some(Successor { node: peer, generation })
+    }
+
+    pub fn note_successors(&mut self, successors: &[Successor]) {
+        for Successor { node, generation } in successors {
+            let newest = self.successors.entry(*node).or_default();
+            *newest = (*newest).max(*generation);
+        }
     }
 
     /// Has later frames tell a peer that a range has replaced its store.
@@ -91,8 +137,11 @@ impl Identity {
     /// Compares this store with what a node of its cluster holds of it. Returns whether the log's
     /// record has changed.
     pub fn check(&mut self, sender: &Credentials) -> Result<bool, Halt> {
-        let Some(theirs) = sender.yours else { return Ok(false) };
         let own = self.record.mark;
+        if self.vouched_from.is_some() && sender.successor.is_some_and(|it| it > own.generation) {
+            return Err(Halt::Replaced);
+        }
+        let Some(theirs) = sender.yours else { return Ok(false) };
         if sender.is_dismissed && theirs.store == own.store {
             return Err(Halt::Replaced);
         }
@@ -102,11 +151,11 @@ impl Identity {
             let is_lacking = self.is_disproved_by(sender) && !self.record.has_made_good(theirs);
             return if is_lacking { Err(Halt::Forgotten) } else { Ok(false) };
         }
-        if self.was_ready {
+        if self.was_ready || self.record.was_vouched {
             let has_successor = theirs.generation > own.generation;
             return if has_successor { Err(Halt::Replaced) } else { Ok(false) };
         }
-        // A store that has never been ready takes any other for its predecessor.
+        // A store that no leader has vouched for takes any other for its predecessor.
         self.record.mark.generation = own.generation.max(theirs.generation.saturating_add(1));
         Ok(self.record.mark != own)
     }
