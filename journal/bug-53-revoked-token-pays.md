@@ -26,3 +26,8 @@ In `crates/tallydb/tests/ports/slow_clients.rs`: `a_session_that_has_finished_ca
 ## Cost
 
 One more look-up in the token cache for each body, group of calls and item of a batch. It was not timed.
+
+## Attempts to break it
+
+A token was revoked through one node while another held twelve of its HTTP requests, each without its last byte or its last chunk: transfers, batches, holds,
+freezes, splits and new tokens. All got 401. A session's write that lacked its last byte, and writes sent behind unread replies, changed nothing either.

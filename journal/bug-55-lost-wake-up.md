@@ -22,3 +22,7 @@ client can keep a permit.
 ## Cost
 
 None.
+
+## Attempts to break it
+
+The reproduction was run again, and holds. The waits of a session were read for another that could miss its wake-up, and none was found.

@@ -23,3 +23,12 @@ longer for one copy. The scans of a session that has gone still take its turns f
 
 Two to eight more threads. One session has at most eight scans at the engine, so a feed over thousands of ranges makes more trips
 through the node's loop. That was not timed.
+
+## Attempts to break it
+
+An auditor opened 12,000 sessions on one connection, with 16 checksums in each. Transfers, a move of the directory's lease and the list of nodes went on.
+But the feed, and at times the action log, failed until 3 s after the client had gone.
+
+**That is still open.** Turns go by session, the node does not know whose a session is, and the number of sessions is not limited. So a client with a token can have other
+clients' scans refused for as long as it keeps this up. No fix was tried.
+`known_issue_56_a_client_with_many_sessions_leaves_others_their_turn` in `scans.rs` is expected to fail.

@@ -25,3 +25,7 @@ later than its backup. An admin can still restore a forged backup into an empty 
 
 Each node that takes a restore's steps asks every range once. Each of its sessions reads the action log once a second, so every step now needs
 the directory's range.
+
+## Attempts to break it
+
+The reproduction was run again, and holds. The order of the steps was read for a way to load into a cluster that has data, and none was found. The tests of interrupted restores pass.

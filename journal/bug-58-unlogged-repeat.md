@@ -25,3 +25,7 @@ A copy of an order costs a scan of the log. It gets an entry of its own if anoth
 ## Tried and failed
 
 A random number for each session, mixed into the key, was not built. It would leave the same hole within one session.
+
+## Attempts to break it
+
+The reproduction was run again, and holds. By reading, a copy can still overtake another order that is sent at the same moment, as any two orders can, but it cannot hide behind an older entry.

@@ -19,3 +19,7 @@ A probe may name a user's key at any timestamp.
 ## Cost
 
 None.
+
+## Attempts to break it
+
+The reproduction was run again, and holds. Nothing else was tried.

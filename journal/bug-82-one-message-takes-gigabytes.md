@@ -24,3 +24,7 @@ a routing client at 128 KiB, but for an admin's step of a restore. A turn releas
 
 A large message is gone over twice. Fewer of the very largest batches run at once, and the rest are `overloaded`. A call that is too large to
 decode ends its session.
+
+## Attempts to break it
+
+The reproduction was run again, and holds. Many large messages in many sessions still took over a gigabyte: see [bug 54](bug-54-unread-answers.md#attempts-to-break-it).

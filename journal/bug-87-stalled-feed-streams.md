@@ -20,3 +20,7 @@ Between pages a stream parks its feed, as a poll does. Parked feeds are counted 
 ## Cost
 
 Nodes with less than 2 GiB read less far ahead. A stream whose feed was dropped scans that part again.
+
+## Attempts to break it
+
+The reproduction was run again, and holds. Forty slow streams beside a fast one were all served, on a node of 256 MiB.

@@ -19,3 +19,7 @@ In `crates/tallydb/tests/ports/slow_clients.rs`: `an_ordered_batch_is_answered_w
 ## Cost
 
 A batch that would have ended in time is now cut short, and must be sent again.
+
+## Attempts to break it
+
+The reproduction was run again, and holds. Nothing else was tried.

@@ -19,3 +19,7 @@ In `crates/tallydb/tests/ports/slow_clients.rs`: `sessions_share_one_limit_on_lo
 ## Cost
 
 A session's first refusal may go unlogged.
+
+## Attempts to break it
+
+The reproduction was run again, and holds. Nothing else was tried.

@@ -103,7 +103,7 @@ impl<T> ScanQueue<T> {
 
 #[cfg(test)]
 mod tests {
-    use std::iter;
+    use std::{iter, time::Duration};
 
     use super::*;
 
@@ -144,5 +144,25 @@ mod tests {
         let dequeued = Vec::from_iter(iter::from_fn(|| queue.pop(NOW + SCAN_QUEUE_TIMEOUT)));
         assert_eq!(dequeued.len(), queued);
         assert!(dequeued.iter().all(|it| *it == Dequeued::Refuse(1)) && queue.flows.is_empty());
+    }
+
+    /// The node cannot tell that these sessions, which one connection can carry, are one client's.
+    #[test]
+    #[should_panic(expected = "the other client's scan never got its turn")]
+    fn known_issue_56_a_client_with_many_sessions_leaves_others_their_turn() {
+        const SESSIONS: u64 = 12_000;
+        const SCAN_TIME: Duration = Duration::from_millis(5);
+        let (mut queue, mut now) = (ScanQueue::new(), NOW);
+        for client in 0..=SESSIONS {
+            queue.push(now, Origin::Client(client), client).unwrap();
+        }
+        while let Some(Dequeued::Start(client)) = queue.pop(now) {
+            if client == SESSIONS {
+                return;
+            }
+            queue.finish(Origin::Client(client));
+            now = now + SCAN_TIME;
+        }
+        panic!("the other client's scan never got its turn");
     }
 }
