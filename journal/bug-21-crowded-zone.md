@@ -28,3 +28,10 @@ half. `status` and `range verify` fail in both cases.
 
 A range may keep a dead voter beside spare nodes. A zone cannot be decommissioned without another to
 take its place: stop its nodes, and repair does what is safe.
+
+## Attempts to break it
+
+In the runs of [bug 20](bug-20-zones-folded.md), replicas left a dead or leaving node wherever these rules allow, and stayed elsewhere. With four nodes in one zone and one in
+each of two others, the loss of a lone node gave its ranges a fourth voter, in the large zone, which then had half of the votes for good. `has_room` had counted on five
+voters, as if there were two zones. It now counts the zones of the range's absent voters too. The test is
+`a_zone_that_is_away_does_not_make_room_for_a_fourth_voter_in_a_large_one`.

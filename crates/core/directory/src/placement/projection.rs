@@ -211,9 +211,15 @@ impl<'a> Projection<'a> {
         if from.is_some_and(|it| it.state == NodeState::Leaving && gained > votes(it.zone_number)) {
             return false;
         }
-        let serving = self.zones.iter().filter(|zone| !zone.is_empty()).count();
-        let zones = serving.max(BTreeSet::from_iter(zones().flatten()).len());
-        zones < 3 || 2 * gained < voters.len().max(self.voters_wanted())
+        let serving = self.zones.iter().filter(|zone| !zone.is_empty());
+        let own_zones = BTreeSet::from_iter(zones().flatten());
+        // A zone with no serving node still has its voter, so it limits how far the range can grow.
+        let is_away = |zone: &&u16| {
+            !self.nodes.iter().any(|node| node.is_serving() && node.zone_number == Some(**zone))
+        };
+        let away = own_zones.iter().filter(is_away).map(|_| 1);
+        let wanted = voters_for(serving.clone().map(Vec::len).chain(away));
+        serving.count().max(own_zones.len()) < 3 || 2 * gained < voters.len().max(wanted)
     }
 
     pub fn propose(&mut self, range: RangeIndex, kind: ChangeKind) {

@@ -297,6 +297,18 @@ fn no_repair_gives_a_zone_half_the_votes() {
 }
 
 #[test]
+fn a_zone_that_is_away_does_not_make_room_for_a_fourth_voter_in_a_large_one() {
+    let mut toy = busy(3, 3);
+    (0..3).for_each(|_| toy.join(1));
+    settle(&mut toy, "four nodes in zone 1");
+    for up in [false, true] {
+        toy.node(3).up = up;
+        settle(&mut toy, "zone 3 dies, or returns");
+    }
+    assert_spread(&toy, &[1; 3]);
+}
+
+#[test]
 fn a_node_is_given_up_after_a_while_and_only_if_there_is_another() {
     let mut toy = busy(5, 5);
     toy.node(3).up = false;
