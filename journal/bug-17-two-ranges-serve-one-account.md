@@ -42,5 +42,19 @@ call, since it runs it.
 ## Cost
 
 Going on from the survivors takes a few seconds longer, and needs every node outside the range to be
-up or decommissioned. In two cells whose ranges were moving when the disks were lost, it often ends in a
+up or decommissioned. In two cells whose ranges moved while the survivors were behind, it often ends in a
 refusal, or with a range that has no replica left, and a backup must be restored. Two log commands, a flag in a range's state, and fields in reports are new.
+
+## Attempts to break it
+
+On real nodes, the runbook was followed for one, three, five and ten nodes: on copies of every disk, with a minority dead for good, and
+with a majority's disks lost under load, also while ranges were moving to a second cell. Each came back in about ten seconds or less, with
+every balance right, but for one. With six nodes, the flag on "a majority of the nodes" was not on a majority of each range. The runbook now
+asks for it on every copy. That cluster then waited for its dead node to be decommissioned, as `status` said, and came back.
+
+Nodes that the directory had forgotten served their range beside the revived one for good. That range now closes.
+
+In the simulator, 400 runs made random splits, moves and merges behind two survivors, with the second cell up. Of those, 324 recovered in
+full, and 71 left a range closed or a node unready. Five stopped at the simulator's check of leases: a range that had missed its own absorption reopened, long after the lost
+lease had ended, with a floor below that lease's timestamps. No run had two leases at once. In 200 more, the second cell was down, against the runbook.
+In 13 of those, the directory's own range served twice, or a log diverged, which in two runs made a node panic.

@@ -25,3 +25,8 @@ higher one.
 
 Every range but the first two has an id of 16 digits, which takes 8 bytes in a message where it took
 one or two.
+
+## Attempts to break it
+
+Ids of 16 digits are below 2⁵³ until the year 2255. They passed through JSON and the command line on real nodes. The console and the Go suite were
+only read, and keep them exact. A clock that goes back was not run: the stored counter covers it.

@@ -25,3 +25,7 @@ whose generations lie within the same multiple.
 ## Cost
 
 A range that has been revived shows a generation of ten digits.
+
+## Attempts to break it
+
+After the runs of [bug 17](bug-17-two-ranges-serve-one-account.md) on real nodes, transfers, reads through random nodes, and a further split all worked.

@@ -24,3 +24,8 @@ more of a range's votes than it must.
 
 In more than five zones, the loss of one changes which are folded together, and replicas move.
 `range verify` now needs the directory to answer.
+
+## Attempts to break it
+
+The directory's toy cluster was run in 25 arrangements of one to seven zones, even and uneven. In each, a node of the first zone or of
+the last was killed or decommissioned. Placement came to rest every time.

@@ -22,3 +22,8 @@ wrote half of a surrogate pair as another character, so two ids could become one
 ## Cost
 
 Java decodes a request once more if it has a `?` byte in it.
+
+## Attempts to break it
+
+Java's check was run against a real node, with lone and reversed surrogates in transfers, batches, holds, voids and look-ups. All were
+`invalid`, and ids with a `?` or a whole pair went through. The other libraries were only read.

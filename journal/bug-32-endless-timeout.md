@@ -21,3 +21,7 @@ The tests of an endless timeout in `clients/typescript/test.js` and `clients/pyt
 ## Cost
 
 None.
+
+## Attempts to break it
+
+Java's client paid, read and audited on a real node with the longest `Duration`, and refused at once with a negative one. The other libraries were only read.

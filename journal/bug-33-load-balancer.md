@@ -25,3 +25,9 @@ check which cluster the node belongs to.
 
 One header, and two more connections for a client behind a load balancer. Such a client must still be
 able to reach every node.
+
+## Attempts to break it
+
+A balancer that chose a node at random for each connection stood before five real nodes. `status`, `balance`, `audit`, `range split` and
+`range verify` each passed eight times of eight, and `node drain` reached the right node. With a node frozen, `status` and `range verify` failed, as they should.
+If the balancer sends the first connection to a dead node, the command exits with 4, and can be run again.

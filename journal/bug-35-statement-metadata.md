@@ -19,3 +19,8 @@ Commands serialise straight to text, with any line break inside the metadata mad
 ## Cost
 
 None.
+
+## Attempts to break it
+
+`statement --details`, `transfer show` and `hold show` were run, with and without `--json`, on half a surrogate pair, `1e999`, a line break, 200 nested
+arrays, control characters and a repeated key. All exited with 0.

@@ -23,3 +23,8 @@ its seeds.
 ## Cost
 
 One attempt to connect each second, for each node that is down and not decommissioned.
+
+## Attempts to break it
+
+On ten real nodes with every range off the seeds, all were restarted: the seeds first, the seeds last, and with only one seed. Each time all that ran became
+ready. With no seed up they did not, which is [bug 109](bug-109-every-seed-down.md).

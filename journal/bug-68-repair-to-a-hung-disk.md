@@ -25,3 +25,8 @@ A node whose log works and whose engine alone hangs is still not noticed.
 ## Cost
 
 One field in a report, and one sync for each snapshot. A range can have two learners for half a minute.
+
+## Attempts to break it
+
+In the simulator, the disks of one, two, three, four and all of ten nodes hung for 40 s. Every range that kept its majority was rebuilt on sound
+nodes, and every run recovered once the disks answered.

@@ -21,3 +21,7 @@ Second-hand news is one round older when it arrives, as in any distance-vector p
 ## Cost
 
 News travels fewer hops before it is forgotten: at least five, where a cell needs four.
+
+## Attempts to break it
+
+In the simulator, four of ten nodes died between 0 and 4 s apart. Twenty seconds later no survivor named a broken link.
