@@ -42,6 +42,9 @@ pub struct Heartbeat {
     /// of the receiver.
     pub(crate) vouches: bool,
     pub(crate) safe: SafePoint,
+    /// The furthest lease end that this leader has asked for, if that is beyond the one that it asks
+    /// for now, and otherwise zero. The receiver may have promised it before a restart.
+    pub(crate) asked_earlier: Timestamp,
 }
 
 impl Heartbeat {

@@ -81,6 +81,43 @@ fn nothing_is_stamped_below_a_read_when_the_voters_restart_twice() {
     });
 }
 
+/// Every clock steps back, so the leader asks for less than its lease already has. The voters that
+/// promised that lease restart and catch up. Only then is a read served on it.
+#[test]
+fn nothing_is_stamped_below_a_read_on_a_lease_that_its_voters_have_forgotten() {
+    let (mut scene, alice) = (idle_books(), AccountId(ALICE));
+    // No node serves at a time before its own start.
+    scene.run_for(ms(30_000));
+    let (then, range) = (scene.time(), scene.range_of(ALICE));
+    let term = |scene: &Scene| scene.replica(LEADER, range).unwrap().route().term;
+    let before = term(&scene);
+    scene.nodes().into_iter().for_each(|node| scene.falsify_clock(node, -25_000_000_000));
+    for node in OTHERS {
+        scene.kill(node);
+        scene.start(node);
+        scene.run_for(ms(3000));
+    }
+    assert_eq!(term(&scene), before, "the lease was not kept");
+
+    let elapsed = scene.time() - then;
+    scene.falsify_clock(LEADER, -(elapsed.as_nanos() as i64));
+    let (runtime, request) =
+        (scene.client.runtime().clone(), Account::request(alice, When::At(then)));
+    let first = scene.finish(async move { runtime.call(request, Via::Node(LEADER)).await });
+    assert!(matches!(first, Ok(Response::Row { at, .. }) if at == then), "{first:?}");
+
+    scene.kill(LEADER);
+    let payment = scene.begin_paying(ALICE, BOB, 5);
+    scene.run_for(ms(4000));
+    scene.heal_clocks();
+    drop(scene.finish(payment));
+    scene.start(LEADER);
+    scene.settle();
+    assert_eq!(scene.balance(ALICE), Scene::FUNDS - 5);
+    let again = scene.ask(async move |client| client.raw.balance(alice, When::At(then)).await);
+    assert_eq!(again.value.unwrap().balance, Scene::FUNDS, "the past changed");
+}
+
 #[test]
 fn a_failover_among_voters_that_remember_does_not_wait_for_the_ceiling() {
     let mut scene = idle_books();
@@ -90,6 +127,35 @@ fn a_failover_among_voters_that_remember_does_not_wait_for_the_ceiling() {
     assert!(paid.result.is_ok() && paid.took < ms(500), "{paid:?}");
     scene.start(LEADER);
     scene.verify();
+}
+
+/// Reads Alice's balance at node 4, which has just been cut off with the rest of a minority.
+fn read_without_a_majority(scene: &mut Scene, when: When) -> bool {
+    scene.network.cut(&[NodeId(4), NodeId(5)], &[NodeId(1), LEADER, NodeId(3)]);
+    scene.run_for(ms(2000));
+    let (runtime, request) =
+        (scene.client.runtime().clone(), Account::request(AccountId(ALICE), when));
+    let answer = scene.finish(async move { runtime.call(request, Via::Node(NodeId(4))).await });
+    matches!(answer, Ok(Response::Row { .. }))
+}
+
+#[test]
+fn a_replica_that_is_cut_off_answers_reads_up_to_its_last_write() {
+    let mut scene = idle_books();
+    let paid = scene.pay(ALICE, BOB, 5).result.unwrap().timestamp;
+    scene.run_for(ms(500));
+    assert!(read_without_a_majority(&mut scene, When::At(paid)));
+    assert!(read_without_a_majority(&mut scene, When::Within(ms(10_000))));
+}
+
+#[test]
+fn a_replica_that_is_cut_off_answers_reads_up_to_its_ceiling() {
+    let mut scene = idle_books();
+    scene.balance(ALICE);
+    let read = scene.time();
+    scene.run_for(ms(500));
+    assert!(read_without_a_majority(&mut scene, When::At(read)));
+    assert!(read_without_a_majority(&mut scene, When::Within(ms(6000))));
 }
 
 /// The leader's clock has lost too little for anyone to have campaigned meanwhile.

@@ -130,6 +130,8 @@ impl Replica {
         let own = self.promise(renewal.until, host);
         let Self { leader: Some(leader), state, group, .. } = self else { return };
         leader.lease.record_promise(host.id, renewal, own, &state.descriptor, host.uptime);
+        let asked = leader.lease.asked;
+        let asked_earlier = if asked > renewal.until { asked } else { Timestamp::ZERO };
         for member in state.descriptor.members().filter(|member| *member != host.id) {
             let heartbeat = Heartbeat {
                 range: state.descriptor.id,
@@ -141,6 +143,7 @@ impl Replica {
                 vouches: round_after_meeting(member)
                     .is_some_and(|round| leader.lease.is_granted_since(round)),
                 safe: self.safe.reached(),
+                asked_earlier,
             };
             send(member, heartbeat);
         }
@@ -161,6 +164,7 @@ impl Replica {
             if heartbeat.last_index > self.state.applied.index + MAX_CAUGHT_UP_LAG {
                 host.behind = host.uptime;
             }
+            self.promises.hear_of(heartbeat.asked_earlier);
             let mut follower = self.promise(renewal.until, host);
             // No range may count on a node before the directory has stored that the node exists.
             // If the node then lost its disk, it would pass for new, and be ready too soon.
@@ -178,7 +182,7 @@ impl Replica {
         let trust = self.group.trust;
         // A disk that an operator trusts counts as confirmed before it has caught up.
         if trust.is_confirmed() && !host.incarnation.trust_disk {
-            self.promises.forgotten.get_or_insert(self.state.ceiling);
+            self.promises.caught_up(self.state.ceiling);
         }
         FollowerStatus {
             forgotten: self.promises.forgotten,
