@@ -20,7 +20,11 @@ either, since a restarted voter assumes at least 1.2 s anyway.
 A strong read waits for the clock to reach the floor that the tenure inherited. It is refused as `clock_uncertain` while the
 log is further ahead than honest clocks allow.
 
-Shared timestamps stay. They come from a node that gives a timestamp out twice, in any two ranges, and a ceiling belongs to one range.
+## Still open
+
+Two commits can still share a timestamp. A node that restarts on a slow clock can give a timestamp out twice, in any two ranges, and a ceiling
+belongs to one range. A fix needs a durable high-water mark for each node, which must also outlive the node's disk. None has been tried.
+`known_issue_27_no_two_commits_share_a_timestamp_after_a_restart_on_a_slow_clock` shows it.
 
 ## Test
 
@@ -41,3 +45,14 @@ Shared timestamps stay. They come from a node that gives a timestamp out twice, 
 
 Proposing the ceiling as a read arrives saves that first read a round trip. But a deposed leader then appends an entry for every
 range that it is asked about. A ceiling that is renewed in every range, read or not, would keep idle ranges busy.
+
+## Attempts to break it
+
+- **A hole, now closed.** Every clock stepped back, so a leader asked for less than its lease already had. Its voters restarted and caught up, and took
+  the ceiling of that moment as the bound on what they had forgotten. The leader then served a read on the old lease, and died. Its successor
+  stamped a transfer below that read. Now a heartbeat carries the furthest lease end that was asked for, when that is beyond the present one, and a
+  restarted voter's bound covers it. `nothing_is_stamped_below_a_read_on_a_lease_that_its_voters_have_forgotten` failed without that.
+- A replica that is cut off still answers past and stale reads up to its last write or its ceiling
+  (`a_replica_that_is_cut_off_answers_reads_up_to_its_last_write` and its neighbour). Only an idle range's later moments are lost.
+- `leases_are_still_renewed_after_every_clock_has_stepped_back` was run at 100 offsets, a millisecond apart. At three, clocks were outvoted and quarantined,
+  as they should be if the step falls between a heartbeat and its responses. The range served again within 2.75 s, and the history was right.

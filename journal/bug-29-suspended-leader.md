@@ -31,3 +31,11 @@ Each strong read takes one more round trip, to the nearest majority. In the simu
 2.1 ms and now takes 4.3 ms. Each turn with reads costs a range a small message to and
 from each voter. The effect on throughput has not been measured, and the published figures for reads are from before this fix.
 A leaseholder that is cut off stops answering strong reads at once, and not when its lease ends.
+
+## Attempts to break it
+
+- Five real nodes took the standard mix at 400 transfers and 1,865 reads a second, while one was killed, one was paused and a link was broken. No request
+  failed, and the history was right. The same went for the `history` mix with a node killed. That was an unoptimised build on a busy machine, so it measures nothing.
+- 300 seeds whose faults were lying clocks, suspensions, crashes, blackouts, splits and moves passed.
+- Since the planted bug now removes three guards, the lease check alone was taken out. Three scenarios then failed with "leases overlap",
+  `a_paused_leader_serves_nothing_from_its_old_lease` among them.

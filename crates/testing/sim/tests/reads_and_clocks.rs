@@ -215,3 +215,38 @@ fn a_suspended_leader_does_not_tell_the_time() {
     let position = Position::of(keys::account(AccountId(ALICE)));
     assert_a_deposed_leader_does_not_answer(RangeRequest::Clock(position).into());
 }
+
+/// Two ranges have the same newest commit. Their node restarts on a slow clock, twice, and each time
+/// stamps a payment in one of them just above that commit.
+#[test]
+#[should_panic(expected = "two commits share a timestamp")]
+fn known_issue_27_no_two_commits_share_a_timestamp_after_a_restart_on_a_slow_clock() {
+    const DAVE: u64 = 21;
+    let node = NodeId(1);
+    let mut scene = Scene::new(&Layout::plain(1), &[(ALICE, 1), (BOB, 1)]);
+    for account in [CAROL, DAVE] {
+        scene.ask(async move |client| client.open(NewAccount::new(AccountId(account))).await);
+    }
+    scene.run_for(ms(5000));
+    scene.pay(ALICE, BOB, 5).result.unwrap();
+    scene.run_for(ms(500));
+    let payments = [(ALICE, CAROL), (BOB, DAVE)].map(|(from, to)| {
+        restart_all_a_minute_slow(&mut scene);
+        let payment = scene.begin_paying(from, to, 1);
+        scene.run_for(ms(1000));
+        payment
+    });
+    scene.heal_clocks();
+    payments.into_iter().for_each(|payment| drop(scene.finish(payment)));
+    scene.settle();
+    let [first, second] = [CAROL, DAVE].map(|account| {
+        let (runtime, key) = (scene.client.runtime().clone(), keys::account(AccountId(account)));
+        assert_eq!(scene.balance(account), 1);
+        let read = DataRequest::Read { key, when: When::Now }.into();
+        match scene.finish(async move { runtime.call(read, Via::Node(node)).await }) {
+            Ok(Response::Row { head, .. }) => head.written,
+            other => panic!("{other:?}"),
+        }
+    });
+    assert_ne!(first, second, "two commits share a timestamp");
+}
