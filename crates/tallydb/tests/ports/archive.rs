@@ -138,6 +138,9 @@ fn archived_history_gives_the_same_answers_or_says_what_is_wrong() {
     assert_eq!(cluster.metric("tallydb_archive_reads_total"), reads);
     eventually(|| (cluster.metric("tallydb_archive_failed_uploads_total") > 0.0).then_some(()));
     eventually(|| (cluster.metric("tallydb_archive_lag_seconds") > 2.0).then_some(()));
+    // Nodes whose reads have failed must go on, and then recover, without a restart.
+    cluster.await_failures(&questions, "the archive, which cannot be reached");
+    cluster.post("/v1/transfers", transfer("after-failures", 2, 300, 1)).ok();
     assert_eq!(cluster.send("GET", "/v1/actions", "").ok()["actions"], actions);
     drop(outage);
     assert_eq!(cluster.answers(&questions), before);

@@ -321,14 +321,14 @@ async fn a_client_that_answers_pings_and_reads_nothing_is_dropped() {
     // On a busy machine the first request can miss that timeout. Even if all these reads are turned
     // away, their replies overfill the window.
     let (began, calls) = (Instant::now(), large_reads(500));
-    let (before, _connection, _unread) = loop {
-        let before = metric(&secure, "tallydb_sessions");
+    let before = metric(&secure, "tallydb_sessions");
+    let (_connection, _unread) = loop {
         if let Ok(connection) = Connection::try_open(&secure, &token, WINDOW_BYTES).await
             && let Ok(unread) = connection.session(calls.clone()).await
         {
-            break (before, connection, unread);
+            break (connection, unread);
         }
         assert!(began.elapsed() < TIMEOUT, "no session could be opened");
     };
-    eventually(|| (metric(&secure, "tallydb_sessions") <= before).then_some(()));
+    eventually(|| (metric(&secure, "tallydb_sessions") == before).then_some(()));
 }
