@@ -33,3 +33,6 @@ were compared: live, from the archive, and on a restored cluster.
 
 One thing broke. The feed's JSON left `legs` out of a capture of nothing, though every `transfer` is promised to have it. It is now
 `[]`, which `a_capture_of_nothing_has_an_empty_list_of_legs` shows. The libraries' scenarios and SQL's tests now have such captures too.
+
+The load generator's gRPC consumer refused such captures too, so `tallydb lab chaos` ended with "cannot read the change feed". It now takes a
+capture's payer from the change (`a_capture_is_read_even_if_it_takes_nothing_from_its_payer`).

@@ -12,8 +12,8 @@ use account_op::{act, only};
 pub use payment_op::{Draft, PaymentOp, PaymentOpGenerator};
 use tally_checker::{self as check, Act, Failure, Op, Outcome};
 use tally_client::{
-    Account, AccountId, Audit, Change, Currency, Entry, Error, NewAccount, Opened, Reason, Receipt,
-    Status, Timestamp, Transfer, TransferId, When,
+    Account, AccountId, Audit, Change, Currency, Entry, Error, Leg, NewAccount, Opened, Reason,
+    Receipt, Status, Timestamp, Transfer, TransferId, When,
     feed::{Event, Kind},
 };
 use tally_types::Response;
@@ -88,7 +88,7 @@ pub fn change(event: &Event) -> (u64, check::Change) {
     };
     let change = match &event.kind {
         Kind::Transfer(transfer) | Kind::Capture { transfer, .. } => {
-            paid(transfer, transfer.hold())
+            paid((transfer.payer(), transfer.id()), transfer.legs(), transfer.hold())
         }
         Kind::Hold(hold) => {
             let lasts = hold.lasts().as_nanos() as u64;
@@ -106,9 +106,13 @@ pub fn change(event: &Event) -> (u64, check::Change) {
 
 /// A transfer as the feed tells of it, with the hold that it captures. To the checker, a capture that
 /// has an id of its own is a transfer.
-pub fn paid(transfer: &Transfer, hold: Option<&TransferId>) -> check::Change {
-    let act = if hold == Some(transfer.id()) { Act::Capture } else { Act::Pay };
-    check::Change::Act { id: identity(transfer.payer(), transfer.id()), act, legs: legs(transfer) }
+pub fn paid(
+    (payer, id): (AccountId, &TransferId),
+    moved: &[Leg],
+    hold: Option<&TransferId>,
+) -> check::Change {
+    let act = if hold == Some(id) { Act::Capture } else { Act::Pay };
+    check::Change::Act { id: identity(payer, id), act, legs: translate_legs(moved) }
 }
 
 /// A change to an account, as the feed tells of it.
@@ -144,7 +148,11 @@ fn currency(code: Currency) -> check::Currency {
 }
 
 fn legs(transfer: &Transfer) -> check::Legs {
-    let legs = transfer.legs().iter().map(|leg| check::Leg {
+    translate_legs(transfer.legs())
+}
+
+fn translate_legs(legs: &[Leg]) -> check::Legs {
+    let legs = legs.iter().map(|leg| check::Leg {
         account: leg.account.0,
         amount: leg.amount,
         currency: currency(leg.currency),

@@ -71,6 +71,9 @@ impl Follower {
 }
 
 fn translate(change: proto::Change) -> anyhow::Result<(u64, Change)> {
+    if change.kind == "transfer" && change.hold.is_some() {
+        return Ok((change.timestamp, translate_capture(change)?));
+    }
     let timestamp = Timestamp(change.timestamp);
     let id = change.id.unwrap_or_default();
     let Some(account) = change.account.map(AccountId) else {
@@ -80,9 +83,8 @@ fn translate(change: proto::Change) -> anyhow::Result<(u64, Change)> {
         // A void does not say how long its hold would have lasted.
         let lasts =
             change.expires_at.map_or(Duration::from_secs(1), |at| Timestamp(at) - timestamp);
-        let hold = change.hold.as_deref().map(TransferId::new).transpose()?;
         let kind = match change.kind.as_str() {
-            "transfer" => return Ok((timestamp.0, record::paid(&transfer, hold.as_ref()))),
+            "transfer" => Kind::Transfer(transfer),
             "hold" => Kind::Hold(Hold::new(transfer, lasts)?),
             "void" => Kind::Void(Hold::new(transfer, lasts)?),
             other => bail!("a change with a payer is of the kind {other}"),
@@ -104,4 +106,38 @@ fn translate(change: proto::Change) -> anyhow::Result<(u64, Change)> {
         other => bail!("a change with an account is of the kind {other}"),
     };
     Ok((timestamp.0, record::amendment(account, &TransferId::new(&id)?, &amendment)))
+}
+
+/// A capture belongs to its hold's payer, who need not be among its legs. It may have no legs at all.
+fn translate_capture(change: proto::Change) -> anyhow::Result<Change> {
+    let payer = AccountId(change.payer.context("a capture has no payer")?);
+    let name = change.id.unwrap_or_default();
+    let (id, hold) = (TransferId::new(&name)?, TransferId::new(&change.hold.unwrap_or_default())?);
+    if change.legs.is_empty() {
+        return Ok(record::paid((payer, &id), &[], Some(&hold)));
+    }
+    let sent = proto::Transfer { id: name, legs: change.legs, ..Default::default() };
+    Ok(record::paid((payer, &id), Transfer::try_from(sent)?.legs(), Some(&hold)))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_capture_is_read_even_if_it_takes_nothing_from_its_payer() {
+        let leg = |account, amount| proto::Leg { account, amount, currency: None };
+        for sent in [vec![], vec![leg(2, -5), leg(3, 5)]] {
+            let change = proto::Change {
+                kind: "transfer".into(),
+                id: Some("rest".into()),
+                hold: Some("held".into()),
+                payer: Some(1),
+                legs: sent.clone(),
+                ..Default::default()
+            };
+            let (_, Change::Act { id, legs, .. }) = translate(change).unwrap() else { panic!() };
+            assert_eq!((id.payer, legs.len()), (1, sent.len()));
+        }
+    }
 }
