@@ -28,4 +28,8 @@ the directory's range.
 
 ## Attempts to break it
 
-The reproduction was run again, and holds. The order of the steps was read for a way to load into a cluster that has data, and none was found. The tests of interrupted restores pass.
+The reproduction was run again, and holds. The tests of interrupted restores pass.
+
+**A range that was only shut still took items.** Steps in other orders, on three real nodes, showed it. An admin shut one blank range of a live cluster, loaded an account
+with 1,000,000 into layer zero, and called the restore off. That was logged, but the books no longer balanced. Layer zero has no data, and now a load into it is refused:
+`a_restore_loads_nothing_into_layer_zero`.

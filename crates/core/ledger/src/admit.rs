@@ -75,7 +75,8 @@ fn admit_range(request: &RangeRequest) -> Result<(), Invalid> {
             require(inside, "position", "is outside the key space")?;
             let RangeRequest::Restore(step) = request else { return Ok(()) };
             match (&**step, step.contents()) {
-                (Restore::Load(.., items), Contents::Loading { backup, .. }) => {
+                // Layer zero has no data, since a restore can still be called off from there.
+                (Restore::Load(.., items), Contents::Loading { layer: 1.., backup, .. }) => {
                     let is_dated = items.iter().all(|item| item.timestamp() <= backup);
                     require(
                         is_dated && backup < Timestamp::MAX,

@@ -155,3 +155,20 @@ fn a_restore_loads_nothing_later_than_its_backup() {
     assert_eq!(load(backup), Ok(()));
     assert!(load(backup.next()).is_err() && load(Timestamp::MAX.previous()).is_err());
 }
+
+/// Any blank range of a live cluster can be shut at layer zero, and opened again.
+#[test]
+fn a_restore_loads_nothing_into_layer_zero() {
+    let load = |layer| {
+        let backup = Timestamp(1000);
+        let version = Version::new(Head { written: backup, row: None }, 0, None);
+        let item = Item::Version(tally_ledger::keys::account(AccountId(3)), version);
+        let step = Restore::Load(
+            item.position(),
+            Contents::Loading { layer, backup, chain: 1 },
+            vec![item],
+        );
+        admit(&RangeRequest::Restore(step.into()).into())
+    };
+    assert!(load(1).is_ok() && load(0).is_err());
+}
