@@ -40,3 +40,11 @@ On real nodes, a file that was emptied before a merge was made again after the m
 
 A replica that is removed, rather than replaced, before it has heard of a file still drops that history: it cannot know which file to wait for. Nor can retained runs make a file
 again if they have only a part of its span, or a bad block in it.
+
+## Still open
+
+The first of those two is staged by `known_issue_12_a_replica_that_is_removed_keeps_history_whose_file_it_has_not_heard_of`. It takes a file that is damaged after every
+other replica has verified it and evicted. A replica that had kept up would have evicted by then too.
+
+No fix was built. A removed replica cannot tell history that has been archived since from history that has not, so to retain all that is newer than its own frontier would
+keep it for ever, after every move. It has to ask the span's new holders for their files first, which is a new request.

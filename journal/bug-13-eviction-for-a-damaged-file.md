@@ -31,3 +31,6 @@ stops the evictions of its partition until it is put back: an empty file in its 
 
 The code was read for a verification that grows old before its eviction. A server compacts as soon as one ends, so none does. Snapshots, merges and moves did drop history
 unverified: see [bug 12](bug-12-merge-spreads-eviction.md).
+
+In the simulator, one published file was deleted and the others damaged. Then all nodes lost power, and the range was merged and split. All history was
+in the archive again afterwards: `damaged_and_deleted_files_are_uploaded_again_after_a_power_cut_a_split_and_a_merge`.

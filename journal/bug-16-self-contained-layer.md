@@ -24,4 +24,5 @@ A script that gave `--archive` only to its full backups must now give it to the 
 
 ## Attempts to break it
 
-The fix was read again, and nothing was found. No new case was run.
+On a real node, a self-contained base got a layer that named the archive's files. A further layer was refused, with `--self-contained` and with
+no flag. A new self-contained base and a layer on it, in the same place, were restored with the right balance after the archive had been deleted.

@@ -24,4 +24,5 @@ Each hold in force adds 8 more bytes to each version of its accounts.
 
 ## Attempts to break it
 
-The fix was read, and no hole was found. No attack was run on it.
+Two partial captures and a void of each of two tied holds were run in all 720 orders. Each step ended as it does for holds that are a nanosecond apart:
+`tied_holds_end_as_untied_ones_do_in_any_order`.

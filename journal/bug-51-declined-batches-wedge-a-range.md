@@ -28,3 +28,6 @@ One more kind of message. It is smaller than the one that it replaces.
 
 Every place that refuses work as `overloaded` was read, in search of another limit that refuses its own relief. None was found. The queries
 that end a lock pass the limits on locks, intents, waiters and open commits. The search did find [a hole in another fix](bug-63-credits-behind-a-doubt.md).
+
+In the simulator, declined batches went both ways between two ranges, and one, two or all three nodes lost power, at five moments from 70 to 400 ms.
+Every lock ended, and no balance changed: `declined_batches_end_although_the_power_is_cut_while_their_claims_pass_the_limit`.

@@ -43,3 +43,11 @@ The fix also broke gRPC's errors: see [bug 99](bug-99-grpc-errors-lost-their-tra
 
 Honest clients were not cut off, on nodes of 256 MiB that drop a stalled client after 12 s. For 30 s, 40 streams of the feed took 128 KiB a second each, and
 a session and a stream stood idle. Before that, routing clients sent 60,000 transfers and 280,000 reads a second, and none was refused.
+
+## Still open
+
+An auditor opened 64,000 idle sessions on four connections, and a node that was to aim for 256 MiB took 1,336 MiB. `tests/faults/idle_sessions.py` is the expected failure.
+No fix was built. A limit for each connection would still be multiplied by 16,384 connections. A limit for the node, or a charge to the budget for answers, would let
+one token's idle sessions crowd out all others, so it has to be a share for each token.
+
+What a read takes while it runs is bounded only by weight, and not in bytes. No case has been staged for that.

@@ -26,3 +26,6 @@ None.
 ## Attempts to break it
 
 The reproduction was run again, and holds. The waits of a session were read for another that could miss its wake-up, and none was found.
+
+On a real node, ten connections that read nothing opened 80 sessions, each with 256 checked writes behind large look-ups. Half of the sessions were reset, and the rest
+stayed open. Another client's 200 changes were then all answered, and none was refused for want of a permit.

@@ -29,3 +29,6 @@ A random number for each session, mixed into the key, was not built. It would le
 ## Attempts to break it
 
 The reproduction was run again, and holds. By reading, a copy can still overtake another order that is sent at the same moment, as any two orders can, but it cannot hide behind an older entry.
+
+On three real nodes, one decommission was sent five times, through each node and as copies 0, 1, 2 and 255 of one call, with a recommission through another node
+after each. The log always ended with the order that was in force.

@@ -26,4 +26,6 @@ range that really has 32 MiB of locks in doubt still takes no writes.
 
 ## Attempts to break it
 
-The fix was read, and no hole was found. No attack was run on it.
+In the simulator, the range's node lost power during the burst. With 14 or 44 locks left in doubt, the range served reads and writes:
+`one_lock_in_doubt_does_not_keep_its_range_shut_after_a_restart`. A cut at the burst's end left 47, about as many as the limit lets in. The range then served reads,
+but no writes until the other range was back. That is the cost above: a restart can turn a burst that would have failed into locks in doubt.

@@ -24,4 +24,5 @@ None.
 
 ## Attempts to break it
 
-The fix was read, and no hole was found. No attack was run on it.
+In the simulator, 40 payrolls of 4,000 payees were sent towards a range that was down, their node lost power, and all were sent again. Other payments in their range
+committed, 30 s after the restart and 30 s after the retries: `payrolls_in_doubt_stop_no_other_write_after_a_restart_although_they_are_sent_again`.

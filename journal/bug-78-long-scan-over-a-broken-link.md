@@ -20,3 +20,8 @@ keep 30 s of answered calls in memory. A peer that falls silent still interrupts
 ## Cost
 
 A few bytes for each scan whose answer is lost, for 30 s.
+
+## Attempts to break it
+
+In the simulator, the link was broken in one direction only, or a second after the scan had begun, and the archive took 6 or 9 s over each read. The first page came
+each time, and no later than with a sound link.

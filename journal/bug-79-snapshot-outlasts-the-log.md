@@ -22,3 +22,8 @@ twice the size of the range, since a new snapshot is then cheaper.
 
 While replicas catch up, a node's logs can pass their limit by twice the size of those ranges. A replica still cannot catch up if its range logs
 twice its own size while one snapshot is sent. The remedy for that is a higher rate for snapshots.
+
+## Attempts to break it
+
+In the simulator, 1.5 or 3 s into the catch-up, the receiver lost power, or the leader did, or the lease was moved. Under the same load, the replica caught up within
+11 s of its start in all six runs, against 4 s undisturbed.

@@ -22,4 +22,12 @@ A slice with a checkpoint takes a file for every 16 MiB of rows. An upload still
 
 ## Attempts to break it
 
-The fix was read again, and nothing was found. No new case was run.
+The first reproduction was run again, on a debug build and a busy machine. The node peaked at 554 MiB with an archive, and at 302 MiB without.
+
+## Still open
+
+That is far more than `memory_mib` and a fifth. A file can have 32 MiB of pages, and an upload holds it four times over, whatever the node's memory.
+The expected failure is `known_issue_86_an_upload_fits_in_a_small_nodes_spare_memory`, which compares those sizes and measures nothing.
+
+Smaller files on smaller nodes were considered, and not built. A repair cuts its pages by the same setting, so a small node could no longer make a larger node's file again.
+And more files make [bug 65](bug-65-slow-archive.md) worse. An upload has to stream its file.

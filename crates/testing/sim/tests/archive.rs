@@ -270,6 +270,49 @@ fn the_repair_of_a_replica_destroys_no_history_whose_file_was_damaged() {
     repair_files(scene, &records);
 }
 
+#[test]
+fn damaged_and_deleted_files_are_uploaded_again_after_a_power_cut_a_split_and_a_merge() {
+    let (mut scene, records) = with_history(0);
+    await_archive(&mut scene);
+    let files = scene.archive.files();
+    let (last, others) = files.split_last().unwrap();
+    others.iter().for_each(|file| scene.archive.damage(file));
+    scene.archive.delete(last);
+    scene.nodes().into_iter().for_each(|node| scene.cut_power(node));
+    scene.nodes().into_iter().for_each(|node| scene.start(node));
+    scene.settle();
+    let range = scene.range_of(3);
+    scene.ask(async move |client| client.raw.merge(range).await);
+    scene.ask(async move |client| client.raw.split(AccountId(3)).await);
+
+    let all_evict = |scene: &Scene| (1..=3).all(|node| has_evicted_any(scene, node, &records));
+    assert!(compact_until(&mut scene, all_evict));
+    repair_files(scene, &records);
+}
+
+/// Node 3 is down from before the files are written, and its replica is moved meanwhile.
+#[test]
+#[should_panic(expected = "the only good copies have gone")]
+fn known_issue_12_a_replica_that_is_removed_keeps_history_whose_file_it_has_not_heard_of() {
+    let (mut scene, records) = with_history(1);
+    scene.run_for(ms(2000));
+    scene.flush_engines();
+    scene.kill(NodeId(3));
+    let range = scene.range_of(3);
+    scene.ask(async move |client| client.raw.move_replica(range, NodeId(3), NodeId(4)).await);
+    await_archive(&mut scene);
+    let all_evict = |it: &Scene| [1, 2, 4].iter().all(|node| has_evicted_any(it, *node, &records));
+    assert!(compact_until(&mut scene, all_evict));
+    for file in scene.archive.files().iter().filter(|it| scene.archive.was_verified(it)) {
+        scene.archive.damage(file);
+    }
+
+    scene.start(NodeId(3));
+    scene.run_for(ms(60_000));
+    assert!(scene.replica(NodeId(3), range).is_none());
+    repair_files(scene, &records);
+}
+
 /// More look-ups wait for the archive than may ever wait for the engine.
 #[test]
 fn retries_that_wait_for_a_slow_archive_hold_up_no_new_transfer() {

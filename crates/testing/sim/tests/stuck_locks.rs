@@ -35,6 +35,32 @@ fn declined_batches_whose_claims_pass_the_limit_on_locks_still_end() {
     assert_eq!(scene.pay(ALICE, BOB, 1).result.unwrap().status, Status::Committed);
 }
 
+#[test]
+fn declined_batches_end_although_the_power_is_cut_while_their_claims_pass_the_limit() {
+    for (delay, nodes) in [(70, 2..=2), (130, 2..=3), (190, 1..=3), (250, 1..=3), (400, 2..=2)] {
+        let mut layout = Layout { latency: ms(30), ..Layout::plain(3) };
+        layout.limits.lock_bytes = 10_000;
+        let mut scene = Scene::new(&layout, &[(ALICE, 2), (BOB, 3)]);
+        for batch in 0..20 {
+            let (from, to) = if batch % 2 == 0 { (ALICE, BOB) } else { (BOB, ALICE) };
+            let dear = |line| pay(&format!("{batch}/{line}"), from, to, Scene::FUNDS + 1, 4000);
+            let batch = AtomicBatch::new((0..4).map(dear).collect()).unwrap();
+            let client = scene.client.clone();
+            let sent = async move { client.raw.transfer_atomically(&batch).await };
+            scene.client.runtime().spawn(sent).forget();
+        }
+        scene.run_for(ms(delay));
+        nodes.clone().for_each(|node| scene.cut_power(NodeId(node)));
+        nodes.for_each(|node| scene.start(NodeId(node)));
+        scene.run_for(ms(60_000));
+        for account in [ALICE, BOB] {
+            assert_eq!(scene.serving(account).unwrap().1.state().locks.count(), 0, "{delay} ms");
+            assert_eq!(scene.balance(account), Scene::FUNDS);
+        }
+        assert_eq!(scene.pay(ALICE, BOB, 1).result.unwrap().status, Status::Committed);
+    }
+}
+
 /// Each range has one replica: Alice's on node 1, and Bob's on node 2.
 fn two_cells(lock_bytes: usize) -> Scene {
     let mut layout = Layout { spares: 1, latency: ms(10), ..Layout::plain(1) };
@@ -89,4 +115,53 @@ fn a_range_whose_locks_are_over_the_limit_still_serves_reads() {
     leave_a_credit_in_doubt(&mut scene);
     scene.run_for(ms(1000));
     assert_eq!(scene.balance(ANN), 1000);
+}
+
+/// The new tenure inherits the locks, and must count them down as they end.
+#[test]
+fn one_lock_in_doubt_does_not_keep_its_range_shut_after_a_restart() {
+    for restart_after in [5, 20] {
+        let mut scene = two_cells(24_000);
+        leave_a_credit_in_doubt(&mut scene);
+        for number in 0..40 {
+            begin_paying_bob(&scene, number);
+            scene.run_for(ms(20));
+            if number == restart_after {
+                scene.cut_power(NodeId(1));
+                scene.start(NodeId(1));
+            }
+        }
+        scene.run_for(ms(30_000));
+        assert_eq!(scene.balance(ANN), 1000);
+        assert_eq!(scene.pay(ANN, ALICE, 1).result.unwrap().status, Status::Committed);
+        scene.start(NodeId(2));
+        scene.run_for(ms(30_000));
+        assert_eq!(scene.serving(ANN).unwrap().1.state().locks.count(), 0);
+    }
+}
+
+#[test]
+fn payrolls_in_doubt_stop_no_other_write_after_a_restart_although_they_are_sent_again() {
+    let mut scene = two_cells(32 << 20);
+    scene.cut_power(NodeId(2));
+    let send_payrolls = |scene: &Scene| {
+        for number in 0..40 {
+            let payees = (0..4000).map(|payee| Leg::new(AccountId(BOB + payee), 1));
+            let legs = payees.chain([Leg::new(AccountId(ALICE), -4000)]);
+            let payroll = Transfer::new(TransferId::new(&format!("{number}")).unwrap(), legs);
+            let client = scene.client.clone();
+            let sent = async move { client.raw.transfer(&payroll.unwrap()).await };
+            scene.client.runtime().spawn(sent).forget();
+        }
+    };
+    send_payrolls(&scene);
+    scene.run_for(ms(500));
+    scene.cut_power(NodeId(1));
+    scene.start(NodeId(1));
+    for _ in 0..2 {
+        scene.run_for(ms(30_000));
+        assert!(scene.serving(ANN).unwrap().1.state().locks.count() > 0);
+        assert_eq!(scene.pay(ANN, AMY, 1).result.unwrap().status, Status::Committed);
+        send_payrolls(&scene);
+    }
 }
