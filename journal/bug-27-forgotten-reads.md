@@ -41,6 +41,8 @@ belongs to one range. A fix needs a durable high-water mark for each node, which
 - After a fast clock has stamped something far ahead, the range refuses strong reads until that time is near.
 - The range's state and the heartbeats' responses each have one more field, and the log has one more command.
 
+The ceiling was not timed alone on real processes, but [the benchmarks](../docs/measurements/benchmarks.md#what-the-fixes-of-bugs-cost) have what all the fixes cost together.
+
 ## Tried and failed
 
 Proposing the ceiling as a read arrives saves that first read a round trip. But a deposed leader then appends an entry for every
