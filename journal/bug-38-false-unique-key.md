@@ -45,3 +45,10 @@ are put in a connected order.
 PostgreSQL 15 is itself wrong for `ROLLUP` of two columns of a subquery that have one source. The comparison keeps it from merging
 subqueries, with `OFFSET 0`. It also skips `DISTINCT` and `ORDER BY` wrongly after `WHERE id = 2 GROUP BY ROLLUP (id)`, so the generator puts such a
 condition in a subquery.
+
+## Attempts to break it
+
+A second generator (`typed_generator.py`) chains joins, groups, grouping sets, windows, subqueries and set operations over keys of nine
+types, with parameters, and with up to 17,000 rows. Its first 4,300 queries had no wrong answer. Nine sorts and groups of up to 1.5
+million rows were compared with 32 MiB of memory: eight agreed, and one was refused for want of memory. Twenty ordinary queries of 1.1
+million entries took 4 s at most, and under 500 MiB. Queries written by hand found bugs 110 and 111.

@@ -21,3 +21,7 @@ Every operator's input is wrapped in a step that claims nothing about its rows (
 ## Cost
 
 See [the allow-list](bug-38-false-unique-key.md).
+
+## Attempts to break it
+
+The second generator and the queries that were written by hand (see bug 38) found no way round this fix.

@@ -19,3 +19,7 @@ That rule is gone. Nothing removes a sort.
 ## Cost
 
 See [the allow-list](bug-38-false-unique-key.md).
+
+## Attempts to break it
+
+The second generator and the queries that were written by hand (see bug 38) found no way round this fix.

@@ -23,3 +23,7 @@ mends `coalesce(max(time), now())` over no rows.
 ## Cost
 
 Those shapes are errors, though DataFusion answered some cases of them rightly.
+
+## Attempts to break it
+
+Some forty subqueries written by hand, and those of the second generator (see bug 38), agreed with PostgreSQL or were refused.

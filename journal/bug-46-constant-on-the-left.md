@@ -19,3 +19,7 @@ No rule merges or simplifies conditions.
 ## Cost
 
 See [the allow-list](bug-38-false-unique-key.md).
+
+## Attempts to break it
+
+The second generator and the queries that were written by hand (see bug 38) found no way round this fix.

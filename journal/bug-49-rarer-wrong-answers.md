@@ -24,3 +24,7 @@ are taken off. The moving sum, `ISNULL`, the second string, the NULL offset and 
 ## Cost
 
 Such a `WITH` is held in memory, and no filter from outside narrows its scans.
+
+## Attempts to break it
+
+Queries written by hand found more syntax that was misread: bug 110.

@@ -21,3 +21,7 @@ DataFusion makes each column an aggregate, and merges those that are equal. The 
 ## Cost
 
 `DISTINCT ON` sorts its input.
+
+## Attempts to break it
+
+The second generator and the queries that were written by hand (see bug 38) found no way round this fix.

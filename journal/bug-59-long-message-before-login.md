@@ -19,3 +19,7 @@ The first byte must be a password's, and such a message may have 10 kB.
 ## Cost
 
 None.
+
+## Attempts to break it
+
+A message of 1 GB was begun as the startup message, as a cancel request, and after a request for TLS or GSS. Each connection was closed.

@@ -24,3 +24,8 @@ other such shape, a watchdog ends the process once no thread has been free for t
 ## Cost
 
 A query that gets round the bound on nesting still drops the node's SQL sessions, once.
+
+## Attempts to break it
+
+Twelve nested `coalesce`, 5,000 casts and 3,000 unions each stopped at their `statement_timeout`. A join that finds nothing did not: bug 111.
+A chain of 50,000 `AND` overflows the stack. That ends the process and its sessions, and the next connection starts another.

@@ -79,3 +79,45 @@ SELECT state, count(*) FROM accounts GROUP BY (1)
 SELECT DISTINCT ON (a) payer a, payer b FROM holds ORDER BY a, b DESC
 SELECT DISTINCT ON (payer) payer, amount AS id FROM transfers ORDER BY payer, id DESC
 SELECT DISTINCT ON (payer) payer, amount, count(*) FROM transfers GROUP BY payer, amount ORDER BY payer, count(*) DESC, amount
+
+-- A matched column has the wider of its two types
+SELECT x / 2 FROM (SELECT 1 x INTERSECT SELECT 1.0) a
+SELECT g / 2 FROM (SELECT g FROM generate_series(27, 33) g EXCEPT SELECT id FROM accounts) a ORDER BY 1
+SELECT g * 1000000000 FROM (SELECT g FROM generate_series(27, 33) g INTERSECT SELECT count(*) FROM accounts) a
+!USING of integer and numeric => SELECT id / 2 FROM generate_series(1, 3) g(id) JOIN accounts USING (id) ORDER BY 1
+SELECT id / 2 FROM accounts JOIN generate_series(1, 3) g(id) USING (id) ORDER BY 1
+!nullif of date and timestamp => SELECT nullif(date '2027-01-01', timestamp '2027-01-02')
+
+-- NATURAL
+!NATURAL => SELECT count(*) FROM accounts NATURAL LEFT JOIN (SELECT 2 q WHERE false) a
+!NATURAL => SELECT count(*) FROM (SELECT 2::bigint) a NATURAL JOIN (SELECT 3) b
+
+-- Clauses after parentheses belong to the query inside
+(SELECT id FROM accounts LIMIT 3) ORDER BY id DESC
+(SELECT id FROM accounts OFFSET 27) ORDER BY id DESC
+!output column payer => (SELECT -payer payer FROM holds) ORDER BY payer + 0 LIMIT 2
+WITH a AS (SELECT id FROM accounts) ((SELECT id FROM a ORDER BY id DESC)) LIMIT 2
+!both inside and outside => (SELECT id FROM accounts ORDER BY id LIMIT 3) OFFSET 2
+
+-- WITH
+!RECURSIVE => WITH RECURSIVE a AS (SELECT id FROM accounts UNION ALL SELECT payer FROM holds LIMIT 2) SELECT count(*) FROM a
+!a dot => WITH "public.holds" AS (SELECT 1) SELECT count(*) FROM public.holds
+
+-- What only looks like a key of a grouping set
+!IS NOT NULL in ROLLUP => SELECT coalesce(reason, 'x') FROM transfers GROUP BY ROLLUP (reason IS NOT NULL, reason) ORDER BY 1
+SELECT coalesce(reason, 'x') FROM transfers GROUP BY ROLLUP (reason IS NULL, reason) ORDER BY 1
+SELECT status ILIKE 'H%' FROM holds GROUP BY ROLLUP (status, lower(status)) ORDER BY 1
+!a constant in ROLLUP => SELECT 5 k, count(*) + 5 FROM holds GROUP BY ROLLUP (k) ORDER BY 1
+
+-- Letter case
+SELECT 'ſ' ILIKE 's', 'İ' ILIKE 'i', 'ς' ILIKE 'Σ', 'É' NOT ILIKE 'é', NULL ILIKE 'a'
+SELECT upper('ᾀᾇᾐᾧᾳῃῳᾈᾲß'), lower('ᾈᾼᾳ')
+
+-- A join's key in every branch of OR. Without it, the first would compare 90 billion pairs.
+SELECT count(*) FROM generate_series(1, 300000) a, generate_series(1, 300000) b WHERE (a = b AND a < 5) OR (a = b AND b > 299990)
+SELECT a.id, h.id FROM accounts a FULL JOIN holds h ON h.payer = a.id AND ((h.amount = a.id AND a.id < 5) OR (h.amount = a.id AND h.status = 'held')) ORDER BY 1, 2
+SELECT count(*) FROM accounts a LEFT JOIN holds h ON (h.payer = a.id AND h.amount = 3) OR (h.payer = a.id AND a.id = 2) OR h.amount = a.id
+
+-- A nested loop join whose right side is cut into pieces
+SELECT count(*), count(a), count(b) FROM generate_series(1, 3000) a RIGHT JOIN generate_series(1, 9000) b ON a > b
+SELECT count(*), count(a), count(b) FROM generate_series(1, 3000) a LEFT JOIN generate_series(-9000, 5) b ON a < b

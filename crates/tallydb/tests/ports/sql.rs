@@ -301,6 +301,13 @@ fn whole_queries_agree_with_postgres_or_are_errors() {
 }
 
 #[test]
+fn a_join_that_finds_nothing_for_hours_can_be_stopped() {
+    let join = "generate_series(1, 1000000) a JOIN generate_series(1, 8000) b ON a + b < 0";
+    let query = format!("SET statement_timeout = '2s'; SELECT count(*) FROM {join}");
+    Cluster::start(1).refuses(&query, "57014");
+}
+
+#[test]
 fn a_query_that_would_take_years_to_plan_holds_up_nobody() {
     let cluster = Cluster::start(1);
     let nested = |depth| (0..depth).fold("'a'".into(), |it: String, _| format!("upper({it})"));

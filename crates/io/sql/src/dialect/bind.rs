@@ -9,8 +9,9 @@ use datafusion::{
         tree_node::{Transformed, TreeNode, TreeNodeRecursion},
     },
     logical_expr::{
-        Distinct, Expr, ExprSchemable, LogicalPlan, Operator, Projection, Union, WindowFrameBound,
-        WindowFrameUnits, expr::Sort, expr_rewriter::NamePreserver, lit, utils::merge_schema, when,
+        Distinct, Expr, ExprSchemable, Join, JoinConstraint, LogicalPlan, Operator, Projection,
+        Union, WindowFrameBound, WindowFrameUnits, expr::Sort, expr_rewriter::NamePreserver, lit,
+        utils::merge_schema, when,
     },
 };
 
@@ -168,6 +169,17 @@ fn check_key(stored: &DataType) -> Result<()> {
     Ok(())
 }
 
+/// In the rows that leave out a key of a grouping set, DataFusion makes NULL of everything that
+/// looks like the key: of any equal constant, and of the test that `coalesce` is rewritten to.
+fn check_optional_key(key: &Expr) -> Result<()> {
+    let what = match key.clone().unalias_nested().data {
+        Expr::IsNotNull(_) => "IS NOT NULL",
+        key if !key.any_column_refs() => "a constant",
+        _ => return Ok(()),
+    };
+    Err(unsupported(format!("{what} in ROLLUP, CUBE or GROUPING SETS")))
+}
+
 /// For two values that DataFusion compares, where no conversion can be put in.
 fn check_comparable(left: &DataType, right: &DataType) -> Result<()> {
     check_key(left).and(check_key(right))?;
@@ -177,6 +189,17 @@ fn check_comparable(left: &DataType, right: &DataType) -> Result<()> {
         }
         _ => Ok(()),
     }
+}
+
+/// Of two kinds of time, `nullif` keeps the first, and does not return their common type.
+fn check_nullif(arguments: &[Argument]) -> Result<()> {
+    if let [value, other] = arguments
+        && let Some(kept @ (Type::Date | Type::Timestamp)) = value.known_type()?
+        && let Some(wider) = other.known_type()?.filter(|it| *it > kept)
+    {
+        return Err(unsupported(format!("nullif of {} and {}", kept.name(), wider.name())));
+    }
+    Ok(())
 }
 
 /// `a IN (1, 2)`, or `a = 1 OR a = 2`, which DataFusion makes into that.
@@ -234,6 +257,9 @@ impl Binder<'_> {
             LogicalPlan::Aggregate(groups) => {
                 let mut keys = groups.schema.fields().iter().take(groups.group_expr_len()?);
                 keys.try_for_each(|it| check_key(it.data_type()))?;
+                if let [Expr::GroupingSet(sets)] = &groups.group_expr[..] {
+                    sets.distinct_expr().into_iter().try_for_each(check_optional_key)?;
+                }
             }
             LogicalPlan::Distinct(Distinct::All(input)) => {
                 input.schema().fields().iter().try_for_each(|it| check_key(it.data_type()))?;
@@ -242,14 +268,7 @@ impl Binder<'_> {
                 self.check_keys(&distinct.on_expr)?;
                 self.check_order(distinct.sort_expr.iter().flatten())?;
             }
-            LogicalPlan::Join(join) => {
-                for (left, right) in &join.on {
-                    check_comparable(
-                        &left.get_type(join.left.schema())?,
-                        &right.get_type(join.right.schema())?,
-                    )?;
-                }
-            }
+            LogicalPlan::Join(join) => return match_columns(join.clone()),
             LogicalPlan::Projection(_)
             | LogicalPlan::Filter(_)
             | LogicalPlan::Window(_)
@@ -261,7 +280,6 @@ impl Binder<'_> {
             | LogicalPlan::SubqueryAlias(_)
             | LogicalPlan::Explain(_)
             | LogicalPlan::Analyze(_) => {}
-            LogicalPlan::RecursiveQuery(_) => return Err(unsupported("WITH RECURSIVE")),
             other => return Err(unsupported(other.display())),
         }
         Ok(step)
@@ -324,6 +342,9 @@ impl Binder<'_> {
                 return self.planners_cast(mem::take(&mut it.expr), it.field.data_type());
             }
             Expr::ScalarFunction(it) if it.name() != "concat" => {
+                if it.name() == "nullif" {
+                    check_nullif(&self.arguments(&it.args)?)?;
+                }
                 self.mix(it.args.iter_mut().collect())?;
                 self.check_keys(&it.args)?;
             }
@@ -454,6 +475,37 @@ impl Binder<'_> {
     fn check_order<'e>(&self, keys: impl IntoIterator<Item = &'e Sort>) -> Result<()> {
         self.check_keys(keys.into_iter().map(|it| &it.expr))
     }
+}
+
+/// For `USING`, `INTERSECT` and `EXCEPT`. A matched column has the wider of its two types in
+/// PostgreSQL, and the left one in DataFusion, so that `x / 2` would be an integer division.
+fn match_columns(mut join: Join) -> Result<LogicalPlan> {
+    let mut columns: Vec<_> = join.left.schema().iter().map(Expr::from).collect();
+    let mut is_widened = false;
+    for (left, right) in &join.on {
+        let stored = (left.get_type(join.left.schema())?, right.get_type(join.right.schema())?);
+        check_comparable(&stored.0, &stored.1)?;
+        let types = Type::of(&stored.0).zip(Type::of(&stored.1));
+        let Some((own, wider)) = types.filter(|(own, other)| own < other) else { continue };
+        // The left column of `USING` keeps its own type too, under its table's name.
+        let (JoinConstraint::On, Expr::Column(column)) = (join.join_constraint, left) else {
+            return Err(unsupported(format!(
+                "USING of {} and {} (use ON)",
+                own.name(),
+                wider.name()
+            )));
+        };
+        let wider = if wider == Type::Numeric { value::numeric(0) } else { wider.stored() };
+        columns[join.left.schema().index_of_column(column)?] =
+            function::convert(left.clone(), wider)
+                .alias_qualified(column.relation.clone(), &column.name);
+        is_widened = true;
+    }
+    if !is_widened {
+        return Ok(LogicalPlan::Join(join));
+    }
+    join.left = LogicalPlan::Projection(Projection::try_new(columns, join.left)?).into();
+    LogicalPlan::Join(join).recompute_schema()
 }
 
 /// Converts each column of a union's inputs to one type.

@@ -4,7 +4,8 @@ use datafusion::{
     common::{Result, plan_err},
     sql::sqlparser::ast::{
         Expr, Function, FunctionArgumentClause, FunctionArguments, GroupByExpr, Ident, LimitClause,
-        NamedWindowDefinition, NamedWindowExpr, Query, Select, SelectItem, WindowSpec, WindowType,
+        NamedWindowDefinition, NamedWindowExpr, Query, Select, SelectItem, SetExpr, WindowSpec,
+        WindowType,
     },
 };
 
@@ -56,10 +57,39 @@ fn refuse_any<const N: usize>(clauses: [(bool, &str); N]) -> Result<()> {
     clauses.iter().find(|it| it.0).map_or(Ok(()), |it| Err(unsupported(it.1)))
 }
 
+/// In PostgreSQL, `(SELECT ... LIMIT 5) ORDER BY x` is one query, which sorts before it limits.
+/// DataFusion takes it for two.
+pub fn join_parenthesized(query: &mut Query) -> Result<()> {
+    fn join<T>(inner: &mut Option<T>, outer: Option<T>, name: &str) -> Result<()> {
+        let what = format!("{name} both inside and outside parentheses");
+        refuse_any([(inner.is_some() && outer.is_some(), &what)])?;
+        *inner = inner.take().or(outer);
+        Ok(())
+    }
+    while let SetExpr::Query(inner) = &*query.body
+        && (query.order_by.is_some() || query.limit_clause.is_some())
+    {
+        check_query(query)?;
+        let mut inner = (**inner).clone();
+        join(&mut inner.with, query.with.take(), "WITH")?;
+        join(&mut inner.order_by, query.order_by.take(), "ORDER BY")?;
+        join(&mut inner.limit_clause, query.limit_clause.take(), "LIMIT or OFFSET")?;
+        join(&mut inner.fetch, query.fetch.take(), "FETCH")?;
+        inner.locks.append(&mut query.locks);
+        *query = inner;
+    }
+    Ok(())
+}
+
 pub fn check_query(query: &Query) -> Result<()> {
     let has_limit_by = matches!(&query.limit_clause,
         Some(LimitClause::LimitOffset { limit_by, .. }) if !limit_by.is_empty());
+    let mut named = query.with.iter().flat_map(|it| &it.cte_tables);
     refuse_any([
+        // Even where nothing recurs, DataFusion drops the `ORDER BY` and `LIMIT` of a union.
+        (query.with.as_ref().is_some_and(|it| it.recursive), "WITH RECURSIVE"),
+        // It would hide a table whose name is given with its schema.
+        (named.any(|it| it.alias.name.value.contains('.')), "a dot in a name that WITH defines"),
         (query.for_clause.is_some(), "FOR XML, JSON or BROWSE"),
         (query.settings.is_some() || query.format_clause.is_some(), "SETTINGS or FORMAT"),
         (has_limit_by, "LIMIT BY"),

@@ -50,6 +50,7 @@ impl VisitorMut for Rewriter {
     type Break = DataFusionError;
 
     fn pre_visit_query(&mut self, query: &mut Query) -> ControlFlow<Self::Break> {
+        flow(clauses::join_parenthesized(query))?;
         self.windows.push(match &*query.body {
             SetExpr::Select(select) => Windows(select.named_window.clone()),
             _ => Windows(Vec::new()),
@@ -150,6 +151,12 @@ fn check_joins(tables: &ast::TableWithJoins, has_star: bool) -> Result<()> {
     use ast::{JoinConstraint as By, JoinOperator as Join};
     for join in &tables.joins {
         match &join.join_operator {
+            // It matches columns by name, and a computed column's name may not be PostgreSQL's.
+            // With no name in common, DataFusion also forgets that the join is an outer one.
+            Join::Join(By::Natural)
+            | Join::Inner(By::Natural)
+            | Join::Left(By::Natural)
+            | Join::LeftOuter(By::Natural) => return Err(unsupported("NATURAL (use USING or ON)")),
             Join::Join(by)
             | Join::Inner(by)
             | Join::Left(by)
@@ -551,6 +558,11 @@ fn translate(expression: Expr) -> Result<Expr> {
                 trim_what.map(|it| *it).into_iter().chain(trim_characters.into_iter().flatten());
             call(name, [*expr].into_iter().chain(letters))
         }
+        // DataFusion folds case by other rules, under which `ſ` is an `s`.
+        Expr::ILike { negated, any: false, expr, pattern, escape_char: None } => {
+            let [expr, pattern] = [expr, pattern].map(|it| call("fold case", [*it]).into());
+            Expr::Like { negated, any: false, expr, pattern, escape_char: None }
+        }
         // The parser takes `a IS DISTINCT FROM b AND c` for `a IS DISTINCT FROM (b AND c)`.
         Expr::IsDistinctFrom(_, right) | Expr::IsNotDistinctFrom(_, right)
             if matches!(*right, Expr::BinaryOp { op: Op::And | Op::Or, .. }) =>
@@ -578,7 +590,6 @@ fn translate(expression: Expr) -> Result<Expr> {
         | Expr::Between { .. }
         | Expr::InList { .. }
         | Expr::Like { any: false, escape_char: None, .. }
-        | Expr::ILike { any: false, escape_char: None, .. }
         | Expr::Case { .. }
         | Expr::Exists { .. }
         | Expr::Subquery(_)

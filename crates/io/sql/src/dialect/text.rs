@@ -19,6 +19,8 @@ pub fn overloads() -> Vec<Overload> {
         overload("length", [Text], Integer, move |it| Ok(length(it[0].text()))),
         overload("octet_length", [Text], Integer, |it| Ok(it[0].text().len() as i64)),
         overload("lower", [Text], Text, |it| Ok(change_case(&it[0], char::to_lowercase))),
+        // For `ILIKE`. Under the name `lower`, it could be taken for a key of `ROLLUP`.
+        overload("fold case", [Text], Text, |it| Ok(change_case(&it[0], char::to_lowercase))),
         overload("upper", [Text], Text, |it| Ok(change_case(&it[0], char::to_uppercase))),
         overload("reverse", [Text], Text, |it| Ok(it[0].text().chars().rev().collect::<String>())),
         overload("starts_with", [Text, Text], Boolean, |it| {
@@ -83,9 +85,13 @@ pub fn overloads() -> Vec<Overload> {
 
 /// Letter for letter, as the C library does it: `ß` stays.
 fn change_case<I: ExactSizeIterator<Item = char>>(text: &Value, change: fn(char) -> I) -> String {
+    let after = |letter, places| char::from_u32(u32::from(letter) + places).unwrap_or(letter);
     let one = |letter| match change(letter) {
         _ if letter == 'İ' && change('I').eq(['i']) => 'i',
         mut changed if changed.len() == 1 => changed.next().unwrap_or(letter),
+        // Greek with an iota below. Unicode's full mapping has two letters, and its simple one this.
+        _ if matches!(letter, 'ᾀ'..='ᾇ' | 'ᾐ'..='ᾗ' | 'ᾠ'..='ᾧ') => after(letter, 8),
+        _ if matches!(letter, 'ᾳ' | 'ῃ' | 'ῳ') => after(letter, 9),
         _ => letter,
     };
     text.text().chars().map(one).collect()

@@ -14,7 +14,8 @@ use datafusion::{
         Expr, Filter, Join, LogicalPlan, LogicalPlanBuilder, Operator, Projection,
         TableProviderFilterPushDown,
         utils::{
-            conjunction, find_valid_equijoin_key_pair, split_conjunction, split_conjunction_owned,
+            conjunction, find_valid_equijoin_key_pair, split_binary, split_conjunction,
+            split_conjunction_owned,
         },
     },
     optimizer::OptimizerConfig,
@@ -190,6 +191,20 @@ fn is_bound(condition: &Expr) -> bool {
     }
 }
 
+/// The `a = b` of `(a = b AND x) OR (a = b AND y)`, without which a join compares every pair of rows.
+fn common_keys(condition: &Expr) -> Vec<&Expr> {
+    let branches = split_binary(condition, Operator::Or);
+    let [first, others @ ..] = &branches[..] else { return Vec::new() };
+    let mut keys = split_conjunction(first);
+    keys.retain(|key| {
+        let is_column = |side: &Expr| crate::bounds::column(side).is_some();
+        matches!(key, Expr::BinaryExpr(it) if it.op == Operator::Eq && is_column(&it.left) && is_column(&it.right))
+            && !others.is_empty()
+            && others.iter().all(|branch| split_conjunction(branch).contains(key))
+    });
+    keys
+}
+
 fn into_join(join: &mut Join, conditions: &mut Vec<Expr>) -> Result<()> {
     // For each side: whether its rows come out as they are, never as NULLs, and whether a row of it
     // that matches nothing has no effect.
@@ -213,6 +228,8 @@ fn into_join(join: &mut Join, conditions: &mut Vec<Expr>) -> Result<()> {
     if join.join_type == JoinType::Inner {
         on.extend(conditions.extract_if(.., |it| is_movable(it)));
     }
+    let keys: Vec<_> = on.iter().flat_map(common_keys).cloned().collect();
+    on.extend(keys);
     let mut moved = [Vec::new(), Vec::new()];
     conditions.retain(|condition| {
         let Some(side) = side_of(condition) else { return true };

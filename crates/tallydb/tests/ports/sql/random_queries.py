@@ -1,6 +1,7 @@
 """Compares whole queries with a real PostgreSQL: those of `queries.sql`, and then random ones.
 
 The arguments are an empty cluster's connection string and HTTP address, the first seed, and how many seeds to try.
+`generator.py` gets every seed, and `typed_generator.py`, whose queries are slower, the first fifth of them.
 """
 
 import collections
@@ -10,12 +11,15 @@ import sys
 import urllib.request
 from concurrent.futures import ProcessPoolExecutor
 from decimal import Decimal
+from functools import partial
 from pathlib import Path
 
 import psycopg
 
+import generator
+import typed_generator
 from compare import NUMERIC, copy_books, postgres
-from generator import FENCE, TABLES, generate
+from generator import FENCE, TABLES
 
 QUERIES = Path(__file__).parents[4] / "io/sql/tests/queries.sql"
 WORKERS = 4
@@ -102,30 +106,38 @@ def judge_line(line):
     return None if is_expected else f"{line}\n    {verdict}: {details}"
 
 
-def judge_seed(seed):
+def judge_seed(generate, seed):
     return judge(*generate(seed))
+
+
+def judge_seeds(pool, generate, seeds):
+    """Prints how the queries of one generator fared, and returns the problems."""
+    name, problems = generate.__module__, []
+    verdicts, refusals = collections.Counter(), collections.Counter()
+    for seed, (verdict, details) in zip(seeds, pool.map(partial(judge_seed, generate), seeds, chunksize=10)):
+        verdicts[verdict] += 1
+        if verdict == "wrong":
+            problems.append(f"{name}, seed {seed}: {generate(seed)[:2]}\n    {details}")
+        elif verdict == "refused":
+            refusals[re.sub(r"\d+", "N", details.splitlines()[0])[:90]] += 1
+    print(f"{name}: {dict(verdicts)}", *(f"{times:6} {why}" for why, times in refusals.most_common(30)), sep="\n")
+    valid = len(seeds) - verdicts["invalid"]
+    if verdicts["refused"] > MAX_REFUSED * valid or verdicts["right"] < len(seeds) * 0.4:
+        problems.append(f"{name}: too few queries were answered with rows")
+    return problems
 
 
 def main(dsn, http, first, count):
     fill(http)
     lines = [line for line in QUERIES.read_text("utf-8").splitlines() if line and not line.startswith("--")]
     seeds = range(int(first), int(first) + int(count))
-    verdicts, refusals = collections.Counter(), collections.Counter()
     with postgres() as db:
         copy_books(psycopg.connect(dsn, autocommit=True), db, TABLES)
         db.execute("ANALYZE")
         with ProcessPoolExecutor(WORKERS, initializer=connect, initargs=(dsn, db.info.dsn)) as pool:
             problems = [it for it in pool.map(judge_line, lines) if it]
-            for seed, (verdict, details) in zip(seeds, pool.map(judge_seed, seeds, chunksize=10)):
-                verdicts[verdict] += 1
-                if verdict == "wrong":
-                    problems.append(f"seed {seed}: {generate(seed)[:2]}\n    {details}")
-                elif verdict == "refused":
-                    refusals[re.sub(r"\d+", "N", details.splitlines()[0])[:90]] += 1
-    print(dict(verdicts), *(f"{times:6} {why}" for why, times in refusals.most_common(30)), sep="\n")
-    valid = len(seeds) - verdicts["invalid"]
-    if verdicts["refused"] > MAX_REFUSED * valid or verdicts["right"] < len(seeds) * 0.4:
-        problems.append("too few queries were answered with rows")
+            problems += judge_seeds(pool, generator.generate, seeds)
+            problems += judge_seeds(pool, typed_generator.generate, seeds[: len(seeds) // 5])
     if problems:
         sys.exit("\n".join(problems))
 
