@@ -3,9 +3,9 @@
 use datafusion::{
     common::{Result, plan_err},
     sql::sqlparser::ast::{
-        Expr, Function, FunctionArgumentClause, FunctionArguments, GroupByExpr, Ident, LimitClause,
-        NamedWindowDefinition, NamedWindowExpr, Query, Select, SelectItem, SetExpr, WindowSpec,
-        WindowType,
+        self, Expr, Function, FunctionArgumentClause, FunctionArguments, GroupByExpr, Ident,
+        LimitClause, NamedWindowDefinition, NamedWindowExpr, Query, Select, SelectItem, SetExpr,
+        TableFactor, WindowSpec, WindowType,
     },
 };
 
@@ -130,6 +130,35 @@ pub fn check_select(select: &Select) -> Result<()> {
         (!select.connect_by.is_empty(), "CONNECT BY"),
         (!select.distribute_by.is_empty(), "DISTRIBUTE BY"),
     ])
+}
+
+/// DataFusion does not merge the columns that `USING` names. It takes one side's for both.
+pub fn check_joins(tables: &ast::TableWithJoins, has_star: bool) -> Result<()> {
+    use ast::{JoinConstraint as By, JoinOperator as Join};
+    for join in &tables.joins {
+        match &join.join_operator {
+            // It matches columns by name, and a computed column's name may not be PostgreSQL's.
+            // With no name in common, DataFusion also forgets that the join is an outer one.
+            Join::Join(By::Natural)
+            | Join::Inner(By::Natural)
+            | Join::Left(By::Natural)
+            | Join::LeftOuter(By::Natural) => return Err(unsupported("NATURAL (use USING or ON)")),
+            Join::Join(by)
+            | Join::Inner(by)
+            | Join::Left(by)
+            | Join::LeftOuter(by)
+            | Join::CrossJoin(by)
+                if !has_star || matches!(by, By::On(_) | By::None) => {}
+            Join::Right(By::On(_)) | Join::RightOuter(By::On(_)) | Join::FullOuter(By::On(_)) => {}
+            _ => return Err(unsupported("USING or NATURAL with *, RIGHT or FULL (use ON)")),
+        }
+    }
+    for table in tables.joins.iter().map(|it| &it.relation).chain([&tables.relation]) {
+        if let TableFactor::NestedJoin { table_with_joins, .. } = table {
+            check_joins(table_with_joins, has_star)?;
+        }
+    }
+    Ok(())
 }
 
 pub fn check_call(name: &str, call: &Function) -> Result<()> {

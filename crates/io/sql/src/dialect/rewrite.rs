@@ -80,7 +80,7 @@ impl VisitorMut for Rewriter {
             .projection
             .iter()
             .any(|it| matches!(it, SelectItem::Wildcard(_) | SelectItem::QualifiedWildcard(..)));
-        flow(select.from.iter().try_for_each(|it| check_joins(it, has_star)))
+        flow(select.from.iter().try_for_each(|it| clauses::check_joins(it, has_star)))
     }
 
     fn post_visit_select(&mut self, select: &mut Select) -> ControlFlow<Self::Break> {
@@ -144,35 +144,6 @@ fn check_set_operations(body: &SetExpr) -> Result<()> {
         }
         _ => Err(unsupported(format!("{op} {set_quantifier}"))),
     }
-}
-
-/// DataFusion does not merge the columns that `USING` names. It takes one side's for both.
-fn check_joins(tables: &ast::TableWithJoins, has_star: bool) -> Result<()> {
-    use ast::{JoinConstraint as By, JoinOperator as Join};
-    for join in &tables.joins {
-        match &join.join_operator {
-            // It matches columns by name, and a computed column's name may not be PostgreSQL's.
-            // With no name in common, DataFusion also forgets that the join is an outer one.
-            Join::Join(By::Natural)
-            | Join::Inner(By::Natural)
-            | Join::Left(By::Natural)
-            | Join::LeftOuter(By::Natural) => return Err(unsupported("NATURAL (use USING or ON)")),
-            Join::Join(by)
-            | Join::Inner(by)
-            | Join::Left(by)
-            | Join::LeftOuter(by)
-            | Join::CrossJoin(by)
-                if !has_star || matches!(by, By::On(_) | By::None) => {}
-            Join::Right(By::On(_)) | Join::RightOuter(By::On(_)) | Join::FullOuter(By::On(_)) => {}
-            _ => return Err(unsupported("USING or NATURAL with *, RIGHT or FULL (use ON)")),
-        }
-    }
-    for table in tables.joins.iter().map(|it| &it.relation).chain([&tables.relation]) {
-        if let TableFactor::NestedJoin { table_with_joins, .. } = table {
-            check_joins(table_with_joins, has_star)?;
-        }
-    }
-    Ok(())
 }
 
 fn translate_table(table: &mut TableFactor) -> Result<()> {
