@@ -327,6 +327,16 @@ fn a_query_that_would_take_years_to_plan_holds_up_nobody() {
 }
 
 #[test]
+#[should_panic(expected = "the SQL process has ended")]
+fn known_issue_112_a_long_chain_of_operators_ends_no_session() {
+    let (cluster, file) = (Cluster::start(1), tempfile::NamedTempFile::new().unwrap());
+    fs::write(&file, format!("SELECT true{}", " AND true".repeat(100_000))).unwrap();
+    let mut psql = Command::new("psql");
+    let answer = run(psql.args(["-XAtqw", &dsn(&cluster.node(1)), "-f"]).arg(file.path()));
+    assert!(!answer.is_err_and(|it| it.contains("connection")), "the SQL process has ended");
+}
+
+#[test]
 fn a_stranger_cannot_have_a_long_message_read() {
     const STRANGER: &str = r#"
 import socket, ssl, struct, sys
