@@ -25,7 +25,7 @@ use tally_types::{Position, RangeId};
 use self::{rocks::RocksStore, shredder::Shredder};
 use crate::{format, io_error};
 
-const FORMAT: &str = "tallydb engine 2";
+const FORMAT: &str = "tallydb engine 3";
 
 /// A [`DiskEngine`]'s settings.
 #[derive(Clone, Copy, Debug)]

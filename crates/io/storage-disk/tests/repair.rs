@@ -4,6 +4,7 @@ mod common;
 
 use std::{
     fs,
+    os::unix::fs::FileExt,
     path::{Path, PathBuf},
     thread,
 };
@@ -186,4 +187,30 @@ fn a_log_whose_files_were_deleted_starts_empty_whatever_its_mirror_has() {
     for _ in 0..2 {
         assert_eq!(DiskLog::open(&dir).unwrap().recover().unwrap(), []);
     }
+}
+
+#[test]
+fn damage_to_a_manifest_that_has_been_superseded_costs_nothing() {
+    const MARK: &[u8] = b"a state that will be superseded";
+    let dir = TempDir::new().unwrap();
+    let save = |engine: &DiskEngine, state: &'static [u8]| {
+        engine.write(&[Write::State(RangeId(1), Some(state.into()))]).unwrap();
+        engine.flush().unwrap();
+    };
+    let engine = DiskEngine::open(&dir, SMALL).unwrap();
+    save(&engine, MARK);
+    let marked = files(dir.path()).into_iter().filter(|file| !file.starts_with("spare"));
+    let marked = marked.map(|file| dir.path().join(file)).filter_map(|path| {
+        let at = fs::read(&path).ok()?.windows(MARK.len()).position(|bytes| bytes == MARK)?;
+        Some((fs::File::options().write(true).open(path).unwrap(), at as u64))
+    });
+    let [(file, at)] = &marked.collect::<Vec<_>>()[..] else { panic!("one file has the state") };
+    file.write_all_at(b"!", *at).unwrap();
+
+    (0..10).for_each(|_| save(&engine, b"newer"));
+    drop(engine);
+    let states = DiskEngine::open(&dir, SMALL).unwrap().recover().unwrap();
+    assert_eq!(states, [(RangeId(1), "newer".into())]);
+    let is_table = |file: &&PathBuf| file.extension().is_some_and(|kind| kind == "sst");
+    assert_eq!(files(dir.path()).iter().filter(is_table).count(), 1);
 }

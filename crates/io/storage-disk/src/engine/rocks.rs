@@ -2,7 +2,9 @@
 //!
 //! A block's key is its table's id and its number. Each append is flushed by itself, and so makes
 //! one file that overlaps no other. RocksDB therefore has nothing to compact, and removing a table
-//! is deleting its files.
+//! is deleting its files. The default family has the engine's manifest, with the count of manifests so
+//! far for its key, and those before it go in the same way. So RocksDB never reads a block of its own
+//! accord, which matters because it takes no more writes once it has met a bad one.
 
 use std::path::Path;
 
@@ -19,10 +21,6 @@ use super::spares::Spares;
 use crate::{format, io_error, sync_marker::SyncMarker};
 
 const BLOCKS: &str = "blocks";
-/// The default family's one key. Its value is a count of the manifests so far, and then the last.
-const MANIFEST: &[u8] = b"manifest";
-/// Each manifest makes a file, and this many are merged into one.
-const MANIFESTS_PER_COMPACTION: u64 = 4;
 
 /// Files are written at no more than this many bytes a second.
 /// Left to go as fast as they can, they starve the log for seconds.
@@ -58,7 +56,7 @@ impl RocksStore {
         ];
         let db = DB::open_cf_descriptors(&options, dir, families).map_err(engine_error)?;
         let (marker, marked) = SyncMarker::open(dir)?;
-        let saved = read_manifest(&db)?.map_or(0, |(count, _)| count);
+        let saved = first_keys(&db, DEFAULT_COLUMN_FAMILY_NAME)?.last().copied().unwrap_or(0);
         if saved < marked {
             return Err(Error::Corrupt("the engine has lost batches that it had flushed".into()));
         }
@@ -76,12 +74,23 @@ impl RocksStore {
         self.db.cf_handle(BLOCKS).expect("it was opened")
     }
 
+    fn manifests(&self) -> &ColumnFamily {
+        self.db.cf_handle(DEFAULT_COLUMN_FAMILY_NAME).expect("it was opened")
+    }
+
     /// Moves the files with these keys out of level 0, where every read would have to look at each
     /// of them, and from where they cannot be deleted. No data is copied.
-    fn move_down(&self, first: [u8; 12], last: [u8; 12]) {
+    fn move_down<K: AsRef<[u8]>>(&self, family: &ColumnFamily, first: K, last: K) {
         let mut options = CompactOptions::default();
         options.set_bottommost_level_compaction(BottommostLevelCompaction::Skip);
-        self.db.compact_range_cf_opt(self.blocks(), Some(first), Some(last), &options);
+        self.db.compact_range_cf_opt(family, Some(first), Some(last), &options);
+    }
+
+    fn delete_files<K: AsRef<[u8]>>(&self, family: &ColumnFamily, first: K, last: K) -> Result<()> {
+        self.move_down(family, &first, &last);
+        self.db.delete_file_in_range_cf(family, first, last).map_err(engine_error)?;
+        self.spares.lock().update(&self.db);
+        Ok(())
     }
 }
 
@@ -98,7 +107,7 @@ impl BlockStore for RocksStore {
                 .map_err(engine_error)?;
         }
         self.db.flush_cf(family).map_err(engine_error)?;
-        self.move_down(key(table, first), key(table, end - 1));
+        self.move_down(family, key(table, first), key(table, end - 1));
         self.spares.lock().update(&self.db);
         Ok(())
     }
@@ -118,42 +127,30 @@ impl BlockStore for RocksStore {
     }
 
     fn remove(&self, table: u64) -> Result<()> {
-        let (first, last) = (key(table, 0), key(table, u32::MAX));
         let _no_append = self.is_open.lock();
-        // A crash can have left a file in level 0.
-        self.move_down(first, last);
-        self.db.delete_file_in_range_cf(self.blocks(), first, last).map_err(engine_error)?;
-        self.spares.lock().update(&self.db);
-        Ok(())
+        self.delete_files(self.blocks(), key(table, 0), key(table, u32::MAX))
     }
 
     fn tables(&self) -> Result<Vec<u64>> {
-        let files = self.db.live_files().map_err(engine_error)?;
-        let firsts = files.into_iter().filter(|file| file.column_family_name == BLOCKS);
-        let table = |key: Vec<u8>| Some(u64::from_be_bytes(*key.first_chunk()?));
-        let mut tables: Vec<_> = firsts.filter_map(|file| table(file.start_key?)).collect();
-        tables.sort_unstable();
-        tables.dedup();
-        Ok(tables)
+        first_keys(&self.db, BLOCKS)
     }
 
     fn save_manifest(&self, manifest: &[u8]) -> Result<()> {
         let (count, marker) = &mut *self.saved.lock();
+        let superseded = count.to_be_bytes();
         *count += 1;
-        let value = [&count.to_le_bytes(), manifest].concat();
-        self.db.put_opt(MANIFEST, value, &unlogged()).map_err(engine_error)?;
+        self.db.put_opt(count.to_be_bytes(), manifest, &unlogged()).map_err(engine_error)?;
         self.db.flush().map_err(engine_error)?;
         marker.record(*count)?;
-        // In the background, RocksDB would move the manifest to a file that has no spare.
-        if count.is_multiple_of(MANIFESTS_PER_COMPACTION) {
-            self.db.compact_range(Some(MANIFEST), Some(MANIFEST));
-        }
-        self.spares.lock().update(&self.db);
-        Ok(())
+        self.delete_files(self.manifests(), [0; 8], superseded)
     }
 
     fn manifest(&self) -> Result<Option<Bytes>> {
-        Ok(read_manifest(&self.db)?.map(|(_, manifest)| manifest))
+        let count = self.saved.lock().0;
+        match self.db.get(count.to_be_bytes()).map_err(engine_error)? {
+            None if count > 0 => Err(Error::Corrupt("the engine's manifest is missing".into())),
+            found => Ok(found.map(Bytes::from)),
+        }
     }
 }
 
@@ -162,11 +159,15 @@ fn key(table: u64, block: u32) -> [u8; 12] {
     *both.last_chunk().expect("it has sixteen bytes")
 }
 
-fn read_manifest(db: &DB) -> Result<Option<(u64, Bytes)>> {
-    let Some(value) = db.get(MANIFEST).map_err(engine_error)? else { return Ok(None) };
-    let short = || Error::Corrupt("the engine's manifest is too short".into());
-    let (count, manifest) = value.split_first_chunk().ok_or_else(short)?;
-    Ok(Some((u64::from_le_bytes(*count), Bytes::copy_from_slice(manifest))))
+/// The numbers with which the files of a family start, in order, and each once.
+fn first_keys(db: &DB, family: &str) -> Result<Vec<u64>> {
+    let files = db.live_files().map_err(engine_error)?;
+    let files = files.into_iter().filter(|file| file.column_family_name == family);
+    let number = |key: Vec<u8>| Some(u64::from_be_bytes(*key.first_chunk()?));
+    let mut numbers: Vec<_> = files.filter_map(|file| number(file.start_key?)).collect();
+    numbers.sort_unstable();
+    numbers.dedup();
+    Ok(numbers)
 }
 
 /// Every write is flushed at once, so RocksDB's write-ahead log would only double it.
