@@ -38,13 +38,14 @@ the engine *retains* the runs that it clears, until it has verified their files 
 The four `..._destroys_no_history_whose_file_was_damaged...` scenarios and `history_that_has_moved_away_leaves_the_disk_only_once_its_files_are_verified` fail without that.
 On real nodes, a file that was emptied before a merge was made again after the merge and a `kill -9`.
 
-A replica that is removed, rather than replaced, before it has heard of a file still drops that history: it cannot know which file to wait for. Nor can retained runs make a file
-again if they have only a part of its span, or a bad block in it.
+That left two more holes:
 
-## Still open
+- **A replica that was removed, rather than replaced, before it had heard of a file dropped that history.** So did one that missed a split, for the half that had
+  moved away. It cannot tell history that has been archived since from history that has not, and to retain all of it would free no space after a move.
+  Now the engine retains it (`Write::Retain`) until the node has asked the span's present ranges for their files, and has verified those. The tests are
+  `a_replica_that_is_removed_keeps_history_whose_file_it_has_not_heard_of` and the two scenarios after it. It costs each removal a scan that reads no data, and about
+  a second before its space is free. Nothing changes on a node without an archive.
+- **Rows that had lain dormant were not retained,** if they lay in a partition of their own, as after a merge. A file that ends with a checkpoint could then not be made again:
+  `retained_history_keeps_the_dormant_rows_that_a_files_checkpoint_has`.
 
-The first of those two is staged by `known_issue_12_a_replica_that_is_removed_keeps_history_whose_file_it_has_not_heard_of`. It takes a file that is damaged after every
-other replica has verified it and evicted. A replica that had kept up would have evicted by then too.
-
-No fix was built. A removed replica cannot tell history that has been archived since from history that has not, so to retain all that is newer than its own frontier would
-keep it for ever, after every move. It has to ask the span's new holders for their files first, which is a new request.
+A node that has only a part of a damaged file's history cannot make the file again. It keeps that part on its disk until the file is put back.

@@ -183,6 +183,7 @@ impl Node {
             retention: config.retention,
             sizes,
             lock_bytes: config.limits.lock_bytes,
+            has_archive: config.archive_after.is_some(),
         };
         let stamped = latest + timing::max_stamp_ahead(config.epsilon_limit);
         let mut node = Self {

@@ -3,10 +3,10 @@
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use rand::{RngExt, rngs::SmallRng};
-use tally_storage::{Log, LogWrite};
+use tally_storage::{Log, LogWrite, Write};
 use tally_txn::{Caller, Effect, Referral, TimestampAllocator};
 use tally_types::{
-    Descriptor, Interval, NodeId, RangeId, Rejection, Request, Response, Timestamp, Uptime,
+    Descriptor, Interval, NodeId, RangeId, Rejection, Request, Response, Span, Timestamp, Uptime,
     limits::Sizes,
 };
 
@@ -106,6 +106,20 @@ impl Host {
     pub fn wants_leases(&self) -> bool {
         self.fitness == Fitness::Fit && self.uptime - self.behind > timing::CATCH_UP_PERIOD
     }
+
+    /// Has the engine drop a span whose data nothing replaces.
+    pub fn give_up(&mut self, span: Span) {
+        self.retain(span.clone());
+        self.out.engine.push(Write::Clear(span));
+    }
+
+    /// Has the engine keep a span's history, which is about to be cleared, for as long as it may be
+    /// the last copy of a file in the archive.
+    pub fn retain(&mut self, span: Span) {
+        if self.incarnation.has_archive {
+            self.out.engine.push(Write::Retain { id: self.rng.random(), span });
+        }
+    }
 }
 
 /// One incarnation of a node: its process, from one start until it stops.
@@ -129,6 +143,8 @@ pub struct Incarnation {
     pub sizes: Sizes,
     /// A range takes no new writes while its locks are larger than this.
     pub lock_bytes: usize,
+    /// Whether the node is configured with an archive.
+    pub has_archive: bool,
 }
 
 /// Whether a node should lead ranges.

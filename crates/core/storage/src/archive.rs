@@ -8,7 +8,7 @@ use std::{ops::Range, sync::Arc};
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use tally_types::{ArchiveFault, Position, Span, Timestamp};
+use tally_types::{ArchiveFault, Position, Scanned, Span, Timestamp, wire};
 
 /// The versions and records of one span that happened in one interval of time. Rows that
 /// [are collected](tally_types::is_collected) never count.
@@ -36,6 +36,29 @@ pub struct ArchiveFile {
     pub checkpoint_pages: u32,
     /// What the archive needs to tell that the file is whole.
     pub digest: Digest,
+}
+
+impl ArchiveFile {
+    /// The files that a [`ScanKind::Files`](tally_types::ScanKind::Files) has found.
+    pub fn all_in(scanned: &Scanned) -> Option<Vec<Arc<Self>>> {
+        let Scanned::Files(encoded) = scanned else { return None };
+        wire::decode(encoded).ok()
+    }
+
+    pub(crate) fn list(files: &[&Arc<Self>]) -> Scanned {
+        Scanned::Files(wire::encode(&files))
+    }
+}
+
+/// Asks which files have some history that the engine has [retained](crate::Write::Retain).
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Inquiry {
+    /// The id under which the history was retained.
+    pub id: u64,
+    /// Where it lies.
+    pub span: Span,
+    /// The engine knows all the files that end no later than this.
+    pub after: Timestamp,
 }
 
 /// The size and the checksums of a stored file.

@@ -8,7 +8,7 @@ use tally_types::{
     Span, Timestamp, Version,
 };
 
-use crate::{Archive, ArchiveFile, Garbage, Result, Slice};
+use crate::{Archive, ArchiveFile, Garbage, Inquiry, Result, Slice};
 
 /// Names a pinned view, from which a snapshot is sent, or a staging area, in which a snapshot is
 /// received. Neither survives a restart.
@@ -47,6 +47,16 @@ pub enum Write {
         /// The staging area, which is used up. It may be empty.
         staged: Handle,
     },
+    /// Keeps a span's history on the disk although it is about to be cleared, since the archive may
+    /// have files of it that the engine has not heard of. The engine then makes an [`Inquiry`].
+    Retain {
+        /// A random number.
+        id: u64,
+        /// The span.
+        span: Span,
+    },
+    /// Answers an inquiry, as far as this one's span reaches, with the files that a range has named.
+    FilesNamed(Box<Inquiry>, Vec<Arc<ArchiveFile>>),
 }
 
 /// Work for the engine that can be done on any thread, in any order.
@@ -174,7 +184,8 @@ pub enum Answer {
     /// The file was published and damaged. It has been uploaded again, and is now whole.
     Repaired,
     /// How many files were uploaded again, and what was wrong if any is still not known to be whole.
-    FilesVerified { repaired: u64, fault: Option<ArchiveFault> },
+    /// The inquiries are those that still await [`Write::FilesNamed`].
+    FilesVerified { repaired: u64, fault: Option<ArchiveFault>, inquiries: Vec<Inquiry> },
     /// The query must go to [`Engine::query_archive`].
     NeedsArchive,
     /// The query needs the archive, which has failed.

@@ -64,7 +64,8 @@ impl Engine for ModelEngine {
                     areas.remove(staged).iter().flatten().try_for_each(|it| data.import(it))?;
                     data.states.insert(*range, state.clone());
                 }
-                Write::Archived(..) | Write::Pin(_) | Write::Release(_) => {}
+                Write::Archived(..) | Write::Retain { .. } | Write::FilesNamed(..) => {}
+                Write::Pin(_) | Write::Release(_) => {}
             }
         }
         for write in batch {
@@ -206,7 +207,7 @@ impl Data {
             ScanKind::LastChange(_) => Gathered::LastChange(Timestamp::ZERO),
             ScanKind::Checksum => return self.checksum(span, at),
             ScanKind::Files(_) => {
-                return Answer::Scanned { result: Scanned::Files(Vec::new()), next: None };
+                return Answer::Scanned { result: crate::ArchiveFile::list(&[]), next: None };
             }
             ScanKind::Versions(after) => {
                 return self.page(span, Scanned::Versions, |item| match item {

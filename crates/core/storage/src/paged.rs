@@ -302,6 +302,16 @@ impl PagedEngine {
             Write::Archived(slice, file) => {
                 Arc::make_mut(&mut writer.view.layout).note_archived(slice, file.as_ref());
             }
+            Write::Retain { id, span } => {
+                writer.end_batch()?;
+                for cleared in Cleared::all_in(&writer.view, span) {
+                    let retained = cleared.retain_for_inquiry(*id, &self.tables)?;
+                    Arc::make_mut(&mut writer.view.layout).retained.extend(retained.map(Arc::new));
+                }
+            }
+            Write::FilesNamed(inquiry, files) => {
+                writer.view.layout.retained.iter().for_each(|it| it.hear(inquiry, files));
+            }
             Write::Pin(_) | Write::Release(_) => {}
         }
         if matches!(write, Write::Import(_) | Write::Install { .. } | Write::Archived(..)) {

@@ -369,6 +369,51 @@ fn history_that_has_moved_away_leaves_the_disk_only_once_its_files_are_verified(
     assert!(rig.engines[0].stored_bytes() < full / 10);
 }
 
+#[test]
+fn retained_history_leaves_the_disk_once_all_of_its_span_is_known_to_have_no_files() {
+    let (mut rig, span) = (Rig::new(), Span::of_prefix(1));
+    (0..400u64).for_each(|number| rig.transfer(number.wrapping_mul(0x9e37_79b9_7f4a_7c15)));
+    let (engine, archive) = (&rig.engines[0], rig.archive.clone() as Arc<dyn Archive>);
+    engine
+        .write(&[Write::Retain { id: 7, span: span.clone() }, Write::Clear(span.clone())])
+        .unwrap();
+    (0..9).for_each(|_| rig.flush(0));
+    let full = engine.stored_bytes();
+    for end in [Position::of(key(3, 0, "")), span.end] {
+        engine.crash(|_| 0);
+        assert_eq!(engine.stored_bytes(), full);
+        let answer = engine.query_archive(&Query::VerifyFiles { scrub: false }, &archive).unwrap();
+        let Answer::FilesVerified { mut inquiries, .. } = answer else { panic!() };
+        inquiries[0].span.end = end;
+        engine.write(&[Write::FilesNamed(inquiries.remove(0).into(), Vec::new())]).unwrap();
+        (0..3).for_each(|_| rig.flush(0));
+    }
+    assert!(engine.stored_bytes() < full / 10);
+}
+
+/// The dormant rows lie in a partition of their own, as after a merge.
+#[test]
+fn retained_history_keeps_the_dormant_rows_that_a_files_checkpoint_has() {
+    let mut rig = Rig::new();
+    rig.transfer(5 * 64 + 32);
+    rig.archive(0, 0);
+    rig.split(0);
+    rig.move_to(1, 1, true);
+    rig.merge(1);
+    (0..9).for_each(|_| rig.flush(0));
+    for _ in 0..9 {
+        rig.transfer(1);
+        rig.archive(0, 0);
+    }
+    assert!(rig.archive.files()[1..].iter().any(|file| file.checkpoint_pages > 0));
+    let history = rig.archive.history();
+    rig.engines[0].flush().unwrap();
+    rig.move_to(0, 1, true);
+    rig.archive.files()[1..].iter().for_each(|file| rig.archive.damage(file));
+    rig.flush(0);
+    assert!(rig.archive.history() == history, "the files were not made again");
+}
+
 /// The size of what a merge gathers of a range with these bounds.
 fn exported_bytes(engine: &MemoryEngine, start: Position, end: Position) -> usize {
     let (view, span, mut bytes, mut next) = (Handle(1), Span { start, end }, 0, Some(None));

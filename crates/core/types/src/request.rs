@@ -75,7 +75,7 @@ impl Reply {
                 Scanned::Versions(all) => all.iter().map(|(key, it)| item(key, it.bytes())).sum(),
                 Scanned::Records(all) => all.iter().map(|(key, it)| item(key, it.memo.len())).sum(),
                 Scanned::Commits(all) => all.iter().map(Committed::bytes).sum(),
-                Scanned::Files(all) => size_of_val(&all[..]),
+                Scanned::Files(encoded) => encoded.len(),
                 Scanned::Sums(_) | Scanned::Checksum(_) | Scanned::LastChange(_) => 0,
             },
             _ => 0,
@@ -359,7 +359,7 @@ pub enum ScanKind {
     Records(Timestamp),
     /// The same for whatever is [`Committed`].
     Commits(Timestamp),
-    /// Returns the ids of the archive's files that the log has named, and that end after this
+    /// Describes the archive's files that the log has named, and that end after this
     /// timestamp. It includes all that were named before the scan's timestamp.
     Files(Timestamp),
 }
@@ -381,8 +381,8 @@ pub enum Scanned {
     Records(Vec<(Key, Record)>),
     /// In no particular order.
     Commits(Vec<Committed>),
-    /// In no particular order, and some perhaps twice.
-    Files(Vec<u64>),
+    /// An encoded list of the engine's descriptions, in no particular order.
+    Files(Vec<u8>),
 }
 
 /// The rows that share one value.

@@ -4,7 +4,7 @@ use std::{collections::BTreeSet, time::Duration};
 
 use futures::{StreamExt, TryFutureExt, TryStreamExt, stream};
 use tally_client::{Client, Error, Via, with_retries};
-use tally_storage::summary::Checksum;
+use tally_storage::{ArchiveFile, summary::Checksum};
 use tally_types::{COLLECTED_PREFIX, Item, Position, ScanKind, Scanned, Span, Timestamp};
 use tokio::time::sleep;
 
@@ -90,10 +90,10 @@ pub async fn archived_files(client: &Client, after: Timestamp) -> Result<BTreeSe
     let lists = stream::iter(lasting(client).await).map(async |piece| {
         let (mut ids, mut rest) = (Vec::new(), Some(piece));
         while let Some(page) = page(client, &mut rest, now, ScanKind::Files(after)).await? {
-            let Scanned::Files(more) = page else { return Err(Error::Unintelligible) };
-            ids.extend(more);
+            let files = ArchiveFile::all_in(&page).ok_or(Error::Unintelligible)?;
+            ids.extend(files.iter().map(|file| file.id));
         }
-        Ok(ids)
+        Ok::<_, Error>(ids)
     });
     Ok(lists.buffer_unordered(PARALLEL).try_concat().await?.into_iter().collect())
 }

@@ -290,16 +290,14 @@ fn damaged_and_deleted_files_are_uploaded_again_after_a_power_cut_a_split_and_a_
     repair_files(scene, &records);
 }
 
-/// Node 3 is down from before the files are written, and its replica is moved meanwhile.
-#[test]
-#[should_panic(expected = "the only good copies have gone")]
-fn known_issue_12_a_replica_that_is_removed_keeps_history_whose_file_it_has_not_heard_of() {
+/// Node 3 is down from before the files are written, and `change` takes account 3 from it meanwhile.
+/// The others evict, and then the files are damaged.
+fn lose_history_unheard(change: impl FnOnce(&mut Scene)) {
     let (mut scene, records) = with_history(1);
     scene.run_for(ms(2000));
     scene.flush_engines();
     scene.kill(NodeId(3));
-    let range = scene.range_of(3);
-    scene.ask(async move |client| client.raw.move_replica(range, NodeId(3), NodeId(4)).await);
+    change(&mut scene);
     await_archive(&mut scene);
     let all_evict = |it: &Scene| [1, 2, 4].iter().all(|node| has_evicted_any(it, *node, &records));
     assert!(compact_until(&mut scene, all_evict));
@@ -309,8 +307,54 @@ fn known_issue_12_a_replica_that_is_removed_keeps_history_whose_file_it_has_not_
 
     scene.start(NodeId(3));
     scene.run_for(ms(60_000));
+    let range = scene.range_of(3);
     assert!(scene.replica(NodeId(3), range).is_none());
     repair_files(scene, &records);
+}
+
+fn move_from_node_3(scene: &mut Scene) {
+    let range = scene.range_of(3);
+    scene.ask(async move |client| client.raw.move_replica(range, NodeId(3), NodeId(4)).await);
+}
+
+#[test]
+fn a_replica_that_is_removed_keeps_history_whose_file_it_has_not_heard_of() {
+    lose_history_unheard(move_from_node_3);
+}
+
+/// Two ranges have to say which files they have.
+#[test]
+fn a_removed_replica_keeps_such_history_although_its_range_has_been_split_since() {
+    lose_history_unheard(|scene| {
+        move_from_node_3(scene);
+        split_at(scene, record(3, "old-150"));
+    });
+}
+
+/// Node 3 gets a snapshot of the left half only.
+#[test]
+fn a_replica_that_missed_a_split_keeps_the_history_of_the_half_that_has_moved_away() {
+    lose_history_unheard(|scene| {
+        split_at(scene, record(3, "old-"));
+        move_from_node_3(scene);
+        // The left half's log is cut short, in a later slice.
+        await_archive(scene);
+        for number in 0..300 {
+            let legs = [Leg::new(AccountId(3), -1), Leg::new(AccountId(4), 1)];
+            let id = TransferId::new(&format!("new-{number}")).unwrap();
+            let transfer = Transfer::new(id, legs).unwrap();
+            scene.ask(async move |client| client.transfer(&transfer).await);
+        }
+        scene.run_for(ms(60_000));
+    });
+}
+
+fn split_at(scene: &mut Scene, key: Key) {
+    let change = Box::new(Reshape::Split { id: RangeId(1 << 30), pinned: true });
+    let split = Request::Reshape { position: Position::of(key), change };
+    let runtime = scene.client.runtime().clone();
+    scene.finish(async move { runtime.call(split, Via::RouteWithRetries).await }).unwrap();
+    scene.run_for(ms(1000));
 }
 
 /// More look-ups wait for the archive than may ever wait for the engine.
@@ -428,12 +472,7 @@ fn ranges_that_cannot_be_archived_hold_up_no_others() {
 fn a_range_that_has_only_records_is_archived_when_it_says_so() {
     let layout = Layout { archive_after: Some(ms(1000)), ..Layout::plain(3) };
     let mut scene = Scene::new(&layout, &[(2, 2), (3, 3)]);
-    let position = Position::of(keys::account(AccountId(2)));
-    let change = Box::new(Reshape::Split { id: RangeId(1 << 30), pinned: true });
-    let split = Request::Reshape { position, change };
-    let runtime = scene.client.runtime().clone();
-    scene.finish(async move { runtime.call(split, Via::RouteWithRetries).await }).unwrap();
-    scene.run_for(ms(1000));
+    split_at(&mut scene, keys::account(AccountId(2)));
     let paid = scene.pay(2, 3, 1).result.unwrap().timestamp;
     scene.run_for(ms(5000));
 

@@ -7,11 +7,11 @@ use rand::RngExt;
 use tally_range::{
     ArchiveStep, ArchiveTask, FilePoll, PollResult, Replica, TenureId, end_of_period,
 };
-use tally_storage::{Answer, ArchiveFile, Query};
+use tally_storage::{Answer, ArchiveFile, Inquiry, Query, Write};
 use tally_txn::{Caller, Reveals};
 use tally_types::{
-    ArchiveFault, Failure, Interval, NodeId, RangeId, Rejection, Request, Response, Timestamp,
-    Uptime, wire,
+    ArchiveFault, DataRequest, Failure, Interval, NodeId, RangeId, Rejection, Request, Response,
+    ScanKind, Span, Timestamp, Uptime, wire,
 };
 
 use super::{Node, calls::RequestPurpose};
@@ -23,6 +23,8 @@ const LOOK_EVERY: Duration = Duration::from_millis(20);
 const PAUSE_AFTER_FAILURE: Duration = Duration::from_secs(1);
 /// How long a voter has to read a file.
 const POLL_TIMEOUT: Duration = Duration::from_secs(120);
+/// How long a range has to list its files.
+pub(super) const INQUIRY_TIMEOUT: Duration = Duration::from_secs(5);
 /// How many files a node verifies for others at once, at most.
 const MAX_ASKED: usize = 64;
 /// How often the engine is asked whether an eviction is due, whose files it then verifies.
@@ -49,6 +51,8 @@ pub(super) struct Archiver {
     /// When the engine next verifies files. Never, while it is doing so.
     next_verification: Uptime,
     next_scrub: Uptime,
+    /// The engine's inquiries that are under way.
+    inquiries: Vec<Inquiry>,
 }
 
 /// How often all files are verified whose history is still on the disk.
@@ -81,11 +85,12 @@ impl Node {
         self.start_archive_task(age);
     }
 
-    pub(super) fn files_verified(&mut self, answer: &Answer) {
-        let (repaired, fault) = match *answer {
-            Answer::FilesVerified { repaired, fault } => (repaired, fault),
-            _ => (0, Some(ArchiveFault::Unreachable)),
+    pub(super) fn files_verified(&mut self, answer: Answer) {
+        let (repaired, fault, inquiries) = match answer {
+            Answer::FilesVerified { repaired, fault, inquiries } => (repaired, fault, inquiries),
+            _ => (0, Some(ArchiveFault::Unreachable), Vec::new()),
         };
+        inquiries.into_iter().for_each(|inquiry| self.inquire(inquiry));
         self.counters.repaired_files += repaired;
         self.counters.failed_uploads += repaired + u64::from(fault.is_some());
         let pause = match (fault, self.config.archive_after) {
@@ -95,6 +100,37 @@ impl Node {
             _ => VERIFY_EVERY,
         };
         self.archiver.next_verification = self.host.uptime + pause;
+    }
+
+    /// Asks the range that now has the start of some retained history for its files.
+    fn inquire(&mut self, inquiry: Inquiry) {
+        if !self.archiver.inquiries.contains(&inquiry)
+            && let Some(request) = self.ask_for_files(&inquiry.span, inquiry.after)
+        {
+            self.archiver.inquiries.push(inquiry.clone());
+            self.send(request, INQUIRY_TIMEOUT, RequestPurpose::Inquiry(inquiry.into()));
+        }
+    }
+
+    /// A request for the files that have been named by now, unless the node has no clock.
+    pub(super) fn ask_for_files(&self, span: &Span, after: Timestamp) -> Option<Request> {
+        let (span, at) = (span.clone().into(), self.host.clock?.earliest);
+        Some(DataRequest::Scan { span, at, kind: ScanKind::Files(after) }.into())
+    }
+
+    /// The engine repeats an inquiry, or what is left of it, until it has had the whole answer.
+    pub(super) fn inquiry_answered(
+        &mut self,
+        mut inquiry: Box<Inquiry>,
+        result: Result<Response, Failure>,
+    ) {
+        self.archiver.inquiries.retain(|other| *other != *inquiry);
+        if let Ok(Response::Scanned { result, next }) = result
+            && let Some(files) = ArchiveFile::all_in(&result)
+        {
+            inquiry.span.end = next.map_or(inquiry.span.end, |next| *next);
+            self.host.out.engine.push(Write::FilesNamed(inquiry, files));
+        }
     }
 
     /// Starts the task that is about the oldest history, if any is due.

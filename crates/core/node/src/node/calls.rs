@@ -9,7 +9,7 @@ use std::{collections::BTreeMap, mem, sync::Arc, time::Duration};
 
 use tally_directory::Task;
 use tally_range::{RangeEffect, TenureId, timing};
-use tally_storage::Query;
+use tally_storage::{Inquiry, Query};
 use tally_txn::{Caller, Effect, Origin, Referral, RequestTag, Reveals};
 use tally_types::{
     Call, DataRequest, Failure, Forward, Interval, NodeId, Overload, Position, ProtocolRequest,
@@ -49,6 +49,8 @@ pub(super) enum RequestPurpose {
     CatchUp(NodeId),
     /// The poll with this number asks this voter about a file of the archive.
     FilePoll(u64, NodeId),
+    /// Which files have history that the engine has retained.
+    Inquiry(Box<Inquiry>),
 }
 
 /// A read whose timestamp is ahead of the clock, or of the safe time that it needs.
@@ -460,6 +462,7 @@ impl Node {
             }
             RequestPurpose::CatchUp(peer) => self.catch_up.give_up_on(peer),
             RequestPurpose::FilePoll(poll, voter) => self.hear_of_file(poll, voter, &result),
+            RequestPurpose::Inquiry(inquiry) => self.inquiry_answered(inquiry, result),
             RequestPurpose::RoutePrefetch => self.fetched_routes(),
             RequestPurpose::RouteLookup(caller, position) => {
                 self.finish_route_lookup(caller, &position)

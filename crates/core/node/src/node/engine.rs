@@ -155,7 +155,7 @@ impl Node {
             (Job::Upload(tenure), answer) => self.uploaded(tenure, answer),
             (Job::Publish(tenure, file), answer) => self.published(tenure, &file, &answer),
             (Job::VerifyFile(id), answer) => self.file_verified(id, &answer),
-            (Job::VerifyFiles, answer) => self.files_verified(&answer),
+            (Job::VerifyFiles, answer) => self.files_verified(answer),
             (Job::Stage(from, id), answer) => self.staged(from, id, &answer),
             (Job::Export(id), answer) => {
                 let (snapshots, context) = &mut self.snapshots_and_context();

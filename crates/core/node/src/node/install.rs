@@ -1,10 +1,10 @@
 //! Deciding whether the node has a use for a snapshot, and putting one in place.
 
-use std::sync::Arc;
+use std::{mem, sync::Arc};
 
 use tally_range::RangeState;
 use tally_storage::{Answer, Handle, LogPoint, Write};
-use tally_types::{Descriptor, NodeId, RangeId, testhooks::reached};
+use tally_types::{Descriptor, NodeId, RangeId, Span, testhooks::reached};
 
 use super::Node;
 use crate::{
@@ -113,7 +113,10 @@ impl Node {
         for old in here {
             if old.id == range {
                 reached("snapshot replaced a replica");
-                clear.end = clear.end.max(old.span.end.clone());
+                if clear.end < old.span.end {
+                    let start = mem::replace(&mut clear.end, old.span.end.clone());
+                    self.host.retain(Span { start, end: clear.end.clone() });
+                }
             } else {
                 reached("snapshot replaced an absorbed range");
                 self.destroy(old.id);

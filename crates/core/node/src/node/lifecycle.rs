@@ -74,7 +74,7 @@ impl Node {
             }
             let (start, end) = (replaced.clone(), obsolete.span.end.clone());
             if start < end {
-                self.host.out.engine.push(Write::Clear(Span { start, end }));
+                self.host.give_up(Span { start, end });
             }
             self.forget(obsolete.id);
         }
@@ -122,7 +122,7 @@ impl Node {
     pub(super) fn destroy(&mut self, range: RangeId) {
         let Some(replica) = self.replicas.replica(range) else { return };
         reached("replica destroyed");
-        self.host.out.engine.push(Write::Clear(replica.descriptor().span.clone()));
+        self.host.give_up(replica.descriptor().span.clone());
         self.forget(range);
         self.replicas.lay_out();
     }

@@ -11,7 +11,6 @@
 //! A directory that went back itself cannot ask the nodes that it has forgotten. If those return with
 //! a range whose keys have been taken back, that range is *superseded*, and logs `Revive` too.
 
-use tally_storage::Write;
 use tally_types::{Resumption, testhooks::reached};
 
 use super::Replica;
@@ -59,7 +58,7 @@ impl Replica {
         }
         if let Some(given_up) = self.state.resume(resumption) {
             reached("revived range gave up keys");
-            host.out.engine.push(Write::Clear(given_up));
+            host.give_up(given_up);
             self.forget_size();
         }
     }

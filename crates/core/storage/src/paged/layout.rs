@@ -14,7 +14,7 @@ use tally_types::{COLLECTED_PREFIX, Position, RangeId, Span, Timestamp, is_colle
 use super::{
     catalog::{Catalog, Progress},
     id_index::IdIndex,
-    retained::Retained,
+    retained::{Awaited, Retained},
     run::{Begins, Index, Run},
     table::{Table, Tables},
 };
@@ -164,7 +164,7 @@ pub struct Manifest {
 struct SavedRetained {
     span: Span,
     runs: Vec<(u64, u32)>,
-    files: Vec<Arc<ArchiveFile>>,
+    awaited: Awaited,
 }
 
 /// A partition, with its runs and indexes named by their tables and root blocks.
@@ -193,7 +193,7 @@ impl Manifest {
         let list_retained = |retained: &Arc<Retained>| SavedRetained {
             span: retained.span.clone(),
             runs: retained.runs.iter().map(|run| run.id()).collect(),
-            files: retained.files(),
+            awaited: retained.awaited(),
         };
         Self {
             hash_seed,
@@ -222,7 +222,7 @@ impl Manifest {
         let mut layout = Layout::of(partitions.collect::<Result<_>>()?);
         for saved in self.retained {
             let runs = open_each(&saved.runs, &tables, &mut runs, Run::recover)?;
-            layout.retained.push(Arc::new(Retained::new(saved.span, runs, saved.files, store)));
+            layout.retained.push(Arc::new(Retained::new(saved.span, runs, saved.awaited, store)));
         }
         Ok((layout, self.states.into_iter().map(|(range, it)| (range, it.into())).collect()))
     }

@@ -6,13 +6,14 @@
 //! until its file has just been found whole. The clear itself waits for nothing. Its runs leave the
 //! partitions at once, and are *retained* for the [scrub](super::scrub) alone.
 //!
-//! # Left out
-//!
-//! History that a replica has when it is removed, if it has not heard of that history's file.
+//! A replica that was behind has not heard of every file. A replacement brings the list with it. If
+//! there is none, the runs are retained until the node has asked whoever has the span now, which is
+//! an [`Inquiry`]. History that is in no file by then is still on all of that range's replicas.
 
 use std::{collections::BTreeMap, sync::Arc};
 
 use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
 use tally_types::{Span, Timestamp, testhooks::reached};
 
 use super::{
@@ -24,7 +25,7 @@ use super::{
     table::Tables,
     view::View,
 };
-use crate::{ArchiveFile, Result, Slice};
+use crate::{ArchiveFile, Inquiry, Result, Slice};
 
 /// What a span held just before it was cleared.
 pub struct Cleared {
@@ -32,6 +33,8 @@ pub struct Cleared {
     catalog: Catalog,
     /// Oldest first. The last may be batches of the write buffer.
     runs: Vec<Arc<Run>>,
+    /// The newest moment in all that is cleared with it. A file's checkpoint has older rows too.
+    newest: Timestamp,
 }
 
 impl Cleared {
@@ -40,9 +43,13 @@ impl Cleared {
         let lasting = view.layout.within(span).filter(|(partition, _)| !partition.is_collected());
         let cleared = lasting.map(|(partition, span)| {
             let runs = view.history_runs(partition, None).into_iter().rev().collect();
-            Self { span, catalog: partition.catalog.clone(), runs }
+            Self { span, catalog: partition.catalog.clone(), runs, newest: Timestamp::ZERO }
         });
-        cleared.collect()
+        let mut cleared: Vec<_> = cleared.collect();
+        let runs = cleared.iter().flat_map(|it| &it.runs);
+        let newest = runs.map(|run| run.summary.newest).max().unwrap_or_default();
+        cleared.iter_mut().for_each(|it| it.newest = newest);
+        cleared
     }
 
     /// Retains what may be the last copy of some file's history, now that `layout` has replaced it.
@@ -52,14 +59,35 @@ impl Cleared {
         for (partition, part) in layout.within(&self.span) {
             known.recent.extend(partition.catalog.files(&part).cloned());
         }
-        let newest = self.runs.iter().map(|run| run.summary.newest).max().unwrap_or_default();
-        let is_at_stake =
-            |file: &&Arc<ArchiveFile>| file.slice.after < newest && !self.is_replaced(file, layout);
+        let is_at_stake = |file: &&Arc<ArchiveFile>| {
+            file.slice.after < self.newest && !self.is_replaced(file, layout)
+        };
         let files = known.held_files(&self.span).filter(is_at_stake);
         let files: BTreeMap<_, _> = files.map(|file| (file.id, Arc::clone(file))).collect();
         let Some(through) = files.values().map(|file| file.slice.through).max() else {
             return Ok(None);
         };
+        self.retain_through(through, Awaited { files, inquiry: None }, tables).map(Some)
+    }
+
+    /// Retains all of it until an inquiry is answered, unless the catalog says that it is all archived.
+    pub fn retain_for_inquiry(&self, id: u64, tables: &Arc<Tables>) -> Result<Option<Retained>> {
+        let archived = self.catalog.progress.archived.pieces(&self.span).into_iter();
+        let after = archived.map(|(_, time)| time).min().unwrap_or_default();
+        if self.newest <= after {
+            return Ok(None);
+        }
+        let inquiry = Some(Inquiry { id, span: self.span.clone(), after });
+        let awaited = Awaited { files: BTreeMap::new(), inquiry };
+        self.retain_through(Timestamp::MAX, awaited, tables).map(Some)
+    }
+
+    fn retain_through(
+        &self,
+        through: Timestamp,
+        awaited: Awaited,
+        tables: &Arc<Tables>,
+    ) -> Result<Retained> {
         let old_enough = self.runs.iter().filter(|run| run.summary.oldest <= through).cloned();
         let (batches, mut runs): (Vec<_>, Vec<_>) = old_enough.partition(|it| it.table.id() == 0);
         if !batches.is_empty() {
@@ -70,7 +98,7 @@ impl Cleared {
             runs.push(Run::open(table.finish()?, root)?);
         }
         reached("cleared history retained");
-        Ok(Some(Retained::new(self.span.clone(), runs, files.into_values(), tables)))
+        Ok(Retained::new(self.span.clone(), runs, awaited, tables))
     }
 
     /// Whether `layout` has all of a file's history in this span, with none of it evicted.
@@ -85,41 +113,68 @@ impl Cleared {
     }
 }
 
-/// Runs that no query reads. A flush drops them once they wait for no file.
+/// What retained runs wait for.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Awaited {
+    /// The files that are still to be verified, by id.
+    files: BTreeMap<u64, Arc<ArchiveFile>>,
+    /// The part of the span whose files are not all known.
+    inquiry: Option<Inquiry>,
+}
+
+/// Runs that no query reads. A flush drops them once they wait for nothing.
 pub struct Retained {
     pub span: Span,
     /// Oldest first.
     pub runs: Vec<Arc<Run>>,
-    /// The files that are still to be verified, by id.
-    files: Mutex<BTreeMap<u64, Arc<ArchiveFile>>>,
+    awaited: Mutex<Awaited>,
     tables: Arc<Tables>,
 }
 
 impl Retained {
-    pub fn new(
-        span: Span,
-        runs: Vec<Arc<Run>>,
-        files: impl IntoIterator<Item = Arc<ArchiveFile>>,
-        tables: &Arc<Tables>,
-    ) -> Self {
-        let files = Mutex::new(files.into_iter().map(|file| (file.id, file)).collect());
-        Self { span, runs, files, tables: Arc::clone(tables) }
+    pub fn new(span: Span, runs: Vec<Arc<Run>>, awaited: Awaited, tables: &Arc<Tables>) -> Self {
+        Self { span, runs, awaited: Mutex::new(awaited), tables: Arc::clone(tables) }
+    }
+
+    pub fn awaited(&self) -> Awaited {
+        self.awaited.lock().clone()
     }
 
     pub fn files(&self) -> Vec<Arc<ArchiveFile>> {
-        self.files.lock().values().cloned().collect()
+        self.awaited.lock().files.values().cloned().collect()
+    }
+
+    pub fn inquiry(&self) -> Option<Inquiry> {
+        self.awaited.lock().inquiry.clone()
+    }
+
+    pub fn awaits(&self, file: &ArchiveFile) -> bool {
+        self.awaited.lock().files.contains_key(&file.id)
     }
 
     pub fn is_needed(&self) -> bool {
-        !self.files.lock().is_empty()
+        let awaited = self.awaited.lock();
+        !awaited.files.is_empty() || awaited.inquiry.is_some()
+    }
+
+    /// Takes the files that a range has named, in answer to the start of an inquiry.
+    pub fn hear(&self, answered: &Inquiry, named: &[Arc<ArchiveFile>]) {
+        let Awaited { files, inquiry } = &mut *self.awaited.lock();
+        let Some(open) = inquiry.as_mut().filter(|it| it.id == answered.id) else { return };
+        if open.span.start == answered.span.start {
+            let here = named.iter().filter(|file| file.slice.span.overlaps(&self.span));
+            files.extend(here.map(|file| (file.id, Arc::clone(file))));
+            open.span.start = answered.span.end.clone();
+            inquiry.take_if(|rest| rest.span.start >= rest.span.end);
+        }
     }
 
     /// Stops waiting for a file.
     pub fn release(&self, file: &ArchiveFile) {
-        self.files.lock().remove(&file.id);
+        self.awaited.lock().files.remove(&file.id);
     }
 
-    /// Whether the runs have any of a file's history. If not, they stop waiting for it.
+    /// Whether the runs have any of a file's history. If they cannot be read, they stop waiting for it.
     pub fn has_history_of(&self, file: &ArchiveFile) -> Result<bool> {
         self.check(file, file.slice.after.next(), |merge| Ok(merge.peek().is_some()))
     }
@@ -145,18 +200,15 @@ impl Retained {
         let runs: Vec<_> = self.runs.iter().rev().cloned().collect();
         let wanted = Wanted { from, through: file.slice.through, ..Wanted::ALL };
         let span = file.slice.span.within(&self.span).expect("it waits only for files of its span");
-        let holds = match Merge::open(&runs, &span, wanted).and_then(holds) {
+        match Merge::open(&runs, &span, wanted).and_then(holds) {
             Err(error) if error.is_damage() => {
                 // The replica that has this span now is not the one that is damaged.
                 self.tables.damage.forget(&self.span);
-                false
+                self.release(file);
+                Ok(false)
             }
-            result => result?,
-        };
-        if !holds {
-            self.release(file);
+            result => result,
         }
-        Ok(holds)
     }
 }
 
@@ -165,8 +217,7 @@ impl View {
     pub fn with_retained(&self, file: &ArchiveFile) -> Result<Self> {
         let mut view = self.clone();
         for retained in &self.layout.retained {
-            let is_waiting = retained.files.lock().contains_key(&file.id);
-            if !is_waiting || !retained.is_sound_for(file)? {
+            if !retained.awaits(file) || !retained.is_sound_for(file)? {
                 continue;
             }
             for (partition, part) in Arc::clone(&view.layout).within(&retained.span) {

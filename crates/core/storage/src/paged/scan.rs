@@ -12,7 +12,7 @@ use super::{
     view::{View, after},
 };
 use crate::{
-    Answer, Change, Result, Sieve,
+    Answer, ArchiveFile, Change, Result, Sieve,
     summary::{self, Checksum, Gathered},
 };
 
@@ -178,12 +178,13 @@ impl View {
     }
 
     fn list_files(&self, span: &Span, after: Timestamp) -> Answer {
-        let mut ids = Vec::new();
-        for (partition, part) in self.layout.within(span) {
-            let files = partition.catalog.files(&part).filter(|file| file.slice.through > after);
-            ids.extend(files.map(|file| file.id));
+        let (parts, mut files) = (Vec::from_iter(self.layout.within(span)), BTreeMap::new());
+        for (partition, part) in &parts {
+            let later = partition.catalog.files(part).filter(|file| file.slice.through > after);
+            files.extend(later.map(|file| (file.id, file)));
         }
-        Answer::Scanned { result: Scanned::Files(ids), next: None }
+        let result = ArchiveFile::list(&Vec::from_iter(files.into_values()));
+        Answer::Scanned { result, next: None }
     }
 
     /// How far into `span` one query for a list may go. A run is sorted by position, so a narrow

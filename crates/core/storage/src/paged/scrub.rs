@@ -71,24 +71,34 @@ impl View {
             }
         }
         verified.lock().0.append(&mut whole);
-        for retained in &self.layout.retained {
-            for file in retained.files() {
-                if !retained.has_history_of(&file)? {
-                    continue;
-                } else if fault.is_some_and(|fault| fault != ArchiveFault::Damaged) {
-                    break;
+        let retained = &self.layout.retained;
+        let inquiries: Vec<_> = retained.iter().filter_map(|it| it.inquiry()).collect();
+        let awaited = retained.iter().flat_map(|it| it.files()).map(|file| (file.id, file));
+        for file in BTreeMap::from_iter(awaited).values() {
+            // The file's other parts may still be about to hear of it.
+            if inquiries.iter().any(|it| it.span.overlaps(&file.slice.span)) {
+                continue;
+            }
+            let (waiting, mut is_at_stake) = (retained.iter().filter(|it| it.awaits(file)), false);
+            let waiting: Vec<_> = waiting.collect();
+            for retained in &waiting {
+                is_at_stake = is_at_stake || retained.has_history_of(file)?;
+            }
+            let verdict = match fault {
+                _ if !is_at_stake => Ok(false),
+                Some(ArchiveFault::Damaged) | None => self.verify_or_repair(file),
+                Some(_) => continue,
+            };
+            match verdict {
+                Ok(was_repaired) => {
+                    repaired += u64::from(was_repaired);
+                    waiting.iter().for_each(|retained| retained.release(file));
                 }
-                match self.verify_or_repair(&file) {
-                    Ok(was_repaired) => {
-                        repaired += u64::from(was_repaired);
-                        retained.release(&file);
-                    }
-                    Err(Error::Archive(problem)) => fault = Some(problem),
-                    Err(error) => return Err(error),
-                }
+                Err(Error::Archive(problem)) => fault = Some(problem),
+                Err(error) => return Err(error),
             }
         }
-        Ok(Answer::FilesVerified { repaired, fault })
+        Ok(Answer::FilesVerified { repaired, fault, inquiries })
     }
 
     /// Fails unless the file is now whole. Returns whether that took a repair.
