@@ -1,4 +1,4 @@
-# Bug 113: a founder that missed the founding counts as a lost disk
+# Bug 113: a founder that missed the founding counted as a lost disk
 
 ## How it showed
 
@@ -7,14 +7,24 @@ nodes of the five lost their disks in its first seconds. Three replicas of a ran
 
 ## Cause
 
-It comes of the fix of [bug 7](bug-07-second-init.md). A founder that arrives after the founding cannot be told from one that was initialised again, so it
-starts afresh as a newcomer. That makes a third lost disk where only two were lost. This is read from the traces, and no fix has confirmed it.
+It came of the first fix of [bug 7](bug-07-second-init.md). A founder that arrived after the founding could not be told from one that was initialised again,
+so it started afresh as a newcomer. That made a third lost disk where only two were lost.
 
-## Still open
+## Fix
 
-No fix was tried. The range refuses, which is safe. Wait until every founder is ready before replacing any disk.
+No founder can be late any more. A [founding](../docs/contributors/lost-disks.md#founding) waits until every founder has recorded, in its own log, that all the
+others told it of no cluster. That record lets it in afterwards, so it needs no peer to remember it.
 
 ## Test
 
-`known_issue_113_a_founder_that_missed_the_founding_does_not_count_as_a_lost_disk` is expected to fail. It replays a seed, so a change of timing
-can make it pass without a fix.
+`a_founder_that_misses_the_founding_does_not_count_as_a_lost_disk`, `a_founder_keeps_its_place_though_every_disk_that_met_it_has_been_replaced`
+and `a_founding_waits_for_every_founder`. The last replaces a test that wanted four founders of five to be enough, which is what is left of bug 7.
+
+## Cost
+
+Every founder must be up, once, before a new cluster serves. Four of five used to do. Each frame is two bytes longer.
+
+## Tried and failed
+
+On paper, keeping four of five, and letting a late founder in if no peer remembers an earlier store of its node. Once two disks are lost,
+the two that remain may be those that never met that store.

@@ -113,6 +113,8 @@ pub struct Status {
     pub ready: bool,
     /// It has no replica, and no directory has answered it since it started.
     pub seeks_cluster: bool,
+    /// The seeds that have yet to answer, as they must before it founds a cluster, or serves as its only voter.
+    pub awaited_seeds: Vec<NodeId>,
     /// Whether it would take a lease.
     pub fit: bool,
     /// Its clock stepped or its peers contradicted it, and they have not yet vouched for it again.

@@ -54,6 +54,7 @@ use crate::{
         identity::{Contents, EngineRecord, Identity},
         recovery::Recovery,
         rounds::HeartbeatRounds,
+        seeds::Seeds,
     },
     renewals::Renewals,
     replicas::{
@@ -117,6 +118,7 @@ pub struct Node {
     has_uncertain_start: bool,
     recovery: Recovery,
     identity: Identity,
+    seeds: Seeds,
     /// When [`Self::review_mark`] last made a mark.
     marked_at: Uptime,
     halt: Option<Halt>,
@@ -178,6 +180,7 @@ impl Node {
             store: identity.mark().store,
             was_ready: identity.was_ready,
             is_founded: identity.cluster().is_some(),
+            awaits_seeds: true,
             trust_disk,
             is_alone: config.is_alone,
             retention: config.retention,
@@ -191,6 +194,7 @@ impl Node {
             has_uncertain_start: clock.epsilon() > config.epsilon_limit,
             recovery: Recovery::new(identity.was_ready, now.uptime),
             identity,
+            seeds: Seeds::default(),
             marked_at: now.uptime,
             halt: None,
             replicas: ReplicaTable::default(),
@@ -232,6 +236,7 @@ impl Node {
             node.replicas.insert(replica);
         }
         node.replicas.lay_out();
+        node.await_new_seeds();
         Ok(node)
     }
 

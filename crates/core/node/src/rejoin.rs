@@ -7,6 +7,7 @@
 //!
 //! - [`identity`] gives a disk that is known to have forgotten a new identity.
 //! - [`witness`] lets peers show a disk that it has forgotten, and keeps clusters apart.
+//! - [`seeds`] keeps a founder from starting a cluster that another seed could rule out.
 //! - [`recovery`] decides when the node has got back all the replicas that it should have.
 //! - [`directory_membership`] covers the one range that the directory cannot vouch for: its own.
 //! - [`rounds`] proves that a leader's word is newer than a restart, without trusting any clock.
@@ -18,4 +19,5 @@ pub(crate) mod directory_membership;
 pub(crate) mod identity;
 pub(crate) mod recovery;
 pub(crate) mod rounds;
+pub(crate) mod seeds;
 pub(crate) mod witness;

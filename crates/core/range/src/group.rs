@@ -32,7 +32,7 @@ pub(crate) use self::progress::MemberChange;
 use self::{election::Election, log::RangeLog, reorder::ReorderBuffer};
 pub use self::{fetch::Fetch, trust::ReplicaTrust};
 use crate::{
-    Command, Disk, Fitness, Heartbeat, Host, RaftMessage, RangeState, fragment,
+    Command, Disk, Fitness, Heartbeat, Host, Incarnation, RaftMessage, RangeState, fragment,
     message::{VoteCheck, node_id},
     quorum::VoteTrust,
 };
@@ -340,8 +340,10 @@ impl Group {
         // raft-rs elects a lone voter without a vote being counted. On an old disk, the voter may
         // not know that others have joined it since.
         let is_lone = descriptor.voters == [host.id] && !descriptor.is_joint();
+        let Incarnation { is_founded, awaits_seeds, .. } = host.incarnation;
         !self.log().is_unreadable()
-            && (host.incarnation.is_founded || self.range == RangeId::DIRECTORY)
+            && (is_founded || self.range == RangeId::DIRECTORY)
+            && (!awaits_seeds || (is_founded && !is_lone))
             && (!is_lone || self.disk == Disk::Own || self.trust.is_confirmed())
     }
 

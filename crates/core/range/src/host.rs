@@ -133,6 +133,8 @@ pub struct Incarnation {
     pub was_ready: bool,
     /// Whether the store knows its cluster's id. Until then only the directory elects a leader.
     pub is_founded: bool,
+    /// Some seed has yet to answer that might know of a cluster, or of voters, that the store does not.
+    pub awaits_seeds: bool,
     /// An operator vouches for the disk.
     pub trust_disk: bool,
     /// The cluster will never have another node, so there is no leader to wait for.

@@ -19,6 +19,15 @@ pub(crate) const UNADMITTED: &str = "the node's store is new, restored or incomp
     disks, or mend the network. If no better disks exist, see \"A lost majority\" in the runbook: \
     restore a backup, or accept the loss with `--trust-disk`";
 
+/// For a founder that has yet to hear from some of its seeds.
+pub(crate) fn on_awaited_seeds(seeds: &[NodeId]) -> String {
+    format!(
+        "the node waits for {}, to rule out a cluster that its store knows nothing of. Start every \
+         one of the `seeds`, or mend the network",
+        name(seeds)
+    )
+}
+
 /// For a node that has halted.
 pub(crate) fn on_halt(halt: Halt) -> &'static str {
     match halt {

@@ -100,6 +100,9 @@ impl Health {
             Some(Status { ready: true, .. }) => "the node cannot read the list of tokens",
             Some(Status { engine_stuck: true, .. }) => "the node's disk is not answering",
             Some(Status { seeks_cluster: true, .. }) => advice::NO_CLUSTER,
+            Some(Status { awaited_seeds: seeds, .. }) if !seeds.is_empty() => {
+                &advice::on_awaited_seeds(seeds)
+            }
             Some(Status { unadmitted: 1.., .. }) => advice::UNADMITTED,
             Some(Status { unconfirmed: 1.., .. }) => "the node is catching up",
             Some(_) => "the node is not in touch with every range",

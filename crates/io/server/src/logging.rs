@@ -51,6 +51,9 @@ pub(crate) async fn log_status_changes(inbox: Arc<Inbox>) {
             if now.seeks_cluster && second % 60 == 5 {
                 tracing::warn!("{}", advice::NO_CLUSTER);
             }
+            if !now.awaited_seeds.is_empty() && second % 60 == 5 {
+                tracing::warn!("{}", advice::on_awaited_seeds(&now.awaited_seeds));
+            }
             if now.unadmitted > 0 && second % 60 == 5 {
                 tracing::warn!("{}", advice::UNADMITTED);
             }

@@ -32,7 +32,7 @@ fn pay_without_4_and_5(scene: &mut Scene) {
 }
 
 #[track_caller]
-fn assert_nobody_serves(scene: &mut Scene) {
+fn assert_nobody_serves(scene: &mut World) {
     let serves = |world: &mut World| {
         let leads = |node| world.status(node).is_some_and(|status| status.leases > 0);
         world.nodes().into_iter().any(leads)
@@ -269,6 +269,7 @@ fn a_node_of_an_earlier_cluster_with_the_same_name_does_no_harm() {
     let old = earlier.copy_disk(N5);
 
     let mut world = World::new(&Layout::plain(5), Rng::new(1));
+    world.settle();
     world.swap_disk(N5, old);
     let client = world.client(None);
     world.run_for(ms(5000));
@@ -302,13 +303,77 @@ fn a_lone_founder_that_is_initialised_again_joins_its_cluster() {
 }
 
 #[test]
-fn four_founders_of_five_are_enough_and_the_fifth_joins_them() {
+fn a_founding_waits_for_every_founder() {
     let mut world = World::new(&Layout::plain(5), Rng::new(0));
     world.cut_power(N5);
-    assert!(world.run_until(ms(100), ms(5000), |world| world.status(N1).unwrap().ready));
+    assert_nobody_serves(&mut world);
+    assert_eq!(world.status(N1).unwrap().awaited_seeds, [N5]);
     world.start(N5);
     world.verify();
-    assert_eq!(world.halts, [(N5, Halt::Late)]);
+    assert_eq!(world.halts, []);
+}
+
+#[test]
+fn four_founders_that_are_initialised_again_found_nothing_while_the_fifth_is_down() {
+    let mut scene = five_nodes();
+    scene.cut_power(N5);
+    for node in [N1, N2, N3, N4] {
+        let disk = scene.founders_disk(node);
+        scene.swap_disk(node, disk);
+    }
+    // Their last frames would tell the new stores of the cluster.
+    scene.run_for(ms(100));
+    [N1, N2, N3, N4].into_iter().for_each(|node| scene.start(node));
+    assert_nobody_serves(&mut scene);
+}
+
+/// Node 1 goes down at some moment of the founding. Two more disks are lost before it is back.
+#[test]
+fn a_founder_that_misses_the_founding_does_not_count_as_a_lost_disk() {
+    for down_at in (0..1600).step_by(100) {
+        let mut world = World::new(&Layout::plain(5), Rng::new(0));
+        world.run_for(ms(down_at));
+        world.cut_power(N1);
+        world.run_for(ms(5000));
+        [N3, N5].into_iter().for_each(|node| world.swap_disk(node, Disk::default()));
+        [N1, N3, N5].into_iter().for_each(|node| world.start(node));
+        world.verify();
+        assert_eq!(world.halts, [], "down at {down_at} ms");
+    }
+}
+
+#[test]
+fn a_founder_keeps_its_place_though_every_disk_that_met_it_has_been_replaced() {
+    let mut world = World::new(&Layout::plain(5), Rng::new(0));
+    world.run_for(ms(500));
+    world.cut_power(N1);
+    for node in [N2, N3, N4, N5] {
+        assert!(world.run_until(ms(100), ms(10_000), |world| {
+            [N2, N3, N4, N5].iter().all(|it| world.status(*it).unwrap().ready)
+        }));
+        world.swap_disk(node, Disk::default());
+        world.start(node);
+    }
+    world.start(N1);
+    world.verify();
+    assert_eq!(world.halts, []);
+}
+
+/// Nodes 4 and 5 have enrolled, but never hear that the others have founded the cluster and served.
+#[test]
+fn three_founders_that_are_initialised_again_found_nothing_with_two_that_missed_the_founding() {
+    let mut world = World::new(&Layout::plain(5), Rng::new(0));
+    world.run_for(ms(500));
+    let images = [N4, N5].map(|node| (node, world.copy_disk(node)));
+    world.settle();
+    for node in [N1, N2, N3] {
+        let disk = world.founders_disk(node);
+        world.swap_disk(node, disk);
+    }
+    images.into_iter().for_each(|(node, image)| world.swap_disk(node, image));
+    world.run_for(ms(100));
+    world.nodes().into_iter().for_each(|node| world.start(node));
+    assert_nobody_serves(&mut world);
 }
 
 #[test]
@@ -471,11 +536,30 @@ fn known_issue_08_two_volumes_that_no_peer_can_contradict_make_no_majority() {
     assert_nobody_serves(&mut scene);
 }
 
-/// To the founder this is a restart of a cluster of one.
+#[test]
+fn a_lone_founders_volume_that_is_rolled_back_waits_for_seeds_that_it_has_never_met() {
+    let (scene, image) = grown();
+    assert_founder_leads_nothing(scene, image);
+}
+
+#[test]
+fn a_lone_founder_that_is_given_new_seeds_serves_once_they_have_answered() {
+    let layout = Layout { spares: 2, ..Layout::plain(1) };
+    let mut scene = Scene::without(&layout, &[(ALICE, 1), (BOB, 1)], &[N2, N3]);
+    scene.cut_power(N1);
+    [N1, N2].into_iter().for_each(|node| scene.start(node));
+    assert_nobody_serves(&mut scene);
+    assert_eq!(scene.status(N1).unwrap().awaited_seeds, [N3]);
+    scene.start(N3);
+    scene.verify();
+}
+
+/// To a founder that is its own only seed, this is a restart of a cluster of one.
 #[test]
 #[should_panic(expected = "the old founder serves")]
 fn known_issue_01_a_lone_founders_volume_that_is_rolled_back_leads_nothing_while_it_is_cut_off() {
-    let (scene, image) = grown();
+    let (mut scene, image) = grown();
+    scene.machine(N1).config.seeds = vec![N1];
     assert_founder_leads_nothing(scene, image);
 }
 

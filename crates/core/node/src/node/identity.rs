@@ -2,11 +2,14 @@
 
 use std::time::Duration;
 
-use tally_range::Replica;
+use tally_range::{Incarnation, Replica, StoreId};
 use tally_types::{NodeId, RangeId, testhooks::reached};
 
 use super::Node;
-use crate::{ClusterId, Frame, Halt, rejoin::witness::Credentials};
+use crate::{
+    ClusterId, Frame, Halt,
+    rejoin::{seeds::Seeds, witness::Credentials},
+};
 
 /// An idle store makes a mark this often. One that writes to its log makes one at each heartbeat.
 const IDLE_MARK_EVERY: Duration = Duration::from_millis(500);
@@ -35,24 +38,21 @@ impl Node {
     /// Reads the head of a frame, and returns it unless the frame is to be dropped.
     pub(super) fn check_credentials(&mut self, frame: &Frame) -> Option<Credentials> {
         let sender = **frame.credentials.as_ref()?;
+        let (has_heard_us, is_empty) =
+            (self.outbox.is_for_this_incarnation(frame), self.is_empty());
         match (self.cluster(), sender.cluster) {
             (Some(own), Some(theirs)) if own != theirs => {
                 reached("frame from another cluster");
                 return None;
             }
-            (Some(_), None) => return Some(sender),
+            (None, _) if !is_empty && self.is_left_out_by(&sender) => {
+                reached("store took no part in the founding");
+                self.halt = Some(Halt::Late);
+                return None;
+            }
             (None, Some(cluster)) => {
-                let is_founder = self.identity.is_known_to(&sender);
-                if !is_founder && (self.replicas.len() > 0 || self.stopped.is_installing()) {
-                    // With disks lost already, the ranges may need this one. Others may know it.
-                    if !sender.is_newcomer() {
-                        reached("founder came too late");
-                        self.halt = Some(Halt::Late);
-                    }
-                    return None;
-                }
                 self.snapshots.receiver.drop_all();
-                self.join(cluster, is_founder);
+                self.join(cluster);
             }
             _ => {}
         }
@@ -64,9 +64,19 @@ impl Node {
             has_changed = self.identity.check(&sender).map_err(|halt| self.stop(halt)).ok()?;
             self.identity.hear(frame.from, &sender);
         }
-        if frame.concerns_ranges() {
-            let has_heard_us = self.outbox.is_for_this_incarnation(frame);
+        let is_witness = match self.cluster() {
+            None => !is_empty,
+            Some(_) => sender.cluster.is_some() && frame.concerns_ranges(),
+        };
+        if is_witness {
             has_changed |= self.identity.witness(frame.from, &sender, has_heard_us);
+        }
+        if has_heard_us {
+            self.hear_seed(frame.from, &sender);
+        }
+        // Two nodes that wait for each other both ask at every heartbeat.
+        if sender.wants_answer && !self.seeds.awaited().contains(&frame.from) {
+            self.outbox.to(frame.from);
         }
         if has_changed {
             self.identity.save_in_log(&mut self.host.out.log);
@@ -74,12 +84,75 @@ impl Node {
         Some(sender)
     }
 
+    fn is_empty(&self) -> bool {
+        self.replicas.len() == 0 && !self.stopped.is_installing()
+    }
+
+    /// Whether the sender shows that a store with no cluster id is not the one that the other
+    /// founders counted on.
+    fn is_left_out_by(&self, sender: &Credentials) -> bool {
+        let is_founding = self.host.incarnation.store.is_of_lineage(StoreId::FOUNDING);
+        let is_impostor = is_founding && self.identity.is_disproved_by(sender);
+        match sender.cluster {
+            Some(_) => is_impostor || !self.identity.is_enrolled(),
+            // The others may have founded the cluster, and served, since the sender enrolled.
+            None => is_impostor && sender.is_enrolled,
+        }
+    }
+
+    fn hear_seed(&mut self, peer: NodeId, sender: &Credentials) {
+        if self.cluster().is_some() {
+            self.seeds.excuse(peer);
+        } else {
+            self.seeds.hear(peer, sender.is_enrolled);
+        }
+        self.review_seeds();
+    }
+
+    /// Has a lone founder that has restarted wait for the seeds that its store has never met.
+    pub(super) fn await_new_seeds(&mut self) {
+        let Incarnation { store, is_founded, trust_disk, .. } = self.host.incarnation;
+        if is_founded && !trust_disk && store == StoreId::FOUNDING && self.votes_alone() {
+            let mut seeds = self.config.seeds.clone();
+            seeds.retain(|seed| *seed != self.host.id && self.identity.mark_of(*seed).is_none());
+            self.seeds = Seeds::awaiting(seeds);
+        }
+        self.review_seeds();
+    }
+
+    fn review_seeds(&mut self) {
+        if self.cluster().is_none()
+            && let Some(directory) = self.replica(RangeId::DIRECTORY)
+        {
+            let mut others = directory.descriptor().voters.clone();
+            others.retain(|founder| *founder != self.host.id);
+            // A lone founder has asked nobody, and is the first to know the id of a cluster of its own.
+            let has_met_all = self.seeds.await_founders(&others) && !others.is_empty();
+            if has_met_all && !self.identity.is_enrolled() {
+                self.identity.enrol(&mut self.host.out.log);
+            }
+        }
+        let is_blind = self.cluster().is_none() && self.replica(RangeId::DIRECTORY).is_none();
+        self.host.incarnation.awaits_seeds = is_blind || !self.seeds.awaited().is_empty();
+    }
+
+    /// Sends a frame to each seed that the node waits for. Call it at each heartbeat.
+    pub(super) fn ask_seeds(&mut self) {
+        self.review_seeds();
+        for seed in self.seeds.awaited() {
+            self.outbox.to(*seed);
+        }
+    }
+
+    fn votes_alone(&self) -> bool {
+        self.replicas.iter().any(|replica| replica.descriptor().voters == [self.host.id])
+    }
+
     /// Halts, since the store has turned out to be older than its node's past.
     pub(super) fn stop(&mut self, halt: Halt) {
         reached("store found out");
-        let votes_alone = |replica: &Replica| replica.descriptor().voters == [self.host.id];
         self.halt = Some(match halt {
-            _ if self.replicas.iter().any(votes_alone) && !self.config.trust_disk => Halt::Forked,
+            _ if self.votes_alone() && !self.config.trust_disk => Halt::Forked,
             // It was replaced before this process started, so the operator has chosen this disk.
             Halt::Replaced if !self.recovery.has_been_ready => Halt::Forgotten,
             halt => halt,
@@ -92,14 +165,16 @@ impl Node {
             && let Some(directory) = self.replica(RangeId::DIRECTORY)
             && let Some(cluster) = ClusterId::of(directory.state())
         {
-            self.join(cluster, true);
+            self.join(cluster);
         }
     }
 
     /// The log and the engine each get the id before anything that a client has written.
-    fn join(&mut self, cluster: ClusterId, is_founder: bool) {
-        self.identity.join(cluster, is_founder);
+    fn join(&mut self, cluster: ClusterId) {
+        self.identity.join(cluster);
         self.host.incarnation.is_founded = true;
+        self.seeds = Seeds::default();
+        self.review_seeds();
         self.identity.save_in_log(&mut self.host.out.log);
         self.host.out.engine.push(self.identity.save_in_engine());
         self.engine.flush_wanted = true;
@@ -130,7 +205,10 @@ impl Node {
         // Once the node has been ready, its ranges have admitted it, and their word is better.
         let is_trusted = self.host.incarnation.trust_disk && !self.recovery.has_been_ready;
         for (to, frame) in frames {
-            frame.credentials = Some(Box::new(self.identity.credentials(*to, is_trusted)));
+            let mut credentials = self.identity.credentials(*to, is_trusted);
+            credentials.is_enrolled |= self.is_empty();
+            credentials.wants_answer = self.seeds.awaited().contains(to);
+            frame.credentials = Some(Box::new(credentials));
         }
     }
 }

@@ -29,6 +29,7 @@ impl Node {
             ready: caught_up && self.recovery.has_been_ready && !self.monitor.engine.is_stuck,
             engine_stuck: self.monitor.engine.is_stuck,
             seeks_cluster: self.replicas.len() == 0 && self.reporter.members_digest == 0,
+            awaited_seeds: self.seeds.silent(),
             fit: self.host.fitness == Fitness::Fit,
             clock_quarantined: self.is_clock_quarantined(),
             replicas: self.replicas.len(),

@@ -105,6 +105,8 @@ pub(super) struct LogRecord {
     pub peers: Vec<(NodeId, Mark)>,
     /// A leader has vouched for this lineage, so a quorum has told it of the node's earlier stores.
     pub was_vouched: bool,
+    /// The count at which the store enrolled for its cluster's founding (see `seeds.rs`).
+    pub enrolled: Option<u64>,
 }
 
 impl LogRecord {
@@ -231,14 +233,19 @@ impl Identity {
         };
 
         let mark = Mark { store, generation: 0, run, count: 0 };
-        let (runs, peers) = Default::default();
+        let (runs, peers, enrolled) = Default::default();
         let (flushed, confirmed, was_vouched) = (0, 0, false);
-        let first = LogRecord { mark, cluster, runs, flushed, confirmed, peers, was_vouched };
+        let first =
+            LogRecord { mark, cluster, runs, flushed, confirmed, peers, was_vouched, enrolled };
         let mut record = in_log.unwrap_or(first);
         if in_engine.is_none() || loss.is_some() {
             let second = u32::try_from(now.0 / 1_000_000_000).unwrap_or(u32::MAX);
             record.mark.generation = record.mark.generation.max(second);
-            record.was_vouched = false;
+            (record.was_vouched, record.enrolled) = (false, None);
+            if cluster.is_none() {
+                // It must not speak for founders that may never have served.
+                record.peers.clear();
+            }
         }
         record.mark = Mark { store, run, count: record.mark.count + 1, ..record.mark };
         record.cluster = cluster;

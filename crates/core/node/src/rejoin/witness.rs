@@ -9,19 +9,9 @@
 //! A leader's heartbeats name each [`Successor`] in its ranges, so the quorum that lets it vouch for
 //! a new store has heard of that store. If the old store's process is still running, it can then
 //! find no quorum in which nobody tells it so.
-//!
-//! # Founding
-//!
-//! Founders are initialised alone, so their stores all have one id, and no [`ClusterId`]. Such
-//! stores can elect only the directory's leader, and only among themselves. The directory's first
-//! tenure gives the cluster its id, and from then on its nodes take no Raft message without that id.
-//!
-//! A store that hears an id takes it if it is empty, or if the sender holds one of its marks, and so
-//! knew this very store before the founding. Any other is late, or was initialised a second time,
-//! and starts again empty.
 
 use serde::{Deserialize, Serialize};
-use tally_range::{Replica, Sender, StoreId};
+use tally_range::{LogBatch, Replica, Sender, StoreId};
 use tally_types::NodeId;
 
 use super::identity::{ClusterId, Identity, Mark};
@@ -42,6 +32,10 @@ pub(crate) struct Credentials {
     is_dismissed: bool,
     /// The generation of the receiver's last [`Successor`] that the sender has been told of.
     successor: Option<u32>,
+    /// The sender has enrolled for its cluster's founding, or has no replica to found it with.
+    pub is_enrolled: bool,
+    /// The sender waits to hear from the receiver (see `seeds.rs`).
+    pub wants_answer: bool,
 }
 
 /// A store that its node runs on, and that some range has yet to admit in place of another.
@@ -52,18 +46,13 @@ pub(crate) struct Successor {
 }
 
 impl Credentials {
-    /// Whether the sender is on a new store, and knows nothing yet of the receiver or of any leader.
-    pub fn is_newcomer(&self) -> bool {
-        self.yours.is_none() && !self.is_vouched && self.mark.store != StoreId::FOUNDING
-    }
-
     pub fn sender(&self, node: NodeId) -> Sender {
         Sender { node, store: self.mark.store, is_trusted_by_operator: self.is_trusted_by_operator }
     }
 }
 
 impl Identity {
-    fn mark_of(&self, peer: NodeId) -> Option<Mark> {
+    pub fn mark_of(&self, peer: NodeId) -> Option<Mark> {
         self.record.peers.iter().find(|(node, _)| *node == peer).map(|(_, mark)| *mark)
     }
 
@@ -79,6 +68,8 @@ impl Identity {
             yours,
             is_dismissed,
             successor: self.successors.get(&to).copied().filter(is_news),
+            is_enrolled: self.record.enrolled.is_some_and(|count| count <= self.mark().count),
+            wants_answer: false,
         }
     }
 
@@ -110,18 +101,20 @@ impl Identity {
         self.dismissed.insert(peer, store);
     }
 
-    /// Whether the sender knew this very store before it knew its cluster's id.
-    pub fn is_known_to(&self, sender: &Credentials) -> bool {
-        sender.yours.is_some_and(|mark| self.record.has_made(mark) == Some(true))
+    /// Whether every other founder has told this store that the cluster is not founded.
+    pub fn is_enrolled(&self) -> bool {
+        self.record.enrolled.is_some()
     }
 
-    /// Joins a cluster for good. A store that took no part in the founding must not speak for the
-    /// founders that it has met.
-    pub fn join(&mut self, cluster: ClusterId, is_founder: bool) {
+    /// Records that, in the log batch being filled.
+    pub fn enrol(&mut self, batch: &mut LogBatch) {
+        self.record.enrolled = Some(self.record.mark.count + 1);
+        self.save_in_log(batch);
+    }
+
+    /// Joins a cluster for good.
+    pub fn join(&mut self, cluster: ClusterId) {
         self.record.cluster = Some(cluster);
-        if !is_founder {
-            self.record.peers.clear();
-        }
     }
 
     /// Whether the sender holds a mark of this node's that this store did not make.
@@ -165,7 +158,7 @@ impl Identity {
     pub fn witness(&mut self, peer: NodeId, sender: &Credentials, has_heard_us: bool) -> bool {
         let (new, is_founded) = (sender.mark, self.cluster().is_some());
         // Such a run has acknowledged nothing, so the node's last good disk may still come back.
-        if is_founded && !sender.is_vouched {
+        if !sender.is_vouched && (is_founded || !new.store.is_of_lineage(StoreId::FOUNDING)) {
             return false;
         }
         let Some((_, old)) = self.record.peers.iter_mut().find(|(node, _)| *node == peer) else {
@@ -174,7 +167,7 @@ impl Identity {
         };
         let is_same_run = (old.store, old.run) == (new.store, new.run);
         let is_late = new.generation < old.generation || (is_same_run && new.count < old.count);
-        if is_late || (is_founded && !has_heard_us) {
+        if is_late || !has_heard_us {
             return false;
         }
         *old = new;
