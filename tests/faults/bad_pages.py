@@ -23,6 +23,9 @@ ssize_t pread64(int fd, void *bytes, size_t count, off_t from) {
 }
 ssize_t pread(int fd, void *bytes, size_t count, off_t from) { return pread64(fd, bytes, count, from); }
 """
+# The end of the property that names a file's column family. The engine's manifest is in another, and it has a record's
+# text too, if it was saved in the middle of that commit.
+HAS_PAGES = b"nameblocks"
 NODES = range(1, 6)
 mark = lambda node: f"history of account {node}00"
 
@@ -38,7 +41,8 @@ with Lab("--memory-mib", "512") as lab:
         for path in glob.glob(f"{lab.dir}/data/node{node}/store/engine/*.sst"):
             try:
                 with open(path, "rb") as file:
-                    if (place := file.read().find(mark(node).encode())) >= 0:
+                    contents = file.read()
+                    if HAS_PAGES in contents and (place := contents.find(mark(node).encode())) >= 0:
                         yield os.path.realpath(path), place
             except FileNotFoundError:
                 pass
