@@ -12,7 +12,7 @@ install_python() {
     # This makes a source distribution, and then a wheel from that.
     "$venv/bin/python" -m build --no-isolation --outdir dist "$clients/python"
     python3 -m venv venv
-    venv/bin/pip install --disable-pip-version-check --no-compile dist/*.whl
+    venv/bin/pip install --disable-pip-version-check --no-compile --constraint "$clients/tests/requirements.txt" dist/*.whl
     "$venv/bin/ruff" check --no-cache --config "$clients/python/pyproject.toml" "$clients"
     "$venv/bin/ruff" format --no-cache --config "$clients/python/pyproject.toml" --check "$clients"
     (cd "$clients/python" && "$venv/bin/mypy" --cache-dir "$cache/mypy")
@@ -23,7 +23,9 @@ install_typescript() {
     local library=$clients/typescript
     (cd "$library" && npm ci && npx prettier --check src/*.ts test.js && npm pack --pack-destination "$OLDPWD")
     node --test "$library/test.js"
-    echo '{}' >package.json
+    # What the package needs comes in the versions of the library's lock file.
+    jq '{overrides: .packages | del(.[""]) | map_values(select(.dev | not).version)
+        | with_entries(.key |= ltrimstr("node_modules/"))}' "$library/package-lock.json" >package.json
     npm install ./tallydb-*.tgz
     "$library/node_modules/.bin/tsc" --strict --target es2022 --module node16 --skipLibCheck \
         --typeRoots "$library/node_modules/@types" driver.mts

@@ -80,11 +80,11 @@ fn the_tutorial_shows_what_its_commands_print() {
     let options = "-o ELLIPSIS -o NORMALIZE_WHITESPACE -o FAIL_FAST";
     python.command = format!("python -m doctest {options} {}\n", file.path().display());
 
+    let pins =
+        ["crates/tallydb/tests/ports/sql/requirements.txt", "clients/tests/requirements.txt"];
     // The environment stays, since it may tell pip where its packages are.
     let mut shell = Command::new("bash");
-    shell
-        .current_dir(ROOT)
-        .env("PIP_CONSTRAINT", "crates/tallydb/tests/ports/sql/requirements.txt");
+    shell.current_dir(ROOT).env("PIP_CONSTRAINT", pins.join(" "));
     type_and_compare(&mut shell, &exchanges);
 }
 
