@@ -1,4 +1,4 @@
-# Bug 109: restarted nodes do not find each other while every seed is down
+# Bug 109: restarted nodes did not find each other while every seed was down
 
 ## How it showed
 
@@ -7,13 +7,18 @@ until one seed was started too. No data was lost.
 
 ## Cause
 
-A node keeps the other nodes' addresses only in memory. When it starts it knows those of its seeds, and asks a seed for the rest.
+A node kept the other nodes' addresses only in memory. When it started it knew those of its seeds, and asked a seed for the rest.
 
-## Still open
+## Fix
 
-Name enough nodes in `seeds` that one is always up. A fix would store the list of members, and use it only where no seed
-answers, since a stored address may be stale. It has not been tried.
+A node keeps the addresses in the file `addresses` of its data dir. After a start it tries a recorded address last, since that may be stale,
+and asks a recorded peer about a node that joined while it was down. The directory's list replaces the record. A node that has another address
+of its own than it recorded ignores the file, so a clone of a cluster's disks does not call on the original.
 
 ## Test
 
-`tests/faults/seeds_down.py`, which is expected to fail.
+`a_node_that_restarts_with_no_seed_finds_its_peers_unless_it_is_a_clone`, and `tests/faults/seeds_down.py` on real nodes.
+
+## Cost
+
+One more thread, which writes a small file when the members change. An empty node still needs a seed, or a peer that knows its address.

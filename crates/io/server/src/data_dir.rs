@@ -5,6 +5,7 @@
 //! | `lock` | Locked for as long as a process uses the data dir. |
 //! | `identity` | The [`FormatMark`], the cluster and the node, under a checksum. |
 //! | `identity.copy` | The same, in case that is damaged. |
+//! | `addresses` | Where the cluster's nodes last were, in case no seed answers. |
 //! | `store/` | The log and the engine. |
 //! | `store/seal` | The copy guard. |
 //! | `corrupt` | Says why the store cannot be trusted. The next start sets the store aside. |
@@ -34,6 +35,8 @@ use std::{
 use anyhow::{Context, bail, ensure};
 use parking_lot::Mutex;
 use tally_types::{Formats, STORED_FORMATS};
+
+use crate::Seed;
 
 /// The copy guard lies inside the store, so that a store that is restored alone is detected too.
 const COPY_GUARD: &str = "store/seal";
@@ -121,6 +124,17 @@ impl DataDir {
             Some(Seal { synced: synced.parse().ok()?, may_be_restored: flag.parse().ok()? })
         };
         Ok(parse().unwrap_or_default())
+    }
+
+    /// The nodes' last known addresses, as far as they can be read. A wrong one does no harm, since a
+    /// node checks who answers.
+    pub fn addresses(&self) -> Vec<Seed> {
+        let text = read(&self.path.join("addresses")).ok().flatten().unwrap_or_default();
+        text.lines().filter_map(|line| line.parse().ok()).collect()
+    }
+
+    pub fn write_addresses(&self, nodes: &[Seed]) -> io::Result<()> {
+        self.write("addresses", &nodes.iter().map(|node| format!("{node}\n")).collect::<String>())
     }
 
     /// Has the next start set the store aside.

@@ -27,6 +27,7 @@ use std::{
     io,
     pin::pin,
     sync::{Arc, OnceLock},
+    thread,
     time::{Duration, Instant},
 };
 
@@ -48,13 +49,17 @@ pub use self::{
 };
 use crate::{
     Config, NetworkFaults,
+    data_dir::DataDir,
     inbox::{BUSY_AFTER, Inbox},
+    process,
     sent::Sent,
     sessions::Sessions,
 };
 
 /// The pause after a connection has failed.
 pub const REDIAL_PAUSE: Duration = Duration::from_millis(50);
+/// How often the other nodes' addresses are written to the data dir, if they have changed.
+const RECORD_ADDRESSES_EVERY: Duration = Duration::from_millis(200);
 
 pub struct Peers {
     cluster: String,
@@ -127,6 +132,25 @@ impl Peers {
         if let Some(cluster) = cluster {
             self.cluster_id.get_or_init(|| cluster);
         }
+    }
+
+    /// Takes the addresses that the last process left in `dir`, and keeps them up to date there. So a
+    /// cluster that restarts needs no seed. They are only hints, and a failure to write them is ignored.
+    pub fn keep_addresses(self: &Arc<Self>, dir: &Arc<DataDir>) {
+        let mut written = dir.addresses();
+        self.book.write().recall(&self.me, written.clone());
+        let (peers, dir) = (Arc::downgrade(self), Arc::downgrade(dir));
+        process::spawn("addresses", move || {
+            loop {
+                thread::sleep(RECORD_ADDRESSES_EVERY);
+                let Some((peers, dir)) = peers.upgrade().zip(dir.upgrade()) else { return };
+                let record = peers.book.read().record(&peers.me);
+                // A node that knows of no other has nothing to add to what is there.
+                if record.len() > 1 && record != written && dir.write_addresses(&record).is_ok() {
+                    written = record;
+                }
+            }
+        });
     }
 
     /// Takes the directory's list of members.

@@ -130,6 +130,7 @@ impl Server {
             frames,
             calls,
         );
+        peers.keep_addresses(&dir);
         self.frame_runtime.spawn(peers.clone().listen(self.peer));
 
         let gateway = gateway::start(&config, peers.clone(), sessions.clone());

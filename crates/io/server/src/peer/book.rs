@@ -12,9 +12,12 @@ use super::claim::Claim;
 use crate::Seed;
 
 /// Addresses come from the seeds, then the directory, then nodes' own hellos. A seed is asked about
-/// any node that is still unknown, since that node may be the way to the directory.
+/// any node that is still unknown, since that node may be the way to the directory. The addresses that
+/// an earlier process recorded come last, since they may be stale.
 pub struct AddressBook {
     seeds: Vec<Seed>,
+    /// As an earlier process recorded them. The directory's list replaces them.
+    recalled: Vec<Seed>,
     /// As the directory last listed them, or a seed knew them.
     listed: Map<NodeId, Member>,
     /// As they last described themselves. A node that moved says so before the directory knows.
@@ -24,13 +27,39 @@ pub struct AddressBook {
 
 impl AddressBook {
     pub fn new(seeds: &[Seed]) -> Self {
-        let (listed, heard, claims) = Default::default();
-        Self { seeds: seeds.to_vec(), listed, heard, claims }
+        let (recalled, listed, heard, claims) = Default::default();
+        Self { seeds: seeds.to_vec(), recalled, listed, heard, claims }
+    }
+
+    /// Takes what [`Self::record`] gave an earlier process. If `me` was elsewhere then, the disk may
+    /// be a clone, whose original's peers must be left alone.
+    pub fn recall(&mut self, me: &Member, record: Vec<Seed>) {
+        if record.iter().any(|it| it.id == me.id && it.address == me.peer) {
+            self.recalled = record.into_iter().filter(|it| it.id != me.id).collect();
+        }
+    }
+
+    /// The best address of each node, for the next process.
+    pub fn record(&self, me: &Member) -> Vec<Seed> {
+        let known = self.members(me).into_iter().map(|it| Seed { id: it.id, address: it.peer });
+        let mut record: Vec<_> = known.chain(self.recalled.iter().cloned()).collect();
+        record.sort_by_key(|it| it.id);
+        record.dedup_by_key(|it| it.id);
+        record
+    }
+
+    pub fn recalled_address(&self, node: NodeId) -> Option<String> {
+        self.recalled.iter().find(|it| it.id == node).map(|it| it.address.clone())
+    }
+
+    pub fn any_recalled(&self) -> Option<Seed> {
+        self.recalled.iter().choose(&mut rand::rng()).cloned()
     }
 
     /// Takes the directory's list.
     pub fn list(&mut self, members: Vec<Member>) {
         self.listed = members.into_iter().map(|member| (member.id, member)).collect();
+        self.recalled.clear();
     }
 
     /// Takes from a seed's list those that the directory has not listed.

@@ -26,7 +26,7 @@ use super::{
     connection::{self, Path},
     link::{self, Link},
 };
-use crate::{sent::Sent, sessions::Sessions};
+use crate::{Seed, sent::Sent, sessions::Sessions};
 
 /// The limit on each step of dialling: connecting, TLS, and the other side's hello.
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(1);
@@ -44,12 +44,18 @@ struct IdTaken {
 impl Peers {
     /// Tries each address that a node may have.
     pub async fn dial(&self, to: NodeId, purpose: Purpose) -> io::Result<Connection> {
-        if self.book.read().addresses(to).is_empty()
-            && let Err(error) = self.ask_a_seed().await
-        {
-            tracing::debug!(%error, "a seed did not answer");
+        let is_unknown = || self.book.read().addresses(to).is_empty();
+        if is_unknown() {
+            let seed = self.book.read().any_seed_but(self.me.id);
+            self.ask_for_members(seed).await;
         }
-        let addresses = self.book.read().addresses(to);
+        let recalled = self.book.read().recalled_address(to);
+        if is_unknown() && recalled.is_none() {
+            let peer = self.book.read().any_recalled();
+            self.ask_for_members(peer).await;
+        }
+        let mut addresses = self.book.read().addresses(to);
+        addresses.extend(recalled.filter(|address| !addresses.contains(address)));
         let mut result = Err(io::Error::new(ErrorKind::NotFound, "its address is not known"));
         for address in addresses {
             result = self.dial_at(&address, to, purpose).await;
@@ -60,14 +66,17 @@ impl Peers {
         result
     }
 
-    /// Learns of the nodes that one of the seeds knows of.
-    async fn ask_a_seed(&self) -> io::Result<()> {
-        let Some(seed) = self.book.read().any_seed_but(self.me.id) else { return Ok(()) };
-        let (mut incoming, _keep_open) =
-            self.dial_at(&seed.address, seed.id, Purpose::Members).await?;
-        let members = timeout(HANDSHAKE_TIMEOUT, incoming.next()).await??;
-        self.book.write().fill_in(members);
-        Ok(())
+    /// Learns of the nodes that `peer` knows of, if it answers.
+    async fn ask_for_members(&self, peer: Option<Seed>) {
+        let Some(Seed { id, address }) = peer else { return };
+        let ask = async {
+            let (mut incoming, _keep_open) = self.dial_at(&address, id, Purpose::Members).await?;
+            timeout(HANDSHAKE_TIMEOUT, incoming.next()).await?
+        };
+        match ask.await {
+            Ok(members) => self.book.write().fill_in(members),
+            Err(error) => tracing::debug!(node = %id, %error, "no list of members"),
+        }
     }
 
     async fn dial_at(&self, address: &str, to: NodeId, purpose: Purpose) -> io::Result<Connection> {

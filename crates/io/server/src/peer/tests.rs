@@ -75,6 +75,41 @@ async fn a_newcomer_can_be_answered_before_the_directory_knows_it() {
 }
 
 #[tokio::test]
+async fn a_node_that_restarts_with_no_seed_finds_its_peers_unless_it_is_a_clone() {
+    let home = tempfile::tempdir().unwrap();
+    let dir = Arc::new(DataDir::open(home.path(), "east", 2).unwrap());
+    let peer = TestNode::start("east", 3, &[]).await;
+    let first = TestNode::start("east", 2, &[]).await;
+    first.peers.keep_addresses(&dir);
+    first.peers.list(vec![peer.peers.me.clone()]);
+    while dir.addresses().is_empty() {
+        tokio::time::sleep(Duration::from_millis(10)).await;
+    }
+
+    let clone = TestNode::start("east", 2, &[]).await;
+    clone.peers.keep_addresses(&dir);
+    assert_eq!(clone.call(&peer, &[1]).await.unwrap_err().kind(), io::ErrorKind::NotFound);
+
+    // The first process has lost its memory, and another node has joined meanwhile.
+    *first.peers.book.write() = AddressBook::new(&[]);
+    first.peers.keep_addresses(&dir);
+    let newcomer = TestNode::start("east", 4, &[&peer.seed]).await;
+    newcomer.call(&peer, &[]).await.unwrap();
+    first.call(&newcomer, &[2]).await.unwrap();
+    assert_eq!(newcomer.received(), [2]);
+}
+
+#[tokio::test]
+async fn a_recorded_address_outlasts_a_run_that_never_hears_from_the_directory() {
+    let [me, peer] = [TestNode::start("east", 1, &[]).await, TestNode::start("east", 2, &[]).await];
+    let record = vec![me.seed.clone(), peer.seed.clone()];
+    me.peers.book.write().recall(&me.peers.me, record.clone());
+    assert_eq!(me.peers.book.read().record(&me.peers.me), record);
+    me.call(&peer, &[1]).await.unwrap();
+    assert_eq!(peer.received(), [1]);
+}
+
+#[tokio::test]
 async fn two_nodes_that_know_only_a_seed_find_each_other() {
     let seed = TestNode::start("east", 1, &[]).await;
     let directory_leader = TestNode::start("east", 2, &[&seed.seed]).await;
