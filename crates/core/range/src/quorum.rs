@@ -10,7 +10,8 @@ use std::cmp::Reverse;
 use tally_types::{Descriptor, NodeId};
 
 /// What a node's store is to one range, going by the range's store table (see `store_table.rs`).
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+/// The later a kind, the less it is worth.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Disk {
     /// The range has admitted this store. A rolled-back snapshot of the whole volume passes for it.
     Own,
@@ -19,6 +20,9 @@ pub enum Disk {
     Restored,
     /// The store began empty or is known to have forgotten something, and the range has yet to admit it.
     Blank,
+    /// As `Blank`, because an earlier state of it was put back. Whoever did that may have put back
+    /// another node's too, which need not show.
+    PutBack,
 }
 
 /// How far a member's vote, or its promise of a lease, can be trusted.
@@ -40,7 +44,10 @@ impl VoteTrust {
 
     /// The lower of this and what a doubted replica on such a `disk` is worth.
     pub(crate) fn at_most(self, disk: Disk) -> Self {
-        if self == Self::Doubted(Disk::Blank) { self } else { Self::Doubted(disk) }
+        match self {
+            Self::Doubted(own) => Self::Doubted(own.max(disk)),
+            _ => Self::Doubted(disk),
+        }
     }
 }
 
@@ -50,7 +57,7 @@ impl VoteTrust {
 ///
 /// - A majority is trusted.
 /// - A majority have their own disks, and one more voter is present, in case one of those disks is
-///   old without showing it.
+///   old without showing it. That voter must not be known to have been put back itself.
 /// - Every voter is present, so that nothing is gained by waiting, and a majority are not blank.
 pub(crate) fn is_safe_quorum(
     descriptor: &Descriptor,
@@ -66,9 +73,10 @@ pub(crate) fn is_safe_quorum(
             let present = count(|_| true);
             let trusted = count(|vote_trust| matches!(vote_trust, Trusted | Overridden));
             let own = count(|vote_trust| matches!(vote_trust, Trusted | Overridden | Doubted(Own)));
-            let not_blank = count(|vote_trust| *vote_trust != Doubted(Blank));
+            let not_blank = count(|vote_trust| !matches!(vote_trust, Doubted(Blank | PutBack)));
+            let not_put_back = count(|vote_trust| *vote_trust != Doubted(PutBack));
             trusted >= majority
-                || (present > majority && own >= majority)
+                || (not_put_back > majority && own >= majority)
                 || (present == voters.len() && not_blank >= majority)
         },
     )
@@ -95,14 +103,15 @@ mod tests {
     use super::*;
     use crate::RangeState;
 
-    /// `nodes` has one letter for each node from 1: `t`rusted, `d`oubted, `r`estored, `b`lank, or
-    /// `-` for absent.
+    /// `nodes` has one letter for each node from 1: `t`rusted, `d`oubted, `r`estored, `b`lank,
+    /// `p`ut back, or `-` for absent.
     fn is_safe(descriptor: &Descriptor, nodes: &str) -> bool {
         is_safe_quorum(descriptor, |node| match nodes.as_bytes()[usize::from(node.0) - 1] {
             b't' => Some(VoteTrust::Trusted),
             b'd' => Some(VoteTrust::Doubted(Disk::Own)),
             b'r' => Some(VoteTrust::Doubted(Disk::Restored)),
             b'b' => Some(VoteTrust::Doubted(Disk::Blank)),
+            b'p' => Some(VoteTrust::Doubted(Disk::PutBack)),
             _ => None,
         })
     }
@@ -125,6 +134,16 @@ mod tests {
             assert!(!is_safe(&five(), nodes), "{nodes}");
         }
         for nodes in ["tttb-", "ttdb-", "dddbb", "rrrrr"] {
+            assert!(is_safe(&five(), nodes), "{nodes}");
+        }
+    }
+
+    #[test]
+    fn a_disk_that_was_put_back_does_not_cover_for_another() {
+        for nodes in ["ttdp-", "dddp-", "ttpbp"] {
+            assert!(!is_safe(&five(), nodes), "{nodes}");
+        }
+        for nodes in ["tttp-", "ddddp", "dddpp"] {
             assert!(is_safe(&five(), nodes), "{nodes}");
         }
     }

@@ -191,7 +191,7 @@ impl Replica {
 
     /// Whether the store table names a store of `node` that is not of the lineage of `store`.
     pub fn has_admitted_another(&self, node: NodeId, store: StoreId) -> bool {
-        self.state.stores.disk_of(node, store) == Some(Disk::Blank)
+        matches!(self.state.stores.disk_of(node, store), Some(Disk::Blank | Disk::PutBack))
     }
 
     /// Whether the range has admitted this node's store, and a restart would still find it so.

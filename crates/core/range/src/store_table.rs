@@ -32,16 +32,18 @@ pub struct StoreId {
     lineage: u64,
     /// Changes whenever it may have.
     copy: u64,
+    /// The lineage began on an earlier state of the node's store, and not on an empty one.
+    was_put_back: bool,
 }
 
 impl StoreId {
     /// The store of every founder. Each founder is initialised alone, and all must write the same
     /// first state. A node lets only a true founder into its cluster under this id.
-    pub const FOUNDING: Self = Self { lineage: 0, copy: 0 };
+    pub const FOUNDING: Self = Self { lineage: 0, copy: 0, was_put_back: false };
 
     /// The id of a store that is empty, or has forgotten something.
-    pub fn random(rng: &mut impl Rng) -> Self {
-        Self { lineage: rng.random(), copy: rng.random() }
+    pub fn random(rng: &mut impl Rng, was_put_back: bool) -> Self {
+        Self { lineage: rng.random(), copy: rng.random(), was_put_back }
     }
 
     /// The id of a store that may be this one, or an old copy of it.
@@ -98,6 +100,7 @@ impl StoreTable {
         self.store_of(node).map(|admitted| match admitted {
             _ if admitted == store => Disk::Own,
             _ if admitted.is_of_lineage(store) => Disk::Restored,
+            _ if store.was_put_back => Disk::PutBack,
             _ => Disk::Blank,
         })
     }
@@ -148,7 +151,7 @@ mod tests {
     fn a_late_request_from_a_lost_store_does_not_displace_its_successor() {
         let node = NodeId(1);
         let [RangeState { descriptor, mut stores, .. }, _] = RangeState::founding(&[node]);
-        let [lost, successor] = [1, 2].map(|lineage| StoreId { lineage, copy: 0 });
+        let [lost, successor] = [1, 2].map(|lineage| StoreId { lineage, ..StoreId::FOUNDING });
         for new in [successor, lost] {
             stores.admit(Admission { node, old: Some(StoreId::FOUNDING), new }, &descriptor);
         }

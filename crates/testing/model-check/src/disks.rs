@@ -37,6 +37,8 @@ pub enum Flaw {
     SenderJudgesItself,
     /// Stores that know that they have forgotten make a majority if every voter is present.
     ForgetfulMajority,
+    /// A store that is known to have been put back can be the further voter.
+    PutBackIsExtraVoter,
 }
 
 /// The model, and its size.
@@ -51,6 +53,8 @@ pub struct Disks {
     pub losses: u8,
     /// Whether any number of disks may be emptied at once, and replaced processes may come back.
     pub is_harsh: bool,
+    /// Whether every loss is a rollback, and those that are found out may overlap with one that is not.
+    pub puts_back: bool,
     /// The rule to leave out, if any.
     pub flaw: Option<Flaw>,
 }
@@ -104,6 +108,8 @@ enum Trust {
 pub enum Loss {
     /// Or known to be an old copy, which a snapshot makes of it.
     Emptied,
+    /// Known to be an old copy, and marked as one.
+    PutBack,
     /// Rolled back on a node that takes every start for a possible rollback.
     Restored,
     Unnoticed,
@@ -114,6 +120,7 @@ pub enum Loss {
 /// What a replica's word is worth in a quorum, from least to most.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 enum Worth {
+    PutBack,
     Blank,
     Restored,
     Own,
@@ -233,6 +240,7 @@ impl Disks {
             _ if is_trusted => Worth::Trusted,
             _ if is_own => Worth::Own,
             Some(Loss::Restored) => Worth::Restored,
+            Some(Loss::PutBack) => Worth::PutBack,
             _ => Worth::Blank,
         }
     }
@@ -247,7 +255,10 @@ impl Disks {
     fn is_safe_quorum(&self, present: &[Worth]) -> bool {
         let majority = self.voters / 2 + 1;
         let has_majority = |least| present.iter().filter(|it| **it >= least).count() >= majority;
-        let has_extra = present.len() > majority || self.has(Flaw::NoExtraVoter);
+        let may_be_extra =
+            |it: &&Worth| **it > Worth::PutBack || self.has(Flaw::PutBackIsExtraVoter);
+        let has_extra =
+            present.iter().filter(may_be_extra).count() > majority || self.has(Flaw::NoExtraVoter);
         has_majority(Worth::Trusted)
             || (has_majority(Worth::Own) && has_extra)
             || (present.len() == self.voters
@@ -334,7 +345,8 @@ impl Disks {
         }
 
         let lost: Vec<_> = state.replicas.iter().filter_map(|replica| replica.loss).collect();
-        let is_tolerated = lost.len() == 1 || !lost.contains(&Loss::Unnoticed);
+        let unnoticed = lost.iter().filter(|loss| **loss == Loss::Unnoticed).count();
+        let is_tolerated = lost.len() == 1 || unnoticed <= usize::from(self.puts_back);
         let all_know = self.is_harsh && lost.iter().all(|loss| *loss == Loss::Emptied);
         (all_know || (is_tolerated && lost.len() * 2 < self.voters)).then_some(())
     }
@@ -376,8 +388,12 @@ impl Model for Disks {
                 }
             }
             if state.losses < self.losses {
-                let losses = [Loss::Emptied, Loss::Restored, Loss::Unnoticed];
-                steps.extend(losses.map(|loss| Step::Lose(index, loss)));
+                let losses: &[_] = if self.puts_back {
+                    &[Loss::PutBack, Loss::Unnoticed]
+                } else {
+                    &[Loss::Emptied, Loss::Restored, Loss::Unnoticed]
+                };
+                steps.extend(losses.iter().map(|loss| Step::Lose(index, *loss)));
                 steps.extend(self.is_harsh.then_some(Step::Lose(index, Loss::Replaced)));
             }
         }

@@ -12,7 +12,8 @@ use tally_model_check::{
 };
 
 const LEASES: Leases = Leases { terms: 2, restarts: 1, flaw: None };
-const THREE_DISKS: Disks = Disks { voters: 3, terms: 3, losses: 2, is_harsh: false, flaw: None };
+const THREE_DISKS: Disks =
+    Disks { voters: 3, terms: 3, losses: 2, is_harsh: false, puts_back: false, flaw: None };
 const HARSH: Disks = Disks { is_harsh: true, ..THREE_DISKS };
 const FIVE_DISKS: Disks = Disks { voters: 5, terms: 2, ..THREE_DISKS };
 const COMMIT: Commit = Commit {
@@ -366,6 +367,18 @@ fn lost_disks_lose_no_commit() {
 #[ignore = "takes minutes without --release"]
 fn two_lost_disks_of_five_lose_no_commit() {
     FIVE_DISKS.holds();
+}
+
+#[test]
+#[ignore = "takes minutes without --release"]
+fn a_rollback_that_is_found_out_and_one_that_is_not_lose_no_commit() {
+    Disks { puts_back: true, ..FIVE_DISKS }.holds();
+}
+
+#[test]
+fn a_disk_that_was_put_back_and_covers_for_another_loses_a_commit() {
+    let flaw = Some(disks::Flaw::PutBackIsExtraVoter);
+    Disks { puts_back: true, flaw, ..FIVE_DISKS }.breaks(disks::DURABLE);
 }
 
 #[test]

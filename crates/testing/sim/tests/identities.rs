@@ -519,6 +519,28 @@ fn a_replaced_process_elects_nobody_though_its_side_never_heard_from_its_replace
     scene.verify();
 }
 
+/// Node 2's image, which is the later, gives node 1's away. Nothing that is up gives node 2's away.
+#[test]
+fn two_volumes_that_are_rolled_back_make_no_majority_if_only_one_is_found_out() {
+    let mut scene = five_nodes();
+    scene.network.cut(&[N1, N2, N3], &[N4, N5]);
+    let images = [N1, N2].map(|node| {
+        scene.run_for(ms(2000));
+        (node, scene.copy_disk(node))
+    });
+    scene.pay(ALICE, BOB, 5).result.unwrap();
+    scene.cut_power(N3);
+    images.into_iter().for_each(|(node, image)| scene.swap_disk(node, image));
+    scene.run_for(ms(100));
+    scene.network.heal();
+    [N1, N2].into_iter().for_each(|node| scene.start(node));
+    assert_nobody_serves(&mut scene);
+    assert_eq!(scene.halts, [(N1, Halt::Forgotten)]);
+    scene.start(N3);
+    scene.verify();
+    assert_eq!(scene.balance(BOB), Scene::FUNDS + 5);
+}
+
 /// To nodes 4 and 5 this is a blackout that node 3 has not come back from.
 #[test]
 #[should_panic(expected = "a range has a leader")]

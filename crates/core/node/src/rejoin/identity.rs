@@ -228,7 +228,8 @@ impl Identity {
                 if cluster.is_none() {
                     contents.discard(log, engine)?;
                 }
-                (StoreId::random(rng), false)
+                let was_put_back = has_run && in_engine.is_some() && cluster.is_some();
+                (StoreId::random(rng, was_put_back), false)
             }
         };
 
