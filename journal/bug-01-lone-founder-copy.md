@@ -16,22 +16,38 @@ A lone voter campaigns only on a store that its range has admitted, or with `--t
 volume passes for that store, so it is [told by its peers](bug-08-rolled-back-volumes.md). It may have served by then,
 so its store is set aside, and not caught up.
 
+A lone founder that restarts also waits for each of its `seeds` that its store has never met, since its configuration is then newer than its volume.
+
 ## Test
 
 `an_old_copy_of_a_lone_founder_leads_nothing_while_it_is_cut_off`,
-`a_lone_founders_volume_that_is_rolled_back_or_moved_back_is_told_so`, the simulator's fault `LoneCopy`, and the model's
+`a_lone_founders_volume_that_is_rolled_back_or_moved_back_is_told_so`,
+`a_lone_founders_volume_that_is_rolled_back_waits_for_seeds_that_it_has_never_met`, the simulator's fault `LoneCopy`, and the model's
 `stores_that_have_forgotten_lose_a_commit_if_they_make_a_majority_even_alone`.
 
 ## Cost
 
 A cluster of one node needs `--trust-disk` once after its files are copied, and refuses while `--restored` is on.
-`tallydb dev` can still be copied. A lone founder's *volume* that is rolled back without `--restored`, and that no peer
-reaches, still serves: it is exactly a cluster of one that has restarted.
+`tallydb dev` can still be copied. A lone founder that is restarted with new `seeds` serves nothing until they have answered.
 
 ## Still open
 
-That rolled-back volume. Nothing on it, and no message, differs from a restart, so only a witness outside the cluster could tell.
+A lone founder's *volume* that is rolled back without `--restored`, whose `seeds` name no other node, and that no peer reaches, still serves.
 `known_issue_01_a_lone_founders_volume_that_is_rolled_back_leads_nothing_while_it_is_cut_off` is expected to fail.
+
+No fix is possible. A node acts on its volume, its configuration, its clock and the messages that it gets. Take two executions that are the same
+up to a moment s, at which node 1 is a cluster of one and has never heard of another node.
+
+| | Harmless | Harmful |
+|---|---|---|
+| At s | Node 1 loses power | A snapshot of its volume is made |
+| From s to t | Nothing | Nodes 2 and 3 join, and commit |
+| At t | Node 1 starts | Node 1 starts on the snapshot, cut off |
+
+From t on, node 1 has the same bytes and inodes, the same configuration and the same clock in both, and gets no message from a node in either. So it does
+the same in both. In the first it holds the only replica, every fault has ended, and it must serve again with no operator. So it serves in the second.
+Nothing that it or its peers write after s can help, since the snapshot has none of it. Time servers keep no state, and an archive is optional. The
+two executions first differ when a peer reaches node 1, and it halts on that frame.
 
 ## Attempts to break it
 

@@ -12,33 +12,42 @@ Every founder has the same store id, and nothing told a second `init` from the f
 ## Fix
 
 A store from `init` has no [cluster id](bug-06-name-used-twice.md), so no founded node takes its Raft messages. It may
-take the id, and keep its founder's place, only from a node that holds one of its random marks from before the founding.
-Otherwise it empties itself, and joins as any new disk does.
+take the id, and keep its founder's place, only if every other founder has told it that there was no cluster yet. Otherwise it
+empties itself, and joins as any new disk does. A [founding](../docs/contributors/lost-disks.md#founding) needs every founder, so one that still has its
+disk prevents a second. If a second cluster is founded all the same, its nodes exit once the first calls on them with a quorum.
 
 ## Test
 
 `two_disks_that_are_initialised_again_make_no_majority`, `a_lone_founder_that_is_initialised_again_joins_its_cluster`,
-`four_founders_of_five_are_enough_and_the_fifth_joins_them`, and the simulator's fault `SecondInit`.
+`four_founders_that_are_initialised_again_found_nothing_while_the_fifth_is_down`,
+`three_founders_that_are_initialised_again_found_nothing_with_two_that_missed_the_founding`,
+`a_second_cluster_stops_once_the_first_calls_on_it_with_a_quorum`, and the simulator's fault `SecondInit`.
 
 ## Cost
 
-A founder that starts after the others have served restarts itself once, and until it has caught up
-counts as a lost disk. A lone founder that is initialised again, and
-hears from nobody in its first second, founds a second, empty cluster, which the first refuses.
+Every founder must be up, once, before a new cluster serves. A cluster that takes over the name, ids and addresses of one that is still serving stops.
 
 ## Tried and failed
 
-On paper, random ids for founders in the first store tables. No founder can know the others' without every founder being
-present, and four of five must be enough.
-
-At first any founded node could send a founder away. In one random run a node that had just been emptied did so, to a founder
-that the others knew, which made three lost disks: `a_founder_that_missed_the_founding_is_not_emptied_on_the_word_of_an_empty_node`.
+At first four founders of five were enough, and a founder kept its place only if a peer held one of its marks. Then four that were initialised again founded a second cluster while
+the fifth was down, and a founder that was merely late counted as a lost disk ([bug 113](bug-113-late-founder.md)).
 
 ## Still open
 
-Founders that are initialised again, are enough to elect a leader, and hear from no node of their cluster, found a second one. To them that is
-exactly a first founding, which must succeed. The first cluster loses nothing, but a client that reaches the second finds empty books.
+If every founder has lost its disk, `init` is run again, and no other node reaches them, they found a second cluster. The first loses nothing,
+but a client of the second finds empty books, and what it commits there is not in the first.
 `known_issue_07_a_founder_that_is_initialised_again_leads_nothing_while_it_is_cut_off` is expected to fail.
+
+No fix is possible. Take two executions.
+
+| | Harmless | Harmful |
+|---|---|---|
+| Before t | Nothing | The seeds found a cluster, and other nodes join it |
+| At t | Each seed gets an empty disk, `init` and a start | The same, and the seeds are cut off from the other nodes |
+
+From t on, the seeds have the same disks, configurations and clocks in both, and get messages only from each other. They know of no other node to ask. So they
+do the same in both. The first is the only way in which any cluster begins, so they must serve. The executions first differ when a node of the
+first cluster calls. If that node has no quorum, it is still just what a machine that was not wiped looks like, and that [must not stop](bug-06-name-used-twice.md) a new cluster.
 
 ## Attempts to break it
 

@@ -15,17 +15,23 @@ Each store makes *marks* in its log, and its peers keep the last one in theirs. 
 mark, and a store that never made it restarts with a new id before it reads any further. See [store
 identities](../docs/contributors/lost-disks.md#store-identities).
 
+Two snapshots are seldom of one moment, and then the later gives the earlier away, but nothing gives the later away. The node that was found out
+used to be the extra voter that covers for the other, and the commit was lost. A store that is known to have been put back is now no extra voter.
+
 ## Test
 
 `two_volumes_that_are_rolled_back_make_no_majority_if_their_peers_have_heard_from_them_since`,
-`a_rolled_back_volume_is_found_out_though_it_has_since_run_and_restarted_alone`. Random runs also check that no node
+`a_rolled_back_volume_is_found_out_though_it_has_since_run_and_restarted_alone`,
+`two_volumes_that_are_rolled_back_make_no_majority_if_only_one_is_found_out`, and the model's
+`a_disk_that_was_put_back_and_covers_for_another_loses_a_commit`. Random runs also check that no node
 halts on the only disk that it ever had.
 
 ## Cost
 
 Two small syncs of the log a second on an idle node, and up to ten on a busy one, where they are mostly shared. A whole
 cluster that is put back from snapshots of different moments now needs `--trust-disk`. A rollback that no reachable peer
-has seen past cannot be told from a restart, and is still tolerated on one node only.
+has seen past cannot be told from a restart, and is still tolerated on one node only. With one node of five down, and another put back and not yet
+caught up, a third that restarts waits for the fifth, which may come back empty. A store's id is one byte longer.
 
 ## Tried and failed
 
@@ -38,10 +44,27 @@ taken for replaced when its latest disk came back, and the range never recovered
 
 ## Still open
 
-Two volumes that are rolled back to a moment since which no reachable peer has heard from them can lose a commit. Every disk and message
-is then the same as after a blackout from which one node has not returned. So the only fix is to wait for all five voters after any two
-restarts, which gives up serving with a minority down. `--restored` chooses that for one start.
+Two volumes can lose a commit if both are rolled back to a moment since which no reachable node has heard from them. So can one such volume
+and a disk that is emptied. `--restored` makes the first case safe, and so the two volumes wait for all five voters.
 `known_issue_08_two_volumes_that_no_peer_can_contradict_make_no_majority` is expected to fail.
+
+No fix is possible that goes on serving with one node of five down. Take two executions that are the same up to a moment s, at which D and E have just been cut off from A, B and C.
+
+| | Harmless | Harmful |
+|---|---|---|
+| At s | A, B and C lose power | Snapshots of the volumes of A and B are made |
+| From s to t | Nothing | A, B and C commit a transfer. Then they lose power |
+| At t | A and B start, and the cut heals. C is gone for good | The same, but A and B start on the snapshots |
+
+D and E get no message from s to t in either. From t on, A and B have the same bytes and inodes in both. So the four have the same states,
+configurations and clocks, and get the same messages, and they do the same in both. In the first, one node of five has failed and no disk has forgotten anything. The
+runbook's "four of its five" obliges them to serve, and no wait would bring C back. So they serve in the second, without the transfer. If B is emptied at t in both, the same argument holds, with
+two failed nodes of five.
+
+The argument leaves two ways out, and each gives up a promise:
+
+- Refuse in the first execution, and so wait for all five voters after any two restarts. A blackout that destroys one machine would then stop the cluster.
+- Make the second impossible, by having four of five store each commit, so that D or E has it. Then two nodes that are down would stop all commits.
 
 ## Attempts to break it
 

@@ -167,6 +167,7 @@ impl Driver {
             if began - offset_noted_at > MAX_SLEEP {
                 offset_noted_at = began;
                 node.note_clock_offset(tally_clock::offset(now).unwrap_or(0));
+                self.peers.note_quorum(node.hears_a_quorum());
             }
             timed("inputs", || batch.inputs.drain(..).for_each(|input| node.handle(now, input)));
             let now = self.read_clock(&mut node, &mut steps_reported);

@@ -60,9 +60,14 @@ impl Health {
         members.chain(self.seeds.iter().copied()).collect()
     }
 
-    /// See [`Status::seeks_cluster`].
-    pub async fn seeks_cluster(&self) -> bool {
-        self.inbox.status().await.is_some_and(|status| status.seeks_cluster)
+    /// What keeps the node from having a cluster at all, if anything does.
+    pub async fn lack_of_cluster(&self) -> Option<String> {
+        match self.inbox.status().await? {
+            Status { seeks_cluster: true, .. } => Some(advice::NO_CLUSTER.into()),
+            Status { awaited_seeds: seeds, .. } => {
+                (!seeds.is_empty()).then(|| advice::on_awaited_seeds(&seeds))
+            }
+        }
     }
 
     pub fn clock(&self) -> Result<Interval, Error> {

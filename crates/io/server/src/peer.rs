@@ -26,7 +26,10 @@ mod tests;
 use std::{
     io,
     pin::pin,
-    sync::{Arc, OnceLock},
+    sync::{
+        Arc, OnceLock,
+        atomic::{AtomicBool, Ordering},
+    },
     thread,
     time::{Duration, Instant},
 };
@@ -36,7 +39,11 @@ use parking_lot::{Mutex, RwLock};
 use tally_node::{ClusterId, Frame, Input};
 use tally_security::Identity;
 use tally_types::{Map, Member, NodeId, limits::Sizes};
-use tokio::{runtime::Handle, sync::mpsc, time::sleep_until};
+use tokio::{
+    runtime::Handle,
+    sync::{Notify, mpsc},
+    time::sleep_until,
+};
 
 use self::{
     book::AddressBook,
@@ -68,6 +75,8 @@ pub struct Peers {
     /// Names this process in its hellos.
     process: u64,
     refusals: Refusals,
+    hears_a_quorum: AtomicBool,
+    overruled: Notify,
     identity: Option<Identity>,
     inbox: Arc<Inbox>,
     sessions: Arc<Sessions>,
@@ -103,6 +112,8 @@ impl Peers {
             me: config.member(),
             process: rand::random(),
             refusals: Refusals::new(Instant::now()),
+            hears_a_quorum: AtomicBool::new(false),
+            overruled: Notify::new(),
             identity,
             inbox,
             sessions,
@@ -125,6 +136,16 @@ impl Peers {
     /// Waits until peers have shown that another live process has this node's id.
     pub async fn prove_duplicate(&self) {
         self.refusals.prove_duplicate().await;
+    }
+
+    /// Waits until an older cluster of this name, which is serving, calls on this node.
+    pub async fn prove_second_cluster(&self) {
+        self.overruled.notified().await;
+    }
+
+    /// Takes the news of [`tally_node::Node::hears_a_quorum`].
+    pub fn note_quorum(&self, hears_a_quorum: bool) {
+        self.hears_a_quorum.store(hears_a_quorum, Ordering::Relaxed);
     }
 
     /// Takes the id of the node's cluster, if it has one. Other clusters' nodes are then refused.

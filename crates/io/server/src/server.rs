@@ -19,6 +19,7 @@ use tokio_util::sync::CancellationToken;
 use crate::{
     Config,
     access::Authorizer,
+    advice,
     api::Api,
     console,
     data_dir::{DataDir, Seal},
@@ -182,6 +183,7 @@ impl Server {
         tokio::select! {
             ended = &mut ports => return Ok(ended.map(drop)?),
             () = peers.prove_duplicate() => bail!("another process is running with this node's id"),
+            () = peers.prove_second_cluster() => bail!(advice::SECOND_CLUSTER),
             () = self.signals.next() => tracing::info!("handing leases away"),
         }
         let leave = async {

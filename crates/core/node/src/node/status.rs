@@ -65,6 +65,12 @@ impl Node {
         self.monitor.quarantine.is_active()
     }
 
+    /// Whether the node has caught up in a range that has other voters, and a leader at present.
+    pub fn hears_a_quorum(&self) -> bool {
+        let mut caught_up = self.led_replicas().filter(|it| it.is_caught_up());
+        caught_up.any(|it| it.route().leader.is_some() && it.descriptor().voters.len() > 1)
+    }
+
     /// See [`Status::broken_links`].
     pub(super) fn broken_links(&self) -> Vec<NodeId> {
         Vec::from_iter(BTreeSet::from_iter(self.links.detours().chain(self.router.detours())))

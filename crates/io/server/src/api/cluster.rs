@@ -39,8 +39,8 @@ impl Api {
         let answers = join_all(self.health.known_nodes().into_iter().map(ping)).await;
         let silent: Vec<_> = answers.iter().filter(|(_, ok)| !ok).map(|(id, _)| *id).collect();
         let mut advice = advice::without_directory(me, &silent);
-        if self.health.seeks_cluster().await {
-            advice = format!("Node {me} says that {}.", advice::NO_CLUSTER);
+        if let Some(lack) = self.health.lack_of_cluster().await {
+            advice = format!("Node {me} says that {lack}.");
         }
         let nodes = answers.into_iter().map(|(id, answers)| NodeProbe { id: id.0.into(), answers });
         Ok(NodeProbes { seen_from: me.0.into(), nodes: nodes.collect(), advice })

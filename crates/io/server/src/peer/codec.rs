@@ -31,6 +31,8 @@ pub struct Hello {
     pub id_taken_by: Option<String>,
     /// Tells the cluster from others of its name, if the node knows it yet.
     pub cluster_id: Option<ClusterId>,
+    /// See [`tally_node::Node::hears_a_quorum`].
+    pub hears_a_quorum: bool,
 }
 
 /// What a connection carries. Calls have their own, so that backpressure on calls delays no frame.
@@ -45,6 +47,17 @@ pub enum Purpose {
 }
 
 impl Hello {
+    /// Whether the dialler shows that `answer` is from a cluster that was founded by mistake: an older
+    /// one of that name is serving, and has frames for a node at this address. Nodes that are left over
+    /// from an abandoned cluster have no quorum, and show nothing.
+    pub fn overrules(&self, answer: &Self) -> bool {
+        let is_older = self.cluster_id.zip(answer.cluster_id).is_some_and(|(a, b)| a.0 < b.0);
+        is_older
+            && self.cluster == answer.cluster
+            && self.purpose == Purpose::Frames
+            && self.hears_a_quorum
+    }
+
     pub fn encode(&self) -> Vec<u8> {
         let mut bytes = [&MAGIC[..], &[FORMATS.writes]].concat();
         append(self, &mut bytes).expect("a hello is small");

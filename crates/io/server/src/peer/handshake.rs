@@ -6,7 +6,7 @@
 
 use std::{
     io::{self, ErrorKind},
-    sync::Arc,
+    sync::{Arc, atomic::Ordering},
     time::{Duration, Instant},
 };
 
@@ -106,7 +106,8 @@ impl Peers {
     pub(super) fn hello(&self, purpose: Purpose) -> Hello {
         let (cluster, member) = (self.cluster.clone(), self.me.clone());
         let cluster_id = self.cluster_id.get().copied();
-        Hello { cluster, member, purpose, process: self.process, id_taken_by: None, cluster_id }
+        let (process, hears_a_quorum) = (self.process, self.hears_a_quorum.load(Ordering::Relaxed));
+        Hello { cluster, member, purpose, process, id_taken_by: None, cluster_id, hears_a_quorum }
     }
 
     /// Checks who is at the other end, and remembers where it lives.
@@ -169,6 +170,9 @@ impl Peers {
         drop(permit);
         let purpose = hello.purpose;
         let own = self.hello(purpose);
+        if hello.overrules(&own) {
+            self.overruled.notify_one();
+        }
         let path = self.meet(hello, own.cluster_id);
         // Even a node that is refused gets a hello, so that it can tell its operator.
         let taken = path.as_ref().err().and_then(|error| error.get_ref()?.downcast_ref());

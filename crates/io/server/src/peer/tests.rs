@@ -194,6 +194,24 @@ async fn clusters_of_one_name_refuse_each_other_even_on_a_connection_from_before
 }
 
 #[tokio::test]
+async fn a_second_cluster_stops_once_the_first_calls_on_it_with_a_quorum() {
+    let second = TestNode::start("east", 1, &[]).await;
+    let first = TestNode::start("east", 2, &[&second.seed]).await;
+    let third = TestNode::start("east", 3, &[&second.seed]).await;
+    for (node, founded) in [(&first, 1), (&second, 2), (&third, 3)] {
+        node.peers.join(Some(ClusterId(tally_types::Timestamp(founded))));
+    }
+    let stops_for = async |caller: &TestNode, hears_a_quorum| {
+        caller.peers.note_quorum(hears_a_quorum);
+        assert!(caller.peers.dial(NodeId(1), Purpose::Frames).await.is_err());
+        second.peers.prove_second_cluster().now_or_never().is_some()
+    };
+    assert!(!stops_for(&first, false).await);
+    assert!(!stops_for(&third, true).await);
+    assert!(stops_for(&first, true).await);
+}
+
+#[tokio::test]
 async fn a_lab_delays_messages_in_order_and_drops_them_at_either_end() {
     let far = TestNode::start("east", 1, &[]).await;
     let near = TestNode::start("east", 2, &[&far.seed]).await;
