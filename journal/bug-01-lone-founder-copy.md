@@ -16,7 +16,7 @@ A lone voter campaigns only on a store that its range has admitted, or with `--t
 volume passes for that store, so it is [told by its peers](bug-08-rolled-back-volumes.md). It may have served by then,
 so its store is set aside, and not caught up.
 
-A lone founder that restarts also waits for each of its `seeds` that its store has never met, since its configuration is then newer than its volume.
+A lone founder that restarts also waits for its other `seeds`, since its configuration may be newer than its volume.
 
 ## Test
 

@@ -565,6 +565,28 @@ fn a_lone_founders_volume_that_is_rolled_back_waits_for_seeds_that_it_has_never_
 }
 
 #[test]
+fn a_lone_founders_volume_from_the_middle_of_its_growth_waits_for_the_seed_that_it_has_met() {
+    let mut layout = Layout { spares: 1, ..Layout::plain(1) };
+    layout.policy.automatic = true;
+    let mut scene = Scene::without(&layout, &[(ALICE, 1), (BOB, 1)], &[N2]);
+    scene.start(N2);
+    let has_met = |world: &mut World| {
+        world.machine(N2).node().unwrap().replicas().any(|it| it.trust() != ReplicaTrust::Doubted)
+    };
+    assert!(scene.run_until(ms(1), ms(120_000), has_met));
+    scene.run_for(ms(200));
+    let mut ranges = scene.machine(N1).node().unwrap().replicas();
+    assert!(ranges.any(|it| it.descriptor().voters == [N1]));
+    drop(ranges);
+    [N1, N2].into_iter().for_each(|node| scene.cut_power(node));
+    scene.run_for(ms(100));
+    scene.start(N1);
+    assert_nobody_serves(&mut scene);
+    scene.start(N2);
+    scene.verify();
+}
+
+#[test]
 fn a_lone_founder_that_is_given_new_seeds_serves_once_they_have_answered() {
     let layout = Layout { spares: 2, ..Layout::plain(1) };
     let mut scene = Scene::without(&layout, &[(ALICE, 1), (BOB, 1)], &[N2, N3]);

@@ -109,12 +109,15 @@ impl Node {
         self.review_seeds();
     }
 
-    /// Has a lone founder that has restarted wait for the seeds that its store has never met.
+    /// Has a lone founder that has restarted wait for its other seeds, unless it has seen them leave.
     pub(super) fn await_new_seeds(&mut self) {
         let Incarnation { store, is_founded, trust_disk, .. } = self.host.incarnation;
         if is_founded && !trust_disk && store == StoreId::FOUNDING && self.votes_alone() {
+            let members = self.replicas.iter().flat_map(|it| it.descriptor().members());
+            let members: Vec<_> = members.collect();
+            let has_left = |seed| self.identity.mark_of(seed).is_some() && !members.contains(&seed);
             let mut seeds = self.config.seeds.clone();
-            seeds.retain(|seed| *seed != self.host.id && self.identity.mark_of(*seed).is_none());
+            seeds.retain(|seed| *seed != self.host.id && !has_left(*seed));
             self.seeds = Seeds::awaiting(seeds);
         }
         self.review_seeds();

@@ -14,8 +14,8 @@
 //!
 //! # A lone founder
 //!
-//! A lone founder's volume may be from before its cluster grew. If its configuration names a seed that
-//! the store has never met, the configuration is newer than the store, and that seed may know better.
+//! A lone founder's volume may be from before its cluster grew. Any other seed in its configuration
+//! may know better, so after a restart it waits for each one that it has not seen leave its ranges.
 
 use tally_types::{Map, NodeId};
 
