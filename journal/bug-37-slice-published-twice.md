@@ -13,19 +13,23 @@ A backup listed the folder, as DuckDB does. Nothing told it which files the rang
 
 A backup asks the ranges for their files (`ScanKind::Files`), takes only those, and warns of each other file by name.
 
-## Still open
-
-Other programs count the slice twice until the operator has moved the extra files away. The nodes do not do that by themselves: such a file may have the only copy of
-what the rollback lost, or belong to a running cluster of the same name.
+Other programs still counted the slice twice. So now each tenure lists the store once, before it uploads anything, and moves the files that lie beyond its range's frontier to `strays/`
+(`crates/core/node/src/node/strays.rs`). It does so only once a log entry has shown that it still leads, and no other range has named the file. Nothing is deleted.
+Nodes and backups look in `strays/` for a file that `history/` lacks, so not even a wrong move takes history from anybody.
 
 ## Test
 
-`a_backup_passes_over_files_that_no_log_has_named`. `known_issue_37_a_slice_is_in_the_archive_once_after_a_rollback` is expected to fail.
+`a_backup_passes_over_files_that_no_log_has_named`, `a_slice_is_in_the_archive_once_after_a_rollback` and the three scenarios after it,
+`backups_find_files_that_have_been_set_aside` and `a_file_that_is_set_aside_is_no_longer_listed_and_can_still_be_read_and_repaired`.
+Random runs check that no file is set aside without a rollback.
 
 ## Cost
 
-A backup makes one more scan of each range, which reads no data.
+A backup makes one more scan of each range, which reads no data. Each new leaseholder lists the store, from the day of its range's frontier on, and reads the footers of the later files.
+In a directory that walks all of `history/`. A file's footer now has its span, and the log has a new kind of entry.
 
-## Attempts to break it
+A range that alone has gone back to before a split stops archiving, if the other half has named one of their files. Neither moving that file nor leaving it would be right.
 
-The fix was read again, and nothing was found. No new case was run.
+## Tried and failed
+
+Two other ways were weighed, and not built. Adopting a stray would bring back history that the range no longer has. Refusing to publish would fill the disks until an operator came.

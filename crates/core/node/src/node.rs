@@ -17,6 +17,7 @@ mod prefetch;
 mod relay;
 mod route_lookup;
 mod status;
+mod strays;
 
 use std::{mem, sync::Arc};
 

@@ -10,6 +10,9 @@
 //!
 //! So all that is published was named by the log, and nothing is there twice. Whichever leaseholder
 //! finds a staged file finishes the job, and after a split both halves do.
+//!
+//! A log that was rolled back has forgotten some of its files. So each tenure first *surveys* the
+//! store for files beyond the frontier (`tally_node`'s `strays.rs`).
 
 use std::{collections::BTreeMap, mem, sync::Arc, time::Duration};
 
@@ -43,6 +46,8 @@ pub enum ArchiveStep {
     Publish(u64),
     /// The staged file with this id is lost, so its slice must be uploaded again.
     Withdraw(u64),
+    /// Changes nothing. Once it has committed, no other leader has logged anything before it.
+    Confirm,
 }
 
 /// What a leaseholder should do next.
@@ -52,6 +57,8 @@ pub enum ArchiveTask {
     Upload(Box<Slice>),
     /// Publish this file.
     Publish(Arc<ArchiveFile>),
+    /// Look for files that have history of these spans, after their timestamps. The log has none.
+    Survey(Vec<(Span, Timestamp)>),
 }
 
 impl ArchiveTask {
@@ -60,6 +67,7 @@ impl ArchiveTask {
         match self {
             Self::Upload(slice) => slice.after,
             Self::Publish(file) => file.slice.after,
+            Self::Survey(pieces) => pieces.iter().map(|it| it.1).min().unwrap_or_default(),
         }
     }
 }
@@ -142,11 +150,16 @@ impl ArchiveState {
         span: &Span,
         began: Timestamp,
         through: Timestamp,
+        is_surveyed: bool,
     ) -> Option<ArchiveTask> {
         if let Some((_, file)) = self.staged.first() {
             return Some(ArchiveTask::Publish(Arc::clone(file)));
         }
-        let (span, after) = self.frontier.pieces(span).into_iter().min_by_key(|it| it.1)?;
+        let pieces = self.frontier.pieces(span).into_iter();
+        if !is_surveyed {
+            return Some(ArchiveTask::Survey(pieces.map(|(it, at)| (it, at.max(began))).collect()));
+        }
+        let (span, after) = pieces.min_by_key(|it| it.1)?;
         let through = through.min(end_of_period(after.max(began).next(), DAY));
         (after < through).then(|| ArchiveTask::Upload(Box::new(Slice { span, after, through })))
     }
@@ -165,6 +178,7 @@ impl ArchiveState {
                     published.push((Box::new(Slice { span, ..file.slice }), Some(file)));
                 }
             }
+            ArchiveStep::Confirm => {}
             ArchiveStep::Withdraw(id) => {
                 reached("staged file withdrawn");
                 self.staged.retain(|(_, file)| file.id != id);

@@ -50,6 +50,15 @@ impl ArchiveFile {
     }
 }
 
+/// A published file, as a listing of the store shows it. No log need have named it.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct ListedFile {
+    /// Its id.
+    pub id: u64,
+    /// What it says that it holds.
+    pub slice: Slice,
+}
+
 /// Asks which files have some history that the engine has [retained](crate::Write::Retain).
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Inquiry {
@@ -99,6 +108,13 @@ pub trait Archive: Send + Sync {
     /// Uploads a published file again, over whatever has its name. Unless the pages make the very
     /// file that the digest describes, it fails and changes nothing.
     fn replace(&self, file: &ArchiveFile, pages: &[Bytes]) -> ArchiveResult<()>;
+
+    /// The published files that end after a timestamp, unless they are set aside or make no sense.
+    fn list(&self, after: Timestamp) -> ArchiveResult<Vec<ListedFile>>;
+
+    /// Moves a published file, if it is still there, to where other programs do not look. The other
+    /// methods still find it, so this takes nothing from whoever has named it.
+    fn set_aside(&self, file: &ListedFile) -> ArchiveResult<()>;
 
     /// The position at which each page of a published file begins.
     fn page_starts(&self, file: &ArchiveFile) -> ArchiveResult<Arc<[Position]>>;

@@ -8,7 +8,7 @@ use tally_types::{
     Span, Timestamp, Version,
 };
 
-use crate::{Archive, ArchiveFile, Garbage, Inquiry, Result, Slice};
+use crate::{Archive, ArchiveFile, Garbage, Inquiry, ListedFile, Result, Slice};
 
 /// Names a pinned view, from which a snapshot is sent, or a staging area, in which a snapshot is
 /// received. Neither survives a restart.
@@ -99,6 +99,11 @@ pub enum Query {
     /// that. A `scrub` verifies every file whose history is still on the disk. A bad file is
     /// uploaded again, if the engine can make it. Answered with `FilesVerified`.
     VerifyFiles { scrub: bool },
+    /// Lists the published files that have history of any of these spans, after its timestamp.
+    /// Answered with `Listed`.
+    ListFiles(Vec<(Span, Timestamp)>),
+    /// Sets files [aside](Archive::set_aside). Answered with `SetAside`.
+    SetAside(Vec<ListedFile>),
 }
 
 /// How soon a [`Query`] is needed, most urgent first. Less urgent queries must not delay more
@@ -135,6 +140,12 @@ impl Query {
             Self::Scan { .. } => Urgency::Scan,
             _ => Urgency::Bulk,
         }
+    }
+
+    /// Whether it is work on the archive's files, and no read of history.
+    pub fn maintains_archive(&self) -> bool {
+        use Query::{ListFiles, Publish, SetAside, Upload, VerifyFiles};
+        matches!(self, Upload { .. } | Publish(_) | VerifyFiles { .. } | ListFiles(_) | SetAside(_))
     }
 
     /// Where it begins to read, if it reads any range's data.
@@ -186,6 +197,10 @@ pub enum Answer {
     /// How many files were uploaded again, and what was wrong if any is still not known to be whole.
     /// The inquiries are those that still await [`Write::FilesNamed`].
     FilesVerified { repaired: u64, fault: Option<ArchiveFault>, inquiries: Vec<Inquiry> },
+    /// In no particular order.
+    Listed(Vec<ListedFile>),
+    /// All of the files are set aside.
+    SetAside,
     /// The query must go to [`Engine::query_archive`].
     NeedsArchive,
     /// The query needs the archive, which has failed.

@@ -73,6 +73,15 @@ impl Bucket {
         self.sync(name).await
     }
 
+    /// Returns once the file, which need not exist, would not come back after a loss of power.
+    pub(crate) async fn delete(&self, name: &Path) -> Result<()> {
+        match self.store.delete(name).await {
+            Err(object_store::Error::NotFound { .. }) => {}
+            deleted => deleted?,
+        }
+        self.sync(&name.parent().unwrap_or_default()).await
+    }
+
     /// Makes sure that a file, which exists, would survive a loss of power.
     pub(crate) async fn sync(&self, name: &Path) -> Result<()> {
         let Some(directory) = &self.directory else { return Ok(()) };

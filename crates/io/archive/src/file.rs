@@ -13,8 +13,8 @@ use parquet::{
     },
     schema::parser::parse_message_type,
 };
-use serde::{Deserialize, Serialize};
-use tally_storage::{ArchiveFile, Change, Changes, Digest};
+use serde::{Deserialize, Serialize, de::DeserializeOwned};
+use tally_storage::{ArchiveFile, Change, Changes, Digest, Slice};
 use tally_types::{Position, wire};
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -26,6 +26,8 @@ use crate::{
 
 /// The key, in the footer's metadata, of a list of [`Group`]s. Another format needs another key.
 const GROUPS: &str = "tallydb.groups.1";
+/// The key of the file's [`Slice`], with a checksum of its own, for a reader that has no digest.
+const SLICE: &str = "tallydb.slice.1";
 const HISTORY: &str = "history";
 const SENSELESS: Error = Error::Damaged("it makes no sense");
 
@@ -57,6 +59,7 @@ pub fn encode(file: &ArchiveFile, pages: &[Bytes]) -> Result<(Bytes, Digest)> {
     let footer_start = writer.bytes_written();
     for (key, value) in [
         (GROUPS, hex::encode(wire::encode(&groups))),
+        (SLICE, hex::encode(wire::encode(&(xxh3_64(&wire::encode(&file.slice)), &file.slice)))),
         ("tallydb.after", file.slice.after.to_string()),
         ("tallydb.through", file.slice.through.to_string()),
     ] {
@@ -98,13 +101,24 @@ impl Footer {
         Self::parse(bytes)
     }
 
-    fn parse(bytes: &[u8]) -> Result<Self> {
+    /// Where it lies in a file of `size` bytes that ends with `end`, for a reader that has no digest.
+    /// A Parquet file ends with its metadata, the length of that, and four letters.
+    pub fn find(size: u64, end: &[u8]) -> Result<Range<u64>> {
+        let &[a, b, c, d, ..] = end.last_chunk::<FOOTER_SIZE>().ok_or(SENSELESS)?;
+        let bytes = u64::from(u32::from_le_bytes([a, b, c, d])) + FOOTER_SIZE as u64;
+        Ok(size.checked_sub(bytes).ok_or(SENSELESS)?..size)
+    }
+
+    /// What the file says that it holds.
+    pub fn slice(&self) -> Result<Slice> {
+        let (checksum, slice) = value::<(u64, Slice)>(&self.metadata, SLICE)?;
+        check(&wire::encode(&slice), checksum).map(|()| slice)
+    }
+
+    /// As [`Self::decode`], with no check.
+    pub fn parse(bytes: &[u8]) -> Result<Self> {
         let metadata = ParquetMetaDataReader::decode_metadata(&bytes[..bytes.len() - FOOTER_SIZE])?;
-        let mut pairs = metadata.file_metadata().key_value_metadata().into_iter().flatten();
-        let groups = pairs.find(|pair| pair.key == GROUPS).and_then(|pair| {
-            wire::decode::<Vec<Group>>(&hex::decode(pair.value.as_ref()?).ok()?).ok()
-        });
-        let groups = groups.ok_or(Error::Damaged("its format is unknown"))?.into_iter();
+        let groups = value::<Vec<Group>>(&metadata, GROUPS)?.into_iter();
         let (starts, groups): (Vec<_>, _) =
             groups.map(|group| (group.first, (group.bytes, group.checksum))).unzip();
         Ok(Self { metadata, groups, starts: starts.into() })
@@ -133,12 +147,16 @@ impl Footer {
     }
 }
 
+fn value<T: DeserializeOwned>(metadata: &ParquetMetaData, key: &str) -> Result<T> {
+    let mut pairs = metadata.file_metadata().key_value_metadata().into_iter().flatten();
+    let pair = pairs.find(|pair| pair.key == key);
+    let value = pair.and_then(|it| wire::decode(&hex::decode(it.value.as_ref()?).ok()?).ok());
+    value.ok_or(Error::Damaged("its format is unknown"))
+}
+
 /// All the history in a file, for a reader that has no digest, and so must check the result itself.
 pub fn read_history(file: Bytes) -> Result<Vec<Change>> {
-    // A Parquet file ends with its metadata, the length of that, and four letters.
-    let &[a, b, c, d, ..] = file.last_chunk::<FOOTER_SIZE>().ok_or(SENSELESS)?;
-    let footer_bytes = u32::from_le_bytes([a, b, c, d]) as usize + FOOTER_SIZE;
-    let footer = Footer::parse(&file[file.len().checked_sub(footer_bytes).ok_or(SENSELESS)?..])?;
+    let footer = Footer::parse(&file[Footer::find(file.len() as u64, &file)?.start as usize..])?;
     let mut changes = Vec::new();
     for (group, (range, _)) in footer.groups.iter().enumerate() {
         let bytes = file.get(range.start as usize..range.end as usize).ok_or(SENSELESS)?;

@@ -8,6 +8,7 @@
 //! ```text
 //! URL/CLUSTER/staging/ID.parquet                          uploaded, and perhaps never logged
 //!             history/date=2027-01-05/THROUGH-ID.parquet  named by a range's log
+//!             strays/date=2027-01-05/THROUGH-ID.parquet   forgotten by it, in a rollback
 //! ```
 //!
 //! A range's log has the checksum of each file's footer, and the footer has the checksum of each
@@ -16,7 +17,7 @@
 //! From the bottom: `columns` is the schema, `rows` fills it, `file` adds the checksums, and
 //! `store` keeps the files in a [`Bucket`].
 //!
-//! Left out: deciding what to archive, which is `tally-range`'s; encryption; deleting anything.
+//! Left out: deciding what to archive, which is `tally-range`'s; encryption; deleting any history.
 //!
 //! [Parquet]: https://parquet.apache.org/docs/file-format/
 
@@ -30,7 +31,8 @@ use std::io;
 
 pub use bucket::Bucket;
 pub use file::read_history;
-pub use store::{ParquetArchive, list_history, parse_name};
+pub use store::{ParquetArchive, list_history, locate, parse_name};
+use tally_types::ArchiveFault;
 
 /// Why a bucket, or a file in it, could not be used.
 #[derive(Debug, thiserror::Error)]
@@ -48,6 +50,17 @@ pub enum Error {
     Store(#[from] object_store::Error),
     #[error(transparent)]
     Disk(#[from] io::Error),
+}
+
+impl Error {
+    fn fault(&self) -> ArchiveFault {
+        match self {
+            Self::Damaged(_)
+            | Self::Parquet(_)
+            | Self::Store(object_store::Error::NotFound { .. }) => ArchiveFault::Damaged,
+            _ => ArchiveFault::Unreachable,
+        }
+    }
 }
 
 type Result<T> = std::result::Result<T, Error>;

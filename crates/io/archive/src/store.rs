@@ -1,20 +1,22 @@
 //! The files' names, their way from staged to published, and a cache of what has been read.
 
 use std::{
+    collections::BTreeMap,
     ops::Range,
     sync::Arc,
     time::{Duration, Instant},
 };
 
 use bytes::Bytes;
-use chrono::DateTime;
-use futures::TryStreamExt;
-use object_store::{ObjectStore, ObjectStoreExt, path::Path};
+use chrono::{DateTime, NaiveDate};
+use futures::{StreamExt, TryStreamExt, stream};
+use object_store::{ObjectMeta, ObjectStore, ObjectStoreExt, path::Path};
 use parking_lot::Mutex;
+use parquet::file::FOOTER_SIZE;
 use quick_cache::{Weighter, sync::Cache};
-use tally_storage::{Archive, ArchiveFile, ArchiveResult, Digest};
+use tally_storage::{Archive, ArchiveFile, ArchiveResult, Digest, ListedFile, Slice};
 use tally_types::{ArchiveFault, Position, Timestamp};
-use tokio::runtime::Handle;
+use tokio::{runtime::Handle, time::timeout};
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::{
@@ -27,6 +29,14 @@ const READ_TIMEOUT: Duration = Duration::from_secs(2);
 /// For work on a whole file.
 const WRITE_TIMEOUT: Duration = Duration::from_secs(120);
 const WARN_EVERY: Duration = Duration::from_secs(1);
+/// The folder that other programs read.
+const HISTORY: &str = "history";
+/// The folder of the files that have been set aside.
+const STRAYS: &str = "strays";
+/// How many footers a listing fetches at once.
+const PARALLEL_FOOTERS: usize = 4;
+/// How many listed files' slices are remembered, since all of a node's ranges list the same files.
+const MAX_CACHED_SLICES: usize = 16_384;
 
 /// An [`Archive`] of Parquet files. Its methods block, so call them on threads of their own.
 pub struct ParquetArchive {
@@ -36,6 +46,7 @@ pub struct ParquetArchive {
     runtime: Handle,
     footers: Cache<u64, Arc<Footer>, BySize>,
     pages: Cache<(u64, u32), Bytes, BySize>,
+    slices: Cache<u64, Slice>,
     /// When a failure was last logged.
     warned: Mutex<Option<Instant>>,
 }
@@ -65,15 +76,54 @@ fn folder(cluster: &str) -> Path {
     Path::from(format!("{plain}.{:016x}", xxh3_64(cluster.as_bytes())))
 }
 
-/// The names of a cluster's published files that may have history after a timestamp.
-pub async fn list_history(bucket: &Bucket, cluster: &str, after: Timestamp) -> Result<Vec<Path>> {
-    let history = Path::from(format!("{}/history", folder(cluster)));
-    let names = bucket.store.list(Some(&history)).map_ok(|file| file.location);
-    let mut names: Vec<_> = names.try_collect().await?;
-    let through = |name: &Path| Some(parse_name(name)?.0);
-    names.retain(|name| through(name) > Some(after));
-    names.sort();
+/// The names of a cluster's published files that may have history after a timestamp, each with
+/// whether it has been set aside. [`locate`] finds those that have.
+pub async fn list_history(
+    bucket: &Bucket,
+    cluster: &str,
+    after: Timestamp,
+) -> Result<BTreeMap<Path, bool>> {
+    let (folder, mut names) = (folder(cluster), BTreeMap::new());
+    for place in [STRAYS, HISTORY] {
+        let files = list(bucket, &folder, place, after).await?.into_iter();
+        names.extend(files.map(|file| (moved_to(HISTORY, &file.location), place == STRAYS)));
+    }
     Ok(names)
+}
+
+async fn list(
+    bucket: &Bucket,
+    folder: &Path,
+    place: &str,
+    after: Timestamp,
+) -> Result<Vec<ObjectMeta>> {
+    let place = Path::from(format!("{folder}/{place}"));
+    let first_day = Path::from(format!("{place}/date={}", date(after)));
+    let files = bucket.store.list_with_offset(Some(&place), &first_day);
+    let mut files: Vec<_> = files.try_collect().await?;
+    files.retain(|file| parse_name(&file.location).is_some_and(|(through, _)| through > after));
+    Ok(files)
+}
+
+fn date(time: Timestamp) -> NaiveDate {
+    DateTime::from_timestamp_nanos(time.0 as i64).date_naive()
+}
+
+/// A published file's name, in [`HISTORY`] or in [`STRAYS`].
+fn moved_to(place: &str, name: &Path) -> Path {
+    let parts = name.parts().enumerate();
+    parts.map(|(depth, part)| if depth == 1 { place.into() } else { part }).collect()
+}
+
+/// Where a published file is now: under its name, unless it has been set aside.
+pub async fn locate(bucket: &Bucket, name: &Path) -> Result<Path> {
+    for place in [name.clone(), moved_to(STRAYS, name)] {
+        match bucket.store.head(&place).await {
+            Err(object_store::Error::NotFound { .. }) => {}
+            found => return Ok(found.map(|_| place)?),
+        }
+    }
+    Ok(name.clone())
 }
 
 /// The end of a published file's slice, and the file's id.
@@ -90,7 +140,16 @@ impl ParquetArchive {
         let half = cache_bytes as u64 / 2;
         let (footers, pages) =
             (Cache::with_weighter(32, half, BySize), Cache::with_weighter(256, half, BySize));
-        Self { bucket, folder: folder(cluster), runtime, footers, pages, warned: Mutex::default() }
+        let slices = Cache::new(MAX_CACHED_SLICES);
+        Self {
+            bucket,
+            folder: folder(cluster),
+            runtime,
+            footers,
+            pages,
+            slices,
+            warned: Mutex::default(),
+        }
     }
 
     fn staged(&self, file: &ArchiveFile) -> Path {
@@ -98,13 +157,40 @@ impl ParquetArchive {
     }
 
     fn published(&self, file: &ArchiveFile) -> Path {
-        let (id, through) = (file.id, file.slice.through);
-        let date = DateTime::from_timestamp_nanos(through.0 as i64).date_naive();
-        Path::from(format!("{}/history/date={date}/{through}-{id:016x}.parquet", self.folder))
+        self.name(file.id, file.slice.through)
+    }
+
+    fn name(&self, id: u64, through: Timestamp) -> Path {
+        let (folder, date) = (&self.folder, date(through));
+        Path::from(format!("{folder}/{HISTORY}/date={date}/{through}-{id:016x}.parquet"))
+    }
+
+    fn locate(&self, name: &Path) -> Result<Path> {
+        self.wait(WRITE_TIMEOUT, locate(&self.bucket, name))
+    }
+
+    /// What a listed file holds. `None` if it has gone, or if no program could read it.
+    async fn describe(&self, found: ObjectMeta) -> Result<Option<ListedFile>> {
+        let ObjectMeta { location, size, .. } = found;
+        let named = parse_name(&location).filter(|_| size >= FOOTER_SIZE as u64);
+        let Some((through, id)) = named.filter(|it| self.name(it.1, it.0) == location) else {
+            return Ok(None);
+        };
+        let read = async {
+            let store = &self.bucket.store;
+            let end = store.get_range(&location, size - FOOTER_SIZE as u64..size).await?;
+            Footer::parse(&store.get_range(&location, Footer::find(size, &end)?).await?)?.slice()
+        };
+        let read = async { timeout(WRITE_TIMEOUT, read).await.unwrap_or(Err(Error::Timeout)) };
+        match self.slices.get_or_insert_async(&id, read).await {
+            Ok(slice) => Ok((slice.through == through).then_some(ListedFile { id, slice })),
+            Err(error) if error.fault() == ArchiveFault::Damaged => Ok(None),
+            Err(error) => Err(error),
+        }
     }
 
     fn wait<T>(&self, limit: Duration, work: impl Future<Output = Result<T>>) -> Result<T> {
-        let limited = async { tokio::time::timeout(limit, work).await };
+        let limited = async { timeout(limit, work).await };
         self.runtime.block_on(limited).unwrap_or(Err(Error::Timeout))
     }
 
@@ -118,6 +204,10 @@ impl ParquetArchive {
     fn get_range(&self, file: &ArchiveFile, range: Range<u64>) -> Result<Bytes> {
         let (name, store) = (self.published(file), &self.bucket.store);
         self.wait(READ_TIMEOUT, async {
+            if let Ok(bytes) = store.get_range(&name, range.clone()).await {
+                return Ok(bytes);
+            }
+            let name = locate(&self.bucket, &name).await?;
             match store.get_range(&name, range).await {
                 // The store's own complaint of a range that lies beyond the end has no type.
                 Err(_) if store.head(&name).await?.size != file.digest.bytes => {
@@ -178,12 +268,7 @@ impl ParquetArchive {
                 *warned = Some(Instant::now());
                 tracing::warn!(file = %name, %error, "the archive failed");
             }
-            match error {
-                Error::Damaged(_)
-                | Error::Parquet(_)
-                | Error::Store(object_store::Error::NotFound { .. }) => ArchiveFault::Damaged,
-                _ => ArchiveFault::Unreachable,
-            }
+            error.fault()
         })
     }
 }
@@ -215,14 +300,19 @@ impl Archive for ParquetArchive {
 
     fn check_exists(&self, file: &ArchiveFile) -> ArchiveResult<()> {
         let name = self.published(file);
-        let head = async { Ok(self.bucket.store.head(&name).await.map(drop)?) };
+        let head = async {
+            Ok(self.bucket.store.head(&locate(&self.bucket, &name).await?).await.map(drop)?)
+        };
         self.judged(&name, || self.wait(WRITE_TIMEOUT, head))
     }
 
     fn verify(&self, file: &ArchiveFile) -> ArchiveResult<()> {
         let name = self.published(file);
-        let verify =
-            || self.get(&name, &file.digest)?.map(drop).ok_or(Error::Damaged("it has gone"));
+        let verify = || {
+            self.get(&self.locate(&name)?, &file.digest)?
+                .map(drop)
+                .ok_or(Error::Damaged("it has gone"))
+        };
         self.judged(&name, verify)
     }
 
@@ -233,10 +323,37 @@ impl Archive for ParquetArchive {
             if digest != file.digest {
                 return Err(Error::Damaged("this node cannot make it again"));
             }
-            self.wait(WRITE_TIMEOUT, self.bucket.put(&name, bytes))?;
+            self.wait(WRITE_TIMEOUT, self.bucket.put(&self.locate(&name)?, bytes))?;
             tracing::warn!(file = %name, "uploaded a missing or damaged file again");
             Ok(())
         })
+    }
+
+    fn list(&self, after: Timestamp) -> ArchiveResult<Vec<ListedFile>> {
+        self.judged(&self.folder, || {
+            let found =
+                self.wait(WRITE_TIMEOUT, list(&self.bucket, &self.folder, HISTORY, after))?;
+            let described = stream::iter(found).map(|file| self.describe(file));
+            let all = described.buffer_unordered(PARALLEL_FOOTERS).try_collect::<Vec<_>>();
+            Ok(self.runtime.block_on(all)?.into_iter().flatten().collect())
+        })
+    }
+
+    fn set_aside(&self, file: &ListedFile) -> ArchiveResult<()> {
+        let (name, store) = (self.name(file.id, file.slice.through), &self.bucket.store);
+        let stray = moved_to(STRAYS, &name);
+        let set_aside = async {
+            match store.copy(&name, &stray).await {
+                Err(object_store::Error::NotFound { .. }) => return Ok(()),
+                copied => copied?,
+            }
+            store.head(&stray).await?;
+            self.bucket.sync(&stray).await?;
+            self.bucket.delete(&name).await?;
+            tracing::warn!(file = %stray, "set aside a file that no range has named");
+            Ok(())
+        };
+        self.judged(&name, || self.wait(WRITE_TIMEOUT, set_aside))
     }
 
     fn page_starts(&self, file: &ArchiveFile) -> ArchiveResult<Arc<[Position]>> {

@@ -10,7 +10,7 @@ use bytes::Bytes;
 use proptest::{collection::vec, option, prelude::*, sample::select};
 use tally_archive::{Bucket, ParquetArchive, list_history};
 use tally_ledger::{AccountId, keys};
-use tally_storage::{Archive, ArchiveFile, Change, Changes, Digest, Slice};
+use tally_storage::{Archive, ArchiveFile, Change, Changes, Digest, ListedFile, Slice};
 use tally_types::*;
 use tokio::runtime::Runtime;
 
@@ -179,6 +179,28 @@ fn a_bad_file_is_found_and_replaced_only_by_the_same_bytes() {
     }
     assert_eq!(archive.replace(&file, &[a_page(), a_page()]), Err(ArchiveFault::Damaged));
     assert_eq!(fs::read(&path).unwrap(), whole);
+}
+
+#[test]
+fn a_file_that_is_set_aside_is_no_longer_listed_and_can_still_be_read_and_repaired() {
+    let fixture = Fixture::new();
+    let (file, archive) = (fixture.stage(&[a_page()]), fixture.archive());
+    assert_eq!(archive.list(Timestamp::ZERO), Ok(Vec::new()));
+    assert_eq!(archive.publish(&file), Ok(true));
+    for (id, junk) in [&b""[..], &[0; 99], &[0xff; 99]].into_iter().enumerate() {
+        let name = format!("{}-{id:016x}.parquet", file.slice.through);
+        fs::write(fixture.published().with_file_name(name), junk).unwrap();
+    }
+    let listed = ListedFile { id: file.id, slice: file.slice.clone() };
+    assert_eq!(archive.list(file.slice.through.previous()), Ok(vec![listed.clone()]));
+    assert_eq!(archive.list(file.slice.through), Ok(Vec::new()));
+
+    assert_eq!([archive.set_aside(&listed), archive.set_aside(&listed)], [Ok(()); 2]);
+    assert_eq!(archive.list(Timestamp::ZERO), Ok(Vec::new()));
+    assert_eq!(archive.replace(&file, &[a_page()]), Ok(()));
+    assert!(!fixture.published().exists());
+    assert_eq!([archive.check_exists(&file), archive.verify(&file)], [Ok(()); 2]);
+    assert_eq!(archive.page(&file, 0), Ok(a_page()));
 }
 
 #[test]

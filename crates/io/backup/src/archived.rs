@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use futures::{StreamExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
-use tally_archive::{Bucket, list_history, parse_name, read_history};
+use tally_archive::{Bucket, list_history, locate, parse_name, read_history};
 use tally_storage::Change;
 use tally_types::{Item, Timestamp};
 
@@ -37,24 +37,25 @@ impl Archived {
     ) -> Result<(Vec<Part>, u64)> {
         let bucket = Bucket::open(&self.url)?;
         let mut names = list_history(&bucket, cluster, self.after).await?;
-        names.retain(|name| {
+        names.retain(|name, is_set_aside| {
             let Some((through, id)) = parse_name(name) else { return false };
             // A later file may be about to be named.
-            if !named.contains(&id) && through <= self.through {
+            if !named.contains(&id) && !*is_set_aside && through <= self.through {
                 progress.found_stray(name.as_ref());
             }
             named.contains(&id)
         });
         progress.begin("checking the archive", names.len() as u64);
         let check = async |name: object_store::path::Path| {
-            let bytes = bucket.get(&name).await?.ok_or_else(|| damaged(&name, "is missing"))?;
+            let bytes = bucket.get(&locate(&bucket, &name).await?).await?;
+            let bytes = bytes.ok_or_else(|| damaged(&name, "is missing"))?;
             let items = self.items(name.as_ref(), bytes.clone())?;
             let mut part = Part::of(name.to_string(), &items, &bytes);
             part.archived = Some(self.clone());
             progress.advance(1, 0);
             Result::Ok((part, cluster::checksum_of(&items)))
         };
-        let checked = stream::iter(names).map(check).buffered(PARALLEL_FILES);
+        let checked = stream::iter(names.into_keys()).map(check).buffered(PARALLEL_FILES);
         let (mut parts, sums): (Vec<_>, Vec<_>) = checked.try_collect().await?;
         parts.retain(|part| part.items > 0);
         Ok((parts, sums.into_iter().fold(0, u64::wrapping_add)))

@@ -4,7 +4,7 @@ use std::fs;
 
 use futures::{StreamExt, TryStreamExt};
 use object_store::{ObjectStore, ObjectStoreExt, path::Path};
-use tally_archive::Bucket;
+use tally_archive::{Bucket, locate};
 use tally_types::{Item, Timestamp};
 
 use crate::{
@@ -35,9 +35,13 @@ impl Repository {
         })
     }
 
-    fn bucket_of(&self, part: &Part) -> Result<Bucket> {
-        let Some(archived) = &part.archived else { return Ok(self.bucket.clone()) };
-        Ok(Bucket::open(self.archive.as_ref().unwrap_or(&archived.url))?)
+    /// Where a part is. A cluster that was rolled back may have set its file in the archive aside.
+    async fn place_of(&self, part: &Part) -> Result<(Bucket, Path)> {
+        let name = Path::from(&*part.name);
+        let Some(archived) = &part.archived else { return Ok((self.bucket.clone(), name)) };
+        let bucket = Bucket::open(self.archive.as_ref().unwrap_or(&archived.url))?;
+        let name = locate(&bucket, &name).await?;
+        Ok((bucket, name))
     }
 
     /// The timestamps of all backups, finished or not, newest first.
@@ -88,13 +92,15 @@ impl Repository {
     }
 
     pub(crate) async fn read(&self, part: &Part) -> Result<Vec<Item>> {
-        let bytes = self.bucket_of(part)?.get(&Path::from(&*part.name)).await?;
+        let (bucket, name) = self.place_of(part).await?;
+        let bytes = bucket.get(&name).await?;
         part.decode(&bytes.ok_or_else(|| damaged(&part.name, "is missing"))?)
     }
 
     /// Fails unless a part is there with the right size, which is all that can be had cheaply.
     pub(crate) async fn glance_at(&self, part: &Part) -> Result<()> {
-        match self.bucket_of(part)?.store.head(&Path::from(&*part.name)).await {
+        let (bucket, name) = self.place_of(part).await?;
+        match bucket.store.head(&name).await {
             Ok(found) if found.size == part.bytes => Ok(()),
             Ok(_) => Err(damaged(&part.name, "has the wrong size")),
             Err(object_store::Error::NotFound { .. }) => Err(damaged(&part.name, "is missing")),

@@ -246,6 +246,27 @@ fn a_backup_passes_over_files_that_no_log_has_named() {
     assert_eq!(restored.answers(&statement), cluster.answers(&statement));
 }
 
+/// As a cluster does with the files that it has forgotten in a rollback.
+#[test]
+fn backups_find_files_that_have_been_set_aside() {
+    let (cluster, backups) = (Cluster::start(3), tempfile::tempdir().unwrap());
+    cluster.post("/v1/transfers", transfer("rent", 2, 300, 1)).ok();
+    let statement = [("GET", "/v1/accounts/300/entries".into(), String::new())];
+    let expected = cluster.answers(&statement);
+    cluster.restart_with_archive();
+    cluster.await_archive();
+    let (to, archive) = (backups.path().display(), cluster.dir.path().join("archive"));
+    let taken = cluster.run(&format!("backup --to {to} --archive {}", archive.display()));
+    assert!(taken.unwrap()["archived_items"].as_u64() > Some(0));
+    cluster.lab.down().unwrap();
+    let folder = archive.join(cluster.lab.manifest().unwrap().cluster);
+    fs::rename(folder.join("history"), folder.join("strays")).unwrap();
+
+    let restored = Cluster::empty(1, Options::default());
+    restored.run(&format!("restore --from {to}")).unwrap();
+    assert_eq!(restored.answers(&statement), expected);
+}
+
 /// It runs the guide's own SQL, and compares with TallyDB's audit and TallyDB's SQL.
 #[cfg(feature = "sql")]
 #[test]

@@ -119,6 +119,7 @@ impl World {
         };
         self.run_until(POLL, SETTLE_TIMEOUT + age, |world| has_caught_up(world));
         assert!(has_caught_up(self), "the archive never caught up");
+        assert!(self.archive.history_set_aside().is_empty(), "a file was taken for a stray");
         all.verify_archived(self.archive.history());
     }
 

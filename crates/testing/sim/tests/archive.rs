@@ -8,7 +8,7 @@ use tally_ledger::keys;
 use tally_sim::{Fault, Layout, Plan, Scene, ms};
 use tally_storage::{ArchiveHealth, Change, MemoryArchive, Query};
 use tally_types::{
-    Key, NodeId, Position, RangeId, Request, Reshape,
+    Key, NodeId, Position, RangeId, Request, Reshape, Timestamp,
     testhooks::{self, Bug},
 };
 
@@ -481,29 +481,80 @@ fn a_range_that_has_only_records_is_archived_when_it_says_so() {
     assert!(scene.archive.history().iter().any(is_record));
 }
 
-#[test]
-#[should_panic(expected = "other programs count a transfer twice")]
-fn known_issue_37_a_slice_is_in_the_archive_once_after_a_rollback() {
-    let (layout, node) =
-        (Layout { archive_after: Some(ms(30_000)), ..Layout::plain(1) }, NodeId(1));
-    let mut scene = Scene::new(&layout, &[(2, 1), (3, 1)]);
-    let paid = scene.pay(2, 3, 1).result.unwrap().timestamp;
-    let copies = |scene: &Scene| {
-        let is_record = |it: &&Change| matches!(it, Change::Record(_, it) if it.timestamp == paid);
-        scene.archive.history().iter().filter(is_record).count()
-    };
-    scene.run_for(ms(1000));
-    let disk = scene.copy_disk(node);
-    scene.run_for(ms(60_000));
-    assert_eq!(copies(&scene), 1);
+/// How many of these changes are records of the transfer that was committed at a timestamp.
+fn records_at(changes: Vec<Change>, paid: Timestamp) -> usize {
+    changes.iter().filter(|it| matches!(it, Change::Record(_, it) if it.timestamp == paid)).count()
+}
 
-    scene.machine(node).config.trust_disk = true;
-    scene.swap_disk(node, disk);
-    scene.forget_logs();
-    scene.start(node);
+/// A transfer is made, and then all disks are copied. They go back to those copies, after `between`
+/// and a minute in which all is archived.
+fn roll_back<T>(nodes: u16, between: impl FnOnce(&mut Scene) -> T) -> (Scene, T) {
+    let layout = Layout { archive_after: Some(ms(30_000)), ..Layout::plain(nodes) };
+    let mut scene = Scene::new(&layout, &[(2, 1), (3, 1), (4, 1), (5, 1)]);
+    let paid = scene.pay(2, 3, 1).result.unwrap().timestamp;
+    scene.run_for(ms(1000));
+    let disks = Vec::from_iter(scene.nodes().into_iter().map(|node| (node, scene.copy_disk(node))));
+    let result = between(&mut scene);
     scene.run_for(ms(60_000));
+    assert_eq!(records_at(scene.archive.history(), paid), 1);
+
+    scene.nodes().into_iter().for_each(|node| scene.kill(node));
+    for (node, disk) in disks {
+        scene.machine(node).config.trust_disk = true;
+        scene.swap_disk(node, disk);
+    }
+    scene.forget_logs();
+    scene.nodes().into_iter().for_each(|node| scene.start(node));
+    for _ in 0..600 {
+        scene.run_for(ms(100));
+        let copies = records_at(scene.archive.history(), paid);
+        assert!(copies <= 1, "other programs count a transfer twice");
+    }
     assert!(scene.ask(async |client| client.raw.archived_through().await) >= paid);
-    assert!(copies(&scene) == 1, "other programs count a transfer twice");
+    assert_eq!(records_at(scene.archive.history(), paid), 1);
+    (scene, result)
+}
+
+#[test]
+fn a_slice_is_in_the_archive_once_after_a_rollback() {
+    roll_back(1, |_| ());
+}
+
+#[test]
+fn a_slice_is_in_the_archive_once_after_a_rollback_to_before_a_merge() {
+    roll_back(3, |scene| {
+        let range = scene.range_of(3);
+        scene.ask(async move |client| client.raw.merge(range).await);
+    });
+}
+
+/// Its ranges are idle after the rollback, and have nothing to upload.
+#[test]
+fn a_transfer_that_a_rollback_lost_is_set_aside_and_kept() {
+    let (scene, lost) = roll_back(3, |scene| {
+        scene.run_for(ms(20_000));
+        scene.pay(4, 5, 1).result.unwrap().timestamp
+    });
+    assert_eq!(records_at(scene.archive.history(), lost), 0);
+    assert_eq!(records_at(scene.archive.history_set_aside(), lost), 1);
+}
+
+/// Node 1's listing takes so long that it shows the files of node 2, which has the lease by then.
+#[test]
+fn a_slow_survey_sets_aside_no_file_of_the_next_leaseholders() {
+    let layout = Layout { archive_after: Some(ms(1000)), ..Layout::plain(3) };
+    let mut scene = Scene::new(&layout, &[(2, 2), (3, 3)]);
+    scene.run_for(ms(5000));
+    scene.machine(NodeId(1)).archive_delay = ms(10_000);
+    let range = scene.range_of(2);
+    for node in [1, 2].map(NodeId) {
+        scene.ask(async move |client| client.raw.move_lease(range, node).await);
+        scene.run_for(ms(1000));
+    }
+    let paid = scene.pay(2, 3, 1).result.unwrap().timestamp;
+    scene.run_for(ms(30_000));
+    assert_eq!(records_at(scene.archive.history(), paid), 1);
+    assert!(scene.archive.history_set_aside().is_empty());
 }
 
 /// Runs seeds until a check says `finding`. The same run must pass without the bug.

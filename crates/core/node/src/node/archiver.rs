@@ -14,7 +14,7 @@ use tally_types::{
     ScanKind, Span, Timestamp, Uptime, wire,
 };
 
-use super::{Node, calls::RequestPurpose};
+use super::{Node, calls::RequestPurpose, strays::Surveys};
 use crate::store::queries::Job;
 
 /// How many uploads a node has under way, at most.
@@ -53,6 +53,7 @@ pub(super) struct Archiver {
     next_scrub: Uptime,
     /// The engine's inquiries that are under way.
     inquiries: Vec<Inquiry>,
+    pub surveys: Surveys,
 }
 
 /// How often all files are verified whose history is still on the disk.
@@ -144,12 +145,15 @@ impl Node {
         let cutoff = end_of_period(clock.earliest - age, length) - length;
         let idle =
             self.replicas.iter().filter(|it| !self.archiver.busy.contains(&it.descriptor().id));
-        let tasks = idle.filter_map(|replica| replica.archive_task(cutoff));
+        let is_surveyed = |tenure| self.archiver.surveys.is_done(tenure);
+        let tasks = idle.filter_map(|replica| replica.archive_task(cutoff, is_surveyed));
         let oldest = tasks.min_by_key(|(tenure, task, _)| {
             (self.archiver.failed.get(&tenure.range), task.after(), tenure.range)
         });
         let Some((tenure, task, needs)) = oldest else { return };
+        self.archiver.busy.push(tenure.range);
         let (query, job) = match task {
+            ArchiveTask::Survey(pieces) => return self.survey(tenure, pieces),
             ArchiveTask::Publish(file) => {
                 (Query::Publish(Arc::clone(&file)), Job::Publish(tenure, file))
             }
@@ -157,7 +161,6 @@ impl Node {
                 (Query::Upload { id: self.host.rng.random(), slice }, Job::Upload(tenure))
             }
         };
-        self.archiver.busy.push(tenure.range);
         self.ask_once_written(tenure.range, needs, query, job);
     }
 
@@ -226,16 +229,22 @@ impl Node {
     }
 
     /// Logs the task's step, or pauses if it has failed.
-    fn end_archive_task(&mut self, tenure: TenureId, step: Option<ArchiveStep>) {
-        self.archiver.busy.retain(|range| *range != tenure.range);
-        let is_other = |range| range != tenure.range && self.replicas.get(range).is_some();
-        self.archiver.failed.retain(|range, _| is_other(*range));
+    pub(super) fn end_archive_task(&mut self, tenure: TenureId, step: Option<ArchiveStep>) {
+        self.free_archiver(tenure.range);
         let Some(step) = step else {
+            // The node may have been looking in the wrong place.
+            self.archiver.surveys.forget(tenure.range);
             self.archiver.failed.insert(tenure.range, self.host.uptime);
             self.archiver.next_look = self.host.uptime + PAUSE_AFTER_FAILURE;
             return;
         };
         self.with(tenure.range, |replica, host| replica.log_archive_step(tenure, step, host));
+    }
+
+    /// Lets a range begin its next task.
+    pub(super) fn free_archiver(&mut self, range: RangeId) {
+        self.archiver.busy.retain(|other| *other != range);
+        self.archiver.failed.retain(|it, _| *it != range && self.replicas.get(*it).is_some());
     }
 
     /// Takes a leaseholder's question about a file. Copies of the question share one reading.
@@ -276,7 +285,7 @@ impl Node {
     }
 
     /// An earlier file that is missing stops all uploads, so a scrub soon looks for it.
-    fn note_failure(&mut self, answer: &Answer) -> ArchiveFault {
+    pub(super) fn note_failure(&mut self, answer: &Answer) -> ArchiveFault {
         self.counters.failed_uploads += 1;
         let Answer::ArchiveFailed(fault) = *answer else { return ArchiveFault::Unreachable };
         if fault == ArchiveFault::Damaged {

@@ -156,6 +156,7 @@ impl Node {
             (Job::Publish(tenure, file), answer) => self.published(tenure, &file, &answer),
             (Job::VerifyFile(id), answer) => self.file_verified(id, &answer),
             (Job::VerifyFiles, answer) => self.files_verified(answer),
+            (Job::Survey(tenure), answer) => self.surveyed(tenure, answer),
             (Job::Stage(from, id), answer) => self.staged(from, id, &answer),
             (Job::Export(id), answer) => {
                 let (snapshots, context) = &mut self.snapshots_and_context();

@@ -36,6 +36,8 @@ pub(crate) enum Job {
     VerifyFile(u64),
     /// Verifying the files whose history the engine still has.
     VerifyFiles,
+    /// Looking for stray files in the archive, or setting them aside.
+    Survey(TenureId),
 }
 
 #[derive(Default)]

@@ -8,7 +8,11 @@ use crate::{ArchiveStep, ArchiveTask, Host, TenureId};
 impl Replica {
     /// What to do next about the history through `cutoff`, and the log index that the engine must
     /// have applied first. `None` unless the replica serves, and its last step has been applied.
-    pub fn archive_task(&self, cutoff: Timestamp) -> Option<(TenureId, ArchiveTask, u64)> {
+    pub fn archive_task(
+        &self,
+        cutoff: Timestamp,
+        is_surveyed: impl Fn(TenureId) -> bool,
+    ) -> Option<(TenureId, ArchiveTask, u64)> {
         let (state, safe) = (&self.state, self.safe.reached());
         let (tenure, _) = self.tenure()?;
         // A restore writes into the past of the other kinds of range.
@@ -19,7 +23,8 @@ impl Replica {
         }
         // As for an audit, the log must have recorded the timestamp, so that no clock is trusted.
         let through = cutoff.min(safe.time).min(state.high);
-        let task = state.archive.task(&state.descriptor.span, state.beginning(), through)?;
+        let (span, began) = (&state.descriptor.span, state.beginning());
+        let task = state.archive.task(span, began, through, is_surveyed(tenure))?;
         Some((tenure, task, safe.index))
     }
 

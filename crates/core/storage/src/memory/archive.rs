@@ -7,10 +7,12 @@ use std::{
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use tally_types::{ArchiveFault, Position};
+use tally_types::{ArchiveFault, Position, Timestamp};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use crate::{Archive, ArchiveFile, ArchiveResult, Change, Changes, Digest, paged::page::Entry};
+use crate::{
+    Archive, ArchiveFile, ArchiveResult, Change, Changes, Digest, ListedFile, paged::page::Entry,
+};
 
 /// How a [`MemoryArchive`] behaves.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -39,6 +41,7 @@ struct State {
     health: ArchiveHealth,
     staged: Files,
     published: Files,
+    set_aside: Files,
     /// The published files that cannot be read, until they are replaced.
     damaged: BTreeSet<u64>,
     /// The files that an engine has found whole, and so may have evicted for.
@@ -47,9 +50,12 @@ struct State {
 }
 
 impl State {
+    fn find(&self, file: &ArchiveFile) -> Option<&Vec<Bytes>> {
+        self.published.get(&file.id).or(self.set_aside.get(&file.id)).map(|(_, pages)| pages)
+    }
+
     fn whole(&self, file: &ArchiveFile) -> Option<&Vec<Bytes>> {
-        let found = self.published.get(&file.id).filter(|_| !self.damaged.contains(&file.id));
-        found.map(|(_, pages)| pages)
+        self.find(file).filter(|_| !self.damaged.contains(&file.id))
     }
 
     /// Fails as a call does whose writes, if it has any, are done.
@@ -106,13 +112,21 @@ impl MemoryArchive {
         self.history_in(false)
     }
 
+    /// The history in the files that have been set aside.
+    pub fn history_set_aside(&self) -> Vec<Change> {
+        history_of(self.0.lock().set_aside.values())
+    }
+
     fn history_in(&self, damaged: bool) -> Vec<Change> {
         let state = self.0.lock();
         let files = state.published.values();
-        let files = files.filter(|(file, _)| state.damaged.contains(&file.id) == damaged);
-        let pages = files.flat_map(|(file, pages)| &pages[..file.history_pages as usize]);
-        pages.flat_map(decode).collect()
+        history_of(files.filter(|(file, _)| state.damaged.contains(&file.id) == damaged))
     }
+}
+
+fn history_of<'a>(files: impl Iterator<Item = &'a (ArchiveFile, Vec<Bytes>)>) -> Vec<Change> {
+    let pages = files.flat_map(|(file, pages)| &pages[..file.history_pages as usize]);
+    pages.flat_map(decode).collect()
 }
 
 fn decode(page: &Bytes) -> Vec<Change> {
@@ -159,7 +173,7 @@ impl Archive for MemoryArchive {
 
     fn check_exists(&self, file: &ArchiveFile) -> ArchiveResult<()> {
         let state = self.0.lock();
-        let found = state.published.get(&file.id).map(drop);
+        let found = state.find(file).map(drop);
         // Or no write would ever get as far as losing its answer.
         if state.health == ArchiveHealth::Mute { Ok(()) } else { state.answer(found) }
     }
@@ -174,10 +188,31 @@ impl Archive for MemoryArchive {
     fn replace(&self, file: &ArchiveFile, pages: &[Bytes]) -> ArchiveResult<()> {
         let (mut state, is_same) = (self.0.lock(), digest(pages) == file.digest);
         if is_same && state.health != ArchiveHealth::Down {
-            state.published.insert(file.id, (file.clone(), pages.to_vec()));
+            let State { published, set_aside, .. } = &mut *state;
+            let files = if set_aside.contains_key(&file.id) { set_aside } else { published };
+            files.insert(file.id, (file.clone(), pages.to_vec()));
             state.damaged.remove(&file.id);
         }
         state.answer(is_same.then_some(()))
+    }
+
+    fn list(&self, after: Timestamp) -> ArchiveResult<Vec<ListedFile>> {
+        let state = self.0.lock();
+        let files = state.published.values().map(|(file, _)| file);
+        let later = files.filter(|it| it.slice.through > after && !state.damaged.contains(&it.id));
+        state.answer(Some(
+            later.map(|it| ListedFile { id: it.id, slice: it.slice.clone() }).collect(),
+        ))
+    }
+
+    fn set_aside(&self, file: &ListedFile) -> ArchiveResult<()> {
+        let mut state = self.0.lock();
+        if state.health != ArchiveHealth::Down
+            && let Some(moved) = state.published.remove(&file.id)
+        {
+            state.set_aside.insert(file.id, moved);
+        }
+        state.answer(Some(()))
     }
 
     fn page_starts(&self, file: &ArchiveFile) -> ArchiveResult<Arc<[Position]>> {

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use tally_types::{
-    ArchiveFault, Key, Position, Span, is_collected,
+    ArchiveFault, Key, Position, Span, Timestamp, is_collected,
     testhooks::{Bug, planted, reached},
 };
 
@@ -14,7 +14,7 @@ use super::{
     scan::Flow,
     view::{View, after},
 };
-use crate::{Answer, ArchiveFile, Digest, Result, Slice};
+use crate::{Answer, ArchiveFile, Digest, ListedFile, Result, Slice};
 
 /// A file's pages, in the making.
 struct Pages {
@@ -98,6 +98,16 @@ impl View {
             Err(ArchiveFault::Damaged) => self.repair(file).map(|()| Answer::Repaired),
             published => Ok(Answer::Published(published?)),
         }
+    }
+
+    /// Answers [`Query::ListFiles`](crate::Query::ListFiles).
+    pub fn list_published(&self, pieces: &[(Span, Timestamp)]) -> Result<Answer> {
+        let oldest = pieces.iter().map(|(_, after)| *after).min().unwrap_or(Timestamp::MAX);
+        let mut files = self.archive()?.list(oldest)?;
+        files.retain(|ListedFile { slice, .. }| {
+            pieces.iter().any(|(span, after)| slice.through > *after && slice.span.overlaps(span))
+        });
+        Ok(Answer::Listed(files))
     }
 
     /// Fails unless the store has the newest file that this engine knows of. That stops a node

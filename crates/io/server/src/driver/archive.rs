@@ -83,7 +83,7 @@ impl ArchiveQueues {
 }
 
 fn is_read(query: &Query) -> bool {
-    !matches!(query, Query::Upload { .. } | Query::Publish(_) | Query::VerifyFiles { .. })
+    !query.maintains_archive()
 }
 
 fn work(queue: &Receiver<Queued>, archive: &Arc<dyn Archive>, store: &Store, inbox: &Inbox) {
