@@ -12,22 +12,18 @@ Only a file's history was bounded. Its checkpoint had all rows of its span, and 
 
 A file ends where its checkpoint has as many pages as its history may. The rest of the slice goes in further files. Whether the next checkpoint is due is judged by all the files of the last.
 
+That left a node of 256 MiB peaking at 554 MiB, since it still held each file four times over. Now the engine hands over one page at a time, and files are read back
+and verified in pieces. Only the compressed file is ever whole in memory, since a store takes it in one request. A node holds one large file at a time, and files are half as large.
+
 ## Test
 
-`a_file_is_bounded_however_many_rows_its_range_has`.
+`a_file_is_bounded_however_many_rows_its_range_has`, and `work_on_files_fits_in_a_small_nodes_spare_memory`, which counts the bytes that are allocated while four threads upload, verify and repair the
+largest files. That came to 455 MiB before, and is about 35 MiB now.
 
 ## Cost
 
-A slice with a checkpoint takes a file for every 16 MiB of rows. An upload still holds its file several times, which does not shrink with the node's memory.
+A slice takes a file for every 8 MiB of history, or of rows in a checkpoint. An upload reads its runs twice, and a node's large uploads take turns. A staged file is read back in a GET for every 2 MiB.
 
-## Attempts to break it
-
-The first reproduction was run again, on a debug build and a busy machine. The node peaked at 554 MiB with an archive, and at 302 MiB without.
-
-## Still open
-
-That is far more than `memory_mib` and a fifth. A file can have 32 MiB of pages, and an upload holds it four times over, whatever the node's memory.
-The expected failure is `known_issue_86_an_upload_fits_in_a_small_nodes_spare_memory`, which compares those sizes and measures nothing.
+## Tried and failed
 
 Smaller files on smaller nodes were considered, and not built. A repair cuts its pages by the same setting, so a small node could no longer make a larger node's file again.
-And more files make [bug 65](bug-65-slow-archive.md) worse. An upload has to stream its file.

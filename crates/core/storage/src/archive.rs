@@ -86,14 +86,27 @@ pub struct Digest {
 /// The result of touching the archive.
 pub type ArchiveResult<T> = Result<T, ArchiveFault>;
 
+/// A file in the making. It takes the pages one by one, so that nobody has to hold them all.
+pub trait FileWriter {
+    /// Adds the next page. A failure shows only at the end.
+    fn add(&mut self, page: Bytes);
+
+    /// Stages the file.
+    fn stage(self: Box<Self>) -> ArchiveResult<Digest>;
+
+    /// Uploads a published file again, over whatever has its name. Unless the pages make the very
+    /// file that the digest describes, it fails and changes nothing.
+    fn replace(self: Box<Self>) -> ArchiveResult<()>;
+}
+
 /// What the engine needs of an object store. A file is first *staged*, where no reader looks, and
 /// *published* once its range's log has named it. No call returns damaged data.
 pub trait Archive: Send + Sync {
-    /// Stages a file with these pages. The file's own digest is not set yet.
-    fn stage(&self, file: &ArchiveFile, pages: &[Bytes]) -> ArchiveResult<Digest>;
+    /// Begins a file. Its digest is not set yet, unless the file is being made again.
+    fn create<'a>(&'a self, file: &'a ArchiveFile) -> Box<dyn FileWriter + 'a>;
 
-    /// Reads all of a staged file's pages back from the store, and from no cache.
-    fn read_staged(&self, file: &ArchiveFile) -> ArchiveResult<Vec<Bytes>>;
+    /// Reads a staged file's pages back from the store, in order, and from no cache.
+    fn read_staged(&self, file: &ArchiveFile, take: &mut dyn FnMut(Bytes)) -> ArchiveResult<()>;
 
     /// Publishes a staged file unless that has been done, and reads it back to check its digest.
     /// Returns false if the file is neither staged nor published.
@@ -104,10 +117,6 @@ pub trait Archive: Send + Sync {
 
     /// Reads all of a published file from the store, and from no cache, and checks its digest.
     fn verify(&self, file: &ArchiveFile) -> ArchiveResult<()>;
-
-    /// Uploads a published file again, over whatever has its name. Unless the pages make the very
-    /// file that the digest describes, it fails and changes nothing.
-    fn replace(&self, file: &ArchiveFile, pages: &[Bytes]) -> ArchiveResult<()>;
 
     /// The published files that end after a timestamp, unless they are set aside or make no sense.
     fn list(&self, after: Timestamp) -> ArchiveResult<Vec<ListedFile>>;

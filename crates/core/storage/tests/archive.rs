@@ -455,7 +455,7 @@ fn known_issue_90_a_range_carries_only_the_ids_of_its_own_records() {
     assert!(bytes < 1000, "an empty range carries all of its payer's ids, in {bytes} bytes");
 }
 
-/// An upload has its whole file in memory, several times over.
+/// An upload has its whole file in memory.
 #[test]
 fn a_file_is_bounded_however_many_rows_its_range_has() {
     let mut rig = Rig::new();
@@ -511,14 +511,4 @@ fn known_issue_65_a_scan_of_many_slices_reads_few_pages_in_each_step() {
     (0..9).for_each(|_| rig.flush(0));
     let most = most_pages_in_a_step(&rig, Timestamp(rig.now), ScanKind::Checksum);
     assert!(most <= 50, "a step read a page of every file: {most}");
-}
-
-/// An upload holds a file's pages and its encoding, and both again as read back.
-#[test]
-#[should_panic(expected = "an upload takes more than a fifth")]
-fn known_issue_86_an_upload_fits_in_a_small_nodes_spare_memory() {
-    let memory = 256 << 20;
-    let options = Options::with_memory(memory / 8 * 3, 0);
-    let history_and_rows = 2 * options.archive_file_pages * options.archive_page_bytes;
-    assert!(4 * history_and_rows <= memory / 5, "an upload takes more than a fifth");
 }

@@ -9,7 +9,7 @@ use std::{
 
 use bytes::Bytes;
 use object_store::{
-    ObjectStore, ObjectStoreExt,
+    ObjectStore, ObjectStoreExt, PutPayload,
     aws::{AmazonS3Builder, AmazonS3ConfigKey},
     local::LocalFileSystem,
     path::Path,
@@ -61,12 +61,12 @@ impl Bucket {
     }
 
     /// Returns once the file would survive a loss of power.
-    pub async fn put(&self, name: &Path, bytes: Bytes) -> Result<()> {
+    pub async fn put(&self, name: &Path, contents: PutPayload) -> Result<()> {
         match &self.directory {
-            None => drop(self.store.put(name, bytes.into()).await?),
+            None => drop(self.store.put(name, contents).await?),
             Some(directory) => {
                 let file = directory.join(name.as_ref());
-                let write = tokio::task::spawn_blocking(move || write_whole(&file, &bytes));
+                let write = tokio::task::spawn_blocking(move || write_whole(&file, &contents));
                 write.await.map_err(io::Error::from)??;
             }
         }
@@ -102,7 +102,7 @@ impl Bucket {
 
 /// Gives a file its name only once its bytes are on disk, so that a loss of power leaves all of it or
 /// none. The library renames first.
-fn write_whole(file: &std::path::Path, bytes: &[u8]) -> io::Result<()> {
+fn write_whole(file: &std::path::Path, contents: &PutPayload) -> io::Result<()> {
     fs::create_dir_all(file.parent().unwrap_or(file))?;
     let mut number = 0;
     let (partial, mut handle) = loop {
@@ -115,7 +115,10 @@ fn write_whole(file: &std::path::Path, bytes: &[u8]) -> io::Result<()> {
             created => break (partial, created?),
         }
     };
-    let written = handle.write_all(bytes).and_then(|()| handle.sync_all());
+    let written = contents
+        .iter()
+        .try_for_each(|piece| handle.write_all(piece))
+        .and_then(|()| handle.sync_all());
     written.and_then(|()| fs::rename(&partial, file)).inspect_err(|_| {
         let _ = fs::remove_file(&partial);
     })

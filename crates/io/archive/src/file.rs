@@ -3,6 +3,7 @@
 use std::{io::Cursor, ops::Range, sync::Arc};
 
 use bytes::Bytes;
+use object_store::PutPayload;
 use parquet::{
     errors::ParquetError,
     file::{
@@ -16,7 +17,7 @@ use parquet::{
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use tally_storage::{ArchiveFile, Change, Changes, Digest, Slice};
 use tally_types::{Position, wire};
-use xxhash_rust::xxh3::xxh3_64;
+use xxhash_rust::xxh3::{Xxh3, xxh3_64};
 
 use crate::{
     Error, Result,
@@ -40,44 +41,73 @@ struct Group {
 }
 
 /// Makes a file of the engine's pages.
-pub fn encode(file: &ArchiveFile, pages: &[Bytes]) -> Result<(Bytes, Digest)> {
-    let schema = Arc::new(parse_message_type(SCHEMA)?);
-    let mut writer = SerializedFileWriter::new(Vec::new(), schema, Arc::new(properties()))?;
-    let mut groups = Vec::new();
-    for (number, page) in (0..).zip(pages) {
-        let changes = Change::decode_all(page.clone()).expect("the engine has just encoded it");
-        let part = if number < file.history_pages { HISTORY } else { "checkpoint" };
-        let start = writer.bytes_written();
-        let mut group = writer.next_row_group()?;
-        Columns::of(&changes, part).write(&mut group)?;
+pub struct Encoder<'a> {
+    file: &'a ArchiveFile,
+    writer: SerializedFileWriter<Vec<u8>>,
+    groups: Vec<Group>,
+    /// The file so far, in pieces, so that it never has to be copied.
+    pieces: Vec<Bytes>,
+    checksum: Box<Xxh3>,
+}
+
+impl<'a> Encoder<'a> {
+    pub fn new(file: &'a ArchiveFile) -> Result<Self> {
+        let schema = Arc::new(parse_message_type(SCHEMA)?);
+        let writer = SerializedFileWriter::new(Vec::new(), schema, Arc::new(properties()))?;
+        Ok(Self { file, writer, groups: Vec::new(), pieces: Vec::new(), checksum: Box::default() })
+    }
+
+    /// The size of the file so far.
+    pub fn bytes(&self) -> u64 {
+        self.writer.bytes_written() as u64
+    }
+
+    pub fn pages(&self) -> usize {
+        self.groups.len()
+    }
+
+    pub fn add(&mut self, page: Bytes) -> Result<()> {
+        let changes = Change::decode_all(page).expect("the engine has just encoded it");
+        let is_history = self.groups.len() < self.file.history_pages as usize;
+        let start = self.bytes();
+        let mut group = self.writer.next_row_group()?;
+        Columns::of(&changes, if is_history { HISTORY } else { "checkpoint" }).write(&mut group)?;
         group.close()?;
-        writer.flush()?;
-        let (bytes, checksum) =
-            (start as u64..writer.bytes_written() as u64, xxh3_64(&writer.inner()[start..]));
-        groups.push(Group { first: position(&changes[0]), bytes, checksum });
+        self.writer.flush()?;
+        let piece = Bytes::copy_from_slice(self.writer.inner());
+        self.writer.inner_mut().clear();
+        // The first piece begins with the letters that say that it is Parquet.
+        let bytes = start..self.bytes();
+        let checksum = xxh3_64(&piece[piece.len() - (bytes.end - start) as usize..]);
+        self.groups.push(Group { first: position(&changes[0]), bytes, checksum });
+        self.checksum.update(&piece);
+        self.pieces.push(piece);
+        Ok(())
     }
-    let footer_start = writer.bytes_written();
-    for (key, value) in [
-        (GROUPS, hex::encode(wire::encode(&groups))),
-        (SLICE, hex::encode(wire::encode(&(xxh3_64(&wire::encode(&file.slice)), &file.slice)))),
-        ("tallydb.after", file.slice.after.to_string()),
-        ("tallydb.through", file.slice.through.to_string()),
-    ] {
-        writer.append_key_value_metadata(KeyValue::new(key.into(), value));
+
+    pub fn finish(self) -> Result<(PutPayload, Digest)> {
+        let Self { file: ArchiveFile { slice, .. }, mut writer, groups, mut pieces, mut checksum } =
+            self;
+        for (key, value) in [
+            (GROUPS, hex::encode(wire::encode(&groups))),
+            (SLICE, hex::encode(wire::encode(&(xxh3_64(&wire::encode(slice)), slice)))),
+            ("tallydb.after", slice.after.to_string()),
+            ("tallydb.through", slice.through.to_string()),
+        ] {
+            writer.append_key_value_metadata(KeyValue::new(key.into(), value));
+        }
+        let footer = writer.into_inner()?;
+        checksum.update(&footer);
+        let (footer_bytes, footer_checksum) = (footer.len() as u64, xxh3_64(&footer));
+        pieces.push(footer.into());
+        let contents = PutPayload::from_iter(pieces);
+        let (bytes, checksum) = (contents.content_length() as u64, checksum.digest());
+        Ok((contents, Digest { bytes, checksum, footer_bytes, footer_checksum }))
     }
-    let bytes = Bytes::from(writer.into_inner()?);
-    let footer = &bytes[footer_start..];
-    let digest = Digest {
-        bytes: bytes.len() as u64,
-        checksum: xxh3_64(&bytes),
-        footer_bytes: footer.len() as u64,
-        footer_checksum: xxh3_64(footer),
-    };
-    Ok((bytes, digest))
 }
 
 /// Fails unless `bytes` have this checksum.
-pub fn check(bytes: &[u8], checksum: u64) -> Result<()> {
+fn check(bytes: &[u8], checksum: u64) -> Result<()> {
     if xxh3_64(bytes) == checksum { Ok(()) } else { Err(Error::Damaged("a checksum is wrong")) }
 }
 

@@ -11,17 +11,17 @@ use bytes::Bytes;
 use chrono::{DateTime, NaiveDate};
 use futures::{StreamExt, TryStreamExt, stream};
 use object_store::{ObjectMeta, ObjectStore, ObjectStoreExt, path::Path};
-use parking_lot::Mutex;
+use parking_lot::{Mutex, MutexGuard};
 use parquet::file::FOOTER_SIZE;
 use quick_cache::{Weighter, sync::Cache};
-use tally_storage::{Archive, ArchiveFile, ArchiveResult, Digest, ListedFile, Slice};
+use tally_storage::{Archive, ArchiveFile, ArchiveResult, Digest, FileWriter, ListedFile, Slice};
 use tally_types::{ArchiveFault, Position, Timestamp};
 use tokio::{runtime::Handle, time::timeout};
-use xxhash_rust::xxh3::xxh3_64;
+use xxhash_rust::xxh3::{Xxh3, xxh3_64};
 
 use crate::{
     Bucket, Error, Result,
-    file::{self, Footer},
+    file::{Encoder, Footer},
 };
 
 /// A caller is waiting, and should hear what is wrong before its own deadline.
@@ -29,6 +29,9 @@ const READ_TIMEOUT: Duration = Duration::from_secs(2);
 /// For work on a whole file.
 const WRITE_TIMEOUT: Duration = Duration::from_secs(120);
 const WARN_EVERY: Duration = Duration::from_secs(1);
+/// A file is large once it has this many bytes or pages. A page takes memory in the footer too.
+const LARGE_BYTES: u64 = 2 << 20;
+const LARGE_PAGES: usize = 32;
 /// The folder that other programs read.
 const HISTORY: &str = "history";
 /// The folder of the files that have been set aside.
@@ -47,6 +50,8 @@ pub struct ParquetArchive {
     footers: Cache<u64, Arc<Footer>, BySize>,
     pages: Cache<(u64, u32), Bytes, BySize>,
     slices: Cache<u64, Slice>,
+    /// Only one large file is in memory at a time.
+    large_file: Mutex<()>,
     /// When a failure was last logged.
     warned: Mutex<Option<Instant>>,
 }
@@ -140,7 +145,7 @@ impl ParquetArchive {
         let half = cache_bytes as u64 / 2;
         let (footers, pages) =
             (Cache::with_weighter(32, half, BySize), Cache::with_weighter(256, half, BySize));
-        let slices = Cache::new(MAX_CACHED_SLICES);
+        let (slices, (large_file, warned)) = (Cache::new(MAX_CACHED_SLICES), Default::default());
         Self {
             bucket,
             folder: folder(cluster),
@@ -148,7 +153,8 @@ impl ParquetArchive {
             footers,
             pages,
             slices,
-            warned: Mutex::default(),
+            large_file,
+            warned,
         }
     }
 
@@ -194,26 +200,43 @@ impl ParquetArchive {
         self.runtime.block_on(limited).unwrap_or(Err(Error::Timeout))
     }
 
-    /// All of a file, checked, if it exists.
-    fn get(&self, name: &Path, digest: &Digest) -> Result<Option<Bytes>> {
-        let found = self.wait(WRITE_TIMEOUT, self.bucket.get(name))?;
-        found.iter().try_for_each(|bytes| file::check(bytes, digest.checksum))?;
-        Ok(found)
+    /// Reads all of a file, a piece at a time, and checks it. Returns whether it exists.
+    fn check(&self, name: &Path, digest: &Digest) -> Result<bool> {
+        self.wait(WRITE_TIMEOUT, async {
+            let found = match self.bucket.store.get(name).await {
+                Err(object_store::Error::NotFound { .. }) => return Ok(false),
+                found => found?,
+            };
+            let (mut pieces, mut checksum) = (found.into_stream(), Xxh3::new());
+            while let Some(piece) = pieces.try_next().await? {
+                checksum.update(&piece);
+            }
+            if checksum.digest() != digest.checksum {
+                return Err(Error::Damaged("a checksum is wrong"));
+            }
+            Ok(true)
+        })
+    }
+
+    /// Some bytes of a file whose size should be the digest's.
+    async fn fetch(&self, name: &Path, digest: &Digest, range: Range<u64>) -> Result<Bytes> {
+        let (store, wanted) = (&self.bucket.store, range.end - range.start);
+        match store.get_range(name, range).await {
+            Ok(bytes) if bytes.len() as u64 == wanted => Ok(bytes),
+            // The store's own complaint of a range that lies beyond the end has no type.
+            Err(error) if store.head(name).await?.size == digest.bytes => Err(error.into()),
+            _ => Err(Error::Damaged("it has the wrong size")),
+        }
     }
 
     fn get_range(&self, file: &ArchiveFile, range: Range<u64>) -> Result<Bytes> {
-        let (name, store) = (self.published(file), &self.bucket.store);
+        let name = self.published(file);
         self.wait(READ_TIMEOUT, async {
-            if let Ok(bytes) = store.get_range(&name, range.clone()).await {
-                return Ok(bytes);
-            }
-            let name = locate(&self.bucket, &name).await?;
-            match store.get_range(&name, range).await {
-                // The store's own complaint of a range that lies beyond the end has no type.
-                Err(_) if store.head(&name).await?.size != file.digest.bytes => {
-                    Err(Error::Damaged("it has the wrong size"))
+            match self.fetch(&name, &file.digest, range.clone()).await {
+                Err(Error::Store(object_store::Error::NotFound { .. })) => {
+                    self.fetch(&locate(&self.bucket, &name).await?, &file.digest, range).await
                 }
-                result => Ok(result?),
+                result => result,
             }
         })
     }
@@ -233,18 +256,18 @@ impl ParquetArchive {
     fn try_to_publish(&self, file: &ArchiveFile) -> Result<bool> {
         let (staged, published, store) =
             (self.staged(file), self.published(file), &self.bucket.store);
-        match self.get(&staged, &file.digest) {
+        match self.check(&staged, &file.digest) {
             // In a directory the copy is a hard link, so it never replaces a synced file with one
             // that is not.
-            Ok(Some(_)) => self.unless_gone(store.copy(&staged, &published))?,
-            Ok(None) => {}
+            Ok(true) => self.unless_gone(store.copy(&staged, &published))?,
+            Ok(false) => {}
             Err(Error::Damaged(problem)) => {
                 tracing::warn!(file = %staged, problem, "discarding a damaged upload");
                 self.unless_gone(store.delete(&staged))?;
             }
             Err(error) => return Err(error),
         }
-        if self.get(&published, &file.digest)?.is_none() {
+        if !self.check(&published, &file.digest)? {
             return Ok(false);
         }
         self.wait(WRITE_TIMEOUT, self.bucket.sync(&published))?;
@@ -273,24 +296,72 @@ impl ParquetArchive {
     }
 }
 
-impl Archive for ParquetArchive {
-    fn stage(&self, file: &ArchiveFile, pages: &[Bytes]) -> ArchiveResult<Digest> {
-        let name = self.staged(file);
-        self.judged(&name, || {
-            let (bytes, digest) = file::encode(file, pages)?;
-            self.wait(WRITE_TIMEOUT, self.bucket.put(&name, bytes))?;
+/// A file in the making. A store takes a file in one request, so this holds all of it, compressed.
+struct Writer<'a> {
+    archive: &'a ParquetArchive,
+    file: &'a ArchiveFile,
+    encoder: Result<Encoder<'a>>,
+    turn: Option<MutexGuard<'a, ()>>,
+}
+
+impl FileWriter for Writer<'_> {
+    fn add(&mut self, page: Bytes) {
+        let Ok(encoder) = &mut self.encoder else { return };
+        if encoder.bytes() >= LARGE_BYTES || encoder.pages() >= LARGE_PAGES {
+            self.turn.get_or_insert_with(|| self.archive.large_file.lock());
+        }
+        if let Err(error) = encoder.add(page) {
+            self.encoder = Err(error);
+        }
+    }
+
+    fn stage(self: Box<Self>) -> ArchiveResult<Digest> {
+        let Self { archive, file, encoder, turn: _turn } = *self;
+        let name = archive.staged(file);
+        archive.judged(&name, || {
+            let (contents, digest) = encoder?.finish()?;
+            archive.wait(WRITE_TIMEOUT, archive.bucket.put(&name, contents))?;
             Ok(digest)
         })
     }
 
-    fn read_staged(&self, file: &ArchiveFile) -> ArchiveResult<Vec<Bytes>> {
-        let name = self.staged(file);
+    fn replace(self: Box<Self>) -> ArchiveResult<()> {
+        let Self { archive, file, encoder, turn: _turn } = *self;
+        let name = archive.published(file);
+        archive.judged(&name, || {
+            let (contents, digest) = encoder?.finish()?;
+            if digest != file.digest {
+                return Err(Error::Damaged("this node cannot make it again"));
+            }
+            archive.wait(WRITE_TIMEOUT, archive.bucket.put(&archive.locate(&name)?, contents))?;
+            tracing::warn!(file = %name, "uploaded a missing or damaged file again");
+            Ok(())
+        })
+    }
+}
+
+impl Archive for ParquetArchive {
+    fn create<'a>(&'a self, file: &'a ArchiveFile) -> Box<dyn FileWriter + 'a> {
+        Box::new(Writer { archive: self, file, encoder: Encoder::new(file), turn: None })
+    }
+
+    fn read_staged(&self, file: &ArchiveFile, take: &mut dyn FnMut(Bytes)) -> ArchiveResult<()> {
+        let (name, digest) = (self.staged(file), &file.digest);
+        let pages = (file.history_pages + file.checkpoint_pages) as usize;
+        let _turn = (pages > LARGE_PAGES).then(|| self.large_file.lock());
         self.judged(&name, || {
-            let bytes = self.get(&name, &file.digest)?.ok_or(Error::Damaged("it has gone"))?;
-            let part = |range: Range<u64>| bytes.slice(range.start as usize..range.end as usize);
-            let footer = Footer::decode(&part(Footer::bytes(&file.digest)), &file.digest)?;
-            let page = |group| footer.decode_group(group, part(footer.group_bytes(group)));
-            (0..footer.starts.len()).map(page).collect()
+            let fetch = |range| self.wait(WRITE_TIMEOUT, self.fetch(&name, digest, range));
+            let footer = Footer::decode(&fetch(Footer::bytes(digest))?, digest)?;
+            for groups in Vec::from_iter(0..footer.starts.len()).chunks(LARGE_PAGES) {
+                let start = footer.group_bytes(groups[0]).start;
+                let bytes = fetch(start..footer.group_bytes(groups[groups.len() - 1]).end)?;
+                for &group in groups {
+                    let Range { start: from, end: to } = footer.group_bytes(group);
+                    let part = bytes.slice((from - start) as usize..(to - start) as usize);
+                    take(footer.decode_group(group, part)?);
+                }
+            }
+            Ok(())
         })
     }
 
@@ -308,24 +379,9 @@ impl Archive for ParquetArchive {
 
     fn verify(&self, file: &ArchiveFile) -> ArchiveResult<()> {
         let name = self.published(file);
-        let verify = || {
-            self.get(&self.locate(&name)?, &file.digest)?
-                .map(drop)
-                .ok_or(Error::Damaged("it has gone"))
-        };
-        self.judged(&name, verify)
-    }
-
-    fn replace(&self, file: &ArchiveFile, pages: &[Bytes]) -> ArchiveResult<()> {
-        let name = self.published(file);
-        self.judged(&name, || {
-            let (bytes, digest) = file::encode(file, pages)?;
-            if digest != file.digest {
-                return Err(Error::Damaged("this node cannot make it again"));
-            }
-            self.wait(WRITE_TIMEOUT, self.bucket.put(&self.locate(&name)?, bytes))?;
-            tracing::warn!(file = %name, "uploaded a missing or damaged file again");
-            Ok(())
+        self.judged(&name, || match self.check(&self.locate(&name)?, &file.digest)? {
+            true => Ok(()),
+            false => Err(Error::Damaged("it has gone")),
         })
     }
 

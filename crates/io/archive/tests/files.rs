@@ -10,7 +10,9 @@ use bytes::Bytes;
 use proptest::{collection::vec, option, prelude::*, sample::select};
 use tally_archive::{Bucket, ParquetArchive, list_history};
 use tally_ledger::{AccountId, keys};
-use tally_storage::{Archive, ArchiveFile, Change, Changes, Digest, ListedFile, Slice};
+use tally_storage::{
+    Archive, ArchiveFile, ArchiveResult, Change, Changes, Digest, FileWriter, ListedFile, Slice,
+};
 use tally_types::*;
 use tokio::runtime::Runtime;
 
@@ -37,7 +39,8 @@ impl Fixture {
         let slice = Slice { span: Span::of_schemas(), after, through };
         let (history_pages, digest) = (pages.len() as u32, Digest::default());
         let file = ArchiveFile { id: 7, slice, history_pages, checkpoint_pages: 0, digest };
-        ArchiveFile { digest: self.archive().stage(&file, pages).unwrap(), ..file }
+        let digest = written(&self.archive(), &file, pages).stage().unwrap();
+        ArchiveFile { digest, ..file }
     }
 
     fn staged(&self) -> PathBuf {
@@ -48,6 +51,21 @@ impl Fixture {
         let name = "my_books/history/date=2027-01-15/1800000000000000000-0000000000000007.parquet";
         self.dir.path().join(name)
     }
+}
+
+fn written<'a>(
+    archive: &'a ParquetArchive,
+    file: &'a ArchiveFile,
+    pages: &[Bytes],
+) -> Box<dyn FileWriter + 'a> {
+    let mut writer = archive.create(file);
+    pages.iter().for_each(|page| writer.add(page.clone()));
+    writer
+}
+
+fn read_staged(archive: &ParquetArchive, file: &ArchiveFile) -> ArchiveResult<Vec<Bytes>> {
+    let mut pages = Vec::new();
+    archive.read_staged(file, &mut |page| pages.push(page)).map(|()| pages)
 }
 
 /// So few that records, causes and timestamps often meet.
@@ -103,7 +121,7 @@ proptest! {
         let pages: Vec<_> = sorted.iter().map(|it| Changes::encode(it.values().cloned())).collect();
         let fixture = Fixture::new();
         let (file, archive) = (fixture.stage(&pages), fixture.archive());
-        prop_assert_eq!(&archive.read_staged(&file).unwrap(), &pages);
+        prop_assert_eq!(&read_staged(&archive, &file).unwrap(), &pages);
         prop_assert_eq!(archive.publish(&file), Ok(true));
         let starts = archive.page_starts(&file).unwrap();
         prop_assert!(starts.iter().eq(sorted.iter().flat_map(|page| page.keys().next())));
@@ -151,7 +169,7 @@ fn a_file_is_published_once_and_only_if_it_is_whole() {
     let fixture = Fixture::new();
     let (file, archive) = (fixture.stage(&[a_page()]), fixture.archive());
     flip(&fixture.staged(), 9);
-    assert_eq!(archive.read_staged(&file), Err(ArchiveFault::Damaged));
+    assert_eq!(read_staged(&archive, &file), Err(ArchiveFault::Damaged));
     assert_eq!(archive.publish(&file), Ok(false));
     assert!(!fixture.staged().exists() && !fixture.published().exists());
 
@@ -174,10 +192,13 @@ fn a_bad_file_is_found_and_replaced_only_by_the_same_bytes() {
     for bad in [Some(Vec::new()), Some(vec![0; whole.len()]), None] {
         bad.map_or_else(|| fs::remove_file(&path), |bad| fs::write(&path, bad)).unwrap();
         assert_eq!(archive.verify(&file), Err(ArchiveFault::Damaged));
-        assert_eq!(archive.replace(&file, &[a_page()]), Ok(()));
+        assert_eq!(written(&archive, &file, &[a_page()]).replace(), Ok(()));
         assert_eq!(archive.verify(&file), Ok(()));
     }
-    assert_eq!(archive.replace(&file, &[a_page(), a_page()]), Err(ArchiveFault::Damaged));
+    assert_eq!(
+        written(&archive, &file, &[a_page(), a_page()]).replace(),
+        Err(ArchiveFault::Damaged)
+    );
     assert_eq!(fs::read(&path).unwrap(), whole);
 }
 
@@ -197,7 +218,7 @@ fn a_file_that_is_set_aside_is_no_longer_listed_and_can_still_be_read_and_repair
 
     assert_eq!([archive.set_aside(&listed), archive.set_aside(&listed)], [Ok(()); 2]);
     assert_eq!(archive.list(Timestamp::ZERO), Ok(Vec::new()));
-    assert_eq!(archive.replace(&file, &[a_page()]), Ok(()));
+    assert_eq!(written(&archive, &file, &[a_page()]).replace(), Ok(()));
     assert!(!fixture.published().exists());
     assert_eq!([archive.check_exists(&file), archive.verify(&file)], [Ok(()); 2]);
     assert_eq!(archive.page(&file, 0), Ok(a_page()));
@@ -234,7 +255,7 @@ fn a_cluster_whose_name_is_not_plain_finds_its_own_files() {
     let archive =
         ParquetArchive::new(bucket(), "my books", 1 << 20, fixture.runtime.handle().clone());
     let file = fixture.stage(&[a_page()]);
-    archive.stage(&file, &[a_page()]).unwrap();
+    written(&archive, &file, &[a_page()]).stage().unwrap();
     assert_eq!(archive.publish(&file), Ok(true));
     let listed = fixture.runtime.block_on(list_history(&bucket(), "my books", Timestamp::ZERO));
     assert_eq!(listed.unwrap().len(), 1);

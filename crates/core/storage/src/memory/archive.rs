@@ -11,7 +11,8 @@ use tally_types::{ArchiveFault, Position, Timestamp};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::{
-    Archive, ArchiveFile, ArchiveResult, Change, Changes, Digest, ListedFile, paged::page::Entry,
+    Archive, ArchiveFile, ArchiveResult, Change, Changes, Digest, FileWriter, ListedFile,
+    paged::page::Entry,
 };
 
 /// How a [`MemoryArchive`] behaves.
@@ -139,10 +140,21 @@ fn digest(pages: &[Bytes]) -> Digest {
     Digest { bytes, checksum, ..Digest::default() }
 }
 
-impl Archive for MemoryArchive {
-    fn stage(&self, file: &ArchiveFile, pages: &[Bytes]) -> ArchiveResult<Digest> {
-        let (mut state, mut pages) = (self.0.lock(), pages.to_vec());
-        let digest = digest(&pages);
+struct Writer<'a> {
+    archive: &'a MemoryArchive,
+    file: &'a ArchiveFile,
+    pages: Vec<Bytes>,
+}
+
+impl FileWriter for Writer<'_> {
+    fn add(&mut self, page: Bytes) {
+        self.pages.push(page);
+    }
+
+    fn stage(self: Box<Self>) -> ArchiveResult<Digest> {
+        let Self { archive, file, mut pages } = *self;
+        let (mut state, digest) = (archive.0.lock(), digest(&pages));
+        assert_eq!(pages.len() as u32, file.history_pages + file.checkpoint_pages);
         if state.health == ArchiveHealth::Corrupting {
             let mut changes = decode(&pages[0]);
             changes.truncate(changes.len().max(2) - 1);
@@ -154,9 +166,29 @@ impl Archive for MemoryArchive {
         state.answer(Some(digest))
     }
 
-    fn read_staged(&self, file: &ArchiveFile) -> ArchiveResult<Vec<Bytes>> {
+    fn replace(self: Box<Self>) -> ArchiveResult<()> {
+        let Self { archive, file, pages } = *self;
+        let (mut state, is_same) = (archive.0.lock(), digest(&pages) == file.digest);
+        if is_same && state.health != ArchiveHealth::Down {
+            let State { published, set_aside, damaged, .. } = &mut *state;
+            let files = if set_aside.contains_key(&file.id) { set_aside } else { published };
+            files.insert(file.id, (file.clone(), pages));
+            damaged.remove(&file.id);
+        }
+        state.answer(is_same.then_some(()))
+    }
+}
+
+impl Archive for MemoryArchive {
+    fn create<'a>(&'a self, file: &'a ArchiveFile) -> Box<dyn FileWriter + 'a> {
+        Box::new(Writer { archive: self, file, pages: Vec::new() })
+    }
+
+    fn read_staged(&self, file: &ArchiveFile, take: &mut dyn FnMut(Bytes)) -> ArchiveResult<()> {
         let state = self.0.lock();
-        state.answer(state.staged.get(&file.id).map(|(_, pages)| pages.clone()))
+        let (_, pages) = state.answer(state.staged.get(&file.id))?;
+        pages.iter().cloned().for_each(take);
+        Ok(())
     }
 
     fn publish(&self, file: &ArchiveFile) -> ArchiveResult<bool> {
@@ -183,17 +215,6 @@ impl Archive for MemoryArchive {
         state.answer(state.whole(file))?;
         state.verified.insert(file.id);
         Ok(())
-    }
-
-    fn replace(&self, file: &ArchiveFile, pages: &[Bytes]) -> ArchiveResult<()> {
-        let (mut state, is_same) = (self.0.lock(), digest(pages) == file.digest);
-        if is_same && state.health != ArchiveHealth::Down {
-            let State { published, set_aside, .. } = &mut *state;
-            let files = if set_aside.contains_key(&file.id) { set_aside } else { published };
-            files.insert(file.id, (file.clone(), pages.to_vec()));
-            state.damaged.remove(&file.id);
-        }
-        state.answer(is_same.then_some(()))
     }
 
     fn list(&self, after: Timestamp) -> ArchiveResult<Vec<ListedFile>> {

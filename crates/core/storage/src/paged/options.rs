@@ -87,7 +87,7 @@ impl Options {
             small_snapshot_bytes: 512 << 10,
             scan_step: 1 << 16,
             archive_page_bytes: 64 << 10,
-            archive_file_pages: 256,
+            archive_file_pages: 128,
             sorted_ids: memory_bytes / 512,
         }
     }

@@ -131,7 +131,9 @@ impl View {
     /// Makes a file again from the runs, puts it in the place of the bad one, and reads it back.
     pub fn repair(&self, file: &ArchiveFile) -> Result<()> {
         let archive = self.archive()?;
-        archive.replace(file, &self.with_retained(file)?.pages_of(file)?)?;
+        let mut writer = archive.create(file);
+        self.with_retained(file)?.pages_of(file, &mut |page| writer.add(page))?;
+        writer.replace()?;
         archive.verify(file)?;
         reached("archived file repaired");
         Ok(())

@@ -1,4 +1,7 @@
 //! Copying a slice of history to the archive.
+//!
+//! The runs are read twice: once to see how much of the slice fits in a file, and once to write that
+//! file. So the engine holds one page at a time.
 
 use std::sync::Arc;
 
@@ -7,6 +10,7 @@ use tally_types::{
     ArchiveFault, Key, Position, Span, Timestamp, is_collected,
     testhooks::{Bug, planted, reached},
 };
+use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::{
     cursor::{Merge, Wanted},
@@ -17,15 +21,17 @@ use super::{
 use crate::{Answer, ArchiveFile, Digest, ListedFile, Result, Slice};
 
 /// A file's pages, in the making.
-struct Pages {
-    full: Vec<Bytes>,
+struct Pages<'a> {
+    /// Takes each page that is full, unless they are only being counted.
+    take: Option<&'a mut dyn FnMut(Bytes)>,
+    full: usize,
     open: PageWriter,
     page_bytes: usize,
 }
 
-impl Pages {
-    fn new(page_bytes: usize) -> Self {
-        Self { full: Vec::new(), open: PageWriter::default(), page_bytes }
+impl<'a> Pages<'a> {
+    fn new(page_bytes: usize, take: Option<&'a mut dyn FnMut(Bytes)>) -> Self {
+        Self { take, full: 0, open: PageWriter::default(), page_bytes }
     }
 
     fn add(&mut self, key: &[u8], entry: Entry) {
@@ -38,9 +44,13 @@ impl Pages {
     /// Returns how many pages there now are.
     fn end_page(&mut self) -> u32 {
         if self.open.bytes() > 0 {
-            self.full.push(self.open.finish());
+            let page = self.open.finish();
+            if let Some(take) = &mut self.take {
+                take(page);
+            }
+            self.full += 1;
         }
-        self.full.len() as u32
+        self.full as u32
     }
 }
 
@@ -48,7 +58,7 @@ impl View {
     /// Stages as much of a slice as fills one file, and checks the copy by reading it back.
     pub fn upload(&self, id: u64, slice: &Slice) -> Result<Answer> {
         let (archive, mut slice) = (self.archive()?, slice.clone());
-        let new_pages = || Pages::new(self.options.archive_page_bytes);
+        let new_pages = || Pages::new(self.options.archive_page_bytes, None);
         let (mut pages, mut checkpoint) = (new_pages(), new_pages());
         slice.span.end = self.add_history(&slice, &mut pages)?;
         if pages.end_page() > 0 {
@@ -65,30 +75,35 @@ impl View {
         if history_pages == 0 {
             return Ok(Answer::Uploaded { slice: slice.into(), file: None });
         }
-        checkpoint.end_page();
-        pages.full.append(&mut checkpoint.full);
-        let (checkpoint_pages, digest) = (pages.end_page() - history_pages, Digest::default());
+        let (checkpoint_pages, digest) = (checkpoint.end_page(), Digest::default());
         let mut file = ArchiveFile { id, slice, history_pages, checkpoint_pages, digest };
-        file.digest = archive.stage(&file, &pages.full)?;
-        if !planted(Bug::UnverifiedUpload) && archive.read_staged(&file)? != pages.full {
-            reached("upload read back wrong");
-            return Err(ArchiveFault::Damaged.into());
+        let (mut writer, mut written, mut read) = (archive.create(&file), 0, 0);
+        self.pages_of(&file, &mut |page| {
+            written = xxh3_64_with_seed(&page, written);
+            writer.add(page);
+        })?;
+        file.digest = writer.stage()?;
+        if !planted(Bug::UnverifiedUpload) {
+            archive.read_staged(&file, &mut |page| read = xxh3_64_with_seed(&page, read))?;
+            if read != written {
+                reached("upload read back wrong");
+                return Err(ArchiveFault::Damaged.into());
+            }
         }
         Ok(Answer::Uploaded { slice: file.slice.clone().into(), file: Some(Arc::new(file)) })
     }
 
-    /// The pages that a file was made of, if the runs still have all of its slice.
-    pub fn pages_of(&self, file: &ArchiveFile) -> Result<Vec<Bytes>> {
-        let mut pages = Pages::new(self.options.archive_page_bytes);
-        self.add_history(&file.slice, &mut pages)?;
-        pages.end_page();
+    /// Gives `take` the pages of a file. They are right only if the runs have all of its slice.
+    pub fn pages_of(&self, file: &ArchiveFile, take: &mut dyn FnMut(Bytes)) -> Result<()> {
+        let mut history = Pages::new(self.options.archive_page_bytes, Some(take));
+        self.add_history(&file.slice, &mut history)?;
+        history.end_page();
         if file.checkpoint_pages > 0 {
-            let mut checkpoint = Pages::new(self.options.archive_page_bytes);
+            let mut checkpoint = Pages { full: 0, ..history };
             self.add_checkpoint(&file.slice, &mut checkpoint)?;
             checkpoint.end_page();
-            pages.full.append(&mut checkpoint.full);
         }
-        Ok(pages.full)
+        Ok(())
     }
 
     /// Publishes a staged file, or finds that it is lost.
@@ -128,7 +143,7 @@ impl View {
         let wanted = Wanted { from: slice.after.next(), through: slice.through, ..Wanted::ALL };
         let (mut last_key, mut end) = (Vec::new(), None);
         self.walk(&slice.span, wanted, |key, entry, _| {
-            let (filled, is_new_key) = (pages.full.len(), last_key != key);
+            let (filled, is_new_key) = (pages.full, last_key != key);
             if filled >= self.options.archive_file_pages * if is_new_key { 1 } else { 2 } {
                 reached("slice cut into several files");
                 let start = Position::of(Key::new(key));
@@ -175,7 +190,7 @@ impl View {
             while let Some(newest) = merge.peek() {
                 // A row that lies in several partitions has its newest version in the first.
                 if last_row.as_deref() != Some(newest.key()) {
-                    if pages.full.len() >= self.options.archive_file_pages {
+                    if pages.full >= self.options.archive_file_pages {
                         return Ok(Some(Position::of(Key::new(newest.key()))));
                     }
                     newest.key().clone_into(last_row.get_or_insert_default());
