@@ -3,12 +3,12 @@
 ## How it showed
 
 Nodes restarted on clocks that were behind the ones that they had served on. A later transfer was stamped below a balance
-that had been read, so the balance at that timestamp changed. And strong reads of funded accounts said "no such account".
+that had been read, so the balance at that timestamp changed. And strong reads of funded accounts said "no such account". Two commits could also get one timestamp.
 
 ## Cause
 
 Reads were protected only by the voters' promises of a lease, which a restarted voter assumes from its clock. And a strong
-read took its timestamp from the clock, even when the range's own log was far ahead of that.
+read took its timestamp from the clock, even when the range's own log was far ahead of that. A node kept clear of its earlier timestamps by its clock alone.
 
 ## Fix
 
@@ -20,17 +20,23 @@ either, since a restarted voter assumes at least 1.2 s anyway.
 A strong read waits for the clock to reach the floor that the tenure inherited. It is refused as `clock_uncertain` while the
 log is further ahead than honest clocks allow.
 
-## Still open
+A node claims its timestamps in *blocks* (`node/src/node/timestamps.rs`), which ride on the marks that its log already gets. Log entries leave the node only
+once the blocks of all its timestamps are synced. A later incarnation stamps nothing in those blocks. A new store takes no writes until a roll call has told it the highest
+timestamp in any range's log, and it has caught up in its own ranges. The directory has timestamps of its own, since that roll call needs its writes.
 
-Two commits can still share a timestamp. A node that restarts on a slow clock can give a timestamp out twice, in any two ranges, and a ceiling
-belongs to one range. A fix needs a durable high-water mark for each node, which must also outlive the node's disk. None has been tried.
-`known_issue_27_no_two_commits_share_a_timestamp_after_a_restart_on_a_slow_clock` shows it.
+A whole volume that is rolled back where no peer can show it ([8](bug-08-rolled-back-volumes.md)) has its old blocks. It cannot be told from a plain restart.
 
 ## Test
 
 `nothing_is_ever_stamped_below_a_strong_read`, `nothing_is_ever_stamped_below_a_follower_read`,
 `a_leaseholder_whose_clock_is_behind_its_own_log_does_not_deny_an_account` and their neighbours in
 `crates/testing/sim/tests/reads_and_clocks.rs`. The simulator's seeds no longer drop reads from the history after such a restart.
+
+`crates/testing/sim/tests/unique_timestamps.rs` has a restart, a power cut before a block is synced, and a lost disk. Each fails without its part of the fix.
+Every simulated run now ends by checking that no two commits share a timestamp.
+
+The blocks also keep a node above the reads of its own past, which hid the ceiling from the scenarios that test it. In those, the payment is now stamped by a node that was
+down during the read. They fail again without the ceiling.
 
 ## Cost
 
@@ -40,6 +46,10 @@ belongs to one range. A fix needs a durable high-water mark for each node, which
 - A failover that needs a voter which has only just caught up, or one with `--trust-disk`, can take up to 1.2 s.
 - After a fast clock has stamped something far ahead, the range refuses strong reads until that time is near.
 - The range's state and the heartbeats' responses each have one more field, and the log has one more command.
+- A commit that is stamped outside its node's synced blocks waits for one more sync. That takes a row whose floor is over half a second ahead, or a disk that has just stalled.
+- A node whose clock is inside one of its earlier blocks takes no writes. With honest clocks that is over by the time that it may lead, or up to 3 s later on slow disks.
+- A node on a new store takes no writes while any range has no leaseholder, or while any range's log is ahead of its clock. Other replicas lead meanwhile, if they can.
+- Reports, their responses and the store's record each have more fields.
 
 The ceiling was not timed alone on real processes, but [the benchmarks](../docs/measurements/benchmarks.md#what-the-fixes-of-bugs-cost) have what all the fixes cost together.
 
@@ -47,6 +57,8 @@ The ceiling was not timed alone on real processes, but [the benchmarks](../docs/
 
 Proposing the ceiling as a read arrives saves that first read a round trip. But a deposed leader then appends an entry for every
 range that it is asked about. A ceiling that is renewed in every range, read or not, would keep idle ranges busy.
+
+One high-water mark for each node was not built. One timestamp from a fast clock would keep its node from stamping in any range, through every restart, until that time had come.
 
 ## Attempts to break it
 

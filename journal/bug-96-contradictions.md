@@ -12,7 +12,7 @@ Some pages were not changed when a feature was. The others promised what a bug b
 
 | Statement | Now |
 |---|---|
-| No two commits share a timestamp | The promise names its assumption, as [if a clock lies](../docs/promises.md#if-a-clock-lies) always did. The exception is [still open](bug-27-forgotten-reads.md#still-open) |
+| No two commits share a timestamp | The promise names its assumption, as [if a clock lies](../docs/promises.md#if-a-clock-lies) always did. The exception has [since been removed](bug-27-forgotten-reads.md#fix) |
 | Only real-time order and freshness depend on clocks | The code was fixed, so that no past balance changes: bugs 27 and 29. The sentence, and the README, now also name holds, waiting and shared timestamps |
 | While clocks lie, the simulator checks everything but real-time order | The simulator was fixed, and drops no read. The page lists the checks against true time that are left out |
 | The simulator checks every reply against true time | The page says when it does not: from a run's first lie until its faults end |

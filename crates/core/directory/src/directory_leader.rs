@@ -64,6 +64,8 @@ pub struct DirectoryLeader<C> {
     node_table: NodeTable,
     /// The last roll call that was begun. Number zero asks nothing.
     roll_call: RollCall,
+    /// The highest timestamp that any node has reported from its logs.
+    highest_logged: Timestamp,
     revivals: Revivals,
     /// The ranges that an operator has placed, and until when placement leaves each alone.
     manual_until: BTreeMap<RangeId, Uptime>,
@@ -102,6 +104,7 @@ impl<C: Copy> DirectoryLeader<C> {
             range_table: RangeTable::default(),
             node_table: NodeTable::default(),
             roll_call: RollCall { directory_leader: tenure, number: 0 },
+            highest_logged: Timestamp::ZERO,
             revivals: Revivals::default(),
             manual_until: BTreeMap::new(),
             loader: Loader::new(written),

@@ -18,13 +18,15 @@ mod relay;
 mod route_lookup;
 mod status;
 mod strays;
+mod timestamps;
 
 use std::{mem, sync::Arc};
 
 use rand::{RngExt, SeedableRng, rngs::SmallRng};
 use tally_directory::DirectoryLeader;
 use tally_range::{
-    Host, Incarnation, RaftMessage, RangeState, Replica, ReplicaTrust, Sender, TenureId, timing,
+    Fitness, Host, Incarnation, RaftMessage, RangeState, Replica, ReplicaTrust, Sender, TenureId,
+    timing,
 };
 use tally_routing::Router;
 use tally_storage::{Engine, Log, Write};
@@ -38,6 +40,7 @@ use self::{
     heartbeat::HeartbeatCodec,
     relay::Relay,
     route_lookup::RoutePrefetch,
+    timestamps::BlockKeeper,
 };
 use crate::{
     ClusterId, Config, Counters, Executor, Frame, Halt, Input, Output, Serial,
@@ -120,6 +123,7 @@ pub struct Node {
     recovery: Recovery,
     identity: Identity,
     seeds: Seeds,
+    blocks: BlockKeeper,
     /// When [`Self::review_mark`] last made a mark.
     marked_at: Uptime,
     halt: Option<Halt>,
@@ -193,7 +197,8 @@ impl Node {
         let mut node = Self {
             monitor: HealthMonitor::new(config.epsilon_limit, stamped),
             has_uncertain_start: clock.epsilon() > config.epsilon_limit,
-            recovery: Recovery::new(identity.was_ready, now.uptime),
+            recovery: Recovery::new(identity.was_ready && identity.knows_its_blocks(), now.uptime),
+            blocks: BlockKeeper::new(identity.blocks().clone()),
             identity,
             seeds: Seeds::default(),
             marked_at: now.uptime,
@@ -229,6 +234,7 @@ impl Node {
             host: Host::new(id, incarnation, config.epsilon_limit, log, rng),
             config,
         };
+        node.host.timestamps.inherit(node.identity.blocks());
         node.set_time(now);
         for state in states {
             let range = state.descriptor.id;
@@ -258,6 +264,7 @@ impl Node {
             Input::Calls(arrival) => self.take_arrival(arrival),
             Input::Logged(batch) => {
                 self.identity.logged(batch);
+                self.blocks_logged(batch);
                 for range in self.log.done(batch, now.uptime, &mut self.stopwatch.timings.log) {
                     self.with(range, |replica, host| replica.synced(batch, host));
                 }
@@ -317,11 +324,8 @@ impl Node {
             self.engine.cut_applied(is_due, &mut self.replicas, &mut self.host);
         }
 
-        for (peer, message) in self.host.out.messages.drain(..) {
-            if let Some(message) = self.catch_up.pass(peer, message, now.uptime) {
-                self.outbox.raft(peer, message);
-            }
-        }
+        self.log_blocks();
+        self.send_raft_messages();
         self.review_load();
         let Outgoing { mut frames, replies } = self.outbox.take(now.uptime, self.cadence.horizon());
         self.add_credentials(&mut frames);
@@ -341,6 +345,23 @@ impl Node {
         }
     }
 
+    fn send_raft_messages(&mut self) {
+        let (logged, now) = (self.log.last_done, self.host.uptime);
+        let mut send = |peer, message| {
+            if let Some(message) = self.catch_up.pass(peer, message, now) {
+                self.outbox.raft(peer, message);
+            }
+        };
+        while let Some((peer, message)) = self.blocks.release(logged) {
+            send(peer, message);
+        }
+        for (peer, message) in self.host.out.messages.drain(..) {
+            if let Some(message) = self.blocks.pass(peer, message, logged) {
+                send(peer, message);
+            }
+        }
+    }
+
     fn set_time(&mut self, now: Now) {
         self.monitor.read(now.interval);
         let last = mem::replace(&mut self.host.uptime, now.uptime);
@@ -350,7 +371,11 @@ impl Node {
             self.log.discount_stall(now.uptime - last);
         }
         self.host.clock = self.monitor.usable(now.interval);
-        self.host.fitness = self.monitor.fitness(now);
+        self.host.stamp_refusal = self.stamp_refusal();
+        self.host.fitness = match self.monitor.fitness(now) {
+            Fitness::Fit | Fitness::Slow if self.host.stamp_refusal.is_some() => Fitness::Unfit,
+            fitness => fitness,
+        };
     }
 
     /// Begins or ends the clock's quarantine, and corrects the start time if that came from a reading
@@ -361,7 +386,7 @@ impl Node {
         let has_narrowed = self.has_uncertain_start && self.monitor.usable(now.interval).is_some();
         if (has_narrowed || matches!(release, Some(Release::FirstAgreement)))
             && let Some(clock) = now.interval
-            && self.host.timestamps.is_unused()
+            && !self.host.has_stamped()
         {
             // Otherwise a node that started an hour fast would wait out promises for an hour, and
             // one that started slow would not wait long enough.

@@ -40,6 +40,11 @@ pub struct Host {
     pub promised: Timestamp,
     /// The node's source of timestamps.
     pub timestamps: TimestampAllocator,
+    /// Why the node takes no writes, if its past leaves it no timestamps to give out at present.
+    pub stamp_refusal: Option<Rejection>,
+    /// The directory's own source. It must work before a node can learn its past, and its rows are
+    /// no part of any user's history, so their floors keep their timestamps apart well enough.
+    pub directory_timestamps: TimestampAllocator,
     /// For jitter.
     pub rng: SmallRng,
     /// Revived ranges that, the directory says, hold keys of one of the node's replicas.
@@ -59,6 +64,7 @@ impl Host {
         mut rng: SmallRng,
     ) -> Self {
         let stamped = incarnation.started + timing::max_stamp_ahead(epsilon_limit);
+        let run: u32 = rng.random();
         Self {
             id,
             incarnation,
@@ -78,7 +84,9 @@ impl Host {
             // Promises are not written to disk, so assume the furthest that an earlier incarnation
             // could have made.
             promised: incarnation.started + timing::max_lease_ahead(epsilon_limit),
-            timestamps: TimestampAllocator::new(id, rng.random(), stamped),
+            timestamps: TimestampAllocator::new(id, run, stamped),
+            stamp_refusal: None,
+            directory_timestamps: TimestampAllocator::new(id, !run, stamped),
             rng,
             revived: BTreeMap::new(),
             out: Actions::default(),
@@ -89,11 +97,16 @@ impl Host {
     /// wrong or very uncertain. The node must have given out no timestamp. As after a restart, it
     /// assumes that it has promised the longest lease that an honest leader could have asked for.
     pub fn correct_start(&mut self, started: Timestamp, epsilon_limit: Duration) {
-        assert!(self.timestamps.is_unused(), "a new allocator could repeat a timestamp");
         let stamped = started + timing::max_stamp_ahead(epsilon_limit);
         self.incarnation.started = started;
         self.promised = started + timing::max_lease_ahead(epsilon_limit);
-        self.timestamps = TimestampAllocator::new(self.id, self.rng.random(), stamped);
+        self.timestamps.correct_start(stamped);
+        self.directory_timestamps.correct_start(stamped);
+    }
+
+    /// Whether this incarnation has given out a timestamp.
+    pub fn has_stamped(&self) -> bool {
+        !(self.timestamps.is_unused() && self.directory_timestamps.is_unused())
     }
 
     /// Whether `logged` is further ahead of `clock` than it could be if all clocks were honest.

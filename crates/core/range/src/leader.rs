@@ -76,6 +76,7 @@ pub(crate) struct SnapshotReceiver {
 }
 
 pub(crate) struct Leader {
+    range: RangeId,
     pub term: u64,
     pub elected: Uptime,
     pub lease: Lease,
@@ -104,8 +105,9 @@ pub(crate) struct Leader {
 }
 
 impl Leader {
-    pub fn new(term: u64, now: Uptime) -> Self {
+    pub fn new(range: RangeId, term: u64, now: Uptime) -> Self {
         Self {
+            range,
             term,
             elected: now,
             lease: Lease::new(now),
@@ -127,13 +129,21 @@ impl Leader {
     }
 
     /// Proof that the leader may act now: the clock is usable, and its reading is inside the lease.
-    fn lease_guard<'a>(lease: &Lease, host: &'a mut Host) -> Option<LeaseGuard<'a>> {
+    fn lease_guard<'a>(
+        range: RangeId,
+        lease: &Lease,
+        host: &'a mut Host,
+    ) -> Option<LeaseGuard<'a>> {
         let lease_end = lease.end();
         let clock = host.clock?;
         if clock.latest >= lease_end && !planted(Bug::ServePastLease) {
             return None;
         }
-        Some(LeaseGuard { uptime: host.uptime, clock, lease_end, timestamps: &mut host.timestamps })
+        let timestamps = match range {
+            RangeId::DIRECTORY => &mut host.directory_timestamps,
+            _ => &mut host.timestamps,
+        };
+        Some(LeaseGuard { uptime: host.uptime, clock, lease_end, timestamps })
     }
 
     /// The running tenure, for uses that need no lease.
@@ -148,12 +158,13 @@ impl Leader {
     /// This and [`Self::begin_batch`] are the only ways to make the tenure act. Both check the lease.
     pub fn act<'a>(&'a mut self, host: &'a mut Host) -> Option<(&'a mut Tenure, LeaseGuard<'a>)> {
         let Phase::Serving(_, tenure) = &mut self.phase else { return None };
-        Some((tenure, Self::lease_guard(&self.lease, host)?))
+        Some((tenure, Self::lease_guard(self.range, &self.lease, host)?))
     }
 
     /// Ends a suspended tenure if the clock is unusable, or the lease lapsed long ago.
     pub fn check_lease(&mut self, ctx: &mut LeaderContext) {
-        if self.tenure().is_none() || Self::lease_guard(&self.lease, ctx.host).is_some() {
+        if self.tenure().is_none() || Self::lease_guard(self.range, &self.lease, ctx.host).is_some()
+        {
             return;
         }
         reached("tenure suspended");
@@ -194,7 +205,9 @@ impl Leader {
                 }
             }
             Phase::Opening(opened, floor) if applied >= opened && written + 1 >= opened => {
-                let Some(mut guard) = Self::lease_guard(&self.lease, ctx.host) else { return };
+                let Some(mut guard) = Self::lease_guard(self.range, &self.lease, ctx.host) else {
+                    return;
+                };
                 let RangeState { descriptor, locks, horizon, high, .. } = ctx.state;
                 let floor = floor.max(*high);
                 let floor = if planted(Bug::ForgottenFloor) { Timestamp::ZERO } else { floor };
@@ -216,7 +229,7 @@ impl Leader {
         &self,
         LeaderContext { state, host, .. }: &mut LeaderContext,
     ) -> Option<Timestamp> {
-        let clock = Self::lease_guard(&self.lease, host)?.clock;
+        let clock = Self::lease_guard(self.range, &self.lease, host)?.clock;
         if state.opened.is_none() {
             // The last tenure logged `Close`, so there is no lease to wait out.
             return Some(state.high);

@@ -401,7 +401,7 @@ impl Replica {
         self.resign(host);
         if let Some(term) = term {
             tracing::debug!(node = %host.id, range = %self.state.descriptor.id, term, "elected");
-            self.leader = Some(Box::new(Leader::new(term, host.uptime)));
+            self.leader = Some(Box::new(Leader::new(self.state.descriptor.id, term, host.uptime)));
             self.events.push(Event::Elected);
             self.revive_if_overridden(host);
         }

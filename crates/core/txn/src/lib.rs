@@ -244,4 +244,4 @@ pub use outbox::{
 };
 pub use redo::Redo;
 pub use tenure::{LeaseGuard, PREFETCH_GROUP, Tenure, TenureInput};
-pub use timestamps::TimestampAllocator;
+pub use timestamps::{BLOCK_LENGTH, TimestampAllocator, TimestampBlocks};

@@ -1,11 +1,18 @@
 //! Timestamps that no other transaction has.
 
-use std::{collections::BTreeMap, sync::Arc};
+mod blocks;
+
+use std::{collections::BTreeMap, mem, sync::Arc, time::Duration};
 
 use parking_lot::Mutex;
 use tally_types::{Attempt, NodeId, Timestamp};
 
+pub use self::blocks::TimestampBlocks;
+
 const SLOT: u64 = NodeId::LIMIT as u64;
+/// How far a block reaches beyond the timestamp that it is claimed for. With the default limit on ε,
+/// a restarted node waits this long anyway.
+pub const BLOCK_LENGTH: Duration = Duration::from_millis(1100);
 
 /// Hands out one node's timestamps. Their low bits are the node's id, so nodes never collide. The
 /// remaining bits are called a *slot*.
@@ -15,6 +22,9 @@ const SLOT: u64 = NodeId::LIMIT as u64;
 ///
 /// Clones share what has been given out, so tenures that run at once on several threads never get
 /// the same timestamp.
+///
+/// Every timestamp lies in a block that the allocator has *claimed*. The node must sync those blocks
+/// before the timestamp can commit, and give them to the allocator of its next incarnation.
 #[derive(Clone, Debug)]
 pub struct TimestampAllocator {
     node: u64,
@@ -22,22 +32,72 @@ pub struct TimestampAllocator {
     slots: Arc<Mutex<Slots>>,
 }
 
-#[derive(Debug)]
+#[derive(Debug, Default)]
 struct Slots {
     /// No slot below this is given out again.
     lowest: u64,
     /// Intervals of slots given out at or above `lowest`, from the first to one past the last.
     taken: BTreeMap<u64, u64>,
     is_unused: bool,
+    /// The blocks of earlier incarnations.
+    earlier: TimestampBlocks,
+    /// Those, and this incarnation's.
+    claimed: TimestampBlocks,
+    /// Those of `claimed` that would survive a crash.
+    synced: TimestampBlocks,
+    /// A timestamp has been given out that is not in `synced`.
+    is_overdrawn: bool,
 }
 
 impl TimestampAllocator {
-    /// An allocator that stays above `used`, which bounds what the node gave out before it
-    /// restarted. That bound comes from a clock, so attempts also carry the random `incarnation`.
+    /// An allocator that stays above `used`. Attempts also carry the random `incarnation`, since one
+    /// that never reached a log may have a timestamp whose block was never synced.
     pub fn new(node: NodeId, incarnation: u32, used: Timestamp) -> Self {
         assert!(node.0 < NodeId::LIMIT);
-        let slots = Slots { lowest: used.0 / SLOT + 1, taken: BTreeMap::new(), is_unused: true };
+        let slots = Slots { lowest: used.0 / SLOT + 1, is_unused: true, ..Slots::default() };
         Self { node: node.0.into(), incarnation, slots: Arc::new(Mutex::new(slots)) }
+    }
+
+    /// Takes the blocks of earlier incarnations, in which it will stamp nothing.
+    pub fn inherit(&mut self, earlier: &TimestampBlocks) {
+        let mut slots = self.slots.lock();
+        slots.earlier = earlier.clone();
+        slots.claimed = earlier.clone();
+        slots.synced = earlier.clone();
+    }
+
+    /// Stays above `used` in place of the bound that it was made with. It must be unused.
+    pub fn correct_start(&mut self, used: Timestamp) {
+        let mut slots = self.slots.lock();
+        assert!(slots.is_unused, "a lower start could repeat a timestamp");
+        slots.lowest = used.0 / SLOT + 1;
+    }
+
+    /// Notes that earlier incarnations may have given out any timestamp up to `highest`.
+    pub fn avoid(&mut self, highest: Timestamp) {
+        let mut slots = self.slots.lock();
+        slots.earlier.add(Timestamp::ZERO, highest);
+        slots.claimed.add(Timestamp::ZERO, highest);
+    }
+
+    /// Claims a block before it is needed.
+    pub fn claim(&mut self, first: Timestamp, last: Timestamp) {
+        self.slots.lock().claimed.add(first, last);
+    }
+
+    /// The blocks that the node must keep.
+    pub fn claimed(&self) -> TimestampBlocks {
+        self.slots.lock().claimed.clone()
+    }
+
+    /// Notes that the node has synced these blocks.
+    pub fn set_synced(&mut self, blocks: TimestampBlocks) {
+        self.slots.lock().synced = blocks;
+    }
+
+    /// Whether it has given out a timestamp from an unsynced block since the last call.
+    pub fn take_overdrawn(&mut self) -> bool {
+        mem::take(&mut self.slots.lock().is_overdrawn)
     }
 
     /// The name of the attempt that begins at `stamp`, which this allocator gave out.
@@ -46,9 +106,23 @@ impl TimestampAllocator {
     }
 
     /// The lowest unused timestamp above both the clock's `latest` and `floor`.
-    pub fn stamp(&mut self, latest: Timestamp, floor: Timestamp) -> Timestamp {
-        let slot = self.slots.lock().take(self.slot_above(latest), self.slot_above(floor));
-        Timestamp(slot * SLOT + self.node)
+    pub fn stamp(&mut self, latest: Timestamp, mut floor: Timestamp) -> Timestamp {
+        let mut slots = self.slots.lock();
+        let stamp = loop {
+            let slot = slots.take(self.slot_above(latest), self.slot_above(floor));
+            let stamp = Timestamp(slot * SLOT + self.node);
+            match slots.earlier.end_of(stamp) {
+                Some(end) => floor = end,
+                None => break stamp,
+            }
+        };
+        if !slots.synced.contains(stamp) {
+            slots.is_overdrawn = true;
+            if !slots.claimed.contains(stamp) {
+                slots.claimed.add(stamp, stamp + BLOCK_LENGTH);
+            }
+        }
+        stamp
     }
 
     /// Whether it has given out no timestamp yet.

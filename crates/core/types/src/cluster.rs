@@ -111,6 +111,8 @@ pub struct Report {
     pub revived: Vec<Route>,
     /// All its replicas, if the last [`ReportResponse`] asked for them, or there has been none.
     pub replicas: Option<Vec<Arc<Descriptor>>>,
+    /// The highest timestamp in the logs of its replicas.
+    pub highest_logged: Timestamp,
 }
 
 /// The directory's answer to a [`Report`].
@@ -141,6 +143,8 @@ pub struct ReportResponse {
     pub resumptions: Vec<Resumption>,
     /// The revived ranges that [supersede](Descriptor::supersedes) one of the node's replicas.
     pub superseding: Vec<Arc<Descriptor>>,
+    /// With `expected`, a bound on the timestamps that the node had committed before it started.
+    pub stamped: Timestamp,
 }
 
 /// The directory leader's question to every leaseholder: which ranges do you still lead, now that

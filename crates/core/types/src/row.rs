@@ -123,8 +123,8 @@ pub struct Version {
     /// The id of the transaction that made the last write; `None` for a lone write.
     pub cause: Option<Key>,
     /// The `delta` and `cause` of each earlier write with the same timestamp, in the order applied.
-    /// They come from an [`AddEach`](crate::Action::AddEach), or from a node that restarted with a slow
-    /// clock and gave out a timestamp again.
+    /// They come from an [`AddEach`](crate::Action::AddEach), or from a node that gave out a timestamp
+    /// again, after an undetected rollback of its disk and its clock.
     pub tied: Vec<(i64, Option<Key>)>,
 }
 

@@ -7,12 +7,14 @@ use std::{
 };
 
 use futures::future::{RemoteHandle, join_all};
-use tally_client::{AccountId, Error, Leg, NewAccount, Receipt, Transfer, TransferId};
+use tally_client::{
+    AccountId, Cluster, Error, Leg, NewAccount, Receipt, Transfer, TransferId, Via,
+};
 use tally_ledger::keys;
 use tally_range::Replica;
-use tally_types::{NodeId, RangeId, When};
+use tally_types::{NodeId, RangeId, Request, Reshape, When};
 
-use crate::{BANK, Layout, RecordingClient, Rng, World};
+use crate::{BANK, Layout, RecordingClient, Rng, World, ms};
 
 /// A [`World`] that is up and running, with some funded accounts and a client.
 pub struct Scene {
@@ -120,6 +122,22 @@ impl Scene {
     /// The node that serves an account.
     pub fn leaseholder(&self, account: u64) -> Option<NodeId> {
         self.serving(account).map(|(node, _)| node)
+    }
+
+    /// Gives the lease of an account's range to a node. The directory is not asked, so this works on any clocks.
+    pub fn hand_lease(&mut self, account: u64, to: NodeId) {
+        let position = keys::start_of(AccountId(account));
+        let holds = |world: &World| {
+            let mut its = world.replicas().filter(|(node, _)| *node == to);
+            its.find(|(_, it)| it.descriptor().span.contains(&position))
+                .map(|(_, it)| (it.descriptor().id, it.tenure().is_some()))
+        };
+        let (range, _) = holds(self).expect("the node has a replica");
+        let change = Box::new(Reshape::Lease { range, to });
+        let request = Request::Reshape { position: position.clone(), change };
+        let runtime = self.client.runtime().clone();
+        self.finish(async move { runtime.call(request, Via::Route).await }).expect("it moves");
+        assert!(self.run_until(ms(1), ms(2000), |world| holds(world) == Some((range, true))));
     }
 
     /// The range of an account, as the replica with the newest descriptor has it.

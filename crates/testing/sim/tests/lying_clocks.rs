@@ -135,9 +135,11 @@ fn a_recovery_that_bars_nothing_is_caught() {
 }
 
 /// Idle books are audited. Then every node restarts with a clock that is a minute slow, so that
-/// none remembers the leases under which that was done, and Alice pays Bob.
+/// none remembers the leases under which that was done, and Alice pays Bob. Her node was down during
+/// the audit, so its own blocks of timestamps do not keep it above that.
 fn the_whole_cluster_restarts_in_the_past() {
     let mut scene = Scene::new(&Layout::plain(5), &[(ALICE, 2), (BOB, 3)]);
+    scene.kill(NodeId(5));
     scene.run_for(ms(5000));
     let first = scene.ask(async |client| client.audit(None).await);
     for node in scene.nodes() {
@@ -146,6 +148,7 @@ fn the_whole_cluster_restarts_in_the_past() {
         scene.start(node);
     }
     scene.run_for(ms(5000));
+    scene.hand_lease(ALICE, NodeId(5));
     let payment = scene.begin_paying(ALICE, BOB, 5);
     scene.run_for(ms(1000));
 

@@ -12,9 +12,20 @@ const CAROL: u64 = 11;
 /// Serves Alice and Carol at first.
 const LEADER: NodeId = NodeId(2);
 const OTHERS: [NodeId; 4] = [NodeId(1), NodeId(3), NodeId(4), NodeId(5)];
+/// A node stamps nothing in a time through which it has run before. This one is kept down during a
+/// read, so that only the range's ceiling can keep it above that.
+const ABSENT: NodeId = NodeId(5);
 
 fn idle_books() -> Scene {
     let mut scene = Scene::new(&Layout::plain(5), &[(ALICE, 2), (BOB, 3)]);
+    scene.run_for(ms(5000));
+    scene
+}
+
+/// As [`idle_books`], but [`ABSENT`] has been down since they were written.
+fn idle_books_without_a_node() -> Scene {
+    let mut scene = Scene::new(&Layout::plain(5), &[(ALICE, 2), (BOB, 3)]);
+    scene.kill(ABSENT);
     scene.run_for(ms(5000));
     scene
 }
@@ -30,9 +41,10 @@ fn restart_all_a_minute_slow(scene: &mut Scene) {
 
 /// Reads Alice's balance, and again at the same timestamp after `restart` and a payment.
 fn assert_a_read_outlives(when: When, restart: impl FnOnce(&mut Scene)) {
-    let (mut scene, alice) = (idle_books(), AccountId(ALICE));
+    let (mut scene, alice) = (idle_books_without_a_node(), AccountId(ALICE));
     let first = scene.ask(async move |client| client.raw.balance(alice, when).await);
     restart(&mut scene);
+    scene.hand_lease(ALICE, ABSENT);
     let payment = scene.begin_paying(ALICE, BOB, 5);
     scene.run_for(ms(1000));
     scene.heal_clocks();
@@ -85,7 +97,7 @@ fn nothing_is_stamped_below_a_read_when_the_voters_restart_twice() {
 /// promised that lease restart and catch up. Only then is a read served on it.
 #[test]
 fn nothing_is_stamped_below_a_read_on_a_lease_that_its_voters_have_forgotten() {
-    let (mut scene, alice) = (idle_books(), AccountId(ALICE));
+    let (mut scene, alice) = (idle_books_without_a_node(), AccountId(ALICE));
     // No node serves at a time before its own start.
     scene.run_for(ms(30_000));
     let (then, range) = (scene.time(), scene.range_of(ALICE));
@@ -214,39 +226,4 @@ fn a_suspended_leader_gives_no_statement() {
 fn a_suspended_leader_does_not_tell_the_time() {
     let position = Position::of(keys::account(AccountId(ALICE)));
     assert_a_deposed_leader_does_not_answer(RangeRequest::Clock(position).into());
-}
-
-/// Two ranges have the same newest commit. Their node restarts on a slow clock, twice, and each time
-/// stamps a payment in one of them just above that commit.
-#[test]
-#[should_panic(expected = "two commits share a timestamp")]
-fn known_issue_27_no_two_commits_share_a_timestamp_after_a_restart_on_a_slow_clock() {
-    const DAVE: u64 = 21;
-    let node = NodeId(1);
-    let mut scene = Scene::new(&Layout::plain(1), &[(ALICE, 1), (BOB, 1)]);
-    for account in [CAROL, DAVE] {
-        scene.ask(async move |client| client.open(NewAccount::new(AccountId(account))).await);
-    }
-    scene.run_for(ms(5000));
-    scene.pay(ALICE, BOB, 5).result.unwrap();
-    scene.run_for(ms(500));
-    let payments = [(ALICE, CAROL), (BOB, DAVE)].map(|(from, to)| {
-        restart_all_a_minute_slow(&mut scene);
-        let payment = scene.begin_paying(from, to, 1);
-        scene.run_for(ms(1000));
-        payment
-    });
-    scene.heal_clocks();
-    payments.into_iter().for_each(|payment| drop(scene.finish(payment)));
-    scene.settle();
-    let [first, second] = [CAROL, DAVE].map(|account| {
-        let (runtime, key) = (scene.client.runtime().clone(), keys::account(AccountId(account)));
-        assert_eq!(scene.balance(account), 1);
-        let read = DataRequest::Read { key, when: When::Now }.into();
-        match scene.finish(async move { runtime.call(read, Via::Node(node)).await }) {
-            Ok(Response::Row { head, .. }) => head.written,
-            other => panic!("{other:?}"),
-        }
-    });
-    assert_ne!(first, second, "two commits share a timestamp");
 }

@@ -4,7 +4,7 @@ use std::{collections::BTreeMap, time::Duration};
 
 use tally_types::{
     DirectoryRequest, Duty, NodeId, NodeStatus, Overload, RangeStatus, Rejection, Report,
-    ReportResponse, Response, Resumption, Route, Uptime,
+    ReportResponse, Response, Resumption, Route, Timestamp, Uptime,
 };
 
 use super::DirectoryLeader;
@@ -33,6 +33,7 @@ impl<C: Copy> DirectoryLeader<C> {
             members_digest,
             revived,
             replicas,
+            highest_logged,
             nonce: _,
         } = report;
         let node = member.id;
@@ -77,6 +78,8 @@ impl<C: Copy> DirectoryLeader<C> {
         let resumptions = self.judge_revived(now, node, &revived, hazard);
 
         let awaited = recovering.map(|incarnation| self.roll_call_for(node, incarnation));
+        self.highest_logged = self.highest_logged.max(highest_logged);
+        let has_a_past = awaited.is_some_and(|roll_call| roll_call > 0);
 
         // A *stray* is a replica that has lost touch with its leader. A stray that is told of no
         // newer route offers itself to voters that may have left, so it must not be answered before
@@ -100,6 +103,7 @@ impl<C: Copy> DirectoryLeader<C> {
             wants_replicas: self.revivals.are_waiting() || !self.loader.is_done(),
             resumptions,
             superseding,
+            stamped: if has_a_past { self.highest_logged } else { Timestamp::ZERO },
             ..report_response
         })
     }

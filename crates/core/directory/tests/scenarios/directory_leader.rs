@@ -55,6 +55,7 @@ fn try_report(toy: &mut Toy, edit: impl FnOnce(&mut Report)) -> Result<Response,
         members_digest: 0,
         revived: Vec::new(),
         replicas: None,
+        highest_logged: Timestamp::ZERO,
     };
     edit(&mut report);
     toy.tell(report)
@@ -138,6 +139,17 @@ fn an_emptied_node_is_told_its_ranges_only_after_a_roll_call_begun_for_its_incar
     let second = response_after(&mut toy, 2, Some(first.roll_call));
     assert_eq!((second.roll_call.number, second.expected), (first.roll_call.number, None));
     assert!(response_after(&mut toy, 2, Some(second.roll_call)).expected.is_some());
+}
+
+/// The node may have stamped in a range that it has since left.
+#[test]
+fn an_emptied_node_is_told_the_highest_timestamp_that_any_node_has_logged() {
+    let (mut toy, highest) = (manual(5), Timestamp::ZERO + seconds(9000));
+    let other = toy.node(3).member.clone();
+    report(&mut toy, |report| (report.member, report.highest_logged) = (other, highest));
+    let roll_call = response_after(&mut toy, 1, None).roll_call;
+    let response = response_after(&mut toy, 1, Some(roll_call));
+    assert_eq!((response.expected.is_some(), response.stamped), (true, highest));
 }
 
 #[test]

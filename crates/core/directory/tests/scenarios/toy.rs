@@ -248,6 +248,7 @@ impl Toy {
                 members_digest: 0,
                 revived: Vec::new(),
                 replicas: None,
+                highest_logged: Timestamp::ZERO,
             };
             self.directory_leader.take_report(self.now, NOBODY, report, ReportResponse::default());
         }

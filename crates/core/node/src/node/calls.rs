@@ -224,8 +224,7 @@ impl Node {
     ) -> Result<Duration, Rejection> {
         // If some clock has been that far on, the cluster itself may have given the timestamp out.
         // The logs remember clocks that this incarnation of the node never saw.
-        let logged = self.replicas.iter().map(|replica| replica.state().high);
-        let logged = logged.max().unwrap_or_default();
+        let logged = self.highest_logged();
         let past_every_clock = wanted - logged.max(self.monitor.furthest_clock());
         let may_be_given_out = past_every_clock <= MAX_READ_AHEAD;
         // If the logs are far ahead of this node's clock, it may be slow, however many peers agree.

@@ -57,6 +57,7 @@ impl Node {
             members_digest: self.reporter.members_digest,
             revived: revived.map(Replica::route).collect(),
             replicas: self.reporter.wants_replicas.then(|| replicas.collect()),
+            highest_logged: self.highest_logged(),
         };
         let purpose = RequestPurpose::Report(report.strays.iter().map(|stray| stray.id).collect());
         self.send(Request::Report(Box::new(report)), REPORT_EVERY, purpose);
@@ -112,6 +113,7 @@ impl Node {
         }
         if let Some(ranges) = response.expected {
             self.recovery.expect(ranges);
+            self.blocks.heard_of = self.blocks.heard_of.max(response.stamped);
         }
         let has_replica = self.replica(RangeId::DIRECTORY).is_some();
         self.recovery.directory_membership.hear(

@@ -200,6 +200,7 @@ impl Node {
         let is_due = has_written || self.host.uptime - self.marked_at >= IDLE_MARK_EVERY;
         if is_due && !self.identity.is_saving() {
             self.marked_at = self.host.uptime;
+            self.extend_block();
             self.identity.save_in_log(&mut self.host.out.log);
         }
     }

@@ -128,6 +128,7 @@ impl Node {
             replica.map(|it| &it.descriptor().span)
         });
         let has_directory = is_caught_up(RangeId::DIRECTORY);
+        self.recover_blocks();
         self.recovery.directory_membership.review(has_directory, self.log.last_done);
         let now = Now { uptime: self.host.uptime, interval: self.monitor.reading() };
         if self.recovery.has_been_ready

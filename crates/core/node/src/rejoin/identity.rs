@@ -26,6 +26,7 @@ use rand::Rng;
 use serde::{Deserialize, Serialize};
 use tally_range::{RangeState, StoreId};
 use tally_storage::{Engine, Entry, Error, Log, LogPoint, LogWrite, Result, StoredLog, Write};
+use tally_txn::TimestampBlocks;
 use tally_types::{Map, NodeId, RangeId, Timestamp, testhooks::reached, wire};
 
 use crate::Config;
@@ -107,6 +108,10 @@ pub(super) struct LogRecord {
     pub was_vouched: bool,
     /// The count at which the store enrolled for its cluster's founding (see `seeds.rs`).
     pub enrolled: Option<u64>,
+    /// The timestamps that the node may have given out. See `node/timestamps.rs`.
+    blocks: TimestampBlocks,
+    /// Whether `blocks` covers the node's earlier stores too.
+    knows_its_blocks: bool,
 }
 
 impl LogRecord {
@@ -234,10 +239,20 @@ impl Identity {
         };
 
         let mark = Mark { store, generation: 0, run, count: 0 };
-        let (runs, peers, enrolled) = Default::default();
+        let (runs, peers, enrolled, blocks) = Default::default();
         let (flushed, confirmed, was_vouched) = (0, 0, false);
-        let first =
-            LogRecord { mark, cluster, runs, flushed, confirmed, peers, was_vouched, enrolled };
+        let first = LogRecord {
+            mark,
+            cluster,
+            runs,
+            flushed,
+            confirmed,
+            peers,
+            was_vouched,
+            enrolled,
+            blocks,
+            knows_its_blocks: true,
+        };
         let mut record = in_log.unwrap_or(first);
         if in_engine.is_none() || loss.is_some() {
             let second = u32::try_from(now.0 / 1_000_000_000).unwrap_or(u32::MAX);
@@ -248,6 +263,10 @@ impl Identity {
                 record.peers.clear();
             }
         }
+        let is_new_store = in_engine.is_none_or(|old| old.mark.store != store);
+        record.knows_its_blocks &= !is_new_store;
+        // A range that is gone for good would never answer a roll call.
+        record.knows_its_blocks |= config.trust_disk && !contents.states.is_empty();
         record.mark = Mark { store, run, count: record.mark.count + 1, ..record.mark };
         record.cluster = cluster;
         record.begin_run(in_engine);
@@ -266,7 +285,7 @@ impl Identity {
             heard,
             successors,
         };
-        if !has_run || in_engine.is_none_or(|old| old.mark.store != store) {
+        if !has_run || is_new_store {
             engine.write(&[identity.save_in_engine()])?;
             engine.flush()?;
         }
@@ -281,6 +300,22 @@ impl Identity {
     /// `None` until the store has heard that its cluster is founded.
     pub fn cluster(&self) -> Option<ClusterId> {
         self.record.cluster
+    }
+
+    pub fn blocks(&self) -> &TimestampBlocks {
+        &self.record.blocks
+    }
+
+    pub fn set_blocks(&mut self, blocks: TimestampBlocks) {
+        self.record.blocks = blocks;
+    }
+
+    pub fn knows_its_blocks(&self) -> bool {
+        self.record.knows_its_blocks
+    }
+
+    pub fn note_blocks_known(&mut self) {
+        self.record.knows_its_blocks = true;
     }
 
     /// Makes the next mark, in the log batch being filled.

@@ -139,7 +139,7 @@ impl Leader {
 
     /// Whether the applied descriptor is the range's newest, and will stay so until the next step.
     fn is_steady(&self, ctx: &mut LeaderContext) -> bool {
-        let leased = Self::lease_guard(&self.lease, ctx.host).is_some();
+        let leased = Self::lease_guard(self.range, &self.lease, ctx.host).is_some();
         leased && self.tenure().is_some() && !ctx.group.is_changing_members()
     }
 

@@ -60,7 +60,7 @@ impl Leader {
         if tenure.queued() == 0 {
             return None;
         }
-        let Some(guard) = Self::lease_guard(&self.lease, host) else {
+        let Some(guard) = Self::lease_guard(self.range, &self.lease, host) else {
             reached("inputs held for a suspended tenure");
             host.out.retries.extend(tenure.withdraw_calls());
             return None;

@@ -3,8 +3,8 @@
 use tally_storage::Answer;
 use tally_txn::{Caller, LeaseGuard, Referral, RequestTag, Tenure, TenureInput};
 use tally_types::{
-    DataRequest, Failure, Key, Overload, Position, ProtocolRequest, RangeRequest, Rejection,
-    Request, Reshape, Response, Restore, ScanKind, Uptime, testhooks::reached,
+    DataRequest, Failure, Key, Overload, Position, ProtocolRequest, RangeId, RangeRequest,
+    Rejection, Request, Reshape, Response, Restore, ScanKind, Uptime, testhooks::reached,
 };
 
 use super::Replica;
@@ -269,6 +269,10 @@ fn refuse_new_work(
 ) -> Option<Rejection> {
     if state.contents.is_shut() {
         return Some(Rejection::Unavailable);
+    }
+    if is_write && host.stamp_refusal.is_some() && state.descriptor.id != RangeId::DIRECTORY {
+        reached("no timestamps to give out");
+        return host.stamp_refusal.clone();
     }
     // Only current locks count. What followers keep of the others goes only as more is logged.
     let has_too_many_locks = is_write

@@ -1,0 +1,123 @@
+//! No two commits share a timestamp, though a node restarts on a clock that was set back.
+//!
+//! Alice's and Bob's ranges have the same newest commit. A node whose clock is behind that stamps a
+//! payment just above it in one range, restarts, and then pays in the other.
+
+use tally_client::{AccountId, NewAccount};
+use tally_sim::{Disk, Layout, Scene, ms};
+use tally_types::{NodeId, testhooks};
+
+const ALICE: u64 = 10;
+const CAROL: u64 = 11;
+const BOB: u64 = 20;
+const DAVE: u64 = 21;
+
+const STAMPER: NodeId = NodeId(2);
+
+fn books(layout: &Layout) -> Scene {
+    let mut scene = Scene::new(layout, &[(ALICE, 1), (BOB, 1)]);
+    for account in [CAROL, DAVE] {
+        scene.ask(async move |client| client.open(NewAccount::new(AccountId(account))).await);
+    }
+    scene
+}
+
+/// The newest commit is stamped by a clock that is ten minutes fast, on every node. The stamper is
+/// down meanwhile, and the others then restart on the true time.
+fn books_with_a_commit_in_the_future() -> Scene {
+    let mut scene = books(&Layout::plain(5));
+    scene.kill(STAMPER);
+    let others = Vec::from_iter(scene.nodes().into_iter().filter(|node| *node != STAMPER));
+    restart(&mut scene, &others, 600_000_000_000);
+    scene.pay(ALICE, BOB, 5).result.unwrap();
+    scene.run_for(ms(500));
+    let all = scene.nodes();
+    restart(&mut scene, &all, 0);
+    scene
+}
+
+fn restart(scene: &mut Scene, nodes: &[NodeId], lie: i64) {
+    for node in nodes {
+        scene.kill(*node);
+        scene.falsify_clock(*node, lie);
+        scene.start(*node);
+    }
+    scene.run_for(ms(5000));
+}
+
+/// Has the stamper take a payment, if it will take the lease. No reply comes while the clocks are behind.
+fn pay_at_the_stamper(scene: &mut Scene, from: u64, to: u64) {
+    if scene.status(STAMPER).unwrap().fit {
+        scene.hand_lease(from, STAMPER);
+    }
+    scene.begin_paying(from, to, 1).forget();
+    scene.run_for(ms(1000));
+}
+
+/// `verify` compares the timestamps.
+fn assert_both_paid_at_different_timestamps(mut scene: Scene) {
+    scene.heal_clocks();
+    scene.verify();
+    assert_eq!([CAROL, DAVE].map(|account| scene.balance(account)), [1, 1]);
+}
+
+#[test]
+fn a_lone_node_that_restarts_on_a_slow_clock_repeats_no_timestamp() {
+    let mut scene = books(&Layout::plain(1));
+    scene.run_for(ms(5000));
+    scene.pay(ALICE, BOB, 5).result.unwrap();
+    scene.run_for(ms(500));
+    for (from, to) in [(ALICE, CAROL), (BOB, DAVE)] {
+        restart(&mut scene, &[NodeId(1)], -60_000_000_000);
+        scene.begin_paying(from, to, 1).forget();
+        scene.run_for(ms(1000));
+    }
+    assert_both_paid_at_different_timestamps(scene);
+}
+
+#[test]
+fn a_node_whose_own_clock_was_always_right_repeats_no_timestamp() {
+    let mut scene = books_with_a_commit_in_the_future();
+    pay_at_the_stamper(&mut scene, ALICE, CAROL);
+    restart(&mut scene, &[STAMPER], 0);
+    pay_at_the_stamper(&mut scene, BOB, DAVE);
+    assert_both_paid_at_different_timestamps(scene);
+}
+
+/// The followers alone could commit the payment, while the stamper's block is not on its disk.
+#[test]
+fn a_timestamp_does_not_commit_before_its_block_is_synced() {
+    let mut scene = books_with_a_commit_in_the_future();
+    scene.hand_lease(ALICE, STAMPER);
+    scene.run_for(ms(500));
+    scene.machine(STAMPER).disk_latency.log = ms(300);
+    scene.begin_paying(ALICE, CAROL, 1).forget();
+    scene.run_for(ms(50));
+    scene.cut_power(STAMPER);
+    scene.machine(STAMPER).disk_latency.log = ms(1);
+    scene.start(STAMPER);
+    scene.run_for(ms(5000));
+    pay_at_the_stamper(&mut scene, BOB, DAVE);
+    assert!(testhooks::take_reached().contains_key("entries wait for a block of timestamps"));
+    assert_both_paid_at_different_timestamps(scene);
+}
+
+/// The directory waits for its own last write to pass, so no roll call ends meanwhile.
+#[test]
+fn a_node_that_lost_its_disk_repeats_no_timestamp() {
+    let mut scene = books_with_a_commit_in_the_future();
+    pay_at_the_stamper(&mut scene, ALICE, CAROL);
+    scene.swap_disk(STAMPER, Disk::default());
+    restart(&mut scene, &[STAMPER], 0);
+    // No other node has a clock that is certain enough to lead with.
+    for peer in scene.nodes().into_iter().filter(|node| *node != STAMPER) {
+        scene.machine(peer).clock.epsilon = Some(ms(600));
+    }
+    scene.run_for(ms(3000));
+    scene.begin_paying(BOB, DAVE, 1).forget();
+    scene.run_for(ms(1000));
+    scene.nodes().into_iter().for_each(|node| scene.machine(node).clock.epsilon = Some(ms(4)));
+    scene.heal_clocks();
+    scene.verify();
+    assert_eq!(scene.balance(CAROL), 1);
+}
