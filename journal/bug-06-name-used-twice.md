@@ -24,3 +24,9 @@ elects a leader before it is known. See [founding](../docs/contributors/lost-dis
 
 Founding takes one more election, and remakes the founders' connections once. If an old node is up *during* the
 founding, the new founders join the old cluster as empty stores, and it refuses for want of a majority.
+
+## Attempts to break it
+
+On five real nodes under load, one and then two nodes came back on the disks of an earlier cluster of the same name, and came up first after every node was killed.
+They never became ready and stopped nobody. Once they were emptied, no balance was wrong. With the old node as the fifth founder,
+the other four waited for it, and then all five refused.

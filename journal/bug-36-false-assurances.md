@@ -34,3 +34,9 @@
 
 Making the old step work, with the flag on one node of the three. It cannot be safe: a commit may be on a node without the flag
 and on the two that are down, and if that node was rolled back, the three look just the same.
+
+## Attempts to break it
+
+On five real nodes, `status` failed with one node down, with three up after a blackout, and with those three serving under `--trust-disk`. A new node took over all three
+addresses of a dead one, and `node drain` refused to drain it in the other's place. Certificates were not tried.
+A [founding](bug-113-late-founder.md) now waits for every founder, so `absent_founder.py` sees `status` fail for that reason.

@@ -20,3 +20,8 @@ A connection checks that before it writes, too.
 ## Cost
 
 A lock that nobody else wants, for each write.
+
+## Attempts to break it
+
+On five idle real nodes, the first, the middle and the last id were each frozen and replaced twice in a row. Every replacement was ready in under six seconds.
+Both frozen processes were then woken under load. They exited, and no balance was wrong.

@@ -28,3 +28,5 @@ None.
 ## Attempts to break it
 
 The Go library's scenarios stop at their first failing read without the fix. With it they pass, as do those in Python and TypeScript.
+
+The unit test fails with the fix taken out.

@@ -327,12 +327,14 @@ fn four_founders_that_are_initialised_again_found_nothing_while_the_fifth_is_dow
     assert_nobody_serves(&mut scene);
 }
 
-/// Node 1 goes down at some moment of the founding. Two more disks are lost before it is back.
+/// Node 1 goes down before its first step, or at some moment of the founding. Two more disks are lost before it is back.
 #[test]
 fn a_founder_that_misses_the_founding_does_not_count_as_a_lost_disk() {
     for down_at in (0..1600).step_by(100) {
         let mut world = World::new(&Layout::plain(5), Rng::new(0));
-        world.run_for(ms(down_at));
+        if down_at > 0 {
+            world.run_for(ms(down_at));
+        }
         world.cut_power(N1);
         world.run_for(ms(5000));
         [N3, N5].into_iter().for_each(|node| world.swap_disk(node, Disk::default()));
