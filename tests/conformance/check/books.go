@@ -32,7 +32,10 @@ func newBooks(ops []history.Op, fates fates, found *Violations) books {
 		}
 	}
 	sort.Slice(commits, func(i, j int) bool { return commits[i].Timestamp < commits[j].Timestamp })
-	for _, f := range commits {
+	for i, f := range commits {
+		if i > 0 && commits[i-1].Timestamp == f.Timestamp {
+			found.Add(Unique, "%v and %v share a timestamp", commits[i-1], f)
+		}
 		b.post(f)
 	}
 	for id, a := range b.accounts {

@@ -22,6 +22,7 @@ const (
 	Once         Promise = "exactly-once"
 	NoEffect     Promise = "refusal-has-no-effect"
 	RealTime     Promise = "real-time-order"
+	Unique       Promise = "unique-timestamps"
 	Snapshots    Promise = "snapshots"
 	Statements   Promise = "statements"
 	Audits       Promise = "audits"
@@ -50,6 +51,10 @@ const (
 	Archive      Promise = "archive"
 	Zones        Promise = "zones"
 	Bounded      Promise = "bounded"
+	Failover     Promise = "failover"
+	Throughput   Promise = "throughput"
+	Confined     Promise = "confined"
+	Formats      Promise = "formats"
 	Exercised    Promise = "exercised"
 )
 

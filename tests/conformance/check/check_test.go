@@ -111,6 +111,7 @@ var anomalies = []struct {
 	{"a refusal that was recorded", NoEffect, false, func(s story) { s.replace("absence", as(Lookup, Answered, transfer("refused", 1, 4, 1, 1000, ""))) }},
 	{"commits out of order", RealTime, false, func(s story) { s.put("extra", 120, transfer("extra", 4, 3, 1, 450, "insufficient_funds")) }},
 	{"a second timestamp", Once, false, func(s story) { s["lookup"].Receipt.Timestamp++ }},
+	{"a shared timestamp", Unique, false, func(s story) { s.put("extra", 40, transfer("extra", 1, 4, 1, 300, "")) }},
 	{"a conflict with itself", Once, false, func(s story) { s["retry"].Result = Conflict }},
 	{"a forgotten record", Durable, false, func(s story) { s["lookup"].Result = Missing }},
 	{"a vanished account", Snapshots, true, func(s story) { s["late read"].Snapshot.Balances[2].Balance = nil }},

@@ -79,14 +79,19 @@ func Await(what string, attempt func() error) {
 }
 
 // Try runs `tallydb lab VERB --dir D ARGS`, and reads lab.json afresh.
-func (l *Lab) Try(verb string, args ...any) error {
+func (l *Lab) Try(verb string, args ...any) error { return l.TryWith(nil, verb, args...) }
+
+// TryWith adds to the environment, which a node that it starts inherits.
+func (l *Lab) TryWith(environment []string, verb string, args ...any) error {
 	words := []string{"lab", verb, "--dir", l.Dir}
 	for _, arg := range args {
 		words = append(words, fmt.Sprint(arg))
 	}
 	ctx, cancel := context.WithTimeout(context.Background(), WaitTimeout)
 	defer cancel()
-	output, err := exec.CommandContext(ctx, l.Binary, words...).CombinedOutput()
+	command := exec.CommandContext(ctx, l.Binary, words...)
+	command.Env = append(os.Environ(), environment...)
+	output, err := command.CombinedOutput()
 	if unread := l.read(verb == "up" || verb == "add"); err == nil {
 		return unread
 	}

@@ -1,6 +1,7 @@
 package lab
 
 import (
+	"encoding/json"
 	"fmt"
 	"net"
 	"os"
@@ -24,6 +25,25 @@ func (l *Lab) Init(node int) error {
 		return fmt.Errorf("init of node %d: %w: %s", node, err, output)
 	}
 	return nil
+}
+
+// StartWith starts a dead node with more flags, this once. `lab up` could do that only for a cluster that then serves.
+func (l *Lab) StartWith(node int, flags ...string) {
+	l.setFlags(flags)
+	defer l.setFlags([]string{})
+	l.Run("start", node)
+}
+
+func (l *Lab) setFlags(flags []string) {
+	path, fields := filepath.Join(l.Dir, "lab.json"), map[string]json.RawMessage{}
+	text, err := os.ReadFile(path)
+	Must(err)
+	Must(json.Unmarshal(text, &fields))
+	fields["flags"], err = json.Marshal(flags)
+	Must(err)
+	text, err = json.Marshal(fields)
+	Must(err)
+	Must(os.WriteFile(path, text, 0o644))
 }
 
 // Replace starts a second process under a node's id, on an empty data dir and other ports. It has to be killed.

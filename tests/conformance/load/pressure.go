@@ -150,9 +150,39 @@ func (l *Load) AwaitCalm(nodes ...int) {
 }
 
 // AwaitBalances reads some accounts through a node.
-func (l *Load) AwaitBalances(node int, accounts []uint64) {
+func (l *Load) AwaitBalances(node int, accounts []uint64) { l.AwaitBalancesAt(node, accounts, 0) }
+
+// AwaitBalancesAt reads them at a timestamp, or with zero, now.
+func (l *Load) AwaitBalancesAt(node int, accounts []uint64, at int64) *api.Snapshot {
 	c := client{l, node}
-	c.insist(func() history.Op { return c.balances(accounts, 0, 0) })
+	return c.insist(func() history.Op { return c.balances(accounts, at, 0) }).Snapshot
+}
+
+// Steady pays the merchant 1,000 times a second, however long the answers take, and returns those attempts.
+func (l *Load) Steady(duration time.Duration) (attempts []history.Op) {
+	const gap = 20 * time.Millisecond
+	sent, began := map[api.Identity]bool{}, time.Now()
+	var running sync.WaitGroup
+	for i := 0; i < int(duration/gap); i++ {
+		time.Sleep(time.Until(began.Add(time.Duration(i) * gap)))
+		batch := make([]api.Transfer, 20)
+		for j := range batch {
+			batch[j] = l.Payment(l.Base+mint, l.Base+Merchant, 1)
+			sent[batch[j].Identity()] = true
+		}
+		running.Add(1)
+		l.spawn(1+i%len(l.lab.Nodes()), func(a *actor) {
+			defer running.Done()
+			a.batch(batch)
+		})
+	}
+	running.Wait()
+	for _, op := range l.History.Ops() {
+		if op.Kind == history.Transfer && sent[*op.Identity] {
+			attempts = append(attempts, op)
+		}
+	}
+	return attempts
 }
 
 // WatchRanges lists the ranges through every node that there is or will be, until Stop.

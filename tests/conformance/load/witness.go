@@ -19,6 +19,39 @@ func (l *Load) Ask(node int, identity api.Identity) history.Op {
 	return client{l, node}.lookup(identity)
 }
 
+// Payment makes up a transfer between two accounts.
+func (l *Load) Payment(from, to uint64, amount int64) api.Transfer {
+	return api.Transfer{ID: l.newID(), Legs: api.Canonical([]api.Leg{{Account: from, Amount: -amount}, {Account: to, Amount: amount}})}
+}
+
+// Send sends a transfer once.
+func (l *Load) Send(node int, transfer api.Transfer) history.Op {
+	return client{l, node}.transfer(transfer)
+}
+
+// Pay sends a payment until it has an outcome.
+func (l *Load) Pay(node int, from, to uint64, amount int64) {
+	transfer := l.Payment(from, to, amount)
+	client{l, node}.insist(func() history.Op { return l.Send(node, transfer) })
+}
+
+// Read reads balances once.
+func (l *Load) Read(node int, accounts ...uint64) history.Op {
+	return client{l, node}.balances(accounts, 0, 0)
+}
+
+// Ambush is Burst, but only of what must never be stale, and at a node whose own clients are diverted.
+func (l *Load) Ambush(node int) {
+	c := client{&Load{History: l.History, lab: l.lab}, node}
+	for _, id := range append([]uint64{l.Base + mint, l.Base + Merchant}, l.market[:4*Bands]...) {
+		id := id
+		l.spawn(node, func(*actor) { c.account(id) })
+		l.spawn(node, func(*actor) { c.balances([]uint64{id, l.Base + mint}, 0, 0) })
+		l.spawn(node, func(*actor) { c.page(id, 3, nil) })
+		l.spawn(node, func(*actor) { c.transfer(l.acrossBands()) })
+	}
+}
+
 // OpenAccounts opens the accounts ahead of Start.
 func (l *Load) OpenAccounts() { l.Open(l.accounts()) }
 

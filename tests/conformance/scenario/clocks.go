@@ -2,10 +2,12 @@ package scenario
 
 import (
 	"fmt"
+	"syscall"
 	"time"
 
 	"tallydb/conformance/api"
 	"tallydb/conformance/check"
+	"tallydb/conformance/lab"
 	"tallydb/conformance/load"
 )
 
@@ -177,17 +179,77 @@ func lyingClocks(r *run) {
 
 // onlyOrderBroken is the verdict on a lie that went uncaught. The checks must notice it, and it may have cost
 // real-time order and the freshness of reads, but nothing else.
-func onlyOrderBroken(found check.Violations) (rest check.Violations) {
-	for _, violation := range found {
-		if violation.Promise != check.RealTime && violation.Promise != check.Linearizable {
-			rest = append(rest, violation)
-		}
-	}
+func onlyOrderBroken(found check.Violations) check.Violations {
+	rest := butForOrder(found)
 	fmt.Printf("  %d violations of real-time order, which this control must have\n", len(found)-len(rest))
 	if !found.Has(check.RealTime) {
 		rest.Add(check.Exercised, "the lie broke no real-time order, so the checks may be blind to it")
 	}
 	return rest
+}
+
+// butForOrder leaves the violations that no lie of a clock excuses.
+func butForOrder(found check.Violations) (rest check.Violations) {
+	for _, violation := range found {
+		if violation.Promise != check.RealTime && violation.Promise != check.Linearizable {
+			rest = append(rest, violation)
+		}
+	}
+	return rest
+}
+
+// blackoutOnFastClocks reads a range that nobody writes while every clock is fast. All nodes then restart on the true time,
+// and the range takes a transfer. The read has to stay as it was, and no account may go missing.
+func blackoutOnFastClocks(r *run) {
+	const lie = 15 * time.Second
+	idle := []uint64{remote, remote + 1}
+	r.load.Open([]api.Account{{ID: idle[0], AllowNegative: true}, {ID: idle[1]}})
+	r.splitAt(idle[0])
+	r.splitAt(idle[1])
+	r.lied = true
+	defer r.load.ClocksLie(r.everyNode()...)()
+	r.command("clock", skewFlag(lie))
+	r.sleep(4000, 4000)
+	r.load.AwaitBalances(1, idle)
+	r.sleep(12_000, 12_000)
+	at := r.load.AwaitBalancesAt(1, idle, 0).Timestamp
+	r.kill(r.everyNode()...)
+	r.command("clock")
+	r.start(r.everyNode()...)
+	r.load.Pay(1, idle[0], idle[1], 5)
+	r.burst(r.everyNode()...)
+	time.Sleep(time.Until(time.Unix(0, at)))
+	r.load.AwaitBalancesAt(1, idle, at)
+}
+
+// suspendedLeader freezes a leader together with its clocks, for 3 s past its longest lease. It wakes cut off from any news,
+// to requests that were sent after its successor's commits. Its own clients are kept away, as a lying clock excuses their stale reads.
+func suspendedLeader(r *run) {
+	const leader = 5
+	clocks := r.lab.StoppingClocks(leader)
+	defer r.load.Divert(leader, 1)()
+	defer r.load.ClocksLie(leader)()
+	r.command("stop", leader)
+	lab.Must(clocks.Start())
+	for _, all := range []bool{false, true, false, true, true} {
+		r.lab.AwaitReady()
+		for band := 0; band < load.Bands; band++ {
+			r.lease(uint64(band*load.BandWidth), leader)
+		}
+		r.sleep(1000, 1000)
+		r.command("partition", leader)
+		r.signal(syscall.SIGSTOP, leader)
+		r.sleep(20, 20) // for every thread to stop, since no clock may go backwards
+		asleep := time.Now()
+		r.sleep(4200, 4200)
+		r.load.AwaitProgress(1)
+		r.load.Ambush(leader)
+		r.sleep(100, 100)
+		clocks.Lose(time.Since(asleep), all)
+		r.signal(syscall.SIGCONT, leader)
+		r.sleep(1500, 1500)
+		r.command("heal")
+	}
 }
 
 func stallAndDrift(r *run) {

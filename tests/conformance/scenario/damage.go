@@ -46,6 +46,10 @@ func (r *run) damage(node int, spoil harm, files part, every bool) {
 			os.Remove(path) // A running node may have deleted it.
 		}
 	}
+	r.damageFirstCopies(node, spoil, files, every)
+}
+
+func (r *run) damageFirstCopies(node int, spoil harm, files part, every bool) {
 	var paths []string
 	for _, pattern := range files {
 		paths = append(paths, r.lab.Node(node).Files(pattern)...)

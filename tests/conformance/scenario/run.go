@@ -102,6 +102,7 @@ type run struct {
 	swamped  bool                 // whether some transfers should have been refused as overloaded
 	kept     string               // a disk from before the load
 	evicted  bool                 // whether all replicas have had time to drop some history
+	lied     bool                 // whether every clock told one lie, which may cost real-time order
 	features *features            // nil if there is only the load
 }
 
@@ -142,11 +143,12 @@ func (s Scenario) play(r *run, duration time.Duration, begin func()) check.Viola
 
 // judge takes the error that ended the faults early, if one did.
 func (r *run) judge(failure error) {
-	if failure != nil && failure != errLost {
+	isFinal := failure == errLost || failure == errRefused // The history cannot be finished.
+	if failure != nil && !isFinal {
 		r.found.Add(check.Recovers, "%v", failure)
 	}
 	err := lab.Catch(func() {
-		if failure == errLost {
+		if isFinal {
 			lab.Must(failure)
 		}
 		if failure != nil { // The history is still worth finishing, if a restart allows.
@@ -168,12 +170,15 @@ func (r *run) judge(failure error) {
 		if r.features != nil {
 			r.features.judge(r, ops)
 		}
+		if r.lied {
+			r.found = butForOrder(r.found)
+		}
 		r.checkStores()
 		err = lab.Catch(r.checkRanges)
 	} else {
 		r.found = append(r.found, check.Losses(ops)...)
 	}
-	if err != nil && (err != errLost || len(r.found) == 0) {
+	if err != nil && err != errRefused && (err != errLost || len(r.found) == 0) {
 		r.found.Add(check.Recovers, "after the faults: %v", err)
 	}
 	if len(r.found) > 0 {

@@ -45,6 +45,23 @@ var WithStage = []Staged{
 	{"revoked-token", withSale, refundAfterRevocation},
 	{"unread-answers", withSale, unreadAnswers},
 	{"slow-session", withSale, slowSession},
+	{"failed-read", plain(5), failedReadAtStart},
+	{"failed-sync", plain(5), failedSync},
+	{"second-copies", plain(5), repairFromSecondCopies},
+	{"resumed-restore", plain(5), resumeAfterPruning},
+	{"survivors", plain(5), survivorsInStep},
+	{"survivors-missed-split", twoCells, survivorsMissSplit(false)},
+	{"survivors-missed-move", twoCells, survivorsMissSplit(true)},
+	{"survivors-directory", twoCells, directoryGoesBack},
+	{"blackout-on-fast-clocks", plain(5), blackoutOnFastClocks},
+	{"suspended-leader", plain(5), suspendedLeader},
+	{"failover", plain(5), timeFailovers},
+	{"wide-clocks", plain(5), steadyThroughWideClocks},
+	{"silent-node", plain(10), repairSilentNode},
+	{"hopeless-merge", twoCells, mergeIntoDeadNeighbour},
+	{"reused-ids", withSale, reuseIDs},
+	{"trespass", withSale, trespass},
+	{"other-formats", plain(5), otherFormats},
 }
 
 func (s Staged) Run(cluster *lab.Lab, seed int64) check.Violations {

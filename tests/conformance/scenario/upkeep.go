@@ -2,15 +2,19 @@ package scenario
 
 import (
 	"bufio"
+	"encoding/json"
+	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"strconv"
+	"strings"
 	"syscall"
 	"time"
 
 	"tallydb/conformance/check"
 	"tallydb/conformance/lab"
+	"tallydb/conformance/load"
 )
 
 // This file has routine work that an operator may do in an unlucky order.
@@ -32,12 +36,20 @@ func (r *run) backUp(flags ...any) (taken backup, err error) {
 	return taken, err
 }
 
-// wantRestored restores the newest backup into another cluster, whose answers join the history.
-func (r *run) wantRestored(b backup, why string) {
+// newTarget starts an empty cluster, which has to be brought down.
+func (r *run) newTarget() *lab.Lab {
 	target := &lab.Lab{Binary: r.lab.Binary, Dir: filepath.Join(r.lab.Dir, "restored-3")}
 	lab.Must(os.Mkdir(target.Dir, 0o755))
+	if err := lab.Catch(func() { target.Up(3) }); err != nil {
+		lab.Fail("%v; lab down: %v", err, target.Try("down"))
+	}
+	return target
+}
+
+// wantRestored restores the newest backup into another cluster, whose answers join the history.
+func (r *run) wantRestored(b backup, why string) {
+	target := r.newTarget()
 	defer target.Run("down")
-	target.Up(3)
 	if err := target.Tool(toolTimeout, new(any), "restore", "--from", r.backups()); err != nil {
 		r.found.Add(check.Backups, "%s, but: %v", why, err)
 		return
@@ -92,6 +104,77 @@ func (r *run) backupFolders() map[string]int64 {
 		}
 	}
 	return folders
+}
+
+// resumeAfterPruning interrupts a restore in its top layer, deletes the folders that are older than a later full backup, and
+// runs it again. That may be refused, if the cluster stays shut and the restore can go on once the folders are back.
+func resumeAfterPruning(r *run) {
+	var top backup
+	for _, flags := range [][]any{nil, {"--incremental"}, {"--incremental"}, {"--incremental"}} {
+		r.sleep(500, 500)
+		var err error
+		top, err = r.backUp(flags...)
+		lab.Must(err)
+	}
+	older := r.backupFolders()
+	_, err := r.backUp()
+	lab.Must(err)
+
+	target := r.newTarget()
+	defer target.Run("down")
+	flags := []any{"--from", r.backups(), "--at", top.Timestamp}
+	for folder, timestamp := range older {
+		if timestamp == top.Timestamp {
+			r.interruptRestore(target, folder, top.Timestamp)
+		}
+	}
+	for folder := range older {
+		lab.Must(os.Rename(folder, filepath.Join(r.lab.Dir, filepath.Base(folder))))
+	}
+	refused := target.Tool(toolTimeout, new(any), "restore", flags...)
+	r.note("restore without the older folders: %v", refused)
+	if refused != nil && !serves(target) {
+		for folder := range older {
+			lab.Must(os.Rename(filepath.Join(r.lab.Dir, filepath.Base(folder)), folder))
+		}
+		lab.Must(target.Tool(toolTimeout, new(any), "restore", flags...))
+	} else if refused != nil {
+		r.found.Add(check.Backups, "a cluster serves, though its restore failed: %v", refused)
+	}
+	r.load.ReadRestored(target, top.Timestamp)
+}
+
+func serves(cluster *lab.Lab) bool {
+	return cluster.Node(1).HTTP.Get(fmt.Sprint("/v1/accounts/", load.Merchant)).OK()
+}
+
+// interruptRestore holds a restore up in one layer, whose files become pipes once they have been checked, and kills it there.
+func (r *run) interruptRestore(target *lab.Lab, folder string, at int64) {
+	var manifest struct {
+		Backup struct{ History []struct{ Name string } }
+	}
+	text, err := os.ReadFile(filepath.Join(folder, "manifest.json"))
+	lab.Must(err)
+	lab.Must(json.Unmarshal(text, &manifest))
+	restore := exec.Command(r.lab.Binary, "restore", "--dir", target.Dir, "--from", r.backups(), "--at", fmt.Sprint(at))
+	progress, err := restore.StderrPipe()
+	lab.Must(err)
+	lab.Must(restore.Start())
+	for lines := bufio.NewScanner(progress); lines.Scan() && !strings.HasPrefix(lines.Text(), "loading"); {
+	}
+	lab.Must(restore.Process.Signal(syscall.SIGSTOP))
+	for _, part := range manifest.Backup.History {
+		path := filepath.Join(r.backups(), part.Name)
+		lab.Must(os.Rename(path, path+".own"))
+		lab.Must(syscall.Mkfifo(path, 0o644))
+		defer os.Rename(path+".own", path)
+	}
+	lab.Must(restore.Process.Signal(syscall.SIGCONT))
+	r.sleep(8000, 8000)
+	r.note("kill the restore: %v, %v", restore.Process.Kill(), restore.Wait())
+	if serves(target) {
+		r.found.Add(check.Exercised, "the restore was not interrupted")
+	}
 }
 
 // selfContainedLayer asks for a self-contained backup on one that names the archive's files. It may be refused.
