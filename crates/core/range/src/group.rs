@@ -17,6 +17,7 @@ mod trust;
 
 use std::{collections::VecDeque, time::Duration};
 
+use bytes::Bytes;
 use protobuf::Message as _;
 use raft::{
     RawNode, StateRole,
@@ -36,6 +37,9 @@ use crate::{
     message::{VoteCheck, node_id},
     quorum::VoteTrust,
 };
+
+/// Marks an answer to a candidate on its way through Raft. See [`Group::answer_candidate`].
+const YIELDED: Bytes = Bytes::from_static(b"yielded");
 
 /// The messages of one Raft `Ready`, which must not be sent until its log batch is synced.
 struct Unsynced {
@@ -181,6 +185,9 @@ impl Group {
             // already, and lost its disk since.
             MessageType::MsgRequestVote
                 if message.term == term && raft.vote != raft::INVALID_ID => {}
+            MessageType::MsgRequestPreVote | MessageType::MsgRequestVote => {
+                self.answer_candidate(message, host)
+            }
             MessageType::MsgRequestPreVoteResponse | MessageType::MsgRequestVoteResponse
                 if !message.reject =>
             {
@@ -190,6 +197,24 @@ impl Group {
             }
             _ => self.step(message, host),
         }
+    }
+
+    /// A replica cannot send a damaged entry, nor tell by itself that it was never committed. So it
+    /// [yields](VoteTrust::YIELDED) to a candidate that has all before it. If that one wins, a
+    /// majority of the others lacked the entry too.
+    fn answer_candidate(&mut self, mut request: Message, host: &mut Host) {
+        let log = &self.node.raft.raft_log;
+        let has_all_to = |it: LogPoint| (request.log_term, request.index) >= (it.term, it.index);
+        let yields = !log.is_up_to_date(request.index, request.log_term)
+            && self.log().before_damage(log.committed).is_some_and(has_all_to);
+        if !yields {
+            return self.step(request, host);
+        }
+        reached("vote yielded");
+        (request.index, request.log_term) = (log.last_index(), log.last_term());
+        let earlier = self.node.raft.msgs.len();
+        self.step(request, host);
+        self.node.raft.msgs[earlier..].iter_mut().for_each(|answer| answer.context = YIELDED);
     }
 
     fn step_early_appends(&mut self, host: &mut Host) {
@@ -452,7 +477,10 @@ impl Group {
 
     fn send(&self, messages: Vec<Message>, host: &mut Host) {
         let vote_trust = self.trust.vote_trust(self.disk);
-        let pack = |message| RaftMessage::pack(self.range, message, vote_trust);
+        let pack = |message: Message| {
+            let trust = if message.context == YIELDED { VoteTrust::YIELDED } else { vote_trust };
+            RaftMessage::pack(self.range, message, trust)
+        };
         host.out.messages.extend(messages.into_iter().filter_map(pack));
     }
 

@@ -37,6 +37,10 @@ pub(crate) enum VoteTrust {
 }
 
 impl VoteTrust {
+    /// For a vote whose caster has a longer log than the candidate, but only from an entry on that it
+    /// cannot read. Like a disk that was put back, it counts only when every voter is present.
+    pub(crate) const YIELDED: Self = Self::Doubted(Disk::PutBack);
+
     /// The same, from a store that an operator trusts and the receiver's store table does not name.
     pub(crate) fn overridden(self) -> Self {
         if self == Self::Trusted { Self::Overridden } else { self }

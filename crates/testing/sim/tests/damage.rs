@@ -1,6 +1,6 @@
 //! Blocks of the engine, and entries of the log, that cannot be read.
 
-use std::thread;
+use std::{thread, time::Duration};
 
 use tally_client::{AccountId, TransferId};
 use tally_ledger::keys;
@@ -236,23 +236,68 @@ fn known_issue_106_replicas_that_are_damaged_in_different_pages_repair_each_othe
     assert!(damaged_replicas(&scene) == 0, "the replicas are still damaged");
 }
 
-/// Node 2 gives its vote to no shorter log, and cannot send the end of its own.
+/// After a restart of all three, an election needs the vote of node 2, whose log is the longest.
 #[test]
-#[should_panic(expected = "the range has stalled")]
-fn known_issue_107_a_range_outlives_damage_to_the_only_copy_of_an_uncommitted_entry() {
+fn a_range_outlives_damage_to_the_only_copy_of_an_uncommitted_entry() {
     let mut scene = scene(3, &[(ALICE, 2)]);
     let range = scene.range_of(ALICE);
     let applied = scene.serving(ALICE).unwrap().1.state().applied.index;
     scene.cut_power(N1);
     scene.cut_power(N3);
-    let _uncommitted = scene.begin_paying(ALICE, BANK.0, 1);
+    let uncommitted = scene.begin_paying(ALICE, BANK.0, 1);
     scene.run_for(ms(50));
     scene.cut_power(N2);
     scene.damage_entry(N2, range, applied + 1);
-    scene.start(N1);
-    scene.start(N2);
-    scene.run_for(ms(120_000));
+    scene.nodes().into_iter().for_each(|node| scene.start(node));
+    scene.finish(uncommitted);
+    scene.run_for(ms(30_000));
     assert!(scene.pay(ALICE, BANK.0, 1).result.is_ok(), "the range has stalled");
+    scene.verify();
+}
+
+/// Only node 3 knows that the entry was committed, and only it can still read it.
+#[test]
+fn a_damaged_entry_is_not_given_up_while_a_voter_that_may_have_it_is_away() {
+    let mut scene = scene(5, &[(ALICE, 3)]);
+    let range = scene.range_of(ALICE);
+    let applied = scene.serving(ALICE).unwrap().1.state().applied.index;
+    [NodeId(4), NodeId(5)].into_iter().for_each(|node| scene.cut_power(node));
+    let payment = scene.begin_paying(ALICE, BANK.0, 1);
+    while scene.serving(ALICE).unwrap().1.state().applied.index == applied {
+        scene.run_for(Duration::from_micros(50));
+    }
+    [N1, N2, N3].into_iter().for_each(|node| scene.cut_power(node));
+    for node in [N1, N2] {
+        scene.damage_entry(node, range, applied + 1);
+    }
+    [N1, N2, NodeId(4), NodeId(5)].into_iter().for_each(|node| scene.start(node));
+    scene.run_for(ms(60_000));
+    assert_eq!(scene.leaseholder(ALICE), None);
+    scene.start(N3);
+    scene.finish(payment);
+    scene.verify();
+    assert_eq!(scene.balance(ALICE), Scene::FUNDS - 21);
+}
+
+/// No one of them can apply all its log, and the other two nodes have none of it.
+#[test]
+fn payments_that_only_three_nodes_hold_outlive_damage_to_a_different_entry_on_each() {
+    let mut scene = scene(5, &[(ALICE, 2)]);
+    let range = scene.range_of(ALICE);
+    [N1, N2, N3].into_iter().for_each(|node| scene.hang_part_of_disk(node, DiskPart::Writes));
+    [NodeId(4), NodeId(5)].into_iter().for_each(|node| scene.cut_power(node));
+    for node in [N1, N2, N3] {
+        scene.pay(ALICE, BANK.0, 1).result.unwrap();
+        let index = scene.serving(ALICE).unwrap().1.state().applied.index;
+        scene.damage_entry(node, range, index);
+    }
+    scene.pay(ALICE, BANK.0, 1).result.unwrap();
+    scene.run_for(ms(200));
+    [N1, N2, N3].into_iter().for_each(|node| scene.cut_power(node));
+    scene.nodes().into_iter().for_each(|node| scene.start(node));
+    scene.run_for(ms(120_000));
+    assert_eq!(scene.balance(ALICE), Scene::FUNDS - 24);
+    scene.verify();
 }
 
 #[test]

@@ -206,7 +206,7 @@ impl Election {
         };
         grant.checked = grant.checked.max(number);
         // A restarted voter may have forgotten its vote, and cast it again on a shorter log.
-        if vote_trust != VoteTrust::Trusted {
+        if vote_trust != VoteTrust::Trusted && grant.vote_trust != VoteTrust::YIELDED {
             grant.vote_trust = vote_trust;
         }
         let stood = |grant: &Grant| grant.checked >= number;

@@ -30,6 +30,8 @@ pub(crate) struct RangeLog {
     is_unreadable: Cell<bool>,
     /// Some entry up to this index could not be read for a follower.
     unsendable: Cell<u64>,
+    /// The entry that was last found to be damaged, unless it has been replaced since.
+    damaged: Cell<Option<u64>>,
 }
 
 impl RangeLog {
@@ -62,6 +64,7 @@ impl RangeLog {
             bytes,
             is_unreadable: Cell::default(),
             unsendable: Cell::default(),
+            damaged: Cell::default(),
         }
     }
 
@@ -85,6 +88,12 @@ impl RangeLog {
         self.unsendable.get()
     }
 
+    /// The entry before a damaged one, if that lies after `committed`.
+    pub fn before_damage(&self, committed: u64) -> Option<LogPoint> {
+        let index = self.damaged.get().filter(|damaged| *damaged > committed)? - 1;
+        Some(LogPoint { index, term: self.stored.term_at(index)? })
+    }
+
     pub fn set_hard_state(&mut self, hard_state: HardState, host: &mut Host) {
         self.stored.hard_state = hard_state.clone();
         host.out.log.writes.push((self.range, LogWrite::HardState(hard_state)));
@@ -97,6 +106,7 @@ impl RangeLog {
     pub fn append(&mut self, entries: Vec<Entry>, host: &mut Host) {
         let Some(first) = entries.first().map(|entry| entry.index) else { return };
         assert!(self.base() < first && first <= self.stored.last_index + 1);
+        self.damaged.get_mut().take_if(|damaged| *damaged >= first);
         while self.recent.pop_back_if(|entry| entry.index >= first).is_some() {}
         while self.stored.terms.pop_if(|start| start.index >= first).is_some() {}
         for entry in &entries {
@@ -113,7 +123,7 @@ impl RangeLog {
     /// Reads entries that have left memory. Returns `None` if Raft can wait for a background fetch,
     /// and that fetch has not finished or has met damage.
     fn read(&self, fetch: Fetch, context: GetEntriesContext) -> Option<Vec<Entry>> {
-        let Fetch { range, from, to, max_bytes } = fetch;
+        let Fetch { range, from, to, .. } = fetch;
         let is_for_follower = context.can_async();
         if self.is_unreadable() {
             return (!is_for_follower).then(|| self.blanks(from, to));
@@ -130,10 +140,11 @@ impl RangeLog {
             return Some(entries);
         }
         // These entries should be there, so now a failure does mean damage.
-        match self.disk.read(range, from, to, max_bytes) {
+        match self.read_up_to_damage(fetch) {
             Ok(entries) => Some(entries),
             Err(Error::Unreadable(_)) if is_for_follower => {
                 reached("entries could not be sent");
+                self.damaged.set(Some(from));
                 self.unsendable.set(self.unsendable().max(to - 1));
                 None
             }
@@ -143,6 +154,17 @@ impl RangeLog {
                 Some(self.blanks(from, to))
             }
             Err(error) => panic!("range {range}: {error}"),
+        }
+    }
+
+    /// Fails only if the first entry cannot be read.
+    fn read_up_to_damage(&self, fetch: Fetch) -> tally_storage::Result<Vec<Entry>> {
+        let Fetch { range, from, to, max_bytes } = fetch;
+        match self.disk.read(range, from, to, max_bytes) {
+            Err(Error::Unreadable(_)) if to > from + 1 => {
+                self.read_up_to_damage(Fetch { to: from.midpoint(to), ..fetch })
+            }
+            result => result,
         }
     }
 

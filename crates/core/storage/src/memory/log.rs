@@ -60,7 +60,14 @@ impl Log for MemoryLog {
     fn write(&self, writes: &[(RangeId, LogWrite)], sync: bool) -> Result<()> {
         let mut state = self.0.lock();
         for (range, write) in writes {
-            state.visible.entry(*range).or_default().apply(write);
+            let log = state.visible.entry(*range).or_default();
+            let replaced = match write {
+                LogWrite::Append(entries) if let [first, ..] = &entries[..] => first.index,
+                _ => u64::MAX,
+            };
+            let replaced = replaced..=log.last_index();
+            log.apply(write);
+            state.damaged.retain(|(other, index)| other != range || !replaced.contains(index));
         }
         state.unsynced.extend_from_slice(writes);
         if sync {
