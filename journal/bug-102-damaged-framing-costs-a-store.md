@@ -23,22 +23,36 @@ Each is now kept twice, as file systems keep their own metadata, and a start rep
 
 That also showed that no checksum covers the bit which says whether a batch is compressed. It is now checked against the entries.
 
+Where the second copy cannot help, the store used to be set aside all the same. Now the damage costs only what was in that place:
+
+- **A table file that is gone, or cannot be opened.** RocksDB is opened without its check of all files, and the runs in that file fail every read.
+  The replicas there are [replaced](bug-11-one-bad-bit-costs-a-store.md), and the file can be put back until then. An index of ids is treated alike.
+- **A manifest, `CURRENT`, `FORMAT` or a marker that is gone** is brought back. Whole spares are now synced.
+- **A log batch that is bad in both copies, or a log file that is gone.** The log is copied, batch by batch (`crates/io/storage-disk/src/log/salvage.rs`).
+  Each batch has the whole outline of the ranges that it changes, and a digest of all outlines. If the last digest fits, no vote is lost, and the store keeps its id.
+  Each lost entry keeps its index and term. raft-engine no longer gets to cut synced batches off.
+- **The end of the log, a range's last change, or both copies of the engine's manifest.** The store keeps everything else, and takes a new id. On a majority at once the
+  range refuses, and says why. No more is possible without an operator where a log has lost its end, since the lost bytes may have held a commit that is nowhere else.
+  Where only engines are lost, `--trust-disk` brings every commit back from the logs.
+- **Corruption that stops a running node** sets its store aside only if every range is then served without it.
+
+Only a store whose two `identity` files are both damaged is still set aside unasked, since nothing says whose it is. It is kept whole.
+
 ## Still open
 
-The store is still set aside if the second copy cannot help. On a majority at once, commits that only those nodes held are lost. That is when:
+After a power cut, neither the mirror nor the marker need have the last moments. Damage to the log's last synced batch, or the loss of its last half second, then
+leaves the very bytes that a torn write leaves, and the batch is dropped. One such node is [tolerated](../docs/contributors/lost-disks.md). If more of a commit's holders are
+damaged in that place, the commit can be lost silently.
 
-- both copies are damaged in the same batch or file, or both counts of a marker are, which share a sector;
-- a file has gone altogether;
-- the damage is in what was written just before a power cut, since second copies are not synced, or in a table file that was finished just as the process died;
-- the root of an index of ids is damaged, and lies further from the end of its file than the spare reaches.
-
-A store that is set aside is kept, and its node joins as a new store that no range trusts. But if the mirror is missing, raft-engine has by then
-cut the newest file off at the damage.
+No start can tell the two apart from what is on the disk now. It would take a second sync before each acknowledgement, of the marker or of the mirror, which doubles
+the syncs on the path of every commit. That has not been tried.
 
 ## Test
 
 `crates/io/storage-disk/tests/repair.rs`, `a_damaged_identity_is_repaired_from_its_copy`, and `tests/faults/bad_log.py framing mirrored`.
-`tests/faults/bad_log.py framing`, which takes the mirror away too, is expected to fail.
+`crates/io/storage-disk/tests/salvage.rs`, `a_bad_batch_costs_no_vote_even_if_its_salvage_is_interrupted`, `an_engine_that_has_lost_a_table_answers_rightly_or_not_at_all`,
+`payments_that_only_three_nodes_hold_outlive_damage_to_a_different_entry_on_each`, and `tests/faults/lost_files.py`, in which only the three damaged nodes hold the payments.
+`known_issue_102_damage_to_the_last_batch_shows_even_after_a_power_cut` is expected to fail.
 
 The older tests of repair by peers now delete the second copies first, so that they still test that.
 
@@ -49,9 +63,13 @@ and writes the newest files once more. Each table file has a spare of up to 20 K
 [Measured together with the other fixes](../docs/measurements/benchmarks.md#what-the-fixes-of-bugs-cost), a replica writes 452 bytes for a transfer in place of 295
 at 200,000 transfers a second, and the median commit takes 21.7 ms in place of 20.8.
 
+Each batch has eight more bytes, and each of the engine's flushes about three more syncs, off the path of commits. A start reads the newest log files twice more. A process that has opened
+an engine with a lost table file retries a failed flush, and so counts as hung where it would have stopped. None of that was measured.
+
 ## Tried and failed
 
-Skipping to the next sound batch was considered, and not built: the lost batch may hold a vote, and nothing says whose.
+A search for the next sound batch would also find one that a user had put in a value, in a torn entry or in what a reused file held before. So each appended batch has the log's random secret.
+The batches that a purge copies have none, and are searched only in a log that is known to be damaged.
 
 At first, spares were made only when the engine saved its manifest. Five nodes were killed under load, and three had a bit flipped in each
 file. One set its store aside, for a table file that RocksDB knew of and the engine had yet to name. Spares are now made at each append.
@@ -63,6 +81,6 @@ the last process's failed write.
 
 Five nodes were stopped under load 14 times, by turns with a kill and with a power cut. After each kill, three had a bit flipped in every log file, marker and manifest,
 and in the end of every table file that had a spare. No store was set aside, and all balances were right. An earlier run also flipped a table file that had been written
-just before the kill, and had no spare yet. That cost two nodes their stores, and is listed above.
+just before the kill, and had no spare yet. That cost two nodes their stores at the time.
 
 A bit was flipped at 134 places in the last 200 KB of a table file of 22 MB, which holds its indexes. The engine opened each time.

@@ -13,15 +13,19 @@ Nothing tells a bad sector from a volume that is away for a while, and that coul
 A start now makes a new log file from the old one and its mirror ([bug 102](bug-102-damaged-framing-costs-a-store.md)), if that gives up nothing that
 could have been in the sector. It writes the engine's spares back over what it cannot read.
 
-## Still open
+`FORMAT` has a copy, as `identity` has, and either is used if the other cannot be read. A marker that cannot be read counts as one that lags. A run whose root cannot
+be read costs its replicas.
 
-The mirror is not synced, so it cannot prove that the sector in which the log ends had no more batches. That sector still keeps the node
-down, and so does one in a small file such as `FORMAT` or `SYNCED`, or in a run's root that the spare does not reach. Nothing is lost, and the runbook says to replace the disk.
+That leaves the sector in which the log ends, the copy guard, and whatever is bad in both copies. The mirror is not synced, so it cannot prove that the sector had no more batches.
+So the node asks its peers (`crates/io/server/src/driver.rs`). If two starts in a row have failed to read, and a leaseholder answers for every range, it sets its store
+aside and starts empty. Otherwise it stays down, and says why: its ranges may need what only it holds, and the volume may come back.
 
 ## Test
 
-`a_bad_sector_is_given_up_only_if_the_mirror_has_all_that_was_in_it`, and `known_issue_108_a_bad_sector_at_the_end_of_the_log_is_repaired`.
+`a_bad_sector_is_given_up_only_if_the_mirror_has_all_that_was_in_it`, `a_manifest_or_a_marker_that_has_gone_is_brought_back`, and `tests/faults/bad_start.py`.
+
+The expected failure asked for the log's last sector to be repaired from the mirror alone, which could drop a synced batch. `bad_start.py` takes its place, and asks that the node come back.
 
 ## Cost
 
-None.
+A volume that fails two starts in a row while the cluster is sound is copied afresh. A start after corruption waits up to five seconds for its peers.

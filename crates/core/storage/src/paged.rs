@@ -146,10 +146,7 @@ impl PagedEngine {
         };
         options.hash_seed = manifest.hash_seed;
         let found = store.tables()?;
-        if manifest.tables.keys().any(|table| !found.contains(table)) {
-            return Err(Error::Corrupt("a table in the manifest is missing".into()));
-        }
-        let next_id = found.iter().max().map_or(1, |last| last + 1);
+        let next_id = found.iter().chain(manifest.tables.keys()).max().map_or(1, |last| last + 1);
         let tables = Tables::new(store, options, next_id);
         let orphans: Vec<_> = found.iter().filter(|it| !manifest.tables.contains_key(it)).collect();
         let (layout, states) = manifest.open(&tables)?;
@@ -534,6 +531,10 @@ impl Engine for PagedEngine {
     }
 
     fn damage(&self) -> Vec<Position> {
-        self.tables.damage.positions()
+        let (view, mut positions) = (self.view(), self.tables.damage.positions());
+        // The next replica's part of such a partition comes first once this one's is replaced.
+        let lost = view.layout.partitions().iter().filter(|it| it.has_lost_run());
+        positions.extend(lost.map(|partition| partition.span.start.clone()));
+        positions
     }
 }

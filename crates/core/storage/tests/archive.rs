@@ -287,6 +287,47 @@ fn only_rows_and_fingerprints_stay_and_what_has_gone_is_an_error_while_the_archi
     }
 }
 
+/// The table may hold runs, or an index of ids with its list of files.
+#[test]
+fn an_engine_that_has_lost_a_table_answers_rightly_or_not_at_all() {
+    let mut rig = Rig::new();
+    for number in 0..600u64 {
+        rig.transfer(number.wrapping_mul(0x9e37_79b9_7f4a_7c15));
+        if number % 100 == 50 {
+            (0..30).for_each(|_| rig.archive(0, 0));
+            (0..3).for_each(|_| rig.flush(0));
+        }
+    }
+    rig.flush(0);
+    let (span, mut queries) = (Span::of_prefix(1), Vec::new());
+    for at in (1..=600).step_by(37).map(Timestamp) {
+        let after = Timestamp(at.0 / 2);
+        let kinds = [ScanKind::Sum, ScanKind::Records(after), ScanKind::Files(after)];
+        queries.extend(kinds.map(|kind| Query::Scan { span: span.clone(), at, kind }));
+        for key in (0..ROWS).map(|row| key(row, 1, "")) {
+            queries.push(Query::History { key: key.clone(), at, above: Timestamp::ZERO, limit: 9 });
+            queries.push(Query::HeadAt { key, at });
+        }
+    }
+    queries.extend(rig.written.iter().step_by(2).map(|it| Query::Record(it.key.clone())));
+    let archive = rig.archive.clone() as Arc<dyn Archive>;
+    let copies = (0..).map(|place| (place, rig.engines[0].clone()));
+    for (place, engine) in copies.take_while(|(place, engine)| engine.lose_table(*place)) {
+        for query in &queries {
+            match engine.query_archive(query, &archive) {
+                Ok(answer) => {
+                    let expected = rig.engines[0].query_archive(query, &archive).unwrap();
+                    assert!(answer == expected, "{query:?} without table {place}");
+                }
+                Err(error) => assert!(error.is_damage() && !engine.damage().is_empty()),
+            }
+            if let Query::Record(key) = query {
+                assert!(!engine.record_filter().is_absent(key));
+            }
+        }
+    }
+}
+
 /// As when each node has a directory of its own, or the leaseholder has the wrong URL.
 #[test]
 fn a_replica_keeps_the_history_whose_file_is_not_in_its_own_archive() {

@@ -9,7 +9,9 @@
 //! | `store/` | The log and the engine. |
 //! | `store/seal` | The copy guard. |
 //! | `corrupt` | Says why the store cannot be trusted. The next start sets the store aside. |
-//! | `damaged-N/` | A store that was set aside. Only an operator deletes it. |
+//! | `suspect` | Says what damage stopped the last process. |
+//! | `damaged-N/` | A store, a log or an engine that was set aside. Only an operator deletes it. |
+//! | `salvaged-N/` | A log whose copy has taken its place, with every vote. Likewise. |
 //!
 //! # The copy guard
 //!
@@ -142,15 +144,43 @@ impl DataDir {
         self.write("corrupt", reason)
     }
 
+    /// Notes that this process stops for damage which it cannot repair.
+    pub fn mark_suspect(&self, reason: &str) -> io::Result<()> {
+        self.write("suspect", reason)
+    }
+
+    /// The reason that the last process gave, if it did.
+    pub fn suspicion(&self) -> Option<String> {
+        read(&self.path.join("suspect")).ok().flatten()
+    }
+
+    pub fn clear_suspicion(&self) -> io::Result<()> {
+        self.suspicion().map_or(Ok(()), |_| fs::remove_file(self.path.join("suspect")))
+    }
+
+    /// Moves the log or the engine to a new folder, whose name starts with `kind`.
+    pub fn set_part_aside(&self, part: &str, kind: &str) -> io::Result<PathBuf> {
+        let aside = self.next_folder(kind);
+        fs::create_dir(&aside)?;
+        fs::rename(self.store().join(part), aside.join(part))?;
+        [&aside, &self.path, &self.store()].iter().try_for_each(|it| File::open(it)?.sync_all())?;
+        Ok(aside)
+    }
+
+    fn next_folder(&self, kind: &str) -> PathBuf {
+        let mut names = (1..).map(|number| self.path.join(format!("{kind}-{number}")));
+        names.find(|name| !name.exists()).expect("there is always another number")
+    }
+
     /// Moves the store away, so that the node starts empty. It must not be open.
     pub fn set_aside(&self, reason: &str) -> io::Result<()> {
         if !self.store().exists() {
             return Ok(());
         }
-        let mut names = (1..).map(|number| self.path.join(format!("damaged-{number}")));
-        let aside = names.find(|name| !name.exists()).expect("there is always another number");
-        self.clear_copy_guard()?;
+        let aside = self.next_folder("damaged");
         fs::rename(self.store(), &aside)?;
+        // It must not pass for current if it is moved back.
+        drop(fs::remove_file(aside.join("seal")));
         tracing::error!(reason, ?aside, "set a corrupt store aside; peers will repair this node");
         self.sync()
     }
@@ -172,11 +202,15 @@ impl DataDir {
     fn check_identity(&self, me: &str, formats: Formats) -> anyhow::Result<()> {
         let with_checksum =
             |text: &str| format!("{text}\n{:08x}\n", crc32fast::hash(text.as_bytes()));
-        let found = read(&self.path.join("identity"))?.unwrap_or_default();
         let mut mark = FormatMark { holds: formats.writes, ready_for: formats.newest };
-        let copy = read(&self.path.join("identity.copy"))?.unwrap_or_default();
         let sound = |text: &str| {
             text.lines().next().filter(|line| with_checksum(line) == text).map(str::to_owned)
+        };
+        let (found, copy) = match ["identity", "identity.copy"].map(|it| read(&self.path.join(it)))
+        {
+            [Ok(Some(found)), Err(_)] if sound(&found).is_some() => (found, String::new()),
+            [Err(_), Ok(Some(copy))] if sound(&copy).is_some() => (String::new(), copy),
+            [found, copy] => (found?.unwrap_or_default(), copy?.unwrap_or_default()),
         };
         let is_mine = |line: &String| FormatMark::parse(line).is_some_and(|(_, owner)| owner == me);
         if let Some(line) = &sound(&found).or_else(|| sound(&copy).filter(is_mine)) {

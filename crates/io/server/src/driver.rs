@@ -12,11 +12,12 @@ mod workers;
 
 use std::{io, mem, sync::Arc, thread, time::Duration};
 
+use tally_client::Client;
 use tally_clock::Clock;
 use tally_node::{Arrival, ClientId, Halt, Input, Node, Output};
 use tally_storage::{Engine, Error};
 use tally_types::{Now, Rejection, Reply, Uptime};
-use tokio::sync::mpsc;
+use tokio::{runtime::Handle, sync::mpsc, time::timeout};
 
 use self::{tenure_threads::TenureThreads, workers::Workers};
 use crate::{
@@ -38,8 +39,18 @@ const MAX_SLEEP: Duration = Duration::from_millis(100);
 const BUSY_TURN: Duration = Duration::from_micros(25);
 const MIN_TURN: Duration = Duration::from_micros(250);
 
+/// How long a node whose store is suspect waits to hear that its ranges can spare it.
+const SPARE_CHECK_TIMEOUT: Duration = Duration::from_secs(5);
+
 /// See [`timed`].
 const SLOW_STEP: Duration = Duration::from_millis(4);
+
+/// A store that is suspect for this reason gets another try first. The volume may have been away.
+const UNREADABLE: &str = "a start could not read the store";
+
+fn is_bad_sector(error: &Error) -> bool {
+    error.to_string().contains("Input/output error")
+}
 
 /// Everything that the node's thread needs.
 pub struct Driver {
@@ -49,6 +60,8 @@ pub struct Driver {
     pub clock: Clock,
     pub inbox: Arc<Inbox>,
     pub peers: Arc<Peers>,
+    /// For asking the other nodes before this one runs.
+    pub gateway: (Client, Handle),
     /// One message a turn, however many clients it answers. The channel needs no bound, because the
     /// threads that empty it are those that bring the calls.
     pub replies: mpsc::UnboundedSender<Vec<(ClientId, Vec<Reply>)>>,
@@ -66,14 +79,37 @@ impl Driver {
             }
             Err(error) => {
                 tracing::error!(%error, "cannot start");
+                if is_bad_sector(&error) {
+                    if self.dir.suspicion().is_some() && self.give_up_if_spared(&error.to_string())
+                    {
+                        return self.start();
+                    }
+                    drop(self.dir.mark_suspect(UNREADABLE));
+                }
                 process::exit(1);
             }
         });
     }
 
+    /// Sets the store aside if every range is served without this node, and says whether it has.
+    /// Its leaseholder then has all that the range ever committed.
+    fn give_up_if_spared(&self, reason: &str) -> bool {
+        let (gateway, runtime) = &self.gateway;
+        let ask = async { timeout(SPARE_CHECK_TIMEOUT, gateway.ranges()).await };
+        let ranges = runtime.block_on(ask);
+        if !ranges.is_ok_and(|it| it.is_ok_and(|ranges| ranges.iter().all(|range| range.fresh))) {
+            tracing::error!("keeping a damaged store, since not every range is served without it");
+            return false;
+        }
+        self.dir.set_aside(reason).and_then(|()| self.dir.clear_suspicion()).is_ok()
+    }
+
     fn recover(&self) -> tally_storage::Result<(Node, Arc<Store>)> {
         let mut config = self.config.node();
         let io_error = |error: io::Error| Error::Io(error.to_string());
+        if let Some(reason) = self.dir.suspicion().filter(|reason| reason != UNREADABLE) {
+            self.give_up_if_spared(&reason);
+        }
         let mut seal = self.dir.seal().map_err(io_error)?;
         // A cluster that never has a second node is wherever its user has copied it.
         let is_copy = !self.dir.copy_guard_matches().map_err(io_error)? && !config.is_alone;
@@ -92,6 +128,7 @@ impl Driver {
         if let Some(loss) = node.loss().filter(|_| !is_copy) {
             tracing::warn!("{loss}; peers will bring the store up to date");
         }
+        self.dir.clear_suspicion().map_err(io_error)?;
         store.enter_service();
         Ok((node, store))
     }

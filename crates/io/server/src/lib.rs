@@ -39,7 +39,7 @@
 //!
 //! On a signal the node transfers its leases and finishes its requests. The stores are crash-only:
 //! they have no orderly shutdown, only the recovery that a crash needs anyway. A store found
-//! corrupt is set aside (`data_dir`), and the node rejoins empty.
+//! damaged keeps all that can be read (`store`), and the node's peers make up the rest.
 //!
 //! # The rest
 //!

@@ -166,7 +166,7 @@ impl Server {
             me: NodeId(config.id),
             peers: peers.clone(),
             sessions: sessions.clone(),
-            validator: grpc::WriteValidator::new(gateway),
+            validator: grpc::WriteValidator::new(gateway.clone()),
             stop: stop.clone(),
         };
         let site = grpc::router(api.clone(), &config, routing).await?;
@@ -177,8 +177,8 @@ impl Server {
         let replies = deliver_replies(sessions);
         let is_alone = config.is_alone;
         let finishing = config.request_timeout + LINGER;
-        Driver { config, dir, disk, clock: self.clock, inbox, peers: peers.clone(), replies }
-            .start();
+        let (clock, gateway) = (self.clock, (gateway, tokio::runtime::Handle::current()));
+        Driver { config, dir, disk, clock, inbox, peers: peers.clone(), gateway, replies }.start();
 
         tokio::select! {
             ended = &mut ports => return Ok(ended.map(drop)?),

@@ -1,5 +1,7 @@
 //! The node's log and engine, with a lab's disk faults, and what happens when the disk fails.
 
+mod repair;
+
 use std::{
     fs,
     sync::{
@@ -32,8 +34,7 @@ impl Store {
             .and_then(|()| dir.sync())
             .map_err(|error| Error::Io(error.to_string()))?;
         let options = EngineOptions::with_memory(config.engine_bytes());
-        let log = DiskLog::open(root.join("log"))?;
-        let engine = DiskEngine::open(root.join("engine"), options)?;
+        let (log, engine) = (repair::open_log(&dir)?, repair::open_engine(&dir, options)?);
         Ok(Self { log, engine, dir, health, in_service: AtomicBool::new(false) })
     }
 
@@ -76,14 +77,14 @@ impl Store {
         }
     }
 
-    /// Ends the process if the disk failed. Only corruption condemns the store: a disk that is
+    /// Ends the process if the disk failed. Only corruption makes the store suspect: a disk that is
     /// full or unplugged may come back with all its data.
     pub fn or_stop<T>(&self, result: Result<T>) -> T {
         result.unwrap_or_else(|error| {
             if let Error::Corrupt(reason) = &error
-                && let Err(error) = self.dir.mark_corrupt(reason)
+                && let Err(error) = self.dir.mark_suspect(reason)
             {
-                tracing::error!(%error, "cannot mark the store as corrupt");
+                tracing::error!(%error, "cannot mark the store as suspect");
             }
             tracing::error!(%error, "stopping, because the disk failed");
             process::exit(1)

@@ -11,22 +11,35 @@ use tally_storage::{Error, Result};
 use crate::io_error;
 
 const MARKER: &str = "FORMAT";
+/// The same, in case that is damaged. Whoever changes a directory's format must change this first.
+const COPY: &str = "FORMAT.copy";
 const DRAFT: &str = "FORMAT.new";
-/// A directory with only these is empty. Deleting its files leaves the folders of second copies.
-const LEFTOVERS: [&str; 3] = [DRAFT, "mirror", "spare"];
+/// Deleting a directory's files leaves these folders of second copies.
+const LEFTOVERS: [&str; 2] = ["mirror", "spare"];
 
 /// Checks that `dir` is in `format`, and marks it so if it is missing or empty.
 pub fn check_or_mark(dir: &Path, format: &str) -> Result<()> {
-    let found = match fs::read(dir.join(MARKER)) {
-        Ok(marker) if marker.trim_ascii_end() == format.as_bytes() => return Ok(()),
+    let is_right = |marker: &io::Result<Vec<u8>>| {
+        marker.as_ref().is_ok_and(|marker| marker.trim_ascii_end() == format.as_bytes())
+    };
+    let [marker, copy] = [MARKER, COPY].map(|name| fs::read(dir.join(name)));
+    let found = match marker {
+        _ if is_right(&marker) && is_right(&copy) => return Ok(()),
+        _ if is_right(&marker) || is_right(&copy) => return mark(dir, format).map_err(io_error),
         Ok(marker) => format!("is marked \"{}\"", marker.trim_ascii_end().escape_ascii()),
         Err(error) if error.kind() != ErrorKind::NotFound => return Err(io_error(error)),
-        Err(_) if holds(dir, |name| !LEFTOVERS.contains(&name))? => {
+        Err(_) if holds(dir, |name| name != DRAFT && !LEFTOVERS.contains(&name))? => {
             "holds files but no marker".into()
         }
-        Err(_) => return mark(dir, format).map_err(io_error),
+        Err(_) => return clear(dir).and_then(|()| mark(dir, format)).map_err(io_error),
     };
     Err(Error::UnknownFormat(format!("{} {found}; expected \"{format}\"", dir.display())))
+}
+
+/// Nothing is brought back into a directory that has been emptied.
+fn clear(dir: &Path) -> io::Result<()> {
+    let leftovers = LEFTOVERS.iter().map(|name| dir.join(name));
+    leftovers.filter(|folder| folder.exists()).try_for_each(fs::remove_dir_all)
 }
 
 /// Whether `dir` has a file with such a name.
@@ -45,10 +58,12 @@ fn mark(dir: &Path, format: &str) -> io::Result<()> {
     let dir = path::absolute(dir)?;
     let missing = dir.ancestors().take_while(|dir| !dir.exists()).count();
     fs::create_dir_all(&dir)?;
-    let mut draft = File::create(dir.join(DRAFT))?;
-    writeln!(draft, "{format}")?;
-    draft.sync_all()?;
-    fs::rename(dir.join(DRAFT), dir.join(MARKER))?;
+    for name in [MARKER, COPY] {
+        let mut draft = File::create(dir.join(DRAFT))?;
+        writeln!(draft, "{format}")?;
+        draft.sync_all()?;
+        fs::rename(dir.join(DRAFT), dir.join(name))?;
+    }
     // A new directory is durable only once its parent is synced.
     dir.ancestors().take(missing.max(1) + 1).try_for_each(|dir| File::open(dir)?.sync_all())
 }

@@ -14,7 +14,8 @@
 //! from the loss of synced data.
 //!
 //! What a start must read is kept twice, and a start repairs it: the whole log, the manifests, and
-//! the end of each table file.
+//! the end of each table file. Where that is not enough, [`DiskLog::salvage`] copies what is left of a
+//! log, and a table file that is lost fails only the reads that need it.
 //!
 //! Left out: the repair of anything else, which the node does with its peers' help, and scrubbing.
 //! Damage is found only when the data is read.

@@ -3,15 +3,18 @@
 //! Each call to `write` is one raft-engine batch: the entries, the [`LogMetadata`] of each range
 //! that changed, and a [`BatchTrailer`] that covers all ranges. raft-engine recovers whatever it
 //! can read. The trailer and the [`SyncMarker`] then show whether that was everything. Before
-//! that, each file is repaired from its [`mirror`].
+//! that, each file is repaired from its [`mirror`]. A log that still cannot be opened is left as it
+//! is, for [`salvage`] to copy.
 //!
 //! Old files are purged on another thread, which first copies forward the entries that idle ranges
 //! still keep in those files.
 
+mod batch;
 mod file;
 mod files;
 mod metadata;
 mod mirror;
+mod salvage;
 #[cfg(test)]
 mod tests;
 
@@ -98,6 +101,9 @@ struct BatchTrailer {
     number: u64,
     /// The hashes of all ranges' metadata, combined with exclusive or.
     digest: u64,
+    /// Random, and the same in all of a log's batches. Users' data can hold what looks like a batch,
+    /// and [`salvage`] must not take it for one.
+    secret: [u8; 8],
 }
 
 struct Entries;
@@ -123,12 +129,13 @@ impl DiskLog {
 
     fn open_on(disk: Disk, dir: &Path, options: LogOptions) -> Result<Self> {
         format::check_or_mark(dir, FORMAT)?;
-        let store = Store::open(disk, dir, options)?;
         let (sync_marker, synced) = SyncMarker::open(dir)?;
+        let store = Store::open(disk, dir, options, synced)?;
         let trailer = store.engine.get(TRAILER_GROUP, KEY).map(|trailer| wire::decode(&trailer));
+        let first = BatchTrailer { secret: rand::random(), ..BatchTrailer::default() };
         let mut writer = Writer {
             ranges: Map::default(),
-            trailer: trailer.transpose()?.unwrap_or_default(),
+            trailer: trailer.transpose()?.unwrap_or(first),
             sync_marker,
             batch: LogBatch::default(),
             purge: None,
@@ -148,6 +155,16 @@ impl DiskLog {
         Ok(log)
     }
 
+    /// Copies all that can be read of the log in `damaged` to a new one in the empty folder `new`.
+    /// An entry that cannot be read keeps its place and its term, and every read of it fails.
+    ///
+    /// Returns whether the new log is known to have forgotten nothing else: no vote, and no change
+    /// to any range's bounds. If it may have, or cannot read the last entry of `record`, then it
+    /// leaves `record` out. So its owner finds out even after a crash.
+    pub fn salvage(damaged: &Path, new: &Path, record: RangeId) -> Result<bool> {
+        salvage::copy(damaged, &Self::open(new)?, record)
+    }
+
     /// Whether opening a log will report this panic as damage. A panic hook must let it unwind.
     pub fn catches(panic: &PanicHookInfo) -> bool {
         RECOVERING.load(SeqCst) > 0
@@ -156,7 +173,8 @@ impl DiskLog {
 }
 
 impl Store {
-    fn open(disk: Disk, dir: &Path, options: LogOptions) -> Result<Self> {
+    fn open(disk: Disk, dir: &Path, options: LogOptions, synced: u64) -> Result<Self> {
+        salvage::check_ends(dir, synced)?;
         let name = dir.to_str().ok_or_else(|| Error::Io(format!("{dir:?} is not UTF-8")))?;
         let config = Config {
             dir: name.into(),
@@ -309,7 +327,13 @@ impl Log for DiskLog {
             let _no_purge = self.store.purging.lock();
             fetch()
         };
-        fetch().or_else(fetch_between_purges).map_err(log_error)
+        let entries = fetch().or_else(fetch_between_purges).map_err(log_error)?;
+        match entries.iter().find(|entry| salvage::is_placeholder(entry)) {
+            Some(lost) => {
+                Err(Error::Corrupt(format!("entry {} of range {range} is lost", lost.index)))
+            }
+            None => Ok(entries),
+        }
     }
 
     fn recover(&self) -> Result<Vec<(RangeId, StoredLog)>> {

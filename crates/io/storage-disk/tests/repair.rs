@@ -214,3 +214,26 @@ fn damage_to_a_manifest_that_has_been_superseded_costs_nothing() {
     let is_table = |file: &&PathBuf| file.extension().is_some_and(|kind| kind == "sst");
     assert_eq!(files(dir.path()).iter().filter(is_table).count(), 1);
 }
+
+#[test]
+fn a_manifest_or_a_marker_that_has_gone_is_brought_back() {
+    let dir = TempDir::new().unwrap();
+    let engine = DiskEngine::open(&dir, SMALL).unwrap();
+    engine
+        .write(&[changes([version(1, 1)]), Write::State(RangeId(1), Some("state".into()))])
+        .unwrap();
+    engine.flush().unwrap();
+    let read = |engine: DiskEngine| (contents(&engine).unwrap(), engine.recover().unwrap());
+    let expected = read(engine);
+    // Its table files are so small that their spares are whole.
+    for kind in [".sst", "MANIFEST-", "CURRENT", "SYNCED", "FORMAT.copy", "OPTIONS", "IDENTITY"] {
+        let own = files(dir.path()).into_iter().filter(|file| !file.starts_with("spare"));
+        let lost = own.filter(|file| file.to_string_lossy().contains(kind));
+        lost.for_each(|file| fs::remove_file(dir.path().join(file)).unwrap());
+        assert!(read(DiskEngine::open(&dir, SMALL).unwrap()) == expected, "{kind}");
+    }
+    for (name, junk) in [("FORMAT", "tallydb engine 1"), ("SYNCED", "junk")] {
+        fs::write(dir.path().join(name), junk).unwrap();
+        assert!(read(DiskEngine::open(&dir, SMALL).unwrap()) == expected, "{name}");
+    }
+}

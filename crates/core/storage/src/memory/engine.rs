@@ -92,6 +92,16 @@ impl MemoryEngine {
         true
     }
 
+    /// Loses power and one of the flushed tables, unless there are no more than `place` of them.
+    pub fn lose_table(&self, place: usize) -> bool {
+        let mut state = self.0.lock();
+        let mut flushed = state.flushed.clone();
+        let Some(table) = flushed.tables.keys().nth(place).copied() else { return false };
+        flushed.tables.remove(&table);
+        *state = State::open(flushed, &[]);
+        true
+    }
+
     /// Makes every damaged block readable again.
     pub fn mend_blocks(&self) {
         let mut state = self.0.lock();

@@ -141,12 +141,24 @@ pub struct IdIndex {
     root: Root,
     pub table: Arc<Table>,
     pub root_block: u32,
+    /// Its root cannot be read, so it seems empty. No read of its partition may succeed.
+    pub is_lost: bool,
 }
 
 impl IdIndex {
     pub fn open(table: Arc<Table>, root_block: u32) -> Result<Arc<Self>> {
         let root = wire::decode(&table.read(root_block, Access::Scan)?)?;
-        Ok(Arc::new(Self { root, table, root_block }))
+        Ok(Arc::new(Self { root, table, root_block, is_lost: false }))
+    }
+
+    /// As [`Self::open`], but an index whose root cannot be read is opened too.
+    pub fn recover(table: Arc<Table>, root_block: u32) -> Result<Arc<Self>> {
+        match Self::open(Arc::clone(&table), root_block) {
+            Err(error) if error.is_damage() => {
+                Ok(Arc::new(Self { root: Root::default(), table, root_block, is_lost: true }))
+            }
+            opened => opened,
+        }
     }
 
     pub fn files(&self) -> &[Arc<ArchiveFile>] {

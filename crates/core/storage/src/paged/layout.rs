@@ -15,7 +15,7 @@ use super::{
     catalog::{Catalog, Progress},
     id_index::IdIndex,
     retained::{Awaited, Retained},
-    run::{Begins, Index, Run},
+    run::{Begins, Index, MISSING_BLOCK, Run},
     table::{Table, Tables},
 };
 use crate::{ArchiveFile, Error, Result};
@@ -51,6 +51,10 @@ impl Partition {
     /// The runs of its open epoch, which are those since its last checkpoint.
     pub fn open_epoch(&self) -> &[Arc<Run>] {
         self.runs.rsplit(|run| run.is_checkpoint()).next().unwrap_or_default()
+    }
+
+    pub fn has_lost_run(&self) -> bool {
+        self.runs.iter().any(|run| run.is_lost())
     }
 
     /// Its last checkpoint.
@@ -185,7 +189,7 @@ impl Manifest {
         let tables = runs.map(|run| &run.table).chain(indexes.map(|index| &index.table));
         let list = |Partition { span, runs, catalog, .. }: &Partition| SavedPartition {
             span: span.clone(),
-            runs: runs.iter().map(|run| run.id()).collect(),
+            runs: runs.iter().map(|run| run.id()).filter(|id| id.1 != MISSING_BLOCK).collect(),
             progress: catalog.progress.clone(),
             recent: catalog.recent.clone(),
             indexes: catalog.indexes.iter().map(|it| (it.table.id(), it.root_block)).collect(),
@@ -210,8 +214,11 @@ impl Manifest {
         let (tables, (mut runs, mut indexes)) = (BTreeMap::from_iter(tables), Default::default());
         let partitions = self.partitions.into_iter().map(|saved| {
             let SavedPartition { span, progress, recent, .. } = saved;
-            let runs = open_each(&saved.runs, &tables, &mut runs, Run::recover)?;
-            let indexes = open_each(&saved.indexes, &tables, &mut indexes, IdIndex::open)?;
+            let mut runs = open_each(&saved.runs, &tables, &mut runs, Run::recover)?;
+            let indexes = open_each(&saved.indexes, &tables, &mut indexes, IdIndex::recover)?;
+            // Every read meets the newest run, so one stands in for each lost index. It is not saved.
+            let lost = indexes.iter().filter(|index| index.is_lost);
+            runs.extend(lost.map(|index| Run::lost(Arc::clone(&index.table), MISSING_BLOCK)));
             Ok(Partition {
                 span,
                 runs,

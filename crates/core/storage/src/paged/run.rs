@@ -28,7 +28,10 @@ use super::{
     page::{Entry, PageWriter},
     table::{Access, Table, TableWriter},
 };
-use crate::{Error, Result};
+use crate::Result;
+
+/// No stored table has this block.
+pub const MISSING_BLOCK: u32 = u32::MAX;
 
 /// What a run is for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -153,18 +156,24 @@ impl Run {
         Ok(Arc::new(Self { summary, sections: Index::new(sections), table, root_block }))
     }
 
-    /// As [`Self::open`], but a run whose root is corrupt is opened too. It may then have anything,
-    /// and every read of it fails.
+    /// As [`Self::open`], but a run whose root cannot be read is opened too, as [lost](Self::lost).
     pub fn recover(table: Arc<Table>, root_block: u32) -> Result<Arc<Self>> {
         match Self::open(Arc::clone(&table), root_block) {
-            Err(Error::Corrupt(_)) => {
-                let (first, times) = (Position::first(), Timestamp::ZERO..=Timestamp::MAX);
-                let missing_block = u32::MAX;
-                let run = Self::unindexed(table, Kind::History, first, times, missing_block);
-                Ok(Arc::new(Self { root_block, ..run }))
-            }
+            Err(error) if error.is_damage() => Ok(Self::lost(table, root_block)),
             opened => opened,
         }
+    }
+
+    /// A run that may have anything, and of which every read fails.
+    pub fn lost(table: Arc<Table>, root_block: u32) -> Arc<Self> {
+        let (first, times) = (Position::first(), Timestamp::ZERO..=Timestamp::MAX);
+        let run = Self::unindexed(table, Kind::History, first, times, MISSING_BLOCK);
+        Arc::new(Self { root_block, ..run })
+    }
+
+    pub fn is_lost(&self) -> bool {
+        self.table.id() != 0
+            && self.sections.items.first().is_some_and(|it| it.index_block == MISSING_BLOCK)
     }
 
     /// A run in the archive, with nothing before `first`. It has one section, and no filter.

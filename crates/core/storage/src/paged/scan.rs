@@ -85,7 +85,7 @@ impl View {
                 return self.list(span, Wanted { versions: false, ..since(it) });
             }
             ScanKind::Commits(it) => return self.list(span, since(it)),
-            ScanKind::Files(after) => return Ok(self.list_files(span, after)),
+            ScanKind::Files(after) => return self.list_files(span, after),
         };
         let next = self.gather(span, at, &mut gathered)?;
         Ok(Answer::Scanned { result: gathered.finish(), next })
@@ -177,14 +177,17 @@ impl View {
         Ok(Answer::Scanned { result, next })
     }
 
-    fn list_files(&self, span: &Span, after: Timestamp) -> Answer {
+    fn list_files(&self, span: &Span, after: Timestamp) -> Result<Answer> {
         let (parts, mut files) = (Vec::from_iter(self.layout.within(span)), BTreeMap::new());
         for (partition, part) in &parts {
+            if partition.catalog.indexes.iter().any(|index| index.is_lost) {
+                return Err(crate::Error::Corrupt("an index of ids is lost".into()));
+            }
             let later = partition.catalog.files(part).filter(|file| file.slice.through > after);
             files.extend(later.map(|file| (file.id, file)));
         }
         let result = ArchiveFile::list(&Vec::from_iter(files.into_values()));
-        Answer::Scanned { result, next: None }
+        Ok(Answer::Scanned { result, next: None })
     }
 
     /// How far into `span` one query for a list may go. A run is sorted by position, so a narrow

@@ -50,11 +50,19 @@ impl RocksStore {
         let mut options = database_options()?;
         options.create_if_missing(fresh);
         options.create_missing_column_families(fresh);
-        let families = [
-            ColumnFamilyDescriptor::new(DEFAULT_COLUMN_FAMILY_NAME, family_options()),
-            ColumnFamilyDescriptor::new(BLOCKS, block_options(cache_bytes, append_bytes)),
-        ];
-        let db = DB::open_cf_descriptors(&options, dir, families).map_err(engine_error)?;
+        let open = |options: &Options| {
+            let families = [
+                ColumnFamilyDescriptor::new(DEFAULT_COLUMN_FAMILY_NAME, family_options()),
+                ColumnFamilyDescriptor::new(BLOCKS, block_options(cache_bytes, append_bytes)),
+            ];
+            DB::open_cf_descriptors(options, dir, families).map_err(engine_error)
+        };
+        let db = open(&options).or_else(|error| {
+            // A table file that is missing or cannot be opened then fails only the reads that need
+            // it. The price is that RocksDB tries a failed flush again, rather than report it.
+            options.set_paranoid_checks(false);
+            open(&options).inspect(|_| tracing::warn!(%error, "the engine has lost a table file"))
+        })?;
         let (marker, marked) = SyncMarker::open(dir)?;
         let saved = first_keys(&db, DEFAULT_COLUMN_FAMILY_NAME)?.last().copied().unwrap_or(0);
         if saved < marked {
@@ -142,7 +150,9 @@ impl BlockStore for RocksStore {
         self.db.put_opt(count.to_be_bytes(), manifest, &unlogged()).map_err(engine_error)?;
         self.db.flush().map_err(engine_error)?;
         marker.record(*count)?;
-        self.delete_files(self.manifests(), [0; 8], superseded)
+        self.delete_files(self.manifests(), [0; 8], superseded)?;
+        self.spares.lock().sync();
+        Ok(())
     }
 
     fn manifest(&self) -> Result<Option<Bytes>> {

@@ -66,7 +66,7 @@ impl Files {
 }
 
 /// The files whose names are a number of 16 digits and `suffix`.
-fn numbered(dir: &Path, suffix: &str) -> Result<Vec<(u64, PathBuf)>> {
+pub fn numbered(dir: &Path, suffix: &str) -> Result<Vec<(u64, PathBuf)>> {
     let mut found = Vec::new();
     for file in fs::read_dir(dir)? {
         let path = file?.path();
@@ -75,7 +75,7 @@ fn numbered(dir: &Path, suffix: &str) -> Result<Vec<(u64, PathBuf)>> {
     Ok(found)
 }
 
-fn number(path: &Path, suffix: &str) -> Option<u64> {
+pub fn number(path: &Path, suffix: &str) -> Option<u64> {
     path.file_name()?.to_str()?.strip_suffix(suffix).filter(|it| it.len() == 16)?.parse().ok()
 }
 

@@ -59,6 +59,12 @@ impl LogMetadata {
         (bytes, hash)
     }
 
+    /// Of two copies of one range's metadata, the later nearly always has the higher rank.
+    pub fn rank(&self) -> impl Ord + use<> {
+        let last_term = self.terms.last().unwrap_or(&self.base).term;
+        (self.term, self.base.index, self.commit, last_term, self.last_index, self.vote)
+    }
+
     pub fn describe(self) -> StoredLog {
         let Self { term, vote, commit, base, terms, last_index } = self;
         let hard_state = HardState { term, vote, commit, ..HardState::default() };

@@ -7,7 +7,8 @@
 //!
 //! That may bring back a batch whose own write was torn, which is as if the write had ended.
 //!
-//! Left out: a file that has gone altogether is not brought back.
+//! Left out: a file that has gone altogether, and a batch that is bad in both copies. Those are for
+//! [`salvage`](super::salvage).
 
 use std::{
     fs::{self, File},
@@ -20,16 +21,13 @@ use std::{
 
 use rustix::fs::{Advice, fadvise};
 
+use super::batch::{BATCH_HEADER, Batch, file_header};
+
 /// The folder of the mirrors, inside the log's.
 const FOLDER: &str = "mirror";
 /// The kernel is told to write this much at a time, so that no sync waits behind more.
 const WRITE_BACK_BYTES: u64 = 256 << 10;
 const SECTOR: usize = 4 << 10;
-
-const MAGIC: &[u8] = b"RAFT-LOG-FILE-HEADER-9986AB3E47F320B394C8E84916EB0ED5";
-const BATCH_HEADER: usize = 16;
-/// raft-engine compresses the entries of a batch once they are this long.
-const COMPRESSED_FROM: usize = 8 << 10;
 
 /// The mirror of a file that is being written.
 pub struct Mirror(File);
@@ -54,6 +52,28 @@ impl Mirror {
 fn path_of(file: &Path) -> PathBuf {
     let name = file.file_name().unwrap_or_default();
     file.with_file_name(FOLDER).join(name).with_added_extension("copy")
+}
+
+/// What can be read of a file's mirror.
+pub fn read(file: &Path) -> Vec<u8> {
+    read_around_bad_sectors(&path_of(file)).unwrap_or_default().0
+}
+
+/// Gives a file's mirror whatever it lacks of the end of `bytes`.
+pub fn extend(file: &Path, bytes: &[u8]) -> Result<()> {
+    let Mirror(mirror) = Mirror::open(file)?;
+    let length = mirror.metadata()?.len();
+    mirror.write_all_at(bytes.get(length as usize..).unwrap_or_default(), length)?;
+    mirror.sync_all()
+}
+
+/// The files in `dir` that have a mirror, whether or not they are there themselves.
+pub fn originals(dir: &Path) -> Result<Vec<PathBuf>> {
+    let original = |mirror: fs::DirEntry| dir.join(mirror.path().file_stem().unwrap_or_default());
+    match fs::read_dir(dir.join(FOLDER)) {
+        Err(error) if error.kind() == ErrorKind::NotFound => Ok(Vec::new()),
+        mirrors => mirrors?.map(|mirror| mirror.map(original)).collect(),
+    }
 }
 
 /// Deletes a file's mirror, if it has one.
@@ -87,8 +107,7 @@ pub fn reset(dir: &Path, newest: impl Iterator<Item = PathBuf>) -> Result<()> {
 /// Replaces the file with a repaired one, if its mirror has anything that it lacks.
 pub fn repair(path: &Path, number: u64) -> Result<()> {
     let (mut bytes, unreadable) = read_around_bad_sectors(path)?;
-    let read_mirror = || read_around_bad_sectors(&path_of(path)).unwrap_or_default().0;
-    if !restore(&mut bytes, &unreadable, number, read_mirror) {
+    if !restore(&mut bytes, &unreadable, number, || read(path)) {
         return Ok(());
     }
     // A new file, because a bad sector may stay bad.
@@ -163,51 +182,6 @@ fn restore(
     if unreadable.is_empty() { is_changed } else { is_whole && unreadable.iter().all(is_needless) }
 }
 
-/// Where a file's first batch starts, and what the checksums of its batches are signed with.
-fn file_header(bytes: &[u8], number: u64) -> Option<(usize, u32)> {
-    let rest = bytes.strip_prefix(MAGIC)?;
-    match u64::from_be_bytes(*rest.first_chunk()?) {
-        1 => Some((MAGIC.len() + 8, 0)),
-        2 if rest.len() >= 16 => Some((MAGIC.len() + 16, number as u32)),
-        _ => None,
-    }
-}
-
-/// One of raft-engine's batches: a header of two lengths, the entries, and a footer that lists them
-/// and holds all else. The entries and the footer each end in a CRC-32.
-#[derive(Clone, Copy)]
-struct Batch {
-    end: usize,
-    /// Whether the entries can be read too.
-    is_sound: bool,
-}
-
-impl Batch {
-    fn field(bytes: &[u8], at: usize) -> Option<usize> {
-        Some(u64::from_be_bytes(*bytes.get(at..)?.first_chunk()?) as usize)
-    }
-
-    /// The batch that starts at `start`, if its header leads to a sound footer.
-    fn at(bytes: &[u8], start: usize, signature: u32) -> Option<Self> {
-        let bytes = bytes.get(start..)?;
-        let field = |at| Self::field(bytes, at);
-        let (length, compression, footer) = (field(0)? >> 8, field(0)? & 0xff, field(8)?);
-        let (entries, footer) = (bytes.get(BATCH_HEADER..footer)?, bytes.get(footer..length)?);
-        // No checksum covers the header's flag. Compressed entries start with their length, in
-        // four bytes of which the last is zero unless it is very long. No entry starts like that.
-        let is_compressed = entries.len() >= COMPRESSED_FROM + 4 || entries.get(3) == Some(&0);
-        let is_sound = compression == usize::from(is_compressed)
-            && (entries.is_empty() || has_checksum(entries, 0));
-        has_checksum(footer, signature).then_some(Self { end: start + length, is_sound })
-    }
-}
-
-fn has_checksum(block: &[u8], signature: u32) -> bool {
-    block.split_last_chunk().is_some_and(|(body, checksum)| {
-        !body.is_empty() && crc32fast::hash(body) == u32::from_le_bytes(*checksum) ^ signature
-    })
-}
-
 #[cfg(test)]
 mod tests {
     use tally_storage::{Entry, Log, LogWrite};
@@ -246,13 +220,5 @@ mod tests {
             }
             assert!(is_repaired(&file, sector, &file) || sector == file.len() / SECTOR);
         }
-    }
-
-    /// Nothing says that the sector had no more batches than the mirror has.
-    #[test]
-    #[should_panic(expected = "the node stays down")]
-    fn known_issue_108_a_bad_sector_at_the_end_of_the_log_is_repaired() {
-        let file = log_file();
-        assert!(is_repaired(&file, file.len() / SECTOR, &file), "the node stays down");
     }
 }

@@ -1,0 +1,101 @@
+"""Three of five nodes commit payments alone, and are killed. Each then loses a part of its store.
+
+    batch    a stretch amid the log, and all the mirror     nothing is lost
+    log      the log's files, but not their mirrors         nothing is lost
+    table    a table file, and all the spares               nothing is lost
+    engine   the engine's manifest, and all the spares      the cluster refuses, and `--trust-disk` loses nothing
+    end      the end of the log, and all the mirror         the cluster refuses, and says why
+"""
+import glob, os, shutil, subprocess, sys
+
+from lab import *
+
+HURT, LAGGING, (PART,) = [1, 2, 3], [4, 5], sys.argv[1:]
+
+
+def find(pattern, text, kind=b""):
+    for path in glob.glob(pattern):
+        try:
+            with open(path, "rb") as file:
+                contents = file.read()
+                if kind in contents and (place := contents.find(text.encode())) >= 0:
+                    return path, place
+        except FileNotFoundError:
+            pass
+
+
+def find_pages(store):
+    """The engine's manifest can have the text too, but is in another column family."""
+    return find(f"{store}/engine/*.sst", "early payment", b"nameblocks")
+
+
+def spoil(store, node):
+    shutil.rmtree(f"{store}/engine/spare")
+    if PART != "log":
+        shutil.rmtree(f"{store}/log/mirror")
+    if PART in ("batch", "end"):
+        path, place = find(f"{store}/log/*.raftlog", f"late payment {node * 5}.")
+        with open(path, "r+b") as file:
+            file.seek(place)
+            file.write(bytes(512)) if PART == "batch" else file.truncate()
+    lost = {"log": glob.glob(f"{store}/log/*.raftlog"), "engine": glob.glob(f"{store}/engine/MANIFEST-*"),
+            "table": [find_pages(store)[0]]}
+    for path in lost.get(PART, []):
+        os.remove(path)
+
+
+def pay(id, metadata):
+    if not until(lambda: lab.call("/v1/transfers", transfer(id, 1, 2, 1, metadata=metadata))[0] // 100 == 2, 60):
+        undecided("no payment")
+
+
+def balance():
+    status, reply = lab.call("/v1/accounts/2", node=4)
+    return int(reply["balance"]) if status == 200 else None
+
+
+with Lab("--memory-mib", "512") as lab:
+    store = lambda node: f"{lab.dir}/data/node{node}/store"
+    lab.open([1, 2], allow_negative=True)
+    pay("early", "early payment")
+    lab.ok("/v1/admin/split", {"account": 900})  # A split has the engines flush soon.
+    if not until(lambda: all(find_pages(store(node)) for node in HURT + LAGGING), 120):
+        undecided("the history was not flushed")
+    time.sleep(2)
+    for node in LAGGING:
+        lab.cli("lab kill", node)
+    for n in range(20):
+        pay(f"t{n}", f"late payment {n}.")
+    time.sleep(2)
+    lab.signal(signal.SIGKILL, *HURT)
+    until(lambda: not any(map(lab.alive, HURT)), 10)
+    for node in HURT:
+        spoil(store(node), node)
+    for node in HURT + LAGGING:
+        lab.cli("lab start", node)
+
+    if PART in ("engine", "end"):
+        time.sleep(15)
+        if (found := balance()) is not None:
+            broken(f"a balance of {found} was served by stores that have forgotten")
+        if "--trust-disk" not in str(lab.call("/readyz")[1]):
+            broken(f"it does not say why: {lab.call('/readyz')}")
+        if not all(os.listdir(f"{lab.dir}/data/node{node}/damaged-1") == [PART.replace("end", "log")] for node in HURT):
+            broken("more was set aside than was damaged")
+        if PART == "end":
+            holds("the cluster refuses, and says why")
+        for node in HURT + LAGGING:
+            lab.cli("lab kill", node)
+        manifest = lab.info
+        manifest["flags"].append("--trust-disk")
+        with open(f"{lab.dir}/lab.json", "w") as file:
+            json.dump(manifest, file)
+        for node in HURT + LAGGING:
+            lab.cli("lab start", node)
+    elif glob.glob(f"{lab.dir}/data/*/damaged-*"):
+        broken("a store was set aside")
+    if (found := until(balance, 120)) != 21:
+        broken(f"the balance is {found}, and not 21")
+    if not until(lambda: lab.cli("range verify").returncode == 0 and lab.cli("status").returncode == 0, 120):
+        broken("the replicas were not repaired")
+    holds("no payment was lost")
