@@ -1,4 +1,4 @@
-# Bug 123: the list of ranges leaves out a voter that is being replaced
+# Bug 123: the list of ranges left out a voter that was being replaced
 
 ## How it showed
 
@@ -8,12 +8,17 @@ killed. Three of each range's five listed voters were up, yet one range served n
 ## Cause
 
 Voters change through joint consensus, in which the old set and the new each need a majority. `replicas` is documented as "the nodes that
-vote", but `crates/io/client/src/admin.rs` gives only the new set. That lasts for one commit, unless the range loses its majority just then.
+vote", but `crates/io/client/src/admin.rs` gave only the new set. That lasted for one commit, unless the range loses its majority just then.
 
-## Still open
+## Fix
 
-Listing the outgoing voter too should fix it, and has not been tried. The answer to `range move` comes only after the change has ended.
+The list has every node of either set. So `status` counts a leaving voter that is silent, and `range verify` compares it too. The advice on a lost majority
+judges each set by itself, and the check of zones judges the new one.
 
 ## Test
 
-`tests/faults/unlisted_voter.py`, which is expected to fail. It slows the disks, so that the joint configuration lasts.
+`status_counts_a_voter_that_is_leaving_until_it_has_left`, and `tests/faults/unlisted_voter.py` on real nodes. That slows the disks, so that the joint configuration lasts.
+
+## Cost
+
+For a moment at the end of a move, a range of five lists six replicas.

@@ -380,6 +380,10 @@ mod tests {
 
     /// Node `n` is in the `n`th of `zones`.
     fn status_of(zones: &[u16], voters: &[u16]) -> Summary {
+        status_during_a_move(zones, voters, &[])
+    }
+
+    fn status_during_a_move(zones: &[u16], voters: &[u16], outgoing: &[u16]) -> Summary {
         let node = |(id, &zone)| {
             let [peer, grpc, http] = Default::default();
             let member = Member { id: NodeId(id), zone, cores: 1, peer, grpc, http };
@@ -391,7 +395,7 @@ mod tests {
             generation: 1,
             span: Span { start: Position::first(), end: Position::last() },
             voters: voters.iter().copied().map(NodeId).collect(),
-            outgoing: Vec::new(),
+            outgoing: outgoing.iter().copied().map(NodeId).collect(),
             learners: Vec::new(),
             pinned: true,
         };
@@ -410,6 +414,15 @@ mod tests {
         assert!(!doubled.well && doubled.text.contains("2 of its 5 votes in zone 1"));
         let half = status_of(&[1, 2, 3, 1], &[1, 2, 3, 4]);
         assert!(!half.well && half.text.contains("2 of its 4 votes in zone 1"));
+    }
+
+    /// Node 7 is silent, since the directory does not list it.
+    #[test]
+    fn status_counts_a_voter_that_is_leaving_until_it_has_left() {
+        let zones = [1, 2, 3, 4, 5, 1];
+        assert!(status_during_a_move(&zones, &[2, 3, 4, 5, 6], &[1, 2, 3, 4, 5]).well);
+        let silent = status_during_a_move(&zones, &[2, 3, 4, 5, 6], &[2, 3, 4, 5, 7]);
+        assert!(!silent.well && silent.text.contains("1 with a silent replica"));
     }
 
     #[test]

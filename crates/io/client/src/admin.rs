@@ -1,6 +1,6 @@
 //! What operators see and do.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use futures::{StreamExt, TryStreamExt, future::join_all, stream};
 use tally_ledger::{AccountId, Error, keys};
@@ -31,7 +31,7 @@ pub struct RangeInfo {
     pub start: Option<AccountId>,
     /// `None` if it reaches past the last account.
     pub end: Option<AccountId>,
-    /// Its voters.
+    /// Every node whose vote counts, in order. In joint consensus, that includes those who are leaving.
     pub replicas: Vec<NodeId>,
     /// Its leaseholder.
     pub leader: Option<NodeId>,
@@ -47,12 +47,13 @@ impl RangeInfo {
     /// From a leaseholder's report, which is `fresh` if the leaseholder has just given it.
     pub fn new(status: RangeStatus, fresh: bool) -> Self {
         let descriptor = &status.route.descriptor;
+        let replicas = BTreeSet::from_iter(descriptor.voters.iter().chain(&descriptor.outgoing));
         Self {
             id: descriptor.id,
             generation: descriptor.generation,
             start: keys::first_account_from(&descriptor.span.start),
             end: keys::first_account_from(&descriptor.span.end),
-            replicas: descriptor.voters.clone(),
+            replicas: replicas.into_iter().copied().collect(),
             leader: status.route.leader,
             lease_expires: status.lease_expires,
             fresh,

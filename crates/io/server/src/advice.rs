@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 
 use tally_client::RangeInfo;
 use tally_node::Halt;
-use tally_types::{Duty, NodeId, NodeStatus};
+use tally_types::{Descriptor, Duty, NodeId, NodeStatus};
 
 /// For a node with an empty store that no directory has answered.
 pub(crate) const NO_CLUSTER: &str = "the node has no data, and has found no cluster to join. If the \
@@ -75,7 +75,11 @@ pub fn on_lost_majority(nodes: &[NodeStatus], ranges: &[RangeInfo]) -> Option<St
     let silent = nodes.iter().filter(|node| node.health.is_none());
     let mut silent: Vec<_> = silent.map(|node| node.member.id).collect();
     let has_lost = |range: &&RangeInfo| {
-        range.replicas.iter().filter(|id| silent.contains(id)).count() * 2 >= range.replicas.len()
+        let Descriptor { voters, outgoing, .. } = &*range.status.route.descriptor;
+        [voters, outgoing]
+            .into_iter()
+            .filter(|set| !set.is_empty())
+            .any(|set| set.iter().filter(|id| silent.contains(id)).count() * 2 >= set.len())
     };
     let stopped: Vec<_> = ranges.iter().filter(has_lost).collect();
     silent.retain(|id| stopped.iter().any(|range| range.replicas.contains(id)));
@@ -113,7 +117,8 @@ fn disk_trouble(node: &NodeStatus) -> Option<String> {
 /// Says so if one zone has more of a range's votes than it must, or is one of three or more and has
 /// half of them.
 fn crowding(nodes: &[NodeStatus], range: &RangeInfo) -> Option<String> {
-    let votes_in = |node: &&NodeStatus| range.replicas.contains(&node.member.id);
+    let voters = &range.status.route.descriptor.voters;
+    let votes_in = |node: &&NodeStatus| voters.contains(&node.member.id);
     let mut votes = BTreeMap::<u16, usize>::new();
     for node in nodes.iter().filter(votes_in) {
         *votes.entry(node.member.zone).or_default() += 1;
@@ -125,7 +130,7 @@ fn crowding(nodes: &[NodeStatus], range: &RangeInfo) -> Option<String> {
             && !votes_in(node)
             && votes.get(&node.member.zone).unwrap_or(&0) + 2 <= most
     };
-    let (id, all) = (range.id, range.replicas.len());
+    let (id, all) = (range.id, voters.len());
     let remedy = match nodes.iter().find(is_spare) {
         Some(spare) => {
             format!("Node {} could take one, as placement will see to.", spare.member.id)

@@ -179,7 +179,11 @@ pub fn measure(args: &Args, started: impl FnOnce(Load)) -> anyhow::Result<Summar
         seed: choices.seed,
         accounts: scope.funded,
         ranges: ranges.len(),
-        replicas: ranges.iter().map(|range| range.replicas.len()).max().unwrap_or(0),
+        replicas: ranges
+            .iter()
+            .map(|it| it.status.route.descriptor.voters.len())
+            .max()
+            .unwrap_or(0),
         threads,
         setup,
         started: origin.timestamp,
