@@ -96,8 +96,7 @@ second's p99 was 50 to 120 ms, against 17. Spreading the uploads over the slice 
 
 ## Left as it is
 
-- A scan merges all the files of its span of time, for each of its pages. A backup's checksum, and a comparison of replicas, scan all time. With thousands of files for a range they
-  would be too slow. A checksum of each file's items in the catalog would spare them the reading, for as long as ranges keep their bounds.
+- A backup's checksum, and a comparison of replicas, read all files. A checksum of each file's items in the catalog would spare them that, for as long as ranges keep their bounds.
 - Small files are never merged, and a node keeps its list of files in memory, and searches it from end to end.
 - Rows are never evicted, so references, which are a row each, stay on the nodes.
 - Payers with few ids and numbers that lie far apart cost more than 8 bytes an id, since the payer's number is stored as a difference.

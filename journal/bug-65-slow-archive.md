@@ -13,20 +13,22 @@ Pages were fetched one by one, and no step of a scan was bounded by pages. A pol
 A step of a listing or a checksum ends once 128 more pages of the archive have begun. A scan fetches up to 16 pages in one GET. A feed keeps the finished scans of a call that was dropped,
 and a poll with the same `after` finds that feed again.
 
-## Still open
-
-Each step still opens every file of its span of time, so thousands of files in a range take too long and too much memory. Scans come in order of key, and going slice by slice needs another order for backups
-and SQL; that was not tried. Polls that go to a different node each time still start afresh.
+Each step still opened every file of its span of time. Now a node answers a scan of more than 32 slices with the *periods* to cut it into, and the client goes over the same keys once for each
+(`crates/core/types/src/scan.rs`). A comparison of replicas uses the same periods for all of them, a feed shortens its window, and the action log scans rows.
 
 ## Test
 
-`a_scan_of_a_moment_in_a_large_slice_reads_few_pages_in_each_step`, `pages_that_were_read_ahead_need_no_trip_to_the_store` and
-`a_feed_gets_through_a_slow_archive_although_each_poll_is_given_up`. `known_issue_65_a_scan_of_many_slices_reads_few_pages_in_each_step` is expected to fail.
+`a_scan_of_a_moment_in_a_large_slice_reads_few_pages_in_each_step`, `pages_that_were_read_ahead_need_no_trip_to_the_store`,
+`a_feed_gets_through_a_slow_archive_although_each_poll_is_given_up`, `a_scan_of_many_slices_reads_few_pages_in_each_step` and
+`the_feed_the_action_log_and_a_comparison_of_replicas_go_through_many_slices`.
 
 ## Cost
 
-A short scan can fetch a megabyte that it does not need.
+A short scan can fetch a megabyte that it does not need. A scan of many slices is no longer in order of key as a whole, and passes the rows on the disk once for each period. Scans have a new kind and a new answer.
+All of a range's rows are written to the archive at least once in 128 slices that have a file.
 
 ## Attempts to break it
 
-The fix was read again, and nothing was found. No new case was run.
+An audit or a listing of accounts at an archived moment had the same fault. Its steps were bounded only by rows, and it went back to the last checkpoint, however many files ago that was. Dormant rows
+never got another checkpoint, and nor did a stretch of keys with only records. Such a step now ends after 128 pages too, a checkpoint is due after 128 slices even if its file has nothing else, and stretches with no rows are passed over.
+The tests are `a_scan_of_the_rows_at_an_archived_moment_reads_few_pages_in_each_step` and `a_scan_of_the_rows_at_an_archived_moment_opens_no_file_where_there_are_only_records`.

@@ -170,7 +170,10 @@ fn admit_scan(span: &Span, kind: ScanKind) -> Result<(), Invalid> {
             return Ok(());
         }
         // A backup takes other schemas' keys too.
-        ScanKind::Versions(_) | ScanKind::Records(_) | ScanKind::Files(_) => {
+        ScanKind::Versions(_)
+        | ScanKind::Records(_)
+        | ScanKind::Files(_)
+        | ScanKind::ChecksumAfter(_) => {
             let lasting = Span::of_schemas().contains(&span.start)
                 && !span.overlaps(&Span::of_prefix(COLLECTED_PREFIX));
             return require(lasting, "span", "has keys whose past is not kept");

@@ -207,6 +207,7 @@ impl Data {
             ScanKind::Rows(limit) => Gathered::Rows(Vec::new(), limit, 0),
             ScanKind::LastChange(_) => Gathered::LastChange(Timestamp::ZERO),
             ScanKind::Checksum => return self.checksum(span, at),
+            ScanKind::ChecksumAfter(_) => return Answer::Failed,
             ScanKind::Files(_) => {
                 return Answer::Scanned { result: crate::ArchiveFile::list(&[]), next: None };
             }

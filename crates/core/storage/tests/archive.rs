@@ -1,6 +1,6 @@
 //! Engines that move history to the archive must answer as the model does, which keeps it all.
 
-use std::sync::Arc;
+use std::{fmt::Debug, sync::Arc};
 
 use bytes::Bytes;
 use proptest::{collection::vec, prelude::*};
@@ -186,23 +186,31 @@ impl Rig {
         kind: ScanKind,
         ask: impl Fn(&Query) -> Answer,
     ) -> Vec<String> {
-        let (mut found, mut sum, mut start) = (Vec::new(), 0u64, Some(span.start.clone()));
-        while let Some(from) = start {
-            let span = Span { start: from, end: span.end.clone() };
+        let (mut found, mut sum, mut rest) = (Vec::new(), 0u64, Scan::new(span.clone()));
+        let mut is_in_order = true;
+        while let Some((span, at, kind)) = rest.step(at, kind) {
             let Answer::Scanned { result, next } = ask(&Query::Scan { span, at, kind }) else {
                 panic!()
             };
-            match result {
-                Scanned::Rows(all) => found.extend(all.iter().map(|it| format!("{it:?}"))),
-                Scanned::Versions(all) => found.extend(all.iter().map(|it| format!("{it:?}"))),
-                Scanned::Records(all) => found.extend(all.iter().map(|it| format!("{it:?}"))),
-                Scanned::Checksum(part) => sum = sum.wrapping_add(part),
+            let mut add = |key: &Key, at, item: &dyn Debug| {
+                found.push((Position { key: key.clone(), at }, format!("{key:?} {item:?}")));
+            };
+            match rest.advance(result, next) {
+                Some(Scanned::Rows(all)) => all.iter().for_each(|(key, it)| add(key, at, it)),
+                Some(Scanned::Records(all)) => all.iter().for_each(|(key, it)| add(key, at, it)),
+                Some(Scanned::Versions(all)) => {
+                    all.iter().for_each(|(key, it)| add(key, it.head.written, it));
+                }
+                Some(Scanned::Checksum(part)) => sum = sum.wrapping_add(part),
+                // Only the keys of one period come in order.
+                None => is_in_order = false,
                 other => panic!("{other:?}"),
             }
-            start = next;
         }
-        found.push(sum.to_string());
-        found
+        if !is_in_order {
+            found.sort();
+        }
+        found.into_iter().map(|(_, item)| item).chain([sum.to_string()]).collect()
     }
 
     fn compare(&self, at: Timestamp, choice: u64) {
@@ -542,8 +550,7 @@ fn a_scan_of_a_moment_in_a_large_slice_reads_few_pages_in_each_step() {
 }
 
 #[test]
-#[should_panic(expected = "a step read a page of every file")]
-fn known_issue_65_a_scan_of_many_slices_reads_few_pages_in_each_step() {
+fn a_scan_of_many_slices_reads_few_pages_in_each_step() {
     let mut rig = Rig::new();
     for number in 0..200u64 {
         rig.transfer(number.wrapping_mul(0x9e37_79b9_7f4a_7c15));
@@ -552,4 +559,35 @@ fn known_issue_65_a_scan_of_many_slices_reads_few_pages_in_each_step() {
     (0..9).for_each(|_| rig.flush(0));
     let most = most_pages_in_a_step(&rig, Timestamp(rig.now), ScanKind::Checksum);
     assert!(most <= 50, "a step read a page of every file: {most}");
+    rig.compare(Timestamp(rig.now), 0);
+}
+
+#[test]
+fn a_scan_of_the_rows_at_an_archived_moment_opens_no_file_where_there_are_only_records() {
+    let mut rig = with_a_large_payer();
+    rig.ranges[0].span =
+        Span { start: Position::of(key(3, 0, "")), end: Position::of(key(4, 0, "")) };
+    assert_eq!(most_pages_in_a_step(&rig, Timestamp(1000), ScanKind::Rows(1000)), 0);
+}
+
+/// The rows take far more room than all the slices after the first.
+#[test]
+fn a_scan_of_the_rows_at_an_archived_moment_reads_few_pages_in_each_step() {
+    let mut rig = Rig::new();
+    let write = |rig: &mut Rig, rows: &[u64]| {
+        rig.now += 1;
+        let row = Some(Row::new(Value::new(&[rig.now as u8; 60]), 1, 0));
+        let version = Version::new(Head { written: Timestamp(rig.now), row }, 1, None);
+        let changes = rows.iter().map(|row| Change::Version(key(*row, 1, ""), version.clone()));
+        let write = [Write::Changes(Changes::encode(changes))];
+        rig.engines[0].write(&write).unwrap();
+        rig.model.write(&write).unwrap();
+        (0..100).for_each(|_| rig.archive(0, 0));
+    };
+    write(&mut rig, &Vec::from_iter(0..400));
+    (0..100).for_each(|_| write(&mut rig, &[0]));
+    (0..9).for_each(|_| rig.flush(0));
+    let most = most_pages_in_a_step(&rig, Timestamp(100), ScanKind::Rows(1000));
+    assert!((1..=20).contains(&most), "a step read {most} pages");
+    rig.compare(Timestamp(100), 0);
 }

@@ -76,6 +76,7 @@ impl Reply {
                 Scanned::Records(all) => all.iter().map(|(key, it)| item(key, it.memo.len())).sum(),
                 Scanned::Commits(all) => all.iter().map(Committed::bytes).sum(),
                 Scanned::Files(encoded) => encoded.len(),
+                Scanned::Periods(ends) => size_of_val(&ends[..]),
                 Scanned::Sums(_) | Scanned::Checksum(_) | Scanned::LastChange(_) => 0,
             },
             _ => 0,
@@ -362,6 +363,9 @@ pub enum ScanKind {
     /// Describes the archive's files that the log has named, and that end after this
     /// timestamp. It includes all that were named before the scan's timestamp.
     Files(Timestamp),
+    /// What the versions and records after this timestamp add to a `Checksum`, in a span whose
+    /// whole history is kept.
+    ChecksumAfter(Timestamp),
 }
 
 /// The result of a scan, one variant per [`ScanKind`].
@@ -383,6 +387,10 @@ pub enum Scanned {
     Commits(Vec<Committed>),
     /// An encoded list of the engine's descriptions, in no particular order.
     Files(Vec<u8>),
+    /// In place of a checksum or a list: the scan's span of time lies in too many of the archive's
+    /// files. Cut it after each of these rising timestamps, and ask again for each period, as far as
+    /// this answer reaches. A [`Scan`](crate::Scan) does that.
+    Periods(Vec<Timestamp>),
 }
 
 /// The rows that share one value.

@@ -4,7 +4,9 @@ use std::{cell::Cell, mem, time::Duration};
 
 use futures::{StreamExt, TryStreamExt, stream};
 use tally_client::{Client, Error::Invalid, with_retries};
-use tally_types::{COLLECTED_PREFIX, Contents, Item, ScanKind, Scanned, Span, Timestamp, Version};
+use tally_types::{
+    COLLECTED_PREFIX, Contents, Item, Scan, ScanKind, Scanned, Span, Timestamp, Version,
+};
 
 use crate::{
     Error, Progress, Repository, Result, Summary,
@@ -138,8 +140,13 @@ impl Job<'_> {
     ) -> Result<Manifest> {
         // These come first, while their old versions are still there. One row shows whether they are.
         let collected = Span::of_prefix(COLLECTED_PREFIX);
-        cluster::page(self.client, &mut Some(collected.clone()), rows_since, ScanKind::Rows(1))
-            .await?;
+        cluster::page(
+            self.client,
+            &mut Scan::new(collected.clone()),
+            rows_since,
+            ScanKind::Rows(1),
+        )
+        .await?;
         let scans =
             [(rows_since, ScanKind::Rows(PAGE_ROWS)), (self.at, ScanKind::Versions(rows_since))];
         let rows =
@@ -203,12 +210,12 @@ impl Job<'_> {
 
     async fn copy(&self, piece: Span, at: Timestamp, kind: ScanKind) -> Result<Vec<Part>> {
         let (mut parts, mut items, mut bytes) = (Vec::new(), Vec::new(), 0);
-        let mut rest = Some(piece);
+        let mut rest = Scan::new(piece);
         while let Some(page) = cluster::page(self.client, &mut rest, at, kind).await? {
             let page = itemize(page)?;
             bytes += page.iter().map(Item::bytes).sum::<usize>();
             items.extend(page);
-            if !items.is_empty() && (bytes >= PART_BYTES || rest.is_none()) {
+            if !items.is_empty() && (bytes >= PART_BYTES || rest.is_done()) {
                 parts.push(self.write(mem::take(&mut items)).await?);
                 bytes = 0;
             }
@@ -217,7 +224,9 @@ impl Job<'_> {
         Ok(parts)
     }
 
-    async fn write(&self, items: Vec<Item>) -> Result<Part> {
+    async fn write(&self, mut items: Vec<Item>) -> Result<Part> {
+        // They may be of several periods, and a restore is quickest with them in order.
+        items.sort_by_cached_key(Item::position);
         self.checksum.update(|sum| sum.wrapping_add(cluster::checksum_of(&items)));
         let number = self.parts.replace(self.parts.get() + 1);
         let (part, bytes) = Part::encode(format!("{}/{number:08}.part", self.at), &items);

@@ -5,7 +5,7 @@ use std::{collections::BTreeSet, time::Duration};
 use futures::{StreamExt, TryFutureExt, TryStreamExt, stream};
 use tally_client::{Client, Error, Via, with_retries};
 use tally_storage::{ArchiveFile, summary::Checksum};
-use tally_types::{COLLECTED_PREFIX, Item, Position, ScanKind, Scanned, Span, Timestamp};
+use tally_types::{COLLECTED_PREFIX, Item, Position, Scan, ScanKind, Scanned, Span, Timestamp};
 use tokio::time::sleep;
 
 use crate::Progress;
@@ -17,19 +17,22 @@ const PAUSE: Duration = Duration::from_millis(100);
 /// The next page of what is left of a scan, at a timestamp that a cluster picked.
 pub async fn page(
     client: &Client,
-    rest: &mut Option<Span>,
+    rest: &mut Scan,
     at: Timestamp,
     kind: ScanKind,
 ) -> Result<Option<Scanned>, Error> {
-    let Some(span) = rest.take() else { return Ok(None) };
-    let scan = || {
-        client
-            .scan(span.clone(), at, kind, Via::RouteWithRetries)
-            .map_err(Error::at_picked_timestamp)
-    };
-    let (page, more) = with_retries(scan).await?;
-    *rest = more;
-    Ok(Some(page))
+    while let Some((span, at, kind)) = rest.step(at, kind) {
+        let scan = || {
+            client
+                .scan(span.clone(), at, kind, Via::RouteWithRetries)
+                .map_err(Error::at_picked_timestamp)
+        };
+        let (answer, more) = with_retries(scan).await?;
+        if let Some(page) = rest.advance(answer, more.map(|more| more.start)) {
+            return Ok(Some(page));
+        }
+    }
+    Ok(None)
 }
 
 /// The keys whose whole history is kept, cut where ranges start but never within a row's history.
@@ -72,8 +75,8 @@ async fn sum_pieces(
 ) -> Result<u64, Error> {
     progress.begin("comparing with the cluster", pieces.len() as u64);
     let sums = stream::iter(pieces).map(async |piece| {
-        let (mut sum, mut rest) = (0u64, Some(piece));
-        while rest.is_some() {
+        let (mut sum, mut rest) = (0u64, Scan::new(piece));
+        while !rest.is_done() {
             let page = page(client, &mut rest, at().await?, ScanKind::Checksum).await?;
             let Some(Scanned::Checksum(part)) = page else { return Err(Error::Unintelligible) };
             sum = sum.wrapping_add(part);
@@ -88,7 +91,7 @@ async fn sum_pieces(
 pub async fn archived_files(client: &Client, after: Timestamp) -> Result<BTreeSet<u64>, Error> {
     let now = with_retries(|| client.clock()).await?.latest;
     let lists = stream::iter(lasting(client).await).map(async |piece| {
-        let (mut ids, mut rest) = (Vec::new(), Some(piece));
+        let (mut ids, mut rest) = (Vec::new(), Scan::new(piece));
         while let Some(page) = page(client, &mut rest, now, ScanKind::Files(after)).await? {
             let files = ArchiveFile::all_in(&page).ok_or(Error::Unintelligible)?;
             ids.extend(files.iter().map(|file| file.id));

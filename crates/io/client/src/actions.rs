@@ -6,7 +6,7 @@ use tally_ledger::{
     AccountId, Error, Invalid, MAX_ENTRIES,
     actions::{self, LoggedAction},
 };
-use tally_types::{ScanKind, Scanned, Timestamp};
+use tally_types::{Scan, ScanKind, Scanned, Timestamp};
 
 use crate::{Client, Cluster, Via};
 
@@ -44,17 +44,17 @@ impl<C: Cluster> Client<C> {
         // Rows come in order of key. Once the page is full, scans ask only for what would displace
         // its last action.
         for span in actions::spans(account) {
-            let (mut rest, mut has_archive_failed) = (Some(span), false);
+            let (mut rest, mut avoids_archive) = (Some(span), false);
             while let Some(span) = rest.clone() {
                 // An action is a row with one version, which stays on the nodes. A scan of rows needs
                 // no archive, but cannot skip the old ones.
-                let (at, kind) = match has_archive_failed {
+                let (at, kind) = match avoids_archive {
                     false => (page.through, ScanKind::Versions(after)),
                     true => (now, ScanKind::Rows(MAX_ENTRIES)),
                 };
                 let (scanned, more) = match self.scan(span, at, kind, Via::Route).await {
-                    Err(Error::Archive(_)) if !has_archive_failed => {
-                        has_archive_failed = true;
+                    Err(Error::Archive(_)) | Ok((Scanned::Periods(_), _)) if !avoids_archive => {
+                        avoids_archive = true;
                         continue;
                     }
                     scanned => scanned.map_err(Error::at_picked_timestamp)?,
@@ -83,14 +83,11 @@ impl<C: Cluster> Client<C> {
         age: Duration,
     ) -> Result<Option<LoggedAction>, Error> {
         let (span, now) = (actions::cluster_span(), self.clock().await?.latest);
-        let (mut rest, mut recent) = (Some(span), Vec::new());
-        while let Some(span) = rest {
-            let scan = self.scan(span, now, ScanKind::Versions(now - age), Via::Route);
-            let (Scanned::Versions(versions), more) = scan.await? else {
-                return Err(Error::Unintelligible);
-            };
+        let (mut scan, mut recent) = (Scan::new(span), Vec::new());
+        let kind = ScanKind::Versions(now - age);
+        while let Some(page) = self.next_page(&mut scan, now, kind, Via::Route).await? {
+            let Scanned::Versions(versions) = page else { return Err(Error::Unintelligible) };
             recent.extend(versions.into_iter().map(|(_, version)| version));
-            rest = more;
         }
         let latest = recent.iter().max_by_key(|version| version.head.written);
         latest.map(LoggedAction::from_version).transpose()

@@ -6,7 +6,7 @@ use futures::{StreamExt, TryStreamExt, future::join_all, stream};
 use tally_ledger::{AccountId, Error, keys};
 use tally_types::{
     DirectoryRequest, Duty, NodeId, NodeStatus, Order, Position, RangeId, RangeRequest,
-    RangeStatus, Request, Response, ScanKind, Scanned, Span, Timestamp,
+    RangeStatus, Request, Response, Scan, ScanKind, Scanned, Span, Timestamp,
 };
 
 use crate::{Client, Cluster, Via, cluster::WINDOW};
@@ -213,12 +213,13 @@ impl<C: Cluster> Client<C> {
 
     async fn compare(&self, range: &RangeInfo, at: Timestamp) -> Comparison {
         let mut checksums: Vec<_> = range.replicas.iter().map(|node| (*node, Ok(0u64))).collect();
-        let mut span = range.span().clone();
-        while span.start < span.end {
+        let (mut rest, mut shortened) = (Scan::new(range.span().clone()), None);
+        while let Some((mut span, at, kind)) = rest.step(at, ScanKind::Checksum) {
+            span.end = shortened.take().unwrap_or(span.end);
             let mut answering: Vec<_> = checksums.iter_mut().filter(|(_, s)| s.is_ok()).collect();
             let nodes: Vec<_> = answering.iter().map(|(node, _)| Via::Node(*node)).collect();
             let scan = async |via| {
-                let scan = self.scan(span.clone(), at, ScanKind::Checksum, via).await;
+                let scan = self.scan(span.clone(), at, kind, via).await;
                 scan.map_err(Error::at_picked_timestamp)
             };
             let scans = join_all(nodes.into_iter().map(scan)).await;
@@ -231,7 +232,13 @@ impl<C: Cluster> Client<C> {
             // Replicas can stop in different places, as when one has applied a split. Hashes
             // compare only over the same span, so all go again over what all of them covered.
             if reached.iter().any(|end| *end != least) {
-                span.end = least;
+                shortened = Some(least);
+                continue;
+            }
+            // One replica may have evicted more than the others. They all go by its periods.
+            let mut answers = scans.iter().flatten().map(|(answer, _)| answer);
+            let periods = answers.find(|answer| matches!(answer, Scanned::Periods(_))).cloned();
+            if rest.advance(periods.unwrap_or(Scanned::Checksum(0)), Some(least)).is_none() {
                 continue;
             }
             for ((_, checksum), scan) in answering.iter_mut().zip(scans) {
@@ -240,7 +247,6 @@ impl<C: Cluster> Client<C> {
                     (_, scan) => scan.and(Err(Error::Unintelligible)),
                 };
             }
-            span = Span { start: least, end: range.span().end.clone() };
         }
         Comparison { range: range.id, checksums }
     }

@@ -5,8 +5,8 @@ use std::ops::RangeInclusive;
 use futures::{Stream, StreamExt, TryStreamExt, stream};
 use tally_ledger::{Account, AccountId, Audit, Error, Invalid, MAX_PAGE, keys};
 use tally_types::{
-    DataRequest, DirectoryRequest, Interval, Position, RangeRequest, Request, Response, ScanKind,
-    Scanned, Span, Sum, Timestamp,
+    DataRequest, DirectoryRequest, Interval, Position, RangeRequest, Request, Response, Scan,
+    ScanKind, Scanned, Span, Sum, Timestamp,
 };
 
 use crate::{Client, Cluster, Via};
@@ -104,18 +104,34 @@ impl<C: Cluster> Client<C> {
         cuts.windows(2).map(|pair| Span { start: pair[0].clone(), end: pair[1].clone() }).collect()
     }
 
-    /// Scans all of `span`, in order, a page at a time.
+    /// Scans all of `span`, a page at a time. Old history may come one period at a time.
     pub fn pages(
         self,
         span: Span,
         at: Timestamp,
         kind: ScanKind,
     ) -> impl Stream<Item = Result<Scanned, Error>> {
-        stream::try_unfold((self, Some(span)), move |(client, rest)| async move {
-            let Some(span) = rest else { return Ok(None) };
-            let (page, rest) = client.scan(span, at, kind, Via::RouteWithRetries).await?;
-            Ok(Some((page, (client, rest))))
+        stream::try_unfold((self, Scan::new(span)), move |(client, mut scan)| async move {
+            let page = client.next_page(&mut scan, at, kind, Via::RouteWithRetries).await?;
+            Ok(page.map(|page| (page, (client, scan))))
         })
+    }
+
+    /// The next page of a scan, unless it is done. After an error, the same call goes on with it.
+    pub async fn next_page(
+        &self,
+        scan: &mut Scan,
+        at: Timestamp,
+        kind: ScanKind,
+        via: Via,
+    ) -> Result<Option<Scanned>, Error> {
+        while let Some((span, at, kind)) = scan.step(at, kind) {
+            let (answer, rest) = self.scan(span, at, kind, via).await?;
+            if let Some(page) = scan.advance(answer, rest.map(|rest| rest.start)) {
+                return Ok(Some(page));
+            }
+        }
+        Ok(None)
     }
 
     async fn sum(&self, span: Span, at: Timestamp) -> Result<Vec<Sum>, Error> {

@@ -230,8 +230,14 @@ impl<C: Runtime> Feed<C> {
             }
             let Some((start, scanned)) = scans.next().await else { return Ok(()) };
             let blame = |error: Error| error.at_timestamp(is_chosen).blaming("after");
-            let (Scanned::Commits(commits), rest) = scanned.map_err(blame)? else {
-                return Err(Error::Unintelligible);
+            let (commits, rest) = match scanned.map_err(blame)? {
+                (Scanned::Commits(commits), rest) => (commits, rest),
+                (Scanned::Periods(ends), _) => {
+                    window.end_by(*ends.first().ok_or(Error::Unintelligible)?);
+                    unasked.extend(unscanned.get(&start).cloned());
+                    continue;
+                }
+                _ => return Err(Error::Unintelligible),
             };
             *has_commits |= !commits.is_empty();
             window.add(commits);

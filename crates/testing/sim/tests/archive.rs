@@ -28,6 +28,7 @@ fn a_slice_of_seeds_passes_with_an_archive() {
         "record out of reach",
         "versions read from the archive",
         "scan from an archived checkpoint",
+        "scan cut into periods",
         "catalog imported",
         "range split with a staged file",
         "ranges merged with unequal frontiers",
@@ -421,6 +422,40 @@ fn a_feed_gets_through_a_slow_archive_although_each_poll_is_given_up() {
         None
     });
     assert!(given_up > Some(0), "{given_up:?}");
+}
+
+/// The replicas have evicted unequally far, and the history lies in dozens of slices.
+#[test]
+fn the_feed_the_action_log_and_a_comparison_of_replicas_go_through_many_slices() {
+    let layout = Layout { archive_after: Some(ms(1000)), ..Layout::plain(3) };
+    let mut scene = Scene::new(&layout, &[(3, 1), (4, 1)]);
+    scene.machine(NodeId(3)).archive = unreachable_archive();
+    let (start, mut paid) = (scene.time(), Vec::new());
+    for _ in 0..60 {
+        paid.push(scene.pay(3, 4, 1).result.unwrap().timestamp);
+        scene.run_for(ms(600));
+        scene.flush_engines();
+    }
+    let was_cut = || testhooks::take_reached().contains_key("scan cut into periods");
+    was_cut();
+    let comparisons = scene.ask(async |client| client.raw.compare_replicas().await);
+    assert!(comparisons.iter().all(|it| it.agree()) && was_cut(), "{comparisons:?}");
+    scene.ask(async |client| client.raw.actions(None, None, 100).await);
+    scene.ask(async |client| client.raw.latest_cluster_action(ms(60_000)).await);
+    was_cut();
+
+    let (client, last) = (scene.client.clone(), paid[59]);
+    let events = scene.finish(async move {
+        let (mut feed, mut events) = (client.raw.feed(ALL_ACCOUNTS, Some(start)).unwrap(), 0);
+        loop {
+            let page = feed.next(1000, ms(0)).await.unwrap();
+            events += page.events.len();
+            if page.through >= last {
+                return events;
+            }
+        }
+    });
+    assert!(events == paid.len() && was_cut(), "{events}");
 }
 
 #[test]

@@ -43,6 +43,13 @@ impl Window {
         while self.bytes > self.max_bytes && self.shorten() {}
     }
 
+    /// Ends no later than `through`.
+    pub fn end_by(&mut self, through: Timestamp) {
+        self.through = through.clamp(self.after, self.through);
+        self.commits.retain(|commit| commit.timestamp <= self.through);
+        self.bytes = self.commits.iter().map(Committed::bytes).sum();
+    }
+
     /// Gives up about a third of the commits. Returns false if all have one timestamp, since those
     /// cannot be parted.
     fn shorten(&mut self) -> bool {

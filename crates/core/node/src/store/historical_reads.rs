@@ -112,7 +112,8 @@ impl PlannedRead {
             (Answer::Scanned { result: Scanned::LastChange(last), .. }, _) => {
                 *last = horizon.max(*last)
             }
-            (Answer::Scanned { result: Scanned::Checksum(_), .. }, _) | (_, None) => {}
+            (Answer::Scanned { result: Scanned::Checksum(_) | Scanned::Periods(_), .. }, _)
+            | (_, None) => {}
             // Even if nothing has been collected yet, so that a user's read does not work by luck.
             (_, Some(clock)) => horizon = horizon.max(clock.earliest - host.incarnation.retention),
         }

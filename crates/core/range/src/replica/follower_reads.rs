@@ -3,7 +3,7 @@
 
 use tally_txn::{HistoricalRead, HistoricalRow, HistoricalScan};
 use tally_types::{
-    BLANK_FOR, Contents, DataRequest, ScanKind, Timestamp, When, is_collected,
+    BLANK_FOR, Contents, DataRequest, Timestamp, When, is_collected,
     testhooks::{Bug, planted, reached},
 };
 
@@ -39,7 +39,7 @@ impl Replica {
                 row.at <= self.state.covered() || !self.descriptor().span.contains_key(&row.key)
             }
             // Each replica answers for itself, and nothing is built on the answer.
-            HistoricalRead::Scan(scan) if scan.kind == ScanKind::Checksum => true,
+            HistoricalRead::Scan(scan) if scan.kind.is_checksum() => true,
             HistoricalRead::Scan(scan) => scan.at <= self.state.high || planted(Bug::UnfencedScan),
         }
     }

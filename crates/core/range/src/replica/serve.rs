@@ -4,7 +4,7 @@ use tally_storage::Answer;
 use tally_txn::{Caller, LeaseGuard, Referral, RequestTag, Tenure, TenureInput};
 use tally_types::{
     DataRequest, Failure, Key, Overload, Position, ProtocolRequest, RangeId, RangeRequest,
-    Rejection, Request, Reshape, Response, Restore, ScanKind, Uptime, testhooks::reached,
+    Rejection, Request, Reshape, Response, Restore, Uptime, testhooks::reached,
 };
 
 use super::Replica;
@@ -47,7 +47,7 @@ impl Replica {
     /// opens the range. The safe time says nothing of what is loaded, so only the leaseholder answers.
     pub fn checks_restore(&self, request: &DataRequest) -> bool {
         self.state.contents.is_shut()
-            && matches!(request, DataRequest::Scan { kind: ScanKind::Checksum, .. })
+            && matches!(request, DataRequest::Scan { kind, .. } if kind.is_checksum())
     }
 
     /// Takes a step of the commit protocol. Only a prepare is new work, and so can be refused. The

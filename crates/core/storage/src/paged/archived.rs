@@ -7,22 +7,27 @@
 use std::{cmp::Reverse, collections::BTreeSet, sync::Arc};
 
 use bytes::Bytes;
-use tally_types::{Key, Position, Record, Span, Timestamp, Version, testhooks::reached, wire};
+use tally_types::{
+    COLLECTED_PREFIX, Key, Position, Record, Scanned, Span, Timestamp, Version, is_collected,
+    testhooks::reached, wire,
+};
 
 use super::{
-    cursor::Wanted,
+    cursor::{Merge, Wanted},
     layout::Partition,
     run::{Kind, Page, Run},
     table::Table,
     upload::whole_rows,
-    view::{View, record_in, row_from, versions_in},
+    view::{View, after, record_in, row_from, versions_in},
 };
-use crate::{Archive, ArchiveFile, Error, Result};
+use crate::{Answer, Archive, ArchiveFile, Error, Result};
 
 /// How many pages a scan fetches at once, from all its files together.
 const READ_AHEAD_PAGES: usize = 16;
 /// Fetching a page takes as long as going over many more entries than this on the disk.
 const ENTRIES_PER_PAGE: usize = 512;
+/// Opening a file takes about as long as reading this many more of its pages.
+const PAGES_PER_FILE: usize = 4;
 
 /// The blocks of a file's history or of its checkpoint: the file's pages, and an index of them.
 pub struct ArchivedBlocks {
@@ -183,9 +188,18 @@ impl View {
         Ok(found)
     }
 
-    /// How far into `span` one query may go over the wanted entries that have been evicted. The
-    /// bound is on pages, since each is a trip to the store, however few of its entries are wanted.
-    pub fn end_of_archived_step(&self, span: &Span, wanted: Wanted) -> Result<Position> {
+    /// How many of the archive's pages one step of a scan reads, beyond the first of each file.
+    pub fn max_archived_pages(&self) -> usize {
+        (self.options.scan_step / ENTRIES_PER_PAGE).max(8)
+    }
+
+    /// How many slices one step of a scan merges.
+    pub fn max_slices(&self) -> usize {
+        (self.max_archived_pages() / PAGES_PER_FILE).max(4)
+    }
+
+    /// The files that have what has been evicted of the wanted entries.
+    fn evicted_files(&self, span: &Span, wanted: Wanted) -> Vec<Arc<ArchiveFile>> {
         let mut files = Vec::new();
         for (partition, part) in self.layout.within(span) {
             let through = wanted.through.min(partition.catalog.progress.evicted_through);
@@ -194,8 +208,35 @@ impl View {
             };
             files.extend(partition.catalog.files(&part).filter(is_read).cloned());
         }
+        files
+    }
+
+    /// The answer to a scan that has to be made one period at a time, if it has. Periods are only for
+    /// keys whose whole history is kept.
+    pub fn periods(&self, span: &Span, wanted: Wanted) -> Option<Answer> {
+        let files = self.evicted_files(span, wanted);
+        let ends = files.iter().map(|file| file.slice.through.min(wanted.through));
+        let mut ends = BTreeSet::from_iter(ends);
+        ends.pop_last();
+        let most = self.max_slices();
+        let ends: Vec<_> = ends.into_iter().skip(most - 1).step_by(most).collect();
+        if ends.is_empty() || is_collected(&span.start.key) {
+            return None;
+        }
+        reached("scan cut into periods");
+        let next = Span::of_prefix(COLLECTED_PREFIX).within(span).map(|it| it.start);
+        Some(Answer::Scanned { result: Scanned::Periods(ends), next })
+    }
+
+    /// How far into `span` one query may go over the wanted entries that have been evicted. The
+    /// bound is on pages, since each is a trip to the store, however few of its entries are wanted.
+    pub fn end_of_archived_step(&self, span: &Span, wanted: Wanted) -> Result<Position> {
+        let mut files = self.evicted_files(span, wanted);
+        if is_collected(&span.start.key) && !files.is_empty() {
+            return Ok(Span::of_prefix(COLLECTED_PREFIX).end.min(span.end.clone()));
+        }
         files.sort_by(|a, b| a.slice.span.start.cmp(&b.slice.span.start));
-        let max_pages = (self.options.scan_step / ENTRIES_PER_PAGE).max(8);
+        let max_pages = self.max_archived_pages();
         let (mut starts, mut end) = (BTreeSet::new(), span.end.clone());
         for file in files {
             if file.slice.span.start >= end {
@@ -219,60 +260,89 @@ impl View {
         wanted: Wanted,
         runs: &mut Vec<Arc<Run>>,
     ) -> Result<Position> {
-        self.add_archived(partition, part, wanted, false, runs)
+        let (chosen, end) = choose_files(partition, part, wanted, false);
+        self.add_runs(&chosen, runs).map(|()| end)
     }
 
-    /// The same for the runs that say how the rows stood at `at`. `part` begins with a whole row.
+    /// The same for the runs that say how the rows stood at `at`. `part` begins with a whole row. It
+    /// stops after the row at which the `pages` have been used up.
     pub fn add_archived_as_of(
         &self,
         (partition, part): (&Partition, &Span),
         at: Timestamp,
+        pages: &mut usize,
         runs: &mut Vec<Arc<Run>>,
     ) -> Result<Position> {
-        if at >= partition.catalog.progress.evicted_through {
+        let evicted = partition.catalog.progress.evicted_through;
+        if at >= evicted {
             return Ok(part.end.clone());
         }
-        self.add_archived(partition, part, Wanted::versions_through(at), true, runs)
+        // The disk has every row. Where there are only records, no checkpoint ends the search.
+        let kept = self.runs_as_of(partition, None, evicted);
+        let rows = Merge::open(&kept, part, Wanted::versions_through(evicted))?;
+        let first = rows.peek().map_or(part.end.clone(), |row| Position::of(Key::new(row.key())));
+        if first > part.start {
+            return Ok(first);
+        }
+        let (chosen, mut end) = choose_files(partition, part, Wanted::versions_through(at), true);
+        let mut starts = Vec::new();
+        for (file, kind) in &chosen {
+            let all = self.archive()?.page_starts(file)?;
+            let (history, checkpoint) = all.split_at(file.history_pages as usize);
+            let read = if *kind == Kind::Checkpoint { checkpoint } else { history };
+            starts.extend(read.iter().filter(|it| part.start < **it && **it < end).cloned());
+        }
+        starts.sort();
+        if let Some(last) = starts.get(*pages) {
+            end = end.min(after(&last.key));
+        }
+        *pages = pages.saturating_sub(starts.len() + chosen.len());
+        self.add_runs(&chosen, runs).map(|()| end)
     }
 
-    fn add_archived(
+    fn add_runs(
         &self,
-        partition: &Partition,
-        part: &Span,
-        wanted: Wanted,
-        ends_at_checkpoint: bool,
+        chosen: &[(Arc<ArchiveFile>, Kind)],
         runs: &mut Vec<Arc<Run>>,
-    ) -> Result<Position> {
-        let through = wanted.through.min(partition.catalog.progress.evicted_through);
-        let mut end = &part.end;
-        if wanted.from > through {
-            return Ok(end.clone());
-        }
-        let files = partition.catalog.files(part);
-        let mut files: Vec<_> = files
-            .filter(|it| it.slice.after < through && wanted.from <= it.slice.through)
-            .collect();
-        files.sort_by_key(|file| Reverse(file.slice.through));
-        let mut chosen = Vec::new();
-        for file in files {
-            let slice = &file.slice;
-            if slice.span.start > part.start {
-                end = end.min(&slice.span.start);
-                continue;
-            }
-            end = end.min(&slice.span.end);
-            if ends_at_checkpoint && file.checkpoint_pages > 0 && slice.through <= wanted.through {
-                reached("scan from an archived checkpoint");
-                chosen.push((file, Kind::Checkpoint));
-                break;
-            }
-            reached("scan of archived history");
-            chosen.push((file, Kind::History));
-        }
+    ) -> Result<()> {
         let ahead = (READ_AHEAD_PAGES / chosen.len().max(1)) as u32;
         for (file, kind) in chosen {
-            runs.push(self.run_reading_ahead(file, kind, ahead)?);
+            runs.push(self.run_reading_ahead(file, *kind, ahead)?);
         }
-        Ok(end.clone())
+        Ok(())
     }
+}
+
+/// What to read of which files at the start of `part`, newest first, and how far that holds.
+fn choose_files(
+    partition: &Partition,
+    part: &Span,
+    wanted: Wanted,
+    ends_at_checkpoint: bool,
+) -> (Vec<(Arc<ArchiveFile>, Kind)>, Position) {
+    let through = wanted.through.min(partition.catalog.progress.evicted_through);
+    let (mut chosen, mut end) = (Vec::new(), &part.end);
+    if wanted.from > through {
+        return (chosen, end.clone());
+    }
+    let files = partition.catalog.files(part);
+    let mut files: Vec<_> =
+        files.filter(|it| it.slice.after < through && wanted.from <= it.slice.through).collect();
+    files.sort_by_key(|file| Reverse(file.slice.through));
+    for file in files {
+        let slice = &file.slice;
+        if slice.span.start > part.start {
+            end = end.min(&slice.span.start);
+            continue;
+        }
+        end = end.min(&slice.span.end);
+        if ends_at_checkpoint && file.checkpoint_pages > 0 && slice.through <= wanted.through {
+            reached("scan from an archived checkpoint");
+            chosen.push((Arc::clone(file), Kind::Checkpoint));
+            break;
+        }
+        reached("scan of archived history");
+        chosen.push((Arc::clone(file), Kind::History));
+    }
+    (chosen, end.clone())
 }

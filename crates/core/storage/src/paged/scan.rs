@@ -73,20 +73,26 @@ impl View {
 
     pub fn scan(&self, span: &Span, at: Timestamp, kind: ScanKind) -> Result<Answer> {
         let since = |after: Timestamp| Wanted { from: after.next(), through: at, ..Wanted::ALL };
-        let mut gathered = match kind {
-            ScanKind::Sum => Gathered::Sums(BTreeMap::new()),
-            ScanKind::Rows(limit) => Gathered::Rows(Vec::new(), limit, 0),
-            ScanKind::LastChange(_) => Gathered::LastChange(Timestamp::ZERO),
-            ScanKind::Checksum => return self.checksum(span, at),
-            ScanKind::Versions(it) => {
-                return self.list(span, Wanted { records: false, ..since(it) });
+        let wanted = match kind {
+            ScanKind::Sum => return self.rows(span, at, Gathered::Sums(BTreeMap::new())),
+            ScanKind::Rows(it) => return self.rows(span, at, Gathered::Rows(Vec::new(), it, 0)),
+            ScanKind::LastChange(_) => {
+                return self.rows(span, at, Gathered::LastChange(Timestamp::ZERO));
             }
-            ScanKind::Records(it) => {
-                return self.list(span, Wanted { versions: false, ..since(it) });
-            }
-            ScanKind::Commits(it) => return self.list(span, since(it)),
             ScanKind::Files(after) => return self.list_files(span, after),
+            ScanKind::Checksum => Wanted { through: at, ..Wanted::ALL },
+            ScanKind::Versions(it) => Wanted { records: false, ..since(it) },
+            ScanKind::Records(it) => Wanted { versions: false, ..since(it) },
+            ScanKind::Commits(it) | ScanKind::ChecksumAfter(it) => since(it),
         };
+        match self.periods(span, wanted) {
+            Some(periods) => Ok(periods),
+            None if kind.is_checksum() => self.checksum(span, wanted),
+            None => self.list(span, wanted),
+        }
+    }
+
+    fn rows(&self, span: &Span, at: Timestamp, mut gathered: Gathered) -> Result<Answer> {
         let next = self.gather(span, at, &mut gathered)?;
         Ok(Answer::Scanned { result: gathered.finish(), next })
     }
@@ -95,6 +101,7 @@ impl View {
     /// the span's end.
     fn gather(&self, span: &Span, at: Timestamp, rows: &mut Gathered) -> Result<Option<Position>> {
         let (mut from, mut passed) = (span.start.clone(), 0);
+        let mut archived_pages = self.max_archived_pages();
         let mut is_done = |rows: &Gathered| {
             passed += 1;
             passed > self.options.scan_step || rows.is_full()
@@ -113,11 +120,14 @@ impl View {
             }
             if from >= span.end {
                 return Ok(None);
+            } else if archived_pages == 0 {
+                return Ok(Some(from));
             }
             let partition = self.layout.find(&from.key, from.at);
             let part = Span { start: from, end: (&partition.span.end).min(&span.end).clone() };
             let mut runs = self.runs_as_of(partition, None, at);
-            let end = self.add_archived_as_of((partition, &part), at, &mut runs)?;
+            let end =
+                self.add_archived_as_of((partition, &part), at, &mut archived_pages, &mut runs)?;
             let whole_rows = Span { end: Position::of(end.key.clone()), ..part };
             let mut merge = Merge::open(&runs, &whole_rows, Wanted::versions_through(at))?;
             while let Some(newest) = merge.skip_forgotten()?.peek() {
@@ -205,21 +215,20 @@ impl View {
         ends.min().unwrap_or(&span.end).clone()
     }
 
-    fn checksum(&self, span: &Span, at: Timestamp) -> Result<Answer> {
-        let (mut checksum, mut passed) = (Checksum::up_to(at), 0);
-        let next =
-            self.walk_all(span, Wanted { through: at, ..Wanted::ALL }, |key, entry, _| {
-                if passed >= self.options.scan_step && checksum.may_stop_at(&Key::new(key)) {
-                    return Flow::Break(());
-                }
-                passed += 1;
-                match entry.to_change(key) {
-                    Change::Version(key, version) => checksum.add_version(&key, &version),
-                    Change::Record(key, record) => checksum.add_record(&key, &record),
-                    Change::Forget { .. } => {}
-                }
-                Flow::Continue(())
-            })?;
+    fn checksum(&self, span: &Span, wanted: Wanted) -> Result<Answer> {
+        let (mut checksum, mut passed) = (Checksum::up_to(wanted.through), 0);
+        let next = self.walk_all(span, wanted, |key, entry, _| {
+            if passed >= self.options.scan_step && checksum.may_stop_at(&Key::new(key)) {
+                return Flow::Break(());
+            }
+            passed += 1;
+            match entry.to_change(key) {
+                Change::Version(key, version) => checksum.add_version(&key, &version),
+                Change::Record(key, record) => checksum.add_record(&key, &record),
+                Change::Forget { .. } => {}
+            }
+            Flow::Continue(())
+        })?;
         Ok(Answer::Scanned { result: checksum.finish(), next })
     }
 

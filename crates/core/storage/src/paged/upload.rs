@@ -54,6 +54,15 @@ impl<'a> Pages<'a> {
     }
 }
 
+/// Whether a slice should end with a checkpoint.
+#[derive(Clone, Copy, PartialEq)]
+enum Due {
+    No,
+    WithHistory,
+    /// Even if nothing happened in it, and the checkpoint is all that its file has.
+    Regardless,
+}
+
 impl View {
     /// Stages as much of a slice as fills one file, and checks the copy by reading it back.
     pub fn upload(&self, id: u64, slice: &Slice) -> Result<Answer> {
@@ -61,21 +70,20 @@ impl View {
         let new_pages = || Pages::new(self.options.archive_page_bytes, None);
         let (mut pages, mut checkpoint) = (new_pages(), new_pages());
         slice.span.end = self.add_history(&slice, &mut pages)?;
-        if pages.end_page() > 0 {
-            self.check_archive()?;
-            if self.is_checkpoint_due(&slice.span)
-                && let Some(end) = self.add_checkpoint(&slice, &mut checkpoint)?
-            {
-                reached("slice cut by its checkpoint");
-                (slice.span.end, pages) = (end, new_pages());
-                self.add_history(&slice, &mut pages)?;
-            }
+        let due = self.checkpoint_due(&slice.span);
+        if (due == Due::Regardless || (due == Due::WithHistory && pages.end_page() > 0))
+            && let Some(end) = self.add_checkpoint(&slice, &mut checkpoint)?
+        {
+            reached("slice cut by its checkpoint");
+            (slice.span.end, pages) = (end, new_pages());
+            self.add_history(&slice, &mut pages)?;
         }
-        let history_pages = pages.end_page();
-        if history_pages == 0 {
+        let (history_pages, checkpoint_pages) = (pages.end_page(), checkpoint.end_page());
+        if history_pages == 0 && (due != Due::Regardless || checkpoint_pages == 0) {
             return Ok(Answer::Uploaded { slice: slice.into(), file: None });
         }
-        let (checkpoint_pages, digest) = (checkpoint.end_page(), Digest::default());
+        self.check_archive()?;
+        let digest = Digest::default();
         let mut file = ArchiveFile { id, slice, history_pages, checkpoint_pages, digest };
         let (mut writer, mut written, mut read) = (archive.create(&file), 0, 0);
         self.pages_of(&file, &mut |page| {
@@ -161,23 +169,31 @@ impl View {
 
     /// As with epochs, a checkpoint is due once the history since the last is several times as
     /// large. That bounds both what checkpoints cost, and what a read of the past goes through.
-    fn is_checkpoint_due(&self, span: &Span) -> bool {
-        let Some(start) = whole_rows(span).map(|rows| rows.start) else { return false };
+    /// It is also due after many small slices, since such a read has to open them all.
+    fn checkpoint_due(&self, span: &Span) -> Due {
+        let Some(start) = whole_rows(span).map(|rows| rows.start) else { return Due::No };
         let files: Vec<_> = self.layout.find(&start.key, start.at).catalog.files(span).collect();
         let has_start =
             |it: &ArchiveFile| it.checkpoint_pages > 0 && it.slice.span.contains(&start);
         let last = files.iter().filter(|it| has_start(it)).map(|it| it.slice.through).max();
-        let Some(last) = last else { return true };
+        let last = last.unwrap_or_default();
         // A large checkpoint lies in several files.
-        let (mut since, mut size) = (1, 0);
+        let (mut since, mut size, mut slices) = (1, 0, 0);
         for file in files {
             if file.slice.through > last {
                 since += u64::from(file.history_pages);
+                slices += usize::from(file.slice.span.contains(&start));
             } else if file.slice.through == last {
                 size += u64::from(file.checkpoint_pages);
             }
         }
-        since >= self.options.epoch_ratio * size
+        if slices >= self.max_archived_pages() {
+            Due::Regardless
+        } else if since >= self.options.epoch_ratio * size {
+            Due::WithHistory
+        } else {
+            Due::No
+        }
     }
 
     /// Adds the rows as they stood at the slice's end. If those fill a file, returns where it stopped.

@@ -92,12 +92,14 @@ pub fn scan(
             Scanned::Versions(piece) => versions.extend(piece),
             Scanned::Records(piece) => records.extend(piece),
             Scanned::Commits(piece) => commits.extend(piece),
-            Scanned::Files(_) => unreachable!("these engines have no archive"),
+            Scanned::Files(_) | Scanned::Periods(_) => {
+                unreachable!("these engines have no archive")
+            }
         }
         start = next;
     }
     Ok(match kind {
-        ScanKind::Files(_) => Scanned::Files(Vec::new()),
+        ScanKind::Files(_) | ScanKind::ChecksumAfter(_) => Scanned::Files(Vec::new()),
         ScanKind::Sum => Gathered::Sums(sums).finish(),
         ScanKind::Rows(_) => Scanned::Rows(rows),
         ScanKind::Checksum => Scanned::Checksum(checksum),
