@@ -16,10 +16,13 @@ and a poll with the same `after` finds that feed again.
 Each step still opened every file of its span of time. Now a node answers a scan of more than 32 slices with the *periods* to cut it into, and the client goes over the same keys once for each
 (`crates/core/types/src/scan.rs`). A comparison of replicas uses the same periods for all of them, a feed shortens its window, and the action log scans rows.
 
+A node also keeps a feed that is in the middle of a window for an hour, and before others, so that polls get through even if a load balancer sends each to another node.
+
 ## Test
 
 `a_scan_of_a_moment_in_a_large_slice_reads_few_pages_in_each_step`, `pages_that_were_read_ahead_need_no_trip_to_the_store`,
-`a_feed_gets_through_a_slow_archive_although_each_poll_is_given_up`, `a_scan_of_many_slices_reads_few_pages_in_each_step` and
+`a_feed_gets_through_a_slow_archive_although_each_poll_is_given_up`, `a_scan_of_many_slices_reads_few_pages_in_each_step`,
+`a_feed_that_is_getting_through_a_slow_archive_outlasts_the_other_parked_feeds` and
 `the_feed_the_action_log_and_a_comparison_of_replicas_go_through_many_slices`.
 
 ## Cost

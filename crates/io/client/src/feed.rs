@@ -159,6 +159,11 @@ impl<C: Runtime> Feed<C> {
         is_alike && self.cursor.as_mut().is_some_and(|cursor| cursor.seek(after))
     }
 
+    /// Whether a call was dropped in the middle of a window, which the next call goes on with.
+    pub fn is_unfinished(&self) -> bool {
+        self.unfinished.is_some()
+    }
+
     /// About how much memory it holds.
     pub fn bytes(&self) -> usize {
         let window = self.unfinished.as_ref().map_or(0, |it| it.window.bytes());

@@ -47,6 +47,8 @@ const MAX_CONSUMERS: usize = 128;
 const SHARED_SCANS: usize = 96;
 /// A feed that has been parked for this long is dropped at the next poll.
 const PARKING_TIMEOUT: Duration = Duration::from_secs(60);
+/// The same in the middle of a window. A load balancer may try all other nodes before this one again.
+const UNFINISHED_PARKING_TIMEOUT: Duration = Duration::from_secs(3600);
 
 /// The polls and streams that the process has under way.
 static CONSUMERS: Slots = Slots::new(MAX_CONSUMERS);
@@ -84,15 +86,24 @@ impl Feeds {
         let mut parked = self.parked.lock();
         parked.push_back((Instant::now(), feed));
         let mut bytes: usize = parked.iter().map(|(_, feed)| feed.bytes()).sum();
-        while let Some((since, oldest)) = parked.front()
-            && (parked.len() > MAX_CONSUMERS
-                || bytes > self.max_bytes
-                || since.elapsed() > PARKING_TIMEOUT)
-        {
-            bytes -= oldest.bytes();
-            parked.pop_front();
+        loop {
+            let is_full = parked.len() > MAX_CONSUMERS || bytes > self.max_bytes;
+            let feeds = parked.iter().map(|(since, feed)| (since.elapsed(), feed.is_unfinished()));
+            let Some(place) = next_to_drop(&Vec::from_iter(feeds), is_full) else { return };
+            bytes -= parked.remove(place).map_or(0, |(_, feed)| feed.bytes());
         }
     }
+}
+
+/// Takes each parked feed's age, oldest first, and whether it is in the middle of a window. Such feeds
+/// go last, unless they are the majority: a consumer may never get a page if each poll begins afresh.
+fn next_to_drop(feeds: &[(Duration, bool)], is_full: bool) -> Option<usize> {
+    let unfinished = feeds.iter().filter(|(_, is_unfinished)| *is_unfinished).count();
+    let are_most = 2 * unfinished > feeds.len();
+    feeds.iter().position(|&(age, is_unfinished)| match is_unfinished {
+        true => (is_full && are_most) || age > UNFINISHED_PARKING_TIMEOUT,
+        false => (is_full && !are_most) || age > PARKING_TIMEOUT,
+    })
 }
 
 /// A poll's feed, which is parked however the poll ends, even if its client hangs up.
@@ -283,5 +294,21 @@ impl From<&Event> for Change {
                 Self { id: Some(amendment.id().to_string()), ..change }
             }
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_feed_that_is_getting_through_a_slow_archive_outlasts_the_other_parked_feeds() {
+        let (slow, old, new) = [(600, true), (61, false), (1, false)]
+            .map(|(age, is_unfinished)| (Duration::from_secs(age), is_unfinished))
+            .into();
+        assert_eq!(next_to_drop(&[slow, new], false), None);
+        assert_eq!(next_to_drop(&[slow, old, new], false), Some(1));
+        assert_eq!(next_to_drop(&[slow, new], true), Some(1));
+        assert_eq!(next_to_drop(&[new, slow, slow], true), Some(1));
     }
 }
