@@ -32,9 +32,14 @@ Each frame is 35 to 85 bytes longer. Each start of a node costs one more sync of
 **A commit was still lost** if the two nodes that lagged were cut off the moment that the replacement was vouched for.
 They had heard nothing from it, and its acknowledgements count before its admission. Now a leader's heartbeats name the
 new store, so the quorum that lets the leader vouch has heard of it, and that quorum meets any which the old process could join.
-The news is kept in memory, since a node that restarts is doubted, and it stops only a process that was vouched for, or
+The news stops only a process that was vouched for, or
 [bug 101](bug-101-latest-disk-comes-back.md) would be back. The test is
 `a_replaced_process_elects_nobody_though_its_side_never_heard_from_its_replacement`.
+
+**It was lost again** with two replaced processes, if the two nodes that lagged also restarted. They had kept the news only in memory, and two old
+processes and two doubted nodes are a quorum. The news is now in the log, and a follower answers no heartbeat that names a new store until it has
+synced that. So a new store delays one renewal of leases, by a heartbeat or a sync. The test is
+`two_replaced_processes_elect_nobody_though_their_side_has_restarted`.
 
 On three real nodes under load, a frozen process was replaced, woken, and started again and again, as a supervisor would. It
 exited each time, and its replacement served on. Once the replacement was killed, the old machine rejoined. No balance was wrong.

@@ -28,3 +28,8 @@ Every founder must be up, once, before a new cluster serves. Four of five used t
 
 On paper, keeping four of five, and letting a late founder in if no peer remembers an earlier store of its node. Once two disks are lost,
 the two that remain may be those that never met that store.
+
+## Attempts to break it
+
+In 1,500 simulated foundings of two, three and five nodes, founders crashed and were cut off at random moments, and a minority were emptied or initialised again.
+Every cluster settled, and no founder that had kept its disk gave it up.

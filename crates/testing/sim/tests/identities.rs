@@ -521,6 +521,32 @@ fn a_replaced_process_elects_nobody_though_its_side_never_heard_from_its_replace
     scene.verify();
 }
 
+/// Nodes 4 and 5 hear of the replacements only from the leader, and then restart.
+#[test]
+fn two_replaced_processes_elect_nobody_though_their_side_has_restarted() {
+    let mut scene = five_nodes();
+    for range in [RangeId::DIRECTORY, RangeId::FIRST_DATA, scene.range_of(BANK.0)] {
+        scene.ask(async move |client| client.raw.move_lease(range, N3).await);
+    }
+    scene.settle();
+    [N1, N2].into_iter().for_each(|node| scene.replace_machine(node));
+    let is_vouched = |world: &mut World, node| {
+        world.machine(node).node().unwrap().replicas().any(|it| it.trust() != ReplicaTrust::Doubted)
+    };
+    assert!(scene.run_until(ms(1) / 20, ms(10_000), |it| is_vouched(it, N1) && is_vouched(it, N2)));
+    pay_without_4_and_5(&mut scene);
+    scene.run_for(ms(2000));
+    [N3, N4, N5].into_iter().for_each(|node| scene.cut_power(node));
+    [N1, N2].into_iter().for_each(|node| scene.bring_back_machine(node));
+    scene.run_for(ms(100));
+    scene.network.heal();
+    [N4, N5].into_iter().for_each(|node| scene.start(node));
+    assert_nobody_serves(&mut scene);
+    scene.start(N3);
+    scene.verify();
+    assert_eq!(scene.balance(BOB), Scene::FUNDS + 5);
+}
+
 /// Node 2's image, which is the later, gives node 1's away. Nothing that is up gives node 2's away.
 #[test]
 fn two_volumes_that_are_rolled_back_make_no_majority_if_only_one_is_found_out() {

@@ -184,7 +184,7 @@ impl Node {
                 );
             }
         }
-        self.identity.note_successors(&successors);
+        self.identity.note_successors(&successors, &mut self.host.out.log);
         let peers = heartbeats.keys().copied().collect();
         for (peer, mut heartbeats) in heartbeats {
             if !heartbeats.is_empty() && !self.renewals.asks(peer, duration, now) {
@@ -199,7 +199,8 @@ impl Node {
 
     pub(super) fn receive_heartbeat(&mut self, from: NodeId, coalesced: CoalescedHeartbeat) {
         self.links.hear_news(from, &coalesced.broken_links);
-        self.identity.note_successors(&coalesced.successors);
+        // An answer could let the leader vouch for a store that a restart here would forget.
+        let is_noted = self.identity.note_successors(&coalesced.successors, &mut self.host.out.log);
         let (renewal, mut heartbeats) =
             (coalesced.renewal, self.heartbeat_codec.unpack(from, coalesced));
         // Only a wrong clock asks for more, and a restart assumes that no promise reached further.
@@ -207,6 +208,7 @@ impl Node {
         let clock = self.monitor.believed();
         if clock.is_none_or(|clock| renewal.until > clock.latest + furthest)
             || !self.monitor.disk_works()
+            || !is_noted
         {
             reached("promise withheld");
             heartbeats.clear();

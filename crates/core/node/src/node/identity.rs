@@ -62,7 +62,7 @@ impl Node {
                 self.review_confirmation();
             }
             has_changed = self.identity.check(&sender).map_err(|halt| self.stop(halt)).ok()?;
-            self.identity.hear(frame.from, &sender);
+            has_changed |= self.identity.hear(frame.from, &sender);
         }
         let is_witness = match self.cluster() {
             None => !is_empty,

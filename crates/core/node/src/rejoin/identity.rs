@@ -29,6 +29,7 @@ use tally_storage::{Engine, Entry, Error, Log, LogPoint, LogWrite, Result, Store
 use tally_txn::TimestampBlocks;
 use tally_types::{Map, NodeId, RangeId, Timestamp, testhooks::reached, wire};
 
+use super::witness::Successor;
 use crate::Config;
 
 /// The log and the engine each keep their record under a number that no range has.
@@ -108,6 +109,8 @@ pub(super) struct LogRecord {
     pub was_vouched: bool,
     /// The count at which the store enrolled for its cluster's founding (see `seeds.rs`).
     pub enrolled: Option<u64>,
+    /// Peers' new stores, which leaders may have vouched for.
+    pub successors: Vec<Successor>,
     /// The timestamps that the node may have given out. See `node/timestamps.rs`.
     blocks: TimestampBlocks,
     /// Whether `blocks` covers the node's earlier stores too.
@@ -196,8 +199,8 @@ pub(crate) struct Identity {
     pub(super) dismissed: Map<NodeId, StoreId>,
     /// The mark on each peer's last frame.
     pub(super) heard: Map<NodeId, Mark>,
-    /// The generations of peers' new stores, which leaders may be about to vouch for.
-    pub(super) successors: Map<NodeId, u32>,
+    /// The first count at which the log has every successor that this run has been told of.
+    pub(super) successors_from: u64,
 }
 
 impl Identity {
@@ -239,7 +242,7 @@ impl Identity {
         };
 
         let mark = Mark { store, generation: 0, run, count: 0 };
-        let (runs, peers, enrolled, blocks) = Default::default();
+        let (runs, peers, enrolled, successors, blocks) = Default::default();
         let (flushed, confirmed, was_vouched) = (0, 0, false);
         let first = LogRecord {
             mark,
@@ -250,6 +253,7 @@ impl Identity {
             peers,
             was_vouched,
             enrolled,
+            successors,
             blocks,
             knows_its_blocks: true,
         };
@@ -271,7 +275,7 @@ impl Identity {
         record.cluster = cluster;
         record.begin_run(in_engine);
         log.write(&record.save(), true)?;
-        let (unsynced, unflushed, dismissed, heard, successors) = Default::default();
+        let (unsynced, unflushed, dismissed, heard) = Default::default();
         let identity = Self {
             synced: record.mark,
             record,
@@ -283,7 +287,7 @@ impl Identity {
             loss,
             dismissed,
             heard,
-            successors,
+            successors_from: 0,
         };
         if !has_run || is_new_store {
             engine.write(&[identity.save_in_engine()])?;

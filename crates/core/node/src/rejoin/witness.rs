@@ -7,7 +7,7 @@
 //! # Successors
 //!
 //! A leader's heartbeats name each [`Successor`] in its ranges, so the quorum that lets it vouch for
-//! a new store has heard of that store. If the old store's process is still running, it can then
+//! a new store has that in its logs. If the old store's process is still running, it can then
 //! find no quorum in which nobody tells it so.
 
 use serde::{Deserialize, Serialize};
@@ -56,6 +56,10 @@ impl Identity {
         self.record.peers.iter().find(|(node, _)| *node == peer).map(|(_, mark)| *mark)
     }
 
+    fn successor_of(&self, peer: NodeId) -> Option<u32> {
+        self.record.successors.iter().find(|it| it.node == peer).map(|it| it.generation)
+    }
+
     pub fn credentials(&self, to: NodeId, is_trusted_by_operator: bool) -> Credentials {
         let yours = self.mark_of(to);
         let is_dismissed = yours.is_some_and(|it| self.dismissed.get(&to) == Some(&it.store));
@@ -67,20 +71,22 @@ impl Identity {
             is_trusted_by_operator,
             yours,
             is_dismissed,
-            successor: self.successors.get(&to).copied().filter(is_news),
+            successor: self.successor_of(to).filter(is_news),
             is_enrolled: self.record.enrolled.is_some_and(|count| count <= self.mark().count),
             wants_answer: false,
         }
     }
 
-    /// Notes which store a peer's frame is from.
-    pub fn hear(&mut self, peer: NodeId, sender: &Credentials) {
+    /// Notes which store a peer's frame is from. Returns whether the log's record has changed.
+    pub fn hear(&mut self, peer: NodeId, sender: &Credentials) -> bool {
         self.heard.insert(peer, sender.mark);
         // The older store has been started since, and its replicas are doubted like any others.
-        let is_older = self.successors.get(&peer).is_some_and(|it| sender.mark.generation < *it);
-        if is_older && !sender.is_vouched {
-            self.successors.remove(&peer);
+        let is_older = self.successor_of(peer).is_some_and(|it| sender.mark.generation < it);
+        let is_back = is_older && !sender.is_vouched;
+        if is_back {
+            self.record.successors.retain(|it| it.node != peer);
         }
+        is_back
     }
 
     /// The store that `peer` was last heard from, if `replica` has admitted another.
@@ -89,11 +95,18 @@ impl Identity {
         replica.has_admitted_another(peer, store).then_some(Successor { node: peer, generation })
     }
 
-    pub fn note_successors(&mut self, successors: &[Successor]) {
-        for Successor { node, generation } in successors {
-            let newest = self.successors.entry(*node).or_default();
-            *newest = (*newest).max(*generation);
+    /// Records new successors in the log batch being filled. Returns whether a restart would find
+    /// all of `successors`.
+    pub fn note_successors(&mut self, successors: &[Successor], batch: &mut LogBatch) -> bool {
+        for successor in successors {
+            if self.successor_of(successor.node).is_none_or(|it| it < successor.generation) {
+                self.record.successors.retain(|it| it.node != successor.node);
+                self.record.successors.push(*successor);
+                self.save_in_log(batch);
+                self.successors_from = self.record.mark.count;
+            }
         }
+        successors.is_empty() || self.successors_from <= self.mark().count
     }
 
     /// Has later frames tell a peer that a range has replaced its store.
