@@ -12,6 +12,15 @@ use crate::{Frame, Timings};
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct ClientId(pub u64);
 
+/// Who is behind a session. Scans take turns by owner, and then by connection.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Requester {
+    /// The same for all sessions of one token.
+    pub owner: u64,
+    /// The same for all sessions of one connection.
+    pub connection: u64,
+}
+
 /// Calls that came together.
 #[derive(Debug)]
 pub struct Arrival {
@@ -49,6 +58,10 @@ pub enum Input {
     /// What [`Engine::damage`](tally_storage::Engine::damage) returns. Unless that is nothing, give
     /// it after each write to the engine, and before each [`Answer::Damaged`].
     Damaged(Vec<Position>),
+    /// A session has begun. Give it before the session's calls, and for every session or for none.
+    SessionOpened(ClientId, Requester),
+    /// A session has ended, so nobody waits for its scans.
+    SessionClosed(ClientId),
 }
 
 /// Changes to the engine. Write batches in order, each in a call of its own.

@@ -262,6 +262,10 @@ impl Node {
         match input {
             Input::Frame(frame) => self.receive(frame),
             Input::Calls(arrival) => self.take_arrival(arrival),
+            Input::SessionOpened(client, requester) => {
+                self.admission.sessions.open(client, requester);
+            }
+            Input::SessionClosed(client) => self.admission.sessions.close(client),
             Input::Logged(batch) => {
                 self.identity.logged(batch);
                 self.blocks_logged(batch);

@@ -69,6 +69,8 @@ reasons! {
     RangeChanges = "range_changes",
     /// Too many look-ups wait for the directory.
     DirectoryLookups = "directory_lookups",
+    /// A token's connections and open requests take too much memory.
+    OpenRequests = "open_requests",
 }
 
 /// How many refusals there have been for each reason.

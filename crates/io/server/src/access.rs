@@ -33,7 +33,7 @@ pub use self::{
     caller::{Caller, OnBehalf},
     token_table::{Holder, TokenTable},
 };
-use crate::{Config, proto::Problem};
+use crate::{Config, proto::Problem, slots::Owner};
 
 /// How often the token table is read.
 const REFRESH_INTERVAL: Duration = Duration::from_secs(1);
@@ -126,6 +126,13 @@ impl Authorizer {
         let Some(shared) = &self.0 else { return true };
         let token = token.filter(|token| Token::is_plausible(token));
         token.is_some_and(|token| shared.check(TokenHash::of(token), permission).is_ok())
+    }
+
+    /// Whose `token` is, if the cache alone says that it is good or the node needs none.
+    pub fn owner_of(&self, token: Option<&str>) -> Option<Owner> {
+        let Some(shared) = &self.0 else { return Some(None) };
+        let hash = TokenHash::of(token.filter(|token| Token::is_plausible(token))?);
+        Some(Some(shared.check(hash, Permission::Observe).ok()?.name))
     }
 
     /// Checks that `token` has `permission`. There is no grant where no token is needed.

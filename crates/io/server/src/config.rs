@@ -5,6 +5,7 @@ use std::{fmt, fs, net::SocketAddr, path::PathBuf, str::FromStr, time::Duration}
 use anyhow::{Context, bail, ensure};
 use clap::{ArgMatches, Args, Command, FromArgMatches, error::ErrorKind, parser::ValueSource};
 use serde::{Deserialize, Serialize};
+use tally_client::grpc::WINDOW_BYTES;
 use tally_directory::Policy;
 use tally_security::{Identity, Subject, TokenHash};
 use tally_types::{Member, NodeId};
@@ -268,6 +269,16 @@ impl Config {
     /// The share for answers that wait for clients, out of that rest too.
     pub(crate) fn unsent_bytes(&self) -> usize {
         ((self.memory_mib << 20) / 8).max(32 << 20)
+    }
+
+    /// The most that the connections and open requests of clients with tokens may take.
+    pub(crate) fn connection_bytes(&self) -> usize {
+        ((self.memory_mib << 20) / 4).max(32 << 20)
+    }
+
+    /// What HTTP/2 may buffer for one connection, of requests that the node is not reading.
+    pub(crate) fn window_bytes(&self) -> u32 {
+        ((self.memory_mib << 20) / 512).clamp(512 << 10, WINDOW_BYTES as usize) as u32
     }
 
     /// The share for what the feed's consumers read ahead while they scan, and again for what they

@@ -206,7 +206,8 @@ impl Driver {
                 node.note_clock_offset(tally_clock::offset(now).unwrap_or(0));
                 self.peers.note_quorum(node.hears_a_quorum());
             }
-            timed("inputs", || batch.inputs.drain(..).for_each(|input| node.handle(now, input)));
+            let inputs = self.inbox.take_session_changes().chain(batch.inputs.drain(..));
+            timed("inputs", || inputs.for_each(|input| node.handle(now, input)));
             let now = self.read_clock(&mut node, &mut steps_reported);
             let Output {
                 frames,

@@ -6,13 +6,14 @@
 //! Whether a call must wait longer, or be refused, is for the node's admission control to say.
 
 use std::{
+    collections::BTreeMap,
     mem,
     pin::pin,
     time::{Duration, Instant},
 };
 
 use parking_lot::{Condvar, Mutex};
-use tally_node::{Arrival, ClientId, Frame, Input, Status};
+use tally_node::{Arrival, ClientId, Frame, Input, Requester, Status};
 use tally_types::{Call, limits::weight_of};
 use tokio::sync::{Semaphore, oneshot};
 
@@ -26,6 +27,8 @@ pub struct Inbox {
     arrived: Condvar,
     frames: Semaphore,
     calls: Semaphore,
+    /// The sessions that have begun or ended, of which the node has yet to hear.
+    session_changes: Mutex<BTreeMap<ClientId, Input>>,
 }
 
 /// The inputs for one turn.
@@ -52,6 +55,7 @@ impl Inbox {
             arrived: Condvar::new(),
             frames: Semaphore::new(MAX_WAITING_FRAMES),
             calls: Semaphore::new(MAX_WAITING_CALLS),
+            session_changes: Mutex::default(),
         }
     }
 
@@ -91,6 +95,23 @@ impl Inbox {
             waiting.calls.push(arrival);
             waiting.permits += permits;
         });
+    }
+
+    pub fn note_opened(&self, client: ClientId, requester: Requester) {
+        self.session_changes.lock().insert(client, Input::SessionOpened(client, requester));
+    }
+
+    /// The node need not hear of a session that has come and gone, so these cannot pile up.
+    pub fn note_closed(&self, client: ClientId) {
+        let mut changes = self.session_changes.lock();
+        if changes.remove(&client).is_none() {
+            changes.insert(client, Input::SessionClosed(client));
+        }
+    }
+
+    /// Call it after [`Self::take`], and give the node these inputs before those.
+    pub fn take_session_changes(&self) -> impl Iterator<Item = Input> + use<> {
+        mem::take(&mut *self.session_changes.lock()).into_values()
     }
 
     /// Asks for the node's status. `None` if the node has not started, or is stuck.

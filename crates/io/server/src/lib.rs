@@ -31,7 +31,8 @@
 //! # Backpressure and load shedding
 //!
 //! A full inbox makes its senders wait, and a session stops reading from a client that does not read
-//! its replies. `unsent` bounds the bytes of all answers that wait for clients. Which calls wait for
+//! its replies. `unsent` bounds the bytes of all answers that wait for clients, and `connections`
+//! those of their connections and open requests. Which calls wait for
 //! the node, and which are refused, is decided inside the node, where the simulator runs it too.
 //! `overloads` counts every refusal.
 //!
@@ -56,6 +57,7 @@ mod api;
 mod body;
 mod cluster_args;
 mod config;
+mod connections;
 mod console;
 mod data_dir;
 mod driver;

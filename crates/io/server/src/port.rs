@@ -28,8 +28,7 @@ use hyper_util::{
     service::TowerToHyperService,
 };
 use socket2::SockRef;
-use tally_client::grpc::WINDOW_BYTES;
-use tally_security::{Identity, Permission};
+use tally_security::Identity;
 use tally_types::Overload;
 use tokio::{
     net::{TcpListener, TcpStream},
@@ -43,8 +42,9 @@ use tower::{ServiceExt, service_fn};
 use crate::{
     Config,
     access::{Authorizer, layers::bearer, rules},
+    connections::{Connection, Connections, OpenRequest},
     proto::Problem,
-    unsent::{AnswerBudget, CountedBody, Reader},
+    unsent::CountedBody,
 };
 
 /// The most bytes in a request's head.
@@ -73,7 +73,7 @@ impl Site for Router {
 #[derive(Clone)]
 pub struct Gate {
     pub authorizer: Authorizer,
-    pub budget: Arc<AnswerBudget>,
+    pub connections: Arc<Connections>,
 }
 
 /// Serves HTTP/1.1 and HTTP/2, and so gRPC.
@@ -108,8 +108,8 @@ impl Port {
             .http2()
             .timer(TokioTimer::new())
             .max_header_list_size(MAX_HEAD_BYTES)
-            .initial_stream_window_size(WINDOW_BYTES)
-            .initial_connection_window_size(WINDOW_BYTES)
+            .initial_stream_window_size(config.window_bytes())
+            .initial_connection_window_size(config.window_bytes())
             .max_concurrent_streams(16_384)
             .keep_alive_interval(timeout);
         let tls = identity.map(|identity| identity.for_clients(&[alpn]).into());
@@ -135,7 +135,8 @@ impl Port {
                     socket,
                     from,
                     site.clone(),
-                    gate.clone(),
+                    gate.authorizer.clone(),
+                    gate.connections.add().await,
                     connections.watcher(),
                 );
                 tokio::spawn(async move {
@@ -158,25 +159,22 @@ impl ConnectionSettings {
         socket: TcpStream,
         from: SocketAddr,
         site: impl Site,
-        gate: Gate,
+        authorizer: Authorizer,
+        connection: Arc<Connection>,
         watcher: Watcher,
     ) -> io::Result<()> {
         socket.set_nodelay(true)?;
         // This is what drops a client whose machine takes nothing more, not even a response's head.
         SockRef::from(&socket).set_tcp_user_timeout(Some(IDLE_TIMEOUT_FACTOR * self.timeout))?;
         let has_asked = Arc::new(AtomicBool::new(false));
-        let reader = gate.budget.reader();
+        let reader = connection.reader.clone();
         let service = service_fn({
-            let (has_asked, reader) = (has_asked.clone(), reader.clone());
+            let has_asked = has_asked.clone();
             move |request: Request<_>| {
                 has_asked.store(true, Relaxed);
-                if !reader.is_known()
-                    && (gate.authorizer)
-                        .is_known_to_permit(bearer(request.headers()), Permission::Observe)
-                {
-                    reader.know();
-                }
-                answer(site.clone(), request.map(Body::new), from, reader.clone())
+                let request = request.map(Body::new);
+                let room = make_room(&request, &connection, &authorizer);
+                answer(site.clone(), request, from, connection.clone(), room)
                     .map(Ok::<_, Infallible>)
             }
         });
@@ -189,7 +187,7 @@ impl ConnectionSettings {
             let connection = self.protocol.serve_connection(TokioIo::new(stream), service);
             tokio::select! {
                 biased;
-                () = reader.evicted() => Err(io::Error::other("it does not read its answers")),
+                () = reader.evicted() => Err(io::Error::other("it was in the way of others")),
                 ending = watcher.watch(connection) => ending.map_err(io::Error::other),
             }
         };
@@ -202,18 +200,36 @@ impl ConnectionSettings {
     }
 }
 
-/// Has `site` answer a request, within the connection's share of the [`AnswerBudget`]. The request
-/// has its [`Reader`] among its extensions.
+/// Charges a request, and its connection if that is new, to the connection's token.
+fn make_room(
+    request: &Request,
+    connection: &Arc<Connection>,
+    authorizer: &Authorizer,
+) -> Option<OpenRequest> {
+    if !connection.reader.is_known()
+        && let Some(owner) = authorizer.owner_of(bearer(request.headers()))
+        && !connection.identify(owner)
+        && !rules::is_health_check(request)
+    {
+        return None;
+    }
+    connection.open(request)
+}
+
+/// Has `site` answer a request that has `room`, within the connection's share of the budget for
+/// [answers](crate::unsent). The request has its connection and its reader among its extensions.
 async fn answer(
     site: impl Site,
     mut request: Request,
     from: SocketAddr,
-    reader: Arc<Reader>,
+    connection: Arc<Connection>,
+    room: Option<OpenRequest>,
 ) -> Response<CountedBody> {
+    let reader = connection.reader.clone();
     let kind = request.headers().get(CONTENT_TYPE);
     let is_grpc = kind.is_some_and(|kind| kind.as_bytes().starts_with(b"application/grpc"));
-    let refuse = || {
-        let problem = Problem::overloaded(Overload::UnreadReplies);
+    let refuse = |reason| {
+        let problem = Problem::overloaded(reason);
         let response = if is_grpc { problem.into_grpc_response() } else { problem.into_response() };
         response.map(|body| CountedBody::new(body, reader.clone()))
     };
@@ -221,14 +237,18 @@ async fn answer(
         if !reader.is_known() {
             reader.evict();
         }
-        return refuse();
+        return refuse(Overload::UnreadReplies);
     }
+    let Some(room) = room else { return refuse(Overload::OpenRequests) };
     let may_be_shed = rules::only_reads(&request);
     request.extensions_mut().insert(reader.clone());
+    request.extensions_mut().insert(connection);
     let (head, body) = site.answer(request, from).await.into_parts();
     let body = match may_be_shed {
         true => CountedBody::unless_shed(body, reader.clone()),
         false => Some(CountedBody::new(body, reader.clone())),
     };
-    body.map_or_else(refuse, |body| Response::from_parts(head, body))
+    let Some(mut body) = body else { return refuse(Overload::UnreadReplies) };
+    body.request = Some(room);
+    Response::from_parts(head, body)
 }

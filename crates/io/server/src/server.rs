@@ -21,6 +21,7 @@ use crate::{
     access::Authorizer,
     advice,
     api::Api,
+    connections::Connections,
     console,
     data_dir::{DataDir, Seal},
     driver::Driver,
@@ -140,7 +141,8 @@ impl Server {
         let stall_timeout = IDLE_TIMEOUT_FACTOR * config.client_timeout;
         let budget = AnswerBudget::new(config.unsent_bytes(), stall_timeout);
         tokio::spawn(budget.clone().enforce());
-        let gate = Gate { authorizer: authorizer.clone(), budget };
+        let connections = Connections::new(config.connection_bytes(), budget);
+        let gate = Gate { authorizer: authorizer.clone(), connections };
         let health = Health::new(
             &config,
             self.clock.clone(),

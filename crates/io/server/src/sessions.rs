@@ -11,6 +11,7 @@
 //! for [`unsent`](crate::unsent) answers.
 
 use std::{
+    hash::{DefaultHasher, Hash, Hasher},
     pin::{Pin, pin},
     sync::{
         Arc,
@@ -21,7 +22,7 @@ use std::{
 
 use futures::{Stream, StreamExt};
 use parking_lot::Mutex;
-use tally_node::ClientId;
+use tally_node::{ClientId, Requester};
 use tally_types::{
     Call, Map, Overload, OverloadCounts, Rejection, Reply,
     limits::{MAX_BATCH_BYTES, MAX_REPLY_BYTES},
@@ -31,9 +32,11 @@ use tokio::sync::{Notify, mpsc};
 use tokio_util::sync::CancellationToken;
 
 use crate::{
+    connections::Connection,
     inbox::Inbox,
     overloads,
     sent::Sent,
+    slots::Owner,
     unsent::{Charge, Reader},
 };
 
@@ -96,9 +99,16 @@ impl Sessions {
         self.open_for(None)
     }
 
-    /// Opens a session whose replies are charged to `reader`.
-    pub fn open_for(self: &Arc<Self>, reader: Option<Arc<Reader>>) -> (Calls, Replies) {
+    /// Opens a routing client's session, whose replies are charged to its connection.
+    pub fn open_for(self: &Arc<Self>, client: Option<(Owner, &Connection)>) -> (Calls, Replies) {
         let id = ClientId(self.next_id.fetch_add(1, SeqCst));
+        let reader = client.as_ref().map(|(_, connection)| connection.reader.clone());
+        // Each gateway is an owner by itself.
+        let (owner, connection) = client.map_or((Err(id), 0), |(owner, it)| (Ok(owner), it.number));
+        let mut hasher = DefaultHasher::new();
+        owner.hash(&mut hasher);
+        let requester = Requester { owner: hasher.finish(), connection };
+        self.inbox.note_opened(id, requester);
         let (sender, receiver) = mpsc::unbounded_channel();
         let sender = Mutex::new(Some(sender));
         let reply_queue = Arc::new(ReplyQueue {
@@ -249,6 +259,7 @@ impl Stream for Replies {
 impl Drop for Replies {
     fn drop(&mut self) {
         self.sessions.open.lock().remove(&self.id);
+        self.sessions.inbox.note_closed(self.id);
         self.reply_queue.close();
     }
 }

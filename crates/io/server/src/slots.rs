@@ -2,9 +2,9 @@
 //!
 //! A token's limit is a multiple of the slots that are still free. That is the *dynamic threshold*
 //! by which switches share a buffer (Choudhury and Hahne, "Dynamic Queue Length Thresholds for
-//! Shared-Memory Packet Switches", 1998).
+//! Shared-Memory Packet Switches", 1998). A slot can be a stream, or a byte of memory.
 
-use std::sync::Arc;
+use std::{collections::BTreeMap, sync::Arc};
 
 use parking_lot::Mutex;
 
@@ -12,46 +12,67 @@ use parking_lot::Mutex;
 const HELD_PER_FREE: usize = 3;
 
 /// A token's name. A node without tokens cannot tell its clients apart, and has `None`.
-type Owner = Option<Arc<str>>;
+pub type Owner = Option<Arc<str>>;
 
 pub struct Slots {
     capacity: usize,
-    /// The owner of each slot that is taken.
-    taken: Mutex<Vec<Owner>>,
+    taken: Mutex<Taken>,
 }
 
-/// One slot, which is given back when this is dropped.
-pub struct Slot<'a> {
-    slots: &'a Slots,
+#[derive(Default)]
+struct Taken {
+    total: usize,
+    by_token: BTreeMap<Arc<str>, usize>,
+}
+
+/// Some slots, which are given back when this is dropped.
+pub struct Slot {
+    slots: Arc<Slots>,
     owner: Owner,
+    count: usize,
 }
 
 impl Slots {
-    pub const fn new(capacity: usize) -> Self {
-        Self { capacity, taken: Mutex::new(Vec::new()) }
+    pub fn new(capacity: usize) -> Arc<Self> {
+        Arc::new(Self { capacity, taken: Mutex::default() })
     }
 
     /// How many are taken.
     pub fn taken(&self) -> usize {
-        self.taken.lock().len()
+        self.taken.lock().total
     }
 
-    pub fn take(&self, owner: Owner) -> Option<Slot<'_>> {
+    pub fn take(self: &Arc<Self>, owner: Owner) -> Option<Slot> {
+        self.take_many(owner, 1)
+    }
+
+    pub fn take_many(self: &Arc<Self>, owner: Owner, count: usize) -> Option<Slot> {
         let mut taken = self.taken.lock();
-        let held = taken.iter().filter(|it| it.is_some() && **it == owner).count();
-        if held >= (self.capacity - taken.len()) * HELD_PER_FREE {
+        let held = owner.as_ref().and_then(|name| taken.by_token.get(name)).map_or(0, |held| *held);
+        let free = self.capacity - taken.total;
+        if count > free || held >= free * HELD_PER_FREE {
             return None;
         }
-        taken.push(owner.clone());
-        Some(Slot { slots: self, owner })
+        taken.total += count;
+        if let Some(name) = &owner {
+            taken.by_token.insert(name.clone(), held + count);
+        }
+        Some(Slot { slots: self.clone(), owner, count })
     }
 }
 
-impl Drop for Slot<'_> {
+impl Drop for Slot {
     fn drop(&mut self) {
         let mut taken = self.slots.taken.lock();
-        let place = taken.iter().position(|it| *it == self.owner).expect("the slot is taken");
-        taken.swap_remove(place);
+        taken.total -= self.count;
+        if let Some(name) = &self.owner
+            && let Some(held) = taken.by_token.get_mut(name)
+        {
+            *held -= self.count;
+            if *held == 0 {
+                taken.by_token.remove(name);
+            }
+        }
     }
 }
 

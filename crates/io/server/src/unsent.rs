@@ -34,6 +34,8 @@ use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
 use tokio_util::sync::CancellationToken;
 
+use crate::connections::OpenRequest;
+
 /// A connection may hold this many bytes for each that is free.
 const HELD_PER_FREE: usize = 2;
 /// A connection may always hold this much. One that has shown no token starts nothing beyond it.
@@ -225,6 +227,8 @@ pub struct CountedBody {
     peeked: Option<Option<Result<Frame<Bytes>, axum::Error>>>,
     /// What the transport has yet to take of the latest message.
     rest: Option<Piece>,
+    /// The request's room, which it keeps for as long as its response lasts.
+    pub request: Option<OpenRequest>,
 }
 
 /// One message's stay in the transport. An answer's ends when the last of its pieces is dropped.
@@ -240,7 +244,7 @@ struct Piece {
 
 impl CountedBody {
     pub fn new(body: Body, reader: Arc<Reader>) -> Self {
-        Self { body, reader, peeked: None, rest: None }
+        Self { body, reader, peeked: None, rest: None, request: None }
     }
 
     /// The same, unless the first message is ready and there is no room for it.

@@ -73,3 +73,26 @@ async fn a_commit_with_too_many_operations_is_not_decoded() {
     let mut batches = connection.session(numbered([commit])).await.unwrap();
     assert_eq!(batches.message().await.err().map(|it| it.code()), Some(Code::InvalidArgument));
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_token_cannot_open_any_number_of_sessions_and_leaves_room_for_others() {
+    /// Of a node of 256 MiB, three quarters of a quarter, at 32 KiB each.
+    const MOST: usize = 1536;
+    let secure = Secure::start(1);
+    let greedy = Connection::open(&secure, &secure.token(Role::Auditor)).await;
+    let mut idle = Vec::new();
+    let refusal = loop {
+        match greedy.session(Vec::new()).await {
+            Ok(session) => idle.push(session),
+            Err(refusal) => break refusal,
+        }
+        assert!(idle.len() <= MOST, "idle sessions are not limited");
+    };
+    assert_eq!(refusal.code(), Code::ResourceExhausted);
+    assert!(idle.len() > MOST / 2, "only {} were opened", idle.len());
+
+    let other = Connection::open(&secure, &secure.token(Role::App)).await;
+    for _ in 0..100 {
+        idle.push(other.session(Vec::new()).await.unwrap());
+    }
+}

@@ -56,10 +56,10 @@ pub const BACKLOG_STOPS_ENTRIES: u64 = 128 << 20;
 
 /// The scans that are at the engine. This is several for each of its threads.
 pub const MAX_RUNNING_SCANS: usize = 32;
-pub const MAX_RUNNING_SCANS_PER_ORIGIN: usize = 8;
-/// Beyond this many waiting scans, each origin may add only a few.
+pub const MAX_RUNNING_SCANS_PER_FLOW: usize = 8;
+/// Beyond this many waiting scans, each flow may add only a few.
 pub const MAX_QUEUED_SCANS: usize = 1 << 14;
-pub const MAX_QUEUED_SCANS_PER_ORIGIN: usize = 1 << 11;
+pub const MAX_QUEUED_SCANS_PER_FLOW: usize = 1 << 11;
 /// No router waits longer for one copy of a scan.
 pub const SCAN_QUEUE_TIMEOUT: Duration = RESEND_AFTER.saturating_mul(5);
 

@@ -23,7 +23,7 @@ use crate::{
         },
         queue::{AdmissionQueue, Applicant, Backpressure},
         quota::Quota,
-        scans::ScanQueue,
+        scans::{ScanQueue, Sessions},
     },
 };
 
@@ -32,6 +32,7 @@ pub(super) struct Admission {
     pub queue: AdmissionQueue,
     /// For most scans, and for sums, which the engine runs on other threads.
     pub scans: [ScanQueue<WaitingScan>; 2],
+    pub sessions: Sessions,
     /// The weight of the commits under way: counted at each tick, and raised for each commit
     /// admitted since.
     open_commits: usize,
@@ -45,6 +46,7 @@ impl Admission {
         Self {
             queue: AdmissionQueue::new(limits.commits_per_account),
             scans: [ScanQueue::new(), ScanQueue::new()],
+            sessions: Sessions::default(),
             open_commits: 0,
             commit_quota: Quota::new(MAX_VALUE_RATE),
             // Refusing a prepare wastes more work than refusing a commit does.

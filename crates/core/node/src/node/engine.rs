@@ -7,7 +7,7 @@ use tally_types::{
     testhooks::{Bug, planted, reached},
 };
 
-use super::Node;
+use super::{Node, admission::Admission};
 use crate::{
     admission::scans::Dequeued,
     store::{historical_reads::PlannedRead, queries::Job},
@@ -71,31 +71,38 @@ impl Node {
             _ => return self.ask_once_written(range, needs, query, Job::Read(Box::new(read))),
         };
         let scan = WaitingScan { read: Box::new(read), query, needs };
-        match self.admission.scans[queue].push(self.host.uptime, caller.origin, scan) {
-            Ok(()) => self.start_scans(queue),
-            Err(_) => self.reject(caller, Rejection::Overloaded(Overload::EngineReads)),
+        let (now, flow) = (self.host.uptime, self.admission.sessions.flow_of(caller.origin));
+        match flow.map(|flow| self.admission.scans[queue].push(now, flow, scan)) {
+            Some(Ok(())) => self.start_scans(queue),
+            _ => self.reject(caller, Rejection::Overloaded(Overload::EngineReads)),
         }
     }
 
     /// Gives the engine the scans whose turn has come.
     fn start_scans(&mut self, queue: usize) {
-        while let Some(dequeued) = self.admission.scans[queue].pop(self.host.uptime) {
+        while let Some(dequeued) = self.next_scan(queue) {
             match dequeued {
                 Dequeued::Refuse(WaitingScan { read, .. }) => {
                     self.reject(read.caller, Rejection::Overloaded(Overload::EngineReads));
                 }
-                Dequeued::Start(WaitingScan { read, .. })
+                Dequeued::Start(flow, WaitingScan { read, .. })
                     if self.replicas.unchanged(read.shape).is_none() =>
                 {
-                    self.admission.scans[queue].finish(read.caller.origin);
+                    self.admission.scans[queue].finish(flow);
                     self.refer(read.caller, Referral::Redirect, read.shape.range);
                 }
-                Dequeued::Start(WaitingScan { mut read, query, needs }) => {
-                    read.scan_queue = Some(queue);
+                Dequeued::Start(flow, WaitingScan { mut read, query, needs }) => {
+                    read.scan_queue = Some((queue, flow));
                     self.ask_once_written(read.shape.range, needs, query, Job::Read(read));
                 }
             }
         }
+    }
+
+    fn next_scan(&mut self, queue: usize) -> Option<Dequeued<WaitingScan>> {
+        let Admission { scans, sessions, .. } = &mut self.admission;
+        scans[queue]
+            .pop(self.host.uptime, |scan| sessions.flow_of(scan.read.caller.origin).is_some())
     }
 
     /// Asks the engine, once it has applied the log of `range` up to the index `needs`.
@@ -133,9 +140,9 @@ impl Node {
     pub(super) fn answered(&mut self, number: u64, answer: Answer) {
         // A scan that goes on to the archive leaves its place too, since the archive may be down.
         if let Job::Read(read) = self.queries.job_mut(number)
-            && let Some(queue) = read.scan_queue.take()
+            && let Some((queue, flow)) = read.scan_queue.take()
         {
-            self.admission.scans[queue].finish(read.caller.origin);
+            self.admission.scans[queue].finish(flow);
             self.start_scans(queue);
         }
         if matches!(answer, Answer::NeedsArchive) {

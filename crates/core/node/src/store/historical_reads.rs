@@ -21,7 +21,10 @@ use tally_types::{
     testhooks::{Bug, planted, reached},
 };
 
-use crate::replicas::table::{Hosted, Shape};
+use crate::{
+    admission::scans::FlowId,
+    replicas::table::{Hosted, Shape},
+};
 
 /// The most versions or rows in one reply.
 const MAX_PAGE_ITEMS: u32 = 10_000;
@@ -31,8 +34,8 @@ const MAX_PAGE_ITEMS: u32 = 10_000;
 pub(crate) struct PlannedRead {
     pub caller: Caller,
     pub shape: Shape,
-    /// The queue of clients' scans in which it counts as running, if any.
-    pub scan_queue: Option<usize>,
+    /// The queue of clients' scans in which it counts as running, if any, and its flow there.
+    pub scan_queue: Option<(usize, FlowId)>,
     at: Timestamp,
     /// How many versions were asked for, if it lists them.
     limit: Option<u32>,

@@ -16,13 +16,13 @@ use axum::{
 };
 use parking_lot::Mutex;
 use tally_security::Permission;
-use tally_types::Map;
+use tally_types::{Map, Overload};
 use tracing::Instrument;
 
 use super::{Authorizer, Grant, rules::OPERATIONS};
 use crate::{
+    connections::Connection,
     proto::{Problem, method_of},
-    unsent::Reader,
 };
 
 /// Refusals are logged at most this often, so that a stranger cannot fill the disk.
@@ -102,7 +102,10 @@ impl AuthLayer {
                 return (layer.refuse)(problem);
             }
         };
-        request.extensions().get::<Arc<Reader>>().expect("the port adds it").know();
+        let connection = request.extensions().get::<Arc<Connection>>().expect("the port adds it");
+        if !connection.identify(Some(grant.holder.name.clone())) {
+            return (layer.refuse)(Problem::overloaded(Overload::OpenRequests));
+        }
         let span = (need == Permission::Administer).then(|| grant.span(from));
         request.extensions_mut().insert(grant);
         let Some(span) = span else { return next.run(request).await };

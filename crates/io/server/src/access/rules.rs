@@ -100,6 +100,11 @@ pub fn only_reads(request: &axum::extract::Request) -> bool {
     }
 }
 
+/// Whether a request on either port asks only whether the node is alive, or ready.
+pub fn is_health_check(request: &axum::extract::Request) -> bool {
+    matches!(request.uri().path(), "/healthz" | "/readyz" | "/grpc.health.v1.Health/Check")
+}
+
 /// What a request in a stream needs, which is what its unary call does.
 pub fn of_stream_call(call: &Call) -> Permission {
     match call {

@@ -8,7 +8,7 @@
 use std::{
     collections::VecDeque,
     ops::RangeInclusive,
-    sync::Arc,
+    sync::{Arc, LazyLock},
     time::{Duration, Instant},
 };
 
@@ -51,9 +51,9 @@ const PARKING_TIMEOUT: Duration = Duration::from_secs(60);
 const UNFINISHED_PARKING_TIMEOUT: Duration = Duration::from_secs(3600);
 
 /// The polls and streams that the process has under way.
-static CONSUMERS: Slots = Slots::new(MAX_CONSUMERS);
+static CONSUMERS: LazyLock<Arc<Slots>> = LazyLock::new(|| Slots::new(MAX_CONSUMERS));
 
-fn admit(grant: Option<&Grant>) -> Result<Slot<'static>> {
+fn admit(grant: Option<&Grant>) -> Result<Slot> {
     let slot = CONSUMERS.take(grant.map(|grant| grant.holder.name.clone()));
     slot.ok_or_else(|| Problem::overloaded(Overload::FeedConsumers))
 }
@@ -217,7 +217,7 @@ struct Follower {
     /// Its `after` moves on with each page.
     request: FollowRequest,
     grant: Option<Grant>,
-    _slot: Slot<'static>,
+    _slot: Slot,
 }
 
 impl Follower {

@@ -22,6 +22,7 @@ use tracing::Span;
 use super::{WriteValidator, session_body::SessionBody};
 use crate::{
     access::{Caller, Grant, explain, layers::may_log_refusal, rules},
+    connections::Connection,
     peer::Peers,
     sessions::{Calls, Sessions},
     unsent::Stay,
@@ -50,7 +51,9 @@ impl routing_server::Routing for Routing {
         request: Request<Streaming<Batch>>,
     ) -> Result<Response<Self::SessionStream>, Status> {
         check_format(request.metadata())?;
-        let (calls, replies) = self.sessions.open_for(request.extensions().get().cloned());
+        let owner = request.extensions().get::<Grant>().map(|grant| grant.holder.name.clone());
+        let connection = request.extensions().get::<Arc<Connection>>().expect("the port adds it");
+        let (calls, replies) = self.sessions.open_for(Some((owner, connection)));
         // Calls are received on a task of their own, so that a client that stops reading cannot
         // stall the receiver at the inbox.
         let (stop, validator) = (self.stop.clone(), self.validator.clone());

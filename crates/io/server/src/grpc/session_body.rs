@@ -1,6 +1,6 @@
 //! Reads the messages of a routing session, and charges each to its connection while the node has it.
 //!
-//! Sessions are not limited in number, so what they hold must count against the
+//! A node has thousands of sessions, so what they hold must count against the
 //! [budget](crate::unsent). Tonic's own reader cannot be used for that: it keeps a buffer as large as a
 //! stream's largest message for as long as the stream lasts.
 

@@ -6,7 +6,11 @@
 //! The memory of all streams together is bounded. Only so many are open, each holds one message and
 //! decodes a request only to start it, and their windows share a limit.
 
-use std::{future, sync::Arc, time::Instant};
+use std::{
+    future,
+    sync::{Arc, LazyLock},
+    time::Instant,
+};
 
 use axum::{body::Body, http};
 use bytes::{Buf, BufMut, Bytes};
@@ -40,7 +44,7 @@ const REQUESTS_FIELD: u32 = 1;
 /// Other tasks get a turn after this many of a message's requests have been started.
 const REQUESTS_PER_TURN: usize = 1024;
 /// The streams that the process has open.
-static OPEN_STREAMS: Slots = Slots::new(128);
+static OPEN_STREAMS: LazyLock<Arc<Slots>> = LazyLock::new(|| Slots::new(128));
 
 /// An encoded [`StreamAnswers`](crate::proto::StreamAnswers).
 type Encoded = Vec<u8>;
@@ -116,7 +120,7 @@ struct Exchange {
     cut_off: BoxFuture<'static, Status>,
     /// How the stream ends once its window is empty. No request is started after this is known.
     ending: Option<Result<(), Status>>,
-    _slot: Slot<'static>,
+    _slot: Slot,
 }
 
 impl Exchange {

@@ -1,0 +1,229 @@
+//! Counts the memory that clients' connections and open requests take, even when they are idle.
+//!
+//! A connection belongs to the first token that it shows. The connection and its requests are then
+//! charged to that token's share of one budget, as [`Slots`] shares it. Beyond its share a token is
+//! refused. A request counts for as long as its response lasts, so a session or a stream does too. A
+//! connection always has room for one request at a time, which is all that HTTP/1.1 needs.
+//!
+//! Until it shows a token, a connection is a *stranger*. Only so many strangers are kept, and the
+//! oldest is closed to make room for a new one. So strangers cannot keep clients out by staying.
+
+use std::{
+    collections::BTreeMap,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, AtomicU64, Ordering::Relaxed},
+    },
+    time::Duration,
+};
+
+use axum::extract::Request;
+use parking_lot::Mutex;
+use tokio::{
+    sync::{OwnedSemaphorePermit, Semaphore},
+    time::{Instant, timeout},
+};
+
+use crate::{
+    slots::{Owner, Slot, Slots},
+    unsent::{AnswerBudget, Reader},
+};
+
+/// About what an idle connection takes, with TLS and HTTP/2.
+const CONNECTION_BYTES: usize = 64 << 10;
+/// About what an idle session takes, or a request with a small body.
+const REQUEST_BYTES: usize = 32 << 10;
+/// A request's head is kept in up to this many copies.
+const HEAD_COPIES: usize = 2;
+/// For strangers' requests, beyond the first of each connection.
+const STRANGERS_REQUEST_BYTES: usize = 8 << 20;
+/// A stranger has this long to show a token, however many others wait.
+const STRANGER_TIMEOUT: Duration = Duration::from_secs(2);
+const EVICTION_INTERVAL: Duration = Duration::from_millis(50);
+
+/// All the connections of the ports for clients.
+pub struct Connections {
+    answers: Arc<AnswerBudget>,
+    /// In bytes.
+    budget: Arc<Slots>,
+    strangers_budget: Arc<Slots>,
+    room_for_strangers: Arc<Semaphore>,
+    /// By number, and so the oldest first.
+    strangers: Mutex<BTreeMap<u64, (Instant, Arc<Reader>)>>,
+    next_number: AtomicU64,
+}
+
+/// One connection. Each of its requests has this among its extensions.
+pub struct Connection {
+    pub number: u64,
+    pub reader: Arc<Reader>,
+    all: Arc<Connections>,
+    standing: Mutex<Standing>,
+    /// Whether a request has the room that comes with the connection.
+    is_busy: AtomicBool,
+}
+
+enum Standing {
+    Stranger { _permit: OwnedSemaphorePermit },
+    Known { owner: Owner, _slot: Slot },
+}
+
+/// The room that one request takes, until this is dropped.
+pub struct OpenRequest {
+    connection: Arc<Connection>,
+    /// None for the request that has its connection's room.
+    slot: Option<Slot>,
+}
+
+impl Connections {
+    /// `bytes` is for the connections that have shown a token. Strangers get half as much again.
+    pub fn new(bytes: usize, answers: Arc<AnswerBudget>) -> Arc<Self> {
+        Arc::new(Self {
+            answers,
+            budget: Slots::new(bytes),
+            strangers_budget: Slots::new(STRANGERS_REQUEST_BYTES),
+            room_for_strangers: Arc::new(Semaphore::new(bytes / 2 / CONNECTION_BYTES)),
+            strangers: Mutex::default(),
+            next_number: 0.into(),
+        })
+    }
+
+    /// Waits until there is room for another stranger.
+    pub async fn add(self: &Arc<Self>) -> Arc<Connection> {
+        let mut acquiring = std::pin::pin!(self.room_for_strangers.clone().acquire_owned());
+        let permit = loop {
+            if self.room_for_strangers.available_permits() == 0 {
+                self.evict_oldest_stranger();
+            }
+            if let Ok(permit) = timeout(EVICTION_INTERVAL, &mut acquiring).await {
+                break permit.expect("never closed");
+            }
+        };
+        let (number, reader) = (self.next_number.fetch_add(1, Relaxed), self.answers.reader());
+        self.strangers.lock().insert(number, (Instant::now(), reader.clone()));
+        let standing = Mutex::new(Standing::Stranger { _permit: permit });
+        Arc::new(Connection { number, reader, all: self.clone(), standing, is_busy: false.into() })
+    }
+
+    fn evict_oldest_stranger(&self) {
+        if let Some(oldest) = self.strangers.lock().first_entry()
+            && oldest.get().0.elapsed() >= STRANGER_TIMEOUT
+        {
+            oldest.remove().1.evict();
+        }
+    }
+}
+
+impl Connection {
+    /// Notes that the connection has shown a token, or needs none. Returns false if that token has
+    /// no room for another connection, and this one is still a stranger.
+    pub fn identify(&self, owner: Owner) -> bool {
+        let mut standing = self.standing.lock();
+        if matches!(*standing, Standing::Stranger { .. }) {
+            let Some(slot) = self.all.budget.take_many(owner.clone(), CONNECTION_BYTES) else {
+                return false;
+            };
+            self.all.strangers.lock().remove(&self.number);
+            *standing = Standing::Known { owner, _slot: slot };
+            self.reader.know();
+        }
+        true
+    }
+
+    /// Takes the room for `request`, if there is any.
+    pub fn open(self: &Arc<Self>, request: &Request) -> Option<OpenRequest> {
+        let mut slot = None;
+        if self.is_busy.swap(true, Relaxed) {
+            let bytes = REQUEST_BYTES + HEAD_COPIES * head_bytes(request);
+            slot = Some(match &*self.standing.lock() {
+                Standing::Stranger { .. } => self.all.strangers_budget.take_many(None, bytes)?,
+                Standing::Known { owner, .. } => self.all.budget.take_many(owner.clone(), bytes)?,
+            });
+        }
+        Some(OpenRequest { connection: self.clone(), slot })
+    }
+}
+
+fn head_bytes(request: &Request) -> usize {
+    /// What HTTP/2 adds for each field, when it counts the size of a head.
+    const FIELD_BYTES: usize = 32;
+    let fields = request.headers().iter();
+    let fields = fields.map(|(name, value)| FIELD_BYTES + name.as_str().len() + value.len());
+    fields.sum::<usize>() + request.uri().path_and_query().map_or(0, |it| it.as_str().len())
+}
+
+impl Drop for Connection {
+    fn drop(&mut self) {
+        self.all.strangers.lock().remove(&self.number);
+    }
+}
+
+impl Drop for OpenRequest {
+    fn drop(&mut self) {
+        if self.slot.is_none() {
+            self.connection.is_busy.store(false, Relaxed);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::iter;
+
+    use futures::FutureExt;
+
+    use super::*;
+
+    const CONNECTIONS: usize = 64;
+
+    fn connections() -> Arc<Connections> {
+        Connections::new(CONNECTIONS * CONNECTION_BYTES, AnswerBudget::new(1 << 20, Duration::MAX))
+    }
+
+    async fn known(all: &Arc<Connections>, token: &str) -> Option<Arc<Connection>> {
+        let connection = all.add().await;
+        connection.identify(Some(token.into())).then_some(connection)
+    }
+
+    fn fill(connection: &Arc<Connection>, request: &Request) -> Vec<OpenRequest> {
+        iter::from_fn(|| connection.open(request)).collect()
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_tokens_connections_and_requests_leave_room_for_other_tokens() {
+        let (all, request) = (connections(), Request::default());
+        let mut held = Vec::new();
+        while let Some(connection) = known(&all, "greedy").await {
+            held.push(connection);
+        }
+        assert_eq!(held.len(), CONNECTIONS / 4 * 3);
+        assert_eq!(fill(&held[0], &request).len(), 1, "a connection always has room for one");
+        assert_eq!(fill(&known(&all, "other").await.unwrap(), &request).len(), 23);
+
+        held.truncate(1);
+        assert_eq!(fill(&held[0], &request).len(), 95);
+        let large = Request::builder().header("x", "x".repeat(REQUEST_BYTES)).body(().into());
+        assert_eq!(fill(&held[0], &large.unwrap()).len(), 33);
+        drop(held);
+        assert_eq!(all.budget.taken(), 0);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn the_oldest_stranger_makes_room_for_a_new_connection() {
+        let all = connections();
+        let client = known(&all, "client").await.unwrap();
+        let mut strangers = Vec::new();
+        while let Some(stranger) = all.add().now_or_never() {
+            strangers.push(stranger);
+        }
+        assert_eq!(strangers.len(), CONNECTIONS / 2);
+        assert!(fill(&strangers[0], &Request::default()).len() <= 256);
+
+        let (began, oldest) = (Instant::now(), strangers.remove(0));
+        let close = async move { oldest.reader.evicted().await };
+        tokio::join!(all.add(), close);
+        assert_eq!(began.elapsed(), STRANGER_TIMEOUT);
+        let is_evicted = |it: &Arc<Connection>| it.reader.evicted().now_or_never().is_some();
+        assert!(!is_evicted(&client) && !strangers.iter().any(is_evicted));
+    }
+}
