@@ -37,17 +37,22 @@ by the gateway's limit in weight.
 for as long as the sessions lasted. That was so whether the messages were finished or not, since tonic keeps its buffer, and for streams of reflection too.
 A session's messages are now read by `crates/io/server/src/grpc/session_body.rs`, which charges each to the same budget and keeps no buffer.
 Reflection takes 16 KiB. `tests/faults/session_messages.py` has the three cases. It costs two or more locks for each message over 4 KiB, which was not timed.
-The number of sessions is still not limited, and an idle one is not charged.
 
 The fix also broke gRPC's errors: see [bug 99](bug-99-grpc-errors-lost-their-trailers.md).
 
 Honest clients were not cut off, on nodes of 256 MiB that drop a stalled client after 12 s. For 30 s, 40 streams of the feed took 128 KiB a second each, and
 a session and a stream stood idle. Before that, routing clients sent 60,000 transfers and 280,000 reads a second, and none was refused.
 
+**Idle sessions were not counted.** An auditor opened 64,000 on four connections, and a node that was to aim for 256 MiB took 1,336 MiB. Other things that stay open
+did the same: 63 KiB for each idle connection, with no token, 36 for a stream of reflection, and 44 for a request with a large head whose body never came.
+`crates/io/server/src/connections.rs` now charges every connection and open request to its token's share of a budget. A limit for the node alone would have let one token crowd out
+all others. Strangers' connections are limited in number, and the oldest makes room for a new one. HTTP/2's window follows `memory_mib` too.
+The tests are `a_token_cannot_open_any_number_of_sessions_and_leaves_room_for_others` in `crates/tallydb/tests/ports/costly_calls.rs`, the unit tests of
+`connections.rs`, and `tests/faults/idle_sessions.py`.
+
+That costs an allocation for each request, and three locks if its connection has another open, which was not timed. One token can have 24,000 requests open on a node of 4 GiB, and 1,500 on one of 256 MiB.
+A connection's window is 8 MiB by default, where it was 16.
+
 ## Still open
 
-An auditor opened 64,000 idle sessions on four connections, and a node that was to aim for 256 MiB took 1,336 MiB. `tests/faults/idle_sessions.py` is the expected failure.
-No fix was built. A limit for each connection would still be multiplied by 16,384 connections. A limit for the node, or a charge to the budget for answers, would let
-one token's idle sessions crowd out all others, so it has to be a share for each token.
-
-What a read takes while it runs is bounded only by weight, and not in bytes. No case has been staged for that.
+What a read takes while it runs is bounded only by weight, and not in bytes.

@@ -11,9 +11,9 @@ All large queries shared one first-in, first-out queue. A client's scan had no d
 
 ## Fix
 
-The cluster's own large queries have threads of their own. Clients' scans wait in the node, in a queue for each session, and go to the
-engine in turn, a few at a time (`crates/core/node/src/admission/scans.rs`). One that has waited 10 s is refused, since no sender waits
-longer for one copy. The scans of a session that has gone still take its turns for that long.
+The cluster's own large queries have threads of their own. Clients' scans wait in the node, in a queue for each connection, and go to the
+engine a few at a time (`crates/core/node/src/admission/scans.rs`). Tokens take turns, and so do each token's connections. A scan is refused
+if its session has ended, or if it has waited 10 s, since no sender waits longer for one copy.
 
 ## Test
 
@@ -21,7 +21,7 @@ longer for one copy. The scans of a session that has gone still take its turns f
 
 ## Cost
 
-Two to eight more threads. One session has at most eight scans at the engine, so a feed over thousands of ranges makes more trips
+Two to eight more threads. One connection has at most eight scans at the engine, so a feed over thousands of ranges makes more trips
 through the node's loop. That was not timed.
 
 ## Attempts to break it
@@ -29,6 +29,5 @@ through the node's loop. That was not timed.
 An auditor opened 12,000 sessions on one connection, with 16 checksums in each. Transfers, a move of the directory's lease and the list of nodes went on.
 But the feed, and at times the action log, failed until 3 s after the client had gone.
 
-**That is still open.** Turns go by session, the node does not know whose a session is, and the number of sessions is not limited. So a client with a token can have other
-clients' scans refused for as long as it keeps this up. No fix was tried.
-`known_issue_56_a_client_with_many_sessions_leaves_others_their_turn` in `scans.rs` is expected to fail.
+Turns went by session then, and the node did not know whose a session was, or that it had ended. The driver now tells it both.
+`a_client_with_many_sessions_leaves_others_their_turn` in `scans.rs` was the expected failure.

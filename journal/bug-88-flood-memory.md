@@ -1,25 +1,25 @@
-# Bug 88: a flood's memory follows no setting, and is never given back
+# Bug 88: a flood's memory followed no setting, and was never given back
 
 ## How it showed
 
 A flood of plain transfers, during a short loss of the majority, left an idle node with 1,344 MiB where `memory_mib` was 512.
-One of 160,000 transfers over HTTP takes a node from 100 MiB to 590, where it is 256. The growth levels off, so it is no leak.
+One of 160,000 transfers over HTTP took a node from 100 MiB to 590, where it was 256. The growth levelled off, so it was no leak.
 
 ## Cause
 
-This was found by reading, and not by a profile. The limits on the gateway's requests, on large bodies, on queued calls and on open commits are
-constants (`crates/io/server/src/gateway.rs`, `crates/core/node/src/admission/limits.rs`). And the allocator is told to keep
-what is freed, since touching new memory stalls commits (`crates/tallydb/src/memory.rs`).
+The limits on the gateway's requests, on streams' windows, on large bodies, on queued calls and on open commits were constants, and each batch had a window
+however many others there were. And the allocator was told to keep all that is freed, since touching new memory stalls commits.
 
-## Still open
+## Fix
 
-No fix was tried. Those limits could follow `memory_mib`. They are large so that the requests for a dead range leave room for the rest, so
-a small node would then refuse more during a failover. Until then, leave a node 1 GiB more than `memory_mib`.
+Those limits follow `memory_mib` (`crates/io/server/src/config.rs`). Batches' windows share a limit, so a flood of batches waits unparsed
+(`crates/io/server/src/api/windows.rs`). A process that is an eighth over its setting gives its free memory back (`crates/tallydb/src/memory.rs`).
 
 ## Test
 
-`tests/faults/flood_memory.py` is expected to fail.
+`batches_that_are_stuck_hold_little_together_and_leave_the_next_a_window` in `crates/io/server/src/api/batch.rs`, and `tests/faults/flood_memory.py`.
 
 ## Cost
 
-None.
+A node with less than 2 GiB refuses sooner during a failover, and requests for a dead range leave less room there for the rest.
+A node that stays over its setting touches new memory again and again, which [can stall it](stalls.md). Neither was timed.

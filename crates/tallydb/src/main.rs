@@ -133,7 +133,8 @@ impl Command {
             Self::Demo => demo::run(),
             Self::Dev(args) => dev::run(args),
             Self::Start(ConfigArgs(config)) => {
-                memory::keep_ready((config.memory_mib.min(4096) << 20) / 8);
+                let bytes = config.memory_mib << 20;
+                memory::keep_ready(bytes.min(4 << 30) / 8, bytes + bytes / 8);
                 tally_server::run(config)
             }
             Self::Init(ConfigArgs(config)) => {
@@ -164,7 +165,7 @@ impl Command {
                 output::Output::default().print(String::from_utf8(script)?, serde_json::Value::Null)
             }
             Self::Bench(args) => {
-                memory::keep_ready(256 << 20);
+                memory::keep_ready(256 << 20, usize::MAX);
                 tally_bench::run(args)
             }
             Self::Check(args) => tally_checker::run(args),

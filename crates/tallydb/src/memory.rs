@@ -1,12 +1,13 @@
 //! Keeping page faults away from the threads that commits wait for.
 //!
 //! A virtual machine's memory may not exist until it is first touched, and that has been measured
-//! at 20 ms for each huge page. A stall makes queues grow, which touches more. So the process never
-//! gives memory back, and a thread of its own touches what the allocator will hand out next.
+//! at 20 ms for each huge page. A stall makes queues grow, which touches more. So the process keeps
+//! what it frees, and a thread of its own touches what the allocator will hand out next. Only a process
+//! that has outgrown its limit gives its free memory back.
 
 #![allow(unsafe_code, reason = "the allocator and madvise have no safe interface")]
 
-use std::{collections::BTreeSet, ptr, thread, time::Duration};
+use std::{collections::BTreeSet, ffi::c_long, fs, ptr, thread, time::Duration};
 
 use rustix::mm::{Advice, madvise};
 
@@ -20,23 +21,43 @@ const LOOK_EVERY: Duration = Duration::from_millis(500);
 /// Keeps freed memory for reuse. Call it before there are other threads.
 pub fn keep_freed() {
     const PURGE_DELAY: libmimalloc_sys::mi_option_t = 15;
+    // If purging were turned off, the allocator would not note what it could give back when asked.
+    const CENTURY_MS: c_long = 100 * 365 * 24 * 3600 * 1000;
     // SAFETY: setting an option is only unsafe once there are other threads.
-    unsafe { libmimalloc_sys::mi_option_set(PURGE_DELAY, -1) }
+    unsafe { libmimalloc_sys::mi_option_set(PURGE_DELAY, CENTURY_MS) }
 }
 
-/// From now on, keeps about `bytes` of free memory touched.
-pub fn keep_ready(bytes: usize) {
+/// From now on, keeps about `bytes` of free memory touched, as far as the process stays within
+/// `limit` bytes. Beyond that it gives free memory back.
+pub fn keep_ready(bytes: usize, limit: usize) {
     let work = move || {
         let mut touched = BTreeSet::new();
         loop {
             thread::sleep(LOOK_EVERY);
-            if peak_resident() >= SMALL {
+            let resident = anonymous_resident();
+            if resident > limit {
+                give_back();
+                touched.clear();
+            } else if peak_resident() >= SMALL && resident + bytes <= limit {
                 let next = next_chunks(bytes / CHUNK);
                 next.into_iter().filter(|chunk| touched.insert(*chunk)).for_each(touch);
             }
         }
     };
     thread::Builder::new().name("memory".into()).spawn(work).expect("cannot start a thread");
+}
+
+/// The bytes that the process has in memory, other than those of files. Zero if they cannot be read.
+fn anonymous_resident() -> usize {
+    let status = fs::read_to_string("/proc/self/status").unwrap_or_default();
+    let line = status.lines().find_map(|line| line.strip_prefix("RssAnon:"));
+    line.and_then(|line| line.trim_end_matches("kB").trim().parse::<usize>().ok()).unwrap_or(0)
+        << 10
+}
+
+fn give_back() {
+    // SAFETY: it releases only memory that is free.
+    unsafe { libmimalloc_sys::mi_collect(true) }
 }
 
 fn peak_resident() -> usize {

@@ -8,7 +8,9 @@ use tally_types::{
     limits::{MAX_LOCK_BYTES, Sizes},
 };
 
-use crate::admission::limits::{MAX_COMMITS_PER_ACCOUNT, MAX_OPEN_COMMITS, MAX_QUEUED_PREPARES};
+use crate::admission::limits::{
+    MAX_COMMITS_PER_ACCOUNT, MAX_OPEN_COMMITS, MAX_QUEUED, MAX_QUEUED_PREPARES,
+};
 
 /// A node's settings.
 #[derive(Clone, Debug)]
@@ -85,6 +87,9 @@ pub struct Limits {
     /// The weight of the commits that the node coordinates at once, not counting those in commit
     /// wait.
     pub open_commits: usize,
+    /// The weight of the calls that wait in one lane of the admission queue, and behind all its
+    /// bulkheads together.
+    pub queued_calls: usize,
     /// Prepares that the node has queued at other nodes. More commits would only queue there too,
     /// where they keep locks and can no longer be refused cheaply.
     pub queued_prepares: usize,
@@ -114,6 +119,7 @@ impl Default for Limits {
         Self {
             cached_rows: 4_000_000,
             open_commits: MAX_OPEN_COMMITS,
+            queued_calls: MAX_QUEUED,
             queued_prepares: MAX_QUEUED_PREPARES,
             commits_per_account: MAX_COMMITS_PER_ACCOUNT,
             log_bytes: 2 << 30,

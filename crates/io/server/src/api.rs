@@ -11,12 +11,14 @@ mod ledger;
 mod problem;
 mod stream;
 mod tokens;
+mod windows;
 
 use std::time::{Duration, Instant};
 
 use tally_client::{Client, Error};
 use tokio_util::sync::CancellationToken;
 
+use self::windows::Windows;
 pub use self::{ledger::MAX_BATCH, stream::Window};
 use crate::{
     Config,
@@ -38,6 +40,8 @@ pub struct Api {
     pub metrics: Metrics,
     gateway: Client,
     feeds: changes::Feeds,
+    batches: Windows,
+    streams: Windows,
     timeout: Duration,
     stop: CancellationToken,
 }
@@ -55,7 +59,9 @@ impl Api {
         let timeout = config.request_timeout;
         let gateway = gateway.with_timeout(timeout);
         let feeds = changes::Feeds::new(config.feed_bytes());
-        Self { authorizer, health, metrics, gateway, feeds, timeout, stop }
+        let batches = batch::windows(config.weight_under_way());
+        let streams = stream::windows(config.weight_under_way());
+        Self { authorizer, health, metrics, gateway, feeds, batches, streams, timeout, stop }
     }
 
     /// The gateway, for one request. The deadline is the router's to keep, since only it knows

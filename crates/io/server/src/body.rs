@@ -1,6 +1,9 @@
 //! Reads a request's body or single message, within limits of size, time and total memory.
 
-use std::{sync::Arc, time::Duration};
+use std::{
+    sync::{Arc, OnceLock},
+    time::Duration,
+};
 
 use axum::{
     body::{Body, HttpBody, to_bytes},
@@ -27,12 +30,27 @@ pub const MAX_MESSAGE_BYTES: usize = 16 << 20;
 /// Bodies up to this size are always taken, so that large ones cannot crowd them out.
 pub const SMALL_BODY: usize = 16 << 10;
 /// Permits for the bytes of larger bodies that the process holds at once.
-static LARGE_BODIES: Semaphore = Semaphore::const_new(8 * MAX_MESSAGE_BYTES);
+static LARGE_BODIES: OnceLock<Budget> = OnceLock::new();
 /// About what one item of a body's lists takes once it is decoded.
 const ITEM_BYTES: usize = 48;
 /// This much of a body that no handler read is read all the same, within this time.
 const LEFTOVER_BYTES: usize = 64 << 10;
 const LEFTOVER_TIMEOUT: Duration = Duration::from_secs(1);
+
+struct Budget {
+    bytes: usize,
+    permits: Semaphore,
+}
+
+/// Says how much the large bodies may take together. Call it before any port is served.
+pub fn set_budget(bytes: usize) {
+    assert!(bytes >= 2 * MAX_MESSAGE_BYTES);
+    LARGE_BODIES.get_or_init(|| Budget { bytes, permits: Semaphore::new(bytes) });
+}
+
+fn budget() -> &'static Budget {
+    LARGE_BODIES.get().expect("it is set at the start")
+}
 
 /// A layer that reads what is left of a body once its answer is ready. HTTP/1 would otherwise close
 /// the connection under the client's next request. If too much is left, the answer says that it
@@ -103,11 +121,11 @@ impl WholeBody {
 
     /// Counts what decoding this many items will take, as far as one body may.
     pub fn make_room_for(&mut self, items: usize) -> Result<(), Problem> {
-        self.take((items * ITEM_BYTES).min(5 * MAX_MESSAGE_BYTES))
+        self.take((items * ITEM_BYTES).min(budget().bytes / 4 * 3 - MAX_MESSAGE_BYTES))
     }
 
     fn take(&mut self, bytes: usize) -> Result<(), Problem> {
-        let share = LARGE_BODIES.try_acquire_many(bytes as u32);
+        let share = budget().permits.try_acquire_many(bytes as u32);
         let share = share.map_err(|_| Problem::overloaded(Overload::RequestBodies))?;
         match &mut self.share {
             Some(held) => held.merge(share),

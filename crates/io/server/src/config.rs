@@ -276,6 +276,20 @@ impl Config {
         ((self.memory_mib << 20) / 4).max(32 << 20)
     }
 
+    /// The most that large bodies and messages may take, until they are answered.
+    pub(crate) fn body_bytes(&self) -> usize {
+        ((self.memory_mib << 20) / 8).clamp(32 << 20, 128 << 20)
+    }
+
+    /// The weight of the requests that may be under way at one stage, such as the gateway. This bounds
+    /// only memory, and is as large as memory allows so that requests for a dead range leave room
+    /// for the rest. The nodes' admission control bounds the delay.
+    pub(crate) fn weight_under_way(&self) -> usize {
+        /// A plain transfer takes about a quarter of this, in all its stages together.
+        const BYTES_PER_WEIGHT: usize = 16 << 10;
+        ((self.memory_mib << 20) / BYTES_PER_WEIGHT).clamp(1 << 14, 1 << 17)
+    }
+
     /// What HTTP/2 may buffer for one connection, of requests that the node is not reading.
     pub(crate) fn window_bytes(&self) -> u32 {
         ((self.memory_mib << 20) / 512).clamp(512 << 10, WINDOW_BYTES as usize) as u32
@@ -304,6 +318,8 @@ impl Config {
         // together.
         node.limits.flush_bytes = node.limits.flush_bytes / 100 * rand::random_range(75..=125);
         node.limits.cached_rows = (self.memory_mib << 20) / 4 / BYTES_PER_CACHED_ROW;
+        node.limits.queued_calls = self.weight_under_way();
+        node.limits.open_commits = self.weight_under_way() / 2;
         node
     }
 

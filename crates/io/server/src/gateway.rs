@@ -19,11 +19,6 @@ use crate::{
 /// Batches of calls that may wait for one node. Beyond them calls are dropped, as if lost.
 const MAX_QUEUED_BATCHES: usize = 4096;
 
-/// The weight of requests in flight beyond which more are refused. This bounds only memory, and is
-/// large so that requests for a dead range leave room for the rest. The nodes' admission control
-/// bounds the delay.
-const MAX_IN_FLIGHT: usize = 1 << 17;
-
 /// Starts the gateway on the current runtime.
 pub fn start(config: &Config, peers: Arc<Peers>, sessions: Arc<Sessions>) -> Client {
     let me = NodeId(config.id);
@@ -33,7 +28,7 @@ pub fn start(config: &Config, peers: Arc<Peers>, sessions: Arc<Sessions>) -> Cli
         seeds,
         home,
         zone,
-        max_in_flight: MAX_IN_FLIGHT,
+        max_in_flight: config.weight_under_way(),
         credentials: None,
         on_overload: || overloads::count(Overload::GatewayRequests),
     };

@@ -21,6 +21,7 @@ use crate::{
     access::Authorizer,
     advice,
     api::Api,
+    body,
     connections::Connections,
     console,
     data_dir::{DataDir, Seal},
@@ -142,6 +143,7 @@ impl Server {
         let budget = AnswerBudget::new(config.unsent_bytes(), stall_timeout);
         tokio::spawn(budget.clone().enforce());
         let connections = Connections::new(config.connection_bytes(), budget);
+        body::set_budget(config.body_bytes());
         let gate = Gate { authorizer: authorizer.clone(), connections };
         let health = Health::new(
             &config,

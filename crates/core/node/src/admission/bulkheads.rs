@@ -16,7 +16,7 @@ use tally_types::{DataRequest, Forward, Map, Overload, Request, Uptime, testhook
 
 use super::{
     lane::{Applicant, Lane, Refusals},
-    limits::{BULKHEAD_TIMEOUT, MAX_QUEUED, MAX_SPARSE, MAX_WEIGHT_AT_BULKHEAD},
+    limits::{BULKHEAD_TIMEOUT, MAX_SPARSE, MAX_WEIGHT_AT_BULKHEAD},
 };
 
 const COMPARTMENTS: u64 = 1 << 13;
@@ -44,10 +44,11 @@ pub(super) struct Bulkheads {
     lanes: BTreeMap<Compartment, Lane>,
     /// The weight in those lanes.
     waiting: usize,
+    max_waiting: usize,
 }
 
 impl Bulkheads {
-    pub fn new(limit: usize) -> Self {
+    pub fn new(limit: usize, max_waiting: usize) -> Self {
         Self {
             limit: u32::try_from(limit).unwrap_or(u32::MAX),
             used: vec![0; COMPARTMENTS as usize].into(),
@@ -55,6 +56,7 @@ impl Bulkheads {
             next_sweep: Uptime::ZERO,
             lanes: BTreeMap::new(),
             waiting: 0,
+            max_waiting,
         }
     }
 
@@ -166,10 +168,13 @@ impl Bulkheads {
         refusals: &mut Refusals,
     ) {
         reached("commit waits at a bulkhead");
-        if self.waiting >= MAX_QUEUED {
+        if self.waiting >= self.max_waiting {
             return refusals.push((applicant.caller(), Overload::CrowdedAccount));
         }
-        let lane = self.lanes.entry(at).or_insert_with(|| Lane::new(Overload::CrowdedAccount));
+        let lane = self
+            .lanes
+            .entry(at)
+            .or_insert_with(|| Lane::new(Overload::CrowdedAccount, self.max_waiting));
         self.waiting -= lane.weight();
         lane.push(now, applicant, refusals);
         self.waiting += lane.weight();

@@ -13,7 +13,7 @@ use std::collections::VecDeque;
 use tally_txn::{Caller, Origin};
 use tally_types::{Call, Overload, Uptime};
 
-use super::limits::{MAX_QUEUED, MAX_QUEUED_WHILE_STANDING, QUEUE_TIMEOUT, STANDING_QUEUE_MEMORY};
+use super::limits::{MAX_QUEUED_WHILE_STANDING, QUEUE_TIMEOUT, STANDING_QUEUE_MEMORY};
 
 /// A client's call that the node has not yet taken.
 #[derive(Debug)]
@@ -50,15 +50,16 @@ pub(super) struct Lane {
     repeated: VecDeque<Applicant>,
     fresh: VecDeque<Applicant>,
     weight: usize,
+    max_weight: usize,
     standing_until: Uptime,
     /// What its refusals say.
     reason: Overload,
 }
 
 impl Lane {
-    pub fn new(reason: Overload) -> Self {
+    pub fn new(reason: Overload, max_weight: usize) -> Self {
         let (repeated, fresh) = Default::default();
-        Self { repeated, fresh, weight: 0, standing_until: Uptime::ZERO, reason }
+        Self { repeated, fresh, weight: 0, max_weight, standing_until: Uptime::ZERO, reason }
     }
 
     pub fn weight(&self) -> usize {
@@ -80,7 +81,7 @@ impl Lane {
             self.standing_until = now + STANDING_QUEUE_MEMORY;
             return refusals.push((applicant.caller(), self.reason));
         }
-        if self.weight >= MAX_QUEUED {
+        if self.weight >= self.max_weight {
             return refusals.push((applicant.caller(), self.reason));
         }
         self.weight += applicant.weight;

@@ -76,10 +76,10 @@ pub(crate) struct AdmissionQueue {
 }
 
 impl AdmissionQueue {
-    pub fn new(commits_per_account: usize) -> Self {
+    pub fn new(commits_per_account: usize, max_queued: usize) -> Self {
         Self {
-            bulkheads: Bulkheads::new(commits_per_account),
-            lanes: CLASSES.map(|_| Lane::new(Overload::NodeQueue)),
+            bulkheads: Bulkheads::new(commits_per_account, max_queued),
+            lanes: CLASSES.map(|_| Lane::new(Overload::NodeQueue, max_queued)),
             taken: [0; CLASSES.len()],
             first: 0,
             backpressure: Backpressure::default(),

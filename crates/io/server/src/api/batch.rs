@@ -8,7 +8,10 @@ use std::time::{Duration, Instant};
 use futures::{StreamExt, stream::FuturesUnordered};
 use tally_types::Overload;
 
-use super::Result;
+use super::{
+    Result,
+    windows::{Sizes, Windows},
+};
 use crate::proto::Problem;
 
 /// The weight of a batch's items that are under way. It goes over this by at most one item.
@@ -16,6 +19,11 @@ const WINDOW: usize = 4096;
 /// A batch gets this much more time for each unit by which an item outweighs a plain transfer. It
 /// is several times what an idle cluster takes.
 const TIME_PER_WEIGHT: Duration = Duration::from_micros(100);
+
+/// The windows of batches, for a gateway that takes this weight from everybody.
+pub fn windows(gateway: usize) -> Windows {
+    Windows::new(Sizes { usual: WINDOW, small: gateway / 256, total: gateway / 4 * 3 })
+}
 
 /// Runs `items`, each with its weight, and returns their results in order. A slow item holds up
 /// none of the others. `run` is given each item's deadline.
@@ -25,18 +33,19 @@ const TIME_PER_WEIGHT: Duration = Duration::from_micros(100);
 /// left to start is refused as overloaded.
 pub async fn each<T, R, F: Future<Output = Result<R>>>(
     items: impl Iterator<Item = Result<(T, usize)>>,
+    windows: &Windows,
     timeout: Duration,
     run: impl Fn(T, Instant) -> F,
 ) -> Vec<Result<R>> {
     let mut deadline = Instant::now() + timeout;
-    let (mut running, mut running_weight) = (FuturesUnordered::new(), 0);
+    let (mut running, mut window) = (FuturesUnordered::new(), windows.open());
     let (mut results, mut has_time) = (Vec::new(), true);
     for (index, item) in items.enumerate() {
         match item {
             Err(problem) => results.push((index, Err(problem))),
             Ok((item, 1)) if has_time => {
                 running.push(tagged(index, 1, run(item, deadline)));
-                running_weight += 1;
+                window.add(1);
             }
             Ok((_, weight)) if weight == 1 || Instant::now() >= deadline => {
                 results.push((index, Err(Problem::overloaded(Overload::BatchTimeout))));
@@ -45,19 +54,20 @@ pub async fn each<T, R, F: Future<Output = Result<R>>>(
             }
             Ok((item, weight)) => {
                 running.push(tagged(index, weight, run(item, Instant::now() + timeout)));
-                running_weight += weight;
+                window.add(weight);
                 deadline += TIME_PER_WEIGHT * (weight as u32 - 1);
             }
         }
-        while running_weight >= WINDOW
+        while !window.has_room()
             && let Some((index, weight, result)) = running.next().await
         {
-            running_weight -= weight;
+            window.remove(weight);
             has_time = Instant::now() + timeout / 3 < deadline;
             results.push((index, result));
         }
     }
-    while let Some((index, _, result)) = running.next().await {
+    while let Some((index, weight, result)) = running.next().await {
+        window.remove(weight);
         results.push((index, result));
     }
     results.sort_unstable_by_key(|(index, _)| *index);
@@ -74,15 +84,18 @@ async fn tagged<R>(
 
 #[cfg(test)]
 mod tests {
-    use std::{cell::Cell, iter};
+    use std::{cell::Cell, future, iter};
+
+    use futures::FutureExt;
 
     use super::*;
 
     /// Runs `count` items of this weight. Returns how many ran, and the most that did at once.
     async fn run(count: usize, weight: usize, timeout: Duration) -> (usize, usize) {
         let (running, most) = (&Cell::new(0), &Cell::new(0));
+        let windows = windows(1 << 17);
         let items = iter::repeat_with(|| Ok(((), weight))).take(count);
-        let results = each(items, timeout, |(), _| {
+        let results = each(items, &windows, timeout, |(), _| {
             running.set(running.get() + 1);
             most.set(most.get().max(running.get()));
             async {
@@ -102,6 +115,28 @@ mod tests {
         let long = Duration::from_secs(3600);
         assert_eq!(run(10_000, 1, long).await, (10_000, WINDOW));
         assert_eq!(run(130, WINDOW / 2, long).await, (130, 2));
+    }
+
+    #[test]
+    fn batches_that_are_stuck_hold_little_together_and_leave_the_next_a_window() {
+        const GATEWAY: usize = 1 << 14;
+        let (windows, started) = (windows(GATEWAY), Cell::new(0));
+        let mut batches = Vec::new();
+        let mut start_batch = || {
+            let items = iter::repeat_with(|| Ok(((), 1))).take(10_000);
+            let mut batch = Box::pin(each(items, &windows, Duration::from_secs(3600), |(), _| {
+                started.set(started.get() + 1);
+                future::pending::<Result<()>>()
+            }));
+            assert!((&mut batch).now_or_never().is_none());
+            batches.push(batch);
+            started.take()
+        };
+        assert_eq!([(); 5].map(|()| start_batch()), [WINDOW, WINDOW, WINDOW, 64, 64]);
+        drop(batches);
+        let mut window = windows.open();
+        window.add(WINDOW - 1);
+        assert!(window.has_room());
     }
 
     #[tokio::test]

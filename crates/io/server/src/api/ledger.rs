@@ -50,7 +50,7 @@ impl Api {
                 self.may_go_on(caller)?;
                 open(client, account).await
             };
-            Ok(batch::each(accounts, self.timeout, run).await)
+            Ok(batch::each(accounts, &self.batches, self.timeout, run).await)
         };
         let results = self.metrics.observe("open_accounts", batch).await?.into_iter();
         let results = results.map(|it| Some(it.map_or_else(Problem, Opened)));
@@ -108,7 +108,7 @@ impl Api {
             self.may_go_on(caller)?;
             Ok(commit(&self.gateway.with_deadline(deadline), transfer).await?)
         };
-        Ok(batch::each(weighed, self.timeout, run).await)
+        Ok(batch::each(weighed, &self.batches, self.timeout, run).await)
     }
 
     /// Each transfer has a timeout of its own.

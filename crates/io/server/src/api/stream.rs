@@ -7,48 +7,42 @@
 //! sending. So the window bounds both the work under way and the answers that a client leaves
 //! unread. The answers of tasks can be large, so they wait encoded, and are charged to the connection.
 
-use std::{
-    sync::{
-        Arc,
-        atomic::{AtomicUsize, Ordering::Relaxed},
-    },
-    time::Instant,
-};
+use std::{sync::Arc, time::Instant};
 
 use tally_client::{AccountId, When};
 use tally_security::Permission;
 use tally_types::{Denial, Overload, limits::transaction_weight};
 use tokio::sync::mpsc;
 
-use super::{Api, DEFAULT_PAGE, Result};
+use super::{
+    Api, DEFAULT_PAGE, Result,
+    windows::{Sizes, WindowWeight, Windows},
+};
 use crate::{
     access::{Caller, explain, rules},
     proto::{stream_answer::Reply, stream_request::Call, *},
     unsent::{Charge, Reader},
 };
 
-/// The weight of a stream's window. It goes over this by at most one request. This lets one stream
-/// carry 30,000 requests a second while a range fails over, and is a quarter of what the gateway
-/// takes from everybody.
-const WINDOW: usize = 1 << 15;
-/// While all windows together weigh this much, which is twice what the gateway takes, each shrinks to
-/// [`SMALL_WINDOW`].
-const ALL_WINDOWS: usize = 8 * WINDOW;
-/// A stream can always have this much, so that clients that do not read cannot stop those that do.
-const SMALL_WINDOW: usize = 1 << 10;
-/// The weight in all the windows of the process.
-static TOTAL_WEIGHT: AtomicUsize = AtomicUsize::new(0);
+/// A statement's page weighs as many as it has entries, up to this.
+const MAX_PAGE_WEIGHT: usize = 1 << 15;
 /// The weight of a request whose work or answer may be as large as the largest transfer.
 const UNKNOWN_WEIGHT: usize = 64;
 /// A message of answers ends with the first that takes it over this size.
 const ANSWER_BYTES: usize = 1 << 20;
+
+/// The windows of streams, for a gateway that takes this weight from everybody. On a large node one
+/// stream can carry 30,000 requests a second while a range fails over.
+pub fn windows(gateway: usize) -> Windows {
+    Windows::new(Sizes { usual: gateway / 4, small: gateway / 128, total: 2 * gateway })
+}
 
 /// One stream's requests.
 pub struct Window {
     api: Arc<Api>,
     caller: Caller,
     reader: Arc<Reader>,
-    weight: usize,
+    weight: WindowWeight,
     /// The window is what bounds this channel.
     sender: mpsc::UnboundedSender<Finished>,
     finished: mpsc::UnboundedReceiver<Finished>,
@@ -107,16 +101,15 @@ fn append(tag: u64, result: Result<Reply>, message: &mut Vec<u8>) {
 impl Window {
     pub fn new(api: Arc<Api>, caller: Caller, reader: Arc<Reader>) -> Self {
         let (sender, finished) = mpsc::unbounded_channel();
-        Self { api, caller, reader, weight: 0, sender, finished }
+        Self { weight: api.streams.open(), api, caller, reader, sender, finished }
     }
 
     pub fn is_empty(&self) -> bool {
-        self.weight == 0
+        self.weight.is_empty()
     }
 
     pub fn has_room(&self) -> bool {
-        let limit = if TOTAL_WEIGHT.load(Relaxed) < ALL_WINDOWS { WINDOW } else { SMALL_WINDOW };
-        self.is_empty() || (self.weight < limit && self.reader.has_room())
+        self.is_empty() || (self.weight.has_room() && self.reader.has_room())
     }
 
     /// Whether the caller's token is still good.
@@ -158,8 +151,7 @@ impl Window {
     }
 
     fn ticket(&mut self, tag: u64, weight: usize) -> Ticket {
-        self.weight += weight;
-        TOTAL_WEIGHT.fetch_add(weight, Relaxed);
+        self.weight.add(weight);
         Ticket { tag, weight, sender: self.sender.clone() }
     }
 
@@ -168,9 +160,9 @@ impl Window {
     pub async fn answers(&mut self) -> Vec<u8> {
         let mut next = self.finished.recv().await;
         let mut message = Vec::new();
-        let (now, weight_before) = (Instant::now(), self.weight);
+        let (now, mut answered) = (Instant::now(), 0);
         while let Some(Finished { tag, weight, answer }) = next.take() {
-            self.weight -= weight;
+            answered += weight;
             match answer {
                 Answer::Small(uncounted, result) => {
                     if let Some((operation, start)) = uncounted {
@@ -184,7 +176,7 @@ impl Window {
                 next = self.finished.try_recv().ok();
             }
         }
-        TOTAL_WEIGHT.fetch_sub(weight_before - self.weight, Relaxed);
+        self.weight.remove(answered);
         message
     }
 
@@ -204,12 +196,6 @@ impl Window {
             let account = read.map_err(Problem::from).and_then(|read| Account::found(id, read));
             ticket.answer(Some(("get_account", start)), account.map(Reply::Account));
         });
-    }
-}
-
-impl Drop for Window {
-    fn drop(&mut self) {
-        TOTAL_WEIGHT.fetch_sub(self.weight, Relaxed);
     }
 }
 
@@ -246,7 +232,7 @@ fn weight(call: &Call) -> usize {
         Call::GetAccount(_) | Call::OpenAccount(_) => 1,
         Call::GetBalances(request) => request.accounts.len().max(1),
         Call::ListEntries(request) => {
-            (request.limit.unwrap_or(DEFAULT_PAGE) as usize).clamp(1, WINDOW)
+            (request.limit.unwrap_or(DEFAULT_PAGE) as usize).clamp(1, MAX_PAGE_WEIGHT)
         }
         Call::GetTransfer(_)
         | Call::FindTransfer(_)

@@ -40,7 +40,7 @@ fn applicant(number: u64, copy: u64, request: Request, now: Uptime) -> Applicant
 
 impl Rig {
     fn new(backpressure: Backpressure) -> Self {
-        let mut queue = AdmissionQueue::new(MAX_COMMITS_PER_ACCOUNT);
+        let mut queue = AdmissionQueue::new(MAX_COMMITS_PER_ACCOUNT, MAX_QUEUED);
         queue.end_turn(backpressure);
         Self { queue, now: Uptime::ZERO, taken: Vec::new(), refused: Vec::new() }
     }
