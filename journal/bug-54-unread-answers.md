@@ -28,8 +28,7 @@ and `tests/faults/unread_answers.py` the memory of a real node.
 
 Each response takes two more allocations and two locks of its connection, and a stream's answers are copied once more. That was not timed.
 A client that stops reading one HTTP/2 stream for two minutes loses the whole connection. On a small node, a client that asks for many
-large answers at once is `overloaded` sooner. The count begins when an answer is whole: what a read takes while it runs is bounded
-by the gateway's limit in weight.
+large answers at once is `overloaded` sooner.
 
 ## Attempts to break it
 
@@ -53,6 +52,13 @@ The tests are `a_token_cannot_open_any_number_of_sessions_and_leaves_room_for_ot
 That costs an allocation for each request, and three locks if its connection has another open, which was not timed. One token can have 24,000 requests open on a node of 4 GiB, and 1,500 on one of 256 MiB.
 A connection's window is 8 MiB by default, where it was 16.
 
+**Reads gathered rows without limit.** 360 reads at once, of 256 keys with 60 KB each, took a node of 256 MiB to 1,207 MiB. `crates/io/server/src/api/metered.rs` now charges
+each row to a budget as it arrives, and `large_reads_are_held_to_the_budget_and_small_ones_pass` checks the count. Reads of many rows take the size of each, and wake their task more often,
+which was not timed.
+
 ## Still open
 
-What a read takes while it runs is bounded only by weight, and not in bytes.
+The same flood still peaks at 581 MiB, and one of routing clients' reads at 422. A read of one key weighs one, though its answer may have 64 KiB, and an answer is
+charged only once it reaches its session or its request. Until then answers are bounded in number.
+`known_issue_54_the_reads_that_a_gateway_takes_fit_in_its_memory` is expected to fail. No fix was built for this part. Weighing every read as its largest answer would let a default node take only
+2,048 reads of small keys at once. The node has to count the bytes that its engine returns, and hold reads back by that.

@@ -7,19 +7,26 @@ One of 160,000 transfers over HTTP took a node from 100 MiB to 590, where it was
 
 ## Cause
 
-The limits on the gateway's requests, on streams' windows, on large bodies, on queued calls and on open commits were constants, and each batch had a window
+The limits on the gateway's requests, on streams' windows, on large bodies, on queued writes and on open commits were constants, and each batch had a window
 however many others there were. And the allocator was told to keep all that is freed, since touching new memory stalls commits.
 
 ## Fix
 
 Those limits follow `memory_mib` (`crates/io/server/src/config.rs`). Batches' windows share a limit, so a flood of batches waits unparsed
-(`crates/io/server/src/api/windows.rs`). A process that is an eighth over its setting gives its free memory back (`crates/tallydb/src/memory.rs`).
+(`crates/io/server/src/api/windows.rs`). A process that nears its setting and a fifth gives its free memory back (`crates/tallydb/src/memory.rs`).
+
+Sampled ten times a second on a debug build, three floods now took nodes of 512 MiB to 597 at most, and left them with 481. The flood over HTTP leaves 223 MiB of 256.
 
 ## Test
 
-`batches_that_are_stuck_hold_little_together_and_leave_the_next_a_window` in `crates/io/server/src/api/batch.rs`, and `tests/faults/flood_memory.py`.
+`the_work_under_way_follows_the_memory` in `config.rs`, `batches_that_are_stuck_hold_little_together_and_leave_the_next_a_window` in `crates/io/server/src/api/batch.rs`, and `tests/faults/flood_memory.py`.
 
 ## Cost
 
 A node with less than 2 GiB refuses sooner during a failover, and requests for a dead range leave less room there for the rest.
 A node that stays over its setting touches new memory again and again, which [can stall it](stalls.md). Neither was timed.
+
+## Tried and failed
+
+Giving memory back only at an eighth over the setting, twice a second, still let floods peak at 795 MiB of 512. A profile showed that the node's own data was about 230 MiB at
+its peak, and that much of the rest was free. Turning huge pages off changed nothing. The allocator gives back only what no thread keeps for itself, which left 155 MiB of free memory.

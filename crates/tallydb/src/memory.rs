@@ -16,7 +16,9 @@ const CHUNK: usize = 32 << 20;
 const HUGE_PAGE: usize = 2 << 20;
 /// A process that has never been this large is doing too little to need any of this.
 const SMALL: usize = 192 << 20;
-const LOOK_EVERY: Duration = Duration::from_millis(500);
+const LOOK_EVERY: Duration = Duration::from_millis(100);
+/// About what a flood can allocate before the next look.
+const BURST: usize = 128 << 20;
 
 /// Keeps freed memory for reuse. Call it before there are other threads.
 pub fn keep_freed() {
@@ -25,6 +27,12 @@ pub fn keep_freed() {
     const CENTURY_MS: c_long = 100 * 365 * 24 * 3600 * 1000;
     // SAFETY: setting an option is only unsafe once there are other threads.
     unsafe { libmimalloc_sys::mi_option_set(PURGE_DELAY, CENTURY_MS) }
+}
+
+/// The size beyond which a node that aims for `bytes` gives its free memory back. A node has a fifth
+/// more than it aims for, and this leaves room within that for a burst.
+pub fn limit_for(bytes: usize) -> usize {
+    (bytes + bytes / 5).saturating_sub(BURST).clamp(bytes / 8 * 7, bytes / 8 * 9)
 }
 
 /// From now on, keeps about `bytes` of free memory touched, as far as the process stays within

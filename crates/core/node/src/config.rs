@@ -87,9 +87,9 @@ pub struct Limits {
     /// The weight of the commits that the node coordinates at once, not counting those in commit
     /// wait.
     pub open_commits: usize,
-    /// The weight of the calls that wait in one lane of the admission queue, and behind all its
+    /// The weight of the writes that wait in one lane of the admission queue, and behind all its
     /// bulkheads together.
-    pub queued_calls: usize,
+    pub queued_writes: usize,
     /// Prepares that the node has queued at other nodes. More commits would only queue there too,
     /// where they keep locks and can no longer be refused cheaply.
     pub queued_prepares: usize,
@@ -119,7 +119,7 @@ impl Default for Limits {
         Self {
             cached_rows: 4_000_000,
             open_commits: MAX_OPEN_COMMITS,
-            queued_calls: MAX_QUEUED,
+            queued_writes: MAX_QUEUED,
             queued_prepares: MAX_QUEUED_PREPARES,
             commits_per_account: MAX_COMMITS_PER_ACCOUNT,
             log_bytes: 2 << 30,

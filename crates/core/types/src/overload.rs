@@ -71,6 +71,10 @@ reasons! {
     DirectoryLookups = "directory_lookups",
     /// A token's connections and open requests take too much memory.
     OpenRequests = "open_requests",
+    /// The rows that a gateway's reads have gathered take too much memory.
+    GatheredReads = "gathered_reads",
+    /// A token has too many scans under way at one gateway.
+    GatewayScans = "gateway_scans",
 }
 
 /// How many refusals there have been for each reason.

@@ -8,28 +8,40 @@ mod convert;
 mod holds;
 mod keys;
 mod ledger;
+mod metered;
 mod problem;
 mod stream;
 mod tokens;
 mod windows;
 
-use std::time::{Duration, Instant};
+use std::{
+    sync::Arc,
+    time::{Duration, Instant},
+};
 
 use tally_client::{Client, Error};
+use tally_types::Overload;
 use tokio_util::sync::CancellationToken;
 
-use self::windows::Windows;
 pub use self::{ledger::MAX_BATCH, stream::Window};
+use self::{
+    metered::{Metered, ReadBudget},
+    windows::Windows,
+};
 use crate::{
     Config,
     access::{Authorizer, Caller},
     health::Health,
     metrics::Metrics,
     proto::Problem,
+    slots::{Slot, Slots},
 };
 
 /// Audits and operators' orders get this many times the usual timeout.
 const LONG_TIMEOUT_FACTOR: u32 = 5;
+/// The scans that requests may have under way. They share one queue at each node, so this bounds how
+/// long one token can keep another waiting there.
+const MAX_SCANS: usize = 256;
 const DEFAULT_PAGE: u32 = 100;
 
 type Result<T> = std::result::Result<T, Problem>;
@@ -42,6 +54,8 @@ pub struct Api {
     feeds: changes::Feeds,
     batches: Windows,
     streams: Windows,
+    reads: Arc<ReadBudget>,
+    scans: Arc<Slots>,
     timeout: Duration,
     stop: CancellationToken,
 }
@@ -50,6 +64,7 @@ impl Api {
     /// Batches, and those that wait for changes, end at `stop`.
     pub fn new(
         gateway: &Client,
+        for_feeds: &Client,
         config: &Config,
         authorizer: Authorizer,
         health: Health,
@@ -58,16 +73,40 @@ impl Api {
     ) -> Self {
         let timeout = config.request_timeout;
         let gateway = gateway.with_timeout(timeout);
-        let feeds = changes::Feeds::new(config.feed_bytes());
+        let feeds = changes::Feeds::new(for_feeds.with_timeout(timeout), config.feed_bytes());
         let batches = batch::windows(config.weight_under_way());
         let streams = stream::windows(config.weight_under_way());
-        Self { authorizer, health, metrics, gateway, feeds, batches, streams, timeout, stop }
+        let reads = ReadBudget::new(config.gathered_bytes());
+        Self {
+            authorizer,
+            health,
+            metrics,
+            gateway,
+            feeds,
+            batches,
+            streams,
+            reads,
+            scans: Slots::new(MAX_SCANS),
+            timeout,
+            stop,
+        }
     }
 
     /// The gateway, for one request. The deadline is the router's to keep, since only it knows
     /// whether a request that ran out of time can still take effect.
     fn client(&self) -> Client {
         self.gateway.with_deadline(Instant::now() + self.timeout)
+    }
+
+    /// The same, for a request that reads many rows and changes nothing.
+    fn reader(&self) -> Client<Metered> {
+        self.reads.meter(self.client())
+    }
+
+    /// Takes room for a request that counts as this many scans, out of its token's share.
+    fn admit_scans(&self, caller: &Caller, count: usize) -> Result<Slot> {
+        let slot = self.scans.take_many(caller.name.clone(), count);
+        slot.ok_or_else(|| Problem::overloaded(Overload::GatewayScans))
     }
 
     /// Whether another item of a batch may start. A batch can outlast both its caller's token and

@@ -281,6 +281,11 @@ impl Config {
         ((self.memory_mib << 20) / 8).clamp(32 << 20, 128 << 20)
     }
 
+    /// The most that reads may gather before they can answer.
+    pub(crate) fn gathered_bytes(&self) -> usize {
+        ((self.memory_mib << 20) / 16).max(32 << 20)
+    }
+
     /// The weight of the requests that may be under way at one stage, such as the gateway. This bounds
     /// only memory, and is as large as memory allows so that requests for a dead range leave room
     /// for the rest. The nodes' admission control bounds the delay.
@@ -318,7 +323,7 @@ impl Config {
         // together.
         node.limits.flush_bytes = node.limits.flush_bytes / 100 * rand::random_range(75..=125);
         node.limits.cached_rows = (self.memory_mib << 20) / 4 / BYTES_PER_CACHED_ROW;
-        node.limits.queued_calls = self.weight_under_way();
+        node.limits.queued_writes = self.weight_under_way();
         node.limits.open_commits = self.weight_under_way() / 2;
         node
     }
@@ -454,6 +459,32 @@ mod tests {
         assert_eq!(config.seeds, [Seed { id: NodeId(1), address: "one:7400".into() }]);
         assert_eq!((config.epsilon_limit, config.lab), (Duration::from_secs(1), true));
         assert_eq!(merged(&config.to_toml(), &[]).unwrap(), config);
+    }
+
+    #[test]
+    fn the_work_under_way_follows_the_memory() {
+        let weights = [64, 256, 512, 2048, 4096].map(|memory_mib| {
+            let config = Config { memory_mib, ..Config::default() };
+            let limits = config.node().limits;
+            assert_eq!(
+                [limits.queued_writes, 2 * limits.open_commits],
+                [config.weight_under_way(); 2]
+            );
+            config.weight_under_way() >> 10
+        });
+        assert_eq!(weights, [16, 16, 32, 128, 128]);
+    }
+
+    #[test]
+    #[should_panic(expected = "the answers on their way can outgrow the node")]
+    fn known_issue_54_the_reads_that_a_gateway_takes_fit_in_its_memory() {
+        use tally_ledger::user_keys::{MAX_VALUE_BYTES, keys};
+        use tally_types::{DataRequest, Request, When};
+
+        let config = Config { memory_mib: 256, ..Config::default() };
+        let read = DataRequest::Read { key: keys::row(b"large").unwrap(), when: When::Now };
+        let bytes = config.weight_under_way() / Request::from(read).weight() * MAX_VALUE_BYTES;
+        assert!(bytes <= config.memory_mib << 20, "the answers on their way can outgrow the node");
     }
 
     #[test]

@@ -1,6 +1,7 @@
 //! The gateway: the ordinary client, run inside a node to serve HTTP and gRPC requests.
 //!
-//! Its calls travel over the connections between nodes, or straight into a local session.
+//! Its calls travel over the connections between nodes, or straight into a local session. The change feed
+//! has a gateway of its own, so that its scans and other requests do not compete for room or for turns.
 
 use std::{io, sync::Arc};
 
@@ -19,8 +20,13 @@ use crate::{
 /// Batches of calls that may wait for one node. Beyond them calls are dropped, as if lost.
 const MAX_QUEUED_BATCHES: usize = 4096;
 
-/// Starts the gateway on the current runtime.
-pub fn start(config: &Config, peers: Arc<Peers>, sessions: Arc<Sessions>) -> Client {
+/// Starts a gateway on the current runtime. It refuses requests beyond a weight of `max_in_flight`.
+pub fn start(
+    config: &Config,
+    max_in_flight: usize,
+    peers: Arc<Peers>,
+    sessions: Arc<Sessions>,
+) -> Client {
     let me = NodeId(config.id);
     let seeds = config.seed_ids().into_iter().filter(|seed| *seed != me).chain([me]).collect();
     let (home, zone) = (Some(me), Some(config.zone));
@@ -28,7 +34,7 @@ pub fn start(config: &Config, peers: Arc<Peers>, sessions: Arc<Sessions>) -> Cli
         seeds,
         home,
         zone,
-        max_in_flight: config.weight_under_way(),
+        max_in_flight,
         credentials: None,
         on_overload: || overloads::count(Overload::GatewayRequests),
     };

@@ -107,7 +107,7 @@ service!(Ledger {
     get_account(GetAccountRequest) -> Account = Api::get_account;
     get_balances(GetBalancesRequest) -> Balances = Api::get_balances;
     list_entries(ListEntriesRequest) -> Statement = Api::list_entries;
-    run_audit(AuditRequest) -> Audit = Api::run_audit;
+    run_audit(AuditRequest) for Caller -> Audit = Api::run_audit;
     place_hold(Hold) -> HoldReceipt = Api::place_hold;
     capture_hold(CaptureHoldRequest) -> Receipt = Api::capture_hold;
     void_hold(VoidHoldRequest) -> Receipt = Api::void_hold;
@@ -123,7 +123,7 @@ service!(Ledger {
 
 service!(Keys {
     get(GetKeysRequest) -> GetKeysResponse = Api::get_keys;
-    scan(ScanKeysRequest) -> ScanKeysResponse = Api::scan_keys;
+    scan(ScanKeysRequest) for Caller -> ScanKeysResponse = Api::scan_keys;
     commit(CommitRequest) -> CommitResponse = Api::commit_keys;
 });
 
@@ -148,5 +148,5 @@ service!(Tokens {
 });
 
 service!(Actions {
-    list_actions(ListActionsRequest) -> ActionPage = Api::list_actions;
+    list_actions(ListActionsRequest) for Caller -> ActionPage = Api::list_actions;
 });

@@ -136,7 +136,9 @@ impl Server {
         peers.keep_addresses(&dir);
         self.frame_runtime.spawn(peers.clone().listen(self.peer));
 
-        let gateway = gateway::start(&config, peers.clone(), sessions.clone());
+        let start = |limit| gateway::start(&config, limit, peers.clone(), sessions.clone());
+        // The feed bounds its own scans.
+        let (gateway, for_feeds) = (start(config.weight_under_way()), start(usize::MAX));
         let authorizer = Authorizer::new(&config);
         tokio::spawn(authorizer.clone().follow(gateway.clone()));
         let stall_timeout = IDLE_TIMEOUT_FACTOR * config.client_timeout;
@@ -155,7 +157,15 @@ impl Server {
         );
         let metrics = Metrics::new(&config, self.identity.as_ref());
         let stop = CancellationToken::new();
-        let api = Arc::new(Api::new(&gateway, &config, authorizer, health, metrics, stop.clone()));
+        let api = Arc::new(Api::new(
+            &gateway,
+            &for_feeds,
+            &config,
+            authorizer,
+            health,
+            metrics,
+            stop.clone(),
+        ));
         let disk = DiskHealth::new(config.faults.disk);
 
         let lab = config.lab.then(|| Controls { peers: peers.clone(), disk: disk.clone() });

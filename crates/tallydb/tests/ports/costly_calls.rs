@@ -2,11 +2,13 @@
 
 use std::sync::Arc;
 
+use futures::{StreamExt, stream, stream::FuturesUnordered};
 use tally_client::{Cluster as _, Via};
 use tally_ledger::keys;
 use tally_security::Role;
 use tally_server::proto::{
-    CreateTransfersRequest, Transfer, ledger_client::LedgerClient, stream_request,
+    CreateTransfersRequest, ScanKeysRequest, ScanKeysResponse, Transfer,
+    ledger_client::LedgerClient, stream_request,
 };
 use tally_types::*;
 use tonic::Code;
@@ -95,4 +97,27 @@ async fn a_token_cannot_open_any_number_of_sessions_and_leaves_room_for_others()
     for _ in 0..100 {
         idle.push(other.session(Vec::new()).await.unwrap());
     }
+}
+
+/// With no majority no scan ends, so only a limit on those under way can answer one.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_token_cannot_have_any_number_of_scans_under_way_at_a_gateway() {
+    let flags = "--secure --nodes 3 -- --request-timeout 2min --token-grace 10min";
+    let secure = Secure::up(flags, "info");
+    let connection = Connection::open(&secure, &secure.token(Role::Auditor)).await;
+    let scan = || {
+        let request = stream::iter([ScanKeysRequest::default()]);
+        connection.begin::<_, ScanKeysResponse>("/tallydb.v1.Keys/Scan", request)
+    };
+    while scan().await.is_err_and(|it| it.code() == Code::ResourceExhausted) {}
+    [2, 3].into_iter().for_each(|node| secure.0.lab.kill(NodeId(node)).unwrap());
+    // For as long as its lease lasts, the node can still answer some.
+    let mut scans = FuturesUnordered::from_iter((0..300).map(|_| scan()));
+    let refusal = loop {
+        match scans.next().await.unwrap() {
+            Ok(_) => scans.push(scan()),
+            Err(refusal) => break refusal,
+        }
+    };
+    assert_eq!(refusal.code(), Code::ResourceExhausted);
 }

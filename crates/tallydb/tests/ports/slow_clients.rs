@@ -65,7 +65,7 @@ impl Connection {
     }
 
     /// Calls any method as if it streamed both ways, and returns once the response has a head.
-    async fn begin<T: prost::Message + 'static, R: prost::Message + Default + 'static>(
+    pub async fn begin<T: prost::Message + 'static, R: prost::Message + Default + 'static>(
         &self,
         path: &'static str,
         messages: impl Stream<Item = T> + Send + 'static,

@@ -12,7 +12,7 @@ pub const MAX_WEIGHT_PER_TURN: usize = 1024;
 /// A call that has waited this long is refused.
 pub const QUEUE_TIMEOUT: Duration = Duration::from_secs(1);
 /// The weight that may wait in one lane, and behind all bulkheads together. A node with little
-/// memory lowers this and [`MAX_OPEN_COMMITS`], through `Limits`.
+/// memory lowers this for writes, and [`MAX_OPEN_COMMITS`], through `Limits`.
 pub const MAX_QUEUED: usize = 1 << 17;
 /// The weight that may wait in a lane that has a standing queue.
 pub const MAX_QUEUED_WHILE_STANDING: usize = 4 * MAX_WEIGHT_PER_TURN;

@@ -13,7 +13,7 @@ pub(crate) use super::lane::Applicant;
 use super::{
     bulkheads::Bulkheads,
     lane::{Lane, Refusals},
-    limits::MAX_WEIGHT_PER_TURN,
+    limits::{MAX_QUEUED, MAX_WEIGHT_PER_TURN},
 };
 
 /// Calls that wait for the same things.
@@ -76,10 +76,14 @@ pub(crate) struct AdmissionQueue {
 }
 
 impl AdmissionQueue {
-    pub fn new(commits_per_account: usize, max_queued: usize) -> Self {
+    pub fn new(commits_per_account: usize, queued_writes: usize) -> Self {
         Self {
-            bulkheads: Bulkheads::new(commits_per_account, max_queued),
-            lanes: CLASSES.map(|_| Lane::new(Overload::NodeQueue, max_queued)),
+            bulkheads: Bulkheads::new(commits_per_account, queued_writes),
+            lanes: CLASSES.map(|class| match class {
+                // A read is small while it waits, whatever the weight of its answer.
+                Class::Control | Class::Read => Lane::new(Overload::NodeQueue, MAX_QUEUED),
+                Class::SparseWrite | Class::Write => Lane::new(Overload::NodeQueue, queued_writes),
+            }),
             taken: [0; CLASSES.len()],
             first: 0,
             backpressure: Backpressure::default(),

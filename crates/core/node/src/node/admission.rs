@@ -44,7 +44,7 @@ pub(super) struct Admission {
 impl Admission {
     pub fn new(limits: &Limits) -> Self {
         Self {
-            queue: AdmissionQueue::new(limits.commits_per_account, limits.queued_calls),
+            queue: AdmissionQueue::new(limits.commits_per_account, limits.queued_writes),
             scans: [ScanQueue::new(), ScanQueue::new()],
             sessions: Sessions::default(),
             open_commits: 0,

@@ -34,7 +34,8 @@ const STEP_INTERVAL: Duration = Duration::from_secs(1);
 pub struct Caller {
     /// On a node without tokens, everybody is an admin.
     pub role: Role,
-    name: Option<Arc<str>>,
+    /// Its token's.
+    pub name: Option<Arc<str>>,
     address: SocketAddr,
     grant: Option<Grant>,
     /// The restore that was last seen to be in the log, and when.

@@ -4,10 +4,18 @@ use tally_client::{AccountId, Timestamp};
 use tally_ledger::actions;
 
 use super::{Api, DEFAULT_PAGE, Result};
-use crate::proto::{ActionPage, ListActionsRequest, LoggedAction};
+use crate::{
+    access::Caller,
+    proto::{ActionPage, ListActionsRequest, LoggedAction},
+};
 
 impl Api {
-    pub async fn list_actions(&self, request: ListActionsRequest) -> Result<ActionPage> {
+    pub async fn list_actions(
+        &self,
+        caller: &Caller,
+        request: ListActionsRequest,
+    ) -> Result<ActionPage> {
+        let _slot = self.admit_scans(caller, 1)?;
         let (account, after) = (request.account.map(AccountId), request.after.map(Timestamp));
         let (client, limit) = (self.long_running_client(), request.limit.unwrap_or(DEFAULT_PAGE));
         Ok(client.actions(account, after, limit).await?.into())

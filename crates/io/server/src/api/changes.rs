@@ -42,8 +42,7 @@ const HEARTBEAT_INTERVAL: Duration = Duration::from_secs(1);
 const RETRY_PAUSE: Duration = Duration::from_millis(100);
 /// The most polls and streams under way, and also the most parked feeds.
 const MAX_CONSUMERS: usize = 128;
-/// The scans that the consumers share, beyond one for each. This leaves most of the gateway to other
-/// requests.
+/// The scans that the consumers share, beyond one for each.
 const SHARED_SCANS: usize = 96;
 /// A feed that has been parked for this long is dropped at the next poll.
 const PARKING_TIMEOUT: Duration = Duration::from_secs(60);
@@ -64,6 +63,7 @@ fn accounts(first: Option<u64>, last: Option<u64>) -> RangeInclusive<AccountId> 
 
 /// What one node keeps for the consumers that it serves.
 pub struct Feeds {
+    gateway: client::Client,
     /// Each with when it was parked, oldest first.
     parked: Mutex<VecDeque<(Instant, Feed)>>,
     /// What the feeds that are scanning share. The parked feeds may hold as much again.
@@ -72,8 +72,13 @@ pub struct Feeds {
 }
 
 impl Feeds {
-    pub fn new(max_bytes: usize) -> Self {
-        Self { parked: Mutex::default(), max_bytes, scans: Arc::new(Semaphore::new(SHARED_SCANS)) }
+    pub fn new(gateway: client::Client, max_bytes: usize) -> Self {
+        Self {
+            gateway,
+            parked: Mutex::default(),
+            max_bytes,
+            scans: Arc::new(Semaphore::new(SHARED_SCANS)),
+        }
     }
 
     fn unpark(&self, accounts: &RangeInclusive<AccountId>, after: Timestamp) -> Option<Feed> {
@@ -136,7 +141,7 @@ impl Api {
                 let mut feed = self.open_feed(first_account, last_account, after)?;
                 if after.is_none() {
                     // An earlier poll from the beginning may have left its first window unfinished.
-                    let before_all = self.gateway.beginning().await?.previous();
+                    let before_all = self.feeds.gateway.beginning().await?.previous();
                     let accounts = accounts(first_account, last_account);
                     feed = self.feeds.unpark(&accounts, before_all).unwrap_or(feed);
                 }
@@ -178,7 +183,7 @@ impl Api {
         let after = after.map(Timestamp);
         match after.and_then(|after| self.feeds.unpark(&accounts, after)) {
             Some(feed) => Ok(feed),
-            None => Ok(self.gateway.feed(accounts, after)?),
+            None => Ok(self.feeds.gateway.feed(accounts, after)?),
         }
     }
 

@@ -3,7 +3,7 @@
 use tally_client::{self as client, Ending, Timestamp, TransactionBuilder, When};
 
 use super::{Api, DEFAULT_PAGE, Result};
-use crate::proto::*;
+use crate::{access::Caller, proto::*};
 
 /// The most keys in one `Get`, whose answer then fits in the largest message.
 const MAX_GET: usize = 256;
@@ -17,7 +17,7 @@ impl Api {
             if keys.len() > MAX_GET {
                 return Err(Problem::too_large(format!("`keys` has at most {MAX_GET} items")));
             }
-            let (client, at) = (self.client(), at.map(Timestamp));
+            let (client, at) = (self.reader(), at.map(Timestamp));
             if let Some(at) = at {
                 client.check_moment("at", at).await?;
             }
@@ -28,9 +28,14 @@ impl Api {
         Ok(GetKeysResponse { timestamp: read.timestamp.0, items: items.collect() })
     }
 
-    pub async fn scan_keys(&self, request: ScanKeysRequest) -> Result<ScanKeysResponse> {
+    pub async fn scan_keys(
+        &self,
+        caller: &Caller,
+        request: ScanKeysRequest,
+    ) -> Result<ScanKeysResponse> {
         let (client, range) = (self.client(), request.range.unwrap_or_default().into());
         let read = async {
+            let _slot = self.admit_scans(caller, 1)?;
             let at = match request.at {
                 Some(at) => {
                     client.check_moment("at", Timestamp(at)).await.map(|()| Timestamp(at))?

@@ -16,6 +16,8 @@ use crate::{
 pub const MAX_BATCH: usize = 1 << 16;
 /// The most in an ordered batch, each of which waits for the commit before it.
 const MAX_ORDERED: usize = 1000;
+/// An audit scans 64 ranges at once. At this count, one token's audits cannot fill a node's queue.
+const AUDIT_SCANS: usize = 8;
 
 impl Api {
     pub async fn open_account(
@@ -191,7 +193,7 @@ impl Api {
         let read = async {
             limit("accounts", request.accounts.len(), MAX_BATCH)?;
             let ids: Vec<_> = request.accounts.iter().copied().map(AccountId).collect();
-            Ok(self.client().balances(&ids, when(request.at, request.max_staleness_ms)?).await?)
+            Ok(self.reader().balances(&ids, when(request.at, request.max_staleness_ms)?).await?)
         };
         let read = self.metrics.observe("get_balances", read).await?;
         let balances = request
@@ -206,7 +208,7 @@ impl Api {
         let read = async {
             let (id, limit) = (AccountId(request.account), request.limit.unwrap_or(DEFAULT_PAGE));
             let period = (request.after.map(Timestamp), request.through.map(Timestamp));
-            let (client, cursor) = (self.client(), request.cursor.map(Timestamp));
+            let (client, cursor) = (self.reader(), request.cursor.map(Timestamp));
             let page = match request.order.as_deref() {
                 None | Some("newest") => {
                     client.statement_between(id, period, limit, cursor).await?
@@ -221,8 +223,11 @@ impl Api {
         self.metrics.observe("list_entries", read).await.map(Statement::from)
     }
 
-    pub async fn run_audit(&self, request: AuditRequest) -> Result<Audit> {
-        let run = async { Ok(self.long_running_client().audit(request.at.map(Timestamp)).await?) };
+    pub async fn run_audit(&self, caller: &Caller, request: AuditRequest) -> Result<Audit> {
+        let run = async {
+            let _slot = self.admit_scans(caller, AUDIT_SCANS)?;
+            Ok(self.long_running_client().audit(request.at.map(Timestamp)).await?)
+        };
         self.metrics.observe("run_audit", run).await.map(Audit::from)
     }
 }

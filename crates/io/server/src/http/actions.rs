@@ -12,7 +12,7 @@ use super::{
     Answer,
     extract::{moment, parameter},
 };
-use crate::{api::Api, proto::*};
+use crate::{access::Caller, api::Api, proto::*};
 
 pub fn routes() -> OpenApiRouter<Arc<Api>> {
     OpenApiRouter::new().routes(routes!(list_actions))
@@ -27,6 +27,7 @@ pub fn routes() -> OpenApiRouter<Arc<Api>> {
     responses((status = 200, body = ActionPage, description = "Done.")))]
 async fn list_actions(
     State(api): State<Arc<Api>>,
+    caller: Caller,
     RawQuery(query): RawQuery,
 ) -> Answer<ActionPage> {
     let request = ListActionsRequest {
@@ -34,5 +35,5 @@ async fn list_actions(
         after: moment(&query, "after")?,
         limit: parameter(&query, "limit")?,
     };
-    api.list_actions(request).await.map(Json)
+    api.list_actions(&caller, request).await.map(Json)
 }

@@ -185,7 +185,8 @@ async fn list_entries(
     responses((status = 200, body = Audit, description = "Done.")))]
 async fn run_audit(
     State(api): State<Arc<Api>>,
+    caller: Caller,
     Payload(request): Payload<AuditRequest>,
 ) -> Answer<Audit> {
-    api.run_audit(request).await.map(Json)
+    api.run_audit(&caller, request).await.map(Json)
 }
