@@ -42,6 +42,9 @@ The fix also broke gRPC's errors: see [bug 99](bug-99-grpc-errors-lost-their-tra
 Honest clients were not cut off, on nodes of 256 MiB that drop a stalled client after 12 s. For 30 s, 40 streams of the feed took 128 KiB a second each, and
 a session and a stream stood idle. Before that, routing clients sent 60,000 transfers and 280,000 reads a second, and none was refused.
 
+Sessions took messages a byte at a time, and ended on compressed, oversized, empty, cut and malformed ones. But a message's buffer was made when its length was announced, so a thousand
+sessions that each sent six bytes added 150 MiB or more before their connection was closed. It now grows with what has come.
+
 **Idle sessions were not counted.** An auditor opened 64,000 on four connections, and a node that was to aim for 256 MiB took 1,336 MiB. Other things that stay open
 did the same: 63 KiB for each idle connection, with no token, 36 for a stream of reflection, and 44 for a request with a large head whose body never came.
 `crates/io/server/src/connections.rs` now charges every connection and open request to its token's share of a budget. A limit for the node alone would have let one token crowd out

@@ -33,3 +33,6 @@ The reproduction was run again, and holds. The tests of interrupted restores pas
 **A range that was only shut still took items.** Steps in other orders, on three real nodes, showed it. An admin shut one blank range of a live cluster, loaded an account
 with 1,000,000 into layer zero, and called the restore off. That was logged, but the books no longer balanced. Layer zero has no data, and now a load into it is refused:
 `a_restore_loads_nothing_into_layer_zero`.
+
+The steps were tried again in their present encoding. A blank range of a live cluster could be shut, and took no further step. In an empty cluster, an admin shut every range, moved one
+on, and called the restore off in others, which then served. Every turn was logged, and the books balanced.

@@ -22,4 +22,4 @@ None.
 
 ## Attempts to break it
 
-The reproduction was run again, and holds. Nothing else was tried.
+The reproduction was run again, and holds. Probes at a past timestamp were answered for keys of 1, 255, 256 and 257 bytes, the last being the successor of a longest key, and refused for 258.

@@ -28,3 +28,6 @@ decode ends its session.
 ## Attempts to break it
 
 The reproduction was run again, and holds. Many large messages in many sessions still took over a gigabyte: see [bug 54](bug-54-unread-answers.md#attempts-to-break-it).
+
+Ten other shapes were tried on a node of 256 MiB: packed lists whole and in parts, millions of legs spread over a batch or over repeats of one field, empty keys, 1.3 million calls in one
+message, and four in JSON. The five gRPC messages added 42 MiB together. The calls added about 100, and so did three million empty transfers in JSON.

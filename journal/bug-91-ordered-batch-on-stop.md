@@ -22,4 +22,5 @@ A batch that would have ended in time is now cut short, and must be sent again.
 
 ## Attempts to break it
 
-The reproduction was run again, and holds. Nothing else was tried.
+The reproduction was run again, and holds. A node was also told to stop during three batches over HTTP: an ordered one, 60,000 independent transfers and 60,000 openings.
+All were answered, with no unknown outcome, and the payee had exactly what was reported as committed.

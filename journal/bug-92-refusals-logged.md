@@ -22,4 +22,7 @@ A session's first refusal may go unlogged.
 
 ## Attempts to break it
 
-The reproduction was run again, and holds. Nothing else was tried.
+The reproduction was run again, and holds. Five hundred connections with garbage on each of the four ports logged five lines in all.
+
+**Operators' tasks were logged for each session,** where once for each connection is promised. An auditor had 500 lines logged in 1.4 s, by asking for one checksum in each of
+500 sessions. The connection now keeps that record: `the_sessions_of_one_connection_log_a_task_once` in `costly_calls.rs`.

@@ -9,7 +9,7 @@
 //! oldest is closed to make room for a new one. So strangers cannot keep clients out by staying.
 
 use std::{
-    collections::BTreeMap,
+    collections::{BTreeMap, BTreeSet},
     sync::{
         Arc,
         atomic::{AtomicBool, AtomicU64, Ordering::Relaxed},
@@ -61,6 +61,8 @@ pub struct Connection {
     standing: Mutex<Standing>,
     /// Whether a request has the room that comes with the connection.
     is_busy: AtomicBool,
+    /// The operators' tasks that have been logged, each with its token.
+    logged_tasks: Mutex<BTreeSet<(Owner, &'static str)>>,
 }
 
 enum Standing {
@@ -102,7 +104,14 @@ impl Connections {
         let (number, reader) = (self.next_number.fetch_add(1, Relaxed), self.answers.reader());
         self.strangers.lock().insert(number, (Instant::now(), reader.clone()));
         let standing = Mutex::new(Standing::Stranger { _permit: permit });
-        Arc::new(Connection { number, reader, all: self.clone(), standing, is_busy: false.into() })
+        Arc::new(Connection {
+            number,
+            reader,
+            all: self.clone(),
+            standing,
+            is_busy: false.into(),
+            logged_tasks: Mutex::default(),
+        })
     }
 
     fn evict_oldest_stranger(&self) {
@@ -128,6 +137,11 @@ impl Connection {
             self.reader.know();
         }
         true
+    }
+
+    /// Whether `owner` has not been seen at this task before, on this connection.
+    pub fn begins_task(&self, owner: &Owner, task: &'static str) -> bool {
+        self.logged_tasks.lock().insert((owner.clone(), task))
     }
 
     /// Takes the room for `request`, if there is any.

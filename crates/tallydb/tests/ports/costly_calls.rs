@@ -14,7 +14,7 @@ use tally_types::*;
 use tonic::Code;
 
 use crate::{
-    Cluster,
+    Cluster, eventually,
     security::Secure,
     slow_clients::{Connection, numbered},
     stream::{Exchange, gist},
@@ -120,4 +120,18 @@ async fn a_token_cannot_have_any_number_of_scans_under_way_at_a_gateway() {
         }
     };
     assert_eq!(refusal.code(), Code::ResourceExhausted);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_sessions_of_one_connection_log_a_task_once() {
+    let secure = Secure::start(1);
+    let client = secure.connect(&secure.token(Role::Auditor)).await.unwrap();
+    let (span, at) = (Box::new(keys::span()), client.clock().await.unwrap().earliest);
+    let scan = Request::from(DataRequest::Scan { span, at, kind: ScanKind::Checksum });
+    let connection = Connection::open(&secure, &secure.token(Role::Auditor)).await;
+    for _ in 0..20 {
+        connection.session(numbered([scan.clone()])).await.unwrap().message().await.unwrap();
+    }
+    let logged = || secure.0.logs().matches("computes checksums").count();
+    assert_eq!(eventually(|| Some(logged()).filter(|count| *count > 0)), 1);
 }

@@ -4,7 +4,6 @@ use std::{net::SocketAddr, sync::Arc};
 
 use axum::extract::ConnectInfo;
 use futures::{StreamExt, stream, stream::BoxStream};
-use parking_lot::Mutex;
 use tally_client::grpc::proto::{
     Batch, MemberAddress, MembersRequest, MembersResponse, routing_server,
 };
@@ -12,7 +11,7 @@ use tally_client::grpc::{check_format, state_format, state_node};
 use tally_security::Permission;
 use tally_types::{
     Call, CallId, Contents, DataRequest, Denial, NodeId, RangeRequest, Rejection, Reply,
-    Request::Directory, Restore, ScanKind, Set, wire,
+    Request::Directory, Restore, ScanKind, wire,
 };
 use tokio_util::sync::CancellationToken;
 use tonic::{Request, Response, Status, Streaming};
@@ -53,7 +52,8 @@ impl routing_server::Routing for Routing {
         check_format(request.metadata())?;
         let owner = request.extensions().get::<Grant>().map(|grant| grant.holder.name.clone());
         let connection = request.extensions().get::<Arc<Connection>>().expect("the port adds it");
-        let (calls, replies) = self.sessions.open_for(Some((owner, connection)));
+        let connection = connection.clone();
+        let (calls, replies) = self.sessions.open_for(Some((owner, &connection)));
         // Calls are received on a task of their own, so that a client that stops reading cannot
         // stall the receiver at the inbox.
         let (stop, validator) = (self.stop.clone(), self.validator.clone());
@@ -64,7 +64,7 @@ impl routing_server::Routing for Routing {
             (extensions.remove::<Grant>(), extensions.remove::<ConnectInfo<SocketAddr>>());
         let span =
             grant.as_ref().zip(from).map_or_else(Span::none, |(grant, from)| grant.span(from.0));
-        let guard = SessionGuard { caller, span, logged_tasks: Mutex::default() };
+        let guard = SessionGuard { caller, span, connection };
         let receiver = tokio::spawn(async move {
             let session = async {
                 tokio::select! {
@@ -103,8 +103,8 @@ impl routing_server::Routing for Routing {
 struct SessionGuard {
     caller: Caller,
     span: Span,
-    /// An operator's task takes many calls, so a session logs only the first call of each task.
-    logged_tasks: Mutex<Set<&'static str>>,
+    /// An operator's task takes many calls, so a connection logs only the first call of each task.
+    connection: Arc<Connection>,
 }
 
 impl SessionGuard {
@@ -128,7 +128,7 @@ impl SessionGuard {
         if let Directory(order) = request {
             tracing::info!(parent: &self.span, ?order, "an operator's order");
         } else if let Some(task) = operator_task(request)
-            && self.logged_tasks.lock().insert(task)
+            && self.connection.begins_task(&self.caller.name, task)
         {
             tracing::info!(parent: &self.span, "an operator {task}");
         }

@@ -87,12 +87,16 @@ impl SessionBody {
         if self.rest.len() >= length {
             return Ok(self.rest.split_to(length));
         }
-        let mut bytes = Vec::with_capacity(length);
+        // The buffer grows with what has come, since announcing a length costs the client nothing.
+        let mut bytes = Vec::new();
         while bytes.len() < length {
             if !self.has_more().await? {
                 return Err(Status::internal("the session ended in the middle of a message"));
             }
             let count = self.rest.len().min(length - bytes.len());
+            if bytes.len() + count > bytes.capacity() {
+                bytes.reserve_exact(bytes.len().max(count).min(length - bytes.len()));
+            }
             bytes.extend_from_slice(&self.rest.split_to(count));
         }
         Ok(bytes.into())
