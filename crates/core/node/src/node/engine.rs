@@ -71,10 +71,12 @@ impl Node {
             _ => return self.ask_once_written(range, needs, query, Job::Read(Box::new(read))),
         };
         let scan = WaitingScan { read: Box::new(read), query, needs };
-        let (now, flow) = (self.host.uptime, self.admission.sessions.flow_of(caller.origin));
-        match flow.map(|flow| self.admission.scans[queue].push(now, flow, scan)) {
-            Some(Ok(())) => self.start_scans(queue),
-            _ => self.reject(caller, Rejection::Overloaded(Overload::EngineReads)),
+        if let Some(flow) = self.admission.sessions.flow_of(caller.origin)
+            && self.admission.scans[queue].push(self.host.uptime, flow, scan).is_ok()
+        {
+            self.start_scans(queue);
+        } else {
+            self.reject(caller, Rejection::Overloaded(Overload::EngineReads));
         }
     }
 
