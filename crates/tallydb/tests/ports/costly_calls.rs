@@ -79,7 +79,7 @@ async fn a_commit_with_too_many_operations_is_not_decoded() {
 #[tokio::test(flavor = "multi_thread")]
 async fn a_token_cannot_open_any_number_of_sessions_and_leaves_room_for_others() {
     /// Of a node of 256 MiB, three quarters of a quarter, at 32 KiB each.
-    const MOST: usize = 1536;
+    const MAX_SESSIONS: usize = 1536;
     let secure = Secure::start(1);
     let greedy = Connection::open(&secure, &secure.token(Role::Auditor)).await;
     let mut idle = Vec::new();
@@ -88,10 +88,10 @@ async fn a_token_cannot_open_any_number_of_sessions_and_leaves_room_for_others()
             Ok(session) => idle.push(session),
             Err(refusal) => break refusal,
         }
-        assert!(idle.len() <= MOST, "idle sessions are not limited");
+        assert!(idle.len() <= MAX_SESSIONS, "idle sessions are not limited");
     };
     assert_eq!(refusal.code(), Code::ResourceExhausted);
-    assert!(idle.len() > MOST / 2, "only {} were opened", idle.len());
+    assert!(idle.len() > MAX_SESSIONS / 2, "only {} were opened", idle.len());
 
     let other = Connection::open(&secure, &secure.token(Role::App)).await;
     for _ in 0..100 {
