@@ -18,32 +18,49 @@ a roll call in which every node lists its replicas, so its own memory does not m
 serve the end of the span, the range gives those keys up. If anything else that is newer overlaps it,
 it stays closed, and `status` and `range verify` fail with the reason.
 
-A directory that went back too may have forgotten nodes that joined meanwhile, and cannot wait for them. So
-every node lists its replicas when it starts, and is told of any revived range that has taken their keys back. A range
+A directory that went back too has forgotten the nodes that joined meanwhile, and cannot ask them. Its survivors' disks are the same whether or
+not any did, so the refusal must come earlier: such nodes are given no majority of any range, the directory's included, until every node that
+may hold a replica of the directory has stored that they exist, or is decommissioned (`joins.rs`). Every quorum then has a node that the roll
+call asks. So it now waits for the range's own members too.
+
+Every node also lists its replicas when it starts, and is told of any revived range that has taken their keys back. A range
 that is superseded like that logs `Revive` in place of opening a tenure, and stays closed, with its data.
 
 ## Still open
 
-The revived range serves without the commits that only the forgotten nodes hold. And if those nodes return but cannot
-reach the revived directory, because they are cut off or have a directory of their own, both ranges serve.
+An operator can declare a node's disk gone, by decommissioning the node or replacing it while it is down, and later go on from that disk after all. It
+then serves beside the nodes that joined meanwhile, until they reach its directory.
 
-The survivors cannot prevent that. Their disks are the same whether or not other nodes joined after they
-stopped. It would take a rule that no range serves without the directory, or that no node joins while a replica of the directory is
-down. The first breaks a promise, and the second forbids repair. The directory's own range also serves before the roll
-call, since it runs it.
+No rule in the nodes can prevent that, short of one of the two below. Take a cluster whose nodes 4 and 5 stop.
+
+- In run A nothing else happens, and nodes 1, 2 and 3 lose their disks.
+- In run B the operator declares 4 and 5 gone, the ranges move to new nodes, and nodes 1, 2 and 3 are emptied. The new nodes are then cut off from the old.
+
+Nodes 1 to 5 have the same disks and get the same messages in both runs, so they serve in B if they do in A. The new nodes cannot tell B
+from a run in which the old machines were scrapped, so they serve too. Either no directory may ever go on from its survivors, or no cluster may ever
+outgrow a dead node. The first would take `--trust-disk` from every cluster of five nodes, and from every cluster that is moved by copying its disks.
 
 ## Test
 
 `crates/testing/sim/tests/survivors.rs`, above all
-`a_range_that_went_back_gives_up_the_keys_that_a_newer_range_serves` and
+`a_range_that_went_back_gives_up_the_keys_that_a_newer_range_serves`, `a_range_that_went_back_never_serves_beside_one_on_forgotten_nodes`,
+`a_range_that_went_back_waits_for_a_member_that_is_cut_off_with_forgotten_nodes` and
 `a_range_on_forgotten_nodes_stays_closed_when_they_return`. What is still open is
-`known_issue_17_a_range_that_went_back_never_serves_beside_one_on_forgotten_nodes`.
+`known_issue_17_decommissioned_disks_never_serve_beside_nodes_that_they_do_not_know`.
 
 ## Cost
 
-Going on from the survivors takes a few seconds longer, and needs every node outside the range to be
+Going on from the survivors takes a few seconds longer, and needs every node to be
 up or decommissioned. In two cells whose ranges moved while the survivors were behind, it often ends in a
-refusal, or with a range that has no replica left, and a backup must be restored. Two log commands, a flag in a range's state, and fields in reports are new.
+refusal, or with a range that has no replica left, and a backup must be restored. Two log commands, a flag in a range's state, a row of the directory and fields in reports are new.
+
+While a node that had a replica of the directory is down and not decommissioned, later nodes get at most two of a range's five votes. So a new
+cell is not filled, and a third dead voter is not replaced by a new node, until the operator acts. `status` says so. With every node up, the wait is a second or two.
+
+## Tried and failed
+
+Only reasoned about: having the roll call wait for every seed, which helps only if the forgotten nodes are seeds; and having no range serve
+without the directory, which breaks a promise, and does not help once the directory has moved too.
 
 ## Attempts to break it
 
@@ -58,3 +75,7 @@ In the simulator, 400 runs made random splits, moves and merges behind two survi
 full, and 71 left a range closed or a node unready. Five stopped at the simulator's check of leases: a range that had missed its own absorption reopened, long after the lost
 lease had ended, with a floor below that lease's timestamps. No run had two leases at once. In 200 more, the second cell was down, against the runbook.
 In 13 of those, the directory's own range served twice, or a log diverged, which in two runs made a node panic.
+
+That sweep is now `crates/testing/sim/tests/recoveries.rs`, with the second cell up, down, cut off or unknown. Its failures were this bug and bugs
+[119](bug-119-two-histories-mix.md), [120](bug-120-revived-below-lost-tenures.md), [121](bug-121-two-directories.md) and [122](bug-122-no-reason-for-a-closed-range.md).
+Before their fixes, 16 of 120 runs failed. After them none of 1,200 did: 1,041 ended with a whole cluster, and `status` explained the other 159.

@@ -139,8 +139,17 @@ fn range_json(range: &RangeInfo) -> Value {
     })
 }
 
+/// The ranges cannot be listed if some keys have none. The directory may know why.
+fn explain(error: Error, nodes: &[NodeStatus]) -> anyhow::Error {
+    let hazards = advice::on_hazards(nodes, &[]);
+    if hazards.is_empty() { error.into() } else { No(hazards.join("\n")).into() }
+}
+
 async fn verify(client: &Client, output: Output) -> anyhow::Result<()> {
-    let comparisons = client.compare_replicas().await?;
+    let comparisons = match client.compare_replicas().await {
+        Err(error) => return Err(explain(error, &client.nodes().await.unwrap_or_default())),
+        Ok(comparisons) => comparisons,
+    };
     let (mut rows, mut ranges) = (table(["range", "verdict", "checksums"]), Vec::new());
     for comparison in &comparisons {
         let verdict = match (comparison.agree(), comparison.diverge()) {
@@ -282,7 +291,9 @@ impl Verb for Status {
     }
 
     async fn run(self, client: &Client, output: Output) -> anyhow::Result<()> {
-        let (nodes, ranges) = tokio::try_join!(client.nodes(), client.ranges())?;
+        let listed = async { Ok(client.ranges().await) };
+        let (nodes, ranges) = tokio::try_join!(client.nodes(), listed)?;
+        let ranges = ranges.map_err(|error| explain(error, &nodes))?;
         let Summary { well, text, json } = summarise(&nodes, &ranges);
         output.print(text, json)?;
         ensure!(well, No("the cluster is not at full strength".into()));
@@ -351,14 +362,15 @@ mod tests {
 
     use super::*;
 
-    fn status_with(health: Health) -> Summary {
+    fn node_with(health: Health) -> NodeStatus {
         let [peer, grpc, http] = Default::default();
         let member = Member { id: NodeId(1), zone: 1, cores: 1, peer, grpc, http };
         let (duty, health) = (Duty::Serve, Some(health));
-        summarise(
-            &[NodeStatus { member, duty, health, replicas: 1, leases: 1, bytes: 0, load: 0.0 }],
-            &[],
-        )
+        NodeStatus { member, duty, health, replicas: 1, leases: 1, bytes: 0, load: 0.0 }
+    }
+
+    fn status_with(health: Health) -> Summary {
+        summarise(&[node_with(health)], &[])
     }
 
     #[test]
@@ -430,6 +442,13 @@ mod tests {
         let held =
             status_with(Health { hazard: Some("Range 7 waits.".into()), ..Health::default() });
         assert!(!held.well && held.text.contains("Range 7 waits."));
+    }
+
+    #[test]
+    fn status_says_why_the_ranges_cannot_be_listed() {
+        let hazard = Some("Range 7 has no leader.".into());
+        let node = node_with(Health { hazard, ..Health::default() });
+        assert_eq!(explain(Error::Unavailable, &[node]).to_string(), "Range 7 has no leader.");
     }
 
     #[test]

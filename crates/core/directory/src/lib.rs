@@ -77,6 +77,7 @@
 
 mod directory_leader;
 mod ids;
+mod joins;
 mod node_table;
 mod orders;
 pub mod placement;

@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
-use tally_types::{Descriptor, Duty, Health, Member, NodeId, RangeStatus, Uptime, wire};
+use tally_types::{Descriptor, Duty, Health, LogPoint, Member, NodeId, RangeStatus, Uptime, wire};
 
 /// Nodes report every second. A report older than this no longer says how things are.
 pub const REPORT_TTL: Duration = Duration::from_secs(3);
@@ -25,6 +25,12 @@ pub struct Node {
     /// The node's replicas, if its last report listed them, after the number of the roll call that
     /// the report answered.
     pub replicas: Option<(u64, Vec<Arc<Descriptor>>)>,
+    /// See [`Report::directory`](tally_types::Report::directory).
+    pub directory: Option<LogPoint>,
+    /// The strays in its last report.
+    pub strays: Vec<Arc<Descriptor>>,
+    /// Whether its last report said that it was recovering.
+    pub is_recovering: bool,
 }
 
 impl Node {

@@ -9,20 +9,26 @@
 //! |---|---|
 //! | No replica | Serves all its keys |
 //! | Ranges that serve, and hold all its keys from some position on | Gives those keys up, and serves the rest |
+//! | Ranges that serve, and hold all its keys | Is *abandoned*: every node drops its replica |
 //! | Any other replica, or a merge that the range table remembers | Stays closed |
 //!
 //! A range that serves again takes a generation above all that were lost, so every cache believes it.
 //!
-//! Nodes that the directory has forgotten, and that are down, cannot be asked. So every node lists its
-//! replicas when it starts, and a range that [is superseded](superseding) closes. Left out: it serves
-//! for as long as its nodes cannot reach this directory.
+//! Nodes that the directory has forgotten cannot be asked, so `joins.rs` gives them no majority of any
+//! range. An operator can defeat that, by going on from a disk that was declared gone. So every node also
+//! lists its replicas when it starts, and a range that [is superseded](superseding) closes.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
 
-use tally_types::{Descriptor, Duty, RangeId, Resumption, RollCall, Route, Uptime};
+use tally_types::{
+    Descriptor, Duty, NodeId, Position, RangeId, Resumption, RollCall, Route, Uptime,
+};
 
 use crate::{
-    node_table::{NodeTable, REPORT_TTL},
+    node_table::{Node, NodeTable, REPORT_TTL},
     range_table::{RangeEntry, RangeTable},
 };
 
@@ -31,40 +37,100 @@ const WAY_OUT: &str =
 
 /// The revived ranges that have lately been reported.
 #[derive(Debug, Default)]
-pub struct Revivals(BTreeMap<RangeId, Revival>);
+pub struct Revivals {
+    /// By the term of the leader that reported each. Two branches of one range can both be waiting.
+    waiting: BTreeMap<(RangeId, u64), Revival>,
+    /// See [`ReportResponse::abandoned`](tally_types::ReportResponse::abandoned).
+    pub abandoned: BTreeSet<(RangeId, u64)>,
+}
 
 #[derive(Debug)]
 pub struct Revival {
-    /// The term of the leader that reported the range.
-    term: u64,
-    /// The number of a roll call that began after that leader's first report, and when it began.
+    /// The number of a roll call that began after its leader's first report, and when it began.
     roll_call: (u64, Uptime),
     heard: Uptime,
+    /// When it was first found fit to serve.
+    cleared: Option<Uptime>,
     /// The last reason that was logged.
     logged: Option<String>,
 }
 
 impl Revivals {
     pub fn are_waiting(&self) -> bool {
-        !self.0.is_empty()
+        !self.waiting.is_empty()
     }
 
     /// Takes a leader's report of its revived range. The first begins a roll call.
     pub fn hear(&mut self, now: Uptime, route: &Route, roll_call: &mut RollCall) -> &mut Revival {
-        let (id, term) = (route.descriptor.id, route.term);
-        if self.0.get(&id).is_some_and(|known| known.term != term) {
-            self.0.remove(&id);
-        }
-        let revival = self.0.entry(id).or_insert_with(|| {
+        let revival = self.waiting.entry((route.descriptor.id, route.term)).or_insert_with(|| {
             roll_call.number += 1;
-            Revival { term, roll_call: (roll_call.number, now), heard: now, logged: None }
+            Revival { roll_call: (roll_call.number, now), heard: now, cleared: None, logged: None }
         });
         revival.heard = now;
         revival
     }
 
+    /// What to tell the operator if disks have been lost, and some keys have no range with a leader,
+    /// although most of their voters are up.
+    pub fn leaderless(
+        &self,
+        now: Uptime,
+        nodes: &NodeTable,
+        ranges: &RangeTable,
+    ) -> Option<String> {
+        let up = || nodes.iter().filter(|(_, node)| node.health(now).is_some());
+        if !up().any(|(_, node)| node.is_recovering) {
+            return None;
+        }
+        let is_up = |id: &NodeId| up().any(|(other, _)| other == *id);
+        let mut entries = ranges.iter().peekable();
+        let (name, start) = loop {
+            let entry = entries.next()?;
+            let Descriptor { id, span, voters, .. } = &**entry.descriptor();
+            if now - entry.split_at <= 2 * REPORT_TTL {
+                // Its other half may have yet to report.
+                continue;
+            }
+            let is_led = self.waiting.keys().any(|(waiting, _)| waiting == id)
+                || entry.heard.is_some_and(|at| now - at <= 2 * REPORT_TTL)
+                || up().any(|(_, node)| node.health(now).unwrap().stuck_merge == Some(*id));
+            if !is_led && 2 * voters.iter().filter(|id| is_up(id)).count() > voters.len() {
+                break (format!("Range {id}"), &span.start);
+            }
+            let next = entries.peek().map(|next| next.descriptor().span.start.clone());
+            if span.end < next.unwrap_or_else(Position::last) {
+                break (format!("The range after range {id}"), &span.end);
+            }
+        };
+        let holds = |node: &Node| node.strays.iter().any(|stray| stray.span.contains(start));
+        let mut holders = up().filter(|(_, node)| holds(node));
+        Some(match holders.find(|(_, node)| node.is_recovering) {
+            Some((id, _)) => format!(
+                "{name} has no leader, and node {id} has its replica on a new or restored disk. \
+                 Start any node that is down. If most of the range's disks are gone, restore a \
+                 backup, or accept the loss with `--trust-disk` on such nodes: see \"A lost \
+                 majority\" in the runbook."
+            ),
+            None => format!(
+                "{name} has no leader, and no node that lost its disk has been sent a copy of it. \
+                 Start any node that is down, and wait a minute. If that does not help, too few of \
+                 its replicas are left. {WAY_OUT}"
+            ),
+        })
+    }
+
+    /// Whether a range that is fit to serve may be told so now. The directory's own lets the others
+    /// ask first, since it ends this directory leader, and its roll call would have to be repeated.
+    pub fn is_turn_of(&mut self, now: Uptime, route: &Route) -> bool {
+        let id = route.descriptor.id;
+        let Some(revival) = self.waiting.get_mut(&(id, route.term)) else { return false };
+        let cleared = *revival.cleared.get_or_insert(now);
+        let has_asked = |other: &Revival| other.heard >= cleared || other.cleared.is_some();
+        id != RangeId::DIRECTORY || self.waiting.values().all(has_asked)
+    }
+
     pub fn expire(&mut self, now: Uptime) {
-        self.0.retain(|_, revival| now - revival.heard <= REPORT_TTL);
+        self.waiting.retain(|_, revival| now - revival.heard <= REPORT_TTL);
     }
 }
 
@@ -87,6 +153,19 @@ impl Revival {
         })
     }
 
+    /// Whether the range was revived for nothing, since newer ranges that never went back serve all
+    /// of its keys.
+    pub fn is_needless(&self, now: Uptime, range: &Descriptor, ranges: &RangeTable) -> bool {
+        let is_successor = |entry: &&RangeEntry| {
+            let other = entry.descriptor();
+            other.generation > range.generation
+                && other.revivals() == range.revivals()
+                && self.is_serving(now, entry)
+        };
+        let serving: Vec<_> = ranges.overlapping(&range.span).filter(is_successor).collect();
+        first_of_rest(range, &serving).is_some_and(|first| first.span.start <= range.span.start)
+    }
+
     fn resumption(
         &self,
         now: Uptime,
@@ -102,13 +181,22 @@ impl Revival {
         };
         let newer = || ranges.overlapping(&range.span).filter(|it| is_newer(it.descriptor()));
         let serving: Vec<_> = newer().filter(|entry| self.is_serving(now, entry)).collect();
-        let neighbour = heir(range, &serving).cloned();
+        let neighbour = first_of_rest(range, &serving);
+        let neighbour = neighbour.filter(|first| first.span.start > range.span.start).cloned();
         let end = neighbour.as_ref().map_or(&range.span.end, |it| &it.span.start);
+        let missed_merge = |id| format!("has missed a merge, which made range {id}. {WAY_OUT}");
+        // No answer to the roll call could change this.
+        if let Some(first) = newer().next().map(RangeEntry::descriptor)
+            && first.revivals() == range.revivals()
+            && first.span.start <= range.span.start
+            && (first.span.start < range.span.start || first.span.end > range.span.end)
+        {
+            return Err(missed_merge(first.id));
+        }
 
         for (id, node) in nodes.iter() {
-            // The range has been made to do without its own members that are down.
-            let is_dispensable =
-                node.duty == Duty::Decommission || range.members().any(|member| member == id);
+            // Even a member of the range may be serving a newer one, with nodes that are forgotten.
+            let is_dispensable = node.duty == Duty::Decommission;
             let replicas = match (node.health(now), &node.replicas) {
                 (Some(_), Some((answered, all))) if *answered >= self.roll_call.0 => all,
                 (None, _) if is_dispensable && now - self.roll_call.1 > REPORT_TTL => continue,
@@ -119,10 +207,11 @@ impl Revival {
                     ));
                 }
             };
-            // The directory's range serves already. A newer replica of it that reports here has
-            // no majority, and holds little but hints.
+            // A newer replica of the directory holds little but hints, and matters only if it can lead.
             let is_in_the_way = |it: &&Arc<Descriptor>| {
-                is_newer(it) && it.span.start < *end && it.id != RangeId::DIRECTORY
+                is_newer(it)
+                    && it.span.start < *end
+                    && (it.id != RangeId::DIRECTORY || has_majority(it, nodes, &is_newer))
             };
             if let Some(other) = replicas.iter().find(is_in_the_way) {
                 let other = other.id;
@@ -132,9 +221,9 @@ impl Revival {
         for entry in newer().filter(|entry| entry.descriptor().span.start < *end) {
             let Descriptor { id, span, .. } = &**entry.descriptor();
             if span.start < range.span.start || span.end > range.span.end {
-                return Err(format!("has missed a merge, which made range {id}. {WAY_OUT}"));
+                return Err(missed_merge(*id));
             }
-            if self.is_serving(now, entry) && *id != RangeId::DIRECTORY {
+            if self.is_serving(now, entry) {
                 return Err(format!("a newer range {id} serves some of its keys. {WAY_OUT}"));
             }
         }
@@ -150,12 +239,28 @@ impl Revival {
     }
 }
 
-/// The first of the `serving` ranges, if it starts inside `range` and they hold all the rest of it.
-fn heir<'a>(range: &Descriptor, serving: &[&'a RangeEntry]) -> Option<&'a Arc<Descriptor>> {
+/// Whether most voters of `range` have a newer replica, on a disk that has lost nothing.
+fn has_majority(
+    range: &Descriptor,
+    nodes: &NodeTable,
+    is_newer: &impl Fn(&Arc<Descriptor>) -> bool,
+) -> bool {
+    let has_it = |node: &&Node| {
+        !node.is_recovering && node.replicas.iter().any(|(_, all)| all.iter().any(is_newer))
+    };
+    2 * range.voters.iter().filter_map(|id| nodes.get(*id)).filter(has_it).count()
+        > range.voters.len()
+}
+
+/// The first of the `serving` ranges, if they hold all of `range` from where that one starts.
+fn first_of_rest<'a>(
+    range: &Descriptor,
+    serving: &[&'a RangeEntry],
+) -> Option<&'a Arc<Descriptor>> {
     let first = serving.first()?.descriptor();
     let mut spans = serving.iter().map(|entry| &entry.descriptor().span);
     let end = spans.try_fold(&first.span.start, |end, it| (it.start == *end).then_some(&it.end))?;
-    (first.span.start > range.span.start && *end >= range.span.end).then_some(first)
+    (*end >= range.span.end).then_some(first)
 }
 
 /// The revived ranges that have taken back some keys of `range`. The directory's own is never closed.

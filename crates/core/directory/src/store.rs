@@ -13,6 +13,8 @@ use tally_types::{
     TOKENS_KEY, Timestamp, Value, wire,
 };
 
+use crate::joins::Joins;
+
 const PAGE_ROWS: u32 = 1024;
 const MAX_WRITES_IN_FLIGHT: usize = 64;
 
@@ -24,6 +26,7 @@ pub enum Slot {
     ManualPlacement(RangeId),
     Member(NodeId),
     Route(RangeId),
+    Joins,
 }
 
 impl Slot {
@@ -34,6 +37,7 @@ impl Slot {
             Self::ManualPlacement(range) => (b'h', range.0),
             Self::Member(node) => (b'm', node.0.into()),
             Self::Route(range) => (b'r', range.0),
+            Self::Joins => (b'e', 0),
         };
         Key::concat(&[&[DIRECTORY_PREFIX, kind], &u64::to_be_bytes(number)])
     }
@@ -47,6 +51,7 @@ pub enum Fact {
     ManualPlacement(RangeId),
     Member(Member),
     Route(Descriptor),
+    Joins(Joins),
 }
 
 impl Fact {
@@ -56,6 +61,7 @@ impl Fact {
             Self::ManualPlacement(range) => Slot::ManualPlacement(*range),
             Self::Member(member) => Slot::Member(member.id),
             Self::Route(descriptor) => Slot::Route(descriptor.id),
+            Self::Joins(_) => Slot::Joins,
         }
     }
 }

@@ -440,6 +440,9 @@ impl Node {
             // An empty frame is enough to tell the sender of the new incarnation, or of the cluster.
             self.outbox.to(from);
         } else {
+            for route in frame.greeting {
+                self.router.learn_from_leader(self.host.uptime, route);
+            }
             let sender = credentials.sender(from);
             self.take_raft(sender, frame.raft);
             frame

@@ -8,6 +8,7 @@
 //! heartbeats are turned into Raft's ([`Group::follow`]). Votes reach Raft only once they form a
 //! safe quorum (see `quorum.rs`).
 
+mod branch;
 mod election;
 mod fetch;
 mod log;
@@ -30,8 +31,8 @@ use tally_types::{
 };
 
 pub(crate) use self::progress::MemberChange;
+pub use self::{branch::branch_of, fetch::Fetch, trust::ReplicaTrust};
 use self::{election::Election, log::RangeLog, reorder::ReorderBuffer};
-pub use self::{fetch::Fetch, trust::ReplicaTrust};
 use crate::{
     Command, Disk, Fitness, Heartbeat, Host, Incarnation, RaftMessage, RangeState, fragment,
     message::{VoteCheck, node_id},
@@ -136,6 +137,9 @@ impl Group {
 
     /// Whether the log already reaches `point`, so that a snapshot taken there would lose entries.
     pub fn holds(&self, point: LogPoint) -> bool {
+        if branch_of(point.term) != self.branch() {
+            return branch_of(point.term) < self.branch();
+        }
         let log = &self.node.raft.raft_log;
         point.index <= log.committed || log.match_term(point.index, point.term)
     }
@@ -168,7 +172,10 @@ impl Group {
             _ => None,
         };
         match message.msg_type {
-            MessageType::MsgAppend | MessageType::MsgTimeoutNow if !self.trust.is_vouched() => {}
+            MessageType::MsgAppend | MessageType::MsgTimeoutNow
+                if !self.trust.is_vouched() || !self.shares_history_with(from, message.term) => {}
+            MessageType::MsgRequestPreVote | MessageType::MsgRequestVote
+                if branch_of(message.log_term) != self.branch() => {}
             MessageType::MsgAppend => {
                 if let Some(append) =
                     self.early_appends.pass(message, self.last_index(), host.uptime)
@@ -231,17 +238,15 @@ impl Group {
         descriptor: &Descriptor,
         host: &mut Host,
     ) {
-        if !self.election.count(
-            grant,
-            vote_trust,
-            (host.id, self.trust.vote_trust(self.disk)),
-            descriptor,
-        ) {
+        let own = (host.id, self.trust.vote_trust(self.disk));
+        if !self.election.count(grant, vote_trust, own, descriptor) {
             return;
         }
         if self.node.raft.state == StateRole::PreCandidate {
+            self.choose_branch(self.election.needs_override(own, descriptor));
+            let term = self.term() + 1;
             for pre_vote in self.election.take_pre_votes() {
-                self.step(pre_vote, host);
+                self.step(Message { term, ..pre_vote }, host);
             }
             return;
         }
@@ -274,8 +279,9 @@ impl Group {
                     return;
                 }
                 let own = (host.id, self.trust.vote_trust(self.disk));
-                for vote in
-                    self.election.vote_stands((from, vote_trust), number as usize, own, descriptor)
+                let (voter, number) = ((from, vote_trust), number as usize);
+                let may_override = self.is_branching();
+                for vote in self.election.vote_stands(voter, number, own, may_override, descriptor)
                 {
                     self.step(vote, host);
                 }
@@ -355,6 +361,9 @@ impl Group {
                 // A lone voter wins at once, with no votes to count.
                 self.election.was_overridden =
                     self.trust.vote_trust(self.disk) == VoteTrust::Overridden;
+                if is_lone(descriptor, host) {
+                    self.choose_branch(self.election.was_overridden);
+                }
                 self.node.campaign().expect("a voter can campaign");
                 self.changed_role(host);
             }
@@ -364,7 +373,7 @@ impl Group {
     fn may_campaign(&self, descriptor: &Descriptor, host: &Host) -> bool {
         // raft-rs elects a lone voter without a vote being counted. On an old disk, the voter may
         // not know that others have joined it since.
-        let is_lone = descriptor.voters == [host.id] && !descriptor.is_joint();
+        let is_lone = is_lone(descriptor, host);
         let Incarnation { is_founded, awaits_seeds, .. } = host.incarnation;
         !self.log().is_unreadable()
             && (is_founded || self.range == RangeId::DIRECTORY)
@@ -494,4 +503,8 @@ impl Group {
         let wanted_from = self.wanted_in_memory();
         self.log_mut().evict(index.min(wanted_from));
     }
+}
+
+fn is_lone(descriptor: &Descriptor, host: &Host) -> bool {
+    descriptor.voters == [host.id] && !descriptor.is_joint()
 }

@@ -126,7 +126,7 @@ pub mod timing;
 mod writes;
 
 pub use archive::{ArchiveState, ArchiveStep, ArchiveTask, FilePoll, PollResult, end_of_period};
-pub use group::{Fetch, ReplicaTrust};
+pub use group::{Fetch, ReplicaTrust, branch_of};
 pub use host::{
     Actions, Event, Fitness, Host, Incarnation, LogBatch, LogPressure, RangeEffect, Stores,
     TenureId,

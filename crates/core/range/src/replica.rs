@@ -137,7 +137,7 @@ impl Replica {
     /// Where the replica believes that requests should go.
     pub fn route(&self) -> Route {
         let descriptor = self.descriptor().clone();
-        Route { descriptor, term: self.group.term(), leader: self.group.leader() }
+        Route { descriptor, term: self.group.term_in_branch(), leader: self.group.leader() }
     }
 
     /// The range's status for the directory, if the replica is serving.

@@ -263,6 +263,13 @@ impl RangeState {
         Self { descriptor, stores, applied: FIRST, locks, archive, end_since, refused, ..*self }
     }
 
+    /// The range may have forgotten tenures, so the next waits out their leases as if the last had
+    /// never closed.
+    pub(crate) fn revive(&mut self) {
+        self.revived = true;
+        self.opened = Some(self.applied.index);
+    }
+
     /// Whether the range could take a [`Resumption`]. A subsumed one must first end its merge.
     pub(crate) fn awaits_resumption(&self) -> bool {
         self.revived && !self.subsumed

@@ -70,7 +70,7 @@ pub struct Health {
     /// The first of its ranges whose data it cannot all read.
     pub damaged: Option<RangeId>,
     /// What is wrong with one of the ranges that it leads, after a lost majority. The directory
-    /// fills this in.
+    /// fills this in, and puts what concerns no leader on the first node that reports.
     pub hazard: Option<String>,
     /// Whether its disk hangs, so that its replicas are of no use.
     pub disk_hangs: bool,
@@ -107,12 +107,14 @@ pub struct Report {
     pub recovering: Option<u64>,
     /// The digest from the last [`ReportResponse`], or zero.
     pub members_digest: u64,
-    /// The ranges that it leads, and that wait for a [`Resumption`].
+    /// The ranges that it leads, and that wait for a [`Resumption`]. These terms include the branch.
     pub revived: Vec<Route>,
     /// All its replicas, if the last [`ReportResponse`] asked for them, or there has been none.
     pub replicas: Option<Vec<Arc<Descriptor>>>,
     /// The highest timestamp in the logs of its replicas.
     pub highest_logged: Timestamp,
+    /// How far it has applied the directory's log. `None` if its disk has no replica of that range.
+    pub directory: Option<LogPoint>,
 }
 
 /// The directory's answer to a [`Report`].
@@ -145,6 +147,9 @@ pub struct ReportResponse {
     pub superseding: Vec<Arc<Descriptor>>,
     /// With `expected`, a bound on the timestamps that the node had committed before it started.
     pub stamped: Timestamp,
+    /// Revived ranges whose keys are all served by newer ones, each with a term of the branch of its
+    /// log that is to be dropped.
+    pub abandoned: Vec<(RangeId, u64)>,
 }
 
 /// The directory leader's question to every leaseholder: which ranges do you still lead, now that

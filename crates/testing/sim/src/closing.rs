@@ -60,22 +60,31 @@ impl World {
             let snapshots = world.snapshots_installed().saturating_sub(before) as u32;
             spent > RECOVERY_TIMEOUT + TIME_PER_SNAPSHOT * snapshots || world.unfinished().is_ok()
         });
-        if let Err(mut story) = self.unfinished() {
-            for (node, replica) in self.replicas() {
-                let (state, route) = (replica.state(), replica.route());
-                story += &format!(
-                    "\n  node {node}: {} applied {} term {} leader {:?} confirmed {} frozen {} {:?}",
-                    describe(&state.descriptor),
-                    state.applied.index,
-                    route.term,
-                    route.leader.map(|leader| leader.0),
-                    replica.is_confirmed(),
-                    state.subsumed,
-                    replica.disk(),
-                );
-            }
-            panic!("the cluster never settled: {story}");
+        assert!(self.is_settled(), "the cluster never settled: {}", self.unsettled());
+    }
+
+    /// Whether every running node is ready, and nothing is left half done.
+    pub fn is_settled(&self) -> bool {
+        self.unfinished().is_ok()
+    }
+
+    /// What keeps the cluster from being settled, and the state of every replica.
+    pub fn unsettled(&self) -> String {
+        let mut story = self.unfinished().err().unwrap_or_default();
+        for (node, replica) in self.replicas() {
+            let (state, route) = (replica.state(), replica.route());
+            story += &format!(
+                "\n  node {node}: {} applied {} term {} leader {:?} confirmed {} frozen {} {:?}",
+                describe(&state.descriptor),
+                state.applied.index,
+                route.term,
+                route.leader.map(|leader| leader.0),
+                replica.is_confirmed(),
+                state.subsumed,
+                replica.disk(),
+            );
         }
+        story
     }
 
     /// Lets the cluster settle, learns every outcome, reads all there is, compares the replicas,

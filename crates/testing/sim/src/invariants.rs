@@ -3,7 +3,7 @@
 use std::{collections::BTreeMap, sync::Arc};
 
 use tally_node::Output;
-use tally_range::Replica;
+use tally_range::{Replica, branch_of};
 use tally_types::{Descriptor, Map, NodeId, RangeId, Response, Timestamp};
 
 use crate::{World, world::index};
@@ -32,23 +32,35 @@ pub(crate) struct Invariants {
     pub disabled: bool,
     /// Whether every clock has been honest. If not, leases may overlap and replies may come early.
     pub trusts_clocks: bool,
+    /// See [`World::forget_logs`].
+    allows_branches: bool,
+    /// See [`World::allow_two_directories`].
+    allows_two_directories: bool,
     /// In the order in which they were first seen.
     leases: Vec<Lease>,
     /// Where in `leases` each node's running ones are.
     running: BTreeMap<(NodeId, RangeId), usize>,
     /// How far each replica had applied when last seen.
     applied: Map<(NodeId, RangeId), u64>,
-    /// What the first replica to get there had at each index: the term, and the count of locks.
-    entries: Map<(RangeId, u64), (u64, usize)>,
-    descriptors: Map<(RangeId, u64), Arc<Descriptor>>,
+    /// What the first replica to get there had at each index of each branch of a log: the term, and
+    /// the count of locks.
+    entries: Map<(RangeId, u64, u64), (u64, usize)>,
+    descriptors: Map<(RangeId, u64, u64), Arc<Descriptor>>,
 }
 
 impl World {
     /// Lets every range go on from whichever of its replicas are left, as an operator may have it
     /// do. Its log may then differ from what it was. Leases still may not overlap.
     pub fn forget_logs(&mut self) {
+        self.invariants.allows_branches = true;
         self.invariants.entries.clear();
         self.invariants.descriptors.clear();
+    }
+
+    /// Stops checking the leases of the directory's range, which holds no account. One that goes on
+    /// from its survivors must serve before it can find out that there is another.
+    pub fn allow_two_directories(&mut self) {
+        self.invariants.allows_two_directories = true;
     }
 
     /// Checks nothing inside the nodes from now on, so that a known issue fails in its own words.
@@ -71,7 +83,8 @@ impl World {
         invariants.release(id, machine.incarnation, |range| node.replica(range));
         for replica in node.replicas() {
             invariants.agreement(id, replica, &mut news);
-            if invariants.trusts_clocks {
+            let is_directory = replica.descriptor().id == RangeId::DIRECTORY;
+            if invariants.trusts_clocks && !(is_directory && invariants.allows_two_directories) {
                 invariants.lease((id, machine.incarnation), replica, time, &mut news);
             }
         }
@@ -100,12 +113,15 @@ impl Invariants {
             return;
         }
         let found = (state.applied.term, state.locks.count());
-        let first = self.entries.entry((range, index)).or_insert(found);
+        // Only a scenario that has forgotten the logs expects them to branch.
+        let branch = if self.allows_branches { branch_of(state.applied.term) } else { 0 };
+        let first = self.entries.entry((range, branch, index)).or_insert(found);
         assert_eq!(*first, found, "node {node} applied another entry {index} of range {range}");
-        let first = self.descriptors.entry((range, descriptor.generation)).or_insert_with(|| {
-            news.push(format!("node {node} makes {}", describe(descriptor)));
-            descriptor.clone()
-        });
+        let first =
+            self.descriptors.entry((range, branch, descriptor.generation)).or_insert_with(|| {
+                news.push(format!("node {node} makes {}", describe(descriptor)));
+                descriptor.clone()
+            });
         assert_eq!(first, descriptor, "a range has two descriptors of one generation");
     }
 

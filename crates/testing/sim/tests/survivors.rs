@@ -4,7 +4,7 @@
 use std::ops::RangeInclusive;
 
 use tally_client::{AccountId, NewAccount};
-use tally_sim::{BANK, Disk, Layout, Scene, ms};
+use tally_sim::{BANK, Disk, Layout, Scene, World, ms};
 use tally_types::{NodeId, RangeId};
 
 const ALICE: u64 = 100;
@@ -57,10 +57,14 @@ fn go_on_without(scene: &mut Scene, lost: [u16; 3]) {
     scene.forget_logs();
     nodes(4..=5).chain(lost).for_each(|node| scene.start(node));
     scene.run_for(ms(10_000));
-    scene.kill(lost[2]);
-    scene.machine(lost[2]).config.trust_disk = true;
-    scene.start(lost[2]);
-    scene.machine(lost[2]).config.trust_disk = false;
+    trust(scene, lost[2]);
+}
+
+fn trust(scene: &mut Scene, node: NodeId) {
+    scene.kill(node);
+    scene.machine(node).config.trust_disk = true;
+    scene.start(node);
+    scene.machine(node).config.trust_disk = false;
     scene.run_for(ms(15_000));
 }
 
@@ -202,13 +206,174 @@ fn a_range_that_went_back_does_not_wait_for_a_node_that_is_decommissioned() {
     assert_eq!(scene.balance(BOB), 5);
 }
 
-/// The second cell joined while the survivors were down, and is down while they go on. So no running
-/// node knows that it exists. It has the range's right half, or all of the range.
-fn forget_the_second_cell(has_split: bool) -> Scene {
+/// The directory and the range keep a voter on an emptied node, and have a majority in the second
+/// cell, which is down while the survivors go on.
+#[test]
+fn ranges_that_went_back_for_nothing_give_way_to_their_true_history() {
+    for moved in [[4, 5, 3].as_slice(), &[4, 5, 3, 2, 1]] {
+        let mut scene = cluster();
+        fall_behind(&mut scene);
+        let range = scene.range_of(BOB);
+        move_over(&mut scene, range, [4, 5, 3, 2]);
+        move_over(&mut scene, RangeId::DIRECTORY, moved.iter().copied());
+        scene.pay(BOB, CAROL, 5).result.unwrap();
+        scene.run_for(ms(3000));
+        cut_between_cells(&mut scene);
+        scene.allow_two_directories();
+        go_on_without(&mut scene, [1, 2, 3]);
+        trust(&mut scene, NodeId(2));
+        assert!(scene.replica(NodeId(4), range).unwrap().is_revived());
+        scene.network.heal();
+        scene.verify();
+        assert_eq!(scene.balance(CAROL), 5);
+        assert!(scene.replica(NodeId(10), RangeId::DIRECTORY).is_some());
+    }
+}
+
+#[test]
+fn a_replica_that_has_lost_commits_is_replaced_and_does_not_mix_them_into_the_new_log() {
+    let mut scene = cluster();
+    fall_behind(&mut scene);
+    (0..20).for_each(|_| _ = scene.pay(BANK.0, ALICE, 1).result.unwrap());
+    scene.run_for(ms(3000));
+    let disk = scene.copy_disk(NodeId(1));
+    scene.kill(NodeId(1));
+    nodes(2..=3).for_each(|node| scene.swap_disk(node, Disk::default()));
+    scene.run_for(ms(5000));
+    scene.forget_logs();
+    nodes(2..=5).for_each(|node| scene.start(node));
+    scene.run_for(ms(10_000));
+    (0..2).for_each(|_| trust(&mut scene, NodeId(3)));
+    scene.swap_disk(NodeId(1), disk);
+    scene.start(NodeId(1));
+    scene.settle();
+    let comparisons = scene.ask(async |client| client.raw.compare_replicas().await);
+    assert!(comparisons.iter().all(|comparison| comparison.agree()), "{comparisons:?}");
+}
+
+/// The survivors hold the range as it was between two tenures.
+#[test]
+fn a_range_that_went_back_starts_above_all_that_its_lost_tenures_served() {
+    let mut scene = cluster();
+    move_over(&mut scene, RangeId::DIRECTORY, 1..=5);
+    let range = scene.range_of(BOB);
+    let client = scene.client.raw.clone();
+    let order = async move { client.move_lease(range, NodeId(2)).await };
+    let order = scene.client.runtime().spawn(order);
+    let is_closed = |world: &mut World| {
+        let applied = |node| world.replica(NodeId(node), range).unwrap().state().applied;
+        let leader = world.replica(NodeId(2), range).unwrap();
+        leader.leads() && [4, 5].map(applied) == [applied(2); 2]
+    };
+    assert!(scene.run_until(ms(1) / 20, ms(3000), is_closed));
+    nodes(4..=5).for_each(|node| scene.kill(node));
+    scene.finish(order).unwrap();
+    scene.run_for(ms(1000));
+    assert_eq!(scene.balance(BOB), 5);
+    go_on_without(&mut scene, [1, 2, 3]);
+    scene.verify();
+}
+
+#[test]
+fn status_says_what_a_range_without_a_leader_needs() {
+    let mut scene = cluster();
+    move_over(&mut scene, RangeId::DIRECTORY, 1..=5);
+    fall_behind(&mut scene);
+    let left = scene.range_of(ALICE);
+    split(&mut scene, BOB);
+    move_over(&mut scene, left, [4, 5, 1, 2, 3]);
+    nodes(1..=3).for_each(|node| scene.swap_disk(node, Disk::default()));
+    scene.forget_logs();
+    nodes(1..=5).for_each(|node| scene.start(node));
+    scene.run_for(ms(15_000));
+    assert!(reasons(&mut scene).contains("Range 2 has no leader, and node 1 has its replica"));
+
+    // Bob's half never reached a survivor.
+    trust(&mut scene, NodeId(1));
+    assert!(reasons(&mut scene).contains("too few of its replicas are left. Restore a backup"));
+}
+
+/// The second cell joins while the survivors are down.
+fn add_the_second_cell_late() -> Scene {
     let mut scene = cluster_without(&Vec::from_iter(nodes(6..=10)));
     fall_behind(&mut scene);
     nodes(6..=10).for_each(|node| scene.start(node));
     scene.run_for(ms(3000));
+    scene
+}
+
+fn cut_between_cells(scene: &mut Scene) {
+    scene.network.cut(&Vec::from_iter(nodes(1..=5)), &Vec::from_iter(nodes(6..=10)));
+}
+
+/// The simulator itself checks that no two leases overlap.
+#[test]
+fn a_range_that_went_back_never_serves_beside_one_on_forgotten_nodes() {
+    for is_directory_moved in [false, true] {
+        let mut scene = add_the_second_cell_late();
+        let right = split(&mut scene, BOB);
+        let ranges = [right, RangeId::DIRECTORY].into_iter().take(1 + is_directory_moved as usize);
+        let mut refusals = Vec::new();
+        for (range, zone) in ranges.flat_map(|range| [4, 5, 1, 2, 3].map(|zone| (range, zone))) {
+            let (client, from, to) = (scene.client.raw.clone(), NodeId(zone), NodeId(zone + 5));
+            let moved = scene.finish(async move { client.move_replica(range, from, to).await });
+            refusals.extend(moved.err());
+        }
+        scene.pay(BOB, CAROL, 5).result.unwrap();
+        nodes(6..=10).for_each(|node| scene.kill(node));
+        go_on_without(&mut scene, [1, 2, 3]);
+        cut_between_cells(&mut scene);
+        nodes(6..=10).for_each(|node| scene.start(node));
+        scene.run_for(ms(15_000));
+        assert!(refusals[0].to_string().contains("Start node 4, or decommission it"));
+    }
+}
+
+#[test]
+fn nodes_that_joined_late_take_a_whole_range_once_every_old_directory_knows_them() {
+    let mut scene = add_the_second_cell_late();
+    let range = scene.range_of(BOB);
+    // Their replicas of the directory stay on their disks, whoever leads it.
+    move_over(&mut scene, RangeId::DIRECTORY, [4, 5]);
+    scene.ask(async |client| client.raw.move_lease(RangeId::DIRECTORY, NodeId(2)).await);
+    move_over(&mut scene, range, [4, 5]);
+    for survivor in nodes(4..=5) {
+        let client = scene.client.raw.clone();
+        let third = async move { client.move_replica(range, NodeId(1), NodeId(6)).await };
+        let refusal = scene.finish(third).unwrap_err().to_string();
+        assert!(refusal.contains(&format!("Start node {survivor},")), "{refusal}");
+        scene.start(survivor);
+        scene.run_for(ms(10_000));
+    }
+    move_over(&mut scene, range, [1, 2, 3]);
+    scene.verify();
+}
+
+#[test]
+fn a_range_that_went_back_waits_for_a_member_that_is_cut_off_with_forgotten_nodes() {
+    let mut scene = add_the_second_cell_late();
+    let range = scene.range_of(BOB);
+    move_over(&mut scene, range, [4, 5]);
+    let [near, far] = [[1, 2, 4, 5].as_slice(), &[3, 6, 7, 8, 9, 10]]
+        .map(|ids| Vec::from_iter(ids.iter().copied().map(NodeId)));
+    scene.network.cut(&near, &far);
+    nodes(1..=2).for_each(|node| scene.swap_disk(node, Disk::default()));
+    scene.forget_logs();
+    near.into_iter().for_each(|node| scene.start(node));
+    scene.run_for(ms(10_000));
+    // The data can be copied only once the directory serves.
+    (0..2).for_each(|_| trust(&mut scene, NodeId(1)));
+    assert!(scene.replica(NodeId(4), range).unwrap().is_revived());
+}
+
+/// The second cell is down while the survivors go on, and no running node knows that it exists. It
+/// has the range's right half, or all of the range. That takes an operator who declares the
+/// survivors' disks gone, and then uses them after all.
+fn forget_the_second_cell(has_split: bool) -> Scene {
+    let mut scene = add_the_second_cell_late();
+    for node in nodes(4..=5) {
+        scene.ask(async move |client| client.raw.decommission(node).await);
+    }
     let range = if has_split { split(&mut scene, BOB) } else { scene.range_of(BOB) };
     move_over(&mut scene, range, [4, 5, 1, 2, 3]);
     scene.pay(BOB, CAROL, 5).result.unwrap();
@@ -228,7 +393,7 @@ fn a_range_on_forgotten_nodes_stays_closed_when_they_return() {
 
         // From then on it does so even where it cannot ask.
         nodes(6..=10).for_each(|node| scene.kill(node));
-        scene.network.cut(&Vec::from_iter(nodes(1..=5)), &Vec::from_iter(nodes(6..=10)));
+        cut_between_cells(&mut scene);
         nodes(6..=10).for_each(|node| scene.start(node));
         scene.run_for(ms(15_000));
     }
@@ -236,9 +401,9 @@ fn a_range_on_forgotten_nodes_stays_closed_when_they_return() {
 
 #[test]
 #[should_panic(expected = "leases overlap")]
-fn known_issue_17_a_range_that_went_back_never_serves_beside_one_on_forgotten_nodes() {
+fn known_issue_17_decommissioned_disks_never_serve_beside_nodes_that_they_do_not_know() {
     let mut scene = forget_the_second_cell(true);
-    scene.network.cut(&Vec::from_iter(nodes(1..=5)), &Vec::from_iter(nodes(6..=10)));
+    cut_between_cells(&mut scene);
     nodes(6..=10).for_each(|node| scene.start(node));
     scene.run_for(ms(15_000));
 }

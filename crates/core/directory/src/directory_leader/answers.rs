@@ -34,6 +34,7 @@ impl<C: Copy> DirectoryLeader<C> {
             revived,
             replicas,
             highest_logged,
+            directory,
             nonce: _,
         } = report;
         let node = member.id;
@@ -47,7 +48,9 @@ impl<C: Copy> DirectoryLeader<C> {
         if !health.disk_hangs {
             self.node_table.get_or_insert(node).worked_at = Some(now);
         }
-        self.node_table.get_or_insert(member.id).heard = Some((now, health));
+        let entry = self.node_table.get_or_insert(node);
+        (entry.heard, entry.directory) = (Some((now, health)), directory);
+        (entry.strays, entry.is_recovering) = (strays.clone(), recovering.is_some());
         self.node_table.describe(&member);
         let known = &mut self.node_table.get_or_insert(node).leases;
         if renewed.is_none() {
@@ -104,6 +107,7 @@ impl<C: Copy> DirectoryLeader<C> {
             resumptions,
             superseding,
             stamped: if has_a_past { self.highest_logged } else { Timestamp::ZERO },
+            abandoned: self.revivals.abandoned.iter().copied().collect(),
             ..report_response
         })
     }
@@ -119,8 +123,18 @@ impl<C: Copy> DirectoryLeader<C> {
         let mut resumptions = Vec::new();
         for route in revived.iter().filter(|_| self.loader.is_done()) {
             let revival = self.revivals.hear(now, route, &mut self.roll_call);
+            if revival.is_needless(now, &route.descriptor, &self.range_table) {
+                let range = route.descriptor.id;
+                if self.revivals.abandoned.insert((range, route.term)) {
+                    tracing::warn!(%range, "dropping replicas that went back in time, as newer ones serve");
+                }
+                continue;
+            }
             match revival.judge(now, &route.descriptor, &self.node_table, &self.range_table) {
-                Ok(resumption) => resumptions.push(resumption),
+                Ok(resumption) if self.revivals.is_turn_of(now, route) => {
+                    resumptions.push(resumption)
+                }
+                Ok(_) => {}
                 Err(reason) => hazard = hazard.or(Some(reason)),
             }
         }
@@ -206,7 +220,21 @@ impl<C: Copy> DirectoryLeader<C> {
                 node.replicas = u32::from(is_in_doubt || self.is_moving_to(*id));
             }
         }
+        let mut reporting = nodes.values_mut().filter_map(|node| node.health.as_mut());
+        if let Some(health) = reporting.find(|health| health.hazard.is_none()) {
+            health.hazard = self.hazard(now);
+        }
         nodes.into_values().collect()
+    }
+
+    /// What is wrong that no leader of a range reports.
+    fn hazard(&self, now: Uptime) -> Option<String> {
+        if now - self.began <= 2 * REPORT_TTL {
+            return None;
+        }
+        let is_held_back = self.held_back.is_some_and(|at| now - at <= 4 * REPORT_TTL);
+        let obstacle = self.joins.obstacle(now, &self.node_table).filter(|_| is_held_back);
+        self.revivals.leaderless(now, &self.node_table, &self.range_table).or(obstacle)
     }
 
     /// Whether every range is listed, and has been reported lately.

@@ -80,6 +80,18 @@ impl<C: Copy> DirectoryLeader<C> {
             return;
         }
         let Some(entry) = self.range_table.get(range) else { return };
+        if let ChangeKind::Move { from, to } = kind {
+            if !self.joins.allows(entry.descriptor(), (from, to), &self.node_table) {
+                return self.hold_back(now, range, order);
+            }
+            let is_begun = to.is_some_and(|to| entry.descriptor().learners.contains(&to));
+            if order.is_none()
+                && !is_begun
+                && self.joins.is_hasty(now, (from, to), &self.node_table)
+            {
+                return;
+            }
+        }
         let start = entry.descriptor().span.start.clone();
         let (position, change) = match kind.clone() {
             // Each try has its own id, since an earlier one may have used its id after all.
@@ -102,6 +114,20 @@ impl<C: Copy> DirectoryLeader<C> {
             }
         }
         self.jobs.insert(range, Job { kind, order });
+    }
+
+    /// Takes a move that `joins.rs` does not allow. It waits, unless it would wait for a node that is down.
+    fn hold_back(&mut self, now: Uptime, range: RangeId, order: Option<Order>) {
+        let obstacle = self.joins.obstacle(now, &self.node_table);
+        let Some(reason) = obstacle.filter(|_| now - self.began > REPORT_TTL) else { return };
+        match order {
+            Some(order) => self.orders.finished(now, &order, Some(Failure::Invalid(reason))),
+            None => {
+                // Other ranges get their turn meanwhile.
+                self.backoffs.insert(range, now + REPORT_TTL);
+                self.held_back = Some(now);
+            }
+        }
     }
 
     pub(super) fn reshaped(&mut self, now: Uptime, id: RangeId, result: Result<Response, Failure>) {

@@ -672,3 +672,21 @@ fn lose_a_node_and_then_a_zone(nodes: u16) {
     assert_even(bytes(&toy), count / 5 * 4);
     assert_even(loads(&toy), count / 5 * 4);
 }
+
+#[test]
+fn nodes_that_a_dead_directory_replica_never_knew_get_no_majority_until_it_is_decommissioned() {
+    let mut toy = busy(5, 5);
+    toy.node(5).up = false;
+    (1..=5).for_each(|zone| toy.join(zone));
+    let most_new_voters = |toy: &Toy| {
+        let new = |range: &Range| range.descriptor().voters.iter().filter(|id| id.0 > 5).count();
+        toy.ranges.iter().map(new).max()
+    };
+    toy.settle();
+    assert_eq!(most_new_voters(&toy), Some(2));
+    assert!(toy.ranges.iter().all(|range| !range.descriptor().voters.contains(&NodeId(5))));
+
+    toy.order(Order::Assign(NodeId(5), Duty::Decommission)).unwrap();
+    toy.settle();
+    assert!(most_new_voters(&toy) > Some(2));
+}

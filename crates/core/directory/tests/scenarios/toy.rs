@@ -9,8 +9,8 @@ use std::{collections::BTreeMap, time::Duration};
 
 use tally_directory::{DirectoryLeader, Policy, Task};
 use tally_types::{
-    DataRequest, DirectoryRequest, Failure, Health, Member, NodeId, Order, RangeId, RangeStatus,
-    Rejection, Report, ReportResponse, Request, Reshape, Response, Timestamp, Uptime,
+    DataRequest, DirectoryRequest, Failure, Health, LogPoint, Member, NodeId, Order, RangeId,
+    RangeStatus, Rejection, Report, ReportResponse, Request, Reshape, Response, Timestamp, Uptime,
 };
 
 pub use ranges::{Range, Ranges};
@@ -108,6 +108,11 @@ impl Toy {
         std::mem::replace(&mut self.directory_leader, directory_leader).take_callers()
     }
 
+    /// How far the directory's log has been applied, by every node that is up.
+    fn applied(&self) -> LogPoint {
+        LogPoint { index: self.now.0, term: 1 }
+    }
+
     pub fn run(&mut self, span: Duration) {
         let end = self.now + span;
         while self.now < end {
@@ -177,6 +182,7 @@ impl Toy {
             }
         }
         self.report();
+        self.directory_leader.note_applied(self.applied());
         self.directory_leader.tick(now);
         for (task, request) in self.directory_leader.take_requests() {
             if let Request::Reshape { change, .. } = &request {
@@ -249,6 +255,7 @@ impl Toy {
                 revived: Vec::new(),
                 replicas: None,
                 highest_logged: Timestamp::ZERO,
+                directory: Some(self.applied()),
             };
             self.directory_leader.take_report(self.now, NOBODY, report, ReportResponse::default());
         }

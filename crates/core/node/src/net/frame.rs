@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use tally_range::{Heartbeat, HeartbeatResponse, RaftMessage, Renewal};
 use tally_storage::LogPoint;
 use tally_types::{
-    Call, Descriptor, Interval, NodeId, Overload, OverloadCounts, Reply, Request, Timestamp,
+    Call, Descriptor, Interval, NodeId, Overload, OverloadCounts, Reply, Request, Route, Timestamp,
 };
 
 use crate::{
@@ -43,6 +43,8 @@ pub struct Frame {
     pub(crate) fragment: Option<Box<Fragment>>,
     /// Set as the frame leaves its node. A [busy](Frame::busy) frame has none.
     pub(crate) credentials: Option<Box<Credentials>>,
+    /// Where the directory is, for a node that does not report to it.
+    pub(crate) greeting: Vec<Route>,
     #[serde(skip)]
     pub(crate) bytes_read: usize,
 }
@@ -65,6 +67,7 @@ impl Frame {
             replies,
             fragment: None,
             credentials: None,
+            greeting: Vec::new(),
             bytes_read,
         }
     }
@@ -122,7 +125,7 @@ impl Frame {
             calls.len(),
             replies.len(),
         ];
-        items == [0; 6] && fragment.is_none()
+        items == [0; 6] && fragment.is_none() && self.greeting.is_empty()
     }
 
     /// About how many bytes of rows and records its replies have, on the side that sends it.

@@ -69,6 +69,7 @@ impl Splitter {
             calls,
             replies,
             fragment,
+            greeting,
         } = frame;
         assert!(fragment.is_none(), "a fragment is not split again");
         parts.add(heartbeats, |frame| &mut frame.heartbeats);
@@ -77,6 +78,7 @@ impl Splitter {
         parts.add(snapshots, |frame| &mut frame.snapshots);
         parts.add(calls, |frame| &mut frame.calls);
         parts.add(replies, |frame| &mut frame.replies);
+        parts.add(greeting, |frame| &mut frame.greeting);
         parts.finish_frame();
         parts.done
     }

@@ -6,10 +6,11 @@
 
 use std::time::Duration;
 
-use tally_range::Replica;
+use tally_range::{Replica, branch_of};
 use tally_routing::Relays;
 use tally_types::{
-    Failure, Health, Interval, RangeId, Report, Request, Response, Route, testhooks::reached,
+    Descriptor, Failure, Health, Interval, LogPoint, RangeId, Report, Request, Response, Route,
+    testhooks::reached,
 };
 
 use super::{Node, calls::RequestPurpose};
@@ -31,7 +32,6 @@ impl Node {
             let mut serving = self.replicas.iter().filter(|replica| replica.tenure().is_some());
             serving.all(|replica| replica.has_led_since(*round))
         });
-        let revived = self.replicas.iter().filter(|replica| replica.awaits_resumption());
         let replicas = self.replicas.iter().map(|replica| replica.descriptor().clone());
         let report = Report {
             member: self.config.member.clone(),
@@ -55,9 +55,13 @@ impl Node {
             roll_call: roll_call.map(|(roll_call, _)| roll_call),
             recovering: self.recovery.lacks_ranges().then(|| self.outbox.incarnation()),
             members_digest: self.reporter.members_digest,
-            revived: revived.map(Replica::route).collect(),
+            revived: self.replicas.iter().filter_map(Replica::revival).collect(),
             replicas: self.reporter.wants_replicas.then(|| replicas.collect()),
             highest_logged: self.highest_logged(),
+            directory: match self.replica(RangeId::DIRECTORY) {
+                Some(replica) => Some(replica.state().applied),
+                None => (!self.stopped.is_stable(RangeId::DIRECTORY)).then(LogPoint::default),
+            },
         };
         let purpose = RequestPurpose::Report(report.strays.iter().map(|stray| stray.id).collect());
         self.send(Request::Report(Box::new(report)), REPORT_EVERY, purpose);
@@ -96,6 +100,9 @@ impl Node {
             self.with(resumption.range.id, |replica, host| replica.resume(resumption, host));
         }
         self.host.revived.extend(response.superseding.into_iter().map(|range| (range.id, range)));
+        for (range, term) in response.abandoned {
+            self.abandon(range, branch_of(term));
+        }
         for route in response.routes {
             self.drop_strays(&route);
             self.router.learn(route);
@@ -142,6 +149,28 @@ impl Node {
             snapshots.sender.confirm_rescue(range, voter, context);
             snapshots.sender.offer(range, voter, context);
         }
+    }
+
+    /// Drops a replica if it is on this branch of its range's log.
+    fn abandon(&mut self, range: RangeId, branch: u64) {
+        if branch > 0 && self.replica(range).is_some_and(|replica| replica.branch() == branch) {
+            reached("branch abandoned");
+            self.destroy(range);
+        }
+    }
+
+    /// Takes a leader's offer of a snapshot at `point`. If the node has a later branch that came to
+    /// nothing, it drops that, and can then take the next offer.
+    pub(super) fn give_way(&mut self, new: &Descriptor, point: LogPoint) {
+        let branch = branch_of(point.term);
+        if let Some(replica) = self.replica(new.id)
+            && replica.branch() > branch
+            && replica.descriptor().generation < new.generation
+            && self.is_stray(replica)
+        {
+            self.abandon(new.id, replica.branch());
+        }
+        self.stopped.forget_branches_after(new.id, branch, &mut self.host);
     }
 
     fn is_stray(&self, replica: &Replica) -> bool {

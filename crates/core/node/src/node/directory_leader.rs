@@ -41,12 +41,16 @@ impl Node {
     /// Takes a node's report. The directory leader may have been deposed without knowing it,
     /// whatever its clock says of its lease. So the response tells whether a quorum has followed
     /// the leader since it first heard the report's nonce.
-    pub(super) fn tell_directory_leader(&mut self, caller: Caller, report: Box<Report>) {
+    pub(super) fn tell_directory_leader(&mut self, caller: Caller, mut report: Box<Report>) {
         let (now, node) = (self.host.uptime, report.member.id);
         let replica = self.replicas.replica(RangeId::DIRECTORY);
         let Some(replica) = replica.filter(|replica| replica.tenure().is_some()) else {
             return self.await_directory_leader(caller, Request::Report(report));
         };
+        // That lease has ended, or is of another directory, which went back in time.
+        if node != self.host.id {
+            report.leases.retain(|lease| lease.route.descriptor.id != RangeId::DIRECTORY);
+        }
         let round = self.rounds.hear_report(node, report.nonce);
         let is_member = replica.descriptor().members().any(|member| member == node);
         let response = ReportResponse {
@@ -72,11 +76,16 @@ impl Node {
 
     pub(super) fn tick_directory_leader(&mut self) {
         let now = self.host.uptime;
+        let applied = self.replica(RangeId::DIRECTORY).map(|replica| replica.state().applied);
         let Some(directory_leader) = self.directory_leader() else { return };
+        directory_leader.note_applied(applied.expect("there is a tenure"));
         directory_leader.tick(now);
         for node in directory_leader.take_greetings(now) {
-            if node != self.host.id {
-                self.outbox.to(node);
+            let route = self.replica(RangeId::DIRECTORY).expect("there is a tenure").route();
+            if node == self.host.id {
+                self.router.learn_from_leader(now, route);
+            } else {
+                self.outbox.to(node).greeting = vec![route];
             }
         }
     }

@@ -2,7 +2,7 @@
 
 use std::{mem, sync::Arc};
 
-use tally_range::RangeState;
+use tally_range::{RangeState, Replica};
 use tally_storage::{Answer, Handle, LogPoint, Write};
 use tally_types::{Descriptor, NodeId, RangeId, Span, testhooks::reached};
 
@@ -27,6 +27,9 @@ impl Node {
     }
 
     pub(super) fn snapshot_step(&mut self, peer: NodeId, id: u64, step: SnapshotStep) {
+        if let SnapshotStep::Offer(new, applied) = &step {
+            self.give_way(new, *applied);
+        }
         let is_wanted = match &step {
             SnapshotStep::Offer(new, applied) => self.can_install(new, *applied),
             SnapshotStep::Rescue(new, applied) if self.replica(new.id).is_none() => {
@@ -34,8 +37,9 @@ impl Node {
                 self.can_install(new, *applied)
             }
             SnapshotStep::Rescue(new, applied) => {
-                self.replica(new.id).is_some_and(|replica| replica.is_stuck_before(*applied))
-                    && self.can_install(new, *applied)
+                let is_stuck =
+                    |it: &Replica| it.is_stuck_before(*applied) || it.has_missed_branch(*applied);
+                self.replica(new.id).is_some_and(is_stuck) && self.can_install(new, *applied)
             }
             _ => false,
         };
@@ -91,6 +95,8 @@ impl Node {
     /// Whether the node needs the snapshot, and the snapshot would replace only obsolete replicas.
     fn can_install(&self, new: &Descriptor, applied: LogPoint) -> bool {
         let needed = match self.replica(new.id) {
+            // The snapshot is of a range that went back in time, and this replica shows it.
+            Some(replica) if replica.descriptor().generation > new.generation => false,
             Some(replica) => !replica.holds(applied) || replica.is_repaired_by(new, applied),
             None => self.stopped.is_covered_by(new.id, applied, self.log.last_done),
         };

@@ -2,7 +2,7 @@
 
 use std::{collections::VecDeque, sync::Arc};
 
-use tally_range::{Host, RangeState, Replica, ReplicaTrust};
+use tally_range::{Host, RangeState, Replica, ReplicaTrust, branch_of};
 use tally_storage::{LogPoint, LogWrite, StoredLog};
 use tally_types::{Descriptor, Map, NodeId, RangeId, Span};
 
@@ -112,6 +112,18 @@ impl StoppedReplicas {
         }
         host.out.log.sync = true;
         host.out.log.number
+    }
+
+    /// Empties a log that is on a later branch, and leaves no tombstone, since that would refuse every
+    /// snapshot of this one. Does nothing while its replica is still on disk.
+    pub fn forget_branches_after(&mut self, range: RangeId, branch: u64, host: &mut Host) {
+        if self.is_stable(range)
+            && let Some(log) = self.logs.get_mut(&range)
+            && branch_of(log.last().term) > branch
+        {
+            *log = StoredLog { hard_state: log.hard_state.clone(), ..StoredLog::default() };
+            host.out.log.writes.push((range, LogWrite::Reset(log.base)));
+        }
     }
 
     /// The replicas that are about to open on part of `span`.

@@ -18,7 +18,7 @@
 //! Szekeres, "Recovering Shared Objects Without Stable Storage" (2017). The check costs one round
 //! trip, and no sync.
 
-use std::time::Duration;
+use std::{collections::BTreeMap, time::Duration};
 
 use raft::eraftpb::Message;
 use rand::RngExt;
@@ -181,6 +181,11 @@ impl Election {
         is_safe_quorum(self.grants.iter(), own, descriptor)
     }
 
+    /// Whether the votes so far are enough only thanks to [`VoteTrust::Overridden`].
+    pub fn needs_override(&self, own: (NodeId, VoteTrust), descriptor: &Descriptor) -> bool {
+        needs_override(self.grants.iter(), own, descriptor)
+    }
+
     /// Takes all the pre-votes. They bind nobody, so they need no check.
     pub fn take_pre_votes(&mut self) -> Vec<Message> {
         self.grants.drain(..).map(|grant| grant.message).collect()
@@ -192,12 +197,14 @@ impl Election {
     }
 
     /// Takes a voter's answer to vote check `number`. Once a safe quorum of the votes that the
-    /// check covers are known to have stood, returns those votes.
+    /// check covers are known to have stood, returns those votes. Only a campaign that begins a
+    /// branch of the log `may_override`.
     pub fn vote_stands(
         &mut self,
         (voter, vote_trust): (NodeId, VoteTrust),
         number: usize,
         own: (NodeId, VoteTrust),
+        may_override: bool,
         descriptor: &Descriptor,
     ) -> Vec<Message> {
         let Some(asked) = self.grants.get_mut(..number) else { return Vec::new() };
@@ -213,14 +220,10 @@ impl Election {
         if !is_safe_quorum(asked.iter().filter(|grant| stood(grant)), own, descriptor) {
             return Vec::new();
         }
-        let vote = |voter| match asked.iter().find(|it| it.voter() == voter && stood(it)) {
-            Some(grant) => Some(grant.vote_trust),
-            None => (voter == own.0).then_some(own.1),
-        };
-        self.was_overridden = !quorum::is_safe_quorum(descriptor, |voter| match vote(voter)? {
-            VoteTrust::Overridden => Some(VoteTrust::Doubted(Disk::Blank)),
-            other => Some(other),
-        });
+        self.was_overridden = needs_override(asked.iter().filter(|it| stood(it)), own, descriptor);
+        if self.was_overridden && !may_override {
+            return Vec::new();
+        }
         self.grants.drain(..).take(number).filter(stood).map(|grant| grant.message).collect()
     }
 }
@@ -231,9 +234,26 @@ fn is_safe_quorum<'a>(
     own: (NodeId, VoteTrust),
     descriptor: &Descriptor,
 ) -> bool {
-    let votes: Vec<_> =
-        grants.map(|grant| (grant.voter(), grant.vote_trust)).chain([own]).collect();
-    quorum::is_safe_quorum(descriptor, |voter| {
-        votes.iter().find(|(node, _)| *node == voter).map(|(_, vote_trust)| *vote_trust)
+    let votes = votes(grants, own);
+    quorum::is_safe_quorum(descriptor, |voter| votes.get(&voter).copied())
+}
+
+/// Whether they would not be, had no operator trusted a disk.
+fn needs_override<'a>(
+    grants: impl Iterator<Item = &'a Grant>,
+    own: (NodeId, VoteTrust),
+    descriptor: &Descriptor,
+) -> bool {
+    let votes = votes(grants, own);
+    !quorum::is_safe_quorum(descriptor, |voter| match *votes.get(&voter)? {
+        VoteTrust::Overridden => Some(VoteTrust::Doubted(Disk::Blank)),
+        other => Some(other),
     })
+}
+
+fn votes<'a>(
+    grants: impl Iterator<Item = &'a Grant>,
+    own: (NodeId, VoteTrust),
+) -> BTreeMap<NodeId, VoteTrust> {
+    grants.map(|grant| (grant.voter(), grant.vote_trust)).chain([own]).collect()
 }

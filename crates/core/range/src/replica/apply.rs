@@ -105,7 +105,7 @@ impl Replica {
             }
             Command::Advance(_) => reached("restore overtaken by a write"),
             Command::Barrier => {}
-            Command::Revive => state.revived = true,
+            Command::Revive => state.revive(),
             Command::Resume(resumption) => self.apply_resumption(&resumption, host),
             Command::Archive(step) => {
                 let writes = state.archive.apply(step, &state.descriptor.span);

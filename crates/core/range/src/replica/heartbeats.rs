@@ -157,7 +157,9 @@ impl Replica {
         renewal: Renewal,
         host: &mut Host,
     ) -> HeartbeatResponse {
-        let reply = if self.group.follow(from, heartbeat, renewal.duration, host) {
+        let reply = if !self.group.shares_history_with(from, heartbeat.term) {
+            FollowerReply::Missing
+        } else if self.group.follow(from, heartbeat, renewal.duration, host) {
             self.follow_role(host);
             self.safe.learn(heartbeat.safe, self.state.applied.index);
             self.truncatable = heartbeat.truncatable;

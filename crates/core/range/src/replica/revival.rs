@@ -11,10 +11,11 @@
 //! A directory that went back itself cannot ask the nodes that it has forgotten. If those return with
 //! a range whose keys have been taken back, that range is *superseded*, and logs `Revive` too.
 
-use tally_types::{Resumption, testhooks::reached};
+use tally_storage::LogPoint;
+use tally_types::{Resumption, Route, testhooks::reached};
 
 use super::Replica;
-use crate::{Command, Host};
+use crate::{Command, Host, branch_of};
 
 impl Replica {
     /// Whether the range may have gone back in time, and has yet to be resumed.
@@ -22,9 +23,20 @@ impl Replica {
         self.state.revived
     }
 
-    /// Whether the replica leads, and waits for a [`Resumption`].
-    pub fn awaits_resumption(&self) -> bool {
-        self.leads() && self.state.awaits_resumption()
+    /// Whether `point` is on a later branch of the log, which only a snapshot can take the replica to.
+    pub fn has_missed_branch(&self, point: LogPoint) -> bool {
+        branch_of(point.term) > self.group.branch()
+    }
+
+    /// The branch of the range's log that the replica is on.
+    pub fn branch(&self) -> u64 {
+        self.group.branch()
+    }
+
+    /// What to tell the directory, if the replica leads and waits for a [`Resumption`].
+    pub fn revival(&self) -> Option<Route> {
+        let is_waiting = self.leads() && self.state.awaits_resumption();
+        is_waiting.then(|| Route { term: self.group.term(), ..self.route() })
     }
 
     /// Logs the directory's leave to serve, if it is for the range as it is now.

@@ -4,8 +4,8 @@ use std::time::Duration;
 
 use rand::RngExt;
 use tally_types::{
-    DirectoryRequest, Key, NodeId, Position, RangeId, RangeRequest, Rejection, Request, Serial,
-    Uptime,
+    DirectoryRequest, Key, NodeId, Position, RangeId, RangeRequest, Rejection, Request, Route,
+    Serial, Uptime,
 };
 
 use super::Router;
@@ -89,6 +89,19 @@ impl<T> Router<T> {
         let is_its =
             |search: &&mut Search| search.version.is_some_and(|it| it.leader == Some(node));
         self.searches.values_mut().filter(is_its).for_each(|search| search.probe_at = now);
+    }
+
+    /// Takes a route from its own leader, and believes that whatever terms are cached, unless a newer
+    /// descriptor is. A range that went back in time can have had higher terms.
+    pub fn learn_from_leader(&mut self, now: Uptime, route: Route) {
+        let (descriptor, leader) = (route.descriptor.clone(), route.leader);
+        self.learn(route);
+        let cached = self.routes.get(descriptor.id);
+        if let Some(leader) = leader
+            && cached.is_some_and(|it| it.descriptor == descriptor && it.leader != Some(leader))
+        {
+            self.leader_found(now, descriptor.id, leader);
+        }
     }
 
     pub(super) fn leader_found(&mut self, now: Uptime, range: RangeId, leader: NodeId) {

@@ -1,0 +1,61 @@
+//! Keeps apart two histories of one range, as PostgreSQL's timelines do.
+//!
+//! A leader that was elected thanks to `--trust-disk` may lack committed entries, and the replicas
+//! that have them may still exist. Raft would take the two logs for one. So such an election begins
+//! a new *branch* of the log, whose number is the high half of the term.
+//!
+//! ```text
+//! branch 0       1 2 3 4 5 6 7     on nodes that are lost, down or cut off
+//!                      ╰─ 5 6      branch 1028, begun by node 4
+//! ```
+//!
+//! A replica is on the branch of its last entry. It votes only within that branch, and follows a leader
+//! of another only if it voted for that leader, which showed that its own log is no longer. Any
+//! other leader takes it for missing, and offers a snapshot, which it takes only from a later branch.
+//!
+//! Each branch is begun by one campaign. A candidate that has merely heard of a later branch
+//! therefore begins one of its own.
+
+use tally_types::{NodeId, testhooks::reached};
+
+use super::Group;
+
+const TERMS_PER_BRANCH: u64 = 1 << 32;
+
+/// The branch of a range's log that a term belongs to. It is zero until `--trust-disk` is needed.
+pub fn branch_of(term: u64) -> u64 {
+    term / TERMS_PER_BRANCH
+}
+
+impl Group {
+    pub fn branch(&self) -> u64 {
+        branch_of(self.node.raft.raft_log.last_term())
+    }
+
+    /// The term without its branch. A route has this, since a later branch need not be the one that
+    /// gets to serve.
+    pub fn term_in_branch(&self) -> u64 {
+        self.term() % TERMS_PER_BRANCH
+    }
+
+    /// Whether Raft can bring this log into line with that of `leader`, which leads in `term`.
+    pub fn shares_history_with(&self, leader: NodeId, term: u64) -> bool {
+        let raft = &self.node.raft;
+        branch_of(term) == self.branch() || (raft.term, raft.vote) == (term, leader.0.into())
+    }
+
+    /// Whether the present term is of a branch that the log has not reached.
+    pub(super) fn is_branching(&self) -> bool {
+        branch_of(self.term()) != self.branch()
+    }
+
+    /// Call this just before Raft takes the next term, to ask for votes.
+    pub(super) fn choose_branch(&mut self, is_overridden: bool) {
+        if is_overridden || self.is_branching() {
+            reached("log branched");
+            let nodes = u64::from(NodeId::LIMIT);
+            let branch = (branch_of(self.term()) / nodes + 1) * nodes + self.node.raft.id;
+            self.node.raft.term = branch * TERMS_PER_BRANCH + self.term_in_branch();
+        }
+    }
+}
