@@ -30,3 +30,6 @@ One look at each new file. After pruning, the layer that overlapped needs whatev
 
 A layer whose base was deleted while it was being taken still reported success, and could not be restored. A backup now looks for the layers below it again just before it writes its
 manifest: `a_layer_whose_base_is_deleted_while_it_is_taken_fails`. Overlapping full backups were only reasoned through, and showed nothing.
+
+Later, 48 full and incremental backups were run on a real node, with and without an archive. They were paused, killed and overlapped at random, and pruned in between. The five newest that were left of each of three series
+were restored, and all had the right balance.

@@ -19,7 +19,7 @@ Nodes and backups look in `strays/` for a file that `history/` lacks, so not eve
 
 ## Test
 
-`a_backup_passes_over_files_that_no_log_has_named`, `a_slice_is_in_the_archive_once_after_a_rollback` and the three scenarios after it,
+`a_backup_passes_over_files_that_no_log_has_named`, `a_slice_is_in_the_archive_once_after_a_rollback` and the four scenarios after it,
 `backups_find_files_that_have_been_set_aside` and `a_file_that_is_set_aside_is_no_longer_listed_and_can_still_be_read_and_repaired`.
 Random runs check that no file is set aside without a rollback.
 
@@ -29,6 +29,10 @@ A backup makes one more scan of each range, which reads no data. Each new leaseh
 In a directory that walks all of `history/`. A file's footer now has its span, and the log has a new kind of entry.
 
 A range that alone has gone back to before a split stops archiving, if the other half has named one of their files. Neither moving that file nor leaving it would be right.
+
+## Attempts to break it
+
+Three real nodes were rolled back across a merge and 40 transfers, and one node with its archive in S3. The strays were set aside, and a backup from before the rollback was still restored.
 
 ## Tried and failed
 

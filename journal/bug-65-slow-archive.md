@@ -35,3 +35,5 @@ All of a range's rows are written to the archive at least once in 128 slices tha
 An audit or a listing of accounts at an archived moment had the same fault. Its steps were bounded only by rows, and it went back to the last checkpoint, however many files ago that was. Dormant rows
 never got another checkpoint, and nor did a stretch of keys with only records. Such a step now ends after 128 pages too, a checkpoint is due after 128 slices even if its file has nothing else, and stretches with no rows are passed over.
 The tests are `a_scan_of_the_rows_at_an_archived_moment_reads_few_pages_in_each_step` and `a_scan_of_the_rows_at_an_archived_moment_opens_no_file_where_there_are_only_records`.
+
+On three real nodes with 174 files, a comparison of replicas, the feed, an old audit, and a self-contained backup with its restore were all right. No archive with thousands of files has been tried on real nodes.

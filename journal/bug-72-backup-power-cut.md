@@ -23,4 +23,4 @@ One more sync for each file.
 
 ## Attempts to break it
 
-The fix was read again, and nothing was found. No new case was run.
+Backups were killed at random moments, and the later incrementals succeeded and were restored. No new cut of the power was staged.

@@ -22,4 +22,5 @@ A statement with `after` and no entries makes one more read, to learn whether th
 
 ## Attempts to break it
 
-The fix was read again, and nothing was found. No new case was run.
+On three real nodes with the archive down, `after` was set exactly at the last archived entry. Statements were asked for in both orders, with details, `through`, a cursor and a small limit, and of a dormant
+account and an unknown one. All were right, and the action log answered. Only the statement that reached into archived entries got 503.

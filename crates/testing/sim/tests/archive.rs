@@ -6,7 +6,7 @@ use futures::future::{Either, join_all, select};
 use tally_client::{AccountId, Cluster, Leg, Transfer, TransferId, Via, feed::ALL_ACCOUNTS};
 use tally_ledger::keys;
 use tally_sim::{Fault, Layout, Plan, Scene, ms};
-use tally_storage::{ArchiveHealth, Change, MemoryArchive, Query};
+use tally_storage::{Archive, ArchiveHealth, Change, ListedFile, MemoryArchive, Query};
 use tally_types::{
     Key, NodeId, Position, RangeId, Request, Reshape, Timestamp,
     testhooks::{self, Bug},
@@ -590,6 +590,32 @@ fn a_slow_survey_sets_aside_no_file_of_the_next_leaseholders() {
     scene.run_for(ms(30_000));
     assert_eq!(records_at(scene.archive.history(), paid), 1);
     assert!(scene.archive.history_set_aside().is_empty());
+}
+
+/// As if account 3's range had gone back to before it was split from account 2's, which has a file of both.
+#[test]
+fn a_range_archives_nothing_while_another_range_has_a_file_that_it_has_forgotten() {
+    let layout = Layout { archive_after: Some(ms(30_000)), ..Layout::plain(3) };
+    let mut scene = Scene::new(&layout, &[(2, 2), (3, 3), (4, 3)]);
+    scene.machine(NodeId(3)).archive = unreachable_archive();
+    let paid = scene.pay(2, 3, 1).result.unwrap().timestamp;
+    scene.run_for(ms(60_000));
+    let (archive, row) = (scene.archive.clone(), Position::of(keys::account(AccountId(2))));
+    let mut file = archive.files().into_iter().rfind(|it| it.slice.span.contains(&row)).unwrap();
+    file.slice.span.end = Position::of(keys::account(AccountId(3)));
+    let mut writer = archive.create(&file);
+    (0..file.history_pages + file.checkpoint_pages)
+        .for_each(|page| writer.add(archive.page(&file, page).unwrap()));
+    writer.stage().and_then(|_| archive.publish(&file)).unwrap();
+
+    scene.machine(NodeId(3)).archive = archive.clone();
+    scene.run_for(ms(60_000));
+    assert!(testhooks::was_reached("stray named by another range"));
+    assert!(archive.history_set_aside().is_empty());
+    assert!(scene.ask(async |client| client.raw.archived_through().await) < paid);
+
+    archive.set_aside(&ListedFile { id: file.id, slice: file.slice }).unwrap();
+    await_archive(&mut scene);
 }
 
 /// Runs seeds until a check says `finding`. The same run must pass without the bug.
