@@ -16,9 +16,11 @@ use std::{
 };
 
 use datafusion::{
+    arrow::array::RecordBatch,
     common::{
         Result,
         config::ConfigOptions,
+        hash_utils::{RandomState, create_hashes},
         tree_node::{Transformed, TreeNode, TreeNodeRecursion},
     },
     execution::{SendableRecordBatchStream, TaskContext},
@@ -26,16 +28,21 @@ use datafusion::{
     physical_optimizer::PhysicalOptimizerRule,
     physical_plan::{
         DisplayAs, DisplayFormatType, ExecutionPlan, ExecutionPlanProperties, Partitioning,
-        PlanProperties, coalesce_partitions::CoalescePartitionsExec, coop::make_cooperative,
-        joins::NestedLoopJoinExec, replace_children_if_necessary, sorts::sort::SortExec,
+        PlanProperties,
+        coalesce_partitions::CoalescePartitionsExec,
+        joins::{HashJoinExec, NestedLoopJoinExec},
+        replace_children_if_necessary,
+        sorts::sort::SortExec,
         stream::RecordBatchStreamAdapter,
     },
 };
 use futures::{StreamExt, TryStreamExt, stream};
-use tokio::task::yield_now;
+use tokio::task::{coop::consume_budget, yield_now};
 
-/// How many pairs of rows a nested loop join compares between two chances to stop it.
+/// How many pairs of rows a join compares between two chances to stop it.
 const PAIRS_AT_ONCE: usize = 1 << 23;
+/// So many that a join of distinct keys, of any size that fits in memory, keeps its batches whole.
+const BUCKETS: usize = 4096;
 
 type Step = Arc<dyn ExecutionPlan>;
 
@@ -59,12 +66,16 @@ impl PhysicalOptimizerRule for OneStream {
 /// Gives a step its inputs as it needs them.
 fn supply(step: Step) -> Result<Step> {
     let mut inputs: Vec<_> = step.children().into_iter().cloned().collect();
-    if step.is::<NestedLoopJoinExec>()
-        && let [left, right] = &mut inputs[..]
-    {
-        let left_rows = Arc::new(AtomicUsize::new(0));
-        *left = OpaqueExec::over(left.clone(), Role::Left(left_rows.clone()));
-        *right = OpaqueExec::over(right.clone(), Role::Right(left_rows));
+    let keys = match step.downcast_ref::<HashJoinExec>() {
+        Some(join) => Some(join.on()),
+        None => step.is::<NestedLoopJoinExec>().then_some(&[][..]),
+    };
+    if let (Some(keys), [left, right]) = (keys, &mut inputs[..]) {
+        let (left_keys, right_keys) = keys.iter().cloned().unzip();
+        let left_rows: Arc<[_]> = (0..BUCKETS).map(|_| AtomicUsize::new(0)).collect();
+        let side = |keys| Side { keys, left_rows: left_rows.clone() };
+        *left = OpaqueExec::over(left.clone(), Role::Left(side(left_keys)));
+        *right = OpaqueExec::over(right.clone(), Role::Right(side(right_keys)));
     } else {
         inputs = inputs.into_iter().map(|it| OpaqueExec::over(it, Role::Plain)).collect();
     }
@@ -87,15 +98,52 @@ struct OpaqueExec {
     properties: Arc<PlanProperties>,
 }
 
-/// A nested loop join compares a batch from its right with all the rows from its left, and does not
-/// yield unless some pairs match. So the more rows the left has, the smaller those batches must be.
+/// A join compares each row of a batch from its right with all the rows from its left that have the
+/// same key, or with all of them if it has no key. It does not yield unless some pairs come out. So
+/// the more such rows the left has, the smaller those batches must be.
 #[derive(Clone, Debug)]
 enum Role {
     Plain,
     /// Counts the rows.
-    Left(Arc<AtomicUsize>),
-    /// Cuts batches up by that count, and yields before each piece.
-    Right(Arc<AtomicUsize>),
+    Left(Side),
+    /// Cuts batches up by those counts, and yields before each piece.
+    Right(Side),
+}
+
+#[derive(Clone, Debug)]
+struct Side {
+    keys: Vec<Arc<dyn PhysicalExpr>>,
+    /// How many rows the left has, by the hash of their keys.
+    left_rows: Arc<[AtomicUsize]>,
+}
+
+impl Side {
+    /// The count that each row belongs to.
+    fn counts(&self, batch: &RecordBatch) -> Result<impl Iterator<Item = &AtomicUsize>> {
+        let keys = self.keys.iter().map(|key| key.evaluate(batch)?.into_array(batch.num_rows()));
+        let mut hashes = vec![0; batch.num_rows()];
+        create_hashes(keys.collect::<Result<Vec<_>>>()?, &RandomState::default(), &mut hashes)?;
+        Ok(hashes.into_iter().map(|hash| &self.left_rows[hash as usize % BUCKETS]))
+    }
+
+    fn count(&self, batch: RecordBatch) -> Result<RecordBatch> {
+        for count in self.counts(&batch)? {
+            count.fetch_add(1, Relaxed);
+        }
+        Ok(batch)
+    }
+
+    fn cut(&self, batch: RecordBatch) -> Result<Vec<RecordBatch>> {
+        let (mut pieces, mut start, mut pairs) = (Vec::new(), 0, 0);
+        for (count, end) in self.counts(&batch)?.zip(1..) {
+            pairs += count.load(Relaxed);
+            if pairs >= PAIRS_AT_ONCE || end == batch.num_rows() {
+                pieces.push(batch.slice(start, end - start));
+                (start, pairs) = (end, 0);
+            }
+        }
+        Ok(pieces)
+    }
 }
 
 impl OpaqueExec {
@@ -144,23 +192,21 @@ impl ExecutionPlan for OpaqueExec {
     }
 
     fn execute(&self, part: usize, context: Arc<TaskContext>) -> Result<SendableRecordBatchStream> {
-        let batches = make_cooperative(self.input.execute(part, context)?);
+        // A task may do only so much before it yields. DataFusion's `make_cooperative` spends some
+        // of that before it asks for a batch, so that a deep plan never reaches its tables.
+        let batches = self.input.execute(part, context)?.then(|batch| async {
+            consume_budget().await;
+            batch
+        });
         let batches = match self.role.clone() {
-            Role::Plain => return Ok(batches),
-            Role::Left(rows) => batches
-                .inspect_ok(move |batch| {
-                    rows.fetch_add(batch.num_rows(), Relaxed);
-                })
-                .boxed(),
-            Role::Right(left_rows) => batches
-                .map_ok(move |batch| {
-                    let most = PAIRS_AT_ONCE.div_ceil(left_rows.load(Relaxed).max(1));
-                    stream::iter((0..batch.num_rows()).step_by(most)).then(move |start| {
-                        let piece = batch.slice(start, most.min(batch.num_rows() - start));
-                        async move {
-                            yield_now().await;
-                            Result::<_>::Ok(piece)
-                        }
+            Role::Plain => batches.boxed(),
+            Role::Left(side) => batches.map(move |batch| side.count(batch?)).boxed(),
+            Role::Right(side) => batches
+                .map(move |batch| side.cut(batch?))
+                .map_ok(|pieces| {
+                    stream::iter(pieces).then(|piece| async {
+                        yield_now().await;
+                        Result::<_>::Ok(piece)
                     })
                 })
                 .try_flatten()
