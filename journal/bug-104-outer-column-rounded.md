@@ -19,3 +19,8 @@ A step's inputs are bound before its subqueries, whose outer columns then take t
 ## Cost
 
 None.
+
+## Attempts to break it
+
+Correlated subqueries that match integers, fractions and averages with each other agreed with PostgreSQL or were refused, both those written by
+hand and those of `grammar_generator.py`.

@@ -20,3 +20,7 @@ The name is restored wherever the query stands in `FROM`.
 ## Cost
 
 None.
+
+## Attempts to break it
+
+A column could lose its name in other ways, with the same effect: [bug 118](bug-118-names-of-columns.md).

@@ -20,3 +20,8 @@ DataFusion never reads the name in a window's specification.
 ## Cost
 
 None.
+
+## Attempts to break it
+
+Ten more queries agreed with PostgreSQL: chains of names, a name in `ORDER BY`, in `DISTINCT ON` and after parentheses, names that differ in
+case, and one name in two queries. A chain of tens of thousands of names is now refused ([bug 112](bug-112-long-chain-of-operators.md)).

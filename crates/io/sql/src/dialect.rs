@@ -20,6 +20,7 @@ mod clauses;
 mod function;
 mod interval;
 mod json;
+mod names;
 mod number;
 mod output;
 mod rewrite;
@@ -35,9 +36,10 @@ pub use self::{
     bind::bind,
     function::{localize, register, time_parameter},
     json::JSONB_VERSION,
+    names::restore_names,
     number::numeric_parameter,
     output::{describe, encode_columns, numeric_modifier},
-    rewrite::{folded, restore_names, rewrite, wire_type},
+    rewrite::{folded, rewrite, wire_type},
     zone::Zone,
 };
 

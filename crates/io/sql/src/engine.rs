@@ -24,7 +24,7 @@ use crate::{
     dialect::{self, Zone},
     optimizer,
     session::Snapshot,
-    spill, statement, tables,
+    size, spill, statement, tables,
 };
 
 pub const DATABASE: &str = "tallydb";
@@ -71,6 +71,7 @@ impl Engine {
         tables::register(&context).await?;
         catalog::register(&context).await?;
         dialect::register(&context);
+        context.register_udaf(optimizer::SortingStringAgg::default().into());
         let books = SessionContext::new_with_state(optimizer::restrict(context.state()));
         Ok(Self { catalog: context, books, lenient: PostgresCompatibilityParser::new() })
     }
@@ -90,6 +91,7 @@ impl Engine {
         }
         let query = parser::Statement::Statement(Box::new(query));
         let plan = state.statement_to_plan(query).await?;
+        size::check_plan(&plan)?;
         // The parser has refused writes already. This holds even if it missed one.
         let reads = SQLOptions::new().with_allow_ddl(false).with_allow_dml(false);
         reads.with_allow_statements(false).verify_plan(&plan)?;
@@ -118,7 +120,9 @@ impl Engine {
         let mut state = self.state(plan.is_of_catalog);
         state.config_mut().set_extension(snapshot);
         let steps = state.query_planner().create_physical_plan(&plan.logical, &state).await?;
-        execute_stream(interruptible(steps)?, state.task_ctx())
+        // `optimizer` has seen to this for the books.
+        let steps = if plan.is_of_catalog { interruptible(steps)? } else { steps };
+        execute_stream(steps, state.task_ctx())
     }
 }
 

@@ -35,6 +35,7 @@ mod process;
 mod query;
 mod server;
 mod session;
+mod size;
 mod spill;
 mod statement;
 mod table;

@@ -12,9 +12,10 @@ mod filters;
 mod keys;
 mod physical;
 mod shared;
+mod string_agg;
 mod subqueries;
 
-use std::sync::Arc;
+use std::{mem, sync::Arc};
 
 use datafusion::{
     common::{
@@ -39,7 +40,7 @@ use datafusion::{
     },
 };
 
-pub use self::{keys::WithoutKeys, shared::share};
+pub use self::{keys::WithoutKeys, shared::share, string_agg::SortingStringAgg};
 use crate::dialect::unsupported;
 
 /// `state`, with only the rules that are allowed.
@@ -76,6 +77,8 @@ fn rules() -> Vec<Arc<dyn OptimizerRule + Send + Sync>> {
         // Joins and windows cannot spill, so they must not hold columns that nobody wants.
         Arc::new(Rule("forget_keys", BottomUp, keys::forget)),
         Arc::new(OptimizeProjections::new()),
+        // A computed key becomes a column, and a converted one would have its source's name.
+        Arc::new(Rule("name_join_keys", BottomUp, name_join_keys)),
     ]
 }
 
@@ -214,6 +217,18 @@ fn limit_sorts(step: LogicalPlan, _: &dyn OptimizerConfig) -> Result<LogicalPlan
         keep(&mut limit.input, skip.saturating_add(fetch));
     }
     Ok(LogicalPlan::Limit(limit))
+}
+
+fn name_join_keys(step: LogicalPlan, _: &dyn OptimizerConfig) -> Result<LogicalPlan> {
+    let LogicalPlan::Join(mut join) = step else { return Ok(step) };
+    for (index, (left, right)) in join.on.iter_mut().enumerate() {
+        for (side, key) in [("left", left), ("right", right)] {
+            if key.try_as_col().is_none() {
+                *key = mem::take(key).alias(format!("{side} key {index}"));
+            }
+        }
+    }
+    Ok(LogicalPlan::Join(join))
 }
 
 fn columns(schema: &DFSchema) -> Vec<Expr> {

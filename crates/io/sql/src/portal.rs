@@ -84,6 +84,9 @@ pub struct Portal {
 impl Portal {
     pub fn new(work: Work, format: &Format, portals: &Portals) -> Result<Self> {
         let columns = work.columns(portals)?;
+        if columns.is_empty() && matches!(work, Work::Query(_, Delivery::Rows)) {
+            return Err(Error::Unsupported("a result with no columns".into()));
+        }
         if matches!(format, Format::Individual(codes) if codes.len() != columns.len()) {
             return Err(Error::Protocol("the number of result formats is wrong"));
         }

@@ -9,8 +9,8 @@ use tokio::runtime::{Builder, Handle, Runtime};
 use crate::{Args, planning};
 
 const LOWEST_PRIORITY: i32 = 19;
-/// Planning recurses as deep as the query nests.
-const STACK_MIB: usize = 32;
+/// Planning and running recurse as deep as the query nests, which `size` bounds.
+const STACK_MIB: usize = 64;
 /// For what DataFusion does not count: pages on their way, plans, and the allocator's reserve.
 const HEADROOM_MIB: usize = 1536;
 /// For how many seconds every thread may be stuck in a computation that nothing can interrupt.

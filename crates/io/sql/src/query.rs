@@ -309,9 +309,9 @@ fn decode(parameter: Parameter, zone: Option<&Zone>) -> Result<ScalarValue> {
     // `arrow-pg` would round a long `numeric`, and the numbers in JSON.
     match (&kind, &mut bytes) {
         (&Type::NUMERIC, Some(bytes)) => return Ok(dialect::numeric_parameter(bytes, is_binary)?),
-        // It would also read a time that has no offset in UTC.
-        (&Type::TIMESTAMPTZ, Some(bytes)) if !is_binary => {
-            return Ok(dialect::time_parameter(bytes, zone)?);
+        // It would also read a time that has no offset in UTC, and cut off what it should round.
+        (&Type::TIMESTAMP | &Type::TIMESTAMPTZ, Some(bytes)) if !is_binary => {
+            return Ok(dialect::time_parameter(bytes, kind == Type::TIMESTAMPTZ, zone)?);
         }
         (&Type::JSONB, Some(bytes)) if is_binary => {
             if bytes.try_get_u8() != Ok(dialect::JSONB_VERSION) {

@@ -8,7 +8,6 @@ use datafusion::sql::sqlparser::{
         Set, SetExpr, Value, Visit, Visitor,
     },
     dialect::PostgreSqlDialect,
-    keywords::Keyword,
     parser::Parser,
     tokenizer::{Token, Tokenizer},
 };
@@ -18,12 +17,10 @@ use crate::{
     dialect::{self, folded},
     engine::Engine,
     error::{Error, Result},
-    tables,
+    size, tables,
 };
 
 const MAX_BYTES: usize = 1 << 20;
-/// Each level of calls doubles the time to parse, and each of `CASE` the time to plan.
-const MAX_NESTING: usize = 12;
 
 /// The words with which a statement begins if it would change something, or reach a file.
 const WRITES: &[&str] = &[
@@ -93,9 +90,7 @@ pub fn parse(engine: &Engine, text: &str) -> Result<Vec<Statement>> {
         return Err(Error::Limit("the statement is longer than 1 MiB"));
     }
     let text = dialect::catalog::substitute(text);
-    if nesting(text) > MAX_NESTING {
-        return Err(Error::Limit("calls and CASE are nested more than 12 deep"));
-    }
+    size::check_text(text)?;
     // The lenient parser changes what queries mean: it turns a correlated subquery into NULL.
     // That will do for a description of the tables, but for nothing else.
     let parsed = match Parser::parse_sql(&PostgreSqlDialect {}, text) {
@@ -113,36 +108,6 @@ pub fn parse(engine: &Engine, text: &str) -> Result<Vec<Statement>> {
         },
     };
     Ok(parsed.into_iter().map(|it| sort(it).unwrap_or_else(Statement::Refused)).collect())
-}
-
-/// How deep calls and `CASE` lie within each other.
-fn nesting(text: &str) -> usize {
-    use Keyword::{
-        ALL, AND, AS, BY, CASE, ELSE, END, EXCEPT, EXISTS, FROM, HAVING, IN, INTERSECT, JOIN, NOT,
-        ON, OR, SELECT, THEN, UNION, WHEN, WHERE,
-    };
-    const NOT_FUNCTIONS: &[Keyword] = &[
-        ALL, AND, AS, BY, CASE, ELSE, EXCEPT, EXISTS, FROM, HAVING, IN, INTERSECT, JOIN, NOT, ON,
-        OR, SELECT, THEN, UNION, WHEN, WHERE,
-    ];
-    let tokens = Tokenizer::new(&PostgreSqlDialect {}, text).tokenize().unwrap_or_default();
-    // The depth outside each open parenthesis.
-    let (mut outside, mut depth, mut deepest, mut is_after_name) = (Vec::new(), 0usize, 0, false);
-    for token in tokens.iter().filter(|it| !matches!(it, Token::Whitespace(_))) {
-        match token {
-            Token::LParen => {
-                outside.push(depth);
-                depth += usize::from(is_after_name);
-            }
-            Token::RParen => depth = outside.pop().unwrap_or(0),
-            Token::Word(word) if word.keyword == CASE => depth += 1,
-            Token::Word(word) if word.keyword == END => depth = depth.saturating_sub(1),
-            _ => {}
-        }
-        deepest = deepest.max(depth);
-        is_after_name = matches!(token, Token::Word(it) if !NOT_FUNCTIONS.contains(&it.keyword));
-    }
-    deepest
 }
 
 fn may_be_bent(statement: &ast::Statement) -> bool {
@@ -178,6 +143,7 @@ fn first_word(text: &str) -> String {
 
 fn sort(statement: ast::Statement) -> Result<Statement> {
     use ast::Statement as Sql;
+    size::check_tree(&statement)?;
     if let ControlFlow::Break(write) = statement.visit(&mut FindWrite) {
         return Err(Error::ReadOnly(write));
     }

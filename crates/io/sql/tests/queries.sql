@@ -121,3 +121,28 @@ SELECT count(*) FROM accounts a LEFT JOIN holds h ON (h.payer = a.id AND h.amoun
 -- A nested loop join whose right side is cut into pieces
 SELECT count(*), count(a), count(b) FROM generate_series(1, 3000) a RIGHT JOIN generate_series(1, 9000) b ON a > b
 SELECT count(*), count(a), count(b) FROM generate_series(1, 3000) a LEFT JOIN generate_series(-9000, 5) b ON a < b
+
+-- string_agg whose input, or whose neighbour, has the opposite order
+SELECT string_agg(DISTINCT id, ',' ORDER BY id) FROM (SELECT id FROM holds ORDER BY id DESC) x
+SELECT payer, string_agg(DISTINCT id, ',' ORDER BY id), string_agg(DISTINCT id, ',' ORDER BY id DESC) FROM holds GROUP BY 1 ORDER BY 1
+SELECT string_agg(id, ',' ORDER BY id), string_agg(id, ',' ORDER BY id DESC), string_agg(id, ',' ORDER BY amount, id) FROM transfers
+
+-- The names of columns without AS
+SELECT a.id::text, b.* FROM accounts a, (SELECT 1 z) b ORDER BY id
+SELECT DISTINCT ON (x) x::int, b.* FROM (VALUES (1.1), (1.2)) a(x), (SELECT 1 z) b
+SELECT CASE WHEN id > 3 THEN -id ELSE id END FROM accounts ORDER BY id
+SELECT *, CASE WHEN id > 3 THEN -id ELSE id END, (SELECT max(payer) AS id FROM holds) FROM accounts ORDER BY 1
+SELECT (SELECT 100 - max(payer) AS id FROM holds WHERE payer = a.id) FROM accounts a ORDER BY id
+SELECT (date '2027-01-31' - amount::int)::timestamp FROM holds ORDER BY timestamp
+SELECT trim(id) FROM (SELECT id, amount AS btrim FROM holds) x ORDER BY btrim
+SELECT count(*) FROM accounts WHERE EXISTS (SELECT 1 FROM (SELECT (SELECT 5 AS id)) h WHERE id = 5)
+SELECT count(*) FROM accounts WHERE EXISTS (SELECT 1 FROM (SELECT id COLLATE "C" FROM holds) h WHERE id::text = 'h1')
+SELECT count(*) FROM accounts WHERE EXISTS (SELECT 1 FROM (SELECT h.id::text, z.* FROM holds h, (SELECT 1 z) z) h WHERE id::text = 'h1')
+!use AS => SELECT (SELECT * FROM (SELECT 1 id) x) FROM accounts ORDER BY id
+!after an interval => SELECT interval '2' minutes
+!no columns => SELECT FROM accounts
+SELECT count(*) FROM (SELECT FROM accounts) x
+
+-- A join's key that is converted
+SELECT count(*) FROM (SELECT date '2027-01-01' + amount::int d FROM holds) x JOIN (SELECT timestamp '2027-01-05' t) y ON x.d = y.t
+SELECT count(*) FROM accounts a JOIN holds h ON a.id / 2 = h.payer::float8 / 2 AND a.id / 2 = h.amount / 2

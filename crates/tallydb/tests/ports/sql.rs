@@ -308,6 +308,14 @@ fn a_join_that_finds_nothing_for_hours_can_be_stopped() {
 }
 
 #[test]
+fn a_join_in_which_every_row_has_the_same_key_can_be_stopped() {
+    let tables = "generate_series(1, 1000000) a JOIN generate_series(1, 100000) b";
+    let join = format!("{tables} ON a % 1 = b % 1 AND a + b < 0");
+    let query = format!("SET statement_timeout = '10s'; SELECT count(*) FROM {join}");
+    Cluster::start(1).refuses(&query, "57014");
+}
+
+#[test]
 fn a_query_that_would_take_years_to_plan_holds_up_nobody() {
     let cluster = Cluster::start(1);
     let nested = |depth| (0..depth).fold("'a'".into(), |it: String, _| format!("upper({it})"));
@@ -327,13 +335,49 @@ fn a_query_that_would_take_years_to_plan_holds_up_nobody() {
 }
 
 #[test]
-#[should_panic(expected = "the SQL process has ended")]
-fn known_issue_112_a_long_chain_of_operators_ends_no_session() {
+fn a_statement_too_deep_for_the_stack_is_refused_and_ends_no_session() {
     let (cluster, file) = (Cluster::start(1), tempfile::NamedTempFile::new().unwrap());
-    fs::write(&file, format!("SELECT true{}", " AND true".repeat(100_000))).unwrap();
-    let mut psql = Command::new("psql");
-    let answer = run(psql.args(["-XAtqw", &dsn(&cluster.node(1)), "-f"]).arg(file.path()));
-    assert!(!answer.is_err_and(|it| it.contains("connection")), "the SQL process has ended");
+    let ask = |statement: &str| {
+        fs::write(&file, statement).unwrap();
+        let mut psql = Command::new("psql");
+        psql.args(["-XAtqw", "-vON_ERROR_STOP=1", &dsn(&cluster.node(1)), "-f"]);
+        run(psql.arg(file.path()))
+    };
+    let chain = |first: &str, link: &str, links| format!("{first}{}", link.repeat(links));
+    let numbered = |link: fn(usize) -> String, links| (0..links).map(link).collect::<String>();
+    let named = numbered(|n| format!(", w{} AS (SELECT 1 FROM w{n})", n + 1), 10_000);
+    let listed = numbered(|n| format!(", accounts a{n}"), 10_000);
+    for (statement, refusal) in [
+        (chain("SELECT true", " AND true", 100_000), "5,000 operators"),
+        (chain("SELECT (true", " AND true", 100_000), "5,000 operators"),
+        (chain("SELECT 1", "::int", 100_000), "5,000 operators"),
+        (chain("SELECT 1, 2", " UNION SELECT 1, 2", 20_000), "5,000 operators"),
+        (chain("SELECT 1", " UNION SELECT 1", 2000), "1,000 SELECTs"),
+        (format!("WITH w0 AS (SELECT 1){named} SELECT 1"), "1,000 SELECTs"),
+        (format!("SELECT 1 FROM accounts{listed}"), "1,000 SELECTs"),
+        (chain("SELECT 1", " EXCEPT SELECT 2", 400), "600 steps"),
+        (chain("SELECT 1", " + 1", 1000), "150 deep"),
+        (chain("SELECT '{}'::json #> '{a", ",a", 100_000) + "}'", "150 deep"),
+        (chain("SELECT 1 FROM accounts GROUP BY CUBE (id", ", id", 100) + ")", "4,096"),
+    ] {
+        let error = ask(&statement).unwrap_err();
+        assert!(error.contains(refusal), "{}: {error}", &statement[..30]);
+    }
+    for (statement, answer) in [
+        (chain("SELECT true", " AND true", 500), "t"),
+        (chain("SELECT 1", " UNION SELECT 1", 100), "1"),
+        (chain("SELECT 1 IN (0", ", 1::int", 6000) + ")", "t"),
+    ] {
+        assert_eq!(ask(&statement).unwrap().trim(), answer);
+    }
+}
+
+#[test]
+fn a_plan_of_hundreds_of_steps_comes_to_an_end() {
+    let step = |n| format!(", w{} AS (SELECT max(x) + 1 x FROM w{n} WHERE x >= 0)", n + 1);
+    let steps: String = (0..60).map(step).collect();
+    let query = format!("WITH w0 AS (SELECT 0 x){steps} SELECT x FROM w60");
+    assert_eq!(Cluster::start(1).sql(&format!("SET statement_timeout = '60s'; {query}")), "60");
 }
 
 #[test]

@@ -21,7 +21,8 @@ use datafusion::{
 
 use super::{
     array, folded,
-    rewrite::{HIDDEN, expressions, flow, title},
+    names::{HIDDEN, title},
+    rewrite::{expressions, flow},
     unsupported,
 };
 
@@ -269,7 +270,7 @@ fn null_columns(items: &[SelectItem]) -> Option<Vec<SelectItem>> {
     let mut names = Vec::new();
     for item in items {
         let name = match item {
-            SelectItem::UnnamedExpr(expr) => title(expr).unwrap_or("?column?".into()),
+            SelectItem::UnnamedExpr(expr) => title(expr).ok()?,
             SelectItem::ExprWithAlias { alias, .. } => folded(alias),
             _ => return None,
         };

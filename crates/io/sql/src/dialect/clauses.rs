@@ -117,7 +117,15 @@ pub fn check_select(select: &Select) -> Result<()> {
         GroupByExpr::Expressions(keys, modifiers) if modifiers.is_empty() => keys,
         other => return Err(unsupported(other)),
     };
+    let sets = keys.iter().map(|key| match key {
+        Expr::Cube(keys) => 2f64.powf(keys.len() as f64),
+        Expr::Rollup(keys) => keys.len() as f64 + 1.0,
+        Expr::GroupingSets(sets) => sets.len() as f64,
+        _ => 1.0,
+    });
     refuse_any([
+        // As in PostgreSQL.
+        (sets.product::<f64>() > 4096.0, "GROUP BY with more than 4,096 grouping sets"),
         (
             has_alias(|it| it.quote_style.is_none() && folded(it) == "isnull"),
             "ISNULL (use IS NULL)",

@@ -19,8 +19,9 @@ use pgwire::{
 };
 
 use super::{
-    JSONB_VERSION, Zone, cast, number,
-    rewrite::column_title,
+    JSONB_VERSION, Zone, cast,
+    names::column_title,
+    number,
     value::{self, Type, Value},
 };
 

@@ -1,11 +1,10 @@
 //! Turns operators, casts and functions into calls of this module's functions, and refuses the
 //! syntax that DataFusion would give another meaning.
 
-use std::{collections::HashSet, mem, ops::ControlFlow};
+use std::{mem, ops::ControlFlow};
 
 use datafusion::{
     common::{DataFusionError, Result},
-    logical_expr::{self, LogicalPlan, Projection},
     sql::sqlparser::ast::{
         self, BinaryOperator, CaseWhen, CastKind, CeilFloorKind, DataType, DateTimeField, Distinct,
         ExactNumberInfo, Expr, FunctionArg, FunctionArgExpr, FunctionArgumentList,
@@ -21,16 +20,13 @@ use super::{
     array, bind, cast,
     clauses::{self, Windows},
     function::{self, PREFIX},
+    names::{column_name, hide_shadowing_aliases, name_columns},
     unsupported,
     value::Type,
 };
 
-/// DataFusion wants the names of a result's columns to differ. What follows this is not shown.
-pub const HIDDEN: char = '\u{1f}';
-
-pub fn column_title(name: &str) -> &str {
-    name.split(HIDDEN).next().unwrap_or(name)
-}
+/// The time to plan an expression grows with the cube of its depth, apart from `AND` and `OR`.
+const MAX_DEPTH: usize = 150;
 
 pub fn rewrite(statement: &mut ast::Statement) -> Result<()> {
     statement.visit(&mut Rewriter::default()).break_value().map_or(Ok(()), Err)
@@ -40,6 +36,8 @@ pub fn rewrite(statement: &mut ast::Statement) -> Result<()> {
 struct Rewriter {
     /// The named windows of each query and `SELECT` that is being visited, the innermost last.
     windows: Vec<Windows>,
+    /// The depth of each expression that is being visited.
+    depths: Vec<usize>,
 }
 
 pub fn flow(result: Result<()>) -> ControlFlow<DataFusionError> {
@@ -71,11 +69,8 @@ impl VisitorMut for Rewriter {
         if let GroupByExpr::Expressions(keys, _) = &mut select.group_by {
             keys.iter_mut().for_each(unwrap);
         }
-        if let Some(Distinct::On(keys)) = &mut select.distinct {
-            keys.iter_mut().for_each(unwrap);
-        }
         flow(clauses::check_select(select))?;
-        name_columns(&mut select.projection);
+        flow(name_columns(select, &mut []))?;
         let has_star = select
             .projection
             .iter()
@@ -112,12 +107,32 @@ impl VisitorMut for Rewriter {
         {
             flow(windows.expand(window))?;
         }
-        flow(array::expand(expression).and_then(|()| split_path(expression)))
+        flow(array::expand(expression).and_then(|()| split_path(expression)))?;
+        let depth = self.depths.last().unwrap_or(&0) + levels(expression);
+        if depth > MAX_DEPTH {
+            return ControlFlow::Break(unsupported("an expression that is more than 150 deep"));
+        }
+        self.depths.push(depth);
+        ControlFlow::Continue(())
     }
 
     fn post_visit_expr(&mut self, expression: &mut Expr) -> ControlFlow<Self::Break> {
+        self.depths.pop();
         let original = mem::replace(expression, Expr::value(Value::Null));
         flow(translate(original).map(|translated| *expression = translated))
+    }
+}
+
+/// What an expression adds to the depth of its parts. Each step of a JSON path becomes a call.
+fn levels(expression: &Expr) -> usize {
+    match expression {
+        Expr::BinaryOp { op: BinaryOperator::And | BinaryOperator::Or, .. } => 0,
+        Expr::Function(ast::Function { name, args: FunctionArguments::List(list), .. })
+            if name.to_string().to_lowercase().contains("_extract_path") =>
+        {
+            list.args.len()
+        }
+        _ => 1,
     }
 }
 
@@ -207,7 +222,7 @@ fn sort_keys(order: &mut Option<ast::OrderBy>) -> &mut [OrderByExpr] {
 /// takes it for an output column.
 fn order_by_alias(query: &mut Query) -> Result<()> {
     let SetExpr::Select(select) = &mut *query.body else { return Ok(()) };
-    name_columns(&mut select.projection);
+    name_columns(select, sort_keys(&mut query.order_by))?;
     hide_shadowing_aliases(&mut select.projection, sort_keys(&mut query.order_by));
     let mut computed = Vec::new();
     for item in &select.projection {
@@ -240,87 +255,9 @@ fn order_by_alias(query: &mut Query) -> Result<()> {
     Ok(())
 }
 
-/// DataFusion cannot sort by `e.time` if an output column is called `time`.
-fn hide_shadowing_aliases(items: &mut [SelectItem], keys: &mut [OrderByExpr]) {
-    for item in items {
-        let SelectItem::ExprWithAlias { alias, .. } = item else { continue };
-        let name = Some(folded(alias));
-        let is_qualified = |key: &OrderByExpr| matches!(key.expr, Expr::CompoundIdentifier(_));
-        let mut same_name: Vec<_> =
-            keys.iter_mut().filter(|key| column_name(&key.expr) == name).collect();
-        if same_name.iter().any(|key| is_qualified(key)) {
-            *alias = Ident::with_quote('"', format!("{}{HIDDEN}", folded(alias)));
-            same_name.retain(|key| !is_qualified(key));
-            same_name.into_iter().for_each(|key| key.expr = Expr::Identifier(alias.clone()));
-        }
-    }
-}
-
-/// Undoes that for a subquery in `FROM`, lest the name be taken for an outer query's column.
-pub fn restore_names(plan: LogicalPlan) -> Result<LogicalPlan> {
-    if !plan.schema().fields().iter().any(|it| it.name().ends_with(HIDDEN)) {
-        return Ok(plan);
-    }
-    let columns = plan.schema().columns().into_iter().map(|column| {
-        let (table, name) = (column.relation.clone(), column.name.trim_end_matches(HIDDEN));
-        logical_expr::Expr::Column(column.clone()).alias_qualified(table, name)
-    });
-    Projection::try_new(columns.collect(), plan.into()).map(LogicalPlan::Projection)
-}
-
 /// A name as PostgreSQL keeps it: in lower case, unless it was quoted.
 pub fn folded(name: &Ident) -> String {
     if name.quote_style.is_some() { name.value.clone() } else { name.value.to_ascii_lowercase() }
-}
-
-fn column_name(expression: &Expr) -> Option<String> {
-    match expression {
-        Expr::Identifier(name) => Some(folded(name)),
-        Expr::CompoundIdentifier(parts) => parts.last().map(folded),
-        Expr::Nested(inner) => column_name(inner),
-        _ => None,
-    }
-}
-
-pub fn title(expression: &Expr) -> Option<String> {
-    let word = match expression {
-        Expr::Function(call) => return call.name.0.last()?.as_ident().map(folded),
-        Expr::Cast { expr, .. } | Expr::Nested(expr) => return title(expr),
-        Expr::AtTimeZone { .. } => "timezone",
-        Expr::Case { .. } => "case",
-        Expr::Exists { .. } => "exists",
-        Expr::Extract { .. } => "extract",
-        Expr::Ceil { .. } => "ceil",
-        Expr::Floor { .. } => "floor",
-        Expr::Substring { .. } => "substring",
-        _ => return column_name(expression),
-    };
-    Some(word.into())
-}
-
-/// Names computed columns before their expressions are rewritten.
-fn name_columns(items: &mut [SelectItem]) {
-    let names = items.iter().filter_map(|item| match item {
-        SelectItem::UnnamedExpr(expr) => column_name(expr),
-        SelectItem::ExprWithAlias { alias, .. } => Some(folded(alias)),
-        _ => Some("*".into()),
-    });
-    let mut taken: HashSet<_> = names.collect();
-    for (position, item) in items.iter_mut().enumerate() {
-        if let SelectItem::UnnamedExpr(expr) = item
-            && column_name(expr).is_none()
-        {
-            let mut name = title(expr).unwrap_or("?column?".into());
-            let may_be_in_star = taken.contains("*") && matches!(expr, Expr::Cast { .. });
-            if !taken.insert(name.clone()) || may_be_in_star {
-                name = format!("{name}{HIDDEN}{position}");
-            }
-            *item = SelectItem::ExprWithAlias {
-                expr: expr.clone(),
-                alias: Ident::with_quote('"', name),
-            };
-        }
-    }
 }
 
 fn number(digits: impl ToString) -> Expr {
@@ -476,11 +413,14 @@ fn translate(expression: Expr) -> Result<Expr> {
             last_field: None,
             fractional_seconds_precision: None,
         }) => {
+            use DateTimeField::{Day, Hour, Minute, Month, Second, Year};
             let text = match leading_field {
-                Some(unit) => {
+                Some(unit @ (Year | Month | Day | Hour | Minute | Second)) => {
                     let count = cast_to(Type::Integer, *value);
                     call("||", [count, quoted(format!(" {unit}"))])
                 }
+                // In PostgreSQL, any other word is the column's name.
+                Some(word) => return Err(unsupported(format!("{word} after an interval"))),
                 None => *value,
             };
             cast_to(Type::Interval, text)

@@ -150,6 +150,7 @@ with db.transaction(force_rollback=True):
     assert one("SELECT %s::timestamptz", "2027-01-01 09:00").hour == 9
     assert one("SELECT count(*) FROM (SELECT timestamptz '2027-01-01' AS t) day WHERE t = %s", "2027-01-01") == 1
 assert one("SELECT %s::timestamp", noon, prepare=True).hour == one("SELECT %s", noon, binary=True).hour == 12
+assert one("SELECT %s::timestamp", "2027-01-01 09:00:00.1234567").microsecond == 123457
 
 # Rows come while the query is still running, and it can be cancelled then, or before any come.
 rows = db.cursor().stream("SELECT value FROM range(1000000000000)")

@@ -1,0 +1,23 @@
+# Bug 115: `string_agg(DISTINCT x ORDER BY x)` came out backwards
+
+## How it showed
+
+It gave `h9,h8,...` for `h0,h1,...` if its subquery was sorted the other way, or if another `string_agg` was. One query in the first 20,000 of
+`grammar_generator.py` showed it. That generator was written from the documents alone, without sight of the fixes or of the other generators.
+
+## Cause
+
+DataFusion turns an aggregate round to suit its input's order. It does that as it builds the operator, before [that order is hidden](bug-39-constant-after-outer-join.md).
+With `DISTINCT`, the result is not turned back.
+
+## Fix
+
+`string_agg` asks for no order of its input, and cannot be turned round. It sorts its own values, as it always did too (`optimizer/string_agg.rs`).
+
+## Test
+
+`crates/io/sql/tests/queries.sql`, under "string_agg whose input, or whose neighbour, has the opposite order".
+
+## Cost
+
+None is known. Aggregates with different orders were refused, and are now answered.

@@ -1,0 +1,21 @@
+# Bug 116: `interval '2' minutes` was two minutes
+
+## How it showed
+
+PostgreSQL gives two seconds, in a column called `minutes`.
+
+## Cause
+
+The parser takes many words for an interval's unit. PostgreSQL takes only `year`, `month`, `day`, `hour`, `minute` and `second`.
+
+## Fix
+
+The other words are refused.
+
+## Test
+
+`crates/io/sql/tests/queries.sql`, under "The names of columns without AS".
+
+## Cost
+
+Write `interval '2 minutes'`.
