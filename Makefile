@@ -98,7 +98,7 @@ conformance: build test-go
 ## Compares random SQL queries with PostgreSQL's answers. SEEDS='1 500' chooses the first seed and how many.
 compare-queries:
 	@scripts/setup.sh sql
-	SQL_SEEDS='$(or $(SEEDS),1000000 100000)' $(CARGO) test --locked --workspace --features tallydb/sql --test ports whole_queries -- --nocapture
+	SQL_SEEDS='$(or $(SEEDS),1000000 100000) clock' $(CARGO) test --locked --workspace --features tallydb/sql --test ports whole_queries -- --nocapture
 
 ## Offers the standard mix to PostgreSQL and to TallyDB. RATES='1000 50000' chooses the rates.
 compare-postgres: build

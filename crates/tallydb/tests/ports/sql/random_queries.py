@@ -1,7 +1,8 @@
 """Compares whole queries with a real PostgreSQL: those of `queries.sql`, and then random ones.
 
 The arguments are an empty cluster's connection string and HTTP address, the first seed, and how many seeds to try.
-`generator.py` gets every seed, and `typed_generator.py`, whose queries are slower, the first fifth of them.
+`generator.py` gets every seed, `grammar_generator.py` the first half, and `typed_generator.py`, whose queries are
+slower, the first fifth. A last argument, `clock`, lets queries read the times of commits, which differ from run to run.
 """
 
 import collections
@@ -17,6 +18,7 @@ from pathlib import Path
 import psycopg
 
 import generator
+import grammar_generator
 import typed_generator
 from compare import NUMERIC, copy_books, postgres
 from generator import FENCE, TABLES
@@ -25,6 +27,9 @@ QUERIES = Path(__file__).parents[4] / "io/sql/tests/queries.sql"
 WORKERS = 4
 # Of the queries that PostgreSQL answers. Refusing everything must not pass.
 MAX_REFUSED = 0.06
+MIN_WITH_ROWS = 0.4
+# Those two shares for `grammar_generator.py`, which does not keep to what is supported.
+GRAMMAR_SHARES = 0.25, 0.3
 
 
 def fill(http):
@@ -53,6 +58,18 @@ def fill(http):
             post(f"accounts/{payer}/holds/h{n}/{'capture' if n % 2 else 'void'}", {})
     for account in (4, 11, 22):
         post("admin/split", {"account": account})
+
+
+def sample_books(db, with_clock):
+    """For `grammar_generator.py`: the size of each table, and some values of each domain."""
+    sizes, values = {}, collections.defaultdict(set)
+    for table in grammar_generator.TABLES:
+        (sizes[table],) = db.execute(f"SELECT count(*) FROM {table}").fetchone()
+        for column in grammar_generator.columns_of(table, with_clock):
+            if column.domain:
+                found = db.execute(f'SELECT "{column.sql}"::text FROM {table} WHERE "{column.sql}" IS NOT NULL')
+                values[column.domain].update(text for (text,) in found)
+    return sizes, {domain: sorted(texts)[:: len(texts) // 100 + 1] for domain, texts in values.items()}
 
 
 def connect(our_dsn, their_dsn):
@@ -110,9 +127,9 @@ def judge_seed(generate, seed):
     return judge(*generate(seed))
 
 
-def judge_seeds(pool, generate, seeds):
+def judge_seeds(pool, name, generate, seeds, max_refused=MAX_REFUSED, min_with_rows=MIN_WITH_ROWS):
     """Prints how the queries of one generator fared, and returns the problems."""
-    name, problems = generate.__module__, []
+    problems = []
     verdicts, refusals = collections.Counter(), collections.Counter()
     for seed, (verdict, details) in zip(seeds, pool.map(partial(judge_seed, generate), seeds, chunksize=10)):
         verdicts[verdict] += 1
@@ -122,12 +139,12 @@ def judge_seeds(pool, generate, seeds):
             refusals[re.sub(r"\d+", "N", details.splitlines()[0])[:90]] += 1
     print(f"{name}: {dict(verdicts)}", *(f"{times:6} {why}" for why, times in refusals.most_common(30)), sep="\n")
     valid = len(seeds) - verdicts["invalid"]
-    if verdicts["refused"] > MAX_REFUSED * valid or verdicts["right"] < len(seeds) * 0.4:
+    if verdicts["refused"] > max_refused * valid or verdicts["right"] < len(seeds) * min_with_rows:
         problems.append(f"{name}: too few queries were answered with rows")
     return problems
 
 
-def main(dsn, http, first, count):
+def main(dsn, http, first, count, clock=None):
     fill(http)
     lines = [line for line in QUERIES.read_text("utf-8").splitlines() if line and not line.startswith("--")]
     seeds = range(int(first), int(first) + int(count))
@@ -136,8 +153,10 @@ def main(dsn, http, first, count):
         db.execute("ANALYZE")
         with ProcessPoolExecutor(WORKERS, initializer=connect, initargs=(dsn, db.info.dsn)) as pool:
             problems = [it for it in pool.map(judge_line, lines) if it]
-            problems += judge_seeds(pool, generator.generate, seeds)
-            problems += judge_seeds(pool, typed_generator.generate, seeds[: len(seeds) // 5])
+            problems += judge_seeds(pool, "generator", generator.generate, seeds)
+            problems += judge_seeds(pool, "typed_generator", typed_generator.generate, seeds[: len(seeds) // 5])
+            generate = partial(grammar_generator.generate, *sample_books(db, clock == "clock"))
+            problems += judge_seeds(pool, "grammar_generator", generate, seeds[: len(seeds) // 2], *GRAMMAR_SHARES)
     if problems:
         sys.exit("\n".join(problems))
 
