@@ -39,7 +39,7 @@ these, nor any other wrong answer.
 
 ## Attempts to break it
 
-About 380 more queries were written by hand, on precedence, scopes, aliases, `USING`, literals and frames. They found
-[116](bug-116-word-after-an-interval.md) and [118](bug-118-names-of-columns.md). A join of a date with a timestamp failed with a message about unique names,
+About 500 more queries were written by hand, on precedence, scopes, aliases, `USING`, literals and frames. They found
+[116](bug-116-word-after-an-interval.md), [118](bug-118-names-of-columns.md) and [124](bug-124-scopes-and-syntax.md). A join of a date with a timestamp failed with a message about unique names,
 because the converted key had its column's name. Computed keys now get names of their own, and such a join is answered. `SELECT FROM accounts`
 broke the protocol, and is now refused.

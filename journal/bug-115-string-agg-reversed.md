@@ -18,6 +18,11 @@ With `DISTINCT`, the result is not turned back.
 
 `crates/io/sql/tests/queries.sql`, under "string_agg whose input, or whose neighbour, has the opposite order".
 
+## Tried and failed
+
+The generator also met faults of PostgreSQL 15 in grouping sets, [as the first did](bug-38-false-unique-key.md), and marks its queries so that PostgreSQL avoids them. One it does not avoid:
+PostgreSQL folds the key in `ROLLUP (coalesce('a', x))` to a constant, and then leaves it in the total, where it should be NULL. That is about one query in 50,000.
+
 ## Cost
 
 None is known. Aggregates with different orders were refused, and are now answered.

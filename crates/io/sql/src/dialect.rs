@@ -20,6 +20,7 @@ mod clauses;
 mod function;
 mod interval;
 mod json;
+mod misread;
 mod names;
 mod number;
 mod output;
@@ -36,6 +37,7 @@ pub use self::{
     bind::bind,
     function::{localize, register, time_parameter},
     json::JSONB_VERSION,
+    misread::check_tokens,
     names::restore_names,
     number::numeric_parameter,
     output::{describe, encode_columns, numeric_modifier},

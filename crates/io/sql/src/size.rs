@@ -1,7 +1,7 @@
 //! Bounds on a statement, so that nothing that walks it can overflow its stack.
 //!
 //! The parser limits its own recursion, but it builds `a AND b AND c ...` in a loop, and that tree
-//! is as deep as the chain is long. Even dropping it recurses. So [`check_text`] bounds the depth
+//! is as deep as the chain is long. Even dropping it recurses. So [`check_tokens`] bounds the depth
 //! from the tokens, before there is a tree. The planner in turn makes a deep plan of flat lists,
 //! such as those of `FROM` and `WITH`, which [`check_tree`] bounds well enough for it to be made.
 //! [`check_plan`] then measures it.
@@ -19,7 +19,7 @@ use datafusion::{
         dialect::PostgreSqlDialect,
         keywords::Keyword,
         parser::Parser,
-        tokenizer::{Token, Tokenizer},
+        tokenizer::Token,
     },
 };
 
@@ -35,8 +35,7 @@ const MAX_PARTS: usize = 1000;
 /// Running a plan takes about 20 kB of stack for each step.
 const MAX_STEPS: usize = 600;
 
-pub fn check_text(text: &str) -> Result<()> {
-    let tokens = Tokenizer::new(&PostgreSqlDialect {}, text).tokenize().unwrap_or_default();
+pub fn check_tokens(tokens: Vec<Token>) -> Result<()> {
     if nesting(&tokens) > MAX_NESTING {
         return Err(Error::Limit("calls and CASE are nested more than 12 deep"));
     }

@@ -90,7 +90,10 @@ pub fn parse(engine: &Engine, text: &str) -> Result<Vec<Statement>> {
         return Err(Error::Limit("the statement is longer than 1 MiB"));
     }
     let text = dialect::catalog::substitute(text);
-    size::check_text(text)?;
+    // What has no tokens has no tree either, and the parser says why.
+    let tokens = Tokenizer::new(&PostgreSqlDialect {}, text).tokenize().unwrap_or_default();
+    dialect::check_tokens(&tokens)?;
+    size::check_tokens(tokens)?;
     // The lenient parser changes what queries mean: it turns a correlated subquery into NULL.
     // That will do for a description of the tables, but for nothing else.
     let parsed = match Parser::parse_sql(&PostgreSqlDialect {}, text) {

@@ -146,3 +146,19 @@ SELECT count(*) FROM (SELECT FROM accounts) x
 -- A join's key that is converted
 SELECT count(*) FROM (SELECT date '2027-01-01' + amount::int d FROM holds) x JOIN (SELECT timestamp '2027-01-05' t) y ON x.d = y.t
 SELECT count(*) FROM accounts a JOIN holds h ON a.id / 2 = h.payer::float8 / 2 AND a.id / 2 = h.amount / 2
+
+-- Names that were looked up in the wrong scope
+!also names an output column => SELECT id FROM accounts WHERE id IN (SELECT payer AS balance FROM holds GROUP BY payer HAVING balance > 0)
+SELECT id FROM accounts WHERE id IN (SELECT payer AS p FROM holds GROUP BY p HAVING sum(amount) > 13) ORDER BY 1
+!also in USING => SELECT id FROM accounts WHERE EXISTS (SELECT 1 FROM (SELECT payer id FROM holds) h JOIN (SELECT payer id FROM holds) g USING (id) WHERE id = 3)
+SELECT id FROM accounts WHERE EXISTS (SELECT 1 FROM (SELECT payer id FROM holds) h JOIN (SELECT payer id FROM holds) g USING (id) WHERE h.id = 3) ORDER BY 1
+!COLLATE in DISTINCT ON => SELECT DISTINCT ON (status COLLATE "C") 1 AS status FROM holds
+!beside another => SELECT id FROM accounts WHERE EXISTS (SELECT 1 FROM (SELECT 3 id) accounts WHERE public.accounts.id = 2)
+WITH pg_totals AS (SELECT 7 x) SELECT (SELECT count(*) FROM pg_totals b WHERE b.x = a.x) FROM pg_totals a
+
+-- More syntax that was misread
+!NOT EXISTS as an operand => SELECT id FROM accounts a WHERE NOT EXISTS (SELECT 1 FROM holds WHERE payer = a.id) IS NULL
+SELECT id FROM accounts a WHERE (NOT EXISTS (SELECT 1 FROM holds WHERE payer = a.id)) IS TRUE ORDER BY 1
+!and a comma => SELECT trim(LEADING 'xax', 'x')
+SELECT trim(LEADING concat('x', 'y') FROM 'xax'), trim('xax', 'x')
+SELECT id, -id FROM accounts ORDER BY -(-2)

@@ -21,6 +21,7 @@ use datafusion::{
 
 use super::{
     array, folded,
+    misread::GivenNames,
     names::{HIDDEN, title},
     rewrite::{expressions, flow},
     unsupported,
@@ -142,9 +143,11 @@ fn last_part(name: &ObjectName) -> String {
 pub fn is_mentioned(statement: &ast::Statement) -> bool {
     let found =
         |is_found| if is_found { ControlFlow::Break(()) } else { ControlFlow::Continue(()) };
+    let own = GivenNames::of(statement).queries;
     let table = ast::visit_relations(statement, |name| {
-        let qualified = name.to_string().to_lowercase();
-        found(last_part(name).starts_with("pg_") || qualified.contains("information_schema"))
+        let (qualified, last) = (name.to_string().to_lowercase(), last_part(name));
+        let is_own = matches!(&name.0[..], [it] if it.as_ident().is_some_and(|it| own.contains(&folded(it))));
+        found(!is_own && (last.starts_with("pg_") || qualified.contains("information_schema")))
     });
     let call = ast::visit_expressions(statement, |expression| {
         found(match expression {

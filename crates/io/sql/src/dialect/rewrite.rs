@@ -20,6 +20,7 @@ use super::{
     array, bind, cast,
     clauses::{self, Windows},
     function::{self, PREFIX},
+    misread,
     names::{column_name, hide_shadowing_aliases, name_columns},
     unsupported,
     value::Type,
@@ -29,6 +30,7 @@ use super::{
 const MAX_DEPTH: usize = 150;
 
 pub fn rewrite(statement: &mut ast::Statement) -> Result<()> {
+    misread::check_schemas(statement)?;
     statement.visit(&mut Rewriter::default()).break_value().map_or(Ok(()), Err)
 }
 
@@ -71,6 +73,7 @@ impl VisitorMut for Rewriter {
         }
         flow(clauses::check_select(select))?;
         flow(name_columns(select, &mut []))?;
+        flow(misread::check_names(select, !self.depths.is_empty()))?;
         let has_star = select
             .projection
             .iter()
@@ -97,11 +100,12 @@ impl VisitorMut for Rewriter {
 
     fn pre_visit_expr(&mut self, expression: &mut Expr) -> ControlFlow<Self::Break> {
         // The sign is part of a literal, and counts when its type is chosen.
-        if let Expr::UnaryOp { op: UnaryOperator::Minus, expr } = expression
-            && let Some(digits) = digits(expr)
+        if let Expr::UnaryOp { .. } = expression
+            && let Some(digits) = signed_digits(expression)
         {
-            *expression = number(format!("-{digits}"));
+            *expression = number(digits);
         }
+        flow(misread::check_operands(expression))?;
         if let Expr::Function(ast::Function { over: Some(window), .. }) = expression
             && let Some(windows) = self.windows.last()
         {
@@ -272,6 +276,18 @@ fn digits(expression: &Expr) -> Option<&str> {
     match expression {
         Expr::Value(ast::ValueWithSpan { value: Value::Number(digits, _), .. }) => Some(digits),
         _ => None,
+    }
+}
+
+/// A number under any signs and parentheses, such as `-(-2)`, which is one literal in PostgreSQL.
+fn signed_digits(expression: &Expr) -> Option<String> {
+    match expression {
+        Expr::Nested(inner) => signed_digits(inner),
+        Expr::UnaryOp { op: UnaryOperator::Minus, expr } => {
+            let digits = signed_digits(expr)?;
+            Some(digits.strip_prefix('-').map_or_else(|| format!("-{digits}"), String::from))
+        }
+        _ => digits(expression).map(String::from),
     }
 }
 

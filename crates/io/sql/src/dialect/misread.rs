@@ -1,0 +1,186 @@
+//! What the parser reads otherwise than PostgreSQL does, and names that the planner would look up in
+//! the wrong scope. Each is refused.
+
+use std::{collections::HashSet, ops::ControlFlow};
+
+use datafusion::{
+    common::Result,
+    sql::sqlparser::{
+        ast::{
+            self, BinaryOperator, CastKind, Distinct, Expr, GroupByExpr, JoinConstraint,
+            JoinOperator, Select, SelectItem, TableFactor, TableWithJoins, Visit, Visitor,
+        },
+        keywords::Keyword,
+        tokenizer::Token,
+    },
+};
+
+use super::{folded, names::column_name, unsupported};
+
+/// The parser leaves `LEADING` out of the tree of `trim(LEADING a, b)`.
+pub fn check_tokens(tokens: &[Token]) -> Result<()> {
+    let is = |token: &Token, wanted| matches!(token, Token::Word(it) if it.keyword == wanted);
+    // For each open bracket, whether it is that of a `trim` of one side.
+    let (mut open, mut last) = (Vec::new(), [&Token::EOF; 2]);
+    for token in tokens.iter().filter(|it| !matches!(it, Token::Whitespace(_))) {
+        match (token, open.last_mut()) {
+            (Token::LParen | Token::LBracket, _) => open.push(false),
+            (Token::RParen | Token::RBracket, _) => drop(open.pop()),
+            (Token::Comma, Some(true)) => {
+                return Err(unsupported("trim with LEADING or TRAILING and a comma (use FROM)"));
+            }
+            (_, Some(is_one_sided)) if is(last[0], Keyword::TRIM) && *last[1] == Token::LParen => {
+                *is_one_sided = is(token, Keyword::LEADING) || is(token, Keyword::TRAILING);
+            }
+            _ => {}
+        }
+        last = [last[1], token];
+    }
+    Ok(())
+}
+
+/// The parser takes `NOT EXISTS (...) IS NULL` for `(NOT EXISTS (...)) IS NULL`.
+pub fn check_operands(expression: &Expr) -> Result<()> {
+    let (first, second) = match expression {
+        Expr::BinaryOp { op: BinaryOperator::And | BinaryOperator::Or, .. } => return Ok(()),
+        Expr::BinaryOp { left, right, .. }
+        | Expr::IsDistinctFrom(left, right)
+        | Expr::IsNotDistinctFrom(left, right)
+        | Expr::Between { expr: left, high: right, .. } => (left, Some(right)),
+        Expr::IsNull(expr)
+        | Expr::IsNotNull(expr)
+        | Expr::IsTrue(expr)
+        | Expr::IsNotTrue(expr)
+        | Expr::IsFalse(expr)
+        | Expr::IsNotFalse(expr)
+        | Expr::InList { expr, .. }
+        | Expr::InSubquery { expr, .. }
+        | Expr::AnyOp { left: expr, .. }
+        | Expr::AllOp { left: expr, .. }
+        | Expr::Cast { kind: CastKind::DoubleColon, expr, .. } => (expr, None),
+        _ => return Ok(()),
+    };
+    let mut operands = [first].into_iter().chain(second);
+    if operands.any(|it| matches!(**it, Expr::Exists { negated: true, .. })) {
+        return Err(unsupported("NOT EXISTS as an operand, without parentheses,"));
+    }
+    Ok(())
+}
+
+/// `has_outer` is whether it lies within an expression, and so can name an outer query's columns.
+pub fn check_names(select: &Select, has_outer: bool) -> Result<()> {
+    let outputs = select.projection.iter().filter_map(|item| match item {
+        SelectItem::ExprWithAlias { expr, alias } if column_name(expr) != Some(folded(alias)) => {
+            Some(folded(alias))
+        }
+        _ => None,
+    });
+    let outputs: HashSet<_> = outputs.collect();
+    // `COLLATE` is dropped, and a bare name would mean the output column.
+    if let Some(Distinct::On(keys)) = &select.distinct {
+        let collated = keys.iter().filter(|it| matches!(it, Expr::Collate { .. }));
+        refuse_names(collated, &outputs, "with COLLATE in DISTINCT ON")?;
+    }
+    if !has_outer {
+        return Ok(());
+    }
+    // PostgreSQL looks in the outer query here, and DataFusion among the output columns.
+    let keys = match &select.group_by {
+        GroupByExpr::Expressions(keys, _) => &keys[..],
+        GroupByExpr::All(_) => &[],
+    };
+    let computed = keys.iter().filter(|it| !matches!(it, Expr::Identifier(_)));
+    let place = "in a subquery's HAVING or GROUP BY, where it also names an output column,";
+    refuse_names(computed.chain(&select.having), &outputs, place)?;
+
+    // DataFusion finds two columns of such a name, and so goes on to the outer query.
+    let mut matched = HashSet::new();
+    select.from.iter().for_each(|tables| add_using(tables, &mut matched));
+    let conditions = select.selection.iter().chain(&select.having);
+    refuse_names(conditions, &matched, "in a subquery's condition, where it is also in USING,")
+}
+
+fn refuse_names<'a>(
+    expressions: impl Iterator<Item = &'a Expr>,
+    names: &HashSet<String>,
+    place: &str,
+) -> Result<()> {
+    for expression in expressions.filter(|_| !names.is_empty()) {
+        let found = ast::visit_expressions(expression, |part| match part {
+            Expr::Identifier(it) if names.contains(&folded(it)) => ControlFlow::Break(folded(it)),
+            _ => ControlFlow::Continue(()),
+        });
+        if let ControlFlow::Break(name) = found {
+            return Err(unsupported(format!("{name} without its table's name {place}")));
+        }
+    }
+    Ok(())
+}
+
+fn add_using(tables: &TableWithJoins, names: &mut HashSet<String>) {
+    use JoinOperator::{Inner, Join, Left, LeftOuter};
+    for join in &tables.joins {
+        if let Join(by) | Inner(by) | Left(by) | LeftOuter(by) = &join.join_operator
+            && let JoinConstraint::Using(columns) = by
+        {
+            names.extend(columns.iter().filter_map(|it| it.0.last()?.as_ident()).map(folded));
+        }
+    }
+    for table in tables.joins.iter().map(|it| &it.relation).chain([&tables.relation]) {
+        if let TableFactor::NestedJoin { table_with_joins, .. } = table {
+            add_using(table_with_joins, names);
+        }
+    }
+}
+
+/// DataFusion takes `public.accounts.id` for a column of whatever else is called `accounts`.
+pub fn check_schemas(statement: &ast::Statement) -> Result<()> {
+    let given = GivenNames::of(statement);
+    let found = ast::visit_expressions(statement, |expression| match expression {
+        Expr::CompoundIdentifier(parts)
+            if let [.., _, table, _] = &parts[..]
+                && [&given.aliases, &given.queries]
+                    .iter()
+                    .any(|it| it.contains(&folded(table))) =>
+        {
+            ControlFlow::Break(unsupported(format!("{expression} beside another {table}")))
+        }
+        _ => ControlFlow::Continue(()),
+    });
+    found.break_value().map_or(Ok(()), Err)
+}
+
+/// The names that a statement gives to things in `FROM`, and that it defines by `WITH`.
+#[derive(Default)]
+pub struct GivenNames {
+    aliases: HashSet<String>,
+    pub queries: HashSet<String>,
+}
+
+impl GivenNames {
+    pub fn of(statement: &ast::Statement) -> Self {
+        let mut given = Self::default();
+        let _ = statement.visit(&mut given);
+        given
+    }
+}
+
+impl Visitor for GivenNames {
+    type Break = ();
+
+    fn pre_visit_query(&mut self, query: &ast::Query) -> ControlFlow<()> {
+        let named = query.with.iter().flat_map(|it| &it.cte_tables);
+        self.queries.extend(named.map(|it| folded(&it.alias.name)));
+        ControlFlow::Continue(())
+    }
+
+    fn pre_visit_table_factor(&mut self, table: &TableFactor) -> ControlFlow<()> {
+        if let TableFactor::Table { alias, .. }
+        | TableFactor::Derived { alias, .. }
+        | TableFactor::NestedJoin { alias, .. } = table
+        {
+            self.aliases.extend(alias.iter().map(|it| folded(&it.name)));
+        }
+        ControlFlow::Continue(())
+    }
+}
