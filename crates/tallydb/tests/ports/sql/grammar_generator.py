@@ -34,6 +34,11 @@ ANY_TYPE = ["int", "int", "num", "num", "num", "text", "text", "bool", "time", "
 NUMBERS = ("int", "num", "dec")
 COMPARISONS = ["=", "=", "<>", "<", "<=", ">", ">="]
 MOST_PAIRS = 60_000
+# Becomes IS TRUE for PostgreSQL alone. After `WHERE x = 1`, version 15 takes x for a constant and does
+# not sort by it, even where a grouping set has made it NULL.
+OPAQUE = "/***/"
+# Becomes OFFSET 0 for PostgreSQL alone, which would confuse two columns of a subquery that have one source.
+FENCE = "/**/"
 
 
 @dataclass
@@ -545,13 +550,17 @@ class Generator:
             if self.chance(0.15):
                 terms.append(self.subquery_condition(source, depth))
         glue = " OR " if self.chance(0.15) else " AND "
-        rest = f"FROM {source.sql}" + (f" WHERE {glue.join(terms)}" if terms else "")
+        rest = f"FROM {source.sql}"
+        where = f" WHERE {glue.join(terms)}" if terms else ""
         grouped = self.chance(0.35)
         if grouped:
             clause, source = self.grouped(source)
-            rest += clause
+            if terms and any(sets in clause for sets in ("ROLLUP", "CUBE", "SETS")):
+                where = f" WHERE ({glue.join(terms)}) {OPAQUE}"
+            where += clause
             if "HAVING" not in clause and self.chance(0.3):
-                rest += f" HAVING {self.condition(source.columns, 1)}"
+                where += f" HAVING {self.condition(source.columns, 1)}"
+        rest += where
         scope = source.columns
         values = [self.value(scope, self.pick([1, 1, 2])) for _ in range(self.random.randint(1, 3))]
         if grouped:
@@ -631,6 +640,8 @@ class Generator:
         elif self.chance(0.55 if top else 0.25) or (top and query.rows > 3000 and self.chance(0.7)):
             query.sql += f" ORDER BY {self.positions(query)}" + (self.limit() if self.chance(0.7) else "")
             query.ordered = True
+        if not top and not re.search(r"(LIMIT|OFFSET) [$\w:]+$|ROWS ONLY$", query.sql):
+            query.sql += f" {FENCE}"
         self.ctes = outer
         if prefix:
             query.sql = f"WITH {', '.join(prefix)} {query.sql}"
@@ -641,6 +652,8 @@ def generate(sizes, samples, seed):
     """A query, its parameters, and whether it fixes the order of its rows."""
     generator = Generator(seed, sizes, samples)
     query = generator.query(generator.pick([0, 1, 1, 1, 2, 2]), top=True)
+    if not re.search("ROLLUP|CUBE|SETS", query.sql):
+        query.sql = query.sql.replace(f" {FENCE}", "")
     # Some parameters went into parts that were thrown away.
     used = {f"p{number}": generator.parameters[int(number) - 1] for number in re.findall(r"\$(\d+)", query.sql)}
     sql = re.sub(r"\$(\d+)", r"%(p\1)s", query.sql.replace("%", "%%")) if used else query.sql

@@ -22,6 +22,7 @@ import grammar_generator
 import typed_generator
 from compare import NUMERIC, copy_books, postgres
 from generator import FENCE, TABLES
+from grammar_generator import OPAQUE
 
 QUERIES = Path(__file__).parents[4] / "io/sql/tests/queries.sql"
 WORKERS = 4
@@ -100,7 +101,7 @@ def rows(db, query, parameters, is_ordered):
 def judge(query, parameters, is_ordered):
     """A verdict, and its details."""
     try:
-        wanted = rows(theirs, query.replace(FENCE, "OFFSET 0"), parameters, is_ordered)
+        wanted = rows(theirs, query.replace(OPAQUE, "IS TRUE").replace(FENCE, "OFFSET 0"), parameters, is_ordered)
     except psycopg.Error as error:
         return "invalid", str(error)
     try:
