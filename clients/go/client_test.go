@@ -4,10 +4,14 @@ package tallydb_test
 import (
 	"context"
 	"errors"
+	"net"
 	"testing"
 	"time"
 
+	"google.golang.org/grpc"
+
 	"tallydb.example/tallydb"
+	"tallydb.example/tallydb/internal/pb"
 )
 
 func connectToNobody(t *testing.T) *tallydb.Client {
@@ -31,6 +35,57 @@ func TestAnErrorAlsoMatchesThatOfItsContext(t *testing.T) {
 	defer cancel()
 	_, err := connectToNobody(t).Transfer(ctx, tallydb.Transfer{ID: tallydb.NewID()})
 	if !errors.Is(err, tallydb.ErrUnavailable) || !errors.Is(err, context.DeadlineExceeded) {
+		t.Fatal(err)
+	}
+}
+
+// slowNode answers every request with an empty statement, which it says that it cut short long ago.
+type slowNode struct {
+	pb.UnimplementedLedgerStreamServer
+}
+
+func (slowNode) Exchange(stream pb.LedgerStream_ExchangeServer) error {
+	through := uint64(1)
+	err := stream.SendHeader(nil)
+	for err == nil {
+		var requests *pb.StreamRequests
+		if requests, err = stream.Recv(); err != nil {
+			break
+		}
+		answers := &pb.StreamAnswers{}
+		for _, request := range requests.Requests {
+			page := &pb.StreamAnswer_Statement{Statement: &pb.Statement{Through: &through}}
+			answers.Answers = append(answers.Answers, &pb.StreamAnswer{Tag: request.Tag, Reply: page})
+		}
+		err = stream.Send(answers)
+	}
+	return err
+}
+
+func TestAPeriodThatHasEndedIsNotCutShortBySlowClocks(t *testing.T) {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	server := grpc.NewServer()
+	pb.RegisterLedgerStreamServer(server, slowNode{})
+	go server.Serve(listener)
+	t.Cleanup(server.Stop)
+	client, err := tallydb.Connect(tallydb.Config{Addresses: []string{listener.Addr().String()}})
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(client.Close)
+
+	read := func(through time.Time) error {
+		statement := client.Statement(tallydb.StatementQuery{Account: 1, Through: through})
+		statement.Next(context.Background())
+		return statement.Err()
+	}
+	if err := read(time.Now().Add(time.Hour)); err != nil {
+		t.Fatal(err)
+	}
+	if err := read(time.Now().Add(-time.Minute)); !errors.Is(err, tallydb.ErrClockUncertain) {
 		t.Fatal(err)
 	}
 }

@@ -35,6 +35,7 @@ install_java() {
     rm -rf "$clients/java/target"
     mvn --batch-mode --file "$clients/java/pom.xml" install
     mvn --batch-mode compile dependency:copy-dependencies
+    java -cp 'target/classes:target/dependency/*' Checks
 }
 
 install_go() {

@@ -2,7 +2,9 @@
 
 const assert = require("node:assert");
 const { test } = require("node:test");
+const grpc = require("@grpc/grpc-js");
 const { Client } = require("./dist");
+const { StreamAnswers, StreamRequests } = require("./dist/generated/tallydb/v1/stream");
 
 function connectToNobody(t, config) {
   const client = new Client({ addresses: ["127.0.0.1:1"], timeoutMs: 50, ...config });
@@ -59,4 +61,31 @@ test("a call with an endless timeout waits until the client is closed", async (t
   setTimeout(() => client.close(), 200);
   await Promise.all(calls.map((call) => assert.rejects(call, { code: "closed" })));
   assert.deepStrictEqual(warnings, []);
+});
+
+/** Answers every request with an empty statement, which it says that it cut short long ago. */
+function startNodeWithASlowClock(t) {
+  const server = new grpc.Server();
+  const exchange = (call) => {
+    call.sendMetadata(new grpc.Metadata());
+    call.on("data", ({ requests }) => {
+      call.write({ answers: requests.map(({ tag }) => ({ tag, statement: { entries: [], through: 1n } })) });
+    });
+  };
+  const encode = (answers) => Buffer.from(StreamAnswers.encode(answers).finish());
+  const decode = (bytes) => StreamRequests.decode(bytes);
+  server.register("/tallydb.v1.LedgerStream/Exchange", exchange, encode, decode, "bidi");
+  t.after(() => server.forceShutdown());
+  return new Promise((resolve, reject) => {
+    const bound = (error, port) => (error ? reject(error) : resolve(`127.0.0.1:${port}`));
+    server.bindAsync("127.0.0.1:0", grpc.ServerCredentials.createInsecure(), bound);
+  });
+}
+
+test("a period that has ended is not cut short by slow clocks", async (t) => {
+  const client = new Client({ addresses: [await startNodeWithASlowClock(t)] });
+  t.after(() => client.close());
+  const read = (fromNowMs) => client.statement(1n, { through: new Date(Date.now() + fromNowMs) }).next();
+  assert.ok((await read(3_600_000)).done);
+  await assert.rejects(read(-60_000), { code: "clock_uncertain" });
 });
