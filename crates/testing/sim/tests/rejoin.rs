@@ -289,6 +289,11 @@ fn a_suspended_directory_leader_does_not_send_a_stray_to_a_node_that_has_left_an
 fn leases_are_still_renewed_after_every_clock_has_stepped_back() {
     let (mut scene, range) = cluster();
     let term = |scene: &Scene| scene.replica(N2, range).unwrap().route().term;
+    // A step between a heartbeat and its responses would show, and rightly quarantine the clock.
+    let lease_end = |world: &World| world.replica(N2, range).unwrap().lease_end();
+    let first = lease_end(&scene);
+    assert!(scene.run_until(ms(1), ms(200), |world| lease_end(world) > first));
+    scene.run_for(timing::HEARTBEAT_INTERVAL / 2);
     let before = term(&scene);
     for node in scene.nodes() {
         set_clock_back(&mut scene, node, ms(2000));
