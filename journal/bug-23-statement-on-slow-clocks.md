@@ -35,5 +35,5 @@ On real nodes, in both orders, a `through` that was 1 s ahead was waited for. On
 700 s or a day ahead gave the present, and said so.
 
 On a node whose machine was 20 minutes slow, all four libraries cut short, in silence, a period that had ended. Each now fails with
-`clock_uncertain` if a page was cut and its own clock has passed `through`. That was checked for each on the same node. Only Python has a
-test of it that stays: `test_a_period_that_has_ended_is_not_cut_short_by_slow_clocks`.
+`clock_uncertain` if a page was cut and its own clock has passed `through`. That was checked for each on the same node. Each has a
+test of it, such as `test_a_period_that_has_ended_is_not_cut_short_by_slow_clocks`.

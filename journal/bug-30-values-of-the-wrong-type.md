@@ -17,7 +17,7 @@ wrote half of a surrogate pair as another character, so two ids could become one
 
 ## Test
 
-`clients/typescript/test.js`, and `test_none_is_neither_account_0_nor_a_flag` in Python. Java's check has no test.
+`clients/typescript/test.js`, and `test_none_is_neither_account_0_nor_a_flag` in Python. Java's check is in `clients/tests/drivers/java/src/main/java/Checks.java`.
 
 ## Cost
 
