@@ -20,16 +20,41 @@ The answer is true, and the books are right. The client must send each of those 
 Admission control bounds how long a call waits to be taken, and how many are under way. It does not know a call's deadline, or how long what it
 has taken will need. A failover or a split on slow disks uses up most of the deadline, and a commit that has begun cannot be refused.
 
+Two kinds of doubt were needless. A successor's bulkhead held back the copies that only it could answer, and then refused them, which told their
+clients nothing. And a router whose copies had all been rejected sent another too late, because it timed only the newest, which had merely joined the first.
+
+## Fix
+
+A call says whether an earlier copy is in doubt, and such calls may fill an account to eight times its usual limit. A router times a rejected write from
+the earliest copy that was under way, and gives up with `unavailable` if there is not that long left. Neither turns a doubt into a refusal.
+
+| Each sync takes | Fault | In doubt before | After |
+|---|---|---|---|
+| 500 ms | The leaseholder dies | 6,938 | 0, on seven world seeds of nine |
+| 600 ms | The leaseholder dies | 7,952 | 1,685 |
+| 400 ms | The leaseholder dies, and its range next serves after 4.8 s | 14,096 | 14,096 |
+| 600 ms | Three ranges split, and their leases move | 7,881 | 2,253 |
+| 800 ms | The same | 11,584 | 9,888 |
+| 800 ms | None | 16,384 | 16,384 |
+
 ## Still open
 
-No fix was tried. A call could carry its deadline, and a node refuse what it cannot finish by then. That would not help the commits that were
-under way when the fault began, which need a limit that shrinks as commits slow down. Reads still have no bulkhead.
-[admission.md](admission.md) has the earlier attempts.
+A commit that was sent to a leaseholder which then died may have committed. Only a successor can tell, so if there is none before the deadline, `outcome_unknown`
+is the only true answer. No fix can remove that case. A node's log falls over a second behind with syncs of 800 ms, which counts as a hung disk, and ends its tenures too.
+
+Two things could still narrow it. A range could finish its commits before it closes for a split or a lease transfer. And a node could refuse a commit at once
+while it knows that a participant's range has no leader. Reads still have no bulkhead. [admission.md](admission.md) has the earlier attempts.
 
 ## Test
 
-`known_issue_94_a_flood_gets_certain_answers_though_a_leaseholder_dies` in `crates/testing/sim/tests/floods.rs` is expected to fail.
+`commits_that_a_failover_left_in_doubt_do_not_wait_at_the_bulkhead` and `a_write_whose_copies_were_rejected_together_is_judged_by_the_wait_of_the_first`.
+`known_issue_94_a_flood_gets_certain_answers_though_a_leaseholder_dies` in `crates/testing/sim/tests/floods.rs` is expected to fail. It now has syncs of 800 ms,
+since with 500 ms its result depends on the world seed.
+
+`a_range_without_a_majority_gives_a_clear_error_while_others_go_on` expected the needless doubt. It now expects `unavailable`, checks that the payment never
+takes effect, and keeps its payment in doubt by a shorter deadline.
 
 ## Cost
 
-None.
+After a failover, one account can have 16,384 commits under way on a node. A write that was rejected after more than half of its time is `unavailable`, where
+one more try might have committed it. A call's id has seven bits for its copy, and one for the doubt.

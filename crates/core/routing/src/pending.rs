@@ -88,6 +88,8 @@ pub(crate) struct Pending<T> {
     pub state: RequestState,
     /// How many copies have been sent.
     pub copies: u32,
+    /// When the last copy was sent that had no earlier one in doubt.
+    pub held_since: Uptime,
     /// The newest went through a relay.
     pub relayed: bool,
     /// The newest took a detour through this node.
@@ -113,6 +115,14 @@ impl<T> Pending<T> {
     /// Whether it is a write of which every copy that has ended was rejected.
     pub fn is_unwritten(&self) -> bool {
         !self.doubts.any() && self.request.may_write()
+    }
+
+    /// Whether it is a client's write that has just been rejected for certain, after longer than is
+    /// left. That counts from the earliest copy that was under way, since later ones only joined it.
+    pub fn is_too_late_to_repeat(&self, now: Uptime) -> bool {
+        self.is_clients_write()
+            && self.is_unwritten()
+            && now + (now - self.held_since) >= self.deadline
     }
 
     /// How long the newest copy may go unanswered. A scan that is merely long must not end up

@@ -338,6 +338,7 @@ impl<T> Router<T> {
             only,
             state: RequestState::Sleeping,
             copies: 0,
+            held_since: Uptime::ZERO,
             relayed: false,
             via: None,
             doubts: Doubts::default(),
@@ -386,6 +387,9 @@ impl<T> Router<T> {
         version: Option<RouteVersion>,
     ) {
         let Some(pending) = self.pending.get_mut(&serial) else { return };
+        if !pending.doubts.any() {
+            pending.held_since = now;
+        }
         pending.copies += 1;
         pending.doubts.note_sent(pending.copies);
         pending.via = self.peers.detour(node);
@@ -393,6 +397,7 @@ impl<T> Router<T> {
         let (first_hop, forward) =
             pending.via.map_or((node, forward), |via| (via, Forward::To(node)));
         let id = CallId::new(serial, pending.copies);
+        let id = if pending.may_have_written() { id.in_doubt() } else { id };
         self.calls.push((first_hop, Call { id, request: pending.request.clone(), forward }));
         if pending.request.is_decision() {
             return self.finish(now, serial, Ok(Response::Done));
@@ -416,10 +421,14 @@ impl<T> Router<T> {
         let RequestState::Sent { to, at, version, .. } = pending.state else {
             if matches!(rejection, Rejection::Overloaded(_)) && pending.is_unwritten() {
                 self.finish(now, serial, Err(Failure::Overloaded));
+            } else if rejection == Rejection::Unavailable && pending.is_too_late_to_repeat(now) {
+                self.expire(now, serial);
             }
             return;
         };
-        if pending.via.unwrap_or(to) != from || id != CallId::new(serial, pending.copies) {
+        if pending.via.unwrap_or(to) != from
+            || id.copy() != CallId::new(serial, pending.copies).copy()
+        {
             return;
         }
         // From here on, a rejection that came by a detour is put down to the node at its end.
@@ -441,7 +450,7 @@ impl<T> Router<T> {
         // Another copy would probably take as long, and the deadline would leave it in doubt.
         let is_too_late = pending.request.may_write()
             && !pending.doubts.is_lasting()
-            && now + (now - at) >= pending.deadline;
+            && (now + (now - at) >= pending.deadline || pending.is_too_late_to_repeat(now));
         match rejection {
             Rejection::Invalid(reason) => self.finish(now, serial, Err(Failure::Invalid(reason))),
             Rejection::TooFarAhead => self.finish(now, serial, Err(Failure::TooFarAhead)),

@@ -3,6 +3,8 @@
 use serde::{Deserialize, Serialize};
 
 const COPY_BITS: u32 = 8;
+/// The highest of those bits says that an earlier copy is in doubt.
+const IN_DOUBT: u64 = 1 << (COPY_BITS - 1);
 const COUNTER_BITS: u32 = 40;
 const COUNTER_MASK: u64 = (1 << COUNTER_BITS) - 1;
 
@@ -10,7 +12,7 @@ const COUNTER_MASK: u64 = (1 << COUNTER_BITS) - 1;
 ///
 /// | Made by | Bits, from the highest |
 /// |---|---|
-/// | A router | The request's [`Serial`] in 56 bits, and then which copy this is in 8 |
+/// | A router | The request's [`Serial`] in 56 bits, whether it is in doubt in one, and which copy this is in 7 |
 /// | A relay, for a call that it passes on | A one, and then a count in 63 bits |
 /// | A relay, for a decision, which has no answer | Only the second highest is set |
 ///
@@ -28,7 +30,17 @@ impl CallId {
     /// For copy number `copy` of a request, counted from 1. Each copy has an id of its own, so that
     /// the rejection of an earlier copy is never taken to speak for a later copy.
     pub fn new(serial: Serial, copy: u32) -> Self {
-        Self(serial.0 << COPY_BITS | u64::from(copy as u8))
+        Self(serial.0 << COPY_BITS | (u64::from(copy) % IN_DOUBT))
+    }
+
+    /// The same id, for a write of which an earlier copy may have taken effect.
+    pub fn in_doubt(self) -> Self {
+        Self(self.0 | IN_DOUBT)
+    }
+
+    /// Whether a refusal of the call would leave its caller in doubt.
+    pub fn is_in_doubt(self) -> bool {
+        self.0 & IN_DOUBT != 0 && self.is_repeat()
     }
 
     /// The first id for the calls that a relay passes on, drawn from `seed`.
@@ -61,9 +73,9 @@ impl CallId {
         self.copy() > 1
     }
 
-    /// Which copy of its request the call is. The count wraps at 256.
+    /// Which copy of its request the call is. The count wraps at 128.
     pub fn copy(self) -> u32 {
-        (self.0 % (1 << COPY_BITS)) as u32
+        (self.0 % IN_DOUBT) as u32
     }
 }
 

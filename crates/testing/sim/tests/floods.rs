@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use futures::future::{RemoteHandle, join_all};
 use tally_client::{AccountId, Error, Leg, NewAccount, Receipt, Status, Transfer, TransferId};
-use tally_sim::{BANK, Layout, Scene, ms};
+use tally_sim::{BANK, Layout, Scene, World, ms};
 use tally_types::NodeId;
 
 const ALICE: u64 = 1000;
@@ -174,13 +174,37 @@ fn no_lease_moves_in_a_flood_when_all_disks_turn_slow() {
     scene.verify();
 }
 
-/// With these disks alone, every answer is certain. But the nodes have taken more than they can finish
-/// in what a failover leaves of the deadline.
+/// Bob's payments all go to a node that has just frozen, so every one is in doubt. His bulkhead would
+/// let them through to its successor in seven waves, and there is not time for those.
+#[test]
+fn commits_that_a_failover_left_in_doubt_do_not_wait_at_the_bulkhead() {
+    let mut scene = scene();
+    scene.client = scene.client.with_timeout(ms(3000));
+    scene.pause(NodeId(3));
+    let sent =
+        flood(&mut scene, 14_000, |number| vec![(BOB, -1), (ALICE + 1 + number % NEIGHBOURS, 1)]);
+    scene.network.cut(&[NodeId(3)], &[NodeId(1), NodeId(2), NodeId(4), NodeId(5)]);
+    let range = scene.range_of(BOB);
+    let serves =
+        |world: &World, node| world.replica(node, range).is_some_and(|it| it.tenure().is_some());
+    assert!(scene.run_until(ms(1), ms(1000), |world| {
+        [1, 2, 4, 5].map(NodeId).into_iter().any(|it| serves(world, it))
+    }));
+    set_sync_time(&mut scene, ms(450));
+    assert_eq!(certain_answers(&mut scene, sent), (14_000, 0));
+    set_sync_time(&mut scene, ms(1));
+    scene.network.heal();
+    scene.resume(NodeId(3));
+    scene.verify();
+}
+
+/// The failover alone takes longer than the deadline, and only a successor could say what the dead
+/// node had committed. With syncs of 500 ms that depends on how long the election takes.
 #[test]
 #[should_panic(expected = "the flood left transfers in doubt")]
 fn known_issue_94_a_flood_gets_certain_answers_though_a_leaseholder_dies() {
     let mut scene = scene();
-    set_sync_time(&mut scene, ms(500));
+    set_sync_time(&mut scene, ms(800));
     let accounts = [ALICE, BOB, CAROL];
     let sent = flood(&mut scene, 30_000, |number| {
         let [payer, payee] = [0, 1].map(|it| accounts[(number as usize + it) % 3]);

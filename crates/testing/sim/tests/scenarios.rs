@@ -269,7 +269,10 @@ fn a_range_without_a_majority_gives_a_clear_error_while_others_go_on() {
     scene.run_for(ms(2000));
 
     assert_eq!(scene.pay(ALICE, BOB, 1).result, Err(Error::Unavailable));
-    // Bob's range takes this one, and is still trying when the client's time is up.
+    // Bob's range takes this one, and gives it up when too little time is left for another try.
+    assert_eq!(scene.pay(BOB, ALICE, 3).result, Err(Error::Unavailable));
+    // It is still trying when this client's time is up.
+    scene.client = scene.client.with_timeout(ms(2500));
     assert_eq!(scene.pay(BOB, ALICE, 2).result, Err(Error::OutcomeUnknown));
     assert!(slowest(&[scene.pay(BOB, 1, 7)]) <= ms(50));
 

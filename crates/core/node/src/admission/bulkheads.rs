@@ -16,7 +16,7 @@ use tally_types::{DataRequest, Forward, Map, Overload, Request, Uptime, testhook
 
 use super::{
     lane::{Applicant, Lane, Refusals},
-    limits::{BULKHEAD_TIMEOUT, MAX_SPARSE, MAX_WEIGHT_AT_BULKHEAD},
+    limits::{BULKHEAD_TIMEOUT, MAX_SPARSE, MAX_WEIGHT_AT_BULKHEAD, ROOM_FOR_DOUBTS},
 };
 
 const COMPARTMENTS: u64 = 1 << 13;
@@ -72,6 +72,9 @@ impl Bulkheads {
         applicant: Applicant,
         refusals: &mut Refusals,
     ) -> Option<Applicant> {
+        if applicant.is_in_doubt() {
+            return self.try_permit(now, applicant, Self::is_full_for_doubts, refusals);
+        }
         self.try_permit(now, applicant, Self::is_busy, refusals)
     }
 
@@ -152,6 +155,10 @@ impl Bulkheads {
 
     fn is_full(&self, compartment: Compartment) -> bool {
         self.used[usize::from(compartment)] >= self.limit
+    }
+
+    fn is_full_for_doubts(&self, compartment: Compartment) -> bool {
+        self.used[usize::from(compartment)] >= self.limit.saturating_mul(ROOM_FOR_DOUBTS)
     }
 
     /// Whether a new arrival must wait: it may not pass those that wait already.

@@ -36,6 +36,11 @@ impl Applicant {
         Caller { origin: self.origin, id: self.call.id }
     }
 
+    /// Whether a refusal would not tell its client the outcome.
+    pub fn is_in_doubt(&self) -> bool {
+        self.is_repeat() && self.call.id.is_in_doubt()
+    }
+
     /// A relay gives calls ids of its own, which do not tell.
     fn is_repeat(&self) -> bool {
         matches!(self.origin, Origin::Client(_)) && self.call.id.is_repeat()

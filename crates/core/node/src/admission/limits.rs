@@ -28,6 +28,9 @@ pub const MAX_OPEN_COMMITS: usize = 1 << 16;
 pub const MAX_QUEUED_PREPARES: usize = 4096;
 /// The weight of the unanswered commits that name one account.
 pub const MAX_COMMITS_PER_ACCOUNT: usize = 2048;
+/// Copies of commits that are in doubt may fill an account to this many times that. After a failover
+/// they all come at once, with little time left, and a refusal would tell their clients nothing.
+pub const ROOM_FOR_DOUBTS: u32 = 8;
 /// A commit whose accounts have at most this much under way does not queue behind busier ones.
 pub const MAX_SPARSE: u32 = 4;
 /// One commit counts for at most this much against an account, so several payrolls fit.
@@ -69,6 +72,7 @@ const _: () = {
     assert!(2 * QUEUE_TIMEOUT.as_millis() <= RESEND_AFTER.as_millis());
     // One account cannot use up what all accounts share.
     assert!(2 * MAX_COMMITS_PER_ACCOUNT <= MAX_QUEUED_PREPARES);
+    assert!(4 * ROOM_FOR_DOUBTS as usize * MAX_COMMITS_PER_ACCOUNT <= MAX_OPEN_COMMITS);
     assert!(MAX_COMMITS_PER_ACCOUNT < MAX_QUEUED_WHILE_STANDING);
     assert!(MAX_QUEUED_PREPARES < MAX_OPEN_COMMITS);
     assert!(BACKLOG_STOPS_LEASES < BACKLOG_STOPS_CALLS);

@@ -233,6 +233,25 @@ fn a_write_is_not_sent_again_when_its_answer_would_come_too_late() {
     assert_eq!(world.finish(token).1, Err(Failure::Unavailable));
 }
 
+/// The second copy only joined the first, so its own wait says nothing of how long a third would take.
+#[test]
+fn a_write_whose_copies_were_rejected_together_is_judged_by_the_wait_of_the_first() {
+    for order in [[0, 1], [1, 0]] {
+        let (mut world, _) = World::warm(None);
+        world.set([1], Mood::Slow(10_000));
+        let token = world.submit(write(5));
+        world.run(3200);
+        let writes = world.calls.iter().filter(|(_, call)| call.request.may_write());
+        let ids = Vec::from_iter(writes.map(|(_, call)| call.id));
+        assert_eq!(Vec::from_iter(ids.iter().map(|id| id.is_in_doubt())), [false, true]);
+        for copy in order {
+            let reply = Reply { id: ids[copy], result: Err(Rejection::Unavailable) };
+            world.router.receive(world.uptime(), NodeId(1), reply);
+        }
+        assert_eq!(world.finish(token).1, Err(Failure::Unavailable));
+    }
+}
+
 #[test]
 fn a_write_that_was_held_up_is_not_sent_with_less_time_left_than_writes_are_taking() {
     let (mut world, _) = World::warm(None);
