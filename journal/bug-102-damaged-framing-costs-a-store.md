@@ -84,3 +84,6 @@ and in the end of every table file that had a spare. No store was set aside, and
 just before the kill, and had no spare yet. That cost two nodes their stores at the time.
 
 A bit was flipped at 134 places in the last 200 KB of a table file of 22 MB, which holds its indexes. The engine opened each time.
+
+Later, five nodes took 73,000 payments while three at a time were killed, eight times. Each then lost a log file, had a bit flipped or 40 KB zeroed in its log with no mirror,
+had its largest table file cut in half, or lost its markers and RocksDB's manifest. Nine logs were salvaged, no store took a new id, and a sample of 3,000 acknowledged payments was whole.

@@ -22,3 +22,7 @@ minutes on one chunk, so that a hung disk does not keep one of the other node's 
 ## Cost
 
 A new message. A node whose engine hangs in the middle of a snapshot holds that snapshot up for two minutes, not three seconds.
+
+## Attempts to break it
+
+The code was read, and the first reproduction was run again on a busy machine: the range was copied once, in 10 s. No new attack was run.

@@ -62,6 +62,8 @@ pub struct Replica {
     subsumed_at: Uptime,
     /// The engine cannot read all of the range's data.
     is_damaged: bool,
+    /// When the replica last began to hold its proposals back for a repair.
+    paused_at: Option<Uptime>,
 }
 
 impl Replica {
@@ -107,6 +109,7 @@ impl Replica {
             stall: StallDetector::default(),
             subsumed_at: host.uptime,
             is_damaged: false,
+            paused_at: None,
         }
     }
 
@@ -319,7 +322,8 @@ impl Replica {
     /// The redo waits while the leader expects an election. If the leader can send but not receive,
     /// a new entry could not commit, and would cost a candidate the votes of all who got it first.
     pub fn propose(&mut self, host: &Host) {
-        if let Some(leader) = &mut self.leader
+        if !self.is_paused(host)
+            && let Some(leader) = &mut self.leader
             && !leader.lease.expects_election(host.lease_duration, host.uptime)
         {
             leader.propose_redo(&mut self.group);

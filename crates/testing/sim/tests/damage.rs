@@ -6,7 +6,7 @@ use tally_client::{AccountId, TransferId};
 use tally_ledger::keys;
 use tally_sim::{BANK, DiskPart, Fault, Layout, Plan, Scene, ms};
 use tally_storage::Query;
-use tally_types::{NodeId, ScanKind, Span, Timestamp, testhooks};
+use tally_types::{NodeId, ScanKind, Timestamp, testhooks};
 
 const ALICE: u64 = 10;
 const N1: NodeId = NodeId(1);
@@ -115,11 +115,8 @@ fn a_repaired_replica_waits_for_its_log_to_be_written() {
 fn a_range_whose_replicas_are_all_damaged_keeps_them_and_says_so() {
     let mut scene = scene(3, &[(ALICE, 2)]);
     let range = scene.range_of(ALICE);
-    let span: Span = scene.serving(ALICE).unwrap().1.descriptor().span.clone();
-    let records =
-        Query::Scan { span, at: Timestamp::MAX, kind: ScanKind::Records(Timestamp::ZERO) };
     for node in scene.nodes() {
-        assert!(scene.damage_block(node, &records));
+        assert!(damage_page(&mut scene, node, &record(10)));
     }
     read_everything(&mut scene);
     scene.run_for(ms(10_000));
@@ -214,24 +211,53 @@ fn a_power_cut_at_any_moment_of_a_repair_loses_nothing() {
     }
 }
 
-#[test]
-#[should_panic(expected = "the replicas are still damaged")]
-fn known_issue_106_replicas_that_are_damaged_in_different_pages_repair_each_other() {
-    let mut scene = scene(3, &[(ALICE, 2)]);
+fn record(number: usize) -> Query {
+    let id = TransferId::new(&number.to_string()).unwrap();
+    Query::Record(keys::transfer(AccountId(ALICE), &id))
+}
+
+/// Compacts first, so that no compaction which has already read the page takes its place.
+fn damage_page(scene: &mut Scene, node: NodeId, query: &Query) -> bool {
+    scene.compact(node);
+    scene.damage_block(node, query)
+}
+
+/// Damages a page on each of three nodes, such that every record can still be read on some node.
+fn damage_different_pages(scene: &mut Scene) {
     scene.keep_paying(ALICE, BANK.0, 200, ms(1));
     scene.run_for(ms(1000));
-    let record = |number: usize| {
-        let id = TransferId::new(&number.to_string()).unwrap();
-        Query::Record(keys::transfer(AccountId(ALICE), &id))
-    };
     let pages = [(N1, record(100)), (N2, record(150)), (N3, record(99))];
     for (node, query) in &pages {
-        assert!(scene.damage_block(*node, query));
+        assert!(damage_page(scene, *node, query));
         assert!(!scene.can_answer(*node, query));
     }
     for (_, query) in &pages {
         assert!(scene.nodes().into_iter().any(|node| scene.can_answer(node, query)));
     }
+}
+
+#[test]
+fn replicas_that_are_damaged_in_different_pages_repair_each_other() {
+    for payments in [0, 2000] {
+        let mut scene = scene(3, &[(ALICE, 2)]);
+        damage_different_pages(&mut scene);
+        scene.keep_paying(ALICE, BANK.0, payments, ms(2));
+        assert!(payments == 0 || damaged_replicas(&scene) == 0, "no repair under load");
+        scene.run_for(ms(60_000));
+        assert!(damaged_replicas(&scene) == 0, "the replicas are still damaged");
+        scene.verify();
+    }
+}
+
+#[test]
+#[should_panic(expected = "the replicas are still damaged")]
+fn known_issue_106_damaged_replicas_with_archived_history_repair_each_other() {
+    let mut layout = Layout::plain(3);
+    layout.archive_after = Some(ms(20_000));
+    let mut scene = Scene::new(&layout, &[(ALICE, 2)]);
+    scene.keep_paying(ALICE, BANK.0, 20, ms(1));
+    scene.run_for(ms(60_000));
+    damage_different_pages(&mut scene);
     scene.run_for(ms(60_000));
     assert!(damaged_replicas(&scene) == 0, "the replicas are still damaged");
 }

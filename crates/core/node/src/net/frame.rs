@@ -228,4 +228,10 @@ pub(crate) enum SnapshotStep {
     End,
     /// The next step will come, but waits for this side's disk or throttle.
     Busy,
+    /// An offer from a leader that is damaged, and may leave gaps.
+    DamagedOffer(Arc<Descriptor>, LogPoint),
+    /// The sender cannot read this chunk, which starts at `resume`. `state` is the range's.
+    Gap { number: u64, resume: Option<Bytes>, state: Bytes },
+    /// The receiver has filled a gap, and wants this chunk, which starts at `resume`.
+    NextFrom { number: u64, resume: Bytes },
 }

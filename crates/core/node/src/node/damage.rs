@@ -13,7 +13,8 @@
 //! A replica that cannot read an entry which it has yet to apply is repaired in the same way.
 //!
 //! Nothing is given up before its replacement has arrived, so any number of nodes can do this at
-//! once. If every replica of a range is damaged, they all stay, and take turns to lead.
+//! once. If every replica of a range is damaged, they all stay, and take turns to lead. A
+//! follower then fills the gaps in its leader's snapshot from its own data.
 
 use tally_range::Replica;
 use tally_storage::Write;

@@ -167,6 +167,10 @@ impl Node {
             (Job::VerifyFiles, answer) => self.files_verified(answer),
             (Job::Survey(tenure), answer) => self.surveyed(tenure, answer),
             (Job::Stage(from, id), answer) => self.staged(from, id, &answer),
+            (Job::FillGap(from, id), answer) => {
+                let (snapshots, context) = &mut self.snapshots_and_context();
+                snapshots.receiver.gap_read((from, id), answer, context);
+            }
             (Job::Export(id), answer) => {
                 let (snapshots, context) = &mut self.snapshots_and_context();
                 snapshots.sender.exported(id, answer, context);

@@ -21,16 +21,31 @@ impl Node {
             return;
         };
         if replica.has_led_since(round) {
+            if replica.may_fill_gaps() && !self.snapshots.sender.is_sending(range) {
+                self.with(range, |replica, host| replica.pause_for_repair(to, host));
+            }
             let (snapshots, context) = &mut self.snapshots_and_context();
             snapshots.sender.offer(range, to, context);
         }
     }
 
     pub(super) fn snapshot_step(&mut self, peer: NodeId, id: u64, step: SnapshotStep) {
-        if let SnapshotStep::Offer(new, applied) = &step {
+        if let SnapshotStep::Offer(new, applied) | SnapshotStep::DamagedOffer(new, applied) = &step
+        {
             self.give_way(new, *applied);
         }
+        let own = match &step {
+            SnapshotStep::DamagedOffer(new, _) => self.replica(new.id),
+            _ => None,
+        };
+        let own = own.filter(|it| it.may_fill_gaps()).map(|replica| replica.state().applied);
         let is_wanted = match &step {
+            SnapshotStep::DamagedOffer(new, applied) => {
+                // A replica that has the entry will soon be level with the sender.
+                let has_entry = self.replica(new.id).is_some_and(|it| it.holds(*applied));
+                let should_wait = has_entry && own.is_some_and(|own| own != *applied);
+                !should_wait && self.can_install(new, *applied)
+            }
             SnapshotStep::Offer(new, applied) => self.can_install(new, *applied),
             SnapshotStep::Rescue(new, applied) if self.replica(new.id).is_none() => {
                 reached("rescue offered to a node with no replica");
@@ -48,8 +63,19 @@ impl Node {
         let is_rescue = matches!(step, SnapshotStep::Rescue(..));
         let (snapshots, context) = &mut self.snapshots_and_context();
         match step {
-            SnapshotStep::Offer(new, _) | SnapshotStep::Rescue(new, _) => {
-                snapshots.receiver.offered((peer, id), new.id, is_rescue, is_wanted, context)
+            SnapshotStep::Offer(new, _)
+            | SnapshotStep::DamagedOffer(new, _)
+            | SnapshotStep::Rescue(new, _) => {
+                snapshots.receiver.offered((peer, id), new.id, is_rescue, is_wanted, context);
+                if let Some(applied) = own {
+                    snapshots.receiver.pin_own(id, applied, context);
+                }
+            }
+            SnapshotStep::Gap { number, resume, state } => {
+                snapshots.receiver.fill_gap((peer, id), number, (resume, state), context)
+            }
+            SnapshotStep::NextFrom { number, resume } => {
+                snapshots.sender.wanted_from(id, (number, resume), context)
             }
             SnapshotStep::Chunk { number, data, state } => {
                 snapshots.receiver.stage((peer, id), number, data, state, context)

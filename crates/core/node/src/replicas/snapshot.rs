@@ -28,6 +28,10 @@
 //! when it first becomes ready. So a snapshot that is installed after that moment rests on a check
 //! that was made after that moment.
 //!
+//! If every replica is damaged, a snapshot is put together from two. The leader holds its proposals
+//! back for a moment, so that the receiver can pin a view of its own as of the same entry. Where the
+//! leader leaves a *gap*, the receiver reads that chunk from its own view.
+//!
 //! Nothing here opens or closes a replica. That is left to `node/lifecycle.rs` and
 //! `node/install.rs`.
 

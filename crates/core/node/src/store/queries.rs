@@ -26,6 +26,8 @@ pub(crate) enum Job {
     Export(u64),
     /// Setting a chunk of an incoming snapshot aside.
     Stage(NodeId, u64),
+    /// Reading a chunk of an incoming snapshot that its sender could not.
+    FillGap(NodeId, u64),
     /// Reading the next chunk of a subsumed range.
     MergeData(MergeId),
     /// Uploading a slice to the archive.

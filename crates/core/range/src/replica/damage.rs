@@ -1,11 +1,17 @@
 //! A replica whose data or log entries cannot all be read. It stays a full member of its group, until a
 //! snapshot replaces that data.
 
+use std::time::Duration;
+
 use tally_storage::LogPoint;
-use tally_types::{Descriptor, testhooks::reached};
+use tally_types::{Descriptor, NodeId, Timestamp, testhooks::reached};
 
 use super::Replica;
-use crate::{Disk, Host, RangeState};
+use crate::{Disk, Host, RangeState, timing::HEARTBEAT_INTERVAL};
+
+/// Long enough for a follower to hear what is committed, and then to be offered a snapshot.
+const PAUSE: Duration = HEARTBEAT_INTERVAL.saturating_mul(4);
+const PAUSE_EVERY: Duration = Duration::from_secs(10);
 
 impl Replica {
     /// Notes that the engine cannot read all of the range's data.
@@ -40,6 +46,29 @@ impl Replica {
         log.is_unreadable()
             && point.index > self.state.applied.index
             && log.stored().term_at(point.index) == Some(point.term)
+    }
+
+    /// Whether the replica is damaged, but the rest of its data may make up for another's damage.
+    /// Each replica evicts archived history in its own time, so theirs cannot be mixed.
+    pub fn may_fill_gaps(&self) -> bool {
+        self.is_damaged
+            && !self.group.log().is_unreadable()
+            && self.state.archive.frontier.highest() == Timestamp::ZERO
+    }
+
+    /// Now and then holds the leader's proposals back, so that a damaged `member` can come to have
+    /// applied just as much.
+    pub fn pause_for_repair(&mut self, member: NodeId, host: &Host) {
+        let follower = self.leader.as_ref().and_then(|it| it.lease.follower(member, host.uptime));
+        if follower.is_some_and(|follower| follower.is_damaged)
+            && self.paused_at.is_none_or(|last| host.uptime - last > PAUSE_EVERY)
+        {
+            self.paused_at = Some(host.uptime);
+        }
+    }
+
+    pub(super) fn is_paused(&self, host: &Host) -> bool {
+        self.paused_at.is_some_and(|since| host.uptime - since < PAUSE)
     }
 
     /// Whether a repair would take the replica back to before its store was admitted. Others have

@@ -81,13 +81,21 @@ impl View {
         let (next, catalog) = match resume {
             Resume::Entries(start) => {
                 let rest = Span { start, end: span.end.clone() };
-                let next = self.walk(&rest, Wanted::ALL, |key, entry, _| {
+                let (mut last_key, mut last_at) = (Vec::new(), None);
+                let walked = self.walk(&rest, Wanted::ALL, |key, entry, _| {
                     if page.bytes() >= max_bytes.max(1) {
                         return Flow::Break(());
                     }
+                    last_at = Some(entry.at());
+                    key.clone_into(&mut last_key);
                     page.add(key, entry);
                     Flow::Continue(())
-                })?;
+                });
+                let next = match (walked, last_at) {
+                    // The next chunk fails, and another engine may be able to give that one.
+                    (Err(error), Some(at)) if error.is_damage() => Some(just_after(&last_key, at)),
+                    (walked, _) => walked?,
+                };
                 let catalog = self.layout.has_archived(span).then_some(Resume::Catalog(0));
                 (next.map(Resume::Entries).or(catalog), None)
             }
@@ -111,6 +119,13 @@ impl View {
         ends.sort_unstable();
         ends.dedup();
         ends
+    }
+}
+
+fn just_after(key: &[u8], at: Timestamp) -> Position {
+    match at {
+        Timestamp::ZERO => Position::of(Key::concat(&[key, &[0]])),
+        at => Position { key: Key::new(key), at: at.previous() },
     }
 }
 

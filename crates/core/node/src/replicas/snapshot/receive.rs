@@ -5,11 +5,14 @@ use std::collections::BTreeMap;
 use bytes::Bytes;
 use rand::RngExt;
 use tally_range::RangeState;
-use tally_storage::{Answer, Handle, Query};
+use tally_storage::{Answer, Handle, LogPoint, Query};
 use tally_types::{NodeId, RangeId, Uptime, testhooks::reached, wire};
 
 use super::{KeepAlive, MAX_CONCURRENT_SNAPSHOTS, STEP_TIMEOUT, SnapshotContext};
 use crate::{net::frame::SnapshotStep, store::queries::Job};
+
+/// A gap is filled in small chunks, since the sender can most likely read what follows it.
+const GAP_CHUNK_BYTES: usize = 64 << 10;
 
 /// Snapshots by their sender, and the id that this node drew for them.
 #[derive(Debug, Default)]
@@ -30,6 +33,29 @@ struct IncomingSnapshot {
     asked: Option<Uptime>,
     staging: KeepAlive,
     state: Option<Bytes>,
+    /// This node's own data, for filling the sender's gaps.
+    own: Option<OwnView>,
+    /// Where the next chunk starts, if the last filled a gap.
+    resume: Option<Bytes>,
+}
+
+#[derive(Clone, Copy, Debug)]
+struct OwnView {
+    view: Handle,
+    pinned_in: u64,
+    applied: LogPoint,
+}
+
+impl IncomingSnapshot {
+    fn release_own(&self, context: &mut SnapshotContext) {
+        self.own.into_iter().for_each(|own| context.release(own.view));
+    }
+
+    fn abandon(self, (from, id): (NodeId, u64), context: &mut SnapshotContext) {
+        self.release_own(context);
+        context.release(self.area);
+        context.tell(from, id, SnapshotStep::End);
+    }
 }
 
 impl Receiver {
@@ -60,10 +86,55 @@ impl Receiver {
             asked: Some(context.host.uptime),
             staging: KeepAlive::default(),
             state: None,
+            own: None,
+            resume: None,
         };
         let id = context.host.rng.random();
         self.0.insert((from, id), incoming);
         context.tell(from, offer, SnapshotStep::Accept(id));
+    }
+
+    /// Pins the node's own replica, which has applied up to `applied`, if that offer was just taken.
+    pub fn pin_own(&mut self, offer: u64, applied: LogPoint, context: &mut SnapshotContext) {
+        if let Some(incoming) = self.0.values_mut().find(|it| it.offer == offer && it.own.is_none())
+        {
+            let (view, pinned_in) = (context.pin(), context.engine.last_cut());
+            incoming.own = Some(OwnView { view, pinned_in, applied });
+        }
+    }
+
+    /// The sender cannot read a chunk. Replicas that have applied the same entry have the same data.
+    pub fn fill_gap(
+        &mut self,
+        key @ (from, id): (NodeId, u64),
+        number: u64,
+        (resume, state): (Option<Bytes>, Bytes),
+        context: &mut SnapshotContext,
+    ) {
+        let is_awaited =
+            |next: &&mut IncomingSnapshot| next.number == number && next.asked.is_some();
+        let Some(incoming) = self.0.get_mut(&key).filter(is_awaited) else { return };
+        let both = incoming.own.zip(wire::decode::<RangeState>(&state).ok());
+        let Some((own, theirs)) = both.filter(|(own, theirs)| own.applied == theirs.applied) else {
+            return self.0.remove(&key).expect("it was just seen").abandon(key, context);
+        };
+        (incoming.number, incoming.asked, incoming.state) = (number + 1, None, Some(state));
+        incoming.staging = KeepAlive::new(context.host.uptime);
+        let span = theirs.descriptor.span.clone();
+        let query = Query::Export { view: own.view, span, resume, max_bytes: GAP_CHUNK_BYTES };
+        context.queries.ask_after(own.pinned_in, query, Job::FillGap(from, id));
+    }
+
+    /// Takes the chunk that the node has read for itself.
+    pub fn gap_read(&mut self, key: (NodeId, u64), answer: Answer, context: &mut SnapshotContext) {
+        let Some(mut incoming) = self.0.remove(&key) else { return };
+        let Answer::Chunk { chunk, resume } = answer else { return incoming.abandon(key, context) };
+        reached("gap in a snapshot filled");
+        // Only the last chunk comes with the state.
+        incoming.state.take_if(|_| resume.is_some());
+        incoming.resume = resume;
+        context.queries.ask(Query::Stage { area: incoming.area, chunk }, Job::Stage(key.0, key.1));
+        self.0.insert(key, incoming);
     }
 
     pub fn stage(
@@ -94,10 +165,13 @@ impl Receiver {
         let staged = *answer == Answer::Staged && !incoming.is_dropped;
         if staged && incoming.state.is_none() {
             incoming.asked = Some(context.host.uptime);
-            context.tell(from, id, SnapshotStep::Next(incoming.number));
+            let (number, resume) = (incoming.number, incoming.resume.take());
+            let from_there = |resume| SnapshotStep::NextFrom { number, resume };
+            context.tell(from, id, resume.map_or(SnapshotStep::Next(number), from_there));
             self.0.insert((from, id), incoming);
             return None;
         }
+        incoming.release_own(context);
         context.tell(from, id, SnapshotStep::End);
         let state = match incoming.state {
             Some(state) if staged => wire::decode(&state).ok(),
@@ -138,9 +212,8 @@ impl Receiver {
         let is_over = |_: &_, it: &mut IncomingSnapshot| {
             it.asked.is_some_and(|at| it.is_dropped || now - at > STEP_TIMEOUT)
         };
-        for ((from, id), incoming) in self.0.extract_if(.., is_over) {
-            context.release(incoming.area);
-            context.tell(from, id, SnapshotStep::End);
+        for (key, incoming) in self.0.extract_if(.., is_over) {
+            incoming.abandon(key, context);
         }
     }
 }

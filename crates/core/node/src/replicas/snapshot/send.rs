@@ -100,7 +100,13 @@ impl Sender {
         if is_rescue && range != RangeId::DIRECTORY {
             reached("rescue offered");
         }
-        let offer = if is_rescue { SnapshotStep::Rescue } else { SnapshotStep::Offer };
+        let offer = if is_rescue {
+            SnapshotStep::Rescue
+        } else if replica.is_damaged() {
+            SnapshotStep::DamagedOffer
+        } else {
+            SnapshotStep::Offer
+        };
         let (id, step) =
             (context.host.rng.random(), Step::Offered { at: context.host.uptime, is_rescue });
         self.outgoing.insert(id, OutgoingSnapshot { range, to, source: None, number: 0, step });
@@ -158,6 +164,10 @@ impl Sender {
         self.outgoing.insert(id, out);
     }
 
+    pub fn is_sending(&self, range: RangeId) -> bool {
+        self.outgoing.values().any(|out| out.range == range && out.source.is_some())
+    }
+
     /// Each snapshot under way: its range, its receiver, and the last entry that it includes.
     pub fn under_way(&self) -> Vec<(RangeId, NodeId, u64)> {
         let all = self.outgoing.values();
@@ -172,6 +182,21 @@ impl Sender {
             out.source.iter_mut().for_each(|it| it.reading = KeepAlive::new(context.host.uptime));
         }
         self.tick(context);
+    }
+
+    /// The receiver has filled a gap, and wants this chunk.
+    pub fn wanted_from(
+        &mut self,
+        id: u64,
+        (number, resume): (u64, Bytes),
+        context: &mut SnapshotContext,
+    ) {
+        if let Some(out @ OutgoingSnapshot { step: Step::Sent(_), .. }) = self.outgoing.get_mut(&id)
+            && let Some(source) = out.source.as_mut().filter(|_| number == out.number)
+        {
+            source.resume = Some(resume);
+        }
+        self.wanted(id, number, context);
     }
 
     /// The receiver is still staging the last chunk.
@@ -227,8 +252,14 @@ impl Sender {
         else {
             return;
         };
-        let Answer::Chunk { chunk, resume } = answer else { return self.stop(id, context) };
         let now = context.host.uptime;
+        if answer == Answer::Damaged {
+            let (resume, state) = (source.resume.clone(), source.state.clone());
+            context.tell(*to, id, SnapshotStep::Gap { number: *number, resume, state });
+            (*number, *step) = (*number + 1, Step::Sent(now));
+            return;
+        }
+        let Answer::Chunk { chunk, resume } = answer else { return self.stop(id, context) };
         let cost = Duration::from_secs_f64(chunk.len() as f64 / self.rate as f64);
         self.send_at = self.send_at.max(now) + cost;
         self.sent_bytes += chunk.len() as u64;
