@@ -40,13 +40,13 @@ func (l *Load) Read(node int, accounts ...uint64) history.Op {
 	return client{l, node}.balances(accounts, 0, 0)
 }
 
-// Ambush is Burst, but only of what must never be stale, and at a node whose own clients are diverted.
-func (l *Load) Ambush(node int) {
+// Ambush sends strong reads of some accounts, and writes to others, to a node whose own clients are diverted. It does not wait.
+func (l *Load) Ambush(node int, accounts []uint64) {
 	c := client{&Load{History: l.History, lab: l.lab}, node}
-	for _, id := range append([]uint64{l.Base + mint, l.Base + Merchant}, l.market[:4*Bands]...) {
-		id := id
+	for i := 0; i < 8; i++ {
+		id := accounts[i%len(accounts)]
 		l.spawn(node, func(*actor) { c.account(id) })
-		l.spawn(node, func(*actor) { c.balances([]uint64{id, l.Base + mint}, 0, 0) })
+		l.spawn(node, func(*actor) { c.balances(accounts, 0, 0) })
 		l.spawn(node, func(*actor) { c.page(id, 3, nil) })
 		l.spawn(node, func(*actor) { c.transfer(l.acrossBands()) })
 	}

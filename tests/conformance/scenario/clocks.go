@@ -198,13 +198,18 @@ func butForOrder(found check.Violations) (rest check.Violations) {
 	return rest
 }
 
+// openIdle opens a payer and a payee in a range of their own. No other client's write holds up a read of them.
+func (r *run) openIdle() []uint64 {
+	r.load.Open([]api.Account{{ID: remote, AllowNegative: true}, {ID: remote + 1}})
+	r.splitAt(remote)
+	return []uint64{remote, remote + 1}
+}
+
 // blackoutOnFastClocks reads a range that nobody writes while every clock is fast. All nodes then restart on the true time,
 // and the range takes a transfer. The read has to stay as it was, and no account may go missing.
 func blackoutOnFastClocks(r *run) {
 	const lie = 15 * time.Second
-	idle := []uint64{remote, remote + 1}
-	r.load.Open([]api.Account{{ID: idle[0], AllowNegative: true}, {ID: idle[1]}})
-	r.splitAt(idle[0])
+	idle := r.openIdle()
 	r.splitAt(idle[1])
 	r.lied = true
 	defer r.load.ClocksLie(r.everyNode()...)()
@@ -226,7 +231,7 @@ func blackoutOnFastClocks(r *run) {
 // to requests that were sent after its successor's commits. Its own clients are kept away, as a lying clock excuses their stale reads.
 func suspendedLeader(r *run) {
 	const leader = 5
-	clocks := r.lab.StoppingClocks(leader)
+	clocks, idle := r.lab.StoppingClocks(leader), r.openIdle()
 	defer r.load.Divert(leader, 1)()
 	defer r.load.ClocksLie(leader)()
 	r.command("stop", leader)
@@ -236,6 +241,8 @@ func suspendedLeader(r *run) {
 		for band := 0; band < load.Bands; band++ {
 			r.lease(uint64(band*load.BandWidth), leader)
 		}
+		r.lease(idle[0], leader)
+		r.load.Ambush(leader, idle) // which leaves connections open, and the rows in the leader's cache
 		r.sleep(1000, 1000)
 		r.command("partition", leader)
 		r.signal(syscall.SIGSTOP, leader)
@@ -243,7 +250,8 @@ func suspendedLeader(r *run) {
 		asleep := time.Now()
 		r.sleep(4200, 4200)
 		r.load.AwaitProgress(1)
-		r.load.Ambush(leader)
+		r.load.Pay(1, idle[0], idle[1], 1)
+		r.load.Ambush(leader, idle)
 		r.sleep(100, 100)
 		clocks.Lose(time.Since(asleep), all)
 		r.signal(syscall.SIGCONT, leader)

@@ -170,7 +170,7 @@ func (r *run) spendEverywhere() {
 
 // directoryGoesBack has every account in the far cell, which has no fault. The directory's survivors miss the id of a new range.
 func directoryGoesBack(r *run) {
-	r.nearIf(func(held api.Range) bool { return held.Start == nil })
+	r.nearIf(func(held api.Range) bool { return held.Kind == "directory" })
 	r.admin("lease", func() body { return body{"range": r.ranges(1)[0].ID, "to": survivors[1]} })
 	r.sleep(1000, 1000)
 	r.kill(survivors...)
