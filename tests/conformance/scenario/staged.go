@@ -116,7 +116,7 @@ func (r *run) question(witness api.Identity, duration time.Duration, nodes ...in
 }
 
 // errLost ends a scenario whose history already shows a loss.
-var errLost = errors.New("an acknowledged commit is gone")
+var errLost = errors.New("an acknowledged commit, or money, is gone")
 
 // awaitVoters waits until every range's voters are as wanted.
 func (r *run) awaitVoters(what string, via int, wanted func(voters []int) bool) {

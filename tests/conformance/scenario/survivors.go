@@ -145,9 +145,19 @@ func survivorsMissSplit(moved bool) fault {
 		}
 		r.sleep(1500, 1500)
 		r.kill(doomed...)
-		r.goOnFromSurvivors()
-		defer r.spendEverywhere() // A refusal is no excuse for paying twice.
-		r.awaitVerdict()
+		var returns []func()
+		for i, node := range nearCell { // Their clients' requests would teach them the newer routes.
+			returns = append(returns, r.load.Divert(node, farCell[i]))
+		}
+		refusal := lab.Catch(func() {
+			r.goOnFromSurvivors()
+			r.awaitVerdict()
+		})
+		for _, undo := range returns {
+			undo()
+		}
+		r.spendEverywhere() // A refusal is no excuse for paying twice.
+		lab.Must(refusal)
 		killOne(r, farCell[1]) // which then has to find every range afresh
 		for _, node := range r.everyNode() {
 			r.load.AwaitBalances(node, []uint64{banker, spender})
@@ -157,7 +167,7 @@ func survivorsMissSplit(moved bool) fault {
 
 func (r *run) spendEverywhere() {
 	var paid []int
-	for _, node := range append(farCell, nearCell...) {
+	for _, node := range append([]int{farCell[0]}, without(r.everyNode(), farCell[0])...) {
 		if r.load.Send(node, r.load.Payment(spender, payee, 5)).Receipt.Committed() {
 			paid = append(paid, node)
 		}
@@ -165,6 +175,7 @@ func (r *run) spendEverywhere() {
 	}
 	if len(paid) > 1 {
 		r.found.Add(check.Decisions, "an account with 5 paid 5 through each of nodes %v", paid)
+		lab.Must(errLost)
 	}
 }
 
