@@ -35,3 +35,6 @@ In the runs of [bug 20](bug-20-zones-folded.md), replicas left a dead or leaving
 each of two others, the loss of a lone node gave its ranges a fourth voter, in the large zone, which then had half of the votes for good. `has_room` had counted on five
 voters, as if there were two zones. It now counts the zones of the range's absent voters too. The test is
 `a_zone_that_is_away_does_not_make_room_for_a_fourth_voter_in_a_large_one`.
+
+Later, 40 toy clusters of three to six zones each had five random joins, deaths, returns and decommissions. No zone came to rest with half of a range's votes. One cluster
+never came to rest, which was [bug 125](bug-125-replicas-move-for-ever.md).

@@ -21,3 +21,8 @@ order and the restore have no test of their own.
 ## Cost
 
 With `--json`, `ranges` or `nodes` can be `null` after an order.
+
+## Attempts to break it
+
+Four loops ran `transfer batch` and `account open`, with two writes each, while three of five real nodes were killed three times. Of 779 commands, 17 exited with 4, and none
+of those had changed anything. All 755 that exited with 0 had made both writes. The other seven exited with 5.

@@ -19,3 +19,8 @@ The cluster is founded in a directory of another name, which is then renamed. A 
 ## Cost
 
 None.
+
+## Attempts to break it
+
+25 dirs each had one to four starts killed within 0.3 s, some of them two at once. 34 kills left only the draft, and every dir then became ready. The rename is
+synced when the node opens its data dir, before it serves. That was only read.

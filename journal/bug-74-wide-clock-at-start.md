@@ -25,3 +25,8 @@ If that first usable reading lies, the node is like one that has restarted on a 
 ## Tried and failed
 
 Only reasoned about: waiting for a usable reading before the node starts. Such a node could not vote or replicate meanwhile, as it can now.
+
+## Attempts to break it
+
+In 40 simulated runs, one to five nodes lost power amid payments, and started once or twice with an ε from 501 ms to a day, which then narrowed at once or in steps. No
+two leases overlapped, every history was right, and the next payment took 1.9 s at most.

@@ -35,3 +35,5 @@ fix failed in 14 of them. In 12, balancing undid each move towards a merge, and 
 ranges never merged, because their voters differed in zone and the moves stayed within one. All 25 now end with one data range.
 
 The first fix also left `range merge` as it was.
+
+In 40 simulated runs, an ordered merge raced orders that moved the neighbour to three other nodes. Whenever the range was seen offered, the two had the same voters.

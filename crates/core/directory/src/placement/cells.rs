@@ -56,7 +56,10 @@ impl Cells {
 
         let mut shared = vec![vec![0; cluster.nodes.len()]; cells.all.len()];
         for range in &cluster.ranges {
-            for cell in range.voters.iter().filter_map(|&voter| anchored[voter]) {
+            // A range on two anchors would count for the cell that is not its home too. By following
+            // its home's members, it could then make them change cells.
+            let mut anchors = range.voters.iter().filter_map(|&voter| anchored[voter]);
+            if let (Some(cell), None) = (anchors.next(), anchors.next()) {
                 range.voters.iter().for_each(|&voter| shared[cell][voter] += 1);
             }
         }

@@ -1,5 +1,6 @@
 //! The real directory leader, in a toy cluster.
 
+mod cells;
 mod directory_leader;
 mod placement;
 mod rest;
