@@ -25,3 +25,7 @@ A capture of a hold that never comes, if it meets a failover, takes its whole ti
 ## Tried and failed
 
 Ending the call at once. Callers, and the Go driver's check, rely on a call being in doubt only when its time is up.
+
+## Attempts to break it
+
+The shared scenario fails if the rule is taken out of the Go library. Java's retries were read for other answers that could follow a doubt, and each error but a conflict stays `outcome_unknown`.

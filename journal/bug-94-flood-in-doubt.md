@@ -56,5 +56,5 @@ takes effect, and keeps its payment in doubt by a shorter deadline.
 
 ## Cost
 
-After a failover, one account can have 16,384 commits under way on a node. A write that was rejected after more than half of its time is `unavailable`, where
+After a failover, one account can have 16,384 commits under way on a node, or a quarter of all that a smaller node takes. A write that was rejected after more than half of its time is `unavailable`, where
 one more try might have committed it. A call's id has seven bits for its copy, and one for the doubt.

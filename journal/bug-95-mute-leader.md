@@ -24,3 +24,7 @@ Without the fix, both failed on each of six world seeds.
 ## Cost
 
 A deposed leader's caller may be told to ask again where it would have had its answer a moment later.
+
+## Attempts to break it
+
+The four scenarios of a leader that can only send or only receive passed on 15 new world seeds.

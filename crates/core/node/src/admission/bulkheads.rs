@@ -158,7 +158,10 @@ impl Bulkheads {
     }
 
     fn is_full_for_doubts(&self, compartment: Compartment) -> bool {
-        self.used[usize::from(compartment)] >= self.limit.saturating_mul(ROOM_FOR_DOUBTS)
+        // A node with little memory takes fewer commits, and one account must not have them all.
+        let share = u32::try_from(self.max_waiting / 8).unwrap_or(u32::MAX);
+        let room = self.limit.saturating_mul(ROOM_FOR_DOUBTS).min(share).max(self.limit);
+        self.used[usize::from(compartment)] >= room
     }
 
     /// Whether a new arrival must wait: it may not pass those that wait already.
