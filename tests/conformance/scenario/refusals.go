@@ -246,18 +246,22 @@ func otherFormats(r *run) {
 	for _, name := range []string{"log", "engine"} {
 		node := r.shuffled()[0]
 		r.kill(node)
-		dir := r.lab.Node(node).DataDir
-		marker := filepath.Join(dir, "store", name, "FORMAT")
-		own, err := os.ReadFile(marker)
+		markers := r.lab.Node(node).Files(filepath.Join("store", name, "FORMAT*")) // Another release would write the second copy too.
+		mark := func(contents []byte) {
+			for _, path := range markers {
+				lab.Must(os.WriteFile(path, contents, 0o644))
+			}
+		}
+		own, err := os.ReadFile(markers[0])
 		lab.Must(err)
-		lab.Must(os.WriteFile(marker, []byte(fmt.Sprintf("tallydb %s 99\n", name)), 0o644))
-		before := contentsOf(filepath.Dir(marker))
+		mark([]byte(fmt.Sprintf("tallydb %s 99\n", name)))
+		before := contentsOf(filepath.Dir(markers[0]))
 		r.note("start %d: %v", node, r.tryStart(node))
 		r.lab.Node(node).AwaitExit()
-		if after := contentsOf(filepath.Dir(marker)); !reflect.DeepEqual(before, after) {
+		if after := contentsOf(filepath.Dir(markers[0])); !reflect.DeepEqual(before, after) {
 			r.found.Add(check.Formats, "node %d changed its %s, which is of another release", node, name)
 		}
-		lab.Must(os.WriteFile(marker, own, 0o644))
+		mark(own)
 		r.start(node)
 		r.lab.AwaitReady()
 	}
