@@ -55,6 +55,12 @@ The tests are `a_token_cannot_open_any_number_of_sessions_and_leaves_room_for_ot
 That costs an allocation for each request, and three locks if its connection has another open, which was not timed. One token can have 24,000 requests open on a node of 4 GiB, and 1,500 on one of 256 MiB.
 A connection's window is 8 MiB by default, where it was 16.
 
+**A stranger could not be closed before its TLS handshake had ended.** So 530 sockets that sent nothing kept every new client, and `/healthz`, waiting for 27 s on a node of 256 MiB.
+An eviction now ends the handshake too: `a_stranger_that_never_begins_its_handshake_makes_room_for_new_connections` in `costly_calls.rs`.
+
+The limit on strangers can meet honest clients too. A program that opened 1,000 TLS connections at once, and took 3 s to send its first request, lost about 490 of them on a node of 256 MiB,
+and none on one of 512. They were closed before any request. A longer wait than 2 s would let strangers delay new clients for as much longer, so it stays.
+
 **Reads gathered rows without limit.** 360 reads at once, of 256 keys with 60 KB each, took a node of 256 MiB to 1,207 MiB. `crates/io/server/src/api/metered.rs` now charges
 each row to a budget as it arrives, and `large_reads_are_held_to_the_budget_and_small_ones_pass` checks the count. Reads of many rows take the size of each, and wake their task more often,
 which was not timed.

@@ -185,13 +185,15 @@ impl ConnectionSettings {
             };
             let service = TowerToHyperService::new(service);
             let connection = self.protocol.serve_connection(TokioIo::new(stream), service);
+            watcher.watch(connection).await.map_err(io::Error::other)
+        };
+        let mut serve = std::pin::pin!(async {
             tokio::select! {
                 biased;
                 () = reader.evicted() => Err(io::Error::other("it was in the way of others")),
-                ending = watcher.watch(connection) => ending.map_err(io::Error::other),
+                ending = serve => ending,
             }
-        };
-        let mut serve = std::pin::pin!(serve);
+        });
         match tokio::time::timeout(self.timeout, &mut serve).await {
             Ok(ending) => ending,
             Err(_) if has_asked.load(Relaxed) => serve.await,

@@ -1,6 +1,6 @@
 //! Messages that cost their sender little, and could cost a node much.
 
-use std::sync::Arc;
+use std::{io::Read, net::TcpStream, sync::Arc, time::Duration};
 
 use futures::{StreamExt, stream, stream::FuturesUnordered};
 use tally_client::{Cluster as _, Via};
@@ -97,6 +97,18 @@ async fn a_token_cannot_open_any_number_of_sessions_and_leaves_room_for_others()
     for _ in 0..100 {
         idle.push(other.session(Vec::new()).await.unwrap());
     }
+}
+
+#[test]
+fn a_stranger_that_never_begins_its_handshake_makes_room_for_new_connections() {
+    /// The node has room for 256, and would by itself wait for their handshakes for ten minutes.
+    const STRANGERS: usize = 260;
+    let flags = "--secure --nodes 1 -- --memory-mib 128 --client-timeout 10min";
+    let secure = Secure::up(flags, "info");
+    let address = secure.0.node(1).http;
+    let mut silent = [(); STRANGERS].map(|()| TcpStream::connect(address).unwrap());
+    silent[0].set_read_timeout(Some(Duration::from_secs(120))).unwrap();
+    assert_eq!(silent[0].read(&mut [0]).ok(), Some(0), "the oldest stranger was not closed");
 }
 
 /// With no majority no scan ends, so only a limit on those under way can answer one.
