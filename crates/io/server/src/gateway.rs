@@ -2,6 +2,7 @@
 //!
 //! Its calls travel over the connections between nodes, or straight into a local session. The change feed
 //! has a gateway of its own, so that its scans and other requests do not compete for room or for turns.
+//! The node reads the table of tokens through that one too.
 
 use std::{io, sync::Arc};
 

@@ -137,10 +137,10 @@ impl Server {
         self.frame_runtime.spawn(peers.clone().listen(self.peer));
 
         let start = |limit| gateway::start(&config, limit, peers.clone(), sessions.clone());
-        // The feed bounds its own scans.
-        let (gateway, for_feeds) = (start(config.weight_under_way()), start(usize::MAX));
+        // The feed bounds its own scans. Tokens are read the same way, so that no flood delays a revocation.
+        let (gateway, unlimited) = (start(config.weight_under_way()), start(usize::MAX));
         let authorizer = Authorizer::new(&config);
-        tokio::spawn(authorizer.clone().follow(gateway.clone()));
+        tokio::spawn(authorizer.clone().follow(unlimited.clone()));
         let stall_timeout = IDLE_TIMEOUT_FACTOR * config.client_timeout;
         let budget = AnswerBudget::new(config.unsent_bytes(), stall_timeout);
         tokio::spawn(budget.clone().enforce());
@@ -159,7 +159,7 @@ impl Server {
         let stop = CancellationToken::new();
         let api = Arc::new(Api::new(
             &gateway,
-            &for_feeds,
+            &unlimited,
             &config,
             authorizer,
             health,

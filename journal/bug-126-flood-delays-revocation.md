@@ -1,0 +1,24 @@
+# Bug 126: a flood at a gateway delayed revocations on that node
+
+## How it showed
+
+An auditor kept the gateway of a node of 256 MiB full, with reads that wait for their moment. Tokens that were revoked through another node went on working there
+for up to 5.2 s, where about a second is promised.
+
+## Cause
+
+The node read the table of tokens through the same gateway, which refused that read as it did any other. The fix of [bug 88](bug-88-flood-memory.md) had made a small node's gateway
+eight times easier to fill.
+
+## Fix
+
+The table is read through the change feed's gateway, which has no limit (`crates/io/server/src/server.rs`).
+
+## Test
+
+`tests/faults/crowded_revocation.py`. Its slowest revocation took 4.3 and 5.2 s without the fix, and 1.5 s at most with it, with the time that its own busy client takes.
+It rests on the machine's speed, so it is not part of `make test`.
+
+## Cost
+
+Every secure node keeps a second connection to the directory's leaseholder. A request to revoke still goes through the gateway of the node that is asked, and can be `overloaded` there.
