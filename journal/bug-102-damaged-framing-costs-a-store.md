@@ -36,7 +36,8 @@ Where the second copy cannot help, the store used to be set aside all the same. 
   Where only engines are lost, `--trust-disk` brings every commit back from the logs.
 - **Corruption that stops a running node** sets its store aside only if every range is then served without it.
 
-Only a store whose two `identity` files are both damaged is still set aside unasked, since nothing says whose it is. It is kept whole.
+A store is still set aside unasked if nothing says whose it is: its two `identity` files are both damaged, or its log and its engine are of different clusters.
+So is one that cannot be opened even after a salvage. It is kept whole.
 
 ## Still open
 
@@ -64,7 +65,7 @@ and writes the newest files once more. Each table file has a spare of up to 20 K
 at 200,000 transfers a second, and the median commit takes 21.7 ms in place of 20.8.
 
 Each batch has eight more bytes, and each of the engine's flushes about three more syncs, off the path of commits. A start reads the newest log files twice more. A process that has opened
-an engine with a lost table file retries a failed flush, and so counts as hung where it would have stopped. None of that was measured.
+an engine with a lost table file polls for the end of each flush. None of that was measured.
 
 ## Tried and failed
 
@@ -87,3 +88,11 @@ A bit was flipped at 134 places in the last 200 KB of a table file of 22 MB, whi
 
 Later, five nodes took 73,000 payments while three at a time were killed, eight times. Each then lost a log file, had a bit flipped or 40 KB zeroed in its log with no mirror,
 had its largest table file cut in half, or lost its markers and RocksDB's manifest. Nine logs were salvaged, no store took a new id, and a sample of 3,000 acknowledged payments was whole.
+
+Opening RocksDB without its checks had three holes.
+
+- Any failed open led to it, such as one on a full disk. Now only corruption does, or a table file that cannot be read.
+- RocksDB then retried a failed flush for ever, so the node hung where it should stop. Its count of failures is now watched
+  (`an_engine_that_has_lost_a_table_file_still_reports_a_flush_that_fails`).
+- A manifest that was cut short names missing files too. RocksDB opened on it, and deleted every newer table file, before the engine was set aside. It is now opened for reading first, and
+  checked against the marker (`an_engine_whose_manifest_is_cut_short_keeps_its_table_files`).

@@ -225,6 +225,48 @@ fn a_table_file_that_cannot_be_opened_fails_only_the_reads_that_need_it() {
     }
 }
 
+fn write_and_flush(engine: &DiskEngine, at: u64) -> Result<()> {
+    engine.write(&[changes((0..200).map(|row| version(row, at)))])?;
+    engine.flush()
+}
+
+#[test]
+fn an_engine_that_has_lost_a_table_file_still_reports_a_flush_that_fails() {
+    let dir = TempDir::new().unwrap();
+    write_and_flush(&DiskEngine::open(&dir, SMALL).unwrap(), 1).unwrap();
+    fs::remove_dir_all(dir.path().join("spare")).unwrap();
+    fs::remove_file(files(dir.path(), &[".sst"]).into_iter().nth_back(1).unwrap()).unwrap();
+    let engine = DiskEngine::open(&dir, SMALL).unwrap();
+    // Folders take the names of its next files.
+    for number in 0..1000 {
+        drop(fs::create_dir(dir.path().join(format!("{number:06}.sst"))));
+    }
+    assert!(matches!(write_and_flush(&engine, 2), Err(Error::Io(_))));
+}
+
+/// RocksDB deletes every file that the start of its manifest does not name.
+#[test]
+fn an_engine_whose_manifest_is_cut_short_keeps_its_table_files() {
+    let dir = TempDir::new().unwrap();
+    let engine = DiskEngine::open(&dir, SMALL).unwrap();
+    let name = fs::read_to_string(dir.path().join("CURRENT")).unwrap();
+    let manifest = dir.path().join(name.trim_end());
+    let save = |state: &'static str| {
+        engine.write(&[Write::State(RangeId(1), Some(state.into()))]).unwrap();
+        engine.flush().unwrap();
+    };
+    save("old");
+    let (start, superseded) = (fs::read(&manifest).unwrap(), files(dir.path(), &[".sst"]));
+    save("new");
+    eventually(|| superseded.iter().all(|file| !file.exists()));
+    drop(engine);
+    fs::remove_dir_all(dir.path().join("spare")).unwrap();
+    fs::write(&manifest, start).unwrap();
+    let before = files(dir.path(), &[".sst"]);
+    assert!(matches!(DiskEngine::open(&dir, SMALL), Err(Error::Corrupt(_))));
+    assert_eq!(files(dir.path(), &[".sst"]), before);
+}
+
 /// Neither the mirror nor the marker is synced, so a power cut can leave nothing else of a batch.
 #[test]
 #[should_panic(expected = "a synced batch was taken for a torn one")]

@@ -6,14 +6,14 @@
 //! far for its key, and those before it go in the same way. So RocksDB never reads a block of its own
 //! accord, which matters because it takes no more writes once it has met a bad one.
 
-use std::path::Path;
+use std::{path::Path, thread, time::Duration};
 
 use bytes::Bytes;
 use parking_lot::Mutex;
 use rocksdb::{
     BlockBasedIndexType, BlockBasedOptions, BottommostLevelCompaction, Cache, ColumnFamily,
     ColumnFamilyDescriptor, CompactOptions, DB, DBCompressionType, DEFAULT_COLUMN_FAMILY_NAME,
-    ErrorKind, LogLevel, Options, ReadOptions, WriteOptions,
+    ErrorKind, FlushOptions, LogLevel, Options, ReadOptions, WriteOptions, properties,
 };
 use tally_storage::{Access, BlockStore, Error, Result};
 
@@ -33,6 +33,8 @@ const WRITE_BYTES: u64 = 128 << 10;
 
 pub struct RocksStore {
     db: DB,
+    /// RocksDB was opened without its checks, because a table file is lost.
+    lacks_files: bool,
     /// Held during an append, and false once the store is closing.
     is_open: Mutex<bool>,
     /// The count of manifests, which the marker has too. RocksDB takes damage to its own manifest
@@ -50,27 +52,32 @@ impl RocksStore {
         let mut options = database_options()?;
         options.create_if_missing(fresh);
         options.create_missing_column_families(fresh);
-        let open = |options: &Options| {
-            let families = [
+        let families = || {
+            [
                 ColumnFamilyDescriptor::new(DEFAULT_COLUMN_FAMILY_NAME, family_options()),
                 ColumnFamilyDescriptor::new(BLOCKS, block_options(cache_bytes, append_bytes)),
-            ];
-            DB::open_cf_descriptors(options, dir, families).map_err(engine_error)
+            ]
         };
-        let db = open(&options).or_else(|error| {
-            // A table file that is missing or cannot be opened then fails only the reads that need
-            // it. The price is that RocksDB tries a failed flush again, rather than report it.
-            options.set_paranoid_checks(false);
-            open(&options).inspect(|_| tracing::warn!(%error, "the engine has lost a table file"))
-        })?;
+        let open = |options: &Options| DB::open_cf_descriptors(options, dir, families());
         let (marker, marked) = SyncMarker::open(dir)?;
-        let saved = first_keys(&db, DEFAULT_COLUMN_FAMILY_NAME)?.last().copied().unwrap_or(0);
-        if saved < marked {
-            return Err(Error::Corrupt("the engine has lost batches that it had flushed".into()));
-        }
+        let (db, lacks_files) = match open(&options).map_err(engine_error) {
+            Err(error) if may_be_lost_table(&error) => {
+                // A table file that is missing or cannot be opened then fails only the reads that
+                // need it.
+                options.set_paranoid_checks(false);
+                // A manifest that ends early names missing files too, and opening it for writing
+                // would delete all the newer ones.
+                let reader = DB::open_cf_descriptors_read_only(&options, dir, families(), false);
+                count_manifests(&reader.map_err(engine_error)?, marked)?;
+                tracing::warn!(%error, "the engine has lost a table file");
+                (open(&options).map_err(engine_error)?, true)
+            }
+            opened => (opened?, false),
+        };
+        let saved = count_manifests(&db, marked)?;
         spares.update(&db);
         let (saved, spares) = (Mutex::new((saved, marker)), Mutex::new(spares));
-        Ok(Self { db, is_open: Mutex::new(true), saved, spares })
+        Ok(Self { db, lacks_files, is_open: Mutex::new(true), saved, spares })
     }
 
     /// Makes appends fail, so that a compaction under way ends soon.
@@ -84,6 +91,25 @@ impl RocksStore {
 
     fn manifests(&self) -> &ColumnFamily {
         self.db.cf_handle(DEFAULT_COLUMN_FAMILY_NAME).expect("it was opened")
+    }
+
+    fn flush(&self, family: &ColumnFamily) -> Result<()> {
+        // Without its checks, RocksDB tries a failed flush again for ever, and only counts it.
+        if self.lacks_files {
+            let mut options = FlushOptions::default();
+            options.set_wait(false);
+            self.db.flush_cf_opt(family, &options).map_err(engine_error)?;
+            let has =
+                |of, name| self.db.property_int_value_cf(of, name).is_ok_and(|it| it > Some(0));
+            let has_failed = || has(self.manifests(), properties::BACKGROUND_ERRORS);
+            while has(family, properties::NUM_IMMUTABLE_MEM_TABLE) && !has_failed() {
+                thread::sleep(Duration::from_millis(1));
+            }
+            if has_failed() {
+                return Err(Error::Io("engine: a file could not be written".into()));
+            }
+        }
+        self.db.flush_cf(family).map_err(engine_error)
     }
 
     /// Moves the files with these keys out of level 0, where every read would have to look at each
@@ -114,7 +140,7 @@ impl BlockStore for RocksStore {
                 .put_cf_opt(family, key(table, number), block, &options)
                 .map_err(engine_error)?;
         }
-        self.db.flush_cf(family).map_err(engine_error)?;
+        self.flush(family)?;
         self.move_down(family, key(table, first), key(table, end - 1));
         self.spares.lock().update(&self.db);
         Ok(())
@@ -148,7 +174,7 @@ impl BlockStore for RocksStore {
         let superseded = count.to_be_bytes();
         *count += 1;
         self.db.put_opt(count.to_be_bytes(), manifest, &unlogged()).map_err(engine_error)?;
-        self.db.flush().map_err(engine_error)?;
+        self.flush(self.manifests())?;
         marker.record(*count)?;
         self.delete_files(self.manifests(), [0; 8], superseded)?;
         self.spares.lock().sync();
@@ -167,6 +193,23 @@ impl BlockStore for RocksStore {
 fn key(table: u64, block: u32) -> [u8; 12] {
     let both = (u128::from(table) << 32 | u128::from(block)).to_be_bytes();
     *both.last_chunk().expect("it has sixteen bytes")
+}
+
+/// Other failures to open, such as a full disk, say nothing about the files.
+fn may_be_lost_table(error: &Error) -> bool {
+    match error {
+        Error::Io(message) => message.contains(".sst") && message.contains("Input/output error"),
+        error => matches!(error, Error::Corrupt(_)),
+    }
+}
+
+/// How many manifests have been saved. Fails if that is fewer than the marker says.
+fn count_manifests(db: &DB, marked: u64) -> Result<u64> {
+    let saved = first_keys(db, DEFAULT_COLUMN_FAMILY_NAME)?.last().copied().unwrap_or(0);
+    if saved < marked {
+        return Err(Error::Corrupt("the engine has lost batches that it had flushed".into()));
+    }
+    Ok(saved)
 }
 
 /// The numbers with which the files of a family start, in order, and each once.
@@ -203,7 +246,9 @@ fn database_options() -> Result<Options> {
     options.set_keep_log_file_num(4);
     options.set_writable_file_max_buffer_size(WRITE_BYTES);
     options.set_bytes_per_sync(WRITE_BYTES / 2);
-    options.get_options_from_string("strict_bytes_per_sync=true").map_err(engine_error)
+    // Only a flush that has failed leaves anything for the shutdown.
+    let others = "strict_bytes_per_sync=true;avoid_flush_during_shutdown=true";
+    options.get_options_from_string(others).map_err(engine_error)
 }
 
 fn family_options() -> Options {
