@@ -11,7 +11,8 @@ use tally_storage::{Error, Result};
 use crate::io_error;
 
 const MARKER: &str = "FORMAT";
-/// The same, in case that is damaged. Whoever changes a directory's format must change this first.
+/// The same, in case that is damaged. It never overrules a marker that names a format. Whoever
+/// changes a directory's format must change this first.
 const COPY: &str = "FORMAT.copy";
 const DRAFT: &str = "FORMAT.new";
 /// Deleting a directory's files leaves these folders of second copies.
@@ -25,7 +26,9 @@ pub fn check_or_mark(dir: &Path, format: &str) -> Result<()> {
     let [marker, copy] = [MARKER, COPY].map(|name| fs::read(dir.join(name)));
     let found = match marker {
         _ if is_right(&marker) && is_right(&copy) => return Ok(()),
-        _ if is_right(&marker) || is_right(&copy) => return mark(dir, format).map_err(io_error),
+        _ if is_right(&marker) || (is_right(&copy) && !marker.as_deref().is_ok_and(is_format)) => {
+            return mark(dir, format).map_err(io_error);
+        }
         Ok(marker) => format!("is marked \"{}\"", marker.trim_ascii_end().escape_ascii()),
         Err(error) if error.kind() != ErrorKind::NotFound => return Err(io_error(error)),
         Err(_) if holds(dir, |name| name != DRAFT && !LEFTOVERS.contains(&name))? => {
@@ -34,6 +37,12 @@ pub fn check_or_mark(dir: &Path, format: &str) -> Result<()> {
         Err(_) => return clear(dir).and_then(|()| mark(dir, format)).map_err(io_error),
     };
     Err(Error::UnknownFormat(format!("{} {found}; expected \"{format}\"", dir.display())))
+}
+
+/// Whether some release could have written this marker. A flipped bit in its number passes too.
+fn is_format(marker: &[u8]) -> bool {
+    let words: Vec<_> = str::from_utf8(marker).unwrap_or_default().split_whitespace().collect();
+    matches!(words[..], ["tallydb", "log" | "engine", number] if number.parse::<u64>().is_ok())
 }
 
 /// Nothing is brought back into a directory that has been emptied.

@@ -3,6 +3,7 @@
 mod common;
 
 use std::{
+    collections::BTreeMap,
     fs,
     os::unix::fs::FileExt,
     path::{Path, PathBuf},
@@ -232,8 +233,29 @@ fn a_manifest_or_a_marker_that_has_gone_is_brought_back() {
         lost.for_each(|file| fs::remove_file(dir.path().join(file)).unwrap());
         assert!(read(DiskEngine::open(&dir, SMALL).unwrap()) == expected, "{kind}");
     }
-    for (name, junk) in [("FORMAT", "tallydb engine 1"), ("SYNCED", "junk")] {
+    for (name, junk) in [("FORMAT", "tallydb\0engine 3"), ("SYNCED", "junk")] {
         fs::write(dir.path().join(name), junk).unwrap();
         assert!(read(DiskEngine::open(&dir, SMALL).unwrap()) == expected, "{name}");
     }
+}
+
+#[test]
+fn a_marker_of_another_format_is_refused_whatever_its_copy_says() {
+    let refuses = |kind: &str, open: &dyn Fn(&Path) -> Result<()>| {
+        let dir = TempDir::new().unwrap();
+        open(dir.path()).unwrap();
+        fs::write(dir.path().join("FORMAT"), format!("tallydb {kind} 99\n")).unwrap();
+        let before = all_bytes(dir.path());
+        assert!(matches!(open(dir.path()), Err(Error::UnknownFormat(_))), "the {kind} was opened");
+        assert!(all_bytes(dir.path()) == before);
+        // What an operator does if it was damage after all.
+        fs::remove_file(dir.path().join("FORMAT")).unwrap();
+        open(dir.path()).unwrap();
+    };
+    refuses("log", &|dir| DiskLog::open(dir).map(drop));
+    refuses("engine", &|dir| DiskEngine::open(dir, SMALL).map(drop));
+}
+
+fn all_bytes(dir: &Path) -> BTreeMap<PathBuf, Vec<u8>> {
+    files(dir).into_iter().map(|file| (file.clone(), fs::read(dir.join(file)).unwrap())).collect()
 }
