@@ -28,4 +28,13 @@ The expected failure asked for the log's last sector to be repaired from the mir
 
 ## Cost
 
-A volume that fails two starts in a row while the cluster is sound is copied afresh. A start after corruption waits up to five seconds for its peers.
+A volume that fails two starts in a row while the cluster is sound is copied afresh. A start after corruption waits three seconds, and then up to five for its peers.
+
+## Attempts to break it
+
+`FORMAT.copy` overruled a `FORMAT` that named another format, so another release's store was opened and changed. Such a marker is refused again
+(`a_marker_of_another_format_is_refused_whatever_its_copy_says`). So is one whose number has a flipped bit, until an operator deletes it.
+
+A node asked its peers as soon as it started. A lease that it had helped to grant could still be running then, though a majority had stopped with it. Three nodes that
+restarted within 200 ms were not quick enough to show that. But a single node that asked so soon often met the failover that its own stop had caused, and kept a store that
+could be spared. It now waits until its promises have expired (`tests/faults/suspect_majority.py`, which also holds with `--secure`).

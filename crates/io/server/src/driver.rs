@@ -39,6 +39,8 @@ const MAX_SLEEP: Duration = Duration::from_millis(100);
 const BUSY_TURN: Duration = Duration::from_micros(25);
 const MIN_TURN: Duration = Duration::from_micros(250);
 
+/// By this long after a node has stopped, no leader is left that relies on its promises.
+const LEASES_EXPIRE: Duration = Duration::from_secs(3);
 /// How long a node whose store is suspect waits to hear that its ranges can spare it.
 const SPARE_CHECK_TIMEOUT: Duration = Duration::from_secs(5);
 
@@ -94,6 +96,8 @@ impl Driver {
     /// Sets the store aside if every range is served without this node, and says whether it has.
     /// Its leaseholder then has all that the range ever committed.
     fn give_up_if_spared(&self, reason: &str) -> bool {
+        // A lease that this node helped to grant shows nothing: a majority may have stopped with it.
+        thread::sleep(LEASES_EXPIRE);
         let (gateway, runtime) = &self.gateway;
         let ask = async { timeout(SPARE_CHECK_TIMEOUT, gateway.ranges()).await };
         let ranges = runtime.block_on(ask);
