@@ -27,7 +27,7 @@ if args.archive:
 if args.long_log:
     MOMENTS = {"rotation": ("@(truncate *.raftlog|rename *.raftlog|sync */store/log)", 3), "spare": ("* */SPARE", 100),
                "rewrite": ("@(sync *.rewrite|unlink *.raftlog)", 2), "recovery": MOMENTS["recovery"]}
-TAKEN_FOR_A_COPY = "is new or a copy"
+TAKEN_FOR_A_COPY = "; peers will bring"  # As any store says that takes a new id.
 
 
 def await_moment(rig, victims, moment, tear):

@@ -151,7 +151,7 @@ class Node:
 
     @property
     def set_aside(self):
-        return [name for name in os.listdir(self.data) if name.startswith("damaged")] if os.path.isdir(self.data) else []
+        return [name for name in os.listdir(self.data) if name.startswith(("damaged", "salvaged"))] if os.path.isdir(self.data) else []
 
     def call(self, path, body=None, timeout=10):
         rig = self.rig
