@@ -71,3 +71,9 @@ One high-water mark for each node was not built. One timestamp from a fast clock
 - `leases_are_still_renewed_after_every_clock_has_stepped_back` was run at 100 offsets, a millisecond apart. At three, clocks were outvoted and quarantined,
   as they should be if the step falls between a heartbeat and its responses. The range served again within 2.75 s, and the history was right.
   The fault was the test's, which now steps the clocks halfway between two heartbeats, and passes at all 100.
+- **The blocks brought a new tie, now closed.** The directory's own timestamps named its leaseholder, as that node's other timestamps do. On one real node with an honest
+  clock, 238 of 1,600 openings had the timestamp of a `lease` request in the action log. The directory's timestamps now name node 0, which no node is.
+  `the_directory_and_the_other_ranges_never_stamp_alike` failed without that.
+- In the simulator one range lost its majority. Another range still took writes with a newcomer as its leaseholder, and after an emptied node was the only one left with its newest entry.
+  With *every* voter restarted under `--restored`, it took none until the first range was back. That is the cost above.
+- A node that had restarted 20 times on a clock an hour fast took writes again on the true time. A lone node's first write after a restart was not delayed, though its syncs had taken 0.9 s.

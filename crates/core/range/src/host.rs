@@ -42,8 +42,8 @@ pub struct Host {
     pub timestamps: TimestampAllocator,
     /// Why the node takes no writes, if its past leaves it no timestamps to give out at present.
     pub stamp_refusal: Option<Rejection>,
-    /// The directory's own source. It must work before a node can learn its past, and its rows are
-    /// no part of any user's history, so their floors keep their timestamps apart well enough.
+    /// The directory's own source, which must work before a node can learn its past. Its timestamps
+    /// name node 0, so no other range has them. Each tenure stamps above all that the range has logged.
     pub directory_timestamps: TimestampAllocator,
     /// For jitter.
     pub rng: SmallRng,
@@ -86,7 +86,7 @@ impl Host {
             promised: incarnation.started + timing::max_lease_ahead(epsilon_limit),
             timestamps: TimestampAllocator::new(id, run, stamped),
             stamp_refusal: None,
-            directory_timestamps: TimestampAllocator::new(id, !run, stamped),
+            directory_timestamps: TimestampAllocator::new(NodeId(0), run, stamped),
             rng,
             revived: BTreeMap::new(),
             out: Actions::default(),
@@ -310,4 +310,34 @@ pub enum Event {
     NeedsSnapshot(NodeId),
     /// The range has admitted another store in place of this one, which may be this node's own.
     Replaced(NodeId, StoreId),
+}
+
+#[cfg(test)]
+mod tests {
+    use rand::SeedableRng;
+    use tally_storage::MemoryLog;
+
+    use super::*;
+
+    /// The action log lists the directory's commits among those of the other ranges.
+    #[test]
+    fn the_directory_and_the_other_ranges_never_stamp_alike() {
+        let incarnation = Incarnation {
+            started: Timestamp::ZERO,
+            store: StoreId::FOUNDING,
+            was_ready: true,
+            is_founded: true,
+            awaits_seeds: false,
+            trust_disk: false,
+            is_alone: false,
+            retention: Duration::ZERO,
+            sizes: Sizes::USUAL,
+            lock_bytes: 0,
+            has_archive: false,
+        };
+        let (log, rng) = (Arc::new(MemoryLog::default()), SmallRng::seed_from_u64(0));
+        let mut host = Host::new(NodeId(1), incarnation, Duration::ZERO, log, rng);
+        let now = Timestamp::ZERO + Duration::from_secs(60);
+        assert_ne!(host.timestamps.stamp(now, now), host.directory_timestamps.stamp(now, now));
+    }
 }
