@@ -16,7 +16,7 @@ A lone voter campaigns only on a store that its range has admitted, or with `--t
 volume passes for that store, so it is [told by its peers](bug-08-rolled-back-volumes.md). It may have served by then,
 so its store is set aside, and not caught up.
 
-A lone founder that restarts also waits for its other `seeds`, since its configuration may be newer than its volume.
+A lone founder that restarts also waits for its other `seeds`, since its configuration may be newer than its volume, and for the other members of its ranges.
 
 ## Test
 
@@ -28,15 +28,16 @@ A lone founder that restarts also waits for its other `seeds`, since its configu
 ## Cost
 
 A cluster of one node needs `--trust-disk` once after its files are copied, and refuses while `--restored` is on.
-`tallydb dev` can still be copied. A lone founder that is restarted with new `seeds` serves nothing until they have answered.
+`tallydb dev` can still be copied. A lone founder that is restarted with new `seeds` serves nothing until they have answered. One that is restarted while its cluster
+grows waits in the same way for the nodes that are joining it.
 
 ## Still open
 
-A lone founder's *volume* that is rolled back without `--restored`, whose `seeds` name no other node, and that no peer reaches, still serves.
+A lone founder's *volume* that is rolled back without `--restored` to before any other node had a replica, whose `seeds` name no other node, and that no peer reaches, still serves.
 `known_issue_01_a_lone_founders_volume_that_is_rolled_back_leads_nothing_while_it_is_cut_off` is expected to fail.
 
 No fix is possible. A node acts on its volume, its configuration, its clock and the messages that it gets. Take two executions that are the same
-up to a moment s, at which node 1 is a cluster of one and has never heard of another node.
+up to a moment s, at which node 1 is a cluster of one, and no other node has begun to copy a range.
 
 | | Harmless | Harmful |
 |---|---|---|
@@ -52,3 +53,15 @@ two executions first differ when a peer reaches node 1, and it halts on that fra
 ## Attempts to break it
 
 A real lone node under load refused on a copy that was 0.2 s old, and served again on its own files. It also served after its data dir was renamed.
+
+On real nodes under load, a lone founder was restarted with two new seeds. It named them in `/readyz`, was ready 1.4 s after they started, and grew to three. No balance was wrong.
+
+Two snapshots served their old books, though the argument above covers neither. Both holes are closed.
+
+- A snapshot from the middle of the growth, when some ranges still had one voter, on a founder that was its own only seed. The snapshot itself names the nodes that
+  were joining. Test: `a_lone_founders_volume_that_is_rolled_back_waits_for_the_other_members_of_its_ranges`.
+- A founder that had once been moved to a copy of its files, with `--trust-disk`. Only the founding store waited for its seeds.
+  Test: `a_lone_founders_volume_waits_for_its_seeds_though_its_store_began_as_a_copy`.
+
+A cluster could refuse to grow until the founder's `seeds` name another node, so that the two configurations differ. That was not built. The rollback of a whole machine takes the
+file back too, and every growth would need a restart of the only node.

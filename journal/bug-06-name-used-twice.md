@@ -17,7 +17,7 @@ elects a leader before it is known. See [founding](../docs/contributors/lost-dis
 
 ## Test
 
-`a_node_of_an_earlier_cluster_with_the_same_name_does_no_harm`,
+`a_node_of_an_earlier_cluster_with_the_same_name_does_no_harm`, `a_node_of_an_earlier_cluster_that_is_there_from_the_start_prevents_a_founding`,
 `clusters_of_one_name_refuse_each_other_even_on_a_connection_from_before_they_knew`.
 
 ## Cost

@@ -22,3 +22,7 @@ of its own than it recorded ignores the file, so a clone of a cluster's disks do
 ## Cost
 
 One more thread, which writes a small file when the members change. An empty node still needs a seed, or a peer that knows its address.
+
+## Attempts to break it
+
+Three real nodes restarted with random bytes in one's `addresses`, and a directory in place of another's. They served, and no balance was wrong.

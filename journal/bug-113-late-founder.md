@@ -33,3 +33,5 @@ the two that remain may be those that never met that store.
 
 In 1,500 simulated foundings of two, three and five nodes, founders crashed and were cut off at random moments, and a minority were emptied or initialised again.
 Every cluster settled, and no founder that had kept its disk gave it up.
+
+A founder of three or five was also emptied, or initialised again, at 14 moments of the founding. Every cluster settled.

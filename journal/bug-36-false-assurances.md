@@ -40,3 +40,4 @@ and on the two that are down, and if that node was rolled back, the three look j
 On five real nodes, `status` failed with one node down, with three up after a blackout, and with those three serving under `--trust-disk`. A new node took over all three
 addresses of a dead one, and `node drain` refused to drain it in the other's place. Certificates were not tried.
 A [founding](bug-113-late-founder.md) now waits for every founder, so `absent_founder.py` sees `status` fail for that reason.
+A voter that the directory does not list is left to `status_counts_a_voter_that_is_leaving_until_it_has_left`.

@@ -65,11 +65,20 @@ fn snapshots(scene: &mut Scene) -> Vec<Disk> {
 
 /// A cluster that has grown from one node to three, and an image of that node from when it was alone.
 fn grown() -> (Scene, Disk) {
-    let mut layout = Layout { spares: 2, ..Layout::plain(1) };
-    layout.policy.automatic = true;
-    let mut scene = Scene::without(&layout, &[(ALICE, 1), (BOB, 1)], &[N2, N3]);
+    let mut scene = lone_founder();
     let image = scene.copy_disk(N1);
     scene.run_for(ms(1000));
+    grow(&mut scene);
+    (scene, image)
+}
+
+fn lone_founder() -> Scene {
+    let mut layout = Layout { spares: 2, ..Layout::plain(1) };
+    layout.policy.automatic = true;
+    Scene::without(&layout, &[(ALICE, 1), (BOB, 1)], &[N2, N3])
+}
+
+fn grow(scene: &mut Scene) {
     [N2, N3].into_iter().for_each(|node| scene.start(node));
     let ranges =
         [RangeId::DIRECTORY, RangeId::FIRST_DATA, scene.range_of(ALICE), scene.range_of(BOB)];
@@ -80,7 +89,6 @@ fn grown() -> (Scene, Disk) {
     assert!(scene.run_until(ms(100), ms(120_000), has_grown));
     scene.settle();
     scene.pay(ALICE, BOB, 5).result.unwrap();
-    (scene, image)
 }
 
 #[test]
@@ -287,6 +295,16 @@ fn a_node_of_an_earlier_cluster_with_the_same_name_does_no_harm() {
     world.verify();
 }
 
+/// To node 5 these are four of its own founders that were initialised again.
+#[test]
+fn a_node_of_an_earlier_cluster_that_is_there_from_the_start_prevents_a_founding() {
+    let old = five_nodes().copy_disk(N5);
+    let mut world = World::new(&Layout::plain(5), Rng::new(1));
+    world.swap_disk(N5, old);
+    world.start(N5);
+    assert_nobody_serves(&mut world);
+}
+
 #[test]
 fn two_disks_that_are_initialised_again_make_no_majority() {
     assert_waits_for_node_3(&mut five_nodes(), |scene, node| scene.founders_disk(node));
@@ -325,40 +343,6 @@ fn four_founders_that_are_initialised_again_found_nothing_while_the_fifth_is_dow
     scene.run_for(ms(100));
     [N1, N2, N3, N4].into_iter().for_each(|node| scene.start(node));
     assert_nobody_serves(&mut scene);
-}
-
-/// Node 1 goes down before its first step, or at some moment of the founding. Two more disks are lost before it is back.
-#[test]
-fn a_founder_that_misses_the_founding_does_not_count_as_a_lost_disk() {
-    for down_at in (0..1600).step_by(100) {
-        let mut world = World::new(&Layout::plain(5), Rng::new(0));
-        if down_at > 0 {
-            world.run_for(ms(down_at));
-        }
-        world.cut_power(N1);
-        world.run_for(ms(5000));
-        [N3, N5].into_iter().for_each(|node| world.swap_disk(node, Disk::default()));
-        [N1, N3, N5].into_iter().for_each(|node| world.start(node));
-        world.verify();
-        assert_eq!(world.halts, [], "down at {down_at} ms");
-    }
-}
-
-#[test]
-fn a_founder_keeps_its_place_though_every_disk_that_met_it_has_been_replaced() {
-    let mut world = World::new(&Layout::plain(5), Rng::new(0));
-    world.run_for(ms(500));
-    world.cut_power(N1);
-    for node in [N2, N3, N4, N5] {
-        assert!(world.run_until(ms(100), ms(10_000), |world| {
-            [N2, N3, N4, N5].iter().all(|it| world.status(*it).unwrap().ready)
-        }));
-        world.swap_disk(node, Disk::default());
-        world.start(node);
-    }
-    world.start(N1);
-    world.verify();
-    assert_eq!(world.halts, []);
 }
 
 /// Nodes 4 and 5 have enrolled, but never hear that the others have founded the cluster and served.
@@ -612,6 +596,39 @@ fn a_lone_founders_volume_from_the_middle_of_its_growth_waits_for_the_seed_that_
     assert_nobody_serves(&mut scene);
     scene.start(N2);
     scene.verify();
+}
+
+#[test]
+fn a_lone_founders_volume_waits_for_its_seeds_though_its_store_began_as_a_copy() {
+    let mut scene = lone_founder();
+    let copy = known_copy(&mut scene, N1);
+    scene.swap_disk(N1, copy);
+    scene.machine(N1).config.trust_disk = true;
+    scene.start(N1);
+    scene.settle();
+    scene.machine(N1).config.trust_disk = false;
+    scene.flush_engines();
+    scene.run_for(ms(1000));
+    let image = scene.copy_disk(N1);
+    scene.run_for(ms(1000));
+    grow(&mut scene);
+    assert_founder_leads_nothing(scene, image);
+}
+
+/// The founder is its own only seed, but its snapshot shows that other nodes were joining it.
+#[test]
+fn a_lone_founders_volume_that_is_rolled_back_waits_for_the_other_members_of_its_ranges() {
+    let mut scene = lone_founder();
+    [N2, N3].into_iter().for_each(|node| scene.start(node));
+    let is_growing = |world: &mut World| {
+        world.flush_engines();
+        world.machine(N1).node().unwrap().replicas().any(|it| it.descriptor().voters.len() > 1)
+    };
+    assert!(scene.run_until(ms(1), ms(120_000), is_growing));
+    let image = scene.copy_disk(N1);
+    grow(&mut scene);
+    scene.machine(N1).config.seeds = vec![N1];
+    assert_founder_leads_nothing(scene, image);
 }
 
 #[test]

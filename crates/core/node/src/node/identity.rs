@@ -1,6 +1,6 @@
 //! Checking the head of each frame, and keeping the store's records up to date.
 
-use std::time::Duration;
+use std::{collections::BTreeSet, time::Duration};
 
 use tally_range::{Incarnation, Replica, StoreId};
 use tally_types::{NodeId, RangeId, testhooks::reached};
@@ -109,16 +109,16 @@ impl Node {
         self.review_seeds();
     }
 
-    /// Has a lone founder that has restarted wait for its other seeds, unless it has seen them leave.
+    /// Has a lone founder that has restarted wait for the other members of its ranges, and for the
+    /// seeds that it has never met.
     pub(super) fn await_new_seeds(&mut self) {
-        let Incarnation { store, is_founded, trust_disk, .. } = self.host.incarnation;
-        if is_founded && !trust_disk && store == StoreId::FOUNDING && self.votes_alone() {
+        let Incarnation { is_founded, trust_disk, .. } = self.host.incarnation;
+        let seeds = &self.config.seeds;
+        if is_founded && !trust_disk && seeds.contains(&self.host.id) && self.votes_alone() {
             let members = self.replicas.iter().flat_map(|it| it.descriptor().members());
-            let members: Vec<_> = members.collect();
-            let has_left = |seed| self.identity.mark_of(seed).is_some() && !members.contains(&seed);
-            let mut seeds = self.config.seeds.clone();
-            seeds.retain(|seed| *seed != self.host.id && !has_left(*seed));
-            self.seeds = Seeds::awaiting(seeds);
+            let unmet = seeds.iter().copied().filter(|it| self.identity.mark_of(*it).is_none());
+            let others = members.chain(unmet).filter(|node| *node != self.host.id);
+            self.seeds = Seeds::awaiting(Vec::from_iter(BTreeSet::from_iter(others)));
         }
         self.review_seeds();
     }

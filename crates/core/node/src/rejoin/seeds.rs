@@ -14,8 +14,8 @@
 //!
 //! # A lone founder
 //!
-//! A lone founder's volume may be from before its cluster grew. Any other seed in its configuration
-//! may know better, so after a restart it waits for each one that it has not seen leave its ranges.
+//! A lone founder's volume may be from before its cluster grew. So after a restart it waits for every
+//! node that may know better: the other members of its ranges, and the seeds that it has never met.
 
 use tally_types::{Map, NodeId};
 
