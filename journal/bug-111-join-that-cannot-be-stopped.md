@@ -31,3 +31,5 @@ Not measured. A nested loop join whose left side has over 1,024 rows works on sm
 A hash join had the same fault. With a million rows of one key on the left, and a condition that no pair met, it was still running after 12 s, with a
 `statement_timeout` of 2 s. Now the left side's rows are counted by the hash of their keys, and the right side's batches are cut by those counts. A nested
 loop join is the case with no key. Each key is hashed once more, which was not measured. The test is `a_join_in_which_every_row_has_the_same_key_can_be_stopped`.
+
+On 790,000 entries or more, left, full, semi, anti and cross joins with a `statement_timeout` of 3 s each stopped within 6 s, on a busy machine.

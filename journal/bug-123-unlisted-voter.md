@@ -22,3 +22,7 @@ judges each set by itself, and the check of zones judges the new one.
 ## Cost
 
 For a moment at the end of a move, a range of five lists six replicas.
+
+## Attempts to break it
+
+Both tests were run again, and the unit test fails without the fix. A move is done only once the old voter is in neither set, so a list that follows a move has five replicas.

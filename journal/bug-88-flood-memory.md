@@ -30,3 +30,11 @@ A node that stays over its setting touches new memory again and again, which [ca
 
 Giving memory back only at an eighth over the setting, twice a second, still let floods peak at 795 MiB of 512. A profile showed that the node's own data was about 230 MiB at
 its peak, and that much of the rest was free. Turning huge pages off changed nothing. The allocator gives back only what no thread keeps for itself, which left 155 MiB of free memory.
+
+## Attempts to break it
+
+Ordinary work was tried on three nodes of 256 MiB, and none of it was refused: two batches of 65,536 transfers at once in bodies of 16 MiB, eight reads of 65,536 balances, 20 audits,
+90 SQL sessions, a backup and its restore. Then 549,000 transfers came in batches while the majority was paused and a node was killed. None of the 285,000 that were `overloaded` took effect, and all the
+others did. After 300 requests whose clients hung up, the node still took 32 audits at once, and then two of the largest batches.
+
+The smaller gateway made [bug 126](bug-126-flood-delays-revocation.md) easier to meet.
