@@ -143,7 +143,7 @@ func (s Scenario) play(r *run, duration time.Duration, begin func()) check.Viola
 
 // judge takes the error that ended the faults early, if one did.
 func (r *run) judge(failure error) {
-	isFinal := failure == errLost || failure == errRefused // The history cannot be finished.
+	isFinal := failure == errLost // The history cannot be finished.
 	if failure != nil && !isFinal {
 		r.found.Add(check.Recovers, "%v", failure)
 	}
@@ -178,7 +178,7 @@ func (r *run) judge(failure error) {
 	} else {
 		r.found = append(r.found, check.Losses(ops)...)
 	}
-	if err != nil && err != errRefused && (err != errLost || len(r.found) == 0) {
+	if err != nil && (err != errLost || len(r.found) == 0) {
 		r.found.Add(check.Recovers, "after the faults: %v", err)
 	}
 	if len(r.found) > 0 {

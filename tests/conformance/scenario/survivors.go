@@ -100,30 +100,17 @@ func survivorsInStep(r *run) {
 	r.terminate(doomed[0]) // which takes the flag away
 }
 
-// errRefused ends a scenario in which the cluster may decline to go on, and has.
-var errRefused = errors.New("the cluster refuses to go on, and says so")
-
 // awaitVerdict waits for the runbook's checks to pass. Until they do, it has applications kept away.
+// No scenario here misses a merge or loses a commit, so the runbook gives the cluster no reason to refuse.
 func (r *run) awaitVerdict() {
-	refusal := lab.Catch(func() {
-		lab.Await("the runbook's checks", func() (err error) {
-			for _, verb := range []string{"status", "range verify", "audit"} {
-				if err == nil {
-					err = r.lab.Tool(lab.WaitTimeout, new(any), verb)
-				}
-			}
-			return err
-		})
-	})
-	if refusal != nil {
-		for _, node := range r.lab.Nodes() {
-			if !node.Alive() {
-				lab.Fail("node %d died by itself", node.ID)
+	lab.Await("the runbook's checks", func() (err error) {
+		for _, verb := range []string{"status", "range verify", "audit"} {
+			if err == nil {
+				err = r.lab.Tool(lab.WaitTimeout, new(any), verb)
 			}
 		}
-		fmt.Printf("  %v: %.600v\n", errRefused, refusal)
-		lab.Must(errRefused)
-	}
+		return err
+	})
 }
 
 // survivorsMissSplit has the survivors miss a split, and perhaps the move of its right half to the far cell.
