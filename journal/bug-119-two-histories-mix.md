@@ -12,7 +12,7 @@ Both histories had the same range id and used the same terms. Raft takes two ent
 ## Fix
 
 An election that needs `--trust-disk` begins a new branch of the log, whose number is the high half of the term (`group/branch.rs`). A replica votes only within its
-branch. It joins a later one by voting for the leader that begins it, or else by a snapshot, which never replaces a newer descriptor.
+branch, or one that it has voted in. It joins a later one by voting for the leader that begins it, or else by a snapshot, which never replaces a newer descriptor.
 
 ## Test
 
@@ -25,3 +25,14 @@ A replica that misses that election needs a snapshot, and loses any commits that
 ## Tried and failed
 
 Only reasoned about: numbering a branch by the one before it. Two candidates with different logs would then share one, so the number includes the candidate's id.
+
+## Attempts to break it
+
+A branch's first leader was killed, or cut off, within 10 ms of its election. Two replicas had its first entry and three had not. Neither side would vote for
+the other, so the range stayed without a leader in 11 of 16 runs. A replica now also answers candidates on a branch that it has voted in:
+`a_range_goes_on_if_the_first_leader_of_a_branch_fails_at_once`. After a restart it remembers only its last vote, so several failures in a row could still
+leave a range waiting for `--trust-disk` on more nodes.
+
+A node that drops a branch now also ends its term there, so that its vote cannot make its next replica follow that branch. No run showed that happening.
+
+Every use of a term outside the range's own code was read, and none narrows it.

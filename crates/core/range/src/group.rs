@@ -16,7 +16,10 @@ mod progress;
 mod reorder;
 mod trust;
 
-use std::{collections::VecDeque, time::Duration};
+use std::{
+    collections::{BTreeSet, VecDeque},
+    time::Duration,
+};
 
 use bytes::Bytes;
 use protobuf::Message as _;
@@ -56,6 +59,8 @@ pub(crate) struct Group {
     /// What the applied store table makes of this node's store.
     pub disk: Disk,
     election: Election,
+    /// The later branches of the log in which the replica knows that it has voted. See `branch.rs`.
+    voted_in: BTreeSet<u64>,
     early_appends: ReorderBuffer,
     unsynced: VecDeque<Unsynced>,
     entry_bytes: usize,
@@ -86,16 +91,19 @@ impl Group {
         let node = RawNode::new(&config, log, &silent).expect("the configuration is valid");
         let election = Election::new(eager, host.uptime);
 
-        Self {
+        let mut group = Self {
             range: state.descriptor.id,
             node,
             trust,
             disk: state.stores.disk(host),
             election,
+            voted_in: BTreeSet::new(),
             early_appends: ReorderBuffer::default(),
             unsynced: VecDeque::new(),
             entry_bytes: host.incarnation.sizes.entry_bytes,
-        }
+        };
+        group.note_vote();
+        group
     }
 
     pub fn term(&self) -> u64 {
@@ -175,7 +183,7 @@ impl Group {
             MessageType::MsgAppend | MessageType::MsgTimeoutNow
                 if !self.trust.is_vouched() || !self.shares_history_with(from, message.term) => {}
             MessageType::MsgRequestPreVote | MessageType::MsgRequestVote
-                if branch_of(message.log_term) != self.branch() => {}
+                if !self.may_vote_for(branch_of(message.log_term)) => {}
             MessageType::MsgAppend => {
                 if let Some(append) =
                     self.early_appends.pass(message, self.last_index(), host.uptime)
@@ -339,6 +347,7 @@ impl Group {
     }
 
     fn changed_role(&mut self, host: &mut Host) {
+        self.note_vote();
         match self.node.raft.state {
             StateRole::PreCandidate => self.election.begin_round(false, host),
             StateRole::Candidate => self.election.begin_round(true, host),

@@ -121,7 +121,11 @@ impl StoppedReplicas {
             && let Some(log) = self.logs.get_mut(&range)
             && branch_of(log.last().term) > branch
         {
-            *log = StoredLog { hard_state: log.hard_state.clone(), ..StoredLog::default() };
+            // A vote on that branch would let the next replica follow its leaders, so that term ends.
+            let mut hard_state = log.hard_state.clone();
+            (hard_state.term, hard_state.vote, hard_state.commit) = (hard_state.term + 1, 0, 0);
+            host.out.log.writes.push((range, LogWrite::HardState(hard_state.clone())));
+            *log = StoredLog { hard_state, ..StoredLog::default() };
             host.out.log.writes.push((range, LogWrite::Reset(log.base)));
         }
     }

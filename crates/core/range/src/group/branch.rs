@@ -9,9 +9,10 @@
 //!                      ╰─ 5 6      branch 1028, begun by node 4
 //! ```
 //!
-//! A replica is on the branch of its last entry. It votes only within that branch, and follows a leader
-//! of another only if it voted for that leader, which showed that its own log is no longer. Any
-//! other leader takes it for missing, and offers a snapshot, which it takes only from a later branch.
+//! A replica is on the branch of its last entry. A vote for the candidate that begins another shows that
+//! its own log is no longer. So it votes only for candidates on its own branch, or on one that it has
+//! voted in, and follows a leader of another only if it voted for that leader. Any other leader takes it
+//! for missing, and offers a snapshot, which it takes only from a later branch.
 //!
 //! Each branch is begun by one campaign. A candidate that has merely heard of a later branch
 //! therefore begins one of its own.
@@ -42,6 +43,21 @@ impl Group {
     pub fn shares_history_with(&self, leader: NodeId, term: u64) -> bool {
         let raft = &self.node.raft;
         branch_of(term) == self.branch() || (raft.term, raft.vote) == (term, leader.0.into())
+    }
+
+    /// Whether to answer a candidate whose log is on `branch`. If the first leader of a branch fails
+    /// before it has reached most of its voters, neither side of the fork has a quorum without the other.
+    pub(super) fn may_vote_for(&self, branch: u64) -> bool {
+        branch == self.branch() || (branch > self.branch() && self.voted_in.contains(&branch))
+    }
+
+    /// Call this whenever the vote may have changed.
+    pub(super) fn note_vote(&mut self) {
+        if !self.is_branching() {
+            self.voted_in.clear();
+        } else if self.node.raft.vote != raft::INVALID_ID {
+            self.voted_in.insert(branch_of(self.term()));
+        }
     }
 
     /// Whether the present term is of a branch that the log has not reached.
