@@ -23,3 +23,8 @@ The roll call ignored newer replicas of the directory, as if they could have no 
 
 A field in frames, and one in the answer to a report. Until they meet, both directories serve their own range, which holds no account: the revived one must
 run the roll call. The simulator's check of leases leaves that range out in these two tests.
+
+## Attempts to break it
+
+A revived directory serves, so it can move, and a late report of its own older state might have it drop its own branch. That takes two such reports, with
+a roll call between them. In 18 runs, its replicas were moved while its leader's messages were delayed, repeated or unanswered. None dropped it.

@@ -21,15 +21,16 @@ it stays closed, and `status` and `range verify` fail with the reason.
 A directory that went back too has forgotten the nodes that joined meanwhile, and cannot ask them. Its survivors' disks are the same whether or
 not any did, so the refusal must come earlier: such nodes are given no majority of any range, the directory's included, until every node that
 may hold a replica of the directory has stored that they exist, or is decommissioned (`joins.rs`). Every quorum then has a node that the roll
-call asks. So it now waits for the range's own members too.
+call asks. So it now waits for the range's own members too, and for a node that was decommissioned while it was up, until that has no replica left.
 
 Every node also lists its replicas when it starts, and is told of any revived range that has taken their keys back. A range
 that is superseded like that logs `Revive` in place of opening a tenure, and stays closed, with its data.
 
 ## Still open
 
-An operator can declare a node's disk gone, by decommissioning the node or replacing it while it is down, and later go on from that disk after all. It
-then serves beside the nodes that joined meanwhile, until they reach its directory.
+An operator can declare a node's disk gone, by decommissioning the node or replacing it, and later go on from that disk after all. It
+then serves beside the nodes that joined meanwhile, until they reach its directory. Or the operator can decommission a silent node that the roll call
+waits for, although it is only cut off, and serves. The survivors cannot tell that from a dead node.
 
 No rule in the nodes can prevent that, short of one of the two below. Take a cluster whose nodes 4 and 5 stop.
 
@@ -46,7 +47,8 @@ outgrow a dead node. The first would take `--trust-disk` from every cluster of f
 `a_range_that_went_back_gives_up_the_keys_that_a_newer_range_serves`, `a_range_that_went_back_never_serves_beside_one_on_forgotten_nodes`,
 `a_range_that_went_back_waits_for_a_member_that_is_cut_off_with_forgotten_nodes` and
 `a_range_on_forgotten_nodes_stays_closed_when_they_return`. What is still open is
-`known_issue_17_decommissioned_disks_never_serve_beside_nodes_that_they_do_not_know`.
+`known_issue_17_decommissioned_disks_never_serve_beside_nodes_that_they_do_not_know` and
+`known_issue_17_a_range_that_went_back_never_serves_beside_nodes_that_were_declared_gone`.
 
 ## Cost
 
@@ -79,3 +81,12 @@ In 13 of those, the directory's own range served twice, or a log diverged, which
 That sweep is now `crates/testing/sim/tests/recoveries.rs`, with the second cell up, down, cut off or unknown. Its failures were this bug and bugs
 [119](bug-119-two-histories-mix.md), [120](bug-120-revived-below-lost-tenures.md), [121](bug-121-two-directories.md) and [122](bug-122-no-reason-for-a-closed-range.md).
 Before their fixes, 16 of 120 runs failed. After them none of 1,200 did: 1,041 ended with a whole cluster, and `status` explained the other 159.
+
+Two holes were then found in the treatment of nodes that are leaving. In each, two leases on one account overlapped, though the operator had told no untruth.
+
+- A node that had joined late stopped counting as late once it was decommissioned, so a third such node got a vote. It now counts until it has left:
+  `forgotten_nodes_get_no_majority_while_some_of_them_are_leaving`.
+- The roll call skipped a silent node that had been decommissioned while it was up, and still voted. It now skips only a node that has no replica left, or
+  that was down when the order was given: `a_range_that_went_back_waits_for_a_member_that_was_up_and_leaving`. If such a node is gone, the order must be repeated.
+
+The black-box suite's four *survivors* scenarios passed on real nodes. They used to pass if the cluster stayed closed, too, and no longer do.

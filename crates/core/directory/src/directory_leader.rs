@@ -193,6 +193,7 @@ impl<C: Copy> DirectoryLeader<C> {
             && self.loader.is_done()
         {
             self.joins.review(own.descriptor(), &self.node_table, &mut self.store);
+            self.note_drained(now);
         }
         self.run_orders(now);
         self.place(now);

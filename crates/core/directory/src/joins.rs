@@ -8,8 +8,11 @@
 //! *established* once every holder has stored that it exists, which takes a second or two if they are all
 //! up. A holder that is down keeps later nodes from that, until it is back or is decommissioned.
 //!
-//! Left out: the disk of a holder that was decommissioned or replaced while it was down. Nothing on it
-//! says so, and the operator must not go on from it.
+//! A node that is decommissioned while it is up is still asked, until it has no replica left. One that is
+//! decommissioned while it is down is taken at the operator's word, as gone.
+//!
+//! Left out: the disk of a holder that was decommissioned or replaced. Nothing on it need say so, and the
+//! operator must not go on from it. Likewise a node that was declared gone, and is only cut off.
 
 use std::collections::BTreeSet;
 
@@ -26,6 +29,11 @@ use crate::{
 pub struct Joins {
     holders: BTreeSet<NodeId>,
     established: BTreeSet<NodeId>,
+    /// The nodes that were established until they were decommissioned. Some holders would still ask them.
+    retired: BTreeSet<NodeId>,
+    /// The decommissioned nodes that need not be asked: they have no replica left, or were down
+    /// when the order was given.
+    pub gone: BTreeSet<NodeId>,
 }
 
 /// Brings the [`Joins`] up to date.
@@ -41,7 +49,7 @@ pub struct JoinTracker {
 impl JoinTracker {
     /// Call this only once the rows are read. `directory` is the directory's own range.
     pub fn review(&mut self, directory: &Descriptor, nodes: &NodeTable, store: &mut Store) {
-        let Joins { holders, established } = &mut self.stored;
+        let Joins { holders, established, retired, gone } = &mut self.stored;
         if holders.is_empty() {
             // The founders were each initialised with this list.
             established.extend(&directory.voters);
@@ -51,7 +59,9 @@ impl JoinTracker {
         holders.retain(|id| !nodes.get(*id).is_some_and(has_none));
         holders.extend(directory.members());
         // A holder that knows a node as decommissioned would not wait for it.
-        established.retain(is_serving);
+        retired.extend(established.extract_if(.., |id| !is_serving(id)));
+        retired.retain(|id| !is_serving(id));
+        gone.retain(|id| !is_serving(id));
 
         if let Some((pending, _)) = &mut self.pending {
             pending.retain(is_serving);
@@ -73,17 +83,16 @@ impl JoinTracker {
         store.put(Fact::Joins(self.stored.clone()));
     }
 
+    /// Takes word that a decommissioned node has no part in any quorum.
+    pub fn write_off(&mut self, node: NodeId, store: &mut Store) {
+        self.stored.gone.insert(node);
+        store.put(Fact::Joins(self.stored.clone()));
+    }
+
     /// Whether a move leaves an established node in every quorum, or at least does no harm.
-    pub fn allows(
-        &self,
-        range: &Descriptor,
-        (from, to): (Option<NodeId>, Option<NodeId>),
-        nodes: &NodeTable,
-    ) -> bool {
-        let is_new = |id: &NodeId| {
-            !self.stored.established.contains(id)
-                && nodes.get(*id).is_none_or(|node| node.duty == Duty::Serve)
-        };
+    pub fn allows(&self, range: &Descriptor, (from, to): (Option<NodeId>, Option<NodeId>)) -> bool {
+        let Joins { established, retired, .. } = &self.stored;
+        let is_new = |id: &NodeId| !established.contains(id) && !retired.contains(id);
         let stay = range.voters.iter().copied().filter(|voter| Some(*voter) != from);
         let voters = BTreeSet::from_iter(stay.chain(to));
         let is_harmless = from.as_ref().is_some_and(is_new) || to.is_some_and(|to| !is_new(&to));

@@ -135,12 +135,13 @@ impl Revivals {
 }
 
 impl Revival {
-    /// The range's leave to serve, or what to tell the operator.
+    /// The range's leave to serve, or what to tell the operator. The nodes come with those that are
+    /// [gone](crate::joins::Joins::gone).
     pub fn judge(
         &mut self,
         now: Uptime,
         range: &Arc<Descriptor>,
-        nodes: &NodeTable,
+        nodes: (&NodeTable, &BTreeSet<NodeId>),
         ranges: &RangeTable,
     ) -> Result<Resumption, String> {
         self.resumption(now, range, nodes, ranges).map_err(|obstacle| {
@@ -170,7 +171,7 @@ impl Revival {
         &self,
         now: Uptime,
         range: &Arc<Descriptor>,
-        nodes: &NodeTable,
+        (nodes, gone): (&NodeTable, &BTreeSet<NodeId>),
         ranges: &RangeTable,
     ) -> Result<Resumption, String> {
         // Two histories of one range can each have reached the same generation.
@@ -196,7 +197,7 @@ impl Revival {
 
         for (id, node) in nodes.iter() {
             // Even a member of the range may be serving a newer one, with nodes that are forgotten.
-            let is_dispensable = node.duty == Duty::Decommission;
+            let is_dispensable = node.duty == Duty::Decommission && gone.contains(&id);
             let replicas = match (node.health(now), &node.replicas) {
                 (Some(_), Some((answered, all))) if *answered >= self.roll_call.0 => all,
                 (None, _) if is_dispensable && now - self.roll_call.1 > REPORT_TTL => continue,

@@ -251,6 +251,35 @@ fn a_replica_that_has_lost_commits_is_replaced_and_does_not_mix_them_into_the_ne
     assert!(comparisons.iter().all(|comparison| comparison.agree()), "{comparisons:?}");
 }
 
+/// A replica that has restarted takes no entry until its leader has vouched for it. So the first
+/// entries of a branch reach the trusted node before they reach the survivors.
+#[test]
+fn a_range_goes_on_if_the_first_leader_of_a_branch_fails_at_once() {
+    let mut scene = cluster();
+    move_over(&mut scene, RangeId::DIRECTORY, 1..=5);
+    let range = scene.range_of(BOB);
+    fall_behind(&mut scene);
+    nodes(1..=3).for_each(|node| scene.swap_disk(node, Disk::default()));
+    scene.forget_logs();
+    nodes(1..=5).for_each(|node| scene.start(node));
+    scene.run_for(ms(15_000));
+    scene.kill(NodeId(3));
+    scene.machine(NodeId(3)).config.trust_disk = true;
+    scene.start(NodeId(3));
+    let first = |world: &World| {
+        nodes(1..=5).find(|node| world.replica(*node, range).is_some_and(|it| it.branch() > 0))
+    };
+    assert!(scene.run_until(ms(1) / 20, ms(15_000), |world| first(world).is_some()));
+    let leader = first(&scene).unwrap();
+    scene.run_for(ms(2));
+    scene.kill(leader);
+    scene.run_for(ms(3000));
+    scene.start(leader);
+    scene.run_for(ms(30_000));
+    assert!(scene.leaseholder(BOB).is_some(), "{}", scene.unsettled());
+    assert_eq!(scene.balance(BOB), 5);
+}
+
 /// The survivors hold the range as it was between two tenures.
 #[test]
 fn a_range_that_went_back_starts_above_all_that_its_lost_tenures_served() {
@@ -295,11 +324,21 @@ fn status_says_what_a_range_without_a_leader_needs() {
 
 /// The second cell joins while the survivors are down.
 fn add_the_second_cell_late() -> Scene {
+    add_the_second_cell_after(|_| {})
+}
+
+/// The survivors see what `first` does.
+fn add_the_second_cell_after(first: impl FnOnce(&mut Scene)) -> Scene {
     let mut scene = cluster_without(&Vec::from_iter(nodes(6..=10)));
+    first(&mut scene);
     fall_behind(&mut scene);
     nodes(6..=10).for_each(|node| scene.start(node));
     scene.run_for(ms(3000));
     scene
+}
+
+fn decommission(scene: &mut Scene, node: u16) {
+    scene.ask(async move |client| client.raw.decommission(NodeId(node)).await);
 }
 
 fn cut_between_cells(scene: &mut Scene) {
@@ -329,6 +368,20 @@ fn a_range_that_went_back_never_serves_beside_one_on_forgotten_nodes() {
     }
 }
 
+/// The survivors know such a node no better for its being on its way out.
+#[test]
+fn forgotten_nodes_get_no_majority_while_some_of_them_are_leaving() {
+    let mut scene = add_the_second_cell_late();
+    let range = scene.range_of(BOB);
+    move_over(&mut scene, range, [4, 5]);
+    decommission(&mut scene, 9);
+    let client = scene.client.raw.clone();
+    let third = scene.finish(async move { client.move_replica(range, NodeId(1), NodeId(6)).await });
+    cut_between_cells(&mut scene);
+    go_on_without(&mut scene, [1, 2, 3]);
+    assert!(third.unwrap_err().to_string().contains("Start node 4, or decommission it"));
+}
+
 #[test]
 fn nodes_that_joined_late_take_a_whole_range_once_every_old_directory_knows_them() {
     let mut scene = add_the_second_cell_late();
@@ -351,9 +404,44 @@ fn nodes_that_joined_late_take_a_whole_range_once_every_old_directory_knows_them
 
 #[test]
 fn a_range_that_went_back_waits_for_a_member_that_is_cut_off_with_forgotten_nodes() {
-    let mut scene = add_the_second_cell_late();
+    go_on_with_node_3_cut_off(&mut add_the_second_cell_late());
+}
+
+#[test]
+fn a_range_that_went_back_waits_for_a_member_that_was_up_and_leaving() {
+    let mut scene = add_the_second_cell_after(|scene| decommission(scene, 3));
+    go_on_with_node_3_cut_off(&mut scene);
+    assert!(reasons(&mut scene).contains("node 3 has not said which replicas it has"));
+}
+
+#[test]
+fn a_node_that_died_while_it_was_leaving_is_written_off_by_a_second_order() {
+    let mut scene = cluster();
+    let range = scene.range_of(BANK.0);
+    move_over(&mut scene, range, 1..=5);
+    decommission(&mut scene, 10);
+    fall_behind(&mut scene);
+    scene.kill(NodeId(10));
+    go_on_without(&mut scene, [1, 2, 3]);
+    assert!(reasons(&mut scene).contains("node 10 has not said which replicas it has"));
+    decommission(&mut scene, 10);
+    assert_eq!(scene.balance(BOB), 5);
+}
+
+#[test]
+fn a_range_that_went_back_does_not_wait_for_a_node_that_has_left() {
+    let mut scene = cluster();
+    decommission(&mut scene, 10);
+    fall_behind(&mut scene);
+    scene.kill(NodeId(10));
+    go_on_without(&mut scene, [1, 2, 3]);
+    assert_eq!(scene.balance(BOB), 5);
+}
+
+/// Node 3 and two forgotten nodes are a majority of the true range.
+fn go_on_with_node_3_cut_off(scene: &mut Scene) {
     let range = scene.range_of(BOB);
-    move_over(&mut scene, range, [4, 5]);
+    move_over(scene, range, [4, 5]);
     let [near, far] = [[1, 2, 4, 5].as_slice(), &[3, 6, 7, 8, 9, 10]]
         .map(|ids| Vec::from_iter(ids.iter().copied().map(NodeId)));
     scene.network.cut(&near, &far);
@@ -362,7 +450,7 @@ fn a_range_that_went_back_waits_for_a_member_that_is_cut_off_with_forgotten_node
     near.into_iter().for_each(|node| scene.start(node));
     scene.run_for(ms(10_000));
     // The data can be copied only once the directory serves.
-    (0..2).for_each(|_| trust(&mut scene, NodeId(1)));
+    (0..2).for_each(|_| trust(scene, NodeId(1)));
     assert!(scene.replica(NodeId(4), range).unwrap().is_revived());
 }
 
@@ -371,9 +459,7 @@ fn a_range_that_went_back_waits_for_a_member_that_is_cut_off_with_forgotten_node
 /// survivors' disks gone, and then uses them after all.
 fn forget_the_second_cell(has_split: bool) -> Scene {
     let mut scene = add_the_second_cell_late();
-    for node in nodes(4..=5) {
-        scene.ask(async move |client| client.raw.decommission(node).await);
-    }
+    (4..=5).for_each(|node| decommission(&mut scene, node));
     let range = if has_split { split(&mut scene, BOB) } else { scene.range_of(BOB) };
     move_over(&mut scene, range, [4, 5, 1, 2, 3]);
     scene.pay(BOB, CAROL, 5).result.unwrap();
@@ -397,6 +483,15 @@ fn a_range_on_forgotten_nodes_stays_closed_when_they_return() {
         nodes(6..=10).for_each(|node| scene.start(node));
         scene.run_for(ms(15_000));
     }
+}
+
+#[test]
+#[should_panic(expected = "leases overlap")]
+fn known_issue_17_a_range_that_went_back_never_serves_beside_nodes_that_were_declared_gone() {
+    let mut scene = add_the_second_cell_late();
+    go_on_with_node_3_cut_off(&mut scene);
+    decommission(&mut scene, 3);
+    scene.run_for(ms(15_000));
 }
 
 #[test]

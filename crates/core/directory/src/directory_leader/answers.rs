@@ -130,7 +130,8 @@ impl<C: Copy> DirectoryLeader<C> {
                 }
                 continue;
             }
-            match revival.judge(now, &route.descriptor, &self.node_table, &self.range_table) {
+            let (nodes, gone) = (&self.node_table, &self.joins.stored.gone);
+            match revival.judge(now, &route.descriptor, (nodes, gone), &self.range_table) {
                 Ok(resumption) if self.revivals.is_turn_of(now, route) => {
                     resumptions.push(resumption)
                 }
@@ -235,6 +236,21 @@ impl<C: Copy> DirectoryLeader<C> {
         let is_held_back = self.held_back.is_some_and(|at| now - at <= 4 * REPORT_TTL);
         let obstacle = self.joins.obstacle(now, &self.node_table).filter(|_| is_held_back);
         self.revivals.leaderless(now, &self.node_table, &self.range_table).or(obstacle)
+    }
+
+    /// Writes off the leaving nodes that no range has any longer.
+    pub(super) fn note_drained(&mut self, now: Uptime) {
+        let decommissioned = self.node_table.iter().filter(|(_, it)| it.duty == Duty::Decommission);
+        for (node, _) in decommissioned {
+            let has_it = |entry: &RangeEntry| entry.descriptor().members().any(|id| id == node);
+            if !self.joins.stored.gone.contains(&node)
+                && !self.range_table.iter().any(has_it)
+                && !self.is_moving_to(node)
+                && self.knows_every_range(now)
+            {
+                self.joins.write_off(node, &mut self.store);
+            }
+        }
     }
 
     /// Whether every range is listed, and has been reported lately.

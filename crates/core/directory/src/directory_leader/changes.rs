@@ -40,12 +40,16 @@ impl<C: Copy> DirectoryLeader<C> {
 
     fn record_duties(&mut self, now: Uptime) {
         for (node, duty) in self.orders.running_duties() {
-            if self.store.is_saved(Slot::Duty(node)) {
+            if self.store.is_saved(Slot::Duty(node)) && self.store.is_saved(Slot::Joins) {
                 self.orders.finished(now, &Order::Assign(node, duty), None);
             }
         }
         for (node, duty) in self.orders.due_duties(now, &self.node_table) {
-            self.node_table.get_or_insert(node).duty = duty;
+            let entry = self.node_table.get_or_insert(node);
+            entry.duty = duty;
+            if duty == Duty::Decommission && entry.health(now).is_none() {
+                self.joins.write_off(node, &mut self.store);
+            }
             self.store.force_put(Fact::Duty(node, duty));
             self.orders.started(&Order::Assign(node, duty));
         }
@@ -81,7 +85,7 @@ impl<C: Copy> DirectoryLeader<C> {
         }
         let Some(entry) = self.range_table.get(range) else { return };
         if let ChangeKind::Move { from, to } = kind {
-            if !self.joins.allows(entry.descriptor(), (from, to), &self.node_table) {
+            if !self.joins.allows(entry.descriptor(), (from, to)) {
                 return self.hold_back(now, range, order);
             }
             let is_begun = to.is_some_and(|to| entry.descriptor().learners.contains(&to));
