@@ -37,3 +37,6 @@ never got another checkpoint, and nor did a stretch of keys with only records. S
 The tests are `a_scan_of_the_rows_at_an_archived_moment_reads_few_pages_in_each_step` and `a_scan_of_the_rows_at_an_archived_moment_opens_no_file_where_there_are_only_records`.
 
 On three real nodes with 174 files, a comparison of replicas, the feed, an old audit, and a self-contained backup with its restore were all right. No archive with thousands of files has been tried on real nodes.
+
+Three real nodes then took 9,630 transfers, and some holds, in 204 slices and 899 files, while ranges split, merged and changed hands. SQL's tables agreed with the clients' own record, and with what
+they had said of three moments under load. The feed from the beginning was the same as a live one. The replicas agreed, and three backups (a layer, one that names the archive, and one restored to an earlier moment) gave the same tables.

@@ -27,3 +27,7 @@ A slice takes a file for every 8 MiB of history, or of rows in a checkpoint. An 
 ## Tried and failed
 
 Smaller files on smaller nodes were considered, and not built. A repair cuts its pages by the same setting, so a small node could no longer make a larger node's file again.
+
+## Attempts to break it
+
+The test ran 30 times on a busy machine, with from 1 to 32 cores. Its peak stayed between 34 and 35 MiB, where 51 are allowed.

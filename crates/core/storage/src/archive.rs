@@ -4,11 +4,11 @@
 //! engine a file is a list of pages, each an encoded [`Changes`](crate::Changes) in order of
 //! position. `range/src/archive.rs` tells how a range agrees on its files.
 
-use std::{ops::Range, sync::Arc};
+use std::{collections::BTreeSet, ops::Range, sync::Arc};
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use tally_types::{ArchiveFault, Position, Scanned, Span, Timestamp, wire};
+use tally_types::{ArchiveFault, COLLECTED_PREFIX, Position, Scanned, Span, Timestamp, wire};
 
 /// The versions and records of one span that happened in one interval of time. Rows that
 /// [are collected](tally_types::is_collected) never count.
@@ -20,6 +20,13 @@ pub struct Slice {
     pub after: Timestamp,
     /// And none after this.
     pub through: Timestamp,
+}
+
+impl Slice {
+    /// Whether some version or record could be in both.
+    pub fn overlaps(&self, other: &Self) -> bool {
+        self.after < other.through && other.after < self.through && self.span.overlaps(&other.span)
+    }
 }
 
 /// A file that holds one slice, and may end with a checkpoint.
@@ -57,6 +64,39 @@ pub struct ListedFile {
     pub id: u64,
     /// What it says that it holds.
     pub slice: Slice,
+}
+
+/// The files that a range has found in the wrong place, as far as it alone can tell.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Misplaced {
+    /// Published files that lie beyond its frontier.
+    pub strays: Vec<ListedFile>,
+    /// Files that it has named, and that have been set aside.
+    pub hidden: Vec<ListedFile>,
+    /// Published files that overlap the hidden ones, and so were made in their place.
+    pub substitutes: Vec<ListedFile>,
+}
+
+impl Misplaced {
+    /// All of the files, some perhaps twice.
+    pub fn files(&self) -> impl Iterator<Item = &ListedFile> {
+        self.strays.iter().chain(&self.hidden).chain(&self.substitutes)
+    }
+
+    /// Takes the files that are named in a span. A hidden file stays hidden unless all of its span
+    /// names it, and none of its substitutes: an operator has set it aside for a range that forgot it.
+    pub fn hear(&mut self, span: &Span, named: &[Arc<ArchiveFile>]) {
+        // Collected rows are never archived, so a range that has only those names nothing.
+        if Span::of_prefix(COLLECTED_PREFIX).within(span).as_ref() == Some(span) {
+            return;
+        }
+        self.hidden.retain(|file| {
+            let overlapping = named.iter().filter(|it| it.slice.overlaps(&file.slice));
+            let ids = Vec::from_iter(overlapping.map(|it| it.id));
+            ids == [file.id] || (ids.is_empty() && !file.slice.span.overlaps(span))
+        });
+        self.substitutes.retain(|it| self.hidden.iter().any(|file| file.slice.overlaps(&it.slice)));
+    }
 }
 
 /// Asks which files have some history that the engine has [retained](crate::Write::Retain).
@@ -124,6 +164,13 @@ pub trait Archive: Send + Sync {
     /// Moves a published file, if it is still there, to where other programs do not look. The other
     /// methods still find it, so this takes nothing from whoever has named it.
     fn set_aside(&self, file: &ListedFile) -> ArchiveResult<()>;
+
+    /// The ids of the files that have been set aside, and not put back.
+    fn list_set_aside(&self) -> ArchiveResult<BTreeSet<u64>>;
+
+    /// Shows other programs a file again that was set aside. It makes a copy, since two moves in
+    /// opposite directions could each delete what the other had copied.
+    fn put_back(&self, file: &ListedFile) -> ArchiveResult<()>;
 
     /// The position at which each page of a published file begins.
     fn page_starts(&self, file: &ArchiveFile) -> ArchiveResult<Arc<[Position]>>;

@@ -8,7 +8,7 @@ use tally_types::{
     Span, Timestamp, Version,
 };
 
-use crate::{Archive, ArchiveFile, Garbage, Inquiry, ListedFile, Result, Slice};
+use crate::{Archive, ArchiveFile, Garbage, Inquiry, Misplaced, Result, Slice};
 
 /// Names a pinned view, from which a snapshot is sent, or a staging area, in which a snapshot is
 /// received. Neither survives a restart.
@@ -99,11 +99,12 @@ pub enum Query {
     /// that. A `scrub` verifies every file whose history is still on the disk. A bad file is
     /// uploaded again, if the engine can make it. Answered with `FilesVerified`.
     VerifyFiles { scrub: bool },
-    /// Lists the published files that have history of any of these spans, after its timestamp.
+    /// Lists the files that are misplaced, if these spans are archived through their timestamps.
     /// Answered with `Listed`.
     ListFiles(Vec<(Span, Timestamp)>),
-    /// Sets files [aside](Archive::set_aside). Answered with `SetAside`.
-    SetAside(Vec<ListedFile>),
+    /// Sets strays and substitutes [aside](Archive::set_aside), and then puts the hidden files back.
+    /// Answered with `SetAside`.
+    SetAside(Box<Misplaced>),
 }
 
 /// How soon a [`Query`] is needed, most urgent first. Less urgent queries must not delay more
@@ -198,8 +199,8 @@ pub enum Answer {
     /// The inquiries are those that still await [`Write::FilesNamed`].
     FilesVerified { repaired: u64, fault: Option<ArchiveFault>, inquiries: Vec<Inquiry> },
     /// In no particular order.
-    Listed(Vec<ListedFile>),
-    /// All of the files are set aside.
+    Listed(Box<Misplaced>),
+    /// All of the files are in their places.
     SetAside,
     /// The query must go to [`Engine::query_archive`].
     NeedsArchive,

@@ -347,11 +347,7 @@ impl PagedEngine {
                 view.verify_files(&durable, *scrub, &self.verified)
             }
             Query::ListFiles(pieces) => view.list_published(pieces),
-            Query::SetAside(files) => {
-                let archive = view.archive()?;
-                files.iter().try_for_each(|file| archive.set_aside(file))?;
-                Ok(Answer::SetAside)
-            }
+            Query::SetAside(files) => view.move_misplaced(files),
             Query::Stage { area, chunk } => {
                 let Some(chunk) = Chunk::open(chunk) else { return Ok(Answer::Failed) };
                 let area = Arc::clone(self.areas.lock().entry(*area).or_default());

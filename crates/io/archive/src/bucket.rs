@@ -73,6 +73,20 @@ impl Bucket {
         self.sync(name).await
     }
 
+    /// Copies a file, which others may be copying to the same name, and syncs the copy.
+    pub(crate) async fn copy(&self, from: &Path, to: &Path) -> Result<()> {
+        let copied = match &self.directory {
+            None => self.store.copy(from, to).await,
+            // Renaming a hard link over another to the same file would leave both names.
+            Some(_) => self.store.copy_if_not_exists(from, to).await,
+        };
+        match copied {
+            Err(object_store::Error::AlreadyExists { .. }) => {}
+            copied => copied?,
+        }
+        self.sync(to).await
+    }
+
     /// Returns once the file, which need not exist, would not come back after a loss of power.
     pub(crate) async fn delete(&self, name: &Path) -> Result<()> {
         match self.store.delete(name).await {

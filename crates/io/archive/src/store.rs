@@ -1,7 +1,7 @@
 //! The files' names, their way from staged to published, and a cache of what has been read.
 
 use std::{
-    collections::BTreeMap,
+    collections::{BTreeMap, BTreeSet},
     ops::Range,
     sync::Arc,
     time::{Duration, Instant},
@@ -410,6 +410,34 @@ impl Archive for ParquetArchive {
             Ok(())
         };
         self.judged(&name, || self.wait(WRITE_TIMEOUT, set_aside))
+    }
+
+    fn list_set_aside(&self) -> ArchiveResult<BTreeSet<u64>> {
+        let names = async |place, after| {
+            let files = list(&self.bucket, &self.folder, place, after).await?;
+            let named = files.iter().filter_map(|file| {
+                let (through, id) = parse_name(&file.location)?;
+                (moved_to(place, &self.name(id, through)) == file.location).then_some((through, id))
+            });
+            Result::Ok(BTreeSet::from_iter(named))
+        };
+        let hidden = async {
+            let strays = names(STRAYS, Timestamp::ZERO).await?;
+            let Some((oldest, _)) = strays.first() else { return Ok(BTreeSet::new()) };
+            let published = names(HISTORY, oldest.previous()).await?;
+            Ok(strays.difference(&published).map(|(_, id)| *id).collect())
+        };
+        self.judged(&self.folder, || self.wait(WRITE_TIMEOUT, hidden))
+    }
+
+    fn put_back(&self, file: &ListedFile) -> ArchiveResult<()> {
+        let name = self.name(file.id, file.slice.through);
+        let put_back = async {
+            self.bucket.copy(&moved_to(STRAYS, &name), &name).await?;
+            tracing::warn!(file = %name, "put back a file that had been set aside");
+            Ok(())
+        };
+        self.judged(&name, || self.wait(WRITE_TIMEOUT, put_back))
     }
 
     fn page_starts(&self, file: &ArchiveFile) -> ArchiveResult<Arc<[Position]>> {

@@ -225,6 +225,23 @@ fn a_file_that_is_set_aside_is_no_longer_listed_and_can_still_be_read_and_repair
 }
 
 #[test]
+fn a_file_that_is_put_back_is_listed_again_and_can_be_set_aside_again() {
+    let fixture = Fixture::new();
+    let (file, archive) = (fixture.stage(&[a_page()]), fixture.archive());
+    let listed = ListedFile { id: file.id, slice: file.slice.clone() };
+    assert_eq!(archive.publish(&file), Ok(true));
+    for _ in 0..2 {
+        assert_eq!(archive.list_set_aside(), Ok([].into()));
+        assert_eq!(archive.set_aside(&listed), Ok(()));
+        assert_eq!(archive.list_set_aside(), Ok([file.id].into()));
+        assert_eq!([archive.put_back(&listed), archive.put_back(&listed)], [Ok(()); 2]);
+        assert_eq!(archive.list(Timestamp::ZERO), Ok(vec![listed.clone()]));
+        assert_eq!(archive.verify(&file), Ok(()));
+        assert_eq!(fs::read_dir(fixture.published().parent().unwrap()).unwrap().count(), 1);
+    }
+}
+
+#[test]
 fn pages_that_were_read_ahead_need_no_trip_to_the_store() {
     let fixture = Fixture::new();
     let (file, archive) = (fixture.stage(&[a_page(), a_page(), a_page()]), fixture.archive());

@@ -574,6 +574,48 @@ fn a_transfer_that_a_rollback_lost_is_set_aside_and_kept() {
     assert_eq!(records_at(scene.archive.history_set_aside(), lost), 1);
 }
 
+/// The cluster goes back further than it had to, and is then given newer disks after all. Their logs
+/// name files that were set aside meanwhile.
+fn roll_back_and_forth(between: impl FnOnce(&mut Scene)) {
+    let layout = Layout { archive_after: Some(ms(30_000)), ..Layout::plain(3) };
+    let mut scene = Scene::new(&layout, &[(2, 1), (5, 1)]);
+    let copy_disks = |scene: &mut Scene| {
+        Vec::from_iter(scene.nodes().into_iter().map(|node| (node, scene.copy_disk(node))))
+    };
+    let first = scene.pay(2, 5, 1).result.unwrap().timestamp;
+    scene.run_for(ms(1000));
+    let older = copy_disks(&mut scene);
+    let second = scene.pay(2, 5, 1).result.unwrap().timestamp;
+    scene.run_for(ms(60_000));
+    between(&mut scene);
+    scene.run_for(ms(60_000));
+    let (newer, published) = (copy_disks(&mut scene), scene.archive.files());
+
+    for (disks, expected) in [(older, [1, 0]), (newer, [1, 1])] {
+        scene.nodes().into_iter().for_each(|node| scene.kill(node));
+        for (node, disk) in disks {
+            scene.machine(node).config.trust_disk = true;
+            scene.swap_disk(node, disk);
+        }
+        scene.forget_logs();
+        scene.nodes().into_iter().for_each(|node| scene.start(node));
+        scene.run_for(ms(60_000));
+        let copies = [first, second].map(|paid| records_at(scene.archive.history(), paid));
+        assert_eq!(copies, expected, "other programs miscount the transfers");
+    }
+    assert!(published.iter().all(|file| scene.archive.files().contains(file)));
+}
+
+#[test]
+fn files_are_put_back_when_a_rollback_is_undone() {
+    roll_back_and_forth(|_| ());
+}
+
+#[test]
+fn a_file_is_put_back_although_its_span_has_been_split_since() {
+    roll_back_and_forth(|scene| split_at(scene, keys::account(AccountId(3))));
+}
+
 /// Node 1's listing takes so long that it shows the files of node 2, which has the lease by then.
 #[test]
 fn a_slow_survey_sets_aside_no_file_of_the_next_leaseholders() {

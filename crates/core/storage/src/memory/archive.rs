@@ -171,7 +171,8 @@ impl FileWriter for Writer<'_> {
         let (mut state, is_same) = (archive.0.lock(), digest(&pages) == file.digest);
         if is_same && state.health != ArchiveHealth::Down {
             let State { published, set_aside, damaged, .. } = &mut *state;
-            let files = if set_aside.contains_key(&file.id) { set_aside } else { published };
+            let is_aside = set_aside.contains_key(&file.id) && !published.contains_key(&file.id);
+            let files = if is_aside { set_aside } else { published };
             files.insert(file.id, (file.clone(), pages));
             damaged.remove(&file.id);
         }
@@ -232,6 +233,22 @@ impl Archive for MemoryArchive {
             && let Some(moved) = state.published.remove(&file.id)
         {
             state.set_aside.insert(file.id, moved);
+        }
+        state.answer(Some(()))
+    }
+
+    fn list_set_aside(&self) -> ArchiveResult<BTreeSet<u64>> {
+        let state = self.0.lock();
+        let ids = state.set_aside.keys().filter(|id| !state.published.contains_key(id));
+        state.answer(Some(ids.copied().collect()))
+    }
+
+    fn put_back(&self, file: &ListedFile) -> ArchiveResult<()> {
+        let mut state = self.0.lock();
+        if state.health != ArchiveHealth::Down
+            && let Some(copy) = state.set_aside.get(&file.id).cloned()
+        {
+            state.published.insert(file.id, copy);
         }
         state.answer(Some(()))
     }

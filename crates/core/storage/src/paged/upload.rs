@@ -18,7 +18,7 @@ use super::{
     scan::Flow,
     view::{View, after},
 };
-use crate::{Answer, ArchiveFile, Digest, ListedFile, Result, Slice};
+use crate::{Answer, ArchiveFile, Digest, ListedFile, Misplaced, Result, Slice};
 
 /// A file's pages, in the making.
 struct Pages<'a> {
@@ -125,12 +125,34 @@ impl View {
 
     /// Answers [`Query::ListFiles`](crate::Query::ListFiles).
     pub fn list_published(&self, pieces: &[(Span, Timestamp)]) -> Result<Answer> {
-        let oldest = pieces.iter().map(|(_, after)| *after).min().unwrap_or(Timestamp::MAX);
-        let mut files = self.archive()?.list(oldest)?;
-        files.retain(|ListedFile { slice, .. }| {
+        let is_beyond = |slice: &Slice| {
             pieces.iter().any(|(span, after)| slice.through > *after && slice.span.overlaps(span))
-        });
-        Ok(Answer::Listed(files))
+        };
+        let (mut set_aside, mut hidden) = (self.archive()?.list_set_aside()?, Vec::new());
+        for (partition, part) in pieces.iter().flat_map(|(span, _)| self.layout.within(span)) {
+            for file in partition.catalog.files(&part) {
+                if set_aside.remove(&file.id) && !is_beyond(&file.slice) {
+                    hidden.push(ListedFile { id: file.id, slice: file.slice.clone() });
+                }
+            }
+        }
+        let afters = pieces.iter().map(|it| it.1).chain(hidden.iter().map(|it| it.slice.after));
+        let listed = self.archive()?.list(afters.min().unwrap_or(Timestamp::MAX))?;
+        let strays = listed.iter().filter(|it| is_beyond(&it.slice)).cloned().collect();
+        // Another range may have put a file back between the two listings.
+        let is_substitute = |it: &ListedFile| {
+            hidden.iter().any(|file| file.id != it.id && file.slice.overlaps(&it.slice))
+        };
+        let substitutes = listed.into_iter().filter(is_substitute).collect();
+        Ok(Answer::Listed(Box::new(Misplaced { strays, hidden, substitutes })))
+    }
+
+    /// Answers [`Query::SetAside`](crate::Query::SetAside).
+    pub fn move_misplaced(&self, files: &Misplaced) -> Result<Answer> {
+        let (archive, Misplaced { strays, hidden, substitutes }) = (self.archive()?, files);
+        strays.iter().chain(substitutes).try_for_each(|file| archive.set_aside(file))?;
+        hidden.iter().try_for_each(|file| archive.put_back(file))?;
+        Ok(Answer::SetAside)
     }
 
     /// Fails unless the store has the newest file that this engine knows of. That stops a node

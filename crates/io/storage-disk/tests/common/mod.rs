@@ -99,10 +99,10 @@ pub fn scan(
         start = next;
     }
     Ok(match kind {
-        ScanKind::Files(_) | ScanKind::ChecksumAfter(_) => Scanned::Files(Vec::new()),
+        ScanKind::Files(_) => Scanned::Files(Vec::new()),
         ScanKind::Sum => Gathered::Sums(sums).finish(),
         ScanKind::Rows(_) => Scanned::Rows(rows),
-        ScanKind::Checksum => Scanned::Checksum(checksum),
+        ScanKind::Checksum | ScanKind::ChecksumAfter(_) => Scanned::Checksum(checksum),
         ScanKind::LastChange(_) => Scanned::LastChange(last),
         ScanKind::Versions(_) => Scanned::Versions(versions),
         ScanKind::Records(_) => Scanned::Records(records),
