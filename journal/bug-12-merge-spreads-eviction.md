@@ -49,3 +49,6 @@ That left two more holes:
   `retained_history_keeps_the_dormant_rows_that_a_files_checkpoint_has`.
 
 A node that has only a part of a damaged file's history cannot make the file again. It keeps that part on its disk until the file is put back.
+
+On six real nodes, one was killed just after 600 transfers. Its replica was moved, the others archived and evicted, and the file was emptied. When that node came back it made the file again.
+In 300 random runs with an archive, a check that was added for the purpose found no inquiry left open once the cluster had settled.
