@@ -267,6 +267,8 @@ impl ParquetArchive {
             }
             Err(error) => return Err(error),
         }
+        // The other half may have named a file that has been set aside since. A survey puts it back.
+        let published = self.locate(&published)?;
         if !self.check(&published, &file.digest)? {
             return Ok(false);
         }

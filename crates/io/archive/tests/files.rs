@@ -233,6 +233,7 @@ fn a_file_that_is_put_back_is_listed_again_and_can_be_set_aside_again() {
     for _ in 0..2 {
         assert_eq!(archive.list_set_aside(), Ok([].into()));
         assert_eq!(archive.set_aside(&listed), Ok(()));
+        assert_eq!(archive.publish(&file), Ok(true));
         assert_eq!(archive.list_set_aside(), Ok([file.id].into()));
         assert_eq!([archive.put_back(&listed), archive.put_back(&listed)], [Ok(()); 2]);
         assert_eq!(archive.list(Timestamp::ZERO), Ok(vec![listed.clone()]));

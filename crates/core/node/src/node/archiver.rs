@@ -153,7 +153,7 @@ impl Node {
         let Some((tenure, task, needs)) = oldest else { return };
         self.archiver.busy.push(tenure.range);
         let (query, job) = match task {
-            ArchiveTask::Survey(pieces) => return self.survey(tenure, pieces),
+            ArchiveTask::Survey(pieces) => return self.survey(tenure, pieces, needs),
             ArchiveTask::Publish(file) => {
                 (Query::Publish(Arc::clone(&file)), Job::Publish(tenure, file))
             }

@@ -49,10 +49,15 @@ impl Surveys {
 
 impl Node {
     /// Begins a survey, or goes on with it. A tenure has no task until its last entry has committed.
-    pub(super) fn survey(&mut self, tenure: TenureId, pieces: Vec<(Span, Timestamp)>) {
+    pub(super) fn survey(&mut self, tenure: TenureId, pieces: Vec<(Span, Timestamp)>, needs: u64) {
         let spans = self.archiver.surveys.slices(tenure).map(|slice| slice.span.clone());
         match spans.reduce(|a, b| Span { start: a.start.min(b.start), end: a.end.max(b.end) }) {
-            None => self.queries.ask(Query::ListFiles(pieces), Job::Survey(tenure)),
+            None => self.ask_once_written(
+                tenure.range,
+                needs,
+                Query::ListFiles(pieces),
+                Job::Survey(tenure),
+            ),
             Some(all) => self.ask_about_strays(tenure, all),
         }
     }

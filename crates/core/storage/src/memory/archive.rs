@@ -201,7 +201,7 @@ impl Archive for MemoryArchive {
             state.published.insert(file.id, staged);
         }
         let is_whole = !state.damaged.contains(&file.id);
-        state.answer(is_whole.then(|| state.published.contains_key(&file.id)))
+        state.answer(is_whole.then(|| state.find(file).is_some()))
     }
 
     fn check_exists(&self, file: &ArchiveFile) -> ArchiveResult<()> {
