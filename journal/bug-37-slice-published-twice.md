@@ -36,7 +36,7 @@ Three real nodes were rolled back across a merge and 40 transfers, and one node 
 
 That left a hole. A cluster went back to older disks, and was then given newer ones after all. Its logs named files that now lay in `strays/`, and nothing brought them back, so other programs missed that
 history for good. Now a survey also looks there. If every range of a file's span names it, the files that overlap it are set aside, and it is copied back. It is not moved, since two clusters that move one file in
-opposite directions could lose it. This costs each new leaseholder a listing of `strays/`, and if that has files, one more of `history/`. `files_are_put_back_when_a_rollback_is_undone` and the scenario after it fail without that.
+opposite directions could lose it. This costs each new leaseholder a listing of `strays/`, and if that has files, one more of `history/`. `files_are_put_back_when_a_rollback_is_undone_even_across_a_split` fails without that.
 A survey waits until the engine has every file that the log names, and a half that still has the file staged finds it in `strays/` too, so that it names the file as the other half did.
 On three real nodes, whose range had since been split nine ways, all 87 files went missing without it. With it all came back, and no other stayed.
 

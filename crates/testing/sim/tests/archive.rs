@@ -579,17 +579,15 @@ fn a_transfer_that_a_rollback_lost_is_set_aside_and_kept() {
 fn roll_back_and_forth(between: impl FnOnce(&mut Scene)) {
     let layout = Layout { archive_after: Some(ms(30_000)), ..Layout::plain(3) };
     let mut scene = Scene::new(&layout, &[(2, 1), (5, 1)]);
-    let copy_disks = |scene: &mut Scene| {
-        Vec::from_iter(scene.nodes().into_iter().map(|node| (node, scene.copy_disk(node))))
-    };
+    let copy = |it: &mut Scene| [1, 2, 3].map(NodeId).map(|node| (node, it.copy_disk(node)));
     let first = scene.pay(2, 5, 1).result.unwrap().timestamp;
     scene.run_for(ms(1000));
-    let older = copy_disks(&mut scene);
+    let older = copy(&mut scene);
     let second = scene.pay(2, 5, 1).result.unwrap().timestamp;
     scene.run_for(ms(60_000));
     between(&mut scene);
     scene.run_for(ms(60_000));
-    let (newer, published) = (copy_disks(&mut scene), scene.archive.files());
+    let (newer, published) = (copy(&mut scene), scene.archive.files());
 
     for (disks, expected) in [(older, [1, 0]), (newer, [1, 1])] {
         scene.nodes().into_iter().for_each(|node| scene.kill(node));
@@ -607,12 +605,8 @@ fn roll_back_and_forth(between: impl FnOnce(&mut Scene)) {
 }
 
 #[test]
-fn files_are_put_back_when_a_rollback_is_undone() {
+fn files_are_put_back_when_a_rollback_is_undone_even_across_a_split() {
     roll_back_and_forth(|_| ());
-}
-
-#[test]
-fn a_file_is_put_back_although_its_span_has_been_split_since() {
     roll_back_and_forth(|scene| split_at(scene, keys::account(AccountId(3))));
 }
 
