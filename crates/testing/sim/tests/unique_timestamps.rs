@@ -25,7 +25,10 @@ fn books(layout: &Layout) -> Scene {
 /// The newest commit is stamped by a clock that is ten minutes fast, on every node. The stamper is
 /// down meanwhile, and the others then restart on the true time.
 fn books_with_a_commit_in_the_future() -> Scene {
-    let mut scene = books(&Layout::plain(5));
+    commit_in_the_future(books(&Layout::plain(5)))
+}
+
+fn commit_in_the_future(mut scene: Scene) -> Scene {
     scene.kill(STAMPER);
     let others = Vec::from_iter(scene.nodes().into_iter().filter(|node| *node != STAMPER));
     restart(&mut scene, &others, 600_000_000_000);
@@ -52,6 +55,17 @@ fn pay_at_the_stamper(scene: &mut Scene, from: u64, to: u64) {
     }
     scene.begin_paying(from, to, 1).forget();
     scene.run_for(ms(1000));
+}
+
+fn pay_dave_with_no_other_leader(scene: &mut Scene) {
+    // No other node has a clock that is certain enough to lead with.
+    for peer in scene.nodes().into_iter().filter(|node| *node != STAMPER) {
+        scene.machine(peer).clock.epsilon = Some(ms(600));
+    }
+    scene.run_for(ms(3000));
+    scene.begin_paying(BOB, DAVE, 1).forget();
+    scene.run_for(ms(1000));
+    scene.nodes().into_iter().for_each(|node| scene.machine(node).clock.epsilon = Some(ms(4)));
 }
 
 /// `verify` compares the timestamps.
@@ -109,15 +123,50 @@ fn a_node_that_lost_its_disk_repeats_no_timestamp() {
     pay_at_the_stamper(&mut scene, ALICE, CAROL);
     scene.swap_disk(STAMPER, Disk::default());
     restart(&mut scene, &[STAMPER], 0);
-    // No other node has a clock that is certain enough to lead with.
-    for peer in scene.nodes().into_iter().filter(|node| *node != STAMPER) {
-        scene.machine(peer).clock.epsilon = Some(ms(600));
-    }
-    scene.run_for(ms(3000));
-    scene.begin_paying(BOB, DAVE, 1).forget();
-    scene.run_for(ms(1000));
-    scene.nodes().into_iter().for_each(|node| scene.machine(node).clock.epsilon = Some(ms(4)));
+    pay_dave_with_no_other_leader(&mut scene);
     scene.heal_clocks();
     scene.verify();
     assert_eq!(scene.balance(CAROL), 1);
+}
+
+/// The stamper pays, and then goes back to a copy of its disk, which the operator trusts. No roll call
+/// ends, as above.
+fn books_with_a_trusted_copy() -> Scene {
+    let mut scene = books(&Layout::plain(5));
+    let old = scene.copy_disk(STAMPER);
+    let mut scene = commit_in_the_future(scene);
+    pay_at_the_stamper(&mut scene, ALICE, CAROL);
+    scene.swap_disk(STAMPER, old);
+    let config = &mut scene.machine(STAMPER).config;
+    (config.restored, config.trust_disk) = (true, true);
+    scene
+}
+
+fn pay_again_and_compare(mut scene: Scene) {
+    scene.run_for(ms(8000));
+    pay_dave_with_no_other_leader(&mut scene);
+    let config = &mut scene.machine(STAMPER).config;
+    (config.restored, config.trust_disk) = (false, false);
+    scene.heal_clocks();
+    scene.verify();
+    assert_eq!(scene.balance(CAROL), 1);
+}
+
+#[test]
+fn a_node_on_a_trusted_copy_repeats_no_timestamp() {
+    let mut scene = books_with_a_trusted_copy();
+    scene.start(STAMPER);
+    pay_again_and_compare(scene);
+}
+
+/// By the time that it meets the others, it has given up waiting for them.
+#[test]
+#[should_panic(expected = "two commits share a timestamp")]
+fn known_issue_27_a_trusted_copy_that_starts_cut_off_repeats_no_timestamp() {
+    let mut scene = books_with_a_trusted_copy();
+    scene.network.cut(&[STAMPER], &[1, 3, 4, 5].map(NodeId));
+    scene.start(STAMPER);
+    scene.run_for(ms(8000));
+    scene.network.heal();
+    pay_again_and_compare(scene);
 }

@@ -269,8 +269,6 @@ impl Identity {
         }
         let is_new_store = in_engine.is_none_or(|old| old.mark.store != store);
         record.knows_its_blocks &= !is_new_store;
-        // A range that is gone for good would never answer a roll call.
-        record.knows_its_blocks |= config.trust_disk && !contents.states.is_empty();
         record.mark = Mark { store, run, count: record.mark.count + 1, ..record.mark };
         record.cluster = cluster;
         record.begin_run(in_engine);
