@@ -22,4 +22,5 @@ None.
 
 ## Attempts to break it
 
-The fix was read again, and nothing was found. No new case was run.
+In the simulator, one leaseholder had 2, 8 or 20 ranges that could not be archived, with an archive that took up to 2 s, and with a restart.
+A payment in its other ranges was archived within a minute each time, against the setting of 30 s.

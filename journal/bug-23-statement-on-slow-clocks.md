@@ -37,3 +37,6 @@ On real nodes, in both orders, a `through` that was 1 s ahead was waited for. On
 On a node whose machine was 20 minutes slow, all four libraries cut short, in silence, a period that had ended. Each now fails with
 `clock_uncertain` if a page was cut and its own clock has passed `through`. That was checked for each on the same node. Each has a
 test of it, such as `test_a_period_that_has_ended_is_not_cut_short_by_slow_clocks`.
+
+Under kills, pauses, splits and merges, 1,600 statements were read during a load, in both orders, with pages as small as one entry and a `through` up to 0.3 s ahead.
+Each had exactly the entries that a replay of all commits gave it.

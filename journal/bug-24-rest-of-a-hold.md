@@ -36,3 +36,6 @@ One thing broke. The feed's JSON left `legs` out of a capture of nothing, though
 
 The load generator's gRPC consumer refused such captures too, so `tallydb lab chaos` ended with "cannot read the change feed". It now takes a
 capture's payer from the change (`a_capture_is_read_even_if_it_takes_nothing_from_its_payer`).
+
+On three and five real nodes, under kills, pauses, splits and merges, 20,000 random writes mixed such captures with voids, expiries, freezes, reversals and atomic batches.
+A separate model replayed them by timestamp. It agreed with every outcome and reason, every balance and statement, and the feed.

@@ -24,7 +24,17 @@ A node claims its timestamps in *blocks* (`node/src/node/timestamps.rs`), which 
 once the blocks of all its timestamps are synced. A later incarnation stamps nothing in those blocks. A new store takes no writes until a roll call has told it the highest
 timestamp in any range's log, and it has caught up in its own ranges. The directory has timestamps of its own, since that roll call needs its writes.
 
-A whole volume that is rolled back where no peer can show it ([8](bug-08-rolled-back-volumes.md)) has its old blocks. It cannot be told from a plain restart.
+With `--trust-disk`, a new store waits for that for 5 s, since a range that is gone for good never answers. It then goes by the logs of its own replicas.
+
+## Still open
+
+A node can repeat a timestamp if it has forgotten its blocks, *and* its clock is behind timestamps that it gave out. It can forget them in two ways:
+
+- Its whole volume is rolled back where no peer can show it ([8](bug-08-rolled-back-volumes.md)). That cannot be told from a plain restart.
+- It starts on an old copy with `--trust-disk`, no roll call ends within 5 s, and its own replicas lack those timestamps then. Waiting for ever would close this, but a
+  range that is gone for good would then stop the node's writes to all the others.
+
+`known_issue_27_a_trusted_copy_that_starts_cut_off_repeats_no_timestamp` shows the second, and is expected to fail.
 
 ## Test
 
@@ -32,7 +42,7 @@ A whole volume that is rolled back where no peer can show it ([8](bug-08-rolled-
 `a_leaseholder_whose_clock_is_behind_its_own_log_does_not_deny_an_account` and their neighbours in
 `crates/testing/sim/tests/reads_and_clocks.rs`. The simulator's seeds no longer drop reads from the history after such a restart.
 
-`crates/testing/sim/tests/unique_timestamps.rs` has a restart, a power cut before a block is synced, and a lost disk. Each fails without its part of the fix.
+`crates/testing/sim/tests/unique_timestamps.rs` has a restart, a power cut before a block is synced, a lost disk, and a trusted copy. Each fails without its part of the fix.
 Every simulated run now ends by checking that no two commits share a timestamp.
 
 The blocks also keep a node above the reads of its own past, which hid the ceiling from the scenarios that test it. In those, the payment is now stamped by a node that was
@@ -49,6 +59,7 @@ down during the read. They fail again without the ceiling.
 - A commit that is stamped outside its node's synced blocks waits for one more sync. That takes a row whose floor is over half a second ahead, or a disk that has just stalled.
 - A node whose clock is inside one of its earlier blocks takes no writes. With honest clocks that is over by the time that it may lead, or up to 3 s later on slow disks.
 - A node on a new store takes no writes while any range has no leaseholder, or while any range's log is ahead of its clock. Other replicas lead meanwhile, if they can.
+- A node on a copy takes no writes for up to 5 s after a start with `--trust-disk`.
 - Reports, their responses and the store's record each have more fields.
 
 The ceiling was not timed alone on real processes, but [the benchmarks](../docs/measurements/benchmarks.md#what-the-fixes-of-bugs-cost) have what all the fixes cost together.

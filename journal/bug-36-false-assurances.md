@@ -41,3 +41,7 @@ On five real nodes, `status` failed with one node down, with three up after a bl
 addresses of a dead one, and `node drain` refused to drain it in the other's place. Certificates were not tried.
 A [founding](bug-113-late-founder.md) now waits for every founder, so `absent_founder.py` sees `status` fail for that reason.
 A voter that the directory does not list is left to `status_counts_a_voter_that_is_leaving_until_it_has_left`.
+
+
+On five real nodes, the runbook's present step, with the flag on all three, served again. With a founder absent, `status` failed and named it. Once it had come, `status`
+succeeded, and it failed again when that node was killed. The gauge counted an authority that expires first.

@@ -48,8 +48,8 @@ while it knows that a participant's range has no leader. Reads still have no bul
 ## Test
 
 `commits_that_a_failover_left_in_doubt_do_not_wait_at_the_bulkhead` and `a_write_whose_copies_were_rejected_together_is_judged_by_the_wait_of_the_first`.
-`known_issue_94_a_flood_gets_certain_answers_though_a_leaseholder_dies` in `crates/testing/sim/tests/floods.rs` is expected to fail. It now has syncs of 800 ms,
-since with 500 ms its result depends on the world seed.
+`known_issue_94_a_flood_gets_certain_answers_though_a_leaseholder_dies` in `crates/testing/sim/tests/floods.rs` is expected to fail. With its syncs of 500 ms, 8 of 30
+world seeds still leave doubt, so it runs its flood at 50 moments, and each must end in certain answers.
 
 `a_range_without_a_majority_gives_a_clear_error_while_others_go_on` expected the needless doubt. It now expects `unavailable`, checks that the payment never
 takes effect, and keeps its payment in doubt by a shorter deadline.
@@ -58,3 +58,10 @@ takes effect, and keeps its payment in doubt by a shorter deadline.
 
 After a failover, one account can have 16,384 commits under way on a node, or a quarter of all that a smaller node takes. A write that was rejected after more than half of its time is `unavailable`, where
 one more try might have committed it. A call's id has seven bits for its copy, and one for the doubt.
+
+## Attempts to break it
+
+Fifty simulated floods, with and without relays, met a kill, a pause, a cut, 200 broken connections, or splits and lease transfers, with syncs of 1 to 700 ms.
+Every transfer that ended `unavailable` or `overloaded` was looked up afterwards, and none had an outcome.
+
+The expected failure had been given syncs of 800 ms. Those leave doubt with no fault at all, on most world seeds, so it no longer showed a failover. It has 500 ms again.

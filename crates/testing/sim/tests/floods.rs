@@ -198,13 +198,19 @@ fn commits_that_a_failover_left_in_doubt_do_not_wait_at_the_bulkhead() {
     scene.verify();
 }
 
-/// The failover alone takes longer than the deadline, and only a successor could say what the dead
-/// node had committed. With syncs of 500 ms that depends on how long the election takes.
+/// About one such failover in four leaves too little of the deadline, so the flood begins at many moments.
 #[test]
 #[should_panic(expected = "the flood left transfers in doubt")]
 fn known_issue_94_a_flood_gets_certain_answers_though_a_leaseholder_dies() {
+    for round in 0..50 {
+        flood_and_kill_a_leaseholder(ms(37) * round);
+    }
+}
+
+fn flood_and_kill_a_leaseholder(after: Duration) {
     let mut scene = scene();
-    set_sync_time(&mut scene, ms(800));
+    scene.run_for(after);
+    set_sync_time(&mut scene, ms(500));
     let accounts = [ALICE, BOB, CAROL];
     let sent = flood(&mut scene, 30_000, |number| {
         let [payer, payee] = [0, 1].map(|it| accounts[(number as usize + it) % 3]);
