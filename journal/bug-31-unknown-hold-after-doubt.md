@@ -29,3 +29,6 @@ Ending the call at once. Callers, and the Go driver's check, rely on a call bein
 ## Attempts to break it
 
 The shared scenario fails if the rule is taken out of the Go library. Java's retries were read for other answers that could follow a doubt, and each error but a conflict stays `outcome_unknown`.
+
+With the Python library and a delayed link to a real node, a void in doubt ended as `outcome_unknown`. A capture whose hold came 7 s late, just as its first try was
+let through, was reported as captured, and paid once.

@@ -65,3 +65,6 @@ Fifty simulated floods, with and without relays, met a kill, a pause, a cut, 200
 Every transfer that ended `unavailable` or `overloaded` was looked up afterwards, and none had an outcome.
 
 The expected failure had been given syncs of 800 ms. Those leave doubt with no fault at all, on most world seeds, so it no longer showed a failover. It has 500 ms again.
+
+On real nodes with `--memory-mib 256`, a client marked 200,000 calls as in doubt, for one account and for 64. The node took no more memory than without the mark,
+and another client's payments all committed. Nothing checks the mark, so any writer can take the larger room of an account.
