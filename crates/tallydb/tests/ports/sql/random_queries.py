@@ -9,6 +9,8 @@ import collections
 import json
 import re
 import sys
+import time
+import urllib.error
 import urllib.request
 from concurrent.futures import ProcessPoolExecutor
 from decimal import Decimal
@@ -26,6 +28,7 @@ from grammar_generator import OPAQUE
 
 QUERIES = Path(__file__).parents[4] / "io/sql/tests/queries.sql"
 WORKERS = 4
+TRY_AGAIN = 429, 503, 504
 # Of the queries that PostgreSQL answers. Refusing everything must not pass.
 MAX_REFUSED = 0.06
 MIN_WITH_ROWS = 0.4
@@ -37,8 +40,19 @@ def fill(http):
     """Books with NULLs and repeated values, in several ranges, and with more rows than a batch has."""
 
     def post(path, body):
+        """Asks again while the answer, or that of a transfer in a batch, says to, as it may on a busy machine."""
         request = urllib.request.Request(f"http://{http}/v1/{path}", json.dumps(body).encode(), {"content-type": "application/json"})
-        urllib.request.build_opener(urllib.request.ProxyHandler({})).open(request).read()
+        deadline = time.monotonic() + 120
+        while time.monotonic() < deadline:
+            try:
+                answer = json.load(urllib.request.build_opener(urllib.request.ProxyHandler({})).open(request))
+                if not any(it["status"] in TRY_AGAIN for it in answer.get("results", [])):
+                    return
+            except urllib.error.HTTPError as error:
+                if error.code not in TRY_AGAIN:
+                    raise
+            time.sleep(0.05)
+        sys.exit(f"{path} was never answered")
 
     def transfer(name, payer, payee, amount):
         return {"id": name, "legs": [{"account": payer, "amount": -amount}, {"account": payee, "amount": amount}]}
