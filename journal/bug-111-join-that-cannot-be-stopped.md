@@ -33,3 +33,6 @@ A hash join had the same fault. With a million rows of one key on the left, and 
 loop join is the case with no key. Each key is hashed once more, which was not measured. The test is `a_join_in_which_every_row_has_the_same_key_can_be_stopped`.
 
 On 790,000 entries or more, left, full, semi, anti and cross joins with a `statement_timeout` of 3 s each stopped within 6 s, on a busy machine.
+
+`LEFT`, `RIGHT` and `FULL` joins, `EXISTS`, `NOT EXISTS`, and keys of NULL, text and `numeric` were also tried, with 500,000 rows of one key. On a busy machine,
+each stopped within 1.4 s of its timeout.

@@ -33,3 +33,8 @@ A statement within the bounds can still take too long to plan, as twenty scalar 
 ## Tried and failed
 
 A bound on the tokens and the tree alone: running 330 queries of eight steps each still overflowed the stack.
+
+## Attempts to break it
+
+Large ordinary statements agreed with PostgreSQL: `IN` of 20,000 values, `VALUES` of 6,000 rows with casts, `CASE` of 2,000 branches, an `OR` of 1,000 pairs
+of equalities, a `UNION ALL` of 250 queries, and 800 sums of a `CASE`. An `OR` of 1,500 such pairs and a `UNION ALL` of 700 were refused. None ended a session.

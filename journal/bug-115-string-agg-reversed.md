@@ -26,3 +26,7 @@ PostgreSQL folds the key in `ROLLUP (coalesce('a', x))` to a constant, and then 
 ## Cost
 
 None is known. Aggregates with different orders were refused, and are now answered.
+
+## Attempts to break it
+
+`string_agg` agreed with PostgreSQL with `FILTER`, under `ROLLUP`, beside another of a different order, as a window in both directions, and over 30,000 rows.

@@ -19,3 +19,8 @@ The other words are refused.
 ## Cost
 
 Write `interval '2 minutes'`.
+
+## Attempts to break it
+
+Other units and forms agreed with PostgreSQL, or were refused. But a precision before the string was ignored, and a column called `interval` was taken for the keyword.
+[Bug 124](bug-124-scopes-and-syntax.md) has both.

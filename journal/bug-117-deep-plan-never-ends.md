@@ -20,3 +20,7 @@ The wrapper spends its unit after it has a batch, and keeps the batch while it y
 ## Cost
 
 None is known.
+
+## Attempts to break it
+
+Chains of 90 queries, each a sort with a limit, a window, a join on either side or a `DISTINCT` of the last, all ended with the right answer within a second.

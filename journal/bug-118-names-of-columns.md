@@ -20,3 +20,8 @@ A name in `ORDER BY` means an output column first. Our rules for naming those we
 ## Cost
 
 `(SELECT * ...)` as a column needs `AS`, since its name is not known until it is planned. Some columns that were called `?column?` or `case` have PostgreSQL's names now.
+
+## Attempts to break it
+
+Some fifty queries gave an output column an input column's name, with and without `AS`, and used it in `ORDER BY`, `GROUP BY`, `HAVING`, `DISTINCT ON`, a window or
+a subquery. Each agreed with PostgreSQL, or was refused.

@@ -35,3 +35,19 @@ The tree does not show which columns an outer query has. So in a subquery of an 
 
 No generator found any of these, not even with its aliases reused and its columns' tables left out at random (5,500 queries). Each round by hand still
 finds a few in rare syntax, so more are likely.
+
+## Attempts to break it
+
+Some 700 more queries were written by hand: precedence, literals, keywords as names, scopes, and what auditors ask. Five more shapes were misread, and
+are now refused:
+
+| Query | What happened |
+|---|---|
+| `interval - x`, or `interval x`, of a column called `interval` | It was the interval `-x`, or `x`. |
+| `interval (0) '1.6 seconds'` | The precision was ignored. |
+| `substring(s FROM ('2'))` | The pattern was a position. |
+| `current_role`, beside a column of that name | It was the column. |
+| An aggregate in a `WINDOW` that nothing uses | The rows were not made one group. |
+
+They also found [bug 127](bug-127-operands-of-mixed-types.md). And the fix refused too much: `(SELECT public.accounts.id FROM public.accounts) accounts`, as
+query builders write it. Such a name is now let through where its own `SELECT` has that table in its `FROM`.

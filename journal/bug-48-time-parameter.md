@@ -25,3 +25,5 @@ A parameter must have one of the forms that a literal may have.
 About 1,750 parameters of times, intervals and numbers were compared in three zones: as text and in binary, with and without a type, in arrays, and
 at changes of the clocks. One sibling was wrong. A `timestamp` in text had its seventh decimal cut off, where PostgreSQL rounds. It now goes through the
 cast of a literal too, and `auditor.py` checks it.
+
+Another 240 parameters of dates and times, in two zones, then found no wrong answer.

@@ -47,6 +47,22 @@ lowest priority on a busy machine dies slowly, and the restarted node found its 
 DataFusion's integers wrap: `9223372036854775807 + 1` is negative, with no error. So ids and amounts are
 `numeric(20)`, whose sums get ten more digits. Timestamps are `bigint`, since nobody adds them up.
 
+## Random queries
+
+On a8832014, 103,000 new random queries were compared with PostgreSQL 15, and none had a wrong answer.
+
+| Generator | Queries | Agreed | Refused | Failed in PostgreSQL | Differed |
+|---|---|---|---|---|---|
+| `grammar_generator.py`, written without sight of the fixes | 81,200 | 65,616 | 14,188 | 1,395 | 1 |
+| `generator.py` | 18,800 | 17,674 | 671 | 455 | 0 |
+| `typed_generator.py` | 3,000 | 2,910 | 79 | 11 | 0 |
+
+The one that differed is PostgreSQL 15's own fault, in sorting after grouping sets. On 4ba760e, 3,000 queries of the first generator gave 5 wrong answers,
+and ended 32 sessions.
+
+A generator finds only what it can write. Queries that were written by hand after that run still found [bug 127](bug-127-operands-of-mixed-types.md),
+and more of [bug 124](bug-124-scopes-and-syntax.md). The long run has not been repeated since their fixes.
+
 ## The build
 
 DataFusion brings about 160 packages. `.cargo/config.toml` lowers their optimisation, and the feature `sql`

@@ -162,3 +162,26 @@ SELECT id FROM accounts a WHERE (NOT EXISTS (SELECT 1 FROM holds WHERE payer = a
 !and a comma => SELECT trim(LEADING 'xax', 'x')
 SELECT trim(LEADING concat('x', 'y') FROM 'xax'), trim('xax', 'x')
 SELECT id, -id FROM accounts ORDER BY -(-2)
+!called interval => SELECT interval - interval '1 hour' FROM (SELECT timestamp '2027-01-01' AS interval) x
+SELECT "interval" - interval E'1 hour', x.interval + interval $$1 day$$ FROM (SELECT timestamp '2027-01-01' AS interval) x
+!with a precision => SELECT interval (0) '1.6 seconds'
+!with a pattern => SELECT substring('h2llo' FROM ('2'))
+SELECT substring('h2llo' FROM (2))
+!current_role => SELECT current_role FROM (SELECT 1 "current_role") x
+!aggregate in WINDOW => SELECT 1 FROM holds WINDOW w AS (ORDER BY count(*))
+SELECT payer, rank() OVER w FROM holds GROUP BY payer WINDOW w AS (ORDER BY sum(amount)) ORDER BY 1
+
+-- A table with its schema, which hides whatever else has its name
+SELECT accounts.id FROM (SELECT public.accounts.id FROM public.accounts ORDER BY public.accounts.id LIMIT 3) accounts ORDER BY 1
+WITH holds AS (SELECT 1 payer) SELECT count(*) FROM holds h JOIN public.holds ON public.holds.payer = h.payer
+!beside another => SELECT id FROM public.accounts WHERE EXISTS (SELECT 1 FROM (SELECT 3 id) accounts WHERE public.accounts.id = 2)
+
+-- Operands that PostgreSQL compares pair by pair, each pair in its own type
+SELECT count(*) FROM holds WHERE date '2027-01-01' + amount::int BETWEEN '2027-01-05 12:00' AND timestamp '2028-01-01'
+SELECT timestamp '2027-01-01 10:00' NOT BETWEEN '2027-01-01 12:00+05' AND timestamptz '2028-01-01'
+SELECT 9007199254740992 BETWEEN 9007199254740993 AND 1e19::float8, '10' BETWEEN '9' AND 11
+SELECT id NOT BETWEEN 3 AND nullif(id, 2)::float8 FROM accounts ORDER BY id
+!mixed types => SELECT CASE 9007199254740992 WHEN 9007199254740993 THEN 1 WHEN 1::float8 THEN 2 END
+!mixed types => SELECT d IN ('2027-01-01 12:00', t) FROM (SELECT date '2027-01-01' d, timestamp '2028-01-01' t) x
+SELECT date '2027-01-01' IN ('2027-01-01 12:00', timestamp '2028-01-01')
+SELECT count(*) FROM holds WHERE legs IN (payer, 1, '3', NULL)

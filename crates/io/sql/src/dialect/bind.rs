@@ -9,9 +9,9 @@ use datafusion::{
         tree_node::{Transformed, TreeNode, TreeNodeRecursion},
     },
     logical_expr::{
-        Distinct, Expr, ExprSchemable, Join, JoinConstraint, LogicalPlan, Operator, Projection,
-        Union, WindowFrameBound, WindowFrameUnits, expr::Sort, expr_rewriter::NamePreserver, lit,
-        utils::merge_schema, when,
+        Between, Distinct, Expr, ExprSchemable, Join, JoinConstraint, LogicalPlan, Operator,
+        Projection, Union, WindowFrameBound, WindowFrameUnits, expr::Sort,
+        expr_rewriter::NamePreserver, lit, utils::merge_schema, when,
     },
 };
 
@@ -315,9 +315,17 @@ impl Binder<'_> {
                 if nested_betweens(&it.expr)? >= 8 {
                     return Err(unsupported("BETWEEN nested more than 8 deep"));
                 }
+                if self.pairs_differ(&it.expr, [&*it.low, &*it.high])? {
+                    return self.split_between(it.clone());
+                }
                 self.compare(vec![&mut it.expr, &mut it.low, &mut it.high])?;
             }
             Expr::InList(it) => {
+                // PostgreSQL finds one type for the constants alone.
+                let varies = |it: &Expr| it.any_column_refs() || it.contains_scalar_subquery();
+                if it.list.iter().any(varies) && self.pairs_differ(&it.expr, &it.list)? {
+                    return Err(unsupported("IN with columns and mixed types (use OR)"));
+                }
                 self.compare(it.list.iter_mut().chain([&mut *it.expr]).collect())?
             }
             Expr::InSubquery(it) => {
@@ -334,6 +342,9 @@ impl Binder<'_> {
                     .map(|(test, result)| (&mut **test, &mut **result))
                     .unzip();
                 if let Some(subject) = it.expr.as_deref_mut() {
+                    if self.pairs_differ(subject, tests.iter().map(|it| &**it))? {
+                        return Err(unsupported("CASE x WHEN with mixed types (use WHEN x = ...)"));
+                    }
                     self.compare(tests.into_iter().chain([subject]).collect())?;
                 }
                 self.mix(results.into_iter().chain(it.else_expr.as_deref_mut()).collect())?;
@@ -431,6 +442,38 @@ impl Binder<'_> {
             }
         }
         Ok(())
+    }
+
+    /// PostgreSQL compares a subject with each other value in the type of that pair. In a wider
+    /// type, a literal would be read otherwise, or an exact number rounded.
+    fn pairs_differ<'e>(
+        &self,
+        subject: &Expr,
+        others: impl IntoIterator<Item = &'e Expr>,
+    ) -> Result<bool> {
+        let own = argument(subject, &self.schema)?.known_type()?;
+        let mut types = Vec::new();
+        for other in self.arguments(others)?.iter().filter(|it| !it.stored.is_null()) {
+            let pair = own.max(other.known_type()?).unwrap_or(Type::Text);
+            types.push(if pair.is_exact_number() { Type::Numeric } else { pair });
+        }
+        Ok(types.windows(2).any(|it| it[0] != it[1]))
+    }
+
+    /// Makes it two comparisons, each in its own type.
+    fn split_between(&mut self, Between { expr, negated, low, high }: Between) -> Result<Expr> {
+        let mut parts = 0;
+        expr.apply(|_| {
+            parts += 1;
+            Ok(TreeNodeRecursion::Continue)
+        })?;
+        // The subject is copied, so each level of them would double the size.
+        if parts > 1000 {
+            return Err(unsupported("BETWEEN of mixed types with a very long subject"));
+        }
+        let is_above = self.expression(expr.clone().gt_eq(*low))?;
+        let is_within = is_above.and(self.expression(expr.lt_eq(*high))?);
+        Ok(if negated { !is_within } else { is_within })
     }
 
     fn compare(&mut self, mut values: Vec<&mut Expr>) -> Result<()> {

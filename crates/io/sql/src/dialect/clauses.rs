@@ -1,5 +1,7 @@
 //! The clauses that the parser accepts, and that DataFusion would ignore or misread.
 
+use std::ops::ControlFlow;
+
 use datafusion::{
     common::{Result, plan_err},
     sql::sqlparser::ast::{
@@ -124,6 +126,11 @@ pub fn check_select(select: &Select) -> Result<()> {
         _ => 1.0,
     });
     refuse_any([
+        // In PostgreSQL it makes one group of all rows, even if nothing uses that window.
+        (
+            keys.is_empty() && select.named_window.iter().any(has_aggregate),
+            "an aggregate in WINDOW without GROUP BY",
+        ),
         // As in PostgreSQL.
         (sets.product::<f64>() > 4096.0, "GROUP BY with more than 4,096 grouping sets"),
         (
@@ -138,6 +145,19 @@ pub fn check_select(select: &Select) -> Result<()> {
         (!select.connect_by.is_empty(), "CONNECT BY"),
         (!select.distribute_by.is_empty(), "DISTRIBUTE BY"),
     ])
+}
+
+fn has_aggregate(window: &NamedWindowDefinition) -> bool {
+    let found = ast::visit_expressions(window, |part| match part {
+        Expr::Function(call)
+            if let Some(name) = call.name.0.last().and_then(|it| it.as_ident()).map(folded)
+                && OF_MANY_ROWS.split(' ').any(|it| it == name) =>
+        {
+            ControlFlow::Break(())
+        }
+        _ => ControlFlow::Continue(()),
+    });
+    found.is_break()
 }
 
 /// DataFusion does not merge the columns that `USING` names. It takes one side's for both.

@@ -4,7 +4,7 @@
 use std::{collections::HashSet, ops::ControlFlow};
 
 use datafusion::{
-    common::Result,
+    common::{DataFusionError, Result},
     sql::sqlparser::{
         ast::{
             self, BinaryOperator, CastKind, Distinct, Expr, GroupByExpr, JoinConstraint,
@@ -17,7 +17,8 @@ use datafusion::{
 
 use super::{folded, names::column_name, unsupported};
 
-/// The parser leaves `LEADING` out of the tree of `trim(LEADING a, b)`.
+/// The parser leaves `LEADING` out of the tree of `trim(LEADING a, b)`, and the precision out of
+/// that of `interval (0) '1.5 seconds'`.
 pub fn check_tokens(tokens: &[Token]) -> Result<()> {
     let is = |token: &Token, wanted| matches!(token, Token::Word(it) if it.keyword == wanted);
     // For each open bracket, whether it is that of a `trim` of one side.
@@ -28,6 +29,11 @@ pub fn check_tokens(tokens: &[Token]) -> Result<()> {
             (Token::RParen | Token::RBracket, _) => drop(open.pop()),
             (Token::Comma, Some(true)) => {
                 return Err(unsupported("trim with LEADING or TRAILING and a comma (use FROM)"));
+            }
+            (Token::Number(..), _)
+                if is(last[0], Keyword::INTERVAL) && *last[1] == Token::LParen =>
+            {
+                return Err(unsupported("an interval with a precision"));
             }
             (_, Some(is_one_sided)) if is(last[0], Keyword::TRIM) && *last[1] == Token::LParen => {
                 *is_one_sided = is(token, Keyword::LEADING) || is(token, Keyword::TRAILING);
@@ -135,19 +141,67 @@ fn add_using(tables: &TableWithJoins, names: &mut HashSet<String>) {
 
 /// DataFusion takes `public.accounts.id` for a column of whatever else is called `accounts`.
 pub fn check_schemas(statement: &ast::Statement) -> Result<()> {
-    let given = GivenNames::of(statement);
-    let found = ast::visit_expressions(statement, |expression| match expression {
-        Expr::CompoundIdentifier(parts)
-            if let [.., _, table, _] = &parts[..]
-                && [&given.aliases, &given.queries]
-                    .iter()
-                    .any(|it| it.contains(&folded(table))) =>
+    let mut schemas = Schemas { given: GivenNames::of(statement), listed: Vec::new() };
+    statement.visit(&mut schemas).break_value().map_or(Ok(()), Err)
+}
+
+struct Schemas {
+    given: GivenNames,
+    /// For each `SELECT` that is being visited, the tables that its `FROM` names with their schema.
+    /// The innermost one's hide everything else of those names.
+    listed: Vec<Vec<String>>,
+}
+
+impl Schemas {
+    fn enter(&mut self, from: &[TableWithJoins]) -> ControlFlow<DataFusionError> {
+        let joined = from.iter().flat_map(|it| &it.joins).map(|it| &it.relation);
+        let names = from.iter().map(|it| &it.relation).chain(joined).filter_map(|it| match it {
+            TableFactor::Table { name, alias: None, args: None, .. } if name.0.len() > 1 => {
+                name.0.last()?.as_ident().map(folded)
+            }
+            _ => None,
+        });
+        self.listed.push(names.collect());
+        ControlFlow::Continue(())
+    }
+
+    fn leave(&mut self) -> ControlFlow<DataFusionError> {
+        self.listed.pop();
+        ControlFlow::Continue(())
+    }
+}
+
+impl Visitor for Schemas {
+    type Break = DataFusionError;
+
+    /// Its `ORDER BY` lies outside its `SELECT`.
+    fn pre_visit_query(&mut self, query: &ast::Query) -> ControlFlow<Self::Break> {
+        self.enter(query.body.as_select().map_or(&[][..], |it| &it.from))
+    }
+
+    fn post_visit_query(&mut self, _: &ast::Query) -> ControlFlow<Self::Break> {
+        self.leave()
+    }
+
+    fn pre_visit_select(&mut self, select: &Select) -> ControlFlow<Self::Break> {
+        self.enter(&select.from)
+    }
+
+    fn post_visit_select(&mut self, _: &Select) -> ControlFlow<Self::Break> {
+        self.leave()
+    }
+
+    fn pre_visit_expr(&mut self, expression: &Expr) -> ControlFlow<Self::Break> {
+        if let Expr::CompoundIdentifier(parts) = expression
+            && let [.., _, table, _] = &parts[..]
+            && let name = folded(table)
+            && (self.given.aliases.contains(&name) || self.given.queries.contains(&name))
+            && !self.listed.last().is_some_and(|it| it.contains(&name))
         {
-            ControlFlow::Break(unsupported(format!("{expression} beside another {table}")))
+            return ControlFlow::Break(unsupported(format!("{expression} beside another {table}")));
         }
-        _ => ControlFlow::Continue(()),
-    });
-    found.break_value().map_or(Ok(()), Err)
+        ControlFlow::Continue(())
+    }
 }
 
 /// The names that a statement gives to things in `FROM`, and that it defines by `WITH`.

@@ -67,11 +67,11 @@ impl VisitorMut for Rewriter {
     }
 
     fn pre_visit_select(&mut self, select: &mut Select) -> ControlFlow<Self::Break> {
-        self.windows.push(Windows(mem::take(&mut select.named_window)));
         if let GroupByExpr::Expressions(keys, _) = &mut select.group_by {
             keys.iter_mut().for_each(unwrap);
         }
         flow(clauses::check_select(select))?;
+        self.windows.push(Windows(mem::take(&mut select.named_window)));
         flow(name_columns(select, &mut []))?;
         flow(misread::check_names(select, !self.depths.is_empty()))?;
         let has_star = select
@@ -430,6 +430,12 @@ fn translate(expression: Expr) -> Result<Expr> {
             fractional_seconds_precision: None,
         }) => {
             use DateTimeField::{Day, Hour, Minute, Month, Second, Year};
+            // The parser takes `interval - x`, where that is a column, for the interval `-x`.
+            if !matches!(&*value, Expr::Value(it) if it.value.clone().into_string().is_some()) {
+                return Err(unsupported(
+                    "interval before anything but a string (quote a column called interval)",
+                ));
+            }
             let text = match leading_field {
                 Some(unit @ (Year | Month | Day | Hour | Minute | Second)) => {
                     let count = cast_to(Type::Integer, *value);
@@ -469,7 +475,8 @@ fn translate(expression: Expr) -> Result<Expr> {
         Expr::Floor { expr, field: PLAIN } => call("floor", [*expr]),
         Expr::Position { expr, r#in } => call("strpos", [*r#in, *expr]),
         Expr::Substring { expr, substring_from, substring_for, .. } => {
-            let start = substring_from.map_or(number(1), |it| *it);
+            let mut start = substring_from.map_or(number(1), |it| *it);
+            unwrap(&mut start);
             if digits(&start).is_none() && matches!(start, Expr::Value(_)) {
                 return Err(unsupported("substring with a pattern, or an untyped position,"));
             }
@@ -500,6 +507,9 @@ fn translate(expression: Expr) -> Result<Expr> {
             if name.quote_style.is_none() && folded(&name) == "current_schema" =>
         {
             datafusion_call("current_schema", [])
+        }
+        Expr::Identifier(name) if name.quote_style.is_none() && folded(&name) == "current_role" => {
+            return Err(unsupported("current_role"));
         }
         // These mean the same to DataFusion, given the types that binding insists on.
         Expr::Identifier(_)
