@@ -96,3 +96,5 @@ Opening RocksDB without its checks had three holes.
   (`an_engine_that_has_lost_a_table_file_still_reports_a_flush_that_fails`).
 - A manifest that was cut short names missing files too. RocksDB opened on it, and deleted every newer table file, before the engine was set aside. It is now opened for reading first, and
   checked against the marker (`an_engine_whose_manifest_is_cut_short_keeps_its_table_files`).
+
+The power-loss test now fails on a salvage or a new store id too. It met neither in 25 cuts, of which 11 were with a long log.

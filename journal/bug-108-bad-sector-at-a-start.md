@@ -38,3 +38,6 @@ A volume that fails two starts in a row while the cluster is sound is copied afr
 A node asked its peers as soon as it started. A lease that it had helped to grant could still be running then, though a majority had stopped with it. Three nodes that
 restarted within 200 ms were not quick enough to show that. But a single node that asked so soon often met the failover that its own stop had caused, and kept a store that
 could be spared. It now waits until its promises have expired (`tests/faults/suspect_majority.py`, which also holds with `--secure`).
+
+Five nodes were killed and started together 79 times, and each time each met from one to 40 failed reads in a row, at another point of its start. That covered the first 150 reads of the log and 80 of
+the engine. Nothing was lost, salvaged or set aside. But two failures in a row at a run's root pass for a bad sector, so its replicas count as damaged until a peer replaces them or the node restarts.

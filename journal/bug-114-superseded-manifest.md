@@ -27,3 +27,8 @@ It then spoiled that and deleted its spare, which is [bug 102](bug-102-damaged-f
 ## Cost
 
 The engine's format is now 3. Each manifest takes two more syncs of RocksDB's own manifest, off the path of commits, and there is no compaction.
+
+## Attempts to break it
+
+With syncs made slow, both real-process cases in CI could miss their fault, and end with "could not tell". With 200 ms for each of the engine's syncs, `bad_pages.py` killed the nodes
+before any manifest named the pages that it then spoiled. With 700 ms for one node's log, `bad_log.py` killed that node before it had the entry. Each now waits for that first, and checks the same as before.

@@ -13,6 +13,14 @@ with Lab("--memory-mib", "512") as lab:
     lab.open([1, 2], allow_negative=True)
     for n in range(20):
         lab.ok("/v1/transfers", transfer(f"t{n:02}", 1, 2, 1, metadata=f"the entry for node {n % 10}."))
+
+    def has_entry(node):
+        """The payments needed only three nodes, so a slow one may lag."""
+        with open(max(glob.glob(f"{lab.dir}/data/node{node}/store/log/*.raftlog")), "rb") as file:
+            return f"the entry for node {node}.".encode() in file.read()
+
+    if not until(lambda: all(map(has_entry, HURT)), 60):
+        undecided("the entries are not in the logs")
     for node in HURT:
         lab.cli("lab kill", node)
     for node in HURT:

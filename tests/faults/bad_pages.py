@@ -2,7 +2,7 @@
 
 The page has a flipped bit. With `sector`, its reads fail with EIO instead, which needs `cc`.
 """
-import glob, os, shutil, subprocess, sys
+import contextlib, glob, os, shutil, subprocess, sys
 
 from lab import *
 
@@ -25,7 +25,7 @@ ssize_t pread(int fd, void *bytes, size_t count, off_t from) { return pread64(fd
 """
 # The end of the property that names a file's column family. The engine's manifest is in another, and it has a record's
 # text too, if it was saved in the middle of that commit.
-HAS_PAGES = b"nameblocks"
+HAS_PAGES, HAS_MANIFEST = b"nameblocks", b"namedefault"
 NODES = range(1, 6)
 mark = lambda node: f"history of account {node}00"
 
@@ -47,7 +47,15 @@ with Lab("--memory-mib", "512") as lab:
             except FileNotFoundError:
                 pass
 
-    if not until(lambda: all(list(places(node)) for node in NODES), 120):
+    def is_flushed(node):
+        """A start deletes pages that no manifest names yet, unread. A file gets its spare once it is durable."""
+        pages = [os.path.basename(path) for path, _ in places(node)]
+        for path in glob.glob(f"{lab.dir}/data/node{node}/store/engine/spare/*.sst.copy"):
+            with contextlib.suppress(FileNotFoundError), open(path, "rb") as file:
+                if pages and os.path.basename(path) > min(pages) and HAS_MANIFEST in file.read():
+                    return True
+
+    if not until(lambda: all(map(is_flushed, NODES)), 120):
         undecided("the history was not flushed")
     if "sector" in sys.argv:
         subprocess.run(["cc", "-shared", "-fPIC", "-O", "-xc", "-", "-o", f"{lab.dir}/bad.so"], input=BAD_SECTOR, text=True, check=True)
