@@ -243,10 +243,10 @@ func otherFormats(r *run) {
 		}
 		session.Close()
 	}
-	for _, name := range []string{"log", "engine"} {
-		node := r.shuffled()[0]
+	for _, pattern := range []string{"log/FORMAT*", "engine/FORMAT*", "log/FORMAT", "engine/FORMAT"} { // Another release may keep no second copy.
+		name, node := filepath.Dir(pattern), r.shuffled()[0]
 		r.kill(node)
-		markers := r.lab.Node(node).Files(filepath.Join("store", name, "FORMAT*")) // Another release would write the second copy too.
+		markers := r.lab.Node(node).Files(filepath.Join("store", pattern))
 		mark := func(contents []byte) {
 			for _, path := range markers {
 				lab.Must(os.WriteFile(path, contents, 0o644))
