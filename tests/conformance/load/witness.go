@@ -40,13 +40,19 @@ func (l *Load) Read(node int, accounts ...uint64) history.Op {
 	return client{l, node}.balances(accounts, 0, 0)
 }
 
-// Ambush sends strong reads of some accounts, and writes to others, to a node whose own clients are diverted. It does not wait.
+// Ambush sends strong reads of some idle accounts and of the busiest, and writes, to a node whose own clients are diverted. It does not wait.
 func (l *Load) Ambush(node int, accounts []uint64) {
 	c := client{&Load{History: l.History, lab: l.lab}, node}
 	for i := 0; i < 8; i++ {
 		id := accounts[i%len(accounts)]
 		l.spawn(node, func(*actor) { c.account(id) })
 		l.spawn(node, func(*actor) { c.balances(accounts, 0, 0) })
+		l.spawn(node, func(*actor) { c.page(id, 3, nil) })
+	}
+	for _, id := range append([]uint64{l.Base + mint, l.Base + Merchant}, l.market[:4*Bands]...) {
+		id := id
+		l.spawn(node, func(*actor) { c.account(id) })
+		l.spawn(node, func(*actor) { c.balances([]uint64{id, l.Base + mint}, 0, 0) })
 		l.spawn(node, func(*actor) { c.page(id, 3, nil) })
 		l.spawn(node, func(*actor) { c.transfer(l.acrossBands()) })
 	}

@@ -143,17 +143,18 @@ func survivorsMissSplit(moved bool) fault {
 		for _, undo := range returns {
 			undo()
 		}
-		r.spendEverywhere() // A refusal is no excuse for paying twice.
+		paid := r.spendEverywhere(nil) // A refusal is no excuse for paying twice.
 		lab.Must(refusal)
 		killOne(r, farCell[1]) // which then has to find every range afresh
 		for _, node := range r.everyNode() {
 			r.load.AwaitBalances(node, []uint64{banker, spender})
 		}
+		r.spendEverywhere(paid)
 	}
 }
 
-func (r *run) spendEverywhere() {
-	var paid []int
+// spendEverywhere adds to the nodes through which the spender has paid.
+func (r *run) spendEverywhere(paid []int) []int {
 	for _, node := range append([]int{farCell[0]}, without(r.everyNode(), farCell[0])...) {
 		if r.load.Send(node, r.load.Payment(spender, payee, 5)).Receipt.Committed() {
 			paid = append(paid, node)
@@ -164,6 +165,7 @@ func (r *run) spendEverywhere() {
 		r.found.Add(check.Decisions, "an account with 5 paid 5 through each of nodes %v", paid)
 		lab.Must(errLost)
 	}
+	return paid
 }
 
 // directoryGoesBack has every account in the far cell, which has no fault. The directory's survivors miss the id of a new range.
