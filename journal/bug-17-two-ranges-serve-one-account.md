@@ -90,3 +90,6 @@ Two holes were then found in the treatment of nodes that are leaving. In each, t
   that was down when the order was given: `a_range_that_went_back_waits_for_a_member_that_was_up_and_leaving`. If such a node is gone, the order must be repeated.
 
 The black-box suite's four *survivors* scenarios passed on real nodes. They used to pass if the cluster stayed closed, too, and no longer do.
+After these fixes, 200 more random recoveries broke no check, nor did 300 that also decommissioned nodes and killed new leaders. One of those showed
+[bug 128](bug-128-leaderless-newer-directory.md). On real nodes, a cluster grew from one node to five, lost one, and gained five more. Decommissioning three of
+the first stopped at two new votes, with the reason in `status`, and finished within seconds of the dead node's being decommissioned.

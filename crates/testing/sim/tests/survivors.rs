@@ -502,3 +502,22 @@ fn known_issue_17_decommissioned_disks_never_serve_beside_nodes_that_they_do_not
     nodes(6..=10).for_each(|node| scene.start(node));
     scene.run_for(ms(15_000));
 }
+
+/// Three voters of a newer directory return after a restart. That is one too few to elect a leader.
+#[test]
+#[should_panic(expected = "the revived directory is out of reach")]
+fn known_issue_128_a_client_that_knows_a_newer_directory_with_no_leader_reaches_the_revived_one() {
+    let mut scene = cluster();
+    fall_behind(&mut scene);
+    move_over(&mut scene, RangeId::DIRECTORY, [5, 4, 1]);
+    scene.run_for(ms(3000));
+    nodes(6..=10).for_each(|node| scene.kill(node));
+    scene.allow_two_directories();
+    go_on_without(&mut scene, [1, 2, 3]);
+    nodes(6..=10).for_each(|node| scene.start(node));
+    scene.run_for(ms(60_000));
+    assert!(scene.leaseholder(BOB).is_some());
+    let client = scene.client.raw.clone();
+    let listed = scene.finish(async move { client.nodes().await });
+    assert!(listed.is_ok(), "the revived directory is out of reach");
+}
