@@ -43,7 +43,7 @@ So is one that cannot be opened even after a salvage. It is kept whole.
 
 After a power cut, neither the mirror nor the marker need have the last moments. Damage to the log's last synced batch, or the loss of its last half second, then
 leaves the very bytes that a torn write leaves, and the batch is dropped. One such node is [tolerated](../docs/contributors/lost-disks.md). If more of a commit's holders are
-damaged in that place, the commit can be lost silently.
+damaged in that place, the commit can be lost silently. The same holds with no power cut, if the marker is damaged together with both copies of the log's end.
 
 No start can tell the two apart from what is on the disk now. It would take a second sync before each acknowledgement, of the marker or of the mirror, which doubles
 the syncs on the path of every commit. That has not been tried.

@@ -23,6 +23,7 @@ Each manifest has its count for its key, so its file overlaps no other. Once it 
 
 With the fix, the unchanged `bad_pages.py` failed in 1 of 60 runs, and there the case was wrong. It had found the text only in a node's *newest* manifest, before any page had it.
 It then spoiled that and deleted its spare, which is [bug 102](bug-102-damaged-framing-costs-a-store.md), and not a bad page. It now waits until each node has the text in a page, and spoils only pages.
+It then held in 100 of 100 runs.
 
 ## Cost
 
