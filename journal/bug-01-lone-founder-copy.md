@@ -65,3 +65,6 @@ Two snapshots served their old books, though the argument above covers neither. 
 
 A cluster could refuse to grow until the founder's `seeds` name another node, so that the two configurations differ. That was not built. The rollback of a whole machine takes the
 file back too, and every growth would need a restart of the only node.
+
+One of those mends had the wait apply only to a node that is among its own `seeds`. On real nodes, a founder whose `seeds` named only the new nodes then served its old books
+from a disk that was moved back. Every node that is a range's only voter now waits. Test: `a_lone_founders_volume_that_is_rolled_back_waits_though_it_is_no_longer_a_seed_itself`.

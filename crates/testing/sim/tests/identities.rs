@@ -577,6 +577,13 @@ fn a_lone_founders_volume_that_is_rolled_back_waits_for_seeds_that_it_has_never_
 }
 
 #[test]
+fn a_lone_founders_volume_that_is_rolled_back_waits_though_it_is_no_longer_a_seed_itself() {
+    let (mut scene, image) = grown();
+    scene.machine(N1).config.seeds = vec![N2, N3];
+    assert_founder_leads_nothing(scene, image);
+}
+
+#[test]
 fn a_lone_founders_volume_from_the_middle_of_its_growth_waits_for_the_seed_that_it_has_met() {
     let mut layout = Layout { spares: 1, ..Layout::plain(1) };
     layout.policy.automatic = true;

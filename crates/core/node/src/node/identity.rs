@@ -109,12 +109,12 @@ impl Node {
         self.review_seeds();
     }
 
-    /// Has a lone founder that has restarted wait for the other members of its ranges, and for the
+    /// Has a range's only voter that has restarted wait for the other members of its ranges, and for the
     /// seeds that it has never met.
     pub(super) fn await_new_seeds(&mut self) {
         let Incarnation { is_founded, trust_disk, .. } = self.host.incarnation;
         let seeds = &self.config.seeds;
-        if is_founded && !trust_disk && seeds.contains(&self.host.id) && self.votes_alone() {
+        if is_founded && !trust_disk && self.votes_alone() {
             let members = self.replicas.iter().flat_map(|it| it.descriptor().members());
             let unmet = seeds.iter().copied().filter(|it| self.identity.mark_of(*it).is_none());
             let others = members.chain(unmet).filter(|node| *node != self.host.id);
