@@ -98,3 +98,10 @@ Opening RocksDB without its checks had three holes.
   checked against the marker (`an_engine_whose_manifest_is_cut_short_keeps_its_table_files`).
 
 The power-loss test now fails on a salvage or a new store id too. It met neither in 25 cuts, of which 11 were with a long log.
+
+`a_bad_bit_with_no_mirror_costs_one_batch_and_a_lost_vote_always_shows` failed in 124 of 300 runs on a busy machine, for two reasons.
+
+- **A hole in the salvage.** With no mirror, a bad bit in the header of the newest file of copied batches cost all of that file and the store's id, since raft-engine started the file afresh.
+  Such a log is now salvaged first. Test: `a_bad_header_on_the_newest_file_of_old_batches_costs_nothing`.
+- **The test's own premise,** that no batch has more than three entries. A purge in the background can copy more into one, and 87 of 400 runs still failed. The test now reopens
+  its log at each step, so that every purge ends before the next write. Its assertions are the same, and it passed in 300 of 300 runs.

@@ -80,10 +80,13 @@ fn step(log: &DiskLog, index: u64, data: Vec<u8>) {
 /// A log with an idle range, which purges have copied forward, and a busy one.
 fn busy_log(options: LogOptions) -> TempDir {
     let dir = temporary();
-    let log = DiskLog::open_with(&dir, options).unwrap();
+    let mut log = DiskLog::open_with(&dir, options).unwrap();
     let idle = (1..=3).map(|index| entry(index, 1, 200)).collect();
     log.write(&[(RangeId(1), LogWrite::Append(idle))], true).unwrap();
     for index in 1..=60 {
+        // A start purges before it returns. In the background, what a purge copies is up to chance.
+        drop(log);
+        log = DiskLog::open_with(&dir, options).unwrap();
         // Some batches are compressed.
         step(&log, index, vec![index as u8; if index % 5 == 0 { 20_000 } else { 100 }]);
         if let Some(index) = index.checked_sub(12).filter(|index| *index > 0) {
@@ -280,4 +283,17 @@ fn known_issue_102_damage_to_the_last_batch_shows_even_after_a_power_cut() {
     fs::write(file, bytes).unwrap();
     let (found, is_whole) = start(dir.path());
     assert!(!is_whole || found == expected, "a synced batch was taken for a torn one");
+}
+
+/// raft-engine would take it for a file whose making was cut short, and start it again.
+#[test]
+fn a_bad_header_on_the_newest_file_of_old_batches_costs_nothing() {
+    let dir = without_mirror(busy_log(OPTIONS).path());
+    let expected = read(without_mirror(dir.path()).path()).unwrap();
+    let holds_batches = |file: &PathBuf| file.metadata().unwrap().len() > 69;
+    let file = files(dir.path(), &[".rewrite"]).into_iter().rfind(holds_batches).unwrap();
+    let mut bytes = fs::read(&file).unwrap();
+    bytes[0] ^= 1;
+    fs::write(file, bytes).unwrap();
+    assert!(start(dir.path()) == (expected, true));
 }

@@ -112,8 +112,12 @@ fn trailer_of(batch: &Batch) -> Option<BatchTrailer> {
 pub fn check_ends(dir: &Path, synced: u64) -> Result<()> {
     if let Some((number, path)) = files::numbered(dir, REWRITTEN).map_err(io_error)?.iter().max() {
         let bytes = repair_and_read(path, *number)?;
-        // Only the digest will show whether these were needed, so the mirror keeps them till then.
         if !beyond_recovery(&bytes, *number, None).is_empty() {
+            // A header is synced before any batch. Recovery would start both copies afresh.
+            if file_header(&bytes, *number).is_none() {
+                return Err(Error::Corrupt(format!("{} has a damaged header", path.display())));
+            }
+            // Only the digest will show whether these were needed, so the mirror keeps them till then.
             mirror::extend(path, &bytes).map_err(io_error)?;
         }
     }
