@@ -124,8 +124,7 @@ func outdated(r *run) {
 }
 
 // loneWitness has a bare majority commit alone. Then they all die, and one comes back having
-// forgotten. It makes a majority with those that never knew. The cluster has to serve again with only one that remembers.
-// A disk that was put back is no extra voter, so the rest then have to be there too, and come back empty.
+// forgotten. It makes a majority with those that never knew.
 func loneWitness(save copier, restartIgnorant bool) fault {
 	return func(r *run) {
 		nodes := r.shuffled()
@@ -146,18 +145,8 @@ func loneWitness(save copier, restartIgnorant bool) fault {
 		time.Sleep(5 * time.Second) // past any wait that follows a restart
 		r.outage(fmt.Sprint("nodes ", knowing[1:], " dead, and alone in holding the latest commits"))
 		r.start(knowing[1])
-		rest := knowing[2:]
-		if copied != "" && len(rest) > 0 {
-			time.Sleep(5 * time.Second)
-			for _, node := range rest {
-				r.replaceDisk(node, "")
-			}
-			r.start(rest...)
-			r.load.AwaitProgress(witness)
-			return
-		}
 		r.load.AwaitProgress(witness)
-		r.start(rest...)
+		r.start(knowing[2:]...)
 	}
 }
 
