@@ -1,6 +1,6 @@
 //! A node's disk: the Raft log of all its ranges, and the multi-version (MVCC) store of their data.
 //!
-//! - [`DiskLog`] is on raft-engine. All ranges share one append-only log, so one sync makes a batch
+//! - [`DiskLog`] is on raft-engine. All ranges share one append-only log, so one write makes a batch
 //!   for many ranges durable (group commit).
 //! - [`DiskEngine`] is the [`PagedEngine`](tally_storage::PagedEngine), with its blocks in RocksDB.
 //!   It has no write-ahead log, because the Raft log plays that part: after a crash, replicas apply
@@ -23,7 +23,10 @@
 mod engine;
 mod format;
 mod log;
+#[cfg(test)]
+mod power_cuts;
 mod sync_marker;
+mod syncs;
 
 pub use engine::{DiskEngine, EngineOptions};
 pub use log::{DiskLog, LogOptions};

@@ -65,7 +65,8 @@ impl Default for LogOptions {
 }
 
 /// A [`Log`] on disk. It syncs every call that appends entries, so changes that are to share a sync
-/// (group commit) must come in one call.
+/// (group commit) must come in one call. That takes two rounds: the file and its mirror, and then
+/// the sync marker.
 ///
 /// A thread must not read from two logs: raft-engine remembers the last block that each thread read
 /// by its file number and offset alone.
@@ -130,7 +131,9 @@ impl DiskLog {
     fn open_on(disk: Disk, dir: &Path, options: LogOptions) -> Result<Self> {
         format::check_or_mark(dir, FORMAT)?;
         let (sync_marker, synced) = SyncMarker::open(dir)?;
-        let store = Store::open(disk, dir, options, synced)?;
+        let synced = synced.map_or_else(|| salvage::check_empty(dir).map(|()| 0), Ok)?;
+        salvage::check_ends(dir, synced)?;
+        let store = Store::open(disk, dir, options)?;
         let trailer = store.engine.get(TRAILER_GROUP, KEY).map(|trailer| wire::decode(&trailer));
         let first = BatchTrailer { secret: rand::random(), ..BatchTrailer::default() };
         let mut writer = Writer {
@@ -145,6 +148,8 @@ impl DiskLog {
         writer.load(&store.engine, synced)?;
         files::delete_forgotten(dir).map_err(io_error)?;
         files::reset_mirrors(dir).map_err(io_error)?;
+        // A log with a batch and no marker is a damaged one, so the marker comes first.
+        writer.sync_marker.record(synced)?;
         // The files may be new, or the last process may have failed to sync their names.
         File::open(dir).and_then(|dir| dir.sync_all()).map_err(io_error)?;
         let log = Self { store: Arc::new(store), writer: Mutex::new(writer) };
@@ -173,8 +178,7 @@ impl DiskLog {
 }
 
 impl Store {
-    fn open(disk: Disk, dir: &Path, options: LogOptions, synced: u64) -> Result<Self> {
-        salvage::check_ends(dir, synced)?;
+    fn open(disk: Disk, dir: &Path, options: LogOptions) -> Result<Self> {
         let name = dir.to_str().ok_or_else(|| Error::Io(format!("{dir:?} is not UTF-8")))?;
         let config = Config {
             dir: name.into(),

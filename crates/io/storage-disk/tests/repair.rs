@@ -68,10 +68,8 @@ fn assert_repaired<T: PartialEq + Send>(
                 assert!(found == expected, "{what} at {at} of {file:?} was served");
             };
             check("a flip", &|bytes| bytes[at] ^= 1);
-            if !file.ends_with("SYNCED") {
-                check("zeros", &|bytes| bytes[at..length.min(at + 512)].fill(0));
-                check("a cut", &|bytes| bytes.truncate(at));
-            }
+            check("zeros", &|bytes| bytes[at..length.min(at + 512)].fill(0));
+            check("a cut", &|bytes| bytes.truncate(at));
         }
     }
 }

@@ -149,12 +149,12 @@ fn a_file_of_the_log_that_has_gone_costs_nothing_if_its_mirror_is_left() {
     }
 }
 
-/// After a power cut, the mirror may lack its end, and the marker may be further behind still.
+/// The mirror may lack its end, and the marker may be an old one.
 #[test]
 fn a_mirror_alone_is_not_taken_to_have_the_end_of_the_log() {
     let dir = busy_log(LogOptions::default());
     fs::remove_file(&files(dir.path(), &[".raftlog"])[0]).unwrap();
-    fs::write(dir.path().join("SYNCED"), "").unwrap();
+    set_marker(dir.path(), 0);
     let (found, is_whole) = start(dir.path());
     assert!(!is_whole && found[1].1.last_index == 60);
 }
@@ -167,7 +167,7 @@ fn synced_batches_are_not_cut_off_at_a_bad_one_though_the_marker_lags() {
     let mut bytes = fs::read(file).unwrap();
     bytes[2000..2512].fill(0);
     fs::write(file, bytes).unwrap();
-    fs::write(dir.path().join("SYNCED"), "").unwrap();
+    set_marker(dir.path(), 0);
     assert!(start(dir.path()) == (expected, true));
 }
 
@@ -270,19 +270,19 @@ fn an_engine_whose_manifest_is_cut_short_keeps_its_table_files() {
     assert_eq!(files(dir.path(), &[".sst"]), before);
 }
 
-/// Neither the mirror nor the marker is synced, so a power cut can leave nothing else of a batch.
 #[test]
-#[should_panic(expected = "a synced batch was taken for a torn one")]
-fn known_issue_102_damage_to_the_last_batch_shows_even_after_a_power_cut() {
-    let dir = without_mirror(busy_log(LogOptions::default()).path());
-    fs::write(dir.path().join("SYNCED"), "").unwrap();
-    let expected = read(without_mirror(dir.path()).path()).unwrap();
-    let file = &files(dir.path(), &[".raftlog"])[0];
-    let mut bytes = fs::read(file).unwrap();
-    *bytes.last_mut().unwrap() ^= 1;
-    fs::write(file, bytes).unwrap();
-    let (found, is_whole) = start(dir.path());
-    assert!(!is_whole || found == expected, "a synced batch was taken for a torn one");
+fn damage_to_the_last_batch_shows_even_with_no_mirror_and_no_marker() {
+    for markers in [&["SYNCED"][..], &["SYNCED.copy"], &["SYNCED", "SYNCED.copy"]] {
+        let dir = without_mirror(busy_log(LogOptions::default()).path());
+        let expected = read(without_mirror(dir.path()).path()).unwrap();
+        markers.iter().for_each(|name| fs::write(dir.path().join(name), "").unwrap());
+        let file = &files(dir.path(), &[".raftlog"])[0];
+        let mut bytes = fs::read(file).unwrap();
+        *bytes.last_mut().unwrap() ^= 1;
+        fs::write(file, bytes).unwrap();
+        let (found, is_whole) = start(dir.path());
+        assert!(!is_whole || found == expected, "a synced batch was taken for a torn one");
+    }
 }
 
 /// raft-engine would take it for a file whose making was cut short, and start it again.

@@ -60,6 +60,8 @@ impl RocksStore {
         };
         let open = |options: &Options| DB::open_cf_descriptors(options, dir, families());
         let (marker, marked) = SyncMarker::open(dir)?;
+        // The log knows the engine's last flush too.
+        let marked = marked.unwrap_or(0);
         let (db, lacks_files) = match open(&options).map_err(engine_error) {
             Err(error) if may_be_lost_table(&error) => {
                 // A table file that is missing or cannot be opened then fails only the reads that

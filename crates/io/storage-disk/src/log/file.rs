@@ -17,6 +17,7 @@ use raft_engine::env::{Handle, Permission, WriteExt};
 use rustix::fs::{FallocateFlags, fallocate};
 
 use super::mirror::Mirror;
+use crate::syncs;
 
 /// Larger writes get larger cache pages, which every later sync would have to go over.
 pub const WRITE_BYTES: usize = 16 << 10;
@@ -109,7 +110,11 @@ impl Handle for LogFile {
     }
 
     fn sync(&self) -> Result<()> {
-        self.call(Call::Sync, File::sync_data)
+        let sync = || self.call(Call::Sync, syncs::sync);
+        match &self.mirror {
+            Some(mirror) => syncs::in_parallel(sync, || mirror.sync()).0,
+            None => sync(),
+        }
     }
 }
 

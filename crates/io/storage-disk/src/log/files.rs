@@ -146,6 +146,7 @@ impl FileSystem for Files {
                 file.write_again()?;
             }
             file.mirror = Some(Mirror::open(path)?);
+            mirror::sync_name(path);
         }
         Ok(file)
     }

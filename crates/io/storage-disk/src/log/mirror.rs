@@ -1,9 +1,9 @@
 //! A second copy of each of the log's files, from which a start repairs the first.
 //!
 //! All ranges share the log, so one bad batch would otherwise cost them all their votes: raft-engine
-//! cannot find the batch after it. Every write therefore goes to the file's *mirror* too. A mirror
-//! is not synced, and after a power cut it may lack its end. So it is never trusted. A batch is taken
-//! from it only if its checksums hold there, and do not in the file itself.
+//! cannot find the batch after it. Every write therefore goes to the file's *mirror* too. The two
+//! are synced together, but the log goes on if only the mirror fails. So it is never trusted. A batch is
+//! taken from it only if its checksums hold there, and do not in the file itself.
 //!
 //! That may bring back a batch whose own write was torn, which is as if the write had ended.
 //!
@@ -22,10 +22,11 @@ use std::{
 use rustix::fs::{Advice, fadvise};
 
 use super::batch::{BATCH_HEADER, Batch, file_header};
+use crate::syncs;
 
 /// The folder of the mirrors, inside the log's.
 const FOLDER: &str = "mirror";
-/// The kernel is told to write this much at a time, so that no sync waits behind more.
+/// The kernel is told to write this much at a time, and to drop it from its cache.
 const WRITE_BACK_BYTES: u64 = 256 << 10;
 const SECTOR: usize = 4 << 10;
 
@@ -46,6 +47,11 @@ impl Mirror {
         if whole > offset {
             _ = fadvise(&self.0, 0, NonZero::new(whole), Advice::DontNeed);
         }
+    }
+
+    /// So does a sync that fails. The sync marker still shows if the other copy is lost too.
+    pub fn sync(&self) {
+        drop(syncs::sync(&self.0));
     }
 }
 
@@ -74,6 +80,11 @@ pub fn originals(dir: &Path) -> Result<Vec<PathBuf>> {
         Err(error) if error.kind() == ErrorKind::NotFound => Ok(Vec::new()),
         mirrors => mirrors?.map(|mirror| mirror.map(original)).collect(),
     }
+}
+
+/// Makes the name of a new file's mirror durable, if it can.
+pub fn sync_name(file: &Path) {
+    drop(File::open(file.with_file_name(FOLDER)).and_then(|folder| folder.sync_all()));
 }
 
 /// Deletes a file's mirror, if it has one.

@@ -107,6 +107,14 @@ fn trailer_of(batch: &Batch) -> Option<BatchTrailer> {
     wire::decode(values.iter().find(|it| (it.0, it.1) == (TRAILER_GROUP, KEY))?.2).ok()
 }
 
+/// Fails if the log has a batch. Without its marker, nothing shows that there were no more.
+pub fn check_empty(dir: &Path) -> Result<()> {
+    match find_secret(&queue(dir, APPENDED)?)? {
+        Some(_) => Err(Error::Corrupt("the log has lost both copies of its sync marker".into())),
+        None => Ok(()),
+    }
+}
+
 /// Recovery cuts each queue's newest file off at the first bad batch, as if that were torn. This
 /// fails instead if the batch was synced, or if that file has gone. `synced` is the marker's count.
 pub fn check_ends(dir: &Path, synced: u64) -> Result<()> {
@@ -165,7 +173,7 @@ pub fn copy(dir: &Path, new: &DiskLog, record: RangeId) -> Result<bool> {
     let secret = find_secret(&appended)?;
     let mut outline = Outline::read(&rewritten, None)?;
     outline.update(Outline::read(&appended, secret)?);
-    let is_whole = outline.is_whole(SyncMarker::open(dir)?.1);
+    let is_whole = SyncMarker::open(dir)?.1.is_some_and(|synced| outline.is_whole(synced));
 
     let logs = outline.ranges.into_iter().map(|(group, it)| (RangeId(group), it.describe()));
     let mut copy = NewLog::new(logs.collect());
@@ -234,8 +242,8 @@ impl Outline {
         (self.trailer, self.mirrored_through) = (appended.trailer, appended.mirrored_through);
     }
 
-    /// Neither a mirror nor the marker is synced. So a mirror is taken to end where its file did
-    /// only if the marker ends there too.
+    /// A mirror's writes may fail. So it is taken to end where its file did only if the marker ends
+    /// there too.
     fn is_whole(&self, synced: u64) -> bool {
         let hashes = self.ranges.iter().map(|(group, metadata)| metadata.encode(*group).1);
         self.trailer.number > 0

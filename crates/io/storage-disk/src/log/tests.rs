@@ -35,19 +35,24 @@ fn entries_in(dir: &Path) -> Result<usize> {
     thread::scope(|scope| scope.spawn(count).join().unwrap())
 }
 
-/// A log of a hundred entries in two files, whose marker a power cut has left far behind.
-fn after_a_power_cut() -> TempDir {
+/// Sets the marker back, so that it cannot show a loss.
+fn set_marker_back(dir: &Path) {
+    SyncMarker::open(dir).unwrap().0.record(0).unwrap();
+}
+
+/// A log of a hundred entries in two files, whose marker is far behind.
+fn with_an_old_marker() -> TempDir {
     let dir = TempDir::new().unwrap();
     let log = DiskLog::open_with(&dir, OPTIONS).unwrap();
     (1..=100).for_each(|index| append(&log, 1, index));
     drop(log);
-    fs::write(dir.path().join("SYNCED"), "").unwrap();
+    set_marker_back(dir.path());
     dir
 }
 
 #[test]
 fn a_read_that_fails_at_a_start_fails_the_start_and_loses_nothing() {
-    let dir = after_a_power_cut();
+    let dir = with_an_old_marker();
     for failing in 0.. {
         let reads = AtomicUsize::new(0);
         let disk = Disk::with(move |_, call| match call {
@@ -55,7 +60,7 @@ fn a_read_that_fails_at_a_start_fails_the_start_and_loses_nothing() {
             _ => Ok(()),
         });
         let opened = DiskLog::open_on(disk, dir.path(), OPTIONS).map(drop);
-        fs::write(dir.path().join("SYNCED"), "").unwrap();
+        set_marker_back(dir.path());
         assert_eq!(entries_in(dir.path()).unwrap(), 100, "after read {failing} had failed");
         match opened {
             Ok(()) => return assert!(failing > 10),
@@ -67,7 +72,7 @@ fn a_read_that_fails_at_a_start_fails_the_start_and_loses_nothing() {
 
 #[test]
 fn a_file_that_recovery_has_overlooked_fails_the_start() {
-    let dir = after_a_power_cut();
+    let dir = with_an_old_marker();
     let files = Files::new(dir.path(), OPTIONS.file_bytes, Disk::default()).unwrap();
     let older = files.open(dir.path().join(format!("{:016}.raftlog", 1)), Permission::ReadWrite);
     assert!(files.new_reader(Arc::new(older.unwrap())).is_err());
@@ -158,7 +163,7 @@ fn a_purge_never_has_two_batches_unsynced() {
 
 #[test]
 fn a_bad_bit_in_the_alignment_that_a_header_gives_is_harmless() {
-    let dir = after_a_power_cut();
+    let dir = with_an_old_marker();
     let newest = File::options().write(true).open(dir.path().join(format!("{:016}.raftlog", 2)));
     let newest = newest.unwrap();
     newest.write_all_at(&[1], 61).unwrap();

@@ -161,6 +161,14 @@ pub fn measure(engine: &dyn Engine, span: &Span) -> Size {
     size
 }
 
+/// Sets both files of a log's sync marker.
+pub fn set_marker(dir: &Path, count: u64) {
+    let bytes = tally_storage::chunk::with_checksum(count.to_le_bytes().into()).repeat(2);
+    for name in ["SYNCED", "SYNCED.copy"] {
+        std::fs::write(dir.join(name), &bytes).unwrap();
+    }
+}
+
 pub fn bytes_in(dir: &Path) -> u64 {
     let files = dir.read_dir().unwrap().flatten();
     files.filter_map(|file| file.metadata().ok()).map(|file| file.len()).sum()
