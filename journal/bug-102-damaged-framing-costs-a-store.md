@@ -39,27 +39,38 @@ Where the second copy cannot help, the store used to be set aside all the same. 
 A store is still set aside unasked if nothing says whose it is: its two `identity` files are both damaged, or its log and its engine are of different clusters.
 So is one that cannot be opened even after a salvage. It is kept whole.
 
-## Still open
+### The last batch, after a power cut
 
-After a power cut, neither the mirror nor the marker need have the last moments. Damage to the log's last synced batch, or the loss of its last half second, then
-leaves the very bytes that a torn write leaves, and the batch is dropped. One such node is [tolerated](../docs/contributors/lost-disks.md). If more of a commit's holders are
-damaged in that place, the commit can be lost silently. The same holds with no power cut, if the marker is damaged together with both copies of the log's end.
+Neither the mirror nor the marker was synced. After a power cut, damage to the log's last synced batch therefore left the very bytes that a torn write leaves, and the batch
+was dropped. With that damage on the three holders of a payment, the cluster served the balance from before it. So it did if the marker was damaged together with both copies of the log's end.
 
-No start can tell the two apart from what is on the disk now. It would take a second sync before each acknowledgement, of the marker or of the mirror, which doubles
-the syncs on the path of every commit. That has not been tried.
+A write now has two rounds of syncs before it is acknowledged (`crates/io/storage-disk/src/sync_marker.rs`). The first is of the log and its mirror, in parallel. The second is of the
+marker, which now has two files, also in parallel. The mirror repairs, and the marker proves:
+
+| What is damaged at the log's end | A start |
+|---|---|
+| Nothing, but a write was torn | Drops the batch, which the marker does not count and nobody was told of |
+| One copy of the batch, or one file of the marker, or one of each | Repairs it |
+| Both copies of the batch | Salvages the log. The store takes a new id unless the batch's outline is left |
+| Both files of the marker | Salvages the log, and the store takes a new id: it cannot show where it ended |
+
+If neither file of the marker can be *read*, the start fails and leaves them for the next. Only a marker and a log that are put back together show nothing, and that is
+[a rollback](bug-08-rolled-back-volumes.md).
 
 ## Test
 
 `crates/io/storage-disk/tests/repair.rs`, `a_damaged_identity_is_repaired_from_its_copy`, and `tests/faults/bad_log.py framing mirrored`.
 `crates/io/storage-disk/tests/salvage.rs`, `a_bad_batch_costs_no_vote_even_if_its_salvage_is_interrupted`, `an_engine_that_has_lost_a_table_answers_rightly_or_not_at_all`,
 `payments_that_only_three_nodes_hold_outlive_damage_to_a_different_entry_on_each`, and `tests/faults/lost_files.py`, in which only the three damaged nodes hold the payments.
-`known_issue_102_damage_to_the_last_batch_shows_even_after_a_power_cut` is expected to fail.
+`damage_to_the_last_batch_after_a_power_cut_is_repaired_or_shows` and `a_power_cut_amid_a_write_is_never_taken_for_damage` watch each sync, and open every mix of what the four files could then hold.
+`damage_to_the_last_batch_shows_even_with_no_mirror_and_no_marker` was the expected failure. `tests/faults/last_batch.py` cuts the power of real file systems; all three of its cases lost the payment before.
+The simulator's log has no bytes, so it cannot show this.
 
 The older tests of repair by peers now delete the second copies first, so that they still test that.
 
 ## Cost
 
-The log is written twice, though synced once, and takes twice the space: about 512 MiB more on a busy node. A start reads all of the log,
+The log is written twice, and takes twice the space: about 512 MiB more on a busy node. A start reads all of the log,
 and writes the newest files once more. Each table file has a spare of up to 20 KiB. In one run of 1.5 million transfers, a node's mirror took 204 MiB, of the 840 MiB or so that it wrote.
 [Measured together with the other fixes](../docs/measurements/benchmarks.md#what-the-fixes-of-bugs-cost), a replica writes 447 bytes for a transfer in place of 309
 at 200,000 transfers a second, and the median commit takes 20.0 ms in place of 19.6.
@@ -67,7 +78,13 @@ at 200,000 transfers a second, and the median commit takes 20.0 ms in place of 1
 Each batch has eight more bytes, and each of the engine's flushes about three more syncs, off the path of commits. A start reads the newest log files twice more. A process that has opened
 an engine with a lost table file polls for the end of each flush. None of that was measured.
 
+A synced write makes four syncs in two rounds, in place of one. In a script that made the same calls on a busy ext4 volume, the median went from 0.3 ms to 1.0 ms.
+The limits for a slow and a hung disk are on the whole write, so a disk now reaches them with syncs that are half as slow. The lab's delay, and the simulator's, are for the whole write too.
+
 ## Tried and failed
+
+One round of syncs cannot do, however many files it has. A power cut amid the round can leave any part of it unwritten, so whatever damage leaves, a torn write can leave too.
+A synced marker alone would have been proof, but one bad bit in the last batch on each of three nodes would then have stopped the cluster.
 
 A search for the next sound batch would also find one that a user had put in a value, in a torn entry or in what a reused file held before. So each appended batch has the log's random secret.
 The batches that a purge copies have none, and are searched only in a log that is known to be damaged.

@@ -79,7 +79,7 @@ enum Command {
     Disk {
         #[command(flatten)]
         which: Which,
-        /// Add this to every sync. A long delay is a hung disk
+        /// Add this once to every synced write. A long delay is a hung disk
         #[arg(long, default_value = "0s", value_parser = parse_duration)]
         delay: Duration,
         /// Fail the next write for lack of space, which ends the node

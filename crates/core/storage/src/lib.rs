@@ -2,7 +2,7 @@
 //!
 //! A node has one [`Log`] and one [`Engine`], each shared by all its ranges. The Raft log (Ongaro
 //! and Ousterhout, [In Search of an Understandable Consensus Algorithm][raft], 2014) is also the
-//! engine's write-ahead log, so the log's fsync is the only one on the commit path. After a crash
+//! engine's write-ahead log, so only the log is synced on the commit path. After a crash
 //! the engine comes back at some earlier batch, and the node applies its ranges' logs again from
 //! there.
 //!

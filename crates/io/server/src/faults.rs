@@ -42,8 +42,8 @@ impl NetworkFaults {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct DiskFaults {
-    /// Added to every sync of the log and flush of the engine. A long delay is a hung disk;
-    /// shortening it releases the writes that wait.
+    /// Added once to every synced write of the log and flush of the engine, however many files it
+    /// syncs. A long delay is a hung disk; shortening it releases the writes that wait.
     #[serde(with = "humantime_serde")]
     pub delay: Duration,
     /// The next write fails for lack of space, which ends the process.

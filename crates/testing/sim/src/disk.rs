@@ -63,7 +63,7 @@ impl Disk {
 /// The longest that each kind of work takes.
 #[derive(Clone, Copy, Debug)]
 pub struct DiskLatency {
-    /// A write to the log, with its sync.
+    /// A write to the log, with all its syncs.
     pub log: Duration,
     /// A write to the engine.
     pub engine: Duration,
