@@ -35,6 +35,3 @@ Three new steps of a snapshot. While a range's leader and a follower are both da
 
 In 60 simulated runs, every one of three or five nodes had one or two bad blocks, chosen at random, while payments went on. A quarter of the runs had power cuts too.
 Gaps were filled in 58. Only 25 were wholly repaired, and the rest once the blocks could be read again. The replicas and the books were right in all.
-
-`a_repaired_replica_waits_for_its_log_to_be_written` fails on 5 of 400 world seeds, though not on its own. In those the replica is repaired too, but by a snapshot from beyond the end of its log,
-so the run misses the case that the test asserts it has reached.

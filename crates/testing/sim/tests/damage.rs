@@ -4,7 +4,7 @@ use std::{thread, time::Duration};
 
 use tally_client::{AccountId, TransferId};
 use tally_ledger::keys;
-use tally_sim::{BANK, DiskPart, Fault, Layout, Plan, Scene, ms};
+use tally_sim::{BANK, DiskPart, Fault, Layout, Plan, Scene, World, ms};
 use tally_storage::Query;
 use tally_types::{NodeId, ScanKind, Timestamp, testhooks};
 
@@ -102,11 +102,35 @@ fn a_damaged_replica_goes_on_voting_and_keeps_what_only_it_has_acknowledged() {
 #[test]
 fn a_repaired_replica_waits_for_its_log_to_be_written() {
     let mut scene = scene(3, &[(ALICE, 2)]);
+    let range = scene.range_of(ALICE);
+    assert!(scene.damage_block(N3, &history(ALICE)));
+    assert!(!scene.can_answer(N3, &history(ALICE)));
+    // The snapshot comes, and waits to be staged while entries commit that node 3 has yet to write.
+    scene.hang_part_of_disk(N3, DiskPart::Queries);
+    scene.pay(ALICE, BANK.0, 1).result.unwrap();
+    let is_damaged = |world: &mut World| world.replica(N3, range).unwrap().is_damaged();
+    assert!(scene.run_until(ms(1), ms(1000), is_damaged));
+    scene.run_for(ms(300));
+    scene.machine(N3).disk_latency.log = ms(1000);
+    scene.keep_paying(ALICE, BANK.0, 10, ms(5));
+    assert!(!testhooks::was_reached("snapshot repaired a replica"));
+    scene.free_disk(N3);
+    scene.run_for(ms(100));
+    assert!(testhooks::was_reached("snapshot repaired a replica"));
+    scene.machine(N3).disk_latency.log = ms(1);
+    scene.verify();
+}
+
+/// The leader may stop sending entries to so slow a log, and the snapshot is then from beyond its end.
+#[test]
+fn a_replica_whose_log_is_slow_is_repaired_under_load() {
+    let mut scene = scene(3, &[(ALICE, 2)]);
     scene.machine(N3).disk_latency.log = ms(300);
     assert!(scene.damage_block(N3, &history(ALICE)));
     assert!(!scene.can_answer(N3, &history(ALICE)));
     scene.keep_paying(ALICE, BANK.0, 1000, ms(2));
-    assert!(testhooks::was_reached("snapshot repaired a replica"));
+    assert!(testhooks::was_reached("snapshot replaced a replica"));
+    assert!(scene.can_answer(N3, &history(ALICE)));
     scene.machine(N3).disk_latency.log = ms(1);
     scene.verify();
 }

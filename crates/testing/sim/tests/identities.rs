@@ -270,14 +270,26 @@ fn a_cluster_whose_every_disk_is_a_copy_serves_once_a_majority_of_them_is_truste
 
 #[test]
 fn a_node_of_an_earlier_cluster_with_the_same_name_does_no_harm() {
+    [true, false].into_iter().for_each(assert_a_leftover_does_no_harm);
+}
+
+/// A cluster's id is the time of its founding, and both worlds start at the same time. So their
+/// networks decide which id is the lower, and keep the two from being equal.
+fn assert_a_leftover_does_no_harm(has_lower_id: bool) {
     let mut earlier = five_nodes();
     for node in [earlier.nodes(), earlier.nodes()].concat() {
         earlier.ask(async move |client| client.raw.move_lease(RangeId::FIRST_DATA, node).await);
     }
     let old = earlier.copy_disk(N5);
 
-    let mut world = World::new(&Layout::plain(5), Rng::new(1));
+    let mut world = World::new(&Layout::plain(5), Rng::for_scenario().fork());
+    let usual = world.network.latency;
+    world.network.latency = if has_lower_id { usual * 4 } else { usual / 4 };
     world.settle();
+    world.network.latency = usual;
+    let id = |world: &mut World| world.machine(N1).node().unwrap().cluster().unwrap().0;
+    let (leftover, own) = (id(&mut earlier), id(&mut world));
+    assert!(if has_lower_id { leftover < own } else { own < leftover });
     world.swap_disk(N5, old);
     let client = world.client(None);
     world.run_for(ms(5000));
