@@ -8,6 +8,7 @@ use tally_client::{
     AccountId, Change, Client, Cluster, Error, Hold, HoldState, Leg, Portion, Reason, Receipt,
     State, Status, Transfer, TransferId, When,
 };
+use tally_types::Timestamp;
 
 use crate::recorder::{PaymentOp, failure, identity, legs, moment, outcome};
 
@@ -75,7 +76,7 @@ impl AccountOp {
             _ => {
                 let seen = self.look(client).await;
                 return AccountOpResult {
-                    ops: seen.iter().flatten().cloned().collect(),
+                    ops: seen.iter().cloned().collect(),
                     result: seen.map(|_| None),
                 };
             }
@@ -95,7 +96,7 @@ impl AccountOp {
         AccountOpResult { ops: op.into_iter().collect(), result }
     }
 
-    async fn look<C: Cluster>(&self, client: &Client<C>) -> Result<Option<Op>, Error> {
+    async fn look<C: Cluster>(&self, client: &Client<C>) -> Result<Op, Error> {
         let (when, timestamp, fact) = match *self {
             Self::FindHold(payer, ref id, when) => {
                 let read = client.find_hold(payer, id, when).await?;
@@ -106,7 +107,7 @@ impl AccountOp {
                     HoldState::Voided(at) => Some(Stage::Voided(at.0)),
                     HoldState::Expired => Some(Stage::Expired),
                 });
-                (when, read.timestamp, Some(Fact::Hold { id: identity(payer, id), stage }))
+                (when, read.timestamp, Fact::Hold { id: identity(payer, id), stage })
             }
             Self::Balance(id, when) => {
                 let read = client.balance(id, when).await?;
@@ -120,17 +121,23 @@ impl AccountOp {
                         State::Closed => check::State::Closed,
                     },
                 });
+                let Some(fact) = fact else { return Ok(absent(id, when, read.timestamp)) };
                 (when, read.timestamp, fact)
             }
             Self::Metadata(id, when) => {
                 let read = client.metadata(id, when).await?;
-                let fact = |text: String| Fact::Metadata { account: id.0, digest: digest(&text) };
-                (when, read.timestamp, read.value.map(fact))
+                let Some(text) = read.value else { return Ok(absent(id, when, read.timestamp)) };
+                (when, read.timestamp, Fact::Metadata { account: id.0, digest: digest(&text) })
             }
             _ => unreachable!("the others write"),
         };
-        Ok(fact.map(|fact| Op::Seen { when: moment(when), timestamp: timestamp.0, fact }))
+        Ok(Op::Seen { when: moment(when), timestamp: timestamp.0, fact })
     }
+}
+
+/// "No such account" is judged as a read that found no balance.
+fn absent(account: AccountId, when: When, at: Timestamp) -> Op {
+    super::read(when, at, [(account, None)])
 }
 
 pub(super) fn only(account: AccountId) -> check::Legs {
