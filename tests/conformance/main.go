@@ -37,6 +37,8 @@ func main() {
 	}
 	names = append(names, "lying-clock")
 	runs["lying-clock"] = func(cluster *lab.Lab) check.Violations { return scenario.LyingClock(cluster, *seed, *duration) }
+	names = append(names, "composed-lying-clock")
+	runs["composed-lying-clock"] = func(cluster *lab.Lab) check.Violations { return scenario.ComposedLyingClock(cluster, *seed, *duration) }
 	for _, s := range scenario.WithFeatures {
 		s := s
 		names = append(names, s.Name)

@@ -61,12 +61,19 @@ const (
 type Violation struct {
 	Promise Promise
 	Detail  string
+	// OfRealTime marks a case of another promise that holds only as far as timestamps follow real time.
+	OfRealTime bool
 }
 
 type Violations []Violation
 
 func (v *Violations) Add(promise Promise, format string, args ...any) {
-	*v = append(*v, Violation{promise, fmt.Sprintf(format, args...)})
+	*v = append(*v, Violation{Promise: promise, Detail: fmt.Sprintf(format, args...)})
+}
+
+// AddOfRealTime adds a violation that a lying clock excuses, as it does those of RealTime.
+func (v *Violations) AddOfRealTime(promise Promise, format string, args ...any) {
+	*v = append(*v, Violation{promise, fmt.Sprintf(format, args...), true})
 }
 
 // Replay checks every answer against the books in timestamp order.

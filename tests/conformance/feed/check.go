@@ -130,7 +130,7 @@ func judgePage(op Op, all []history.Change, shown []time.Duration, found *check.
 	}
 	for i, last := end, count(math.MaxInt64); i < last; i++ {
 		if shown[i] < op.Call && op.covers(all[i]) {
-			found.Add(check.Feed, "%s is not full, but ends before %v, which was acknowledged at %v", op.brief(), all[i], shown[i])
+			found.AddOfRealTime(check.Feed, "%s is not full, but ends before %v, which was acknowledged at %v", op.brief(), all[i], shown[i])
 			return
 		}
 	}

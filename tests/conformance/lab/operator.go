@@ -1,6 +1,7 @@
 package lab
 
 import (
+	"bytes"
 	"encoding/json"
 	"fmt"
 	"net"
@@ -96,4 +97,25 @@ func (n Node) ResidentMiB() int {
 	_, err = fmt.Sscan(rest, &kib)
 	Must(err)
 	return kib >> 10
+}
+
+// TakeNameOf founds a lab that is down again, with empty disks, under another's name.
+func (l *Lab) TakeNameOf(other *Lab) {
+	name := func(of *Lab) []byte {
+		config, err := os.ReadFile(of.config(1))
+		Must(err)
+		return regexp.MustCompile(`lab-[0-9a-f]+`).Find(config)
+	}
+	own := name(l)
+	rename := func(path string) {
+		text, err := os.ReadFile(path)
+		Must(err)
+		Must(os.WriteFile(path, bytes.ReplaceAll(text, own, name(other)), 0o644))
+	}
+	rename(filepath.Join(l.Dir, "lab.json"))
+	for _, node := range l.Nodes() {
+		rename(l.config(node.ID))
+		node.ReplaceDisk("")
+		Must(l.Init(node.ID))
+	}
 }

@@ -69,8 +69,10 @@ func (b *books) judgeBatch(r *Request) {
 		f := b.fates[w.key()]
 		switch {
 		case r.Mode == Ordered && i > 0 && f != nil:
-			if before := b.fates[r.Writes[i-1].key()]; before == nil || before.Timestamp >= f.Timestamp {
-				b.found.Add(check.Batches, "%v did not come after %v", f, before)
+			if before := b.fates[r.Writes[i-1].key()]; before == nil {
+				b.found.Add(check.Batches, "%v ran, though the transfer before it did not", f)
+			} else if before.Timestamp >= f.Timestamp {
+				b.found.AddOfRealTime(check.Batches, "%v did not come after %v", f, before)
 			}
 		case r.Mode != Atomic:
 		case f == nil || first == nil || f.declined() != first.declined() || !f.declined() && f.Timestamp != first.Timestamp:

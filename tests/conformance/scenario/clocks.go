@@ -159,7 +159,11 @@ func stepTogether(size time.Duration) fault {
 
 // lyingClocks tells a lie that no node can catch. Two clocks are set 90 ms apart from each other, one to each
 // side, while both still overlap the other three. So most peers agree with each, and both go on serving.
-func lyingClocks(r *run) {
+func lyingClocks(r *run) { whileClocksLie(r, func(r *run) { r.sleep(3000, 3000) }) }
+
+func lied(inner fault) fault { return func(r *run) { whileClocksLie(r, inner) } }
+
+func whileClocksLie(r *run, inner fault) {
 	const epsilon, lie = 50 * time.Millisecond, 95 * time.Millisecond
 	nodes := r.shuffled()[:2]
 	corrected := r.load.ClocksLie(nodes...)
@@ -172,9 +176,16 @@ func lyingClocks(r *run) {
 			return body{"range": r.rangeOf(r.load.Base + uint64(band*load.BandWidth)).ID, "to": nodes[band%2]}
 		})
 	}
-	r.sleep(3000, 3000)
+	inner(r)
 	r.command("clock")
 	corrected()
+}
+
+// ComposedLyingClock is LyingClock with every kind of client, and with backups that are taken during the lies.
+func ComposedLyingClock(cluster *lab.Lab, seed int64, duration time.Duration) check.Violations {
+	scenario := composing("composed-lying-clock", 5, lyingClocks, lied(backUpDuring(handOver)),
+		lied(backUpDuring(killLeader)), lied(pauseKeeper))
+	return onlyOrderBroken(scenario.retaining().Run(cluster, seed, duration))
 }
 
 // onlyOrderBroken is the verdict on a lie that went uncaught. The checks must notice it, and it may have cost
@@ -191,7 +202,7 @@ func onlyOrderBroken(found check.Violations) check.Violations {
 // butForOrder leaves the violations that no lie of a clock excuses.
 func butForOrder(found check.Violations) (rest check.Violations) {
 	for _, violation := range found {
-		if violation.Promise != check.RealTime && violation.Promise != check.Linearizable {
+		if violation.Promise != check.RealTime && violation.Promise != check.Linearizable && !violation.OfRealTime {
 			rest = append(rest, violation)
 		}
 	}

@@ -1,10 +1,13 @@
 package scenario
 
 import (
+	"errors"
 	"fmt"
 	"syscall"
 	"time"
 
+	"tallydb/conformance/api"
+	"tallydb/conformance/check"
 	"tallydb/conformance/lab"
 )
 
@@ -63,5 +66,61 @@ func decommission(r *run) {
 	r.kill(gone...)
 	r.load.AwaitProgress(rest[0])
 	r.start(gone...)
+	r.admin("recommission", func() body { return body{"node": leaving} })
+}
+
+// watchDecommission decommissions a node whose heir is dead, so that it has to keep its replicas, and upsets whatever
+// the list of nodes is made from. From the moment that the list calls it decommissioned, no range may have it.
+func watchDecommission(r *run) {
+	zone, rest := r.zoneOf(1)
+	leaving, heir := zone[0], zone[1]
+	isListed := func() bool {
+		var list struct {
+			Nodes []struct {
+				ID    int
+				State string
+			}
+		}
+		r.note("node list: %v", r.lab.Tool(api.Deadline, &list, "node list", "--timeout", "1s"))
+		for _, node := range list.Nodes {
+			if node.ID == leaving && node.State == "decommissioned" {
+				return true
+			}
+		}
+		return false
+	}
+	wantGone := func() {
+		for _, held := range r.ranges(rest[0]) {
+			if held.Fresh && len(without(held.Replicas, leaving)) < len(held.Replicas) {
+				r.found.Add(check.Routes, "node %d was listed as decommissioned, and range %d is on %v", leaving, held.ID, held.Replicas)
+			}
+		}
+	}
+	watch := func() {
+		for end := time.Now().Add(4 * time.Second); time.Now().Before(end); {
+			if isListed() {
+				wantGone()
+			}
+		}
+	}
+	r.admin("lease", func() body { return body{"range": r.rangeOf(r.anyAccount()).ID, "to": leaving} })
+	r.kill(heir)
+	r.admin("decommission", func() body { return body{"node": leaving} })
+	watch()
+	r.restartOn(leaving, "") // It now reports no replica, but the ranges still count on it.
+	watch()
+	r.kill(append(rest, leaving)...) // The directory forgets every report, and hears none from it.
+	r.start(rest...)
+	watch()
+	r.start(leaving, heir)
+	lab.Await("the node to be listed as decommissioned", func() error {
+		if !isListed() {
+			return errors.New("it is not")
+		}
+		return nil
+	})
+	r.kill(leaving)
+	wantGone()
+	r.start(leaving)
 	r.admin("recommission", func() body { return body{"node": leaving} })
 }

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"crypto/tls"
 	"encoding/binary"
+	"encoding/pem"
 	"fmt"
 	"io"
 	"io/fs"
@@ -26,9 +27,11 @@ import (
 // This file has requests and processes that must be turned away, and change nothing.
 
 // settle repeats a write until its answer is final.
-func (r *run) settle(path string, fields body) (reply api.Reply) {
+func (r *run) settle(path string, fields body) api.Reply { return settleAt(r.anyAddress, path, fields) }
+
+func settleAt(anyAddress func() api.Node, path string, fields any) (reply api.Reply) {
 	lab.Await(path, func() error {
-		if reply = r.anyAddress().Post(path, fields); reply.Err != nil || reply.Status >= 500 || reply.Status == http.StatusTooManyRequests {
+		if reply = anyAddress().Post(path, fields); reply.Err != nil || reply.Status >= 500 || reply.Status == http.StatusTooManyRequests {
 			return fmt.Errorf("%v", reply)
 		}
 		return nil
@@ -38,9 +41,14 @@ func (r *run) settle(path string, fields body) (reply api.Reply) {
 
 // reuseIDs sends used ids again with other contents, under a new leader each time.
 func reuseIDs(r *run) {
+	const firstDate = 1_798_675_200_000_000_000
 	refund := func(id string, from, to uint64, original, metadata string) body {
 		transfer := payment(id, from, to, 1, metadata)
 		transfer["reverses"] = body{"payer": buyer, "id": original}
+		transfer["effective_at"] = firstDate
+		if metadata == "dropped" {
+			transfer["effective_at"] = firstDate + 1
+		}
 		return transfer
 	}
 	atomic := func(ids ...string) body {
@@ -74,15 +82,18 @@ func reuseIDs(r *run) {
 			!bytes.Equal(batch, want(check.Once, 200, "/batch", atomic(id("a"), id("b")))) {
 			r.found.Add(check.Once, "a retry did not get its first answer, which was %s or %s", first, batch)
 		}
-		var record struct{ Metadata string }
+		var record struct {
+			Metadata    string
+			EffectiveAt int64 `json:"effective_at,string"`
+		}
 		lab.Await("the refund", func() error {
 			return r.anyAddress().Get(api.Identity{Payer: seller, ID: id("refund")}.Path()).Into(&record)
 		})
 		// The ids that were turned away are still free.
 		want(check.Reversals, 200, "", payment(id("backwards"), buyer, seller, 10, ""))
 		want(check.Batches, 200, "", payment(id("c"), buyer, seller, 100, ""))
-		if moved := r.balanceOf(seller) - before; moved != -1+2+10+100 || record.Metadata != "kept" {
-			r.found.Add(check.Once, "the seller got %d, and the refund's metadata is %q", moved, record.Metadata)
+		if moved := r.balanceOf(seller) - before; moved != -1+2+10+100 || record.Metadata != "kept" || record.EffectiveAt != firstDate {
+			r.found.Add(check.Once, "the seller got %d, and the refund has %+v", moved, record)
 		}
 		r.lab.AwaitReady()
 	}
@@ -94,6 +105,7 @@ func trespass(r *run) {
 	r.trespassBySQL()
 	r.trespassOnPeerPort()
 	r.wantNoTokenStored()
+	r.wantNoKeyStored()
 }
 
 // trespassByKeys writes, and then deletes, keys that begin with every byte and go on as an account's might.
@@ -216,6 +228,31 @@ func (r *run) wantNoTokenStored() {
 					r.found.Add(check.Tokens, "%s has a token", path)
 				}
 			}
+		}
+	}
+}
+
+// wantNoKeyStored searches for each node's private key, as text and as bytes. Its own file is the control.
+func (r *run) wantNoKeyStored() {
+	for _, node := range r.lab.Nodes() {
+		own := filepath.Join(r.lab.Dir, "certs", fmt.Sprint("node", node.ID))
+		text, err := os.ReadFile(filepath.Join(own, "key.pem"))
+		lab.Must(err)
+		key, _ := pem.Decode(text)
+		secondLine := bytes.Split(text, []byte("\n"))[2] // The first is much the same in every key.
+		holders := func(dir string) (paths []string) {
+			for path, contents := range contentsOf(dir) {
+				if bytes.Contains(contents, secondLine) || bytes.Contains(contents, key.Bytes) {
+					paths = append(paths, path)
+				}
+			}
+			return paths
+		}
+		if len(holders(own)) == 0 {
+			r.found.Add(check.Exercised, "the search misses a key in its own file")
+		}
+		for _, path := range append(holders(filepath.Join(r.lab.Dir, "logs")), holders(node.DataDir)...) {
+			r.found.Add(check.Tokens, "%s has node %d's key", path, node.ID)
 		}
 	}
 }

@@ -62,6 +62,9 @@ var WithStage = []Staged{
 	{"reused-ids", withSale, reuseIDs},
 	{"trespass", withSale, trespass},
 	{"other-formats", plain(5), otherFormats},
+	{"currencies", withCurrencies, exchangeThroughFaults},
+	{"spoiled-backups", plain(5), restoreSpoiled},
+	{"listed-as-gone", plain(7), watchDecommission},
 }
 
 func (s Staged) Run(cluster *lab.Lab, seed int64) check.Violations {
