@@ -87,7 +87,10 @@ demo: build
 	target/release/tallydb demo
 
 ## Stages every fault of tests/faults. Those that cut a disk's power need root.
-faults: build
+faults: build outside-tools
+	@scripts/setup.sh sql
+	clients/tests/install.sh
+	bash -ec '. scripts/toolchain.sh && needs crates/tallydb/tests/ports/sql/requirements.txt'
 	tests/faults/run
 
 ## Runs the black-box suite, which checks the promises under faults.
