@@ -329,8 +329,15 @@ impl HoldEnding {
         let record = record(response)?.ok_or(Error::Unintelligible)?;
         let (first, receipt) = Self::from_record(self.id().clone(), &record)?
             .ok_or(Error::IdConflict(Difference::Kind))?;
-        let is_retry = (&first.hold, &first.capture) == (&self.hold, &self.capture)
-            && (first.amounts == self.amounts || first.is_rest && self.is_rest);
+        // A capture of the rest names the whole hold at first. Where that was too much, it was not the rest.
+        let exceeded =
+            matches!(receipt.status, Status::Declined { reason: Reason::ExceedsHold, .. });
+        let takes_the_same = match self.is_rest {
+            true => first.is_rest || (first.amounts == self.amounts && !exceeded),
+            false => first.amounts == self.amounts,
+        };
+        let is_retry =
+            (&first.hold, &first.capture) == (&self.hold, &self.capture) && takes_the_same;
         if is_retry { Ok(receipt) } else { Err(Error::IdConflict(Difference::Capture)) }
     }
 
