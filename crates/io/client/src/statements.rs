@@ -236,7 +236,9 @@ impl<C: Cluster> Client<C> {
                 entries.extend(Entry::from_version(version)?);
             }
             sparse_reads += usize::from(entries.len() - before < versions.len());
-            from = next.filter(|next| *next > after);
+            // Only an account's opening has no cause. A cursor from before it would find no account.
+            let is_opening = versions.last().is_some_and(|oldest| oldest.cause.is_none());
+            from = next.filter(|next| *next > after && !is_opening);
         }
         let exists = seen > 0
             || (after > Timestamp::ZERO

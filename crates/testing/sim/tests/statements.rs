@@ -3,9 +3,12 @@
 use std::time::Duration;
 
 use futures::future::join_all;
-use tally_client::{AccountId, Error, Hold, Leg, Statement, Transfer, TransferId};
-use tally_sim::{Layout, Scene, ms};
-use tally_types::{MAX_RESERVATIONS, Timestamp};
+use tally_client::{
+    AccountId, Change, Client, Cluster, Error, Hold, Leg, NewAccount, Statement, Transfer,
+    TransferId, Via,
+};
+use tally_sim::{Layout, Scene, SimClient, ms};
+use tally_types::{DataRequest, Failure, MAX_RESERVATIONS, Request, Response, Timestamp};
 
 const ALICE: u64 = 10;
 const BOB: u64 = 20;
@@ -91,6 +94,39 @@ fn a_page_does_not_read_on_through_any_number_of_holds() {
         assert_eq!(entries.map(|entry| entry.amount).collect::<Vec<_>>(), expected);
         assert!(pages.len() > 1, "{order:?} first, one page read all the history");
     }
+}
+
+/// Cuts each reply with history short after one version, as large versions would.
+struct OneVersionAtATime(SimClient);
+
+impl Cluster for OneVersionAtATime {
+    async fn call(&self, mut request: Request, via: Via) -> Result<Response, Failure> {
+        if let Request::Data(DataRequest::History { limit, .. }) = &mut request {
+            *limit = 1;
+        }
+        self.0.call(request, via).await
+    }
+}
+
+#[test]
+fn a_page_that_ends_early_gives_no_cursor_from_before_the_account_was_opened() {
+    let (mut scene, carol) = (scene(), AccountId(30));
+    let client = Client::over(OneVersionAtATime(scene.client.runtime().clone()));
+    scene.finish(async move {
+        client.open_account(NewAccount::new(carol)).await.unwrap();
+        let mut cursors = 0;
+        for changes in 1..=40 {
+            let id = TransferId::new(&changes.to_string()).unwrap();
+            client.change_account(carol, &id, Change::CreditLimit(changes)).await.unwrap();
+            let first = client.statement(carol, 10, None).await.unwrap().unwrap();
+            if first.next.is_some() {
+                cursors += 1;
+                let second = client.statement(carol, 10, first.next).await.unwrap();
+                assert_eq!(second, Some(Statement::default()), "after {changes} changes");
+            }
+        }
+        assert!(cursors > 0, "no page ended early");
+    });
 }
 
 #[test]
