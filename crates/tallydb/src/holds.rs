@@ -97,10 +97,13 @@ impl Verb for Holds {
                 conclude_ending("Void of hold", &id, Receipt::new("voided", receipt), output)
             }
             HoldCommand::Show { name: Name { payer, id }, at } => {
-                let when = at.map_or(When::Now, When::At);
-                let read = client.find_hold(AccountId(payer), &id, when).await?;
-                let found = read.value.ok_or(No(format!("account {payer} has no hold {id}")))?;
-                show(&found, read.timestamp, output)
+                let payer = AccountId(payer);
+                let found = match at {
+                    None => client.find_hold_now(payer, &id).await?,
+                    Some(at) => client.find_hold(payer, &id, When::At(at)).await?.transpose(),
+                };
+                let read = found.ok_or(No(format!("account {payer} has no hold {id}")))?;
+                show(&read.value, read.timestamp, output)
             }
             HoldCommand::Find { reference } => {
                 let found = client.find_hold_by_reference(&reference).await?;

@@ -192,6 +192,13 @@ pub struct AsOf<T> {
     pub value: T,
 }
 
+impl<T> AsOf<Option<T>> {
+    /// What was found, and when, if anything was.
+    pub fn transpose(self) -> Option<AsOf<T>> {
+        Some(AsOf { timestamp: self.timestamp, value: self.value? })
+    }
+}
+
 /// An account at some moment.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Account {

@@ -8,9 +8,9 @@ use tally_ledger::{
     Placed, Portion, Reason, Receipt, Reference, Status, Transfer, TransferId, keys,
     metadata_from_response, metadata_request,
 };
-use tally_types::{Response, Timestamp, When};
+use tally_types::{Key, Position, Response, ScanKind, Span, Timestamp, When};
 
-use crate::{Client, Cluster};
+use crate::{Client, Cluster, Via};
 
 /// Captures and voids, with their outcomes.
 type Endings = Vec<(HoldEnding, Receipt)>;
@@ -118,6 +118,39 @@ impl<C: Cluster> Client<C> {
         id: &TransferId,
         when: When,
     ) -> Result<AsOf<Option<FoundHold>>, Error> {
+        let read = self.hold_so_far(payer, id, when).await?;
+        if read.value.is_some() {
+            return Ok(read);
+        }
+        // A decline need not pass the payer's row, so one could still be dated before the read.
+        // A scan of the id, though it asks for nothing, waits until that is no longer so.
+        let (key, at) = (keys::transfer(payer, id), read.timestamp);
+        let end = Position::of(Key::concat(&[&key, &[0]]));
+        let span = Span { start: Position::of(key), end };
+        let again = async {
+            self.scan(span, at, ScanKind::Commits(at), Via::Route).await?;
+            self.hold_so_far(payer, id, When::At(at)).await
+        };
+        again.await.map_err(|error| error.at_timestamp(matches!(when, When::At(_))))
+    }
+
+    /// Looks up a hold as it is now. This is quicker than [`Self::find_hold`] to find none, since
+    /// it names no moment at which there was none.
+    pub async fn find_hold_now(
+        &self,
+        payer: AccountId,
+        id: &TransferId,
+    ) -> Result<Option<AsOf<FoundHold>>, Error> {
+        Ok(self.hold_so_far(payer, id, When::Now).await?.transpose())
+    }
+
+    /// As [`Self::find_hold`], but a hold that is not found may yet be declined before that moment.
+    async fn hold_so_far(
+        &self,
+        payer: AccountId,
+        id: &TransferId,
+        when: When,
+    ) -> Result<AsOf<Option<FoundHold>>, Error> {
         // Every step of a hold that commits writes the payer's row. Once that is read, none can
         // come at or below the read's timestamp, and those that did have their records.
         let timestamp = self.balance(payer, when).await?.timestamp;
@@ -136,8 +169,7 @@ impl<C: Cluster> Client<C> {
         reference: &Reference,
     ) -> Result<Option<AsOf<FoundHold>>, Error> {
         let Some(owner) = self.owner_of(reference).await?.value else { return Ok(None) };
-        let AsOf { timestamp, value } = self.find_hold(owner.payer, &owner.id, When::Now).await?;
-        Ok(value.map(|value| AsOf { timestamp, value }))
+        self.find_hold_now(owner.payer, &owner.id).await
     }
 
     async fn placed(&self, payer: AccountId, id: &TransferId) -> Result<Option<Placed>, Error> {
@@ -151,11 +183,14 @@ impl<C: Cluster> Client<C> {
         id: &TransferId,
         through: Timestamp,
     ) -> Result<Endings, Error> {
-        // `through` may be too old to read at. Or a fast clock gave it, and the present is before it.
+        // A fast clock may have given `through`, and the present is then before it.
         let counted = self.call(HoldEnding::count_captures(payer, id, When::Now)).await;
         let Response::Row { at, .. } = counted.map_err(Error::at_picked_timestamp)? else {
             return Err(Error::Unintelligible);
         };
+        // Every ending writes the payer's row. Once that is read, not even a slow clock can date
+        // one before `through`.
+        self.balance(payer, When::At(through)).await.map_err(Error::at_picked_timestamp)?;
         let named = self.named_captures(payer, id, When::At(at.max(through)), 1);
         let (named, unnamed) = try_join(named, self.unnamed_endings(payer, id)).await?;
         Ok([named, unnamed].concat())

@@ -3,11 +3,13 @@
 use std::{cell::Cell, rc::Rc, time::Duration};
 
 use tally_client::{
-    AccountId, Capture, Change, Client, Cluster, Error, FoundHold, Hold, HoldState, Leg, Portion,
-    Reason, Receipt, Status, Transfer, TransferId, TransferKey, Via,
+    AccountId, Capture, Change, Client, Cluster, Difference, Error, FoundHold, Hold, HoldEnding,
+    HoldState, Leg, Portion, Reason, Receipt, Reference, Status, Transfer, TransferId, TransferKey,
+    Via,
 };
+use tally_ledger::keys;
 use tally_sim::{Layout, Scene, SimClient, ms};
-use tally_types::{Failure, Request, Response, When};
+use tally_types::{Failure, NodeId, Position, RangeId, Request, Reshape, Response, When};
 
 const CARD: u64 = 10;
 const WALLET: u64 = 20;
@@ -104,6 +106,95 @@ fn a_frozen_account_that_has_nothing_left_in_the_hold_does_not_stop_the_rest() {
     parcel(&mut scene, "first", CARD, 10);
     scene.ask(async |client| client.raw.change_account(PAYER, &id("lost"), Change::Freeze).await);
     capture_the_rest(&mut scene, Capture::Unnamed, &[(WALLET, -90), (SHOP, 90)]);
+}
+
+#[test]
+fn a_capture_of_the_rest_is_no_retry_of_a_capture_that_asked_for_too_much() {
+    for which in kinds() {
+        let mut scene = split_bill();
+        parcel(&mut scene, "first", WALLET, 40);
+        let all = Portion::Legs(legs(&[(CARD, -10), (WALLET, -90), (SHOP, 100)]));
+        let status = capture(&mut scene, which.clone(), all).status;
+        assert!(matches!(status, Status::Declined { reason: Reason::ExceedsHold, .. }));
+
+        let client = scene.client.raw.clone();
+        let rest =
+            async move { client.capture_as(PAYER, &id("bill"), which, &Portion::Whole).await };
+        assert_eq!(scene.finish(rest), Err(Error::IdConflict(Difference::Capture)));
+    }
+}
+
+/// The payer's ids before "b" get a range of their own, which node 2 leads, as it does the shop's.
+fn with_early_ids_apart() -> Scene {
+    let mut scene = Scene::new(&Layout::plain(3), &[(CARD, 2), (SHOP, 2)]);
+    let change = Box::new(Reshape::Split { id: RangeId(1 << 30), pinned: true });
+    let position = Position::of(keys::transfer(PAYER, &id("b")));
+    let (runtime, split) = (scene.client.runtime().clone(), Request::Reshape { position, change });
+    scene.finish(async move { runtime.call(split, Via::RouteWithRetries).await }).unwrap();
+    scene.settle();
+    scene
+}
+
+fn small_hold(name: &str, lasts: Duration) -> Hold {
+    let held = Transfer::new(id(name), legs(&[(CARD, -10), (SHOP, 10)])).unwrap();
+    Hold::new(held.with_reference(Reference::new("order").unwrap()), lasts).unwrap()
+}
+
+/// The shop's fast clock refuses a capture, whose prepare has not reached the payer's row. A void
+/// then comes in time by the payer's clock.
+#[test]
+fn a_capture_that_was_told_its_hold_had_expired_is_told_so_for_good() {
+    let (mut scene, fast, payers) = (with_early_ids_apart(), NodeId(2), NodeId(3));
+    scene.run_for(ms(3000));
+    let payers_range = scene.range_of(CARD);
+    scene.ask(async move |client| client.raw.move_lease(payers_range, payers).await);
+    scene.settle();
+    let hold = small_hold("bill", ms(1000));
+    let placed = scene.ask(async move |client| client.raw.hold(&hold).await);
+    let late = placed.capture_as(Capture::Final(id("a")), &Portion::Amount(5)).unwrap();
+    let end = |scene: &mut Scene, ending: HoldEnding| {
+        scene.ask(async move |client| client.raw.end_hold(&ending).await)
+    };
+
+    let until_nearly_expired = placed.expires() - scene.time() - ms(150);
+    scene.run_for(until_nearly_expired);
+    scene.falsify_clock(fast, 160_000_000);
+    scene.network.delay_one_way(fast, payers, ms(120));
+    let first = end(&mut scene, late.clone());
+    assert!(matches!(first.status, Status::Declined { reason: Reason::HoldExpired, .. }));
+    end(&mut scene, placed.void());
+
+    scene.network.heal();
+    scene.heal_clocks();
+    scene.settle();
+    assert_eq!(end(&mut scene, late), first);
+}
+
+/// These clocks are honest. A hold whose reference is taken is declined before its payer's row is asked.
+#[test]
+fn a_hold_is_never_declined_at_a_moment_at_which_it_was_not_found() {
+    for name in ["a", "c"] {
+        let mut scene = with_early_ids_apart();
+        let rival = small_hold("rival", ms(1));
+        scene.ask(async move |client| client.raw.hold(&rival).await);
+        let set_epsilon = |scene: &mut Scene, epsilon| {
+            scene
+                .nodes()
+                .into_iter()
+                .for_each(|it| scene.machine(it).clock.epsilon = Some(epsilon));
+        };
+        let find = |scene: &mut Scene, when| {
+            scene.ask(async move |client| client.raw.find_hold(PAYER, &id(name), when).await)
+        };
+
+        set_epsilon(&mut scene, ms(200));
+        scene.run_for(ms(1000));
+        let before = find(&mut scene, When::Now);
+        set_epsilon(&mut scene, ms(1));
+        let placed = scene.ask(async move |client| client.raw.hold(&small_hold(name, ms(1))).await);
+        assert_ne!(placed.receipt.status, Status::Committed);
+        assert_eq!(find(&mut scene, When::At(before.timestamp)), before);
+    }
 }
 
 /// Counts the records that it is answered with.

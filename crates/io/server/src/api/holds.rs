@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use tally_client::{self as client, AccountId, Change, Portion, Reference, TransferId};
+use tally_client::{self as client, AccountId, Change, Portion, Reference, TransferId, When};
 
 use super::{
     Api, Result,
@@ -50,9 +50,13 @@ impl Api {
     pub async fn get_hold(&self, request: GetHoldRequest) -> Result<RecordedHold> {
         let find = async {
             let (payer, id) = (AccountId(request.payer), TransferId::new(&request.id)?);
-            let read = self.client().find_hold(payer, &id, when(request.at, None)?).await?;
+            let found = match when(request.at, None)? {
+                When::Now => self.client().find_hold_now(payer, &id).await?,
+                then => self.client().find_hold(payer, &id, then).await?.transpose(),
+            };
             let missing = || Problem::not_found(format!("account {payer} has no hold {id:?}"));
-            Ok(RecordedHold::new(&read.value.ok_or_else(missing)?, read.timestamp))
+            let read = found.ok_or_else(missing)?;
+            Ok(RecordedHold::new(&read.value, read.timestamp))
         };
         self.metrics.observe("get_hold", find).await
     }
