@@ -17,20 +17,21 @@ use std::{
     io::{self, ErrorKind},
     os::unix::fs::FileExt,
     path::Path,
+    sync::Arc,
 };
 
 use tally_storage::{Result, chunk};
 
 use crate::{
     io_error,
-    syncs::{in_parallel, sync},
+    syncs::{sync, sync_during},
 };
 
 /// Each is enough by itself.
 const FILES: [&str; 2] = ["SYNCED", "SYNCED.copy"];
 
 /// The marker's files, in a store's folder.
-pub struct SyncMarker([File; 2]);
+pub struct SyncMarker([Arc<File>; 2]);
 
 impl SyncMarker {
     /// Also returns the last count that reached the disk, unless both files are damaged or missing.
@@ -51,15 +52,15 @@ impl SyncMarker {
         let [first, second] = counts;
         let first = open(&paths[0], first).map_err(io_error)?;
         let second = open(&paths[1], second).map_err(io_error)?;
-        Ok((Self([first, second]), synced))
+        Ok((Self([first, second].map(Arc::new)), synced))
     }
 
     /// Makes the count of a sync that has completed durable. Each file has it twice, so that one
     /// bad bit does not cost the count.
     pub fn record(&self, synced: u64) -> Result<()> {
         let bytes = chunk::with_checksum(synced.to_le_bytes().into()).repeat(2);
-        let save = |file: &File| file.write_all_at(&bytes, 0).and_then(|()| sync(file));
-        let (first, second) = in_parallel(|| save(&self.0[0]), || save(&self.0[1]));
+        self.0.iter().try_for_each(|file| file.write_all_at(&bytes, 0)).map_err(io_error)?;
+        let (first, second) = sync_during(&self.0[0], || sync(&self.0[1]));
         first.and(second).map_err(io_error)
     }
 }

@@ -1,6 +1,14 @@
 //! The syncs that a write waits for.
 
-use std::{fs::File, io::Result, panic, thread};
+use std::{
+    fs::File,
+    io::Result,
+    sync::{
+        Arc,
+        mpsc::{self, Sender, SyncSender},
+    },
+    thread,
+};
 
 /// Syncs a file's data. Tests of power cuts watch these calls, to know what is on the disk.
 pub fn sync(file: &File) -> Result<()> {
@@ -9,14 +17,28 @@ pub fn sync(file: &File) -> Result<()> {
     file.sync_data()
 }
 
-/// Runs both at once, so that two syncs take as long as one. With no thread to be had, they take turns.
-pub fn in_parallel<A, B: Send>(first: impl FnOnce() -> A, second: impl Fn() -> B + Sync) -> (A, B) {
-    thread::scope(|scope| {
-        let other = thread::Builder::new().name("tally-sync".into()).spawn_scoped(scope, &second);
-        let first = first();
-        match other {
-            Ok(other) => (first, other.join().unwrap_or_else(|panic| panic::resume_unwind(panic))),
-            Err(_) => (first, second()),
-        }
+/// Syncs `file` while `work` runs, so that two syncs take as long as one.
+pub fn sync_during<T>(file: &Arc<File>, work: impl FnOnce() -> T) -> (Result<()>, T) {
+    thread_local! {
+        static HELPER: Option<Helper> = Helper::start();
+    }
+    HELPER.with(|helper| {
+        let Some(Helper(jobs)) = helper else { return (sync(file), work()) };
+        let (reply, result) = mpsc::sync_channel(1);
+        jobs.send((Arc::clone(file), reply)).expect("a helper lasts as long as its thread");
+        let done = work();
+        (result.recv().expect("a helper answers"), done)
     })
+}
+
+/// A thread that syncs files for one other thread, and ends with it.
+struct Helper(Sender<(Arc<File>, SyncSender<Result<()>>)>);
+
+impl Helper {
+    fn start() -> Option<Self> {
+        let (sender, jobs) = mpsc::channel();
+        let helper = Self(sender);
+        let work = move || jobs.iter().for_each(|(file, reply)| drop(reply.send(sync(&file))));
+        thread::Builder::new().name("tally-sync".into()).spawn(work).ok().map(|_| helper)
+    }
 }

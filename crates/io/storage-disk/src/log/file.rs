@@ -112,7 +112,7 @@ impl Handle for LogFile {
     fn sync(&self) -> Result<()> {
         let sync = || self.call(Call::Sync, syncs::sync);
         match &self.mirror {
-            Some(mirror) => syncs::in_parallel(sync, || mirror.sync()).0,
+            Some(mirror) => mirror.sync_during(sync),
             None => sync(),
         }
     }

@@ -17,6 +17,7 @@ use std::{
     ops::Range,
     os::unix::fs::FileExt,
     path::{Path, PathBuf},
+    sync::Arc,
 };
 
 use rustix::fs::{Advice, fadvise};
@@ -31,13 +32,13 @@ const WRITE_BACK_BYTES: u64 = 256 << 10;
 const SECTOR: usize = 4 << 10;
 
 /// The mirror of a file that is being written.
-pub struct Mirror(File);
+pub struct Mirror(Arc<File>);
 
 impl Mirror {
     pub fn open(file: &Path) -> Result<Self> {
         let path = path_of(file);
         fs::create_dir_all(path.with_file_name(""))?;
-        File::options().write(true).create(true).truncate(false).open(path).map(Self)
+        File::options().write(true).create(true).truncate(false).open(path).map(Arc::new).map(Self)
     }
 
     /// A write that fails leaves a hole, as a power cut may. The log goes on without that copy.
@@ -49,9 +50,9 @@ impl Mirror {
         }
     }
 
-    /// So does a sync that fails. The sync marker still shows if the other copy is lost too.
-    pub fn sync(&self) {
-        drop(syncs::sync(&self.0));
+    /// Syncs while `work` runs. If that fails, the sync marker still shows a loss of the other copy.
+    pub fn sync_during<T>(&self, work: impl FnOnce() -> T) -> T {
+        syncs::sync_during(&self.0, work).1
     }
 }
 
