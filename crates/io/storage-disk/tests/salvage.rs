@@ -297,3 +297,16 @@ fn a_bad_header_on_the_newest_file_of_old_batches_costs_nothing() {
     fs::write(file, bytes).unwrap();
     assert!(start(dir.path()) == (expected, true));
 }
+
+/// No checksum covers the version, which says where the first batch starts and how all are signed.
+#[test]
+fn a_header_that_names_the_other_version_costs_nothing() {
+    let log = busy_log(OPTIONS);
+    let expected = read(without_mirror(log.path()).path()).unwrap();
+    for file in files(log.path(), &[".raftlog", ".rewrite"]) {
+        let (dir, mut bytes) = (without_mirror(log.path()), fs::read(&file).unwrap());
+        bytes[60] = 1;
+        fs::write(dir.path().join(file.file_name().unwrap()), bytes).unwrap();
+        assert!(start(dir.path()) == (expected.clone(), true), "{file:?}");
+    }
+}

@@ -31,11 +31,15 @@ const VALUE_PUT: u8 = 1;
 /// Where a file's first batch starts, and what the checksums of its batches are signed with.
 pub fn file_header(bytes: &[u8], number: u64) -> Option<(usize, u32)> {
     let rest = bytes.strip_prefix(MAGIC)?;
-    match u64::from_be_bytes(*rest.first_chunk()?) {
-        1 => Some((MAGIC.len() + 8, 0)),
-        2 if rest.len() >= 16 => Some((MAGIC.len() + 16, number as u32)),
-        _ => None,
-    }
+    let (first, second) = ((MAGIC.len() + 8, 0), (MAGIC.len() + 16, number as u32));
+    let (named, other) = match u64::from_be_bytes(*rest.first_chunk()?) {
+        1 => (first, second),
+        2 if rest.len() >= 16 => (second, first),
+        _ => return None,
+    };
+    // No checksum covers the version, so one that the first batch contradicts is damaged.
+    let fits = |(start, signature)| Batch::at(bytes, start, signature).is_some();
+    (fits(named) || !fits(other)).then_some(named)
 }
 
 /// A batch whose footer is sound.
