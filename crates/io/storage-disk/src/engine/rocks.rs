@@ -62,7 +62,9 @@ impl RocksStore {
         let (marker, marked) = SyncMarker::open(dir)?;
         // The log knows the engine's last flush too.
         let marked = marked.unwrap_or(0);
-        let (db, lacks_files) = match open(&options).map_err(engine_error) {
+        // One failed read does not show that a file is lost.
+        let checked = open(&options).or_else(|_| open(&options));
+        let (db, lacks_files) = match checked.map_err(engine_error) {
             Err(error) if may_be_lost_table(&error) => {
                 // A table file that is missing or cannot be opened then fails only the reads that
                 // need it.
