@@ -122,3 +122,12 @@ The power-loss test now fails on a salvage or a new store id too. It met neither
   Such a log is now salvaged first. Test: `a_bad_header_on_the_newest_file_of_old_batches_costs_nothing`.
 - **The test's own premise,** that no batch has more than three entries. A purge in the background can copy more into one, and 87 of 400 runs still failed. The test now reopens
   its log at each step, so that every purge ends before the next write. Its assertions are the same, and it passed in 300 of 300 runs.
+
+The headers of the two newest files of each kind were then flipped, zeroed and cut in 384 ways, with and without a mirror. Only a cut with no mirror cost anything, and each such loss showed.
+One hole was left: a header whose version had become the *other* valid one was believed, so none of the file's batches was found, in either copy. The loss showed, but was needless.
+The first batch must now agree with the version (`a_header_that_names_the_other_version_costs_nothing`).
+
+One read of a table file was made to fail at a start, on all three nodes of a cluster at once, at twelve places. Nothing was lost. But at ten of them each node logged that it had
+lost a table file, and ran without RocksDB's checks. A start now tries twice before it says so (`tests/faults/failed_table_read.py`).
+
+With the marker and the mirror synced, the power-loss test met no salvage and no new store id in 63 cuts, of which 3 were with a long log.
