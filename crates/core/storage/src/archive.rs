@@ -142,6 +142,10 @@ pub trait FileWriter {
 /// What the engine needs of an object store. A file is first *staged*, where no reader looks, and
 /// *published* once its range's log has named it. No call returns damaged data.
 pub trait Archive: Send + Sync {
+    /// Fails unless the store is this cluster's, which it becomes if it is nobody's yet. A cluster
+    /// is known by the moment at which it was founded.
+    fn claim(&self, cluster: Timestamp) -> ArchiveResult<()>;
+
     /// Begins a file. Its digest is not set yet, unless the file is being made again.
     fn create<'a>(&'a self, file: &'a ArchiveFile) -> Box<dyn FileWriter + 'a>;
 

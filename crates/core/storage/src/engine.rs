@@ -99,9 +99,9 @@ pub enum Query {
     /// that. A `scrub` verifies every file whose history is still on the disk. A bad file is
     /// uploaded again, if the engine can make it. Answered with `FilesVerified`.
     VerifyFiles { scrub: bool },
-    /// Lists the files that are misplaced, if these spans are archived through their timestamps.
-    /// Answered with `Listed`.
-    ListFiles(Vec<(Span, Timestamp)>),
+    /// [Claims](Archive::claim) the archive for a cluster, and lists the files that are misplaced if
+    /// these spans are archived through their timestamps. Answered with `Listed`.
+    ListFiles { cluster: Timestamp, pieces: Vec<(Span, Timestamp)> },
     /// Sets strays and substitutes [aside](Archive::set_aside), and then puts the hidden files back.
     /// Answered with `SetAside`.
     SetAside(Box<Misplaced>),
@@ -146,7 +146,7 @@ impl Query {
     /// Whether it is work on the archive's files, and no read of history.
     pub fn maintains_archive(&self) -> bool {
         use Query::{ListFiles, Publish, SetAside, Upload, VerifyFiles};
-        matches!(self, Upload { .. } | Publish(_) | VerifyFiles { .. } | ListFiles(_) | SetAside(_))
+        matches!(self, Upload { .. } | Publish(_) | VerifyFiles { .. } | ListFiles { .. } | SetAside(_))
     }
 
     /// Where it begins to read, if it reads any range's data.

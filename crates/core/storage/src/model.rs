@@ -109,7 +109,7 @@ impl Engine for ModelEngine {
                 Answer::Staged
             }
             Query::Upload { .. } | Query::Publish(_) | Query::VerifyFiles { .. } => Answer::Failed,
-            Query::ListFiles(_) | Query::SetAside(_) => Answer::Failed,
+            Query::ListFiles { .. } | Query::SetAside(_) => Answer::Failed,
         })
     }
 

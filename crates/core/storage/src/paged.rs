@@ -346,7 +346,10 @@ impl PagedEngine {
                 let durable = Arc::clone(&self.durable.lock().0);
                 view.verify_files(&durable, *scrub, &self.verified)
             }
-            Query::ListFiles(pieces) => view.list_published(pieces),
+            Query::ListFiles { cluster, pieces } => {
+                view.archive()?.claim(*cluster)?;
+                view.list_published(pieces)
+            }
             Query::SetAside(files) => view.move_misplaced(files),
             Query::Stage { area, chunk } => {
                 let Some(chunk) = Chunk::open(chunk) else { return Ok(Answer::Failed) };

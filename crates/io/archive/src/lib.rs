@@ -9,6 +9,7 @@
 //! URL/CLUSTER/staging/ID.parquet                          uploaded, and perhaps never logged
 //!             history/date=2027-01-05/THROUGH-ID.parquet  named by a range's log
 //!             strays/date=2027-01-05/THROUGH-ID.parquet   forgotten by it, in a rollback
+//!             owner/CLUSTER-ID                            the one cluster that may write here
 //! ```
 //!
 //! A range's log has the checksum of each file's footer, and the footer has the checksum of each
@@ -44,6 +45,10 @@ pub enum Error {
     Timeout,
     #[error("the file is damaged: {0}")]
     Damaged(&'static str),
+    #[error(
+        "another cluster of this name has claimed the archive, in {0}; give this one its own URL"
+    )]
+    Claimed(object_store::path::Path),
     #[error(transparent)]
     Parquet(#[from] parquet::errors::ParquetError),
     #[error(transparent)]

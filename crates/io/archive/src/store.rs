@@ -36,6 +36,8 @@ const LARGE_PAGES: usize = 32;
 const HISTORY: &str = "history";
 /// The folder of the files that have been set aside.
 const STRAYS: &str = "strays";
+/// The folder with one empty file, whose name is the id of the cluster that archives here.
+const OWNER: &str = "owner";
 /// How many footers a listing fetches at once.
 const PARALLEL_FOOTERS: usize = 4;
 /// How many listed files' slices are remembered, since all of a node's ranges list the same files.
@@ -89,9 +91,11 @@ pub async fn list_history(
     after: Timestamp,
 ) -> Result<BTreeMap<Path, bool>> {
     let (folder, mut names) = (folder(cluster), BTreeMap::new());
-    for place in [STRAYS, HISTORY] {
-        let files = list(bucket, &folder, place, after).await?.into_iter();
-        names.extend(files.map(|file| (moved_to(HISTORY, &file.location), place == STRAYS)));
+    // In this order, a file that is set aside meanwhile is in at least one listing.
+    for place in [HISTORY, STRAYS] {
+        for file in list(bucket, &folder, place, after).await? {
+            names.entry(moved_to(HISTORY, &file.location)).or_insert(place == STRAYS);
+        }
     }
     Ok(names)
 }
@@ -173,6 +177,29 @@ impl ParquetArchive {
 
     fn locate(&self, name: &Path) -> Result<Path> {
         self.wait(WRITE_TIMEOUT, locate(&self.bucket, name))
+    }
+
+    /// It needs no conditional write, which not every store has. Of two clusters that write their
+    /// claims at once, at least one then lists the other's, and withdraws its own.
+    async fn try_to_claim(&self, cluster: Timestamp) -> Result<()> {
+        let folder = Path::from(format!("{}/{OWNER}", self.folder));
+        let own = Path::from(format!("{folder}/{cluster}"));
+        let list = async || {
+            let claims = self.bucket.store.list(Some(&folder)).map_ok(|file| file.location);
+            let mut claims = claims.try_collect::<Vec<_>>().await?;
+            claims.retain(|it| it.filename().is_some_and(|name| name.parse::<u64>().is_ok()));
+            Result::Ok(claims)
+        };
+        let mut claims = list().await?;
+        if claims.is_empty() {
+            self.bucket.put(&own, Bytes::new().into()).await?;
+            claims = list().await?;
+            if claims.iter().any(|claim| *claim != own) {
+                self.bucket.delete(&own).await?;
+            }
+        }
+        let other = claims.into_iter().find(|claim| *claim != own);
+        other.map_or(Ok(()), |other| Err(Error::Claimed(other)))
     }
 
     /// What a listed file holds. `None` if it has gone, or if no program could read it.
@@ -343,6 +370,10 @@ impl FileWriter for Writer<'_> {
 }
 
 impl Archive for ParquetArchive {
+    fn claim(&self, cluster: Timestamp) -> ArchiveResult<()> {
+        self.judged(&self.folder, || self.wait(WRITE_TIMEOUT, self.try_to_claim(cluster)))
+    }
+
     fn create<'a>(&'a self, file: &'a ArchiveFile) -> Box<dyn FileWriter + 'a> {
         Box::new(Writer { archive: self, file, encoder: Encoder::new(file), turn: None })
     }

@@ -267,6 +267,15 @@ fn clusters_of_like_names_keep_their_files_apart() {
 }
 
 #[test]
+fn a_folder_belongs_to_the_first_cluster_that_claims_it() {
+    let fixture = Fixture::new();
+    let claims = [2, 1, 3, 2].map(|cluster| fixture.archive().claim(Timestamp(cluster)).is_ok());
+    assert_eq!(claims, [true, false, false, true]);
+    fs::remove_dir_all(fixture.dir.path().join("my_books/owner")).unwrap();
+    assert_eq!([1, 2].map(|it| fixture.archive().claim(Timestamp(it)).is_ok()), [true, false]);
+}
+
+#[test]
 fn a_cluster_whose_name_is_not_plain_finds_its_own_files() {
     let fixture = Fixture::new();
     let bucket = || Bucket::open(fixture.dir.path().to_str().unwrap()).unwrap();

@@ -694,3 +694,25 @@ fn publishing_on_the_leaseholders_word_is_caught() {
     testhooks::plant(Some(Bug::PublishWithoutQuorum));
     a_merge_takes_no_history_whose_only_file_is_in_a_private_archive();
 }
+
+/// Both have one name, so each would take the other's files for strays.
+#[test]
+fn a_cluster_leaves_the_archive_of_another_alone() {
+    let layout = Layout { archive_after: Some(ms(1000)), ..Layout::plain(3) };
+    let mut first = Scene::new(&layout, &[(2, 1), (3, 1)]);
+    first.run_for(ms(30_000));
+    let paid = first.pay(2, 3, 1).result.unwrap().timestamp;
+    first.run_for(ms(5000));
+    let files = first.archive.files();
+    assert_eq!(records_at(first.archive.history(), paid), 1);
+
+    let mut second = Scene::new(&Layout::plain(1), &[(2, 1), (3, 1)]);
+    second.kill(NodeId(1));
+    second.machine(NodeId(1)).archive = first.archive.clone();
+    second.machine(NodeId(1)).config.archive_after = Some(ms(1000));
+    second.start(NodeId(1));
+    second.pay(2, 3, 1).result.unwrap();
+    second.run_for(ms(10_000));
+    assert!(first.archive.files() == files, "the first cluster's files are not as they were");
+    assert!(second.status(NodeId(1)).unwrap().counters.failed_uploads > 0);
+}

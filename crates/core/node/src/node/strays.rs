@@ -4,7 +4,8 @@
 //! its successor. A rollback ends every tenure, so each tenure surveys the store once, before it
 //! uploads anything:
 //!
-//! 1. It lists the files that lie beyond its range's frontier. Nearly always there are none.
+//! 1. It checks that the store is not another cluster's, whose files would all look like strays.
+//!    It lists the files that lie beyond its range's frontier. Nearly always there are none.
 //! 2. It logs an entry. A deposed leader would have taken its successor's files for strays, and its
 //!    entry never commits.
 //! 3. It asks the other ranges that those files reach into. If one has named such a file, then only
@@ -22,7 +23,7 @@ use tally_storage::{Answer, ArchiveFile, Misplaced, Query, Slice};
 use tally_types::{Failure, RangeId, Response, Span, Timestamp, testhooks::reached};
 
 use super::{Node, archiver::INQUIRY_TIMEOUT, calls::RequestPurpose};
-use crate::store::queries::Job;
+use crate::{ClusterId, store::queries::Job};
 
 /// The last tenure of each range that has listed the store, and the files that are still misplaced.
 #[derive(Debug, Default)]
@@ -52,12 +53,13 @@ impl Node {
     pub(super) fn survey(&mut self, tenure: TenureId, pieces: Vec<(Span, Timestamp)>, needs: u64) {
         let spans = self.archiver.surveys.slices(tenure).map(|slice| slice.span.clone());
         match spans.reduce(|a, b| Span { start: a.start.min(b.start), end: a.end.max(b.end) }) {
-            None => self.ask_once_written(
-                tenure.range,
-                needs,
-                Query::ListFiles(pieces),
-                Job::Survey(tenure),
-            ),
+            None => {
+                let Some(ClusterId(cluster)) = self.cluster() else {
+                    return self.end_archive_task(tenure, None);
+                };
+                let query = Query::ListFiles { cluster, pieces };
+                self.ask_once_written(tenure.range, needs, query, Job::Survey(tenure));
+            }
             Some(all) => self.ask_about_strays(tenure, all),
         }
     }

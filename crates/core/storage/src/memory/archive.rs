@@ -40,6 +40,7 @@ pub struct MemoryArchive(Mutex<State>);
 #[derive(Debug, Default)]
 struct State {
     health: ArchiveHealth,
+    owner: Option<Timestamp>,
     staged: Files,
     published: Files,
     set_aside: Files,
@@ -181,6 +182,14 @@ impl FileWriter for Writer<'_> {
 }
 
 impl Archive for MemoryArchive {
+    fn claim(&self, cluster: Timestamp) -> ArchiveResult<()> {
+        let mut state = self.0.lock();
+        if state.health != ArchiveHealth::Down && *state.owner.get_or_insert(cluster) != cluster {
+            return Err(ArchiveFault::Unreachable);
+        }
+        state.answer(Some(()))
+    }
+
     fn create<'a>(&'a self, file: &'a ArchiveFile) -> Box<dyn FileWriter + 'a> {
         Box::new(Writer { archive: self, file, pages: Vec::new() })
     }
