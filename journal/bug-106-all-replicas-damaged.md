@@ -14,24 +14,43 @@ A damaged follower now fills the gaps in a damaged leader's snapshot from its ow
 its next bad page, and the other goes on from there. Both views must be as of the same entry, so the leader holds its proposals back until the follower is level.
 The repaired replica then takes the lease, and repairs the others.
 
+Each replica evicts archived history in its own time, so two at one entry need not have the same data. But a record is either in the chunk of whichever gave that part, or in that one's
+index of ids. So a follower that fills a gap also adds all of its own catalog. A bad page of an index cannot be filled from the other's, and is rebuilt from the archive, as in [bug 90](bug-90-large-payer-merge.md).
+
+A page covers a span of keys, so the bad spans of two replicas can overlap, though they lack different records. Each run knows its span of time. The follower then gives all but the time of
+its bad runs, and the leader adds that time (`crates/core/storage/src/paged/overlap.rs`).
+
 ## Still open
 
-- Each replica evicts archived history in its own time, so two replicas at one entry need not have the same data. A range with archived history is not put together.
-- A page covers a span of keys, and a lost table file may cover all. If the bad spans of every two replicas overlap, neither can go on, though each record may be on some node.
+The damage of every two replicas may overlap in both keys and time, though each record is on some node. A table file that is lost takes with it all knowledge of what it had, so it overlaps everything,
+and so does a lost index. Users' own keys are not divided by time, since a version and its tombstone must come from one replica.
 
 Nothing is given up then, and the replicas take turns to serve what they can read.
 
 ## Test
 
-`replicas_that_are_damaged_in_different_pages_repair_each_other`, at rest and under load. `known_issue_106_damaged_replicas_with_archived_history_repair_each_other` is expected to fail.
+`replicas_that_are_damaged_in_different_pages_repair_each_other`, at rest and under load.
+`damaged_replicas_with_archived_history_repair_each_other`, `damaged_replicas_that_have_evicted_unequally_forget_no_id_in_their_repair`,
+`replicas_whose_indexes_of_ids_are_all_damaged_are_repaired_from_the_archive` and `engines_whose_bad_pages_overlap_in_keys_but_not_in_time_repair_each_other`.
+`answers_stay_the_same_when_damaged_engines_fill_each_others_gaps` compares random repairs with the model.
+`known_issue_106_an_engine_that_has_lost_an_old_table_makes_up_for_a_new_bad_page` is expected to fail.
 
 `a_range_whose_replicas_are_all_damaged_keeps_them_and_says_so` damaged a random page on each node, which is now often repaired. It now damages the same record on all.
 
 ## Cost
 
-Three new steps of a snapshot. While a range's leader and a follower are both damaged, its writes wait for 0.4 s in every 10 s.
+Three new steps of a snapshot. While a range's leader and a follower are both damaged, its writes wait for 0.4 s in every 10 s. A replica that was put together has two indexes of ids until they are merged.
+To rebuild an index reads the range's archived records. A snapshot can resume in a new way, which a node that does not know it takes for damage, and so gives that repair up.
+
+## Tried and failed
+
+Dividing by time does not help with a lost table. The manifest has neither its keys nor its time, and the order of runs proves nothing, since a replica that catches up writes old timestamps into new runs.
+To merge whatever each replica can read was weighed, and not built: nothing would show that both had lost the same record, and its id could then be paid twice.
 
 ## Attempts to break it
 
 In 60 simulated runs, every one of three or five nodes had one or two bad blocks, chosen at random, while payments went on. A quarter of the runs had power cuts too.
 Gaps were filled in 58. Only 25 were wholly repaired, and the rest once the blocks could be read again. The replicas and the books were right in all.
+
+In 80 more runs the range had archived history, and the bad blocks were among those that a look-up of an id reads. In half of them one replica could not evict, and a fifth had power cuts. All but one were wholly repaired,
+and that one once its blocks could be read again. No node had forgotten an id.

@@ -40,3 +40,5 @@ On three real nodes with 174 files, a comparison of replicas, the feed, an old a
 
 Three real nodes then took 9,630 transfers, and some holds, in 204 slices and 899 files, while ranges split, merged and changed hands. SQL's tables agreed with the clients' own record, and with what
 they had said of three moments under load. The feed from the beginning was the same as a live one. The replicas agreed, and three backups (a layer, one that names the archive, and one restored to an earlier moment) gave the same tables.
+
+The test of the feed fails if a dropped call's scans are thrown away, and also if the next poll cannot find a feed that has yet to give a page. The test of parking fails with the old rule, by which the oldest feed went first.

@@ -143,6 +143,11 @@ impl FilePoll {
 }
 
 impl ArchiveState {
+    /// Whether any of the range's history has been archived.
+    pub fn has_history(&self) -> bool {
+        self.frontier.highest() > Timestamp::ZERO
+    }
+
     /// The next task for a range with this span, if any history up to `through` is not published.
     /// The books `began` before all of it.
     pub(crate) fn task(

@@ -84,6 +84,12 @@ pub enum Query {
     /// Reads about `max_bytes` of a span from a pinned view, from the start or from where the last
     /// chunk ended. Answered with `Chunk`, or with `Failed` if the view is gone.
     Export { view: Handle, span: Span, resume: Option<Bytes>, max_bytes: usize },
+    /// As `Export`, for a chunk that goes among another engine's chunks of the same span.
+    Supplement { view: Handle, span: Span, part: Supplement, max_bytes: usize },
+    /// Reads from the archive which of their owners' ids really lie in a span, so that an `Export` of
+    /// it has no others. Answered with `IdsRebuilt`, or with `Failed` if one of the engine's indexes
+    /// alone has more than `max_ids` there.
+    RebuildIds { view: Handle, span: Span, max_ids: u64 },
     /// Sets an exported chunk aside for [`Write::Install`]. Chunks come one at a time, in order.
     /// Answered with `Staged`, or with `Failed` if the chunk's checksum is wrong.
     Stage { area: Handle, chunk: Bytes },
@@ -105,6 +111,19 @@ pub enum Query {
     /// Sets strays and substitutes [aside](Archive::set_aside), and then puts the hidden files back.
     /// Answered with `SetAside`.
     SetAside(Box<Misplaced>),
+}
+
+/// What an engine adds to the export of another that is damaged. Each has where to resume.
+///
+/// Both have the same history, but each has evicted it in its own time. So a record is in the chunk
+/// of whichever engine gave that part of the span, or else that engine's catalog has its id. The
+/// result needs all of both catalogs.
+#[derive(Clone, Debug, PartialEq)]
+pub enum Supplement {
+    /// The chunk that the other cannot read. It is `Failed` if that is one of the other's catalog.
+    Gap(Option<Bytes>),
+    /// A chunk of this engine's catalog, which is never the last of the export.
+    Catalog(Option<Bytes>),
 }
 
 /// How soon a [`Query`] is needed, most urgent first. Less urgent queries must not delay more
@@ -145,8 +164,16 @@ impl Query {
 
     /// Whether it is work on the archive's files, and no read of history.
     pub fn maintains_archive(&self) -> bool {
-        use Query::{ListFiles, Publish, SetAside, Upload, VerifyFiles};
-        matches!(self, Upload { .. } | Publish(_) | VerifyFiles { .. } | ListFiles { .. } | SetAside(_))
+        use Query::{ListFiles, Publish, RebuildIds, SetAside, Upload, VerifyFiles};
+        matches!(
+            self,
+            Upload { .. }
+                | Publish(_)
+                | VerifyFiles { .. }
+                | ListFiles { .. }
+                | SetAside(_)
+                | RebuildIds { .. }
+        )
     }
 
     /// Where it begins to read, if it reads any range's data.
@@ -159,6 +186,7 @@ impl Query {
             Self::Scan { span, .. }
             | Self::Measure(span)
             | Self::Export { span, .. }
+            | Self::Supplement { span, .. }
             | Self::Garbage { span, .. } => span.start.clone(),
             Self::Upload { slice, .. } => slice.span.start.clone(),
             _ => return None,
@@ -182,6 +210,8 @@ pub enum Answer {
     Size(Size),
     /// A checksummed chunk in the engine's own format, and where to resume unless it is the last.
     Chunk { chunk: Bytes, resume: Option<Bytes> },
+    /// An export of the span now has only its own ids.
+    IdsRebuilt,
     /// The chunk is set aside.
     Staged,
     /// The query could not be done, through no fault of the disk.

@@ -108,8 +108,11 @@ impl Engine for ModelEngine {
                 areas.entry(*area).or_default().push(chunk.clone());
                 Answer::Staged
             }
+            Query::Supplement { .. } => Answer::Failed,
             Query::Upload { .. } | Query::Publish(_) | Query::VerifyFiles { .. } => Answer::Failed,
-            Query::ListFiles { .. } | Query::SetAside(_) => Answer::Failed,
+            Query::ListFiles { .. } | Query::SetAside(_) | Query::RebuildIds { .. } => {
+                Answer::Failed
+            }
         })
     }
 

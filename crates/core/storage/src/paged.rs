@@ -69,7 +69,9 @@ mod id_index;
 mod key_codec;
 mod layout;
 mod options;
+mod overlap;
 pub(crate) mod page;
+mod rebuild;
 mod retained;
 mod run;
 mod scan;
@@ -323,6 +325,19 @@ impl PagedEngine {
         })
     }
 
+    /// Answers from a pinned view, with the archive if `current` has it.
+    fn with_pinned(
+        &self,
+        handle: Handle,
+        current: &View,
+        answer: impl FnOnce(&View) -> Result<Answer>,
+    ) -> Result<Answer> {
+        let Some(pinned) = self.pinned.lock().get(&handle).cloned() else {
+            return Ok(Answer::Failed);
+        };
+        answer(&View { archive: current.archive.clone(), ..View::clone(&pinned) })
+    }
+
     fn try_to_answer(&self, view: &View, query: &Query) -> Result<Answer> {
         match query {
             Query::Head(key) => view.head_at(key, Timestamp::MAX).map(Answer::Head),
@@ -335,9 +350,17 @@ impl PagedEngine {
             Query::Garbage { span, horizon, max_bytes } => view.garbage(span, *horizon, *max_bytes),
             Query::Measure(span) => view.measure(span).map(Answer::Size),
             Query::Export { view: handle, span, resume, max_bytes } => {
-                let pinned = self.pinned.lock().get(handle).cloned();
-                let export = |view: Arc<View>| view.export(span, resume.as_deref(), *max_bytes);
-                pinned.map_or(Ok(Answer::Failed), export)
+                self.with_pinned(*handle, view, |it| {
+                    it.export(span, resume.as_deref(), *max_bytes, &self.tables)
+                })
+            }
+            Query::Supplement { view: handle, span, part, max_bytes } => {
+                self.with_pinned(*handle, view, |it| {
+                    it.supplement(span, part, *max_bytes, &self.tables)
+                })
+            }
+            Query::RebuildIds { view: handle, span, max_ids } => {
+                self.with_pinned(*handle, view, |it| it.rebuild_ids(span, *max_ids, &self.tables))
             }
             Query::Upload { id, slice } => view.upload(*id, slice),
             Query::Publish(file) => view.publish(file),

@@ -109,6 +109,12 @@ impl World {
         matches!(engine.query(&Query::Record(record.clone())), Ok(Answer::NeedsArchive))
     }
 
+    /// Whether a node's engine has neither the record with this key nor its fingerprint.
+    pub fn would_take_for_new(&self, node: NodeId, record: &Key) -> bool {
+        let engine = &self.machines[crate::world::index(node)].disk.engine;
+        matches!(engine.query(&Query::Record(record.clone())), Ok(Answer::Record(None)))
+    }
+
     /// Puts back the files that are still damaged. No node may have dropped their history.
     pub fn restore_damaged_files(&self) {
         for change in self.archive.undo_damage() {

@@ -1,12 +1,12 @@
 //! Blocks of the engine, and entries of the log, that cannot be read.
 
-use std::{thread, time::Duration};
+use std::{sync::Arc, thread, time::Duration};
 
 use tally_client::{AccountId, TransferId};
 use tally_ledger::keys;
 use tally_sim::{BANK, DiskPart, Fault, Layout, Plan, Scene, World, ms};
-use tally_storage::Query;
-use tally_types::{NodeId, ScanKind, Timestamp, testhooks};
+use tally_storage::{MemoryArchive, Query};
+use tally_types::{Key, NodeId, ScanKind, Timestamp, testhooks};
 
 const ALICE: u64 = 10;
 const N1: NodeId = NodeId(1);
@@ -235,9 +235,12 @@ fn a_power_cut_at_any_moment_of_a_repair_loses_nothing() {
     }
 }
 
+fn record_key(number: usize) -> Key {
+    keys::transfer(AccountId(ALICE), &TransferId::new(&number.to_string()).unwrap())
+}
+
 fn record(number: usize) -> Query {
-    let id = TransferId::new(&number.to_string()).unwrap();
-    Query::Record(keys::transfer(AccountId(ALICE), &id))
+    Query::Record(record_key(number))
 }
 
 /// Compacts first, so that no compaction which has already read the page takes its place.
@@ -274,8 +277,7 @@ fn replicas_that_are_damaged_in_different_pages_repair_each_other() {
 }
 
 #[test]
-#[should_panic(expected = "the replicas are still damaged")]
-fn known_issue_106_damaged_replicas_with_archived_history_repair_each_other() {
+fn damaged_replicas_with_archived_history_repair_each_other() {
     let mut layout = Layout::plain(3);
     layout.archive_after = Some(ms(20_000));
     let mut scene = Scene::new(&layout, &[(ALICE, 2)]);
@@ -284,6 +286,63 @@ fn known_issue_106_damaged_replicas_with_archived_history_repair_each_other() {
     damage_different_pages(&mut scene);
     scene.run_for(ms(60_000));
     assert!(damaged_replicas(&scene) == 0, "the replicas are still damaged");
+    scene.verify();
+}
+
+/// The records of 200 of Alice's transfers have been archived. Only `laggard` cannot evict any.
+fn scene_with_evicted_records(laggard: Option<NodeId>) -> Scene {
+    let layout = Layout { archive_after: Some(ms(20_000)), ..Layout::plain(3) };
+    let leaseholder = if laggard == Some(N2) { 1 } else { 2 };
+    let mut scene = Scene::new(&layout, &[(ALICE, leaseholder)]);
+    if let Some(laggard) = laggard {
+        scene.machine(laggard).archive = Arc::new(MemoryArchive::default());
+    }
+    scene.keep_paying(ALICE, BANK.0, 200, ms(1));
+    for _ in 0..60 {
+        scene.run_for(ms(1000));
+        scene.flush_engines();
+    }
+    for node in scene.nodes() {
+        assert_eq!(scene.has_evicted(node, &record_key(50)), Some(node) != laggard);
+    }
+    scene
+}
+
+/// All replicas are repaired, and each still knows all of those ids.
+fn await_repair(mut scene: Scene, laggard: Option<NodeId>) {
+    scene.run_for(ms(60_000));
+    assert!(damaged_replicas(&scene) == 0, "the replicas are still damaged");
+    for node in scene.nodes() {
+        let is_known = |id| !scene.would_take_for_new(node, &record_key(id));
+        assert!((2..200).all(is_known), "node {node} has forgotten an id");
+    }
+    laggard.into_iter().for_each(|node| scene.machine(node).archive = scene.archive.clone());
+    scene.verify();
+}
+
+/// Node 3 is lost, so the laggard either sends the snapshot or fills its gaps.
+#[test]
+fn damaged_replicas_that_have_evicted_unequally_forget_no_id_in_their_repair() {
+    for leader in [N1, N2] {
+        let mut scene = scene_with_evicted_records(Some(N1));
+        scene.hand_lease(ALICE, leader);
+        scene.kill(N3);
+        assert!(scene.damage_block(N1, &record(50)) && scene.damage_block(N2, &row(ALICE)));
+        assert!(!scene.can_answer(N1, &record(50)) && !scene.can_answer(N2, &row(ALICE)));
+        scene.run_for(ms(60_000));
+        scene.start(N3);
+        await_repair(scene, Some(N1));
+    }
+}
+
+#[test]
+fn replicas_whose_indexes_of_ids_are_all_damaged_are_repaired_from_the_archive() {
+    let mut scene = scene_with_evicted_records(None);
+    for node in scene.nodes() {
+        assert!(scene.damage_block(node, &record(50)));
+        assert!(!scene.can_answer(node, &record(50)));
+    }
+    await_repair(scene, None);
 }
 
 /// After a restart of all three, an election needs the vote of node 2, whose log is the longest.

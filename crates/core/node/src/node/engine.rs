@@ -171,6 +171,10 @@ impl Node {
                 let (snapshots, context) = &mut self.snapshots_and_context();
                 snapshots.receiver.gap_read((from, id), answer, context);
             }
+            (Job::OwnCatalog(from, id), answer) => {
+                let (snapshots, context) = &mut self.snapshots_and_context();
+                snapshots.receiver.catalog_read((from, id), answer, context);
+            }
             (Job::Export(id), answer) => {
                 let (snapshots, context) = &mut self.snapshots_and_context();
                 snapshots.sender.exported(id, answer, context);

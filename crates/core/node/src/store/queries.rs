@@ -28,6 +28,8 @@ pub(crate) enum Job {
     Stage(NodeId, u64),
     /// Reading a chunk of an incoming snapshot that its sender could not.
     FillGap(NodeId, u64),
+    /// Reading a chunk of this node's catalog, for a snapshot whose gap it has filled.
+    OwnCatalog(NodeId, u64),
     /// Reading the next chunk of a subsumed range.
     MergeData(MergeId),
     /// Uploading a slice to the archive.

@@ -4,7 +4,7 @@
 use std::time::Duration;
 
 use tally_storage::LogPoint;
-use tally_types::{Descriptor, NodeId, Timestamp, testhooks::reached};
+use tally_types::{Descriptor, NodeId, testhooks::reached};
 
 use super::Replica;
 use crate::{Disk, Host, RangeState, timing::HEARTBEAT_INTERVAL};
@@ -49,11 +49,8 @@ impl Replica {
     }
 
     /// Whether the replica is damaged, but the rest of its data may make up for another's damage.
-    /// Each replica evicts archived history in its own time, so theirs cannot be mixed.
     pub fn may_fill_gaps(&self) -> bool {
-        self.is_damaged
-            && !self.group.log().is_unreadable()
-            && self.state.archive.frontier.highest() == Timestamp::ZERO
+        self.is_damaged && !self.group.log().is_unreadable()
     }
 
     /// Now and then holds the leader's proposals back, so that a damaged `member` can come to have

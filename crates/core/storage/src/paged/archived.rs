@@ -66,6 +66,11 @@ impl View {
         self.run_reading_ahead(file, kind, 1)
     }
 
+    /// A file's history, for a reader that wants many of its pages.
+    pub fn whole_history_of(&self, file: &Arc<ArchiveFile>) -> Result<Arc<Run>> {
+        self.run_reading_ahead(file, Kind::History, READ_AHEAD_PAGES as u32)
+    }
+
     fn run_reading_ahead(
         &self,
         file: &Arc<ArchiveFile>,

@@ -6,11 +6,11 @@ use serde::{Deserialize, Serialize};
 use tally_types::{Span, Timestamp, testhooks::reached};
 
 use super::{
-    id_index::{IdEncoder, IdIndex, IdIndexWriter, IdMerge, decode_ids, fingerprints_in},
+    id_index::{IdEncoder, IdIndex, IdIndexWriter, IdMerge, Rebuilt, decode_ids, fingerprints_in},
     layout::Layout,
     table::Tables,
 };
-use crate::{ArchiveFile, Frontier, Result, Slice};
+use crate::{ArchiveFile, Error, Frontier, Result, Slice};
 
 /// How far a span's history has got on its way off the disk.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -108,6 +108,7 @@ impl CatalogPart {
         max_bytes: usize,
     ) -> Result<(Self, Option<u128>)> {
         let (mut progress, mut files, mut indexes) = (Progress::default(), Vec::new(), Vec::new());
+        let mut highest_id = 0;
         for (partition, part) in layout.within(span) {
             let (catalog, wanted) = (&partition.catalog, fingerprints_in(&part));
             progress.raise_to(&catalog.progress, &part);
@@ -115,9 +116,19 @@ impl CatalogPart {
                 files.extend(catalog.files(&part).cloned());
             }
             let rest = wanted.start.max(from)..wanted.end;
-            indexes.extend(catalog.indexes.iter().map(|index| (&**index, rest.clone())));
+            for index in &catalog.indexes {
+                if index.is_lost {
+                    return Err(Error::Corrupt("an index of ids is lost".into()));
+                }
+                highest_id = highest_id.max(index.highest_id());
+                let read = match index.rebuilt_for(&part) {
+                    Some(Rebuilt::Index(rebuilt)) => rebuilt,
+                    _ => Arc::clone(index),
+                };
+                indexes.push((read, rest.clone()));
+            }
         }
-        let highest_id = indexes.iter().map(|(index, _)| index.highest_id()).max().unwrap_or(0);
+        let indexes = indexes.iter().map(|(index, rest)| (&**index, rest.clone()));
         let (mut merge, mut encoder) = (IdMerge::new(indexes), IdEncoder::default());
         let next = loop {
             match merge.next()? {
@@ -130,31 +141,45 @@ impl CatalogPart {
     }
 }
 
-/// Stores the parts of a catalog, which come in order.
+/// Stores the parts of a catalog, which come in order. Those of a second engine may follow.
 pub struct CatalogWriter {
     tables: Arc<Tables>,
-    begun: Option<(Span, Progress, IdIndexWriter)>,
+    imported: Option<ImportedCatalog>,
+    index: Option<IdIndexWriter>,
+    last_fingerprint: u128,
 }
 
 impl CatalogWriter {
     pub fn new(tables: &Arc<Tables>) -> Self {
-        Self { tables: Arc::clone(tables), begun: None }
+        Self { tables: Arc::clone(tables), imported: None, index: None, last_fingerprint: 0 }
     }
 
     pub fn add(&mut self, part: Option<&CatalogPart>) -> Result<()> {
         let Some(CatalogPart { span, progress, highest_id, files, ids, moments }) = part else {
             return Ok(());
         };
-        let begin = || (span.clone(), progress.clone(), IdIndexWriter::new(&self.tables));
-        let (.., index) = self.begun.get_or_insert_with(begin);
+        let imported = self.imported.get_or_insert_with(|| ImportedCatalog {
+            span: span.clone(),
+            progress: Progress::default(),
+            indexes: Vec::new(),
+        });
+        imported.progress.raise_to(progress, span);
+        let ids = decode_ids(ids, moments)?;
+        let begins_again = ids.first().is_some_and(|id| id.0 < self.last_fingerprint);
+        if let Some(index) = self.index.take_if(|_| begins_again) {
+            imported.indexes.push(index.finish()?);
+        }
+        self.last_fingerprint = ids.last().map_or(self.last_fingerprint, |id| id.0);
+        let index = self.index.get_or_insert_with(|| IdIndexWriter::new(&self.tables));
         index.cover(files.iter().cloned(), *highest_id);
-        decode_ids(ids, moments)?.into_iter().try_for_each(|id| index.add(id))
+        ids.into_iter().try_for_each(|id| index.add(id))
     }
 
     /// `None` if there were no parts.
     pub fn finish(self) -> Result<Option<ImportedCatalog>> {
-        let Some((span, progress, index)) = self.begun else { return Ok(None) };
-        Ok(Some(ImportedCatalog { span, progress, index: index.finish()? }))
+        let Some((mut imported, index)) = self.imported.zip(self.index) else { return Ok(None) };
+        imported.indexes.push(index.finish()?);
+        Ok(Some(imported))
     }
 }
 
@@ -162,7 +187,7 @@ impl CatalogWriter {
 pub struct ImportedCatalog {
     span: Span,
     progress: Progress,
-    index: Arc<IdIndex>,
+    indexes: Vec<Arc<IdIndex>>,
 }
 
 impl ImportedCatalog {
@@ -171,7 +196,7 @@ impl ImportedCatalog {
         reached("catalog imported");
         for (catalog, part) in layout.catalogs_mut(&self.span) {
             catalog.progress.raise_to(&self.progress, &part);
-            catalog.indexes.push(Arc::clone(&self.index));
+            catalog.indexes.extend(self.indexes.iter().cloned());
         }
     }
 }

@@ -7,16 +7,18 @@
 //! same owner, and then costs a needless trip to the archive. An archived id always matches.
 //!
 //! Because the owner comes first, an index can be clipped to a span, apart from the owners at the
-//! span's ends, whose fingerprints it keeps whole. Unlike Bloom filters, indexes can also be
-//! merged, so a look-up goes through a number of them that grows with the logarithm of the history.
+//! span's ends, whose fingerprints it keeps whole unless it is [rebuilt](super::rebuild). Unlike
+//! Bloom filters, indexes can also be merged, so a look-up goes through a number of them that grows
+//! with the logarithm of the history.
 
 use std::{
-    collections::BTreeMap,
+    collections::{BTreeMap, VecDeque},
     mem,
     ops::Range,
     sync::{Arc, OnceLock},
 };
 
+use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tally_types::{Key, Position, Span, Timestamp, rank, testhooks::reached, wire};
 use xxhash_rust::xxh3::xxh3_64;
@@ -31,6 +33,8 @@ use crate::{ArchiveFile, Error, Result};
 
 const OWNER_BYTES: usize = 9;
 const HASH_BITS: u32 = 40;
+/// For how many spans an index keeps what has been rebuilt of it.
+const MAX_REBUILT: usize = 16;
 
 /// The same on every node, since indexes travel in snapshots. A client that crafts a collision
 /// gains only a trip to the archive, which any old id gives it too.
@@ -136,6 +140,15 @@ struct Root {
     sections: Vec<Section>,
 }
 
+/// What has come of [rebuilding](super::rebuild) one span's part of an index.
+#[derive(Clone)]
+pub enum Rebuilt {
+    /// It can stand for the index in that span.
+    Index(Arc<IdIndex>),
+    /// It was given up, after this many ids.
+    MoreThan(u64),
+}
+
 /// An index of ids, in a table of its own. It also lists the files whose records those are.
 pub struct IdIndex {
     root: Root,
@@ -143,19 +156,22 @@ pub struct IdIndex {
     pub root_block: u32,
     /// Its root cannot be read, so it seems empty. No read of its partition may succeed.
     pub is_lost: bool,
+    /// Newest first.
+    rebuilt: Mutex<VecDeque<(Span, Rebuilt)>>,
 }
 
 impl IdIndex {
     pub fn open(table: Arc<Table>, root_block: u32) -> Result<Arc<Self>> {
         let root = wire::decode(&table.read(root_block, Access::Scan)?)?;
-        Ok(Arc::new(Self { root, table, root_block, is_lost: false }))
+        Ok(Arc::new(Self { root, table, root_block, is_lost: false, rebuilt: Mutex::default() }))
     }
 
     /// As [`Self::open`], but an index whose root cannot be read is opened too.
     pub fn recover(table: Arc<Table>, root_block: u32) -> Result<Arc<Self>> {
         match Self::open(Arc::clone(&table), root_block) {
             Err(error) if error.is_damage() => {
-                Ok(Arc::new(Self { root: Root::default(), table, root_block, is_lost: true }))
+                let (root, rebuilt) = Default::default();
+                Ok(Arc::new(Self { root, table, root_block, is_lost: true, rebuilt }))
             }
             opened => opened,
         }
@@ -163,6 +179,23 @@ impl IdIndex {
 
     pub fn files(&self) -> &[Arc<ArchiveFile>] {
         &self.root.files
+    }
+
+    /// The moments of all its ids, in rising order.
+    pub fn moments(&self) -> Vec<Timestamp> {
+        let mut moments = self.root.moments.clone();
+        moments.sort_unstable();
+        moments
+    }
+
+    pub fn rebuilt_for(&self, span: &Span) -> Option<Rebuilt> {
+        self.rebuilt.lock().iter().find(|it| it.0 == *span).map(|it| it.1.clone())
+    }
+
+    pub fn keep_rebuilt(&self, span: &Span, outcome: Rebuilt) {
+        let mut rebuilt = self.rebuilt.lock();
+        rebuilt.truncate(MAX_REBUILT - 1);
+        rebuilt.push_front((span.clone(), outcome));
     }
 
     /// As a run's [`highest_id`](super::run::Summary::highest_id).
@@ -238,10 +271,12 @@ impl IdIndex {
     }
 
     /// Adds places within `span` at which owners begin, each with the bytes that it stands for.
+    /// If the span ends among an owner's ids, any number of them may lie beyond it, so none counts.
     pub fn weigh(&self, span: &Span, weights: &mut BTreeMap<Position, u64>) -> Result<()> {
+        let cut = (!name(&span.end.key).is_empty()).then(|| owner(&span.end.key));
         let mut add = |first: u128, bytes: u64| {
             let start = owners_start(first);
-            if span.contains(&start) {
+            if span.contains(&start) && cut != Some(first >> HASH_BITS) {
                 *weights.entry(start).or_default() += bytes;
             }
         };
@@ -400,7 +435,7 @@ pub struct IdSorter<'a> {
     tables: &'a Arc<Tables>,
     set_aside: Vec<Arc<IdIndex>>,
     index: IdIndexWriter,
-    /// All of one owner.
+    /// All of one owner, unless they come in no order.
     unsorted: Vec<Id>,
 }
 
@@ -413,7 +448,13 @@ impl<'a> IdSorter<'a> {
     pub fn add(&mut self, id: Id) -> Result<()> {
         if self.unsorted.last().is_some_and(|last| !is_same_owner(last.0, id.0)) {
             self.sort()?;
-        } else if self.unsorted.len() >= self.tables.options.sorted_ids {
+        }
+        self.add_unordered(id)
+    }
+
+    /// For a sorter whose ids all come in no order.
+    pub fn add_unordered(&mut self, id: Id) -> Result<()> {
+        if self.unsorted.len() >= self.tables.options.sorted_ids {
             reached("ids set aside");
             self.set_aside()?;
         }

@@ -270,7 +270,7 @@ impl View {
     }
 }
 
-fn walk_runs(
+pub fn walk_runs(
     runs: &[Arc<Run>],
     span: &Span,
     wanted: Wanted,

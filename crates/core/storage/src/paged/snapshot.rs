@@ -17,13 +17,14 @@ use tally_types::{Key, Position, Span, Timestamp, is_collected, testhooks::reach
 use super::{
     catalog::{CatalogPart, CatalogWriter, ImportedCatalog},
     cursor::Wanted,
+    overlap::PartialPage,
     page::{Entry, PageReader, PageWriter},
     run::{Kind, Run, RunWriter},
     scan::Flow,
     table::{TableWriter, Tables},
     view::View,
 };
-use crate::{Answer, Error, Result, chunk};
+use crate::{Answer, Error, Result, Supplement, chunk};
 
 const CHUNK_FORMAT: u8 = 2;
 
@@ -42,6 +43,8 @@ enum Resume {
     Entries(Position),
     /// With the catalog's ids from this fingerprint on. Zero is the start of the catalog.
     Catalog(u128),
+    /// With what another engine could read of a gap.
+    Completing(Box<PartialPage>),
 }
 
 /// A chunk whose checksum and format are right.
@@ -72,12 +75,22 @@ impl Chunk {
 }
 
 impl View {
-    pub fn export(&self, span: &Span, resume: Option<&[u8]>, max_bytes: usize) -> Result<Answer> {
+    pub fn export(
+        &self,
+        span: &Span,
+        resume: Option<&[u8]>,
+        max_bytes: usize,
+        tables: &Arc<Tables>,
+    ) -> Result<Answer> {
         let (resume, epoch_ends) = match resume {
             Some(resume) => (wire::decode(resume)?, Vec::new()),
             None => (Resume::Entries(span.start.clone()), self.epoch_ends(span)),
         };
         let mut page = PageWriter::default();
+        let after_entries = |next: Option<Position>| {
+            let catalog = self.layout.has_archived(span).then_some(Resume::Catalog(0));
+            next.map(Resume::Entries).or(catalog)
+        };
         let (next, catalog) = match resume {
             Resume::Entries(start) => {
                 let rest = Span { start, end: span.end.clone() };
@@ -96,17 +109,84 @@ impl View {
                     (Err(error), Some(at)) if error.is_damage() => Some(just_after(&last_key, at)),
                     (walked, _) => walked?,
                 };
-                let catalog = self.layout.has_archived(span).then_some(Resume::Catalog(0));
-                (next.map(Resume::Entries).or(catalog), None)
+                (after_entries(next), None)
+            }
+            Resume::Completing(partial) => {
+                let end;
+                (page, end) = self.complete(*partial, max_bytes)?;
+                (after_entries(Some(end).filter(|end| *end < span.end)), None)
             }
             Resume::Catalog(from) => {
-                let (part, next) = CatalogPart::export(&self.layout, span, from, max_bytes)?;
+                let (part, next) = self.export_catalog(span, from, max_bytes, tables)?;
                 (next.map(Resume::Catalog), Some(part))
             }
         };
         let header = Header { format: CHUNK_FORMAT, is_last: next.is_none(), epoch_ends, catalog };
-        let chunk = chunk::with_checksum([&wire::encode(&header), &*page.finish()].concat());
-        Ok(Answer::Chunk { chunk, resume: next.map(|next| wire::encode(&next).into()) })
+        Ok(chunk_of(&header, page, next))
+    }
+
+    /// Answers [`Query::Supplement`](crate::Query::Supplement).
+    pub fn supplement(
+        &self,
+        span: &Span,
+        part: &Supplement,
+        max_bytes: usize,
+        tables: &Arc<Tables>,
+    ) -> Result<Answer> {
+        let (Supplement::Gap(resume) | Supplement::Catalog(resume)) = part;
+        let from = match (part, resume.as_deref().map(wire::decode).transpose()?) {
+            (Supplement::Gap(_), None) => return self.fill_gap(span, None, max_bytes, tables),
+            (Supplement::Gap(_), Some(Resume::Entries(start))) => {
+                return self.fill_gap(span, Some(start), max_bytes, tables);
+            }
+            (Supplement::Catalog(_), None) => 0,
+            (Supplement::Catalog(_), Some(Resume::Catalog(from))) => from,
+            _ => return Ok(Answer::Failed),
+        };
+        let (part, next) = self.export_catalog(span, from, max_bytes, tables)?;
+        let (epoch_ends, catalog) = (Vec::new(), Some(part));
+        let header = Header { format: CHUNK_FORMAT, is_last: false, epoch_ends, catalog };
+        Ok(chunk_of(&header, PageWriter::default(), next.map(Resume::Catalog)))
+    }
+
+    /// If this engine cannot read the gap either, the chunk is empty, and the other is asked to resume
+    /// by [completing](super::overlap) what it could read.
+    fn fill_gap(
+        &self,
+        span: &Span,
+        start: Option<Position>,
+        max_bytes: usize,
+        tables: &Arc<Tables>,
+    ) -> Result<Answer> {
+        let resume = start.clone().map(|start| wire::encode(&Resume::Entries(start)));
+        let error = match self.export(span, resume.as_deref(), max_bytes, tables) {
+            Err(error) if error.is_damage() => error,
+            result => return result,
+        };
+        let rest = Span { start: start.unwrap_or(span.start.clone()), end: span.end.clone() };
+        let partial = self.partial_page(&rest, max_bytes)?.ok_or(error)?;
+        let epoch_ends = if resume.is_none() { self.epoch_ends(span) } else { Vec::new() };
+        let header = Header { format: CHUNK_FORMAT, is_last: false, epoch_ends, catalog: None };
+        Ok(chunk_of(&header, PageWriter::default(), Some(Resume::Completing(partial.into()))))
+    }
+
+    /// No other engine has the same ids, so damage to them is made good from the archive.
+    fn export_catalog(
+        &self,
+        span: &Span,
+        from: u128,
+        max_bytes: usize,
+        tables: &Arc<Tables>,
+    ) -> Result<(CatalogPart, Option<u128>)> {
+        let export = || CatalogPart::export(&self.layout, span, from, max_bytes);
+        match export() {
+            Err(error) if error.is_damage() => {
+                tables.damage.note(&error, &span.start);
+                self.rebuild_damaged_ids(span, tables)?;
+                export()
+            }
+            result => result,
+        }
     }
 
     /// When the epochs ended, in whichever of the span's partitions has the most.
@@ -122,7 +202,12 @@ impl View {
     }
 }
 
-fn just_after(key: &[u8], at: Timestamp) -> Position {
+fn chunk_of(header: &Header, mut page: PageWriter, next: Option<Resume>) -> Answer {
+    let chunk = chunk::with_checksum([&wire::encode(header), &*page.finish()].concat());
+    Answer::Chunk { chunk, resume: next.map(|next| wire::encode(&next).into()) }
+}
+
+pub fn just_after(key: &[u8], at: Timestamp) -> Position {
     match at {
         Timestamp::ZERO => Position::of(Key::concat(&[key, &[0]])),
         at => Position { key: Key::new(key), at: at.previous() },

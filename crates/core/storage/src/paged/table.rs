@@ -53,6 +53,8 @@ pub struct Tables {
     pub store: Arc<dyn BlockStore>,
     pub options: Options,
     pub damage: Damage,
+    /// Held while an index of ids is [rebuilt](super::rebuild).
+    pub rebuilding: Mutex<()>,
     next_id: AtomicU64,
     /// Tables that nothing refers to any more.
     unused: Mutex<Vec<u64>>,
@@ -62,8 +64,9 @@ pub struct Tables {
 
 impl Tables {
     pub fn new(store: Arc<dyn BlockStore>, options: Options, next_id: u64) -> Arc<Self> {
-        let (damage, unused, resident_bytes) = Default::default();
-        Arc::new(Self { store, options, damage, next_id: next_id.into(), unused, resident_bytes })
+        let ((damage, rebuilding, unused, resident_bytes), next_id) =
+            (Default::default(), next_id.into());
+        Arc::new(Self { store, options, damage, rebuilding, next_id, unused, resident_bytes })
     }
 
     /// Starts a table in the store.

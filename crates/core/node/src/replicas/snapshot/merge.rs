@@ -4,7 +4,8 @@
 //! stops serving, so that its data cannot change. Whichever replica leads it then does this:
 //!
 //! 1. It gathers the range's rows and state as [`MergeData`], and stops if they pass the size
-//!    limit.
+//!    limit. Its ids may be mostly those of a large payer that it cuts through. So if it has
+//!    archived history, it first has the engine leave out those of other ranges, and gathers again.
 //! 2. It asks the left neighbour to commit an empty entry, to show that the neighbour has a
 //!    majority.
 //! 3. If either step fails, it aborts the merge, and the range serves again. Otherwise it logs
@@ -26,6 +27,8 @@ use crate::{Limits, store::queries::Job};
 
 /// A request to refuse is made afresh this often, for as long as it has no answer.
 const REFUSE_TIMEOUT: Duration = Duration::from_secs(5);
+/// No archived id takes less than this in a chunk.
+const MIN_ID_BYTES: usize = 4;
 
 /// Names one attempt to merge one range.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -70,6 +73,8 @@ enum Data {
         view: Handle,
         merge_data: Box<MergeData>,
         bytes: usize,
+        /// Whether the engine has been asked to rebuild the range's ids.
+        is_rebuilt: bool,
     },
     Gathered(Arc<Value>),
     Failed(MergeFailure),
@@ -133,36 +138,40 @@ impl Merges {
         let (view, bytes) = (context.pin(), state.encode().len());
         let merge_data = Box::new(MergeData { state, chunks: Vec::new() });
         read_chunk(id, view, &merge_data, None, self.limits.chunk_bytes, context);
-        let data = Data::Gathering { view, merge_data, bytes };
+        let data = Data::Gathering { view, merge_data, bytes, is_rebuilt: false };
         self.under_way.insert(id, Merge { data, neighbour: Neighbour::Unknown });
     }
 
     /// Takes a chunk from the engine.
     pub fn gathered(&mut self, id: MergeId, answer: Answer, context: &mut SnapshotContext) {
         let merge = self.under_way.get_mut(&id).expect("a merge is kept while it gathers");
-        let Data::Gathering { view, merge_data, bytes } = &mut merge.data else {
+        let Data::Gathering { view, merge_data, bytes, is_rebuilt } = &mut merge.data else {
             panic!("only a merge that gathers asks for a chunk");
         };
-        let view = *view;
+        let (view, Limits { chunk_bytes, merge_data_bytes, .. }) = (*view, self.limits);
         merge.data = match answer {
-            Answer::Chunk { chunk, resume } => {
+            Answer::Chunk { chunk, resume } if *bytes + chunk.len() <= merge_data_bytes => {
                 *bytes += chunk.len();
                 merge_data.chunks.push(chunk);
-                if *bytes > self.limits.merge_data_bytes {
-                    reached("range too large to merge after all");
-                    Data::Failed(MergeFailure::TooLarge)
-                } else if resume.is_some() {
-                    return read_chunk(
-                        id,
-                        view,
-                        merge_data,
-                        resume,
-                        self.limits.chunk_bytes,
-                        context,
-                    );
-                } else {
-                    Data::Gathered(Arc::new(Value::new(&wire::encode(merge_data))))
+                if resume.is_some() {
+                    return read_chunk(id, view, merge_data, resume, chunk_bytes, context);
                 }
+                Data::Gathered(Arc::new(Value::new(&wire::encode(merge_data))))
+            }
+            Answer::Chunk { .. } if !*is_rebuilt && merge_data.state.archive.has_history() => {
+                let MergeData { state, chunks } = &mut **merge_data;
+                (*chunks, *bytes, *is_rebuilt) = (Vec::new(), state.encode().len(), true);
+                let (span, max_ids) =
+                    (state.descriptor.span.clone(), merge_data_bytes / MIN_ID_BYTES);
+                let query = Query::RebuildIds { view, span, max_ids: max_ids as u64 };
+                return context.queries.ask(query, Job::MergeData(id));
+            }
+            Answer::IdsRebuilt => {
+                return read_chunk(id, view, merge_data, None, chunk_bytes, context);
+            }
+            _ if *is_rebuilt || matches!(answer, Answer::Chunk { .. }) => {
+                reached("range too large to merge after all");
+                Data::Failed(MergeFailure::TooLarge)
             }
             _ => Data::Failed(MergeFailure::TimedOut),
         };

@@ -5,8 +5,8 @@ use std::collections::BTreeMap;
 use bytes::Bytes;
 use rand::RngExt;
 use tally_range::RangeState;
-use tally_storage::{Answer, Handle, LogPoint, Query};
-use tally_types::{NodeId, RangeId, Uptime, testhooks::reached, wire};
+use tally_storage::{Answer, Handle, LogPoint, Query, Supplement};
+use tally_types::{NodeId, RangeId, Span, Uptime, testhooks::reached, wire};
 
 use super::{KeepAlive, MAX_CONCURRENT_SNAPSHOTS, STEP_TIMEOUT, SnapshotContext};
 use crate::{net::frame::SnapshotStep, store::queries::Job};
@@ -37,6 +37,17 @@ struct IncomingSnapshot {
     own: Option<OwnView>,
     /// Where the next chunk starts, if the last filled a gap.
     resume: Option<Bytes>,
+    own_catalog: OwnCatalog,
+}
+
+/// A node that fills a gap adds its own catalog of the archive, since it may have evicted records there
+/// that the sender has not.
+#[derive(Debug)]
+enum OwnCatalog {
+    Unneeded,
+    /// The rest of it, from there on, comes before the sender's next chunk.
+    Due(Span, Option<Bytes>),
+    Added,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -44,6 +55,13 @@ struct OwnView {
     view: Handle,
     pinned_in: u64,
     applied: LogPoint,
+}
+
+impl OwnView {
+    fn read(self, span: Span, part: Supplement, job: Job, context: &mut SnapshotContext) {
+        let query = Query::Supplement { view: self.view, span, part, max_bytes: GAP_CHUNK_BYTES };
+        context.queries.ask_after(self.pinned_in, query, job);
+    }
 }
 
 impl IncomingSnapshot {
@@ -88,6 +106,7 @@ impl Receiver {
             state: None,
             own: None,
             resume: None,
+            own_catalog: OwnCatalog::Unneeded,
         };
         let id = context.host.rng.random();
         self.0.insert((from, id), incoming);
@@ -103,7 +122,7 @@ impl Receiver {
         }
     }
 
-    /// The sender cannot read a chunk. Replicas that have applied the same entry have the same data.
+    /// The sender cannot read a chunk. Replicas that have applied the same entry have the same history.
     pub fn fill_gap(
         &mut self,
         key @ (from, id): (NodeId, u64),
@@ -121,8 +140,10 @@ impl Receiver {
         (incoming.number, incoming.asked, incoming.state) = (number + 1, None, Some(state));
         incoming.staging = KeepAlive::new(context.host.uptime);
         let span = theirs.descriptor.span.clone();
-        let query = Query::Export { view: own.view, span, resume, max_bytes: GAP_CHUNK_BYTES };
-        context.queries.ask_after(own.pinned_in, query, Job::FillGap(from, id));
+        if theirs.archive.has_history() && matches!(incoming.own_catalog, OwnCatalog::Unneeded) {
+            incoming.own_catalog = OwnCatalog::Due(span.clone(), None);
+        }
+        own.read(span, Supplement::Gap(resume), Job::FillGap(from, id), context);
     }
 
     /// Takes the chunk that the node has read for itself.
@@ -133,6 +154,23 @@ impl Receiver {
         // Only the last chunk comes with the state.
         incoming.state.take_if(|_| resume.is_some());
         incoming.resume = resume;
+        context.queries.ask(Query::Stage { area: incoming.area, chunk }, Job::Stage(key.0, key.1));
+        self.0.insert(key, incoming);
+    }
+
+    /// Takes a chunk of the node's own catalog.
+    pub fn catalog_read(
+        &mut self,
+        key: (NodeId, u64),
+        answer: Answer,
+        context: &mut SnapshotContext,
+    ) {
+        let Some(mut incoming) = self.0.remove(&key) else { return };
+        let Answer::Chunk { chunk, resume } = answer else { return incoming.abandon(key, context) };
+        incoming.own_catalog = match incoming.own_catalog {
+            OwnCatalog::Due(span, _) if resume.is_some() => OwnCatalog::Due(span, resume),
+            _ => OwnCatalog::Added,
+        };
         context.queries.ask(Query::Stage { area: incoming.area, chunk }, Job::Stage(key.0, key.1));
         self.0.insert(key, incoming);
     }
@@ -164,10 +202,17 @@ impl Receiver {
         let mut incoming = self.0.remove(&(from, id))?;
         let staged = *answer == Answer::Staged && !incoming.is_dropped;
         if staged && incoming.state.is_none() {
-            incoming.asked = Some(context.host.uptime);
-            let (number, resume) = (incoming.number, incoming.resume.take());
-            let from_there = |resume| SnapshotStep::NextFrom { number, resume };
-            context.tell(from, id, resume.map_or(SnapshotStep::Next(number), from_there));
+            if let (OwnCatalog::Due(span, resume), Some(own)) =
+                (&incoming.own_catalog, incoming.own)
+            {
+                let part = Supplement::Catalog(resume.clone());
+                own.read(span.clone(), part, Job::OwnCatalog(from, id), context);
+            } else {
+                incoming.asked = Some(context.host.uptime);
+                let (number, resume) = (incoming.number, incoming.resume.take());
+                let from_there = |resume| SnapshotStep::NextFrom { number, resume };
+                context.tell(from, id, resume.map_or(SnapshotStep::Next(number), from_there));
+            }
             self.0.insert((from, id), incoming);
             return None;
         }

@@ -1,5 +1,7 @@
 //! Engines that move history to the archive must answer as the model does, which keeps it all.
 
+mod repair;
+
 use std::{fmt::Debug, sync::Arc};
 
 use bytes::Bytes;
@@ -494,14 +496,31 @@ fn a_range_that_ends_where_a_payer_begins_carries_none_of_its_ids() {
     assert!(bytes < 1000, "an empty range takes {bytes} bytes");
 }
 
-/// A merge takes only so many bytes, so such a range cannot be merged once its payer is large.
+/// A merge takes only so many bytes.
 #[test]
-#[should_panic(expected = "carries all of its payer's ids")]
-fn known_issue_90_a_range_carries_only_the_ids_of_its_own_records() {
+fn a_range_whose_ids_are_rebuilt_carries_only_those_of_its_own_records() {
     let rig = with_a_large_payer();
     let [start, end] = ["x", "y"].map(|id| Position::of(key(3, 0, id)));
+    let (view, span) = (Handle(2), Span { start: start.clone(), end: end.clone() });
+    rig.engines[0].write(&[Write::Pin(view)]).unwrap();
+    let rebuild =
+        |span, max_ids| rig.ask(&rig.ranges[0], &Query::RebuildIds { view, span, max_ids });
+    assert_eq!(rebuild(Span::of_prefix(1), 1000), Answer::Failed);
+    assert_eq!(rebuild(span, 0), Answer::IdsRebuilt);
     let bytes = exported_bytes(&rig.engines[0], start, end);
     assert!(bytes < 1000, "an empty range carries all of its payer's ids, in {bytes} bytes");
+}
+
+/// The estimate decides whether a merge is tried at all.
+#[test]
+fn a_range_that_ends_among_a_payers_ids_is_not_measured_as_if_it_had_them_all() {
+    let rig = with_a_large_payer();
+    let measure = |end: Key| {
+        let span = Span { start: Position::of(key(2, 0, "")), end: Position::of(end) };
+        let Answer::Size(size) = rig.ask(&rig.ranges[0], &Query::Measure(span)) else { panic!() };
+        size.bytes
+    };
+    assert!(measure(key(3, 0, "0")) < 1000 && measure(key(3, 1, "")) > 10_000);
 }
 
 /// An upload has its whole file in memory.

@@ -1,5 +1,7 @@
 //! Random runs in which history moves to an archive that fails, and proof that they can fail.
 
+mod strays;
+
 use std::{sync::Arc, thread, time::Duration};
 
 use futures::future::{Either, join_all, select};
@@ -351,7 +353,11 @@ fn a_replica_that_missed_a_split_keeps_the_history_of_the_half_that_has_moved_aw
 }
 
 fn split_at(scene: &mut Scene, key: Key) {
-    let change = Box::new(Reshape::Split { id: RangeId(1 << 30), pinned: true });
+    split_off(scene, key, RangeId(1 << 30));
+}
+
+fn split_off(scene: &mut Scene, key: Key, id: RangeId) {
+    let change = Box::new(Reshape::Split { id, pinned: true });
     let split = Request::Reshape { position: Position::of(key), change };
     let runtime = scene.client.runtime().clone();
     scene.finish(async move { runtime.call(split, Via::RouteWithRetries).await }).unwrap();
@@ -516,144 +522,6 @@ fn a_range_that_has_only_records_is_archived_when_it_says_so() {
     assert!(scene.archive.history().iter().any(is_record));
 }
 
-/// How many of these changes are records of the transfer that was committed at a timestamp.
-fn records_at(changes: Vec<Change>, paid: Timestamp) -> usize {
-    changes.iter().filter(|it| matches!(it, Change::Record(_, it) if it.timestamp == paid)).count()
-}
-
-/// A transfer is made, and then all disks are copied. They go back to those copies, after `between`
-/// and a minute in which all is archived.
-fn roll_back<T>(nodes: u16, between: impl FnOnce(&mut Scene) -> T) -> (Scene, T) {
-    let layout = Layout { archive_after: Some(ms(30_000)), ..Layout::plain(nodes) };
-    let mut scene = Scene::new(&layout, &[(2, 1), (3, 1), (4, 1), (5, 1)]);
-    let paid = scene.pay(2, 3, 1).result.unwrap().timestamp;
-    scene.run_for(ms(1000));
-    let disks = Vec::from_iter(scene.nodes().into_iter().map(|node| (node, scene.copy_disk(node))));
-    let result = between(&mut scene);
-    scene.run_for(ms(60_000));
-    assert_eq!(records_at(scene.archive.history(), paid), 1);
-
-    scene.nodes().into_iter().for_each(|node| scene.kill(node));
-    for (node, disk) in disks {
-        scene.machine(node).config.trust_disk = true;
-        scene.swap_disk(node, disk);
-    }
-    scene.forget_logs();
-    scene.nodes().into_iter().for_each(|node| scene.start(node));
-    for _ in 0..600 {
-        scene.run_for(ms(100));
-        let copies = records_at(scene.archive.history(), paid);
-        assert!(copies <= 1, "other programs count a transfer twice");
-    }
-    assert!(scene.ask(async |client| client.raw.archived_through().await) >= paid);
-    assert_eq!(records_at(scene.archive.history(), paid), 1);
-    (scene, result)
-}
-
-#[test]
-fn a_slice_is_in_the_archive_once_after_a_rollback() {
-    roll_back(1, |_| ());
-}
-
-#[test]
-fn a_slice_is_in_the_archive_once_after_a_rollback_to_before_a_merge() {
-    roll_back(3, |scene| {
-        let range = scene.range_of(3);
-        scene.ask(async move |client| client.raw.merge(range).await);
-    });
-}
-
-/// Its ranges are idle after the rollback, and have nothing to upload.
-#[test]
-fn a_transfer_that_a_rollback_lost_is_set_aside_and_kept() {
-    let (scene, lost) = roll_back(3, |scene| {
-        scene.run_for(ms(20_000));
-        scene.pay(4, 5, 1).result.unwrap().timestamp
-    });
-    assert_eq!(records_at(scene.archive.history(), lost), 0);
-    assert_eq!(records_at(scene.archive.history_set_aside(), lost), 1);
-}
-
-/// The cluster goes back further than it had to, and is then given newer disks after all. Their logs
-/// name files that were set aside meanwhile.
-fn roll_back_and_forth(between: impl FnOnce(&mut Scene)) {
-    let layout = Layout { archive_after: Some(ms(30_000)), ..Layout::plain(3) };
-    let mut scene = Scene::new(&layout, &[(2, 1), (5, 1)]);
-    let copy = |it: &mut Scene| [1, 2, 3].map(NodeId).map(|node| (node, it.copy_disk(node)));
-    let first = scene.pay(2, 5, 1).result.unwrap().timestamp;
-    scene.run_for(ms(1000));
-    let older = copy(&mut scene);
-    let second = scene.pay(2, 5, 1).result.unwrap().timestamp;
-    scene.run_for(ms(60_000));
-    between(&mut scene);
-    scene.run_for(ms(60_000));
-    let (newer, published) = (copy(&mut scene), scene.archive.files());
-
-    for (disks, expected) in [(older, [1, 0]), (newer, [1, 1])] {
-        scene.nodes().into_iter().for_each(|node| scene.kill(node));
-        for (node, disk) in disks {
-            scene.machine(node).config.trust_disk = true;
-            scene.swap_disk(node, disk);
-        }
-        scene.forget_logs();
-        scene.nodes().into_iter().for_each(|node| scene.start(node));
-        scene.run_for(ms(60_000));
-        let copies = [first, second].map(|paid| records_at(scene.archive.history(), paid));
-        assert_eq!(copies, expected, "other programs miscount the transfers");
-    }
-    assert!(published.iter().all(|file| scene.archive.files().contains(file)));
-}
-
-#[test]
-fn files_are_put_back_when_a_rollback_is_undone_even_across_a_split() {
-    roll_back_and_forth(|_| ());
-    roll_back_and_forth(|scene| split_at(scene, keys::account(AccountId(3))));
-}
-
-/// Node 1's listing takes so long that it shows the files of node 2, which has the lease by then.
-#[test]
-fn a_slow_survey_sets_aside_no_file_of_the_next_leaseholders() {
-    let layout = Layout { archive_after: Some(ms(1000)), ..Layout::plain(3) };
-    let mut scene = Scene::new(&layout, &[(2, 2), (3, 3)]);
-    scene.run_for(ms(5000));
-    scene.machine(NodeId(1)).archive_delay = ms(10_000);
-    let range = scene.range_of(2);
-    for node in [1, 2].map(NodeId) {
-        scene.ask(async move |client| client.raw.move_lease(range, node).await);
-        scene.run_for(ms(1000));
-    }
-    let paid = scene.pay(2, 3, 1).result.unwrap().timestamp;
-    scene.run_for(ms(30_000));
-    assert_eq!(records_at(scene.archive.history(), paid), 1);
-    assert!(scene.archive.history_set_aside().is_empty());
-}
-
-/// As if account 3's range had gone back to before it was split from account 2's, which has a file of both.
-#[test]
-fn a_range_archives_nothing_while_another_range_has_a_file_that_it_has_forgotten() {
-    let layout = Layout { archive_after: Some(ms(30_000)), ..Layout::plain(3) };
-    let mut scene = Scene::new(&layout, &[(2, 2), (3, 3), (4, 3)]);
-    scene.machine(NodeId(3)).archive = unreachable_archive();
-    let paid = scene.pay(2, 3, 1).result.unwrap().timestamp;
-    scene.run_for(ms(60_000));
-    let (archive, row) = (scene.archive.clone(), Position::of(keys::account(AccountId(2))));
-    let mut file = archive.files().into_iter().rfind(|it| it.slice.span.contains(&row)).unwrap();
-    file.slice.span.end = Position::of(keys::account(AccountId(3)));
-    let mut writer = archive.create(&file);
-    (0..file.history_pages + file.checkpoint_pages)
-        .for_each(|page| writer.add(archive.page(&file, page).unwrap()));
-    writer.stage().and_then(|_| archive.publish(&file)).unwrap();
-
-    scene.machine(NodeId(3)).archive = archive.clone();
-    scene.run_for(ms(60_000));
-    assert!(testhooks::was_reached("stray named by another range"));
-    assert!(archive.history_set_aside().is_empty());
-    assert!(scene.ask(async |client| client.raw.archived_through().await) < paid);
-
-    archive.set_aside(&ListedFile { id: file.id, slice: file.slice }).unwrap();
-    await_archive(&mut scene);
-}
-
 /// Runs seeds until a check says `finding`. The same run must pass without the bug.
 #[track_caller]
 fn assert_caught(bug: Bug, finding: &str) {
@@ -695,24 +563,31 @@ fn publishing_on_the_leaseholders_word_is_caught() {
     a_merge_takes_no_history_whose_only_file_is_in_a_private_archive();
 }
 
-/// Both have one name, so each would take the other's files for strays.
+/// The range has a tenth of its payer's ids, and all of them together are more than a merge takes.
 #[test]
-fn a_cluster_leaves_the_archive_of_another_alone() {
-    let layout = Layout { archive_after: Some(ms(1000)), ..Layout::plain(3) };
-    let mut first = Scene::new(&layout, &[(2, 1), (3, 1)]);
-    first.run_for(ms(30_000));
-    let paid = first.pay(2, 3, 1).result.unwrap().timestamp;
-    first.run_for(ms(5000));
-    let files = first.archive.files();
-    assert_eq!(records_at(first.archive.history(), paid), 1);
+fn a_range_that_cuts_through_a_large_payers_archived_ids_merges_and_forgets_none() {
+    let mut layout = Layout { archive_after: Some(ms(30_000)), ..Layout::plain(3) };
+    layout.limits.merge_data_bytes = 5000;
+    let mut scene = Scene::new(&layout, &[(3, 1), (4, 1)]);
+    scene.keep_paying(3, 4, 1000, ms(1));
+    let records = Vec::from_iter((10..1000).map(|id| record(3, &id.to_string())));
+    scene.run_for(ms(50_000));
+    let all_evicted = |scene: &Scene| {
+        scene.nodes().into_iter().all(|node| records.iter().all(|it| scene.has_evicted(node, it)))
+    };
+    assert!(compact_until(&mut scene, all_evicted));
+    let [start, end] = ["5", "6"].map(|id| record(3, id));
+    split_at(&mut scene, start);
+    split_off(&mut scene, end, RangeId(1 << 31));
 
-    let mut second = Scene::new(&Layout::plain(1), &[(2, 1), (3, 1)]);
-    second.kill(NodeId(1));
-    second.machine(NodeId(1)).archive = first.archive.clone();
-    second.machine(NodeId(1)).config.archive_after = Some(ms(1000));
-    second.start(NodeId(1));
-    second.pay(2, 3, 1).result.unwrap();
-    second.run_for(ms(10_000));
-    assert!(first.archive.files() == files, "the first cluster's files are not as they were");
-    assert!(second.status(NodeId(1)).unwrap().counters.failed_uploads > 0);
+    // The archive is so slow that the first try is undone.
+    scene.machine(NodeId(1)).archive_delay = ms(5000);
+    let client = scene.client.clone();
+    assert!(scene.finish(async move { client.raw.merge(RangeId(1 << 30)).await }).is_err());
+    scene.run_for(ms(20_000));
+    scene.ask(async |client| client.raw.merge(RangeId(1 << 30)).await);
+    scene.machine(NodeId(1)).archive_delay = ms(0);
+    scene.settle();
+    assert!(all_evicted(&scene), "an id has been forgotten");
+    scene.verify();
 }
