@@ -1,6 +1,6 @@
 //! The requests that wait for one range's leader, and whom to ask next on their behalf.
 
-use std::time::Duration;
+use std::{mem, time::Duration};
 
 use tally_types::{NodeId, RangeId, Rejection, Route, Serial, Timestamp, Uptime};
 
@@ -70,6 +70,12 @@ pub(crate) struct Search {
     pub asked: Option<NodeId>,
     /// That node said that it is the right one, only not yet.
     promising: bool,
+    /// A leader that was named by a route which the cache did not take.
+    pub hint: Option<NodeId>,
+    /// The last probe went to a node that is no member of the range.
+    asked_outsider: bool,
+    /// Where the round of such nodes has got to.
+    outsiders: u64,
     /// Where the round of candidates has got to.
     rotation: u64,
     /// Answers in a row from nodes that knew nothing of the range.
@@ -90,6 +96,9 @@ impl Search {
             clock_uncertain: false,
             asked: None,
             promising: false,
+            hint: None,
+            asked_outsider: false,
+            outsiders: rotation,
             rotation,
             disowned: 0,
             lookup_at: now + LOOKUP_INTERVAL,
@@ -117,6 +126,33 @@ impl Search {
         self.asked
     }
 
+    /// Chooses a node that is not among the `members`, for at most every other probe: the hint, or else
+    /// one of the `seeds`. A range that went back in time can be led there, while its newer descriptor
+    /// has no leader.
+    pub fn choose_outsider(
+        &mut self,
+        members: &[NodeId],
+        seeds: &[NodeId],
+        peers: &mut Peers,
+    ) -> Option<NodeId> {
+        if mem::take(&mut self.asked_outsider) {
+            return None;
+        }
+        let is_outside = |node: &NodeId| !members.contains(node);
+        let hint = self.hint.take().filter(|node| is_outside(node) && peers.usable(*node));
+        let choice = hint.or_else(|| {
+            let seeds: Vec<_> = seeds.iter().copied().filter(is_outside).collect();
+            peers.pick(&seeds, self.outsiders)
+        });
+        (self.asked_outsider, self.outsiders) = (choice.is_some(), self.outsiders + 1);
+        choice
+    }
+
+    /// Whether the search has outlasted an election.
+    pub fn is_overdue(&self, now: Uptime) -> bool {
+        self.looked_up || now >= self.lookup_at
+    }
+
     /// Takes note of an answer to a probe that did not end the search.
     pub fn rejected(&mut self, now: Uptime, from: NodeId, rejection: &Rejection) {
         self.promising = *rejection == Rejection::Unavailable;
@@ -130,6 +166,8 @@ impl Search {
                 let member = routes.iter().map(|route| &route.descriptor).any(|descriptor| {
                     Some(descriptor.id) == range && descriptor.members().any(|node| node == from)
                 });
+                let own = routes.iter().find(|route| Some(route.descriptor.id) == range);
+                self.hint = own.and_then(|route| route.leader).or(self.hint);
                 self.disowned = if member { 0 } else { self.disowned + 1 };
             }
             _ => {

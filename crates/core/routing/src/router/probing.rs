@@ -92,7 +92,8 @@ impl<T> Router<T> {
     }
 
     /// Takes a route from its own leader, and believes that whatever terms are cached, unless a newer
-    /// descriptor is. A range that went back in time can have had higher terms.
+    /// descriptor is. A range that went back in time can have had higher terms. If that newer descriptor leads
+    /// nowhere, its search tries this leader.
     pub fn learn_from_leader(&mut self, now: Uptime, route: Route) {
         let (descriptor, leader) = (route.descriptor.clone(), route.leader);
         self.learn(route);
@@ -101,6 +102,8 @@ impl<T> Router<T> {
             && cached.is_some_and(|it| it.descriptor == descriptor && it.leader != Some(leader))
         {
             self.leader_found(now, descriptor.id, leader);
+        } else if let Some(search) = self.searches.get_mut(&SearchTarget::Leader(descriptor.id)) {
+            search.hint = leader;
         }
     }
 
@@ -214,6 +217,11 @@ impl<T> Router<T> {
             None if route.is_none() && self.looked_up.is_none() => (self.home, 1),
             None => (self.home, others.len().max(1)),
         };
+        // The directory cannot be looked up, so other nodes are asked for it instead.
+        let asks_around =
+            target == SearchTarget::Leader(RangeId::DIRECTORY) && search.is_overdue(now);
+        let seeds = if asks_around { self.seeds.as_slice() } else { &[] };
+        let outsider = search.choose_outsider(&others, seeds, &mut self.peers);
         let rounds = if search.version.is_some() { 2 } else { 1 };
         if search.probes as usize >= rounds * others.len() {
             // One seed each round: a search among hundreds must still come back to the replicas.
@@ -222,7 +230,7 @@ impl<T> Router<T> {
             others.extend(self.seeds.iter().cycle().skip(first).take(count));
         }
 
-        let node = search.choose(favourite, &others, &mut self.peers);
+        let node = outsider.or_else(|| search.choose(favourite, &others, &mut self.peers));
         search.probe_at = match node {
             Some(_) => now + timeout,
             None => now + backoff(search.probes, &mut self.rng),
