@@ -36,3 +36,9 @@ leave a range waiting for `--trust-disk` on more nodes.
 A node that drops a branch now also ends its term there, so that its vote cannot make its next replica follow that branch. No run showed that happening.
 
 Every use of a term outside the range's own code was read, and none narrows it.
+
+A node whose disk was emptied or put back gave a second revival the number of its first. Trying a recovery again, from copies of the survivors' disks, did that at
+once. A replica left from the first try would have passed for one of the second. The number now rises by a random step, so the same node repeats one with a chance of 1 in 65,536, or more once a range has had many branches:
+`no_two_recoveries_from_the_same_survivors_begin_the_same_branch`. A revived range's terms now take up to nine bytes.
+
+`a_range_goes_on_if_the_first_leader_of_a_branch_fails_at_once` was run again without its fix, and failed.

@@ -28,3 +28,4 @@ run the roll call. The simulator's check of leases leaves that range out in thes
 
 A revived directory serves, so it can move, and a late report of its own older state might have it drop its own branch. That takes two such reports, with
 a roll call between them. In 18 runs, its replicas were moved while its leader's messages were delayed, repeated or unanswered. None dropped it.
+With the reports handed to it, it did: see [bug 131](bug-131-wrong-branch-abandoned.md).

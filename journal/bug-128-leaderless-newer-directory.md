@@ -1,4 +1,4 @@
-# Bug 128: a newer directory without a leader keeps callers from the revived one
+# Bug 128: a newer directory without a leader kept callers from the revived one
 
 ## How it showed
 
@@ -8,14 +8,28 @@ survivors had revived the directory while three voters of a newer one were down,
 ## Cause
 
 Three voters that have restarted need a fourth, and the other two were on the revived branch. The revived directory does not resume while most voters of a
-newer one have their replicas. So neither gives way. A route cache prefers the newer descriptor, which is probably what keeps a caller from the
-directory that serves; that was not traced.
+newer one have their replicas. So neither gives way, and the revived one keeps its older generation.
 
-## Still open
+A route cache keeps the newer descriptor, and drops a leader that is no member of it. So a redirect or a greeting that named the revived directory's leader
+was thrown away. A search asks other nodes only by chance, one seed in each round, and cannot look the directory up in itself.
 
-No fix was tried. Start every node that has its disk before using `--trust-disk`, as the runbook says.
+## Fix
+
+A search now probes a leader that a redirect or a greeting names, even if the cache refuses that route. After two seconds, a search for the directory
+also asks the nodes that are no members, in turn. Either takes at most every other probe. The cache believes a node that answers as the leaseholder, as it did before.
+
+Which directory goes on is the operator's choice. `status` used to ask for a restore. It now names the three nodes, on which `--trust-disk` lets the newer
+directory elect a leader. The revived one is then dropped, and nothing is lost.
 
 ## Test
 
-`known_issue_128_a_client_that_knows_a_newer_directory_with_no_leader_reaches_the_revived_one`, in `crates/testing/sim/tests/survivors.rs`. It shows
-a client that is kept away. A new client is not.
+`callers_that_know_a_newer_directory_with_no_leader_reach_the_revived_one`, for clients and nodes, and `status_says_how_to_give_a_newer_directory_its_leader`,
+in `crates/testing/sim/tests/survivors.rs`.
+
+## Cost
+
+While the directory has no leader, a caller that waits for it sends up to twice as many probes.
+
+## Tried and failed
+
+Following redirects alone. If no voter of the newer directory is on the revived branch, none has a leader to name.

@@ -41,6 +41,15 @@ Nodes 1 to 5 have the same disks and get the same messages in both runs, so they
 from a run in which the old machines were scrapped, so they serve too. Either no directory may ever go on from its survivors, or no cluster may ever
 outgrow a dead node. The first would take `--trust-disk` from every cluster of five nodes, and from every cluster that is moved by copying its disks.
 
+The second case needs no forgotten node. Let the nodes Q be a majority of some range, unknown to the survivors, and let the operator declare them gone.
+
+- In run A they were destroyed.
+- In run B they are only cut off.
+- In run C they are cut off, and the operator does nothing.
+
+The survivors cannot tell A from B, and Q cannot tell B from C, in which it is a majority and must serve. So both serve in B, unless the survivors refuse in A. Refusing the order to decommission
+would not do: starting empty nodes under the ids of Q says the same thing, and every recovery from survivors begins with that.
+
 ## Test
 
 `crates/testing/sim/tests/survivors.rs`, above all
@@ -63,6 +72,9 @@ cell is not filled, and a third dead voter is not replaced by a new node, until 
 
 Only reasoned about: having the roll call wait for every seed, which helps only if the forgotten nodes are seeds; and having no range serve
 without the directory, which breaks a promise, and does not help once the directory has moved too.
+
+Giving late nodes no vote at all was tried, and taken out again. It refuses the moves with which the second case's test begins. But no new node could then replace a dead voter that had a replica of the directory, until the
+operator decommissions that one, which is how the first case begins. And by the argument above, three silent nodes would still do what one does now.
 
 ## Attempts to break it
 

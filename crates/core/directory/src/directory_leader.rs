@@ -181,7 +181,7 @@ impl<C: Copy> DirectoryLeader<C> {
         self.sync_rows(now);
     }
 
-    /// Takes how far the directory's own replica has applied its log. Call it before each tick.
+    /// Takes how far the directory's own replica has applied its log. Call it before each tick and report.
     pub fn note_applied(&mut self, applied: LogPoint) {
         self.joins.applied = applied;
     }

@@ -40,8 +40,8 @@ const WAY_OUT: &str =
 pub struct Revivals {
     /// By the term of the leader that reported each. Two branches of one range can both be waiting.
     waiting: BTreeMap<(RangeId, u64), Revival>,
-    /// See [`ReportResponse::abandoned`](tally_types::ReportResponse::abandoned).
-    pub abandoned: BTreeSet<(RangeId, u64)>,
+    /// Those that were found needless, each with the number of the roll call that showed it.
+    abandoned: BTreeMap<(RangeId, u64), (Arc<Descriptor>, u64)>,
 }
 
 #[derive(Debug)]
@@ -68,6 +68,30 @@ impl Revivals {
         });
         revival.heard = now;
         revival
+    }
+
+    /// Gives up the branch of a range that has been heard of, if it was revived for nothing.
+    pub fn abandon(&mut self, now: Uptime, route: &Route, ranges: &RangeTable) -> bool {
+        let (range, key) = (&route.descriptor, (route.descriptor.id, route.term));
+        let Some(roll_call) = self.waiting.get(&key).map(|it| it.roll_call.0) else { return false };
+        let is_needless = is_needless(now, range, roll_call, ranges);
+        if is_needless && self.abandoned.insert(key, (range.clone(), roll_call)).is_none() {
+            let range = range.id;
+            tracing::warn!(%range, "dropping replicas that went back in time, as newer ones serve");
+        }
+        is_needless
+    }
+
+    /// The ranges that nodes must drop, each with a term of its branch. The order holds only while the
+    /// newer ranges serve, since a later revival can give its branch the same number.
+    pub fn abandoned(
+        &self,
+        now: Uptime,
+        ranges: &RangeTable,
+    ) -> impl Iterator<Item = (&Descriptor, u64)> {
+        self.abandoned.iter().filter_map(move |((_, term), (range, roll_call))| {
+            is_needless(now, range, *roll_call, ranges).then_some((&**range, *term))
+        })
     }
 
     /// What to tell the operator if disks have been lost, and some keys have no range with a leader,
@@ -154,19 +178,6 @@ impl Revival {
         })
     }
 
-    /// Whether the range was revived for nothing, since newer ranges that never went back serve all
-    /// of its keys.
-    pub fn is_needless(&self, now: Uptime, range: &Descriptor, ranges: &RangeTable) -> bool {
-        let is_successor = |entry: &&RangeEntry| {
-            let other = entry.descriptor();
-            other.generation > range.generation
-                && other.revivals() == range.revivals()
-                && self.is_serving(now, entry)
-        };
-        let serving: Vec<_> = ranges.overlapping(&range.span).filter(is_successor).collect();
-        first_of_rest(range, &serving).is_some_and(|first| first.span.start <= range.span.start)
-    }
-
     fn resumption(
         &self,
         now: Uptime,
@@ -181,7 +192,8 @@ impl Revival {
                 && other != range
         };
         let newer = || ranges.overlapping(&range.span).filter(|it| is_newer(it.descriptor()));
-        let serving: Vec<_> = newer().filter(|entry| self.is_serving(now, entry)).collect();
+        let serving: Vec<_> =
+            newer().filter(|entry| is_serving(now, entry, self.roll_call.0)).collect();
         let neighbour = first_of_rest(range, &serving);
         let neighbour = neighbour.filter(|first| first.span.start > range.span.start).cloned();
         let end = neighbour.as_ref().map_or(&range.span.end, |it| &it.span.start);
@@ -212,9 +224,20 @@ impl Revival {
             let is_in_the_way = |it: &&Arc<Descriptor>| {
                 is_newer(it)
                     && it.span.start < *end
-                    && (it.id != RangeId::DIRECTORY || has_majority(it, nodes, &is_newer))
+                    && (it.id != RangeId::DIRECTORY
+                        || 2 * holders(it, nodes, &is_newer).count() > it.voters.len())
             };
             if let Some(other) = replicas.iter().find(is_in_the_way) {
+                if other.id == RangeId::DIRECTORY {
+                    let holders = holders(other, nodes, &is_newer).map(|id| id.to_string());
+                    return Err(format!(
+                        "most voters of a newer directory have their replicas. Start any node that \
+                         is down, and wait a minute. If it still has no leader, and their disks are \
+                         the ones that they stopped with, restart nodes {} with `--trust-disk`. \
+                         Otherwise: {WAY_OUT}",
+                        Vec::from_iter(holders).join(", ")
+                    ));
+                }
                 let other = other.id;
                 return Err(format!("node {id} has a newer replica, of range {other}. {WAY_OUT}"));
             }
@@ -224,7 +247,7 @@ impl Revival {
             if span.start < range.span.start || span.end > range.span.end {
                 return Err(missed_merge(*id));
             }
-            if self.is_serving(now, entry) {
+            if is_serving(now, entry, self.roll_call.0) {
                 return Err(format!("a newer range {id} serves some of its keys. {WAY_OUT}"));
             }
         }
@@ -233,24 +256,35 @@ impl Revival {
         let generation = generations.fold(range.generation_after_revival(), u64::max);
         Ok(Resumption { range: range.clone(), generation, neighbour })
     }
-
-    fn is_serving(&self, now: Uptime, entry: &RangeEntry) -> bool {
-        entry.roll_call >= self.roll_call.0
-            && entry.reported.is_some_and(|at| now - at <= REPORT_TTL)
-    }
 }
 
-/// Whether most voters of `range` have a newer replica, on a disk that has lost nothing.
-fn has_majority(
+/// Whether a leaseholder has lately reported the range, and has answered this roll call.
+fn is_serving(now: Uptime, entry: &RangeEntry, roll_call: u64) -> bool {
+    entry.roll_call >= roll_call && entry.reported.is_some_and(|at| now - at <= REPORT_TTL)
+}
+
+/// Whether a range was revived for nothing, since newer ranges that never went back serve all of its keys.
+fn is_needless(now: Uptime, range: &Descriptor, roll_call: u64, ranges: &RangeTable) -> bool {
+    let is_successor = |entry: &&RangeEntry| {
+        let other = entry.descriptor();
+        other.generation > range.generation
+            && other.revivals() == range.revivals()
+            && is_serving(now, entry, roll_call)
+    };
+    let serving: Vec<_> = ranges.overlapping(&range.span).filter(is_successor).collect();
+    first_of_rest(range, &serving).is_some_and(|first| first.span.start <= range.span.start)
+}
+
+/// The voters of `range` that have a newer replica, on a disk that has lost nothing.
+fn holders(
     range: &Descriptor,
     nodes: &NodeTable,
     is_newer: &impl Fn(&Arc<Descriptor>) -> bool,
-) -> bool {
-    let has_it = |node: &&Node| {
+) -> impl Iterator<Item = NodeId> {
+    let has_it = move |node: &Node| {
         !node.is_recovering && node.replicas.iter().any(|(_, all)| all.iter().any(is_newer))
     };
-    2 * range.voters.iter().filter_map(|id| nodes.get(*id)).filter(has_it).count()
-        > range.voters.len()
+    range.voters.iter().copied().filter(move |id| nodes.get(*id).is_some_and(has_it))
 }
 
 /// The first of the `serving` ranges, if they hold all of `range` from where that one starts.

@@ -251,7 +251,7 @@ impl Group {
             return;
         }
         if self.node.raft.state == StateRole::PreCandidate {
-            self.choose_branch(self.election.needs_override(own, descriptor));
+            self.choose_branch(self.election.needs_override(own, descriptor), host);
             let term = self.term() + 1;
             for pre_vote in self.election.take_pre_votes() {
                 self.step(Message { term, ..pre_vote }, host);
@@ -371,7 +371,7 @@ impl Group {
                 self.election.was_overridden =
                     self.trust.vote_trust(self.disk) == VoteTrust::Overridden;
                 if is_lone(descriptor, host) {
-                    self.choose_branch(self.election.was_overridden);
+                    self.choose_branch(self.election.was_overridden, host);
                 }
                 self.node.campaign().expect("a voter can campaign");
                 self.changed_role(host);

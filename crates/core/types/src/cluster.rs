@@ -137,7 +137,7 @@ pub struct ReportResponse {
     /// Set if the node is not a member of the directory's own range, to the entry of that range's
     /// log as of which this is true.
     pub outside_at: Option<LogPoint>,
-    /// The newest known route for the start of each stray.
+    /// The newest known route for the start of each stray, and of each range in `abandoned`.
     pub routes: Vec<Route>,
     /// Whether the next report should list all of the node's replicas.
     pub wants_replicas: bool,

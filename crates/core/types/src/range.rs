@@ -76,6 +76,14 @@ impl Descriptor {
     }
 }
 
+/// The high half of a Raft term numbers a *branch*: one history of a range's log.
+pub const TERMS_PER_BRANCH: u64 = 1 << 32;
+
+/// The branch of a range's log that a term belongs to. It is zero until `--trust-disk` is needed.
+pub fn branch_of(term: u64) -> u64 {
+    term / TERMS_PER_BRANCH
+}
+
 /// Where to send a range's requests. Only ever a hint: the range checks for itself.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Route {

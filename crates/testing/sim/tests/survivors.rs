@@ -1,7 +1,7 @@
 //! The runbook's "Go on from the survivors", in a cluster of two cells. Nodes 4 and 5 fall behind,
 //! and then nodes 1, 2 and 3 lose their disks.
 
-use std::ops::RangeInclusive;
+use std::{collections::BTreeSet, ops::RangeInclusive};
 
 use tally_client::{AccountId, NewAccount};
 use tally_sim::{BANK, Disk, Layout, Scene, World, ms};
@@ -504,20 +504,58 @@ fn known_issue_17_decommissioned_disks_never_serve_beside_nodes_that_they_do_not
 }
 
 /// Three voters of a newer directory return after a restart. That is one too few to elect a leader.
-#[test]
-#[should_panic(expected = "the revived directory is out of reach")]
-fn known_issue_128_a_client_that_knows_a_newer_directory_with_no_leader_reaches_the_revived_one() {
+fn leave_a_newer_directory_with_no_leader(moved: &[u16], back: &[u16]) -> Scene {
     let mut scene = cluster();
     fall_behind(&mut scene);
-    move_over(&mut scene, RangeId::DIRECTORY, [5, 4, 1]);
+    move_over(&mut scene, RangeId::DIRECTORY, moved.iter().copied());
     scene.run_for(ms(3000));
     nodes(6..=10).for_each(|node| scene.kill(node));
     scene.allow_two_directories();
     go_on_without(&mut scene, [1, 2, 3]);
-    nodes(6..=10).for_each(|node| scene.start(node));
-    scene.run_for(ms(60_000));
-    assert!(scene.leaseholder(BOB).is_some());
-    let client = scene.client.raw.clone();
-    let listed = scene.finish(async move { client.nodes().await });
-    assert!(listed.is_ok(), "the revived directory is out of reach");
+    back.iter().for_each(|node| scene.start(NodeId(*node)));
+    scene.run_for(ms(15_000));
+    scene
+}
+
+#[test]
+fn callers_that_know_a_newer_directory_with_no_leader_reach_the_revived_one() {
+    // Two voters of the newer directory are on the revived branch, or else they are down.
+    let cases: [(&[u16], &[u16]); 2] =
+        [(&[5, 4, 1], &[6, 7, 8, 9, 10]), (&[5, 4, 1, 2, 3], &[6, 9, 10])];
+    for (moved, back) in cases {
+        let mut scene = leave_a_newer_directory_with_no_leader(moved, back);
+        let client = scene.client.raw.clone();
+        let listed = scene.finish(async move { client.nodes().await });
+        let listed = listed.expect("the revived directory is out of reach");
+        for node in listed.iter().filter(|node| back.contains(&node.member.id.0)) {
+            assert!(node.health.is_some(), "node {} does not report", node.member.id);
+        }
+    }
+}
+
+#[test]
+fn status_says_how_to_give_a_newer_directory_its_leader() {
+    let mut scene = leave_a_newer_directory_with_no_leader(&[5, 4, 1], &[6, 7, 8, 9, 10]);
+    let reasons = reasons(&mut scene);
+    assert!(reasons.contains("restart nodes 6, 9, 10 with `--trust-disk`"), "{reasons}");
+    [6, 9, 10].into_iter().for_each(|node| trust(&mut scene, NodeId(node)));
+    scene.verify();
+    assert!(scene.replica(NodeId(10), RangeId::DIRECTORY).is_some());
+}
+
+/// The runbook has the operator copy the survivors' disks, so a recovery can be tried again. A replica from an
+/// earlier try must not pass for one of the later. Among six tries, some node is the candidate twice.
+#[test]
+fn no_two_recoveries_from_the_same_survivors_begin_the_same_branch() {
+    let mut scene = Scene::new(&Layout::plain(5), &[]);
+    fall_behind(&mut scene);
+    let mut branches = BTreeSet::new();
+    for _ in 0..6 {
+        let copies = [4, 5].map(|node| (NodeId(node), scene.copy_disk(NodeId(node))));
+        go_on_without(&mut scene, [1, 2, 3]);
+        let branch = scene.replica(NodeId(4), RangeId::DIRECTORY).unwrap().branch();
+        assert!(branch > 0 && branches.insert(branch), "{branch} is among {branches:?}");
+        nodes(1..=3).for_each(|node| scene.kill(node));
+        copies.into_iter().for_each(|(node, disk)| scene.swap_disk(node, disk));
+    }
 }

@@ -3,8 +3,8 @@
 use std::{collections::BTreeMap, time::Duration};
 
 use tally_types::{
-    DirectoryRequest, Duty, NodeId, NodeStatus, Overload, RangeStatus, Rejection, Report,
-    ReportResponse, Response, Resumption, Route, Timestamp, Uptime,
+    DirectoryRequest, Duty, NodeId, NodeStatus, Overload, RangeId, RangeStatus, Rejection, Report,
+    ReportResponse, Response, Resumption, Route, Timestamp, Uptime, branch_of,
 };
 
 use super::DirectoryLeader;
@@ -41,8 +41,10 @@ impl<C: Copy> DirectoryLeader<C> {
         if !(1..NodeId::LIMIT).contains(&member.id.0) {
             return Err(Rejection::Invalid(format!("{} is not a valid node id", member.id)));
         }
-        // No range can count on a node that the directory has never stored, so none is asked.
-        if self.loader.is_done() && self.node_table.get(node).is_none() {
+        // No range can count on a node that the directory has never stored, so none is asked. But a
+        // directory that went back may have forgotten the node, and the timestamps that it gave out.
+        let forgets_nothing = branch_of(self.joins.applied.term) == 0;
+        if self.loader.is_done() && forgets_nothing && self.node_table.get(node).is_none() {
             self.node_table.get_or_insert(node).recovery = recovering.map(|it| (it, 0));
         }
         if !health.disk_hangs {
@@ -92,7 +94,10 @@ impl<C: Copy> DirectoryLeader<C> {
         }
         // Until the rows are read the list lacks members, and the node's own list is better.
         let digest = if self.loader.is_done() { self.node_table.digest() } else { members_digest };
-        let routes = strays.iter().filter_map(|stray| self.range_table.find(&stray.span.start));
+        let abandoned: Vec<_> = self.revivals.abandoned(now, &self.range_table).collect();
+        let outdated =
+            strays.iter().map(|it| &**it).chain(abandoned.iter().map(|(range, _)| *range));
+        let routes = outdated.filter_map(|range| self.range_table.find(&range.span.start));
         let ranges = self.range_table.iter().map(|entry| entry.descriptor());
         let expected = ranges.filter(|range| range.members().any(|member| member == node));
         Ok(ReportResponse {
@@ -107,7 +112,7 @@ impl<C: Copy> DirectoryLeader<C> {
             resumptions,
             superseding,
             stamped: if has_a_past { self.highest_logged } else { Timestamp::ZERO },
-            abandoned: self.revivals.abandoned.iter().copied().collect(),
+            abandoned: abandoned.iter().map(|(range, term)| (range.id, *term)).collect(),
             ..report_response
         })
     }
@@ -122,14 +127,13 @@ impl<C: Copy> DirectoryLeader<C> {
     ) -> Vec<Resumption> {
         let mut resumptions = Vec::new();
         for route in revived.iter().filter(|_| self.loader.is_done()) {
-            let revival = self.revivals.hear(now, route, &mut self.roll_call);
-            if revival.is_needless(now, &route.descriptor, &self.range_table) {
-                let range = route.descriptor.id;
-                if self.revivals.abandoned.insert((range, route.term)) {
-                    tracing::warn!(%range, "dropping replicas that went back in time, as newer ones serve");
-                }
+            // A revived directory serves, and so can move. A late report then shows its own past.
+            let is_own = route.descriptor.id == RangeId::DIRECTORY
+                && branch_of(route.term) == branch_of(self.joins.applied.term);
+            if !is_own && self.revivals.abandon(now, route, &self.range_table) {
                 continue;
             }
+            let revival = self.revivals.hear(now, route, &mut self.roll_call);
             let (nodes, gone) = (&self.node_table, &self.joins.stored.gone);
             match revival.judge(now, &route.descriptor, (nodes, gone), &self.range_table) {
                 Ok(resumption) if self.revivals.is_turn_of(now, route) => {

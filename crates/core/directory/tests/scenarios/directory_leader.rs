@@ -154,6 +154,52 @@ fn an_emptied_node_is_told_the_highest_timestamp_that_any_node_has_logged() {
 }
 
 #[test]
+fn only_a_directory_that_never_went_back_knows_that_a_node_is_new() {
+    for (term, needs_roll_call) in [(1, false), (1028 << 32, true)] {
+        let mut toy = manual(5);
+        toy.term = term;
+        toy.run(seconds(1));
+        let join =
+            |report: &mut Report| (report.member.id, report.recovering) = (NodeId(6), Some(1));
+        report(&mut toy, join);
+        toy.run(seconds(1));
+        assert_eq!(report(&mut toy, join).expected.is_none(), needs_roll_call);
+    }
+}
+
+/// What is abandoned once a range has moved, and its earlier state is then reported twice as revived in `term`.
+fn abandoned_after_a_move(toy: &mut Toy, range: RangeId, term: u64) -> Vec<(RangeId, u64)> {
+    let old = Route { term, ..toy.range(range).route.clone() };
+    toy.order(Order::Move { range, from: NodeId(2), to: NodeId(6) }).unwrap();
+    let roll_call = report(toy, |report| report.revived.push(old.clone())).roll_call;
+    response_after(toy, 1, Some(roll_call));
+    report(toy, |report| report.revived.push(old)).abandoned
+}
+
+/// A later revival of the range can have a branch of the same number, and the last copy of the data.
+#[test]
+fn a_branch_is_abandoned_only_while_a_newer_range_serves() {
+    let (mut toy, term) = (manual(6), 1028 << 32);
+    assert_eq!(abandoned_after_a_move(&mut toy, DATA, term), [(DATA, term)]);
+
+    // No leaseholder is heard from.
+    toy.now = toy.now + seconds(5);
+    assert_eq!(report(&mut toy, |_| ()).abandoned, []);
+}
+
+/// The reports are an earlier leader's, and have arrived late.
+#[test]
+fn a_directory_never_abandons_its_own_branch() {
+    let mut toy = manual(6);
+    let own = toy.applied().term;
+    assert_eq!(abandoned_after_a_move(&mut toy, RangeId::DIRECTORY, own), []);
+
+    let other = own + (1028 << 32);
+    let abandoned = abandoned_after_a_move(&mut manual(6), RangeId::DIRECTORY, other);
+    assert_eq!(abandoned, [(RangeId::DIRECTORY, other)]);
+}
+
+#[test]
 fn a_directory_leader_with_a_slow_clock_reads_all_that_its_predecessors_wrote() {
     let (now, written) = (Uptime::ZERO, Timestamp::ZERO + seconds(100));
     let mut directory_leader = DirectoryLeader::<()>::new(Policy::default(), 1, written, now);

@@ -49,6 +49,8 @@ pub struct Toy {
     pub rows: Rows,
     pub traffic: Traffic,
     pub writes: Writes,
+    /// The Raft term of the directory's range.
+    pub term: u64,
     pub delayed: Vec<Request>,
     /// Every change that the directory leader has asked for.
     pub asked: Vec<Reshape>,
@@ -72,6 +74,7 @@ impl Toy {
             rows: Rows::default(),
             traffic: Traffic::default(),
             writes: Writes::Work,
+            term: 1,
             delayed: Vec::new(),
             asked: Vec::new(),
             directory_leader: DirectoryLeader::new(
@@ -109,8 +112,8 @@ impl Toy {
     }
 
     /// How far the directory's log has been applied, by every node that is up.
-    fn applied(&self) -> LogPoint {
-        LogPoint { index: self.now.0, term: 1 }
+    pub fn applied(&self) -> LogPoint {
+        LogPoint { index: self.now.0, term: self.term }
     }
 
     pub fn run(&mut self, span: Duration) {

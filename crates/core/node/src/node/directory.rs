@@ -101,7 +101,16 @@ impl Node {
         }
         self.host.revived.extend(response.superseding.into_iter().map(|range| (range.id, range)));
         for (range, term) in response.abandoned {
-            self.abandon(range, branch_of(term));
+            // The directory may not know yet that the newer range has since been lost, and revived.
+            let is_older = |own: &Descriptor| {
+                let mut newer = response.routes.iter().map(|route| &route.descriptor);
+                newer.any(|it| it.span.contains(&own.span.start) && it.generation > own.generation)
+            };
+            if range == RangeId::DIRECTORY
+                || self.replica(range).is_some_and(|replica| is_older(replica.descriptor()))
+            {
+                self.abandon(range, branch_of(term));
+            }
         }
         for route in response.routes {
             self.drop_strays(&route);

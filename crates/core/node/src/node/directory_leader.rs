@@ -58,9 +58,10 @@ impl Node {
             outside_at: (!is_member).then_some(replica.state().applied),
             ..ReportResponse::default()
         };
-        self.directory_leader()
-            .expect("there is a tenure")
-            .take_report(now, caller, *report, response);
+        let applied = replica.state().applied;
+        let directory_leader = self.directory_leader().expect("there is a tenure");
+        directory_leader.note_applied(applied);
+        directory_leader.take_report(now, caller, *report, response);
     }
 
     fn await_directory_leader(&mut self, caller: Caller, request: Request) {

@@ -15,18 +15,19 @@
 //! for missing, and offers a snapshot, which it takes only from a later branch.
 //!
 //! Each branch is begun by one campaign. A candidate that has merely heard of a later branch
-//! therefore begins one of its own.
+//! therefore begins one of its own. The number ends in the candidate's id, and the rest rises by a random
+//! step, since the candidate may have begun a branch that its disk has forgotten.
 
-use tally_types::{NodeId, testhooks::reached};
+use rand::RngExt;
+pub use tally_types::branch_of;
+use tally_types::{NodeId, TERMS_PER_BRANCH, testhooks::reached};
 
 use super::Group;
+use crate::Host;
 
-const TERMS_PER_BRANCH: u64 = 1 << 32;
-
-/// The branch of a range's log that a term belongs to. It is zero until `--trust-disk` is needed.
-pub fn branch_of(term: u64) -> u64 {
-    term / TERMS_PER_BRANCH
-}
+/// A new branch skips at most one in this many of the numbers that are left in the lower half. So
+/// skipping cannot use the numbers up.
+const MAX_SKIPPED_SHARE: u64 = 32;
 
 impl Group {
     pub fn branch(&self) -> u64 {
@@ -66,11 +67,14 @@ impl Group {
     }
 
     /// Call this just before Raft takes the next term, to ask for votes.
-    pub(super) fn choose_branch(&mut self, is_overridden: bool) {
+    pub(super) fn choose_branch(&mut self, is_overridden: bool, host: &mut Host) {
         if is_overridden || self.is_branching() {
             reached("log branched");
             let nodes = u64::from(NodeId::LIMIT);
-            let branch = (branch_of(self.term()) / nodes + 1) * nodes + self.node.raft.id;
+            let last = branch_of(self.term()) / nodes;
+            let left = (branch_of(u64::MAX) / nodes / 2).saturating_sub(last);
+            let skipped = host.rng.random_range(0..=left / MAX_SKIPPED_SHARE);
+            let branch = (last + 1 + skipped) * nodes + self.node.raft.id;
             self.node.raft.term = branch * TERMS_PER_BRANCH + self.term_in_branch();
         }
     }
