@@ -24,17 +24,31 @@ A node claims its timestamps in *blocks* (`node/src/node/timestamps.rs`), which 
 once the blocks of all its timestamps are synced. A later incarnation stamps nothing in those blocks. A new store takes no writes until a roll call has told it the highest
 timestamp in any range's log, and it has caught up in its own ranges. The directory has timestamps of its own, since that roll call needs its writes.
 
-With `--trust-disk`, a new store waits for that for 5 s, since a range that is gone for good never answers. It then goes by the logs of its own replicas.
+That wait has no limit, with `--trust-disk` or without. A store that a peer shows to have been rolled back waits in the same way, even if it has caught up and keeps its id.
 
 ## Still open
 
-A node can repeat a timestamp if it has forgotten its blocks, *and* its clock is behind timestamps that it gave out. It can forget them in two ways:
+A node can repeat a timestamp if its whole volume is rolled back, no node that could show that has reached it since ([8](bug-08-rolled-back-volumes.md)), *and* its clock is
+behind timestamps that it gave out. `--restored` makes that safe. `known_issue_27_a_rollback_that_no_peer_can_show_repeats_no_timestamp` is expected to fail.
 
-- Its whole volume is rolled back where no peer can show it ([8](bug-08-rolled-back-volumes.md)). That cannot be told from a plain restart.
-- It starts on an old copy with `--trust-disk`, no roll call ends within 5 s, and its own replicas lack those timestamps then. Waiting for ever would close this, but a
-  range that is gone for good would then stop the node's writes to all the others.
+No check can close this while timestamps are divided among nodes, and a range goes on without the others. Let node X vote in ranges R and S, which have no other voter in
+common. Let X have the only clock in either that is certain enough to lead. Take two executions that are the same up to a moment s, at which X is cut off from all but R's voters.
 
-`known_issue_27_a_trusted_copy_that_starts_cut_off_repeats_no_timestamp` shows the second, and is expected to fail.
+| | Harmless | Harmful |
+|---|---|---|
+| At s | X loses power | A snapshot of X's volume is made |
+| From s to u | Nothing | R commits a transfer, which X stamps t. Then X loses power |
+| At u | X starts, and reaches only S's voters | The same, but X starts on the snapshot |
+| After u | S commits a transfer, which X stamps t | The same |
+
+In the first, S has all its voters and no disk has forgotten anything. So [promise 5](../docs/promises.md#5-without-a-majority-or-with-too-uncertain-a-clock-it-waits-or-refuses) has it commit, and t is
+whatever X then chooses. In the second, R has all its voters, so it must commit too. Its clocks may lie, so let them read what makes X choose t, which is one of X's own. S's other voters get no
+message from s to u in either, and from u on X has the same bytes in both. So S's voters have the same states, clocks and messages in both, and commit at t in both.
+
+No record that a quorum keeps can help, since R's quorum has it and only S's is asked. The argument leaves two ways out:
+
+- Have S wait for R after a plain restart. That was tried, and is below.
+- Divide timestamps among ranges. The number of ranges has no limit, and each would get that share of the nanoseconds. With the 10 bits that name a node now, a cluster could have 1,023 ranges. This was not built.
 
 ## Test
 
@@ -59,7 +73,8 @@ down during the read. They fail again without the ceiling.
 - A commit that is stamped outside its node's synced blocks waits for one more sync. That takes a row whose floor is over half a second ahead, or a disk that has just stalled.
 - A node whose clock is inside one of its earlier blocks takes no writes. With honest clocks that is over by the time that it may lead, or up to 3 s later on slow disks.
 - A node on a new store takes no writes while any range has no leaseholder, or while any range's log is ahead of its clock. Other replicas lead meanwhile, if they can.
-- A node on a copy takes no writes for up to 5 s after a start with `--trust-disk`.
+- So does a node on a copy, even with `--trust-disk`. If every node is on a copy, and a range is gone for good, a backup must be restored.
+- Once the directory has been revived, a node with a new id waits for a roll call too.
 - Reports, their responses and the store's record each have more fields.
 
 The ceiling was not timed alone on real processes, but [the benchmarks](../docs/measurements/benchmarks.md#what-the-fixes-of-bugs-cost) have what all the fixes cost together.
@@ -68,6 +83,13 @@ The ceiling was not timed alone on real processes, but [the benchmarks](../docs/
 
 Proposing the ceiling as a read arrives saves that first read a round trip. But a deposed leader then appends an entry for every
 range that it is asked about. A ceiling that is renewed in every range, read or not, would keep idle ranges busy.
+
+A roll call after *every* restart was built, and taken out again. After a blackout, one range with no majority then stopped the writes of all the others:
+`a_range_takes_writes_after_a_blackout_though_another_has_no_majority` failed. And one commit from a fast clock kept every node that had restarted from writing, until that time had come.
+That trades a tie after three rare faults for an outage after two common ones.
+
+With `--trust-disk`, a new store used to give up on the roll call after 5 s, and go by its own replicas. That was a guess, and
+`a_trusted_copy_that_starts_cut_off_repeats_no_timestamp` showed it wrong.
 
 One high-water mark for each node was not built. One timestamp from a fast clock would keep its node from stamping in any range, through every restart, until that time had come.
 
@@ -88,3 +110,6 @@ One high-water mark for each node was not built. One timestamp from a fast clock
 - In the simulator one range lost its majority. Another range still took writes with a newcomer as its leaseholder, and after an emptied node was the only one left with its newest entry.
   With *every* voter restarted under `--restored`, it took none until the first range was back. That is the cost above.
 - A node that had restarted 20 times on a clock an hour fast took writes again on the true time. A lone node's first write after a restart was not delayed, though its syncs had taken 0.9 s.
+- **Two more holes, now closed.** A volume that had caught up after a rollback ignored a peer's proof of it, and went on with its old blocks:
+  `a_node_that_is_shown_its_rollback_late_repeats_no_timestamp`. And a directory that had gone back took a node that it had forgotten for a new one, which has no timestamps to avoid:
+  `only_a_directory_that_never_went_back_knows_that_a_node_is_new`.

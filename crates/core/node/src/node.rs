@@ -198,7 +198,7 @@ impl Node {
             monitor: HealthMonitor::new(config.epsilon_limit, stamped),
             has_uncertain_start: clock.epsilon() > config.epsilon_limit,
             recovery: Recovery::new(identity.was_ready && identity.knows_its_blocks(), now.uptime),
-            blocks: BlockKeeper::new(identity.blocks().clone(), now.uptime),
+            blocks: BlockKeeper::new(identity.blocks().clone()),
             identity,
             seeds: Seeds::default(),
             marked_at: now.uptime,

@@ -5,7 +5,7 @@
 
 use tally_client::{AccountId, NewAccount};
 use tally_sim::{Disk, Layout, Scene, ms};
-use tally_types::{NodeId, testhooks};
+use tally_types::{NodeId, RangeId, testhooks};
 
 const ALICE: u64 = 10;
 const CAROL: u64 = 11;
@@ -159,14 +159,75 @@ fn a_node_on_a_trusted_copy_repeats_no_timestamp() {
     pay_again_and_compare(scene);
 }
 
-/// By the time that it meets the others, it has given up waiting for them.
+/// No wait is long enough to show that its own replicas have all its timestamps.
 #[test]
-#[should_panic(expected = "two commits share a timestamp")]
-fn known_issue_27_a_trusted_copy_that_starts_cut_off_repeats_no_timestamp() {
+fn a_trusted_copy_that_starts_cut_off_repeats_no_timestamp() {
     let mut scene = books_with_a_trusted_copy();
     scene.network.cut(&[STAMPER], &[1, 3, 4, 5].map(NodeId));
     scene.start(STAMPER);
     scene.run_for(ms(8000));
     scene.network.heal();
     pay_again_and_compare(scene);
+}
+
+/// The stamper is given Alice's range, whose other voters are in the second cell, and pays in it. It
+/// then goes back to a snapshot of its volume from before that, and is cut off from that cell. The first cell
+/// has not heard from it since the snapshot, and cannot tell all this from a plain restart.
+fn books_with_an_unnoticed_rollback() -> Scene {
+    let mut scene = books(&Layout { spares: 5, ..Layout::plain(5) });
+    let range = scene.range_of(ALICE);
+    let move_replica = |scene: &mut Scene, range, from, to| {
+        scene
+            .ask(async move |client| client.raw.move_replica(range, NodeId(from), NodeId(to)).await)
+    };
+    for range in [range, RangeId::DIRECTORY] {
+        (1..=5).for_each(|from| move_replica(&mut scene, range, from, from + 5));
+    }
+    let [near, far] = [[1, 3, 4, 5].as_slice(), &[6, 7, 8, 9, 10]]
+        .map(|ids| Vec::from_iter(ids.iter().copied().map(NodeId)));
+    scene.network.cut(&[STAMPER], &near);
+    scene.run_for(ms(1000));
+    let old = scene.copy_disk(STAMPER);
+    move_replica(&mut scene, range, 7, 2);
+    let mut scene = commit_in_the_future(scene);
+    pay_at_the_stamper(&mut scene, ALICE, CAROL);
+    scene.swap_disk(STAMPER, old);
+    scene.network.heal();
+    scene.network.cut(&[STAMPER], &far);
+    scene.start(STAMPER);
+    scene.run_for(ms(5000));
+    scene
+}
+
+/// It has caught up by then, so it keeps its store's id.
+#[test]
+fn a_node_that_is_shown_its_rollback_late_repeats_no_timestamp() {
+    let mut scene = books_with_an_unnoticed_rollback();
+    scene.network.heal();
+    scene.run_for(ms(5000));
+    pay_at_the_stamper(&mut scene, BOB, DAVE);
+    assert_both_paid_at_different_timestamps(scene);
+}
+
+#[test]
+#[should_panic(expected = "two commits share a timestamp")]
+fn known_issue_27_a_rollback_that_no_peer_can_show_repeats_no_timestamp() {
+    let mut scene = books_with_an_unnoticed_rollback();
+    pay_at_the_stamper(&mut scene, BOB, DAVE);
+    scene.network.heal();
+    assert_both_paid_at_different_timestamps(scene);
+}
+
+/// This rules out a roll call after every restart, which would close the case above.
+#[test]
+fn a_range_takes_writes_after_a_blackout_though_another_has_no_majority() {
+    let mut scene = books(&Layout { spares: 5, ..Layout::plain(5) });
+    let range = scene.range_of(ALICE);
+    for (from, to) in [(1, 6), (2, 7), (3, 8)].map(|(from, to)| (NodeId(from), NodeId(to))) {
+        scene.ask(async move |client| client.raw.move_replica(range, from, to).await);
+    }
+    scene.nodes().into_iter().for_each(|node| scene.cut_power(node));
+    (1..=5).for_each(|node| scene.start(NodeId(node)));
+    scene.run_for(ms(10_000));
+    scene.pay(BOB, DAVE, 1).result.unwrap();
 }

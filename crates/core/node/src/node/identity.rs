@@ -62,6 +62,9 @@ impl Node {
                 self.review_confirmation();
             }
             has_changed = self.identity.check(&sender).map_err(|halt| self.stop(halt)).ok()?;
+            if self.identity.was_rolled_back(&sender) {
+                self.relearn_blocks();
+            }
             has_changed |= self.identity.hear(frame.from, &sender);
         }
         let is_witness = match self.cluster() {

@@ -9,27 +9,27 @@
 //! A new store knows nothing of its node's blocks. But the log of some range bounds every timestamp
 //! that has committed. So the store takes no writes until a roll call has told it the highest such
 //! bound, and it has caught up in its own ranges. It then treats all below as one block.
-//! A range that is gone for good would never answer, so with `--trust-disk` that wait has a limit.
+//! That wait has no limit, even with `--trust-disk`: a range that is silent may have the highest.
+//! A store that keeps its id, though a peer shows that it was rolled back, does the same.
 
 use std::{collections::VecDeque, time::Duration};
 
 use tally_range::RaftMessage;
 use tally_txn::{BLOCK_LENGTH, TimestampBlocks};
-use tally_types::{NodeId, Rejection, Timestamp, Uptime, testhooks::reached};
+use tally_types::{NodeId, Rejection, Timestamp, testhooks::reached};
 
 use super::Node;
 use crate::STORE_RECORD;
 
 /// On a slow disk a block reaches further, by a few syncs but at most by this.
 const MAX_SYNC_ALLOWANCE: Duration = Duration::from_secs(3);
-/// With `--trust-disk`, a new store waits this long for a roll call, and then goes by its own replicas.
-const TRUSTED_WAIT: Duration = Duration::from_secs(5);
 
 #[derive(Debug)]
 pub(super) struct BlockKeeper {
     /// The blocks of earlier incarnations.
     earlier: TimestampBlocks,
-    started: Uptime,
+    /// This incarnation has had its roll call.
+    has_recovered: bool,
     /// The highest timestamp in any range's log, as far as roll calls have said.
     pub heard_of: Timestamp,
     /// The blocks as each unfinished log batch has them.
@@ -41,9 +41,9 @@ pub(super) struct BlockKeeper {
 }
 
 impl BlockKeeper {
-    pub fn new(earlier: TimestampBlocks, started: Uptime) -> Self {
+    pub fn new(earlier: TimestampBlocks) -> Self {
         let (heard_of, unsynced, awaited, held) = Default::default();
-        Self { earlier, started, heard_of, unsynced, awaited, held }
+        Self { earlier, has_recovered: false, heard_of, unsynced, awaited, held }
     }
 
     /// Returns `message` if it may be sent, now that the log has done the batch `logged`.
@@ -121,19 +121,28 @@ impl Node {
         self.replicas.iter().map(|replica| replica.state().high).max().unwrap_or_default()
     }
 
+    /// Takes no more writes until a roll call has ended, since a rollback has taken blocks with it.
+    pub(super) fn relearn_blocks(&mut self) {
+        if self.identity.knows_its_blocks() && !self.blocks.has_recovered {
+            reached("blocks of timestamps were rolled back");
+            self.identity.set_knows_its_blocks(false);
+            self.identity.save_in_log(&mut self.host.out.log);
+            self.recovery.forget_ranges();
+        }
+    }
+
     /// Lets a new store stamp, once it has caught up in all its ranges. Those have then admitted it,
     /// so a process that it replaced can commit nothing more.
     pub(super) fn recover_blocks(&mut self) {
-        let gives_up = self.host.incarnation.trust_disk
-            && self.host.uptime - self.blocks.started >= TRUSTED_WAIT;
-        if self.identity.knows_its_blocks() || (self.recovery.lacks_ranges() && !gives_up) {
+        if self.identity.knows_its_blocks() || self.recovery.lacks_ranges() {
             return;
         }
         let highest = self.blocks.heard_of.max(self.highest_logged());
+        self.blocks.has_recovered = true;
         self.blocks.earlier.add(Timestamp::ZERO, highest);
         self.host.timestamps.avoid(highest);
         self.record_blocks();
-        self.identity.note_blocks_known();
+        self.identity.set_knows_its_blocks(true);
         self.identity.save_in_log(&mut self.host.out.log);
     }
 }

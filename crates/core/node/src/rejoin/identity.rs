@@ -316,8 +316,8 @@ impl Identity {
         self.record.knows_its_blocks
     }
 
-    pub fn note_blocks_known(&mut self) {
-        self.record.knows_its_blocks = true;
+    pub fn set_knows_its_blocks(&mut self, knows: bool) {
+        self.record.knows_its_blocks = knows;
     }
 
     /// Makes the next mark, in the log batch being filled.

@@ -44,6 +44,11 @@ impl Recovery {
         self.lacking.as_ref().is_none_or(|lacking| !lacking.is_empty())
     }
 
+    /// Has the node ask the directory for its ranges, as a new store does.
+    pub fn forget_ranges(&mut self) {
+        self.lacking = None;
+    }
+
     /// Takes the directory's list of the node's ranges. Keys that an earlier list left out are new to
     /// the node, and are not waited for, or a stream of moves could keep the node from being ready.
     /// A range that has split off is waited for, since it may have left before the store's admission.

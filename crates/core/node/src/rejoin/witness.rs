@@ -135,6 +135,12 @@ impl Identity {
         sender.yours.is_some_and(|mark| self.record.has_made(mark) == Some(false))
     }
 
+    /// Whether that mark is not merely of a store that this one replaced.
+    pub fn was_rolled_back(&self, sender: &Credentials) -> bool {
+        let is_own = |mark: Mark| mark.store.is_of_lineage(self.record.mark.store);
+        sender.yours.is_some_and(is_own) && self.is_disproved_by(sender)
+    }
+
     /// Notes that leaders have confirmed every replica.
     pub fn confirm(&mut self) {
         self.record.confirmed = self.record.mark.count;
