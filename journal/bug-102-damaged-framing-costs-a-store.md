@@ -122,6 +122,7 @@ The power-loss test now fails on a salvage or a new store id too. It met neither
   Such a log is now salvaged first. Test: `a_bad_header_on_the_newest_file_of_old_batches_costs_nothing`.
 - **The test's own premise,** that no batch has more than three entries. A purge in the background can copy more into one, and 87 of 400 runs still failed. The test now reopens
   its log at each step, so that every purge ends before the next write. Its assertions are the same, and it passed in 300 of 300 runs.
+  With purges in the background again, only that premise failed, in one of 12 runs, and no vote was lost unnoticed.
 
 The headers of the two newest files of each kind were then flipped, zeroed and cut in 384 ways, with and without a mirror. Only a cut with no mirror cost anything, and each such loss showed.
 One hole was left: a header whose version had become the *other* valid one was believed, so none of the file's batches was found, in either copy. The loss showed, but was needless.
