@@ -65,9 +65,39 @@ and none on one of 512. They were closed before any request. A longer wait than 
 each row to a budget as it arrives, and `large_reads_are_held_to_the_budget_and_small_ones_pass` checks the count. Reads of many rows take the size of each, and wake their task more often,
 which was not timed.
 
-## Still open
+## Answers on their way
 
-The same flood still peaks at 581 MiB, and one of routing clients' reads at 422. A read of one key weighs one, though its answer may have 64 KiB, and an answer is
-charged only once it reaches its session or its request. Until then answers are bounded in number.
-`known_issue_54_the_reads_that_a_gateway_takes_fit_in_its_memory` is expected to fail. No fix was built for this part. Weighing every read as its largest answer would let a default node take only
-2,048 reads of small keys at once. The node has to count the bytes that its engine returns, and hold reads back by that.
+Floods of reads of the largest values still took a node of 256 MiB to two or three times that. A read of one key weighs one, though its answer may have 64 KiB, and an answer was
+charged only once it reached its session or its request. Weighing every read as its largest answer would let a default node take only 2,048 reads of small keys at once.
+So each place that holds answers now counts their real bytes:
+
+| Where | What happens at the limit | Test |
+|---|---|---|
+| From the engine to the sessions | The engine's threads wait (`crates/io/server/src/transit.rs`). Half the room is kept for look-ups, and the cluster's own queries never wait | `the_answers_on_their_way_from_the_engine_fit_the_budget_and_look_ups_pass_them` |
+| Replies with a cached row | Nothing: copies of a value share its bytes | `the_copies_of_a_long_string_share_its_bytes` |
+| Commit wait | Large rows and pages are shed, and records never | `large_values_in_commit_wait_are_held_to_a_budget` |
+| Peers' frames | The connection waits | `peers_replies_wait_for_the_node_by_their_bytes` |
+| Gateways' sessions, which had 32 MiB each | They share a budget. Large replies are shed, except for a gateway that keeps up | `all_gateways_share_one_budget_and_one_that_keeps_up_is_served` |
+| From a connection to the gateway | The connection waits | `a_transport_waits_while_the_pool_is_behind_with_large_replies` |
+| From the gateway to a request's task | Large reads are `overloaded`, and writes never | `large_answers_that_nobody_takes_are_held_to_a_budget` |
+
+Every wait is for a thread or a task that itself waits for no client and no disk. Tonic also kept a buffer for each session, as large as its largest batch of replies, so those now go past it.
+
+That left under 100 MiB in use, by a sampling profile, in a process of up to 338. The rest was the allocator's, and about 50 MiB of it went with huge pages,
+so a node of less than 512 MiB does without them. `tests/faults/large_reads.py` gives the highest peak of three nodes of 256 MiB, on a debug build:
+
+| Flood | Before | After |
+|---|---|---|
+| Reads of 256 keys | 532 | 263 |
+| The same, with a first key that is absent | 774 | 279 |
+| Routing clients' reads | 445 | 266 |
+| Scans of keys | 328 | 184 |
+| Pages of an account's history | 299 | 262 |
+| Look-ups of large transfers | 317 | 233 |
+| 960 sessions that each read 1 MiB and stay | 407 | 140 |
+
+**Cost.** A long key or value has 16 more bytes, and its copies count references. The node's thread takes a lock a few times each turn, and a small node has more page faults. None of that was timed.
+Large reads are `overloaded` sooner. A read of keys whose first value is much larger than the rest is charged too much until they arrive.
+
+**Tried and failed.** With shedding alone, a flood of reads of 256 keys got no answer at all, since one shed value fails its whole request. So a request's keys are charged in advance,
+each as large as the first, and most refusals come before any work. A flood whose first keys are small gets round that. It stays within the memory, but few of its requests succeed.

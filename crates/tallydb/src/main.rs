@@ -134,6 +134,7 @@ impl Command {
             Self::Dev(args) => dev::run(args),
             Self::Start(ConfigArgs(config)) => {
                 let bytes = config.memory_mib << 20;
+                memory::choose_pages(bytes);
                 memory::keep_ready(bytes.min(4 << 30) / 8, memory::limit_for(bytes));
                 tally_server::run(config)
             }

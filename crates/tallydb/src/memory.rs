@@ -29,6 +29,14 @@ pub fn keep_freed() {
     unsafe { libmimalloc_sys::mi_option_set(PURGE_DELAY, CENTURY_MS) }
 }
 
+/// Has a node that aims for only a few `bytes` do without huge pages. The allocator's part-used ones
+/// add about 60 MiB to a busy process of any size, which is more than a small node's fifth.
+pub fn choose_pages(bytes: usize) {
+    if bytes < 512 << 20 {
+        let _ = rustix::thread::disable_transparent_huge_pages(true);
+    }
+}
+
 /// The size beyond which a node that aims for `bytes` gives its free memory back. A node has a fifth
 /// more than it aims for, and this leaves room within that for a burst.
 pub fn limit_for(bytes: usize) -> usize {

@@ -60,6 +60,11 @@ impl<T> CommitWait<T> {
     }
 }
 
+/// Whether [`CommitWait::pass`] would keep such a reply.
+pub(crate) fn must_wait(reveals: Reveals, clock: Option<Interval>) -> bool {
+    reveals.newest().is_some_and(|newest| !has_passed(newest, clock))
+}
+
 fn has_passed(timestamp: Timestamp, clock: Option<Interval>) -> bool {
     clock.is_some_and(|clock| clock.earliest > timestamp)
 }

@@ -84,6 +84,11 @@ pub struct Output {
     pub frames: Vec<(NodeId, Frame)>,
     /// Replies for clients.
     pub replies: Vec<(ClientId, Vec<Reply>)>,
+    /// The bytes that those replies have [read](Reply::bytes_read).
+    pub reply_bytes: usize,
+    /// The same for the replies that wait for a later send round. They leave within milliseconds,
+    /// whatever the engine does. The driver must hold queries back while these two are too large.
+    pub paced_bytes: usize,
     /// For the log.
     pub log: Option<LogBatch>,
     /// Reads of the log.

@@ -331,13 +331,16 @@ impl Node {
         self.log_blocks();
         self.send_raft_messages();
         self.review_load();
-        let Outgoing { mut frames, replies } = self.outbox.take(now.uptime, self.cadence.horizon());
+        let Outgoing { mut frames, replies, bytes_read } =
+            self.outbox.take(now.uptime, self.cadence.horizon());
         self.add_credentials(&mut frames);
         self.links.route(&mut frames);
         self.engine.ready.iter_mut().for_each(|batch| self.identity.stamp(batch));
         Output {
             frames,
             replies,
+            reply_bytes: bytes_read,
+            paced_bytes: self.outbox.bytes_read(),
             log: self.log.cut(&mut self.host.out.log, is_tick, &mut self.cadence, now.uptime),
             fetches: mem::take(&mut self.host.out.fetches),
             engine: mem::take(&mut self.engine.ready),

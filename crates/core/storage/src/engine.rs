@@ -240,6 +240,19 @@ pub enum Answer {
     Damaged,
 }
 
+impl Answer {
+    /// About how many bytes of rows and records it has.
+    pub fn bytes_read(&self) -> usize {
+        match self {
+            Self::Head(head) => head.row.as_ref().map_or(0, |row| row.bytes()),
+            Self::Record(Some(record)) => record.memo.len(),
+            Self::History(versions) => Version::bytes_of_page(versions),
+            Self::Scanned { result, .. } => result.bytes(),
+            _ => 0,
+        }
+    }
+}
+
 /// Spares most commits a [`Query::Record`]. It waits for neither a disk nor a lock, so a tenure
 /// can ask in the middle of its work.
 pub trait RecordFilter: Send + Sync {

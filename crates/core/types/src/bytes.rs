@@ -1,13 +1,16 @@
 //! Byte strings that stay off the heap while they are short.
 //!
 //! Copying and comparing keys is much of a node's work. A short string is padded with zeros, so
-//! that both take a fixed few instructions, and no call.
+//! that both take a fixed few instructions, and no call. The copies of a long string share its bytes, so
+//! any number of replies with one row cost the memory of one.
 
 use std::{
     cmp::Ordering,
     fmt,
     hash::{Hash, Hasher},
+    iter,
     ops::Deref,
+    sync::Arc,
 };
 
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
@@ -20,7 +23,7 @@ pub struct SmallBytes<const N: usize>(Kept<N>);
 enum Kept<const N: usize> {
     Inline(u8, [u8; N]),
     /// Always longer than `N`.
-    Heap(Box<[u8]>),
+    Heap(Arc<[u8]>),
 }
 
 impl<const N: usize> SmallBytes<N> {
@@ -33,14 +36,20 @@ impl<const N: usize> SmallBytes<N> {
     #[inline]
     pub fn concat(parts: &[&[u8]]) -> Self {
         const { assert!(N <= u8::MAX as usize) };
-        if parts.iter().map(|part| part.len()).sum::<usize>() > N {
-            return Self(Kept::Heap(parts.concat().into()));
+        let length = parts.iter().map(|part| part.len()).sum();
+        let fill = |mut rest: &mut [u8]| {
+            for part in parts {
+                rest[..part.len()].copy_from_slice(part);
+                rest = &mut rest[part.len()..];
+            }
+        };
+        if length > N {
+            let mut bytes = Arc::from_iter(iter::repeat_n(0, length));
+            fill(Arc::get_mut(&mut bytes).expect("it has no copy yet"));
+            return Self(Kept::Heap(bytes));
         }
-        let (mut length, mut padded) = (0, [0; N]);
-        for part in parts {
-            padded[length..][..part.len()].copy_from_slice(part);
-            length += part.len();
-        }
+        let mut padded = [0; N];
+        fill(&mut padded);
         Self(Kept::Inline(length as u8, padded))
     }
 
@@ -142,6 +151,13 @@ impl<'de, const N: usize> Deserialize<'de> for SmallBytes<N> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn the_copies_of_a_long_string_share_its_bytes() {
+        let long = SmallBytes::<22>::concat(&[&[1; 20], &[2; 20]]);
+        assert_eq!(*long, [[1; 20], [2; 20]].concat());
+        assert_eq!(long.clone().as_ptr(), long.as_ptr());
+    }
 
     #[test]
     fn short_and_long_strings_compare_as_their_bytes_do() {

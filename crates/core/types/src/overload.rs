@@ -25,7 +25,7 @@ macro_rules! reasons {
 }
 
 reasons! {
-    /// The gateway has too many requests under way.
+    /// The gateway has too many requests under way, or too many bytes of their answers.
     GatewayRequests = "gateway_requests",
     /// The large bodies being read take too much memory.
     RequestBodies = "request_bodies",
@@ -45,7 +45,7 @@ reasons! {
     CrowdedAccount = "crowded_account",
     /// The node has too many commits under way.
     OpenCommits = "open_commits",
-    /// Too many replies are in commit wait.
+    /// Too many replies are in commit wait, or too many bytes of rows.
     CommitWait = "commit_wait",
     /// The storage engine is behind, with writes or with queries.
     EngineBacklog = "engine_backlog",

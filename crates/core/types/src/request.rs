@@ -54,6 +54,9 @@ pub struct Reply {
 }
 
 impl Reply {
+    /// A reply that has [read](Self::bytes_read) no more than this is never shed.
+    pub const MAX_SMALL_BYTES: usize = 256;
+
     /// Whether it shows that its sender hears the caller. A node that has stopped hearing anyone
     /// interrupts the calls that it had, and does so only some time later.
     pub fn is_sign_of_life(&self) -> bool {
@@ -62,33 +65,14 @@ impl Reply {
 
     /// About how many bytes of rows and records it has read. The rest of a reply is small.
     pub fn bytes_read(&self) -> usize {
-        let row = |head: &Head| head.row.as_ref().map_or(0, Row::bytes);
-        let item = |key: &Key, bytes| ITEM_BYTES + key.len() + bytes;
-        match &self.result {
-            Ok(Response::Record(Some(record))) => record.memo.len(),
-            Ok(Response::Row { head, .. }) => row(head),
-            Ok(Response::History { versions, .. }) => {
-                versions.iter().map(|version| ITEM_BYTES + version.bytes()).sum()
-            }
-            Ok(Response::Scanned { result, .. }) => match result {
-                Scanned::Rows(all) => all.iter().map(|(key, it)| item(key, row(it))).sum(),
-                Scanned::Versions(all) => all.iter().map(|(key, it)| item(key, it.bytes())).sum(),
-                Scanned::Records(all) => all.iter().map(|(key, it)| item(key, it.memo.len())).sum(),
-                Scanned::Commits(all) => all.iter().map(Committed::bytes).sum(),
-                Scanned::Files(encoded) => encoded.len(),
-                Scanned::Periods(ends) => size_of_val(&ends[..]),
-                Scanned::Sums(_) | Scanned::Checksum(_) | Scanned::LastChange(_) => 0,
-            },
-            _ => 0,
-        }
+        self.result.as_ref().map_or(0, Response::bytes_read)
     }
 
     /// Load shedding, for a link that has too much to carry: unless the reply is small, a rejection
     /// takes its place. Returns whether the reply was shed, for the caller to count.
     #[must_use]
     pub fn shed(&mut self, reason: Overload) -> bool {
-        const MAX_KEPT_BYTES: usize = 256;
-        if self.bytes_read() <= MAX_KEPT_BYTES {
+        if self.bytes_read() <= Self::MAX_SMALL_BYTES {
             return false;
         }
         reached("reply shed");
@@ -99,6 +83,43 @@ impl Reply {
             _ => Rejection::Overloaded(reason),
         });
         true
+    }
+}
+
+impl Response {
+    /// See [`Reply::bytes_read`].
+    pub fn bytes_read(&self) -> usize {
+        match self {
+            Self::Record(Some(record)) => record.memo.len(),
+            Self::Row { head, .. } => head.row.as_ref().map_or(0, Row::bytes),
+            Self::History { versions, .. } => Version::bytes_of_page(versions),
+            Self::Scanned { result, .. } => result.bytes(),
+            _ => 0,
+        }
+    }
+}
+
+impl Version {
+    /// About how much room a page of versions takes.
+    pub fn bytes_of_page(versions: &[Self]) -> usize {
+        versions.iter().map(|version| ITEM_BYTES + version.bytes()).sum()
+    }
+}
+
+impl Scanned {
+    /// About how much room its rows and records take.
+    pub fn bytes(&self) -> usize {
+        let row = |head: &Head| head.row.as_ref().map_or(0, Row::bytes);
+        let item = |key: &Key, bytes| ITEM_BYTES + key.len() + bytes;
+        match self {
+            Self::Rows(all) => all.iter().map(|(key, it)| item(key, row(it))).sum(),
+            Self::Versions(all) => all.iter().map(|(key, it)| item(key, it.bytes())).sum(),
+            Self::Records(all) => all.iter().map(|(key, it)| item(key, it.memo.len())).sum(),
+            Self::Commits(all) => all.iter().map(Committed::bytes).sum(),
+            Self::Files(encoded) => encoded.len(),
+            Self::Periods(ends) => size_of_val(&ends[..]),
+            Self::Sums(_) | Self::Checksum(_) | Self::LastChange(_) => 0,
+        }
     }
 }
 

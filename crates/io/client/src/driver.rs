@@ -3,7 +3,10 @@
 use std::{
     collections::BTreeSet,
     fmt, mem,
-    sync::{Arc, atomic::AtomicU64},
+    sync::{
+        Arc,
+        atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed},
+    },
     time::Duration,
 };
 
@@ -13,13 +16,15 @@ use rand::seq::IndexedRandom;
 use tally_routing::{Counters, RELAY_ABOVE, Relays, Router};
 use tally_types::{Call, Failure, Map, NodeId, Reply, Request, Response, Uptime};
 use tokio::{
-    sync::Notify,
+    sync::{Notify, OwnedSemaphorePermit, Semaphore},
     time::{Instant, sleep_until},
 };
 
 use crate::{Credentials, Settings};
 
 const TICK: Duration = Duration::from_millis(10);
+/// What [`Inbox::deliver`] lets wait for the pool's task, in bytes of rows and records.
+const MAX_DELIVERED_BYTES: usize = 4 << 20;
 
 /// Carries calls to nodes. Their replies go to the [`Inbox`] that it was made with.
 pub trait Transport: Send + 'static {
@@ -36,7 +41,15 @@ pub struct Inbox(Arc<Shared>);
 impl Inbox {
     /// Delivers a node's replies.
     pub fn replies(&self, from: NodeId, replies: Vec<Reply>) {
-        self.0.post(Event::Replies(from, replies));
+        self.0.post(Event::Replies(from, replies, None));
+    }
+
+    /// The same, with flow control: it waits while the pool's task is behind. That task waits for
+    /// nothing.
+    pub async fn deliver(&self, from: NodeId, replies: Vec<Reply>) {
+        let bytes = replies.iter().map(Reply::bytes_read).sum::<usize>().min(MAX_DELIVERED_BYTES);
+        let permit = self.0.room.clone().acquire_many_owned(bytes as u32).await;
+        self.0.post(Event::Replies(from, replies, permit.ok()));
     }
 
     /// Tells that the connection to a node broke or was refused.
@@ -59,14 +72,23 @@ impl Inbox {
 pub(crate) enum Completion {
     /// Not tokio's channel, which charges a task's budget: once that is spent, a task that awaits
     /// thousands of results polls them all in vain.
-    Wake(oneshot::Sender<Result<Response, Failure>>),
+    Wake(oneshot::Sender<(Result<Response, Failure>, Option<Untaken>)>),
     Call(Box<dyn FnOnce(Result<Response, Failure>) + Send>),
 }
 
+/// Counts the bytes of an answer until its future has taken it.
+pub(crate) struct Untaken(Arc<AtomicUsize>, usize);
+
+impl Drop for Untaken {
+    fn drop(&mut self) {
+        self.0.fetch_sub(self.1, Relaxed);
+    }
+}
+
 impl Completion {
-    fn complete(self, result: Result<Response, Failure>) {
+    fn complete(self, result: Result<Response, Failure>, untaken: Option<Untaken>) {
         match self {
-            Self::Wake(sender) => drop(sender.send(result)),
+            Self::Wake(sender) => drop(sender.send((result, untaken))),
             Self::Call(callback) => callback(result),
         }
     }
@@ -87,7 +109,7 @@ enum Event {
     /// With the weight of its request.
     Submit(u16, Submission, usize),
     Count(u16, oneshot::Sender<Counters>),
-    Replies(NodeId, Vec<Reply>),
+    Replies(NodeId, Vec<Reply>, Option<OwnedSemaphorePermit>),
     Disconnected(NodeId),
     Seeds(Vec<NodeId>),
     Zones(Vec<(NodeId, u16)>),
@@ -108,6 +130,8 @@ struct Queue {
 struct Shared {
     queue: Mutex<Queue>,
     wake: Notify,
+    /// For [`Inbox::deliver`].
+    room: Arc<Semaphore>,
     max_in_flight: usize,
     on_overload: fn(),
     beginning: AtomicU64,
@@ -176,7 +200,7 @@ impl Lane {
         if failure == Failure::Overloaded {
             (self.shared.on_overload)();
         }
-        submission.completion.complete(Err(failure));
+        submission.completion.complete(Err(failure), None);
     }
 
     pub async fn counters(&self) -> Counters {
@@ -204,6 +228,7 @@ pub(crate) fn start<T: Transport>(settings: Settings, transport: impl FnOnce(Inb
     let shared = Arc::new(Shared {
         queue: Mutex::default(),
         wake: Notify::new(),
+        room: Arc::new(Semaphore::new(MAX_DELIVERED_BYTES)),
         max_in_flight,
         on_overload: settings.on_overload,
         beginning: u64::MAX.into(),
@@ -223,6 +248,8 @@ pub(crate) fn start<T: Transport>(settings: Settings, transport: impl FnOnce(Inb
         down: BTreeSet::new(),
         heard: Vec::new(),
         finished: Vec::new(),
+        permits: Vec::new(),
+        untaken: Arc::default(),
     };
     tokio::spawn(driver.run());
     lane
@@ -232,6 +259,7 @@ pub(crate) fn start<T: Transport>(settings: Settings, transport: impl FnOnce(Inb
 struct Unfinished {
     completion: Completion,
     weight: usize,
+    may_write: bool,
 }
 
 struct Slot {
@@ -262,6 +290,10 @@ struct Driver<T> {
     /// pings.
     heard: Vec<bool>,
     finished: Vec<(Unfinished, Result<Response, Failure>)>,
+    /// The room that this turn's replies have.
+    permits: Vec<OwnedSemaphorePermit>,
+    /// The sum of all [`Untaken`].
+    untaken: Arc<AtomicUsize>,
 }
 
 impl<T: Transport> Driver<T> {
@@ -284,6 +316,7 @@ impl<T: Transport> Driver<T> {
                 self.tick(now);
             }
             self.flush();
+            self.permits.clear();
             if self.slots.is_empty() {
                 return;
             }
@@ -313,7 +346,8 @@ impl<T: Transport> Driver<T> {
             Event::Count(tag, sender) => {
                 let _ = sender.send(self.slots[&tag].router.counters());
             }
-            Event::Replies(from, replies) => {
+            Event::Replies(from, replies, permit) => {
+                self.permits.extend(permit);
                 self.down.remove(&from);
                 *self.heard(from) |= replies.iter().any(Reply::is_sign_of_life);
                 for reply in replies {
@@ -355,7 +389,7 @@ impl<T: Transport> Driver<T> {
         if !mem::replace(&mut slot.touched, true) {
             self.touched.push(tag);
         }
-        let unfinished = Unfinished { completion, weight };
+        let unfinished = Unfinished { completion, weight, may_write: request.may_write() };
         match only {
             Some(node) => slot.router.submit_to(now, node, request, deadline, unfinished),
             None => slot.router.submit(now, request, deadline, unfinished),
@@ -419,10 +453,28 @@ impl<T: Transport> Driver<T> {
         if !self.finished.is_empty() {
             let weight: usize = self.finished.iter().map(|(request, _)| request.weight).sum();
             self.shared.queue.lock().in_flight -= weight;
-            self.finished
-                .drain(..)
-                .for_each(|(request, result)| request.completion.complete(result));
+            let mut finished = mem::take(&mut self.finished);
+            finished.drain(..).for_each(|(request, result)| self.complete(request, result));
+            self.finished = finished;
         }
+    }
+
+    /// Hands a result over, unless it is a large read and too many of those wait to be taken.
+    fn complete(&self, request: Unfinished, result: Result<Response, Failure>) {
+        let Unfinished { completion, may_write, .. } = request;
+        let bytes = match (&completion, &result) {
+            (Completion::Wake(_), Ok(response)) if !may_write => response.bytes_read(),
+            _ => 0,
+        };
+        if bytes <= Reply::MAX_SMALL_BYTES {
+            return completion.complete(result, None);
+        }
+        if self.untaken.load(Relaxed) >= self.settings.max_untaken_bytes {
+            (self.settings.on_overload)();
+            return completion.complete(Err(Failure::Overloaded), None);
+        }
+        self.untaken.fetch_add(bytes, Relaxed);
+        completion.complete(result, Some(Untaken(self.untaken.clone(), bytes)));
     }
 }
 

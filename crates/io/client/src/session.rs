@@ -30,7 +30,10 @@ pub struct Settings {
     /// Once the unfinished requests of the whole pool [weigh](Request::weight) this much, new ones
     /// fail as overloaded. A plain transfer weighs one.
     pub max_in_flight: usize,
-    /// Called for each request that fails for that reason, so that it can be counted.
+    /// Once this many bytes of answers wait for the futures that asked for them, further large reads
+    /// fail as overloaded.
+    pub max_untaken_bytes: usize,
+    /// Called for each request that fails for either reason, so that it can be counted.
     pub on_overload: fn(),
     /// For a secure cluster.
     pub credentials: Option<Credentials>,
@@ -43,6 +46,7 @@ impl Default for Settings {
             home: None,
             zone: None,
             max_in_flight: 1 << 18,
+            max_untaken_bytes: usize::MAX,
             on_overload: || {},
             credentials: None,
         }
@@ -89,7 +93,7 @@ impl Cluster for Session {
         let lost = lost(&request);
         let (sender, receiver) = oneshot::channel();
         self.submit(request, via, Completion::Wake(sender));
-        async move { receiver.await.unwrap_or(Err(lost)) }
+        async move { receiver.await.map_or(Err(lost), |(result, _untaken)| result) }
     }
 
     /// The caller is woken once, by the last result.

@@ -281,6 +281,17 @@ impl Config {
         ((self.memory_mib << 20) / 8).clamp(32 << 20, 128 << 20)
     }
 
+    /// The most that answers may take on their way from the engine to their sessions.
+    pub(crate) fn transit_bytes(&self) -> usize {
+        ((self.memory_mib << 20) / 32).max(8 << 20)
+    }
+
+    /// The most that answers may take at each later stage: in commit wait, in all gateways' sessions,
+    /// and in the gateway. It has room for the largest read of keys.
+    pub(crate) fn stage_bytes(&self) -> usize {
+        ((self.memory_mib << 20) / 16).max(17 << 20)
+    }
+
     /// The most that reads may gather before they can answer.
     pub(crate) fn gathered_bytes(&self) -> usize {
         ((self.memory_mib << 20) / 16).max(32 << 20)
@@ -323,6 +334,7 @@ impl Config {
         // together.
         node.limits.flush_bytes = node.limits.flush_bytes / 100 * rand::random_range(75..=125);
         node.limits.cached_rows = (self.memory_mib << 20) / 4 / BYTES_PER_CACHED_ROW;
+        node.limits.commit_wait_bytes = self.stage_bytes();
         node.limits.queued_writes = self.weight_under_way();
         node.limits.open_commits = self.weight_under_way() / 2;
         node
@@ -473,18 +485,6 @@ mod tests {
             config.weight_under_way() >> 10
         });
         assert_eq!(weights, [16, 16, 32, 128, 128]);
-    }
-
-    #[test]
-    #[should_panic(expected = "the answers on their way can outgrow the node")]
-    fn known_issue_54_the_reads_that_a_gateway_takes_fit_in_its_memory() {
-        use tally_ledger::user_keys::{MAX_VALUE_BYTES, keys};
-        use tally_types::{DataRequest, Request, When};
-
-        let config = Config { memory_mib: 256, ..Config::default() };
-        let read = DataRequest::Read { key: keys::row(b"large").unwrap(), when: When::Now };
-        let bytes = config.weight_under_way() / Request::from(read).weight() * MAX_VALUE_BYTES;
-        assert!(bytes <= config.memory_mib << 20, "the answers on their way can outgrow the node");
     }
 
     #[test]

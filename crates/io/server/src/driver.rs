@@ -27,6 +27,7 @@ use crate::{
     peer::Peers,
     process,
     store::{DiskHealth, Store},
+    transit::{InTransit, Transit},
 };
 
 /// The node sleeps no longer than this, because a sleep does not count the time for which the
@@ -54,6 +55,9 @@ fn is_bad_sector(error: &Error) -> bool {
     error.to_string().contains("Input/output error")
 }
 
+/// One turn's replies, and the charge for them.
+pub type TurnsReplies = (Vec<(ClientId, Vec<Reply>)>, Option<InTransit>);
+
 /// Everything that the node's thread needs.
 pub struct Driver {
     pub config: Config,
@@ -64,9 +68,9 @@ pub struct Driver {
     pub peers: Arc<Peers>,
     /// For asking the other nodes before this one runs.
     pub gateway: (Client, Handle),
-    /// One message a turn, however many clients it answers. The channel needs no bound, because the
-    /// threads that empty it are those that bring the calls.
-    pub replies: mpsc::UnboundedSender<Vec<(ClientId, Vec<Reply>)>>,
+    /// One message a turn, however many clients it answers. The threads that empty the channel are
+    /// those that bring the calls, and the engine waits while it has too many bytes.
+    pub replies: mpsc::UnboundedSender<TurnsReplies>,
 }
 
 impl Driver {
@@ -152,7 +156,7 @@ impl Driver {
                 match input {
                     Input::Calls(Arrival { client, calls, .. }) => {
                         let replies = calls.iter().map(|call| refuse(call.id)).collect();
-                        let _ = self.replies.send(vec![(client, replies)]);
+                        let _ = self.replies.send((vec![(client, replies)], None));
                     }
                     Input::Drain => self.inbox.post(input),
                     _ => {}
@@ -195,7 +199,9 @@ impl Driver {
         tracing::info!("recovered");
         let (cores, records) = (self.config.member().cores.into(), store.engine().record_filter());
         node.set_executor(Arc::new(TenureThreads::start(cores, records)));
-        let workers = Workers::start(store, self.inbox.clone(), &self.config);
+        let transit = Transit::new(self.config.transit_bytes());
+        let workers = Workers::start(store, self.inbox.clone(), transit.clone(), &self.config);
+        let mut _paced;
         let mut batch = Batch::default();
         let (mut sleep, mut average_turn) = (Duration::ZERO, Duration::ZERO);
         let mut offset_noted_at = Uptime::ZERO;
@@ -216,6 +222,8 @@ impl Driver {
             let Output {
                 frames,
                 replies,
+                reply_bytes,
+                paced_bytes,
                 log,
                 fetches,
                 engine,
@@ -248,8 +256,11 @@ impl Driver {
             // Frames went first, since they have to reach the other nodes before the next time slot.
             workers.submit(log, fetches, engine, queries);
             if !replies.is_empty() {
-                let _ = self.replies.send(replies);
+                let _ = self.replies.send((replies, Some(transit.charge(reply_bytes))));
             }
+            // What is left of the engine's answers is now in replies.
+            _paced = transit.charge(paced_bytes);
+            batch.in_transit.clear();
             if !batch.status_requests.is_empty() {
                 let status = node.status(now);
                 for request in batch.status_requests.drain(..) {

@@ -21,10 +21,11 @@ use crate::{
 /// Batches of calls that may wait for one node. Beyond them calls are dropped, as if lost.
 const MAX_QUEUED_BATCHES: usize = 4096;
 
-/// Starts a gateway on the current runtime. It refuses requests beyond a weight of `max_in_flight`.
+/// Starts a gateway on the current runtime. It refuses requests beyond a weight of `max_in_flight`,
+/// and large reads while `max_untaken_bytes` of answers wait for their requests' tasks.
 pub fn start(
     config: &Config,
-    max_in_flight: usize,
+    (max_in_flight, max_untaken_bytes): (usize, usize),
     peers: Arc<Peers>,
     sessions: Arc<Sessions>,
 ) -> Client {
@@ -36,6 +37,7 @@ pub fn start(
         home,
         zone,
         max_in_flight,
+        max_untaken_bytes,
         credentials: None,
         on_overload: || overloads::count(Overload::GatewayRequests),
     };
@@ -95,7 +97,8 @@ impl Link {
     async fn call_local(&self, queue: impl Stream<Item = Sent<Vec<Call>>> + Unpin) {
         let (calls, replies) = self.sessions.open();
         let send = calls.serve_gateway(queue.map(|sent| sent.message));
-        let receive = replies.for_each(async |sent| self.gateway.replies(self.me, sent.message));
+        let receive =
+            replies.for_each(async |sent| self.gateway.deliver(self.me, sent.message).await);
         tokio::select! {
             () = send => {}
             () = receive => {}
@@ -110,7 +113,7 @@ impl Link {
         let (mut incoming, outgoing) = self.peers.dial(node, Purpose::Calls).await?;
         let receive = async {
             loop {
-                self.gateway.replies(node, incoming.next().await?);
+                self.gateway.deliver(node, incoming.next().await?).await;
             }
         };
         tokio::select! {

@@ -1,6 +1,6 @@
 //! Everything that waits for the node's thread, with backpressure on frames and calls.
 //!
-//! A frame needs one permit, and a call needs one for each unit of its
+//! A frame needs one permit, and more if its replies are large. A call needs one for each unit of its
 //! [weight](tally_types::Request::weight). When permits run out, senders wait. Each turn takes
 //! everything and gives the permits back, so that happens only while the node's thread is stalled.
 //! Whether a call must wait longer, or be refused, is for the node's admission control to say.
@@ -14,10 +14,15 @@ use std::{
 
 use parking_lot::{Condvar, Mutex};
 use tally_node::{Arrival, ClientId, Frame, Input, Requester, Status};
+use tally_storage::Answer;
 use tally_types::{Call, limits::weight_of};
 use tokio::sync::{Semaphore, oneshot};
 
+use crate::transit::InTransit;
+
 const MAX_WAITING_FRAMES: usize = 1024;
+/// A frame needs another permit for each this many bytes of rows and records in its replies.
+const BYTES_PER_PERMIT: usize = 16 << 10;
 /// The node counts as busy once a frame has waited this long for it.
 pub const BUSY_AFTER: Duration = Duration::from_millis(50);
 const MAX_WAITING_CALLS: usize = 1 << 16;
@@ -36,6 +41,9 @@ pub struct Inbox {
 pub struct Batch {
     pub inputs: Vec<Input>,
     pub status_requests: Vec<oneshot::Sender<Status>>,
+    /// The charges for the engine's answers among the inputs.
+    pub in_transit: Vec<InTransit>,
+    /// The permits that the frames hold.
     frames: usize,
     first_frame_at: Option<Instant>,
 }
@@ -64,10 +72,19 @@ impl Inbox {
         self.add(|waiting| waiting.next.inputs.push(input));
     }
 
+    /// Adds the engine's answers, with the charge for them.
+    pub fn post_answers(&self, answers: Vec<(u64, Answer)>, charge: InTransit) {
+        self.add(|Waiting { next, .. }| {
+            next.inputs.push(Input::Answers(answers));
+            next.in_transit.push(charge);
+        });
+    }
+
     /// Queues a frame, once there is a permit for it. Calls `on_busy` if the node is leaving frames
     /// waiting, and again every [`BUSY_AFTER`] until there is a permit.
     pub async fn post_frame(&self, frame: Frame, mut on_busy: impl FnMut()) {
-        let mut acquiring = pin!(self.frames.acquire());
+        let permits = (1 + frame.count_bytes_read() / BYTES_PER_PERMIT).min(MAX_WAITING_FRAMES);
+        let mut acquiring = pin!(self.frames.acquire_many(permits as u32));
         let permit = loop {
             match tokio::time::timeout(BUSY_AFTER, &mut acquiring).await {
                 Ok(permit) => break permit,
@@ -77,7 +94,7 @@ impl Inbox {
         permit.expect("never closed").forget();
         let (now, mut waited) = (Instant::now(), Duration::ZERO);
         self.add(|Waiting { next, .. }| {
-            next.frames += 1;
+            next.frames += permits;
             next.inputs.push(Input::Frame(frame));
             waited = now - *next.first_frame_at.get_or_insert(now);
         });
@@ -150,13 +167,27 @@ impl Inbox {
 #[cfg(test)]
 mod tests {
     use futures::FutureExt;
-    use tally_types::{CallId, Request};
+    use tally_types::{CallId, Head, Reply, Request, Response, Row, Timestamp, Value};
+    use tokio::task::unconstrained;
 
     use super::*;
 
     fn post(inbox: &Inbox, count: usize) -> Option<()> {
         let calls = vec![Call::new(CallId(0), Request::Ping); count];
         inbox.post_calls(ClientId(1), calls).now_or_never()
+    }
+
+    #[tokio::test]
+    async fn peers_replies_wait_for_the_node_by_their_bytes() {
+        let inbox = Inbox::new();
+        let (row, at) = (Row::new(Value::new(&[0; 64 << 10]), 0, 0), Timestamp::MAX);
+        let result = Ok(Response::Row { at, head: Head { written: at, row: Some(row) } });
+        let frame = Frame::specimen(false, vec![Reply { id: CallId(0), result }; 16]);
+        let post = || unconstrained(inbox.post_frame(frame.clone(), || {})).now_or_never();
+        for _ in 0..2 {
+            assert_eq!(std::iter::from_fn(post).count(), 15);
+            inbox.take(&mut Batch::default(), Duration::ZERO);
+        }
     }
 
     #[test]

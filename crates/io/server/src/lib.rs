@@ -31,8 +31,8 @@
 //! # Backpressure and load shedding
 //!
 //! A full inbox makes its senders wait, and a session stops reading from a client that does not read
-//! its replies. `unsent` bounds the bytes of all answers that wait for clients, and `connections`
-//! those of their connections and open requests. Which calls wait for
+//! its replies. `transit` bounds the bytes of answers on their way from the engine, `unsent` those of
+//! answers that wait for clients, and `connections` those of their connections and open requests. Which calls wait for
 //! the node, and which are refused, is decided inside the node, where the simulator runs it too.
 //! `overloads` counts every refusal.
 //!
@@ -81,6 +81,7 @@ mod sessions;
 mod slots;
 mod sql;
 mod store;
+mod transit;
 mod unsent;
 
 pub use cluster_args::{ClusterArgs, ClusterDescription};

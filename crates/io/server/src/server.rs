@@ -4,9 +4,8 @@ use std::{io, net::SocketAddr, sync::Arc, time::Duration};
 
 use anyhow::{Context, bail, ensure};
 use tally_clock::Clock;
-use tally_node::ClientId;
 use tally_security::Identity;
-use tally_types::{NodeId, Reply};
+use tally_types::NodeId;
 use tokio::{
     net::{TcpListener, TcpSocket},
     runtime::Handle,
@@ -25,7 +24,7 @@ use crate::{
     connections::Connections,
     console,
     data_dir::{DataDir, Seal},
-    driver::Driver,
+    driver::{Driver, TurnsReplies},
     gateway, grpc,
     health::Health,
     http,
@@ -123,7 +122,7 @@ impl Server {
 
     async fn serve(mut self, config: Config, dir: Arc<DataDir>) -> anyhow::Result<()> {
         let inbox = Arc::new(Inbox::new());
-        let sessions = Sessions::new(inbox.clone());
+        let sessions = Sessions::new(inbox.clone(), config.stage_bytes());
         let (frames, calls) = (self.frame_runtime.clone(), Handle::current());
         let peers = Peers::new(
             &config,
@@ -136,9 +135,10 @@ impl Server {
         peers.keep_addresses(&dir);
         self.frame_runtime.spawn(peers.clone().listen(self.peer));
 
-        let start = |limit| gateway::start(&config, limit, peers.clone(), sessions.clone());
+        let start = |limits| gateway::start(&config, limits, peers.clone(), sessions.clone());
         // The feed bounds its own scans. Tokens are read the same way, so that no flood delays a revocation.
-        let (gateway, unlimited) = (start(config.weight_under_way()), start(usize::MAX));
+        let unlimited = start((usize::MAX, usize::MAX));
+        let gateway = start((config.weight_under_way(), config.stage_bytes()));
         let authorizer = Authorizer::new(&config);
         tokio::spawn(authorizer.clone().follow(unlimited.clone()));
         let stall_timeout = IDLE_TIMEOUT_FACTOR * config.client_timeout;
@@ -216,10 +216,10 @@ impl Server {
 }
 
 /// Returns where the node's thread is to put each turn's replies.
-fn deliver_replies(sessions: Arc<Sessions>) -> mpsc::UnboundedSender<Vec<(ClientId, Vec<Reply>)>> {
+fn deliver_replies(sessions: Arc<Sessions>) -> mpsc::UnboundedSender<TurnsReplies> {
     let (replies, mut turns) = mpsc::unbounded_channel();
     tokio::spawn(async move {
-        while let Some(replies) = turns.recv().await {
+        while let Some((replies, _charge)) = turns.recv().await {
             sessions.deliver(replies);
         }
     });

@@ -8,7 +8,8 @@
 //! 3. The session is closed.
 //!
 //! A routing client meets the first two sooner if its connection is beyond its share of the budget
-//! for [`unsent`](crate::unsent) answers.
+//! for [`unsent`](crate::unsent) answers. A gateway meets the second sooner if all gateways together
+//! have too much waiting.
 
 use std::{
     hash::{DefaultHasher, Hash, Hasher},
@@ -47,6 +48,9 @@ const SHED_BYTES: usize = 8 * BACKPRESSURE_BYTES;
 /// Small replies cannot be shed, so beyond this the session is closed.
 const MAX_BACKLOG_BYTES: usize = 32 * BACKPRESSURE_BYTES;
 
+/// A gateway with no more than this unread is keeping up, and has nothing shed for the sake of others.
+const MIN_GATEWAY_BYTES: usize = 256 << 10;
+
 // A reader that is only slow keeps its session, however large the replies.
 const _: () = assert!(SHED_BYTES + MAX_REPLY_BYTES < MAX_BACKLOG_BYTES / 2);
 
@@ -55,10 +59,24 @@ pub struct Sessions {
     inbox: Arc<Inbox>,
     open: Mutex<Map<ClientId, Arc<ReplyQueue>>>,
     next_id: AtomicU64,
+    gateways: Arc<GatewayBudget>,
+}
+
+/// The bytes of the replies that wait for all gateways together.
+struct GatewayBudget {
+    limit: usize,
+    held: AtomicUsize,
+}
+
+/// What a session's replies are charged to.
+enum Account {
+    /// A routing client's connection.
+    Client(Arc<Reader>),
+    Gateway(Arc<GatewayBudget>),
 }
 
 /// A batch of replies, and the bytes that it holds.
-type SizedBatch = (usize, Option<Charge>, Sent<Vec<Reply>>);
+type SizedBatch = (usize, AccountCharge, Sent<Vec<Reply>>);
 
 /// The replies that a session's client has yet to read.
 struct ReplyQueue {
@@ -66,8 +84,7 @@ struct ReplyQueue {
     sender: Mutex<Option<mpsc::UnboundedSender<SizedBatch>>>,
     /// The bytes of those replies.
     backlog: AtomicUsize,
-    /// A routing client's connection. A gateway has none.
-    reader: Option<Arc<Reader>>,
+    account: Account,
     /// Wakes all who wait for the backlog to shrink.
     relieved: Notify,
     closed: CancellationToken,
@@ -90,8 +107,10 @@ pub struct Replies {
 }
 
 impl Sessions {
-    pub fn new(inbox: Arc<Inbox>) -> Arc<Self> {
-        Arc::new(Self { inbox, open: Mutex::default(), next_id: AtomicU64::new(1) })
+    /// `gateway_bytes` is what may wait for all gateways together.
+    pub fn new(inbox: Arc<Inbox>, gateway_bytes: usize) -> Arc<Self> {
+        let gateways = Arc::new(GatewayBudget { limit: gateway_bytes, held: 0.into() });
+        Arc::new(Self { inbox, open: Mutex::default(), next_id: AtomicU64::new(1), gateways })
     }
 
     /// Opens a gateway's session.
@@ -102,7 +121,10 @@ impl Sessions {
     /// Opens a routing client's session, whose replies are charged to its connection.
     pub fn open_for(self: &Arc<Self>, client: Option<(Owner, &Connection)>) -> (Calls, Replies) {
         let id = ClientId(self.next_id.fetch_add(1, SeqCst));
-        let reader = client.as_ref().map(|(_, connection)| connection.reader.clone());
+        let account = match &client {
+            Some((_, connection)) => Account::Client(connection.reader.clone()),
+            None => Account::Gateway(self.gateways.clone()),
+        };
         // Each gateway is an owner by itself.
         let (owner, connection) = client.map_or((Err(id), 0), |(owner, it)| (Ok(owner), it.number));
         let mut hasher = DefaultHasher::new();
@@ -114,7 +136,7 @@ impl Sessions {
         let reply_queue = Arc::new(ReplyQueue {
             sender,
             backlog: 0.into(),
-            reader,
+            account,
             relieved: Notify::new(),
             closed: CancellationToken::new(),
         });
@@ -138,6 +160,32 @@ impl Sessions {
     }
 }
 
+/// Bytes that count against an [`Account`] until this is dropped.
+enum AccountCharge {
+    Client { _charge: Charge },
+    Gateway(Arc<GatewayBudget>, usize),
+}
+
+impl Account {
+    fn charge(&self, bytes: usize) -> AccountCharge {
+        match self {
+            Self::Client(reader) => AccountCharge::Client { _charge: reader.charge(bytes) },
+            Self::Gateway(all) => {
+                all.held.fetch_add(bytes, SeqCst);
+                AccountCharge::Gateway(all.clone(), bytes)
+            }
+        }
+    }
+}
+
+impl Drop for AccountCharge {
+    fn drop(&mut self) {
+        if let Self::Gateway(all, bytes) = self {
+            all.held.fetch_sub(*bytes, SeqCst);
+        }
+    }
+}
+
 impl ReplyQueue {
     /// Every reply to a session passes here, and leaves in a batch that its reader will accept.
     fn push(&self, replies: Vec<Reply>) {
@@ -145,9 +193,7 @@ impl ReplyQueue {
             if bytes > MAX_REPLY_BYTES {
                 batch[0].result = Err(Rejection::Invalid("the answer is too large".into()));
                 bytes = wire::size(&batch);
-            } else if self.backlog.load(SeqCst) > SHED_BYTES
-                || self.reader.as_ref().is_some_and(|reader| !reader.has_room_for(bytes))
-            {
+            } else if !self.may_keep(bytes) {
                 for reply in &mut batch {
                     if reply.shed(Overload::UnreadReplies) {
                         overloads::count(Overload::UnreadReplies);
@@ -160,10 +206,21 @@ impl ReplyQueue {
                 return self.close();
             }
             if let Some(sender) = &*self.sender.lock() {
-                let charge = self.reader.as_ref().map(|reader| reader.charge(held));
-                let _ = sender.send((held, charge, Sent::now(batch)));
+                let _ = sender.send((held, self.account.charge(held), Sent::now(batch)));
             }
         }
+    }
+
+    /// Whether replies of this size are to be kept, if they could be shed.
+    fn may_keep(&self, bytes: usize) -> bool {
+        let backlog = self.backlog.load(SeqCst);
+        let has_room = match &self.account {
+            Account::Client(reader) => reader.has_room_for(bytes),
+            Account::Gateway(all) => {
+                backlog <= MIN_GATEWAY_BYTES || all.held.load(SeqCst) <= all.limit
+            }
+        };
+        has_room && backlog <= SHED_BYTES
     }
 
     fn close(&self) {
@@ -174,7 +231,10 @@ impl ReplyQueue {
     /// With no backlog there is always room, since nothing would wake a caller that waited.
     fn has_room(&self) -> bool {
         let backlog = self.backlog.load(SeqCst);
-        let is_within_share = || self.reader.as_ref().is_none_or(|reader| reader.has_room());
+        let is_within_share = || match &self.account {
+            Account::Client(reader) => reader.has_room(),
+            Account::Gateway(_) => true,
+        };
         backlog == 0 || (backlog <= BACKPRESSURE_BYTES && is_within_share())
     }
 }
@@ -285,7 +345,7 @@ mod tests {
 
     #[test]
     fn a_slow_reader_gets_backpressure_until_it_reads() {
-        let sessions = Sessions::new(Arc::new(Inbox::new()));
+        let sessions = Sessions::new(Arc::new(Inbox::new()), usize::MAX);
         let (calls, mut replies) = sessions.open();
         answer(&sessions, &calls, BACKPRESSURE_BYTES / SMALL_REPLY + 1);
         let mut submit = Box::pin(calls.submit(Vec::new()));
@@ -299,7 +359,7 @@ mod tests {
     #[test]
     fn every_caller_that_waits_for_room_is_woken() {
         for is_read in [true, false] {
-            let sessions = Sessions::new(Arc::new(Inbox::new()));
+            let sessions = Sessions::new(Arc::new(Inbox::new()), usize::MAX);
             let (calls, mut replies) = sessions.open();
             answer(&sessions, &calls, BACKPRESSURE_BYTES / SMALL_REPLY + 1);
             let mut waiters = [(); 3].map(|()| Box::pin(calls.submit(Vec::new())));
@@ -314,7 +374,7 @@ mod tests {
 
     #[test]
     fn batches_stay_small_though_each_row_lists_many_reservations() {
-        let sessions = Sessions::new(Arc::new(Inbox::new()));
+        let sessions = Sessions::new(Arc::new(Inbox::new()), usize::MAX);
         let (calls, mut replies) = sessions.open();
         let (mut row, at) = (Row::new(Value::default(), 0, 0), Timestamp::MAX);
         let reservation = Reservation { owner: 1, since: at, until: at, amount: 1 };
@@ -329,7 +389,7 @@ mod tests {
     #[test]
     fn large_replies_are_shed_rather_than_cost_a_slow_reader_its_session() {
         const COUNT: usize = 2 * MAX_BACKLOG_BYTES / (64 << 10);
-        let sessions = Sessions::new(Arc::new(Inbox::new()));
+        let sessions = Sessions::new(Arc::new(Inbox::new()), usize::MAX);
         let (calls, mut replies) = sessions.open();
         let (row, at) = (Row::new(Value::new(&[0; 64 << 10]), 0, 0), Timestamp::MAX);
         let result = Ok(Response::Row { at, head: Head { written: at, row: Some(row) } });
@@ -344,8 +404,27 @@ mod tests {
     }
 
     #[test]
+    fn all_gateways_share_one_budget_and_one_that_keeps_up_is_served() {
+        const BUDGET: usize = 32 << 20;
+        let sessions = Sessions::new(Arc::new(Inbox::new()), BUDGET);
+        let (row, at) = (Row::new(Value::new(&[0; 64 << 10]), 0, 0), Timestamp::MAX);
+        let result = Ok(Response::Row { at, head: Head { written: at, row: Some(row) } });
+        let flood = vec![Reply { id: CallId(0), result }; 1024];
+        let mut gateways = [(); 8].map(|()| sessions.open());
+        sessions.deliver(gateways.iter().map(|(calls, _)| (calls.id, flood.clone())).collect());
+
+        let kept = gateways.each_mut().map(|(_, replies)| {
+            let batches = std::iter::from_fn(|| replies.next().now_or_never().flatten());
+            batches.flat_map(|sent| sent.message).map(|it| it.bytes_read()).sum::<usize>()
+        });
+        assert!(kept.iter().sum::<usize>() <= BUDGET + kept.len() * MAX_BATCH_BYTES, "{kept:?}");
+        assert!(kept.iter().all(|bytes| *bytes > MIN_GATEWAY_BYTES));
+        assert_eq!(sessions.gateways.held.load(SeqCst), 0);
+    }
+
+    #[test]
     fn a_client_that_never_reads_loses_its_session() {
-        let sessions = Sessions::new(Arc::new(Inbox::new()));
+        let sessions = Sessions::new(Arc::new(Inbox::new()), usize::MAX);
         let (calls, replies) = sessions.open();
         const BATCH: usize = 8 << 10;
         let batches = MAX_BACKLOG_BYTES / (BATCH * SMALL_REPLY);

@@ -7,6 +7,7 @@ use tally_client::{
     AccountId, Client, Cluster, Commit, Ending, Error, KeyRange, Leg, Runtime, Transaction,
     Transfer, TransferId, Unfinished, Via,
 };
+use tally_node::Limits;
 use tally_sim::{Layout, Scene, SimClient, ms};
 use tally_types::{DataRequest, Failure, NodeId, RangeId, ScanKind, Timestamp, When};
 use tally_workload::transactions::{Environment, Workload};
@@ -418,4 +419,27 @@ fn the_workload_closes_even_if_one_scan_of_its_keys_outlasts_the_window() {
         assert_eq!(workload.close(&client).await, Ok(()));
         assert_eq!(workload.report().problems(), [""; 0]);
     });
+}
+
+/// While the clocks are wide, each read of a value that was just written waits for that write.
+#[test]
+fn large_values_in_commit_wait_are_held_to_a_budget() {
+    const VALUE_BYTES: usize = 64 << 10;
+    let limits = Limits { commit_wait_bytes: 16 * VALUE_BYTES, ..Limits::default() };
+    let mut scene = scene_with(Layout { limits, ..Layout::plain(3) });
+    scene.nodes().into_iter().for_each(|node| scene.machine(node).clock.epsilon = Some(ms(250)));
+    scene.run_for(ms(2000));
+    let write = build_commit(&mut scene, async |txn| txn.put("a", vec![7; VALUE_BYTES]));
+    let client = scene.client.clone();
+    scene.client.runtime().detach(async move { client.raw.commit(&write).await });
+    scene.run_for(ms(100));
+    let mut served = || {
+        let reads = scene.ask(async |client| {
+            Ok(join_all((0..200).map(|_| client.raw.get(b"a", When::Now))).await)
+        });
+        assert!(reads.iter().all(|it| matches!(it, Ok(_) | Err(Error::Overloaded))));
+        reads.into_iter().filter_map(|read| Some(read.ok()?.value?.len())).sum::<usize>()
+    };
+    assert_eq!(served(), limits.commit_wait_bytes);
+    assert_eq!(served(), 200 * VALUE_BYTES, "reads that need not wait are not counted");
 }

@@ -133,6 +133,11 @@ impl Frame {
         self.bytes_read
     }
 
+    /// The same, counted afresh, for the side that receives it.
+    pub fn count_bytes_read(&self) -> usize {
+        self.replies.iter().map(Reply::bytes_read).sum()
+    }
+
     /// [Sheds](Reply::shed) its large replies, and returns their count.
     pub fn shed_replies(&mut self) -> OverloadCounts {
         let mut counts = OverloadCounts::ZERO;
@@ -141,7 +146,7 @@ impl Frame {
                 counts.count(Overload::RelayedReads);
             }
         }
-        self.bytes_read = self.replies.iter().map(Reply::bytes_read).sum();
+        self.bytes_read = self.count_bytes_read();
         counts
     }
 

@@ -16,6 +16,8 @@ use crate::{ClientId, Frame, net::pacing::Pacer};
 pub(crate) struct Outgoing {
     pub frames: Vec<(NodeId, Frame)>,
     pub replies: Vec<(ClientId, Vec<Reply>)>,
+    /// The bytes that those replies have read.
+    pub bytes_read: usize,
 }
 
 /// How much room to give a new list of one kind, going by the last send round. Growing a list step
@@ -59,7 +61,8 @@ pub(crate) struct Outbox {
     /// The incarnation of each peer that was last heard.
     incarnations: Map<NodeId, u64>,
     frames: BTreeMap<NodeId, Frame>,
-    replies: BTreeMap<ClientId, Vec<Reply>>,
+    /// Each client's replies, and the bytes that they have read.
+    replies: BTreeMap<ClientId, (Vec<Reply>, usize)>,
     rooms: Rooms,
     pub pacer: Pacer,
     /// Large replies beyond this, in one frame, are shed. Entries and votes would wait behind them.
@@ -113,7 +116,8 @@ impl Outbox {
     pub fn reply(&mut self, to: Origin, mut reply: Reply) {
         let peer = match to {
             Origin::Client(client) => {
-                let replies = self.replies.entry(ClientId(client)).or_default();
+                let (replies, bytes) = self.replies.entry(ClientId(client)).or_default();
+                *bytes += reply.bytes_read();
                 return self.rooms.clients_replies.push(replies, reply);
             }
             Origin::Node(peer) => peer,
@@ -171,11 +175,21 @@ impl Outbox {
         self.rooms.raft.learn(self.frames.values().map(|frame| frame.raft.len()));
         self.rooms.calls.learn(self.frames.values().map(|frame| frame.calls.len()));
         self.rooms.peers_replies.learn(self.frames.values().map(|frame| frame.replies.len()));
-        self.rooms.clients_replies.learn(self.replies.values().map(Vec::len));
+        self.rooms.clients_replies.learn(self.replies.values().map(|(replies, _)| replies.len()));
         let mut try_send = |link| self.pacer.try_send(link, now);
         let frames = self.frames.extract_if(.., |peer, _| try_send(Origin::Node(*peer))).collect();
         let replies = self.replies.extract_if(.., |client, _| try_send(Origin::Client(client.0)));
-        Outgoing { frames, replies: replies.collect() }
+        let mut bytes_read = 0;
+        let replies = Vec::from_iter(replies.map(|(client, (replies, bytes))| {
+            bytes_read += bytes;
+            (client, replies)
+        }));
+        Outgoing { frames, replies, bytes_read }
+    }
+
+    /// The bytes that have been read by the clients' replies that are still here.
+    pub fn bytes_read(&self) -> usize {
+        self.replies.values().map(|(_, bytes)| bytes).sum()
     }
 }
 

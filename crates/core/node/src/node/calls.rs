@@ -20,8 +20,12 @@ use tally_types::{
 
 use super::Node;
 use crate::{
-    admission::limits::MAX_WEIGHT_PER_TURN, commit_wait::CommitWait, health, net::catch_up,
-    replicas::snapshot::MergePurpose, store::queries::Job,
+    admission::limits::MAX_WEIGHT_PER_TURN,
+    commit_wait::{CommitWait, must_wait},
+    health,
+    net::catch_up,
+    replicas::snapshot::MergePurpose,
+    store::queries::Job,
 };
 
 /// How long a tenure's request to another range may take. It outlasts a failover there.
@@ -67,6 +71,8 @@ struct Postponed {
 #[derive(Debug)]
 pub(super) struct Calls {
     pub commit_wait: CommitWait<(Origin, Reply)>,
+    /// The sum of [`sheddable_bytes`] over the replies in commit wait.
+    bytes_in_commit_wait: usize,
     postponed: BTreeMap<(Uptime, u64), Postponed>,
     postponements: u64,
     /// Calls from the node's router to the node itself.
@@ -78,16 +84,33 @@ pub(super) struct Calls {
 
 impl Calls {
     pub fn new() -> Self {
-        let (postponed, postponements) = Default::default();
+        let (bytes_in_commit_wait, postponed, postponements) = Default::default();
         let (own, spare_effects, spare_results) = Default::default();
         let commit_wait = CommitWait::new();
-        Self { commit_wait, postponed, postponements, own, spare_effects, spare_results }
+        Self {
+            commit_wait,
+            bytes_in_commit_wait,
+            postponed,
+            postponements,
+            own,
+            spare_effects,
+            spare_results,
+        }
     }
 
     pub fn next_due(&self, clock: Option<Interval>, now: Uptime) -> Option<Uptime> {
         let commit_wait =
             self.commit_wait.next_in(clock).map(|wait| now + wait.max(COMMIT_WAIT_GRANULARITY));
         commit_wait.into_iter().chain(self.postponed.keys().next().map(|(due, _)| *due)).min()
+    }
+}
+
+/// The bytes of a reply that could be shed for its size. A record in commit wait is a commit's answer,
+/// or shares its bytes with one.
+fn sheddable_bytes(reply: &Reply) -> usize {
+    match reply.result {
+        Ok(Response::Record(_)) => 0,
+        _ => Some(reply.bytes_read()).filter(|it| *it > Reply::MAX_SMALL_BYTES).unwrap_or(0),
     }
 }
 
@@ -266,6 +289,7 @@ impl Node {
             self.dispatch(caller, request, arrived);
         }
         while let Some((origin, reply)) = self.calls.commit_wait.release(self.monitor.believed()) {
+            self.calls.bytes_in_commit_wait -= sheddable_bytes(&reply);
             self.deliver(origin, reply);
         }
         self.stopwatch.release(now, self.monitor.believed());
@@ -292,8 +316,17 @@ impl Node {
         if !matches!(result, Ok(Response::Row { .. } | Response::Vote(_))) {
             self.admission.queue.answered(caller);
         }
-        let reply = (caller.origin, Reply { id: caller.id, result });
-        let clock = self.monitor.believed();
+        let (mut reply, clock) = (Reply { id: caller.id, result }, self.monitor.believed());
+        let bytes = sheddable_bytes(&reply);
+        if bytes > 0 && must_wait(reveals, clock) {
+            if self.calls.bytes_in_commit_wait >= self.config.limits.commit_wait_bytes
+                && reply.shed(Overload::CommitWait)
+            {
+                self.outbox.overloads.count(Overload::CommitWait);
+            }
+            self.calls.bytes_in_commit_wait += sheddable_bytes(&reply);
+        }
+        let reply = (caller.origin, reply);
         if let Some((origin, reply)) = self.calls.commit_wait.pass(reply, reveals, clock) {
             self.deliver(origin, reply);
         }

@@ -2,11 +2,11 @@
 
 use std::{sync::Arc, time::Duration};
 
-use futures::future::join_all;
+use futures::{FutureExt, future::join_all};
 use parking_lot::Mutex;
 use tally_client::*;
 use tally_ledger::keys;
-use tally_types::{Call, Position};
+use tally_types::{Call, CallId, DataRequest, Head, Position, Reply, Response, Row, Value};
 use tokio::time::{Instant, sleep};
 
 use crate::nodes::{Nodes, route};
@@ -129,4 +129,48 @@ fn every_operation_can_be_spawned(client: Client, transfer: Transfer) {
         client.split(id).await?;
         client.compare_replicas().await
     });
+}
+
+/// Nodes on which every row has the largest value.
+struct Large(Nodes, Inbox);
+
+const VALUE_BYTES: usize = 64 << 10;
+
+fn large_row() -> Response {
+    let (row, at) = (Row::new(Value::new(&[0; VALUE_BYTES]), 0, 0), Timestamp::ZERO);
+    Response::Row { at, head: Head { written: at, row: Some(row) } }
+}
+
+impl Transport for Large {
+    fn send(&mut self, node: NodeId, calls: Vec<Call>) {
+        let mut replies = self.0.answer(node, calls);
+        let rows = replies.iter_mut().filter(|it| matches!(it.result, Ok(Response::Row { .. })));
+        rows.for_each(|reply| reply.result = Ok(large_row()));
+        self.1.replies(node, replies);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn large_answers_that_nobody_takes_are_held_to_a_budget() {
+    let max_untaken_bytes = 16 * VALUE_BYTES;
+    let settings = Settings { seeds: vec![NodeId(1)], max_untaken_bytes, ..Settings::default() };
+    let client = Client::start(settings, |inbox| Large(Nodes::new(), inbox));
+    let read = DataRequest::Read { key: keys::account(AccountId(1)), when: When::Now };
+    for _ in 0..2 {
+        let reads = [(); 100].map(|()| client.cluster().call(read.clone().into(), Via::Route));
+        sleep(Duration::from_secs(1)).await;
+        let answers = join_all(reads).await.into_iter().flatten();
+        assert_eq!(answers.map(|it| it.bytes_read()).sum::<usize>(), max_untaken_bytes);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_transport_waits_while_the_pool_is_behind_with_large_replies() {
+    let mut kept = None;
+    let _client =
+        Client::start(Settings::default(), |inbox| Large(Nodes::new(), kept.insert(inbox).clone()));
+    let (inbox, reply) = (kept.unwrap(), Reply { id: CallId(0), result: Ok(large_row()) });
+    let mebibyte = || inbox.deliver(NodeId(1), vec![reply.clone(); 16]);
+    assert_eq!(std::iter::from_fn(|| mebibyte().now_or_never()).take(10).count(), 4);
+    mebibyte().await;
 }

@@ -33,7 +33,7 @@ impl Api {
         caller: &Caller,
         request: ScanKeysRequest,
     ) -> Result<ScanKeysResponse> {
-        let (client, range) = (self.client(), request.range.unwrap_or_default().into());
+        let (client, range) = (self.reader(), request.range.unwrap_or_default().into());
         let read = async {
             let _slot = self.admit_scans(caller, 1)?;
             let at = match request.at {

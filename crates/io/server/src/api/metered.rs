@@ -3,15 +3,18 @@
 //! The gateway bounds reads by weight, but a read of one row weighs the same whatever the row's size.
 //! A request that reads many rows goes through [`Metered`], which charges each row as it arrives. A
 //! request that finds the budget used up is refused, and its room goes to those that are left.
+//!
+//! Users' keys are also charged in advance, each as the size of the request's first. So most requests
+//! that will not fit are refused before their values are read.
 
 use std::sync::{
-    Arc,
+    Arc, OnceLock,
     atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed},
 };
 
 use futures::{FutureExt, StreamExt, stream::FuturesUnordered};
 use tally_client::{Client, Cluster, Session, Via};
-use tally_types::{DataRequest, Failure, Overload, Request, Response, wire};
+use tally_types::{DataRequest, Failure, Overload, Request, Response, is_collected, wire};
 use tokio::sync::Semaphore;
 
 use crate::overloads;
@@ -29,6 +32,8 @@ pub struct ReadBudget {
 pub struct Metered {
     gateway: Client,
     meter: Meter,
+    /// The size of the first row that has arrived.
+    first_value: OnceLock<usize>,
 }
 
 /// What one request has gathered. It counts against the budget until this is dropped.
@@ -43,7 +48,11 @@ impl ReadBudget {
     }
 
     pub fn meter(self: &Arc<Self>, gateway: Client) -> Client<Metered> {
-        Client::over(Metered { gateway, meter: Meter { budget: self.clone(), gathered: 0.into() } })
+        Client::over(Metered {
+            gateway,
+            first_value: OnceLock::new(),
+            meter: Meter { budget: self.clone(), gathered: 0.into() },
+        })
     }
 
     /// No request counts for more than half the budget, so that the largest can be served by itself.
@@ -58,6 +67,17 @@ impl Meter {
         let (budget, before) = (&self.budget, self.gathered.fetch_add(bytes, Relaxed));
         let more = budget.charge_for(before + bytes) - budget.charge_for(before);
         more == 0 || budget.held.fetch_add(more, Relaxed) + more <= budget.limit
+    }
+
+    /// Counts `bytes` in place of an `advance` that was added for them.
+    fn settle(&self, advance: usize, bytes: usize) -> bool {
+        if bytes >= advance {
+            return self.add(bytes - advance);
+        }
+        let (budget, before) = (&self.budget, self.gathered.fetch_sub(advance - bytes, Relaxed));
+        let less = budget.charge_for(before) - budget.charge_for(before - (advance - bytes));
+        budget.held.fetch_sub(less, Relaxed);
+        true
     }
 }
 
@@ -75,13 +95,30 @@ impl Metered {
 
 impl Cluster for Metered {
     async fn call(&self, request: Request, via: Via) -> Result<Response, Failure> {
-        // A page has its size in its weight.
-        let is_one_row =
-            matches!(request, Request::Data(DataRequest::Read { .. } | DataRequest::Find(_)));
-        let response = self.session().call(request, via).await?;
-        if is_one_row && !self.meter.add(wire::size(&response)) {
+        // A statement turns each page of versions into entries at once, and those are small.
+        let is_kept = matches!(
+            request,
+            Request::Data(
+                DataRequest::Read { .. } | DataRequest::Find(_) | DataRequest::Scan { .. }
+            )
+        );
+        let refuse = || {
             overloads::count(Overload::GatheredReads);
-            return Err(Failure::Overloaded);
+            Err(Failure::Overloaded)
+        };
+        let is_users_key =
+            matches!(&request, Request::Data(DataRequest::Read { key, .. }) if is_collected(key));
+        let advance = if is_users_key { self.first_value.get().copied().unwrap_or(0) } else { 0 };
+        if advance > 0 && !self.meter.add(advance) {
+            return refuse();
+        }
+        let response = self.session().call(request, via).await?;
+        if is_kept {
+            let bytes = wire::size(&response);
+            self.first_value.get_or_init(|| response.bytes_read());
+            if !self.meter.settle(advance, bytes) {
+                return refuse();
+            }
         }
         Ok(response)
     }
@@ -130,6 +167,7 @@ mod tests {
         assert!(small.add(FREE_BYTES));
         drop(third);
         assert!(second.add(MIB));
+        assert!(second.settle(10 * MIB, MIB) && small.settle(0, 8 * MIB));
         drop((first, second, small));
         assert_eq!(budget.held.load(Relaxed), 0);
     }

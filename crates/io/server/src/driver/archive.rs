@@ -10,12 +10,11 @@ use std::{
 
 use crossbeam_channel::{Receiver, Sender, bounded};
 use tally_archive::{Bucket, ParquetArchive};
-use tally_node::Input;
 use tally_storage::{Answer, Archive, Engine, Query, Urgency};
 use tally_types::ArchiveFault;
 
-use super::workers::lower_priority;
-use crate::{Config, inbox::Inbox, process, store::Store};
+use super::workers::{answer_all, lower_priority};
+use crate::{Config, inbox::Inbox, process, store::Store, transit::Transit};
 
 /// A scan can take minutes, so the look-ups that retries wait for have threads of their own.
 const LOOK_UP_THREADS: usize = 8;
@@ -38,7 +37,12 @@ type Queued = (u64, Query, Instant);
 pub struct ArchiveQueues(Option<[Sender<Queued>; 3]>);
 
 impl ArchiveQueues {
-    pub fn start(config: &Config, store: &Arc<Store>, inbox: &Arc<Inbox>) -> Self {
+    pub fn start(
+        config: &Config,
+        store: &Arc<Store>,
+        inbox: &Arc<Inbox>,
+        transit: &Arc<Transit>,
+    ) -> Self {
         let Some(url) = &config.archive else { return Self(None) };
         let bucket = Bucket::open(url).expect("the settings were validated");
         let runtime = Arc::new(process::runtime("bucket", 1).expect("threads can be started"));
@@ -51,10 +55,10 @@ impl ArchiveQueues {
             let (sender, queue) = bounded(MAX_QUEUED);
             for queue in vec![queue; threads] {
                 let (archive, store, inbox) = (archive.clone(), store.clone(), inbox.clone());
-                let runtime = runtime.clone();
+                let (runtime, transit) = (runtime.clone(), transit.clone());
                 process::spawn(name, move || {
                     let _runs_meanwhile = runtime;
-                    work(&queue, &archive, &store, &inbox);
+                    work(&queue, &archive, &store, &inbox, &transit);
                 });
             }
             sender
@@ -86,17 +90,26 @@ fn is_read(query: &Query) -> bool {
     !query.maintains_archive()
 }
 
-fn work(queue: &Receiver<Queued>, archive: &Arc<dyn Archive>, store: &Store, inbox: &Inbox) {
+fn work(
+    queue: &Receiver<Queued>,
+    archive: &Arc<dyn Archive>,
+    store: &Store,
+    inbox: &Inbox,
+    transit: &Arc<Transit>,
+) {
     lower_priority();
     for (number, query, since) in queue {
-        let answer = if is_read(&query) && since.elapsed() > QUEUE_TIMEOUT {
-            Answer::ArchiveFailed(ArchiveFault::Unreachable)
-        } else {
-            store.answer_or_stop(store.engine().query_archive(&query, archive), inbox)
+        let run = |query: &Query| {
+            let answer = if is_read(query) && since.elapsed() > QUEUE_TIMEOUT {
+                Answer::ArchiveFailed(ArchiveFault::Unreachable)
+            } else {
+                store.answer_or_stop(store.engine().query_archive(query, archive), inbox)
+            };
+            if is_read(query) && matches!(answer, Answer::ArchiveFailed(_)) {
+                FAILED_READS.fetch_add(1, Relaxed);
+            }
+            answer
         };
-        if is_read(&query) && matches!(answer, Answer::ArchiveFailed(_)) {
-            FAILED_READS.fetch_add(1, Relaxed);
-        }
-        inbox.post(Input::Answers(vec![(number, answer)]));
+        answer_all(vec![(number, query)], run, transit, inbox);
     }
 }

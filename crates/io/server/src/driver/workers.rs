@@ -11,21 +11,25 @@
 //! | `archive`, `upload` | Whichever queries turn out to need the [archive](super::archive) |
 //!
 //! Their queues have no bound of their own, because the node must never block on a queue. The
-//! node's admission control bounds them, by taking no more work when the disk falls behind.
+//! node's admission control bounds them, by taking no more work when the disk falls behind. The
+//! bytes of their answers are bounded by [`Transit`].
 
-use std::{iter, sync::Arc};
+use std::{iter, mem, sync::Arc};
 
 use crossbeam_channel::{Receiver, Sender, unbounded};
 use tally_node::{EngineBatch, Fetch, Input, LogBatch};
 use tally_storage::{Answer, Engine, Log, Query, Urgency};
 
 use super::{archive::ArchiveQueues, timed};
-use crate::{Config, inbox::Inbox, process::spawn, store::Store};
+use crate::{Config, inbox::Inbox, process::spawn, store::Store, transit::Transit};
 
 /// However few cores there are: on a large store these threads mostly wait for the disk.
 const LOOK_UP_THREADS: usize = 8;
 /// Bulk queries run at this niceness, to yield the processor to commits.
 const BULK_NICENESS: i32 = 10;
+
+/// A thread passes its answers on once they have this many bytes, and then waits for room.
+const MAX_GATHERED_BYTES: usize = 128 << 10;
 
 type Queries = Vec<(u64, Query)>;
 
@@ -50,11 +54,17 @@ struct BackgroundQueues {
 struct Worker {
     store: Arc<Store>,
     inbox: Arc<Inbox>,
+    transit: Arc<Transit>,
     archive: ArchiveQueues,
 }
 
 impl Workers {
-    pub fn start(store: Arc<Store>, inbox: Arc<Inbox>, config: &Config) -> Self {
+    pub fn start(
+        store: Arc<Store>,
+        inbox: Arc<Inbox>,
+        transit: Arc<Transit>,
+        config: &Config,
+    ) -> Self {
         let cores = usize::from(config.member().cores);
         let (log, log_queue) = unbounded();
         let (fetches, fetch_queue) = unbounded();
@@ -69,7 +79,8 @@ impl Workers {
             audits: audits.sender.clone(),
         };
 
-        let worker = Worker { archive: ArchiveQueues::start(config, &store, &inbox), store, inbox };
+        let archive = ArchiveQueues::start(config, &store, &inbox, &transit);
+        let worker = Worker { store, inbox, transit, archive };
         worker.spawn("log", move |worker| worker.write_log(&log_queue));
         worker.spawn("engine", move |worker| worker.write_engine(&engine_queue, &flush));
         worker.spawn("flush", move |worker| worker.flush_engine(&flush_queue));
@@ -199,15 +210,9 @@ impl Worker {
     }
 
     fn answer(&self, queries: Queries) {
-        let (mut answers, mut archived) = (Vec::with_capacity(queries.len()), Vec::new());
-        for (number, query) in queries {
-            let answer = self.store.answer_or_stop(self.store.engine().query(&query), &self.inbox);
-            archived.extend(matches!(answer, Answer::NeedsArchive).then_some((number, query)));
-            answers.push((number, answer));
-        }
-        if !answers.is_empty() {
-            self.inbox.post(Input::Answers(answers));
-        }
+        let run =
+            |query: &_| self.store.answer_or_stop(self.store.engine().query(query), &self.inbox);
+        let archived = answer_all(queries, run, &self.transit, &self.inbox);
         // Only now, so that the node hears of each query's wait before it hears the answer.
         for (number, query) in archived {
             if let Some(failure) = self.archive.submit(number, query) {
@@ -215,6 +220,34 @@ impl Worker {
             }
         }
     }
+}
+
+/// Posts what `run` answers to each query, as fast as `transit` has room. Returns the queries that
+/// need the archive.
+pub fn answer_all(
+    queries: Queries,
+    mut run: impl FnMut(&Query) -> Answer,
+    transit: &Arc<Transit>,
+    inbox: &Inbox,
+) -> Queries {
+    let (mut answers, mut bytes) = (Vec::with_capacity(queries.len()), 0);
+    let mut archived = Vec::new();
+    for (number, query) in queries {
+        if answers.is_empty() {
+            transit.wait_for_room(query.urgency());
+        }
+        let answer = run(&query);
+        bytes += answer.bytes_read();
+        archived.extend(matches!(answer, Answer::NeedsArchive).then_some((number, query)));
+        answers.push((number, answer));
+        if bytes >= MAX_GATHERED_BYTES {
+            inbox.post_answers(mem::take(&mut answers), transit.charge(mem::take(&mut bytes)));
+        }
+    }
+    if !answers.is_empty() {
+        inbox.post_answers(answers, transit.charge(bytes));
+    }
+    archived
 }
 
 /// The queue of some threads that answer queries.
@@ -244,5 +277,53 @@ impl Pool {
             }
             queries
         })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::{thread, time::Duration};
+
+    use tally_types::{Head, Key, Row, Timestamp, Value};
+
+    use super::*;
+    use crate::inbox::Batch;
+
+    const VALUE_BYTES: usize = 64 << 10;
+    const READS: usize = 4096;
+
+    fn largest(_: &Query) -> Answer {
+        let row = Row::new(Value::new(&[0; VALUE_BYTES]), 0, 0);
+        Answer::Head(Head { written: Timestamp::ZERO, row: Some(row) })
+    }
+
+    /// The node here keeps all that it is given until the engine has nothing more for it. The timeout
+    /// only ends such a turn, and no result depends on its length.
+    #[test]
+    fn the_answers_on_their_way_from_the_engine_fit_the_budget_and_look_ups_pass_them() {
+        let budget = Config { memory_mib: 256, ..Config::default() }.transit_bytes();
+        let (transit, inbox) = (Transit::new(budget), Arc::new(Inbox::new()));
+        let read = Query::HeadAt { key: Key::new(b"large"), at: Timestamp::MAX };
+        thread::spawn({
+            let (transit, inbox) = (transit.clone(), inbox.clone());
+            move || answer_all(vec![(0, read); READS], largest, &transit, &inbox)
+        });
+        let mut left = READS * VALUE_BYTES;
+        while left > 0 {
+            let (mut turn, mut held) = (Vec::new(), 0);
+            while turn.last().is_none_or(|batch: &Batch| !batch.inputs.is_empty()) {
+                let mut batch = Batch::default();
+                inbox.take(&mut batch, Duration::from_millis(10));
+                for input in &batch.inputs {
+                    let Input::Answers(answers) = input else { unreachable!() };
+                    held += answers.iter().map(|(_, answer)| answer.bytes_read()).sum::<usize>();
+                }
+                turn.push(batch);
+                assert!(held <= budget / 2 + MAX_GATHERED_BYTES, "{held} bytes are on their way");
+            }
+            let look_up = vec![(0, Query::Head(Key::new(b"account")))];
+            answer_all(look_up, largest, &transit, &Inbox::new());
+            left -= held;
+        }
     }
 }

@@ -39,6 +39,7 @@ pub fn layer(router: Router, timeout: Duration) -> Router {
 async fn limit(State(limits): State<Arc<Limits>>, mut request: Request, next: Next) -> Response {
     if method_of(&request) == session_body::METHOD {
         SessionBody::set_aside(&mut request);
+        return session_body::with_replies(next.run(request).await);
     }
     if limits.streams.contains(method_of(&request)) {
         return next.run(request).await;

@@ -18,7 +18,10 @@ use tonic::{Request, Response, Status, Streaming};
 
 use tracing::Span;
 
-use super::{WriteValidator, session_body::SessionBody};
+use super::{
+    WriteValidator,
+    session_body::{SessionBody, set_replies_aside},
+};
 use crate::{
     access::{Caller, Grant, explain, layers::may_log_refusal, rules},
     connections::Connection,
@@ -77,9 +80,10 @@ impl routing_server::Routing for Routing {
             calls.close();
             ending?.err()
         });
-        let replies = replies.map(|sent| Ok(Batch { payload: wire::encode(&sent.message).into() }));
+        let replies = replies.map(|sent| Batch { payload: wire::encode(&sent.message).into() });
         let error = stream::once(receiver).filter_map(async |ending| ending.ok()?.map(Err));
-        let mut response = Response::new(replies.chain(error).boxed());
+        let mut response = Response::new(error.boxed());
+        set_replies_aside(response.extensions_mut(), replies);
         state_format(response.metadata_mut());
         state_node(response.metadata_mut(), self.me);
         Ok(response)

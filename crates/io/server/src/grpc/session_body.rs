@@ -2,17 +2,25 @@
 //!
 //! A node has thousands of sessions, so what they hold must count against the
 //! [budget](crate::unsent). Tonic's own reader cannot be used for that: it keeps a buffer as large as a
-//! stream's largest message for as long as the stream lasts.
+//! stream's largest message for as long as the stream lasts. Its writer does the same, so a session's
+//! replies go past that too.
 
-use std::sync::Arc;
+use std::{
+    convert::Infallible,
+    pin::Pin,
+    sync::Arc,
+    task::{Context, Poll, ready},
+};
 
 use axum::{
-    body::{Body, BodyDataStream},
+    body::{Body, BodyDataStream, HttpBody},
     extract::Request,
     http::Extensions,
+    response::Response,
 };
 use bytes::{Buf, Bytes};
-use futures::StreamExt;
+use futures::{Stream, StreamExt};
+use http_body::Frame;
 use parking_lot::Mutex;
 use prost::Message;
 use tally_client::grpc::proto::Batch;
@@ -35,9 +43,54 @@ pub struct SessionBody {
     reader: Arc<Reader>,
 }
 
-/// A body on its way past the generated server, among the request's extensions.
+/// A body on its way past the generated server, among the extensions of its request or response.
 #[derive(Clone)]
 struct SetAside(Arc<Mutex<Body>>);
+
+/// Has a session's response begin with these messages.
+pub fn set_replies_aside(
+    response: &mut Extensions,
+    batches: impl Stream<Item = Batch> + Send + 'static,
+) {
+    let body = Body::from_stream(batches.map(|batch| {
+        let mut bytes = Vec::with_capacity(PREFIX_BYTES + batch.encoded_len());
+        bytes.push(0);
+        bytes.extend((batch.encoded_len() as u32).to_be_bytes());
+        batch.encode(&mut bytes).expect("a vector grows");
+        Ok::<_, Infallible>(bytes)
+    }));
+    response.insert(SetAside(Arc::new(Mutex::new(body))));
+}
+
+/// Puts the messages that were set aside, if any were, before the generated server's status.
+pub fn with_replies(mut response: Response) -> Response {
+    let Some(SetAside(replies)) = response.extensions_mut().remove() else { return response };
+    let replies = Some(std::mem::take(&mut *replies.lock()));
+    response.map(|status| Body::new(ResponseBody { replies, status }))
+}
+
+struct ResponseBody {
+    replies: Option<Body>,
+    status: Body,
+}
+
+impl HttpBody for ResponseBody {
+    type Data = Bytes;
+    type Error = axum::Error;
+
+    fn poll_frame(
+        mut self: Pin<&mut Self>,
+        context: &mut Context,
+    ) -> Poll<Option<Result<Frame<Bytes>, axum::Error>>> {
+        if let Some(replies) = &mut self.replies
+            && let Some(frame) = ready!(Pin::new(replies).poll_frame(context))
+        {
+            return Poll::Ready(Some(frame));
+        }
+        self.replies = None;
+        Pin::new(&mut self.status).poll_frame(context)
+    }
+}
 
 impl SessionBody {
     /// Leaves the request with an empty body, and keeps its own for [`Self::of`].
@@ -105,7 +158,7 @@ impl SessionBody {
 
 #[cfg(test)]
 mod tests {
-    use std::{convert::Infallible, time::Duration};
+    use std::time::Duration;
 
     use futures::stream;
 
