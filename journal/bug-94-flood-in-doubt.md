@@ -42,8 +42,33 @@ the earliest copy that was under way, and gives up with `unavailable` if there i
 A commit that was sent to a leaseholder which then died may have committed. Only a successor can tell, so if there is none before the deadline, `outcome_unknown`
 is the only true answer. No fix can remove that case. A node's log falls over a second behind with syncs of 800 ms, which counts as a hung disk, and ends its tenures too.
 
-Two things could still narrow it. A range could finish its commits before it closes for a split or a lease transfer. And a node could refuse a commit at once
-while it knows that a participant's range has no leader. Reads still have no bulkhead. [admission.md](admission.md) has the earlier attempts.
+The rest is not known to be beyond a fix: the doubt of commits whose own leaseholder lives, and that of splits and lease transfers. In every case the answer is true, as
+[promise 5](../docs/promises.md) defines it. Reads still have no bulkhead.
+
+## Tried and failed
+
+Two more narrowings were built, and run on the flood of 30,000 at many moments. [admission.md](admission.md) has the earlier attempts.
+
+**Failing a prepare at once** if the node's replica of its range has heard no leader for 0.3 s. The attempt aborts, and its router tries again. That removed nearly all the doubt of
+commits whose participant had died, and cost nothing with syncs of 1 ms. But on slow disks it mostly turned more commits into errors than it spared from doubt:
+
+| Each sync takes | Floods | In doubt, participant dead | In doubt, leaseholder dead | Known to have committed |
+|---|---|---|---|---|
+| 400 ms | 30 | 4,096 to 0 | 18,387 to 18,344 | 584,417 to 551,887 |
+| 500 ms | 50 | 33,889 to 0 | 62,836 to 55,904 | 914,541 to 832,510 |
+| 600 ms | 20 | 47,243 to 234 | 147,948 to 134,607 | 213,320 to 197,762 |
+
+Refusing before the attempt begins would save the abort's sync, and was not built. It must come after the look-up of the id, or a retry could not learn its outcome while a payee's range is down.
+
+**Draining a range** before a split or a lease transfer: new commits wait until those under way have ended, or for three rounds of the log. More commits succeeded. But the range is
+closed to new ones for longer, and doubt only moved:
+
+| Each sync takes | Floods | In doubt | Floods that left any |
+|---|---|---|---|
+| 450 ms | 12 | 0 to 0 | 0 to 0 |
+| 500 ms | 12 | 4,501 to 9,010 | 2 to 4 |
+| 600 ms | 16 | 89,341 to 95,145 | 15 to 16 |
+| 700 ms | 10 | 118,820 to 39,988 | 10 to 10 |
 
 ## Test
 
@@ -68,3 +93,4 @@ The expected failure had been given syncs of 800 ms. Those leave doubt with no f
 
 On real nodes with `--memory-mib 256`, a client marked 200,000 calls as in doubt, for one account and for 64. The node took no more memory than without the mark,
 and another client's payments all committed. Nothing checks the mark, so any writer can take the larger room of an account.
+It could take as much of the node by flooding eight accounts, and a node cannot know of a copy that went to another.
