@@ -18,7 +18,12 @@ The table is read through the change feed's gateway, which has no limit (`crates
 
 `tests/faults/crowded_revocation.py`. Its slowest revocation took 4.3 and 5.2 s without the fix, and 1.5 s at most with it, with the time that its own busy client takes.
 It rests on the machine's speed, so it is not part of `make test`.
+`a_revocation_reaches_a_node_whose_gateway_is_full` is, and rests on no timing: scans of a range that is shut keep the gateway full for ten minutes.
 
 ## Cost
 
 Every secure node keeps a second connection to the directory's leaseholder. A request to revoke still goes through the gateway of the node that is asked, and can be `overloaded` there.
+
+## Attempts to break it
+
+Routing clients kept the admission queues of all three nodes full of reads, so that each refused 30 million. Ten revocations took 1.4 s at most.

@@ -34,6 +34,6 @@ Turns went by session then, and the node did not know whose a session was, or th
 
 The clients of one gateway also shared one queue at each node. An auditor with 8,000 slow scans of keys under way there had the feed and the action log refused.
 The feed now has a gateway of its own, which costs a second connection to each node that it calls. Other scans are shared between tokens, 256 in all, so one token is
-`overloaded` beyond 192 at a gateway: `a_token_cannot_have_any_number_of_scans_under_way_at_a_gateway` in `costly_calls.rs`. Other tokens' scans there still wait behind those.
+`overloaded` beyond 192 at a gateway: `a_token_cannot_have_any_number_of_scans_under_way_at_a_gateway` in `costly_calls.rs`. That test fails without the limit. Other tokens' scans there still wait behind those.
 
 After that the feed, the action log and a transaction with a scan were all served beside 12,000 sessions on one connection, the same on a hundred, and the flood at the gateway.

@@ -3,6 +3,7 @@
 use std::{io::Read, net::TcpStream, sync::Arc, time::Duration};
 
 use futures::{StreamExt, stream, stream::FuturesUnordered};
+use serde_json::json;
 use tally_client::{Cluster as _, Via};
 use tally_ledger::keys;
 use tally_security::Role;
@@ -132,6 +133,32 @@ async fn a_token_cannot_have_any_number_of_scans_under_way_at_a_gateway() {
         }
     };
     assert_eq!(refusal.code(), Code::ResourceExhausted);
+}
+
+/// A range that is shut for a restore keeps scans at the gateway until their deadline. Neither
+/// that nor the tokens' grace ends before the test gives up.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_revocation_reaches_a_node_whose_gateway_is_full() {
+    let flags = "--secure --nodes 3 -- --request-timeout 10min --token-grace 10min";
+    let secure = Secure::up(flags, "info");
+    let (admin, doomed) = (secure.token(Role::Admin), secure.create("doomed", Role::Auditor));
+    let shut = Contents::Loading { layer: 0, backup: Timestamp(1), chain: 0 };
+    assert_eq!(secure.connect(&admin).await.unwrap().advance_restore(shut).await, Ok(None));
+
+    // The gateway takes 66 of these, and a token may have 192 scans.
+    let connection = Connection::open(&secure, &admin).await;
+    let mut scans = FuturesUnordered::from_iter((0..100).map(|_| {
+        let request = ScanKeysRequest { limit: Some(10_000), ..ScanKeysRequest::default() };
+        connection.begin::<_, ScanKeysResponse>("/tallydb.v1.Keys/Scan", stream::iter([request]))
+    }));
+    let refusal = scans.next().await.unwrap().unwrap_err();
+    assert_eq!(refusal.code(), Code::ResourceExhausted, "{refusal}");
+
+    let revoked = secure.ask(2, &admin, "POST /v1/admin/tokens/revoke", json!({"name": "doomed"}));
+    assert_eq!(revoked.status, 200);
+    eventually(|| {
+        (secure.ask_once(1, &doomed, "GET /v1/nodes", &json!({})).status == 401).then_some(())
+    });
 }
 
 #[tokio::test(flavor = "multi_thread")]
