@@ -113,3 +113,4 @@ One high-water mark for each node was not built. One timestamp from a fast clock
 - **Two more holes, now closed.** A volume that had caught up after a rollback ignored a peer's proof of it, and went on with its old blocks:
   `a_node_that_is_shown_its_rollback_late_repeats_no_timestamp`. And a directory that had gone back took a node that it had forgotten for a new one, which has no timestamps to avoid:
   `only_a_directory_that_never_went_back_knows_that_a_node_is_new`.
+- With no limit on the wait, real clusters of one and five nodes were twice moved to copies of every disk, and started with `--trust-disk`. Each took writes within five seconds.
