@@ -42,6 +42,9 @@ On three real nodes, whose range had since been split nine ways, all 87 files we
 
 On three real nodes, 100 s of splits, merges and lease transfers and a `kill -9`, under load, set none of 899 files aside.
 
+Three real nodes went back to older disks, forward to newer ones, and then to the disks of the first rollback, with splits, merges and a `kill -9` each time. Retries, balances and past balances were right after each.
+An incremental backup on the other history's was refused, and the backups of all three histories were restored rightly from the one archive. Two clusters of one name did disturb each other: [bug 130](bug-130-shared-archive.md).
+
 ## Tried and failed
 
 Two other ways were weighed, and not built. Adopting a stray would bring back history that the range no longer has. Refusing to publish would fill the disks until an operator came.
