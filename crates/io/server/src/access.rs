@@ -15,15 +15,12 @@ pub mod layers;
 pub mod rules;
 mod token_table;
 
-use std::{
-    future::pending,
-    sync::Arc,
-    time::{Duration, Instant},
-};
+use std::{future::pending, sync::Arc, time::Duration};
 
 use tally_client::{Client, Error};
+use tally_clock::uptime;
 use tally_security::{Permission, Token, TokenHash};
-use tally_types::{Denial, Map};
+use tally_types::{Denial, Map, Uptime};
 use tokio::{
     sync::{Notify, watch},
     time::{sleep, timeout},
@@ -55,8 +52,9 @@ struct Shared {
 #[derive(Default)]
 struct TokenCache {
     holders: Map<TokenHash, Holder>,
-    /// The cache has every change that was acknowledged before this moment.
-    as_of: Option<Instant>,
+    /// The cache has every change that was acknowledged before this moment. An `Instant` would not
+    /// count the time for which the machine is suspended.
+    as_of: Option<Uptime>,
 }
 
 /// A token that passed, for requests that outlast the check.
@@ -93,7 +91,7 @@ impl Authorizer {
     /// The age of the cache: zero if the node needs no tokens, and `None` before the first read.
     pub fn age(&self) -> Option<Duration> {
         let Some(shared) = &self.0 else { return Some(Duration::ZERO) };
-        shared.cache.borrow().as_of.map(|as_of| as_of.elapsed())
+        shared.cache.borrow().as_of.map(|as_of| uptime() - as_of)
     }
 
     /// Keeps the cache current, for ever.
@@ -115,7 +113,7 @@ impl Authorizer {
     /// Reads the token table now.
     pub async fn refresh(&self, gateway: &Client) -> Result<(), Error> {
         let Some(shared) = &self.0 else { return Ok(()) };
-        let as_of = Instant::now();
+        let as_of = uptime();
         shared.install(&TokenTable::read(gateway).await?, as_of);
         Ok(())
     }
@@ -159,7 +157,7 @@ impl Authorizer {
 }
 
 impl Shared {
-    fn install(&self, table: &TokenTable, as_of: Instant) {
+    fn install(&self, table: &TokenTable, as_of: Uptime) {
         self.cache.send_modify(|cache| {
             // Reads overlap, and one that began earlier can end later.
             if cache.as_of < Some(as_of) {
@@ -169,7 +167,7 @@ impl Shared {
     }
 
     fn is_fresh(&self, cache: &TokenCache) -> bool {
-        cache.as_of.is_some_and(|as_of| as_of.elapsed() < self.grace)
+        cache.as_of.is_some_and(|as_of| uptime() - as_of < self.grace)
     }
 
     fn check(&self, hash: TokenHash, permission: Permission) -> Result<Holder, Error> {
@@ -189,7 +187,7 @@ impl Shared {
 
     /// Waits for a read of the table that began after this call.
     async fn catch_up(&self) -> Result<(), Error> {
-        let (now, mut updates) = (Instant::now(), self.cache.subscribe());
+        let (now, mut updates) = (uptime(), self.cache.subscribe());
         self.refresh_wanted.notify_one();
         let newer = updates.wait_for(|cache| cache.as_of >= Some(now));
         timeout(self.refresh_timeout, newer).await.map(drop).map_err(|_| Error::Unavailable)
