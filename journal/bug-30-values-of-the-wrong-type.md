@@ -26,4 +26,11 @@ Java decodes a request once more if it has a `?` byte in it.
 ## Attempts to break it
 
 Java's check was run against a real node, with lone and reversed surrogates in transfers, batches, holds, voids and look-ups. All were
-`invalid`, and ids with a `?` or a whole pair went through. The other libraries were only read.
+`invalid`, and ids with a `?` or a whole pair went through.
+
+Later, some twenty odd values were given to each of 28 arguments in Python and 19 in TypeScript, against a real node. More were let through:
+
+- Python paid account 1 for `True`, took `{}`, `""` or an empty iterator for a capture's legs and so captured the whole hold, and took bytes for text or for a list of accounts.
+- TypeScript took a `Map`, or a promise that was not awaited, for options with nothing in them, and so captured the whole hold. It also ignored a capture's `amount`, which only HTTP has.
+
+Each is now `invalid`. The tests are `test_what_python_would_convert_is_still_of_the_wrong_type`, and four more calls in `test.js`. Go and Java were read again, and their compilers rule these out.

@@ -26,3 +26,5 @@ With `--json`, `ranges` or `nodes` can be `null` after an order.
 
 Four loops ran `transfer batch` and `account open`, with two writes each, while three of five real nodes were killed three times. Of 779 commands, 17 exited with 4, and none
 of those had changed anything. All 755 that exited with 0 had made both writes. The other seven exited with 5.
+
+Some sixty commands were run on one healthy node with extreme amounts, ids, times and timeouts, with conflicts inside a batch, and with a full or closed output. None had a false exit code.

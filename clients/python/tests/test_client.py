@@ -45,6 +45,23 @@ class Test(unittest.TestCase):
             with self.subTest(number), self.assertRaises(Invalid):
                 call()
 
+    def test_what_python_would_convert_is_still_of_the_wrong_type(self):
+        client, legs = self.client, [Leg(1, -5), Leg(2, 5)]
+        calls = [
+            lambda: client.transfer(Transfer("id", [Leg(2, -5), Leg(True, 5)])),
+            lambda: client.open_account(False),
+            lambda: client.balances(b"12"),
+            lambda: client.capture_hold(1, "id", legs={}),
+            lambda: client.capture_hold(1, "id", legs=""),
+            lambda: client.capture_hold(1, "id", legs=iter([])),
+            lambda: next(client.statement(1, details=2**64)),
+            lambda: client.transfer(Transfer(b"id", legs)),
+            lambda: client.transfer(Transfer("id", legs, metadata=b"text")),
+        ]
+        for number, call in enumerate(calls):
+            with self.subTest(number), self.assertRaises(Invalid):
+                call()
+
     def test_a_call_with_an_endless_timeout_waits_until_the_client_is_closed(self):
         threading.Timer(0.2, self.client.close).start()
         with self.assertRaises(Closed):

@@ -27,9 +27,14 @@ export function list<T>(value: readonly T[], field: string): readonly T[] {
   return value;
 }
 
+export function iterable<T>(value: Iterable<T>, field: string): Iterable<T> {
+  if (typeof value?.[Symbol.iterator] !== "function") throw invalid(field, "must be iterable");
+  return value;
+}
+
 export function object<T extends object>(value: T, field: string): T {
-  const isObject = typeof value === "object" && value !== null;
-  if (!isObject || Array.isArray(value) || value instanceof Date) throw invalid(field, "must be an object");
+  // An array, a date, a map or a promise that was not awaited would pass for an object with no fields.
+  if (Object.prototype.toString.call(value) !== "[object Object]") throw invalid(field, "must be an object");
   return value;
 }
 

@@ -1,5 +1,5 @@
 import { v7 as uuidV7 } from "uuid";
-import { flag, list, object, optional, text, timeout } from "./checks.js";
+import { flag, iterable, list, object, optional, text, timeout } from "./checks.js";
 import { Connection } from "./connection.js";
 import { TallyError } from "./errors.js";
 import { ChangePage, ListChangesRequest } from "./generated/tallydb/v1/changes.js";
@@ -78,7 +78,7 @@ export class Client {
 
   /** Reads up to 65,536 balances at one moment. */
   async balances(ids: Iterable<bigint>, options?: types.ReadOptions): Promise<types.Snapshot> {
-    const getBalances = { accounts: [...ids], at: toTimestamp(options?.at) };
+    const getBalances = { accounts: [...iterable(ids, "ids")], at: toTimestamp(options?.at) };
     const snapshot = (await this.#ask("read", { getBalances }, options)).balances!;
     const balances = new Map<bigint, bigint>();
     for (const { account, balance } of snapshot.balances) {
@@ -185,6 +185,10 @@ export class Client {
 
   /** Moves some or all of what a hold set aside. */
   async captureHold(payer: bigint, hold: string, options?: types.CaptureOptions): Promise<types.Receipt> {
+    // HTTP has such a field. If it were ignored here, the whole hold would be captured.
+    if ("amount" in (optional(object, options, "options") ?? {})) {
+      throw new TallyError("invalid", "amount: give the legs to capture", "amount");
+    }
     const captureHold = {
       payer,
       id: text(hold, "id"),

@@ -62,10 +62,7 @@ class Page(Generic[T]):
 
 
 def _checked(build: Callable[P, T]) -> Callable[P, T]:
-    """Makes `Invalid` of what protobuf cannot hold exactly, such as a float or an integer of 65 bits.
-
-    Protobuf would take an account of None for account 0, so each account goes through `index` first.
-    """
+    """Makes `Invalid` of what protobuf cannot hold exactly, such as a float or an integer of 65 bits."""
 
     @functools.wraps(build)
     def checked(*args: P.args, **kwargs: P.kwargs) -> T:
@@ -78,6 +75,7 @@ def _checked(build: Callable[P, T]) -> Callable[P, T]:
 
 
 def _streamed(is_write: bool, decode: Callable[[Any], T], **request: Any) -> Call[T]:
+    _check_texts(request)
     tag, message = next(_tags), StreamRequests()
     message.requests.add(tag=tag, **request)
     encoded = message.SerializeToString()
@@ -96,7 +94,7 @@ def _write(decode: Callable[[Any], T], **request: Any) -> Call[T]:
 
 @_checked
 def open_account(id: int, currency: str, allow_negative: bool) -> Call[None]:
-    request = dict(id=index(id), currency=currency, allow_negative=_flag(allow_negative))
+    request = dict(id=_account(id), currency=currency, allow_negative=_flag(allow_negative))
     return _write(lambda _: None, open_account=request)
 
 
@@ -115,7 +113,7 @@ def account(id: int, at: Moment | None) -> Call[Account]:
             it.state,
         )
 
-    return _read(decode, get_account=dict(id=index(id), at=_timestamp(at)))
+    return _read(decode, get_account=dict(id=_account(id), at=_timestamp(at)))
 
 
 @_checked
@@ -124,6 +122,8 @@ def balances(ids: Iterable[int], at: Moment | None) -> Call[Snapshot]:
         found = {it.account: it.balance for it in answer.balances.balances if it.HasField("balance")}
         return Snapshot(answer.balances.timestamp, found)
 
+    if isinstance(ids, bytes | bytearray):
+        raise TypeError("bytes are no list of accounts")
     return _read(decode, get_balances=dict(accounts=list(ids), at=_timestamp(at)))
 
 
@@ -134,11 +134,11 @@ def statement(
     end = _timestamp(through)
     order = "oldest" if _flag(oldest_first) else "newest"
     request = dict(
-        account=index(account),
+        account=_account(account),
         after=_timestamp(after),
         through=end,
         order=order,
-        details=details,
+        details=_flag(details),
     )
 
     def decode(answer: Any) -> Page[Entry]:
@@ -200,7 +200,7 @@ def transfer_atomically(transfers: Iterable[Transfer]) -> Call[list[Receipt]]:
 
 @_checked
 def find_transfer(payer: int, id: str) -> Call[RecordedTransfer]:
-    return _read(_decode_transfer, get_transfer=dict(payer=index(payer), id=id))
+    return _read(_decode_transfer, get_transfer=dict(payer=_account(payer), id=id))
 
 
 @_checked
@@ -224,18 +224,21 @@ def place_hold(hold: Transfer, lifetime: timedelta) -> Call[Receipt]:
 
 @_checked
 def capture_hold(payer: int, hold: str, id: str | None, legs: Sequence[Leg], final: bool) -> Call[Receipt]:
-    request = dict(payer=index(payer), id=hold, capture_id=id, legs=_to_legs(legs), final=_flag(final))
+    # No legs mean all of the hold, so nothing else that is empty may pass for them.
+    if isinstance(legs, str | bytes) or not isinstance(legs, Sequence):
+        raise TypeError(f"{legs!r} is no list of legs")
+    request = dict(payer=_account(payer), id=hold, capture_id=id, legs=_to_legs(legs), final=_flag(final))
     return _write(_decode_receipt, capture_hold=request)
 
 
 @_checked
 def void_hold(payer: int, hold: str) -> Call[Receipt]:
-    return _write(_decode_receipt, void_hold=dict(payer=index(payer), id=hold))
+    return _write(_decode_receipt, void_hold=dict(payer=_account(payer), id=hold))
 
 
 @_checked
 def find_hold(payer: int, hold: str) -> Call[RecordedHold]:
-    return _read(_decode_hold, get_hold=dict(payer=index(payer), id=hold))
+    return _read(_decode_hold, get_hold=dict(payer=_account(payer), id=hold))
 
 
 @_checked
@@ -251,6 +254,24 @@ def _timestamp(moment: Moment | None) -> int | None:
     return (moment - EPOCH) // timedelta(microseconds=1) * 1000
 
 
+def _account(value: int) -> int:
+    """Protobuf would take None for account 0, and Python would take True for account 1."""
+    if isinstance(value, bool):
+        raise TypeError(f"{value!r} is no account")
+    return index(value)
+
+
+def _check_texts(request: object) -> None:
+    """Protobuf would decode bytes as if they were text."""
+    if isinstance(request, bytes):
+        raise TypeError(f"{request!r} is bytes, not text")
+    if isinstance(request, dict):
+        request = list(request.values())
+    if isinstance(request, list):
+        for part in request:
+            _check_texts(part)
+
+
 def _flag(value: bool) -> bool:
     if not isinstance(value, bool):
         raise TypeError(f"{value!r} is neither True nor False")
@@ -258,7 +279,9 @@ def _flag(value: bool) -> bool:
 
 
 def _to_legs(legs: Sequence[Leg]) -> list[dict[str, Any]]:
-    return [{"account": index(leg.account), "amount": leg.amount, "currency": leg.currency} for leg in legs]
+    return [
+        {"account": _account(leg.account), "amount": leg.amount, "currency": leg.currency} for leg in legs
+    ]
 
 
 def _from_legs(messages: Any) -> list[Leg]:
@@ -276,7 +299,7 @@ def _to_transfer(transfer: Transfer) -> dict[str, Any]:
         "legs": _to_legs(transfer.legs),
         "metadata": transfer.metadata,
         "reference": transfer.reference,
-        "reverses": None if original is None else {"payer": index(original.payer), "id": original.id},
+        "reverses": None if original is None else {"payer": _account(original.payer), "id": original.id},
         "effective_at": _timestamp(transfer.effective_at),
     }
 
