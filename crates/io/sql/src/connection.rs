@@ -99,6 +99,7 @@ impl Connection {
     async fn ready(&mut self) -> io::Result<()> {
         let status = self.session.status();
         if status == TransactionStatus::Idle {
+            self.session.end(true);
             self.portals.clear();
         }
         if self.reported_zone != self.session.zone_name() {

@@ -24,7 +24,9 @@ mod misread;
 mod names;
 mod number;
 mod output;
+pub mod parameter;
 mod rewrite;
+mod sum;
 mod template;
 mod text;
 mod time;
@@ -35,11 +37,10 @@ use datafusion::common::DataFusionError;
 
 pub use self::{
     bind::bind,
-    function::{localize, register, time_parameter},
+    function::{localize, register},
     json::JSONB_VERSION,
     misread::check_tokens,
     names::restore_names,
-    number::numeric_parameter,
     output::{describe, encode_columns, numeric_modifier},
     rewrite::{folded, rewrite, wire_type},
     zone::Zone,

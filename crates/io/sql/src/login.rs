@@ -135,7 +135,7 @@ fn settings(parameters: &BTreeMap<String, String>) -> Vec<(String, String)> {
     (parameters.iter().map(|(name, value)| (name.as_str(), value.as_str())))
         .chain(options)
         .map(|(name, value)| (name.to_lowercase(), value.replace('\0', " ")))
-        // Drivers send their machine's zone unasked. They are told that it is UTC.
-        .filter(|(name, _)| name != "timezone")
+        // Drivers send their machine's zone and encoding unasked. They are told UTC and UTF-8.
+        .filter(|(name, _)| name != "timezone" && name != "client_encoding")
         .collect()
 }

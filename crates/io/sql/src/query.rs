@@ -4,14 +4,18 @@
 //! time that it is bound, with a new parameter for each element: `id = ANY($1)` becomes
 //! `id = ANY(ARRAY[$2, $3])`. So a list of accounts narrows a scan, as a list in `IN` does.
 
-use std::{collections::BTreeSet, ops::ControlFlow, sync::Arc};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    ops::ControlFlow,
+    sync::Arc,
+};
 
 use arrow_pg::datatypes::{df::deserialize_parameters_with_server_types, field_into_pg_type};
 use bytes::{Buf, Bytes};
 use datafusion::{
     common::ScalarValue,
     sql::sqlparser::{
-        ast::{self, Expr, Value},
+        ast::{self, Expr, Value, Visit, Visitor},
         dialect::PostgreSqlDialect,
         parser::Parser,
     },
@@ -22,7 +26,7 @@ use pgwire::{
 };
 
 use crate::{
-    dialect::{self, Zone, array},
+    dialect::{self, Zone, array, parameter},
     engine::{Engine, Plan},
     error::{Error, Result},
     portal::Work,
@@ -165,12 +169,28 @@ async fn plan_and_infer(
     replace_parameters(&mut query, |index| {
         arrays.contains(&index).then(|| array::of([placeholder(index)]))
     });
-    cast_parameters(&mut query, types);
-    let plan = engine.plan(query).await?;
+    let is_of_catalog = statement::is_of_catalog(&query);
+    let plan_with_types = |types: &[Option<Type>]| {
+        let mut query = query.clone();
+        cast_parameters(&mut query, types);
+        engine.plan(query)
+    };
+    let mut plan = plan_with_types(types).await?;
+    let repeated = repeated_parameters(&query, types);
+    if !is_of_catalog && !repeated.is_empty() {
+        let settled = parameter::settle_types(&plan.logical, &repeated)?;
+        for (name, kind) in settled {
+            types[index_of(&name).expect("it was found by its index")] = Some(kind);
+        }
+        plan = plan_with_types(types).await?;
+    }
     for (name, field) in plan.logical.get_parameter_fields()? {
         let kind = index_of(&name).and_then(|index| types.get_mut(index));
         let kind = kind.ok_or(Error::Protocol("parameters are $1, $2..."))?;
         *kind = kind.take().or_else(|| field_into_pg_type(&field?).ok());
+    }
+    if !is_of_catalog {
+        types.iter().flatten().try_for_each(parameter::check_type)?;
     }
     for &index in &arrays {
         types[index] = Some(array_type(types[index].as_ref().unwrap_or(&Type::TEXT))?);
@@ -196,27 +216,82 @@ fn as_parameter(expression: &Expr) -> Option<usize> {
 }
 
 /// Gives each parameter a place in `types`, and an undeclared one the type to which the query casts
-/// it. Returns those that are arrays.
+/// it first. Returns those that are arrays.
 fn survey_parameters(query: &ast::Statement, types: &mut Vec<Option<Type>>) -> BTreeSet<usize> {
-    let mut arrays = BTreeSet::new();
-    let _ = ast::visit_expressions(query, |expression| {
+    let mut survey = Survey::default();
+    let _ = query.visit(&mut survey);
+    for (index, casts) in survey.first_casts {
+        types.resize(types.len().max(index + 1), None);
+        if types[index].is_none() && casts.iter().all(|it| *it == casts[0]) {
+            types[index] = casts[0].clone();
+        }
+        survey.arrays.extend(types[index].as_ref().and_then(element_type).map(|_| index));
+    }
+    survey.arrays
+}
+
+/// PostgreSQL takes a parameter's type from its first use, but does not read clauses in the order
+/// in which they are written. So the first use in each outermost expression counts.
+#[derive(Default)]
+struct Survey {
+    /// For each parameter, the type to which each of those uses casts it, if any.
+    first_casts: BTreeMap<usize, Vec<Option<Type>>>,
+    arrays: BTreeSet<usize>,
+    /// The parameters that the present outermost expression has used.
+    used: BTreeSet<usize>,
+    depth: usize,
+}
+
+impl Visitor for Survey {
+    type Break = ();
+
+    fn pre_visit_expr(&mut self, expression: &Expr) -> ControlFlow<()> {
+        self.depth += 1;
         let (operand, cast) = match expression {
             Expr::Cast { expr, data_type, .. } => (&**expr, Some(data_type)),
             other => (other, None),
         };
-        if let Some(index) = as_parameter(operand) {
-            types.resize(types.len().max(index + 1), None);
-            let inferred = match cast.and_then(array::element_type) {
+        if let Some(index) = as_parameter(operand)
+            && self.used.insert(index)
+        {
+            let kind = match cast.and_then(array::element_type) {
                 Some(element) => dialect::wire_type(element).and_then(|it| array_type(&it).ok()),
                 None => cast.and_then(dialect::wire_type),
             };
-            types[index] = types[index].take().or(inferred);
-            arrays.extend(types[index].as_ref().and_then(element_type).map(|_| index));
+            self.first_casts.entry(index).or_default().push(kind);
         }
-        arrays.extend(array::membership(expression).and_then(|it| as_parameter(it.array)));
+        self.arrays.extend(array::membership(expression).and_then(|it| as_parameter(it.array)));
+        ControlFlow::Continue(())
+    }
+
+    fn post_visit_expr(&mut self, _: &Expr) -> ControlFlow<()> {
+        self.depth -= 1;
+        if self.depth == 0 {
+            self.used.clear();
+        }
+        ControlFlow::Continue(())
+    }
+}
+
+/// The names of the parameters that have no type yet, and are used more than once.
+fn repeated_parameters(query: &ast::Statement, types: &[Option<Type>]) -> BTreeSet<String> {
+    let (mut used, mut repeated) = (BTreeSet::new(), BTreeSet::new());
+    let _ = ast::visit_expressions(query, |expression| {
+        let index = match expression {
+            Expr::Value(_) => as_parameter(expression),
+            // This is two comparisons.
+            Expr::Between { expr, .. } => as_parameter(expr),
+            _ => None,
+        };
+        if let Some(index) = index
+            && types[index].is_none()
+            && !used.insert(index)
+        {
+            repeated.insert(placeholder(index).to_string());
+        }
         ControlFlow::<()>::Continue(())
     });
-    arrays
+    repeated
 }
 
 fn replace_parameters(query: &mut ast::Statement, with: impl Fn(usize) -> Option<Expr>) {
@@ -306,13 +381,13 @@ fn binary_elements(mut bytes: Bytes, kind: &Type) -> Option<Vec<Option<Bytes>>> 
 /// Each value keeps its own type. Fitted to a column's, 0.5 would be rounded.
 fn decode(parameter: Parameter, zone: Option<&Zone>) -> Result<ScalarValue> {
     let Parameter { mut kind, is_binary, mut bytes } = parameter;
-    // `arrow-pg` would round a long `numeric`, and the numbers in JSON.
+    if let Some(bytes) = &bytes
+        && let Some(value) = parameter::read(&kind, bytes, is_binary, zone)?
+    {
+        return Ok(value);
+    }
+    // `arrow-pg` would round the numbers in JSON.
     match (&kind, &mut bytes) {
-        (&Type::NUMERIC, Some(bytes)) => return Ok(dialect::numeric_parameter(bytes, is_binary)?),
-        // It would also read a time that has no offset in UTC, and cut off what it should round.
-        (&Type::TIMESTAMP | &Type::TIMESTAMPTZ, Some(bytes)) if !is_binary => {
-            return Ok(dialect::time_parameter(bytes, kind == Type::TIMESTAMPTZ, zone)?);
-        }
         (&Type::JSONB, Some(bytes)) if is_binary => {
             if bytes.try_get_u8() != Ok(dialect::JSONB_VERSION) {
                 return Err(Error::Protocol("unknown version of jsonb"));

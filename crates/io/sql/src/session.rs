@@ -96,6 +96,9 @@ impl Settings {
             ("datestyle", Some(style)) if !style.to_lowercase().starts_with("iso") => {
                 return Err(Error::Unsupported("a DateStyle other than ISO".into()));
             }
+            (_, Some(value)) if changes_answers(name, value) => {
+                return Err(Error::Unsupported(format!("{name} = {value}")));
+            }
             // A misspelt `as_of` must not pass for one that took effect.
             _ if name.starts_with("tallydb") || name.contains("as_of") => {
                 return Err(Error::NoSetting(name.into()));
@@ -110,6 +113,23 @@ impl Settings {
             None => self.texts.remove(name),
         };
         Ok(())
+    }
+}
+
+/// Of PostgreSQL's settings, these are the others that change how a supported query is read, or how
+/// its result is written. Each is obeyed only at its default. The rest make no difference here.
+fn changes_answers(name: &str, value: &str) -> bool {
+    let value = value.to_lowercase();
+    let is_any = |words: &[&str]| words.contains(&&*value);
+    match name {
+        "array_nulls" | "standard_conforming_strings" => !is_any(&["on", "true", "yes", "1"]),
+        "transform_null_equals" => !is_any(&["off", "false", "no", "0"]),
+        "intervalstyle" => !is_any(&["postgres"]),
+        // Each of these means as many digits as a double needs.
+        "extra_float_digits" => !is_any(&["1", "2", "3"]),
+        // `SQL_ASCII` means no conversion.
+        "client_encoding" => !is_any(&["utf8", "utf-8", "unicode", "sql_ascii"]),
+        _ => false,
     }
 }
 
@@ -128,7 +148,6 @@ struct Block {
     snapshot: Option<Arc<Snapshot>>,
     failed: bool,
     on_commit: Settings,
-    on_rollback: Settings,
     savepoints: Vec<Savepoint>,
 }
 
@@ -152,6 +171,9 @@ pub struct Session {
     /// As they were given at login.
     defaults: Settings,
     settings: Settings,
+    /// What an error or a `ROLLBACK` goes back to. As in PostgreSQL, statements that are sent
+    /// together are one transaction, even without `BEGIN`.
+    committed: Settings,
     block: Option<Block>,
 }
 
@@ -159,7 +181,8 @@ impl Session {
     pub fn new(client: Client, given: &[(String, String)]) -> Result<Self> {
         let mut defaults = Settings::default();
         given.iter().try_for_each(|(name, value)| defaults.set(name, Some(value)))?;
-        Ok(Self { client, settings: defaults.clone(), defaults, block: None })
+        let (settings, committed) = (defaults.clone(), defaults.clone());
+        Ok(Self { client, defaults, settings, committed, block: None })
     }
 
     pub fn status(&self) -> TransactionStatus {
@@ -194,12 +217,11 @@ impl Session {
     }
 
     pub fn begin(&mut self) {
-        let (on_commit, on_rollback) = (self.settings.clone(), self.settings.clone());
+        let on_commit = self.settings.clone();
         self.block.get_or_insert(Block {
             snapshot: None,
             failed: false,
             on_commit,
-            on_rollback,
             savepoints: Vec::new(),
         });
     }
@@ -234,14 +256,20 @@ impl Session {
     }
 
     pub fn fail(&mut self) {
-        self.block.iter_mut().for_each(|block| block.failed = true);
+        match &mut self.block {
+            Some(block) => block.failed = true,
+            None => self.settings = self.committed.clone(),
+        }
     }
 
-    /// Ends the block, and returns whether it committed.
+    /// Ends the transaction, which need not be a block, and returns whether it committed.
     pub fn end(&mut self, commit: bool) -> bool {
-        let Some(block) = self.block.take() else { return commit };
-        let commit = commit && !block.failed;
-        self.settings = if commit { block.on_commit } else { block.on_rollback };
+        let block = self.block.take();
+        let commit = commit && !block.as_ref().is_some_and(|it| it.failed);
+        if commit {
+            self.committed = block.map_or_else(|| self.settings.clone(), |it| it.on_commit);
+        }
+        self.settings = self.committed.clone();
         commit
     }
 

@@ -8,7 +8,7 @@ use datafusion::sql::sqlparser::{
         Set, SetExpr, Value, Visit, Visitor,
     },
     dialect::PostgreSqlDialect,
-    parser::Parser,
+    parser::{Parser, ParserError},
     tokenizer::{Token, Tokenizer},
 };
 
@@ -96,7 +96,7 @@ pub fn parse(engine: &Engine, text: &str) -> Result<Vec<Statement>> {
     size::check_tokens(tokens)?;
     // The lenient parser changes what queries mean: it turns a correlated subquery into NULL.
     // That will do for a description of the tables, but for nothing else.
-    let parsed = match Parser::parse_sql(&PostgreSqlDialect {}, text) {
+    let parsed = match parse_strictly(text)? {
         Ok(statements) if !statements.iter().all(may_be_bent) => statements,
         strict => match (strict, engine.lenient.parse(text)) {
             (Err(error), Ok(statements)) if !statements.iter().all(may_be_bent) => {
@@ -111,6 +111,22 @@ pub fn parse(engine: &Engine, text: &str) -> Result<Vec<Statement>> {
         },
     };
     Ok(parsed.into_iter().map(|it| sort(it).unwrap_or_else(Statement::Refused)).collect())
+}
+
+/// The parser stops without an error at an `END` after a statement, and so would drop the rest of
+/// `SELECT count(*) end FROM ...`. That is the outer error, which the lenient parser must not excuse.
+fn parse_strictly(text: &str) -> Result<Result<Vec<ast::Statement>, ParserError>> {
+    let mut parser = match Parser::new(&PostgreSqlDialect {}).try_with_sql(text) {
+        Ok(parser) => parser,
+        Err(error) => return Ok(Err(error)),
+    };
+    let parsed = parser.parse_statements();
+    if parsed.is_ok() && parser.peek_token().token != Token::EOF {
+        return Err(Error::Unsupported(
+            "END without CASE (as a column's name, it needs AS)".into(),
+        ));
+    }
+    Ok(parsed)
 }
 
 fn may_be_bent(statement: &ast::Statement) -> bool {

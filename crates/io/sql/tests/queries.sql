@@ -185,3 +185,32 @@ SELECT id NOT BETWEEN 3 AND nullif(id, 2)::float8 FROM accounts ORDER BY id
 !mixed types => SELECT d IN ('2027-01-01 12:00', t) FROM (SELECT date '2027-01-01' d, timestamp '2028-01-01' t) x
 SELECT date '2027-01-01' IN ('2027-01-01 12:00', timestamp '2028-01-01')
 SELECT count(*) FROM holds WHERE legs IN (payer, 1, '3', NULL)
+
+-- Text that the parser dropped, or cut in another place
+!END without CASE => SELECT count(*) end FROM accounts
+!END without CASE => SELECT 1 end, 2
+SELECT count(*) AS end, CASE WHEN true THEN 1 END FROM accounts
+!only after 63 bytes => SELECT -id AS n23456789_123456789_123456789_123456789_123456789_123456789_123_a FROM (SELECT id, id AS n23456789_123456789_123456789_123456789_123456789_123456789_123_b FROM accounts) x ORDER BY n23456789_123456789_123456789_123456789_123456789_123456789_123_b
+SELECT -id AS n23456789_123456789_123456789_123456789_123456789_123456789_123_a FROM accounts ORDER BY n23456789_123456789_123456789_123456789_123456789_123456789_123_a
+
+-- Functions whose result had another type or scale
+SELECT abs('-3') / 2
+SELECT extract(epoch FROM date '2027-01-01')::text
+SELECT jsonb_extract_path('{"a": {"b" :1, "b" :2}}', 'a'), jsonb_extract_path_text('{"a": 1e2}', 'a')
+
+-- Doubles
+SELECT 1e23::float8, 5e22::float8, 6.1728394506173344e16::float8, 900719925474099.25::float8, 0.0001::float8, 1e14::float8
+SELECT sum(n / 10::float8), avg(n / 7::float8), sum(n / 10::float8) FILTER (WHERE n < 0) FROM generate_series(1, 3000) n
+SELECT n % 2, sum(0.1::float8), max(total) FROM (SELECT n, sum(0.1::float8) OVER () total FROM generate_series(1, 30) n) x GROUP BY 1 ORDER BY 1
+SELECT n % 2, sum(DISTINCT (3000 - n) % 700 / 7::float8), avg(DISTINCT n % 70 / 3::float8) FROM generate_series(1, 3000) n GROUP BY ROLLUP (n % 2) ORDER BY 1
+!doubles with ORDER BY => SELECT sum(amount::float8 / 10 ORDER BY payer, id) FROM transfers
+
+-- Fractions in what passed for a query of the catalog
+!query of the catalog => SELECT quote_ident('a'), 1e0 / 3
+!query of the catalog => SELECT quote_ident('a'), '0.1'::float4
+!the type => SELECT 1::pg_catalog.float8 / 3
+
+-- A key of ROLLUP that PostgreSQL finds inside another condition
+!a condition on other keys => SELECT payer, payer IS NOT DISTINCT FROM 2 FROM holds GROUP BY payer, ROLLUP (payer IS DISTINCT FROM 2) ORDER BY 1, 2
+!a condition on other keys => SELECT payer, payer BETWEEN 2 AND 20 FROM holds GROUP BY payer, ROLLUP (payer >= 2) ORDER BY 1, 2
+SELECT payer, amount > 4, count(*) FROM holds GROUP BY ROLLUP (payer, amount > 4) ORDER BY 1, 2

@@ -289,6 +289,14 @@ fn every_expression_agrees_with_postgres_or_is_an_error() {
     run(Command::new("/usr/bin/python3").args(arguments)).unwrap_or_else(|error| panic!("{error}"));
 }
 
+#[test]
+fn parameters_and_settings_agree_with_postgres_or_are_errors() {
+    let cluster = Cluster::empty(1, Options::default());
+    let arguments = [format!("{HERE}/sessions.py"), dsn(&cluster.node(1))];
+    let mut python = Command::new("/usr/bin/python3");
+    run(python.arg("-B").args(arguments)).unwrap_or_else(|error| panic!("{error}"));
+}
+
 /// `make compare-queries` sets `SQL_SEEDS` to another first seed, and a larger number of them.
 #[test]
 fn whole_queries_agree_with_postgres_or_are_errors() {

@@ -5,7 +5,7 @@ use std::{collections::BTreeSet, mem, sync::Arc};
 use datafusion::{
     arrow::datatypes::DataType,
     common::{
-        DFSchema, Result,
+        Column, DFSchema, Result,
         tree_node::{Transformed, TreeNode, TreeNodeRecursion},
     },
     logical_expr::{
@@ -17,7 +17,7 @@ use datafusion::{
 
 use super::{
     function::{self, Argument, OVERLOADS, PREFIX},
-    unsupported,
+    sum, unsupported,
     value::{self, ELAPSED, Type},
 };
 
@@ -128,12 +128,12 @@ struct Binder<'a> {
     used: &'a mut BTreeSet<String>,
 }
 
-fn argument(expression: &Expr, schema: &DFSchema) -> Result<Argument> {
+pub fn argument(expression: &Expr, schema: &DFSchema) -> Result<Argument> {
     Ok(Argument { stored: expression.get_type(schema)?, literal: expression.as_literal().cloned() })
 }
 
 /// The type in which several values are compared or mixed. `None` if they have no type at all.
-fn common_type(arguments: &[Argument]) -> Result<Option<DataType>> {
+pub fn common_type(arguments: &[Argument]) -> Result<Option<DataType>> {
     let mut types = Vec::new();
     for argument in arguments {
         types.extend(argument.known_type()?);
@@ -171,10 +171,15 @@ fn check_key(stored: &DataType) -> Result<()> {
 
 /// In the rows that leave out a key of a grouping set, DataFusion makes NULL of everything that
 /// looks like the key: of any equal constant, and of the test that `coalesce` is rewritten to.
-fn check_optional_key(key: &Expr) -> Result<()> {
+fn check_optional_key(key: &Expr, keys: &[&Expr]) -> Result<()> {
+    let is_key = |column: &Column| keys.iter().any(|it| it.try_as_col() == Some(column));
     let what = match key.clone().unalias_nested().data {
         Expr::IsNotNull(_) => "IS NOT NULL",
         key if !key.any_column_refs() => "a constant",
+        // PostgreSQL finds such a key within `BETWEEN`, `IN` and `IS NOT DISTINCT FROM`.
+        key @ Expr::BinaryExpr(_) if key.column_refs().into_iter().all(is_key) => {
+            "a condition on other keys"
+        }
         _ => return Ok(()),
     };
     Err(unsupported(format!("{what} in ROLLUP, CUBE or GROUPING SETS")))
@@ -258,7 +263,8 @@ impl Binder<'_> {
                 let mut keys = groups.schema.fields().iter().take(groups.group_expr_len()?);
                 keys.try_for_each(|it| check_key(it.data_type()))?;
                 if let [Expr::GroupingSet(sets)] = &groups.group_expr[..] {
-                    sets.distinct_expr().into_iter().try_for_each(check_optional_key)?;
+                    let keys = sets.distinct_expr();
+                    keys.iter().try_for_each(|key| check_optional_key(key, &keys))?;
                 }
             }
             LogicalPlan::Distinct(Distinct::All(input)) => {
@@ -360,6 +366,13 @@ impl Binder<'_> {
                 self.check_keys(&it.args)?;
             }
             Expr::AggregateFunction(it) => {
+                if self.is_sum_of_doubles(it.func.name(), &it.params.args)? {
+                    // PostgreSQL would sort them, and the rounding errors depend on the order.
+                    if !it.params.order_by.is_empty() {
+                        return Err(unsupported("summing doubles with ORDER BY"));
+                    }
+                    it.func = sum::of_doubles(it.params.distinct);
+                }
                 self.check_order(&it.params.order_by)?;
                 self.check_aggregate(it.func.name(), &it.params.args, it.params.distinct)?;
             }
@@ -376,12 +389,14 @@ impl Binder<'_> {
                 {
                     return Err(unsupported("RANGE with an offset"));
                 }
-                // It would subtract the values that leave the frame, and keep their rounding errors.
-                if it.fun.name() == "sum"
-                    && !frame.start_bound.is_unbounded()
-                    && self.arguments(&it.params.args)?.iter().any(|it| it.stored.is_floating())
-                {
-                    return Err(unsupported("a moving sum or average of doubles (use numeric)"));
+                if self.is_sum_of_doubles(it.fun.name(), &it.params.args)? {
+                    // To subtract the values that leave the frame would keep their rounding errors.
+                    if !frame.start_bound.is_unbounded() {
+                        return Err(unsupported(
+                            "a moving sum or average of doubles (use numeric)",
+                        ));
+                    }
+                    it.fun = sum::of_doubles(it.params.distinct).into();
                 }
                 if it.params.args.iter().skip(1).any(Expr::any_column_refs) {
                     return Err(unsupported(format!(
@@ -500,6 +515,10 @@ impl Binder<'_> {
             _ if is_distinct || matches!(name, "min" | "max") => self.check_keys(arguments),
             _ => Ok(()),
         }
+    }
+
+    fn is_sum_of_doubles(&self, name: &str, arguments: &[Expr]) -> Result<bool> {
+        Ok(name == "sum" && self.arguments(arguments)?.iter().any(|it| it.stored.is_floating()))
     }
 
     fn check_text(&self, values: &[Expr]) -> Result<()> {

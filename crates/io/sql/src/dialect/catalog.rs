@@ -136,6 +136,11 @@ fn is_catalog_function(name: &ObjectName) -> bool {
         )
 }
 
+fn is_catalog_type(name: &ObjectName) -> bool {
+    let name = last_part(name);
+    name.starts_with("reg") || matches!(&*name, "name" | "oid")
+}
+
 fn last_part(name: &ObjectName) -> String {
     name.0.last().and_then(|it| it.as_ident()).map(|it| it.value.to_lowercase()).unwrap_or_default()
 }
@@ -152,9 +157,8 @@ pub fn is_mentioned(statement: &ast::Statement) -> bool {
     let call = ast::visit_expressions(statement, |expression| {
         found(match expression {
             Expr::Function(call) => is_catalog_function(&call.name),
-            Expr::Cast { data_type, .. } => {
-                matches!(data_type, DataType::Regclass | DataType::Custom(..))
-            }
+            Expr::Cast { data_type: DataType::Regclass, .. } => true,
+            Expr::Cast { data_type: DataType::Custom(name, _), .. } => is_catalog_type(name),
             _ => false,
         })
     });
@@ -353,6 +357,16 @@ fn instantiate(body: &str, argument: Option<&Expr>) -> Result<Expr> {
     Ok(body)
 }
 
+/// By its name, which may have a schema, quotes or a size.
+fn is_time_or_fraction(kind: &DataType) -> bool {
+    let name = match kind {
+        DataType::Custom(name, _) => last_part(name),
+        _ => kind.to_string().to_lowercase(),
+    };
+    let starts = ["date", "dec", "double", "float", "interval", "money", "numeric", "real", "time"];
+    starts.iter().any(|it| name.starts_with(it))
+}
+
 fn check(statement: &ast::Statement) -> Result<()> {
     let refused = ast::visit_expressions(statement, |expression| {
         let is_allowed = match expression {
@@ -363,16 +377,9 @@ fn check(statement: &ast::Statement) -> Result<()> {
                     || FUNCTIONS.contains(&&*name)
                     || AGGREGATES.contains(&&*name)
             }
-            Expr::Cast { data_type, .. } => !matches!(
-                data_type,
-                DataType::Timestamp(..)
-                    | DataType::Date
-                    | DataType::Interval { .. }
-                    | DataType::Numeric(_)
-                    | DataType::Decimal(_)
-            ),
+            Expr::Cast { data_type, .. } => !is_time_or_fraction(data_type),
             Expr::Value(it) => {
-                !matches!(&it.value, Value::Number(digits, _) if digits.contains('.'))
+                !matches!(&it.value, Value::Number(digits, _) if digits.parse::<i64>().is_err())
             }
             Expr::AtTimeZone { .. }
             | Expr::Extract { .. }

@@ -5,9 +5,9 @@ use std::ops::ControlFlow;
 use datafusion::{
     common::{Result, plan_err},
     sql::sqlparser::ast::{
-        self, Expr, Function, FunctionArgumentClause, FunctionArguments, GroupByExpr, Ident,
-        LimitClause, NamedWindowDefinition, NamedWindowExpr, Query, Select, SelectItem, SetExpr,
-        TableFactor, WindowSpec, WindowType,
+        self, Expr, Function, FunctionArg, FunctionArgExpr, FunctionArgumentClause,
+        FunctionArguments, GroupByExpr, Ident, LimitClause, NamedWindowDefinition, NamedWindowExpr,
+        Query, Select, SelectItem, SetExpr, TableFactor, WindowSpec, WindowType,
     },
 };
 
@@ -194,11 +194,18 @@ pub fn check_call(name: &str, call: &Function) -> Result<()> {
         FunctionArguments::List(list) => (list.duplicate_treatment.is_some(), &list.clauses[..]),
         _ => (false, &[][..]),
     };
+    let is_counted = |list: &ast::FunctionArgumentList| match list.args[..] {
+        [FunctionArg::Unnamed(FunctionArgExpr::Wildcard)] => !is_distinct,
+        _ => list.args.len() == 1,
+    };
+    let is_odd_count =
+        name == "count" && matches!(&call.args, FunctionArguments::List(it) if !is_counted(it));
     let is_order = |it: &FunctionArgumentClause| matches!(it, FunctionArgumentClause::OrderBy(_));
     let has_clause =
         is_distinct || !clauses.is_empty() || call.filter.is_some() || call.over.is_some();
     refuse_any([
         (!call.within_group.is_empty(), &format!("{name} with WITHIN GROUP")),
+        (is_odd_count, "count of anything but * or one value"),
         (call.null_treatment.is_some(), "IGNORE NULLS or RESPECT NULLS"),
         (!clauses.iter().all(is_order), "a clause other than ORDER BY among arguments"),
         (!clauses.is_empty() && call.over.is_some(), "ORDER BY among a window's arguments"),

@@ -232,17 +232,6 @@ pub fn convert(expression: Expr, target: DataType) -> Expr {
     Function::new("convert", State::Conversion(target)).call(vec![expression])
 }
 
-/// Reads a `timestamp` or a `timestamptz` that was sent as text, as a literal is read.
-pub fn time_parameter(bytes: &[u8], has_zone: bool, zone: Option<&Zone>) -> Result<ScalarValue> {
-    let target = if has_zone { Type::Timestamptz } else { Type::Timestamp };
-    let text = Value::from(String::from_utf8_lossy(bytes).into_owned());
-    let time = match zone {
-        Some(zone) => zone.convert(text, Type::Text, target)?,
-        None => cast::convert(text, Type::Text, target)?,
-    };
-    ScalarValue::try_from_array(&value::write(&[Some(time)], &target.stored())?, 0)
-}
-
 /// Has every call in a bound plan computed in this zone.
 pub fn localize(plan: LogicalPlan, zone: &Zone) -> Result<LogicalPlan> {
     let localize = |mut expression: Expr| {

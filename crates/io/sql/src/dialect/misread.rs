@@ -1,7 +1,10 @@
 //! What the parser reads otherwise than PostgreSQL does, and names that the planner would look up in
 //! the wrong scope. Each is refused.
 
-use std::{collections::HashSet, ops::ControlFlow};
+use std::{
+    collections::{HashMap, HashSet},
+    ops::ControlFlow,
+};
 
 use datafusion::{
     common::{DataFusionError, Result},
@@ -11,15 +14,19 @@ use datafusion::{
             JoinOperator, Select, SelectItem, TableFactor, TableWithJoins, Visit, Visitor,
         },
         keywords::Keyword,
-        tokenizer::Token,
+        tokenizer::{Span, Token},
     },
 };
 
 use super::{folded, names::column_name, unsupported};
 
+const MAX_NAME_BYTES: usize = 63;
+
 /// The parser leaves `LEADING` out of the tree of `trim(LEADING a, b)`, and the precision out of
 /// that of `interval (0) '1.5 seconds'`.
 pub fn check_tokens(tokens: &[Token]) -> Result<()> {
+    check_numbers(tokens)?;
+    check_long_names(tokens)?;
     let is = |token: &Token, wanted| matches!(token, Token::Word(it) if it.keyword == wanted);
     // For each open bracket, whether it is that of a `trim` of one side.
     let (mut open, mut last) = (Vec::new(), [&Token::EOF; 2]);
@@ -41,6 +48,33 @@ pub fn check_tokens(tokens: &[Token]) -> Result<()> {
             _ => {}
         }
         last = [last[1], token];
+    }
+    Ok(())
+}
+
+/// The parser takes `0b101` for a zero that is called `b101`, and ignores the `L` of `10L`.
+fn check_numbers(tokens: &[Token]) -> Result<()> {
+    for (index, token) in tokens.iter().enumerate() {
+        let has_letters =
+            matches!(tokens.get(index + 1), Some(Token::Word(it)) if it.quote_style.is_none());
+        if matches!(token, Token::Number(_, is_long) if *is_long || has_letters) {
+            return Err(unsupported("a number that runs into a letter"));
+        }
+    }
+    Ok(())
+}
+
+/// PostgreSQL cuts a name short at 63 bytes, so two names that differ only later are the same. It
+/// is harmless to keep the rest of a name that no other resembles.
+fn check_long_names(tokens: &[Token]) -> Result<()> {
+    let mut by_start = HashMap::new();
+    for token in tokens {
+        let Token::Word(word) = token else { continue };
+        let name = folded(&word.to_ident(Span::empty()));
+        let start = name[..name.floor_char_boundary(MAX_NAME_BYTES)].to_owned();
+        if *by_start.entry(start).or_insert_with(|| name.clone()) != name {
+            return Err(unsupported("a name that differs from another only after 63 bytes"));
+        }
     }
     Ok(())
 }

@@ -3,7 +3,7 @@
 use bigdecimal::{BigDecimal, RoundingMode, Signed, Zero, num_bigint::BigInt};
 use datafusion::{
     arrow::error::ArrowError,
-    common::{DataFusionError, Result, ScalarValue},
+    common::{DataFusionError, Result},
 };
 
 use super::{
@@ -13,7 +13,7 @@ use super::{
         overload,
     },
     invalid, out_of_range, unsupported,
-    value::{self, Type::*, Value},
+    value::{Type::*, Value},
 };
 
 /// Bounds the exponents and decimal places that a query can ask for, and so the work per value.
@@ -22,6 +22,8 @@ const MAX_EXPONENT: i64 = 300;
 /// Of two overloads that fit equally well, the first is taken: `round(1)` is a double.
 pub fn overloads() -> Vec<Overload> {
     let mut all = Vec::new();
+    // An untyped argument is a double to `abs`.
+    all.push(overload("abs", [Double], Double, |it| Ok(it[0].double().abs())));
     integers(&mut all);
     doubles(&mut all);
     numerics(&mut all);
@@ -68,9 +70,8 @@ fn integers(all: &mut Vec<Overload>) {
 fn doubles(all: &mut Vec<Overload>) {
     type Unary = fn(f64) -> f64;
     type Binary = fn(f64, f64) -> f64;
-    let unary: [(&str, Unary); 11] = [
+    let unary: [(&str, Unary); 10] = [
         ("-", |it| -it),
-        ("abs", f64::abs),
         ("round", f64::round_ties_even),
         ("trunc", f64::trunc),
         ("ceil", f64::ceil),
@@ -201,11 +202,31 @@ pub fn parse(text: &str) -> Result<BigDecimal> {
 }
 
 pub fn print_double(value: f64) -> String {
-    let scientific = format!("{value:e}");
+    let scientific = shortest_digits(value);
     match scientific.split_once('e').map(|(digits, power)| (digits, power.parse::<i32>())) {
         Some((digits, Ok(power))) if !(-4..15).contains(&power) => format!("{digits}e{power:+03}"),
+        Some(_) if let Ok(exact) = scientific.parse::<BigDecimal>() => exact.to_plain_string(),
         _ => value.to_string(),
     }
+}
+
+/// The fewest digits that are nearer to this double than to any other. Unlike Rust, PostgreSQL
+/// breaks a tie towards an even digit, and never prints a number halfway to the next double.
+fn shortest_digits(value: f64) -> String {
+    let exact = |it: f64| BigDecimal::try_from(it).unwrap_or_default();
+    let is_halfway = |digits: &str| {
+        let twice = digits.parse::<BigDecimal>().unwrap_or_default().double();
+        [value.next_down(), value.next_up()].iter().any(|it| exact(*it) + exact(value) == twice)
+    };
+    // Below 2^53, a halfway number has more digits than the double needs.
+    let fits = |digits: &String| {
+        digits.parse() == Ok(value) && (value.abs() < 2f64.powi(53) || !is_halfway(digits))
+    };
+    let shortest = format!("{value:e}");
+    let count = shortest.bytes().take_while(|it| *it != b'e').filter(u8::is_ascii_digit).count();
+    let rounded = |count: usize| format!("{value:.0$e}", count.saturating_sub(1));
+    let candidates = [rounded(count), shortest.clone()].into_iter();
+    candidates.chain((count + 1..=17).map(rounded)).find(fits).unwrap_or(shortest)
 }
 
 /// A numeric in the protocol's binary format: a header, and digits in base 10,000.
@@ -224,19 +245,8 @@ pub fn to_binary(value: &BigDecimal) -> Vec<u8> {
     header.iter().chain(&digits).flat_map(|it| it.to_be_bytes()).collect()
 }
 
-/// A `numeric` parameter: exactly as the client sent it, or an error.
-pub fn numeric_parameter(bytes: &[u8], is_binary: bool) -> Result<ScalarValue> {
-    let number = if is_binary {
-        from_binary(bytes).ok_or_else(|| invalid("a parameter is not a finite number".into()))?
-    } else {
-        parse(&String::from_utf8_lossy(bytes.trim_ascii()))?
-    };
-    let stored = value::numeric(number.fractional_digit_count());
-    ScalarValue::try_from_array(&value::write(&[Some(number.into())], &stored)?, 0)
-}
-
 /// Reads what [`to_binary`] writes. `None` if it is malformed, NaN or infinite.
-fn from_binary(bytes: &[u8]) -> Option<BigDecimal> {
+pub fn from_binary(bytes: &[u8]) -> Option<BigDecimal> {
     let (words, []) = bytes.as_chunks() else { return None };
     let words: Vec<_> = words.iter().map(|it| i64::from(i16::from_be_bytes(*it))).collect();
     let &[count, weight, sign @ (0 | 0x4000), scale, ref digits @ ..] = &words[..] else {

@@ -610,8 +610,12 @@ fn translate_call(mut function: ast::Function) -> Result<Expr> {
             | "jsonb_extract_path_text",
             [json, steps @ .., last],
         ) => {
-            let parent =
-                steps.iter().fold(json.clone(), |json, it| call("#>", [json, (*it).clone()]));
+            // An untyped argument would otherwise be a `json`.
+            let json = match name.starts_with("jsonb") {
+                true => cast_to(Type::Jsonb, json.clone()),
+                false => json.clone(),
+            };
+            let parent = steps.iter().fold(json, |json, it| call("#>", [json, (*it).clone()]));
             return Ok(call(
                 if name.ends_with("text") { "#>>" } else { "#>" },
                 [parent, last.clone()],

@@ -48,7 +48,8 @@ pub fn overloads() -> Vec<Overload> {
         ]);
     }
     for source in [Timestamptz, Timestamp, Date, span] {
-        all.push(overload("extract", [Text, source], Returns::FieldScale, extract));
+        let returns = if source == Date { Returns::Scale(0) } else { Returns::FieldScale };
+        all.push(overload("extract", [Text, source], returns, extract));
         all.push(overload("date_part", [Text, source], Double, |it| {
             cast::convert(extract(it)?.into(), Numeric, Double)
         }));

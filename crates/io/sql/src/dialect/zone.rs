@@ -17,7 +17,7 @@ use super::{
     value::{Type, Type::*, Value},
 };
 
-const UTC: [&str; 4] = ["utc", "etc/utc", "gmt", "etc/gmt"];
+const UTC: [&str; 2] = ["utc", "etc/utc"];
 
 /// A zone other than UTC, by its full name.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]

@@ -1,0 +1,29 @@
+# Bug 138: settings that change answers were accepted and ignored
+
+## How it showed
+
+After `SET transform_null_equals = on`, `WHERE reference = NULL` found no rows, where PostgreSQL finds those without a reference. So it went with
+`standard_conforming_strings`, `array_nulls`, `IntervalStyle`, `extra_float_digits` and `client_encoding`. In the zone `GMT`, the template `TZ` gave `UTC`.
+
+Also, `SET timezone = ...; SELECT 1 / 0` in one message kept its setting. PostgreSQL undoes it.
+
+## Cause
+
+Drivers set much that means nothing here, so any unknown setting was accepted. And only a block was a transaction.
+
+## Fix
+
+Those settings are refused at any value but the one that is implemented. An encoding that a driver names as it logs in is still overruled, and the driver is told so.
+`GMT` is a zone like any other. Statements that are sent together are one transaction, as in PostgreSQL.
+
+## Test
+
+`parameters_and_settings_agree_with_postgres_or_are_errors`.
+
+## Cost
+
+A tool that insists on another `IntervalStyle` now fails to set it, where it would have misread intervals. In `GMT`, `age` of a `timestamptz` and the templates `TZ` and `OF` are refused.
+
+## Tried and failed
+
+An allow-list of settings was considered and not built. PostgreSQL has hundreds that do no harm here, and drivers fail to connect if one of theirs is refused.
