@@ -142,6 +142,7 @@ async fn a_revocation_reaches_a_node_whose_gateway_is_full() {
     let flags = "--secure --nodes 3 -- --request-timeout 10min --token-grace 10min";
     let secure = Secure::up(flags, "info");
     let (admin, doomed) = (secure.token(Role::Admin), secure.create("doomed", Role::Auditor));
+    assert_eq!(secure.ask(1, &doomed, "GET /v1/nodes", json!({})).status, 200);
     let shut = Contents::Loading { layer: 0, backup: Timestamp(1), chain: 0 };
     assert_eq!(secure.connect(&admin).await.unwrap().advance_restore(shut).await, Ok(None));
 
