@@ -172,7 +172,7 @@ fn damage_files_that_node_1_relies_on(scene: &mut Scene, records: &[Key]) {
 }
 
 /// Once they reach the archive, the nodes that have lost the history must still repair the files.
-fn repair_files(mut scene: Scene, records: &[Key]) {
+fn repair_files(mut scene: Scene, records: &[Key]) -> Scene {
     scene.flush_engines();
     for node in scene.nodes().into_iter().skip(1) {
         scene.kill(node);
@@ -184,7 +184,7 @@ fn repair_files(mut scene: Scene, records: &[Key]) {
     let archived = scene.archive.history().into_iter().filter(is_paid).count();
     assert_eq!(archived, records.len(), "the only good copies have gone");
     scene.archive.undo_damage();
-    scene.verify();
+    scene
 }
 
 fn with_history(spares: u16) -> (Scene, Vec<Key>) {
@@ -203,7 +203,7 @@ fn a_merge_destroys_no_history_whose_file_was_damaged_after_one_replica_evicted_
     scene.ask(async move |client| client.raw.merge(range).await);
     scene.settle();
     assert!((1..=3).all(|node| has_evicted_any(&scene, node, &records)));
-    repair_files(scene, &records);
+    repair_files(scene, &records).verify();
 }
 
 #[test]
@@ -216,7 +216,7 @@ fn a_move_destroys_no_history_whose_file_was_damaged_after_one_replica_evicted_i
         scene.settle();
         assert!(has_evicted_any(&scene, to.0, &records));
     }
-    repair_files(scene, &records);
+    repair_files(scene, &records).verify();
 }
 
 /// Node 3 is down from before the files are written, so it hears of them only from its snapshot.
@@ -252,7 +252,7 @@ fn a_snapshot_destroys_no_history_whose_file_was_damaged_while_its_receiver_was_
         assert!(has_evicted_any(&scene, 3, &records), "no snapshot has replaced the history");
         let absorbed = testhooks::was_reached("snapshot replaced an absorbed range");
         assert_eq!(absorbed, is_merged_meanwhile);
-        repair_files(scene, &records);
+        repair_files(scene, &records).verify();
     }
 }
 
@@ -270,7 +270,10 @@ fn the_repair_of_a_replica_destroys_no_history_whose_file_was_damaged() {
     scene.run_for(ms(1000));
     scene.settle();
     assert!((1..=3).all(|node| has_evicted_any(&scene, node, &records)));
-    repair_files(scene, &records);
+    let mut scene = repair_files(scene, &records);
+    // A neighbouring range may share the block, and finds that out only when it reads it.
+    scene.ask(async |client| client.raw.compare_replicas().await);
+    scene.verify();
 }
 
 #[test]
@@ -290,7 +293,7 @@ fn damaged_and_deleted_files_are_uploaded_again_after_a_power_cut_a_split_and_a_
 
     let all_evict = |scene: &Scene| (1..=3).all(|node| has_evicted_any(scene, node, &records));
     assert!(compact_until(&mut scene, all_evict));
-    repair_files(scene, &records);
+    repair_files(scene, &records).verify();
 }
 
 /// Node 3 is down from before the files are written, and `change` takes account 3 from it meanwhile.
@@ -312,7 +315,7 @@ fn lose_history_unheard(change: impl FnOnce(&mut Scene)) {
     scene.run_for(ms(60_000));
     let range = scene.range_of(3);
     assert!(scene.replica(NodeId(3), range).is_none());
-    repair_files(scene, &records);
+    repair_files(scene, &records).verify();
 }
 
 fn move_from_node_3(scene: &mut Scene) {
