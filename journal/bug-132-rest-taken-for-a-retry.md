@@ -20,3 +20,9 @@ Amounts that exceeded the hold were not its rest. So the answer is `id_conflict`
 ## Cost
 
 None.
+
+## Attempts to break it
+
+The same model judged 52,000 more writes with the fix, on three real nodes under kills, pauses, cuts, splits and merges, once with an archive and once with lying clocks.
+They mixed two currencies, amounts near 64 bits, reused ids, holds, captures, reversals, atomic batches and changes to accounts. It agreed with every outcome and
+reason, with the reads of accounts, holds and statements, and with the feed.
