@@ -16,7 +16,9 @@ mark, and a store that never made it restarts with a new id before it reads any 
 identities](../docs/contributors/lost-disks.md#store-identities).
 
 Two snapshots are seldom of one moment, and then the later gives the earlier away, but nothing gives the later away. The node that was found out
-used to be the extra voter that covers for the other, and the commit was lost. A store that is known to have been put back is now no extra voter.
+used to be the extra voter that covers for the other, and the commit was lost. A volume that is known to have been put back is now no extra voter.
+
+A vote passes only the candidate, which may not be the voter that holds the proof. So a doubted replica counts as blank until its node has met a quorum's worth of voters.
 
 ## Test
 
@@ -31,7 +33,8 @@ halts on the only disk that it ever had.
 Two small syncs of the log a second on an idle node, and up to ten on a busy one, where they are mostly shared. A whole
 cluster that is put back from snapshots of different moments now needs `--trust-disk`. A rollback that no reachable peer
 has seen past cannot be told from a restart, and is still tolerated on one node only. With one node of five down, and another put back and not yet
-caught up, a third that restarts waits for the fifth, which may come back empty. A store's id is one byte longer.
+caught up, a third that restarts waits for the fifth, which may come back empty. A broken link between two nodes that have both restarted stops a range of three, or a
+range of five with one node down. A store's id is one byte longer.
 
 ## Tried and failed
 
@@ -66,9 +69,33 @@ The argument leaves two ways out, and each gives up a promise:
 - Refuse in the first execution, and so wait for all five voters after any two restarts. A blackout that destroys one machine would then stop the cluster.
 - Make the second impossible, by having four of five store each commit, so that D or E has it. Then two nodes that are down would stop all commits.
 
+### A copy of files beside a volume
+
+The same holds if A comes back on a copy of its files, or on a disk that had been replaced, and only B on a snapshot. For a while that refused, at the price of [bug 129](bug-129-put-back-is-no-fourth.md).
+Take two executions that are the same up to a moment s. A's copy was made, and D and E were cut off, before s.
+
+| | Harmless | Harmful |
+|---|---|---|
+| At s | A, B and C lose power | A snapshot of B's volume is made |
+| From s to t | Nothing | A, B and C commit a transfer. Then they lose power |
+| At t | A starts on its copy, B starts, and the cut heals. C is gone | The same, but B starts on the snapshot |
+
+A's copy is from before s, B has its bytes and inodes of s, and D and E have heard nothing since s. So the four do the same in both. The first is the step `loneWitness`
+of the black-box suite, in which they must serve. So they serve in the second. No node that is up remembers hearing from B since its snapshot. As everywhere, peers remember only marks, so a snapshot
+from less than a second before the cut may pass too.
+`known_issue_08_a_copy_of_files_and_a_volume_that_no_peer_can_contradict_make_no_majority` is expected to fail, and the model shows the loss in
+`a_copy_of_files_beside_a_rollback_that_nobody_can_prove_loses_a_commit`.
+
+### A damaged entry beside a volume
+
+Of three voters, A and B commit an entry, and lose power before B learns that. B's copy is then damaged, and A is rolled back to a moment since which B has no mark of it. B yields its vote, and the range goes on
+without the entry. No copy of it is left, but the range should refuse. It cannot: in a harmless execution the entry reached only the disk of B before the power failed. The three then have the same disks, the entry was never committed,
+and one node's damage must not stop the range. `known_issue_08_a_yielded_vote_drops_no_entry_beside_a_rollback_that_nobody_can_prove` is expected to fail. If B has a later mark of A, the range does refuse:
+`a_yielded_vote_drops_no_entry_beside_a_rollback_that_its_caster_can_prove`.
+
 ## Attempts to break it
 
-Two attempts got a rollback past peers that could prove it, and both holes are closed.
+Three attempts got a rollback past peers that could prove it, and those holes are closed.
 
 - A volume that restarted more than 32 times while cut off had forgotten the run that its peers knew. The log now first forgets the runs whose
   marks nobody holds, and peers keep a run's marks only once its log has synced that they may.
@@ -77,6 +104,9 @@ Two attempts got a rollback past peers that could prove it, and both holes are c
   marks, and took that for having made good. Only a later run shows that now. So a store whose rollback spanned a restart, and that
   restarts again before a witness returns, may get a new id needlessly.
   Test: `two_volumes_that_come_back_after_their_snapshots_have_served_make_no_majority`.
+- Only E had heard from A and B since their snapshots, and neither reached E. D had been away for longer, reached them all, and was elected with their votes and E's.
+  Tests: `a_rolled_back_volume_makes_no_majority_with_a_witness_that_it_has_not_met`, and the model's `a_rolled_back_volume_that_counts_before_it_has_met_a_quorum_loses_a_commit`.
+  The rule counts the voters that were met, and does not name them. So a node could still pass by meeting one that has no proof and then fails, in place of the one that has.
 
 On three and five real nodes under load, images of a minority's volumes were put back while the commit's other holder was down, one of them on a
 full disk at first. Each node restarted itself once, nothing was served until the holder returned, and no balance was wrong.

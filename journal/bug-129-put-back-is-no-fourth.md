@@ -5,20 +5,33 @@
 The black-box scenarios *rollback* and *rewind* failed `recovers`. Three nodes commit alone, and die. One returns on an old copy and one on its own disk, and the
 third stays down. Commit 4ba760e then served. Now every range refuses until the third is back, on its own disk or on an empty one. Nothing is lost.
 
+Service is owed there. The documents of 4ba760e take "any fourth" voter, tolerate one rolled-back node at a time, and say that a range serves again when four of its five are up.
+
 ## Cause
 
-A fix of [bug 8](bug-08-rolled-back-volumes.md) made a store that is known to have been put back no extra voter. The four cannot tell this from two rollbacks of which only
-one shows, and there serving lost a commit. That was worse, so the fix stays.
+A fix of [bug 8](bug-08-rolled-back-volumes.md) made a store that is known to have been put back no extra voter, since whoever put it back may have put back
+another node's, which need not show. But that holds only for a snapshot of a volume. The scenarios put back a copy of files, or a disk that had been replaced, and those show on any node.
 
-## Still open
+## Fix
 
-A narrower rule has not been tried. In these scenarios the lagging nodes have heard from the old node since its copy was made, or it has noticed the copy by itself. In the
-loss, only the other rolled-back node gave it away. Refusing just in that case would serve here, and leave bug 8 open for two snapshots that lie on either side of the lagging nodes' last contact.
+A store that its copy guard gives away, or that learns of its successor, is now as good an extra voter as an empty one. Any other store that has forgotten is still none.
 
 ## Test
 
-`known_issue_129_four_nodes_serve_though_one_was_put_back_and_another_has_restarted` is expected to fail. So are the scenarios *rollback*, *rewind*, *moved-back*
-and *features-disk* of `make conformance`, which share that step.
+`four_nodes_serve_though_one_is_on_a_copy_of_its_files_and_another_has_restarted`,
+`four_nodes_serve_though_one_is_on_a_disk_that_was_replaced_and_another_has_restarted`, and the scenarios *rollback*, *rewind*, *moved-back* and *features-disk*.
+
+## Cost
+
+Bug 8 is open in one more case: such a store beside a volume that nobody can contradict. [Its entry](bug-08-rolled-back-volumes.md#a-copy-of-files-beside-a-volume) shows that no rule can serve here and refuse there.
+
+## Still open
+
+The four still refuse if the old node's whole volume was rolled back. Emptying that node, or bringing back the fifth, ends the wait.
+`known_issue_129_four_nodes_serve_though_one_was_put_back_and_another_has_restarted` is expected to fail.
+
+They cannot tell it from two volumes that were rolled back, of which only one shows, and there serving loses a commit. That is worse, so the refusal stays. Serving only if
+the lagging nodes can prove the rollback would not be safe either: of two snapshots that are taken in turn, they may have a later mark of the first, and none yet of the second.
 
 ## Tried and failed
 

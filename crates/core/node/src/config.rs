@@ -26,6 +26,9 @@ pub struct Config {
     pub epsilon_limit: Duration,
     /// The store is an old copy, so it gets a new id, which each range must admit.
     pub restored: bool,
+    /// That copy is one of files, or a disk that had been replaced. Neither can pass unnoticed on any
+    /// node, as a snapshot of a volume can. So it casts no doubt on other nodes' disks.
+    pub is_evident_copy: bool,
     /// The store may be an old copy, for all that the operator knows. Until a range has admitted it
     /// again, it helps to make a majority only when every voter is present, and never alone.
     pub may_be_restored: bool,
@@ -64,6 +67,7 @@ impl Config {
             seeds,
             epsilon_limit,
             restored: false,
+            is_evident_copy: false,
             may_be_restored: false,
             sealed: 0,
             trust_disk: false,

@@ -122,6 +122,9 @@ pub enum Halt {
     Forked,
     /// Another process has taken the node's place while this one ran. Do not start again.
     Replaced,
+    /// The node had gone on with another store before it was started on this one. Start again, with
+    /// [`Config::is_evident_copy`](crate::Config::is_evident_copy) set.
+    Superseded,
 }
 
 /// How a node is doing.

@@ -61,6 +61,8 @@ pub(crate) struct Group {
     election: Election,
     /// The later branches of the log in which the replica knows that it has voted. See `branch.rs`.
     voted_in: BTreeSet<u64>,
+    /// Who has asked for the replica's vote while it was not confirmed.
+    candidates: BTreeSet<NodeId>,
     early_appends: ReorderBuffer,
     unsynced: VecDeque<Unsynced>,
     entry_bytes: usize,
@@ -98,6 +100,7 @@ impl Group {
             disk: state.stores.disk(host),
             election,
             voted_in: BTreeSet::new(),
+            candidates: BTreeSet::new(),
             early_appends: ReorderBuffer::default(),
             unsynced: VecDeque::new(),
             entry_bytes: host.incarnation.sizes.entry_bytes,
@@ -218,6 +221,9 @@ impl Group {
     /// [yields](VoteTrust::YIELDED) to a candidate that has all before it. If that one wins, a
     /// majority of the others lacked the entry too.
     fn answer_candidate(&mut self, mut request: Message, host: &mut Host) {
+        if !self.trust.is_confirmed() {
+            self.candidates.insert(node_id(request.from));
+        }
         let log = &self.node.raft.raft_log;
         let has_all_to = |it: LogPoint| (request.log_term, request.index) >= (it.term, it.index);
         let yields = !log.is_up_to_date(request.index, request.log_term)
@@ -246,7 +252,7 @@ impl Group {
         descriptor: &Descriptor,
         host: &mut Host,
     ) {
-        let own = (host.id, self.trust.vote_trust(self.disk));
+        let own = (host.id, self.vote_trust(host));
         if !self.election.count(grant, vote_trust, own, descriptor) {
             return;
         }
@@ -286,7 +292,7 @@ impl Group {
                 if (raft.term, raft.state) != (term, StateRole::Candidate) {
                     return;
                 }
-                let own = (host.id, self.trust.vote_trust(self.disk));
+                let own = (host.id, self.vote_trust(host));
                 let (voter, number) = ((from, vote_trust), number as usize);
                 let may_override = self.is_branching();
                 for vote in self.election.vote_stands(voter, number, own, may_override, descriptor)
@@ -298,8 +304,7 @@ impl Group {
     }
 
     fn send_vote_check(&self, to: NodeId, check: VoteCheck, host: &mut Host) {
-        let message =
-            RaftMessage::of_vote_check(self.range, check, self.trust.vote_trust(self.disk));
+        let message = RaftMessage::of_vote_check(self.range, check, self.vote_trust(host));
         host.out.messages.push((to, message));
     }
 
@@ -368,8 +373,7 @@ impl Group {
             let settled = self.unsynced.is_empty() && !self.node.has_ready();
             if settled && self.node.raft.promotable() {
                 // A lone voter wins at once, with no votes to count.
-                self.election.was_overridden =
-                    self.trust.vote_trust(self.disk) == VoteTrust::Overridden;
+                self.election.was_overridden = self.vote_trust(host) == VoteTrust::Overridden;
                 if is_lone(descriptor, host) {
                     self.choose_branch(self.election.was_overridden, host);
                 }
@@ -494,7 +498,7 @@ impl Group {
     }
 
     fn send(&self, messages: Vec<Message>, host: &mut Host) {
-        let vote_trust = self.trust.vote_trust(self.disk);
+        let vote_trust = self.vote_trust(host);
         let pack = |message: Message| {
             let trust = if message.context == YIELDED { VoteTrust::YIELDED } else { vote_trust };
             RaftMessage::pack(self.range, message, trust)

@@ -1,6 +1,10 @@
 //! What a node shares with its replicas, and what they ask the node to do.
 
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+    time::Duration,
+};
 
 use rand::{RngExt, rngs::SmallRng};
 use tally_storage::{Log, LogWrite, Write};
@@ -49,6 +53,8 @@ pub struct Host {
     pub rng: SmallRng,
     /// Revived ranges that, the directory says, hold keys of one of the node's replicas.
     pub revived: BTreeMap<RangeId, Arc<Descriptor>>,
+    /// The peers that this process has had a frame from. None of them could show that it has forgotten.
+    pub met: BTreeSet<NodeId>,
 
     /// What replicas want done.
     pub out: Actions,
@@ -89,6 +95,7 @@ impl Host {
             directory_timestamps: TimestampAllocator::new(NodeId(0), run, stamped),
             rng,
             revived: BTreeMap::new(),
+            met: BTreeSet::new(),
             out: Actions::default(),
         }
     }

@@ -20,8 +20,8 @@ pub enum Disk {
     Restored,
     /// The store began empty or is known to have forgotten something, and the range has yet to admit it.
     Blank,
-    /// As `Blank`, because an earlier state of it was put back. Whoever did that may have put back
-    /// another node's too, which need not show.
+    /// As `Blank`, because an earlier state of its volume was put back. Whoever did that may have put
+    /// back another node's too, which need not show.
     PutBack,
 }
 

@@ -32,7 +32,7 @@ pub struct StoreId {
     lineage: u64,
     /// Changes whenever it may have.
     copy: u64,
-    /// The lineage began on an earlier state of the node's store, and not on an empty one.
+    /// The lineage began on an earlier state of the node's store, put back in a way that need not show.
     was_put_back: bool,
 }
 

@@ -44,6 +44,9 @@ pub(crate) fn on_halt(halt: Halt) -> &'static str {
             "a peer has heard from this node since the moment that its store is from, so the disk \
              was rolled back or moved back"
         }
+        Halt::Superseded => {
+            "this node has had another store since this one, so the disk was rolled back or moved back"
+        }
         Halt::Forked => {
             "the store is from when this node was the only voter, and the cluster has gone on since"
         }

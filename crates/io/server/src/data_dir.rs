@@ -99,15 +99,20 @@ impl DataDir {
         })
     }
 
-    /// Has the store taken for a copy, until the next [`Self::renew_copy_guard`].
-    pub fn clear_copy_guard(&self) -> io::Result<()> {
-        if self.copy_guard_matches()? { self.write(COPY_GUARD, "") } else { Ok(()) }
+    /// Has the next process take the store for a copy, whatever this one does from now on.
+    pub fn break_copy_guard(&self, is_evident_copy: bool) -> io::Result<()> {
+        *self.is_guard_cleared.lock() = true;
+        if !self.copy_guard_matches()? {
+            return Ok(());
+        }
+        self.write(COPY_GUARD, if is_evident_copy { "superseded\n" } else { "" })
     }
 
-    /// Has the next process take the store for a copy, whatever this one does from now on.
-    pub fn clear_copy_guard_for_good(&self) -> io::Result<()> {
-        *self.is_guard_cleared.lock() = true;
-        self.clear_copy_guard()
+    /// Whether the copy guard names something other than itself, and is not just empty or missing.
+    /// See [`tally_node::Config::is_evident_copy`].
+    pub fn is_evident_copy(&self) -> io::Result<bool> {
+        let named = read(&self.path.join(COPY_GUARD))?.unwrap_or_default();
+        Ok(!named.is_empty() && !self.copy_guard_matches()?)
     }
 
     /// False if files were restored from a copy, or the store was lost, since the last
@@ -336,6 +341,21 @@ mod tests {
         assert!(dir.copy_guard_matches().unwrap());
         fs::write(home.path().join(COPY_GUARD), old).unwrap();
         assert!(!dir.copy_guard_matches().unwrap());
+        assert!(dir.is_evident_copy().unwrap());
+    }
+
+    #[test]
+    fn a_broken_copy_guard_says_whether_the_copy_is_an_evident_one() {
+        for is_evident in [false, true] {
+            let root = used();
+            let dir = start(root.path(), "east", 1).unwrap();
+            dir.renew_copy_guard(Seal::default()).unwrap();
+            assert!(!dir.is_evident_copy().unwrap());
+            dir.break_copy_guard(is_evident).unwrap();
+            dir.renew_copy_guard(Seal::default()).unwrap();
+            assert!(!dir.copy_guard_matches().unwrap());
+            assert_eq!(dir.is_evident_copy().unwrap(), is_evident);
+        }
     }
 
     #[test]

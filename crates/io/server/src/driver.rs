@@ -128,6 +128,7 @@ impl Driver {
         }
         (config.may_be_restored, config.sealed) = (seal.may_be_restored, seal.synced);
         config.restored = is_copy;
+        config.is_evident_copy = is_copy && self.dir.is_evident_copy().map_err(io_error)?;
         if is_copy {
             tracing::warn!("the data directory is new or a copy; peers will bring it up to date");
         }
@@ -179,7 +180,7 @@ impl Driver {
         let reason = advice::on_halt(halt);
         let noted = match halt {
             Halt::Forked => self.dir.mark_corrupt(reason),
-            _ => self.dir.clear_copy_guard_for_good(),
+            _ => self.dir.break_copy_guard(halt == Halt::Superseded),
         };
         match (noted, halt) {
             (Err(error), _) => tracing::error!(%error, "stopping: {reason}"),

@@ -39,6 +39,11 @@ pub enum Flaw {
     ForgetfulMajority,
     /// A store that is known to have been put back can be the further voter.
     PutBackIsExtraVoter,
+    /// A doubted store counts as the node's own before it has met a quorum.
+    OwnBeforeMeeting,
+    /// A copy of files is tolerated beside a rollback that nobody can prove. No rule could keep that
+    /// promise, and serve beside a plain restart.
+    CopyBesideUnnoticed,
 }
 
 /// The model, and its size.
@@ -53,7 +58,7 @@ pub struct Disks {
     pub losses: u8,
     /// Whether any number of disks may be emptied at once, and replaced processes may come back.
     pub is_harsh: bool,
-    /// Whether every loss is a rollback, and those that are found out may overlap with one that is not.
+    /// Whether every loss is a rollback, and volumes that are found out may overlap with one that cannot be.
     pub puts_back: bool,
     /// The rule to leave out, if any.
     pub flaw: Option<Flaw>,
@@ -108,8 +113,12 @@ enum Trust {
 pub enum Loss {
     /// Or known to be an old copy, which a snapshot makes of it.
     Emptied,
-    /// Known to be an old copy, and marked as one.
+    /// A copy of files, or a disk that had been replaced. It is no more than blank.
+    Copied,
+    /// A volume that is known to have been rolled back, and is marked as one.
     PutBack,
+    /// A rollback that any quorum can prove. The node has yet to meet one, and so does not know.
+    Provable,
     /// Rolled back on a node that takes every start for a possible rollback.
     Restored,
     Unnoticed,
@@ -238,6 +247,7 @@ impl Disks {
             || (self.has(Flaw::OwnBeforeAdmission) && replica.trust != Trust::Doubted);
         match replica.loss {
             _ if is_trusted => Worth::Trusted,
+            Some(Loss::Provable) if !self.has(Flaw::OwnBeforeMeeting) => Worth::Blank,
             _ if is_own => Worth::Own,
             Some(Loss::Restored) => Worth::Restored,
             Some(Loss::PutBack) => Worth::PutBack,
@@ -331,7 +341,8 @@ impl Disks {
             Some(Loss::Emptied) if loss == Loss::Restored => Loss::Emptied,
             _ => loss,
         };
-        let keeps_id = loss == Loss::Unnoticed || self.has(Flaw::KeepsStoreId);
+        let keeps_id =
+            matches!(loss, Loss::Unnoticed | Loss::Provable) || self.has(Flaw::KeepsStoreId);
         *replica = Replica {
             store: if keeps_id { 0 } else { state.losses },
             trust: Trust::Doubted,
@@ -346,7 +357,12 @@ impl Disks {
 
         let lost: Vec<_> = state.replicas.iter().filter_map(|replica| replica.loss).collect();
         let unnoticed = lost.iter().filter(|loss| **loss == Loss::Unnoticed).count();
-        let is_tolerated = lost.len() == 1 || unnoticed <= usize::from(self.puts_back);
+        let shows_nothing = |loss: &Loss| {
+            *loss == Loss::Provable
+                || (*loss == Loss::Copied && !self.has(Flaw::CopyBesideUnnoticed))
+        };
+        let is_marked = self.puts_back && !lost.iter().any(shows_nothing);
+        let is_tolerated = lost.len() == 1 || unnoticed <= usize::from(is_marked);
         let all_know = self.is_harsh && lost.iter().all(|loss| *loss == Loss::Emptied);
         (all_know || (is_tolerated && lost.len() * 2 < self.voters)).then_some(())
     }
@@ -389,7 +405,7 @@ impl Model for Disks {
             }
             if state.losses < self.losses {
                 let losses: &[_] = if self.puts_back {
-                    &[Loss::PutBack, Loss::Unnoticed]
+                    &[Loss::Copied, Loss::PutBack, Loss::Provable, Loss::Unnoticed]
                 } else {
                     &[Loss::Emptied, Loss::Restored, Loss::Unnoticed]
                 };

@@ -382,6 +382,18 @@ fn a_disk_that_was_put_back_and_covers_for_another_loses_a_commit() {
 }
 
 #[test]
+fn a_rolled_back_volume_that_counts_before_it_has_met_a_quorum_loses_a_commit() {
+    let flaw = Some(disks::Flaw::OwnBeforeMeeting);
+    Disks { puts_back: true, flaw, ..FIVE_DISKS }.breaks(disks::DURABLE);
+}
+
+#[test]
+fn a_copy_of_files_beside_a_rollback_that_nobody_can_prove_loses_a_commit() {
+    let flaw = Some(disks::Flaw::CopyBesideUnnoticed);
+    Disks { puts_back: true, flaw, ..FIVE_DISKS }.breaks(disks::DURABLE);
+}
+
+#[test]
 fn two_lost_disks_that_keep_their_ids_lose_a_commit() {
     Disks { flaw: Some(disks::Flaw::KeepsStoreId), ..FIVE_DISKS }.breaks(disks::DURABLE);
 }

@@ -17,6 +17,8 @@ pub struct Disk {
     /// Whether the next start will notice that this disk is a copy, as a server does by its copy
     /// guard.
     pub is_known_copy: bool,
+    /// It is known only because its node halted, and not as one that had been superseded.
+    pub(crate) was_found_out: bool,
     /// Whether any block was ever damaged on purpose. If not, an error is the engine's own fault.
     pub(crate) was_damaged: bool,
     pub(crate) log: Arc<MemoryLog>,
@@ -54,7 +56,7 @@ impl Disk {
         let (log, engine) = (Arc::new((*self.log).clone()), self.engine.clone());
         engine.mend_blocks();
         log.mend_entries();
-        let image = Self { is_known_copy: self.is_known_copy, was_damaged: false, log, engine };
+        let image = Self { was_damaged: false, log, engine, ..*self };
         image.lose_power(rng);
         image
     }

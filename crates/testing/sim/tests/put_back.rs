@@ -1,31 +1,194 @@
-//! A range serves with one node down, and another on an old image of its volume.
+//! One node of five is down, and others are back on old disks. When do the four serve?
+//! See `journal/bug-08-rolled-back-volumes.md`.
 
-use tally_sim::{Layout, Scene, ms};
-use tally_types::NodeId;
+use std::time::Duration;
+
+use tally_node::Halt;
+use tally_sim::{BANK, Disk, Layout, Scene, World, ms};
+use tally_types::{NodeId, RangeId, testhooks};
 
 const ALICE: u64 = 10;
 const BOB: u64 = 20;
 
-/// Node 2 has the payment, and every node that is up has heard from node 1 since its image.
+const N1: NodeId = NodeId(1);
+const N2: NodeId = NodeId(2);
+const N3: NodeId = NodeId(3);
+const N4: NodeId = NodeId(4);
+const N5: NodeId = NodeId(5);
+
+fn five_nodes() -> Scene {
+    Scene::new(&Layout::plain(5), &[(ALICE, 3), (BOB, 3)])
+}
+
+fn copy_of_files(scene: &mut Scene, node: NodeId) -> Disk {
+    let mut copy = scene.copy_disk(node);
+    copy.is_known_copy = true;
+    copy
+}
+
+/// Nodes 1, 2 and 3 commit, and lose power. Some of them get other disks.
+fn pay_and_swap(scene: &mut Scene, disks: impl IntoIterator<Item = (NodeId, Disk)>) {
+    scene.network.cut(&[N1, N2, N3], &[N4, N5]);
+    scene.pay(ALICE, BOB, 5).result.unwrap();
+    [N1, N2, N3].into_iter().for_each(|node| scene.cut_power(node));
+    disks.into_iter().for_each(|(node, disk)| scene.swap_disk(node, disk));
+    scene.run_for(ms(100));
+    scene.network.heal();
+}
+
+/// Node 1 comes back on `old`. Node 2 has the payment, and node 3 stays down.
+fn assert_four_serve(mut scene: Scene, old: Disk, do_all_restart: bool) -> Scene {
+    pay_and_swap(&mut scene, [(N1, old)]);
+    if do_all_restart {
+        [N4, N5].into_iter().for_each(|node| scene.cut_power(node));
+    }
+    [N1, N4, N5].into_iter().for_each(|node| scene.start(node));
+    scene.run_for(ms(5000));
+    assert_eq!(scene.leaseholder(BOB), None);
+    scene.start(N2);
+    scene.run_for(ms(10_000));
+    assert!(scene.leaseholder(BOB).is_some(), "four nodes of five serve nothing");
+    assert_eq!(scene.balance(BOB), Scene::FUNDS + 5);
+    scene.start(N3);
+    scene.verify();
+    scene
+}
+
+#[track_caller]
+fn assert_nobody_leads(scene: &mut World, range: RangeId) {
+    let leads = |world: &mut World| {
+        let mut replicas = world.nodes().into_iter().filter_map(|node| world.replica(node, range));
+        replicas.any(|it| it.route().leader.is_some_and(|leader| leader != N3))
+    };
+    assert!(!scene.run_until(ms(10), ms(15_000), leads), "the range has a leader");
+}
+
+#[test]
+fn four_nodes_serve_though_one_is_on_a_copy_of_its_files_and_another_has_restarted() {
+    for do_all_restart in [false, true] {
+        let mut scene = five_nodes();
+        let copy = copy_of_files(&mut scene, N1);
+        assert_four_serve(scene, copy, do_all_restart);
+    }
+}
+
+#[test]
+fn four_nodes_serve_though_one_is_on_a_disk_that_was_replaced_and_another_has_restarted() {
+    for do_all_restart in [false, true] {
+        let mut scene = five_nodes();
+        scene.kill(N1);
+        let (old, copy) = (scene.copy_disk(N1), copy_of_files(&mut scene, N1));
+        scene.swap_disk(N1, copy);
+        scene.start(N1);
+        scene.settle();
+        let scene = assert_four_serve(scene, old, do_all_restart);
+        assert_eq!(scene.halts, [(N1, Halt::Superseded)]);
+    }
+}
+
+/// The four cannot tell this from two volumes that were rolled back, of which only one shows.
 #[test]
 #[should_panic(expected = "four nodes of five serve nothing")]
 fn known_issue_129_four_nodes_serve_though_one_was_put_back_and_another_has_restarted() {
-    let [old, restarted, down, fourth, fifth] = [1, 2, 3, 4, 5].map(NodeId);
-    let mut scene = Scene::new(&Layout::plain(5), &[(ALICE, 3), (BOB, 3)]);
-    let image = scene.copy_disk(old);
+    let mut scene = five_nodes();
+    let image = scene.copy_disk(N1);
     scene.run_for(ms(2000));
-    scene.network.cut(&[old, restarted, down], &[fourth, fifth]);
-    scene.pay(ALICE, BOB, 5).result.unwrap();
-    [old, restarted, down].into_iter().for_each(|node| scene.cut_power(node));
-    scene.swap_disk(old, image);
-    scene.run_for(ms(100));
-    scene.network.heal();
-    [old, restarted].into_iter().for_each(|node| scene.start(node));
-    scene.run_for(ms(30_000));
-    let has_served = scene.leaseholder(BOB).is_some();
+    assert_four_serve(scene, image, false);
+}
 
-    scene.start(down);
+/// To the four, node 2 has only restarted.
+#[test]
+#[should_panic(expected = "the range has a leader")]
+fn known_issue_08_a_copy_of_files_and_a_volume_that_no_peer_can_contradict_make_no_majority() {
+    let mut scene = five_nodes();
+    let (range, copy) = (scene.range_of(BOB), copy_of_files(&mut scene, N1));
+    scene.network.cut(&[N1, N2, N3], &[N4, N5]);
+    scene.run_for(ms(2000));
+    let image = scene.copy_disk(N2);
+    pay_and_swap(&mut scene, [(N1, copy), (N2, image)]);
+    scene.ignore_invariants();
+    [N1, N2].into_iter().for_each(|node| scene.start(node));
+    assert_nobody_leads(&mut scene, range);
+}
+
+/// Only node 5 has heard from nodes 1 and 2 since, and only node 4 reaches every voter.
+#[test]
+fn a_rolled_back_volume_makes_no_majority_with_a_witness_that_it_has_not_met() {
+    let others: [fn(&mut Scene, NodeId) -> Disk; 3] =
+        [|scene, node| scene.copy_disk(node), copy_of_files, |_, _| Disk::default()];
+    for other in others {
+        let mut scene = five_nodes();
+        let range = scene.range_of(BOB);
+        scene.ask(async move |client| client.raw.move_lease(RangeId::FIRST_DATA, N5).await);
+        scene.run_for(ms(3000));
+        scene.network.cut(&[N4], &[N1, N2, N3, N5]);
+        scene.run_for(ms(100));
+        let disks = [(N1, other(&mut scene, N1)), (N2, scene.copy_disk(N2))];
+        scene.run_for(ms(3000));
+        pay_and_swap(&mut scene, disks);
+        scene.network.cut(&[N1, N2], &[N5]);
+        [N1, N2].into_iter().for_each(|node| scene.start(node));
+        assert_nobody_leads(&mut scene, range);
+        scene.network.heal();
+        scene.run_for(ms(2000));
+        assert!(scene.halts.contains(&(N2, Halt::Forgotten)));
+        scene.start(N3);
+        scene.verify();
+        assert_eq!(scene.balance(BOB), Scene::FUNDS + 5);
+    }
+}
+
+/// Node 2 hears only from the leader, which needs its promise.
+#[test]
+fn four_nodes_go_on_if_one_restarts_and_another_is_emptied_under_a_leader_of_every_range() {
+    let mut scene = five_nodes();
+    for range in [RangeId::DIRECTORY, RangeId::FIRST_DATA, scene.range_of(BANK.0)] {
+        scene.ask(async move |client| client.raw.move_lease(range, N3).await);
+    }
+    [N1, N2, N5].into_iter().for_each(|node| scene.cut_power(node));
+    scene.swap_disk(N1, Disk::default());
+    [N1, N2].into_iter().for_each(|node| scene.start(node));
+    scene.run_for(ms(10_000));
+    scene.pay(ALICE, BOB, 5).result.unwrap();
+    scene.start(N5);
     scene.verify();
-    assert_eq!(scene.balance(BOB), Scene::FUNDS + 5);
-    assert!(has_served, "four nodes of five serve nothing");
+}
+
+/// Of three nodes, 1 and 2 commit. Node 2 then cannot read the entry, and does not know that it was
+/// committed. Node 1 goes back to `age` before it. So the payment is nowhere, and only a refusal is right.
+fn assert_damage_beside_a_rollback_refuses(age: Duration) {
+    let mut scene = Scene::new(&Layout::plain(3), &[(ALICE, 1)]);
+    let range = scene.range_of(ALICE);
+    scene.run_for(ms(3000));
+    scene.cut_power(N3);
+    scene.run_for(ms(2000));
+    let image = scene.copy_disk(N1);
+    scene.run_for(age);
+    let applied = scene.serving(ALICE).unwrap().1.state().applied.index;
+    let payment = scene.begin_paying(ALICE, BANK.0, 1);
+    while scene.serving(ALICE).unwrap().1.state().applied.index == applied {
+        scene.run_for(ms(1) / 20);
+    }
+    drop(payment);
+    [N1, N2].into_iter().for_each(|node| scene.cut_power(node));
+    scene.damage_entry(N2, range, applied + 1);
+    scene.swap_disk(N1, image);
+    scene.run_for(ms(100));
+    scene.ignore_invariants();
+    scene.nodes().into_iter().for_each(|node| scene.start(node));
+    scene.run_for(ms(30_000));
+    assert!(testhooks::was_reached("vote yielded"));
+    assert_eq!(scene.leaseholder(ALICE), None, "the range goes on without the entry");
+}
+
+#[test]
+fn a_yielded_vote_drops_no_entry_beside_a_rollback_that_its_caster_can_prove() {
+    assert_damage_beside_a_rollback_refuses(ms(3000));
+}
+
+/// To the three, node 1 has only restarted, and the entry was never committed.
+#[test]
+#[should_panic(expected = "the range goes on without the entry")]
+fn known_issue_08_a_yielded_vote_drops_no_entry_beside_a_rollback_that_nobody_can_prove() {
+    assert_damage_beside_a_rollback_refuses(ms(0));
 }

@@ -67,6 +67,7 @@ impl Node {
             }
             has_changed |= self.identity.hear(frame.from, &sender);
         }
+        self.host.met.insert(frame.from);
         let is_witness = match self.cluster() {
             None => !is_empty,
             Some(_) => sender.cluster.is_some() && frame.concerns_ranges(),
@@ -160,7 +161,7 @@ impl Node {
         self.halt = Some(match halt {
             _ if self.votes_alone() && !self.config.trust_disk => Halt::Forked,
             // It was replaced before this process started, so the operator has chosen this disk.
-            Halt::Replaced if !self.recovery.has_been_ready => Halt::Forgotten,
+            Halt::Replaced if !self.recovery.has_been_ready => Halt::Superseded,
             halt => halt,
         });
     }

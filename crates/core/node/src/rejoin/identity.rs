@@ -236,8 +236,8 @@ impl Identity {
                 if cluster.is_none() {
                     contents.discard(log, engine)?;
                 }
-                let was_put_back = has_run && in_engine.is_some() && cluster.is_some();
-                (StoreId::random(rng, was_put_back), false)
+                let is_old = has_run && in_engine.is_some() && cluster.is_some();
+                (StoreId::random(rng, is_old && !config.is_evident_copy), false)
             }
         };
 

@@ -189,7 +189,7 @@ impl Replica {
         FollowerStatus {
             forgotten: self.promises.forgotten,
             promised_before: self.promises.give(self.group.term(), until),
-            vote_trust: trust.lease_trust(self.group.disk),
+            vote_trust: self.group.lease_trust(host),
             confirmed: trust.is_confirmed() && self.is_admitted_for_good(host),
             admission: self.state.stores.request(host).filter(|_| trust.is_vouched()),
             could_lead: host.wants_leases() && !self.stall.stepped_down_recently(host.uptime),

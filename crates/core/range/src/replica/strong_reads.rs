@@ -58,7 +58,7 @@ impl Replica {
     fn check_leadership(&mut self, host: &mut Host) {
         let Self { leader: Some(leader), state, group, .. } = self else { return };
         let Some(round) = leader.read_index.begin_round(host.uptime) else { return };
-        let (descriptor, trust) = (&state.descriptor, group.trust.lease_trust(group.disk));
+        let (descriptor, trust) = (&state.descriptor, group.lease_trust(host));
         leader.read_index.answered(host.id, round, trust, descriptor);
         let check = LeaderCheck::Ask { term: leader.term, round };
         let is_asked = |node: &NodeId| *node != host.id && !descriptor.learners.contains(node);
@@ -81,7 +81,7 @@ impl Replica {
             {
                 let passed = host.clock.map(|clock| clock.earliest).unwrap_or_default();
                 let check = LeaderCheck::Stands { term, round, passed };
-                let trust = group.trust.lease_trust(group.disk);
+                let trust = group.lease_trust(host);
                 let message = RaftMessage::of_leader_check(state.descriptor.id, check, trust);
                 host.out.messages.push((from, message));
             }
