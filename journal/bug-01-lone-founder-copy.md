@@ -50,6 +50,20 @@ the same in both. In the first it holds the only replica, every fault has ended,
 Nothing that it or its peers write after s can help, since the snapshot has none of it. Time servers keep no state, and an archive is optional. The
 two executions first differ when a peer reaches node 1, and it halts on that frame.
 
+A fix would have to make the two differ at t, or forbid one of them. These are the ways, and none works:
+
+| Way | Why it fails |
+|---|---|
+| The configuration differs, because the cluster refuses to grow until node 1's `seeds` name another node | The edit comes after s. A snapshot of the machine, or of a volume that also has the file, takes it back, and so does starting node 1 with its old flags. The executions are then the same again. It would also break the runbook's growth, in which a new node needs only an id and a certificate |
+| Node 1 notes the growth in a file outside its data dir | The same snapshot takes that back |
+| Something off the machine notes it | All that node 1 must reach at t is its time servers, which are plain NTP servers. Anything else may be cut off in the second execution and absent in the first |
+| The clock differs, because growth takes a long time, and node 1 refuses after so long a stop | The first execution may last as long as the second, and node 1 must serve after it |
+| Node 1 waits a while for a call | The cut may outlast any wait |
+| There is no first execution, because a cluster of one needs an operator after every stop | A cluster must serve again by itself once its faults end |
+| There is no second, because a cluster of one never grows | Adding nodes is promised for any cluster |
+
+So the first way would only enforce what the runbook advises, and only where the file survives. That case already waits.
+
 ## Attempts to break it
 
 A real lone node under load refused on a copy that was 0.2 s old, and served again on its own files. It also served after its data dir was renamed.
@@ -63,8 +77,13 @@ Two snapshots served their old books, though the argument above covers neither. 
 - A founder that had once been moved to a copy of its files, with `--trust-disk`. Only the founding store waited for its seeds.
   Test: `a_lone_founders_volume_waits_for_its_seeds_though_its_store_began_as_a_copy`.
 
-A cluster could refuse to grow until the founder's `seeds` name another node, so that the two configurations differ. That was not built. The rollback of a whole machine takes the
-file back too, and every growth would need a restart of the only node.
-
 One of those mends had the wait apply only to a node that is among its own `seeds`. On real nodes, a founder whose `seeds` named only the new nodes then served its old books
 from a disk that was moved back. Every node that is a range's only voter now waits. Test: `a_lone_founders_volume_that_is_rolled_back_waits_though_it_is_no_longer_a_seed_itself`.
+
+That test fails with the change undone. Two more snapshots then served their old books in the simulator, and both holes are closed.
+
+- A founder did not wait for a seed that it had once met, though that node had failed to join, and joined after the snapshot. One that holds every range now waits for every seed, so one that has left the cluster must be taken out of `seeds`.
+  Having every lone voter do so failed: where each range has one replica, a node that was down then stopped the others' ranges too.
+  Test: `a_lone_founders_volume_that_is_rolled_back_waits_for_a_seed_that_once_failed_to_join`.
+- A founder looked for other members only in its engine, which may be a second behind its log. It now looks again once the log is replayed.
+  Test: `a_lone_founders_volume_that_is_rolled_back_waits_for_members_that_its_engine_had_not_flushed`.

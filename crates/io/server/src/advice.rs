@@ -29,7 +29,7 @@ pub(crate) const SECOND_CLUSTER: &str = "an older cluster of this name is servin
 pub(crate) fn on_awaited_seeds(seeds: &[NodeId]) -> String {
     format!(
         "the node waits for {}, to rule out a cluster that its store knows nothing of. Start every \
-         node that it waits for, or mend the network",
+         node that it waits for, or mend the network. If one has left the cluster, take it out of `seeds`",
         name(seeds)
     )
 }

@@ -688,3 +688,47 @@ fn assert_founder_leads_nothing(mut scene: Scene, disk: Disk) {
     let serves = |world: &mut World| world.status(N1).unwrap().leases > 0;
     assert!(!scene.run_until(ms(10), ms(10_000), serves), "the old founder serves");
 }
+
+/// Only the snapshot's log shows that other nodes were joining.
+#[test]
+fn a_lone_founders_volume_that_is_rolled_back_waits_for_members_that_its_engine_had_not_flushed() {
+    let mut scene = lone_founder();
+    [N2, N3].into_iter().for_each(|node| scene.start(node));
+    let is_growing = |world: &mut World| {
+        world.machine(N1).node().unwrap().replicas().any(|it| it.descriptor().members().count() > 1)
+    };
+    assert!(scene.run_until(ms(1), ms(120_000), is_growing));
+    scene.run_for(ms(1));
+    let image = scene.copy_disk(N1);
+    grow(&mut scene);
+    scene.machine(N1).config.seeds = vec![N1];
+    assert_founder_leads_nothing(scene, image);
+}
+
+/// Node 2 had a replica for a moment, before the snapshot, and came back after it.
+#[test]
+fn a_lone_founders_volume_that_is_rolled_back_waits_for_a_seed_that_once_failed_to_join() {
+    let mut scene = lone_founder();
+    scene.start(N2);
+    let has_met = |world: &mut World| {
+        world.machine(N2).node().unwrap().replicas().any(|it| it.trust() != ReplicaTrust::Doubted)
+    };
+    assert!(scene.run_until(ms(1), ms(120_000), has_met));
+    scene.run_for(ms(20));
+    scene.cut_power(N2);
+    let is_alone = |world: &mut World| {
+        world
+            .machine(N1)
+            .node()
+            .unwrap()
+            .replicas()
+            .all(|it| it.descriptor().members().count() == 1)
+    };
+    assert!(scene.run_until(ms(100), ms(900_000), is_alone));
+    scene.flush_engines();
+    scene.run_for(ms(1000));
+    let image = scene.copy_disk(N1);
+    grow(&mut scene);
+    scene.machine(N1).config.seeds = vec![N1, N2];
+    assert_founder_leads_nothing(scene, image);
+}

@@ -3,7 +3,7 @@
 use std::{collections::BTreeSet, time::Duration};
 
 use tally_range::{Incarnation, Replica, StoreId};
-use tally_types::{NodeId, RangeId, testhooks::reached};
+use tally_types::{NodeId, Position, RangeId, testhooks::reached};
 
 use super::Node;
 use crate::{
@@ -113,18 +113,28 @@ impl Node {
         self.review_seeds();
     }
 
-    /// Has a range's only voter that has restarted wait for the other members of its ranges, and for the
-    /// seeds that it has never met.
+    /// Has a range's only voter that has restarted wait for the other members of its ranges, and for its
+    /// seeds. A seed that it has met is spared if some range is elsewhere, since the store then knows of the growth.
     pub(super) fn await_new_seeds(&mut self) {
         let Incarnation { is_founded, trust_disk, .. } = self.host.incarnation;
         let seeds = &self.config.seeds;
         if is_founded && !trust_disk && self.votes_alone() {
             let members = self.replicas.iter().flat_map(|it| it.descriptor().members());
-            let unmet = seeds.iter().copied().filter(|it| self.identity.mark_of(*it).is_none());
-            let others = members.chain(unmet).filter(|node| *node != self.host.id);
+            let has_every_range = self.has_every_range();
+            let may_know = |it: &NodeId| has_every_range || self.identity.mark_of(*it).is_none();
+            let others = members
+                .chain(seeds.iter().copied().filter(may_know))
+                .filter(|node| *node != self.host.id);
             self.seeds = Seeds::awaiting(Vec::from_iter(BTreeSet::from_iter(others)));
         }
         self.review_seeds();
+    }
+
+    fn has_every_range(&self) -> bool {
+        let spans = || self.replicas.iter().map(|it| &it.descriptor().span);
+        let starts = BTreeSet::from_iter(spans().map(|span| &span.start));
+        starts.contains(&Position::first())
+            && spans().all(|span| span.end == Position::last() || starts.contains(&span.end))
     }
 
     fn review_seeds(&mut self) {
@@ -151,7 +161,7 @@ impl Node {
         }
     }
 
-    fn votes_alone(&self) -> bool {
+    pub(super) fn votes_alone(&self) -> bool {
         self.replicas.iter().any(|replica| replica.descriptor().voters == [self.host.id])
     }
 

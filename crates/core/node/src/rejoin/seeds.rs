@@ -15,7 +15,7 @@
 //! # A lone founder
 //!
 //! A lone founder's volume may be from before its cluster grew. So after a restart it waits for every
-//! node that may know better: the other members of its ranges, and the seeds that it has never met.
+//! node that may know better: the other members of its ranges, and its seeds.
 
 use tally_types::{Map, NodeId};
 
