@@ -55,4 +55,4 @@ first cluster calls. If that node has no quorum, it is still just what a machine
 
 A real founder of a cluster that had grown to three was initialised again while the others were frozen. It served, and exited 0.1 s after they woke. It exited within 0.3 s of each of three
 more starts, and took no write. Emptied, it rejoined, and no balance was wrong. A hello is acted on only after its certificate is checked, so on a secure cluster only a node can stop another.
-The two clusters' ages come from their clocks. If the second was founded on clocks that were behind the first's founding, it passes for the older, and stops any node of the first that it calls on.
+A second cluster that was founded on slow clocks was never stopped. That is [bug 139](bug-139-second-cluster-on-slow-clocks.md).

@@ -19,11 +19,11 @@ pub(crate) const UNADMITTED: &str = "the node's store is new, restored or incomp
     disks, or mend the network. If no better disks exist, see \"A lost majority\" in the runbook: \
     restore a backup, or accept the loss with `--trust-disk`";
 
-/// For a node that an older cluster of the same name calls on.
-pub(crate) const SECOND_CLUSTER: &str = "an older cluster of this name is serving, and counts on \
+/// For a node that another cluster of the same name calls on.
+pub(crate) const SECOND_CLUSTER: &str = "another cluster of this name is serving, and counts on \
     a node at this address, so this node's cluster was probably founded by a second `init`. Keep \
     this `data_dir` if clients have written to it, and start the node on an empty one, without \
-    `init`. If it is the older cluster that is not wanted, stop its nodes first";
+    `init`. If it is the other cluster that is not wanted, stop its nodes first";
 
 /// For a founder that has yet to hear from some of its seeds.
 pub(crate) fn on_awaited_seeds(seeds: &[NodeId]) -> String {

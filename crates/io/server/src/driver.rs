@@ -216,6 +216,7 @@ impl Driver {
                 offset_noted_at = began;
                 node.note_clock_offset(tally_clock::offset(now).unwrap_or(0));
                 self.peers.note_quorum(node.hears_a_quorum());
+                self.peers.note_leader(node.has_a_leader());
             }
             let inputs = self.inbox.take_session_changes().chain(batch.inputs.drain(..));
             timed("inputs", || inputs.for_each(|input| node.handle(now, input)));

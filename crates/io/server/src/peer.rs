@@ -76,6 +76,7 @@ pub struct Peers {
     process: u64,
     refusals: Refusals,
     hears_a_quorum: AtomicBool,
+    has_a_leader: AtomicBool,
     overruled: Notify,
     identity: Option<Identity>,
     inbox: Arc<Inbox>,
@@ -113,6 +114,7 @@ impl Peers {
             process: rand::random(),
             refusals: Refusals::new(Instant::now()),
             hears_a_quorum: AtomicBool::new(false),
+            has_a_leader: AtomicBool::new(false),
             overruled: Notify::new(),
             identity,
             inbox,
@@ -138,7 +140,7 @@ impl Peers {
         self.refusals.prove_duplicate().await;
     }
 
-    /// Waits until an older cluster of this name, which is serving, calls on this node.
+    /// Waits until another cluster of this name, which is serving, overrules this node.
     pub async fn prove_second_cluster(&self) {
         self.overruled.notified().await;
     }
@@ -146,6 +148,11 @@ impl Peers {
     /// Takes the news of [`tally_node::Node::hears_a_quorum`].
     pub fn note_quorum(&self, hears_a_quorum: bool) {
         self.hears_a_quorum.store(hears_a_quorum, Ordering::Relaxed);
+    }
+
+    /// Takes the news of [`tally_node::Node::has_a_leader`].
+    pub fn note_leader(&self, has_a_leader: bool) {
+        self.has_a_leader.store(has_a_leader, Ordering::Relaxed);
     }
 
     /// Takes the id of the node's cluster, if it has one. Other clusters' nodes are then refused.

@@ -732,3 +732,19 @@ fn a_lone_founders_volume_that_is_rolled_back_waits_for_a_seed_that_once_failed_
     scene.machine(N1).config.seeds = vec![N1, N2];
     assert_founder_leads_nothing(scene, image);
 }
+
+/// So nothing may rest on the order of two clusters' ids alone.
+#[test]
+fn a_second_cluster_that_is_founded_on_a_slow_clock_looks_older_than_the_first() {
+    let (mut scene, _) = grown();
+    let disk = scene.founders_disk(N1);
+    scene.swap_disk(N1, disk);
+    scene.network.cut(&[N1], &[N2, N3]);
+    scene.ignore_invariants();
+    scene.falsify_clock(N1, -3_600_000_000_000);
+    scene.start(N1);
+    scene.run_for(ms(10_000));
+    let [second, first] = [N1, N2].map(|it| scene.machine(it).node().unwrap().cluster().unwrap());
+    assert!(second.0 < first.0);
+    assert!(scene.machine(N1).node().unwrap().has_a_leader());
+}

@@ -71,6 +71,11 @@ impl Node {
         caught_up.any(|it| it.route().leader.is_some() && it.descriptor().voters.len() > 1)
     }
 
+    /// Whether any range of the node's has a leader at present, even as its only voter.
+    pub fn has_a_leader(&self) -> bool {
+        self.led_replicas().any(|it| it.route().leader.is_some())
+    }
+
     /// See [`Status::broken_links`].
     pub(super) fn broken_links(&self) -> Vec<NodeId> {
         Vec::from_iter(BTreeSet::from_iter(self.links.detours().chain(self.router.detours())))

@@ -47,12 +47,14 @@ pub enum Purpose {
 }
 
 impl Hello {
-    /// Whether the dialler shows that `answer` is from a cluster that was founded by mistake: an older
+    /// Whether the dialler shows that `answer` is from a cluster that was founded by mistake: another
     /// one of that name is serving, and has frames for a node at this address. Nodes that are left over
-    /// from an abandoned cluster have no quorum, and show nothing.
-    pub fn overrules(&self, answer: &Self) -> bool {
-        let is_older = self.cluster_id.zip(answer.cluster_id).is_some_and(|(a, b)| a.0 < b.0);
-        is_older
+    /// from an abandoned cluster have no quorum, and show nothing. Only clocks say which cluster is the
+    /// older, so being older spares no node that `is_serving`.
+    pub fn overrules(&self, answer: &Self, is_serving: bool) -> bool {
+        let prevails =
+            |(own, other): (ClusterId, ClusterId)| own.0 < other.0 || (own != other && is_serving);
+        self.cluster_id.zip(answer.cluster_id).is_some_and(prevails)
             && self.cluster == answer.cluster
             && self.purpose == Purpose::Frames
             && self.hears_a_quorum

@@ -170,7 +170,7 @@ impl Peers {
         drop(permit);
         let purpose = hello.purpose;
         let own = self.hello(purpose);
-        if hello.overrules(&own) {
+        if hello.overrules(&own, self.has_a_leader.load(Ordering::Relaxed)) {
             self.overruled.notify_one();
         }
         let path = self.meet(hello, own.cluster_id);

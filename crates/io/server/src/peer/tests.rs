@@ -212,6 +212,21 @@ async fn a_second_cluster_stops_once_the_first_calls_on_it_with_a_quorum() {
 }
 
 #[tokio::test]
+async fn a_second_cluster_that_serves_stops_though_it_was_founded_on_slow_clocks() {
+    let second = TestNode::start("east", 1, &[]).await;
+    let first = TestNode::start("east", 2, &[&second.seed]).await;
+    for (node, founded) in [(&first, 2), (&second, 1)] {
+        node.peers.join(Some(ClusterId(tally_types::Timestamp(founded))));
+    }
+    second.peers.note_leader(true);
+    for hears_a_quorum in [false, true] {
+        first.peers.note_quorum(hears_a_quorum);
+        assert!(first.peers.dial(NodeId(1), Purpose::Frames).await.is_err());
+        assert_eq!(second.peers.prove_second_cluster().now_or_never().is_some(), hears_a_quorum);
+    }
+}
+
+#[tokio::test]
 async fn a_lab_delays_messages_in_order_and_drops_them_at_either_end() {
     let far = TestNode::start("east", 1, &[]).await;
     let near = TestNode::start("east", 2, &[&far.seed]).await;
