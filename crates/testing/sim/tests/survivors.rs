@@ -524,6 +524,8 @@ fn callers_that_know_a_newer_directory_with_no_leader_reach_the_revived_one() {
         [(&[5, 4, 1], &[6, 7, 8, 9, 10]), (&[5, 4, 1, 2, 3], &[6, 9, 10])];
     for (moved, back) in cases {
         let mut scene = leave_a_newer_directory_with_no_leader(moved, back);
+        // Bob's range went back too, and so waits for any node that is down.
+        assert_eq!(scene.leaseholder(BOB).is_some(), back.len() == 5);
         let client = scene.client.raw.clone();
         let listed = scene.finish(async move { client.nodes().await });
         let listed = listed.expect("the revived directory is out of reach");

@@ -209,6 +209,22 @@ fn a_node_that_is_shown_its_rollback_late_repeats_no_timestamp() {
     assert_both_paid_at_different_timestamps(scene);
 }
 
+/// A peer that took the node's new mark would have nothing left to show after the power cut.
+#[test]
+fn a_node_that_loses_power_as_it_is_shown_its_rollback_repeats_no_timestamp() {
+    let mut scene = books_with_an_unnoticed_rollback();
+    scene.hang_disk(STAMPER);
+    scene.network.heal();
+    scene.run_for(ms(3000));
+    assert!(testhooks::take_reached().contains_key("blocks of timestamps were rolled back"));
+    scene.cut_power(STAMPER);
+    scene.free_disk(STAMPER);
+    scene.start(STAMPER);
+    scene.run_for(ms(5000));
+    pay_at_the_stamper(&mut scene, BOB, DAVE);
+    assert_both_paid_at_different_timestamps(scene);
+}
+
 #[test]
 #[should_panic(expected = "two commits share a timestamp")]
 fn known_issue_27_a_rollback_that_no_peer_can_show_repeats_no_timestamp() {

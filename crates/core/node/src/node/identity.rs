@@ -62,8 +62,9 @@ impl Node {
                 self.review_confirmation();
             }
             has_changed = self.identity.check(&sender).map_err(|halt| self.stop(halt)).ok()?;
-            if self.identity.was_rolled_back(&sender) {
-                self.relearn_blocks();
+            // Once it is answered, the sender replaces the mark that shows the rollback.
+            if self.identity.was_rolled_back(&sender) && !self.relearn_blocks() {
+                return None;
             }
             has_changed |= self.identity.hear(frame.from, &sender);
         }

@@ -30,6 +30,8 @@ pub(super) struct BlockKeeper {
     earlier: TimestampBlocks,
     /// This incarnation has had its roll call.
     has_recovered: bool,
+    /// The log batch that records a rollback which a peer has shown.
+    rollback_batch: u64,
     /// The highest timestamp in any range's log, as far as roll calls have said.
     pub heard_of: Timestamp,
     /// The blocks as each unfinished log batch has them.
@@ -42,8 +44,8 @@ pub(super) struct BlockKeeper {
 
 impl BlockKeeper {
     pub fn new(earlier: TimestampBlocks) -> Self {
-        let (heard_of, unsynced, awaited, held) = Default::default();
-        Self { earlier, has_recovered: false, heard_of, unsynced, awaited, held }
+        let (rollback_batch, heard_of, unsynced, awaited, held) = Default::default();
+        Self { earlier, has_recovered: false, rollback_batch, heard_of, unsynced, awaited, held }
     }
 
     /// Returns `message` if it may be sent, now that the log has done the batch `logged`.
@@ -122,13 +124,16 @@ impl Node {
     }
 
     /// Takes no more writes until a roll call has ended, since a rollback has taken blocks with it.
-    pub(super) fn relearn_blocks(&mut self) {
+    /// Returns whether a restart would know that.
+    pub(super) fn relearn_blocks(&mut self) -> bool {
         if self.identity.knows_its_blocks() && !self.blocks.has_recovered {
             reached("blocks of timestamps were rolled back");
             self.identity.set_knows_its_blocks(false);
             self.identity.save_in_log(&mut self.host.out.log);
+            self.blocks.rollback_batch = self.host.out.log.number;
             self.recovery.forget_ranges();
         }
+        self.blocks.rollback_batch <= self.log.last_done
     }
 
     /// Lets a new store stamp, once it has caught up in all its ranges. Those have then admitted it,
