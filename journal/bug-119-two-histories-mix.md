@@ -42,3 +42,5 @@ once. A replica left from the first try would have passed for one of the second.
 `no_two_recoveries_from_the_same_survivors_begin_the_same_branch`. A revived range's terms now take up to nine bytes.
 
 `a_range_goes_on_if_the_first_leader_of_a_branch_fails_at_once` was run again without its fix, and failed.
+
+The random step left one hole: two tries were told apart, but not put in order. That is [bug 144](bug-144-earlier-try-takes-over.md).

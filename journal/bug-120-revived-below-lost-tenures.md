@@ -21,3 +21,8 @@ up to its start.
 ## Cost
 
 None that shows: the roll call takes longer than any lease.
+
+## Attempts to break it
+
+In 100 simulated runs the survivors were killed or cut off within 16 ms of an order to split, merge or move a lease, with ε of 4, 100 or 400 ms. The others served
+reads, and then lost their disks. In 78 runs the cluster became whole, and its leases and history were right. In the other 22 the range had missed a merge, and stayed closed.

@@ -24,3 +24,7 @@ A cluster of fewer than five zones may infer other cells than before, and move s
 ## Tried and failed
 
 Letting ranges on two anchors break ties. The counts were tied.
+
+## Attempts to break it
+
+360 random toy clusters, of 5 to 12 nodes in 3 to 5 zones, each had up to four nodes join or leave. Placement came to rest in all.

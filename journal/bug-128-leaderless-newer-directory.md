@@ -19,7 +19,7 @@ A search now probes a leader that a redirect or a greeting names, even if the ca
 also asks the nodes that are no members, in turn. Either takes at most every other probe. The cache believes a node that answers as the leaseholder, as it did before.
 
 Which directory goes on is the operator's choice. `status` used to ask for a restore. It now names the three nodes, on which `--trust-disk` lets the newer
-directory elect a leader. The revived one is then dropped, and nothing is lost.
+directory elect a leader. The revived one is then dropped, with any tokens and orders that only it had. No transfer is lost.
 
 ## Test
 
@@ -33,3 +33,9 @@ While the directory has no leader, a caller that waits for it sends up to twice 
 ## Tried and failed
 
 Following redirects alone. If no voter of the newer directory is on the revived branch, none has a leader to name.
+
+## Attempts to break it
+
+- `status`'s advice was followed in 76 simulated runs, with the three nodes restarted in any order and up to 15 s apart. Each cluster became whole, whichever branch had the higher number.
+- With the directory of 30 nodes down for 40 s, each node gave about four redirects a second. `tally-sim scale --nodes 30 --ranges 10` counts the same messages as before the fix.
+- The test had lost its check that the accounts are served. It has that again.

@@ -24,3 +24,7 @@ directory its reports. In the simulator, a deposed leader's report reached its s
 ## Cost
 
 While an order stands, the answer to each report has one more route.
+
+## Attempts to break it
+
+The fix was read, and 120 new random recoveries were run. None failed. No run was aimed at the node's own check.

@@ -33,6 +33,7 @@ behind timestamps that it gave out. `--restored` makes that safe. `known_issue_2
 
 No check can close this while timestamps are divided among nodes, and a range goes on without the others. Let node X vote in ranges R and S, which have no other voter in
 common. Let X have the only clock in either that is certain enough to lead. Take two executions that are the same up to a moment s, at which X is cut off from all but R's voters.
+R's other voters can reach no node outside R from then on.
 
 | | Harmless | Harmful |
 |---|---|---|
@@ -74,6 +75,7 @@ down during the read. They fail again without the ceiling.
 - A node whose clock is inside one of its earlier blocks takes no writes. With honest clocks that is over by the time that it may lead, or up to 3 s later on slow disks.
 - A node on a new store takes no writes while any range has no leaseholder, or while any range's log is ahead of its clock. Other replicas lead meanwhile, if they can.
 - So does a node on a copy, even with `--trust-disk`. If every node is on a copy, and a range is gone for good, a backup must be restored.
+- A node that was rolled back may wait for a roll call at each of its next 32 starts, since a peer that shares no range with it keeps the mark that shows the rollback.
 - Once the directory has been revived, a node with a new id waits for a roll call too.
 - Reports, their responses and the store's record each have more fields.
 
@@ -114,3 +116,9 @@ One high-water mark for each node was not built. One timestamp from a fast clock
   `a_node_that_is_shown_its_rollback_late_repeats_no_timestamp`. And a directory that had gone back took a node that it had forgotten for a new one, which has no timestamps to avoid:
   `only_a_directory_that_never_went_back_knows_that_a_node_is_new`.
 - With no limit on the wait, real clusters of one and five nodes were twice moved to copies of every disk, and started with `--trust-disk`. Each took writes within five seconds.
+- **A hole in the first of those, now closed.** The node answered the peer that showed its rollback before its log had recorded that. The peer then replaced its proof with the node's
+  new mark, and after a power cut nothing showed the rollback. Now such a peer's frames are dropped until the record is synced:
+  `a_node_that_loses_power_as_it_is_shown_its_rollback_repeats_no_timestamp`.
+- No roll call was found that waits for a write. In 400 simulated runs, a cluster twice lost power amid transfers, splits, merges and moves, and started on trusted copies. Each took writes again.
+  So did a real, secure cluster: on five copies, and then on three with the other two nodes decommissioned.
+- In 100 simulated runs with crashes, emptied disks and declared restores, no node took itself for rolled back.

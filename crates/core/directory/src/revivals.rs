@@ -13,6 +13,7 @@
 //! | Any other replica, or a merge that the range table remembers | Stays closed |
 //!
 //! A range that serves again takes a generation above all that were lost, so every cache believes it.
+//! That rises with time too, so no replica from an earlier try at the same recovery can replace it.
 //!
 //! Nodes that the directory has forgotten cannot be asked, so `joins.rs` gives them no majority of any
 //! range. An operator can defeat that, by going on from a disk that was declared gone. So every node also

@@ -29,7 +29,7 @@ pub struct Descriptor {
     /// The range.
     pub id: RangeId,
     /// Rises with every change. Of two descriptors that overlap, the higher is the newer, even
-    /// when they describe different ranges. Its high bits count [revivals](Self::revivals).
+    /// when they describe different ranges. Its high bits order [revivals](Self::revivals).
     pub generation: u64,
     /// The positions that the range holds.
     pub span: Span,
@@ -59,9 +59,17 @@ impl Descriptor {
         self.revivals() > other.revivals() && self.span.overlaps(&other.span)
     }
 
-    /// The generation that a revival would give the range.
+    /// The least generation that a revival would give the range.
     pub fn generation_after_revival(&self) -> u64 {
         (self.revivals() + 1) * Self::GENERATIONS_PER_REVIVAL
+    }
+
+    /// The least generation of any range that is revived at `time`. The survivors' disks may have been
+    /// copied, and revived before. Nothing on them shows that, so only time can tell the two apart.
+    pub fn generation_of_revival_at(time: Timestamp) -> u64 {
+        // Seconds from the start of 2025, as far as a signed 64-bit generation can hold them.
+        let seconds = (time - Timestamp::ZERO).as_secs().saturating_sub(1_735_689_600);
+        seconds.min(i32::MAX as u64) * Self::GENERATIONS_PER_REVIVAL
     }
 
     /// Whether the range is in joint consensus, between two sets of voters.

@@ -561,3 +561,31 @@ fn no_two_recoveries_from_the_same_survivors_begin_the_same_branch() {
         copies.into_iter().for_each(|(node, disk)| scene.swap_disk(node, disk));
     }
 }
+
+/// The first try's history lacks the second's payment. Its branch has the higher number half of the time.
+#[test]
+fn a_disk_from_an_earlier_try_at_a_recovery_never_replaces_the_history_that_serves() {
+    let try_twice = |pause| {
+        let mut scene = Scene::new(&Layout::plain(5), &[(ALICE, 1), (BOB, 1)]);
+        scene.run_for(ms(pause));
+        fall_behind(&mut scene);
+        let copies = [4, 5].map(|node| (NodeId(node), scene.copy_disk(NodeId(node))));
+        let branch = |scene: &Scene| scene.serving(BOB).unwrap().1.branch();
+        go_on_without(&mut scene, [1, 2, 3]);
+        let (first, leftover) = (branch(&scene), scene.copy_disk(NodeId(1)));
+        nodes(1..=3).for_each(|node| scene.kill(node));
+        copies.into_iter().for_each(|(node, disk)| scene.swap_disk(node, disk));
+        go_on_without(&mut scene, [1, 2, 3]);
+        (first > branch(&scene)).then_some((scene, leftover))
+    };
+    let (mut scene, leftover) = (0..64).find_map(try_twice).unwrap();
+    scene.kill(NodeId(3));
+    scene.start(NodeId(3));
+    scene.run_for(ms(5000));
+    scene.pay(ALICE, BOB, 5).result.unwrap();
+    scene.swap_disk(NodeId(1), leftover);
+    scene.start(NodeId(1));
+    scene.run_for(ms(20_000));
+    assert_eq!(scene.balance(BOB), Scene::FUNDS + 5);
+    scene.verify();
+}

@@ -3,8 +3,8 @@
 use std::{collections::BTreeMap, time::Duration};
 
 use tally_types::{
-    DirectoryRequest, Duty, NodeId, NodeStatus, Overload, RangeId, RangeStatus, Rejection, Report,
-    ReportResponse, Response, Resumption, Route, Timestamp, Uptime, branch_of,
+    Descriptor, DirectoryRequest, Duty, NodeId, NodeStatus, Overload, RangeId, RangeStatus,
+    Rejection, Report, ReportResponse, Response, Resumption, Route, Timestamp, Uptime, branch_of,
 };
 
 use super::DirectoryLeader;
@@ -126,6 +126,7 @@ impl<C: Copy> DirectoryLeader<C> {
         mut hazard: Option<String>,
     ) -> Vec<Resumption> {
         let mut resumptions = Vec::new();
+        let least = self.loader.read_at().map_or(0, Descriptor::generation_of_revival_at);
         for route in revived.iter().filter(|_| self.loader.is_done()) {
             // A revived directory serves, and so can move. A late report then shows its own past.
             let is_own = route.descriptor.id == RangeId::DIRECTORY
@@ -137,7 +138,8 @@ impl<C: Copy> DirectoryLeader<C> {
             let (nodes, gone) = (&self.node_table, &self.joins.stored.gone);
             match revival.judge(now, &route.descriptor, (nodes, gone), &self.range_table) {
                 Ok(resumption) if self.revivals.is_turn_of(now, route) => {
-                    resumptions.push(resumption)
+                    let generation = resumption.generation.max(least);
+                    resumptions.push(Resumption { generation, ..resumption });
                 }
                 Ok(_) => {}
                 Err(reason) => hazard = hazard.or(Some(reason)),
