@@ -172,3 +172,13 @@ fn a_restore_loads_nothing_into_layer_zero() {
     };
     assert!(load(1).is_ok() && load(0).is_err());
 }
+
+/// A forged commit can write a large value, and then read its key in each of its other operations.
+#[test]
+fn reading_a_key_does_not_copy_what_was_written_to_it() {
+    let mut builder = full(false);
+    let place = |builder: &TransactionBuilder| builder.written(b"put").flatten().unwrap().as_ptr();
+    let before = place(&builder);
+    builder.read(b"put").unwrap();
+    assert_eq!(place(&builder), before);
+}

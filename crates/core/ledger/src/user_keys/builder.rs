@@ -40,8 +40,11 @@ impl KeyAccess {
 impl TransactionBuilder {
     /// Notes that `key` was read at the snapshot, whether or not it had a value.
     pub fn read(&mut self, key: &[u8]) -> Result<(), Invalid> {
-        let old = self.accesses.get(key).cloned().unwrap_or_default();
-        self.set(key, KeyAccess { read: true, ..old })
+        let Some(access) = self.accesses.get_mut(key) else {
+            return self.set(key, KeyAccess { read: true, write: None });
+        };
+        access.read = true;
+        Ok(())
     }
 
     /// Notes that all of `range` was read at the snapshot.
