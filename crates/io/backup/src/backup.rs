@@ -66,13 +66,12 @@ pub async fn backup(
         }
     };
     let at = manifest.timestamp;
-    glance_at_all(repository, manifest.history.iter().chain(&manifest.rows)).await?;
-    // Older backups may have been deleted meanwhile.
-    if let Err(error) = check_layers_below(repository, &manifest).await {
+    if let Err(error) = check_files(repository, &manifest, progress).await {
         let _ = repository.discard(at).await;
         return Err(error);
     }
     repository.write(&Manifest::name(at), manifest.encode()).await?;
+    repository.manifest(at).await?.ok_or(Error::Unfinished(at))?;
     let (items, archived_items, bytes) =
         Part::totals(manifest.history.iter().chain(&manifest.rows));
     Ok(Summary {
@@ -109,7 +108,19 @@ async fn newest_chain(repository: &Repository) -> Result<Vec<Manifest>> {
     repository.layers(newer.first().ok_or(Error::NoBackup)?.0).await
 }
 
-async fn check_layers_below(repository: &Repository, layer: &Manifest) -> Result<()> {
+/// Reads back what a backup has written, and looks for the other files that it needs.
+async fn check_files(
+    repository: &Repository,
+    layer: &Manifest,
+    progress: &dyn Progress,
+) -> Result<()> {
+    let (written, archived): (Vec<_>, Vec<_>) =
+        layer.history.iter().chain(&layer.rows).partition(|part| part.archived.is_none());
+    progress.begin("reading back", written.len() as u64);
+    let read = |part| async move { repository.read(part).await.map(|_| progress.advance(1, 0)) };
+    stream::iter(written).map(Ok).try_for_each_concurrent(PARALLEL, read).await?;
+    glance_at_all(repository, archived.into_iter()).await?;
+    // Older backups may have been deleted meanwhile.
     let below = repository.layers_below(layer).await?;
     glance_at_all(repository, below.iter().flat_map(|layer| &layer.history)).await
 }

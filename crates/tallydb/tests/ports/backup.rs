@@ -566,6 +566,35 @@ fn a_layer_whose_base_is_deleted_while_it_is_taken_fails() {
     assert_eq!(fs::read_dir(archive.path()).unwrap().count(), 0);
 }
 
+/// Flips a bit in a backup's first part once that is written, as a bad disk might.
+struct Spoiler(PathBuf, std::sync::Once);
+
+impl Progress for Spoiler {
+    fn begin(&self, _: &'static str, _: u64) {}
+
+    fn advance(&self, _: u64, _: u64) {
+        for folder in fs::read_dir(&self.0).unwrap() {
+            let part = folder.unwrap().path().join("00000000.part");
+            let Ok(mut bytes) = fs::read(&part) else { continue };
+            bytes[0] ^= 1;
+            self.1.call_once(|| fs::write(part, bytes).unwrap());
+        }
+    }
+}
+
+#[test]
+fn a_backup_whose_file_does_not_read_back_fails() {
+    let (source, archive) = (Cluster::start(1), tempfile::tempdir().unwrap());
+    let spoiler = Spoiler(archive.path().into(), std::sync::Once::new());
+    let Blocking { client, runtime } = &source.connect();
+    let repository = Repository::open(archive.path().to_str().unwrap()).unwrap();
+    let taken = runtime.block_on(tally_backup::backup(client, &repository, false, &spoiler));
+    assert!(spoiler.1.is_completed());
+    let complaint = taken.expect_err("it cannot be restored").to_string();
+    assert!(complaint.contains("00000000.part"), "{complaint}");
+    assert_eq!(fs::read_dir(archive.path()).unwrap().count(), 0);
+}
+
 #[test]
 fn an_auditor_may_back_up_and_only_an_admin_may_restore() {
     let archive = tempfile::tempdir().unwrap();

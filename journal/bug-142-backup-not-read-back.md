@@ -1,0 +1,23 @@
+# Bug 142: a backup with a damaged file reported success
+
+## How it showed
+
+A test flipped one bit in a part while its backup was still under way. The backup succeeded, and only a restore would have told that it was worthless.
+
+## Cause
+
+The command checked what it had read from the cluster, but of what it had written only each file's size.
+
+## Fix
+
+It reads every part back, and checks its SHA-256, before it writes the manifest. A backup that fails this is removed. The manifest is read back too.
+
+A file in a directory may come back from the page cache, so this cannot vouch for the disk below. A layer still checks only the sizes of the files of the layers below it.
+
+## Test
+
+`a_backup_whose_file_does_not_read_back_fails`.
+
+## Cost
+
+A backup reads and decodes as many bytes as it wrote.
