@@ -18,7 +18,7 @@ which is due within a second. If it wakes cut off from the directory, that lasts
 
 ## Test
 
-`tests/faults/suspended_tokens.py`.
+`tests/faults/suspended_tokens.py`. `the_list_of_tokens_ages_by_the_machines_uptime` pins the clock that is used, and needs no suspension.
 
 ## Cost
 

@@ -220,3 +220,14 @@ pub fn explain(error: Error) -> Problem {
         error => error.into(),
     }
 }
+
+/// The list was read as the machine booted, and the machine was suspended from then until now.
+#[test]
+fn the_list_of_tokens_ages_by_the_machines_uptime() {
+    let (grace, refresh_timeout) = (uptime() - Uptime::ZERO, Duration::ZERO);
+    let (cache, refresh_wanted) = Default::default();
+    let shared = Arc::new(Shared { root: None, grace, refresh_timeout, cache, refresh_wanted });
+    let authorizer = Authorizer(Some(shared.clone()));
+    shared.install(&TokenTable::default(), Uptime::ZERO);
+    assert!(authorizer.age() >= Some(grace) && !authorizer.is_ready());
+}
