@@ -11,15 +11,21 @@ A capture of the rest first names the hold's full amounts, and learns better fro
 
 ## Fix
 
-Amounts that exceeded the hold were not its rest. So the answer is `id_conflict`, as for any other capture under a used id.
+When a capture of the rest meets the decline of a capture that named those amounts, the client works out what the rest was at that decline. If the two differ,
+the answer is `id_conflict`, as for any other capture under a used id.
 
 ## Test
 
-`a_capture_of_the_rest_is_no_retry_of_a_capture_that_asked_for_too_much`.
+`a_capture_of_the_rest_is_no_retry_of_a_capture_that_asked_for_too_much` and `a_capture_of_the_rest_is_the_retry_of_a_declined_capture_only_if_that_named_the_rest`.
 
 ## Cost
 
-None.
+In that case alone, a read of the hold's captures.
+
+## Attempts to break it
+
+The first fix looked only for the reason `exceeds_hold`. But a capture of too much can be declined for another reason. In the simulator, a capture of the rest was told
+`account_frozen` of an account that had nothing left in the hold. The second test has that case.
 
 ## Attempts to break it
 

@@ -89,12 +89,29 @@ impl<C: Cluster> Client<C> {
                 ending = Cow::Owned(ending.after(&earlier)?);
                 continue;
             }
-            let mut receipt = ending.receipt(response)?;
+            let mut receipt = self.receipt_of(&ending, response).await?;
             // The decline is recorded, so no other error would be true.
             self.explain(held.id(), &mut receipt).await.or(Err(Error::OutcomeUnknown))?;
             return Ok(receipt);
         }
         Err(Error::Unavailable)
+    }
+
+    /// A capture of the rest names the whole hold at first. It is the retry of a declined capture
+    /// of those amounts only if they were still the rest at that decline.
+    async fn receipt_of(&self, ending: &HoldEnding, response: Response) -> Result<Receipt, Error> {
+        let receipt = ending.receipt(response.clone())?;
+        let Status::Declined { reason, .. } = receipt.status else { return Ok(receipt) };
+        // That the hold was over is true of any amounts.
+        if reason == Reason::HoldExpired
+            || !ending.is_rest()
+            || HoldEnding::found(ending.id(), response.clone())?.is_some_and(|it| it.0.is_rest())
+        {
+            return Ok(receipt);
+        }
+        let (hold, then) = (ending.hold().transfer().id(), When::At(receipt.timestamp));
+        let earlier = self.named_captures(receipt.payer, hold, then, MAX_CAPTURES).await;
+        ending.after(&earlier.or(Err(Error::OutcomeUnknown))?)?.receipt(response)
     }
 
     /// If a capture or a void was declined because its hold was no longer in force, says why that was.

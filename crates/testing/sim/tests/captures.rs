@@ -124,6 +124,26 @@ fn a_capture_of_the_rest_is_no_retry_of_a_capture_that_asked_for_too_much() {
     }
 }
 
+#[test]
+fn a_capture_of_the_rest_is_the_retry_of_a_declined_capture_only_if_that_named_the_rest() {
+    for (which, has_parcel) in kinds().into_iter().zip([true, true, false]) {
+        let mut scene = split_bill();
+        if has_parcel {
+            parcel(&mut scene, "first", CARD, 10);
+        }
+        scene.ask(async |it| it.raw.change_account(PAYER, &id("lost"), Change::Freeze).await);
+        let all = Portion::Legs(legs(&[(CARD, -10), (WALLET, -90), (SHOP, 100)]));
+        let first = capture(&mut scene, which.clone(), all);
+        assert!(matches!(first.status, Status::Declined { reason: Reason::AccountFrozen, .. }));
+
+        let client = scene.client.raw.clone();
+        let rest =
+            async move { client.capture_as(PAYER, &id("bill"), which, &Portion::Whole).await };
+        let conflict = Err(Error::IdConflict(Difference::Capture));
+        assert_eq!(scene.finish(rest), if has_parcel { conflict } else { Ok(first) });
+    }
+}
+
 /// The payer's ids before "b" get a range of their own, which node 2 leads, as it does the shop's.
 fn with_early_ids_apart() -> Scene {
     let mut scene = Scene::new(&Layout::plain(3), &[(CARD, 2), (SHOP, 2)]);

@@ -228,6 +228,11 @@ impl HoldEnding {
         !self.is_rest && self.amounts.iter().all(|amount| *amount == 0)
     }
 
+    /// Whether it was asked for as [`Portion::Whole`].
+    pub fn is_rest(&self) -> bool {
+        self.is_rest
+    }
+
     /// What it moves on the leg of the hold's payer, which may be nothing.
     pub fn payers_leg(&self) -> Leg {
         Leg { amount: self.amounts[0], ..*self.hold.transfer.payers_leg() }
@@ -324,18 +329,14 @@ impl HoldEnding {
     }
 
     /// Reads the answer to [`Self::request`]. A row knows only that a reservation is gone, so a
-    /// decline for [`Reason::HoldExpired`] must go through [`Self::explain`].
+    /// decline for [`Reason::HoldExpired`] must go through [`Self::explain`]. A capture of the rest
+    /// is judged by the amounts that it names, so it must have been worked out [anew](Self::after)
+    /// before it can trust the decline of a capture that was not of the rest.
     pub fn receipt(&self, response: Response) -> Result<Receipt, Error> {
         let record = record(response)?.ok_or(Error::Unintelligible)?;
         let (first, receipt) = Self::from_record(self.id().clone(), &record)?
             .ok_or(Error::IdConflict(Difference::Kind))?;
-        // A capture of the rest names the whole hold at first. Where that was too much, it was not the rest.
-        let exceeded =
-            matches!(receipt.status, Status::Declined { reason: Reason::ExceedsHold, .. });
-        let takes_the_same = match self.is_rest {
-            true => first.is_rest || (first.amounts == self.amounts && !exceeded),
-            false => first.amounts == self.amounts,
-        };
+        let takes_the_same = first.amounts == self.amounts || first.is_rest && self.is_rest;
         let is_retry =
             (&first.hold, &first.capture) == (&self.hold, &self.capture) && takes_the_same;
         if is_retry { Ok(receipt) } else { Err(Error::IdConflict(Difference::Capture)) }
