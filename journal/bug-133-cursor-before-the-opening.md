@@ -21,3 +21,8 @@ A statement ends at the account's opening.
 ## Cost
 
 None.
+
+## Attempts to break it
+
+A checkpoint in the archive keeps versions with no cause too. But statements of an archived account on real nodes had all their entries, in pages of 1, 7 and 1,000 and oldest first,
+and again after a restore.

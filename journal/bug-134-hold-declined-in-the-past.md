@@ -27,3 +27,8 @@ It is `unavailable` if the range has a transfer in doubt from before that moment
 ## Tried and failed
 
 Only reasoned about: stamping a hold above the floor of its payer's row. That row can lie in another range than the hold's id.
+
+## Attempts to break it
+
+On real nodes, look-ups that found no hold at a moment gave the same answer once that moment was archived, after every node was killed, and after a restore. By reading, the other
+answers that name a moment (no account, no owner of a reference, `unknown_hold`) each read the row that a later write must pass.

@@ -21,3 +21,8 @@ The client first reads the payer's row at the decline's timestamp. Every ending 
 
 A capture or a void that comes too late takes one more read, and so does a look-up of such a capture. That read waits for the payer's earlier transfers, so while one
 is in doubt the late capture is `outcome_unknown`.
+
+## Attempts to break it
+
+The new read is of the past, which might be too old. On real nodes, ten late captures and voids were retried, and four looked up, once they were beyond `retention` and archived, after every node
+was killed, and after a restore. Each kept its answer. With the archive down a retry was `unavailable`, and had its answer again when the archive was back.

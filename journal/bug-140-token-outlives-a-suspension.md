@@ -23,3 +23,7 @@ which is due within a second. If it wakes cut off from the directory, that lasts
 ## Cost
 
 None.
+
+## Attempts to break it
+
+By reading only: the other uses of `Instant` set timeouts, pace work, or decide how long a silent peer keeps its claim. No answer rests on one.
