@@ -36,6 +36,6 @@ Following redirects alone. If no voter of the newer directory is on the revived 
 
 ## Attempts to break it
 
-- `status`'s advice was followed in 76 simulated runs, with the three nodes restarted in any order and up to 15 s apart. Each cluster became whole, whichever branch had the higher number.
+- `status`'s advice was followed in 76 simulated runs, with the three nodes restarted in any order and up to 15 s apart. Each cluster became whole.
 - With the directory of 30 nodes down for 40 s, each node gave about four redirects a second. `tally-sim scale --nodes 30 --ranges 10` counts the same messages as before the fix.
 - The test had lost its check that the accounts are served. It has that again.
