@@ -15,15 +15,31 @@ A survey first claims the folder, with an empty file in `owner/` that is named a
 
 A backup listed `strays/` before `history/`, and so could miss a file that was moved in between, and fail. It now lists them the other way round. That was found by reading, and has no test.
 
+## Still open
+
+A cluster that is started from copies of another's disks has the same id. If the original still runs, the two move each other's files.
+
+The copy cannot tell. Take disks that were copied at some moment, and an archive with files from after it. In one run the original has since been destroyed, and this is a rollback: the later files must
+be set aside, or other programs count a slice twice. In another the original is only paused, or cut off from the store, for as long as the copy cares to wait: the files must stay. The copy's disks, its flags
+and the store are the same in both runs, so it does the same in both, and is wrong in one.
+
 ## Test
 
-`a_cluster_leaves_the_archive_of_another_alone` and `a_folder_belongs_to_the_first_cluster_that_claims_it`.
+`a_cluster_leaves_the_archive_of_another_alone`, `a_folder_belongs_to_the_first_cluster_that_claims_it`, `a_leaseholder_with_the_wrong_url_claims_nothing_there` and
+`a_cluster_writes_no_claim_where_its_newest_file_is_missing`. `known_issue_130_a_cluster_on_copied_disks_leaves_the_archive_of_its_original_alone` is expected to fail.
 
 ## Cost
 
 One more listing for each new leaseholder. A cluster that is founded again under an old name archives nothing until it has a URL of its own, which the guide has always asked for.
 
+## Tried and failed
+
+Two ways to narrow the open case were weighed, and not built. Every cluster could renew a lease in the store, and a copy wait until that has lapsed. That would spare an original that is running and reaches
+the store, but no other, and would hold up archiving after every restart of a whole cluster. Or the copy could take the claim over, but then a copy that is made for a test would stop the real cluster's archiving.
+
 ## Attempts to break it
 
-A cluster that is started from copies of another's disks has the same id. To the archive it is that cluster after a rollback, which has to set files aside, so a claim cannot keep the two apart.
-On real nodes such a copy ran beside its original, through six restarts of each. They moved each other's files. All 4,200 retries got their first receipts, and both backups succeeded.
+On real nodes a copy ran beside its original, through six restarts of each. They moved each other's files. All 4,200 retries got their first receipts, and both backups succeeded.
+
+The claim was at first written before anything had checked that the store was the right one. So a node whose directory had been moved away made it again, and the real one could not be renamed back.
+A node with a wrong URL would have claimed that place too. Now a cluster claims no store that lacks its newest file.

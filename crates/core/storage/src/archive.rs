@@ -143,8 +143,9 @@ pub trait FileWriter {
 /// *published* once its range's log has named it. No call returns damaged data.
 pub trait Archive: Send + Sync {
     /// Fails unless the store is this cluster's, which it becomes if it is nobody's yet. A cluster
-    /// is known by the moment at which it was founded.
-    fn claim(&self, cluster: Timestamp) -> ArchiveResult<()>;
+    /// is known by the moment at which it was founded. It does not claim a store that lacks its
+    /// `newest` file, since that is the wrong place.
+    fn claim(&self, cluster: Timestamp, newest: Option<&ArchiveFile>) -> ArchiveResult<()>;
 
     /// Begins a file. Its digest is not set yet, unless the file is being made again.
     fn create<'a>(&'a self, file: &'a ArchiveFile) -> Box<dyn FileWriter + 'a>;

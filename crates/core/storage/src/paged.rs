@@ -370,7 +370,7 @@ impl PagedEngine {
                 view.verify_files(&durable, *scrub, &self.verified)
             }
             Query::ListFiles { cluster, pieces } => {
-                view.archive()?.claim(*cluster)?;
+                view.archive()?.claim(*cluster, view.newest_file())?;
                 view.list_published(pieces)
             }
             Query::SetAside(files) => view.move_misplaced(files),

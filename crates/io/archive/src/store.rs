@@ -179,9 +179,15 @@ impl ParquetArchive {
         self.wait(WRITE_TIMEOUT, locate(&self.bucket, name))
     }
 
+    /// Fails unless the store has a file of that name, published or set aside.
+    async fn find(&self, file: &ArchiveFile) -> Result<()> {
+        let name = locate(&self.bucket, &self.published(file)).await?;
+        Ok(self.bucket.store.head(&name).await.map(drop)?)
+    }
+
     /// It needs no conditional write, which not every store has. Of two clusters that write their
     /// claims at once, at least one then lists the other's, and withdraws its own.
-    async fn try_to_claim(&self, cluster: Timestamp) -> Result<()> {
+    async fn try_to_claim(&self, cluster: Timestamp, newest: Option<&ArchiveFile>) -> Result<()> {
         let folder = Path::from(format!("{}/{OWNER}", self.folder));
         let own = Path::from(format!("{folder}/{cluster}"));
         let list = async || {
@@ -192,6 +198,9 @@ impl ParquetArchive {
         };
         let mut claims = list().await?;
         if claims.is_empty() {
+            if let Some(file) = newest {
+                self.find(file).await?;
+            }
             self.bucket.put(&own, Bytes::new().into()).await?;
             claims = list().await?;
             if claims.iter().any(|claim| *claim != own) {
@@ -370,8 +379,8 @@ impl FileWriter for Writer<'_> {
 }
 
 impl Archive for ParquetArchive {
-    fn claim(&self, cluster: Timestamp) -> ArchiveResult<()> {
-        self.judged(&self.folder, || self.wait(WRITE_TIMEOUT, self.try_to_claim(cluster)))
+    fn claim(&self, cluster: Timestamp, newest: Option<&ArchiveFile>) -> ArchiveResult<()> {
+        self.judged(&self.folder, || self.wait(WRITE_TIMEOUT, self.try_to_claim(cluster, newest)))
     }
 
     fn create<'a>(&'a self, file: &'a ArchiveFile) -> Box<dyn FileWriter + 'a> {
@@ -403,11 +412,7 @@ impl Archive for ParquetArchive {
     }
 
     fn check_exists(&self, file: &ArchiveFile) -> ArchiveResult<()> {
-        let name = self.published(file);
-        let head = async {
-            Ok(self.bucket.store.head(&locate(&self.bucket, &name).await?).await.map(drop)?)
-        };
-        self.judged(&name, || self.wait(WRITE_TIMEOUT, head))
+        self.judged(&self.published(file), || self.wait(WRITE_TIMEOUT, self.find(file)))
     }
 
     fn verify(&self, file: &ArchiveFile) -> ArchiveResult<()> {

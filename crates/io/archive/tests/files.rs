@@ -269,10 +269,27 @@ fn clusters_of_like_names_keep_their_files_apart() {
 #[test]
 fn a_folder_belongs_to_the_first_cluster_that_claims_it() {
     let fixture = Fixture::new();
-    let claims = [2, 1, 3, 2].map(|cluster| fixture.archive().claim(Timestamp(cluster)).is_ok());
+    let claims =
+        [2, 1, 3, 2].map(|cluster| fixture.archive().claim(Timestamp(cluster), None).is_ok());
     assert_eq!(claims, [true, false, false, true]);
     fs::remove_dir_all(fixture.dir.path().join("my_books/owner")).unwrap();
-    assert_eq!([1, 2].map(|it| fixture.archive().claim(Timestamp(it)).is_ok()), [true, false]);
+    assert_eq!(
+        [1, 2].map(|it| fixture.archive().claim(Timestamp(it), None).is_ok()),
+        [true, false]
+    );
+}
+
+/// Otherwise a directory that has been moved away could not be moved back.
+#[test]
+fn a_cluster_writes_no_claim_where_its_newest_file_is_missing() {
+    let (fixture, elsewhere) = (Fixture::new(), Fixture::new());
+    let file = fixture.stage(&[a_page()]);
+    assert_eq!(fixture.archive().publish(&file), Ok(true));
+    assert!(elsewhere.archive().claim(Timestamp(1), Some(&file)).is_err());
+    assert_eq!(fs::read_dir(elsewhere.dir.path()).unwrap().count(), 0);
+    assert_eq!(fixture.archive().claim(Timestamp(1), Some(&file)), Ok(()));
+    fs::remove_file(fixture.published()).unwrap();
+    assert_eq!(fixture.archive().claim(Timestamp(1), Some(&file)), Ok(()));
 }
 
 #[test]

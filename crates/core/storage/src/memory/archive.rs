@@ -182,8 +182,11 @@ impl FileWriter for Writer<'_> {
 }
 
 impl Archive for MemoryArchive {
-    fn claim(&self, cluster: Timestamp) -> ArchiveResult<()> {
+    fn claim(&self, cluster: Timestamp, newest: Option<&ArchiveFile>) -> ArchiveResult<()> {
         let mut state = self.0.lock();
+        if state.owner.is_none() && newest.is_some_and(|file| state.find(file).is_none()) {
+            return state.answer(None);
+        }
         if state.health != ArchiveHealth::Down && *state.owner.get_or_insert(cluster) != cluster {
             return Err(ArchiveFault::Unreachable);
         }

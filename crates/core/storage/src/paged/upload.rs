@@ -158,13 +158,17 @@ impl View {
     /// Fails unless the store has the newest file that this engine knows of. That stops a node
     /// from archiving to a place of its own: a wrong URL, or a directory that is not mounted.
     fn check_archive(&self) -> Result<()> {
+        let Some(newest) = self.newest_file() else { return Ok(()) };
+        Ok(self.archive()?.check_exists(newest)?)
+    }
+
+    pub fn newest_file(&self) -> Option<&ArchiveFile> {
         let catalogs = self.layout.partitions().iter().map(|partition| &partition.catalog);
         let lasts = catalogs.filter_map(|catalog| {
             let indexed = catalog.indexes.iter().filter_map(|index| index.files().last());
             indexed.chain(&catalog.recent).next_back()
         });
-        let Some(newest) = lasts.max_by_key(|file| file.slice.through) else { return Ok(()) };
-        Ok(self.archive()?.check_exists(newest)?)
+        lasts.max_by_key(|file| file.slice.through).map(Arc::as_ref)
     }
 
     /// Adds the slice's entries until the file is full, and returns where it stopped. That is

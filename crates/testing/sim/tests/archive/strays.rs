@@ -161,3 +161,45 @@ fn a_cluster_leaves_the_archive_of_another_alone() {
     assert!(first.archive.files() == files, "the first cluster's files are not as they were");
     assert!(second.status(NodeId(1)).unwrap().counters.failed_uploads > 0);
 }
+
+/// The store could be another cluster's, which has yet to archive anything.
+#[test]
+fn a_leaseholder_with_the_wrong_url_claims_nothing_there() {
+    let layout = Layout { archive_after: Some(ms(1000)), ..Layout::plain(3) };
+    let mut scene = Scene::new(&layout, &[(2, 1), (3, 1)]);
+    scene.run_for(ms(5000));
+    let elsewhere = Arc::new(MemoryArchive::default());
+    scene.machine(NodeId(1)).archive = elsewhere.clone();
+    scene.pay(2, 3, 1).result.unwrap();
+    scene.run_for(ms(10_000));
+    assert!(scene.status(NodeId(1)).unwrap().counters.failed_uploads > 0);
+    assert!(elsewhere.claim(Timestamp(1), None).is_ok(), "it has claimed the wrong store");
+}
+
+/// The copy's disks and the store are just as they would be after a rollback.
+#[test]
+#[should_panic(expected = "the copy has moved its original's files")]
+fn known_issue_130_a_cluster_on_copied_disks_leaves_the_archive_of_its_original_alone() {
+    let layout = Layout { archive_after: Some(ms(1000)), ..Layout::plain(1) };
+    let mut original = Scene::new(&layout, &[(2, 1), (3, 1)]);
+    original.run_for(ms(5000));
+    let disk = original.copy_disk(NodeId(1));
+    let paid = original.pay(2, 3, 1).result.unwrap().timestamp;
+    original.run_for(ms(5000));
+    assert_eq!(records_at(original.archive.history(), paid), 1);
+
+    let mut copy = Scene::new(&Layout::plain(1), &[]);
+    copy.run_for(ms(30_000));
+    copy.swap_disk(NodeId(1), disk);
+    copy.ignore_invariants();
+    let machine = copy.machine(NodeId(1));
+    machine.archive = original.archive.clone();
+    (machine.config.archive_after, machine.config.trust_disk) = (layout.archive_after, true);
+    copy.start(NodeId(1));
+    for _ in 0..60 {
+        original.run_for(ms(1000));
+        copy.run_for(ms(1000));
+    }
+    let is_whole = records_at(original.archive.history(), paid) == 1;
+    assert!(is_whole, "the copy has moved its original's files");
+}
