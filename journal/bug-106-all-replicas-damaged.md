@@ -54,3 +54,10 @@ Gaps were filled in 58. Only 25 were wholly repaired, and the rest once the bloc
 
 In 80 more runs the range had archived history, and the bad blocks were among those that a look-up of an id reads. In half of them one replica could not evict, and a fifth had power cuts. All but one were wholly repaired,
 and that one once its blocks could be read again. No node had forgotten an id.
+
+Two engines took the same writes and evicted at their own pace, or never. They were put together again and again, from earlier results too, with bad blocks, lost tables, splits and moves.
+Of 8,606 repairs 7,617 finished, and every answer agreed with the model. The same check fails at once if the receiver's catalog is left out.
+
+On three real nodes, one could not evict, and each had bytes flipped in its tables. In five such runs all replicas were repaired. In one of them the log showed the node that had evicted filling a gap of the one that had not,
+and adding its 10,000 ids. Afterwards all retries, statements, past balances and audits were right under each leader, and so were a comparison of replicas and a backup. With only a dozen accounts,
+whose rows were in a table of 3 KB, one bad byte there was not repaired in three runs. Such a table spans all keys and all time, which is the case that is still open.

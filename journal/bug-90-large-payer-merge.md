@@ -41,3 +41,6 @@ and four pairs were merged again. Every retry got its first receipt, after the s
 
 On a real node, a payer made 4 million transfers, and the load cut its keys into five ranges. Before the ids were rebuilt, the four on the right were all too large to merge, though one was empty. Afterwards three merged,
 two of them at the second try. The fourth had by then taken in most of the ids, and was really too large. After a `kill -9`, 4,200 retries all got their first receipts.
+
+In random runs of the engine, ids were rebuilt while the archive was down, had a damaged file, or was an empty one, and with too low a limit. 3,691 rebuilds failed. Later snapshots and merges used whatever had been kept,
+across evictions, and with bounds inside a row's history. No id was forgotten.
