@@ -81,6 +81,10 @@ an engine with a lost table file polls for the end of each flush. None of that w
 A synced write makes four syncs in two rounds, in place of one. In a script that made the same calls on a busy ext4 volume, the median went from 0.3 ms to 1.0 ms.
 The limits for a slow and a hung disk are on the whole write, so a disk now reaches them with syncs that are half as slow. The lab's delay, and the simulator's, are for the whole write too.
 
+The change keeps the format of disks, and either build opens the other's directory, with one exception. Earlier builds never synced the marker, so a power cut within about 30 s of
+a log's creation leaves it empty. If the next start is also the upgrade, it takes that for the loss of both files, and the store takes a new id. On a majority at once the cluster refuses until
+`--trust-disk`, which loses nothing. The same bytes are left by damage that must show, so the start does not guess.
+
 ## Tried and failed
 
 One round of syncs cannot do, however many files it has. A power cut amid the round can leave any part of it unwritten, so whatever damage leaves, a torn write can leave too.
@@ -132,3 +136,11 @@ One read of a table file was made to fail at a start, on all three nodes of a cl
 lost a table file, and ran without RocksDB's checks. A start now tries twice before it says so (`tests/faults/failed_table_read.py`).
 
 With the marker and the mirror synced, the power-loss test met no salvage and no new store id in 63 cuts, of which 3 were with a long log.
+
+A second review looked for false alarms, on ext4 volumes that lost what was not synced, whole or torn. It found only the one under "Cost".
+
+- A single node lost power at each of the first 89 steps of its first start, at each of the 75 of a salvage, and at over 60 each of a start that made a marker file anew and of the first start after an upgrade.
+  It also went back to the earlier build and forward again, and lost power at 24 syncs under load. It kept its id and every payment each time.
+- So it did after a failed sync of each marker file, of the mirror and of the engine's marker, followed by a restart and a power cut; and on 27 disks that were full or nearly so.
+- A log of 16 KiB files was written through 444 power cuts and 181 kills, with up to 150 failed syncs among them, while it went through 6,400 files. Every start opened it with all that was acknowledged.
+- A node that could read neither file of its log's marker came back from its peers. Three such nodes kept their stores.

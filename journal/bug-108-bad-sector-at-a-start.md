@@ -13,10 +13,10 @@ Nothing tells a bad sector from a volume that is away for a while, and that coul
 A start now makes a new log file from the old one and its mirror ([bug 102](bug-102-damaged-framing-costs-a-store.md)), if that gives up nothing that
 could have been in the sector. It writes the engine's spares back over what it cannot read.
 
-`FORMAT` has a copy, as `identity` has, and either is used if the other cannot be read. A marker that cannot be read counts as one that lags. A run whose root cannot
+`FORMAT` has a copy, as `identity` has, and either is used if the other cannot be read. So has the sync marker; if neither of its files can be read, the start fails. A run whose root cannot
 be read costs its replicas.
 
-That leaves the sector in which the log ends, the copy guard, and whatever is bad in both copies. The mirror is not synced, so it cannot prove that the sector had no more batches.
+That leaves the sector in which the log ends, the copy guard, and whatever is bad in both copies. A write to the mirror may fail, so it cannot prove that the sector had no more batches.
 So the node asks its peers (`crates/io/server/src/driver.rs`). If two starts in a row have failed to read, and a leaseholder answers for every range, it sets its store
 aside and starts empty. Otherwise it stays down, and says why: its ranges may need what only it holds, and the volume may come back.
 

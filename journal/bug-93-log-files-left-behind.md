@@ -20,3 +20,10 @@ Once a start has found that the log lacks nothing, it deletes the files before t
 ## Cost
 
 None.
+
+## Attempts to break it
+
+A log of 16 KiB files was restarted 625 times, after a kill or a power cut at a random step, with its ranges lagging by turns. It went through 6,400 files, had up to 110 at once, and ended
+with 11, and 11 mirrors. No acknowledged entry was lost.
+
+A gap can also be a lost file. Each one and each two of a log's five files were deleted, with no mirror. The start refused each time, and deleted none of the others.

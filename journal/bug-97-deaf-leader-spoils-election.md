@@ -20,3 +20,10 @@ A leader proposes no redo from 50 ms before its election timeout, until a quorum
 ## Cost
 
 A leader whose last renewal is over 250 ms old, or more with a longer lease, holds its entries back until the next renewal. That can add a round trip.
+
+## Attempts to break it
+
+Only redo is held back. The entry that raises the ceiling on reads is not, nor are those of admin requests and of the archive. So reads were sent to a leader that could not receive, throughout the
+7 ms before the vote, at four points between heartbeats. None added an entry or spoiled the election: the calls were refused by then. Admin requests and the archive were not tried.
+
+Both tests of this fault passed on eight more world seeds.
