@@ -20,8 +20,8 @@ pub struct Formats {
     pub newest: u8,
 }
 
-/// This release's formats for messages. Formats 1 to 6 were never released.
-pub const FORMATS: Formats = Formats { writes: 7, oldest: 7, newest: 7 };
+/// This release's formats for messages. Formats 1 to 7 were never released.
+pub const FORMATS: Formats = Formats { writes: 8, oldest: 8, newest: 8 };
 
 /// This release's formats for disks and backups.
 pub const STORED_FORMATS: Formats = Formats { writes: 6, oldest: 6, newest: 6 };
