@@ -11,7 +11,7 @@ A cluster's id is the time of its founding, by its own clocks, and the handshake
 
 ## Fix
 
-A node that is serving now exits when another cluster of its name calls on it with a quorum, whichever id is lower. That also stops a node of an earlier cluster of one, which
+A node that is serving now exits when another cluster of its name calls on it with a quorum, at the address of one of that cluster's members, whichever id is lower. That also stops a node of an earlier cluster of one, which
 serves by itself, at an address that a new cluster counts on.
 
 ## Test
@@ -20,4 +20,12 @@ serves by itself, at an address that a new cluster counts on.
 
 ## Cost
 
-If a disk of the first cluster is started at an address that a serving second cluster counts on, that node may exit too. It keeps its data.
+If a disk of the first cluster is started at an address that a serving second cluster counts on, that node may exit too. It keeps its data. A hello has one more field.
+
+## Attempts to break it
+
+At first any call was enough, and a mistake could stop the wrong cluster. One node of a second cluster was given the first cluster's `seeds`. Whenever one of its peers was down, it tried that
+peer's id at the seed's address. A rolling restart of the second cluster so stopped three of the first cluster's five real nodes. The hello now says whether the address is a member's, and the same run stops none.
+Test: `a_second_cluster_whose_seeds_name_a_node_of_the_first_does_not_stop_it`.
+
+A second cluster that has both mistakes, slow clocks and the first cluster's `seeds`, still passes for the older, and stops the nodes that it calls on.

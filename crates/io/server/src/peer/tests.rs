@@ -219,11 +219,25 @@ async fn a_second_cluster_that_serves_stops_though_it_was_founded_on_slow_clocks
         node.peers.join(Some(ClusterId(tally_types::Timestamp(founded))));
     }
     second.peers.note_leader(true);
+    first.peers.list(second.peers.members());
     for hears_a_quorum in [false, true] {
         first.peers.note_quorum(hears_a_quorum);
         assert!(first.peers.dial(NodeId(1), Purpose::Frames).await.is_err());
         assert_eq!(second.peers.prove_second_cluster().now_or_never().is_some(), hears_a_quorum);
     }
+}
+
+#[tokio::test]
+async fn a_second_cluster_whose_seeds_name_a_node_of_the_first_does_not_stop_it() {
+    let first = TestNode::start("east", 1, &[]).await;
+    let second = TestNode::start("east", 2, &[&first.seed]).await;
+    for (node, founded) in [(&first, 1), (&second, 2)] {
+        node.peers.join(Some(ClusterId(tally_types::Timestamp(founded))));
+    }
+    first.peers.note_leader(true);
+    second.peers.note_quorum(true);
+    assert!(second.peers.dial(NodeId(1), Purpose::Frames).await.is_err());
+    assert!(first.peers.prove_second_cluster().now_or_never().is_none());
 }
 
 #[tokio::test]
