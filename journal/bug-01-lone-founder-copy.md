@@ -87,3 +87,5 @@ That test fails with the change undone. Two more snapshots then served their old
   Test: `a_lone_founders_volume_that_is_rolled_back_waits_for_a_seed_that_once_failed_to_join`.
 - A founder looked for other members only in its engine, which may be a second behind its log. It now looks again once the log is replayed.
   Test: `a_lone_founders_volume_that_is_rolled_back_waits_for_members_that_its_engine_had_not_flushed`.
+
+The wider wait was then tried for false alarms. A real lone node still serves after a restart. Placement does not shrink a cluster to one: with a second node, a founder that is decommissioned keeps its votes.

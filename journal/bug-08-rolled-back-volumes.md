@@ -18,7 +18,7 @@ identities](../docs/contributors/lost-disks.md#store-identities).
 Two snapshots are seldom of one moment, and then the later gives the earlier away, but nothing gives the later away. The node that was found out
 used to be the extra voter that covers for the other, and the commit was lost. A volume that is known to have been put back is now no extra voter.
 
-A vote passes only the candidate, which may not be the voter that holds the proof. So a doubted replica counts as blank until its node has met a quorum's worth of voters.
+A vote passes only the candidate, which may not be the voter that holds the proof. So a doubted replica counts as blank until its node has met the rest of the quorum.
 
 ## Test
 
@@ -33,8 +33,8 @@ halts on the only disk that it ever had.
 Two small syncs of the log a second on an idle node, and up to ten on a busy one, where they are mostly shared. A whole
 cluster that is put back from snapshots of different moments now needs `--trust-disk`. A rollback that no reachable peer
 has seen past cannot be told from a restart, and is still tolerated on one node only. With one node of five down, and another put back and not yet
-caught up, a third that restarts waits for the fifth, which may come back empty. A broken link between two nodes that have both restarted stops a range of three, or a
-range of five with one node down. A store's id is one byte longer.
+caught up, a third that restarts waits for the fifth, which may come back empty. A store's id is one byte longer.
+So is a frame, and it lists the node's neighbours while a replica is doubted. That made messages format 8.
 
 ## Tried and failed
 
@@ -95,7 +95,7 @@ and one node's damage must not stop the range. `known_issue_08_a_yielded_vote_dr
 
 ## Attempts to break it
 
-Three attempts got a rollback past peers that could prove it, and those holes are closed.
+Four attempts got a rollback past peers that could prove it, and those holes are closed.
 
 - A volume that restarted more than 32 times while cut off had forgotten the run that its peers knew. The log now first forgets the runs whose
   marks nobody holds, and peers keep a run's marks only once its log has synced that they may.
@@ -106,7 +106,13 @@ Three attempts got a rollback past peers that could prove it, and those holes ar
   Test: `two_volumes_that_come_back_after_their_snapshots_have_served_make_no_majority`.
 - Only E had heard from A and B since their snapshots, and neither reached E. D had been away for longer, reached them all, and was elected with their votes and E's.
   Tests: `a_rolled_back_volume_makes_no_majority_with_a_witness_that_it_has_not_met`, and the model's `a_rolled_back_volume_that_counts_before_it_has_met_a_quorum_loses_a_commit`.
-  The rule counts the voters that were met, and does not name them. So a node could still pass by meeting one that has no proof and then fails, in place of the one that has.
+- The first mend of that counted the voters that A had met, and did not name them. A passed by meeting a copy of files, or a former member that still campaigned, in place of E.
+  Frames now name them, and whoever counts the quorum compares. Tests: `a_rolled_back_volume_does_not_meet_a_copy_in_place_of_its_witness` and
+  `a_rolled_back_volume_does_not_meet_a_former_member_in_place_of_its_witness`.
+
+Meeting was feared to stop a range when the link between two restarted voters is broken. It does not, since heartbeats go round:
+`a_range_serves_after_a_blackout_though_the_link_between_two_voters_is_broken`. Only the simulator's `cut`, which loses their frames on every path, keeps them apart.
 
 On three and five real nodes under load, images of a minority's volumes were put back while the commit's other holder was down, one of them on a
 full disk at first. Each node restarted itself once, nothing was served until the holder returned, and no balance was wrong.
+Two images of one moment were also put back on five real nodes, once with both lagging nodes as witnesses and once with only one. Both were found out, and the four refused until the holder returned.

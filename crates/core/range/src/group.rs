@@ -39,7 +39,7 @@ use self::{election::Election, log::RangeLog, reorder::ReorderBuffer};
 use crate::{
     Command, Disk, Fitness, Heartbeat, Host, Incarnation, RaftMessage, RangeState, fragment,
     message::{VoteCheck, node_id},
-    quorum::VoteTrust,
+    quorum::{Electorate, VoteTrust},
 };
 
 /// Marks an answer to a candidate on its way through Raft. See [`Group::answer_candidate`].
@@ -61,8 +61,6 @@ pub(crate) struct Group {
     election: Election,
     /// The later branches of the log in which the replica knows that it has voted. See `branch.rs`.
     voted_in: BTreeSet<u64>,
-    /// Who has asked for the replica's vote while it was not confirmed.
-    candidates: BTreeSet<NodeId>,
     early_appends: ReorderBuffer,
     unsynced: VecDeque<Unsynced>,
     entry_bytes: usize,
@@ -92,6 +90,7 @@ impl Group {
         let silent = slog::Logger::root(slog::Discard, slog::o!());
         let node = RawNode::new(&config, log, &silent).expect("the configuration is valid");
         let election = Election::new(eager, host.uptime);
+        host.meetings.is_doubted |= !trust.is_confirmed();
 
         let mut group = Self {
             range: state.descriptor.id,
@@ -100,7 +99,6 @@ impl Group {
             disk: state.stores.disk(host),
             election,
             voted_in: BTreeSet::new(),
-            candidates: BTreeSet::new(),
             early_appends: ReorderBuffer::default(),
             unsynced: VecDeque::new(),
             entry_bytes: host.incarnation.sizes.entry_bytes,
@@ -221,9 +219,6 @@ impl Group {
     /// [yields](VoteTrust::YIELDED) to a candidate that has all before it. If that one wins, a
     /// majority of the others lacked the entry too.
     fn answer_candidate(&mut self, mut request: Message, host: &mut Host) {
-        if !self.trust.is_confirmed() {
-            self.candidates.insert(node_id(request.from));
-        }
         let log = &self.node.raft.raft_log;
         let has_all_to = |it: LogPoint| (request.log_term, request.index) >= (it.term, it.index);
         let yields = !log.is_up_to_date(request.index, request.log_term)
@@ -252,12 +247,13 @@ impl Group {
         descriptor: &Descriptor,
         host: &mut Host,
     ) {
-        let own = (host.id, self.vote_trust(host));
-        if !self.election.count(grant, vote_trust, own, descriptor) {
+        let own = (host.id, self.trust.vote_trust(self.disk));
+        let electorate = Electorate::new(descriptor, host);
+        if !self.election.count(grant, vote_trust, own, electorate) {
             return;
         }
         if self.node.raft.state == StateRole::PreCandidate {
-            self.choose_branch(self.election.needs_override(own, descriptor), host);
+            self.choose_branch(self.election.needs_override(own, electorate), host);
             let term = self.term() + 1;
             for pre_vote in self.election.take_pre_votes() {
                 self.step(Message { term, ..pre_vote }, host);
@@ -292,10 +288,11 @@ impl Group {
                 if (raft.term, raft.state) != (term, StateRole::Candidate) {
                     return;
                 }
-                let own = (host.id, self.vote_trust(host));
+                let own = (host.id, self.trust.vote_trust(self.disk));
+                let electorate = Electorate::new(descriptor, host);
                 let (voter, number) = ((from, vote_trust), number as usize);
                 let may_override = self.is_branching();
-                for vote in self.election.vote_stands(voter, number, own, may_override, descriptor)
+                for vote in self.election.vote_stands(voter, number, own, may_override, electorate)
                 {
                     self.step(vote, host);
                 }
@@ -303,8 +300,14 @@ impl Group {
         }
     }
 
+    /// Stops counting on a vote whose caster has restarted, until it answers another check.
+    pub fn forget_vote(&mut self, voter: NodeId) {
+        self.election.forget_checks(voter);
+    }
+
     fn send_vote_check(&self, to: NodeId, check: VoteCheck, host: &mut Host) {
-        let message = RaftMessage::of_vote_check(self.range, check, self.vote_trust(host));
+        let message =
+            RaftMessage::of_vote_check(self.range, check, self.trust.vote_trust(self.disk));
         host.out.messages.push((to, message));
     }
 
@@ -373,7 +376,8 @@ impl Group {
             let settled = self.unsynced.is_empty() && !self.node.has_ready();
             if settled && self.node.raft.promotable() {
                 // A lone voter wins at once, with no votes to count.
-                self.election.was_overridden = self.vote_trust(host) == VoteTrust::Overridden;
+                self.election.was_overridden =
+                    self.trust.vote_trust(self.disk) == VoteTrust::Overridden;
                 if is_lone(descriptor, host) {
                     self.choose_branch(self.election.was_overridden, host);
                 }
@@ -498,7 +502,7 @@ impl Group {
     }
 
     fn send(&self, messages: Vec<Message>, host: &mut Host) {
-        let vote_trust = self.vote_trust(host);
+        let vote_trust = self.trust.vote_trust(self.disk);
         let pack = |message: Message| {
             let trust = if message.context == YIELDED { VoteTrust::YIELDED } else { vote_trust };
             RaftMessage::pack(self.range, message, trust)

@@ -1,10 +1,6 @@
 //! What a node shares with its replicas, and what they ask the node to do.
 
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    sync::Arc,
-    time::Duration,
-};
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use rand::{RngExt, rngs::SmallRng};
 use tally_storage::{Log, LogWrite, Write};
@@ -14,7 +10,7 @@ use tally_types::{
     limits::Sizes,
 };
 
-use crate::{Child, Fetch, RaftMessage, StoreId, Writes, timing};
+use crate::{Child, Fetch, Meetings, RaftMessage, StoreId, Writes, timing};
 
 /// The node, as a replica sees it: the time, the progress of its stores, the state that its ranges
 /// share, and the outbox in which replicas leave work for the node.
@@ -53,8 +49,8 @@ pub struct Host {
     pub rng: SmallRng,
     /// Revived ranges that, the directory says, hold keys of one of the node's replicas.
     pub revived: BTreeMap<RangeId, Arc<Descriptor>>,
-    /// The peers that this process has had a frame from. None of them could show that it has forgotten.
-    pub met: BTreeSet<NodeId>,
+    /// Who has met whom, for the quorums that count on doubted replicas.
+    pub meetings: Meetings,
 
     /// What replicas want done.
     pub out: Actions,
@@ -95,7 +91,7 @@ impl Host {
             directory_timestamps: TimestampAllocator::new(NodeId(0), run, stamped),
             rng,
             revived: BTreeMap::new(),
-            met: BTreeSet::new(),
+            meetings: Meetings::default(),
             out: Actions::default(),
         }
     }

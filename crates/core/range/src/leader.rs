@@ -36,6 +36,7 @@ use crate::{
     Command, Event, Host, RangeEffect, RangeState, TenureId,
     deferred::Deferred,
     group::Group,
+    quorum::Electorate,
     safe_time::SafePoint,
     timing::{LEASE_TRANSFER_TIMEOUT, MAX_LEASE_DURATION},
 };
@@ -234,13 +235,14 @@ impl Leader {
             // The last tenure logged `Close`, so there is no lease to wait out.
             return Some(state.high);
         }
-        let end = self.lease.predecessors_end(&state.descriptor)?.max(state.promised);
+        let electorate = Electorate::new(&state.descriptor, host);
+        let end = self.lease.predecessors_end(electorate)?.max(state.promised);
         if clock.earliest <= end && !planted(Bug::EarlyTakeover) {
             return None;
         }
         // Commits above the ceiling would be in the future, so it is waited out like a lease. One
         // that is further ahead than any honest clock put it could take for ever.
-        let read = self.lease.predecessors_reads(&state.descriptor, state.ceiling)?;
+        let read = self.lease.predecessors_reads(electorate, state.ceiling)?;
         if end < read && clock.earliest <= read && !host.is_far_ahead(read, clock) {
             return None;
         }

@@ -113,6 +113,7 @@ mod fragment;
 mod group;
 mod host;
 mod leader;
+mod meetings;
 mod message;
 mod promises;
 mod quorum;
@@ -132,6 +133,7 @@ pub use host::{
     TenureId,
 };
 pub use leader::{Batch, MergeFailure};
+pub use meetings::Meetings;
 pub use message::{FollowerReply, Heartbeat, HeartbeatResponse, RaftMessage, Renewal};
 pub use quorum::Disk;
 pub use replica::Replica;

@@ -9,6 +9,8 @@ use std::cmp::Reverse;
 
 use tally_types::{Descriptor, NodeId};
 
+use crate::{Host, Meetings};
+
 /// What a node's store is to one range, going by the range's store table (see `store_table.rs`).
 /// The later a kind, the less it is worth.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -55,6 +57,19 @@ impl VoteTrust {
     }
 }
 
+/// A range's members, and which of them have met.
+#[derive(Clone, Copy)]
+pub(crate) struct Electorate<'a> {
+    descriptor: &'a Descriptor,
+    meetings: &'a Meetings,
+}
+
+impl<'a> Electorate<'a> {
+    pub fn new(descriptor: &'a Descriptor, host: &'a Host) -> Self {
+        Self { descriptor, meetings: &host.meetings }
+    }
+}
+
 /// Whether some members are enough to elect a leader or grant a lease. `vote_trust` gives `None`
 /// for a node that is not among them. Each set of voters (there are two during joint consensus)
 /// must meet one of three conditions:
@@ -63,16 +78,25 @@ impl VoteTrust {
 /// - A majority have their own disks, and one more voter is present, in case one of those disks is
 ///   old without showing it. That voter must not be known to have been put back itself.
 /// - Every voter is present, so that nothing is gained by waiting, and a majority are not blank.
+///
+/// A doubted voter counts as blank until it has met every other that is present (see `meetings.rs`).
 pub(crate) fn is_safe_quorum(
-    descriptor: &Descriptor,
+    Electorate { descriptor, meetings }: Electorate,
     vote_trust: impl Fn(NodeId) -> Option<VoteTrust>,
 ) -> bool {
     use {Disk::*, VoteTrust::*};
     [&descriptor.voters, &descriptor.outgoing].into_iter().filter(|set| !set.is_empty()).all(
         |voters| {
             let majority = voters.len() / 2 + 1;
+            let has_met_all = |voter| {
+                voters.iter().all(|it| meetings.has_met(voter, *it) || vote_trust(*it).is_none())
+            };
+            let worth = |voter: &NodeId| match vote_trust(*voter)? {
+                Doubted(Own | Restored) if !has_met_all(*voter) => Some(Doubted(Blank)),
+                other => Some(other),
+            };
             let count = |counts: fn(&VoteTrust) -> bool| {
-                voters.iter().filter_map(|voter| vote_trust(*voter)).filter(counts).count()
+                voters.iter().filter_map(worth).filter(counts).count()
             };
             let present = count(|_| true);
             let trusted = count(|vote_trust| matches!(vote_trust, Trusted | Overridden));
@@ -88,18 +112,18 @@ pub(crate) fn is_safe_quorum(
 
 /// The highest value that a safe quorum has reached.
 pub(crate) fn quorum_reached<T: Ord + Copy>(
-    descriptor: &Descriptor,
+    electorate: Electorate,
     reached: impl Fn(NodeId) -> Option<(T, VoteTrust)>,
 ) -> Option<T> {
     let mut members: Vec<_> =
-        descriptor.members().filter_map(|node| Some((node, reached(node)?))).collect();
+        electorate.descriptor.members().filter_map(|node| Some((node, reached(node)?))).collect();
     members.sort_unstable_by_key(|(_, (value, _))| Reverse(*value));
     let at_least = |node, bar| {
         let (_, (value, vote_trust)) = members.iter().find(|(member, _)| *member == node)?;
         (*value >= bar).then_some(*vote_trust)
     };
     let mut bars = members.iter().map(|(_, (value, _))| *value);
-    bars.find(|bar| is_safe_quorum(descriptor, |node| at_least(node, *bar)))
+    bars.find(|bar| is_safe_quorum(electorate, |node| at_least(node, *bar)))
 }
 
 #[cfg(test)]
@@ -110,13 +134,19 @@ mod tests {
     /// `nodes` has one letter for each node from 1: `t`rusted, `d`oubted, `r`estored, `b`lank,
     /// `p`ut back, or `-` for absent.
     fn is_safe(descriptor: &Descriptor, nodes: &str) -> bool {
-        is_safe_quorum(descriptor, |node| match nodes.as_bytes()[usize::from(node.0) - 1] {
-            b't' => Some(VoteTrust::Trusted),
-            b'd' => Some(VoteTrust::Doubted(Disk::Own)),
-            b'r' => Some(VoteTrust::Doubted(Disk::Restored)),
-            b'b' => Some(VoteTrust::Doubted(Disk::Blank)),
-            b'p' => Some(VoteTrust::Doubted(Disk::PutBack)),
-            _ => None,
+        is_safe_after(&Meetings::default(), descriptor, nodes)
+    }
+
+    fn is_safe_after(meetings: &Meetings, descriptor: &Descriptor, nodes: &str) -> bool {
+        is_safe_quorum(Electorate { descriptor, meetings }, |node| {
+            match nodes.as_bytes()[usize::from(node.0) - 1] {
+                b't' => Some(VoteTrust::Trusted),
+                b'd' => Some(VoteTrust::Doubted(Disk::Own)),
+                b'r' => Some(VoteTrust::Doubted(Disk::Restored)),
+                b'b' => Some(VoteTrust::Doubted(Disk::Blank)),
+                b'p' => Some(VoteTrust::Doubted(Disk::PutBack)),
+                _ => None,
+            }
         })
     }
 
@@ -153,6 +183,15 @@ mod tests {
     }
 
     #[test]
+    fn a_doubted_voter_is_blank_beside_any_that_it_has_not_met() {
+        let mut meetings = Meetings::default();
+        meetings.hear(NodeId(1), Some(&[2, 3, 4].map(NodeId)));
+        assert!(is_safe_after(&meetings, &five(), "dbtt-"));
+        assert!(!is_safe_after(&meetings, &five(), "db-tt"));
+        assert!(is_safe_after(&meetings, &five(), "dd-tt"));
+    }
+
+    #[test]
     fn joint_consensus_needs_both_sets() {
         let voters = [1, 2, 3, 4, 6].map(NodeId).to_vec();
         let joint = Descriptor { outgoing: five().voters, voters, ..five() };
@@ -165,12 +204,13 @@ mod tests {
     fn a_lease_is_what_the_third_highest_promised() {
         let vote_trust =
             |doubted| if doubted { VoteTrust::Doubted(Disk::Own) } else { VoteTrust::Trusted };
+        let electorate = Electorate { descriptor: &five(), meetings: &Meetings::default() };
         assert_eq!(
-            quorum_reached(&five(), |node| Some((node.0 * 10, vote_trust(false)))),
+            quorum_reached(electorate, |node| Some((node.0 * 10, vote_trust(false)))),
             Some(30)
         );
         assert_eq!(
-            quorum_reached(&five(), |node| Some((node.0 * 10, vote_trust(node.0 == 5)))),
+            quorum_reached(electorate, |node| Some((node.0 * 10, vote_trust(node.0 == 5)))),
             Some(20)
         );
     }

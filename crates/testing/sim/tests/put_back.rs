@@ -138,6 +138,64 @@ fn a_rolled_back_volume_makes_no_majority_with_a_witness_that_it_has_not_met() {
     }
 }
 
+fn break_link(scene: &mut Scene, one: NodeId, other: NodeId) {
+    scene.network.break_links(&[one], &[other]);
+    scene.network.break_links(&[other], &[one]);
+}
+
+/// Node 1 is rolled back, and only node 5 of those that are up can prove it. Node 1 meets as many
+/// nodes as a quorum has, but not that one: it loses its time source, and so asks for no way round the broken link.
+fn assert_an_unmet_witness_elects_nobody(mut scene: Scene, copied: &[NodeId], others: &[NodeId]) {
+    let range = scene.range_of(BOB);
+    scene.ask(async move |client| client.raw.move_lease(RangeId::FIRST_DATA, N5).await);
+    let copies = Vec::from_iter(copied.iter().map(|it| (*it, copy_of_files(&mut scene, *it))));
+    scene.run_for(ms(3000));
+    scene.network.cut(&[N4], &[N1, N2, N3, N5]);
+    scene.run_for(ms(100));
+    let image = scene.copy_disk(N1);
+    scene.run_for(ms(3000));
+    pay_and_swap(&mut scene, copies.into_iter().chain([(N1, image)]));
+    break_link(&mut scene, N1, N5);
+    [&[N1], copied, others].concat().into_iter().for_each(|node| scene.start(node));
+    let epsilon = scene.machine(N1).clock.epsilon.take();
+    assert_nobody_leads(&mut scene, range);
+    assert_eq!(scene.halts, []);
+
+    scene.machine(N1).clock.epsilon = epsilon;
+    scene.run_for(ms(3000));
+    assert_eq!(scene.halts, [(N1, Halt::Forgotten)]);
+}
+
+#[test]
+fn a_rolled_back_volume_does_not_meet_a_copy_in_place_of_its_witness() {
+    assert_an_unmet_witness_elects_nobody(five_nodes(), &[N2, N3], &[]);
+}
+
+#[test]
+fn a_rolled_back_volume_does_not_meet_a_former_member_in_place_of_its_witness() {
+    let mut scene = Scene::new(&Layout { spares: 1, ..Layout::plain(5) }, &[(ALICE, 3), (BOB, 3)]);
+    let (range, former) = (scene.range_of(BOB), NodeId(6));
+    scene.ask(async move |client| client.raw.move_replica(range, N5, former).await);
+    scene.run_for(ms(3000));
+    scene.cut_power(former);
+    scene.ask(async move |client| client.raw.move_replica(range, former, N5).await);
+    assert_an_unmet_witness_elects_nobody(scene, &[N2], &[former]);
+}
+
+/// Every voter that is up is needed, and nodes 1 and 2 meet only by way of a third.
+#[test]
+fn a_range_serves_after_a_blackout_though_the_link_between_two_voters_is_broken() {
+    for (size, up) in [(3, &[N1, N2, N3][..]), (5, &[N1, N2, N3, N4])] {
+        let mut scene = Scene::new(&Layout::plain(size), &[(ALICE, 3), (BOB, 3)]);
+        scene.nodes().into_iter().for_each(|node| scene.cut_power(node));
+        break_link(&mut scene, N1, N2);
+        up.iter().for_each(|node| scene.start(*node));
+        scene.run_for(ms(5000));
+        assert!(scene.leaseholder(BOB).is_some());
+        scene.pay(ALICE, BOB, 5).result.unwrap();
+    }
+}
+
 /// Node 2 hears only from the leader, which needs its promise.
 #[test]
 fn four_nodes_go_on_if_one_restarts_and_another_is_emptied_under_a_leader_of_every_range() {

@@ -37,7 +37,7 @@ impl Node {
 
     /// Reads the head of a frame, and returns it unless the frame is to be dropped.
     pub(super) fn check_credentials(&mut self, frame: &Frame) -> Option<Credentials> {
-        let sender = **frame.credentials.as_ref()?;
+        let sender = frame.credentials.as_deref()?.clone();
         let (has_heard_us, is_empty) =
             (self.outbox.is_for_this_incarnation(frame), self.is_empty());
         match (self.cluster(), sender.cluster) {
@@ -68,7 +68,10 @@ impl Node {
             }
             has_changed |= self.identity.hear(frame.from, &sender);
         }
-        self.host.met.insert(frame.from);
+        if frame.concerns_ranges() {
+            self.host.meetings.meet(frame.from);
+        }
+        self.host.meetings.hear(frame.from, sender.met.as_deref());
         let is_witness = match self.cluster() {
             None => !is_empty,
             Some(_) => sender.cluster.is_some() && frame.concerns_ranges(),
@@ -211,6 +214,7 @@ impl Node {
     /// Makes a mark, if one is due. Call it at each heartbeat.
     pub(super) fn review_mark(&mut self) {
         self.review_confirmation();
+        self.host.meetings.is_doubted = self.replicas.iter().any(|it| !it.is_confirmed());
         let has_written = self.log.last_done > self.identity.last_batch;
         let is_due = has_written || self.host.uptime - self.marked_at >= IDLE_MARK_EVERY;
         if is_due && !self.identity.is_saving() {
@@ -227,6 +231,7 @@ impl Node {
             let mut credentials = self.identity.credentials(*to, is_trusted);
             credentials.is_enrolled |= self.is_empty();
             credentials.wants_answer = self.seeds.awaited().contains(to);
+            credentials.met = self.host.meetings.report();
             frame.credentials = Some(Box::new(credentials));
         }
     }

@@ -18,7 +18,7 @@ use super::identity::{ClusterId, Identity, Mark};
 use crate::Halt;
 
 /// The head of a frame.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Credentials {
     pub cluster: Option<ClusterId>,
     mark: Mark,
@@ -36,6 +36,8 @@ pub(crate) struct Credentials {
     pub is_enrolled: bool,
     /// The sender waits to hear from the receiver (see `seeds.rs`).
     pub wants_answer: bool,
+    /// See [`tally_range::Meetings::report`].
+    pub met: Option<Vec<NodeId>>,
 }
 
 /// A store that its node runs on, and that some range has yet to admit in place of another.
@@ -74,6 +76,7 @@ impl Identity {
             successor: self.successor_of(to).filter(is_news),
             is_enrolled: self.record.enrolled.is_some_and(|count| count <= self.mark().count),
             wants_answer: false,
+            met: None,
         }
     }
 

@@ -27,7 +27,7 @@ use tally_types::{Descriptor, NodeId, Uptime};
 use crate::{
     Disk, Fitness, Host,
     message::node_id,
-    quorum::{self, VoteTrust},
+    quorum::{self, Electorate, VoteTrust},
     timing::{
         self, CAMPAIGN_STAGGER, GRACE_PERIOD, MAX_CAMPAIGN_TIMEOUT, MAX_ELECTION_TIMEOUT,
         MAX_LEASE_DURATION, SPLIT_CAMPAIGN_WINDOW, TICK,
@@ -172,18 +172,18 @@ impl Election {
         message: Message,
         vote_trust: VoteTrust,
         own: (NodeId, VoteTrust),
-        descriptor: &Descriptor,
+        electorate: Electorate,
     ) -> bool {
         if self.grants.iter().any(|grant| grant.message.from == message.from) {
             return false;
         }
         self.grants.push(Grant { message, vote_trust, checked: 0 });
-        is_safe_quorum(self.grants.iter(), own, descriptor)
+        is_safe_quorum(self.grants.iter(), own, electorate)
     }
 
     /// Whether the votes so far are enough only thanks to [`VoteTrust::Overridden`].
-    pub fn needs_override(&self, own: (NodeId, VoteTrust), descriptor: &Descriptor) -> bool {
-        needs_override(self.grants.iter(), own, descriptor)
+    pub fn needs_override(&self, own: (NodeId, VoteTrust), electorate: Electorate) -> bool {
+        needs_override(self.grants.iter(), own, electorate)
     }
 
     /// Takes all the pre-votes. They bind nobody, so they need no check.
@@ -196,6 +196,11 @@ impl Election {
         self.grants.iter().map(Grant::voter).collect()
     }
 
+    /// Forgets which checks a voter has answered.
+    pub fn forget_checks(&mut self, voter: NodeId) {
+        self.grants.iter_mut().filter(|it| it.voter() == voter).for_each(|it| it.checked = 0);
+    }
+
     /// Takes a voter's answer to vote check `number`. Once a safe quorum of the votes that the
     /// check covers are known to have stood, returns those votes. Only a campaign that begins a
     /// branch of the log `may_override`.
@@ -205,7 +210,7 @@ impl Election {
         number: usize,
         own: (NodeId, VoteTrust),
         may_override: bool,
-        descriptor: &Descriptor,
+        electorate: Electorate,
     ) -> Vec<Message> {
         let Some(asked) = self.grants.get_mut(..number) else { return Vec::new() };
         let Some(grant) = asked.iter_mut().find(|grant| grant.voter() == voter) else {
@@ -217,10 +222,10 @@ impl Election {
             grant.vote_trust = vote_trust;
         }
         let stood = |grant: &Grant| grant.checked >= number;
-        if !is_safe_quorum(asked.iter().filter(|grant| stood(grant)), own, descriptor) {
+        if !is_safe_quorum(asked.iter().filter(|grant| stood(grant)), own, electorate) {
             return Vec::new();
         }
-        self.was_overridden = needs_override(asked.iter().filter(|it| stood(it)), own, descriptor);
+        self.was_overridden = needs_override(asked.iter().filter(|it| stood(it)), own, electorate);
         if self.was_overridden && !may_override {
             return Vec::new();
         }
@@ -232,20 +237,20 @@ impl Election {
 fn is_safe_quorum<'a>(
     grants: impl Iterator<Item = &'a Grant>,
     own: (NodeId, VoteTrust),
-    descriptor: &Descriptor,
+    electorate: Electorate,
 ) -> bool {
     let votes = votes(grants, own);
-    quorum::is_safe_quorum(descriptor, |voter| votes.get(&voter).copied())
+    quorum::is_safe_quorum(electorate, |voter| votes.get(&voter).copied())
 }
 
 /// Whether they would not be, had no operator trusted a disk.
 fn needs_override<'a>(
     grants: impl Iterator<Item = &'a Grant>,
     own: (NodeId, VoteTrust),
-    descriptor: &Descriptor,
+    electorate: Electorate,
 ) -> bool {
     let votes = votes(grants, own);
-    !quorum::is_safe_quorum(descriptor, |voter| match *votes.get(&voter)? {
+    !quorum::is_safe_quorum(electorate, |voter| match *votes.get(&voter)? {
         VoteTrust::Overridden => Some(VoteTrust::Doubted(Disk::Blank)),
         other => Some(other),
     })

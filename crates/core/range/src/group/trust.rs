@@ -12,8 +12,7 @@
 
 use tally_types::testhooks::{Bug, planted, reached};
 
-use super::Group;
-use crate::{Disk, Heartbeat, Host, message::node_id, quorum::VoteTrust};
+use crate::{Disk, Heartbeat, Host, quorum::VoteTrust};
 
 /// What a replica has shown about its disk since the node started.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -52,7 +51,7 @@ impl ReplicaTrust {
     }
 
     /// What the replica's vote is worth, which rests on its remembering its log.
-    fn vote_trust(self, disk: Disk) -> VoteTrust {
+    pub(crate) fn vote_trust(self, disk: Disk) -> VoteTrust {
         match (self, disk) {
             (Self::Confirmed, Disk::Own) => VoteTrust::Trusted,
             (Self::Confirmed, _) => VoteTrust::Overridden,
@@ -61,7 +60,7 @@ impl ReplicaTrust {
     }
 
     /// What the replica's promise of a lease is worth, which rests only on its knowing the term.
-    fn lease_trust(self, disk: Disk) -> VoteTrust {
+    pub(crate) fn lease_trust(self, disk: Disk) -> VoteTrust {
         if self.is_vouched() { VoteTrust::Trusted } else { VoteTrust::Doubted(disk) }
     }
 
@@ -92,36 +91,5 @@ impl ReplicaTrust {
             reached("replica confirmed");
             *self = Self::Confirmed;
         }
-    }
-}
-
-impl Group {
-    pub(super) fn vote_trust(&self, host: &Host) -> VoteTrust {
-        self.discount(self.trust.vote_trust(self.disk), host)
-    }
-
-    pub fn lease_trust(&self, host: &Host) -> VoteTrust {
-        self.discount(self.trust.lease_trust(self.disk), host)
-    }
-
-    /// Only a peer can show that a volume was rolled back, and a vote or a promise passes no peer but
-    /// its receiver. So a doubted one counts only as presence, until the node has met as many voters as a
-    /// quorum that counts on it must have.
-    fn discount(&self, trust: VoteTrust, host: &Host) -> VoteTrust {
-        match trust {
-            VoteTrust::Doubted(_) if !self.has_met_a_quorum(host) => trust.at_most(Disk::Blank),
-            _ => trust,
-        }
-    }
-
-    fn has_met_a_quorum(&self, host: &Host) -> bool {
-        let members = self.node.raft.prs().conf().to_conf_state();
-        [members.voters, members.voters_outgoing].into_iter().all(|voters| {
-            let voters = Vec::from_iter(voters.into_iter().map(node_id));
-            let met = voters.iter().filter(|it| **it == host.id || host.met.contains(it)).count();
-            // The replica may have missed a change of members, and those that left may be gone.
-            let newcomers = self.candidates.iter().filter(|it| !voters.contains(it)).count();
-            met == voters.len() || met + newcomers > voters.len() / 2 + 1
-        })
     }
 }

@@ -3,12 +3,12 @@
 
 use std::{cmp::Reverse, collections::BTreeMap, time::Duration};
 
-use tally_types::{Descriptor, NodeId, Timestamp, Uptime};
+use tally_types::{NodeId, Timestamp, Uptime};
 
 use crate::{
     Renewal,
     message::FollowerStatus,
-    quorum,
+    quorum::{self, Electorate},
     timing::{self, ELECTION_MARGIN, GRACE_PERIOD, HEARTBEAT_INTERVAL, MAX_LEASE_DURATION},
 };
 
@@ -77,7 +77,7 @@ impl Lease {
         node: NodeId,
         renewal: Renewal,
         follower: FollowerStatus,
-        descriptor: &Descriptor,
+        electorate: Electorate,
         now: Uptime,
     ) {
         self.asked = self.asked.max(renewal.until);
@@ -88,10 +88,10 @@ impl Lease {
         }
         let promise_of =
             |node| self.promises.get(&node).map(|it| (it.renewal, it.follower.vote_trust));
-        let round = quorum::quorum_reached(descriptor, |node| {
+        let round = quorum::quorum_reached(electorate, |node| {
             promise_of(node).map(|(it, vote_trust)| (it.round, vote_trust))
         });
-        let until = quorum::quorum_reached(descriptor, |node| {
+        let until = quorum::quorum_reached(electorate, |node| {
             promise_of(node).map(|(it, vote_trust)| (it.until, vote_trust))
         });
         let (Some(round), Some(until)) = (round, until) else { return };
@@ -108,22 +108,22 @@ impl Lease {
 
     /// A timestamp beyond which no earlier leader's lease reaches. Quorums intersect, so some
     /// member of any quorum promised each earlier lease.
-    pub fn predecessors_end(&self, descriptor: &Descriptor) -> Option<Timestamp> {
-        self.predecessors_reads(descriptor, Timestamp::ZERO)
+    pub fn predecessors_end(&self, electorate: Electorate) -> Option<Timestamp> {
+        self.predecessors_reads(electorate, Timestamp::ZERO)
     }
 
     /// A timestamp above which no earlier leader served a read, whatever any clock said. The log's
     /// `ceiling` stands in for the promises that members have forgotten.
     pub fn predecessors_reads(
         &self,
-        descriptor: &Descriptor,
+        electorate: Electorate,
         ceiling: Timestamp,
     ) -> Option<Timestamp> {
         let promised = |Promise { follower, .. }: &Promise| {
             let forgotten = follower.forgotten.map_or(ceiling, |bound| bound.min(ceiling));
             (Reverse(follower.promised_before.max(forgotten)), follower.vote_trust)
         };
-        quorum::quorum_reached(descriptor, |node| self.promises.get(&node).map(promised))
+        quorum::quorum_reached(electorate, |node| self.promises.get(&node).map(promised))
             .map(|lowest| lowest.0)
     }
 

@@ -16,11 +16,11 @@ use std::{
 
 use tally_txn::Caller;
 use tally_types::{
-    Descriptor, NodeId, Request, Uptime,
+    NodeId, Request, Uptime,
     testhooks::{Bug, planted},
 };
 
-use crate::quorum::{self, VoteTrust};
+use crate::quorum::{self, Electorate, VoteTrust};
 
 /// While reads wait, another round begins this often, in case checks were lost.
 const REPEAT_INTERVAL: Duration = Duration::from_millis(20);
@@ -68,12 +68,17 @@ impl ReadIndex {
     }
 
     /// Records that `node` was in no newer term after `round` began.
-    pub fn answered(&mut self, node: NodeId, round: u64, trust: VoteTrust, members: &Descriptor) {
+    pub fn answered(&mut self, node: NodeId, round: u64, trust: VoteTrust, electorate: Electorate) {
         if self.answers.get(&node).is_none_or(|(last, _)| *last <= round) {
             self.answers.insert(node, (round, trust));
         }
-        let reached = quorum::quorum_reached(members, |node| self.answers.get(&node).copied());
+        let reached = quorum::quorum_reached(electorate, |node| self.answers.get(&node).copied());
         self.confirmed = self.confirmed.max(reached.unwrap_or_default());
+    }
+
+    /// Stops counting on a node that has restarted.
+    pub fn forget(&mut self, node: NodeId) {
+        self.answers.remove(&node);
     }
 
     /// Takes the oldest read, if a quorum has answered its round.

@@ -10,7 +10,7 @@ use crate::{
     Event, FollowerReply, Heartbeat, HeartbeatResponse, Host, LogPressure, Renewal, Sender,
     leader::{MAX_CAUGHT_UP_LAG, SnapshotReceiver},
     message::FollowerStatus,
-    quorum::VoteTrust,
+    quorum::{Electorate, VoteTrust},
     safe_time::SafePoint,
 };
 
@@ -129,7 +129,8 @@ impl Replica {
         }
         let own = self.promise(renewal.until, host);
         let Self { leader: Some(leader), state, group, .. } = self else { return };
-        leader.lease.record_promise(host.id, renewal, own, &state.descriptor, host.uptime);
+        let electorate = Electorate::new(&state.descriptor, host);
+        leader.lease.record_promise(host.id, renewal, own, electorate, host.uptime);
         let asked = leader.lease.asked;
         let asked_earlier = if asked > renewal.until { asked } else { Timestamp::ZERO };
         for member in state.descriptor.members().filter(|member| *member != host.id) {
@@ -189,7 +190,7 @@ impl Replica {
         FollowerStatus {
             forgotten: self.promises.forgotten,
             promised_before: self.promises.give(self.group.term(), until),
-            vote_trust: self.group.lease_trust(host),
+            vote_trust: trust.lease_trust(self.group.disk),
             confirmed: trust.is_confirmed() && self.is_admitted_for_good(host),
             admission: self.state.stores.request(host).filter(|_| trust.is_vouched()),
             could_lead: host.wants_leases() && !self.stall.stepped_down_recently(host.uptime),
@@ -229,7 +230,8 @@ impl Replica {
                         follower.vote_trust = follower.vote_trust.at_most(disk);
                     }
                 }
-                leader.lease.record_promise(from, renewal, follower, descriptor, host.uptime);
+                let electorate = Electorate::new(descriptor, host);
+                leader.lease.record_promise(from, renewal, follower, electorate, host.uptime);
                 if follower.is_damaged {
                     self.events.push(Event::NeedsSnapshot(from));
                 }
@@ -285,8 +287,10 @@ impl Replica {
 
     /// Forgets what a member acknowledged, because the member has restarted or has no replica.
     pub fn forget_member(&mut self, member: NodeId) {
+        self.group.forget_vote(member);
         if let Some(leader) = &mut self.leader {
             leader.lease.forget(member);
+            leader.read_index.forget(member);
             self.group.forget_progress(member);
         }
     }

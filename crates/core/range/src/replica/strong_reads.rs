@@ -6,7 +6,10 @@ use tally_types::{NodeId, Overload, Rejection, Request, Response, testhooks::rea
 
 use super::{Replica, serve::MAX_QUEUED};
 use crate::{
-    Host, RaftMessage, leader::HeldRead, message::LeaderCheck, quorum::VoteTrust,
+    Host, RaftMessage,
+    leader::HeldRead,
+    message::LeaderCheck,
+    quorum::{Electorate, VoteTrust},
     timing::MAX_LEASE_DURATION,
 };
 
@@ -58,8 +61,8 @@ impl Replica {
     fn check_leadership(&mut self, host: &mut Host) {
         let Self { leader: Some(leader), state, group, .. } = self else { return };
         let Some(round) = leader.read_index.begin_round(host.uptime) else { return };
-        let (descriptor, trust) = (&state.descriptor, group.lease_trust(host));
-        leader.read_index.answered(host.id, round, trust, descriptor);
+        let (descriptor, trust) = (&state.descriptor, group.trust.lease_trust(group.disk));
+        leader.read_index.answered(host.id, round, trust, Electorate::new(descriptor, host));
         let check = LeaderCheck::Ask { term: leader.term, round };
         let is_asked = |node: &NodeId| *node != host.id && !descriptor.learners.contains(node);
         for voter in descriptor.members().filter(is_asked) {
@@ -81,7 +84,7 @@ impl Replica {
             {
                 let passed = host.clock.map(|clock| clock.earliest).unwrap_or_default();
                 let check = LeaderCheck::Stands { term, round, passed };
-                let trust = group.lease_trust(host);
+                let trust = group.trust.lease_trust(group.disk);
                 let message = RaftMessage::of_leader_check(state.descriptor.id, check, trust);
                 host.out.messages.push((from, message));
             }
@@ -95,7 +98,8 @@ impl Replica {
             }
             LeaderCheck::Stands { term, round, .. } => {
                 if let Some(leader) = leader.as_mut().filter(|leader| leader.term == term) {
-                    leader.read_index.answered(from, round, trust, &state.descriptor);
+                    let electorate = Electorate::new(&state.descriptor, host);
+                    leader.read_index.answered(from, round, trust, electorate);
                 }
             }
         }
