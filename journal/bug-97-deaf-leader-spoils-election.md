@@ -23,7 +23,10 @@ A leader whose last renewal is over 250 ms old, or more with a longer lease, hol
 
 ## Attempts to break it
 
-Only redo is held back. The entry that raises the ceiling on reads is not, nor are those of admin requests and of the archive. So reads were sent to a leader that could not receive, throughout the
-7 ms before the vote, at four points between heartbeats. None added an entry or spoiled the election: the calls were refused by then. Admin requests and the archive were not tried.
+Only redo is held back. The entry that raises the ceiling on reads is not, nor are those of admin requests and of the archive. So reads were sent to an otherwise idle leader that could not receive, throughout the
+7 ms before the vote, at four points between heartbeats. None added an entry or spoiled the election: the calls were refused by then. Admin requests, the archive and such reads under load were not tried.
 
 Both tests of this fault passed on eight more world seeds.
+
+With the fix taken out, the test had come to pass on the default world seed. It now tries 40 moments in place of 10, which include those 10. Without the fix it fails on the default seed and on 6 of 8
+others, and with it on none of 17.

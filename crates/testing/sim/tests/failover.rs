@@ -114,7 +114,7 @@ fn a_leader_that_cannot_send_gives_its_calls_back_when_it_hears_of_a_successor()
 /// Answers reach the leader late, so its timer runs out well after those of its followers.
 #[test]
 fn a_leader_that_cannot_receive_does_not_spoil_the_election_with_new_entries() {
-    for phase in (200..300).step_by(10) {
+    for phase in (200..400).step_by(5) {
         let mut scene = scene(&Layout::plain(5));
         let range = scene.range_of(ALICE);
         let term = scene.replica(LEADER, range).unwrap().route().term;
