@@ -72,14 +72,19 @@ The older tests of repair by peers now delete the second copies first, so that t
 
 The log is written twice, and takes twice the space: about 512 MiB more on a busy node. A start reads all of the log,
 and writes the newest files once more. Each table file has a spare of up to 20 KiB. In one run of 1.5 million transfers, a node's mirror took 204 MiB, of the 840 MiB or so that it wrote.
-[Measured together with the other fixes](../docs/measurements/benchmarks.md#what-the-fixes-of-bugs-cost), a replica writes 447 bytes for a transfer in place of 309
-at 200,000 transfers a second, and the median commit takes 20.0 ms in place of 19.6.
+[Measured together with the other fixes](../docs/measurements/benchmarks.md#what-the-fixes-of-bugs-cost), a replica writes 470 bytes for a transfer in place of 295
+at 200,000 transfers a second.
 
 Each batch has eight more bytes, and each of the engine's flushes about three more syncs, off the path of commits. A start reads the newest log files twice more. A process that has opened
 an engine with a lost table file polls for the end of each flush. None of that was measured.
 
 A synced write makes four syncs in two rounds, in place of one. In a script that made the same calls on a busy ext4 volume, the median went from 0.3 ms to 1.0 ms.
 The limits for a slow and a hung disk are on the whole write, so a disk now reaches them with syncs that are half as slow. The lab's delay, and the simulator's, are for the whole write too.
+
+With the mirror unsynced, the median commit at 200,000 transfers a second took 20.0 ms in place of 19.6. With the four syncs, on a busier host, it takes 25.0 ms in place of 19.8,
+and the p99 is 56 ms in place of 38. Nothing was refused. At 5,000 a second a commit is hardly slower, but five nodes take 7.3 cores in place of 3.3. The threads that sync
+the second files take 0.7 of those, and the rest may be because the nodes no longer have the slack for [time slots](cadence.md). Other fixes came between the two measurements,
+so the syncs are only the likely cause.
 
 The change keeps the format of disks, and either build opens the other's directory, with one exception. Earlier builds never synced the marker, so a power cut within about 30 s of
 a log's creation leaves it empty. If the next start is also the upgrade, it takes that for the loss of both files, and the store takes a new id. On a majority at once the cluster refuses until
