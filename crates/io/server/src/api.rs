@@ -76,7 +76,7 @@ impl Api {
         let feeds = changes::Feeds::new(for_feeds.with_timeout(timeout), config.feed_bytes());
         let batches = batch::windows(config.weight_under_way());
         let streams = stream::windows(config.weight_under_way());
-        let reads = ReadBudget::new(config.gathered_bytes());
+        let reads = ReadBudget::new(config.gathered_bytes(), config.stage_bytes());
         Self {
             authorizer,
             health,
@@ -100,7 +100,7 @@ impl Api {
 
     /// The same, for a request that reads many rows and changes nothing.
     fn reader(&self) -> Client<Metered> {
-        self.reads.meter(self.client())
+        self.reads.meter(self.client(), 0)
     }
 
     /// Takes room for a request that counts as this many scans, out of its token's share.

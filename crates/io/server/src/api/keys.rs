@@ -17,7 +17,7 @@ impl Api {
             if keys.len() > MAX_GET {
                 return Err(Problem::too_large(format!("`keys` has at most {MAX_GET} items")));
             }
-            let (client, at) = (self.reader(), at.map(Timestamp));
+            let (client, at) = (self.reads.meter(self.client(), keys.len()), at.map(Timestamp));
             if let Some(at) = at {
                 client.check_moment("at", at).await?;
             }

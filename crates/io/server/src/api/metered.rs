@@ -4,36 +4,51 @@
 //! A request that reads many rows goes through [`Metered`], which charges each row as it arrives. A
 //! request that finds the budget used up is refused, and its room goes to those that are left.
 //!
-//! Users' keys are also charged in advance, each as the size of the request's first. So most requests
-//! that will not fit are refused before their values are read.
+//! One value that is shed fails its whole request, so reads of many keys also take turns. Each expects
+//! all its values to be as large as its first, and waits until that much may be under way. That is
+//! only an estimate, so it delays a request, and refuses none whose turn comes in time.
 
-use std::sync::{
-    Arc, OnceLock,
-    atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed},
+use std::{
+    sync::{
+        Arc, OnceLock,
+        atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed},
+    },
+    time::Duration,
 };
 
 use futures::{FutureExt, StreamExt, stream::FuturesUnordered};
 use tally_client::{Client, Cluster, Session, Via};
-use tally_types::{DataRequest, Failure, Overload, Request, Response, is_collected, wire};
-use tokio::sync::Semaphore;
+use tally_types::{DataRequest, Failure, Overload, Request, Response, wire};
+use tokio::{
+    sync::{OnceCell, OwnedSemaphorePermit, Semaphore},
+    time::timeout,
+};
 
 use crate::overloads;
 
 /// A request may always gather this much, so that large reads cannot crowd out small ones.
 const FREE_BYTES: usize = 32 << 10;
+/// How long a read of many keys waits for its turn.
+const MAX_WAIT: Duration = Duration::from_secs(1);
 
 /// What all reads may gather together.
 pub struct ReadBudget {
     limit: usize,
     held: AtomicUsize,
+    /// A permit for each byte that the reads under way may expect.
+    expected: Arc<Semaphore>,
 }
 
 /// The gateway, for one request that only reads.
-pub struct Metered {
-    gateway: Client,
+pub struct Metered<C = Session> {
+    gateway: Client<C>,
     meter: Meter,
     /// The size of the first row that has arrived.
     first_value: OnceLock<usize>,
+    /// How many more are expected to be like it.
+    more_keys: usize,
+    /// Set once the wait for them is over, whether or not their turn came.
+    turn: OnceCell<Option<OwnedSemaphorePermit>>,
 }
 
 /// What one request has gathered. It counts against the budget until this is dropped.
@@ -43,15 +58,24 @@ struct Meter {
 }
 
 impl ReadBudget {
-    pub fn new(limit: usize) -> Arc<Self> {
-        Arc::new(Self { limit, held: 0.into() })
+    /// `expected_bytes` must have room for the largest read of keys.
+    pub fn new(limit: usize, expected_bytes: usize) -> Arc<Self> {
+        let expected = Arc::new(Semaphore::new(expected_bytes));
+        Arc::new(Self { limit, held: 0.into(), expected })
     }
 
-    pub fn meter(self: &Arc<Self>, gateway: Client) -> Client<Metered> {
+    /// `keys` is how many users' keys the request asks for by name.
+    pub fn meter<C: Cluster>(
+        self: &Arc<Self>,
+        gateway: Client<C>,
+        keys: usize,
+    ) -> Client<Metered<C>> {
         Client::over(Metered {
             gateway,
-            first_value: OnceLock::new(),
             meter: Meter { budget: self.clone(), gathered: 0.into() },
+            first_value: OnceLock::new(),
+            more_keys: keys.saturating_sub(1),
+            turn: OnceCell::new(),
         })
     }
 
@@ -68,17 +92,6 @@ impl Meter {
         let more = budget.charge_for(before + bytes) - budget.charge_for(before);
         more == 0 || budget.held.fetch_add(more, Relaxed) + more <= budget.limit
     }
-
-    /// Counts `bytes` in place of an `advance` that was added for them.
-    fn settle(&self, advance: usize, bytes: usize) -> bool {
-        if bytes >= advance {
-            return self.add(bytes - advance);
-        }
-        let (budget, before) = (&self.budget, self.gathered.fetch_sub(advance - bytes, Relaxed));
-        let less = budget.charge_for(before) - budget.charge_for(before - (advance - bytes));
-        budget.held.fetch_sub(less, Relaxed);
-        true
-    }
 }
 
 impl Drop for Meter {
@@ -87,13 +100,23 @@ impl Drop for Meter {
     }
 }
 
-impl Metered {
-    fn session(&self) -> &Session {
+impl<C: Cluster> Metered<C> {
+    fn session(&self) -> &C {
         self.gateway.cluster()
+    }
+
+    /// Waits for the request's turn, if it needs one, and says whether it may go on.
+    async fn wait_for_turn(&self) -> bool {
+        let bytes = self.first_value.get().map_or(0, |first| first * self.more_keys);
+        let wait = async || {
+            let permit = self.meter.budget.expected.clone().acquire_many_owned(bytes as u32);
+            timeout(MAX_WAIT, permit).await.ok()?.ok()
+        };
+        bytes <= FREE_BYTES || self.turn.get_or_init(wait).await.is_some()
     }
 }
 
-impl Cluster for Metered {
+impl<C: Cluster> Cluster for Metered<C> {
     async fn call(&self, request: Request, via: Via) -> Result<Response, Failure> {
         // A statement turns each page of versions into entries at once, and those are small.
         let is_kept = matches!(
@@ -106,17 +129,13 @@ impl Cluster for Metered {
             overloads::count(Overload::GatheredReads);
             Err(Failure::Overloaded)
         };
-        let is_users_key =
-            matches!(&request, Request::Data(DataRequest::Read { key, .. }) if is_collected(key));
-        let advance = if is_users_key { self.first_value.get().copied().unwrap_or(0) } else { 0 };
-        if advance > 0 && !self.meter.add(advance) {
+        if !self.wait_for_turn().await {
             return refuse();
         }
         let response = self.session().call(request, via).await?;
         if is_kept {
-            let bytes = wire::size(&response);
             self.first_value.get_or_init(|| response.bytes_read());
-            if !self.meter.settle(advance, bytes) {
+            if !self.meter.add(wire::size(&response)) {
                 return refuse();
             }
         }
@@ -153,13 +172,60 @@ impl Cluster for Metered {
 
 #[cfg(test)]
 mod tests {
+    use futures::future::join_all;
+    use tally_client::{Error, When};
+    use tally_ledger::user_keys::{MAX_VALUE_BYTES, keys};
+    use tally_types::{Head, Row, Timestamp, Value};
+    use tokio::time::sleep;
+
     use super::*;
+    use crate::Config;
 
     const MIB: usize = 1 << 20;
 
+    /// A cluster that takes this long to answer. One key has the largest value, and the rest are empty.
+    struct OneLarge(Duration);
+
+    impl Cluster for OneLarge {
+        async fn call(&self, request: Request, _: Via) -> Result<Response, Failure> {
+            let Request::Data(DataRequest::Read { key, .. }) = request else { unreachable!() };
+            sleep(self.0).await;
+            let bytes = if key == keys::row(b"large").unwrap() { MAX_VALUE_BYTES } else { 0 };
+            let (row, at) = (Row::new(Value::new(&vec![0; bytes]), 0, 0), Timestamp::ZERO);
+            Ok(Response::Row { at, head: Head { written: at, row: Some(row) } })
+        }
+    }
+
+    /// Has a small node read the large key and 255 others, 24 times at once.
+    async fn read_at_once(latency: Duration) -> Vec<Result<(), Error>> {
+        let config = Config { memory_mib: 256, ..Config::default() };
+        let budget = ReadBudget::new(config.gathered_bytes(), config.stage_bytes());
+        let mut keys = vec![b"small".to_vec(); 256];
+        keys[0] = b"large".to_vec();
+        join_all((0..24).map(async |_| {
+            let client = budget.meter(Client::over(OneLarge(latency)), keys.len());
+            client.get_many(&keys, When::Now).await.map(drop)
+        }))
+        .await
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn small_reads_whose_first_value_is_large_are_all_served() {
+        assert_eq!(read_at_once(Duration::from_millis(5)).await, vec![Ok(()); 24]);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn reads_whose_turn_does_not_come_are_refused() {
+        let results = read_at_once(2 * MAX_WAIT).await;
+        assert_eq!(results[0], Ok(()));
+        assert!(
+            results[1..].iter().all(|it| it.as_ref().is_err_and(|it| it.code() == "overloaded"))
+        );
+    }
+
     #[test]
     fn large_reads_are_held_to_the_budget_and_small_ones_pass() {
-        let budget = ReadBudget::new(32 * MIB);
+        let budget = ReadBudget::new(32 * MIB, 0);
         let [first, second, third, small] =
             [(); 4].map(|()| Meter { budget: budget.clone(), gathered: 0.into() });
         assert!(first.add(100 * MIB) && second.add(15 * MIB));
@@ -167,7 +233,6 @@ mod tests {
         assert!(small.add(FREE_BYTES));
         drop(third);
         assert!(second.add(MIB));
-        assert!(second.settle(10 * MIB, MIB) && small.settle(0, 8 * MIB));
         drop((first, second, small));
         assert_eq!(budget.held.load(Relaxed), 0);
     }
