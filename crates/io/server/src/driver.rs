@@ -17,7 +17,11 @@ use tally_clock::Clock;
 use tally_node::{Arrival, ClientId, Halt, Input, Node, Output};
 use tally_storage::{Engine, Error};
 use tally_types::{Now, Rejection, Reply, Uptime};
-use tokio::{runtime::Handle, sync::mpsc, time::timeout};
+use tokio::{
+    runtime::Handle,
+    sync::{OwnedSemaphorePermit, mpsc},
+    time::timeout,
+};
 
 use self::{tenure_threads::TenureThreads, workers::Workers};
 use crate::{
@@ -55,8 +59,12 @@ fn is_bad_sector(error: &Error) -> bool {
     error.to_string().contains("Input/output error")
 }
 
-/// One turn's replies, and the charge for them.
-pub type TurnsReplies = (Vec<(ClientId, Vec<Reply>)>, Option<InTransit>);
+/// One turn's replies, with what is held until they have reached their sessions.
+pub struct TurnsReplies {
+    pub replies: Vec<(ClientId, Vec<Reply>)>,
+    _bytes: Option<InTransit>,
+    _calls: Option<OwnedSemaphorePermit>,
+}
 
 /// Everything that the node's thread needs.
 pub struct Driver {
@@ -68,8 +76,8 @@ pub struct Driver {
     pub peers: Arc<Peers>,
     /// For asking the other nodes before this one runs.
     pub gateway: (Client, Handle),
-    /// One message a turn, however many clients it answers. The threads that empty the channel are
-    /// those that bring the calls, and the engine waits while it has too many bytes.
+    /// One message a turn, however many clients it answers. New calls wait while the channel is
+    /// behind, and the engine waits while it has too many bytes.
     pub replies: mpsc::UnboundedSender<TurnsReplies>,
 }
 
@@ -157,7 +165,9 @@ impl Driver {
                 match input {
                     Input::Calls(Arrival { client, calls, .. }) => {
                         let replies = calls.iter().map(|call| refuse(call.id)).collect();
-                        let _ = self.replies.send((vec![(client, replies)], None));
+                        let (replies, _calls) =
+                            (vec![(client, replies)], batch.call_permits.take());
+                        let _ = self.replies.send(TurnsReplies { replies, _bytes: None, _calls });
                     }
                     Input::Drain => self.inbox.post(input),
                     _ => {}
@@ -257,8 +267,10 @@ impl Driver {
             }
             // Frames went first, since they have to reach the other nodes before the next time slot.
             workers.submit(log, fetches, engine, queries);
-            if !replies.is_empty() {
-                let _ = self.replies.send((replies, Some(transit.charge(reply_bytes))));
+            if !replies.is_empty() || batch.call_permits.is_some() {
+                let (_bytes, _calls) =
+                    (Some(transit.charge(reply_bytes)), batch.call_permits.take());
+                let _ = self.replies.send(TurnsReplies { replies, _bytes, _calls });
             }
             // What is left of the engine's answers is now in replies.
             _paced = transit.charge(paced_bytes);

@@ -2,13 +2,15 @@
 //!
 //! A frame needs one permit, and more if its replies are large. A call needs one for each unit of its
 //! [weight](tally_types::Request::weight). When permits run out, senders wait. Each turn takes
-//! everything and gives the permits back, so that happens only while the node's thread is stalled.
+//! everything and gives the frames' permits back. The calls' permits follow the turn's replies to the
+//! sessions, so that calls cannot come faster than even their refusals are delivered.
 //! Whether a call must wait longer, or be refused, is for the node's admission control to say.
 
 use std::{
     collections::BTreeMap,
     mem,
     pin::pin,
+    sync::Arc,
     time::{Duration, Instant},
 };
 
@@ -16,7 +18,7 @@ use parking_lot::{Condvar, Mutex};
 use tally_node::{Arrival, ClientId, Frame, Input, Requester, Status};
 use tally_storage::Answer;
 use tally_types::{Call, limits::weight_of};
-use tokio::sync::{Semaphore, oneshot};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, oneshot};
 
 use crate::transit::InTransit;
 
@@ -31,7 +33,7 @@ pub struct Inbox {
     waiting: Mutex<Waiting>,
     arrived: Condvar,
     frames: Semaphore,
-    calls: Semaphore,
+    calls: Arc<Semaphore>,
     /// The sessions that have begun or ended, of which the node has yet to hear.
     session_changes: Mutex<BTreeMap<ClientId, Input>>,
 }
@@ -43,6 +45,8 @@ pub struct Batch {
     pub status_requests: Vec<oneshot::Sender<Status>>,
     /// The charges for the engine's answers among the inputs.
     pub in_transit: Vec<InTransit>,
+    /// The permits that the calls hold.
+    pub call_permits: Option<OwnedSemaphorePermit>,
     /// The permits that the frames hold.
     frames: usize,
     first_frame_at: Option<Instant>,
@@ -52,8 +56,6 @@ pub struct Batch {
 struct Waiting {
     next: Batch,
     calls: Vec<Arrival>,
-    /// The permits that those calls hold.
-    permits: usize,
 }
 
 impl Inbox {
@@ -62,7 +64,7 @@ impl Inbox {
             waiting: Mutex::default(),
             arrived: Condvar::new(),
             frames: Semaphore::new(MAX_WAITING_FRAMES),
-            calls: Semaphore::new(MAX_WAITING_CALLS),
+            calls: Arc::new(Semaphore::new(MAX_WAITING_CALLS)),
             session_changes: Mutex::default(),
         }
     }
@@ -107,10 +109,14 @@ impl Inbox {
     pub async fn post_calls(&self, client: ClientId, calls: Vec<Call>) {
         let permits = weight_of(&calls).clamp(1, MAX_WAITING_CALLS);
         let arrival = Arrival { client, calls, at: tally_clock::uptime() };
-        self.calls.acquire_many(permits as u32).await.expect("never closed").forget();
-        self.add(|waiting| {
-            waiting.calls.push(arrival);
-            waiting.permits += permits;
+        let permits = self.calls.clone().acquire_many_owned(permits as u32).await;
+        let permits = permits.expect("never closed");
+        self.add(|Waiting { next, calls }| {
+            calls.push(arrival);
+            match &mut next.call_permits {
+                Some(all) => all.merge(permits),
+                None => next.call_permits = Some(permits),
+            }
         });
     }
 
@@ -148,6 +154,7 @@ impl Inbox {
 
     /// Fills `batch`, which must have been emptied. If nothing waits, waits up to `timeout` first.
     pub fn take(&self, batch: &mut Batch, timeout: Duration) {
+        batch.call_permits = None;
         let mut waiting = self.waiting.lock();
         let Waiting { next, calls, .. } = &*waiting;
         let idle = next.inputs.is_empty() && next.status_requests.is_empty() && calls.is_empty();
@@ -155,11 +162,9 @@ impl Inbox {
             self.arrived.wait_for(&mut waiting, timeout);
         }
         mem::swap(&mut waiting.next, batch);
-        let permits = mem::take(&mut waiting.permits);
         batch.inputs.extend(waiting.calls.drain(..).map(Input::Calls));
         drop(waiting);
         batch.first_frame_at = None;
-        self.calls.add_permits(permits);
         self.frames.add_permits(mem::take(&mut batch.frames));
     }
 }
@@ -191,7 +196,7 @@ mod tests {
     }
 
     #[test]
-    fn a_flood_of_calls_holds_up_only_calls_until_the_node_takes_them() {
+    fn a_flood_of_calls_holds_up_only_calls_until_their_turns_replies_are_delivered() {
         let (inbox, room) = (Inbox::new(), MAX_WAITING_CALLS);
         assert!(post(&inbox, 2 * room).is_some());
         assert!(post(&inbox, 1).is_none());
@@ -200,6 +205,10 @@ mod tests {
         let mut batch = Batch::default();
         inbox.take(&mut batch, Duration::ZERO);
         assert!(matches!(batch.inputs[..], [Input::Logged(1), Input::Calls(..)]));
+        let undelivered = batch.call_permits.take();
+        inbox.take(&mut Batch::default(), Duration::ZERO);
+        assert!(post(&inbox, 1).is_none());
+        drop(undelivered);
         assert!(post(&inbox, room).is_some());
         assert!(post(&inbox, 1).is_none());
     }

@@ -217,10 +217,10 @@ impl Server {
 
 /// Returns where the node's thread is to put each turn's replies.
 fn deliver_replies(sessions: Arc<Sessions>) -> mpsc::UnboundedSender<TurnsReplies> {
-    let (replies, mut turns) = mpsc::unbounded_channel();
+    let (replies, mut turns) = mpsc::unbounded_channel::<TurnsReplies>();
     tokio::spawn(async move {
-        while let Some((replies, _charge)) = turns.recv().await {
-            sessions.deliver(replies);
+        while let Some(turn) = turns.recv().await {
+            sessions.deliver(turn.replies);
         }
     });
     replies
