@@ -27,3 +27,5 @@ Every secure node keeps a second connection to the directory's leaseholder. A re
 ## Attempts to break it
 
 Routing clients kept the admission queues of all three nodes full of reads, so that each refused 30 million. Ten revocations took 1.4 s at most.
+
+`a_revocation_reaches_a_node_whose_gateway_is_full` passed 20 times of 20 on a machine with three times as much work as cores, in about 3 s each. With the table read through the common gateway it fails.

@@ -100,7 +100,34 @@ so a node of less than 512 MiB does without them. `tests/faults/large_reads.py` 
 [Measured together with the other fixes](../docs/measurements/benchmarks.md#what-the-fixes-of-bugs-cost), the budgets refused nothing at 200,000 transfers and 930,000 small reads a second.
 There the threads that serve clients took 15.6 µs for a transfer with its reads, against 16.4 before any fix, and at 100,000 a second 28.7 against 28.3.
 At 5,000 they took 224 against 131, but the other busy threads took more too, probably because of [the log's syncs](bug-102-damaged-framing-costs-a-store.md#cost).
-Large reads are `overloaded` sooner. A read of keys whose first value is much larger than the rest is charged too much until they arrive.
+Large reads are `overloaded` sooner.
 
-**Tried and failed.** With shedding alone, a flood of reads of 256 keys got no answer at all, since one shed value fails its whole request. So a request's keys are charged in advance,
+**Tried and failed.** With shedding alone, a flood of reads of 256 keys got no answer at all, since one shed value fails its whole request. So a request's keys are weighed in advance,
 each as large as the first, and most refusals come before any work. A flood whose first keys are small gets round that. It stays within the memory, but few of its requests succeed.
+
+## Attempts to break the budgets
+
+**The advance refused ordinary reads.** A read of one large value and 255 small ones, 66 KB in all, was charged 16 MiB. So an idle node of 256 MiB refused about half of four at once,
+and now and then one of two of the largest reads, where it had served them all. The estimate now only makes a request wait its turn, for up to a second, and is apart from the count of real bytes:
+`small_reads_whose_first_value_is_large_are_all_served`. All of 24 at once are served. It costs a wait: such a node runs one of those reads at a time, and a default node sixteen.
+
+**Refusals were not counted:** see [bug 147](bug-147-refusals-pile-up.md).
+
+The largest scans, reads of balances, statements with details, look-ups of holds, pages of the feed, audits and backups were all served, four at once, on idle nodes of 256 and 4,096 MiB.
+So was SQL on the smaller. Floods of look-ups and statements over streams, gRPC and HTTP left nodes of 256 MiB under 280.
+
+Floods of reads of one cached value of 64 KiB, with and without send pacing, held the engine's threads no longer than to delay a transfer by a second, as before.
+Only the log's thread can be taken for a hung disk, and it never waits for room. Each test in the table above fails when its limit is taken out, but for that of shared bytes, which was not tried.
+
+## Still open
+
+Each place is bounded, but on a small node the bounds together are too large, and the allocator keeps some more. These are the highest peaks of three nodes of 256 MiB, which may take 307:
+
+| Flood of reads of the largest values | Peak |
+|---|---|
+| Through relays (`tests/faults/large_reads.py relay`) | 349 |
+| By 96 sessions that never pause, while ranges split and move | 373 |
+
+Those are of a debug build. A release build, before the fix of bug 147, reached 359 and 439. Nodes of 512 MiB reached 537 and 571, which is within their fifth.
+Giving a small node's free memory back from 160 MiB on, in place of 224, brought its peaks to 325 and 339, which is not enough. Smaller budgets would refuse the largest read of keys.
+`known_issue_54_a_small_nodes_budgets_for_reads_fit_beside_its_caches` is expected to fail.

@@ -1,6 +1,7 @@
 """Floods of reads of the largest values must leave a node within its memory and a fifth, and must not keep transfers out.
 
-Arguments choose among the floods: get, mixed, route, scan, history, find and sessions.
+Arguments choose among the floods: get, mixed, route, scan, history, find and sessions. One more, relay, runs only
+if it is named, since it can still take a node too far.
 """
 import threading
 
@@ -24,8 +25,8 @@ def write(link, id, names):
         undecided("the values were not written")
 
 
-def in_session(link, requests):
-    link.send(link.open("Routing/Session"), batch([call(n << 8 | 1, request) for n, request in enumerate(requests)]))
+def in_session(link, requests, forward=b"\x00"):
+    link.send(link.open("Routing/Session"), batch([call(n << 8 | 1, request, forward) for n, request in enumerate(requests)]))
 
 
 def twelve(link, method, message):
@@ -38,6 +39,7 @@ FLOODS = {
     "get": lambda link: twelve(link, "Keys/Get", GET),
     "mixed": lambda link: twelve(link, "Keys/Get", field(1, b"absent") + GET[len(field(1, NAMES[0])):]),
     "route": lambda link: in_session(link, [read(b"\x10" + NAMES[n % KEYS]) for n in range(5000)]),
+    "relay": lambda link: in_session(link, [read(b"\x10" + NAMES[n % KEYS]) for n in range(5000)], b"\x02"),
     "scan": lambda link: twelve(link, "Keys/Scan", field(3, 10000)),
     "history": lambda link: in_session(link, [history(account_key(1), 1000)] * 200),
     "find": lambda link: in_session(link, [find(record_key(1, f"t{n % KEYS}")) for n in range(5000)]),
@@ -45,7 +47,7 @@ FLOODS = {
 }
 
 found = []
-for name in sys.argv[1:] or FLOODS:
+for name in sys.argv[1:] or [name for name in FLOODS if name != "relay"]:
     with Lab("--nodes", "3", "--memory-mib", str(MEMORY_MIB), "--", "--cores", "4") as lab:
         peaks = lambda: [rss_mib(lab.node(node)["pid"], "VmHWM") for node in NODES]
         lab.open([1], allow_negative=True), lab.open([2])

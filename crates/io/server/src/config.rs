@@ -488,6 +488,17 @@ mod tests {
     }
 
     #[test]
+    #[should_panic(expected = "the budgets for reads can outgrow the node")]
+    fn known_issue_54_a_small_nodes_budgets_for_reads_fit_beside_its_caches() {
+        let config = Config { memory_mib: 256, ..Config::default() };
+        let memory = config.memory_mib << 20;
+        let on_their_way = config.transit_bytes() + 3 * config.stage_bytes();
+        let reads = on_their_way + config.gathered_bytes() + config.unsent_bytes();
+        let caches = config.engine_bytes() + memory / 4;
+        assert!(caches + reads <= memory, "the budgets for reads can outgrow the node");
+    }
+
+    #[test]
     fn a_misspelt_setting_is_an_error() {
         assert!(merged("zome = 2", &[]).unwrap_err().to_string().contains("zome"));
     }
