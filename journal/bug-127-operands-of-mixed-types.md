@@ -28,3 +28,14 @@ Where the pairs' types differ, `BETWEEN` becomes two comparisons, and the other 
 ## Cost
 
 Some queries that had the right answer are refused, such as `day IN (other_day, time)` of two dates and a time. With `OR` they are answered.
+
+## Attempts to break it
+
+13,000 random comparisons of mixed numbers, or of mixed times, were made in 17 forms and two zones, and compared with PostgreSQL 15. `BETWEEN` and `CASE` held. Two holes were left in lists:
+
+| Query | Here | PostgreSQL |
+|---|---|---|
+| `day IN ($1, timestamp '2028-01-01')`, with noon of that day | true: the parameter was a date | false |
+| `noon = ANY(ARRAY[date '2027-01-02', '2027-01-01 12:00'])` | true: the literal was a timestamp | false |
+
+Both are now refused, which is tested in `sessions.py` and `queries.sql`. The last 10,000 of the comparisons ran after that, and none was wrong.

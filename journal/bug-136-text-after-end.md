@@ -39,3 +39,9 @@ Only a cast to one of the catalog's own types makes a query one of the catalog.
 ## Tried and failed
 
 Refusing a sum of distinct doubles too. That put `typed_generator.py` over its limit on refusals, so the sum was written instead.
+
+## Attempts to break it
+
+`END`, `END WORK` and `END TRANSACTION` still end a block, also in one message with its queries. Of a hundred queries of the kind that auditors write, none had a wrong answer.
+`right(text, -2147483648)` differed, since PostgreSQL overflows there, and is now an error. `current_user` was always `postgres`, and is now the name given at login.
+Random expressions then found [bug 145](bug-145-case-in-a-list.md).

@@ -30,3 +30,16 @@ An undeclared parameter with several uses gets one type. PostgreSQL does not rea
 
 Some queries that had the right answer are refused: those with a parameter of an unlisted type, such as JDBC's `setFloat`, and `SELECT $1::date ... WHERE time > $1`, which needs the cast in both places.
 A query with a repeated, undeclared parameter is planned twice.
+
+## Attempts to break it
+
+pgx in four of its modes, lib/pq and node-postgres sent numbers, times, durations and arrays, and got answers. An undeclared `LIMIT $1` or `OFFSET $1` was an error, and is now a `bigint`.
+pgx's simple mode writes `LIMIT '1'`, which is still an error.
+
+Undeclared parameters were then put in random nested expressions. That found wrong answers, beside those in [bug 127](bug-127-operands-of-mixed-types.md)'s lists:
+
+- `date($1)` was a cast, and so dropped the offset of `2027-01-04 23:00-05`. It is now a call with a `timestamptz`, as in PostgreSQL.
+- In `coalesce(effective_at::date, time) >= $1` the parameter lost its time of day. DataFusion infers it before types are settled, when a `CASE` or a union has its first branch's type.
+  A query with such branches now refuses an undeclared parameter whose type may have come from them. That refuses some right answers too, and a cast gets them back.
+
+The same test has these.

@@ -27,3 +27,9 @@ A tool that insists on another `IntervalStyle` now fails to set it, where it wou
 ## Tried and failed
 
 An allow-list of settings was considered and not built. PostgreSQL has hundreds that do no harm here, and drivers fail to connect if one of theirs is refused.
+
+## Attempts to break it
+
+6,000 random sessions set and reset `tallydb.as_of` among blocks, savepoints and errors, in simple messages and in pipelines, here and on PostgreSQL 15. They differed where `SET LOCAL`
+is refused, and over `DISCARD ALL`. That was accepted in a block, and a later error in its pipeline brought the old settings back. It is now refused in a block, and nothing undoes it.
+The settings given at login had [bug 146](bug-146-options-at-login.md).

@@ -32,3 +32,5 @@ The shared scenario fails if the rule is taken out of the Go library. Java's ret
 
 With the Python library and a delayed link to a real node, a void in doubt ended as `outcome_unknown`. A capture whose hold came 7 s late, just as its first try was
 let through, was reported as captured, and paid once.
+
+A scripted node later left a write in doubt in five ways, and then refused its retry in sixteen, through each of the five drivers. All 400 calls ended as `outcome_unknown`, or as `id_conflict` where that was the refusal.

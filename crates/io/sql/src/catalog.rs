@@ -5,8 +5,11 @@ use std::sync::Arc;
 use datafusion::{
     arrow::datatypes::{DataType, Field, Schema},
     catalog::{MemorySchemaProvider, SchemaProvider, TableProvider, empty::EmptyTable},
-    common::{Result, ScalarValue, not_impl_err},
-    logical_expr::{ColumnarValue, Expr, Volatility, create_udf, when},
+    common::{
+        Result, ScalarValue, not_impl_err,
+        tree_node::{Transformed, TreeNode},
+    },
+    logical_expr::{ColumnarValue, Expr, LogicalPlan, Volatility, create_udf, when},
     prelude::{SessionContext, col, lit},
 };
 use datafusion_pg_catalog::{pg_catalog::context::EmptyContextProvider, setup_pg_catalog};
@@ -42,6 +45,26 @@ pub async fn register(context: &SessionContext) -> Result<()> {
         _ => not_impl_err!("set_config is not supported (use SET)"),
     });
     Ok(())
+}
+
+/// Has `session_user` give this name. The library's own says `postgres` to everyone.
+pub fn name_user(plan: LogicalPlan, user: &str) -> Result<LogicalPlan> {
+    const NAME: &str = "session_user";
+    let user = ColumnarValue::Scalar(user.into());
+    let body = Arc::new(move |_: &[ColumnarValue]| Ok(user.clone()));
+    let function = Arc::new(create_udf(NAME, Vec::new(), DataType::Utf8, Volatility::Stable, body));
+    let replace = |expression: Expr| {
+        Ok(match expression {
+            Expr::ScalarFunction(mut call) if call.name() == NAME => {
+                call.func = function.clone();
+                Transformed::yes(Expr::ScalarFunction(call))
+            }
+            other => Transformed::no(other),
+        })
+    };
+    let named = plan
+        .transform_up_with_subqueries(|step| step.map_expressions(|it| it.transform_up(replace)));
+    Ok(named?.data)
 }
 
 fn correct(

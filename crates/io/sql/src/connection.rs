@@ -158,8 +158,9 @@ impl Connection {
     }
 
     pub async fn give_parameters(&self, to: Arc<Prepared>, bind: Option<Bind>) -> Result<Work> {
-        let zone = self.session.zone().cloned();
-        self.plan(move |engine| block_on(to.bind(engine, bind.as_ref(), zone.as_ref()))).await
+        let (zone, user) = (self.session.zone().cloned(), self.session.user().to_owned());
+        self.plan(move |engine| block_on(to.bind(engine, bind.as_ref(), zone.as_ref(), &user)))
+            .await
     }
 
     pub fn refuse_if_failed(&self) -> Result<()> {
@@ -218,8 +219,9 @@ impl Connection {
                 "DEALLOCATE"
             }
             Command::DiscardAll => {
+                self.session.discard_all()?;
                 self.statements.clear();
-                self.session.reset_all().map(|()| "DISCARD ALL")?
+                "DISCARD ALL"
             }
             Command::SetTransaction => "SET",
         })

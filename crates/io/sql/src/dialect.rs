@@ -25,6 +25,7 @@ mod names;
 mod number;
 mod output;
 pub mod parameter;
+mod per_row;
 mod rewrite;
 mod sum;
 mod template;

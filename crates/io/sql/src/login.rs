@@ -70,7 +70,7 @@ pub async fn login(
     if let Some(other) = startup.parameters.get("database").filter(|name| *name != DATABASE) {
         return Err(Error::NoDatabase(other.clone()));
     }
-    let session = Session::new(client, &settings(&startup.parameters))?;
+    let session = Session::new(client, &settings(&startup.parameters)?)?;
 
     let _permit = server.permits.clone().try_acquire_owned().or(Err(Error::Crowded))?;
     let (number, secret) = (rand::random_range(1..i32::MAX), SecretKey::I32(rand::random()));
@@ -127,15 +127,22 @@ async fn authenticate(node: &str, certs: &Path, socket: &mut Socket) -> Result<C
 }
 
 /// The settings in a startup message, with those in its `options`, such as `-c name=value`.
-fn settings(parameters: &BTreeMap<String, String>) -> Vec<(String, String)> {
+fn settings(parameters: &BTreeMap<String, String>) -> Result<Vec<(String, String)>> {
+    let mut settings: Vec<_> =
+        parameters.iter().map(|(name, value)| (name.to_lowercase(), value.clone())).collect();
+    // Drivers send their machine's zone and encoding unasked. They are told UTC and UTF-8.
+    settings.retain(|(name, _)| name != "timezone" && name != "client_encoding");
+
     let options = parameters.get("options").map_or("", String::as_str).replace("\\ ", "\0");
-    let options = options.split_whitespace().filter_map(|option| {
-        option.trim_start_matches("-c").trim_start_matches("--").split_once('=')
-    });
-    (parameters.iter().map(|(name, value)| (name.as_str(), value.as_str())))
-        .chain(options)
-        .map(|(name, value)| (name.to_lowercase(), value.replace('\0', " ")))
-        // Drivers send their machine's zone and encoding unasked. They are told UTC and UTF-8.
-        .filter(|(name, _)| name != "timezone" && name != "client_encoding")
-        .collect()
+    for option in options.split_whitespace().filter(|it| *it != "-c") {
+        // It may be the rest of a value, such as the time of day of `tallydb.as_of`.
+        let stray = || Error::Setting {
+            name: "options".into(),
+            problem: "expected -c name=value, with a backslash before each space in the value",
+        };
+        let setting = option.trim_start_matches("-c").trim_start_matches("--");
+        let (name, value) = setting.split_once('=').ok_or_else(stray)?;
+        settings.push((name.to_lowercase().replace('-', "_"), value.replace('\0', " ")));
+    }
+    Ok(settings)
 }

@@ -26,6 +26,7 @@ use pgwire::{
 };
 
 use crate::{
+    catalog,
     dialect::{self, Zone, array, parameter},
     engine::{Engine, Plan},
     error::{Error, Result},
@@ -115,6 +116,7 @@ impl Prepared {
         engine: &Engine,
         bind: Option<&Bind>,
         zone: Option<&Zone>,
+        user: &str,
     ) -> Result<Work> {
         let mut parameters = self.given(bind)?;
         let mut work = self.work.clone();
@@ -130,6 +132,7 @@ impl Prepared {
                 parameters.into_iter().map(|it| decode(it, zone)).collect::<Result<Vec<_>>>()?;
             plan.logical = plan.logical.clone().with_param_values(values)?;
         }
+        plan.logical = catalog::name_user(plan.logical.clone(), user)?;
         **plan = engine.optimize(plan, zone)?;
         Ok(work)
     }
@@ -176,6 +179,12 @@ async fn plan_and_infer(
         engine.plan(query)
     };
     let mut plan = plan_with_types(types).await?;
+    let undeclared: Vec<_> = (0..types.len()).filter(|it| types[*it].is_none()).collect();
+    let mut doubtful = BTreeSet::new();
+    if !is_of_catalog && !undeclared.is_empty() {
+        parameter::check_lists(&plan.logical)?;
+        doubtful = parameter::doubtful_types(&plan.logical)?;
+    }
     let repeated = repeated_parameters(&query, types);
     if !is_of_catalog && !repeated.is_empty() {
         let settled = parameter::settle_types(&plan.logical, &repeated)?;
@@ -184,13 +193,22 @@ async fn plan_and_infer(
         }
         plan = plan_with_types(types).await?;
     }
+    let row_counts = parameter::row_counts(&plan.logical)?;
     for (name, field) in plan.logical.get_parameter_fields()? {
         let kind = index_of(&name).and_then(|index| types.get_mut(index));
         let kind = kind.ok_or(Error::Protocol("parameters are $1, $2..."))?;
+        if row_counts.contains(&name) && !repeated.contains(&name) {
+            kind.get_or_insert(Type::INT8);
+        }
         *kind = kind.take().or_else(|| field_into_pg_type(&field?).ok());
     }
     if !is_of_catalog {
         types.iter().flatten().try_for_each(parameter::check_type)?;
+    }
+    for index in undeclared {
+        let Some(kind) = &types[index] else { continue };
+        let is_repeated = repeated.contains(&placeholder(index).to_string());
+        parameter::check_inferred(kind, is_repeated, &doubtful)?;
     }
     for &index in &arrays {
         types[index] = Some(array_type(types[index].as_ref().unwrap_or(&Type::TEXT))?);

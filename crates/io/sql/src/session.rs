@@ -193,6 +193,11 @@ impl Session {
         }
     }
 
+    /// The name given at login. It grants nothing.
+    pub fn user(&self) -> &str {
+        self.defaults.texts.get("user").map_or("", String::as_str)
+    }
+
     pub fn timeout(&self) -> Option<Duration> {
         self.settings.timeout
     }
@@ -293,6 +298,16 @@ impl Session {
         let names = self.settings.texts.keys().chain(self.defaults.texts.keys());
         let names: Vec<_> = names.cloned().collect();
         names.iter().try_for_each(|name| self.set(name, None, false))
+    }
+
+    /// As in PostgreSQL, nothing can undo it.
+    pub fn discard_all(&mut self) -> Result<()> {
+        if self.block.is_some() {
+            return Err(Error::Unsupported("DISCARD ALL in a block".into()));
+        }
+        self.reset_all()?;
+        self.end(true);
+        Ok(())
     }
 
     pub async fn show(&mut self, name: &str) -> Result<String> {

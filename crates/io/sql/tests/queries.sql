@@ -185,6 +185,7 @@ SELECT id NOT BETWEEN 3 AND nullif(id, 2)::float8 FROM accounts ORDER BY id
 !mixed types => SELECT d IN ('2027-01-01 12:00', t) FROM (SELECT date '2027-01-01' d, timestamp '2028-01-01' t) x
 SELECT date '2027-01-01' IN ('2027-01-01 12:00', timestamp '2028-01-01')
 SELECT count(*) FROM holds WHERE legs IN (payer, 1, '3', NULL)
+!with and without a type => SELECT timestamp '2027-01-01 12:00' = ANY(ARRAY[date '2027-01-02', '2027-01-01 12:00'])
 
 -- Text that the parser dropped, or cut in another place
 !END without CASE => SELECT count(*) end FROM accounts
@@ -195,6 +196,7 @@ SELECT -id AS n23456789_123456789_123456789_123456789_123456789_123456789_123_a 
 
 -- Functions whose result had another type or scale
 SELECT abs('-3') / 2
+!out of range => SELECT right('abc', -2147483648)
 SELECT extract(epoch FROM date '2027-01-01')::text
 SELECT jsonb_extract_path('{"a": {"b" :1, "b" :2}}', 'a'), jsonb_extract_path_text('{"a": 1e2}', 'a')
 
@@ -214,3 +216,9 @@ SELECT n % 2, sum(DISTINCT (3000 - n) % 700 / 7::float8), avg(DISTINCT n % 70 / 
 !a condition on other keys => SELECT payer, payer IS NOT DISTINCT FROM 2 FROM holds GROUP BY payer, ROLLUP (payer IS DISTINCT FROM 2) ORDER BY 1, 2
 !a condition on other keys => SELECT payer, payer BETWEEN 2 AND 20 FROM holds GROUP BY payer, ROLLUP (payer >= 2) ORDER BY 1, 2
 SELECT payer, amount > 4, count(*) FROM holds GROUP BY ROLLUP (payer, amount > 4) ORDER BY 1, 2
+
+-- An item of IN that looks constant if it is computed for no rows
+SELECT count(*) FROM transfers WHERE 'big' IN (CASE WHEN amount > 20 THEN 'big' END, CASE WHEN legs > 2 THEN 'many' END)
+SELECT count(*) FROM transfers WHERE status NOT IN ('declined', CASE WHEN amount > 20 THEN 'committed' WHEN amount > 0 THEN '' END)
+SELECT count(*) FROM (SELECT status, CASE WHEN amount > 20 THEN 'committed' END wanted FROM transfers) x WHERE status IN ('declined', wanted)
+SELECT count(*) FROM transfers WHERE status = ANY(ARRAY[CASE WHEN amount > 20 THEN 'committed' END])

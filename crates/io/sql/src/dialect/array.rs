@@ -1,6 +1,6 @@
 //! `= ANY (array)` and `<> ALL (array)`, which become `IN` and `NOT IN`. Arrays have no other use.
 
-use std::iter::Peekable;
+use std::{collections::BTreeSet, iter::Peekable};
 
 use datafusion::{
     common::Result,
@@ -37,6 +37,37 @@ pub fn membership(expression: &Expr) -> Option<Membership<'_>> {
         _ => return None,
     };
     Some(Membership { value, array, negated })
+}
+
+/// In an array, a quoted literal or an undeclared parameter takes the type of the other elements. In
+/// the `IN` that the test becomes, it would take the value's, if that is wider, and so keep a time of day.
+pub fn check_elements(expression: &Expr) -> Result<()> {
+    let Some(Membership { mut array, .. }) = membership(expression) else { return Ok(()) };
+    while let Expr::Nested(inner) = array {
+        array = inner;
+    }
+    let Expr::Array(array) = array else { return Ok(()) };
+    let typed: BTreeSet<_> = array.elem.iter().filter_map(has_type).collect();
+    if typed.len() > 1 {
+        return Err(unsupported("an ARRAY of elements with and without a type (use IN)"));
+    }
+    Ok(())
+}
+
+/// `None` for a literal that is no time, and so has the same value in a wider type.
+fn has_type(element: &Expr) -> Option<bool> {
+    match element {
+        Expr::Nested(inner) => has_type(inner),
+        Expr::Value(it) => match &it.value {
+            Value::Placeholder(_) => Some(false),
+            literal => literal.clone().into_string().is_some_and(may_be_time).then_some(false),
+        },
+        _ => Some(true),
+    }
+}
+
+fn may_be_time(text: String) -> bool {
+    text.trim_start().starts_with(|it: char| it.is_ascii_digit()) && text.contains('-')
 }
 
 /// Replaces a test of membership, if the array's elements are spelt out.

@@ -17,7 +17,7 @@ use datafusion::{
 
 use super::{
     function::{self, Argument, OVERLOADS, PREFIX},
-    sum, unsupported,
+    per_row, sum, unsupported,
     value::{self, ELAPSED, Type},
 };
 
@@ -332,7 +332,8 @@ impl Binder<'_> {
                 if it.list.iter().any(varies) && self.pairs_differ(&it.expr, &it.list)? {
                     return Err(unsupported("IN with columns and mixed types (use OR)"));
                 }
-                self.compare(it.list.iter_mut().chain([&mut *it.expr]).collect())?
+                self.compare(it.list.iter_mut().chain([&mut *it.expr]).collect())?;
+                it.list.iter_mut().try_for_each(per_row::protect)?;
             }
             Expr::InSubquery(it) => {
                 let listed = it.subquery.subquery.schema().field(0).data_type();

@@ -7,11 +7,12 @@ use std::{
 
 use bytes::Buf;
 use datafusion::{
+    arrow::datatypes::DataType,
     common::{
-        DFSchema, Result, ScalarValue,
+        DFSchema, JoinType, Result, ScalarValue,
         tree_node::{TreeNode, TreeNodeRecursion},
     },
-    logical_expr::{Expr, LogicalPlan, utils::merge_schema},
+    logical_expr::{Expr, ExprSchemable, LogicalPlan, utils::merge_schema},
 };
 use pgwire::api::Type as Wire;
 
@@ -88,6 +89,118 @@ fn from_binary(mut bytes: &[u8], target: Type) -> Option<Value> {
         }
     };
     bytes.is_empty().then_some(value)
+}
+
+/// DataFusion gives an undeclared parameter in an `IN` list the subject's type. PostgreSQL may give
+/// it that of a wider item, so that in `day IN ($1, now())` it keeps its time of day.
+pub fn check_lists(plan: &LogicalPlan) -> Result<()> {
+    let check = |part: &Expr, schema: &DFSchema| {
+        let Expr::InList(it) = part else { return Ok(false) };
+        if is_parameter(&it.expr) || !it.list.iter().any(is_parameter) {
+            return Ok(false);
+        }
+        let kind = |value: &Expr| bind::argument(value, schema)?.known_type();
+        let mut widest = None;
+        for item in it.list.iter().filter(|it| !is_parameter(it)) {
+            widest = widest.max(kind(item)?);
+        }
+        Ok(widest.is_some() && widest > kind(&it.expr)?)
+    };
+    let checked = plan.apply_with_subqueries(|step| {
+        let schema = merge_schema(&step.inputs());
+        step.apply_expressions(|expression| {
+            if expression.exists(|part| check(part, &schema))? {
+                return Err(unsupported("a parameter in a list of mixed types (cast it)"));
+            }
+            Ok(TreeNodeRecursion::Continue)
+        })
+    });
+    checked.map(drop)
+}
+
+/// The types that an undeclared parameter may have been given wrongly. Until the plan is bound,
+/// DataFusion takes `coalesce(day, time)` or a union for its first branch's type, not the widest.
+pub fn doubtful_types(plan: &LogicalPlan) -> Result<BTreeSet<Type>> {
+    const TIMES: [Type; 3] = [Type::Date, Type::Timestamp, Type::Timestamptz];
+    let mut doubtful = BTreeSet::new();
+    let mut compare = |stated: &DataType, branch: &DataType| match Type::of(stated)
+        .zip(Type::of(branch))
+        .filter(|(own, other)| own < other)
+    {
+        Some((own, _)) if TIMES.contains(&own) => doubtful.extend(TIMES),
+        Some((own, other)) if own.widens_to(other) => {
+            doubtful.extend(cast::TYPES.into_iter().filter(|it| (own..other).contains(it)));
+        }
+        _ => {}
+    };
+    plan.apply_with_subqueries(|step| {
+        let schema = merge_schema(&step.inputs());
+        let mut compare_values = |stated: &Expr, branch: &Expr| {
+            if let (Ok(stated), Ok(branch)) = (stated.get_type(&schema), branch.get_type(&schema)) {
+                compare(&stated, &branch);
+            }
+        };
+        step.apply_expressions(|expression| {
+            expression.apply(|part| {
+                branches(part).into_iter().for_each(|it| compare_values(part, it));
+                Ok(TreeNodeRecursion::Continue)
+            })
+        })?;
+        // The inputs of `UNION`, `INTERSECT` and `EXCEPT`, the last two of which are joins.
+        let is_set_operation = match step {
+            LogicalPlan::Join(it) => {
+                matches!(it.join_type, JoinType::LeftSemi | JoinType::LeftAnti)
+            }
+            other => matches!(other, LogicalPlan::Union(_)),
+        };
+        if is_set_operation {
+            for input in step.inputs() {
+                let pairs = step.schema().fields().iter().zip(input.schema().fields());
+                pairs.for_each(|(own, other)| compare(own.data_type(), other.data_type()));
+            }
+        }
+        Ok(TreeNodeRecursion::Continue)
+    })?;
+    Ok(doubtful)
+}
+
+/// The values of which an expression gives one.
+fn branches(expression: &Expr) -> Vec<&Expr> {
+    match expression {
+        Expr::Case(it) => {
+            it.when_then_expr.iter().map(|it| &*it.1).chain(it.else_expr.as_deref()).collect()
+        }
+        Expr::ScalarFunction(it) if matches!(it.name(), "greatest" | "least" | "nullif") => {
+            it.args.iter().collect()
+        }
+        Expr::WindowFunction(it) => it.params.args.iter().skip(2).collect(),
+        _ => Vec::new(),
+    }
+}
+
+/// Refuses a type that was inferred, and is doubtful. A number with one use is safe: if its type is
+/// too narrow for its value, that is an error.
+pub fn check_inferred(kind: &Wire, is_repeated: bool, doubtful: &BTreeSet<Type>) -> Result<()> {
+    if known(kind).is_some_and(|it| doubtful.contains(&it) && (is_repeated || it >= Type::Date)) {
+        return Err(unsupported("a parameter beside branches of mixed types (cast it)"));
+    }
+    Ok(())
+}
+
+/// The undeclared parameters that are a `LIMIT` or an `OFFSET`, to which DataFusion gives no type.
+pub fn row_counts(plan: &LogicalPlan) -> Result<BTreeSet<String>> {
+    let mut names = BTreeSet::new();
+    plan.apply_with_subqueries(|step| {
+        if let LogicalPlan::Limit(limit) = step {
+            for count in limit.skip.iter().chain(&limit.fetch) {
+                if let Expr::Placeholder(it) = &**count {
+                    names.insert(it.id.clone());
+                }
+            }
+        }
+        Ok(TreeNodeRecursion::Continue)
+    })?;
+    Ok(names)
 }
 
 /// Finds one type for each of these undeclared parameters, which have several uses.

@@ -111,6 +111,7 @@ impl VisitorMut for Rewriter {
         {
             flow(windows.expand(window))?;
         }
+        flow(array::check_elements(expression))?;
         flow(array::expand(expression).and_then(|()| split_path(expression)))?;
         let depth = self.depths.last().unwrap_or(&0) + levels(expression);
         if depth > MAX_DEPTH {
@@ -571,6 +572,14 @@ fn coalesce(values: &[&mut Expr], last: &Expr) -> Expr {
     }
 }
 
+fn is_parameter(expression: &Expr) -> bool {
+    match expression {
+        Expr::Nested(inner) => is_parameter(inner),
+        Expr::Value(it) => matches!(it.value, Value::Placeholder(_)),
+        _ => false,
+    }
+}
+
 fn translate_call(mut function: ast::Function) -> Result<Expr> {
     let parts: Vec<_> = function.name.0.iter().filter_map(|it| it.as_ident()).map(folded).collect();
     let name = parts.join(".");
@@ -620,6 +629,10 @@ fn translate_call(mut function: ast::Function) -> Result<Expr> {
                 if name.ends_with("text") { "#>>" } else { "#>" },
                 [parent, last.clone()],
             ));
+        }
+        // This is a call, and no cast, so an undeclared parameter keeps its offset.
+        ("date", [time]) if is_parameter(time) => {
+            return Ok(cast_to(Type::Date, cast_to(Type::Timestamptz, time.clone())));
         }
         ("date", [time]) => return Ok(cast_to(Type::Date, time.clone())),
         ("round" | "trunc", [_, places]) => uncast(places),

@@ -45,6 +45,8 @@ pub fn overloads() -> Vec<Overload> {
             count => Ok(slice(&it[0], 0, count)),
         }),
         overload("right", [Text, Integer], Text, move |it| match *it[1].integer() {
+            // PostgreSQL overflows as it negates this, and gives the whole text.
+            count if count == i64::from(i32::MIN) => Err(out_of_range("integer")),
             count @ ..0 => Ok(slice(&it[0], -count, i64::MAX)),
             count => Ok(slice(&it[0], length(it[0].text()) - count, i64::MAX)),
         }),

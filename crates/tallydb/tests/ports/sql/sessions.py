@@ -1,5 +1,6 @@
 """Compares parameters and settings with a real PostgreSQL. The argument is the port's connection string."""
 
+import contextlib
 import itertools
 import struct
 import sys
@@ -57,6 +58,11 @@ INFERRED = [
     (f"SELECT i {ROW} WHERE n = coalesce($1, n)", "7"),
     (f"SELECT $1 BETWEEN t::date AND t {ROW}", "2027-01-05 10:00"),
     ("SELECT abs($1) / 2", "3"),
+    (f"SELECT n IN (1, $1) {ROW}", "7"),
+    (f"SELECT date(t) = date($1) {ROW}", "2027-01-04 23:00-05"),
+    (f"SELECT CASE WHEN i < 0 THEN 0 ELSE n END > $1 {ROW}", "6"),
+    ("SELECT n FROM generate_series(1, 9) n ORDER BY n LIMIT $1", "2"),
+    ("SELECT n FROM generate_series(1, 9) n ORDER BY n OFFSET $1", "7"),
 ]
 ODDLY_INFERRED = [
     ("SELECT $1 || 'x', $1::int", "007"),
@@ -65,6 +71,12 @@ ODDLY_INFERRED = [
     (f"SELECT i IN ($1, 2.5), coalesce($1, i) / 4 {ROW}", "2"),
     (f"SELECT 1.5 * $1, i / $1 {ROW}", "2"),
     (f"SELECT $1::date {ROW} JOIN (SELECT 1) y ON t > $1", "2027-01-05 10:00+00"),
+    (f"SELECT t::date IN ($1, timestamp '2028-01-01') {ROW}", "2027-01-05 10:00"),
+    (f"SELECT t::date IN ($1, t), t::date = $1 {ROW}", "2027-01-05 10:00"),
+    (f"SELECT coalesce(NULL::date, t) > $1 {ROW}", "2027-01-05 10:00"),
+    (f"SELECT d > $1 FROM (SELECT NULL::date AS d UNION ALL SELECT t {ROW}) y ORDER BY 1", "2027-01-05 10:00"),
+    (f"SELECT CASE WHEN i < 0 THEN 0 ELSE n END > $1 AND i / $1 = 3.5 {ROW}", "2"),
+    (f"SELECT t = ANY(ARRAY[$1, date '2028-01-01']) {ROW}", "2027-01-05 08:00"),
 ]
 
 # Each of PostgreSQL's settings that bears on a supported query: its default, another value, and such a query.
@@ -88,6 +100,16 @@ MESSAGES = [
     [f"{TOKYO}; BEGIN", "ROLLBACK"],
     [f"{TOKYO}; BEGIN", "COMMIT", "SELECT 1 / 0"],
     [TOKYO, "BEGIN", "ROLLBACK"],
+    [TOKYO, "BEGIN", "DISCARD ALL", "COMMIT"],
+]
+# The `options` of a login. Both must refuse them, or both obey.
+OPTIONS = [
+    r"-c tallydb.as_of=2027-01-05\ 10:00:00",
+    "-c tallydb.as_of=2027-01-05 10:00:00",
+    "-c tallydb.as_of 5",
+    "-c tallydb.as_of= 5",
+    "--tallydb.as-of=5",
+    "-ctallydb.as_of=5 -c TimeZone=Asia/Tokyo",
 ]
 
 
@@ -106,6 +128,24 @@ def answer(db, query, value=None, oid=UNDECLARED):
         return text.rstrip(b"0").rstrip(b".") if result.ftype(column) == NUMERIC and b"." in text else text
 
     return [[cell(row, column) for column in range(result.nfields)] for row in range(result.ntuples)]
+
+
+def after_login(db, options):
+    """What a new session with these options shows, or None if it is refused."""
+    try:
+        with psycopg.connect(db.info.dsn, user="test", options=options, autocommit=True) as new:
+            return [answer(new, it) for it in ["SHOW tallydb.as_of", "SHOW timezone", "SELECT session_user, current_user"]]
+    except psycopg.OperationalError:
+        return None
+
+
+def after_failed_pipeline(db):
+    """The zone after a `DISCARD ALL` that was sent together with a query that fails."""
+    answer(db, TOKYO)
+    with contextlib.suppress(psycopg.DataError), db.pipeline():
+        db.execute("DISCARD ALL")
+        db.execute("SELECT 1 / 0")
+    return answer(db, "SHOW timezone")
 
 
 def problems(ours, theirs):
@@ -135,6 +175,11 @@ def problems(ours, theirs):
         for db, message in itertools.product((ours, theirs), ["RESET timezone", *messages]):
             answer(db, message)
         yield from (f"after {messages}, {it}" for it in compare(False, "SHOW timezone"))
+
+    for check, *arguments in [(after_failed_pipeline,), *((after_login, it) for it in OPTIONS)]:
+        got, wanted = check(ours, *arguments), check(theirs, *arguments)
+        if got != wanted:
+            yield f"{check.__name__} {arguments}: {got}, PostgreSQL: {wanted}"
 
     # PostgreSQL 15 rejects these, and later versions read the first as 5.
     for query in ["SELECT 0b101", "SELECT 10L", f"SELECT count(DISTINCT *) {ROW}", f"SELECT count(i, n) {ROW}"]:

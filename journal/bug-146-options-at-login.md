@@ -1,0 +1,22 @@
+# Bug 146: a login's options could lose `tallydb.as_of`, or its time of day
+
+## How it showed
+
+With `PGOPTIONS='-c tallydb.as_of=2027-01-05 19:00:00'`, the session showed the books at midnight. With `-c tallydb.as_of 5` or `-c tallydb.as_of= 5` it showed the present.
+PostgreSQL refuses all three. And `-c timezone=Asia/Tokyo` left the session in UTC, so days began at another time.
+
+## Cause
+
+The options were split at spaces, and any word without `=` was dropped. The zone was dropped with the one that drivers send unasked.
+
+## Fix
+
+Such a word refuses the login. A setting in `options` is the user's own choice, so it is obeyed or refused as `SET` would. As in PostgreSQL, `-` in its name stands for `_`.
+
+## Test
+
+`parameters_and_settings_agree_with_postgres_or_are_errors`, under `OPTIONS`.
+
+## Cost
+
+A login fails if its `options` have another of PostgreSQL's switches, such as `-e`, or a zone or an encoding that is not supported.
