@@ -28,4 +28,10 @@ At first any call was enough, and a mistake could stop the wrong cluster. One no
 peer's id at the seed's address. A rolling restart of the second cluster so stopped three of the first cluster's five real nodes. The hello now says whether the address is a member's, and the same run stops none.
 Test: `a_second_cluster_whose_seeds_name_a_node_of_the_first_does_not_stop_it`.
 
+## Still open
+
 A second cluster that has both mistakes, slow clocks and the first cluster's `seeds`, still passes for the older, and stops the nodes that it calls on.
+They keep their data. `known_issue_139_a_second_cluster_with_slow_clocks_and_wrong_seeds_stops_nobody` is expected to fail.
+
+A serving node could ignore every call that comes only by a seed's address. But a founder that is initialised again at a new address, behind its seed's name, is called in just that way,
+and would then [serve empty books](bug-07-second-init.md) for good. That is worse, so it was not built.

@@ -227,17 +227,27 @@ async fn a_second_cluster_that_serves_stops_though_it_was_founded_on_slow_clocks
     }
 }
 
-#[tokio::test]
-async fn a_second_cluster_whose_seeds_name_a_node_of_the_first_does_not_stop_it() {
+async fn assert_wrong_seeds_stop_nobody([first_id, second_id]: [u64; 2]) {
     let first = TestNode::start("east", 1, &[]).await;
     let second = TestNode::start("east", 2, &[&first.seed]).await;
-    for (node, founded) in [(&first, 1), (&second, 2)] {
+    for (node, founded) in [(&first, first_id), (&second, second_id)] {
         node.peers.join(Some(ClusterId(tally_types::Timestamp(founded))));
     }
     first.peers.note_leader(true);
     second.peers.note_quorum(true);
     assert!(second.peers.dial(NodeId(1), Purpose::Frames).await.is_err());
-    assert!(first.peers.prove_second_cluster().now_or_never().is_none());
+    assert!(first.peers.prove_second_cluster().now_or_never().is_none(), "the first is stopped");
+}
+
+#[tokio::test]
+async fn a_second_cluster_whose_seeds_name_a_node_of_the_first_does_not_stop_it() {
+    assert_wrong_seeds_stop_nobody([1, 2]).await;
+}
+
+#[tokio::test]
+#[should_panic(expected = "the first is stopped")]
+async fn known_issue_139_a_second_cluster_with_slow_clocks_and_wrong_seeds_stops_nobody() {
+    assert_wrong_seeds_stop_nobody([2, 1]).await;
 }
 
 #[tokio::test]
