@@ -15,12 +15,26 @@ own descriptor is newer. [Branch numbers](bug-119-two-histories-mix.md) tell two
 The high half of a resumed range's generation is at least the time, in seconds, at which the directory leader began. So the later try has the newer descriptor.
 Its replicas refuse the other's snapshot, and the replica that was left over gives way.
 
-That rests on the clocks not having been set back between the tries. And the later try always wins: a disk from a rehearsal on copies must never join the real cluster.
+That order rests on the clocks, and the later try need not be the one that serves. So a replica also takes another branch only from that branch's leader, and no longer
+from a replica that has none (`node/install.rs`). A leader needs a majority of the range's disks on its own branch.
 
 ## Test
 
 `a_disk_from_an_earlier_try_at_a_recovery_never_replaces_the_history_that_serves`, in `crates/testing/sim/tests/survivors.rs`. With the fix, the second try's history stayed in all of 40 random runs.
+`a_disk_from_a_rehearsed_recovery_never_replaces_the_real_history` fails without the second rule.
 
 ## Cost
 
 The generation of a range that has been revived is above 2^53. A program that reads JSON numbers as doubles cannot tell two such generations apart.
+
+A replica that missed a recovery's election counts towards no quorum until a leader has sent it a snapshot. Without a leader, the range waits for its other replicas, or for
+`--trust-disk`. Each of 100 random recoveries ended as it did before.
+
+## Attempts to break it
+
+- **Two holes, now closed by the second rule.** A recovery was rehearsed on copies, and one of its disks was put into the real cluster. Every replica took the rehearsal's history, and
+  an acknowledged transfer was gone. And with clocks an hour fast during a first try, a disk from that try replaced the second try's directory, and the other ranges stayed closed.
+- In 48 more runs, one or two disks came from a rehearsal that had split, merged or done neither, with and without a blackout. Every other replica of the range kept its history.
+  The range stopped serving in each, since such a disk remembers the other nodes as newer than they are. The runbook has the way out, which the test follows.
+- By reading, a fast clock blocks no later recovery, which takes a generation above the last whatever the time. Splits and merges have 2^32 generations to use, as before.
+- Neither the console nor a library reads a generation. The black-box suite and SQL read it as a signed 64-bit integer, which holds it until 2093. The API's description now warns of doubles.

@@ -3,7 +3,7 @@
 
 use std::{collections::BTreeSet, ops::RangeInclusive};
 
-use tally_client::{AccountId, NewAccount};
+use tally_client::{AccountId, NewAccount, When};
 use tally_sim::{BANK, Disk, Layout, Scene, World, ms};
 use tally_types::{NodeId, RangeId};
 
@@ -588,4 +588,36 @@ fn a_disk_from_an_earlier_try_at_a_recovery_never_replaces_the_history_that_serv
     scene.run_for(ms(20_000));
     assert_eq!(scene.balance(BOB), Scene::FUNDS + 5);
     scene.verify();
+}
+
+/// The rehearsal's history has the later branch and the newer descriptors, and lacks the real payment.
+/// Its disk remembers the other nodes as they never were, so they take themselves for rolled back.
+#[test]
+fn a_disk_from_a_rehearsed_recovery_never_replaces_the_real_history() {
+    let mut scene = Scene::new(&Layout::plain(5), &[(ALICE, 1), (BOB, 1)]);
+    scene.run_for(ms(3000));
+    nodes(1..=5).for_each(|node| scene.kill(node));
+    let real = Vec::from_iter(nodes(1..=5).map(|node| (node, scene.copy_disk(node))));
+    go_on_without(&mut scene, [1, 2, 3]);
+    let leftover = scene.copy_disk(NodeId(1));
+    real.into_iter().for_each(|(node, disk)| scene.swap_disk(node, disk));
+    nodes(1..=5).for_each(|node| scene.start(node));
+    scene.run_for(ms(10_000));
+    scene.client = scene.client(None);
+    scene.pay(ALICE, BOB, 5).result.unwrap();
+
+    scene.swap_disk(NodeId(1), leftover);
+    scene.start(NodeId(1));
+    scene.run_for(ms(20_000));
+    let client = scene.client.raw.clone();
+    let read = scene.finish(async move { client.balance(AccountId(BOB), When::Now).await });
+    assert!(read.ok().is_none_or(|it| it.value.unwrap().balance == Scene::FUNDS + 5));
+
+    // The runbook's way out.
+    scene.swap_disk(NodeId(1), Disk::default());
+    nodes(2..=5).for_each(|node| scene.kill(node));
+    nodes(2..=5).for_each(|node| scene.machine(node).config.trust_disk = true);
+    nodes(1..=5).for_each(|node| scene.start(node));
+    scene.run_for(ms(30_000));
+    assert_eq!(scene.balance(BOB), Scene::FUNDS + 5);
 }

@@ -51,9 +51,10 @@ impl Node {
                 reached("rescue offered to a node with no replica");
                 self.can_install(new, *applied)
             }
+            // Only a leader takes a replica to another branch. A stray may be all that is left of a
+            // history that was given up, however new its branch and its descriptor are.
             SnapshotStep::Rescue(new, applied) => {
-                let is_stuck =
-                    |it: &Replica| it.is_stuck_before(*applied) || it.has_missed_branch(*applied);
+                let is_stuck = |it: &Replica| it.is_stuck_before(*applied);
                 self.replica(new.id).is_some_and(is_stuck) && self.can_install(new, *applied)
             }
             _ => false,

@@ -11,21 +11,15 @@
 //! A directory that went back itself cannot ask the nodes that it has forgotten. If those return with
 //! a range whose keys have been taken back, that range is *superseded*, and logs `Revive` too.
 
-use tally_storage::LogPoint;
 use tally_types::{Resumption, Route, testhooks::reached};
 
 use super::Replica;
-use crate::{Command, Host, branch_of};
+use crate::{Command, Host};
 
 impl Replica {
     /// Whether the range may have gone back in time, and has yet to be resumed.
     pub fn is_revived(&self) -> bool {
         self.state.revived
-    }
-
-    /// Whether `point` is on a later branch of the log, which only a snapshot can take the replica to.
-    pub fn has_missed_branch(&self, point: LogPoint) -> bool {
-        branch_of(point.term) > self.group.branch()
     }
 
     /// The branch of the range's log that the replica is on.
