@@ -23,6 +23,8 @@ fn narrow() -> Scene {
 #[test]
 fn calls_wait_while_too_many_prepares_are_queued_elsewhere_and_all_get_their_turn() {
     let mut scene = narrow();
+    // As many calls wait as arrive while a prepare is under way. That is now at least a hundred.
+    scene.network.delay_one_way(COORDINATOR, NodeId(4), ms(10));
     let (mut payments, mut max_waiting) = (Vec::new(), 0);
     for _ in 0..200 {
         payments.push(scene.begin_paying(ALICE, BOB, 1));
