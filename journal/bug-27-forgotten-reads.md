@@ -119,6 +119,7 @@ One high-water mark for each node was not built. One timestamp from a fast clock
 - **A hole in the first of those, now closed.** The node answered the peer that showed its rollback before its log had recorded that. The peer then replaced its proof with the node's
   new mark, and after a power cut nothing showed the rollback. Now such a peer's frames are dropped until the record is synced:
   `a_node_that_loses_power_as_it_is_shown_its_rollback_repeats_no_timestamp`.
+  In 60 more runs the node lost power three times, 3 ms to 1.1 s apart, with syncs of 1 to 300 ms, and with links that were relayed, one-way or lossy. No timestamp was repeated.
 - No roll call was found that waits for a write. In 400 simulated runs, a cluster twice lost power amid transfers, splits, merges and moves, and started on trusted copies. Each took writes again.
   So did a real, secure cluster: on five copies, and then on three with the other two nodes decommissioned.
 - In 100 simulated runs with crashes, emptied disks and declared restores, no node took itself for rolled back.
