@@ -5,15 +5,27 @@ use std::{ops::RangeInclusive, time::Duration};
 use tally_checker::{FeedPage, Op};
 use tally_client::{
     AccountId, Error,
-    feed::{ALL_ACCOUNTS, Budget, Feed, MAX_CHANGES},
+    feed::{ALL_ACCOUNTS, Budget, Event, Feed, MAX_CHANGES},
 };
-use tally_types::{Timestamp, testhooks::reached};
+use tally_types::{Committed, Row, Timestamp, testhooks::reached};
 use tally_workload::recorder;
 
 use crate::{RecordingClient, Rng, SimClient, ms, recording_client::understood};
 
-/// No page of this many changes is large enough to end early.
-const MAX_SMALL_PAGE: usize = 10;
+/// A page is full at this size, or at the size of its consumer's budget.
+const MAX_PAGE_BYTES: usize = 2 << 20;
+/// However small its consumer's budget, a page is not full for that before it has this many changes.
+const MIN_EARLY_PAGE: usize = 16;
+
+/// Whether a page whose changes have these sizes may be full, and so need not reach the present.
+fn may_be_full(sizes: &[usize], limit: u32, budget: usize) -> bool {
+    // A budget counts the changes as they are in memory, before they are decoded.
+    let overhead = size_of::<Committed>() + size_of::<Row>();
+    let in_memory = sizes.iter().map(|size| size + overhead).sum::<usize>();
+    sizes.len() >= limit as usize
+        || in_memory >= MAX_PAGE_BYTES
+        || (in_memory >= budget && sizes.len() >= MIN_EARLY_PAGE)
+}
 
 /// One consumer, which records its pages.
 struct Consumer {
@@ -38,7 +50,8 @@ impl Consumer {
         let start = self.client.runtime().time();
         let page = understood(self.feed.next(limit, wait).await)?;
         let count = page.events.len();
-        let is_short = count < MAX_SMALL_PAGE.min(limit as usize);
+        let sizes = Vec::from_iter(page.events.iter().map(Event::bytes));
+        let is_short = !may_be_full(&sizes, limit, self.feed.budget.bytes);
         let recorded = FeedPage {
             after: self.after.replace(page.through).unwrap_or_default().0,
             through: page.through.0,
@@ -92,6 +105,20 @@ pub(crate) async fn keep_following(
 /// Reads the whole feed, until it has caught up.
 pub(crate) async fn read_all(client: RecordingClient) -> Result<(), Error> {
     let mut consumer = Consumer::new(client, ALL_ACCOUNTS, None);
-    while consumer.read(MAX_CHANGES, Duration::ZERO).await? >= MAX_SMALL_PAGE {}
+    while consumer.read(MAX_CHANGES, Duration::ZERO).await? > 0 {}
     Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_its_limit_or_its_size_makes_a_page_full() {
+        assert!(!may_be_full(&[150; 99], 100, 1 << 20));
+        assert!(may_be_full(&[150; 100], 100, 1 << 20));
+        assert!(may_be_full(&[150; 99], 100, 4 << 10));
+        assert!(!may_be_full(&[1000; 15], 100, 4 << 10));
+        assert!(may_be_full(&[150 << 10; 15], 100, 64 << 20));
+    }
 }

@@ -77,7 +77,7 @@ impl Event {
     }
 
     /// A little more than it takes in a gRPC message. Pages are bounded by this.
-    pub(super) fn bytes(&self) -> usize {
+    pub fn bytes(&self) -> usize {
         const NAMES_AND_NUMBERS: usize = 64;
         const LEG: usize = 32;
         let of = |transfer: &Transfer| {
