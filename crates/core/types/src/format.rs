@@ -24,7 +24,7 @@ pub struct Formats {
 pub const FORMATS: Formats = Formats { writes: 8, oldest: 8, newest: 8 };
 
 /// This release's formats for disks and backups.
-pub const STORED_FORMATS: Formats = Formats { writes: 6, oldest: 6, newest: 6 };
+pub const STORED_FORMATS: Formats = Formats { writes: 7, oldest: 6, newest: 7 };
 
 const _: () = assert!(FORMATS.reads(FORMATS.writes) && STORED_FORMATS.reads(STORED_FORMATS.writes));
 
