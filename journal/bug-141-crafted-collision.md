@@ -10,13 +10,19 @@ Two general transactions had one id, and wrote other values. The second was told
 A record keeps a 128-bit XXH3 digest of its batch or transaction, by which a retry is told from another request under the same id. XXH3 is no cryptographic hash:
 sixteen chosen bytes of text make a collision. No money is lost or moved, but whoever chooses the ids or the values of both requests can get a false acknowledgement.
 
-## Still open
+## Fix
 
-`known_issue_141_a_batch_with_other_ids_is_no_retry` and `known_issue_141_a_transaction_with_another_value_is_no_retry` show it.
+The digest is the first 128 bits of a SHA-256. Records of format 6 are still understood. Each transfer of such a batch is looked up, so its digest is not trusted.
+Such a transaction can still be matched by a collision, since its record has nothing else (`known_issue_141_no_collision_matches_a_record_of_format_6`).
+
+## Test
+
+`a_batch_with_other_ids_is_no_retry` and `a_transaction_with_another_value_is_no_retry`.
+
+## Cost
+
+A new format, 7, for disks. This release refuses the data directories of the one before, but restores its backups.
 
 ## Tried and failed
-
-SHA-256 in the digest's place made both tests pass, and a real node answered the second batch with `id_conflict`. But it is a new stored format, and that node refused
-the data directory of the release before, as it must: only a restore brought the books across. So it has to come in two releases, of which the first only reads it.
 
 Only reasoned about: a second digest after the first, which older nodes would skip. They would refuse a newer Rust client's commits, and their `restore --at` would miss writes to users' keys.

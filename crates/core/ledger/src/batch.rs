@@ -53,6 +53,8 @@ impl Membership {
 pub struct AtomicBatch {
     transfers: Vec<Transfer>,
     digest: [u8; 16],
+    /// Its digest in stored format 6. Another batch can be crafted to share that.
+    old_digest: [u8; 16],
     transaction: Arc<Transaction>,
 }
 
@@ -68,7 +70,8 @@ impl AtomicBatch {
     pub fn new(transfers: Vec<Transfer>) -> Result<Self, Invalid> {
         check(&transfers)?;
         let ids: Vec<_> = transfers.iter().map(|it| keys::transfer(it.payer(), it.id())).collect();
-        let digest = digest(&transfers);
+        let identities = identities(&transfers);
+        let (digest, old_digest) = (memo::digest(&identities), xxh3_128(&identities).to_le_bytes());
         let mut steps = vec![BTreeMap::new(); transfers.len()];
         let mut ops = Vec::new();
         for (parts, number) in by_row(&transfers).iter().zip(0..) {
@@ -86,7 +89,7 @@ impl AtomicBatch {
             |(key, memo)| Op { key, expect: Expect::Anything, action: Action::ClaimId(memo) };
         ops.extend(records.map(claim));
         let transaction = Arc::new(Transaction { id, memo, ops, scanned: None });
-        Ok(Self { transfers, digest, transaction })
+        Ok(Self { transfers, digest, old_digest, transaction })
     }
 
     /// The batch that `transaction` stands for, if its memos are to be believed.
@@ -112,8 +115,8 @@ impl AtomicBatch {
         DataRequest::Commit(self.transaction.clone()).into()
     }
 
-    /// Reads the answer to [`Self::request`]. `None` if the batch was declined, in which case each
-    /// transfer's [decline](Self::decline) must be looked up. It is a conflict if any transfer has an
+    /// Reads the answer to [`Self::request`]. `None` if the batch was declined, or its record is of
+    /// format 6. Each transfer's [outcome](Self::decline) must then be looked up. It is a conflict if any transfer has an
     /// outcome that is not this batch's.
     pub fn receipts(&self, response: Response) -> Result<Option<Vec<Receipt>>, Error> {
         let record = match response {
@@ -121,27 +124,28 @@ impl AtomicBatch {
             Response::Conflict => return Err(Error::IdConflict(Difference::Batch)),
             _ => return Err(Error::Unintelligible),
         };
-        self.check_owns(&record)?;
+        let is_proved = self.check_owns(&record)? == self.digest;
         let (timestamp, status) = (record.timestamp, Status::Committed);
         let receipts =
             self.transfers.iter().map(|it| Receipt { payer: it.payer(), timestamp, status });
-        Ok((record.outcome == Outcome::Committed).then(|| receipts.collect()))
+        Ok((is_proved && record.outcome == Outcome::Committed).then(|| receipts.collect()))
     }
 
-    /// Reads the look-up of one of its transfers, once the batch is known to be declined.
+    /// Reads the look-up of one of its transfers, once the batch is known to have an outcome.
     pub fn decline(&self, transfer: &Transfer, response: Response) -> Result<Receipt, Error> {
         match &response {
-            Response::Record(Some(record)) => self.check_owns(record)?,
+            Response::Record(Some(record)) => self.check_owns(record).map(drop)?,
             Response::Record(None) => return Err(Error::IdConflict(Difference::Batch)),
             _ => return Err(Error::Unintelligible),
         }
         transfer.receipt(response)
     }
 
-    fn check_owns(&self, record: &Record) -> Result<(), Error> {
+    /// Returns the digest that the record has.
+    fn check_owns(&self, record: &Record) -> Result<[u8; 16], Error> {
         let extras = memo::take_extras(&mut &record.memo[..]).or(Err(Error::Unintelligible))?;
         match extras.and_then(|it| it.batch) {
-            Some(membership) if membership.digest == self.digest => Ok(()),
+            Some(it) if [self.digest, self.old_digest].contains(&it.digest) => Ok(it.digest),
             _ => Err(Error::IdConflict(Difference::Batch)),
         }
     }
@@ -174,11 +178,11 @@ fn check(transfers: &[Transfer]) -> Result<(), Invalid> {
     Err(Invalid::new("transfers", problem))
 }
 
-fn digest(transfers: &[Transfer]) -> [u8; 16] {
+fn identities(transfers: &[Transfer]) -> Vec<u8> {
     let identities = transfers
         .iter()
         .map(|it| (it.key(), memo::encode(it.legs(), ""), it.reference(), it.reverses()));
-    xxh3_128(&wire::encode(&identities.collect::<Vec<_>>())).to_le_bytes()
+    wire::encode(&identities.collect::<Vec<_>>())
 }
 
 /// The transfers' operations, gathered by row. The rows are in the order in which they come up.

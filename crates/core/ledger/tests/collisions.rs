@@ -41,8 +41,7 @@ fn put(words: [&str; 2]) -> Commit {
 }
 
 #[test]
-#[should_panic(expected = "transfers that were never made have receipts")]
-fn known_issue_141_a_batch_with_other_ids_is_no_retry() {
+fn a_batch_with_other_ids_is_no_retry() {
     let [first, second] = WORDS.map(batch);
     assert_ne!(first.transfers(), second.transfers());
     let answer = second.receipts(committed(first.request()));
@@ -51,11 +50,33 @@ fn known_issue_141_a_batch_with_other_ids_is_no_retry() {
 }
 
 #[test]
-#[should_panic(expected = "a write that was never made is acknowledged")]
-fn known_issue_141_a_transaction_with_another_value_is_no_retry() {
+fn a_transaction_with_another_value_is_no_retry() {
     let [first, second] = WORDS.map(put);
     assert_ne!(first, second);
     let answer = second.ending(committed(first.request()));
     let duplicate = Ok(Ending::Duplicate(Timestamp(9)));
     assert_eq!(answer, duplicate, "a write that was never made is acknowledged");
+}
+
+/// A transaction's record as stored format 6 had it.
+fn in_old_format(commit: &Commit) -> Response {
+    let Request::Data(DataRequest::Commit(sent)) = commit.request() else { panic!("no commit") };
+    let digest = xxhash_rust::xxh3::xxh3_128(&wire::encode(&(&sent.ops, &sent.scanned)));
+    let memo = Value::concat(&[&[0xff], &digest.to_le_bytes()]);
+    committed(DataRequest::Commit(Transaction { memo, ..(*sent).clone() }.into()).into())
+}
+
+#[test]
+fn a_transaction_still_knows_its_record_of_format_6() {
+    let commit = put(WORDS[0]);
+    assert_eq!(commit.ending(in_old_format(&commit)), Ok(Ending::Committed(Timestamp(9))));
+}
+
+#[test]
+#[should_panic(expected = "a write that was never made is acknowledged")]
+fn known_issue_141_no_collision_matches_a_record_of_format_6() {
+    let [first, second] = WORDS.map(put);
+    let (answer, duplicate) =
+        (second.ending(in_old_format(&first)), Ending::Duplicate(Timestamp(9)));
+    assert_eq!(answer, Ok(duplicate), "a write that was never made is acknowledged");
 }

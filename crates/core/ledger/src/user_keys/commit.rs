@@ -9,7 +9,7 @@ use tally_types::{
 };
 use xxhash_rust::xxh3::xxh3_128;
 
-use crate::user_keys::keys;
+use crate::{memo, user_keys::keys};
 
 /// A record's memo ends with a mark and a digest, which tell a repeated commit from another that
 /// has the same identity. The mark is never part of a transfer's metadata, which comes before it.
@@ -57,7 +57,7 @@ impl Commit {
             }
         };
         if !ops.is_empty() || scanned.is_some() {
-            let digest = xxh3_128(&wire::encode(&(&ops, &scanned))).to_le_bytes();
+            let digest = memo::digest(&wire::encode(&(&ops, &scanned)));
             let mark = [crate::END_OF_METADATA];
             transaction.memo = Value::concat(&[&transaction.memo, &mark, &digest]);
         }
@@ -77,6 +77,16 @@ impl Commit {
         DataRequest::Commit(self.transaction.clone()).into()
     }
 
+    /// Whether a record of stored format 6 has its digest.
+    fn made_in_old_format(&self, record: &Record) -> bool {
+        let Transaction { id, ops, scanned, .. } = &*self.transaction;
+        let ops = Vec::from_iter(ops.iter().filter(|op| keys::parse_row(&op.key).is_some()));
+        let digest = xxh3_128(&wire::encode(&(ops, scanned))).to_le_bytes();
+        let rest = record.memo.strip_suffix(&digest);
+        rest.is_some_and(|it| it.ends_with(&[memo::OLD_END_OF_METADATA]))
+            && may_have_written(id, record)
+    }
+
     /// Reads the answer to [`Self::request`].
     pub fn ending(&self, response: Response) -> Result<Ending, Error> {
         let record = match &response {
@@ -86,7 +96,8 @@ impl Commit {
         };
         let own = &self.transaction;
         let is_own = !is_general(own)
-            || record.memo.ends_with(&own.memo[own.memo.len() - DIGEST_SUFFIX_BYTES..]);
+            || record.memo.ends_with(&own.memo[own.memo.len() - DIGEST_SUFFIX_BYTES..])
+            || self.made_in_old_format(record);
         let ending = if is_own {
             Ending::Committed(record.timestamp)
         } else {
@@ -107,7 +118,7 @@ impl Commit {
 /// keys.
 pub fn may_have_written(key: &[u8], record: &Record) -> bool {
     let (own, suffix) = record.memo.split_at(record.memo.len().saturating_sub(DIGEST_SUFFIX_BYTES));
-    if record.outcome != Outcome::Committed || suffix.first() != Some(&crate::END_OF_METADATA) {
+    if record.outcome != Outcome::Committed || !suffix.first().is_some_and(memo::ends_metadata) {
         return false;
     }
     // The same byte can lie there by chance. Only the mark has a transfer's whole memo before it.
