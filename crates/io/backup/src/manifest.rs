@@ -51,6 +51,14 @@ fn sha256(bytes: &[u8]) -> String {
     hex::encode(ring::digest::digest(&ring::digest::SHA256, bytes))
 }
 
+/// A manifest's checksum. From format 7 on, it covers the format's number too.
+fn checksum(format: u8, text: &str) -> String {
+    match format {
+        ..=6 => sha256(text.as_bytes()),
+        _ => sha256(format!("{format}{text}").as_bytes()),
+    }
+}
+
 pub fn damaged(file: impl ToString, problem: &'static str) -> Error {
     Error::Damaged { file: file.to_string(), problem }
 }
@@ -68,7 +76,7 @@ impl Manifest {
 
     pub fn encode(&self) -> Vec<u8> {
         let backup = serde_json::value::to_raw_value(self).expect("it has no maps");
-        let sha256 = sha256(backup.get().as_bytes());
+        let sha256 = checksum(STORED_FORMATS.writes, backup.get());
         serde_json::to_vec(&Envelope { format: STORED_FORMATS.writes, sha256, backup })
             .expect("nor this")
     }
@@ -78,7 +86,7 @@ impl Manifest {
         let envelope: Envelope = serde_json::from_slice(bytes).or(Err(damaged("is unreadable")))?;
         STORED_FORMATS.check(envelope.format).map_err(Error::Format)?;
         let text = envelope.backup.get();
-        if sha256(text.as_bytes()) != envelope.sha256 {
+        if checksum(envelope.format, text) != envelope.sha256 {
             return Err(damaged("fails its checksum"));
         }
         let manifest: Self = serde_json::from_str(text).or(Err(damaged("is unreadable")))?;
