@@ -36,5 +36,10 @@ A replica that missed a recovery's election counts towards no quorum until a lea
   an acknowledged transfer was gone. And with clocks an hour fast during a first try, a disk from that try replaced the second try's directory, and the other ranges stayed closed.
 - In 48 more runs, one or two disks came from a rehearsal that had split, merged or done neither, with and without a blackout. Every other replica of the range kept its history.
   The range stopped serving in each, since such a disk remembers the other nodes as newer than they are. The runbook has the way out, which the test follows.
+- **A third hole, now closed.** The rehearsal had moved a range to other nodes. Its leftover replica rescued those, they elected a leader, and the real replicas were dropped.
+  If the directory knows nothing of a replica's revival, that replica now rescues only the voters that the directory lists:
+  `a_disk_from_a_rehearsed_recovery_raises_no_group_on_other_nodes`.
+- Nobody can check that for the directory's own range. In 20 runs whose rehearsal had moved it, the leftover was copied to the nodes that it had moved to. Those elected no leader, and
+  every real replica stayed, but the cluster served nothing. No way out of that was tried, and `--trust-disk` on those nodes could elect the rehearsal's directory.
 - By reading, a fast clock blocks no later recovery, which takes a generation above the last whatever the time. Splits and merges have 2^32 generations to use, as before.
 - Neither the console nor a library reads a generation. The black-box suite and SQL read it as a signed 64-bit integer, which holds it until 2093. The API's description now warns of doubles.

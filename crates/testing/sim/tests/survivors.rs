@@ -621,3 +621,33 @@ fn a_disk_from_a_rehearsed_recovery_never_replaces_the_real_history() {
     scene.run_for(ms(30_000));
     assert_eq!(scene.balance(BOB), Scene::FUNDS + 5);
 }
+
+/// The rehearsal moved Bob's range to nodes that have no replica of the real one.
+#[test]
+fn a_disk_from_a_rehearsed_recovery_raises_no_group_on_other_nodes() {
+    let mut scene = cluster();
+    move_over(&mut scene, RangeId::DIRECTORY, 1..=5);
+    let range = scene.range_of(BOB);
+    scene.run_for(ms(3000));
+    nodes(1..=10).for_each(|node| scene.kill(node));
+    let real = Vec::from_iter(nodes(1..=10).map(|node| (node, scene.copy_disk(node))));
+    nodes(6..=10).for_each(|node| scene.start(node));
+    go_on_without(&mut scene, [1, 2, 3]);
+    move_over(&mut scene, range, 2..=5);
+    scene.run_for(ms(3000));
+    let leftover = scene.copy_disk(NodeId(1));
+    real.into_iter().for_each(|(node, disk)| scene.swap_disk(node, disk));
+    scene.run_for(ms(5000));
+    scene.forget_logs();
+    nodes(1..=10).for_each(|node| scene.start(node));
+    scene.run_for(ms(10_000));
+    scene.client = scene.client(None);
+    scene.pay(BOB, CAROL, 5).result.unwrap();
+
+    scene.swap_disk(NodeId(1), leftover);
+    scene.start(NodeId(1));
+    scene.run_for(ms(40_000));
+    let branch = |node| scene.replica(node, range).map(|it| it.branch());
+    assert!(nodes(2..=5).all(|node| branch(node) == Some(0)), "the real history is gone");
+    assert!(nodes(6..=10).all(|node| branch(node).is_none()), "a second group was raised");
+}

@@ -78,7 +78,7 @@ impl Node {
         }
         let Ok(Response::ReportResponse(response)) = result else {
             // The directory cannot speak for its own range.
-            return self.rescue(RangeId::DIRECTORY);
+            return self.rescue(RangeId::DIRECTORY, &[]);
         };
         let response = *response;
         self.reporter.members_digest = response.members_digest;
@@ -112,9 +112,9 @@ impl Node {
                 self.abandon(range, branch_of(term));
             }
         }
-        for route in response.routes {
-            self.drop_strays(&route);
-            self.router.learn(route);
+        for route in &response.routes {
+            self.drop_strays(route);
+            self.router.learn(route.clone());
         }
 
         // The rest acts on what the response does not say, and a deposed directory leader may just
@@ -138,16 +138,19 @@ impl Node {
             &mut self.stopped,
             &mut self.host,
         );
-        strays.into_iter().for_each(|range| self.rescue(range));
+        strays.into_iter().for_each(|range| self.rescue(range, &response.routes));
     }
 
     /// Offers a snapshot of a stray to its other voters, in case they have no replica to vote with.
     /// Only those that still vote by the range's newest route get the offer. Otherwise a replica
     /// that was left behind could raise a second Raft group.
-    fn rescue(&mut self, range: RangeId) {
+    fn rescue(&mut self, range: RangeId, listed: &[Route]) {
         let stray = self.replicas.get(range).filter(|hosted| self.is_stray(&hosted.replica));
         let Some(own) = stray.map(|hosted| hosted.replica.descriptor()) else { return };
-        let newest = self.router.routes().get(range).map_or(own, |route| &route.descriptor);
+        let cached = self.router.routes().get(range).map_or(own, |route| &route.descriptor);
+        // A revival that the directory has not `listed` may have been a rehearsal, on copies of the disks.
+        let mut listed = listed.iter().map(|route| &route.descriptor);
+        let newest = listed.find(|it| own.supersedes(it)).unwrap_or(cached);
         let mut voters: Vec<_> = own.members().filter(|node| *node != self.host.id).collect();
         voters.retain(|node| newest.voters.contains(node) || newest.outgoing.contains(node));
         // The route is newer than the incarnations that this node has heard from, and the offer is
